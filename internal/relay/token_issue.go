@@ -105,7 +105,7 @@ func (i *tokenIssuer) runRevocations(ctx context.Context) {
 // dropRestoredMarkers keeps the tokens of inheritedHashes if this start has found evidence of a rollback. The markers can
 // then be from a snapshot of the memory, after which their requests succeeded.
 func (i *tokenIssuer) dropRestoredMarkers() {
-	if len(i.inheritedHashes) == 0 || !slices.ContainsFunc(i.relay.listShards(), (*shard).wasRestored) {
+	if len(i.inheritedHashes) == 0 || !slices.ContainsFunc(i.relay.listShards(), (*shard).wasRolledBack) {
 		return
 	}
 	for _, hash := range i.inheritedHashes {
@@ -138,4 +138,12 @@ func (i *tokenIssuer) revokeUnissuedTokens(ctx context.Context) (err error) {
 		err = errors.Join(err, i.removeMarker(hash))
 	}
 	return err
+}
+
+// wasRolledBack excludes the first recovery of an added shard, which has no directories to trust either, but fetches nothing.
+func (s *shard) wasRolledBack() (wasRolledBack bool) {
+	s.query(func(n *node.Node) {
+		wasRolledBack = n.Replicator.WasRestored() && (s.index == 0 || n.Replicator.HasFetchedLog())
+	})
+	return wasRolledBack
 }
