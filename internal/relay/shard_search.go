@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
@@ -21,9 +22,10 @@ import (
 // dial only the old address. So a relay that is restored from such a backup asks its peers for each further shard.
 
 const (
-	// shardSearchFile is in the keys directory from the first start after an upgrade until the registry is complete.
+	// shardSearchFile is in the keys directory from a key's generation, or the first start after an upgrade, until the registry is complete.
 	shardSearchFile = "shard-search.pending"
-	// ifFetchedText is its content for searchIfFetched. Any other means searchAlways.
+	// Its content is one of these for searchIfFetched and searchAvoided. Any other means searchAlways.
+	avoidedText   = "never\n"
 	ifFetchedText = "if-fetched\n"
 
 	// A probe lasts at least minProbeDuration, in which the recovered shards link to their neighbours. After
@@ -37,16 +39,27 @@ type shardSearchCondition uint8
 
 const (
 	searchNever      shardSearchCondition = iota
-	searchIfFetched                       // the keys directory has no membership: it is new, or a backup of any version
+	searchAvoided                         // this version has generated the key, so every log of the relay has a registry
+	searchIfFetched                       // the keys directory has no membership: it is an earlier version's, from before its first replica
 	searchIfRestored                      // the first start after an upgrade
 	searchAlways                          // an unfinished start may have erased the evidence of a restore
 )
 
+// avoidShardSearch follows the generation of a key. Its file lasts until the first recovery, so an early backup has it.
+func avoidShardSearch(directory config.Directory) error {
+	return atomicfile.WriteBytes(directory.Resolve(shardSearchFile), []byte(avoidedText), 0o600)
+}
+
 // prepareShardSearch precedes the first shard's start, which adds the version marks. They are as old as the registry.
 func (r *Relay) prepareShardSearch() error {
 	if text, err := os.ReadFile(r.directory.Resolve(shardSearchFile)); !errors.Is(err, fs.ErrNotExist) {
-		if r.shardSearch = searchAlways; string(text) == ifFetchedText {
+		switch string(text) {
+		case avoidedText:
+			r.shardSearch = searchAvoided
+		case ifFetchedText:
 			r.shardSearch = searchIfFetched
+		default:
+			r.shardSearch = searchAlways
 		}
 		return err
 	}
@@ -78,6 +91,8 @@ func (r *Relay) completeShardRegistry(ctx context.Context) {
 	switch r.shardSearch {
 	case searchNever:
 		return
+	case searchAvoided:
+		isSearchDue = false
 	case searchIfFetched:
 		if r.primary.query(func(n *node.Node) { isSearchDue = n.Replicator.HasFetchedLog() }); isSearchDue {
 			r.recordPendingSearch("")
