@@ -39,10 +39,12 @@ func runBot() error {
 	}
 	follower := account.Follow(client.FollowOptions{})
 	defer follower.Close()
+	answered := newAnsweredMessages()
 	for {
 		event, err := follower.Next(ctx)
-		if err == nil && replyCounts[event.ID] == 0 {
-			err = handleEvent(ctx, account, event)
+		isAnswered := event.Type == client.EventMessage && replyCounts[event.ID] > answered.counts[event.ID]
+		if err == nil && !isAnswered {
+			isAnswered, err = handleEvent(ctx, account, event)
 		}
 		if err != nil {
 			return errors.Join(err, ctx.Err())
@@ -50,8 +52,12 @@ func runBot() error {
 		if event.Type == client.EventSent && replyCounts[event.ReplyTo] > 0 { // a later message with that ID is a new one
 			replyCounts[event.ReplyTo]--
 		}
-		// After a crash before this line, the event is read again and the reply's sent event or key deduplicates it.
-		follower.Acknowledge(event)
+		// After a crash, an unacknowledged message is read again, and the reply's sent event or key deduplicates it.
+		if isAnswered {
+			answered.addMessage(event)
+		} else if processed, ok := answered.findAcknowledgeable(event); ok {
+			follower.Acknowledge(processed)
+		}
 	}
 }
 
@@ -79,20 +85,20 @@ func countEarlierReplies(ctx context.Context, account *client.Account) (map[stri
 	return replyCounts, ctx.Err()
 }
 
-func handleEvent(ctx context.Context, account *client.Account, event client.Event) error {
+func handleEvent(ctx context.Context, account *client.Account, event client.Event) (isAnswered bool, err error) {
 	if event.Type == client.EventFailed {
 		log.Printf("reply %s to %q failed: %s", event.ID, event.To, event.Reason)
 	}
 	if event.Type != client.EventMessage || event.ReplyTo != "" { // two bots must not answer each other
-		return nil
+		return false, nil
 	}
-	_, err := account.Send(ctx, client.Message{
+	_, err = account.Send(ctx, client.Message{
 		To: event.FromID, Body: event.Body, BinaryBody: event.BinaryBody, ContentType: event.ContentType,
 		ReplyTo: event.ID, IdempotencyKey: fmt.Sprint("echo-", event.ID, "-", event.SentAt.UnixMicro()), // an expired key's ID recurs
 	})
 	if refusal, ok := errors.AsType[*client.Error](err); ok && slices.Contains(messageRefusals, refusal.Code) {
 		log.Printf("reply to %q was refused: %v", event.From, refusal)
-		return nil
+		return false, nil
 	}
-	return err
+	return err == nil, err
 }
