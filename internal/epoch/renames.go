@@ -34,7 +34,7 @@ func (m *Manager) IsHandleCurrent(now clock.Instant, handle string) bool {
 			break
 		}
 		isAdopted := r.manifest.Number == m.survey.adoptedNumber
-		isNewlyDue := r.activatesAt <= now && now.Sub(r.dueAt) <= maxSurveyLag
+		isNewlyDue := r.activatesAt <= now && now.Sub(r.dueAt) <= maxSurveyLag || m.isDueOnlyOnPeers(now, r)
 		mayBeAdopted := m.mayBeAdopted(now, r)
 		if !isAdopted && !isNewlyDue && !mayBeAdopted {
 			continue
@@ -60,7 +60,7 @@ func (m *Manager) mayBeAdopted(now clock.Instant, r *record) bool {
 		return false
 	}
 	if r.activatesAt > now { // either this calendar clock is slow or theirs are fast
-		return r.manifest.Number <= m.survey.halfActiveNumber
+		return m.mayBeActiveAhead(now, r)
 	}
 	lag := maxSurveyLag
 	if now.Sub(r.receivedAt) <= answerTimeout { // most answers predate the manifest
@@ -68,6 +68,21 @@ func (m *Manager) mayBeAdopted(now clock.Instant, r *record) bool {
 	}
 	return m.survey.isHeldByHalf(r.manifest.Number) && now.Sub(max(r.dueAt, r.heldByHalfAt)) <= maxSurveyLag ||
 		m.survey.hasAdopterSince(r.manifest.Number, now.Add(-lag))
+}
+
+// mayBeActiveAhead reports whether half of the peers have activated r, or hold it and have clocks by which it is due.
+func (m *Manager) mayBeActiveAhead(now clock.Instant, r *record) bool {
+	return r.manifest.Number <= m.survey.halfActiveNumber || m.survey.isHeldByHalf(r.manifest.Number) && m.isDueOnlyOnPeers(now, r)
+}
+
+// isDueOnlyOnPeers reports whether the peers' clocks are ahead, and have reached r's activation before this relay has.
+// That is the only sign of an activation on peers of earlier versions.
+func (m *Manager) isDueOnlyOnPeers(now clock.Instant, r *record) bool {
+	if r.activatesAt <= now || m.config.MeasureClockOffset == nil {
+		return false
+	}
+	offset := m.config.MeasureClockOffset(now)
+	return offset.IsKnown() && offset.Duration() < 0 && !m.config.Wall(now).Before(r.manifest.ActivatesAt.Add(offset.Duration()))
 }
 
 // compareHandle reports whether the account that has handle in the active epoch keeps it in later.
@@ -95,7 +110,7 @@ func (m *Manager) needsComparison(now clock.Instant, r *record) bool {
 		return false
 	}
 	_, isCompared := r.renames[m.active.manifest.Snapshot]
-	return !isCompared && (r.manifest.Number <= m.survey.halfActiveNumber || m.isDue(now, r.activatesAt.Add(-comparisonLead)))
+	return !isCompared && (m.mayBeActiveAhead(now, r) || m.isDue(now, r.activatesAt.Add(-comparisonLead)))
 }
 
 // startComparison has the handles of the active epoch compared with those of each late one.
