@@ -6,5 +6,5 @@
 - **Fix.** The list of accounts names each export's destination, and whether its import was confirmed. `retire` skips the exports to a relay that has confirmed one, and refuses `--force` if the others have several destinations.
   It does not redirect an account that its owner exports during the run.
 - **Cost.** Such accounts need `account export --redirect --force`, one at a time, or their new home's return.
-- **Limit.** If all unconfirmed exports have one destination, `--force` replaces them, also if an owner chose it.
+- **Limit.** If all unconfirmed exports have one destination, `--force` replaces them, also [if an owner chose it](bug-retire-force-takes-only-unconfirmed-export.md).
 - **Test.** `scenarios/retire-redirect-takes-departed-account`, `scenarios/retire-redirect-takes-unconfirmed-export`.

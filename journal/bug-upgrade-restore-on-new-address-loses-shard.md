@@ -8,6 +8,6 @@
   The probe has its own port, so that no peer dials that ID at the relay's.
 - **Cost.** Such a restore is ready 3 s later for each probed index, or 20 s if a peer is silent, and waits while none answers. The peers learn the ID of one shard that never ran.
   A hostile one can then start that shard with a handshake, and the relay waits for `accept-data-loss`.
-- **Limit.** Only peers are asked. A shard is missed if none of its ten replicas and witnesses is a peer that answers; no run has shown that, with up to 60 relays.
+- **Limit.** Only peers are asked. A shard [is missed](bug-silent-peers-hide-shard.md) if none of its ten replicas and witnesses is a peer that answers.
 - **Rejected.** A new frame needs upgraded peers. Waiting for the operator would stop the restore of every relay with one shard.
 - **Test.** `scenarios/upgrade-restore-on-new-address-loses-shard`, `scenarios/upgrade-restore-searches-for-shards-over-tcp`.
