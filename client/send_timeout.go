@@ -6,6 +6,10 @@ import (
 	"time"
 )
 
+// maxDialDuration is how long after a message's expiry its attempt may still obtain a connection. With a backlog, each batch
+// starts just before the expiry of its oldest message, so without this margin no dial would ever finish in time.
+const maxDialDuration = 30 * time.Second
+
 // dualTime is a time on both local clocks. The monotonic one stops while the machine is suspended, and
 // the wall clock can be set back, so either alone could let a retry outlive its idempotency key.
 type dualTime struct{ monotonic, wall time.Time }
@@ -34,10 +38,12 @@ func (t dualTime) limitTo(limit dualTime) dualTime {
 	return t
 }
 
-// guardConnections keeps a request from being written to a connection that it obtains after expiry, as when a dial spans a suspend.
+// guardConnections keeps a request from being written to a connection that it obtains maxDialDuration after expiry,
+// as when a dial spans a suspend.
 func (c *Client) guardConnections(ctx context.Context, expiry dualTime) context.Context {
+	limit := dualTime{expiry.monotonic.Add(maxDialDuration), expiry.wall.Add(maxDialDuration)}
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		if info.Conn != nil && c.readClocks().hasReached(expiry) {
+		if info.Conn != nil && c.readClocks().hasReached(limit) {
 			_ = info.Conn.Close() // the request then fails, which a cancellation would not ensure before its write
 		}
 	}})
