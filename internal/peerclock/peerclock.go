@@ -37,6 +37,8 @@ type sample struct {
 	peer     link.Peer
 	tag      clock.PeerTag
 	isAbsent bool
+
+	hasStepped bool // two consecutive samples of endpoint have disagreed
 }
 
 // Clock is a state machine without I/O. It is not safe for concurrent use.
@@ -200,10 +202,16 @@ func (c *Clock) getLocalOrigin(now clock.Instant) time.Time {
 
 func (c *Clock) updateConsensus(now clock.Instant) {
 	c.consensus = c.findConsensus(c.getLocalOrigin(now))
+	if !c.isRenewing && c.isConsensusDisputed(now) {
+		c.consensus = time.Time{}
+	}
 	c.chooseReference()
 }
 
 func (c *Clock) addSample(added sample) {
+	added.hasStepped = slices.ContainsFunc(c.samples, func(old sample) bool {
+		return old.endpoint == added.endpoint && (old.hasStepped || !isAgreeing(old.origin, added.origin))
+	})
 	c.samples = append(slices.DeleteFunc(c.samples, func(old sample) bool { return old.endpoint == added.endpoint }), added)
 	c.samples = c.samples[max(0, len(c.samples)-sampleCount):]
 }

@@ -127,7 +127,19 @@ func TestSamplesOfAbsentPeersDoNotOutvoteARenewal(t *testing.T) {
 	}
 	relays[0].After(0, func() { measured.RenewSamples(network.Now()) })
 	network.RunFor(settleTimeout + time.Millisecond)
-	if actual := measured.MeasureOffset(network.Now()).Duration(); actual != time.Hour || measured.IsRenewing() {
-		t.Errorf("offset is %v (renewing: %t), expected 1h and a finished renewal", actual, measured.IsRenewing())
+	if actual := measured.MeasureOffset(network.Now()); actual.IsKnown() || measured.IsRenewing() {
+		t.Errorf("offset is %v (known: %t, renewing: %t), expected an unknown one and a finished renewal", actual.Duration(), actual.IsKnown(), measured.IsRenewing())
+	}
+}
+
+func TestSteadyWrongClocksDoNotOutvoteAbsentPeers(t *testing.T) {
+	network, relays, measured := startStar(time.Minute, time.Hour, time.Hour, 0, 0, 0, 0, 0)
+	for _, absent := range relays[3:] {
+		absent.Kill()
+	}
+	relays[0].After(0, func() { measured.RenewSamples(network.Now()) })
+	network.RunFor(settleTimeout + time.Millisecond)
+	if actual := measured.MeasureOffset(network.Now()).Duration(); actual != time.Minute {
+		t.Errorf("offset is %v, expected 1m", actual)
 	}
 }

@@ -42,13 +42,16 @@ func (c *Clock) advanceRenewal(now clock.Instant) {
 	}
 }
 
-// finishRenewal drops the earlier samples that contradict a consensus of the new ones, so that absent peers cannot outvote it.
 func (c *Clock) finishRenewal(now clock.Instant) {
 	c.isRenewing = false
-	isEarlier := func(candidate sample) bool { return candidate.takenAt < c.renewedAt }
-	renewed := Clock{samples: slices.DeleteFunc(slices.Clone(c.samples), isEarlier)}
-	if consensus := renewed.findConsensus(c.getLocalOrigin(now)); !consensus.IsZero() {
-		c.samples = slices.DeleteFunc(c.samples, func(old sample) bool { return isEarlier(old) && !isAgreeing(old.origin, consensus) })
-		c.updateConsensus(now)
-	}
+	c.updateConsensus(now)
+}
+
+// isConsensusDisputed reports whether the samples since renewedAt agree on another time, to which one of their clocks has
+// stepped. The peers that have not answered may have stepped too, or may still be right, so the offset is unknown.
+func (c *Clock) isConsensusDisputed(now clock.Instant) bool {
+	renewed := Clock{samples: slices.DeleteFunc(slices.Clone(c.samples), func(old sample) bool { return old.takenAt < c.renewedAt })}
+	rival := renewed.findConsensus(c.getLocalOrigin(now))
+	return !isAgreeing(rival, c.consensus) &&
+		slices.ContainsFunc(renewed.samples, func(candidate sample) bool { return candidate.hasStepped && isAgreeing(candidate.origin, rival) })
 }
