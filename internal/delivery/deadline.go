@@ -21,6 +21,12 @@ const maxConversionError = 5 * time.Second
 // SetBoot lets deadlines outlast a restart, whatever the calendar clock does. It must precede ReplayRecords.
 func (e *Engine) SetBoot(boot clock.Boot) { e.boot = boot }
 
+// SetFormerOffsetSource lets an import convert deadlines across a common step of the calendar clocks. measureOffset returns
+// the offset from the peers' clocks as they were before steppedAt, or an unknown one.
+func (e *Engine) SetFormerOffsetSource(measureOffset func(clock.Instant) (offset clock.Offset, steppedAt clock.Instant)) {
+	e.measureFormerOffset = measureOffset
+}
+
 // HasStoredDeadlines reports, before Recover, whether the replayed records include a pending message.
 func (r *replayer) HasStoredDeadlines() bool { return r.outbox.messages.Len() > r.outbox.failedCount }
 
@@ -252,9 +258,10 @@ func (m *mover) adoptDeadline(now clock.Instant, imported *record.Event, written
 	uncorrected := time.UnixMicro(imported.Deadline).Sub(wall)
 	corrected := time.UnixMicro(imported.Deadline).Add(offset.Duration() - imported.ClockOffset.Duration()).Sub(wall)
 	if offset.IsKnown() && imported.ClockOffset.IsKnown() {
-		remaining = min(remaining, corrected)
+		chosen := m.chooseImportOffset(now, imported, writtenAt, offset)
+		remaining = min(remaining, corrected+chosen.Sub(offset))
 		// An import cannot precede its export. If it seems to, the peers' clocks have gone back, so the time in transit is unknown.
-		if writtenAt != 0 && time.UnixMicro(writtenAt).Add(offset.Sub(imported.ClockOffset)).Sub(wall) > maxConversionError {
+		if writtenAt != 0 && time.UnixMicro(writtenAt).Add(chosen.Sub(imported.ClockOffset)).Sub(wall) > maxConversionError {
 			remaining = min(remaining, m.getGracePeriod())
 		}
 	} else if remaining > 0 { // otherwise only the end of automatic retries depends on it, which may be late
@@ -268,6 +275,25 @@ func (m *mover) adoptDeadline(now clock.Instant, imported *record.Event, written
 	if imported.BootExpiry = (clock.BootTime{}); remaining > m.limits.getNoticeMargin() {
 		imported.BootExpiry = m.boot.ConvertToBootTime(now.Add(remaining - m.limits.getNoticeMargin()))
 	}
+}
+
+// chooseImportOffset returns current, or the offset from before a common step of the clocks if the export may precede that step.
+// Like chooseRemainingTime, it prefers the earlier deadline that has not passed.
+func (m *mover) chooseImportOffset(now clock.Instant, imported *record.Event, writtenAt int64, current clock.Offset) clock.Offset {
+	if m.measureFormerOffset == nil || writtenAt == 0 {
+		return current
+	}
+	computeTimeUntil := func(unixMicro int64, offset clock.Offset) time.Duration {
+		return time.UnixMicro(unixMicro).Add(offset.Sub(imported.ClockOffset)).Sub(m.wall(now))
+	}
+	former, steppedAt := m.measureFormerOffset(now)
+	if !former.IsKnown() || computeTimeUntil(writtenAt, former) > steppedAt.Sub(now)+maxConversionError {
+		return current
+	}
+	if remaining := computeTimeUntil(imported.Deadline, former); remaining == m.chooseRemainingTime(remaining, computeTimeUntil(imported.Deadline, current)) {
+		return former
+	}
+	return current
 }
 
 // chooseRemainingTime decides between two readings of an unconfirmed clock. The earlier deadline keeps the notice

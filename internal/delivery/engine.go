@@ -116,21 +116,22 @@ type Dependencies struct {
 
 // environment is what every part of an Engine may use.
 type environment struct {
-	shortcuts          Shortcuts
-	log                Log
-	random             *rand.Rand
-	wall               clock.Wall
-	boot               clock.Boot
-	findEarlierBoot    func(id uint32) (boot clock.Boot, isConfirmed bool)
-	measureClockOffset func(clock.Instant) clock.Offset
-	measureClockStep   func(clock.Instant, clock.Offset) (time.Duration, bool)
-	logger             *slog.Logger
-	recoveredAt        clock.Instant // 0 until Recover has succeeded
-	limits             Limits
-	counters           counters
-	epochs             epochSet
-	loader             loader
-	buffers            buffers
+	shortcuts           Shortcuts
+	log                 Log
+	random              *rand.Rand
+	wall                clock.Wall
+	boot                clock.Boot
+	findEarlierBoot     func(id uint32) (boot clock.Boot, isConfirmed bool)
+	measureClockOffset  func(clock.Instant) clock.Offset
+	measureClockStep    func(clock.Instant, clock.Offset) (time.Duration, bool)
+	measureFormerOffset func(clock.Instant) (offset clock.Offset, steppedAt clock.Instant) // may be nil
+	logger              *slog.Logger
+	recoveredAt         clock.Instant // 0 until Recover has succeeded
+	limits              Limits
+	counters            counters
+	epochs              epochSet
+	loader              loader
+	buffers             buffers
 }
 
 // Engine is the delivery state machine of one relay. It is not safe for concurrent use.

@@ -47,6 +47,7 @@ func (n *Node) DetectResume(now clock.Instant) bool {
 func (n *Node) Advance(now clock.Instant) {
 	n.advancedAt = now
 	n.DetectResume(now)
+	n.Clock.ObserveLocalClock(now)
 	advanceDue(now, &n.siblings, n.Clock, n.Epochs, n.Overlay, n.Tracer, n.Shortcuts)
 	n.handleLaterHomes(now)
 	for range maxRounds {

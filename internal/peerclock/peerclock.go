@@ -61,6 +61,9 @@ type Clock struct {
 
 	renewedAt  clock.Instant // of the last renewal or the first query; see renewal.go
 	isRenewing bool
+
+	localOrigin time.Time // at the last observation; see local_step.go
+	lastStep    localStep
 }
 
 var _ link.Handler = (*Clock)(nil)
@@ -201,6 +204,7 @@ func (c *Clock) getLocalOrigin(now clock.Instant) time.Time {
 }
 
 func (c *Clock) updateConsensus(now clock.Instant) {
+	c.ObserveLocalClock(now)
 	c.consensus = c.findConsensus(c.getLocalOrigin(now))
 	if !c.isRenewing && c.isConsensusDisputed(now) {
 		c.consensus = time.Time{}
