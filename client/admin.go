@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -116,19 +117,27 @@ func (a *Admin) ExportAccount(ctx context.Context, account string, move Move, ou
 	return a.client.downloadExport(ctx, a.newAccountRequest(http.MethodPost, account, "/export"), move, output)
 }
 
-func (c *Client) downloadExport(ctx context.Context, r request, move Move, output io.Writer) error {
+// downloadExport times out only if the relay neither sends a part of the export nor answers CheckHealth.
+func (c *Client) downloadExport(ctx context.Context, r request, move Move, output io.Writer) (err error) {
+	watched, resetWatchdog, stop := c.watchHealth(ctx)
+	defer stop()
+	defer func() {
+		if err != nil && ctx.Err() == nil && watched.Err() != nil {
+			err = fmt.Errorf("the relay is silent and may still retire the account, so repeat the export: %w", context.Cause(watched))
+		}
+	}()
 	r.query = url.Values{"to": {move.To}, "redirect": {strconv.FormatBool(move.Redirect)}}
 	if move.Force {
 		r.query.Set("force", "true")
 	}
-	body, err := c.sendRequest(ctx, r)
+	body, err := c.sendRequest(watched, r)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
 	// A proxy can end a truncated response without an error, so only the end frame proves completeness.
 	buffered := bufio.NewWriter(output) // retains a write error, which takes precedence
-	copied := io.TeeReader(body, buffered)
+	copied := io.TeeReader(progressReader{body, resetWatchdog}, buffered)
 	if err = exportframe.ReadMagic(copied); err == nil {
 		err = exportframe.SkipFrames(copied)
 	}
