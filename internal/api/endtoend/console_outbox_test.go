@@ -37,8 +37,32 @@ func TestConsoleKeepsTheOrderAfterALongOutage(t *testing.T) {
 	c.expectBodies("carol", "not delayed")
 	c.expectBodies("bob")
 	page.submitForm("#open-conversation", "bob")
-	page.clickButton(".outgoing", "Retry")
+	page.clickButton(".outgoing", "Send again")
 	c.expectBodies("bob", "first", "second", "third")
+}
+
+func TestConsoleReadsEventsBeforeItSendsAnExpiredMessageAgain(t *testing.T) {
+	c := startCluster(t, 3)
+	page := c.openConsole()
+	page.submitForm("#open-conversation", "bob")
+	page.typeKeys("first\n")
+	page.waitForText(".outgoing:has(.delivered)", "first")
+	page.evaluateExpression(`window.droppedPath = "/accounts/"; %s`, dropResponsesExpression)
+	page.waitForText("#readiness", "reconnecting")
+	page.typeKeys("once\n")
+	c.expectBodies("bob", "first", "once")
+	page.evaluateExpression(advanceClockExpression)
+	page.waitForText(".outgoing:has(.failed)", "may get it twice")
+	page.evaluateExpression(`{
+		window.postCount = 0;
+		const originalFetch = fetch;
+		window.fetch = (url, options) => { postCount += url.endsWith("/messages"); return originalFetch(url, options); };
+	}`)
+	page.clickButton(".outgoing", "Send again")
+	page.waitForText(".outgoing:has(.pending)", "retrying")
+	page.evaluateExpression(`droppedPath = "none"`)
+	page.waitForExpression(messageCountExpression + ` === 2 && document.querySelectorAll(".delivered").length === 2`)
+	page.expectValue("postCount", 0.0)
 }
 
 func TestConsoleShowsAMessageOnceAfterALostResponse(t *testing.T) {

@@ -11,6 +11,7 @@ import { Bubble, Thread } from "./thread.js";
 const maxShownMessages = 300;
 const maxCatchUpReads = 5;
 const dataLossText = "The operator restarted this relay without its newest data. Recent messages may be missing.";
+const resendWarningText = "If you send it again, the recipient may get it twice.";
 const truncationText = "Only the oldest and the newest messages are loaded. Read and acknowledge the oldest to load more.";
 
 function getText(content) {
@@ -282,13 +283,15 @@ export class Conversations {
   #renderEntry(entry) {
     const bubble = this.#getBubble(entry, entry.message, true, () => ({
       Retry: () => runAction(() => this.#outbox.retryEntry(entry)),
+      "Send again": () => runAction(() => this.#outbox.resendEntry(entry)),
       Edit: () => runAction(() => {
         this.#outbox.withdrawEntry(entry);
         this.#composer.restoreText(entry.message.body);
       }),
       "Send now": () => runAction(() => this.#outbox.skipPredecessor(entry)),
     }));
-    if (entry.state === "unsent") return bubble.update({ className: "failed", status: entry.mayBeSent ? "failed, may have been sent" : "failed, not sent", reason: entry.error, labels: ["Retry", "Edit"] });
+    if (entry.state === "unsent" && entry.mayBeSent) return bubble.update({ className: "failed", status: "failed, may have been sent", reason: `${entry.error} ${resendWarningText}`, labels: ["Send again", "Edit"] });
+    if (entry.state === "unsent") return bubble.update({ className: "failed", status: "failed, not sent", reason: entry.error, labels: ["Retry", "Edit"] });
     if (entry.error) return bubble.update({ className: "pending", status: "retrying", reason: entry.error, labels: entry.mayBeSent ? ["Retry"] : ["Retry", "Edit"] });
     const predecessor = this.#outbox.findPredecessor(entry), isSkippable = predecessor?.state === "saved";
     if (predecessor?.error || isSkippable) return bubble.update({ className: "pending", status: "waiting for an earlier message", labels: isSkippable ? ["Edit", "Send now"] : ["Edit"] });

@@ -1,10 +1,11 @@
 // Messages that the user has sent and the relay has not confirmed.
 
-import { isTemporary } from "./api.js";
+import { isTemporary, sleep } from "./api.js";
 import { isAccountID } from "./peers.js";
 import { StoredValue } from "./storage.js";
 
 const retryTimeoutMillis = 4 * 60 * 1000; // less than the time for which a relay remembers an idempotency key
+const eventsTimeoutMillis = 15000;
 const retryDelayMillis = 1000;
 const maxRetryDelayMillis = 10000; // the cause of a refusal can end before its retry_after_ms
 
@@ -57,11 +58,19 @@ export class Outbox {
     this.#postEntries(id);
   }
 
+  // The relay may forget the key of an entry with mayBeSent after expiresAt, so only resendEntry extends that.
   retryEntry(entry) {
-    Object.assign(entry, { state: "sending", error: "", expiresAt: Date.now() + retryTimeoutMillis });
+    if (!entry.mayBeSent) entry.expiresAt = Date.now() + retryTimeoutMillis;
+    Object.assign(entry, { state: "sending", error: "" });
     this.#saveEntries(entry);
     this.#interruptDelays.get(entry.message.to)?.();
     this.#postEntries(entry.message.to);
+  }
+
+  // Adds a copy if the relay has saved entry, has forgotten its key, and no longer has its sent event.
+  resendEntry(entry) {
+    Object.assign(entry, { isResent: true, expiresAt: Date.now() + retryTimeoutMillis });
+    this.retryEntry(entry);
   }
 
   withdrawEntry(entry) {
@@ -142,7 +151,7 @@ export class Outbox {
       return this.#saveEntries(entry);
     }
     const recipient = entry.message.to;
-    const lookupError = await this.#resolveRecipient(entry);
+    const lookupError = await this.#resolveRecipient(entry) ?? (entry.isResent ? await this.#readSentEvents() : null);
     if (this.#findFirst(recipient) !== entry || entry.id) return undefined;
     if (lookupError) return this.#recordError(entry, lookupError);
     this.#postedEntries.add(entry);
@@ -154,6 +163,12 @@ export class Outbox {
     const message = this.#mailbox.findMessage("sent", saved.id);
     if (message) message.deadline ??= saved.deadline;
     return undefined;
+  }
+
+  // Returns null once handleSentEvent has had every sent event that exists now, or else the error.
+  #readSentEvents() {
+    const timeout = sleep(eventsTimeoutMillis).then(() => new Error("The relay's newest events have not been loaded yet."));
+    return Promise.race([this.#account.waitForNewestEvents().then(() => null, (cause) => cause), timeout]);
   }
 
   // Returns the error of the lookup, if any. An ID needs one too if an earlier entry may have that account's handle.
