@@ -56,3 +56,19 @@ func TestCurrentKeyDependsOnNoRelayClockOrRowOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestZonelessSubmittedIsReadAsUTCWithAWarning(t *testing.T) {
+	for zone, expectsWarning := range map[string]bool{"": true, "+00": false} {
+		rows := formatRow("2027-10-31 02:10:00"+zone, 1) + formatRow("2027-10-31 02:40:00"+zone, 3)
+		var log strings.Builder
+		options := input{follows: "a,b\n", enrolments: "account,enrolment,submitted\n" + rows}.writeFiles(t)
+		options.Log = &log
+		snapshot, err := Import(t.Context(), options)
+		if err != nil || findAccount(t, snapshot, "a").PublicKey != deriveKey(3).Public() {
+			t.Errorf("zone %q: key 3 is not current; error %v", zone, err)
+		}
+		if strings.Contains(log.String(), "without a zone") != expectsWarning {
+			t.Errorf("zone %q: got log %q, expected a warning: %t", zone, log.String(), expectsWarning)
+		}
+	}
+}
