@@ -283,14 +283,14 @@ export class Conversations {
   #renderEntry(entry) {
     const bubble = this.#getBubble(entry, entry.message, true, () => ({
       Retry: () => runAction(() => this.#outbox.retryEntry(entry)),
-      "Send again": () => runAction(() => this.#outbox.resendEntry(entry)),
       Edit: () => runAction(() => {
         this.#outbox.withdrawEntry(entry);
         this.#composer.restoreText(entry.message.body);
       }),
+      "Send again": () => runAction(() => this.#outbox.resendEntry(entry)),
       "Send now": () => runAction(() => this.#outbox.skipPredecessor(entry)),
     }));
-    if (entry.state === "unsent" && entry.mayBeSent) return bubble.update({ className: "failed", status: "failed, may have been sent", reason: `${entry.error} ${resendWarningText}`, labels: ["Send again", "Edit"] });
+    if (entry.state === "unsent" && entry.mayBeSent) return bubble.update({ className: "failed", status: "failed, may have been sent", reason: `${entry.error} ${resendWarningText}`, labels: ["Edit", "Send again"] });
     if (entry.state === "unsent") return bubble.update({ className: "failed", status: "failed, not sent", reason: entry.error, labels: ["Retry", "Edit"] });
     if (entry.error) return bubble.update({ className: "pending", status: "retrying", reason: entry.error, labels: entry.mayBeSent ? ["Retry"] : ["Retry", "Edit"] });
     const predecessor = this.#outbox.findPredecessor(entry), isSkippable = predecessor?.state === "saved";
