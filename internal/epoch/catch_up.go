@@ -31,6 +31,9 @@ func (m *Manager) updateCaughtUp(now clock.Instant) {
 		if r.isCalendarSuspect() && (r.manifest.Number <= m.survey.activeNumber || m.awaitsSurvey(now, r)) {
 			return true
 		}
+		if r.activatesAt <= now && r.manifest.Number == m.survey.activeNumber {
+			return true
+		}
 		timeout := reloadTimeout
 		if r.mayHaveBeenActive && r.failureCount == 0 { // its snapshot was in the cache
 			timeout = max(timeout, m.config.Limits.MessageLifetime.Duration)
@@ -52,11 +55,16 @@ func (m *Manager) followActivation(now clock.Instant) {
 	}
 }
 
-// verifyActivation updates the survey when a peer has activated an epoch that is not due here.
+// hasLeftLaterEpoch reports whether the relay had activated a later epoch than the active one before its start.
+func (m *Manager) hasLeftLaterEpoch() bool {
+	return slices.ContainsFunc(m.records, func(r *record) bool { return r.wasActivatedAhead && r.manifest.Number > m.active.manifest.Number })
+}
+
+// verifyActivation updates the survey when a peer has activated an epoch that is not due or not held here.
 // Idle gossip would take several intervals to show whether most peers have.
 func (m *Manager) verifyActivation(now clock.Instant, peer link.Peer, number uint64, isRequest bool) {
 	r := m.findRecord(number)
-	if r == nil || r.activatesAt <= now {
+	if r == nil || r.activatesAt <= now && r.stage == stageHeld {
 		return
 	}
 	if isRequest {

@@ -126,7 +126,7 @@ func (m *Manager) isForeignEpoch(entry inventoryEntry) bool {
 // MayBeOutdated reports whether most peers use a later epoch than the active one, or the relay has not caught up
 // since its start. It takes constant time.
 func (m *Manager) MayBeOutdated() bool {
-	return !m.hasCaughtUp || !m.hasReachedPeers() || m.active.manifest.Number < m.survey.activeNumber
+	return !m.hasCaughtUp || !m.hasReachedPeers() || m.active.manifest.Number < m.survey.activeNumber || m.hasLeftLaterEpoch()
 }
 
 // hasReachedPeers reports whether a peer has answered, and most use no later epoch than the active one.

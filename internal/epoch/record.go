@@ -42,7 +42,7 @@ type record struct {
 	// the retention of earlier epochs start. Both are clock.Never before that.
 	adoptedHereAt, adoptedByPeersAt clock.Instant
 	hasRequestedSurvey              bool // because it is due and not active
-	hasSurveyedActivation           bool // because a peer activated it before it was due here
+	hasSurveyedActivation           bool // because a peer activated it before it was due and held here
 	isCalendarSlow                  bool // it arrived over maxPublisherSkew before IssuedAt
 	isAdoptionSaved                 bool
 	mayHaveBeenActive               bool // the saved state says so, or it was due at the start and that state has no adoptions
@@ -51,6 +51,7 @@ type record struct {
 
 	// These serve IsHandleCurrent, here and on peers.
 	receivedAt, heldByHalfAt clock.Instant
+	claimedPublishedAt       clock.Instant                // publishedAt by the sender or the saved state alone
 	renames                  map[graph.Hash][]graph.Index // the result of a ListRenamedFunc for each earlier snapshot
 	reports                  renameReports
 
@@ -83,6 +84,7 @@ func newRecord(now clock.Instant, wall time.Time, manifest *SignedManifest, clai
 		publishedAt: now.Add(-age), expiresAt: clock.Never, adoptedHereAt: clock.Never, adoptedByPeersAt: clock.Never,
 		receivedAt: now, renames: map[graph.Hash][]graph.Index{}, isCalendarSlow: manifest.IssuedAt.Sub(wall) > maxPublisherSkew,
 	}
+	r.claimedPublishedAt = now.Add(-max(0, min(claimedAge, maxTimeDifference)))
 	byCalendar := now.Add(max(-maxTimeDifference, min(manifest.ActivatesAt.Sub(wall), maxTimeDifference)))
 	byLeadTime := r.publishedAt.Add(manifest.ActivatesAt.Sub(manifest.IssuedAt))
 	r.dueAt = max(r.publishedAt, min(byLeadTime, byCalendar.Add(maxClockSkew)))
@@ -93,6 +95,12 @@ func newRecord(now clock.Instant, wall time.Time, manifest *SignedManifest, clai
 // isCalendarSuspect reports whether the manifest or the saved state is evidence that activatesAt may be late.
 func (r *record) isCalendarSuspect() bool {
 	return r.isCalendarSlow || r.wasActivatedAhead
+}
+
+// getClaimedDueTime returns when the lead time ends by the claimed age. It precedes activatesAt only if the
+// calendar clock has limited that age, as after a restart with a clock that is behind the publisher's.
+func (r *record) getClaimedDueTime() clock.Instant {
+	return r.claimedPublishedAt.Add(r.manifest.ActivatesAt.Sub(r.manifest.IssuedAt))
 }
 
 // getAdoptionTime returns when the epoch was adopted, or clock.Never. An epoch that requires an

@@ -59,6 +59,9 @@ func (m *Manager) mayBeAdopted(now clock.Instant, r *record) bool {
 	if r.manifest.Number <= m.survey.adoptedNumber {
 		return false
 	}
+	if r.manifest.Number == m.survey.activeNumber { // an earlier epoch may have been skipped
+		return true
+	}
 	if r.activatesAt > now { // either this calendar clock is slow or theirs are fast
 		return m.mayBeActiveAhead(now, r)
 	}
@@ -70,9 +73,11 @@ func (m *Manager) mayBeAdopted(now clock.Instant, r *record) bool {
 		m.survey.hasAdopterSince(r.manifest.Number, now.Add(-lag))
 }
 
-// mayBeActiveAhead reports whether half of the peers have activated r, or hold it and have clocks by which it is due.
+// mayBeActiveAhead reports whether this relay before its start or half of the peers have activated r, or half
+// hold it and it is due by their clocks or by its claimed age.
 func (m *Manager) mayBeActiveAhead(now clock.Instant, r *record) bool {
-	return r.manifest.Number <= m.survey.halfActiveNumber || m.survey.isHeldByHalf(r.manifest.Number) && m.isDueOnlyOnPeers(now, r)
+	return r.wasActivatedAhead || r.manifest.Number == m.survey.halfActiveNumber ||
+		m.survey.isHeldByHalf(r.manifest.Number) && (r.getClaimedDueTime() <= now || m.isDueOnlyOnPeers(now, r))
 }
 
 // isDueOnlyOnPeers reports whether the peers' clocks are ahead, and have reached r's activation before this relay has.
@@ -110,7 +115,7 @@ func (m *Manager) needsComparison(now clock.Instant, r *record) bool {
 		return false
 	}
 	_, isCompared := r.renames[m.active.manifest.Snapshot]
-	return !isCompared && (m.mayBeActiveAhead(now, r) || m.isDue(now, r.activatesAt.Add(-comparisonLead)))
+	return !isCompared && (m.mayBeAdopted(now, r) || m.isDue(now, min(r.activatesAt, r.getClaimedDueTime()).Add(-comparisonLead)))
 }
 
 // startComparison has the handles of the active epoch compared with those of each late one.

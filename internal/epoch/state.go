@@ -18,11 +18,11 @@ const stateVersion = 3
 //	crc32:u32 version:u8 savedAt:u64 activeNumber:varint (agedManifest adoptionAge:varint)*
 func (m *Manager) encodeState(now clock.Instant) []byte {
 	state := appendTime(append(make([]byte, crc32.Size), stateVersion), m.config.Wall(now))
-	state = binary.AppendUvarint(state, m.findLastActiveNumber())
+	state = binary.AppendUvarint(state, m.findLastActiveNumber(now))
 	for _, known := range m.listMissingManifests(now, inventory{}) {
 		var age adoptionAge
 		if r := m.findRecord(known.manifest.Number); r != nil {
-			age = newAdoptionAge(now, r.getAdoptionTime())
+			age, known.age = newAdoptionAge(now, r.getAdoptionTime()), now.Sub(r.claimedPublishedAt)
 			known.hasSnapshot = known.hasSnapshot || m.mayBeOnlyChoice(r)
 		}
 		state = binary.AppendUvarint(known.appendEncoding(state), uint64(age))
@@ -31,11 +31,11 @@ func (m *Manager) encodeState(now clock.Instant) []byte {
 	return state
 }
 
-// findLastActiveNumber returns the number of the active epoch or, until the relay has caught up, of a later one
-// from before the start. It returns 0 if there is neither.
-func (m *Manager) findLastActiveNumber() uint64 {
+// findLastActiveNumber returns the number of the active epoch or of a later one from before the start, until
+// the relay has caught up and that epoch is due. It returns 0 if there is neither.
+func (m *Manager) findLastActiveNumber(now clock.Instant) uint64 {
 	for _, r := range slices.Backward(m.records) {
-		if r == m.active || r.mayHaveBeenActive && !m.hasCaughtUp {
+		if r == m.active || r.mayHaveBeenActive && (!m.hasCaughtUp || r.activatesAt > now) {
 			return r.manifest.Number
 		}
 	}
