@@ -187,16 +187,22 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A Follower of many accounts never subscribed on a slow uplink](bug-subscriptions-exceed-request-timeout.md)
 - [A Follower that had returned only checkpoints ended with `cursor_expired`](bug-delivered-checkpoint-expires-follower.md)
 - [A Go Follower gave no checkpoints for an account that it polled](bug-polled-account-gets-no-checkpoints.md)
+- [A Sender behind a proxy never sent again after a long outage](bug-sender-never-recovers-behind-proxy.md)
 - [A Sender behind nginx saved nothing on a slow uplink](bug-sender-batch-times-out-on-slow-uplink.md)
 - [A Sender no longer fell back to batches](bug-sender-never-falls-back-to-batches.md)
+- [A `submitted` time without a zone can bring back a replaced key (open)](bug-zoneless-submitted-revives-replaced-key.md)
+- [A backup without a membership skipped the search for shards](bug-upgrade-early-backup-skips-shard-search.md)
+- [A blocked message failed as superseded](bug-unblock-reports-superseded.md)
 - [A cancel returned the state `pending`](bug-cancel-returns-pending.md)
 - [A cancelled message's status said that the relay still retries](bug-cancelled-message-shows-retry-until.md)
 - [A cancelled move gave a false "no"](bug-cancelled-move-gives-false-no.md)
+- [A change of one field dropped a late tail's other field](bug-partial-change-drops-late-suspension.md)
 - [A client read `settled: no` after its retry's 202, and the message then arrived](bug-settled-no-after-retry.md)
 - [A client's own failure notice hid the automatic retry](bug-unreachable-notice-hides-automatic-retry.md)
 - [A client's own notice of a retry looked final, and named no recipient](bug-unreachable-notice-of-retry-hides-automatic-retry.md)
 - [A clock step across a restart moved the deadline](bug-clock-step-delays-notice.md)
 - [A clock that was corrected after a restart ended automatic retries](bug-corrected-clock-ends-auto-retry.md)
+- [A clock that was over 68 years fast delayed the notice after a move](bug-clamped-clock-offset-delays-notice-after-move.md)
 - [A closed standard error killed the relay](bug-closed-log-pipe-kills-relay.md)
 - [A co-signer without its ledger signed an epoch twice](bug-cosigner-ignores-missing-ledger.md)
 - [A compacted late tail lacked an unblocking](bug-compacted-tail-lacks-unblocking.md)
@@ -204,6 +210,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A confirmed key was on one disk only](bug-created-account-lost-with-disk.md)
 - [A correct relay that kept crashing was banned](bug-crashing-relay-is-banned.md)
 - [A corrected reference clock delayed the notice after a reboot](bug-corrected-reference-delays-notice.md)
+- [A correction of all clocks between export and import moved the deadline](bug-common-step-back-in-transit-delays-notice.md)
 - [A crash keeps unsent automatic retries bound to a lost key](bug-crash-keeps-unsent-messages-bound.md)
 - [A crash lost an epoch that had been published](bug-published-epoch-lost-in-crash.md)
 - [A cut-off gateway with two clients was never replaced](bug-shared-cut-off-gateway-is-never-replaced.md)
@@ -223,9 +230,12 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A filter of long incoming datagrams ended a working TCP fallback](bug-one-way-filter-ends-tcp-fallback.md)
 - [A filtered stream left up to 63 events unacknowledged](bug-filtered-stream-holds-stranger-quota.md)
 - [A finished import was accepted again](bug-finished-import-accepted-again.md)
+- [A first loss's tail added a token that the second loss's tail bars](bug-second-tail-keeps-barred-token.md)
+- [A follow between the users Source and Target stopped the import](bug-follow-between-header-names-stops-import.md)
 - [A forced redirect gave a false "no" in three more ways](bug-forced-redirect-gives-false-no.md)
 - [A former home served an account that had moved](bug-data-loss-revives-moved-account.md)
 - [A former home that holds the key stops the real home](bug-former-home-stops-real-home.md)
+- [A former primary's tail revived a revoked token if the failover was unknown](bug-unknown-failover-revives-revoked-token.md)
 - [A full keys disk gave 500, and left an import's data in the log](bug-full-keys-disk-answers-500.md)
 - [A gateway that could not forward was never replaced](bug-cut-off-gateway-is-never-replaced.md)
 - [A handle in the form of an ID defeated a redirect's check](bug-id-shaped-handle-defeats-redirect-check.md)
@@ -234,14 +244,17 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A home that had not imported an export barred its cancellation](bug-recreated-account-bars-cancellation.md)
 - [A home that ran unseen into later epochs caused a false "no"](bug-hidden-home-of-later-epoch-gives-false-no.md)
 - [A lagging late tail's deletion destroyed the account that followed it](bug-lagging-deletion-destroys-recreated-account.md)
+- [A lagging late tail's deletion dropped a token from after the loss](bug-lagging-deletion-drops-later-token.md)
 - [A lagging replica's late tail ended the merge of an import's settings](bug-shorter-late-tail-ends-import-merge.md)
 - [A lagging replica's late tail repeated an acknowledged message](bug-lagging-tail-repeats-acknowledged-message.md)
 - [A lagging replica's late tail revived a revoked token](bug-lagging-tail-revives-revoked-token.md)
 - [A late key handover stranded restarted relays](bug-late-handover-strands-restarted-relay.md)
 - [A late peer confirmed an epoch that a restarted relay had left](bug-late-peer-confirms-old-epoch.md)
 - [A late relay answered an invalid token with 503](bug-late-relay-answers-invalid-token-with-503.md)
+- [A late relay gave 404 for an account that its peers served](bug-late-relay-answers-new-id-with-404.md)
 - [A late relay resolved a passed handle just after its peers' activation](bug-late-relay-resolves-handle-just-after-activation.md)
 - [A late relay took a handle for its former account](bug-late-relay-resolves-passed-handle.md)
+- [A late relay with a fast clock ignored its peers' activations](bug-late-fast-clock-resolves-passed-handle.md)
 - [A late relay without the snapshot refused every send to a handle](bug-late-relay-refuses-unchanged-handles.md)
 - [A late tail added a token whose revocation had got 404](bug-late-tail-adds-token-after-refused-revocation.md)
 - [A late tail deleted the messages that an imported account had received since the loss](bug-late-tail-deletes-messages-of-imported-account.md)
@@ -260,12 +273,15 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A late tail with a recreation deleted the messages that were delivered between two losses](bug-late-recreation-drops-messages-between-losses.md)
 - [A late tail with a recreation deletes tokens that were created since the loss](bug-late-recreation-drops-later-token.md)
 - [A late tail with a recreation hid the messages that were delivered since the loss](bug-late-recreation-hides-delivered-messages.md)
+- [A later header became a follow](bug-later-header-becomes-follow.md)
 - [A line that named an ID overtook a refused line that named the handle](bug-handle-and-id-reorder-on-stream.md)
 - [A long poll hid an export or a revocation](bug-long-poll-hides-export.md)
 - [A long poll of over 60 s got 504 behind nginx](bug-long-wait-fails-behind-nginx.md)
 - [A long poll's `Hypermesh-Time` was 45 s old](bug-long-poll-skews-relay-time.md)
+- [A loss that took no record withheld older tokens from every later tail](bug-loss-without-tail-withholds-tokens.md)
 - [A lost data directory left a token that no client held](bug-lost-disk-leaves-unissued-token.md)
 - [A lost handover could not be published again](bug-archived-handover-cannot-be-published.md)
+- [A lost snapshot and one fast peer made a relay refuse every handle](bug-lost-epoch-and-fast-peer-refuse-all-handles.md)
 - [A message in a dropped epoch blocked its pair](bug-dropped-epoch-blocks-later-messages.md)
 - [A message that was read was settled as `no`, and seen twice](bug-unsaved-send-repeated-after-pair-drop.md)
 - [A message waited for minutes after its recipient was back](bug-backlog-waits-after-lost-hint.md)
@@ -278,6 +294,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A new account refused an earlier version's automatic retries](bug-upgrade-old-sender-auto-retry-refused.md)
 - [A new base got 5 minutes instead of 30](bug-new-base-gets-short-lead-time.md)
 - [A new relay was ready while it could not replace its first replica](bug-new-relay-depends-on-first-replica.md)
+- [A new shard counted as a restore, so a kill left an unissued token](bug-new-shard-keeps-unissued-token.md)
 - [A new shard of an IPv6-only relay found no peer while the bootstrap relay was down](bug-new-shard-of-ipv6-only-relay-finds-no-peer.md)
 - [A new shard of the only bootstrap relay never got a peer](bug-new-shard-of-bootstrap-finds-no-peer.md)
 - [A new shard without a replica blocked account commands](bug-new-shard-without-replica-blocks-accounts.md)
@@ -325,11 +342,16 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A repeated key is seen twice after both accounts were created again](bug-repeated-key-repeats-after-two-recreations.md)
 - [A repeated key was seen twice after its sender was created again](bug-recreated-account-sees-duplicate.md)
 - [A repeated key was seen twice after its sender's data loss](bug-sender-data-loss-repeats-key.md)
+- [A repeated send said "not sent" of a delivered message](bug-rerun-says-delivered-message-was-not-sent.md)
 - [A repetition that added `auto_retry` was silently ignored](bug-repetition-ignores-auto-retry.md)
 - [A rerun of send reported a failed message as pending](bug-send-reports-failed-message-as-pending.md)
 - [A restart activated an epoch that no peer held](bug-restart-activates-unspread-epoch.md)
 - [A restart between a data loss and the second import repeated keys](bug-restart-before-reimport-repeats-key.md)
 - [A restart discarded the measurement of the preceding reboot](bug-restart-forgets-measured-reboot.md)
+- [A restart dropped the tokens of a tail that was waiting for an answer](bug-restart-before-last-answer-drops-tokens.md)
+- [A restart during a late tail's wait repeated an acknowledged message](bug-restart-during-late-wait-repeats-message.md)
+- [A restart during a restore forgot the search for shards](bug-upgrade-restart-forgets-shard-search.md)
+- [A restart during the lead time, with a clock behind the publisher's, resolved a passed handle](bug-restart-in-lead-time-resolves-passed-handle.md)
 - [A restart forgot which key an automatic retry was first sent to](bug-restart-forgets-rebound-key.md)
 - [A restart invalidated a ticket before its expiry](bug-restart-invalidates-ticket.md)
 - [A restart kept unsent automatic retries bound to a lost key](bug-restart-keeps-unsent-messages-bound.md)
@@ -339,11 +361,20 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A restart refilled `messages_per_hour`](bug-restart-refills-send-limit.md)
 - [A restart refunded the retries of `messages_per_hour`](bug-restart-refunds-retries.md)
 - [A restart revived expired failures](bug-restart-revives-expired-failure.md)
+- [A restart with a slightly slow clock resolved handles in an epoch that the relay had left](bug-upgrade-restart-returns-to-left-epoch.md)
 - [A restart with a slow clock just after an activation uses the earlier epoch](bug-slow-clock-restart-before-adoption-uses-old-epoch.md)
 - [A restart with one answering peer ended automatic retries](bug-restart-with-one-peer-ends-auto-retry.md)
+- [A restart without the active epoch's snapshot returned to the earlier epoch](bug-right-clock-restart-returns-to-left-epoch.md)
+- [A restarted sender got `blocked` for a message that had arrived](bug-restarted-sender-gets-false-blocked.md)
 - [A restore at a new address lost a shard](bug-restore-on-new-address-loses-shard.md)
+- [A restore from an early backup waited for a search that it did not need](bug-early-backup-behind-port-firewall-is-never-ready.md)
+- [A restore of an earlier release's relay at a new address lost a shard](bug-upgrade-restore-on-new-address-loses-shard.md)
+- [A restore with memory revoked a token that a client held](bug-restored-memory-revokes-issued-token.md)
 - [A restored acknowledgement covered messages that arrived after the loss](bug-late-acknowledgement-covers-later-messages.md)
+- [A restored process that was stopped before it reached a peer revoked an issued token](bug-stopped-restored-memory-revokes-issued-token.md)
 - [A restored relay created a shard again, empty](bug-restore-recreates-shard-empty.md)
+- [A restored relay's first membership hid the lost run's last failover](bug-unknown-failover-drops-later-token.md)
+- [A resumed stream reordered a pair that was named by handle and by ID](bug-resumed-stream-reorders-handle-and-id.md)
 - [A retry at a superseded home was dropped silently](bug-superseded-home-drops-retry.md)
 - [A retry was seen twice after its recipient was created again](bug-retry-repeats-in-recreated-account.md)
 - [A returning peer invalidated the measurement of a reboot](bug-returning-peer-voids-measured-reboot.md)
@@ -355,8 +386,12 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A rolled-back witness counted as one that was never told](bug-rolled-back-witness-skips-discovery.md)
 - [A row with a quotation mark passed the check for ambiguous comments](bug-multiline-row-passes-comment-check.md)
 - [A running relay never fell back to TCP](bug-udp-blocked-later-isolates-relay.md)
+- [A running relay with a slow clock resolved a passed handle](bug-slow-clock-resolves-passed-handle.md)
 - [A second `failed` event woke no device](bug-committed-second-failure-gives-no-wake-up.md)
 - [A second handover admitted an abandoned one](bug-second-handover-admits-late-handover.md)
+- [A second header was still imported as data](bug-later-header-swaps-ids-or-columns.md)
+- [A second header with other names was imported as data](bug-later-header-with-other-names-swaps-ids.md)
+- [A second loss's tail revived a token that the first loss's tail revokes](bug-second-tail-revives-revoked-token.md)
 - [A second process with one key missed the first one's failover](bug-later-run-misses-failover.md)
 - [A second replica with a stalled disk was never replaced](bug-stalled-second-replica-is-never-replaced.md)
 - [A send arrived although it was never saved](bug-unsaved-send-arrives.md)
@@ -368,6 +403,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A shard was created again after a data loss](bug-late-registry-entry-ignored.md)
 - [A short outage while loading made the console show delivered messages as failed](bug-console-fails-delivered-messages-while-loading.md)
 - [A silent stream delayed a Follower's failure notice](bug-silent-stream-delays-follower-notice.md)
+- [A slightly slow clock without its `manifests` file stays in the earlier epoch](bug-slightly-slow-clock-without-manifests-uses-old-epoch.md)
 - [A stalled disk stopped the whole relay](bug-stalled-disk-hides-notice.md)
 - [A stalled log reader hung the relay](bug-stalled-log-reader-hangs-relay.md)
 - [A start after a power loss waited 20 s for an intact witness](bug-unannounced-witness-delays-start.md)
@@ -384,11 +420,14 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A superseded home's pending sends got no notice](bug-superseded-home-gives-no-notice.md)
 - [A superseded home's revocations were dropped](bug-discard-drops-superseded-revocation.md)
 - [A table's ruler was imported as an account](bug-table-ruler-becomes-account.md)
+- [A user's row stopped the import as a second header](bug-user-row-looks-like-second-header.md)
 - [A virtual machine restored with its memory served old reads](bug-restored-memory-serves-old-reads.md)
 - [Accepting the loss of a witness also gave up a live primary](bug-accepted-witness-loss-skips-live-primary.md)
 - [Acknowledgements exhaust a full primary's room](bug-acks-exhaust-full-primary.md)
 - [After a change of endpoint, several shards of one relay were witnesses](bug-moved-relay-is-named-twice.md)
+- [After a data loss, a start waited for ever for its own save](bug-unsaved-answer-blocks-start.md)
 - [After a data loss, a status said "no" of a delivered message](bug-data-loss-keeps-no-of-retried-message.md)
+- [After a data loss, an old entry of `accounts.db` kept an aborted import](bug-data-loss-keeps-aborted-import.md)
 - [After a failed rebalance, `delete` and `retire` acted on the wrong shard](bug-delete-during-failed-rebalance-keeps-account.md)
 - [After a long partition, recent sends stay `unknown` for good](bug-long-partition-leaves-sends-forgotten.md)
 - [After a lost recreation, a cancellation failed an earlier message](bug-cancellation-replaces-unified-lineage.md)
@@ -398,6 +437,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [After a restart, a message with an expired key was delivered to no mailbox](bug-restart-drops-message-of-expired-key.md)
 - [After a restart, a periodically reused key was dropped every time](bug-periodic-key-is-dropped-indefinitely.md)
 - [After a restart, an old home gave notices before it had asked the new one](bug-restart-skips-probe-of-new-home.md)
+- [After a restart, right clocks followed one fast clock into an epoch](bug-restart-follows-one-fast-clock.md)
 - [After a restore, retire omitted rebalanced accounts](bug-retire-after-restore-omits-account.md)
 - [After a start, expired epochs took every slot](bug-restart-pins-expired-epochs.md)
 - [After an abandoned rebalance, a restore took an account offline](bug-restore-revives-abandoned-rebalance.md)
@@ -408,6 +448,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [After its gateway's kill, a relay without UDP kept a rewritten port](bug-new-gateway-keeps-rewritten-port.md)
 - [After two losses, the later tail hides the earlier one's settings](bug-later-tail-hides-settings-of-earlier-tail.md)
 - [All `data_loss` events had one ID](bug-data-loss-events-share-one-id.md)
+- [Among peers of an earlier version, a slow clock resolved a passed handle](bug-upgrade-slow-clock-resolves-passed-handle.md)
 - [An IPv6-only relay behind a filter of long datagrams never got a tunnel](bug-ipv6-only-relay-behind-size-filter.md)
 - [An IPv6-only relay that restarted while its bootstrap relay was down found no peer](bug-ipv6-only-restart-depends-on-bootstrap.md)
 - [An IPv6-only relay without UDP was isolated once its bootstrap relay stopped](bug-ipv6-only-tcp-relay-depends-on-bootstrap.md)
@@ -420,6 +461,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [An account whose recreation was lost could not send to its recent correspondents](bug-lost-recreation-fails-sends.md)
 - [An account's second copy was served once the first had moved](bug-second-copy-is-served-after-move.md)
 - [An acknowledged notice delayed the next wake-up](bug-acknowledged-notice-delays-wake-up.md)
+- [An acknowledgement during a rebalance ended a live subscription](bug-ack-during-rebalance-reports-live-subscription-ended.md)
 - [An answered hello ended a working TCP fallback](bug-hello-ends-working-tcp-fallback.md)
 - [An automatic retry from before the upgrade was seen twice](bug-upgrade-auto-retry-repeats.md)
 - [An automatic retry was seen twice after its recipient was created again](bug-auto-retry-repeats-in-recreated-account.md)
@@ -430,12 +472,18 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [An earlier release with a short `retention` gets a false `delivered`](bug-short-retention-gives-false-delivered.md)
 - [An earlier version's cancellation file purged the account](bug-upgrade-cancellation-file-purges-account.md)
 - [An early checkpoint ended a released Follower](bug-checkpoint-expires-released-follower.md)
+- [An echo bot that was killed between two messages with the same ID skipped the second](bug-killed-echobot-skips-message-of-reused-key.md)
+- [An echo bot that was late answered one of two messages with the same ID](bug-late-echobot-skips-message-of-reused-key.md)
+- [An empty disk counted as an answer for a lost run](bug-empty-answer-revives-revoked-token.md)
 - [An erased or damaged cache stopped publishing](bug-erased-cache-stops-publishing.md)
 - [An event stream labelled two accounts' messages with one handle](bug-resubscribed-handle-gets-former-holders-messages.md)
+- [An expired key failed as `forgotten` long after the upgrade](bug-idle-pair-forgets-key-long-after-upgrade.md)
 - [An expired key was delivered to no mailbox if its sender's retention was the shorter](bug-shorter-retention-drops-expired-key.md)
 - [An export during a restore lacked a rotated key](bug-export-during-restore-lacks-key.md)
 - [An export that was repeated after a crash kept unsent automatic retries bound](bug-repeated-export-keeps-messages-bound.md)
 - [An exported account's converted expiry was not recorded](bug-transit-restart-after-reboot-trusts-calendar.md)
+- [An id in scientific notation became another account](bug-rounded-id-changes-account.md)
+- [An id with an unsigned exponent became another account](bug-unsigned-exponent-changes-account.md)
 - [An idle Follower ended with `cursor_expired`](bug-initial-cursor-expires-follower.md)
 - [An idle owner kept a replica that knew of its stalled disk](bug-idle-stalled-replica-blocks-start.md)
 - [An import adopted another lineage's key](bug-former-home-key-gives-false-no.md)
@@ -447,9 +495,11 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [An old log was served without `data_loss`](bug-old-log-served-without-data-loss.md)
 - [An operator's revocation was dropped behind an uncommitted setting](bug-revocation-waits-for-uncommitted-setting.md)
 - [An outcome's `deadline` did not tell which send it was about](bug-outcome-names-other-deadline.md)
+- [An owner cannot redirect a whole export whose destination does not answer](bug-owner-cannot-redirect-mistyped-export.md)
 - [An unenrolled account was not found by its handle after a restore](bug-restored-account-lacks-handle.md)
 - [An unknown outcome waited behind an automatic retry for an unlisted account](bug-unknown-waits-behind-unlisted-auto-retry.md)
 - [An unnamed column corrupted the handles of an accounts file](bug-unnamed-column-corrupts-handles.md)
+- [An unreadable sector in the epoch cache kept a relay down](bug-bad-cache-sector-is-never-repaired.md)
 - [An unreleased earlier build refused every flagged send](bug-earlier-recipient-refuses-flagged-sends.md)
 - [An upgrade on a full disk refused every acknowledgement](bug-upgrade-on-full-disk-refuses-acks.md)
 - [An upgraded recipient repeated a send that an earlier release had forwarded without saving](bug-earlier-release-key-repeats-after-outage.md)
@@ -457,6 +507,8 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Anonymous connections kept relays without UDP from joining](bug-anonymous-connections-block-tcp-fallback.md)
 - [Another home's export was imported as a cancellation](bug-returning-export-imported-as-cancellation.md)
 - [Automatic retries behind a full mailbox ended as forgotten](bug-bound-auto-retries-are-forgotten.md)
+- [Behind Caddy, a chunked send stream confirmed lines that were never sent](bug-chunked-stream-behind-caddy-confirms-lost-lines.md)
+- [Behind a half-duplex proxy without forwarding headers, a send stream confirms lost lines](bug-chunked-stream-behind-headerless-proxy-confirms-lost-lines.md)
 - [Behind nginx, a console on a slow downlink never loaded its mailbox](bug-console-page-times-out-behind-nginx.md)
 - [Busy links stalled after a change of gateway](bug-new-gateway-stalls-busy-links.md)
 - [Cancelled messages throttled a backlog](bug-cancelled-messages-throttle-backlog.md)
@@ -468,15 +520,18 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Commands timed out while a start verified a large log](bug-commands-time-out-behind-log-verification.md)
 - [Commands with `--dir` refused their relay after a certificate's renewal](bug-commands-refuse-renewed-certificate.md)
 - [Compaction stopped commits when the replicas were nearly full](bug-compaction-deadlocks-at-held-limit.md)
+- [Concurrent repetitions of exports got 403 from a healthy destination](bug-concurrent-repeated-exports-are-refused.md)
 - [Deleting a failed import left the account without a home](bug-delete-after-failed-import-bars-export.md)
-- [Delivery once took 17 s after a network-wide outage](bug-network-wide-outage-recovers-late.md)
+- [Delivery could take 17 s after a network-wide outage](bug-network-wide-outage-recovers-late.md)
 - [Failure notices exhausted a full disk's reserve](bug-notices-exhaust-full-disk-reserve.md)
 - [Failure notices filled the storage of other accounts](bug-outcome-events-overrun-storage.md)
 - [False queue reports stalled busy pairs](bug-false-queue-report-stalls-busy-pair.md)
 - [Fault tests and a checker had been eased](bug-eased-fault-tests.md)
+- [Foreign delimiters became part of handles](bug-foreign-delimiters-enter-handles.md)
 - [Four statements for clients contradicted others](bug-client-docs-contradict.md)
 - [Goodput dips at the start of an overload](bug-overload-test-fails.md)
 - [Many reads from a stalled device stopped a shard](bug-many-stalled-reads-stop-relay.md)
+- [Many revocations barred every token of a late tail](bug-many-revocations-drop-late-token.md)
 - [No notice came between export and import](bug-no-notice-between-export-and-import.md)
 - [Notices and settings exhausted a full primary's room](bug-notices-exhaust-full-primary.md)
 - [Notices are late on a relay with almost no CPU time](bug-starved-relay-notice-is-late.md)
@@ -485,18 +540,15 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [On a full disk, three revocations blocked acknowledgements](bug-revocations-exhaust-full-disk-reserve.md)
 - [One account came to exist on two shards](bug-create-after-restore-splits-account.md)
 - [One answer activated an unspread epoch after a restart](bug-first-answer-activates-unspread-epoch.md)
+- [One blank line before a batch still lost lines behind Caddy](bug-keepalive-before-batch-confirms-lost-lines.md)
 - [One dead recipient caused refusals in its sender's other conversations](bug-dead-recipient-refuses-other-conversations.md)
 - [One large message from each of many small accounts filled the log](bug-small-accounts-overrun-storage.md)
+- [One renewal let two wrong clocks replace a majority of right ones](bug-renewal-follows-two-wrong-clocks.md)
 - [One silent push service delayed the wake-ups of every other](bug-silent-push-service-delays-other-accounts.md)
 - [One stalled upload stopped a Follower, or failed all of a Sender's messages](bug-stalled-upload-is-a-permanent-error.md)
 - [One unresolved message blocked a long backlog](bug-unsettled-message-blocks-backlog.md)
 - [One user's revocation or move stopped a Sender for all accounts](bug-revoked-opener-stops-sender.md)
-- [Open: a change of one field drops a late tail's other field](bug-partial-change-drops-late-suspension.md)
-- [Open: a former primary's tail revives a revoked token if the failover is unknown](bug-unknown-failover-revives-revoked-token.md)
-- [Open: a lagging late tail's deletion drops a token from after the loss](bug-lagging-deletion-drops-later-token.md)
 - [Open: a late tail repeats or reorders messages](bug-late-tail-reorders-messages.md)
-- [Open: a second loss's tail revives a token that the first loss's tail revokes](bug-second-tail-revives-revoked-token.md)
-- [Open: many revocations bar every token of a late tail](bug-many-revocations-drop-late-token.md)
 - [Peers took a translated port for one that they could dial](bug-translated-port-is-advertised.md)
 - [Queued sends got 401 during `rebalance`](bug-rebalance-answers-401.md)
 - [Reading a backlog from a stalled device stopped the relay](bug-stalled-read-of-backlog-stops-relay.md)
@@ -507,10 +559,12 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Relays without accounts never carried a message](bug-one-blocked-pair-is-not-routed-around.md)
 - [Replicas did not find a relay at a new address](bug-replicas-miss-relay-at-new-address.md)
 - [Restarts gave the notices' room to acknowledgements](bug-restarts-exhaust-full-disk-reserve.md)
+- [Revoking a token of a lost account does not keep it from returning](bug-lost-accounts-revoked-token-returns.md)
 - [Shards of an earlier release behind a gateway counted as several relays](bug-earlier-release-shards-count-as-several-relays.md)
 - [Six simulator seeds failed](bug-failing-simulator-seeds.md)
 - [Slow backlogs, and relays that wait for departed peers](bug-slow-backlogs-and-starts.md)
 - [Small replicas barred an import for good](bug-small-replicas-bar-import.md)
+- [Stale samples of the peers' clocks delayed the notice after a move](bug-stale-clock-samples-delay-notice-after-move.md)
 - [Steady traffic and slow commits suppressed wake-ups](bug-slow-commits-starve-wake-ups.md)
 - [The Event of a SocketEvent had no Deadline](bug-socket-event-lacks-deadline.md)
 - [The Follower gave no notice for a retry on a released relay](bug-upgrade-client-misses-retry-notice.md)
@@ -522,6 +576,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [The Go Follower replaced a cursor with an older one](bug-follower-keeps-older-cursor.md)
 - [The Go Follower silently stopped acknowledging](bug-follower-drops-acks.md)
 - [The Go Sender reordered a pair that was named by handle and by ID](bug-sender-reorders-handle-and-id.md)
+- [The Go client could retry a send after a long suspend](bug-send-timeout-ignores-suspend.md)
 - [The Go client ignored a lifted rate limit](bug-sender-ignores-lifted-rate-limit.md)
 - [The JSON of inbox omitted an empty body](bug-inbox-json-omits-empty-body.md)
 - [The SIGHUP test hung under nohup](bug-hangup-test-hangs.md)
@@ -540,12 +595,17 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [The console showed a failed message as delivered if its key was reused during a status request](bug-console-mislabels-key-reused-during-request.md)
 - [The console showed a pending message as failed, or one message twice](bug-console-shows-pending-as-failed.md)
 - [The console showed two messages with one ID as one](bug-console-merges-messages-of-reused-key.md)
+- [The console stopped receiving after a proxy's 404](bug-console-ends-at-proxy-404.md)
 - [The console waited for a long poll for each retried message](bug-console-waits-per-retried-message.md)
+- [The console's Retry added a copy after the key had expired](bug-console-retry-repeats-after-key-expiry.md)
 - [The console's notice hid an automatic retry if no status had arrived](bug-console-hides-automatic-retry-without-status.md)
 - [The console's reply reached the next holder of a handle](bug-console-reply-reaches-other-account.md)
+- [The correction of a mistyped ID in `retire` took an account that had moved](bug-retire-redirect-takes-departed-account.md)
 - [The echo bot acknowledged messages without a reply after its rename](bug-echobot-drops-messages-after-rename.md)
 - [The echo bot replied twice after a long absence](bug-echobot-repeats-reply-after-retention.md)
 - [The echo bot skipped a new message with a reused key](bug-echobot-skips-message-of-reused-key.md)
+- [The first answer ended the catch-up of a relay with a slow clock](bug-first-answer-keeps-slow-clock-in-old-epoch.md)
+- [The former handle of a moved account got no `moved_to`](bug-former-handle-gets-no-moved-to.md)
 - [The handle `/` got 404 in every path](bug-slash-handle-gets-404.md)
 - [The importer skipped a row whose extra first column starts with `#`](bug-extra-first-column-drops-rows.md)
 - [The largest value of a limit refused sends](bug-maximal-limits-overflow.md)
@@ -556,6 +616,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [The repetition of a delivered send was refused after a rename](bug-repeated-key-refused-after-rename.md)
 - [The report of a disk stall's start or end could be lost](bug-refused-frame-loses-end-of-stall.md)
 - [The retry of an earlier version's message was seen twice](bug-upgrade-retry-repeats-in-recreated-account.md)
+- [The search for shards misses one whose replicas and witnesses are down](bug-silent-peers-hide-shard.md)
 - [The test of a saturated machine was eased](bug-saturation-test-was-eased.md)
 - [The unstarted original of a copied keys directory served an empty log](bug-unstarted-original-serves-empty-log.md)
 - [Two fault tests timed out with -full](bug-full-fault-tests-time-out.md)
@@ -566,6 +627,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Two quotation marks in an unquoted TSV hid the rows between them](bug-unquoted-tsv-swallows-rows.md)
 - [Two shards of one relay became both replicas](bug-two-shards-become-both-replicas.md)
 - [Two submissions in one second stopped publishing](bug-tied-enrolments-stop-publishing.md)
+- [Under a former handle, `notices_for` asked for a poll that never returned the notice](bug-former-handle-poll-never-gets-notice.md)
 - [Unknown outcomes were dropped without an event](bug-settlement-misses-returned-relay.md)
 - [Unspread epochs kept a restarted relay from activating any](bug-unspread-epochs-block-restart.md)
 - [What hostile peers and publishers can still do](bug-hostile-peers-and-clients.md)
@@ -573,6 +635,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [With two relays left, every reboot waited for the third](bug-reboot-waits-for-retired-third-relay.md)
 - [Without a consensus of peers, a clock that went back delayed the notice](bug-clock-step-across-reboot-delays-notice.md)
 - [Without free inodes, sends were admitted again every second](bug-exhausted-inodes-admit-sends.md)
+- [`Follow` on a renamed `Account` failed with 403](bug-follow-uses-former-handle.md)
 - [`accept-data-loss` with a wrong clock lowered the generation](bug-wrong-clock-lowers-generation.md)
 - [`account create` trimmed a listed handle](bug-create-trims-listed-handle.md)
 - [`account delete` dropped pending sends](bug-delete-drops-pending-sends.md)
@@ -582,9 +645,11 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [`epoch publish` said that a handover cannot activate, and it did](bug-handover-reported-as-unable-to-activate.md)
 - [`failed` followed `delivered`](bug-failed-follows-delivered.md)
 - [`inbox --ack` deleted a binary message that it had not printed](bug-inbox-ack-deletes-unshown-binary-message.md)
+- [`leave` never ended on a silent relay](bug-leave-never-ends-on-silent-relay.md)
 - [`leave` reported a truncated download as complete](bug-leave-reports-truncated-export-as-complete.md)
 - [`moved_to` named the relay of an earlier lineage](bug-moved-to-names-earlier-lineage.md)
 - [`rebalance` lost push wake-ups](bug-rebalance-loses-wake-up.md)
+- [`retire --redirect --force` replaces an owner's export if it is the only unconfirmed one](bug-retire-force-takes-only-unconfirmed-export.md)
 - [`retire` ignored a mailbox without its key](bug-retire-omits-keyless-account.md)
 - [`retire` overlooked held logs that were not yet verified](bug-retire-overlooks-unverified-held-log.md)
 - [`send --wait` compared the relay's deadline with its own clock](bug-send-wait-uses-local-clock.md)
