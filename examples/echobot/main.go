@@ -33,86 +33,66 @@ func runBot() error {
 		return err
 	}
 	account := relay.Account(os.Getenv("HYPERMESH_ACCOUNT"), os.Getenv("HYPERMESH_TOKEN"))
-	messageCounts, replyCounts, err := countBacklog(ctx, account)
+	replyCounts, err := countEarlierReplies(ctx, account)
 	if err != nil {
 		return err
 	}
 	follower := account.Follow(client.FollowOptions{})
 	defer follower.Close()
-	// A sent event names only an ID. So if messages share one, none is acknowledged before their replies' sent events are read.
-	awaitedCounts := map[string]int{}
 	for {
 		event, err := follower.Next(ctx)
-		isAnswered := event.Type == client.EventMessage && replyCounts[event.ID] > awaitedCounts[event.ID]
-		if err == nil && !isAnswered {
-			isAnswered, err = handleEvent(ctx, account, event)
+		if err == nil && replyCounts[event.ID] == 0 {
+			err = handleEvent(ctx, account, event)
 		}
-		switch {
-		case err != nil:
+		if err != nil {
 			return errors.Join(err, ctx.Err())
-		case isAnswered && messageCounts[event.ID] > 1:
-			awaitedCounts[event.ID]++
-		case event.Type == client.EventSent: // a later message with that ID is a new one
-			decrementCount(replyCounts, event.ReplyTo)
-			decrementCount(awaitedCounts, event.ReplyTo)
-		case event.Type == client.EventDataLoss: // the awaited events may be lost
-			clear(awaitedCounts)
 		}
-		if len(awaitedCounts) == 0 {
-			// After a crash before this line, the event is read again and the reply's sent event or key deduplicates it.
-			follower.Acknowledge(event)
+		if event.Type == client.EventSent && replyCounts[event.ReplyTo] > 0 { // a later message with that ID is a new one
+			replyCounts[event.ReplyTo]--
 		}
+		// After a crash before this line, the event is read again and the reply's sent event or key deduplicates it.
+		follower.Acknowledge(event)
 	}
 }
 
-func decrementCount(counts map[string]int, id string) {
-	if counts[id]--; counts[id] <= 0 {
-		delete(counts, id)
-	}
-}
-
-// countBacklog counts the unacknowledged messages and an earlier run's replies by message ID, since a reply's key expires after an hour.
+// countEarlierReplies counts an earlier run's replies by message ID, since a reply's key expires after an hour.
 // A reply's sent event follows its message, so it stays unacknowledged for at least as long.
-func countBacklog(ctx context.Context, account *client.Account) (messageCounts, replyCounts map[string]int, err error) {
-	messageCounts, replyCounts = map[string]int{}, map[string]int{}
-	for query := (client.EventQuery{Types: []client.EventType{client.EventMessage, client.EventSent}}); ctx.Err() == nil; {
+func countEarlierReplies(ctx context.Context, account *client.Account) (map[string]int, error) {
+	replyCounts := map[string]int{}
+	for query := (client.EventQuery{Types: []client.EventType{client.EventSent}}); ctx.Err() == nil; {
 		page, err := account.ReadEvents(ctx, query)
 		if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.IsTemporary() {
-			return nil, nil, err
+			return nil, err
 		} else if err != nil {
-			log.Printf("reading the backlog failed; retrying: %v", err)
+			log.Printf("reading the earlier replies failed; retrying: %v", err)
 			time.Sleep(time.Second)
 			continue
 		}
 		for _, event := range page.Events {
-			if event.Type == client.EventSent {
-				replyCounts[event.ReplyTo]++
-			} else {
-				messageCounts[event.ID]++
-			}
+			replyCounts[event.ReplyTo]++
 		}
 		if len(page.Events) == 0 {
 			break
 		}
 		query.After = page.Cursor
 	}
-	return messageCounts, replyCounts, ctx.Err()
+	return replyCounts, ctx.Err()
 }
 
-func handleEvent(ctx context.Context, account *client.Account, event client.Event) (isAnswered bool, err error) {
+func handleEvent(ctx context.Context, account *client.Account, event client.Event) error {
 	if event.Type == client.EventFailed {
 		log.Printf("reply %s to %q failed: %s", event.ID, event.To, event.Reason)
 	}
 	if event.Type != client.EventMessage || event.ReplyTo != "" { // two bots must not answer each other
-		return false, nil
+		return nil
 	}
-	_, err = account.Send(ctx, client.Message{
+	_, err := account.Send(ctx, client.Message{
 		To: event.FromID, Body: event.Body, BinaryBody: event.BinaryBody, ContentType: event.ContentType,
 		ReplyTo: event.ID, IdempotencyKey: fmt.Sprint("echo-", event.ID, "-", event.SentAt.UnixMicro()), // an expired key's ID recurs
 	})
 	if refusal, ok := errors.AsType[*client.Error](err); ok && slices.Contains(messageRefusals, refusal.Code) {
 		log.Printf("reply to %q was refused: %v", event.From, refusal)
-		return false, nil
+		return nil
 	}
-	return err == nil, err
+	return err
 }

@@ -85,6 +85,8 @@ func (m *importer) readSubmissions(ctx context.Context) ([]submission, error) {
 		}
 		if ordinal, found := m.ordinals[current.handle]; found {
 			current.ordinal = ordinal
+		} else if err := checkEnrolmentHeader(row); err != nil {
+			return err
 		}
 		if row.hasColumn(submittedColumn) {
 			var isZoneless bool

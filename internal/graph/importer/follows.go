@@ -33,8 +33,8 @@ func (m *importer) readFollows(ctx context.Context) error {
 	}
 	listedCount, listedPlaceholders := len(m.ordinals), m.listPlaceholderHandles()
 	var header headerCheck
-	shiftedHeader := shiftedHeaderCheck{schema: schema}
-	strayHeader := strayHeaderCheck{schema: schema, checkedCount: listedCount, columns: map[int32]int{}}
+	shiftedHeader := shiftedHeaderCheck{schema: schema, ordinaryValues: map[positionedValue]bool{}}
+	strayHeader := strayHeaderCheck{schema: schema, listedCount: listedCount, columns: map[int32]int{}}
 	batches, finished := make(chan handleBatch, 1), make(chan struct{})
 	go func() {
 		defer close(finished)

@@ -37,10 +37,11 @@ type schema struct {
 // layout describes how one file stores a schema.
 type layout struct {
 	separator     byte
-	positions     []int  // the field index of each column
-	fieldCount    int    // of the header or, without one, of every row
-	header        []byte // nil if the file has none
-	mayHideHeader bool   // the first data row could be a header with unknown names
+	positions     []int    // the field index of each column
+	fieldCount    int      // of the header or, without one, of every row
+	header        []byte   // nil if the file has none
+	names         [][]byte // the header's fields
+	mayHideHeader bool     // the first data row could be a header with unknown names
 	padding       headerPadding
 	firstDataLine int
 	warnings      []string
@@ -118,7 +119,7 @@ func (s schema) parseHeader(titles []line, header line, separator byte) (layout,
 	names := trySplit(header.text, separator)
 	result := layout{
 		separator: separator, positions: s.locateColumns(names), fieldCount: len(names),
-		header: header.text, firstDataLine: header.number + 1, padding: detectPadding(header, separator),
+		header: header.text, names: names, firstDataLine: header.number + 1, padding: detectPadding(header, separator),
 	}
 	for position, name := range names {
 		if column := s.findColumn(name); column == absent {
