@@ -60,7 +60,7 @@ export class Outbox {
 
   // The relay may forget the key of an entry with mayBeSent after expiresAt, so only resendEntry extends that.
   retryEntry(entry) {
-    if (!entry.mayBeSent) entry.expiresAt = Date.now() + retryTimeoutMillis;
+    if (!entry.mayBeSent && !this.#postedEntries.has(entry)) entry.expiresAt = Date.now() + retryTimeoutMillis;
     Object.assign(entry, { state: "sending", error: "" });
     this.#saveEntries(entry);
     this.#interruptDelays.get(entry.message.to)?.();
