@@ -38,7 +38,7 @@ func EnsureKey(directory config.Directory) (*identity.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return key, errors.Join(replica.InitializeKeysDirectory(string(directory)), avoidShardSearch(directory))
+	return key, errors.Join(replica.InitializeKeysDirectory(string(directory)), avoidShardSearch(directory, key))
 }
 
 // isKeyRecent reports whether a first start may assume that no copy of directory has run. A copy leaves no trace in the original.

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"time"
@@ -22,10 +23,9 @@ import (
 // dial only the old address. So a relay that is restored from such a backup asks its peers for each further shard.
 
 const (
-	// shardSearchFile is in the keys directory from a key's generation, or the first start after an upgrade, until the registry is complete.
+	// shardSearchFile is in the keys directory from the first start after an upgrade until the registry is complete.
 	shardSearchFile = "shard-search.pending"
-	// Its content is one of these for searchIfFetched and searchAvoided. Any other means searchAlways.
-	avoidedText   = "never\n"
+	// Its content is this for searchIfFetched, and that of formatAvoidedText for searchNever. Any other means searchAlways.
 	ifFetchedText = "if-fetched\n"
 
 	// A probe lasts at least minProbeDuration, in which the recovered shards link to their neighbours. After
@@ -39,23 +39,27 @@ type shardSearchCondition uint8
 
 const (
 	searchNever      shardSearchCondition = iota
-	searchAvoided                         // this version has generated the key, so every log of the relay has a registry
 	searchIfFetched                       // the keys directory has no membership: it is an earlier version's, from before its first replica
 	searchIfRestored                      // the first start after an upgrade
 	searchAlways                          // an unfinished start may have erased the evidence of a restore
 )
 
-// avoidShardSearch follows the generation of a key. Its file lasts until the first recovery, so an early backup has it.
-func avoidShardSearch(directory config.Directory) error {
-	return atomicfile.WriteBytes(directory.Resolve(shardSearchFile), []byte(avoidedText), 0o600)
+// formatAvoidedText names the key, because an earlier release's backup that is unpacked over the directory keeps the file.
+func formatAvoidedText(key *identity.PrivateKey) string {
+	return fmt.Sprintln("never for", key.Public())
+}
+
+// avoidShardSearch records for good that this version has generated key, so every log of the relay has a registry.
+func avoidShardSearch(directory config.Directory, key *identity.PrivateKey) error {
+	return atomicfile.WriteBytes(directory.Resolve(shardSearchFile), []byte(formatAvoidedText(key)), 0o600)
 }
 
 // prepareShardSearch precedes the first shard's start, which adds the version marks. They are as old as the registry.
 func (r *Relay) prepareShardSearch() error {
 	if text, err := os.ReadFile(r.directory.Resolve(shardSearchFile)); !errors.Is(err, fs.ErrNotExist) {
 		switch string(text) {
-		case avoidedText:
-			r.shardSearch = searchAvoided
+		case formatAvoidedText(r.key):
+			r.shardSearch = searchNever
 		case ifFetchedText:
 			r.shardSearch = searchIfFetched
 		default:
@@ -91,8 +95,6 @@ func (r *Relay) completeShardRegistry(ctx context.Context) {
 	switch r.shardSearch {
 	case searchNever:
 		return
-	case searchAvoided:
-		isSearchDue = false
 	case searchIfFetched:
 		if r.primary.query(func(n *node.Node) { isSearchDue = n.Replicator.HasFetchedLog() }); isSearchDue {
 			r.recordPendingSearch("")
