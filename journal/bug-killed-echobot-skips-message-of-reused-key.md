@@ -1,10 +1,8 @@
-# An echo bot that was killed between two messages with the same ID skipped the second
+# Open: an echo bot that is killed between two messages with the same ID skips the second
 
-- **Found by** a developer, as the limit of [an earlier fix](bug-late-echobot-skips-message-of-reused-key.md).
+- **Found by** a developer, as the limit of [an earlier fix](bug-late-echobot-skips-message-of-reused-key.md). An independent test of the first attempt showed it for messages that arrive after the bot's start.
 - **Symptom.** After the restart, three messages had two replies, and all were acknowledged.
-- **Cause.** A `sent` event names only the ID. The first message was acknowledged, so its reply counted for the second.
-- **Fix.** Each earlier reply counts for one message. If the backlog at a start has an ID twice, the bot acknowledges neither message until it has read their replies' `sent` events.
-- **Cost.** A start reads the backlog's messages twice. After a repeated ID, the rest of the backlog is acknowledged only once it is answered, so its replies must fit in the account's share.
-- **Rejected.** Holding every message until its `sent` event passed the test too, but gives every backlog that cost.
-- **Limit.** By reading, the second message is still at risk if it arrives after the start, while the first awaits its reply.
-- **Test.** `scenarios/killed-echobot-skips-message-of-reused-key`.
+- **Cause.** A `sent` event names only the ID. The first message was acknowledged, so its reply counts for the second.
+- **Attempts.** Holding every acknowledgement until the reply's `sent` event passed, and so did holding them only after a repeated ID in the backlog. Both [can stop the bot for good](bug-repeated-id-stalls-echobot-with-backlog.md), so they were undone.
+- **Cost.** None, as nothing changed.
+- **Test.** `scenarios/killed-echobot-skips-message-of-reused-key` and `scenarios/paused-echobot-skips-message-of-reused-key`, expected failures.
