@@ -27,6 +27,7 @@ Merging is then idempotent, so a kill needs no more than a repetition.
 | A watermark for each generation | It applies each record once, but in the order of arrival. |
 | The position of the record itself as its version | Compaction after a first loss would make an old value later than that loss's tail. It serves only for records of earlier programs. |
 | Trusting a copy whose own membership names it as the primary | So does that of a primary that was replaced while it was off. |
+| Keeping a merged spool for the next start | Its preview mixes with a later loss's tail, which [lost data](bug-restart-before-last-answer-drops-tokens.md). |
 | Tokens from a tail that ends with an export | The next home may have revoked them. |
 
 ## What stays conservative
@@ -36,7 +37,7 @@ These lose settings instead of guessing, and never add a token:
 - Tokens whose last primary never returns, or that precede the suffix that it held.
 - After a restore of the keys, the tokens of a run with a named relay that never answers, or [not reliably](bug-empty-answer-revives-revoked-token.md).
 - The tokens of a run while [a later lost run](bug-second-tail-keeps-barred-token.md) lacks an answer.
-- Waiting tokens, if the relay restarts after [the spool's retention](bug-restart-before-last-answer-drops-tokens.md).
+- Tokens that wait for an answer or another tail, if [the relay restarts](bug-restart-before-last-answer-drops-tokens.md) after their merge.
 - Tokens that outlasted [an earlier loss](bug-second-tail-revives-revoked-token.md) whose tail is missing.
 - After two losses, a tail without a record of the account's home, if this log has since learnt that home from the keys directory or the other tail.
 - The first tail's tokens, if compaction trimmed it and a second loss went further back.

@@ -35,3 +35,19 @@ def issue_token(account):
 
 def get_token_status(account, token):
     return account.relay.send_request("GET", account.path + "/events", token)[0]
+
+
+def merge_tail(home, replicas):
+    """Starts replicas, and waits until home has merged what it has fetched from each of them."""
+    offset = len(home.read_log(100000))
+    relay_ids = [relay.start().get_status()["relay_id"] for relay in replicas]
+    list_fetches = lambda: [line for line in home.read_log(100000)[offset:].splitlines() if "had lost" in line]
+    require(wait_until(lambda: all(relay_id[:8] in str(list_fetches()) for relay_id in relay_ids), 90), f"a tail was not fetched: {list_fetches()}")
+    require(wait_until(lambda: "had lost" not in home.read_log(100000).rpartition("merged the late records")[2], 60), "a tail was not merged")
+
+
+def back_up_stopped_data(home):
+    home.stop()
+    back_up_data(home)
+    home.start()
+    require(wait_until(lambda: home.is_ready() and sum(replica["state"] == "caught_up" for replica in list_replicas(home)) >= 2, 90), "home lacks 2 replicas")

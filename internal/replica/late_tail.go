@@ -15,9 +15,6 @@ const (
 	spoolName = "log-late"
 	// completeTailTimeout is how long a copy that may be lagging waits for the primary's. It exceeds a replica's dial interval.
 	completeTailTimeout = 20 * time.Second
-	// A merged spool is kept for a restart while a lost run lacks an answer, up to these bounds on the process's time and its size.
-	maxSpoolRetention     = 7 * 24 * time.Hour
-	maxRetainedSpoolBytes = 256 << 20
 )
 
 // A control entry of the spool is the header of a marker, with a copy's ID as its term and one of these as its salt.
@@ -25,7 +22,6 @@ const (
 	controlSelectCopy   uint32 = iota // the following records are from that copy
 	controlCompleteCopy               // see Config.CompleteLateCopy; the entry's position is start
 	controlWholeCopy                  // has no copy's ID in its header, which a wholeCopy and its copySource follow
-	controlMerged                     // the effects of all earlier entries are committed
 )
 
 // reopenedSpoolTerm is the key in spool.deadlines of the copies that an earlier process has spooled.
@@ -52,7 +48,6 @@ type spool struct {
 	previewed  store.Position // the first record that Config.PreviewLateRecord has not received
 	next       store.Position // the first record that Config.HandleLateRecord has not received
 	handledEnd store.Position // the end of the relay's own log after the last such call
-	mergedEnd  store.Position // follows the last controlMerged
 
 	appendedCopyID, previewedCopyID uint64                 // of the last record appended and previewed
 	primaries                       map[term]namedPrimary  // see notePrimary; may be nil
@@ -61,7 +56,6 @@ type spool struct {
 	answerCollector
 	wholeCopies map[copySource]wholeCopy // that are not marked as complete; nil until the first drain
 	finished    []finishedCopy           // that Config.FinishLateCopy has yet to receive
-	retainUntil clock.Instant            // see maxSpoolRetention; zero unless the spool has a wholeCopy
 }
 
 // ensureDeadlines has the copies of an earlier process wait anew, because no deadline is stored.
@@ -120,8 +114,8 @@ func (o *owner) collectLateTail(now clock.Instant, r *remote) bool {
 		return false
 	}
 	o.noteSpooledCopy(r)
-	// Unless commits are waiting for it, the replica keeps the tail until the spool is merged.
-	return o.spool.End() == o.spool.mergedEnd || !o.hasRemote(isResponsive)
+	// Unless commits are waiting for it, the replica keeps the tail until the spool is empty.
+	return o.spool.End() == 0 || !o.hasRemote(isResponsive)
 }
 
 // recordDataLoss has the accounts told of a loss that no operator has accepted.
@@ -192,7 +186,7 @@ func (s *spool) previewWholeCopy(now clock.Instant, start store.Position, body [
 	whole, source := wholeCopy{reader.Uint64(), start}, copySource{successor: term(reader.Uint64())}
 	reader.Fill(source.relay[:])
 	s.wholeCopies[source] = whole
-	s.queryAt, s.queryInterval, s.retainUntil = now, 0, now.Add(maxSpoolRetention)
+	s.queryAt, s.queryInterval = now, 0
 }
 
 // completeLastCopy takes the previewed copy of run's last primary. The spool does not store that decision, because
@@ -225,8 +219,6 @@ func (o *owner) drainSpool(now clock.Instant) {
 			s.previewedCopyID = uint64(header.term)
 		case header.isMarker() && header.salt == controlWholeCopy:
 			s.previewWholeCopy(now, origin, body)
-		case header.isMarker() && header.salt == controlMerged:
-			s.next, s.mergedEnd = s.previewed, s.previewed
 		case header.isMarker():
 			o.completeCopy(wholeCopy{uint64(header.term), origin})
 		case o.SetLateOrigin != nil:
@@ -267,26 +259,10 @@ func (o *owner) drainSpool(now clock.Instant) {
 	switch {
 	case s.End() == 0 && len(s.finished) == 0:
 	case s.next == s.End() && len(s.finished) == 0 && o.committed >= s.handledEnd:
-		o.releaseSpool(now)
-	default:
-		o.scheduleReview(now.Add(spoolPollInterval))
-	}
-}
-
-// releaseSpool empties a merged spool, unless the next process may need its preview to add the tokens of a copy.
-func (o *owner) releaseSpool(now clock.Instant) {
-	s := &o.spool
-	isNewlyMerged := s.mergedEnd < s.End()
-	if isNewlyMerged {
-		o.Logger.Info("merged the late records into the log")
-	}
-	switch {
-	case !o.lacksAnswerSince(0) && len(o.listWaitingRuns()) == 0 || s.End() > maxRetainedSpoolBytes || o.pollTimer(now, s.retainUntil):
 		s.Reset(0)
-		s.previewed, s.next, s.mergedEnd, s.appendedCopyID, s.retainUntil = 0, 0, 0, 0, 0
-	case isNewlyMerged:
-		s.appendControlEntry(controlMerged, 0, 0)
-		s.ScheduleSync(now)
+		s.previewed, s.next, s.appendedCopyID = 0, 0, 0
+		o.Logger.Info("merged the late records into the log")
+	default:
 		o.scheduleReview(now.Add(spoolPollInterval))
 	}
 }
