@@ -39,6 +39,8 @@ func (l *ringLog) DataLossGeneration() uint64 { return 0 }
 func (l *ringLog) GetCapacity() int64         { return 1 << 40 }
 func (l *ringLog) HasRoom() bool              { return l.end-l.start < ringSize*9/10 }
 
+func (l *ringLog) CountLossesAfter(uint64) int { return 0 }
+
 func (l *ringLog) Trim(_ clock.Instant, before store.Position) { l.start = before }
 
 func (l *ringLog) Append(_ clock.Instant, data []byte, _ bool) store.Position {

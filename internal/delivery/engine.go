@@ -49,6 +49,8 @@ type Log interface {
 	// DataLossGeneration is the latest generation in which a loss of committed records was accepted
 	// or discovered, or 0.
 	DataLossGeneration() uint64
+	// CountLossesAfter returns the number of known losses whose next start has a higher generation than generation.
+	CountLossesAfter(generation uint64) int
 	// HasRoom reports whether new messages may be appended. Append works regardless.
 	HasRoom() bool
 	// GetCopyRoom returns how many bytes may be appended in order to trim the records that precede before.

@@ -27,10 +27,17 @@ type fakeLog struct {
 	flushAt                        clock.Instant
 }
 
-func (l *fakeLog) Start() store.Position      { return l.start }
-func (l *fakeLog) End() store.Position        { return l.end }
-func (l *fakeLog) Committed() store.Position  { return l.committed }
-func (l *fakeLog) Generation() uint64         { return l.generation }
+func (l *fakeLog) Start() store.Position     { return l.start }
+func (l *fakeLog) End() store.Position       { return l.end }
+func (l *fakeLog) Committed() store.Position { return l.committed }
+func (l *fakeLog) Generation() uint64        { return l.generation }
+func (l *fakeLog) CountLossesAfter(generation uint64) int {
+	if l.dataLossGeneration > generation {
+		return 1
+	}
+	return 0
+}
+
 func (l *fakeLog) DataLossGeneration() uint64 { return l.dataLossGeneration }
 func (l *fakeLog) HasRoom() bool              { return !l.isFull && int64(l.end-l.start) < l.GetCapacity() }
 func (l *fakeLog) GetCapacity() int64         { return cmp.Or(l.capacity, 1<<40) }

@@ -22,7 +22,7 @@ func (l *lossHandler) applySummary(now clock.Instant, owner *account, late *late
 	}
 	late.isApplied = true
 	home, keyCount, tokenCount := owner.home, len(owner.keys), len(owner.initialTokens)
-	isLatest := late.hasHome && !l.hosting.hasChangedSinceLoss(owner) && owner.precedes(&late.home)
+	isLatest := late.hasHome && !l.hosting.hasChangedSinceLoss(owner) && !owner.hasChangedAfter(late.homeCopy) && owner.precedes(&late.home)
 	switch phase := late.home.Phase; {
 	case !late.hasHome || phase == record.PhaseImporting:
 	case isLatest && (phase == record.PhaseDiscarded || owner.home.Lineage != late.home.Lineage) && owner.hasLaterLineage(&late.home):
@@ -49,6 +49,11 @@ func (l *lossHandler) applySummary(now clock.Instant, owner *account, late *late
 	if owner.home != home || len(owner.keys) != keyCount || len(owner.initialTokens) != tokenCount {
 		l.hosting.outdated = append(l.hosting.outdated, owner.id)
 	}
+}
+
+// hasChangedAfter reports whether a command has changed the account's keys or home since the loss of source, which need not be the latest.
+func (a *account) hasChangedAfter(source *lateCopy) bool {
+	return a.getState().moveState.ChangedGeneration > uint64(source.end.Incarnation)
 }
 
 // precedes reports whether late is a later state than the account's. Of two unrelated lineages, the one here is the later.
@@ -103,7 +108,8 @@ func (a *account) findLossStamp(late *lateHome) protocol.Sequence {
 }
 
 // repeatDiscard ends an account that the backup has revived. Messages that it has confirmed since are not deleted with it,
-// nor are its later settings while a longer copy may create it again.
+// nor are its later settings while a longer copy may create it again. After a further loss, which may have taken a command
+// that overrules the deletion, the account is only superseded.
 func (l *lossHandler) repeatDiscard(now clock.Instant, owner *account, late *lateSummary) {
 	l.mover.SupersedeAccount(now, owner.id, late.movedTo)
 	if owner.home.Phase == record.PhaseSuperseded {
@@ -112,9 +118,10 @@ func (l *lossHandler) repeatDiscard(now clock.Instant, owner *account, late *lat
 		if late.movedTo == 0 && (len(exclusive) > 0 || err != nil) || late.movedTo != 0 && l.hosting.strandRecordsAfter(now, owner, handOverExclusive, lossStamp) != nil {
 			return
 		}
-		if late.movedTo == 0 && !late.endsWithDeletion() {
+		mayLackCommand := l.hosting.log.CountLossesAfter(uint64(late.homeCopy.end.Incarnation)) > 1
+		if late.movedTo == 0 && (mayLackCommand || !late.endsWithDeletion()) {
 			l.revokeEndedLineage(now, owner, late.homeCopy)
-			if owner.hasLaterSettings(late.homeCopy) {
+			if mayLackCommand || owner.hasLaterSettings(late.homeCopy) {
 				return
 			}
 		}

@@ -54,7 +54,7 @@ func (l *lossHandler) mergeSettings(now clock.Instant, owner *account, late *lat
 func (a *account) isDescribedBy(source *lateCopy) bool {
 	moveState := &a.getState().moveState
 	switch home := source.home; {
-	case !moveState.Barriers.Command.Less(source.start) || moveState.ChangedGeneration > uint64(source.end.Incarnation):
+	case !moveState.Barriers.Command.Less(source.start) || a.hasChangedAfter(source):
 		return false
 	case home == nil:
 		return moveState.Barriers.Home.Less(source.start)
