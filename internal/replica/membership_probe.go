@@ -32,8 +32,9 @@ func (p *MembershipProbe) HasAnswered(relay identity.RelayID) bool { return p.an
 // GetSealedMembership returns the latest authentic membership in any reply, or nil.
 func (p *MembershipProbe) GetSealedMembership() []byte { return p.sealed }
 
-// HandlePeerUp implements link.Handler.
+// HandlePeerUp implements link.Handler. The hello keeps the peer from naming the probe as its witness.
 func (p *MembershipProbe) HandlePeerUp(now clock.Instant, peer link.Peer) {
+	p.links.Send(now, peer, helloFrame{isFull: true}.appendTo(beginFrame(nil, kindHello, 0)))
 	p.links.Send(now, peer, beginFrame(nil, kindQuery, probeRequestID))
 }
 
