@@ -143,7 +143,7 @@ func (i *tokenIssuer) revokeUnissuedTokens(ctx context.Context) (err error) {
 // wasRolledBack excludes the first recovery of an added shard, which has no directories to trust either, but fetches nothing.
 func (s *shard) wasRolledBack() (wasRolledBack bool) {
 	s.query(func(n *node.Node) {
-		wasRolledBack = n.Replicator.WasRestored() && (s.index == 0 || n.Replicator.HasFetchedLog())
+		wasRolledBack = n.Replicator.WasOutdated() && (s.index == 0 || n.Replicator.HasFetchedLog())
 	})
 	return wasRolledBack
 }
