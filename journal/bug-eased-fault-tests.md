@@ -104,3 +104,6 @@ The independent tests of the fixes read each changed test. `slow-clock-starts-in
 |---|---|
 | `upgrade-short-retention-gives-false-delivered` | It accepts a failure notice, and still fails on a false `delivered`. Its former version, which requires the arrival, is the expected failure `upgrade-restarted-sender-forgets-expired-key`. |
 | `common-reboot-with-clock-step-delays-notice` | The expected failure runs the variant that is still open. `common-reboot-undoes-elapsed-time` has the fixed one. |
+| `TestSamplesOfAbsentPeersDoNotOutvoteARenewal`, which is new | It expects an unknown offset instead of the right one, since [that was a guess](bug-renewal-follows-two-wrong-clocks.md). The notice that it can delay is [an expected failure](bug-departed-peers-delay-notice-after-move.md). |
+| `late-recreation-drops-messages-between-losses`, and the control of `later-tail-hides-settings-of-earlier-tail` | A first tail's token now waits for the second tail, which may revoke it. |
+| `TestConsoleKeepsTheOrderAfterALongOutage` | It presses "Send again", with the same assertions. |
