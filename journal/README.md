@@ -191,6 +191,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A Sender behind nginx saved nothing on a slow uplink](bug-sender-batch-times-out-on-slow-uplink.md)
 - [A Sender no longer fell back to batches](bug-sender-never-falls-back-to-batches.md)
 - [A `submitted` time without a zone can bring back a replaced key (open)](bug-zoneless-submitted-revives-replaced-key.md)
+- [A backup that was unpacked over a new key skipped the search for shards](bug-upgrade-restore-over-new-key-skips-shard-search.md)
 - [A backup without a membership skipped the search for shards](bug-upgrade-early-backup-skips-shard-search.md)
 - [A blocked message failed as superseded](bug-unblock-reports-superseded.md)
 - [A cancel returned the state `pending`](bug-cancel-returns-pending.md)
@@ -231,6 +232,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A filtered stream left up to 63 events unacknowledged](bug-filtered-stream-holds-stranger-quota.md)
 - [A finished import was accepted again](bug-finished-import-accepted-again.md)
 - [A first loss's tail added a token that the second loss's tail bars](bug-second-tail-keeps-barred-token.md)
+- [A first loss's tail deleted an account that the operator had kept](bug-late-first-tail-deletes-account.md)
 - [A follow between the users Source and Target stopped the import](bug-follow-between-header-names-stops-import.md)
 - [A forced redirect gave a false "no" in three more ways](bug-forced-redirect-gives-false-no.md)
 - [A former home served an account that had moved](bug-data-loss-revives-moved-account.md)
@@ -243,6 +245,10 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A handover from a stalled device stopped the relay](bug-stalled-read-of-handover-hides-notice.md)
 - [A home that had not imported an export barred its cancellation](bug-recreated-account-bars-cancellation.md)
 - [A home that ran unseen into later epochs caused a false "no"](bug-hidden-home-of-later-epoch-gives-false-no.md)
+- [A kept spool deleted a served account after a second loss](bug-kept-spool-deletes-account-after-second-loss.md)
+- [A kept spool dropped the late messages of a second loss](bug-kept-spool-drops-late-message-after-move.md)
+- [A kept spool left a revoked token valid at the new home](bug-kept-spool-drops-late-revocation-after-move.md)
+- [A kept spool made a relay that was short of space refuse every send](bug-kept-spool-refuses-sends.md)
 - [A lagging late tail's deletion destroyed the account that followed it](bug-lagging-deletion-destroys-recreated-account.md)
 - [A lagging late tail's deletion dropped a token from after the loss](bug-lagging-deletion-drops-later-token.md)
 - [A lagging replica's late tail ended the merge of an import's settings](bug-shorter-late-tail-ends-import-merge.md)
@@ -339,6 +345,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A relay without a lease refused the reads that would have shown a notice](bug-event-stream-refused-without-lease.md)
 - [A relay without the snapshot resolved a passed handle while its survey lagged](bug-late-relay-without-snapshot-resolves-passed-handle.md)
 - [A rename split the queue of a pair in the Go Sender](bug-rename-splits-sender-queue.md)
+- [A repeated ID before a large backlog stopped the echo bot](bug-repeated-id-stalls-echobot-with-backlog.md)
 - [A repeated key is seen twice after both accounts were created again](bug-repeated-key-repeats-after-two-recreations.md)
 - [A repeated key was seen twice after its sender was created again](bug-recreated-account-sees-duplicate.md)
 - [A repeated key was seen twice after its sender's data loss](bug-sender-data-loss-repeats-key.md)
@@ -347,8 +354,9 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A rerun of send reported a failed message as pending](bug-send-reports-failed-message-as-pending.md)
 - [A restart activated an epoch that no peer held](bug-restart-activates-unspread-epoch.md)
 - [A restart between a data loss and the second import repeated keys](bug-restart-before-reimport-repeats-key.md)
+- [A restart between the tails of two losses drops a token](bug-restart-between-tails-drops-token.md)
 - [A restart discarded the measurement of the preceding reboot](bug-restart-forgets-measured-reboot.md)
-- [A restart dropped the tokens of a tail that was waiting for an answer](bug-restart-before-last-answer-drops-tokens.md)
+- [A restart drops the tokens of a tail that is waiting for an answer](bug-restart-before-last-answer-drops-tokens.md)
 - [A restart during a late tail's wait repeated an acknowledged message](bug-restart-during-late-wait-repeats-message.md)
 - [A restart during a restore forgot the search for shards](bug-upgrade-restart-forgets-shard-search.md)
 - [A restart during the lead time, with a clock behind the publisher's, resolved a passed handle](bug-restart-in-lead-time-resolves-passed-handle.md)
@@ -389,7 +397,9 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A running relay with a slow clock resolved a passed handle](bug-slow-clock-resolves-passed-handle.md)
 - [A second `failed` event woke no device](bug-committed-second-failure-gives-no-wake-up.md)
 - [A second handover admitted an abandoned one](bug-second-handover-admits-late-handover.md)
+- [A second header dropped the enrolments below it](bug-later-header-drops-enrolments.md)
 - [A second header was still imported as data](bug-later-header-swaps-ids-or-columns.md)
+- [A second header with an ignored column gave wrong ids](bug-later-header-with-ignored-column-swaps-ids.md)
 - [A second header with other names was imported as data](bug-later-header-with-other-names-swaps-ids.md)
 - [A second loss's tail revived a token that the first loss's tail revokes](bug-second-tail-revives-revoked-token.md)
 - [A second process with one key missed the first one's failover](bug-later-run-misses-failover.md)
@@ -400,6 +410,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A sender that was created again got `no` for messages that had arrived](bug-recreated-sender-gets-false-no.md)
 - [A sender's backlog kept it from being its recipient's only replica](bug-full-replica-blocks-its-own-backlog.md)
 - [A settlement showed `retry_until` again for a cancelled message](bug-settlement-revives-retry-until.md)
+- [A shard probe was named as a witness, and blocked a start](bug-upgrade-shard-probe-becomes-witness.md)
 - [A shard was created again after a data loss](bug-late-registry-entry-ignored.md)
 - [A short outage while loading made the console show delivered messages as failed](bug-console-fails-delivered-messages-while-loading.md)
 - [A silent stream delayed a Follower's failure notice](bug-silent-stream-delays-follower-notice.md)
@@ -408,6 +419,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A stalled log reader hung the relay](bug-stalled-log-reader-hangs-relay.md)
 - [A start after a power loss waited 20 s for an intact witness](bug-unannounced-witness-delays-start.md)
 - [A start waited for a witness that had seen the whole outage](bug-early-power-loss-needs-operator.md)
+- [A state column and a user named src still stopped the import](bug-follow-state-looks-like-second-header.md)
 - [A status showed a cancellation that a restore then undid](bug-shown-cancellation-is-undone.md)
 - [A step of the peers' clocks during a reboot moved the notice](bug-peer-clock-step-fails-message-early.md)
 - [A stepped clock dropped an epoch that messages still needed](bug-clock-step-drops-retained-epoch.md)
@@ -472,7 +484,6 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [An earlier release with a short `retention` gets a false `delivered`](bug-short-retention-gives-false-delivered.md)
 - [An earlier version's cancellation file purged the account](bug-upgrade-cancellation-file-purges-account.md)
 - [An early checkpoint ended a released Follower](bug-checkpoint-expires-released-follower.md)
-- [An echo bot that was killed between two messages with the same ID skipped the second](bug-killed-echobot-skips-message-of-reused-key.md)
 - [An echo bot that was late answered one of two messages with the same ID](bug-late-echobot-skips-message-of-reused-key.md)
 - [An empty disk counted as an answer for a lost run](bug-empty-answer-revives-revoked-token.md)
 - [An erased or damaged cache stopped publishing](bug-erased-cache-stops-publishing.md)
@@ -543,12 +554,18 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [One blank line before a batch still lost lines behind Caddy](bug-keepalive-before-batch-confirms-lost-lines.md)
 - [One dead recipient caused refusals in its sender's other conversations](bug-dead-recipient-refuses-other-conversations.md)
 - [One large message from each of many small accounts filled the log](bug-small-accounts-overrun-storage.md)
+- [One listed user hid a second header](bug-listed-handle-hides-second-header.md)
 - [One renewal let two wrong clocks replace a majority of right ones](bug-renewal-follows-two-wrong-clocks.md)
 - [One silent push service delayed the wake-ups of every other](bug-silent-push-service-delays-other-accounts.md)
 - [One stalled upload stopped a Follower, or failed all of a Sender's messages](bug-stalled-upload-is-a-permanent-error.md)
 - [One unresolved message blocked a long backlog](bug-unsettled-message-blocks-backlog.md)
 - [One user's revocation or move stopped a Sender for all accounts](bug-revoked-opener-stops-sender.md)
+- [Open: a common step back before the send fails a moved message early](bug-common-step-back-before-send-fails-message-early.md)
 - [Open: a late tail repeats or reorders messages](bug-late-tail-reorders-messages.md)
+- [Open: a manifest from a restarted peer resolves a passed handle](bug-manifest-from-restarted-peer-resolves-passed-handle.md)
+- [Open: an echo bot that is killed between two messages with the same ID skips the second](bug-killed-echobot-skips-message-of-reused-key.md)
+- [Open: samples of departed relays delay the notice after a move](bug-departed-peers-delay-notice-after-move.md)
+- [Open: the new home's restart after a common step back delays the notice](bug-restart-after-common-step-back-delays-notice.md)
 - [Peers took a translated port for one that they could dial](bug-translated-port-is-advertised.md)
 - [Queued sends got 401 during `rebalance`](bug-rebalance-answers-401.md)
 - [Reading a backlog from a stalled device stopped the relay](bug-stalled-read-of-backlog-stops-relay.md)
@@ -559,6 +576,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Relays without accounts never carried a message](bug-one-blocked-pair-is-not-routed-around.md)
 - [Replicas did not find a relay at a new address](bug-replicas-miss-relay-at-new-address.md)
 - [Restarts gave the notices' room to acknowledgements](bug-restarts-exhaust-full-disk-reserve.md)
+- [Retry during a request extended a message's expiry](bug-console-retry-in-flight-repeats-after-key-expiry.md)
 - [Revoking a token of a lost account does not keep it from returning](bug-lost-accounts-revoked-token-returns.md)
 - [Shards of an earlier release behind a gateway counted as several relays](bug-earlier-release-shards-count-as-several-relays.md)
 - [Six simulator seeds failed](bug-failing-simulator-seeds.md)
