@@ -5,4 +5,5 @@
 - **Cause.** [Such tokens wait](bug-second-tail-revives-revoked-token.md) until the earlier loss is marked as merged, and only a fetched tail marked it.
 - **Fix.** A complete copy of the last primary that the lineage covers counts as an empty tail.
 - **Limit.** A loss whose replicas returned under an earlier program has no mark, and no record shows that its tail was complete.
+- **Cost.** None known.
 - **Test.** `scenarios/loss-without-tail-withholds-tokens`.
