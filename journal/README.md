@@ -563,6 +563,8 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Open: a common step back before the send fails a moved message early](bug-common-step-back-before-send-fails-message-early.md)
 - [Open: a late tail repeats or reorders messages](bug-late-tail-reorders-messages.md)
 - [Open: a manifest from a restarted peer resolves a passed handle](bug-manifest-from-restarted-peer-resolves-passed-handle.md)
+- [Open: a restore with memory and a lost data directory revoke an issued token](bug-restored-memory-without-data-revokes-issued-token.md)
+- [Open: a superseded account drops a late tail's key](bug-superseded-account-drops-late-key.md)
 - [Open: an echo bot that is killed between two messages with the same ID skips the second](bug-killed-echobot-skips-message-of-reused-key.md)
 - [Open: samples of departed relays delay the notice after a move](bug-departed-peers-delay-notice-after-move.md)
 - [Open: the new home's restart after a common step back delays the notice](bug-restart-after-common-step-back-delays-notice.md)

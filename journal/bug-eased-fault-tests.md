@@ -107,3 +107,4 @@ The independent tests of the fixes read each changed test. `slow-clock-starts-in
 | `TestSamplesOfAbsentPeersDoNotOutvoteARenewal`, which is new | It expects an unknown offset instead of the right one, since [that was a guess](bug-renewal-follows-two-wrong-clocks.md). The notice that it can delay is [an expected failure](bug-departed-peers-delay-notice-after-move.md). |
 | `late-recreation-drops-messages-between-losses`, and the control of `later-tail-hides-settings-of-earlier-tail` | A first tail's token now waits for the second tail, which may revoke it. |
 | `TestConsoleKeepsTheOrderAfterALongOutage` | It presses "Send again", with the same assertions. |
+| `upgrade-idle-pair-forgets-key-long-after-upgrade`, which is new | It runs only from 748df51. It mixes versions, and 2d12b00 has another wire version, so its set-up failed. |
