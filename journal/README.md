@@ -562,6 +562,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [One user's revocation or move stopped a Sender for all accounts](bug-revoked-opener-stops-sender.md)
 - [Open: a common step back before the send fails a moved message early](bug-common-step-back-before-send-fails-message-early.md)
 - [Open: a late tail repeats or reorders messages](bug-late-tail-reorders-messages.md)
+- [Open: a late tail's token rarely stays lost](bug-late-token-rarely-stays-lost.md)
 - [Open: a manifest from a restarted peer resolves a passed handle](bug-manifest-from-restarted-peer-resolves-passed-handle.md)
 - [Open: a restore with memory and a lost data directory revoke an issued token](bug-restored-memory-without-data-revokes-issued-token.md)
 - [Open: a superseded account drops a late tail's key](bug-superseded-account-drops-late-key.md)
