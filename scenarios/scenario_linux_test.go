@@ -35,19 +35,20 @@ const upgradePrefix = "upgrade-"
 
 var releaseCommits = []string{"2d12b00", "748df51"}
 
-// lastReleaseScripts need a feature or the wire version of the last release.
-var lastReleaseScripts = []string{"upgrade-after-long-outage-repeats-key", "upgrade-auto-retry-outlasts-epoch", "upgrade-auto-retry-repeats", "upgrade-client-misses-retry-notice", "upgrade-early-backup-skips-shard-search", "upgrade-earlier-release-imports-later-export", "upgrade-earlier-release-shards-become-both-replicas", "upgrade-earlier-sender-repeats-key", "upgrade-expired-key-is-forgotten", "upgrade-filtered-peers-disable-udp", "upgrade-idle-pair-forgets-key-long-after-upgrade", "upgrade-shard-probe-becomes-witness", "upgrade-late-tail-voids-later-settings", "upgrade-offline-recipient-refuses-auto-retry", "upgrade-old-sender-auto-retry-refused", "upgrade-restore-on-new-address-loses-shard", "upgrade-restore-searches-for-shards-over-tcp", "upgrade-restart-forgets-shard-search", "upgrade-restart-returns-to-left-epoch", "upgrade-restore-over-new-key-skips-shard-search", "upgrade-restarted-sender-forgets-expired-key", "upgrade-short-retention-gives-false-delivered", "upgrade-silent-peers-hide-shard", "upgrade-slow-clock-resolves-passed-handle"}
-
-// isKnownIssue reports whether that section of the README links to a script, which is then an expected failure.
-func isKnownIssue(t *testing.T, name string) bool {
+// readDirective returns the arguments of a script's line "# scenario: NAME ARGUMENT...". The names are
+// "expected-failure", for a script that shows a known issue, and "releases", which replaces releaseCommits.
+func readDirective(t *testing.T, script, name string) (arguments []string, isPresent bool) {
 	t.Helper()
-	readme, err := os.ReadFile("../README.md")
+	source, err := os.ReadFile(script)
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	return strings.Contains(section, "(scenarios/"+name+")")
+	for line := range strings.Lines(string(source)) {
+		if rest, found := strings.CutPrefix(line, "# scenario: "+name); found {
+			return strings.Fields(rest), true
+		}
+	}
+	return nil, false
 }
 
 func runCommand(t *testing.T, name string, arguments ...string) {
@@ -92,7 +93,7 @@ func runScript(t *testing.T, name, programDirectory string, environment ...strin
 }
 
 func checkScript(t *testing.T, name, programDirectory string, environment ...string) {
-	isExpectedFailure := isKnownIssue(t, name)
+	_, isExpectedFailure := readDirective(t, name, "expected-failure")
 	exitStatus, output := runScript(t, name, programDirectory, environment...)
 	for attempt := 1; isExpectedFailure && exitStatus != failedStatus && exitStatus != skippedStatus && attempt < maxReproductionAttempts; attempt++ {
 		exitStatus, output = runScript(t, name, programDirectory, environment...)
@@ -101,7 +102,7 @@ func checkScript(t *testing.T, name, programDirectory string, environment ...str
 	case exitStatus == skippedStatus:
 		t.Skipf("%s", output)
 	case exitStatus == passedStatus && isExpectedFailure:
-		t.Errorf("expected a failure, but the script passed; remove it from the README's known issues\n%s", output)
+		t.Errorf("expected a failure, but the script passed; remove its expected-failure directive and its known issue\n%s", output)
 	case exitStatus == failedStatus && isExpectedFailure && strings.Contains(string(output), "FAIL:"):
 		t.Logf("expected failure\n%s", output)
 	case exitStatus != passedStatus:
@@ -112,9 +113,10 @@ func checkScript(t *testing.T, name, programDirectory string, environment ...str
 func runUpgrades(t *testing.T, commit, programDirectory string) {
 	releasedDirectory := buildRelease(t, commit)
 	names, _ := filepath.Glob(upgradePrefix + "*") // the pattern is valid
-	if commit != releaseCommits[len(releaseCommits)-1] {
-		names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(lastReleaseScripts, name) })
-	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		releases, isRestricted := readDirective(t, name, "releases")
+		return isRestricted && !slices.Contains(releases, commit)
+	})
 	commands := []string{"upgrade-keeps-accounts MODE=kill SHARDS=1", "upgrade-keeps-accounts MODE=erase", "upgrade-keeps-accounts MODE=restore"}
 	for _, command := range append(commands, names...) {
 		t.Run(command, func(t *testing.T) {
