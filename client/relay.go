@@ -9,7 +9,9 @@ type RelayStatus struct {
 	UptimeSeconds float64 `json:"uptime_seconds"`
 
 	Ready    bool     `json:"ready"`    // see Client.CheckReady
-	Problems []string `json:"problems"` // one sentence for each condition that needs attention
+	Problems []string `json:"problems"` // the messages of ProblemDetails
+	// ProblemDetails has one element for each condition that needs attention.
+	ProblemDetails []Problem `json:"problem_details"`
 
 	Epoch      uint64      `json:"epoch"`  // number of the active epoch
 	Digest     string      `json:"digest"` // digest of its address table
@@ -39,6 +41,12 @@ type RelayStatus struct {
 	// Shards has one element for each core that the relay can use for messages. The other fields are their totals.
 	Shards     []Shard              `json:"shards,omitzero"`
 	Histograms map[string]Histogram `json:"histograms,omitzero"`
+}
+
+// Problem is a condition that needs the operator's attention.
+type Problem struct {
+	Code    string `json:"code"` // stable, such as "epoch_late"; later versions add codes
+	Message string `json:"message"`
 }
 
 // Shard is a part of a relay with its own accounts, log and links. Peers see it as a relay.

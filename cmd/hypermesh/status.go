@@ -46,8 +46,8 @@ func writeRelayStatus(output io.Writer, status client.RelayStatus) {
 	if status.Ready {
 		fmt.Fprintln(output, "The relay is ready.")
 	}
-	for _, problem := range status.Problems {
-		fmt.Fprintln(output, "!", cli.EscapeText(problem))
+	for _, problem := range status.ProblemDetails {
+		fmt.Fprintf(output, "! %s [%s]\n", cli.EscapeText(problem.Message), cli.EscapeText(problem.Code))
 	}
 	table := cli.NewTable(output)
 	defer table.Flush()

@@ -2,10 +2,10 @@ package api
 
 import (
 	"container/list"
-	"fmt"
 	"sync"
 
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/problem"
 )
 
 // freeStreamsPerConnection is the number of a connection's uncharged HTTP/2 requests that memoryPerConnection covers.
@@ -138,16 +138,16 @@ func (c *clientConnection) pinForAccount(openRequestCount int) error {
 }
 
 // describeUsage adds the table's counters to counters, and returns what the operator should change.
-func (t *connectionTable) describeUsage(counters map[string]uint64) (problems []string) {
+func (t *connectionTable) describeUsage(counters map[string]uint64) (problems []problem.Problem) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	counters["api_connections_evicted"], counters["api_connections_refused"] = t.evictedCount, t.refusedCount
 	capacity := t.getCapacity()
 	if capacity.missingDescriptors > 0 {
-		problems = append(problems, fmt.Sprintf("The relay can run out of descriptors. Raise %s by %d or more.", descriptorLimitName, capacity.missingDescriptors))
+		problems = append(problems, problem.New(problem.DescriptorLimit, "The relay can run out of descriptors. Raise %s by %d or more.", descriptorLimitName, capacity.missingDescriptors))
 	}
 	if t.pinnedCount >= capacity.pinned-capacity.pinned/10 {
-		problems = append(problems, fmt.Sprintf("Clients use %d of %d connections. To serve more, raise %s.", t.pinnedCount, capacity.pinned, capacity.source))
+		problems = append(problems, problem.New(problem.ConnectionLimit, "Clients use %d of %d connections. To serve more, raise %s.", t.pinnedCount, capacity.pinned, capacity.source))
 	}
 	return problems
 }

@@ -1069,7 +1069,8 @@ components:
         reached: {type: string, description: '"directly", or through which tunnel and why.'}
         uptime_seconds: {type: number, format: double}
         ready: {type: boolean}
-        problems: {type: array, items: {type: string}}
+        problems: {type: array, items: {type: string}, description: The messages of problem_details.}
+        problem_details: {type: array, items: {$ref: '#/components/schemas/Problem'}}
         epoch: {type: integer, format: int64}
         digest: {type: string}
         held_epochs: {type: array, items: {$ref: '#/components/schemas/HeldEpoch'}}
@@ -1089,6 +1090,13 @@ components:
         counters: {type: object, additionalProperties: {type: integer, format: int64}}
         shards: {type: array, items: {$ref: '#/components/schemas/Shard'}}
         histograms: {type: object, additionalProperties: {$ref: '#/components/schemas/Histogram'}}
+    Problem:
+      type: object
+      description: A condition that needs the operator's attention.
+      required: [code, message]
+      properties:
+        code: {type: string, description: "Stable, such as epoch_late. Later versions add codes."}
+        message: {type: string}
     StorageUse:
       type: object
       description: One of the accounts that store the most, from 256 KiB on.

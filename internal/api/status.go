@@ -8,6 +8,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/problem"
 )
 
 const (
@@ -27,17 +28,26 @@ func (h *Handler) checkReady(w http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(w, http.StatusOK, map[string]bool{"ready": true})
 }
 
+// AddProblems appends problems to both of the lists that status has for them.
+func AddProblems(status *client.RelayStatus, problems ...problem.Problem) {
+	for _, added := range problems {
+		status.Problems = append(status.Problems, added.Message)
+		status.ProblemDetails = append(status.ProblemDetails, client.Problem{Code: string(added.Code), Message: added.Message})
+	}
+}
+
 // collectStatus returns the backend's status with this layer's counters added.
 func (h *Handler) collectStatus() client.RelayStatus {
 	status := h.backend.GetStatus()
 	status.Problems, status.HeldEpochs, status.Replicas = replaceNil(status.Problems), replaceNil(status.HeldEpochs), replaceNil(status.Replicas)
+	status.ProblemDetails = replaceNil(status.ProblemDetails)
 	if status.Counters == nil {
 		status.Counters = map[string]uint64{}
 	}
 	for code, count := range h.refusals {
 		status.Counters["api_requests_refused."+string(code)] = count.Load()
 	}
-	status.Problems = append(status.Problems, h.connections.describeUsage(status.Counters)...)
+	AddProblems(&status, h.connections.describeUsage(status.Counters)...)
 	return status
 }
 

@@ -1,12 +1,12 @@
 package epoch
 
 import (
-	"fmt"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/problem"
 )
 
 // State says what a relay is doing with an epoch.
@@ -45,23 +45,23 @@ func (i Info) IsHeld() bool { return i.Digest != embed.Digest{} }
 
 // Status describes a Manager to operators.
 type Status struct {
-	Active        uint64       `json:"active"` // 0 if no epoch is active
-	Digest        embed.Digest `json:"digest,omitzero"`
-	Late          bool         `json:"late"` // an epoch is due and not held
-	Retired       bool         `json:"retired"`
-	UpgradeNeeded bool         `json:"upgrade_needed"`
-	Problems      []string     `json:"problems,omitzero"` // one sentence each
-	Epochs        []Info       `json:"epochs"`
+	Active        uint64            `json:"active"` // 0 if no epoch is active
+	Digest        embed.Digest      `json:"digest,omitzero"`
+	Late          bool              `json:"late"` // an epoch is due and not held
+	Retired       bool              `json:"retired"`
+	UpgradeNeeded bool              `json:"upgrade_needed"`
+	Problems      []problem.Problem `json:"problems,omitzero"`
+	Epochs        []Info            `json:"epochs"`
 }
 
 // Status returns the current status.
 func (m *Manager) Status(now clock.Instant) Status {
 	status := Status{Retired: m.IsRetired(now), Epochs: []Info{}}
-	addProblem := func(format string, arguments ...any) {
-		status.Problems = append(status.Problems, fmt.Sprintf(format, arguments...))
+	addProblem := func(code problem.Code, format string, arguments ...any) {
+		status.Problems = append(status.Problems, problem.New(code, format, arguments...))
 	}
 	if len(m.records) == 0 {
-		addProblem("No epoch is known: none has been published, or no peer that has one is reachable.")
+		addProblem(problem.EpochUnknown, "No epoch is known: none has been published, or no peer that has one is reachable.")
 		return status
 	}
 	for _, r := range m.records {
@@ -73,7 +73,7 @@ func (m *Manager) Status(now clock.Instant) Status {
 	newest := m.records[len(m.records)-1].manifest
 	if err := newest.CheckSupport(); err != nil {
 		status.UpgradeNeeded = true
-		addProblem("Upgrade hypermesh: %v.", err)
+		addProblem(problem.UpgradeRequired, "Upgrade hypermesh: %v.", err)
 	}
 	if index := m.findNewestDue(now); index >= 0 && m.records[index].stage != stageHeld {
 		status.Late = true
@@ -81,18 +81,18 @@ func (m *Manager) Status(now clock.Instant) Status {
 		if due.Error != "" {
 			cause = " (" + due.Error + ")"
 		}
-		addProblem("Epoch %d is late: the relay %s%s.", due.Number, lateReasons[due.State], cause)
+		addProblem(problem.EpochLate, "Epoch %d is late: the relay %s%s.", due.Number, lateReasons[due.State], cause)
 	}
 	if m.IsBehind(now) {
-		addProblem("Most peers use an epoch that this relay does not hold, so its accounts cannot receive their messages.")
+		addProblem(problem.EpochBehind, "Most peers use an epoch that this relay does not hold, so its accounts cannot receive their messages.")
 	} else if index := m.findNewestDue(now); index >= 0 && m.active != nil && m.isOrphaned(m.records[index]) {
-		addProblem("Most peers lack epoch %d, so epoch %d stays in use. If this lasts, the publishers should publish it again.", m.records[index].manifest.Number, status.Active)
+		addProblem(problem.EpochNotSpread, "Most peers lack epoch %d, so epoch %d stays in use. If this lasts, the publishers should publish it again.", m.records[index].manifest.Number, status.Active)
 	}
 	if status.Retired {
-		addProblem("Epoch %d is retired, so sends are refused until a newer epoch is active.", status.Active)
+		addProblem(problem.EpochRetired, "Epoch %d is retired, so sends are refused until a newer epoch is active.", status.Active)
 	}
 	if m.conflictNumber == newest.Number {
-		addProblem("The publishers signed two manifests for epoch %d; the mesh is split until they publish another epoch.", newest.Number)
+		addProblem(problem.EpochConflict, "The publishers signed two manifests for epoch %d; the mesh is split until they publish another epoch.", newest.Number)
 	}
 	return status
 }

@@ -2,23 +2,23 @@ package relay
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/problem"
 )
 
 // largestAccountCount is the length of client.RelayStatus.LargestAccounts.
 const largestAccountCount = 5
 
 // addAccounts adds one shard's storage to status, and returns its problems. The caller holds its mutex.
-func (s *shard) addAccounts(status *client.RelayStatus) (problems []string) {
+func (s *shard) addAccounts(status *client.RelayStatus) (problems []problem.Problem) {
 	for _, use := range s.node.Delivery.ListLargestAccounts(largestAccountCount) {
 		status.LargestAccounts = append(status.LargestAccounts, client.StorageUse{
 			Account: use.Account, ReceivedBytes: use.ReceivedBytes, OtherBytes: use.OtherBytes, Full: use.IsFull,
 		})
 		if use.IsFull {
-			problems = append(problems, fmt.Sprintf("Account %q fills its share of the storage with %.1f MiB, so messages from or to it are refused or wait. "+
+			problems = append(problems, problem.New(problem.AccountStorageFull, "Account %q fills its share of the storage with %.1f MiB, so messages from or to it are refused or wait. "+
 				"Its owner should acknowledge its events with every token, or revoke those that are not used.", use.Account, float64(use.ReceivedBytes+use.OtherBytes)/(1<<20)))
 		}
 	}
@@ -29,19 +29,19 @@ func (s *shard) addAccounts(status *client.RelayStatus) (problems []string) {
 	keyless, stranded := s.node.Delivery.ListKeylessAccounts(), s.node.Delivery.ListStrandedAccounts()
 	status.ResidualAccounts += len(keyless) + len(stranded)
 	if superseded := s.node.Delivery.ListSupersededAccounts(); len(superseded) > 0 {
-		problems = append(problems, fmt.Sprintf("%d accounts, such as %s, are not served, because another relay proved a later move, or lost records show their deletion. "+
+		problems = append(problems, problem.New(problem.AccountSuperseded, "%d accounts, such as %s, are not served, because another relay proved a later move, or lost records show their deletion. "+
 			`"account discard" sends the messages that arrived here to the new home, "account delete" drops them, and "account rotate-key" serves the account here again.`, len(superseded), superseded[0]))
 	}
 	if len(stranded) > 0 {
-		problems = append(problems, fmt.Sprintf("The log has messages of %d accounts that have left, such as %s, and sends them once the new home is ready and has the same key. "+
+		problems = append(problems, problem.New(problem.AccountStranded, "The log has messages of %d accounts that have left, such as %s, and sends them once the new home is ready and has the same key. "+
 			`"account delete ID --force" drops them.`, len(stranded), stranded[0]))
 	}
 	if len(keyless) > 0 {
-		problems = append(problems, fmt.Sprintf("The log has data of %d accounts whose keys are missing, such as %s. "+
+		problems = append(problems, problem.New(problem.AccountKeysMissing, "The log has data of %d accounts whose keys are missing, such as %s. "+
 			`Restore a newer backup of the keys directory, repeat their "account import", or give them new keys with "account create".`, len(keyless), keyless[0]))
 	}
 	if offset := s.node.Clock.MeasureOffset(s.readClock()).Duration(); offset != 0 {
-		problems = append(problems, fmt.Sprintf("This machine's clock differs from its peers' by %v, so its messages show a wrong time. Synchronize it with NTP.", offset))
+		problems = append(problems, problem.New(problem.ClockOffset, "This machine's clock differs from its peers' by %v, so its messages show a wrong time. Synchronize it with NTP.", offset))
 	}
 	return problems
 }

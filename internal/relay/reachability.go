@@ -10,11 +10,13 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/portmap"
+	"mosaiccommons.example/hypermesh/internal/problem"
 	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
@@ -116,6 +118,6 @@ func (r *Relay) addReachability(status *client.RelayStatus) {
 		status.Reached += r.reachability.mapping
 	}
 	if r.reachability.problem != "" && !reachability.Gateway.IsValid() {
-		status.Problems = append(status.Problems, r.reachability.problem)
+		api.AddProblems(status, problem.Problem{Code: problem.PortUnreachable, Message: r.reachability.problem})
 	}
 }

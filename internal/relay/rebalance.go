@@ -14,6 +14,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/problem"
 )
 
 // moveBatchSize accounts move at once. Each is unavailable for about five commits, and has at most one
@@ -53,18 +54,18 @@ func (a *administration) Rebalance(context.Context) error {
 }
 
 // describeBalance returns a sentence for the operator, or "" unless one shard has far more than its share.
-func (a *administration) describeBalance() string {
+func (a *administration) describeBalance() []problem.Problem {
 	counts := a.relay.placement.listAccountCounts(len(a.relay.listShards()))
 	largest, total := slices.Max(counts), a.relay.placement.countAccounts()
 	switch isRebalancing, failure := a.isRebalancing.Load(), a.rebalanceError.Load(); {
 	case isRebalancing:
-		return "Accounts are being moved between shards."
+		return []problem.Problem{problem.New(problem.RebalanceRunning, "Accounts are being moved between shards.")}
 	case failure != nil:
-		return fmt.Sprintf("The rebalance has stopped: %v. Then run \"hypermesh rebalance\" again.", *failure)
+		return []problem.Problem{problem.New(problem.RebalanceFailed, "The rebalance has stopped: %v. Then run \"hypermesh rebalance\" again.", *failure)}
 	case largest > 2*a.relay.limits.Process.AccountsPerShard && 2*largest*len(counts) > 3*total && canImproveBalance(counts):
-		return fmt.Sprintf("Shard %d has %d of %d accounts, and uses one core at most; run \"hypermesh rebalance\".", slices.Index(counts, largest), largest, total)
+		return []problem.Problem{problem.New(problem.ShardsUnbalanced, "Shard %d has %d of %d accounts, and uses one core at most; run \"hypermesh rebalance\".", slices.Index(counts, largest), largest, total)}
 	}
-	return ""
+	return nil
 }
 
 // canImproveBalance reports whether a shardMove could reduce the largest of two or more account counts.

@@ -5,6 +5,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/problem"
 	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
@@ -23,7 +24,7 @@ func (r *Relay) identifyMachine(data disk.Directory) replica.Machine {
 	return machine
 }
 
-func (s *shard) addReplication(status *client.RelayStatus) (problems []string) {
+func (s *shard) addReplication(status *client.RelayStatus) (problems []problem.Problem) {
 	replication := s.node.Replicator.Status()
 	status.Shards[s.index].LogBytes = uint64(replication.LogBytes)
 	status.LogBytes += uint64(replication.LogBytes)
@@ -41,10 +42,10 @@ func (s *shard) addReplication(status *client.RelayStatus) (problems []string) {
 		})
 	}
 	if !replication.Healthy {
-		problems = append(problems, "Replication: "+replication.Summary+".")
+		problems = append(problems, problem.New(problem.ReplicationUnhealthy, "Replication: %s.", replication.Summary))
 	}
 	for _, warning := range replication.Warnings {
-		problems = append(problems, "Replication: "+warning+".")
+		problems = append(problems, problem.New(problem.ReplicationWarning, "Replication: %s.", warning))
 	}
 	return problems
 }

@@ -2,13 +2,14 @@ package relay
 
 import (
 	"cmp"
-	"fmt"
 	"runtime/debug"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/problem"
 )
 
 // ReadVersion returns the module version that this program was built from.
@@ -38,7 +39,7 @@ func (r *Relay) GetStatus() client.RelayStatus {
 	}
 	settlementError := r.checkSettled()
 	shards, histograms := r.listShards(), map[string]*counter.Histogram{}
-	problems := make([][]string, len(shards))
+	problems := make([][]problem.Problem, len(shards))
 	for _, s := range shards {
 		s.query(func(*node.Node) {
 			problems[s.index] = slices.Concat(s.addTotals(&status), r.addEpochs(s, &status), s.addReplication(&status), s.addAccounts(&status))
@@ -49,30 +50,41 @@ func (r *Relay) GetStatus() client.RelayStatus {
 		})
 	}
 	r.pusher.AddCounters(status.Counters)
-	status.Problems, status.Histograms = mergeProblems(problems), describeHistograms(histograms)
+	status.Histograms = describeHistograms(histograms)
+	api.AddProblems(&status, mergeProblems(problems)...)
 	if settlementError != nil && (status.Ready || len(shards) > 1) {
-		status.Ready, status.Problems = false, append(status.Problems, "Not ready: "+settlementError.Error()+".")
+		status.Ready = false
+		api.AddProblems(&status, describeNotReady(settlementError))
 	}
-	status.Problems = append(status.Problems, r.administration.listConflicts()...)
-	if problem := r.administration.describeBalance(); problem != "" {
-		status.Problems = append(status.Problems, problem)
-	}
+	api.AddProblems(&status, labelProblems(problem.AccountConflict, r.administration.listConflicts())...)
+	api.AddProblems(&status, r.administration.describeBalance()...)
 	r.primary.query(func(*node.Node) {
-		status.Problems = append(status.Problems, r.names.listProblems()...)
+		api.AddProblems(&status, labelProblems(problem.NameUnresolved, r.names.listProblems())...)
 		r.addReachability(&status)
 	})
 	return status
 }
 
+func describeNotReady(reason error) problem.Problem {
+	return problem.New(problem.NotReady, "Not ready: %v.", reason)
+}
+
+// labelProblems gives each of messages the same code.
+func labelProblems(code problem.Code, messages []string) (problems []problem.Problem) {
+	for _, message := range messages {
+		problems = append(problems, problem.Problem{Code: code, Message: message})
+	}
+	return problems
+}
+
 // mergeProblems takes the problems of each shard. It names the shard of those that not all shards have.
-func mergeProblems(byShard [][]string) []string {
-	merged := []string{}
+func mergeProblems(byShard [][]problem.Problem) (merged []problem.Problem) {
 	for index, problems := range byShard {
-		for _, problem := range problems {
-			if slices.ContainsFunc(byShard, func(others []string) bool { return !slices.Contains(others, problem) }) {
-				merged = append(merged, fmt.Sprintf("Shard %d: %s", index, problem))
+		for _, listed := range problems {
+			if slices.ContainsFunc(byShard, func(others []problem.Problem) bool { return !slices.Contains(others, listed) }) {
+				merged = append(merged, problem.New(listed.Code, "Shard %d: %s", index, listed.Message))
 			} else if index == 0 {
-				merged = append(merged, problem)
+				merged = append(merged, listed)
 			}
 		}
 	}
@@ -93,7 +105,7 @@ func describeHistograms(histograms map[string]*counter.Histogram) map[string]cli
 }
 
 // addTotals, addEpochs and addReplication add one shard to status, and return its problems. The caller holds its mutex.
-func (s *shard) addTotals(status *client.RelayStatus) (problems []string) {
+func (s *shard) addTotals(status *client.RelayStatus) (problems []problem.Problem) {
 	delivery, refusal := s.node.Delivery.Status(), s.node.CheckReady(s.readClock())
 	described := client.Shard{
 		RelayID: s.relayID.String(), Ready: refusal == nil, Accounts: delivery.Accounts, Peers: s.node.CountOtherRelays(),
@@ -110,16 +122,16 @@ func (s *shard) addTotals(status *client.RelayStatus) (problems []string) {
 		status.Counters[count.Key()] += count.Value
 	}
 	if refusal != nil {
-		status.Ready, problems = false, []string{"Not ready: " + refusal.Error() + "."}
+		status.Ready, problems = false, []problem.Problem{describeNotReady(refusal)}
 	}
 	if err := s.node.Transport.GetVersionMismatch(s.readClock()); err != nil {
-		problems = append(problems, "Links: "+err.Error()+".")
+		problems = append(problems, problem.New(problem.WireVersionMismatch, "Links: %v.", err))
 	}
 	return problems
 }
 
 // addEpochs lists the epochs of the first shard, with the route entries of all.
-func (r *Relay) addEpochs(s *shard, status *client.RelayStatus) (problems []string) {
+func (r *Relay) addEpochs(s *shard, status *client.RelayStatus) (problems []problem.Problem) {
 	epochs, overlay := s.node.Epochs.Status(s.readClock()), s.node.Overlay.Status()
 	if s == r.primary {
 		status.Endpoint = cmp.Or(r.settings.Advertise, r.settings.Listen)
