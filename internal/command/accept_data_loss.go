@@ -1,0 +1,35 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"mosaiccommons.example/hypermesh/client"
+)
+
+func newAcceptDataLossCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "accept-data-loss --yes",
+		Short: "Let a relay whose restore is blocked start without its newest data",
+		Long: `A relay that lost its data directory waits for the replicas that may hold its newest messages;
+"status" names them. If they are gone for good, this command starts the relay with the data that
+it has. Saved messages can be missing afterwards, and every account gets a data_loss event, unless
+the relay waited only to have a start or a change of replicas recorded.`,
+		Example: "  hypermesh accept-data-loss --dir /var/lib/hypermesh/keys --yes",
+		Args:    cobra.NoArgs,
+	}
+	isConfirmed := command.Flags().Bool("yes", false, "confirm that saved messages may be lost")
+	command.RunE = runAdminCall(addConnectionFlags(command), func(ctx context.Context, admin *client.Admin, _ []string) (map[string]bool, error) {
+		if !*isConfirmed {
+			return nil, errors.New("this can lose saved messages; read --help, then confirm with --yes")
+		}
+		return map[string]bool{"accepted": true}, admin.AcceptDataLoss(ctx)
+	}, func(output io.Writer, _ map[string]bool) {
+		fmt.Fprintln(output, "The relay is starting without the missing data, and notifies its accounts.")
+	})
+	return command
+}

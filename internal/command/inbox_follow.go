@@ -1,0 +1,95 @@
+package command
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/cli"
+)
+
+// newRetryReporter returns a function that prints why a connection failed, at most once in 30 s.
+func newRetryReporter(output io.Writer) func(error) {
+	limiter := &rate.Sometimes{Interval: 30 * time.Second}
+	return func(cause error) {
+		limiter.Do(func() { fmt.Fprintln(output, "Not connected; retrying:", cli.EscapeText(cause.Error())) })
+	}
+}
+
+func (o *inboxOptions) followEvents(command *cobra.Command, follower *client.Follower) error {
+	ctx, output := command.Context(), command.OutOrStdout()
+	switch {
+	case o.jsonLines:
+		return o.copyEvents(ctx, follower, func(event client.Event) error { return json.NewEncoder(output).Encode(newPrintedEvent(event)) })
+	case cli.IsJSON(command):
+		page := pageWriter{output: output, cursor: o.query.After}
+		err := o.copyEvents(ctx, follower, page.writeEvent)
+		if err != nil && !page.hasEvents {
+			return err
+		}
+		cli.MarkResultPrinted(command)
+		return cmp.Or(err, page.writeEnd())
+	}
+	return o.copyEvents(ctx, follower, func(event client.Event) error { return writeEvent(output, event) })
+}
+
+// copyEvents returns nil when ctx is cancelled. It acknowledges an event only after write has succeeded.
+func (o *inboxOptions) copyEvents(ctx context.Context, follower *client.Follower, write func(client.Event) error) error {
+	for {
+		event, err := follower.Next(ctx)
+		if errors.Is(err, context.Canceled) {
+			return nil
+		}
+		if err == nil && event.Type != client.EventCheckpoint {
+			err = write(event)
+		}
+		if err != nil {
+			return err
+		}
+		if o.acknowledge {
+			follower.Acknowledge(event)
+		}
+	}
+}
+
+const pageStart = `{"events":[`
+
+// pageWriter writes one client.EventPage incrementally.
+type pageWriter struct {
+	output    io.Writer
+	cursor    string
+	hasEvents bool
+}
+
+func (w *pageWriter) writeEvent(event client.Event) error {
+	prefix := ",\n"
+	if !w.hasEvents {
+		prefix = pageStart + "\n"
+	}
+	w.hasEvents, w.cursor = true, event.Cursor
+	return w.writeValue(prefix, newPrintedEvent(event), "")
+}
+
+func (w *pageWriter) writeEnd() error {
+	prefix := "\n"
+	if !w.hasEvents {
+		prefix = pageStart
+	}
+	return w.writeValue(prefix+`],"cursor":`, w.cursor, "}\n")
+}
+
+func (w *pageWriter) writeValue(prefix string, value any, suffix string) error {
+	encoded, err := json.Marshal(value)
+	if err == nil {
+		_, err = io.WriteString(w.output, prefix+string(encoded)+suffix)
+	}
+	return err
+}
