@@ -79,6 +79,8 @@ type Settings struct {
 	// MaxConnections limits the connections that accounts use. By default, memory does. The limit
 	// on open files always does.
 	MaxConnections int `json:"max_connections,omitzero"`
+	// MetricsListen, if it is set, is the host and port of a listener that serves only /metrics, without a token.
+	MetricsListen string `json:"metrics_listen,omitzero"`
 	// Push configures the wake-ups of sleeping devices.
 	Push webpush.Settings `json:"push,omitzero"`
 }

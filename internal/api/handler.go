@@ -73,7 +73,7 @@ func (h *Handler) listRoutes() []route {
 
 		{get, "/healthz", checkHealth},
 		{get, "/readyz", h.checkReady},
-		{get, "/metrics", h.newMetricsHandler()},
+		{get, "/metrics", h.requireAdmin(h.newMetricsHandler())},
 	})
 }
 

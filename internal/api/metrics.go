@@ -2,9 +2,6 @@ package api
 
 import (
 	"net/http"
-	"net/netip"
-	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,8 +15,7 @@ import (
 
 const metricPrefix = "hypermesh_"
 
-// newMetricsHandler serves Prometheus metrics. They reveal a relay's traffic, so a scraper on
-// another machine needs the admin token.
+// newMetricsHandler serves Prometheus metrics. They reveal a relay's traffic, so the caller must restrict access.
 func (h *Handler) newMetricsHandler() handlerFunc {
 	getExporter := sync.OnceValue(func() http.Handler {
 		registry := prometheus.NewRegistry()
@@ -28,28 +24,9 @@ func (h *Handler) newMetricsHandler() handlerFunc {
 		return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
 	})
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if err := h.authenticateAdmin(r); err != nil && !isLocalRequest(r) {
-			return err
-		}
 		getExporter().ServeHTTP(w, r)
 		return nil
 	}
-}
-
-var proxyHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
-
-func hasProxyHeader(r *http.Request) bool {
-	return slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" })
-}
-
-// isLocalRequest excludes every request with a trace of a proxy: one of proxyHeaders, a Host that is
-// not loopback, or HTTP/1.0, in which nginx forwards by default.
-func isLocalRequest(r *http.Request) bool {
-	source, err := netip.ParseAddrPort(r.RemoteAddr)
-	host := (&url.URL{Host: r.Host}).Hostname()
-	hostAddress, _ := netip.ParseAddr(host)
-	isLocalHost := hostAddress.IsLoopback() || hostAddress.IsUnspecified() || strings.EqualFold(host, "localhost")
-	return err == nil && source.Addr().IsLoopback() && isLocalHost && r.ProtoAtLeast(1, 1) && !hasProxyHeader(r)
 }
 
 // statusCollector converts the relay's status at each scrape.

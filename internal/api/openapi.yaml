@@ -725,8 +725,8 @@ paths:
       tags: [monitoring]
       summary: Get Prometheus metrics
       description: >-
-        A request from loopback needs no token.
-      security: [{}, {adminToken: []}]
+        The listener of the setting api.metrics_listen serves them without a token.
+      security: [{adminToken: []}]
       responses:
         '200':
           description: The metrics.

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -18,6 +19,12 @@ const openingLineCount = 4
 // Otherwise the body is read first, because a proxy may drop what follows the start of the response.
 func isFullDuplex(r *http.Request) bool {
 	return r.ContentLength < 0 || r.ContentLength > maxBufferedBodySize
+}
+
+var proxyHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
+
+func hasProxyHeader(r *http.Request) bool {
+	return slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" })
 }
 
 // isAwaitingResponse reports whether the body has openingLineCount blank lines and nothing else so far. That is how a client behind

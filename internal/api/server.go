@@ -33,6 +33,11 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		return err
 	}
 	defer handler.Close()
+	stopMetrics, err := handler.startMetricsListener()
+	if err != nil {
+		return err
+	}
+	defer stopMetrics()
 	server := &http.Server{
 		Handler: handler, MaxHeaderBytes: maxHeaderSize, ConnContext: attachConnection,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: idleTimeout,

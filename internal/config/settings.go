@@ -43,6 +43,9 @@ func (s Settings) Validate() error {
 	if s.Advertise != "" {
 		problems = append(problems, validateEndpoint("advertise", s.Advertise))
 	}
+	if s.API.MetricsListen != "" {
+		problems = append(problems, validateEndpoint("api.metrics_listen", s.API.MetricsListen))
+	}
 	for _, endpoint := range s.Bootstrap {
 		problems = append(problems, validateEndpoint("bootstrap", endpoint))
 	}

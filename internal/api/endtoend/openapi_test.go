@@ -123,7 +123,7 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 		{http.MethodGet, "/v1/routes?limit=5", home.AdminToken, ""},
 		{http.MethodGet, "/v1/addresses?handle=bob", "", ""},
 		{http.MethodGet, "/healthz", "", ""},
-		{http.MethodGet, "/metrics", "", ""},
+		{http.MethodGet, "/metrics", home.AdminToken, ""},
 	} {
 		request, _ := http.NewRequestWithContext(ctx, call.method, home.APIURL+call.path, strings.NewReader(call.body))
 		request.Header = http.Header{"Authorization": {"Bearer " + call.token}, "Content-Type": {ndjson.ContentType}}
