@@ -72,11 +72,6 @@ func (a *Admin) ListAccounts(ctx context.Context) ([]HostedAccount, error) {
 	return list.Accounts, err
 }
 
-// CreateAccount generates an account's key and first token.
-func (a *Admin) CreateAccount(ctx context.Context, account NewAccount) (Enrolment, error) {
-	return callWhileHealthy[Enrolment](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/accounts"), account)
-}
-
 // SignEnrolment returns a new enrolment record for an account's latest key.
 func (a *Admin) SignEnrolment(ctx context.Context, account string) (Enrolment, error) {
 	return callWhileHealthy[Enrolment](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/enrolment"), nil)
@@ -85,18 +80,6 @@ func (a *Admin) SignEnrolment(ctx context.Context, account string) (Enrolment, e
 // RotateKey generates another key for an account. It takes effect in the epochs that list it.
 func (a *Admin) RotateKey(ctx context.Context, account string) (Enrolment, error) {
 	return callWhileHealthy[Enrolment](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/keys"), nil)
-}
-
-// CreateToken returns a new restricted token of an account.
-func (a *Admin) CreateToken(ctx context.Context, account string) (Token, error) {
-	return callJSON[Token](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/tokens"), nil)
-}
-
-// CreateUnrestrictedToken returns a new token that can also manage the account's other tokens and export its key.
-func (a *Admin) CreateUnrestrictedToken(ctx context.Context, account string) (Token, error) {
-	request := a.newAccountRequest(http.MethodPost, account, "/tokens")
-	request.query = url.Values{"unrestricted": {"true"}}
-	return callJSON[Token](ctx, a.client, request, nil)
 }
 
 // ListTokens returns the IDs of an account's tokens.

@@ -44,6 +44,8 @@ type NewAccount struct {
 	// ExternalID is the publishing network's immutable identifier. By default the account is the one
 	// with that handle in the active epoch or, if there is none, the identifier is the handle.
 	ExternalID string `json:"external_id,omitzero"`
+	// TokenSHA256 is TokenHash.SHA256 of the first token, which must be unrestricted. It makes the request idempotent.
+	TokenSHA256 string `json:"token_sha256,omitzero"`
 }
 
 // Enrolment holds the record with which an account's owner asks the publishers to list a key.

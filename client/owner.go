@@ -118,11 +118,6 @@ func (a *Account) ListDevices(ctx context.Context) ([]Device, error) {
 	return list.Tokens, err
 }
 
-// CreateDevice returns a new token, which sees every event that has not been deleted.
-func (a *Account) CreateDevice(ctx context.Context, device NewDevice) (Device, error) {
-	return callAccount[Device](ctx, a, http.MethodPost, "/tokens", device)
-}
-
 // RenameDevice names the token with that ID.
 func (a *Account) RenameDevice(ctx context.Context, tokenID, name string) error {
 	return a.call(ctx, http.MethodPut, "/tokens/"+escapeSegment(tokenID), DeviceName{name})

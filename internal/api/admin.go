@@ -21,8 +21,7 @@ type Administration interface {
 	RotateKey(ctx context.Context, account string) (client.Enrolment, error)
 	GetRestriction(ctx context.Context, account string) (client.Restriction, error)
 	UpdateRestriction(ctx context.Context, account string, update client.RestrictionUpdate) (client.Restriction, error)
-	CreateToken(ctx context.Context, account string) (client.Token, error)
-	CreateUnrestrictedToken(ctx context.Context, account string) (client.Token, error)
+	PutToken(ctx context.Context, account string, hash client.TokenHash) (client.Token, error)
 	ListTokens(ctx context.Context, account string) ([]client.Token, error)
 	RevokeToken(ctx context.Context, account, tokenID string) error
 	ExportAccount(ctx context.Context, account string, move client.Move, output io.Writer) error
@@ -51,6 +50,7 @@ func (h *Handler) listAdminRoutes() []route {
 		{http.MethodPost, accountPath + "/enrolment", allowVerification(serveAccountCall(admin.SignEnrolment))},
 		{http.MethodPost, accountPath + "/keys", allowVerification(serveAccountCall(admin.RotateKey))},
 		{http.MethodPost, accountPath + "/tokens", h.createToken},
+		{http.MethodPut, accountPath + "/token-hashes/{sha256}", h.putToken},
 		{http.MethodGet, accountPath + "/tokens", h.listTokens},
 		{http.MethodDelete, accountPath + "/tokens/{token_id}", h.revokeToken},
 		{http.MethodGet, accountPath + "/restriction", serveAccountCall(admin.GetRestriction)},
@@ -92,15 +92,6 @@ func (h *Handler) listAccounts(w http.ResponseWriter, r *http.Request) error {
 	return writeResult(w, client.AccountList{Accounts: replaceNil(accounts)}, err)
 }
 
-func (h *Handler) createAccount(w http.ResponseWriter, r *http.Request) error {
-	request, err := decodeRequest[client.NewAccount](w, r, maxRequestSize)
-	if err != nil {
-		return err
-	}
-	enrolment, err := h.config.Administration.CreateAccount(r.Context(), request)
-	return writeResult(w, enrolment, err)
-}
-
 func (h *Handler) discardAccount(w http.ResponseWriter, r *http.Request) error {
 	force, err := parseFlag(r.URL.Query(), "force")
 	if err != nil {
@@ -118,17 +109,6 @@ func (h *Handler) deleteAccount(w http.ResponseWriter, r *http.Request) error {
 		return writeResult(w, struct{}{}, h.config.Administration.ForceDeleteAccount(r.Context(), r.PathValue("account")))
 	}
 	return writeResult(w, struct{}{}, h.config.Administration.DeleteAccount(r.Context(), r.PathValue("account")))
-}
-
-func (h *Handler) createToken(w http.ResponseWriter, r *http.Request) error {
-	isUnrestricted, err := parseFlag(r.URL.Query(), "unrestricted")
-	switch {
-	case err != nil:
-		return err
-	case isUnrestricted:
-		return serveAccountCall(h.config.Administration.CreateUnrestrictedToken)(w, r)
-	}
-	return serveAccountCall(h.config.Administration.CreateToken)(w, r)
 }
 
 func (h *Handler) listTokens(w http.ResponseWriter, r *http.Request) error {

@@ -13,7 +13,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/webpush"
 )
 
@@ -58,8 +57,6 @@ type Config struct {
 	ExchangeCount *atomic.Int64
 	// CountReservedDescriptors, unless it is nil, returns the part of the limit on open files that clients must leave.
 	CountReservedDescriptors func(shardCount int) int
-	// IssueToken, unless it is nil, calls commit, which stores a token. It revokes the token unless it returns nil, even after a crash.
-	IssueToken func(hash message.TokenHash, commit func() error) error
 	// CheckNotImported, unless it is nil, returns a refusal unless the export of account is known not to have been imported.
 	CheckNotImported func(ctx context.Context, account identity.AccountID) error
 	Logger           *slog.Logger

@@ -194,7 +194,7 @@ paths:
       operationId: createDevice
       tags: [owner]
       summary: Create a token for another device
-      description: Needs an unrestricted token.
+      description: Needs an unrestricted token. If the response is lost, the token stays until it is revoked, so prefer putDevice.
       requestBody:
         required: true
         content:
@@ -202,6 +202,23 @@ paths:
       responses:
         '200':
           description: The token, which is shown only this once.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Device'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/token-hashes/{sha256}:
+    parameters: [{$ref: '#/components/parameters/Account'}, {$ref: '#/components/parameters/TokenSHA256'}]
+    put:
+      operationId: putDevice
+      tags: [owner]
+      summary: Add a token that the client has generated
+      description: Needs an unrestricted token. A repetition changes nothing, and gets 409 once the token is revoked.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/NewDevice'}}
+      responses:
+        '200':
+          description: The token is durable.
           content:
             application/json: {schema: {$ref: '#/components/schemas/Device'}}
         default: {$ref: '#/components/responses/Error'}
@@ -566,12 +583,29 @@ paths:
       operationId: createToken
       tags: [operator]
       summary: Create a token
+      description: If the response is lost, the token stays until it is revoked, so prefer putToken.
       security: [{adminToken: []}]
       parameters:
         - {name: unrestricted, in: query, description: Lets the token manage the other tokens and export the account., schema: {type: boolean, default: false}}
       responses:
         '200':
           description: The token, which is not shown again.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Token'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/accounts/{account}/token-hashes/{sha256}:
+    parameters: [{$ref: '#/components/parameters/Account'}, {$ref: '#/components/parameters/TokenSHA256'}]
+    put:
+      operationId: putToken
+      tags: [operator]
+      summary: Add a token that the client has generated
+      description: A repetition changes nothing, and gets 409 once the token is revoked.
+      security: [{adminToken: []}]
+      parameters:
+        - {name: unrestricted, in: query, description: Whether the token starts with hm_owner_., schema: {type: boolean, default: false}}
+      responses:
+        '200':
+          description: The token is durable.
           content:
             application/json: {schema: {$ref: '#/components/schemas/Token'}}
         default: {$ref: '#/components/responses/Error'}
@@ -744,6 +778,12 @@ components:
     Caller: {name: account, in: query, required: true, schema: {type: string}, description: The account that the bearer token opens.}
     Handle: {name: handle, in: path, required: true, schema: {type: string}}
     MessageID: {name: id, in: path, required: true, schema: {type: string}}
+    TokenSHA256:
+      name: sha256
+      in: path
+      required: true
+      description: The SHA-256 hash of the whole token. A token is hm_, or hm_owner_ if it is unrestricted, and then at least 128 random bits in letters and digits.
+      schema: {type: string, pattern: '^[0-9a-fA-F]{64}$'}
     TokenID: {name: token_id, in: path, required: true, schema: {type: string}}
     Types: {name: types, in: query, schema: {type: string, example: 'message,failed'}, description: The event types to return.}
   responses:
@@ -1154,6 +1194,10 @@ components:
       properties:
         account: {type: string}
         external_id: {type: string, description: "The publishing network's immutable identifier."}
+        token_sha256:
+          type: string
+          pattern: '^[0-9a-fA-F]{64}$'
+          description: The hash of a first token that the client has generated, which starts with hm_owner_. It makes the request idempotent, and the response has no token.
     Enrolment:
       type: object
       required: [account, id, public_key, move_counter, enrolment]

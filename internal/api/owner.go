@@ -19,7 +19,8 @@ func (h *Handler) listOwnerRoutes() []route {
 	routes := []route{
 		{http.MethodGet, "/v1/whoami", h.requireLeaseOfToken(h.identifyToken)},
 		{http.MethodGet, accountPath + "/tokens", h.requireAccount(listDevices)},
-		{http.MethodPost, accountPath + "/tokens", h.requireAccount(h.createDevice)},
+		{http.MethodPost, accountPath + "/tokens", h.requireAccount(createDevice)},
+		{http.MethodPut, accountPath + "/token-hashes/{sha256}", h.requireAccount(putDevice)},
 		{http.MethodPut, accountPath + "/tokens/{token_id}", h.requireAccount(renameDevice)},
 		{http.MethodDelete, accountPath + "/tokens/{token_id}", h.requireAccount(revokeDevice)},
 		{http.MethodGet, "/v1/push/key", h.getPushKey},
@@ -71,26 +72,6 @@ func listDevices(w http.ResponseWriter, r *http.Request, account caller) error {
 		list.Tokens = append(list.Tokens, convertDevice(device, account))
 	}
 	return writeResult(w, list, err)
-}
-
-func (h *Handler) createDevice(w http.ResponseWriter, r *http.Request, account caller) error {
-	request, err := decodeRequest[client.NewDevice](w, r, maxRequestSize)
-	if err != nil {
-		return err
-	}
-	token := message.GenerateAccountToken(request.Unrestricted)
-	device := message.Device{Token: message.HashToken(token), Name: request.Name}
-	created := convertDevice(device, account)
-	created.Token = token
-	commit := func() error {
-		return AwaitCommit(r.Context(), account.shard, func(now clock.Instant, service message.Service, done func(error)) {
-			service.AddDevice(now, account.session, device, done)
-		})
-	}
-	if h.config.IssueToken == nil || !account.session.Token.IsUnrestricted() { // a restricted token's request stores nothing
-		return writeResult(w, created, commit())
-	}
-	return writeResult(w, created, h.config.IssueToken(device.Token, commit))
 }
 
 func renameDevice(w http.ResponseWriter, r *http.Request, account caller) error {

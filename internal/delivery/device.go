@@ -124,15 +124,18 @@ func checkDeviceName(name string) error {
 
 // AddDevice implements message.OwnerService.
 func (s *settings) AddDevice(now clock.Instant, session message.Session, added message.Device, done func(error)) {
-	devices, err := s.ListDevices(session)
-	if err == nil && len(devices) >= s.limits.TokensPerAccount {
-		err = newTokenLimitError(session.Account, s.limits.TokensPerAccount)
+	owner, err := s.sessions.checkSession(session)
+	if err = cmp.Or(err, s.sessions.CheckUnrestricted(session), checkDeviceName(added.Name)); err == nil && !owner.acceptsToken(added.Token) {
+		err = s.storage.CheckSettingRoom()
 	}
-	if err = cmp.Or(err, s.sessions.CheckUnrestricted(session), checkDeviceName(added.Name), s.storage.CheckSettingRoom()); err != nil {
+	if err != nil {
 		done(err)
 		return
 	}
-	owner, version := s.accounts.byID.Get(session.Account), s.events.getVersion()
+	if !s.admitToken(now, owner, added.Token, done) {
+		return
+	}
+	version := s.events.getVersion()
 	provenance := cmp.Or(owner.state.getDevice(session.Token).Provenance, owner.newOperatorProvenance(session.Token, record.Version{}))
 	provenance.CreatedAt = version
 	s.events.appendDevice(now, owner, record.Device{Hash: added.Token, Name: strings.Clone(added.Name), Version: version, PushVersion: version, Provenance: provenance}, true)

@@ -66,7 +66,7 @@ func (m *lateModel) isExpected(token *modelToken) bool {
 }
 
 func (m *lateModel) addToken(lineage identity.Lineage) *modelToken {
-	token := &modelToken{hash: message.HashToken(message.UnrestrictedTokenPrefix + strconv.Itoa(len(m.tokens))), lineage: lineage}
+	token := &modelToken{hash: message.HashToken("hm_owner_" + strconv.Itoa(len(m.tokens))), lineage: lineage}
 	m.t.Logf("add token %d of lineage %d", len(m.tokens), lineage)
 	m.tokens = append(m.tokens, token)
 	return token

@@ -108,11 +108,11 @@ func (s *settings) appendToken(now clock.Instant, owner *account, token record.T
 // AddToken implements message.Service. A new token sees every event that has not been freed.
 func (s *settings) AddToken(now clock.Instant, id identity.AccountID, hash message.TokenHash, done func(error)) {
 	owner, err := s.sessions.findServedAccount(id)
-	if tokens, _ := s.ListTokens(id); err == nil && len(tokens) >= s.limits.TokensPerAccount && !slices.Contains(tokens, hash) {
-		err = newTokenLimitError(id, s.limits.TokensPerAccount)
-	}
 	if err != nil {
 		done(err)
+		return
+	}
+	if !s.admitToken(now, owner, hash, done) {
 		return
 	}
 	if device := owner.getState().getDevice(hash); device.CreatedAt.IsZero() && !owner.acceptsToken(hash) { // AddDevice has not preceded this
@@ -122,6 +122,36 @@ func (s *settings) AddToken(now clock.Instant, id identity.AccountID, hash messa
 	token := owner.getToken(hash)
 	token.Status = record.TokenAdded
 	s.saveToken(now, owner, token, done)
+}
+
+// admitToken reports whether hash can be added to owner. If not, it calls done: with a refusal, or with the commit of
+// the earlier request that this one repeats. Clients choose hash, so it can be any value.
+func (s *settings) admitToken(now clock.Instant, owner *account, hash message.TokenHash, done func(error)) bool {
+	switch tokens, _ := s.ListTokens(owner.id); {
+	case owner.acceptsToken(hash):
+		s.events.awaitCommit(now, completion{done: done})
+	case owner.getToken(hash).Status != record.TokenInitial || slices.Contains(owner.initialTokens, hash):
+		done(message.Refuse(message.CodeConflict, "token %s is no longer valid, and cannot be added again; generate another", hash.FormatID()))
+	case s.accounts.isTokenIDUsed(hash):
+		done(message.Refuse(message.CodeConflict, "token ID %s is in use; generate another token", hash.FormatID()))
+	case len(tokens) >= s.limits.TokensPerAccount:
+		done(newTokenLimitError(owner.id, s.limits.TokensPerAccount))
+	default:
+		return true
+	}
+	return false
+}
+
+// isTokenIDUsed reports whether adding hash would replace the entry of a valid token in tokenOwners.
+func (t *accountTable) isTokenIDUsed(hash message.TokenHash) bool {
+	if index, isKnown := t.tokenOwners[[8]byte(hash[:])]; isKnown {
+		for token := range t.all[index].getValidTokens {
+			if [8]byte(token.Hash[:]) == [8]byte(hash[:]) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (a *account) newOperatorProvenance(hash message.TokenHash, createdAt record.Version) record.Provenance {
@@ -157,24 +187,6 @@ func (s *settings) RevokeToken(now clock.Instant, id identity.AccountID, hash me
 	delete(s.accounts.tokenOwners, [8]byte(hash[:]))
 	s.saveToken(now, owner, token, done)
 	owner.notifyWatchers()
-}
-
-// RevokeUnissuedToken revokes a token whose request failed, unless an acknowledgement shows that a client holds it.
-// It succeeds once the committed log has no such token of a served account.
-func (s *settings) RevokeUnissuedToken(now clock.Instant, hash message.TokenHash, done func(error)) {
-	if !s.isRecovered() {
-		done(errRecovering)
-		return
-	}
-	if index, isKnown := s.accounts.tokenOwners[[8]byte(hash[:])]; isKnown {
-		owner := s.accounts.all[index]
-		_, err := s.sessions.findServedAccount(owner.id)
-		if owner.acceptsToken(hash) && owner.getToken(hash).Acknowledged.Events.IsZero() && !message.HasCode(err, message.CodeNotFound) {
-			s.RevokeToken(now, owner.id, hash, done)
-			return
-		}
-	}
-	s.events.awaitCommit(now, completion{done: done})
 }
 
 // maxRevocationsAfterLoss limits the revocations that an account remembers once forgetting one bars a late tail's tokens.

@@ -97,7 +97,7 @@ func newWorld(t testing.TB, seed uint64, relayCount, userCount int, adjust func(
 		hosted := epochtest.Account(w.epochs[0], index)
 		w.users = append(w.users, &user{
 			world: w, handle: handle, account: hosted, home: w.relays[number%relayCount],
-			session: message.Session{Account: hosted.ID, Token: message.HashToken(message.UnrestrictedTokenPrefix + handle)},
+			session: message.Session{Account: hosted.ID, Token: message.HashToken("hm_owner_" + handle)},
 		})
 	}
 	for _, relay := range w.relays {
@@ -299,7 +299,7 @@ func (r *testRelay) startWithoutRecovery() {
 	r.setBootID(r.bootID)
 	for _, u := range w.users {
 		if u.home == r {
-			r.engine.AddAccount(w.now, u.account, []message.TokenHash{message.HashToken(message.UnrestrictedTokenPrefix + u.handle)})
+			r.engine.AddAccount(w.now, u.account, []message.TokenHash{message.HashToken("hm_owner_" + u.handle)})
 		}
 	}
 	for _, held := range w.epochs {

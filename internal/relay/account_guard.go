@@ -93,13 +93,11 @@ func (a settledAdministration) CreateAccount(ctx context.Context, account client
 	if _, err := normalizeNewAccount(account); err != nil {
 		return client.Enrolment{}, err
 	}
-	var created client.Enrolment
-	token := message.GenerateAccountToken(true)
-	err := a.relay.tokenIssuer.issueToken(message.HashToken(token), func() (err error) {
-		created, err = a.commitEnrolment(ctx, func() (client.Enrolment, error) { return a.createAccount(ctx, account, token) })
-		return err
-	})
-	return created, err
+	token, err := message.ParseTokenDigest(account.TokenSHA256, true)
+	if err != nil {
+		return client.Enrolment{}, err
+	}
+	return a.commitEnrolment(ctx, func() (client.Enrolment, error) { return a.createAccount(ctx, account, token) })
 }
 
 func (a settledAdministration) RotateKey(ctx context.Context, account string) (client.Enrolment, error) {

@@ -49,7 +49,7 @@ func CreateAccountOffline(directory config.Directory, account client.NewAccount,
 	}
 	defer store.Close()
 	token := message.GenerateAccountToken(true)
-	record := generateRecord(account.Account, deriveAccountID(account), token)
+	record := generateRecord(account.Account, deriveAccountID(account), message.HashToken(token))
 	record.Shard = findSmallestShard(records)
 	if err := addRecord(store, record); err != nil {
 		return client.Enrolment{}, err
@@ -112,11 +112,11 @@ func describeRecord(record accountstore.Record) client.HostedAccount {
 }
 
 // generateRecord returns a new account with its first token.
-func generateRecord(handle string, id identity.AccountID, token string) accountstore.Record {
+func generateRecord(handle string, id identity.AccountID, token message.TokenHash) accountstore.Record {
 	return accountstore.Record{
 		ID: id, Handle: handle, Keys: []*identity.PrivateKey{identity.GeneratePrivateKey()},
 		Lineage: 1 + rand.N[identity.Lineage](math.MaxUint32), // 0 is that of test clusters and of version 0.1
-		Tokens:  []message.TokenHash{message.HashToken(token)},
+		Tokens:  []message.TokenHash{token},
 	}
 }
 

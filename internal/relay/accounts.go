@@ -171,12 +171,13 @@ func (a *administration) hostAccount(record accountstore.Record) {
 	a.relay.requestMaintenance()
 }
 
-func (a *administration) describeEnrolment(record accountstore.Record, token string) client.Enrolment {
+func (a *administration) describeEnrolment(record accountstore.Record) client.Enrolment {
 	account, listedKey := a.inspectAccount(record)
-	return client.Enrolment{HostedAccount: account, Record: signEnrolment(record, listedKey), Token: token}
+	return client.Enrolment{HostedAccount: account, Record: signEnrolment(record, listedKey)}
 }
 
-func (a *administration) createAccount(ctx context.Context, account client.NewAccount, token string) (client.Enrolment, error) {
+// createAccount succeeds without a change if token already opens the account, because the request is then a repetition.
+func (a *administration) createAccount(ctx context.Context, account client.NewAccount, token message.TokenHash) (client.Enrolment, error) {
 	untrimmed := norm.NFC.String(account.Account)
 	account, err := normalizeNewAccount(account)
 	if err != nil {
@@ -202,6 +203,16 @@ func (a *administration) createAccount(ctx context.Context, account client.NewAc
 		return client.Enrolment{}, err
 	}
 	defer a.changeMutex.Unlock()
+	if stored, err := a.relay.accounts.Get(id); err == nil {
+		var tokens []message.TokenHash
+		a.relay.getShard(stored).Query(func(service message.Service) { tokens, _ = service.ListTokens(id) })
+		if slices.Contains(tokens, token) {
+			return a.describeEnrolment(stored), nil
+		}
+	}
+	if err := a.checkTokenUnused(id, token); err != nil {
+		return client.Enrolment{}, err
+	}
 	record := generateRecord(account.Account, id, token)
 	home := a.relay.chooseShard(id)
 	record.Shard = uint8(home.index)
@@ -215,7 +226,7 @@ func (a *administration) createAccount(ctx context.Context, account client.NewAc
 		return client.Enrolment{}, err
 	}
 	a.hostAccount(record)
-	return a.describeEnrolment(record, token), nil
+	return a.describeEnrolment(record), nil
 }
 
 func (a *administration) SignEnrolment(_ context.Context, account string) (client.Enrolment, error) {
@@ -223,7 +234,7 @@ func (a *administration) SignEnrolment(_ context.Context, account string) (clien
 	if err != nil {
 		return client.Enrolment{}, err
 	}
-	return a.describeEnrolment(record, ""), nil
+	return a.describeEnrolment(record), nil
 }
 
 func (a *administration) RotateKey(ctx context.Context, account string) (client.Enrolment, error) {
@@ -257,7 +268,7 @@ func (a *administration) RotateKey(ctx context.Context, account string) (client.
 		home.node.Delivery.ReclaimAccount(now, record.ID)
 		home.node.AnnounceAccount(now, record.ID)
 	})
-	return a.describeEnrolment(record, ""), nil
+	return a.describeEnrolment(record), nil
 }
 
 func (a *administration) findTokens(ctx context.Context, account string) (record accountstore.Record, hashes []message.TokenHash, err error) {
@@ -278,29 +289,33 @@ func (a *administration) ListTokens(ctx context.Context, account string) (tokens
 	return tokens, err
 }
 
-func (a *administration) CreateToken(ctx context.Context, account string) (client.Token, error) {
-	return a.addToken(ctx, account, message.GenerateAccountToken(false))
-}
-
-func (a *administration) CreateUnrestrictedToken(ctx context.Context, account string) (client.Token, error) {
-	return a.addToken(ctx, account, message.GenerateAccountToken(true))
-}
-
-func (a *administration) addToken(ctx context.Context, account, token string) (client.Token, error) {
+func (a *administration) PutToken(ctx context.Context, account string, digest client.TokenHash) (client.Token, error) {
+	hash, err := message.ParseTokenDigest(digest.SHA256, digest.Unrestricted)
+	if err != nil {
+		return client.Token{}, err
+	}
 	record, _, err := a.findTokens(ctx, account)
+	if err == nil {
+		err = a.checkTokenUnused(record.ID, hash)
+	}
 	if err != nil {
 		return client.Token{}, err
 	}
-	hash := message.HashToken(token)
-	err = a.relay.tokenIssuer.issueToken(hash, func() error {
-		return api.AwaitCommit(ctx, a.relay.getShard(record), func(now clock.Instant, service message.Service, done func(error)) {
-			service.AddToken(now, record.ID, hash, done)
-		})
+	return client.Token{ID: hash.FormatID()}, api.AwaitCommit(ctx, a.relay.getShard(record), func(now clock.Instant, service message.Service, done func(error)) {
+		service.AddToken(now, record.ID, hash, done)
 	})
-	if err != nil {
-		return client.Token{}, err
+}
+
+// checkTokenUnused refuses a token that opens an account other than id, as when a script reuses one secret.
+func (a *administration) checkTokenUnused(id identity.AccountID, hash message.TokenHash) (err error) {
+	for _, s := range a.relay.listShards() {
+		s.Query(func(service message.Service) {
+			if session, _, refusal := service.IdentifyToken(hash); refusal == nil && session.Account != id {
+				err = message.Refuse(message.CodeConflict, "token %s opens another account; generate one for each", hash.FormatID())
+			}
+		})
 	}
-	return client.Token{ID: hash.FormatID(), Token: token}, nil
+	return err
 }
 
 func (a *administration) RevokeToken(ctx context.Context, account, tokenID string) error {

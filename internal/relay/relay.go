@@ -44,7 +44,6 @@ type Relay struct {
 	conditions     atomic.Pointer[conditions]
 	accounts       *accountstore.Store
 	administration administration
-	tokenIssuer    tokenIssuer
 	renunciations  *renunciation.Service
 	distribution   *distribution.Service
 	epochs         *sharedEpochs
@@ -88,8 +87,6 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		"shard_count", len(relay.listShards()))
 	relay.background.Go(func() { fail(relay.socket.Receive(relay.handleDatagrams)) })
 	relay.maintenance.Go(func() { relay.maintainShards(running) })
-	relay.tokenIssuer.loadMarkers()
-	relay.maintenance.Go(func() { relay.tokenIssuer.runRevocations(running) })
 	relay.background.Go(func() { relay.maintainEndpoints(running) })
 	relay.background.Go(func() { relay.followNames(running) })
 
@@ -104,8 +101,8 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		Backend: relay, Administration: settledAdministration{&relay.administration}, PushKey: relay.pusher.PublicKey(),
 		ReadClock:     func() time.Time { return time.Now().Add(relay.conditions.Load().ClockOffset.Duration) },
 		ExchangeCount: &relay.exchangeCount, CountReservedDescriptors: countReservedDescriptors,
-		CheckNotImported: relay.administration.checkNotImported, IssueToken: relay.tokenIssuer.issueToken,
-		AdminToken: loaded.adminToken, TicketSecret: seed[:], Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
+		CheckNotImported: relay.administration.checkNotImported,
+		AdminToken:       loaded.adminToken, TicketSecret: seed[:], Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})
 	relay.pollUntil(running, func(_ clock.Instant, n *node.Node) bool { return n.Replicator.Shutdown() })
 	return errors.Join(context.Cause(running), err)
@@ -117,7 +114,6 @@ func newRelay(running context.Context, fail context.CancelCauseFunc, loaded conf
 		linkListener: linkconn.NewListener(), maintenanceRequests: make(chan struct{}, 1),
 	}
 	r.administration.relay, r.renunciations = r, r.newRenunciationService()
-	r.tokenIssuer.relay = r
 	r.conditions.Store(&conditions{})
 	r.shards.Store(new([]*shard))
 	r.primary = r.newShard(0)

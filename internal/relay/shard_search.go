@@ -179,3 +179,8 @@ func (r *Relay) collectPeers(peers map[identity.RelayID]link.Info) {
 		})
 	}
 }
+
+func (s *shard) wasRestored() (wasRestored bool) {
+	s.query(func(n *node.Node) { wasRestored = n.Replicator.WasRestored() })
+	return wasRestored
+}

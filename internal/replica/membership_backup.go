@@ -54,9 +54,6 @@ func (r *Replicator) HasHistory() bool {
 // WasRestored reports whether recovery has finished, and found evidence that a directory was copied, damaged or rolled back.
 func (r *Replicator) WasRestored() bool { return r.wasRestored }
 
-// WasOutdated reports whether recovery found an older state in a directory, as opposed to a missing or damaged data directory.
-func (r *Replicator) WasOutdated() bool { return r.wasOutdated }
-
 // HasFetchedLog reports whether recovery has requested records from a replica.
 func (r *Replicator) HasFetchedLog() bool { return r.hasFetchedLog }
 

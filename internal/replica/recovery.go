@@ -203,7 +203,7 @@ func (o *owner) beginRunning() {
 		next.confirmTokens()
 	}
 	o.resetVolatileMark()
-	o.wasRestored, o.wasOutdated = o.hasRollbackEvidence(), !o.recovery.areKeysCurrent || o.recovery.dataProblem == problemOutdated
+	o.wasRestored = o.hasRollbackEvidence()
 	o.phase, o.recovery = phaseRunning, recovery{areKeysCurrent: true, bootID: o.getBootID()}
 	o.saveMembership(next)
 }

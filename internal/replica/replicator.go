@@ -56,7 +56,6 @@ type environment struct {
 	freeBytes            int64         // on the data directory's disk, as last measured
 	overloadedUntil      clock.Instant // see owner.detectOverload
 	hasFetchedLog        bool          // see Replicator.HasFetchedLog
-	wasOutdated          bool          // see Replicator.WasOutdated
 	wasRestored          bool          // see Replicator.WasRestored
 	err                  error
 	getKeepalive         func(link.Peer) time.Duration // 0 if neither role needs the link

@@ -120,13 +120,18 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 		{http.MethodPost, "/v1/streams/messages?account=alice", token, `{"to":"bob","body":"text","resume":true}`},
 		{http.MethodPost, "/v1/streams/events?account=alice", token, `{"op":"subscribe","account":"alice"}`},
 		{http.MethodPost, "/v1/accounts/alice/events/tickets", token, ""},
+		{http.MethodPost, "/v1/accounts/alice/tokens", token, "{}"},
+		{http.MethodPost, "/v1/admin/accounts/alice/tokens", home.AdminToken, ""},
 		{http.MethodGet, "/v1/routes?limit=5", home.AdminToken, ""},
 		{http.MethodGet, "/v1/addresses?handle=bob", "", ""},
 		{http.MethodGet, "/healthz", "", ""},
 		{http.MethodGet, "/metrics", home.AdminToken, ""},
 	} {
 		request, _ := http.NewRequestWithContext(ctx, call.method, home.APIURL+call.path, strings.NewReader(call.body))
-		request.Header = http.Header{"Authorization": {"Bearer " + call.token}, "Content-Type": {ndjson.ContentType}}
+		request.Header = http.Header{"Authorization": {"Bearer " + call.token}, "Content-Type": {"application/json"}}
+		if strings.HasPrefix(call.path, "/v1/streams/") {
+			request.Header.Set("Content-Type", ndjson.ContentType)
+		}
 		response, _ := transport.RoundTrip(request)
 		response.Body.Close()
 	}
