@@ -42,7 +42,9 @@ const TimeHeader = "Hypermesh-Time"
 type Options struct {
 	// TLS configures connections to an https URL, for example with a private root certificate.
 	TLS *tls.Config
-	// Transport, if it is not nil, replaces the client's own transport, and TLS is ignored.
+	// Dial, if it is not nil, opens the connections instead of a net.Dialer, for example through a tunnel.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Transport, if it is not nil, replaces the client's own transport, and TLS and Dial are ignored.
 	Transport http.RoundTripper
 	// SendTimeout is how long Account.Send and a Sender retry a message, including any time for which the machine is suspended. See DefaultSendTimeout.
 	SendTimeout time.Duration
@@ -78,7 +80,7 @@ func New(baseURL string, options Options) (*Client, error) {
 	transport := options.Transport
 	if transport == nil {
 		transport = &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+			DialContext:         options.dialRelay,
 			TLSClientConfig:     options.TLS,
 			TLSHandshakeTimeout: connectTimeout,
 			MaxIdleConnsPerHost: 256,
@@ -97,6 +99,15 @@ func New(baseURL string, options Options) (*Client, error) {
 
 		readWallClock: time.Now,
 	}, nil
+}
+
+func (o Options) dialRelay(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if o.Dial != nil {
+		return o.Dial(ctx, network, address)
+	}
+	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
 // Close closes the idle connections. Open streams are not affected.

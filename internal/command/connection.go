@@ -21,6 +21,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/cli"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/dial"
 )
 
 const (
@@ -131,7 +132,7 @@ func (c *connectionFlags) connectRelay(account string) (*client.Client, relayLoc
 	if err != nil {
 		return nil, location, err
 	}
-	relay, err := client.New(location.url, client.Options{TLS: location.tls})
+	relay, err := client.New(location.url, client.Options{TLS: location.tls, Dial: dial.Select(c.command.Root().Context(), &net.Dialer{})})
 	return relay, location, err
 }
 

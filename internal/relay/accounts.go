@@ -28,7 +28,7 @@ const maxKeysPerAccount = 256
 type administration struct {
 	relay *Relay
 	// changeMutex serialises changes of the account store, and moves. See lockAccount.
-	changeMutex   sync.Mutex
+	changeMutex   commitMutex
 	transfers     map[identity.AccountID]chan struct{} // guarded by changeMutex; see runTransfer
 	exporting     sync.Map                             // its keys are the IDs of the accounts whose export is being written
 	conflicts     sync.Map                             // from an account's ID to the result of describeConflict

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
 // startInstant leaves room for state machines to treat the zero Instant as long past.
@@ -20,25 +19,26 @@ const maxUnexplainedDrift = 100 * time.Millisecond
 // Go's monotonic clock stops during a suspend, and the kernel's other clocks cost a system call.
 // The wall clock jumps ahead at a resume, so only such a jump makes it ask the kernel.
 type systemClock struct {
-	started              time.Time
-	readSuspendedTime    func() time.Duration // since boot
+	source               Clock
+	initialRunningTime   time.Duration
+	initialCalendar      time.Time
 	initialSuspendedTime time.Duration
 	latest               atomic.Pointer[suspendReading]
 }
 
 type suspendReading struct{ drift, suspendedTime time.Duration }
 
-func newSystemClock(readSuspendedTime func() time.Duration) *systemClock {
-	c := &systemClock{started: time.Now(), readSuspendedTime: readSuspendedTime, initialSuspendedTime: readSuspendedTime()}
+func newSystemClock(source Clock) *systemClock {
+	c := &systemClock{source: source, initialSuspendedTime: source.ReadSuspendedTime()}
+	c.initialRunningTime, c.initialCalendar = source.ReadClocks()
 	c.latest.Store(&suspendReading{})
 	return c
 }
 
 // readClocks returns the current instant and calendar time. It is safe for concurrent use.
 func (c *systemClock) readClocks() (clock.Instant, time.Time) {
-	now := time.Now()
-	wall := now.Round(0)
-	return c.convertToInstant(now.Sub(c.started), wall.Sub(c.started)), wall
+	runningTime, calendar := c.source.ReadClocks()
+	return c.convertToInstant(runningTime-c.initialRunningTime, calendar.Sub(c.initialCalendar)), calendar
 }
 
 func (c *systemClock) readClock() clock.Instant {
@@ -46,9 +46,14 @@ func (c *systemClock) readClock() clock.Instant {
 	return now
 }
 
+func (c *systemClock) readCalendar() time.Time {
+	_, calendar := c.source.ReadClocks()
+	return calendar
+}
+
 // describeBoot takes the disk.Directory.BootID of the machine.
 func (c *systemClock) describeBoot(bootID uint64) clock.Boot {
-	uptime := rawio.ReadUptime()
+	uptime := c.source.ReadUptime()
 	return clock.Boot{ID: uint32(bootID), StartedAt: c.readClock().Add(-uptime)}
 }
 
@@ -56,7 +61,7 @@ func (c *systemClock) describeBoot(bootID uint64) clock.Boot {
 func (c *systemClock) convertToInstant(elapsed, wallElapsed time.Duration) clock.Instant {
 	reading, drift := c.latest.Load(), wallElapsed-elapsed
 	if (drift - reading.drift).Abs() > maxUnexplainedDrift {
-		reading = &suspendReading{drift, max(reading.suspendedTime, c.readSuspendedTime()-c.initialSuspendedTime)}
+		reading = &suspendReading{drift, max(reading.suspendedTime, c.source.ReadSuspendedTime()-c.initialSuspendedTime)}
 		c.latest.Store(reading)
 	}
 	return startInstant.Add(elapsed + reading.suspendedTime)

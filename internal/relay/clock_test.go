@@ -5,9 +5,17 @@ import (
 	"time"
 )
 
+// suspendedClock is a Clock whose suspended time the test sets.
+type suspendedClock struct {
+	Clock
+	suspendedTime *time.Duration
+}
+
+func (c suspendedClock) ReadSuspendedTime() time.Duration { return *c.suspendedTime }
+
 func TestClockCountsASuspendButNotAStepOfTheWallClock(t *testing.T) {
 	suspendedTime := time.Hour // before the relay started
-	system := newSystemClock(func() time.Duration { return suspendedTime })
+	system := newSystemClock(suspendedClock{newOSClock(), &suspendedTime})
 	var elapsed, wallElapsed, expected time.Duration
 	for _, step := range []struct{ running, suspended, wallStep time.Duration }{
 		{running: time.Second},

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -52,7 +51,11 @@ func newRelayCommand() *cobra.Command {
 				newLogger(output).Error("dropped log lines, because standard error was not read", "count", count)
 			})
 			setHeapProfileRate()
-			err := runWithRestarts(command.Context(), config.Directory(directory), newLogger(command.ErrOrStderr()))
+			platform, err := NewSystemPlatform()
+			if err != nil {
+				return err
+			}
+			err = Run(command.Context(), platform, config.Directory(directory), newLogger(command.ErrOrStderr()))
 			if errors.Is(err, replica.ErrSuperseded) {
 				return &cli.ExitError{Status: supersededExitStatus, Err: err}
 			} else if err != nil {
@@ -64,15 +67,4 @@ func newRelayCommand() *cobra.Command {
 	command.Flags().StringVar(&directory, "dir", config.FindDefaultDirectory(), "the relay's keys directory (environment: "+config.DirectoryVariable+")")
 	command.Flags().TextVar(&level, "log-level", slog.LevelInfo, "`level` of the least severe log line: debug, info, warn or error")
 	return command
-}
-
-// runWithRestarts repeats Run while the relay needs a higher generation.
-func runWithRestarts(ctx context.Context, directory config.Directory, logger *slog.Logger) error {
-	for {
-		err := Run(ctx, directory, logger)
-		if !errors.Is(err, replica.ErrGenerationTooLow) || ctx.Err() != nil {
-			return err
-		}
-		logger.Warn("relay is restarting", "reason", err)
-	}
 }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
-	"os/signal"
 	"slices"
 	"sync/atomic"
 
@@ -92,9 +91,9 @@ func (o *conditionedOutput) flush() {
 // watchConditions loads the conditions now, and again on each config.ConditionsSignal.
 func (r *Relay) watchConditions(ctx context.Context) error {
 	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, config.ConditionsSignal)
+	stopWatching := r.platform.WatchConditions(signals)
 	r.background.Go(func() {
-		defer signal.Stop(signals)
+		defer stopWatching()
 		for {
 			select {
 			case <-ctx.Done():

@@ -45,7 +45,7 @@ type driver struct {
 	node         *node.Node
 	output       *conditionedOutput
 	random       rand.ChaCha8
-	timer        *rawio.Timer
+	timer        Timer
 	deadline     clock.Instant // that timer is set to
 	advanceAt    clock.Instant // later than deadline while an emulated delay holds a datagram
 	catchUpUntil clock.Instant // see updateCatchUp

@@ -58,7 +58,7 @@ func (r *Relay) maintainEndpoints(ctx context.Context) {
 }
 
 func (r *Relay) listLocalAddresses() (local []netip.Addr) {
-	addresses, err := net.InterfaceAddrs()
+	addresses, err := r.platform.Network.ListAddresses()
 	if err != nil {
 		r.logger.Warn("the addresses of this machine are unknown", "error", err)
 	}
@@ -92,7 +92,7 @@ func splitEndpoint(endpoint string) (host string, port uint16) {
 }
 
 func (r *Relay) openNames(ctx context.Context) {
-	r.names = &nameTable{lookUp: net.DefaultResolver.LookupNetIP, advertise: r.settings.Advertise, bootstrap: r.settings.Bootstrap}
+	r.names = &nameTable{lookUp: r.platform.Network.LookupNetIP, advertise: r.settings.Advertise, bootstrap: r.settings.Bootstrap}
 	if len(r.names.bootstrap) == 0 {
 		r.names.bootstrap = r.network.Bootstrap
 	}

@@ -10,7 +10,6 @@ import (
 	"maps"
 	"net/http"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -34,8 +33,6 @@ func TestMain(m *testing.M) {
 		root.AddCommand(relay.NewCommands()...)
 		os.Exit(cli.Execute(root))
 	}
-	// Relays that share a process must not scale its processors or tune its collector.
-	_, _ = os.Setenv("GOMAXPROCS", fmt.Sprint(runtime.GOMAXPROCS(0))), os.Setenv("GOGC", "100")
 	m.Run()
 }
 
@@ -106,7 +103,10 @@ func (r *testRelay) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	logger := slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("relay", r.Index)
-	go func() { result <- relay.Run(ctx, r.KeysDirectory, logger) }()
+	platform, err := relay.NewSystemPlatform()
+	apitest.RequireNoError(r.t, err)
+	platform.OwnsProcess = false
+	go func() { result <- relay.Run(ctx, platform, r.KeysDirectory, logger) }()
 	r.stop = sync.OnceFunc(func() {
 		cancel()
 		if err := <-result; err != nil {

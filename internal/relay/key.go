@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/replica"
 )
@@ -17,6 +18,10 @@ import (
 // without a key has no log and no account, so no copy or image of it can be out of date.
 // The caller has exclusive access to directory.
 func EnsureKey(directory config.Directory) (*identity.PrivateKey, error) {
+	return ensureKey(directory, disk.OpenSystemDirectory)
+}
+
+func ensureKey(directory config.Directory, openDirectory disk.Opener) (*identity.PrivateKey, error) {
 	if key, err := directory.ReadKey(); !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
@@ -38,7 +43,7 @@ func EnsureKey(directory config.Directory) (*identity.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return key, errors.Join(replica.InitializeKeysDirectory(string(directory)), avoidShardSearch(directory, key))
+	return key, errors.Join(replica.InitializeKeysDirectory(string(directory), openDirectory), avoidShardSearch(directory, key))
 }
 
 // isKeyRecent reports whether a first start may assume that no copy of directory has run. A copy leaves no trace in the original.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +27,7 @@ type lease struct {
 	pauseAt  clock.Instant  // a later step follows a pause; 0 before recovery
 	pauseEnd store.Position // the log's end after the latest pause
 
-	renewalMutex sync.Mutex
+	renewalMutex commitMutex
 	renewalCount atomic.Uint64 // of those that have started
 	renewalError error
 }

@@ -12,12 +12,10 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
-	"mosaiccommons.example/hypermesh/internal/epoch/cache"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
 	"mosaiccommons.example/hypermesh/internal/filelock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/node"
-	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
 // Entries of the data directory, beside those of package replica.
@@ -47,7 +45,7 @@ func (r *Relay) open(ctx context.Context) error {
 	if err := r.lockDataDirectory(); err != nil {
 		return err
 	}
-	if r.key, err = EnsureKey(r.directory); err != nil {
+	if r.key, err = ensureKey(r.directory, r.platform.OpenDirectory); err != nil {
 		return err
 	}
 	r.shardKeys = deriveShardKeys(r.key)
@@ -57,7 +55,7 @@ func (r *Relay) open(ctx context.Context) error {
 	if err := r.openPusher(ctx); err != nil {
 		return err
 	}
-	if err := r.openDistribution(); err != nil {
+	if err := r.openDistribution(ctx); err != nil {
 		return err
 	}
 	store, accounts, err := accountstore.Open(r.directory)
@@ -96,32 +94,28 @@ func (r *Relay) closeLater(resource io.Closer) {
 }
 
 func (r *Relay) openSockets() (bulkListener net.Listener, err error) {
-	if r.socket, err = udp.Listen(r.settings.Listen); err != nil {
+	if r.socket, err = r.platform.Network.ListenUDP(r.settings.Listen); err != nil {
 		return nil, err
 	}
 	r.closeLater(r.socket)
-	if r.apiListener, err = net.Listen("tcp", r.settings.APIListen); err != nil {
+	if r.apiListener, err = r.platform.Network.ListenTCP(r.settings.APIListen); err != nil {
 		return nil, err
 	}
 	r.closeLater(r.apiListener)
-	if bulkListener, err = net.Listen("tcp", r.settings.Listen); err != nil {
+	if bulkListener, err = r.platform.Network.ListenTCP(r.settings.Listen); err != nil {
 		return nil, err
 	}
 	r.closeLater(bulkListener)
 	return bulkListener, nil
 }
 
-func (r *Relay) openDistribution() error {
-	worker, err := cache.FindWorkerCommand()
-	if err != nil {
-		return err
-	}
+func (r *Relay) openDistribution(ctx context.Context) (err error) {
 	cacheDirectory := filepath.Join(r.getDataDirectory(), defaultCacheDirectory)
 	if r.settings.CacheDirectory != "" {
 		cacheDirectory = r.directory.Resolve(r.settings.CacheDirectory)
 	}
-	r.distribution, err = distribution.Open(distribution.Config{
-		Network: r.network, Key: r.key, ShardKeys: r.shardKeys[1:], CacheDirectory: cacheDirectory, WorkerCommand: worker,
+	r.distribution, err = distribution.Open(ctx, distribution.Config{
+		Network: r.network, Key: r.key, ShardKeys: r.shardKeys[1:], CacheDirectory: cacheDirectory, WorkerCommand: r.platform.EpochWorkerCommand,
 		ServeDatagrams: r.primary.streams.Serve, LinkListener: r.linkListener, DialOverLink: r.dialOverLink, ListPeerSources: r.listPeerSources,
 		StatePath: filepath.Join(r.getDataDirectory(), manifestsFile),
 		Post:      r.primary.post, Limits: r.limits.Snapshots, Counters: &r.primary.counters, Logger: r.logger,

@@ -21,9 +21,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/linkconn"
 	"mosaiccommons.example/hypermesh/internal/node"
-	"mosaiccommons.example/hypermesh/internal/rawio"
 	"mosaiccommons.example/hypermesh/internal/relay/renunciation"
-	"mosaiccommons.example/hypermesh/internal/udp"
+	"mosaiccommons.example/hypermesh/internal/replica"
 	"mosaiccommons.example/hypermesh/internal/webpush"
 )
 
@@ -35,12 +34,13 @@ const (
 // Relay is a running relay: one or more shards behind one socket and one API.
 type Relay struct {
 	configuration
+	platform       Platform
 	systemClock    *systemClock
 	running        context.Context         // ends when the relay stops
 	fail           context.CancelCauseFunc // stops the relay
 	logger         *slog.Logger
 	names          *nameTable
-	socket         *udp.Socket
+	socket         Socket
 	conditions     atomic.Pointer[conditions]
 	accounts       *accountstore.Store
 	administration administration
@@ -72,13 +72,24 @@ type Relay struct {
 
 // Run runs the relay whose keys are in directory. When ctx ends it drains the relay and returns
 // nil. It returns early with an error if the relay cannot continue safely.
-func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) error {
+func Run(ctx context.Context, platform Platform, directory config.Directory, logger *slog.Logger) error {
+	for {
+		err := runGeneration(ctx, platform, directory, logger)
+		if !errors.Is(err, replica.ErrGenerationTooLow) || ctx.Err() != nil {
+			return err
+		}
+		logger.Warn("relay is restarting", "reason", err)
+	}
+}
+
+// runGeneration is Run, but also returns if the relay needs a higher generation.
+func runGeneration(ctx context.Context, platform Platform, directory config.Directory, logger *slog.Logger) error {
 	loaded, err := loadConfiguration(directory)
 	if err != nil {
 		return err
 	}
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
-	relay := newRelay(running, fail, loaded, logger)
+	relay := newRelay(running, fail, platform, loaded, logger)
 	defer relay.close()
 	if err := relay.open(running); err != nil {
 		return err
@@ -99,7 +110,9 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 	seed := relay.key.Seed()
 	err = api.Serve(serving, relay.apiListener, api.Config{
 		Backend: relay, Administration: settledAdministration{&relay.administration}, PushKey: relay.pusher.PublicKey(),
-		ReadClock:     func() time.Time { return time.Now().Add(relay.conditions.Load().ClockOffset.Duration) },
+		ReadClock: func() time.Time {
+			return relay.systemClock.readCalendar().Add(relay.conditions.Load().ClockOffset.Duration)
+		},
 		ExchangeCount: &relay.exchangeCount, CountReservedDescriptors: countReservedDescriptors,
 		CheckNotImported: relay.administration.checkNotImported,
 		AdminToken:       loaded.adminToken, TicketSecret: seed[:], Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
@@ -108,9 +121,9 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 	return errors.Join(context.Cause(running), err)
 }
 
-func newRelay(running context.Context, fail context.CancelCauseFunc, loaded configuration, logger *slog.Logger) *Relay {
+func newRelay(running context.Context, fail context.CancelCauseFunc, platform Platform, loaded configuration, logger *slog.Logger) *Relay {
 	r := &Relay{
-		configuration: loaded, systemClock: newSystemClock(rawio.ReadSuspendedTime), running: running, fail: fail, logger: logger,
+		configuration: loaded, platform: platform, systemClock: newSystemClock(platform.Clock), running: running, fail: fail, logger: logger,
 		linkListener: linkconn.NewListener(), maintenanceRequests: make(chan struct{}, 1),
 	}
 	r.administration.relay, r.renunciations = r, r.newRenunciationService()

@@ -16,7 +16,7 @@ func (r *Relay) identifyMachine(data disk.Directory) replica.Machine {
 	if machine.MachineID == 0 {
 		machine.MachineID = rand.Uint64()
 	}
-	marks, err := openVolatileMarks()
+	marks, err := openVolatileMarks(r.platform.VolatileDirectory)
 	if err != nil {
 		r.logger.Warn("cannot keep commit marks in memory, so every restart counts as a reboot", "error", err)
 	}

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/disk"
@@ -20,7 +19,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/linkconn"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/parallel"
-	"mosaiccommons.example/hypermesh/internal/rawio"
 	"mosaiccommons.example/hypermesh/internal/tcpcarrier"
 	"mosaiccommons.example/hypermesh/internal/transport"
 )
@@ -71,12 +69,12 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 		return err
 	}
 	s.output = &conditionedOutput{Sender: sender, conditions: &r.conditions, sendToSibling: r.sendToSibling}
-	keys, keysError := s.openDirectory(getShardPath(string(r.directory), s.index))
-	data, dataError := s.openDirectory(getShardPath(r.getDataDirectory(), s.index))
+	keys, keysError := s.openDirectory(r.platform.OpenDirectory, getShardPath(string(r.directory), s.index))
+	data, dataError := s.openDirectory(r.platform.OpenDirectory, getShardPath(r.getDataDirectory(), s.index))
 	if err := errors.Join(keysError, dataError); err != nil {
 		return err
 	}
-	if s.timer, err = rawio.NewTimer(s.handleTimer); err != nil {
+	if s.timer, err = r.platform.Clock.NewTimer(s.handleTimer); err != nil {
 		return err
 	}
 	s.cleanups = append(s.cleanups, s.timer.Close)
@@ -124,13 +122,10 @@ func (r *Relay) dialOverLink(relay identity.RelayID) (net.Conn, error) {
 	return nil, linkconn.ErrNoLink
 }
 
-func (s *shard) openDirectory(path string) (disk.Directory, error) {
-	if err := atomicfile.CreateDirectory(path, 0o700); err != nil {
-		return nil, err
-	}
-	directory, err := disk.OpenOS(path, s.post)
+func (s *shard) openDirectory(open disk.Opener, path string) (disk.Directory, error) {
+	directory, release, err := open(path, s.post)
 	if err == nil {
-		s.cleanups = append(s.cleanups, directory.Close)
+		s.cleanups = append(s.cleanups, release)
 	}
 	return directory, err
 }

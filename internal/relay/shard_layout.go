@@ -13,6 +13,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
+	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/replica"
 )
@@ -61,13 +62,13 @@ func countStoredShards(roots ...string) (int, error) {
 
 // initializeShard records in the keys directory that a shard is new, so that its first start need not
 // wait for replicas. It must not be called for a shard that may have run. A crash leaves no trace of it.
-func initializeShard(keysDirectory string, index int) error {
+func initializeShard(keysDirectory string, index int, openDirectory disk.Opener) error {
 	path := getShardPath(keysDirectory, index)
 	temporary := path + atomicfile.TemporarySuffix
 	if err := cmp.Or(os.RemoveAll(temporary), atomicfile.CreateDirectory(temporary, 0o700)); err != nil {
 		return err
 	}
-	if err := replica.InitializeKeysDirectory(temporary); err != nil {
+	if err := replica.InitializeKeysDirectory(temporary, openDirectory); err != nil {
 		return err
 	}
 	if err := os.Rename(temporary, path); err != nil {

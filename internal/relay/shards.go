@@ -16,6 +16,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/dense"
+	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/node"
@@ -55,7 +56,9 @@ func (r *Relay) openStoredShards(records []accountstore.Record) error {
 		accounts[record.Shard] = appendAccountKeys(accounts[record.Shard], record)
 		r.placement.setShard(record.ID, record.Shard)
 	}
-	r.primary.query(func(*node.Node) { r.primary.processors = newProcessorScaler() }) // only now, since reading many accounts needs several
+	if r.platform.OwnsProcess { // only now, since reading many accounts needs several processors
+		r.primary.query(func(*node.Node) { r.primary.processors = newProcessorScaler() })
+	}
 	return r.startShards(accounts)
 }
 
@@ -176,7 +179,7 @@ func (r *Relay) addMissingShards(ctx context.Context) (isFinished bool, err erro
 		}
 		count = len(shards) + 1
 		if !r.hasLostRegistry() { // otherwise it starts as after a restore, with a generation above any earlier one
-			err = initializeShard(string(r.directory), len(shards))
+			err = initializeShard(string(r.directory), len(shards), r.platform.OpenDirectory)
 		}
 	}
 	if err != nil || count <= len(shards) {
@@ -217,7 +220,7 @@ func InitializeAccounts(directory config.Directory, records []accountstore.Recor
 	_, err = EnsureKey(directory)
 	count := loaded.limits.Process.chooseShardCount(len(records))
 	for index := 1; index < count; index++ {
-		err = cmp.Or(err, initializeShard(string(directory), index))
+		err = cmp.Or(err, initializeShard(string(directory), index, disk.OpenSystemDirectory))
 	}
 	if err != nil {
 		return err

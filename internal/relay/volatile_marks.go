@@ -21,8 +21,7 @@ const sharedMemoryDirectory = "/dev/shm"
 type volatileMarks struct{ directory string }
 
 // openVolatileMarks returns the zero value with an error.
-func openVolatileMarks() (volatileMarks, error) {
-	parent := sharedMemoryDirectory
+func openVolatileMarks(parent string) (volatileMarks, error) {
 	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) {
 		parent = os.TempDir()
 	}

@@ -64,13 +64,13 @@ func decodeSavedState(encoded []byte) (savedState, error) {
 
 // InitializeKeysDirectory records that the keys at path are new, so that the first start need not
 // wait to learn whether replicas exist. It must not be called for a key that has been in use.
-func InitializeKeysDirectory(path string) error {
+func InitializeKeysDirectory(path string, openDirectory disk.Opener) error {
 	completions := make(chan func(clock.Instant))
-	directory, err := disk.OpenOS(path, func(completion func(clock.Instant)) { completions <- completion })
+	directory, release, err := openDirectory(path, func(completion func(clock.Instant)) { completions <- completion })
 	if err != nil {
 		return err
 	}
-	defer directory.Close()
+	defer release()
 	isDone := false
 	InitializeKeys(directory, func(_ clock.Instant, result error) { isDone, err = true, result })
 	for !isDone {

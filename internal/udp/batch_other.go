@@ -19,8 +19,8 @@ func newBatchSender(socket *Socket) (*batchSender, error) {
 	return &batchSender{socket.connection}, nil
 }
 
-// send returns the number of datagrams that were refused.
-func (s *batchSender) send(datagrams []Datagram) (refusedCount int) {
+// SendBatch returns the number of datagrams that were refused.
+func (s *batchSender) SendBatch(datagrams []Datagram) (refusedCount int) {
 	for _, datagram := range datagrams {
 		if _, err := s.connection.WriteToUDPAddrPort(datagram.Payload, datagram.Endpoint); err != nil {
 			refusedCount++

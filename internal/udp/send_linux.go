@@ -35,8 +35,8 @@ func newBatchSender(socket *Socket) (*batchSender, error) {
 	})
 }
 
-// send returns the number of datagrams that were refused. Their payloads are adjacent in memory.
-func (s *batchSender) send(datagrams []Datagram) (refusedCount int) {
+// SendBatch returns the number of datagrams that were refused. Their payloads are adjacent in memory.
+func (s *batchSender) SendBatch(datagrams []Datagram) (refusedCount int) {
 	s.unsent, s.refusedCount = datagrams, 0
 	if s.raw.Control(s.transmitFunc) != nil {
 		return len(datagrams)

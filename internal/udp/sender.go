@@ -12,7 +12,7 @@ const sendBatchSize = 128
 // Sender queues datagrams for a Socket. The caller serialises its methods, but the Senders of one
 // Socket are independent.
 type Sender struct {
-	batches    *batchSender
+	batches    BatchSender
 	buffer     []byte     // payloads of queued, back to back
 	queued     []Datagram // committed and not yet flushed
 	sendErrors *counter.Counter
@@ -24,9 +24,18 @@ func (s *Socket) NewSender(counters *counter.Set) (*Sender, error) {
 	if err != nil {
 		return nil, fmt.Errorf("configure UDP socket %s: %w", s.LocalEndpoint(), err)
 	}
-	return &Sender{
-		batches: batches, buffer: make([]byte, 0, sendBatchSize*MaxDatagramSize), sendErrors: counters.Register("udp_send_errors"),
-	}, nil
+	return NewSender(batches, counters), nil
+}
+
+// BatchSender is the network below a Sender.
+type BatchSender interface {
+	// SendBatch must not retain the payloads, which are adjacent in memory.
+	SendBatch(datagrams []Datagram) (refusedCount int)
+}
+
+// NewSender returns a Sender that passes its datagrams to batches, and counts its errors in counters.
+func NewSender(batches BatchSender, counters *counter.Set) *Sender {
+	return &Sender{batches: batches, buffer: make([]byte, 0, sendBatchSize*MaxDatagramSize), sendErrors: counters.Register("udp_send_errors")}
 }
 
 // Reserve returns the buffer in which to build the next datagram.
@@ -49,7 +58,7 @@ func (s *Sender) Commit(destination netip.AddrPort, size int) {
 // as the network might drop them.
 func (s *Sender) Flush() {
 	if len(s.queued) > 0 {
-		s.sendErrors.Add(s.batches.send(s.queued))
+		s.sendErrors.Add(s.batches.SendBatch(s.queued))
 		s.queued, s.buffer = s.queued[:0], s.buffer[:0]
 	}
 }

@@ -31,7 +31,7 @@ func TestReplyComesFromTheAddressThatThePeerWroteTo(t *testing.T) {
 func TestRemovedLocalAddressIsForgotten(t *testing.T) {
 	server, _, _ := startSocket(t, ":0")
 	_, clientEndpoint, received := startSocket(t, "127.0.0.1:0")
-	server.batches.sources.recordSource(clientEndpoint, netip.MustParseAddr("192.0.2.1"))
+	server.batches.(*batchSender).sources.recordSource(clientEndpoint, netip.MustParseAddr("192.0.2.1"))
 	server.Commit(clientEndpoint, copy(server.Reserve(), "payload"))
 	server.Flush()
 	if datagram := awaitDatagram(t, received); string(datagram.Payload) != "payload" {

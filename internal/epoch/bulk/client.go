@@ -2,16 +2,19 @@ package bulk
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strings"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/dial"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -128,7 +131,23 @@ func (c Client) dialRelay(ctx context.Context, network, address string) (net.Con
 	if c.SourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: c.SourceIP}
 	}
-	return dialer.DialContext(ctx, network, address)
+	return dial.Select(ctx, &dialer)(ctx, network, address)
+}
+
+// dialTLS returns a connection whose handshake is complete.
+func dialTLS(ctx context.Context, endpoint netip.AddrPort, config *tls.Config) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	plain, err := dial.Select(ctx, &net.Dialer{})(ctx, "tcp", endpoint.String())
+	if err != nil {
+		return nil, err
+	}
+	connection := tls.Client(plain, config)
+	if err := connection.HandshakeContext(ctx); err != nil {
+		plain.Close()
+		return nil, err
+	}
+	return connection, nil
 }
 
 // readError quotes the server's message, which is untrusted text.

@@ -16,9 +16,9 @@ const datagramProtocol = "hypermesh-datagrams/1"
 
 // DialDatagrams opens such a connection. It accepts any relay, because links authenticate their peers.
 func DialDatagrams(ctx context.Context, endpoint netip.AddrPort) (net.Conn, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: newClientTLSConfig(identity.RelayID{})}
-	dialer.Config.NextProtos = []string{datagramProtocol}
-	connection, err := dialer.DialContext(ctx, "tcp", endpoint.String())
+	config := newClientTLSConfig(identity.RelayID{})
+	config.NextProtos = []string{datagramProtocol}
+	connection, err := dialTLS(ctx, endpoint, config)
 	if err != nil {
 		return nil, fmt.Errorf("open a connection for datagrams to %s: %w", endpoint, err)
 	}

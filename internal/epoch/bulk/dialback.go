@@ -3,13 +3,13 @@ package bulk
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"io"
 	"net"
 	"net/http"
 	"net/netip"
 
+	"mosaiccommons.example/hypermesh/internal/dial"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -70,15 +70,15 @@ func (s *server) handleDialBack(response http.ResponseWriter, httpRequest *http.
 		return errBusy
 	}
 	result := DialBackResult{Endpoint: netip.AddrPortFrom(client.Addr().Unmap(), request.Port)}
+	ctx := httpRequest.Context()
 	// A new socket matches no state that the client's firewall or NAT keeps for existing links.
-	if socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(result.Endpoint)); err == nil {
+	if socket, err := dial.Select(ctx, &net.Dialer{})(ctx, "udp", result.Endpoint.String()); err == nil {
 		for range dialBackDatagramCount {
 			_, _ = socket.Write(append([]byte(dialBackPrefix), request.Nonce[:]...))
 		}
 		socket.Close()
 	}
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: newClientTLSConfig(request.Relay)}
-	if connection, err := dialer.DialContext(httpRequest.Context(), "tcp", result.Endpoint.String()); err == nil {
+	if connection, err := dialTLS(ctx, result.Endpoint, newClientTLSConfig(request.Relay)); err == nil {
 		result.TCPReachable = true
 		connection.Close()
 	}

@@ -102,7 +102,8 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 	routes.HandleFunc("POST "+dialBackPath, s.newHandler(maxConnections, s.handleDialBack))
 	httpServer := &http.Server{
 		Handler: routes, ReadTimeout: handshakeTimeout, MaxHeaderBytes: maxHeaderSize,
-		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+		BaseContext: func(net.Listener) context.Context { return ctx }, // for package dial
+		ErrorLog:    slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 	acceptDatagrams(httpServer, tlsConfig, config.ServeDatagrams)
 	httpServer.SetKeepAlivesEnabled(false)

@@ -82,8 +82,8 @@ type Service struct {
 	rejections map[bulk.Rejection]*counter.Counter
 }
 
-// Open returns a Service that can load epochs at once, and serves peers after Serve.
-func Open(config Config) (*Service, error) {
+// Open returns a Service that can load epochs at once, and serves peers after Serve. It takes only the values of ctx.
+func Open(ctx context.Context, config Config) (*Service, error) {
 	if limits := config.Limits; limits.UploadBytesPerSecond < bulk.MinBytesPerSecondPerUpload || limits.MaxUploads < 1 || limits.EmbedWorkers < 0 {
 		return nil, fmt.Errorf("snapshot upload_bytes_per_second %d, max_uploads %d and embed_workers %d must be at least %d, 1 and 0",
 			limits.UploadBytesPerSecond, limits.MaxUploads, limits.EmbedWorkers, bulk.MinBytesPerSecondPerUpload)
@@ -102,7 +102,7 @@ func Open(config Config) (*Service, error) {
 	for _, cause := range bulk.Rejections {
 		s.rejections[cause] = config.Counters.RegisterCause("bulk_requests_rejected", string(cause))
 	}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	s.ensureReadableCache = sync.OnceFunc(func() {
 		for _, path := range s.cache.RemoveUnreadableFiles(s.ctx) {
 			config.Logger.Warn("removed an unreadable file from the cache directory; check the disk", "path", path)

@@ -84,7 +84,7 @@ func (p *pair) startRelay(index int, directory string) {
 	p.checkError(err)
 	key, counters := identity.NewPrivateKey(identity.Seed{byte(index)}), new(counter.Set)
 	r := &testRelay{info: link.Info{Relay: identity.RelayID(key.Public()), Server: listener.Addr().(*net.TCPAddr).AddrPort()}, other: &p.relays[1-index]}
-	r.Service, err = Open(Config{
+	r.Service, err = Open(context.Background(), Config{
 		Network: p.publisher.Network, Key: key, CacheDirectory: directory, StatePath: filepath.Join(directory, "manifests"),
 		Post: p.postAction, Limits: DefaultLimits(), Counters: counters, Logger: slog.New(slog.DiscardHandler),
 	})

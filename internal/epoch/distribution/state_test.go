@@ -11,7 +11,7 @@ import (
 )
 
 func TestCloseWritesAStateWhoseDelayHasNotPassed(t *testing.T) {
-	service, err := Open(Config{
+	service, err := Open(t.Context(), Config{
 		StatePath: filepath.Join(t.TempDir(), "manifests"), Limits: DefaultLimits(), Counters: new(counter.Set), Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
