@@ -107,6 +107,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 	}
 	acceptDatagrams(httpServer, tlsConfig, config.ServeDatagrams)
 	httpServer.SetKeepAlivesEnabled(false)
+	defer httpServer.Close()
 	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
 	if config.LinkListener != nil {
 		go func() { _ = httpServer.Serve(tls.NewListener(config.LinkListener, tlsConfig)) }() // fails only when it is closed
