@@ -153,14 +153,16 @@ type timer struct {
 // NewTimer implements relay.Clock.
 func (p *process) NewTimer(expire func() (suspend bool)) (relay.Timer, error) {
 	ctx, cancel := context.WithCancel(p.lifetime)
-	t := &timer{time.NewTimer(time.Hour), cancel}
+	// It uses no timer channel. With -race, Go 1.26 crashes if two goroutines of a bubble read expired ones at once.
+	expired := make(chan struct{}, 1)
+	t := &timer{time.AfterFunc(time.Hour, func() { sendSignal(expired) }), cancel}
 	t.expiry.Stop()
 	go func() {
 		for {
 			select {
 			case <-ctx.Done():
 				return
-			case <-t.expiry.C:
+			case <-expired:
 				if p.waitUntilResumed() {
 					expire()
 				}
@@ -168,6 +170,14 @@ func (p *process) NewTimer(expire func() (suspend bool)) (relay.Timer, error) {
 		}
 	}()
 	return t, nil
+}
+
+// sendSignal takes a channel that has room for one signal.
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
 }
 
 func (t *timer) Reset(delay time.Duration) { t.expiry.Reset(max(delay, minTimerDelay)) }

@@ -65,10 +65,7 @@ func (p *process) sendDatagram(source, destination netip.AddrPort, payload []byt
 		return
 	}
 	receiver.queue = append(receiver.queue, queuedDatagram{udp.Datagram{Endpoint: source, Payload: bytes.Clone(payload)}, time.Now().Add(datagramLatency)})
-	select {
-	case receiver.arrived <- struct{}{}:
-	default:
-	}
+	sendSignal(receiver.arrived)
 }
 
 func (s *socket) NewSender(counters *counter.Set) (*udp.Sender, error) {
