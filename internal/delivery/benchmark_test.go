@@ -100,13 +100,11 @@ func (r *directRelay) Reply(now clock.Instant, path forward.ReturnPath, payload 
 func (r *directRelay) start(b *testing.B, active *epoch.Epoch) {
 	r.Engine = delivery.New(delivery.Dependencies{
 		Sender: r, Log: &r.log, Random: rand.NewChaCha8([32]byte{}), Counters: &counter.Set{}, Limits: delivery.DefaultLimits(),
-		Wall:               func(now clock.Instant) time.Time { return time.Unix(1_800_000_000, int64(now)) },
-		Offload:            func(work func(), done func(clock.Instant)) { work(); done(1) },
-		GetLinkCongestion:  func(clock.Instant) ratelimit.Congestion { return 0 },
-		MeasureClockOffset: func(clock.Instant) clock.Offset { return 0 },
-		MeasureClockStep:   func(clock.Instant, clock.Offset) (time.Duration, bool) { return 0, false },
-		CheckAccountName:   func(clock.Instant, string) *message.Refusal { return nil },
-		CheckAdmission:     func(clock.Instant) *message.Refusal { return nil },
+		Wall:              func(now clock.Instant) time.Time { return time.Unix(1_800_000_000, int64(now)) },
+		Offload:           func(work func(), done func(clock.Instant)) { work(); done(1) },
+		GetLinkCongestion: func(clock.Instant) ratelimit.Congestion { return 0 },
+		CheckAccountName:  func(clock.Instant, string) *message.Refusal { return nil },
+		CheckAdmission:    func(clock.Instant) *message.Refusal { return nil },
 	})
 	r.ActivateEpoch(1, active)
 	expectEqual(b, "error of Recover", r.Recover(1), nil)

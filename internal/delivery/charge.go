@@ -12,7 +12,7 @@ const outcomeEventCharge = chargeOverhead + 192
 // countDueEvents returns how many more events the outcome of m can cause.
 func (m *outgoing) countDueEvents() uint8 {
 	switch {
-	case m.isPending() && m.HasAutoRetry && !m.isOverdue:
+	case m.isPending() && !m.isOverdue: // without auto-retry too, because a reboot can make it overdue
 		return 3
 	case m.isPending():
 		return 2

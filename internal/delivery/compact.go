@@ -248,7 +248,7 @@ func (c *compactor) compactNextItem(now clock.Instant, emit emitRecord) error {
 			})
 		}
 	case c.phase == phaseMessages && c.outbox.byAge.oldest != nil && c.outbox.byAge.oldest.position < c.mark:
-		return c.compactMessage(c.outbox.byAge.oldest, emit)
+		return c.compactMessage(now, c.outbox.byAge.oldest, emit)
 	case c.phase == phaseHistory && max(c.index, firstChunk) < endChunk:
 		c.index = max(c.index, firstChunk)
 		if chunk := c.outbox.history.FindChunk(c.index); chunk.Position < c.mark {
@@ -262,11 +262,11 @@ func (c *compactor) compactNextItem(now clock.Instant, emit emitRecord) error {
 	return nil
 }
 
-func (c *compactor) compactMessage(retained *outgoing, emit emitRecord) error {
+func (c *compactor) compactMessage(now clock.Instant, retained *outgoing, emit emitRecord) error {
 	if c.startLoad(retained.position, c.listUpcomingMessages) {
 		return nil
 	}
-	if err := c.snapshots.emitMessage(retained, emit); err != nil {
+	if err := c.snapshots.emitMessage(now, retained, emit); err != nil {
 		return err
 	}
 	c.outbox.relocateMessage(retained, c.lastPosition)

@@ -58,6 +58,7 @@ type conversation struct {
 	flightBytes                          int64
 	// The first noticedCount messages are overdue or resolved. See dropResolved for failedInQueueCount.
 	noticedCount, failedInQueueCount int
+	autoRetryCount                   int // of the first messages, which have auto-retry or are resolved
 	boundCount                       int // of the first messages, none of which needs a key binding
 	loss                             lossEvidence
 	retryAt                          clock.Instant // see detectLosses

@@ -101,6 +101,7 @@ func (d *dispatcher) sendMessage(now clock.Instant, c *conversation, grant flow.
 	case result == sendBlocked:
 		d.scheduler.deferConversation(now, c)
 		if index == 0 {
+			d.expireForDroppedEpoch(now, c, next)
 			d.settleBehindBlockedMessage(now, c)
 		}
 	case result == sendRejected && isPathWorking:
@@ -109,7 +110,7 @@ func (d *dispatcher) sendMessage(now clock.Instant, c *conversation, grant flow.
 	default:
 		c.markSent(index)
 		next.ticket = d.scheduler.recordRequest(now, c, grant, next.getCharge(), result)
-		if next.isOverdue {
+		if next.isRetriedAutomatically() {
 			d.scheduler.flow.RecordOverdueSend(now)
 		}
 		if index == 0 && next.attempts > 1 {

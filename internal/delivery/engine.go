@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
@@ -90,12 +89,6 @@ type Dependencies struct {
 	Offload   func(work func(), done func(now clock.Instant))
 	// GetLinkCongestion returns the congestion that the transport measures.
 	GetLinkCongestion func(clock.Instant) ratelimit.Congestion
-	// MeasureClockOffset returns how far Wall is ahead of the peers' clocks.
-	MeasureClockOffset func(clock.Instant) clock.Offset
-	// MeasureClockStep returns how far Wall is ahead of the clock that had the offset stored, which need not be known.
-	MeasureClockStep func(now clock.Instant, stored clock.Offset) (step time.Duration, isMeasured bool)
-	// FindEarlierBoot, if set, returns the boot with that ID as the peers have measured it, or the zero Boot.
-	FindEarlierBoot func(id uint32) (boot clock.Boot, isConfirmed bool)
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
 	CheckAdmission func(now clock.Instant) *message.Refusal
 	// MayEpochBeOutdated reports whether the network may use a later epoch than the active one.
@@ -118,22 +111,18 @@ type Dependencies struct {
 
 // environment is what every part of an Engine may use.
 type environment struct {
-	shortcuts           Shortcuts
-	log                 Log
-	random              *rand.Rand
-	wall                clock.Wall
-	boot                clock.Boot
-	findEarlierBoot     func(id uint32) (boot clock.Boot, isConfirmed bool)
-	measureClockOffset  func(clock.Instant) clock.Offset
-	measureClockStep    func(clock.Instant, clock.Offset) (time.Duration, bool)
-	measureFormerOffset func(clock.Instant) (offset clock.Offset, steppedAt clock.Instant) // may be nil
-	logger              *slog.Logger
-	recoveredAt         clock.Instant // 0 until Recover has succeeded
-	limits              Limits
-	counters            counters
-	epochs              epochSet
-	loader              loader
-	buffers             buffers
+	shortcuts   Shortcuts
+	log         Log
+	random      *rand.Rand
+	wall        clock.Wall
+	boot        clock.Boot
+	logger      *slog.Logger
+	recoveredAt clock.Instant // 0 until Recover has succeeded
+	limits      Limits
+	counters    counters
+	epochs      epochSet
+	loader      loader
+	buffers     buffers
 }
 
 // Engine is the delivery state machine of one relay. It is not safe for concurrent use.
@@ -193,8 +182,7 @@ var (
 func New(dependencies Dependencies) *Engine {
 	shared := &environment{
 		shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}),
-		log:       dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall, findEarlierBoot: dependencies.FindEarlierBoot,
-		measureClockOffset: dependencies.MeasureClockOffset, measureClockStep: dependencies.MeasureClockStep,
+		log:       dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall,
 		loader: loader{offload: dependencies.Offload}, logger: dependencies.Logger, limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
 	}
 	shared.epochs.isHandleCurrent = dependencies.IsHandleCurrent
@@ -254,7 +242,7 @@ type Status struct {
 	Accounts          int   `json:"accounts"`
 	PendingMessages   int   `json:"pending_messages"`
 	WaitingMessages   int   `json:"waiting_messages"`   // pending, with a destination that does not accept them
-	OverdueMessages   int   `json:"overdue_messages"`   // failed, and retried automatically
+	OverdueMessages   int   `json:"overdue_messages"`   // failed, and still attempted
 	FailedMessages    int   `json:"failed_messages"`    // kept for settlement and retry
 	UnsettledMessages int   `json:"unsettled_messages"` // of those, the ones that await a settled event
 	HistoryMessages   int   `json:"history_messages"`

@@ -190,7 +190,7 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 		page.Events[len(page.Events)-1].Deadline = time.UnixMicro(stored.GetAnnouncedDeadline()).UTC()
 	}
 	if stored.Roles&record.RoleOverdue != 0 || item.IsProvisional && mayResume {
-		page.Events[len(page.Events)-1].RetryUntil = r.getRetryEnd(stored.Deadline)
+		page.Events[len(page.Events)-1].RetryUntil = r.getRetryEnd(stored.Deadline, stored.HasAutoRetry)
 	}
 	if stored.HasContent() {
 		event, start := &page.Events[len(page.Events)-1], len(page.Buffer)

@@ -64,6 +64,7 @@ func (q *expiryQueue) getOvertakingLead(limits *Limits) time.Duration {
 
 // expireMessages gives the notices that are due. It precedes all other work of an Advance.
 func (o *outbox) expireMessages(now clock.Instant) {
+	o.appendOverdueTick(now)
 	queue := &o.scheduler.expiries
 	// Input since the last Advance may have stopped the timer that was due then.
 	queue.updateLead(now, max(queue.dueAt, o.scheduler.getTimerDeadline()), &o.limits)

@@ -50,6 +50,7 @@ type moveProgress struct {
 	pairs         []dedup.Slot
 	historyChunks []uint64
 	messages      []*outgoing
+	isLocal       bool               // the import is from another shard of this relay
 	nextOffset    uint64             // of the piece that an import expects
 	exportedAt    protocol.Timestamp // the latest epoch in an import's records, and the calendar time of their piece
 }
@@ -250,13 +251,7 @@ func (m *mover) exportItem(now clock.Instant, owner *account, piece *record.Piec
 			err = m.snapshots.emitHistory(now, chunk, owner, emit)
 		}
 	case section == sectionMessages && index < uint64(len(progress.messages)):
-		retained := progress.messages[index]
-		err = m.snapshots.emitMessage(retained, func(exported *record.Record) {
-			deadline, offset := m.restateDeadline(now, retained)
-			exported.Event.SetDeadlines(deadline, retained.announcedDeadline)
-			exported.Event.ClockOffset = offset
-			emit(exported)
-		})
+		err = m.snapshots.emitMessage(now, progress.messages[index], emit)
 	case section == sectionEvents && index < uint64(len(entries)):
 		err = m.snapshots.emitEvent(&entries[index], emit)
 	case section == sectionGaps && index == 0:

@@ -65,9 +65,13 @@ func (r *receiver) answerKeyQuery(now clock.Instant, from *source, query *protoc
 // expireForLostKey brings the deadline forward for the messages of c that are pinned to the epoch of subject.
 // Those with auto-retry thereby move to the active epoch.
 func (d *dispatcher) expireForLostKey(now clock.Instant, c *conversation, subject *outgoing, verdict protocol.Verdict) {
-	for index := c.seekNextNotice(); index < c.queue.Len() && c.queue.At(index).epoch == subject.epoch; index++ {
-		if queued := c.queue.At(index); queued.isPending() && !queued.isOverdue {
-			queued.expiresAt = min(queued.expiresAt, now)
+	for index := min(c.seekNextNotice(), c.seekWithoutAutoRetry()); index < c.queue.Len() && c.queue.At(index).epoch <= subject.epoch; index++ {
+		queued := c.queue.At(index)
+		if !queued.isPending() || queued.epoch != subject.epoch || queued.isRetriedAutomatically() {
+			continue
+		}
+		if queued.expiresAt = min(queued.expiresAt, now); !queued.HasAutoRetry {
+			queued.attemptsEndAt = queued.expiresAt
 		}
 	}
 	c.reason = record.ReasonKeyUnusable
@@ -107,4 +111,12 @@ func (r *receiver) rewindPair(now clock.Instant, pair *dedup.Pair, attempt *prot
 	r.inbox.pairs.Rewind(now, pair, &rewound)
 	r.early.dropQueue(pair.Key)
 	r.counters.rewoundPairs.Increment()
+}
+
+// expireForDroppedEpoch ends the attempts of blocked if it is overdue and the network has dropped its epoch, as after
+// a night without power. It can never arrive, and would delay the pair's new messages for a whole message_timeout.
+func (d *dispatcher) expireForDroppedEpoch(now clock.Instant, c *conversation, blocked *outgoing) {
+	if blocked.hasProvisionalNotice() && blocked.epoch < d.epochs.getOldestNumber() && d.epochs.mayBeDropped != nil && d.epochs.mayBeDropped(now, blocked.epoch) {
+		d.expireForLostKey(now, c, blocked, protocol.VerdictEpochDropped)
+	}
 }

@@ -40,15 +40,19 @@ func (m *mover) BeginImport(now clock.Instant, id identity.AccountID, export mes
 
 // BeginLocalImport is BeginImport for an export of another shard, whose restriction replaces that of an earlier stay.
 func (m *mover) BeginLocalImport(now clock.Instant, id identity.AccountID, export message.Export) error {
-	err := m.BeginImport(now, id, export)
-	if owner := m.accounts.byID.Get(id); err == nil && owner.state.getOperatorPolicy() != (record.Policy{}) {
+	if err := m.BeginImport(now, id, export); err != nil {
+		return err
+	}
+	owner := m.accounts.byID.Get(id)
+	owner.state.move.isLocal = true
+	if owner.state.getOperatorPolicy() != (record.Policy{}) {
 		var lifted record.Policy
 		for _, field := range restrictionFields {
 			lifted.Versions[field] = m.events.getVersion()
 		}
 		m.events.appendPolicy(now, owner, lifted)
 	}
-	return err
+	return nil
 }
 
 func (a *account) checkImport(export message.Export) error {
@@ -97,7 +101,7 @@ func (m *mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 	default:
 		for index := range records {
 			owner.state.move.exportedAt.RaiseTo(protocol.Timestamp{Epoch: findLatestEpoch(&records[index]), UnixMicro: piece.WrittenAt})
-			m.adaptRecord(now, owner, &records[index], piece.WrittenAt)
+			m.adaptRecord(owner, &records[index])
 			m.importRecord(now, owner, &records[index], index == len(records)-1)
 		}
 		owner.state.move.nextOffset = piece.Next
@@ -116,8 +120,8 @@ func (m *mover) AbortImport(now clock.Instant, id identity.AccountID) {
 	}
 }
 
-// adaptRecord makes a record of the old home, whose clock read writtenAt, a record of this one.
-func (m *mover) adaptRecord(now clock.Instant, owner *account, imported *record.Record, writtenAt int64) {
+// adaptRecord makes a record of the old home a record of this one.
+func (m *mover) adaptRecord(owner *account, imported *record.Record) {
 	m.events.replaceVersions(imported)
 	switch event := &imported.Event; {
 	case imported.Kind == record.KindHome:
@@ -132,8 +136,8 @@ func (m *mover) adaptRecord(now clock.Instant, owner *account, imported *record.
 		imported.Policy.Restriction = cmp.Or(owner.state.getPolicy().Restriction, imported.Policy.Restriction)
 	case imported.Kind == record.KindGaps:
 		imported.Account, imported.NotifiedGeneration, imported.LostTails = owner.id, 0, nil
-	case imported.Kind == record.KindEvent && event.Type == record.TypeSent && event.Outcome == record.OutcomePending:
-		m.adoptDeadline(now, event, writtenAt)
+	case imported.Kind == record.KindEvent && !owner.state.move.isLocal:
+		event.BootExpiry = clock.BootTime{} // containers and cloned machines share a boot ID, but not its clock
 	}
 }
 

@@ -2,22 +2,15 @@ package delivery
 
 import (
 	"slices"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// shutdownClockTimeout limits the wait for the commit of appendShutdownClock. Without a replica, the local write suffices.
-const shutdownClockTimeout = time.Second
-
 // bindingShutdown is what a stopping relay waits for, so that no message stays bound needlessly.
 type bindingShutdown struct {
 	unbindingEnd store.Position // the unbindings are committed once Log.Committed reaches it
 	inFlight     []*outgoing
-
-	clockEnd      store.Position // see appendShutdownClock
-	clockDeadline clock.Instant
 }
 
 func (m *outgoing) isBoundInFlight() bool {
@@ -26,7 +19,6 @@ func (m *outgoing) isBoundInFlight() bool {
 
 // UnbindForShutdown unbinds every untransmitted message, because a replayed binding counts as a transmission, and binds
 // no more. It reports whether that is committed and the transmitted ones have their answers, and is called until then.
-// It also records how long the pending messages have waited.
 func (e *Engine) UnbindForShutdown(now clock.Instant) (isFinished bool) {
 	if !e.isRecovered() {
 		return true
@@ -36,13 +28,12 @@ func (e *Engine) UnbindForShutdown(now clock.Instant) (isFinished bool) {
 		shutdown = &bindingShutdown{inFlight: e.outbox.listMessages((*outgoing).isBoundInFlight)}
 		e.scheduler.shutdown = shutdown
 		shutdown.unbindingEnd = e.dispatcher.transmitter.unbindUntransmitted(now, e.outbox.listMessages((*outgoing).isBoundInAdvance))
-		shutdown.clockEnd, shutdown.clockDeadline = e.outbox.appendShutdownClock(now), now.Add(shutdownClockTimeout)
 	}
 	if len(shutdown.inFlight) > 0 {
 		e.log.ScheduleCommit(now) // of their receipts
 	}
 	committed := e.log.Committed()
-	return shutdown.unbindingEnd <= committed && (shutdown.clockEnd <= committed || now >= shutdown.clockDeadline) &&
+	return shutdown.unbindingEnd <= committed &&
 		!slices.ContainsFunc(shutdown.inFlight, func(sent *outgoing) bool { return sent.isBoundInFlight() || sent.outcomeEnd > committed })
 }
 

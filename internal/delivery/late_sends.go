@@ -68,7 +68,7 @@ func (l *lossHandler) appendFinalNotice(now clock.Instant, sender *account, late
 // raiseAnnouncedDeadline has the outcome of pending, which is still attempted, name the deadline of a later send.
 func (o *outbox) raiseAnnouncedDeadline(now clock.Instant, pending *outgoing, deadline int64) error {
 	snapshots := snapshotter{environment: o.environment, events: o.events}
-	err := snapshots.emitMessage(pending, func(restated *record.Record) {
+	err := snapshots.emitMessage(now, pending, func(restated *record.Record) {
 		restated.Event.SetDeadlines(restated.Event.Deadline, deadline)
 		o.relocateMessage(pending, o.events.appendRecord(now, restated, true))
 	})

@@ -83,7 +83,7 @@ func TestPromisesHoldWithRegressionSeeds(t *testing.T) {
 }
 
 func TestSameSeedGivesSameLog(t *testing.T) {
-	first, second := runModel(t, 7, 0, false), runModel(t, 7, 0, false)
+	first, second := runModel(t, 7, 0), runModel(t, 7, 0)
 	for index, relay := range first.relays {
 		if !slices.EqualFunc(relay.log.records, second.relays[index].log.records, bytes.Equal) {
 			t.Fatalf("the logs of relay %d differ between two runs of one seed", index)
@@ -92,14 +92,12 @@ func TestSameSeedGivesSameLog(t *testing.T) {
 }
 
 func checkModelSeed(t *testing.T, seed uint64) {
-	for _, hasNoClockSamples := range []bool{false, true} {
-		runModel(t, seed, 0, hasNoClockSamples)
-		runModel(t, seed, 2, hasNoClockSamples)
-	}
+	runModel(t, seed, 0)
+	runModel(t, seed, 2)
 }
 
 // runModel gives stableBootCount relays one boot ID for the whole run. The others reboot at every start.
-func runModel(t *testing.T, seed uint64, stableBootCount uint32, hasNoClockSamples bool) *model {
+func runModel(t *testing.T, seed uint64, stableBootCount uint32) *model {
 	m := &model{byID: map[message.ID]*trackedMessage{}, lastReceived: map[[2]*user]int{}, lastTurn: map[[2]*user]int{}}
 	m.usesAutoRetry = seed >= firstAutoRetrySeed
 	m.world = newWorld(t, seed, 3, 3+int(seed%4), func(limits *delivery.Limits) {
@@ -108,7 +106,6 @@ func runModel(t *testing.T, seed uint64, stableBootCount uint32, hasNoClockSampl
 			limits.WindowBytes, limits.EarlyBytes, limits.MailboxBytes = 4<<10, 4<<10, 400<<10
 		}
 	})
-	m.hasNoClockSamples = hasNoClockSamples
 	for index := range stableBootCount {
 		m.relays[index].setBootID(index + 1)
 	}
@@ -319,14 +316,14 @@ func (m *model) checkOutcome(tracked *trackedMessage, event *message.Event) {
 
 // computeDeadline returns when the latest send of a message must have an outcome. A relay that was
 // down then gets the notice margin from its start. After a move, or a reboot with a stepped clock,
-// the message's age is unknown, and the whole timeout counts from that event.
+// the message's age is unknown, and the notice is due five margins after that event.
 func (t *trackedMessage) computeDeadline() clock.Instant {
 	home, allowance := t.from.home, modelTimeout/10
 	hasStepped := slices.ContainsFunc(t.takenSkews, func(skew time.Duration) bool { return skew != home.startSkew })
 	if hasStepped && home.bootID == 0 || t.from.movedAt >= t.takenAt {
-		allowance = modelTimeout
+		allowance *= 5
 	}
-	return max(max(t.takenAt, t.from.movedAt).Add(modelTimeout), home.startedAt.Add(allowance))
+	return max(t.takenAt.Add(modelTimeout), max(home.startedAt, t.from.movedAt).Add(allowance))
 }
 
 // checkDeadlines requires a delivered or failed event by the deadline.

@@ -28,19 +28,18 @@ type outgoing struct {
 	protocol.Descriptor
 	recipient         identity.AccountID
 	epoch             uint64
-	deadline          int64          // Unix microseconds
+	deadline          int64          // Unix microseconds; restated once it is overdue
 	announcedDeadline int64          // see record.Event.GetAnnouncedDeadline
 	position          store.Position // of the record with the content
 	savedEnd          store.Position // the send and its key binding are committed once Log.Committed reaches it
 	outcomeEnd        store.Position // outcome is committed once Log.Committed reaches it
 	failureEnd        store.Position // likewise for the failure, which a settlement may follow
 
-	expiresAt           clock.Instant  // if pending, when it fails; if failed, when it is forgotten
-	retriesEndAt        clock.Instant  // with auto-retry; 0 until computeRetryExpiry has converted it
-	storedExpiry        clock.BootTime // of its record, which may be of an earlier boot
+	expiresAt           clock.Instant // if pending, when it gets its next failure notice; if failed, when it is forgotten
+	attemptsEndAt       clock.Instant // if pending; see deadline.go
+	storedTimers        storedTimers  // from its replay or import until restoreTimers
 	firstSentAt, sentAt clock.Instant
-	clockOffset         clock.Offset // of the clock that deadline refers to
-	ticket              flow.Ticket  // of the latest attempt
+	ticket              flow.Ticket // of the latest attempt
 	attempts            uint32
 	size                uint16    // of the record
 	variation           variation // of the latest attempt or cancel request
@@ -50,14 +49,12 @@ type outgoing struct {
 	reason              record.Reason
 	dueEventCount       uint8 // of its outcome, that are charged in advance
 
-	maxLifetimeMilliseconds uint32 // until storedExpiry, at the last replayed record.Clock of its boot; 0 without one
-
 	mayHaveArrived  bool // some copy may have left this relay, in this run or an earlier one
 	wasBlocked      bool // attempt 1 got protocol.VerdictBlocked after a later one had left
 	isKeyUnbound    bool // it has auto-retry and no copy has left, so a binding may replace RecipientKey
 	needsKeyBinding bool // the log may say so too, so no copy may leave: see keybinding.go
 	hasPingAnswer   bool // the next transmission belongs to the same attempt as that ping
-	isOverdue       bool // it has had its failure notice, and is still attempted: see autoretry.go
+	isOverdue       bool // it has had its failure notice, and is still attempted: see overdue.go
 	isInSecondShare bool // see secondShares
 	isLoaded        bool // the loader has been asked for its record
 	isRetained      bool // it is in outbox.messages
@@ -80,10 +77,10 @@ func (o *outbox) createMessage(sender *account, event *record.Event, entry mailb
 	created := o.spareMessages.get()
 	*created = outgoing{
 		sender: sender, Descriptor: event.Descriptor, recipient: event.Peer, epoch: event.Epoch,
-		deadline: event.Deadline, clockOffset: event.ClockOffset, position: entry.Position, savedEnd: entry.Position + 1, size: entry.Size, attempts: event.Attempts,
+		deadline: event.Deadline, position: entry.Position, savedEnd: entry.Position + 1, size: entry.Size, attempts: event.Attempts,
 		outcome: event.Outcome, reason: event.Reason, mayHaveArrived: true, isOverdue: event.Roles&record.RoleOverdue != 0,
-		announcedDeadline: event.GetAnnouncedDeadline(), expiresAt: o.boot.ConvertToInstant(event.BootExpiry), storedExpiry: event.BootExpiry,
-		isKeyUnbound: event.NeedsKeyBinding, needsKeyBinding: event.NeedsKeyBinding,
+		announcedDeadline: event.GetAnnouncedDeadline(),
+		isKeyUnbound:      event.NeedsKeyBinding, needsKeyBinding: event.NeedsKeyBinding,
 	}
 	return created
 }
@@ -271,7 +268,7 @@ func (o *outbox) describeMessage(sender *account, id message.ID) (message.Status
 	case retained == nil:
 		o.describeDelivery(sender, &status)
 	case retained.isPending() && retained.isOverdue:
-		status.State, status.Outcome, status.RetryUntil = message.StateFailed, message.OutcomeUnknown, o.getRetryEnd(retained.deadline)
+		status.State, status.Outcome, status.RetryUntil = message.StateFailed, message.OutcomeUnknown, o.getRetryEnd(retained.deadline, retained.HasAutoRetry)
 		status.Reason = cmp.Or(retained.conversation.getReason(), retained.reason).String()
 	case retained.isPending():
 		status.Reason = cmp.Or(retained.conversation.getReason().String(), "in_flight")
@@ -280,8 +277,8 @@ func (o *outbox) describeMessage(sender *account, id message.ID) (message.Status
 		status.State, status.Reason, status.Outcome = message.StateFailed, retained.reason.String(), message.OutcomeUnknown
 		if retained.outcomeEnd <= o.log.Committed() {
 			status.Outcome = retained.outcome.Name()
-		} else if retained.HasAutoRetry && retained.reason == record.ReasonCancelled && retained.failureEnd > o.log.Committed() {
-			status.RetryUntil = o.getRetryEnd(retained.deadline) // a restart would undo the cancellation
+		} else if (retained.HasAutoRetry || retained.isOverdue) && retained.reason == record.ReasonCancelled && retained.failureEnd > o.log.Committed() {
+			status.RetryUntil = o.getRetryEnd(retained.deadline, retained.HasAutoRetry) // a restart would undo the cancellation
 		}
 	}
 	return status, nil
@@ -312,7 +309,7 @@ func (o *outbox) describeDelivery(sender *account, status *message.Status) {
 	if stored.Type == record.TypeSettled {
 		status.Reason = record.ReasonNoAnswer.String()
 	}
-	if stored.HasAutoRetry {
-		status.RetryUntil = o.getRetryEnd(stored.Deadline)
+	if stored.HasAutoRetry || stored.Type == record.TypeSettled { // a restart would resume the attempts
+		status.RetryUntil = o.getRetryEnd(stored.Deadline, stored.HasAutoRetry)
 	}
 }

@@ -48,7 +48,7 @@ func (o *outbox) completeMessage(now clock.Instant, c *conversation, index int) 
 		o.expireOutbox(now)
 		return
 	}
-	sojourn := o.limits.getLifetime() - delivered.expiresAt.Sub(now)
+	sojourn := o.limits.getLifetime() - o.getLatestExpiry(delivered).Sub(now)
 	if c.channel.local == nil {
 		o.scheduler.admission.RecordSojourn(now, sojourn)
 	}
@@ -61,9 +61,9 @@ func (o *outbox) completeMessage(now clock.Instant, c *conversation, index int) 
 
 // expireMessage gives the notice for the message at index, whose deadline is near, or ends its retries.
 func (o *outbox) expireMessage(now clock.Instant, c *conversation, index int) {
-	if expired := c.queue.At(index); expired.HasAutoRetry && !expired.isOverdue {
+	if c.queue.At(index).outlastsNotice() {
 		o.markOverdue(now, c, index)
-	} else if !expired.isOverdue || !o.postponeRetryExpiry(now, expired) {
+	} else {
 		o.abandonMessage(now, c, index, cmp.Or(c.getReason(), record.ReasonNoAnswer))
 	}
 	c.pausedUntil = min(c.pausedUntil, now.Add(initialDeferral)) // the next one may have a usable epoch
@@ -131,7 +131,7 @@ func (o *outbox) dequeueMessage(now clock.Instant, c *conversation, index int, o
 			o.spareMessages.put(resolved)
 		}
 		c.sentCount, c.firstLostIndex, c.noticedCount = max(0, c.sentCount-1), max(0, c.firstLostIndex-1), max(0, c.noticedCount-1)
-		c.boundCount = max(0, c.boundCount-1)
+		c.autoRetryCount, c.boundCount = max(0, c.autoRetryCount-1), max(0, c.boundCount-1)
 	}
 	o.scheduler.restartRetryTimer(now, c)
 	return removed
@@ -149,6 +149,6 @@ func (o *outbox) suspendMessage(suspended *outgoing) {
 	o.scheduler.detachMessage(suspended)
 	c.rewindWindow()
 	c.queue.Clear()
-	c.noticedCount, c.boundCount = 0, 0
+	c.noticedCount, c.autoRetryCount, c.boundCount = 0, 0, 0
 	o.scheduler.markReady(c)
 }

@@ -69,14 +69,16 @@ func TestCancelledMessageStaysBarredAfterARestart(t *testing.T) {
 
 func TestDeadlineSurvivesRestartAndClockStep(t *testing.T) {
 	for _, step := range []time.Duration{0, 10 * time.Minute, -10 * time.Minute} {
-		runInBothClockModes(t, step.String(), func(t *testing.T, w *world, sender, recipient *user) {
+		t.Run(step.String(), func(t *testing.T) {
+			w, sender, recipient := newPair(t, nil)
+			sender.home.setBootID(1)
 			recipient.home.crash()
 			saved := sender.send(recipient, "a")
 			w.runFor(100 * time.Second)
 			sender.home.clockSkew = step
 			sender.home.restart()
 			w.runFor(100 * time.Second)
-			if step == 0 {
+			if step <= 0 {
 				expectEqual(t, "state before the deadline", sender.getStatus(saved.ID).State, message.StatePending)
 			}
 			w.runFor(70 * time.Second)
@@ -260,6 +262,7 @@ func TestSecondReadDiffersOnlyInNoticesThatOvertookUncommittedEvents(t *testing.
 
 func TestDroppedPairAnswersUnknownAndAcceptsNoReplay(t *testing.T) {
 	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 256 })
+	sender.home.setBootID(1)
 	w.dropReplies = true
 	saved := sender.send(recipient, "a")
 	w.runFor(time.Second)

@@ -38,8 +38,7 @@ func (e *Engine) Recover(now clock.Instant) error {
 	}
 	e.recoveredAt, e.events.tickedAt, e.replier.committed = now, now, e.log.Committed()
 	e.applyListings(now)
-	unconverted := e.outbox.listUnconvertedMessages()
-	e.outbox.convertEarlierExpiries(now)
+	e.restorePendingTimers(now)
 	for _, owner := range e.accounts.all {
 		if owner.state != nil {
 			e.events.revealStoredEvents(owner)
@@ -52,7 +51,6 @@ func (e *Engine) Recover(now clock.Instant) error {
 	if e.events.generation > 1 {
 		e.outbox.uncommittedSendsUntil = now.Add(e.limits.Retention.Duration)
 	}
-	e.outbox.appendClock(now, unconverted) // the peers may have restarted by the next start
 	messages := e.outbox.listMessages(func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive })
 	e.outbox.restoreSendBudgets(now, e.accounts.all, messages)
 	e.resumeMessages(now, messages)
@@ -125,8 +123,7 @@ func (r *replayer) applyRecord(now clock.Instant, applied *record.Record, positi
 		}
 	case record.KindShard:
 		r.compactor.shards.setEntry(applied.ShardIndex, applied.ShardMembership)
-	case record.KindClock:
-		r.applyClock(applied.Clock, r.outbox.listUnconvertedMessages())
+	case record.KindClock: // obsolete
 	case record.KindKeyBinding:
 		r.outbox.applyKeyBinding(r.accounts.getOrCreate(applied.Account), applied.KeyBinding)
 	case record.KindTick:
@@ -212,6 +209,10 @@ func (r *replayer) applyEvent(now clock.Instant, owner *account, event *record.E
 		stored := r.outbox.createMessage(owner, event, entry)
 		r.outbox.retainMessage(stored)
 		r.noteFailureTick(stored)
+		stored.storedTimers = storedTimers{r.boot.ConvertToInstant(event.BootExpiry), event.RemainingTime, r.tickCount}
+		if r.isRecovered() { // an import
+			r.restoreTimers(now, stored, 0)
+		}
 	default:
 		r.applyOutcome(now, owner, event, position)
 	}
@@ -232,8 +233,7 @@ func (r *replayer) applyOutcome(now clock.Instant, sender *account, event *recor
 	if resolved == nil || resolved.Sequence != event.Sequence {
 		return
 	}
-	if event.Outcome == record.OutcomePending { // the predecessor of record.KindClock
-		resolved.expiresAt = r.boot.ConvertToInstant(event.BootExpiry)
+	if event.Outcome == record.OutcomePending { // an obsolete conversion of its expiry
 		return
 	}
 	resolved.reason = cmp.Or(event.Reason, resolved.reason)
@@ -248,12 +248,11 @@ func (r *replayer) applyOutcome(now clock.Instant, sender *account, event *recor
 
 // resumeMessages hands stored messages, which are ordered by sender and sequence, to their conversations.
 func (r *replayer) resumeMessages(now clock.Instant, messages []*outgoing) {
-	// A sender's messages must expire in order, whatever its clock did between them.
+	// A sender's notices must be due in order, whatever its calendar clock did between the sends.
 	var later *outgoing
 	for _, stored := range slices.Backward(messages) {
-		if stored.isPending() {
-			r.restoreExpiry(now, stored)
-			if later != nil && later.sender == stored.sender && later.isOverdue == stored.isOverdue {
+		if stored.isPending() && !stored.isOverdue {
+			if later != nil && later.sender == stored.sender {
 				stored.expiresAt = min(stored.expiresAt, later.expiresAt)
 			}
 			later = stored

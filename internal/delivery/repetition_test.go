@@ -107,6 +107,7 @@ func TestMessageOfAnEarlierVersionIsRepeatedAndSettledAfterARename(t *testing.T)
 	w, sender, recipient := newPair(t, nil)
 	recipient.createAgain(w.relays[2])
 	recipient.home.isCutOff = true
+	sender.home.setBootID(1)
 	saved := sender.send(recipient, "a")
 	w.runFor(time.Second)
 	sender.home.crash()

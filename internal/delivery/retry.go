@@ -47,7 +47,7 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 	if failed == nil {
 		return saved, nil
 	}
-	if failed.isPending() {
+	if failed.isPending() && !failed.hasProvisionalNotice() {
 		err := s.recordPendingRetry(now, failed)
 		return failed.summarize(), err
 	}
@@ -69,6 +69,9 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 	stored, err := s.events.readEvent(failed.position)
 	if err != nil {
 		return saved, message.RefuseTemporarily(message.CodeNotReady, "%v", err)
+	}
+	if failed.isPending() { // the retry takes over its attempts, so no second notice follows
+		s.outbox.withdrawMessage(now, failed)
 	}
 	event := record.Event{Roles: record.RoleState, Peer: failed.recipient, Content: stored.Content}
 	// Clients order a message's sends by deadline, a browser in whole milliseconds, and the clock may have been set back.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
@@ -84,15 +85,16 @@ func (s *snapshotter) emitPair(pair *dedup.Pair, emit emitRecord) {
 	}
 }
 
-func (s *snapshotter) emitMessage(retained *outgoing, emit emitRecord) error {
+func (s *snapshotter) emitMessage(now clock.Instant, retained *outgoing, emit emitRecord) error {
 	event, err := s.events.readEvent(retained.position)
 	if err == nil {
 		event.Roles, event.Outcome, event.Reason, event.Attempts = record.RoleState, retained.outcome, retained.reason, retained.attempts
 		event.RecipientKey, event.NeedsKeyBinding = retained.RecipientKey, retained.needsKeyBinding
+		if retained.isPending() {
+			storeTimers(now, retained, event)
+		}
 		if retained.isPending() && retained.isOverdue {
 			event.Roles |= record.RoleOverdue
-		} else if retained.isPending() && retained.expiresAt != 0 {
-			event.BootExpiry = s.boot.ConvertToBootTime(retained.expiresAt)
 		}
 		emit(&s.buffers.record)
 	}

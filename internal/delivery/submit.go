@@ -208,7 +208,6 @@ func (s *submitter) saveMessage(now clock.Instant, sender *account, event *recor
 	event.Type, event.Epoch, event.PeerHandle = record.TypeSent, s.epochs.active.Number, conversation.recipientHandle
 	deadline := savedAt + s.limits.MessageTimeout.Microseconds()
 	event.SetDeadlines(deadline, max(deadline, event.AnnouncedDeadline))
-	event.ClockOffset = s.measureClockOffset(now)
 	event.BootExpiry = s.boot.ConvertToBootTime(now.Add(s.limits.getLifetime()))
 	event.Sequence = s.events.allocateSequence(sender)
 	event.Stamp, event.Lineage = event.Sequence, sender.home.Lineage
@@ -216,8 +215,8 @@ func (s *submitter) saveMessage(now clock.Instant, sender *account, event *recor
 	event.SavedAt = cmp.Or(event.SavedAt, protocol.Timestamp{Epoch: event.Epoch, UnixMicro: savedAt})
 	saved := s.outbox.createMessage(sender, event, s.events.appendEvent(now, sender, event, 0, nil))
 	sender.state.sending.submissions.recordAppend(saved.position, s.log.Committed(), int(saved.size))
-	saved.expiresAt, saved.isInSecondShare = now.Add(s.limits.getLifetime()), isInSecondShare
-	saved.retriesEndAt = saved.expiresAt.Add(s.limits.AutoRetryPeriod.Duration)
+	saved.isInSecondShare = isInSecondShare
+	s.setTimers(now, saved, expiryBounds{atLeast: s.limits.getLifetime(), atMost: s.limits.getLifetime()})
 	s.scheduler.enqueueMessage(now, conversation, saved, arrival)
 	s.outbox.retainMessage(saved)
 	s.counters.saved.Increment()

@@ -16,7 +16,8 @@ import (
 
 // Between export and import no relay attempts an account's pending sends, but their failure notices are still due. So
 // the old home gives them, with an unknown outcome, unless the new home has answered. They change no state: the new
-// home has the messages from the export, and gives their outcomes in its turn.
+// home has the messages from the export, and gives their outcomes in its turn. Its attempts resume whenever the import
+// is made, so these notices always have retry_until.
 
 // The old home looks for the new one every transitProbeInterval, and every urgentProbeInterval shortly before a notice
 // and after it. After a start it first does so for startProbeDuration, since the import may be long past.
@@ -67,8 +68,7 @@ func (n *transitNotifier) trackExport(now clock.Instant, owner *account) {
 			tracked.endsAt = max(tracked.endsAt, now.Add(min(time.UnixMicro(timed.deadline).Sub(n.wall(now)), n.limits.MessageTimeout.Duration)+noticeReadMargins*n.limits.getNoticeMargin()))
 			continue
 		}
-		if timed.expiresAt == 0 || now == n.recoveredAt { // after a restart
-			n.restoreExpiry(now, &timed)
+		if now == n.recoveredAt { // after a restart
 			timed.expiresAt = max(timed.expiresAt, now.Add(startProbeDuration))
 		}
 		if notices[timed.Sequence] {
@@ -162,14 +162,11 @@ func (n *transitNotifier) notifyAccount(now clock.Instant, owner *account) clock
 
 func (n *transitNotifier) appendNotice(now clock.Instant, pending *outgoing) protocol.Sequence {
 	event := record.Event{
-		Roles: record.RoleMailbox, Type: record.TypeFailed, Outcome: record.OutcomeUnknown, Reason: record.ReasonNoAnswer,
+		Roles: record.RoleMailbox | record.RoleOverdue, Type: record.TypeFailed, Outcome: record.OutcomeUnknown, Reason: record.ReasonNoAnswer,
 		Stamp: n.events.allocateSequence(pending.sender), Descriptor: pending.Descriptor, Peer: pending.recipient,
 		Epoch: pending.epoch, Attempts: pending.attempts,
 	}
 	event.SetDeadlines(pending.deadline, pending.announcedDeadline)
-	if pending.HasAutoRetry {
-		event.Roles |= record.RoleOverdue
-	}
 	n.events.appendEvent(now, pending.sender, &event, 0, nil)
 	n.events.commits.setNoticeDeadline(now.Add(n.limits.getNoticeMargin() / 4))
 	return event.Stamp

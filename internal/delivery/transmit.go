@@ -155,7 +155,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 
 // chooseEpoch returns the epoch of a message's next attempt, or nil if the relay does not hold it.
 func (t *transmitter) chooseEpoch(sent *outgoing) *epoch.Epoch {
-	if active := t.epochs.active; sent.isOverdue && active != nil && active.Number >= sent.epoch {
+	if active := t.epochs.active; sent.isRetriedAutomatically() && active != nil && active.Number >= sent.epoch {
 		return active
 	}
 	return t.epochs.findByNumber(sent.epoch)

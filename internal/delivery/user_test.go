@@ -177,7 +177,11 @@ func (u *user) exportPieces() (moveCounter uint32, pieces [][]byte) {
 
 func (u *user) importPieces(home *testRelay, moveCounter uint32, pieces [][]byte) error {
 	w, id := u.world, u.account.ID
-	if err := home.engine.BeginImport(w.now, id, message.Export{Lineage: u.account.Lineage, MoveCounter: moveCounter}); err != nil {
+	beginImport := home.engine.BeginImport
+	if w.areMovesLocal {
+		beginImport = home.engine.BeginLocalImport
+	}
+	if err := beginImport(w.now, id, message.Export{Lineage: u.account.Lineage, MoveCounter: moveCounter}); err != nil {
 		return err
 	}
 	for _, piece := range pieces {

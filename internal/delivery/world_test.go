@@ -37,13 +37,11 @@ type world struct {
 	lossRate, duplicationRate     float64
 	isPresent                     func(graph.Index) bool // answers presence checks; nil drops them
 	dropRequest                   func(forward.Request) bool
-	knowsClockOffsets             bool
-	hasNoClockSamples             bool // unless knowsClockOffsets, no peer has answered; otherwise one has
 	dropReplies                   bool
 	requests                      []capturedRequest // only while captureRequests is set
 	captureRequests               bool
+	areMovesLocal                 bool // as between the shards of one relay
 	requestCount                  int
-	commonClockSkew               time.Duration // of every relay, so no offset shows it
 }
 
 type task struct {
@@ -57,24 +55,22 @@ type capturedRequest struct {
 }
 
 type testRelay struct {
-	world               *world
-	index               int
-	engine              *delivery.Engine // nil while the relay is down
-	log                 fakeLog
-	counters            *counter.Set
-	clockSkew           time.Duration
-	bootID              uint32 // 0 makes every start a reboot
-	hasUnconfirmedBoots bool
-	measuredBoots       map[uint32]clock.Boot // by peers that keep running
-	startedAt           clock.Instant
-	startSkew           time.Duration
-	offloadDelay        time.Duration
-	isCutOff            bool
-	isOutdated          bool
-	refusal             *message.Refusal
-	congestion          ratelimit.Congestion
-	wakeUps             []message.WakeUp
-	homeLink            fakeShortcuts
+	world        *world
+	index        int
+	engine       *delivery.Engine // nil while the relay is down
+	log          fakeLog
+	counters     *counter.Set
+	clockSkew    time.Duration
+	bootID       uint32 // 0 makes every start a reboot
+	startedAt    clock.Instant
+	startSkew    time.Duration
+	offloadDelay time.Duration
+	isCutOff     bool
+	isOutdated   bool
+	refusal      *message.Refusal
+	congestion   ratelimit.Congestion
+	wakeUps      []message.WakeUp
+	homeLink     fakeShortcuts
 }
 
 func newWorld(t testing.TB, seed uint64, relayCount, userCount int, adjust func(*delivery.Limits)) *world {
@@ -252,23 +248,7 @@ func (r *testRelay) schedule(delay time.Duration, run func()) {
 }
 
 func (r *testRelay) readClock(now clock.Instant) time.Time {
-	return time.Unix(1_800_000_000, int64(now)).Add(r.clockSkew + r.world.commonClockSkew)
-}
-
-func (r *testRelay) measureClockOffset(clock.Instant) clock.Offset {
-	if !r.world.knowsClockOffsets {
-		if r.world.hasNoClockSamples {
-			return 0
-		}
-		return clock.NewUnconfirmedOffset(r.clockSkew)
-	}
-	return clock.NewOffset(r.clockSkew)
-}
-
-// measureClockStep compares with one peer whose clock is right.
-func (r *testRelay) measureClockStep(_ clock.Instant, stored clock.Offset) (time.Duration, bool) {
-	_, ahead := stored.GetReference()
-	return r.clockSkew - ahead, stored != 0 && (r.world.knowsClockOffsets || !r.world.hasNoClockSamples)
+	return time.Unix(1_800_000_000, int64(now)).Add(r.clockSkew)
 }
 
 func (r *testRelay) startWithoutRecovery() {
@@ -282,13 +262,11 @@ func (r *testRelay) startWithoutRecovery() {
 		Shortcuts: &r.homeLink,
 		Sender:    r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
-		MeasureClockOffset:   r.measureClockOffset,
-		FindEarlierBoot:      func(id uint32) (clock.Boot, bool) { return r.measuredBoots[id], !r.hasUnconfirmedBoots },
-		MeasureClockStep:     r.measureClockStep,
 		WakeDevice:           func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },
 		IsHandleCurrent:      func(string) bool { return !r.isOutdated },
 		MayEpochBeOutdated:   func() bool { return r.isOutdated },
 		GetNewestEpochNumber: func() uint64 { return 0 },
+		MayEpochBeDropped:    func(_ clock.Instant, number uint64) bool { return number < w.epochs[0].Number },
 		CheckAccountName:     func(clock.Instant, string) *message.Refusal { return nil },
 		CheckAdmission:       func(clock.Instant) *message.Refusal { return r.refusal },
 		GetLinkCongestion:    func(clock.Instant) ratelimit.Congestion { return r.congestion },

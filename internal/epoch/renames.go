@@ -87,7 +87,7 @@ func (m *Manager) isDueOnlyOnPeers(now clock.Instant, r *record) bool {
 		return false
 	}
 	offset := m.config.MeasureClockOffset(now)
-	return offset.IsKnown() && offset.Duration() < 0 && !m.config.Wall(now).Before(r.manifest.ActivatesAt.Add(offset.Duration()))
+	return offset < 0 && !m.config.Wall(now).Before(r.manifest.ActivatesAt.Add(offset))
 }
 
 // compareHandle reports whether the account that has handle in the active epoch keeps it in later.

@@ -47,7 +47,6 @@ func (n *Node) DetectResume(now clock.Instant) bool {
 func (n *Node) Advance(now clock.Instant) {
 	n.advancedAt = now
 	n.DetectResume(now)
-	n.Clock.ObserveLocalClock(now)
 	advanceDue(now, &n.siblings, n.Clock, n.Epochs, n.Overlay, n.Tracer, n.Shortcuts)
 	n.handleLaterHomes(now)
 	for range maxRounds {
@@ -102,13 +101,8 @@ type logProgress struct {
 
 func (n *Node) hasLogProgress() bool {
 	log := n.Replicator.Log()
-	return n.err == nil && log.IsReady() && !n.awaitsClock() &&
+	return n.err == nil && log.IsReady() &&
 		(!n.recovered || log.Synced() != n.progress.synced || log.Committed() != n.progress.committed)
-}
-
-// awaitsClock reports whether the replayed log has deadlines, and the peers may yet refute the clock that converts them.
-func (n *Node) awaitsClock() bool {
-	return !n.recovered && n.isReplayed && !n.Clock.IsSettled() && n.Delivery.HasStoredDeadlines()
 }
 
 func (n *Node) reportLogProgress(now clock.Instant) {
@@ -129,16 +123,14 @@ func (n *Node) reportLogProgress(now clock.Instant) {
 }
 
 func (n *Node) recoverDelivery(now clock.Instant) {
-	var err error
-	n.isReplayed, err = n.Delivery.ReplayRecords(now, replayBatchSize)
-	canRecover := n.isReplayed && !n.awaitsClock()
-	if canRecover {
+	isReplayed, err := n.Delivery.ReplayRecords(now, replayBatchSize)
+	if isReplayed {
 		err = n.Delivery.Recover(now)
 	}
 	if err != nil {
 		n.err = fmt.Errorf("replay the log: %w", err)
 	}
-	if err != nil || !canRecover {
+	if err != nil || !isReplayed {
 		return
 	}
 	n.recovered = true

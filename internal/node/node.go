@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"github.com/flynn/noise"
 
@@ -99,7 +100,6 @@ type Node struct {
 	refusal                *message.Refusal // why sends are refused, as of the last Advance
 	secondRelayDeadline    clock.Instant    // zero until all else is ready
 	advancedAt             clock.Instant    // the time for calls that carry none
-	isReplayed             bool
 	recovered              bool
 	draining               bool
 	err                    error
@@ -212,7 +212,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		Machine: config.Machine, MayHaveRunElsewhere: config.MayHaveRunElsewhere, GetReservedBytes: n.estimateSnapshotSpace, GetOwnStallTime: n.getStallTime,
 		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed, IdentifyRelay: n.Overlay.IdentifyRelay,
-		MeasureClockOffset: func(now clock.Instant) clock.Offset { return n.Clock.MeasureOffset(now) },
+		MeasureClockOffset: func(now clock.Instant) time.Duration { return n.Clock.MeasureOffset(now) },
 		PreviewLateRecord:  func(record []byte) { n.Delivery.PreviewLateRecord(record) },
 		SetLateOrigin:      func(copyID, generation, position uint64) { n.Delivery.SetLateOrigin(copyID, generation, position) },
 		CompleteLateCopy:   func(copyID, start uint64) { n.Delivery.CompleteLateCopy(copyID, start) },
@@ -227,9 +227,6 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	n.Delivery = delivery.New(delivery.Dependencies{
 		Sender: n.Forwarder, Shortcuts: n.Shortcuts, Log: n.Replicator.Log(), Offload: config.Offload, Limits: config.Limits.Delivery,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
-		MeasureClockOffset:   n.Clock.MeasureReferencedOffset,
-		MeasureClockStep:     n.Clock.MeasureStep,
-		FindEarlierBoot:      n.Clock.FindEarlierBoot,
 		GetLinkCongestion:    n.Transport.GetCongestion,
 		IsOnOtherShard:       config.IsOnOtherShard,
 		WakeDevice:           config.WakeDevice,
@@ -248,9 +245,8 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	return nil
 }
 
-// SetBoot describes the machine's monotonic clock. It must precede the first datagram and the first call of Advance.
+// SetBoot describes the machine's monotonic clock. It must precede the first call of Advance.
 func (n *Node) SetBoot(boot clock.Boot) {
-	n.Clock.SetBoot(boot)
 	n.Delivery.SetBoot(boot)
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 )
@@ -31,18 +30,18 @@ func startStar(skews ...time.Duration) (*simnet.Network, []*simnet.Relay, *Clock
 }
 
 func TestOffsetIsKnownOnlyIfThePeersAgree(t *testing.T) {
-	const hour, year, unknown = time.Hour, 365 * 24 * time.Hour, clock.Offset(0)
+	const hour, year, unknown = time.Hour, 365 * 24 * time.Hour, time.Duration(-1)
 	for _, c := range []struct {
 		skews    []time.Duration
-		expected clock.Offset
+		expected time.Duration
 	}{
-		{[]time.Duration{time.Second, 0, 0}, clock.NewOffset(0)},
-		{[]time.Duration{-90 * time.Second, 0, 0}, clock.NewOffset(-90 * time.Second)},
-		{[]time.Duration{-57 * year, 0, 0, 0}, clock.NewOffset(-57 * year)},
-		{[]time.Duration{0, hour, 0, 0}, clock.NewOffset(0)},
-		{[]time.Duration{48 * hour, hour, -hour, time.Minute, 0, 0}, clock.NewOffset(48 * hour)},
-		{[]time.Duration{48 * hour, hour, 2 * hour, 3 * hour, 48 * hour, 0, 0, 0, 0, 0, 0, 0}, clock.NewOffset(48 * hour)},
-		{[]time.Duration{0, hour, -hour, 0, 0}, clock.NewOffset(0)},
+		{[]time.Duration{time.Second, 0, 0}, 0},
+		{[]time.Duration{-90 * time.Second, 0, 0}, -90 * time.Second},
+		{[]time.Duration{-57 * year, 0, 0, 0}, -57 * year},
+		{[]time.Duration{0, hour, 0, 0}, 0},
+		{[]time.Duration{48 * hour, hour, -hour, time.Minute, 0, 0}, 48 * hour},
+		{[]time.Duration{48 * hour, hour, 2 * hour, 3 * hour, 48 * hour, 0, 0, 0, 0, 0, 0, 0}, 48 * hour},
+		{[]time.Duration{0, hour, -hour, 0, 0}, 0},
 		{[]time.Duration{0, 0, hour, hour}, unknown},
 		{[]time.Duration{hour, 0}, unknown},
 		{[]time.Duration{0, hour, hour, 0, 0}, unknown},
@@ -50,8 +49,12 @@ func TestOffsetIsKnownOnlyIfThePeersAgree(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(c.skews), func(t *testing.T) {
 			network, _, measured := startStar(c.skews...)
-			if actual := measured.MeasureOffset(network.Now()); actual != c.expected || !measured.IsSettled() {
-				t.Errorf("offset is %v (known: %t), expected %v (known: %t) and a settled clock", actual.Duration(), actual.IsKnown(), c.expected.Duration(), c.expected.IsKnown())
+			actual := measured.MeasureOffset(network.Now())
+			if measured.consensus.IsZero() && actual == 0 {
+				actual = unknown
+			}
+			if actual != c.expected {
+				t.Errorf("offset is %v, expected %v", actual, c.expected)
 			}
 		})
 	}
@@ -61,7 +64,7 @@ func TestQueriesAreRepeatedUntilThePeersAgree(t *testing.T) {
 	network, relays, measured := startStar(time.Hour, 0, -time.Hour)
 	relays[2].ClockSkew = 0
 	network.RunFor(refreshInterval)
-	if actual := measured.MeasureOffset(network.Now()).Duration(); actual != time.Hour {
+	if actual := measured.MeasureOffset(network.Now()); actual != time.Hour {
 		t.Errorf("offset is %v, expected 1h", actual)
 	}
 }
@@ -71,38 +74,14 @@ func TestOwnStepIsSeenAtOnceAndACommonOneAfterAQuery(t *testing.T) {
 	for _, relay := range relays {
 		relay.ClockSkew = -time.Hour
 	}
-	if actual := measured.MeasureOffset(network.Now()).Duration(); actual != -time.Hour {
+	if actual := measured.MeasureOffset(network.Now()); actual != -time.Hour {
 		t.Errorf("offset after the step is %v, expected -1h", actual)
 	}
 	measured.MeasureOffset(network.Now().Add(refreshInterval))
 	relays[0].After(0, func() {})
 	network.RunFor(time.Second)
-	if actual := measured.MeasureOffset(network.Now()); actual != clock.NewOffset(0) {
-		t.Errorf("offset after a new query is %v (known: %t), expected 0s", actual.Duration(), actual.IsKnown())
-	}
-}
-
-func TestStepIsMeasuredWithoutAConsensus(t *testing.T) {
-	const minute = time.Minute
-	for _, c := range []struct {
-		before, after []time.Duration
-		expected      time.Duration
-	}{
-		{[]time.Duration{0, 0}, []time.Duration{-minute, 0}, -minute},
-		{[]time.Duration{minute, 0}, []time.Duration{0, 0}, -minute},
-		{[]time.Duration{0, minute, 2 * minute, -minute}, []time.Duration{0, minute, 2 * minute, -minute}, 0},
-		{[]time.Duration{0, -minute, -2 * minute, -3 * minute}, []time.Duration{-minute, -minute, -2 * minute, -3 * minute}, -minute},
-		{[]time.Duration{0, 0, 0}, []time.Duration{-minute, -minute, 0}, -minute},
-		{[]time.Duration{0, 2 * minute, -minute, -minute}, []time.Duration{0, 2 * minute}, 0}, // the reference is missing
-	} {
-		t.Run(fmt.Sprint(c.before, c.after), func(t *testing.T) {
-			network, _, former := startStar(c.before...)
-			stored := former.MeasureReferencedOffset(network.Now())
-			network, _, present := startStar(c.after...)
-			if step, isMeasured := present.MeasureStep(network.Now(), stored); !isMeasured || step.Round(time.Second) != c.expected {
-				t.Errorf("step is %v (measured: %t), expected %v", step, isMeasured, c.expected)
-			}
-		})
+	if actual := measured.MeasureOffset(network.Now()); actual != 0 {
+		t.Errorf("offset after a new query is %v, expected 0s", actual)
 	}
 }
 
@@ -114,21 +93,8 @@ func TestConfirmingSamplesAreRenewedPeriodically(t *testing.T) {
 		relays[0].ConnectTo(relays[2])
 		network.RunFor(time.Second)
 	}
-	if actual := measured.MeasureOffset(network.Now()).Duration(); actual != time.Hour {
+	if actual := measured.MeasureOffset(network.Now()); actual != time.Hour {
 		t.Errorf("offset is %v, expected 1h", actual)
-	}
-}
-
-func TestSamplesOfAbsentPeersDoNotOutvoteARenewal(t *testing.T) {
-	network, relays, measured := startStar(0, 0, 0, 0, 0, 0, 0)
-	relays[1].ClockSkew, relays[2].ClockSkew = -time.Hour, -time.Hour
-	for _, absent := range relays[3:] {
-		absent.Kill()
-	}
-	relays[0].After(0, func() { measured.RenewSamples(network.Now()) })
-	network.RunFor(settleTimeout + time.Millisecond)
-	if actual := measured.MeasureOffset(network.Now()); actual.IsKnown() || measured.IsRenewing() {
-		t.Errorf("offset is %v (known: %t, renewing: %t), expected an unknown one and a finished renewal", actual.Duration(), actual.IsKnown(), measured.IsRenewing())
 	}
 }
 
@@ -137,9 +103,9 @@ func TestSteadyWrongClocksDoNotOutvoteAbsentPeers(t *testing.T) {
 	for _, absent := range relays[3:] {
 		absent.Kill()
 	}
-	relays[0].After(0, func() { measured.RenewSamples(network.Now()) })
-	network.RunFor(settleTimeout + time.Millisecond)
-	if actual := measured.MeasureOffset(network.Now()).Duration(); actual != time.Minute {
+	relays[0].After(0, func() { measured.queryPeers(network.Now()) })
+	network.RunFor(time.Second)
+	if actual := measured.MeasureOffset(network.Now()); actual != time.Minute {
 		t.Errorf("offset is %v, expected 1m", actual)
 	}
 }

@@ -38,7 +38,6 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 		return message.Refuse(message.CodeConflict, "another export of account %.80q is still being written", account)
 	}
 	defer a.exporting.Delete(record.ID)
-	renewClockSamples(ctx, a.relay.getShard(record))
 	move, replaced, err := a.validateMove(ctx, record, requested)
 	if err != nil {
 		return err
@@ -147,9 +146,6 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 		return client.HostedAccount{}, err
 	}
 	home := a.relay.chooseShard(header.ID)
-	// The offset of the clock converts the imported deadlines. A shard that has just started needs a second to measure it.
-	home.waitUntil(ctx, func(n *node.Node) bool { return n.Clock.IsSettled() || !n.IsRecovered() })
-	renewClockSamples(ctx, home)
 	var holdsExport bool
 	home.query(func(n *node.Node) {
 		holdsExport = n.Delivery.HoldsExport(header.ID, header.GetExport(), header.Destination)

@@ -40,7 +40,7 @@ func (s *shard) addAccounts(status *client.RelayStatus) (problems []problem.Prob
 		problems = append(problems, problem.New(problem.AccountKeysMissing, "The log has data of %d accounts whose keys are missing, such as %s. "+
 			`Restore a newer backup of the keys directory, repeat their "account import", or give them new keys with "account create".`, len(keyless), keyless[0]))
 	}
-	if offset := s.node.Clock.MeasureOffset(s.readClock()).Duration(); offset != 0 {
+	if offset := s.node.Clock.MeasureOffset(s.readClock()); offset != 0 {
 		problems = append(problems, problem.New(problem.ClockOffset, "This machine's clock differs from its peers' by %v, so its messages show a wrong time. Synchronize it with NTP.", offset))
 	}
 	return problems

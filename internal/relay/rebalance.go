@@ -126,7 +126,6 @@ func (a *administration) moveBatch(ctx context.Context) (hasMore bool, err error
 			placement.addMove(move)
 		}
 	}
-	renewClockSamples(ctx, a.relay.listShards()...)
 	moves := placement.listMoves()
 	ids := make([]identity.AccountID, len(moves))
 	for index, move := range moves {

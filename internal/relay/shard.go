@@ -105,7 +105,6 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 		return err
 	}
 	s.node.SetBoot(r.systemClock.describeBoot(data.BootID()))
-	s.node.Delivery.SetFormerOffsetSource(s.node.Clock.MeasureFormerOffset)
 	s.connections = linkconn.New(r.running, s.node.Transport, s.post, r.linkListener)
 	s.node.Transport.Register(link.ProtocolConnection, s.connections)
 	s.timer.Reset(0)

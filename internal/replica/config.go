@@ -26,7 +26,7 @@ type Config struct {
 	Logger     *slog.Logger
 	Limits     Limits
 	// MeasureClockOffset, if set, returns how far Wall is ahead of the peers' clocks.
-	MeasureClockOffset func(now clock.Instant) clock.Offset
+	MeasureClockOffset func(now clock.Instant) time.Duration
 	// Offload runs work on any goroutine, and then done under the driver's mutex.
 	Offload func(work func(), done func(now clock.Instant))
 	// HandleLateRecord receives, in order and only while the log is ready, the records of a lost

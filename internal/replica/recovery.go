@@ -109,7 +109,7 @@ func (o *owner) readCalendarBound(now clock.Instant) time.Time {
 	if o.MeasureClockOffset == nil || !o.isBlocked() {
 		return o.Wall(now)
 	}
-	return o.Wall(now).Add(-min(o.MeasureClockOffset(now).Duration(), 0))
+	return o.Wall(now).Add(-min(o.MeasureClockOffset(now), 0))
 }
 
 func (o *owner) isFencingComplete(now clock.Instant) bool {

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/lab/history"
@@ -42,12 +43,14 @@ type messageState struct {
 	number              history.Number
 	retrier             *client
 	savedAt, receivedAt time.Duration
+	scheduledAt         time.Duration // 0 until its sent event
 	receiveCount        int
 	outcome             message.Outcome // in the sender's latest notice
 
-	isOverdue   bool // a failure notice has announced automatic retries
-	isCancelled bool
-	isLate      bool // it has arrived in a later epoch than it was saved in
+	hasAutoRetry bool
+	isOverdue    bool // a failure notice has had retry_until
+	isCancelled  bool
+	isLate       bool // it has arrived in a later epoch than it was saved in
 
 	// A retry starts a second life, with another epoch and position in the pair's order. The history
 	// covers only the first.
@@ -154,11 +157,18 @@ func (w *world) recordEvent(offset time.Duration, account workload.Account, even
 		if m.isRetried && !m.isRetrySubmitted && m.outcome == message.OutcomeNo {
 			w.checker.addViolation("P1: message %s arrived between a notice with delivery \"no\" and its retry", m.id)
 		}
+	case message.EventSent:
+		if number := w.recorder.IdentifyContent(&event.Content); number != history.NoNumber {
+			m.scheduledAt, m.hasAutoRetry = w.plan.Workload.Trace[number].Offset(), event.AutoRetry
+		}
 	case message.EventDelivered:
 		m.outcome = message.OutcomeYes
 	case message.EventFailed, message.EventSettled:
 		recipient := w.plan.Workload.FindAccount(event.Peer)
 		m.isRecipientHosted = m.isRecipientHosted || recipient != workload.NoAccount && w.clients[recipient] != nil
+		if !event.RetryUntil.IsZero() && m.scheduledAt != 0 && !m.hasAutoRetry && !w.mayLackAge(account, m.scheduledAt, offset) {
+			w.checker.addViolation("P1: message %s has a provisional notice at %v, although its relay knows its age", m.id, offset)
+		}
 		m.outcome, m.isOverdue = event.Outcome, m.isOverdue || !event.RetryUntil.IsZero()
 	}
 	if m.isRetrySubmitted && (event.Type == message.EventDelivered || event.Type == message.EventFailed) {
@@ -168,6 +178,15 @@ func (w *world) recordEvent(offset time.Duration, account workload.Account, even
 		event.Epoch = w.checker.reconcileEpoch(m, w.recorder.IdentifyContent(&event.Content), event.Epoch, event.Type == message.EventMessage)
 		w.recorder.RecordEvent(offset, account, event)
 	}
+}
+
+// mayLackAge reports whether the relay of sender may give a provisional notice at offset for a message that was
+// scheduled at scheduledAt: it has rebooted since, its calendar clock has stepped, or the account has moved.
+func (w *world) mayLackAge(sender workload.Account, scheduledAt, offset time.Duration) bool {
+	home, isSince := w.clients[sender].relay, func(at time.Duration) bool { return scheduledAt <= at && at <= offset }
+	return home.bootedAt >= scheduledAt ||
+		slices.ContainsFunc(w.plan.ClockSteps, func(step ClockStep) bool { return step.Relay == home.Index && isSince(step.Offset) }) ||
+		slices.ContainsFunc(w.plan.Moves, func(move Move) bool { return move.Account == sender && isSince(move.Offset) })
 }
 
 // countPendingMessages returns the number of messages whose senders still expect a notice.

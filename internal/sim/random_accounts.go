@@ -111,7 +111,7 @@ func (g *generator) addClockStep() {
 	g.addPendingSends(offset, account, home)
 	g.plan.ClockSteps = append(g.plan.ClockSteps, ClockStep{Offset: offset, Skew: g.drawSkew(), Relay: home})
 	offset += choose(g, 0, 5*time.Second)
-	// Only after a reboot do deadlines depend on the calendar clock.
+	// A restart keeps the expiry on the monotonic clock, and a reboot does not.
 	g.addFault(offset, [2]workload.Action{workload.Kill, LosePower}[g.plan.Seed%2], home)
 	g.addFault(offset+choose(g, time.Second, time.Minute), workload.Restart, home)
 }

@@ -42,7 +42,9 @@ type relay struct {
 	loader     epochtest.Loader
 	files      driverFiles
 	backup     backup
-	isDamaged  bool // bits were flipped, so the process may exit with store.ErrDamaged
+	isDamaged  bool          // bits were flipped, so the process may exit with store.ErrDamaged
+	bootID     uint64        // at the latest start
+	bootedAt   time.Duration // offset of the first start after the latest reboot; 0 without one
 
 	node         *node.Node // nil while the process is down
 	counters     *counter.Set
@@ -147,6 +149,12 @@ func (r *relay) startProcess() {
 	if r.node, err = node.New(r.Now(), config); err != nil {
 		r.handleExit(err)
 		return
+	}
+	if bootID := r.data.BootID(); bootID != r.bootID {
+		if r.bootID != 0 {
+			r.bootedAt = w.getOffset(r.Now())
+		}
+		r.bootID = bootID
 	}
 	r.node.SetBoot(clock.Boot{ID: uint32(r.data.BootID()<<16) | uint32(r.Index)})
 	r.hasInput = true

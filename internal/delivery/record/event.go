@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"encoding/binary"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
@@ -31,6 +32,9 @@ const (
 	flagAnnouncedDeadline = 0x40
 	flagBootExpiry        = 0x80
 )
+
+// maxRemainingMilliseconds, about 139 years, keeps a decoded RemainingTime from overflowing.
+const maxRemainingMilliseconds = 1 << 42
 
 // Type is the stored form of a message.EventType.
 type Type uint8
@@ -121,15 +125,15 @@ type Event struct {
 	Hops              uint32            // TypeMessage
 	Deadline          int64             // other types: Unix microseconds
 	AnnouncedDeadline int64             // other types: see GetAnnouncedDeadline; 0 if it equals Deadline
-	ClockOffset       clock.Offset      // TypeSent: of the clock that Deadline refers to
-	BootExpiry        clock.BootTime    // when a pending message fails; a pending TypeSettled only replaces this
+	RemainingTime     time.Duration     // a pending TypeSent: its attempts last at most so long after this record; 0 for their full length
+	BootExpiry        clock.BootTime    // TypeSent: its expiry on the monotonic clock of the machine that saved it
 	NeedsKeyBinding   bool              // TypeSent: no copy has left, and none does before a record of KindKeyBinding is committed
 	Attempts          uint32            // other types
 	Content           []byte            // TypeMessage and TypeSent: encoded by protocol.AppendContent
 }
 
 // GetAnnouncedDeadline returns the deadline in the send's 202. Clients identify a send by it, so it never
-// changes, whereas Deadline is converted to the clock of each relay that takes the message over.
+// changes, whereas the Deadline of an overdue message's notice is restated for its retry_until.
 func (e *Event) GetAnnouncedDeadline() int64 { return cmp.Or(e.AnnouncedDeadline, e.Deadline) }
 
 // SetDeadlines sets Deadline and the result of GetAnnouncedDeadline.
@@ -160,7 +164,7 @@ func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, uint64(e.Deadline)), uint64(e.Attempts))
 	}
 	if e.Type == TypeSent {
-		buffer = binary.AppendUvarint(buffer, uint64(e.ClockOffset))
+		buffer = binary.AppendUvarint(buffer, uint64((e.RemainingTime+time.Millisecond-1)/time.Millisecond))
 	}
 	if flags&flagBootExpiry != 0 {
 		buffer = appendBootTime(buffer, e.BootExpiry)
@@ -200,8 +204,10 @@ func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
 	} else {
 		e.Deadline, e.Attempts = int64(reader.Uint64()), uint32(reader.Uvarint())
 	}
-	if e.Type == TypeSent && foundVersion > 1 {
-		e.ClockOffset = clock.Offset(reader.Uvarint())
+	if e.Type == TypeSent && foundVersion > 2 {
+		e.RemainingTime = time.Duration(min(reader.Uvarint(), maxRemainingMilliseconds)) * time.Millisecond
+	} else if e.Type == TypeSent && foundVersion == 2 {
+		reader.Uvarint() // the clock's offset from the peers'
 	}
 	if flags&flagBootExpiry != 0 {
 		e.BootExpiry = readBootTime(reader)
@@ -215,4 +221,12 @@ func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
 	if e.HasContent() {
 		e.Content = reader.Rest()
 	}
+}
+
+func appendBootTime(buffer []byte, stored clock.BootTime) []byte {
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint32(buffer, stored.BootID), stored.Milliseconds)
+}
+
+func readBootTime(reader *wire.Reader) clock.BootTime {
+	return clock.BootTime{BootID: reader.Uint32(), Milliseconds: reader.Uvarint()}
 }

@@ -22,7 +22,7 @@ type Piece struct {
 	Account      identity.AccountID
 	MoveCounter  uint32
 	Offset, Next uint64 // chain the pieces, so that a missing one is detected
-	WrittenAt    int64  // Unix microseconds on the clock that the deadlines of its messages refer to; 0 in version 1
+	WrittenAt    int64  // Unix microseconds on the old home's clock; 0 in version 1
 	Records      []byte // each with a length prefix
 }
 

@@ -20,8 +20,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-// version is that of new records and pieces. Those of version 1 are still read.
-const version = 2
+// version is that of new records and pieces. Those of earlier versions are still read.
+const version = 3
 
 // MaxSize is the size limit of a record, in bytes.
 const MaxSize = 32 << 10
@@ -54,7 +54,7 @@ const (
 	KindStranded                  // Stranded
 	KindForwardingKey             // ForwardingKey
 	KindReleased                  // Peer, Released
-	KindClock                     // Clock
+	KindClock                     // obsolete: a reading of the clocks, which is skipped
 	KindKeyBinding                // KeyBinding
 	kindLimit
 )
@@ -117,7 +117,6 @@ type Record struct {
 	Stranded           Stranded
 	ForwardingKey      ForwardingKey
 	Released           Released
-	Clock              *Clock
 	KeyBinding         KeyBinding
 	ShardIndex         uint8
 	ShardMembership    []byte // sealed; empty until the shard may hold an account
@@ -183,8 +182,6 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = append(append(buffer, r.ForwardingKey.PublicKey[:]...), r.ForwardingKey.PairKey[:]...)
 	case KindReleased:
 		buffer = r.Released.append(append(buffer, r.Peer[:]...))
-	case KindClock:
-		buffer = r.Clock.append(buffer)
 	case KindKeyBinding:
 		buffer = r.KeyBinding.append(buffer)
 	case KindShard:
@@ -269,7 +266,7 @@ func (r *Record) Decode(data []byte) error {
 		reader.Fill(r.Peer[:])
 		r.Released = readReleased(&reader)
 	case KindClock:
-		r.Clock = readClock(&reader)
+		reader.Rest()
 	case KindKeyBinding:
 		r.KeyBinding = readKeyBinding(&reader)
 	case KindShard:

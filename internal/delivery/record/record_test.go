@@ -32,7 +32,7 @@ func listTestRecords() []Record {
 			Roles: RoleState, Type: TypeFailed, Outcome: OutcomeNo, Reason: ReasonBlocked, PeerHandle: []byte("peer"), Deadline: 8, AnnouncedDeadline: 7, Attempts: 9,
 		}},
 		{Kind: KindEvent, Account: account, Event: Event{
-			Roles: RoleState | RoleOverdue, Type: TypeSent, PeerHandle: []byte("peer"), NeedsKeyBinding: true, ClockOffset: 3, BootExpiry: clock.BootTime{BootID: 7, Milliseconds: 1 << 33}, Content: []byte{0, 0},
+			Roles: RoleState | RoleOverdue, Type: TypeSent, PeerHandle: []byte("peer"), NeedsKeyBinding: true, RemainingTime: 3e9, BootExpiry: clock.BootTime{BootID: 7, Milliseconds: 1 << 33}, Content: []byte{0, 0},
 		}},
 		{Kind: KindPair, Account: account, Peer: peer, Pair: dedup.State{
 			Lineage: 8, FirstEpoch: 4, Watermark: sequence, Floor: sequence, Newest: timestamp, Accepted: []dedup.Accepted{{Sequence: sequence, ID: message.ID{7}, SavedAt: 9, MayBeLost: true}},

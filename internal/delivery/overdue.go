@@ -2,17 +2,25 @@ package delivery
 
 import (
 	"cmp"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// A message with AutoRetry gets its failure notice like any other, and is then overdue: it keeps its
-// sequence number and its position in its conversation's queue, so the pair's order and the recipient's
-// deduplication hold without further rules. It no longer counts for admission, and each of its attempts
-// uses the epoch that is then active.
+// A message whose attempts outlast its failure notice is overdue after that notice: one with auto-retry, or one whose
+// notice may be early (see deadline.go). It keeps its sequence number and its position in its conversation's queue, so the
+// pair's order and the recipient's deduplication hold without further rules. It no longer counts for admission. With
+// auto-retry, each of its attempts uses the epoch that is then active; without, it keeps its pinned epoch.
+
+// outlastsNotice reports whether the failure notice of m is still to come, and will not end its attempts.
+func (m *outgoing) outlastsNotice() bool { return !m.isOverdue && m.attemptsEndAt > m.expiresAt }
+
+// isRetriedAutomatically reports whether m is in the period of its auto-retry.
+func (m *outgoing) isRetriedAutomatically() bool { return m.isOverdue && m.HasAutoRetry }
+
+// hasProvisionalNotice reports whether m is overdue only because its notice may have been early.
+func (m *outgoing) hasProvisionalNotice() bool { return m.isOverdue && !m.HasAutoRetry }
 
 // seekNextNotice returns the index of the oldest pending message that has had no failure notice, or the
 // length of the queue.
@@ -23,13 +31,28 @@ func (c *conversation) seekNextNotice() int {
 	return c.noticedCount
 }
 
-// seekNextExpiry returns the message of a queue that is not empty that expires first.
-func (c *conversation) seekNextExpiry() (index int, expiresAt clock.Instant) {
-	index = c.seekNextNotice()
-	if index == c.queue.Len() || c.queue.Front().expiresAt <= c.queue.At(index).expiresAt {
-		index = 0
+// seekWithoutAutoRetry returns the index of the oldest pending message without auto-retry, or the length of the queue.
+func (c *conversation) seekWithoutAutoRetry() int {
+	for c.autoRetryCount < c.queue.Len() && (c.queue.At(c.autoRetryCount).HasAutoRetry || !c.queue.At(c.autoRetryCount).isPending()) {
+		c.autoRetryCount++
 	}
-	return index, c.queue.At(index).expiresAt
+	return c.autoRetryCount
+}
+
+// seekNextExpiry returns the message of a queue that is not empty that expires first. Notices are due in the order of
+// the queue. The ends of attempts are in that order too among the messages with auto-retry and among those without, or
+// else are late, which is safe.
+func (c *conversation) seekNextExpiry() (index int, expiresAt clock.Instant) {
+	expiresAt = c.queue.Front().expiresAt
+	if !c.queue.Front().isOverdue {
+		return 0, expiresAt
+	}
+	for _, candidate := range [...]int{c.seekWithoutAutoRetry(), c.seekNextNotice()} {
+		if candidate < c.queue.Len() && c.queue.At(candidate).expiresAt < expiresAt {
+			index, expiresAt = candidate, c.queue.At(candidate).expiresAt
+		}
+	}
+	return index, expiresAt
 }
 
 // countCancellable returns how many of the oldest unsettled messages a cancel request may name. It
@@ -48,40 +71,10 @@ func (o *outbox) markOverdue(now clock.Instant, c *conversation, index int) {
 	o.scheduler.admission.Remove(c.getQueues(), overdue.class)
 	overdue.isOverdue, overdue.reason = true, cmp.Or(c.getReason(), record.ReasonNoAnswer)
 	o.overdueCount++
-	expiresAt := o.computeRetryExpiry(now, overdue)
-	overdue.deadline, overdue.clockOffset = o.restateDeadline(now, overdue) // for the notice's retry_until
+	overdue.deadline = o.restateDeadline(now, overdue)
 	o.appendOutcome(now, c, overdue, record.TypeFailed)
 	o.counters.failed.Increment()
-	overdue.expiresAt = expiresAt
-}
-
-// computeRetryExpiry returns the end of a message's retries. If only the calendar clock has it, time counts that the
-// peers confirm, and while none has answered the result is the time to ask again.
-func (e *environment) computeRetryExpiry(now clock.Instant, retried *outgoing) clock.Instant {
-	if retried.retriesEndAt != 0 {
-		return retried.retriesEndAt
-	}
-	remaining := e.getRetryEnd(retried.deadline).Sub(e.wall(now))
-	if offset := e.measureClockOffset(now); offset.IsKnown() && retried.clockOffset.IsKnown() {
-		remaining += offset.Sub(retried.clockOffset)
-	} else if step, isMeasured := e.measureClockStep(now, cmp.Or(retried.clockOffset, clock.NewUnconfirmedOffset(0))); isMeasured {
-		remaining += max(0, step)
-	} else {
-		return now.Add(e.limits.MessageTimeout.Duration)
-	}
-	retried.retriesEndAt = now.Add(min(max(remaining, 0), e.limits.MessageTimeout.Duration+e.limits.AutoRetryPeriod.Duration))
-	return retried.retriesEndAt
-}
-
-// postponeRetryExpiry reports whether the expiry of overdue was only provisional, and has moved.
-func (e *environment) postponeRetryExpiry(now clock.Instant, overdue *outgoing) bool {
-	former := overdue.expiresAt
-	overdue.expiresAt = max(former, e.computeRetryExpiry(now, overdue))
-	return overdue.expiresAt > former
-}
-
-func (e *environment) getRetryEnd(deadline int64) time.Time {
-	return time.UnixMicro(deadline).Add(e.limits.AutoRetryPeriod.Duration).UTC()
+	overdue.expiresAt = overdue.attemptsEndAt
 }
 
 // dropResolved removes the messages that have failed behind a pending one, once they are half of the
@@ -98,7 +91,16 @@ func (o *outbox) dropResolved(now clock.Instant, c *conversation) {
 			c.queue.PushBack(queued)
 		}
 	}
-	c.failedInQueueCount, c.noticedCount, c.boundCount, c.firstLostIndex = 0, 0, 0, 0
+	c.failedInQueueCount, c.noticedCount, c.autoRetryCount, c.boundCount, c.firstLostIndex = 0, 0, 0, 0, 0
+}
+
+// withdrawMessage ends the attempts of overdue without an event. The caller replaces it with a retry in the same step.
+func (o *outbox) withdrawMessage(now clock.Instant, overdue *outgoing) {
+	c := overdue.conversation
+	index := c.findPending(overdue.Sequence)
+	if o.dequeueMessage(now, c, index, record.OutcomeUnknown); index > 0 {
+		o.dropResolved(now, c)
+	}
 }
 
 func (o *outbox) cancelMessage(now clock.Instant, pending *outgoing) {

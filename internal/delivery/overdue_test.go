@@ -108,6 +108,7 @@ func TestRecipientRemembersAnAutoRetryWhileItsSenderIsOffline(t *testing.T) {
 
 func TestAutoRetryEndsWhenCancelledOrAfterItsPeriod(t *testing.T) {
 	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.AutoRetryPeriod.Duration = time.Hour })
+	sender.home.setBootID(1)
 	recipient.home.crash()
 	sender.sendWithAutoRetry(recipient, "expired")
 	w.runFor(30 * time.Minute)
