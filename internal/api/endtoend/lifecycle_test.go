@@ -17,8 +17,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
-	"mosaiccommons.example/hypermesh/internal/delivery/record"
-	"mosaiccommons.example/hypermesh/internal/relay/exportfile"
 )
 
 func (c *testCluster) createAccount(relayIndex int, handle string) (client.Enrolment, *client.Account) {
@@ -149,125 +147,6 @@ func TestFloodedMailboxIsNamedAndStopsNobodyElse(t *testing.T) {
 	if largest := runJSON[client.RelayStatus](c, "status --relay 1").LargestAccounts; len(largest) != 1 || largest[0].ReceivedBytes > logLimit/4 {
 		t.Errorf("the largest accounts are %+v, expected only bob, with at most %d bytes", largest, logLimit/4)
 	}
-}
-
-const shortMessageTimeout = 40 * time.Second
-
-// runInBothRetryModes runs test for a plain message with the default timeout, and for auto-retry with shortMessageTimeout.
-func runInBothRetryModes(t *testing.T, relayCount int, test func(t *testing.T, c *testCluster, hasAutoRetry bool)) {
-	t.Parallel()
-	t.Run("plain", func(t *testing.T) { test(t, startCluster(t, relayCount), false) })
-	t.Run("auto_retry", func(t *testing.T) {
-		options := cluster.Options{Limits: []string{"delivery.message_timeout=" + shortMessageTimeout.String()}}
-		test(t, startClusterWithOptions(t, relayCount, options), true)
-	})
-}
-
-// exportPendingDeadline returns the deadline of alice's pending message on the clock of relay homeIndex.
-// Only an export shows it: the status keeps the deadline of the 202.
-func (c *testCluster) exportPendingDeadline(homeIndex int) time.Time {
-	c.t.Helper()
-	c.runCommand("account export alice --out deadline.export --relay", strconv.Itoa(homeIndex), "--to", c.getRelayID(2))
-	file, err := os.Open(filepath.Join(c.workingDirectory, "deadline.export"))
-	apitest.RequireNoError(c.t, err)
-	defer file.Close()
-	_, err = exportfile.ReadHeader(file)
-	apitest.RequireNoError(c.t, err)
-	for {
-		piece, err := exportfile.ReadPiece(file)
-		apitest.RequireNoError(c.t, err)
-		if len(piece) == 0 {
-			c.t.Fatal("the export has no pending message")
-		}
-		_, records, err := record.DecodePiece(piece)
-		apitest.RequireNoError(c.t, err)
-		for index := range records {
-			if event := &records[index].Event; event.Type == record.TypeSent && event.Roles&record.RoleState != 0 {
-				return time.UnixMicro(event.Deadline)
-			}
-		}
-	}
-}
-
-// expectMovedDeadline checks alice's message at relay homeIndex, whose clock is offset ahead of the one that saved it.
-func (c *testCluster) expectMovedDeadline(homeIndex int, saved client.Saved, hasAutoRetry bool, offset time.Duration) {
-	c.t.Helper()
-	moved := c.Processes[homeIndex].Client.Account("alice", c.Processes[0].Accounts["alice"])
-	if hasAutoRetry {
-		expectConvertedDeadline(c.t, moved, saved, offset)
-		return
-	}
-	status, err := moved.GetMessageStatus(c.t.Context(), saved.ID)
-	if err != nil || status.State != client.StatePending || !status.Deadline.Equal(saved.Deadline) {
-		c.t.Fatalf("the status is %+v with error %v, expected pending until %v", status, err, saved.Deadline)
-	}
-	if deadline := c.exportPendingDeadline(homeIndex); deadline.Sub(saved.Deadline.Add(offset)).Abs() > 2*time.Second {
-		c.t.Errorf("the converted deadline is %v, expected %v plus %v", deadline, saved.Deadline, offset)
-	}
-}
-
-// expectConvertedDeadline waits for the notice of a message with auto-retry. Its retry_until shows the deadline on the
-// clock of the sender's relay, which is offset ahead of the one that saved it.
-func expectConvertedDeadline(t *testing.T, sender *client.Account, saved client.Saved, offset time.Duration) {
-	t.Helper()
-	var status client.MessageStatus
-	apitest.WaitUntil(t, "the message has its notice", func() bool {
-		status, _ = sender.GetMessageStatus(t.Context(), saved.ID)
-		return status.State == client.StateFailed
-	})
-	if lead := time.Until(saved.Deadline); lead < 0 || lead > shortMessageTimeout/2 { // the limit for a starved relay
-		t.Errorf("the notice came %v before the deadline, expected 0 to %v", lead, shortMessageTimeout/2)
-	}
-	if expected := saved.Deadline.Add(offset + 7*24*time.Hour); !status.Deadline.Equal(saved.Deadline) || status.RetryUntil.Sub(expected).Abs() > 2*time.Second {
-		t.Errorf("the status is %+v, expected the deadline %v and retry_until %v", status, saved.Deadline, expected)
-	}
-}
-
-func TestMoveToANewShardKeepsADeadlineAmongSeveralWrongClocks(t *testing.T) {
-	runInBothRetryModes(t, 9, checkDeadlineAfterMoveToNewShard)
-}
-
-func checkDeadlineAfterMoveToNewShard(t *testing.T, c *testCluster, hasAutoRetry bool) {
-	const newHome, skew = 7, 48 * time.Hour
-	for index, offset := range map[int]time.Duration{3: time.Hour, 4: -time.Hour, 5: 90 * time.Second, newHome: skew} {
-		apitest.RequireNoError(t, c.Processes[index].UpdateConditions(func(conditions *config.Conditions) { conditions.ClockOffset.Duration = offset }))
-		c.restartRelay(index)
-	}
-	c.restartRelay(0) // so that it measures those clocks too
-	c.setLimit(newHome, "process", "accounts_per_shard", 4)
-	c.killRelay(1)
-	saved := sendMessage(t, c.openAccount("alice"), client.Message{To: "bob", Body: "waits", AutoRetry: hasAutoRetry})
-	c.moveAccount("alice", 0, newHome)
-	c.expectMovedDeadline(newHome, saved, hasAutoRetry, skew)
-}
-
-func TestDeadlineSurvivesAMoveAndARestartWithWrongClocks(t *testing.T) {
-	runInBothRetryModes(t, 5, func(t *testing.T, c *testCluster, hasAutoRetry bool) {
-		checkDeadlineAfterMoveAndRestarts(t, c, hasAutoRetry, 8*time.Minute, -90*time.Second)
-	})
-}
-
-func TestDeadlineSurvivesAMoveAndARestartWithAFastClock(t *testing.T) {
-	runInBothRetryModes(t, 5, func(t *testing.T, c *testCluster, hasAutoRetry bool) {
-		checkDeadlineAfterMoveAndRestarts(t, c, hasAutoRetry, 8*time.Minute)
-	})
-}
-
-// checkDeadlineAfterMoveAndRestarts restarts the new home once with each of clockOffsets.
-func checkDeadlineAfterMoveAndRestarts(t *testing.T, c *testCluster, hasAutoRetry bool, clockOffsets ...time.Duration) {
-	setClock := func(index int, offset time.Duration) {
-		apitest.RequireNoError(t, c.Processes[index].UpdateConditions(func(conditions *config.Conditions) { conditions.ClockOffset.Duration = offset }))
-		c.restartRelay(index)
-		c.waitForStatus(index, "clock differs from its peers' by "+offset.String())
-	}
-	setClock(3, 8*time.Minute)
-	c.killRelay(1)
-	saved := sendMessage(t, c.openAccount("alice"), client.Message{To: "bob", Body: "waits", AutoRetry: hasAutoRetry})
-	c.moveAccount("alice", 0, 3)
-	for _, offset := range clockOffsets {
-		setClock(3, offset)
-	}
-	c.expectMovedDeadline(3, saved, hasAutoRetry, clockOffsets[len(clockOffsets)-1])
 }
 
 func TestRotatedKeyUndoesWhatAFormerHomeHasForged(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
@@ -119,4 +120,19 @@ func FuzzPiece(f *testing.F) {
 			t.Fatalf("piece %+v does not encode to its input", piece)
 		}
 	})
+}
+
+func TestClockFieldsOfVersion2AreSkipped(t *testing.T) {
+	sent := Record{Kind: KindEvent, Event: Event{Type: TypeSent, RemainingTime: time.Hour, AnnouncedDeadline: 7, Content: []byte{0, 0}}}
+	encoded := sent.Append(nil)
+	encoded[0] = 2 // which makes RemainingTime a clock offset
+	var decoded Record
+	if err := decoded.Decode(encoded); err != nil || decoded.Event.RemainingTime != 0 || decoded.Event.AnnouncedDeadline != 7 {
+		t.Errorf("Decode() = %v with %+v, expected RemainingTime 0 and AnnouncedDeadline 7", err, decoded.Event)
+	}
+	reading := append((&Record{Kind: KindClock}).Append(nil), "boot, calendar time and offset"...)
+	reading[0] = 2
+	if err := decoded.Decode(reading); err != nil || decoded.Kind != KindClock {
+		t.Errorf("Decode() = %v with kind %d, expected KindClock", err, decoded.Kind)
+	}
 }

@@ -1,0 +1,138 @@
+package meshtest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+// deadlineTrial has a sender on relays[0], its possible new home on relays[1], and one more peer.
+type deadlineTrial struct {
+	relays     []*relaytest.Relay
+	sender     *relaytest.Account
+	stepClocks func()
+}
+
+func startRelays(relays ...*relaytest.Relay) {
+	for _, relay := range relays {
+		relay.Start()
+	}
+	for _, relay := range relays {
+		relay.WaitUntilReady()
+	}
+}
+
+func (d *deadlineTrial) restartHome() {
+	d.sender.Home.Stop()
+	d.stepClocks()
+	startRelays(d.sender.Home)
+}
+
+func (d *deadlineTrial) rebootRelays(relays ...*relaytest.Relay) {
+	for _, relay := range relays {
+		relay.Reboot()
+	}
+	d.stepClocks()
+	time.Sleep(20 * time.Second)
+	startRelays(relays...)
+}
+
+func (d *deadlineTrial) moveSender(duringTransit func()) {
+	export := d.sender.Export(d.relays[1])
+	duringTransit()
+	time.Sleep(time.Minute)
+	d.sender.Import(d.relays[1], export)
+}
+
+// deadlineInterruptions each call stepClocks, which only has an effect once.
+var deadlineInterruptions = map[string]func(*deadlineTrial){
+	"restart":                 (*deadlineTrial).restartHome,
+	"reboot":                  func(d *deadlineTrial) { d.rebootRelays(d.relays[0]) },
+	"common reboot":           func(d *deadlineTrial) { d.rebootRelays(d.relays...) },
+	"power loss":              func(d *deadlineTrial) { d.relays[0].LosePower(); d.stepClocks(); startRelays(d.relays[0]) },
+	"reboot, restart":         func(d *deadlineTrial) { d.relays[0].Reboot(); startRelays(d.relays[0]); d.restartHome() },
+	"step, move":              func(d *deadlineTrial) { d.stepClocks(); d.moveSender(func() {}) },
+	"step in transit":         func(d *deadlineTrial) { d.moveSender(d.stepClocks) },
+	"move, restart":           func(d *deadlineTrial) { d.moveSender(func() {}); d.restartHome() },
+	"new home boots, import":  func(d *deadlineTrial) { d.moveSender(func() { d.rebootRelays(d.relays[1]) }) },
+	"old home boots, no move": func(d *deadlineTrial) { d.sender.Export(d.relays[1]); d.rebootRelays(d.relays[0]) },
+}
+
+// P1 in true time, whatever the calendar clocks do: the notice comes within 5 minutes, and a message arrives if its
+// recipient returns before its deadline, or with auto_retry after it.
+func TestNoticeIsInTimeAndMessageArrivesWhateverTheClocks(t *testing.T) {
+	homes, peers, all := []int{0, 1}, []int{1, 2}, []int{0, 1, 2}
+	for name, interrupt := range deadlineInterruptions {
+		for _, c := range []struct {
+			steppedIndexes []int
+			step           time.Duration
+		}{
+			{homes, -720 * time.Hour}, {homes, 73 * 8766 * time.Hour}, {peers, -18 * time.Second},
+			{peers, time.Hour}, {all, -18 * time.Second}, {all, 200 * time.Second},
+		} {
+			t.Run(fmt.Sprint(name, c), func(t *testing.T) {
+				relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) { checkDeadlines(t, mesh, interrupt, c.steppedIndexes, c.step) })
+			})
+		}
+	}
+}
+
+func checkDeadlines(t *testing.T, mesh *relaytest.Mesh, interrupt func(*deadlineTrial), steppedIndexes []int, step time.Duration) {
+	relays, users := mesh.Start(5)
+	trial, returning, absent := &deadlineTrial{relays: relays[:3], sender: users[0]}, users[3], users[4]
+	trial.stepClocks = func() {
+		for _, index := range steppedIndexes {
+			relays[index].StepClock(step)
+		}
+		steppedIndexes = nil
+	}
+	returning.Home.Stop()
+	absent.Home.Stop()
+	time.Sleep(time.Minute) // so that no start waits for those two
+	sender, sentAt := trial.sender, time.Now()
+	sender.Send(returning, "in time")
+	failing := sender.Send(absent, "too late")
+	sender.SendMessage(client.Message{To: absent.Handle, Body: "retried", AutoRetry: true})
+	time.Sleep(50 * time.Second)
+	interrupt(trial)
+	hasHome := relaytest.GetError(sender.API().GetMessageStatus(t.Context(), failing.ID)) == nil
+	listNotices := func() []client.Event {
+		page, _ := sender.ReadEvents("", client.EventFailed) // an old home refuses a read without a notice
+		return slices.DeleteFunc(page.Events, func(event client.Event) bool { return event.ID != failing.ID })
+	}
+	time.Sleep(time.Until(sentAt.Add(225 * time.Second)))
+	returning.Home.Start()
+	time.Sleep(time.Until(sentAt.Add(260 * time.Second)))
+	if slices.ContainsFunc(listNotices(), func(notice client.Event) bool {
+		return notice.RetryUntil.IsZero() || notice.Delivery != client.DeliveryUnknown
+	}) {
+		t.Errorf("the notices after 260 s are %+v, expected only ones with retry_until and delivery unknown", listNotices())
+	}
+	time.Sleep(10 * time.Second)
+	if notices := listNotices(); len(notices) == 0 || !notices[0].Deadline.Equal(failing.Deadline) {
+		t.Fatalf("the notices after 270 s are %+v, expected one with the deadline %v", notices, failing.Deadline)
+	}
+	if !hasHome {
+		return
+	}
+	returning.ExpectBodies("in time")
+	relaytest.WaitWithin(270*time.Second, "the attempts have ended", func() bool { return sender.GetMessageStatus(failing.ID).RetryUntil.IsZero() })
+	absent.Home.Start()
+	absent.WaitForBodies("retried")
+}
+
+func TestStatusNamesAWrongClock(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		relays, _ := mesh.Start(4)
+		relays[1].StepClock(8 * time.Minute)
+		relays[1].Restart()
+		relaytest.WaitUntil("the status names the offset", func() bool {
+			return strings.Contains(fmt.Sprint(relays[1].GetStatus()), "clock differs from its peers' by 8m0s")
+		})
+	})
+}
