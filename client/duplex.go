@@ -24,6 +24,8 @@ const (
 	// silenceTimeout is more than the relay's keepalive interval on a WebSocket, and twice that of a response.
 	silenceTimeout       = 40 * time.Second
 	openingProbeInterval = 100 * time.Millisecond
+	// streamOpening promises the relay that no other line is written before its response header has arrived.
+	streamOpening = "\n\n\n\n"
 )
 
 var (
@@ -102,12 +104,16 @@ func (q *lineQueue) probeUntil(opened <-chan struct{}) {
 		case <-opened:
 			return
 		case <-time.After(openingProbeInterval):
-			q.mutex.Lock()
-			q.unsent.WriteByte('\n')
-			q.readable.Signal()
-			q.mutex.Unlock()
+			q.writeText("\n")
 		}
 	}
+}
+
+func (q *lineQueue) writeText(text string) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.unsent.WriteString(text)
+	q.readable.Signal()
 }
 
 // watchedReader runs a watchdog, which ends ctx, while a read is blocked.
@@ -179,6 +185,7 @@ func (c *Client) openDuplex(ctx context.Context, r request) (*duplex, error) {
 	d, err := c.openLines(ctx, ndjson.NewReader, func(ctx context.Context, requests *lineQueue, _ *time.Timer) (io.ReadCloser, error) {
 		opened := make(chan struct{})
 		defer close(opened)
+		requests.writeText(streamOpening)
 		go requests.probeUntil(opened)
 		r.body, r.contentType = requests, ndjson.ContentType
 		return c.sendRequest(ctx, r)

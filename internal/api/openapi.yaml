@@ -347,8 +347,9 @@ paths:
       tags: [streams]
       summary: Send messages of many accounts
       description: >-
-        Full-duplex. Each line is one value of the schema; blank lines are keepalives.
-      parameters:
+        Each line is one value of the schema; blank lines are keepalives. A request is full-duplex if it starts with four
+        blank lines and has no other line until the response header has arrived. Any other gets its results when it ends,
+        pauses for 1 s or, without a Content-Length, has lasted 10 s; a later line gets 503 and ends the stream.
       requestBody:
         required: true
         content:

@@ -27,26 +27,26 @@ func hasProxyHeader(r *http.Request) bool {
 	return slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" })
 }
 
-// isAwaitingResponse reports whether the body has openingLineCount blank lines and nothing else so far. That is how a client behind
-// a proxy says that it waits for the response header. A half-duplex proxy discards parts of what is written meanwhile.
-func isAwaitingResponse(r *http.Request) bool {
+// isAwaitingResponse reports whether the body has openingLineCount blank lines and nothing else so far. That is how a client
+// promises to write nothing else until the response header has arrived, which shows that every proxy passes both directions.
+// It consumes nothing: a later read gets the same bytes, and the same error.
+func isAwaitingResponse(r *http.Request) (bool, error) {
 	reader := bufio.NewReader(r.Body)
 	r.Body = struct {
 		io.Reader
 		io.Closer
 	}{reader, r.Body}
-	for r.ContentLength < 0 {
+	for {
 		if _, err := reader.Peek(reader.Buffered() + 1); err != nil {
-			return false // a later read gets the error again
+			return false, err
 		}
 		received, _ := reader.Peek(reader.Buffered())
 		if len(bytes.Trim(received, "\r\n")) > 0 {
-			return false
+			return false, nil
 		} else if bytes.Count(received, []byte("\n")) >= openingLineCount {
-			return true
+			return true, nil
 		}
 	}
-	return false
 }
 
 // enableFullDuplex lets handle respond, with an error too, before the request body has ended.
@@ -67,38 +67,63 @@ func enableFullDuplex(handle handlerFunc) handlerFunc {
 
 // responseCarrier is an HTTP response below a stream.
 type responseCarrier struct {
+	handler      *Handler
 	writer       http.ResponseWriter
 	controller   *http.ResponseController
 	isFullDuplex bool
+	hasStarted   bool
 }
 
-// openResponseStream writes the response header, and returns the stream and the request body.
+// openResponseStream writes the response header of a stream of events, and returns the stream and the request body.
+//
+// Commands get no confirmation, and a cursor is checked against its account, so a proxy that discards some cannot cause a
+// wrong result. It would leave subscriptions out, so the request of a known proxy is read whole unless its client waits.
 func (h *Handler) openResponseStream(w http.ResponseWriter, r *http.Request, format *framing) (*stream, io.Reader, error) {
-	below := &responseCarrier{w, http.NewResponseController(w), isFullDuplex(r) && (!hasProxyHeader(r) || isAwaitingResponse(r))}
+	staysOpen := isFullDuplex(r)
+	if staysOpen && hasProxyHeader(r) {
+		staysOpen, _ = isAwaitingResponse(r)
+	}
+	below, body, err := h.prepareResponse(w, r, format, staysOpen)
+	if err != nil {
+		return nil, nil, err
+	}
+	return h.startResponse(below, format), body, nil
+}
+
+// prepareResponse returns the carrier of a stream and the request body, which it reads whole unless staysOpen.
+func (h *Handler) prepareResponse(w http.ResponseWriter, r *http.Request, format *framing, staysOpen bool) (carrier, io.Reader, error) {
+	below := &responseCarrier{handler: h, writer: w, controller: http.NewResponseController(w), isFullDuplex: staysOpen}
 	body := io.Reader(r.Body)
-	if !below.isFullDuplex {
+	if !staysOpen {
 		buffered, err := readBody(w, r, maxBufferedBodySize)
 		if err != nil {
 			return nil, nil, err
 		}
 		body = bytes.NewReader(buffered)
-	} else if r.Header.Get("Expect") != "" {
+	} else if r.Header.Get("Expect") != "" && format.hasEvents { // the first read of a send stream has done this
 		w.WriteHeader(http.StatusContinue) // a client that gets the final status first sends no body
 	}
 	w.Header().Set("Content-Type", format.contentType)
-	h.setTimeHeader(w)
 	w.Header().Set("X-Accel-Buffering", "no")
-	if r.ProtoMajor == 1 && (below.isFullDuplex || format.hasEvents) {
+	if r.ProtoMajor == 1 && (staysOpen || format.hasEvents) {
 		// net/http takes three system calls to write a chunk of more than 4 KiB, and one without chunking.
 		w.Header().Set("Transfer-Encoding", "identity")
 	}
 	_ = below.controller.SetReadDeadline(time.Time{})
+	return below, body, nil
+}
+
+func (h *Handler) startResponse(below carrier, format *framing) *stream {
 	opened := h.openStream(below, format)
 	opened.writeBatch([]byte(format.opening))
-	return opened, body, nil
+	return opened
 }
 
 func (c *responseCarrier) writeBatch(batch []byte) error {
+	if !c.hasStarted {
+		c.hasStarted = true
+		c.handler.setTimeHeader(c.writer)
+	}
 	if _, err := c.writer.Write(batch); err != nil {
 		return err
 	}

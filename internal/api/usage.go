@@ -112,6 +112,18 @@ func (r *reservation) applyLocked(sign int) {
 	}
 }
 
+// tryAddCharge charges size more bytes until the release, if the account has room for them.
+func (r *reservation) tryAddCharge(size int) bool {
+	r.table.mutex.Lock()
+	defer r.table.mutex.Unlock()
+	if r.usage.requestBytes+int64(size) > maxRequestBytesPerAccount {
+		return false
+	}
+	r.usage.requestBytes += int64(size)
+	r.charge += int64(size)
+	return true
+}
+
 // releaseBody ends the charge for a request body that is no longer held.
 func (r *reservation) releaseBody() {
 	r.table.mutex.Lock()

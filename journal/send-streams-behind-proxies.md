@@ -1,0 +1,67 @@
+# A send stream accepts no line that a proxy may have damaged
+
+## Problem
+
+Behind a half-duplex proxy, a chunked send stream confirmed lines that were never sent: 249 of 1,000 behind a Caddy without
+forwarding headers. Where writes did not end with lines, the halves of two lines formed a message to the wrong account.
+
+Go's HTTP/1.1 server, which Caddy and `httputil.ReverseProxy` use, discards up to 256 KiB of the request when it writes the response
+header. The proxy's transport reads the same body meanwhile, so the relay gets a well-formed chunked request with holes.
+`ReverseProxy` with `Rewrite` and `SetURL` adds no header and replaces `Host`, so such a proxy is not exotic.
+
+Two earlier fixes ([one](bug-chunked-stream-behind-caddy-confirms-lost-lines.md), [two](bug-keepalive-before-batch-confirms-lost-lines.md)) looked for
+signs of a proxy. These two histories give the relay the same bytes at the same times:
+
+1. A direct client writes line 0, reads its result, and writes line 1.
+2. A proxied client writes lines 0, 1 and 2. The response starts after line 0, and the proxy discards line 1.
+
+A relay that accepts the second line of history 1 confirms a lost line in history 2. So no fix keeps every direct client unchanged.
+
+## Rule
+
+A line is accepted only if it was read before the first byte of the response was written, or if its client promised, with four blank
+lines, to write nothing until the response header had arrived. No header is consulted.
+
+Without the promise the relay submits lines as they arrive and holds their results. It starts the response when the request ends, pauses for
+1 s, has 16 MiB of results, or has run for 10 s without a known length. The next line gets 503 with the advice, and the stream ends.
+A client that handles a broken stream as documented resends from there. The timers decide how much a stream carries, never whether it is safe.
+
+## Options
+
+Only the chosen one was built. The others were rejected from Go's source and the argument above.
+
+| Option | Why not |
+|---|---|
+| Read every unannounced request whole, up to 1 MiB | Safe, and one line of code. But an open stream waits 30 s and sends nothing, and a file of over 1 MiB gets 413. |
+| Echo a hash or the key in each result | Only new clients would check it, and a joined line is already on its way to the wrong account. |
+| Number the lines | Only new clients would, and they can as well write four blank lines. |
+| Trust a request whose `Host` is the listener's own address | That is what `SetURL` and nginx send. |
+| Stop the discard with `Connection: close` in the response | It is a hop-by-hop header, which the proxy removes. |
+| Probe with padding, since a discarding proxy does not read the response | A fast client ends the discard before the probe does, and a direct client that writes first looks like a proxy. |
+| A setting that says that there is no proxy | It is wrong from the day on which someone adds one, and the result is silent loss. |
+
+## Cost
+
+| Client without the four blank lines | Before, direct | Now |
+|---|---|---|
+| Finite request, chunked or of any length | Results as they come | The same results at its end, for up to about 140,000 lines |
+| Writes a line and waits for its result | A round trip | 1 s for the result, and a new stream for the next line |
+| Writes continuously | No end | Results after 10 s, then 503 and a new stream |
+| Waits for the header before its first line | Worked | 503 after 3 s, with the advice |
+
+A finite request through a proxy is no longer limited to 1 MiB. The Go client writes its four lines at once, so it opens a proxied stream 400 ms sooner (calculated).
+
+## Event streams keep the header check
+
+Their commands get no confirmation, a lost `ack` only keeps events, and a cursor is checked against its account. The rule would cost them
+every `ack`. So an unannounced event stream is still read whole only if it has a forwarding header. Behind a proxy without one, a chunked
+list of subscriptions can lose some; their events stay in the mailboxes.
+
+## Metrics had the same cause
+
+`/metrics` needed no token if a request showed no sign of a proxy. It now always needs one, and `api.metrics_listen` opens a second listener that does not.
+
+## Tests
+
+`TestLossyProxyNeverGetsAnotherLineConfirmed` runs 200 seeded schedules in virtual time, with holes from the start of the response on. Without the hold it fails at seed 0.
+`scenarios/chunked-stream-behind-headerless-proxy-confirms-lost-lines` uses Caddy.
