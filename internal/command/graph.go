@@ -54,6 +54,7 @@ larger than their base.`,
 	flags.StringVar(&options.FolloweeColumn, "followee-column", "", "its `name` or number, likewise")
 	flags.StringVar(&options.AccountsPath, "accounts", "", "`file` with the columns account,stake and optionally public_key,id")
 	flags.StringVar(&options.EnrolmentsPath, "enrolments", "", "`file` with the columns account,enrolment and optionally submitted")
+	flags.StringVar(&options.SubmittedOffset, "submitted-offset", "", "fixed `offset` from UTC, such as +00:00, of the submitted times that have no zone")
 	flags.StringVar(&options.PreviousPath, "previous", "", "snapshot `file` of the epoch before, to keep its addresses stable")
 	flags.BoolVar(&options.AllowShrink, "allow-shrink", false, "overwrite the --previous file although accounts, keys or follows fell by more than 10%")
 	flags.BoolVar(&options.Undirected, "undirected", false, "read each row as a follow in both directions")

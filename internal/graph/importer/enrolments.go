@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/enrolment"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -72,7 +69,7 @@ func (m *importer) readEnrolments(ctx context.Context) error {
 
 func (m *importer) readSubmissions(ctx context.Context) ([]submission, error) {
 	var submissions []submission
-	spellings, hasZonelessTime := spellingCheck{}, false
+	spellings := spellingCheck{}
 	err := m.readTable(ctx, m.options.EnrolmentsPath, enrolmentSchema, func(row row) (err error) {
 		current := submission{
 			lineNumber: row.lineNumber, handle: normalizeHandle(row.values[submitterColumn]), ordinal: absent, text: string(row.values[recordColumn]),
@@ -89,33 +86,12 @@ func (m *importer) readSubmissions(ctx context.Context) ([]submission, error) {
 			return err
 		}
 		if row.hasColumn(submittedColumn) {
-			var isZoneless bool
-			current.submitted, isZoneless, err = parseSubmitted(string(row.values[submittedColumn]))
-			hasZonelessTime = hasZonelessTime || isZoneless
+			current.submitted, err = parseSubmitted(string(row.values[submittedColumn]), m.options.SubmittedOffset)
 		}
 		submissions = append(submissions, current)
 		return err
 	})
-	if hasZonelessTime {
-		m.logf(m.options.EnrolmentsPath, "submitted has times without a zone, which are read as UTC; "+
-			"if they are local times, a replaced key can win when daylight saving ends, so export the zone or a serial number")
-	}
 	return submissions, err
-}
-
-// submittedLayouts are RFC 3339 and the forms in which SQL databases print a time. Each also takes a fraction of a second.
-var submittedLayouts = []string{time.RFC3339, "2006-01-02T15:04:05", time.DateTime, time.DateTime + "Z07", time.DateTime + "Z07:00"}
-
-func parseSubmitted(text string) (value int64, isZoneless bool, err error) {
-	if counter, err := strconv.ParseInt(text, 10, 64); err == nil {
-		return counter, false, nil
-	}
-	for _, layout := range submittedLayouts {
-		if instant, err := time.Parse(layout, text); err == nil {
-			return instant.UnixMicro(), !strings.Contains(layout, "Z07"), nil
-		}
-	}
-	return 0, false, fmt.Errorf("submitted %.40q is neither an integer nor a time such as 2027-01-31T12:00:00Z", text)
 }
 
 func (m *importer) applySubmissions(submissions []submission) error {

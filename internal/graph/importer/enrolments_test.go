@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -57,18 +58,46 @@ func TestCurrentKeyDependsOnNoRelayClockOrRowOrder(t *testing.T) {
 	}
 }
 
-func TestZonelessSubmittedIsReadAsUTCWithAWarning(t *testing.T) {
-	for zone, expectsWarning := range map[string]bool{"": true, "+00": false} {
-		rows := formatRow("2027-10-31 02:10:00"+zone, 1) + formatRow("2027-10-31 02:40:00"+zone, 3)
-		var log strings.Builder
-		options := input{follows: "a,b\n", enrolments: "account,enrolment,submitted\n" + rows}.writeFiles(t)
-		options.Log = &log
-		snapshot, err := Import(t.Context(), options)
-		if err != nil || findAccount(t, snapshot, "a").PublicKey != deriveKey(3).Public() {
-			t.Errorf("zone %q: key 3 is not current; error %v", zone, err)
+func TestZonelessSubmittedNeedsAFixedOffset(t *testing.T) {
+	rows := formatRow("2027-10-31 02:10:00", 1) + formatRow("2027-10-31 01:40:00Z", 3)
+	options := input{follows: "a,b\n", enrolments: "account,enrolment,submitted\n" + rows}.writeFiles(t)
+	for offset, expectedKey := range map[string]byte{"+00:00": 1, "UTC": 1, "+01": 3} {
+		options.SubmittedOffset = offset
+		if snapshot, err := Import(t.Context(), options); err != nil || findAccount(t, snapshot, "a").PublicKey != deriveKey(expectedKey).Public() {
+			t.Errorf("offset %q: key %d is not current; error %v", offset, expectedKey, err)
 		}
-		if strings.Contains(log.String(), "without a zone") != expectsWarning {
-			t.Errorf("zone %q: got log %q, expected a warning: %t", zone, log.String(), expectsWarning)
+	}
+	for offset, expectedText := range map[string]string{"": `line 2: submitted "2027-10-31 02:10:00" has no zone`, "Europe/Paris": "fixed offset"} {
+		options.SubmittedOffset = offset
+		if _, err := Import(t.Context(), options); err == nil || !strings.Contains(err.Error(), expectedText) {
+			t.Errorf("offset %q: got error %v, expected %q", offset, err, expectedText)
+		}
+	}
+}
+
+func TestEverySpellingOfATimeGivesItsInstant(t *testing.T) {
+	layouts := []string{
+		time.RFC3339Nano, "2006-01-02T15:04:05.000-0700", "2006-01-02 15:04:05.000000-07:00", "2006-01-02 15:04:05.999 -0700",
+		"2006-01-02 15:04:05.0000000 -07:00", "2006-01-02 15:04:05.999999999 -0700 MST", "2006-01-02t15:04:05,000Z07:00",
+		"2006-01-02T15:04:05.000-07:00[Europe/Paris]",
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		zone := time.FixedZone([]string{"", "CET"}[random.IntN(2)], (random.IntN(105)-48)*15*60)
+		instant := time.UnixMilli(random.Int64N(1 << 42)).In(zone)
+		spellings := []string{instant.UTC().Format("2006-01-02 15:04:05.000 UTC"), instant.UTC().Format("2006-01-02T15:04:05.000-0700")}
+		for _, layout := range layouts {
+			spellings = append(spellings, instant.Format(layout))
+		}
+		for _, text := range spellings {
+			if value, err := parseSubmitted(text, "+05:00"); value != instant.UnixMicro() {
+				t.Fatalf("%q is read as %v with error %v, expected %v", text, time.UnixMicro(value).In(zone), err, instant)
+			}
+		}
+	}
+	for _, text := range []string{"2027-01-31 12:00:00 IST", "2027-01-31 02:00:00 PM", "2027-02-30 12:00:00Z", "2027-01-31 12:00:00+2500", "2027-01-31", "01/02/2027 12:00Z"} {
+		if _, err := parseSubmitted(text, "+00:00"); err == nil {
+			t.Errorf("%q is accepted", text)
 		}
 	}
 }

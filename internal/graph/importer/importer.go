@@ -29,6 +29,8 @@ type Options struct {
 	EnrolmentsPath string // optional
 	PreviousPath   string // optional: the snapshot of the epoch before; see graph.Revise. It may equal OutputPath.
 	OutputPath     string // if empty, the snapshot is built in memory
+	// SubmittedOffset, such as "+00:00", is the fixed offset from UTC of the enrolments' times that have no zone.
+	SubmittedOffset string
 	// FollowerColumn and FolloweeColumn, if set, are two names in the header of the follows file,
 	// or two numbers from 1 if it has no header.
 	FollowerColumn, FolloweeColumn string
@@ -55,6 +57,9 @@ type importer struct {
 func Import(ctx context.Context, options Options) (*graph.Snapshot, error) {
 	if err := options.checkPaths(); err != nil {
 		return nil, err
+	}
+	if _, isValid := parseOffset(options.SubmittedOffset); !isValid && options.SubmittedOffset != "" {
+		return nil, fmt.Errorf("--submitted-offset is %q, expected UTC or a fixed offset such as +01:00", options.SubmittedOffset)
 	}
 	if options.StandardInput == nil {
 		options.StandardInput = os.Stdin
