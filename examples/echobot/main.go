@@ -33,7 +33,11 @@ func runBot() error {
 		return err
 	}
 	account := relay.Account(os.Getenv("HYPERMESH_ACCOUNT"), os.Getenv("HYPERMESH_TOKEN"))
-	replyCounts, err := countEarlierReplies(ctx, account)
+	earlierReplies, err := readEarlierReplies(ctx, account)
+	if err != nil {
+		return err
+	}
+	self, err := retryRequest(ctx, func() (client.Identity, error) { return relay.Identify(ctx, os.Getenv("HYPERMESH_TOKEN")) })
 	if err != nil {
 		return err
 	}
@@ -41,42 +45,52 @@ func runBot() error {
 	defer follower.Close()
 	for {
 		event, err := follower.Next(ctx)
-		if err == nil && replyCounts[event.ID] == 0 {
+		if err != nil {
+			return errors.Join(err, ctx.Err())
+		}
+		replyPrefix, err := client.DeriveIDPrefix(self.ID, formatReplyKey(event))
+		if err == nil && !earlierReplies[replyPrefix] {
 			err = handleEvent(ctx, account, event)
 		}
 		if err != nil {
 			return errors.Join(err, ctx.Err())
-		}
-		if event.Type == client.EventSent && replyCounts[event.ReplyTo] > 0 { // a later message with that ID is a new one
-			replyCounts[event.ReplyTo]--
 		}
 		// After a crash before this line, the event is read again and the reply's sent event or key deduplicates it.
 		follower.Acknowledge(event)
 	}
 }
 
-// countEarlierReplies counts an earlier run's replies by message ID, since a reply's key expires after an hour.
+// formatReplyKey returns a key that no other message's reply has. An ID alone recurs once its own key has expired.
+func formatReplyKey(event client.Event) string {
+	return fmt.Sprint("echo-", event.ID, "-", event.SentAt.UnixMicro())
+}
+
+// readEarlierReplies returns the ID prefixes of an earlier run's replies, since the relay forgets a key after an hour.
 // A reply's sent event follows its message, so it stays unacknowledged for at least as long.
-func countEarlierReplies(ctx context.Context, account *client.Account) (map[string]int, error) {
-	replyCounts := map[string]int{}
-	for query := (client.EventQuery{Types: []client.EventType{client.EventSent}}); ctx.Err() == nil; {
-		page, err := account.ReadEvents(ctx, query)
-		if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.IsTemporary() {
-			return nil, err
-		} else if err != nil {
-			log.Printf("reading the earlier replies failed; retrying: %v", err)
-			time.Sleep(time.Second)
-			continue
+func readEarlierReplies(ctx context.Context, account *client.Account) (map[client.IDPrefix]bool, error) {
+	replies := map[client.IDPrefix]bool{}
+	for query := (client.EventQuery{Types: []client.EventType{client.EventSent}}); ; {
+		page, err := retryRequest(ctx, func() (client.EventPage, error) { return account.ReadEvents(ctx, query) })
+		if err != nil || len(page.Events) == 0 {
+			return replies, err
 		}
 		for _, event := range page.Events {
-			replyCounts[event.ReplyTo]++
-		}
-		if len(page.Events) == 0 {
-			break
+			replies[client.GetIDPrefix(event.ID)] = true
 		}
 		query.After = page.Cursor
 	}
-	return replyCounts, ctx.Err()
+}
+
+// retryRequest repeats request until it succeeds, is refused permanently, or ctx ends.
+func retryRequest[Result any](ctx context.Context, request func() (Result, error)) (Result, error) {
+	for {
+		result, err := request()
+		if refusal, isRefusal := errors.AsType[*client.Error](err); err == nil || isRefusal && !refusal.IsTemporary() || ctx.Err() != nil {
+			return result, errors.Join(err, ctx.Err())
+		}
+		log.Printf("a request failed; retrying: %v", err)
+		time.Sleep(time.Second)
+	}
 }
 
 func handleEvent(ctx context.Context, account *client.Account, event client.Event) error {
@@ -88,7 +102,7 @@ func handleEvent(ctx context.Context, account *client.Account, event client.Even
 	}
 	_, err := account.Send(ctx, client.Message{
 		To: event.FromID, Body: event.Body, BinaryBody: event.BinaryBody, ContentType: event.ContentType,
-		ReplyTo: event.ID, IdempotencyKey: fmt.Sprint("echo-", event.ID, "-", event.SentAt.UnixMicro()), // an expired key's ID recurs
+		ReplyTo: event.ID, IdempotencyKey: formatReplyKey(event),
 	})
 	if refusal, ok := errors.AsType[*client.Error](err); ok && slices.Contains(messageRefusals, refusal.Code) {
 		log.Printf("reply to %q was refused: %v", event.From, refusal)

@@ -12,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/keyprefix"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -193,9 +194,9 @@ func (s *submitter) encodeSubmission(sender *account, recipient identity.Account
 
 // deriveKeyPrefix returns an ID with only its first half set. It leaves the input of that hash in buffers.content.
 func (e *environment) deriveKeyPrefix(sender *account, idempotencyKey string) (id message.ID) {
-	e.buffers.content = wire.AppendBytes(append(append(e.buffers.content[:0], "hm-id-1\x00"...), sender.id[:]...), idempotencyKey)
-	digest := sha256.Sum256(e.buffers.content)
-	copy(id[:history.KeyPrefixSize], digest[:])
+	var prefix [history.KeyPrefixSize]byte
+	prefix, e.buffers.content = keyprefix.Derive(e.buffers.content, sender.id, idempotencyKey)
+	copy(id[:], prefix[:])
 	return id
 }
 

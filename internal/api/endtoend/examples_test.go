@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -50,7 +51,8 @@ func TestEchoBotRepeatsNoReplyWhoseKeyHasExpired(t *testing.T) {
 	alice := c.openAccount("alice")
 	first := runJSON[client.MessageStatus](c, "send --wait --timeout 1m --from carol --to alice first")
 	// The state that a bot leaves if it is killed before its acknowledgement.
-	reply := sendMessage(t, alice, client.Message{To: c.getAccountID("carol"), Body: "first", ReplyTo: first.ID, IdempotencyKey: "echo-" + first.ID, AutoRetry: true})
+	key := fmt.Sprint("echo-", first.ID, "-", waitForEvents(t, alice, client.EventMessage, 1)[0].SentAt.UnixMicro())
+	reply := sendMessage(t, alice, client.Message{To: c.getAccountID("carol"), Body: "first", ReplyTo: first.ID, IdempotencyKey: key, AutoRetry: true})
 	waitForKeyExpiry(t, alice, reply.ID)
 	bot := c.setAccountEnvironment(exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "echobot")), "alice")
 	apitest.RequireNoError(t, bot.Start())
