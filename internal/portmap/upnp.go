@@ -1,9 +1,11 @@
 package portmap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net/http"
 	"net/netip"
 	"strings"
 	"time"
@@ -19,17 +21,33 @@ const (
 	gatewayDeviceType = "urn:schemas-upnp-org:device:InternetGatewayDevice:1" // version 2 answers it too
 	searchCount       = 2
 	upnpAttemptCount  = 4
+	maxRedirectCount  = 3
 
 	faultPortTaken     = 718
 	faultPermanentOnly = 725
 	firstDynamicPort   = 49152
 )
 
+// routerClient ignores HTTP_PROXY, because no proxy reaches the router as this machine. It follows no redirect to another host.
+var routerClient = http.Client{
+	Transport: &http.Transport{DisableKeepAlives: true},
+	CheckRedirect: func(request *http.Request, previous []*http.Request) error {
+		if len(previous) > maxRedirectCount || request.URL.Hostname() != previous[0].URL.Hostname() {
+			return http.ErrUseLastResponse
+		}
+		return nil
+	},
+}
+
+func init() { goupnp.HTTPClientDefault = &routerClient } // the library's only way to set the client for descriptions
+
 // connectionService is what the three versions of a router's connection service share.
 type connectionService interface {
 	AddPortMappingCtx(ctx context.Context, remoteHost string, externalPort uint16, protocol string,
 		internalPort uint16, client string, isEnabled bool, description string, leaseSeconds uint32) error
 	DeletePortMappingCtx(ctx context.Context, remoteHost string, externalPort uint16, protocol string) error
+	GetStatusInfoCtx(ctx context.Context) (status, lastError string, uptimeSeconds uint32, err error)
+	GetServiceClient() *goupnp.ServiceClient
 }
 
 // upnpRouter speaks the Internet Gateway Device protocol of UPnP.
@@ -81,7 +99,7 @@ func (r *upnpRouter) discoverService(ctx context.Context) (connectionService, er
 	defer searcher.Close()
 	searchCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	responses, err := ssdp.RawSearch(searchCtx, searcher, gatewayDeviceType, searchCount)
+	responses, err := ssdp.RawSearch(searchCtx, searcher, gatewayDeviceType, searchCount) //nolint:bodyclose // each is a parsed datagram
 	for _, response := range responses {
 		location, _ := response.Location() // RawSearch has checked it
 		if location.Hostname() != r.gateway.String() {
@@ -91,22 +109,45 @@ func (r *upnpRouter) discoverService(ctx context.Context) (connectionService, er
 		if err != nil {
 			return nil, err
 		}
-		if service := selectService(device); service != nil {
+		if service := selectService(ctx, listServices(device)); service != nil {
 			return service, nil
 		}
 	}
 	return nil, errors.Join(errors.New("the gateway has announced no connection service"), err)
 }
 
-func selectService(device *goupnp.RootDevice) connectionService {
-	if found, _ := internetgateway2.NewWANIPConnection2ClientsFromRootDevice(device, nil); len(found) > 0 {
-		return found[0]
+// listServices returns the newer versions first. An error of the library means that the device has no such service.
+func listServices(device *goupnp.RootDevice) (services []connectionService) {
+	ip2, _ := internetgateway2.NewWANIPConnection2ClientsFromRootDevice(device, nil)
+	ip1, _ := internetgateway2.NewWANIPConnection1ClientsFromRootDevice(device, nil)
+	ppp, _ := internetgateway2.NewWANPPPConnection1ClientsFromRootDevice(device, nil)
+	return appendServices(appendServices(appendServices(services, ip2), ip1), ppp)
+}
+
+func appendServices[S connectionService](services []connectionService, added []S) []connectionService {
+	for _, service := range added {
+		service.GetServiceClient().SOAPClient.HTTPClient = routerClient
+		services = append(services, service)
 	}
-	if found, _ := internetgateway2.NewWANIPConnection1ClientsFromRootDevice(device, nil); len(found) > 0 {
-		return found[0]
+	return services
+}
+
+// selectService returns the first service that is connected, because a router also lists its unused kinds of
+// uplink. Failing that, it prefers one that does not report its status. It returns nil only if there is no service.
+func selectService(ctx context.Context, services []connectionService) connectionService {
+	var unknown, disconnected connectionService
+	for _, service := range services {
+		statusCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+		status, _, _, err := service.GetStatusInfoCtx(statusCtx)
+		cancel()
+		switch {
+		case status == "Connected", status == "Up": // err may concern another field, such as a missing uptime
+			return service
+		case err != nil && status == "":
+			unknown = cmp.Or(unknown, service)
+		default:
+			disconnected = cmp.Or(disconnected, service)
+		}
 	}
-	if found, _ := internetgateway2.NewWANPPPConnection1ClientsFromRootDevice(device, nil); len(found) > 0 {
-		return found[0]
-	}
-	return nil
+	return cmp.Or(unknown, disconnected)
 }

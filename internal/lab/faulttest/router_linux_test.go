@@ -165,6 +165,8 @@ func (r *mockRouter) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		fmt.Fprint(w, deviceDescription)
 	case err != nil:
 		r.t.Errorf("decode a UPnP request: %v", err)
+	case action.XMLName.Local == "GetStatusInfo":
+		fmt.Fprintf(w, soapEnvelope, "<GetStatusInfoResponse><NewConnectionStatus>Connected</NewConnectionStatus><NewUptime>1</NewUptime></GetStatusInfoResponse>")
 	case action.NewExternalPort == takenPort:
 		writeFault(conflictInMappingEntry)
 	case action.NewLeaseDuration != 0:
