@@ -49,4 +49,9 @@ const (
 
 	ConnectionLimit Code = "connection_limit"
 	DescriptorLimit Code = "descriptor_limit"
+
+	CertificateUnusable Code = "certificate_unusable"
+	CertificateExpiring Code = "certificate_expiring"
+	CertificateExpired  Code = "certificate_expired"
+	PushRefused         Code = "push_refused"
 )

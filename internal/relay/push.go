@@ -12,7 +12,7 @@ import (
 // openPusher needs the relay's key, and precedes the shards.
 func (r *Relay) openPusher(ctx context.Context) (err error) {
 	seed := r.key.Seed()
-	r.pusher, err = webpush.New(ctx, r.settings.API.Push, seed[:], r.hasPushSubscription, r.dropPushSubscription)
+	r.pusher, err = webpush.New(ctx, r.settings.API.Push, seed[:], r.logger, r.hasPushSubscription, r.dropPushSubscription)
 	return err
 }
 

@@ -4,17 +4,23 @@ package webpush
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ecdh"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"strconv"
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/problem"
 )
 
 const (
@@ -29,9 +35,6 @@ const (
 	maxResponseSize = 16 << 10
 )
 
-// retryDelays follow a network error, 429 or 5xx.
-var retryDelays = []time.Duration{5 * time.Second, time.Minute, 10 * time.Minute}
-
 // outcome is the result of one request, and the cause in its counter's name.
 type outcome string
 
@@ -40,9 +43,17 @@ const (
 	outcomeGone        outcome = "subscription_gone"
 	outcomeRefused     outcome = "refused"
 	outcomeNotAllowed  outcome = "address_not_allowed"
+	outcomeThrottled   outcome = "throttled"
 	outcomeUnavailable outcome = "unavailable"
 	outcomeWithdrawn   outcome = "subscription_withdrawn" // no request was made
 )
+
+// result describes one request.
+type result struct {
+	outcome    outcome
+	reason     string        // of a refusal
+	retryAfter time.Duration // 0 unless the service has sent it
+}
 
 // Pusher sends wake-ups in the background. A device has one job, so the hosted devices bound the memory.
 type Pusher struct {
@@ -55,13 +66,14 @@ type Pusher struct {
 
 	mutex sync.Mutex
 	jobQueue
-	retryTimers   map[message.Session]*time.Timer
+	retries       map[message.Session]*pendingRetry
+	refusals      refusalList
 	outcomeCounts map[outcome]uint64
 }
 
 // New returns a Pusher that works until ctx ends. Its key is derived from secret. Before each request it asks
 // isCurrent whether the device still has the subscription. It calls handleGone for one that its push service has ended.
-func New(ctx context.Context, settings Settings, secret []byte, isCurrent func(message.WakeUp) bool, handleGone func(message.WakeUp)) (*Pusher, error) {
+func New(ctx context.Context, settings Settings, secret []byte, logger *slog.Logger, isCurrent func(message.WakeUp) bool, handleGone func(message.WakeUp)) (*Pusher, error) {
 	key, err := deriveServerKey(secret)
 	transport := &http.Transport{
 		ForceAttemptHTTP2: true, DisableCompression: true, TLSHandshakeTimeout: requestTimeout,
@@ -74,7 +86,9 @@ func New(ctx context.Context, settings Settings, secret []byte, isCurrent func(m
 	return &Pusher{
 		settings: settings, key: key, running: ctx, isCurrent: isCurrent, handleGone: handleGone,
 		client:   &http.Client{Transport: transport, CheckRedirect: stopRedirect, Timeout: requestTimeout},
-		jobQueue: newJobQueue(), retryTimers: map[message.Session]*time.Timer{}, outcomeCounts: map[outcome]uint64{},
+		jobQueue: newJobQueue(), retries: map[message.Session]*pendingRetry{}, refusals: refusalList{logger: logger, logLimiter: rate.Sometimes{Interval: refusalLogInterval}},
+		// Every counter starts at 0, or Prometheus would miss its first increase.
+		outcomeCounts: map[outcome]uint64{outcomeAccepted: 0, outcomeGone: 0, outcomeRefused: 0, outcomeNotAllowed: 0, outcomeThrottled: 0, outcomeUnavailable: 0, outcomeWithdrawn: 0},
 	}, err
 }
 
@@ -85,24 +99,32 @@ func (p *Pusher) PublicKey() string { return p.key.public }
 func (p *Pusher) AddCounters(counters map[string]uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for result, count := range p.outcomeCounts {
-		counters["push_requests."+string(result)] = count
+	for cause, count := range p.outcomeCounts {
+		counters["push_requests."+string(cause)] = count
 	}
+}
+
+// ListProblems describes the push services that refuse this relay's requests.
+func (p *Pusher) ListProblems() []problem.Problem {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.refusals.listProblems(p.settings)
 }
 
 // Wake queues a wake-up, which replaces any earlier one of that device. It does not block.
 func (p *Pusher) Wake(wakeUp message.WakeUp) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.addJobLocked(job{WakeUp: wakeUp})
-}
-
-func (p *Pusher) addJobLocked(added job) {
-	if timer := p.retryTimers[added.Session]; timer != nil {
-		timer.Stop()
-		delete(p.retryTimers, added.Session)
+	switch retry := p.retries[wakeUp.Session]; {
+	case retry == nil:
+	case retry.throttledEndpoint == wakeUp.Push.Endpoint:
+		retry.next = &job{WakeUp: wakeUp}
+		return
+	default:
+		retry.timer.Stop()
+		delete(p.retries, wakeUp.Session)
 	}
-	p.addJob(added)
+	p.addJob(job{WakeUp: wakeUp})
 	p.startJobsLocked()
 }
 
@@ -116,33 +138,31 @@ func (p *Pusher) startJobsLocked() {
 }
 
 func (p *Pusher) runJob(started *job) {
-	result := outcomeWithdrawn
+	answer := result{outcome: outcomeWithdrawn}
 	if p.isCurrent(started.WakeUp) {
-		result = p.postWakeUp(&started.Push)
+		answer = p.postWakeUp(&started.Push)
 	}
-	if result == outcomeGone {
+	if answer.outcome == outcomeGone {
 		p.handleGone(started.WakeUp)
 	}
-	p.finishJob(started, result)
+	p.finishJob(started, answer)
 }
 
-func (p *Pusher) finishJob(finished *job, result outcome) {
+func (p *Pusher) finishJob(finished *job, answer result) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.outcomeCounts[result]++
-	isReplaced := p.jobs[finished.Session] != nil
+	p.outcomeCounts[answer.outcome]++
+	switch answer.outcome {
+	case outcomeAccepted:
+		p.refusals.removeHost(finished.parseHost())
+	case outcomeRefused, outcomeNotAllowed:
+		p.refusals.addRefusal(finished.parseHost(), answer.reason)
+	case outcomeThrottled, outcomeUnavailable:
+		p.scheduleRetryLocked(finished, answer)
+	case outcomeGone, outcomeWithdrawn:
+	}
 	p.releaseJob(finished)
 	p.startJobsLocked()
-	if result != outcomeUnavailable || isReplaced || finished.attemptCount == len(retryDelays) {
-		return
-	}
-	p.retryTimers[finished.Session] = time.AfterFunc(retryDelays[finished.attemptCount], func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		if p.retryTimers[finished.Session] != nil {
-			p.addJobLocked(job{finished.WakeUp, finished.attemptCount + 1})
-		}
-	})
 }
 
 func (p *Pusher) buildRequest(subscription *message.PushSubscription) (*http.Request, error) {
@@ -157,7 +177,7 @@ func (p *Pusher) buildRequest(subscription *message.PushSubscription) (*http.Req
 	var salt [saltSize]byte
 	_, _ = rand.Read(salt[:]) // documented never to fail
 	body, bodyError := encryptPayload([]byte(Payload), subscription, ephemeral, salt)
-	authorization, signatureError := p.key.signAuthorization(endpoint.Scheme+"://"+endpoint.Host, p.settings.Contact, time.Now())
+	authorization, signatureError := p.key.signAuthorization(endpoint.Scheme+"://"+endpoint.Host, cmp.Or(p.settings.Contact, placeholderContact), time.Now())
 	request, requestError := http.NewRequestWithContext(p.running, http.MethodPost, subscription.Endpoint, bytes.NewReader(body))
 	if err := errors.Join(bodyError, signatureError, requestError); err != nil {
 		return nil, err
@@ -169,26 +189,34 @@ func (p *Pusher) buildRequest(subscription *message.PushSubscription) (*http.Req
 	return request, nil
 }
 
-func (p *Pusher) postWakeUp(subscription *message.PushSubscription) outcome {
+func (p *Pusher) postWakeUp(subscription *message.PushSubscription) result {
 	request, err := p.buildRequest(subscription)
 	if err != nil {
-		return outcomeNotAllowed
+		return result{outcome: outcomeNotAllowed, reason: err.Error()}
 	}
 	response, err := p.client.Do(request)
 	if errors.Is(err, errAddressNotAllowed) {
-		return outcomeNotAllowed
+		return result{outcome: outcomeNotAllowed, reason: errAddressNotAllowed.Error()} // err contains the whole endpoint
 	} else if err != nil {
-		return outcomeUnavailable
+		return result{outcome: outcomeUnavailable}
 	}
 	defer response.Body.Close()
-	_, _ = io.CopyN(io.Discard, response.Body, maxResponseSize) // so that the connection is reused
-	switch status := response.StatusCode; {
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxResponseSize)) // the status decides, even if the body is cut off
+	return classifyResponse(response, body)
+}
+
+func classifyResponse(response *http.Response, body []byte) result {
+	status, retryAfter := response.StatusCode, parseRetryAfter(response.Header.Get("Retry-After"))
+	isServerError := status >= http.StatusInternalServerError
+	switch {
 	case status/100 == 2:
-		return outcomeAccepted
+		return result{outcome: outcomeAccepted}
 	case status == http.StatusNotFound || status == http.StatusGone:
-		return outcomeGone
-	case status == http.StatusTooManyRequests || status >= http.StatusInternalServerError:
-		return outcomeUnavailable
+		return result{outcome: outcomeGone}
+	case status == http.StatusTooManyRequests, isServerError && retryAfter > 0, status == http.StatusNotAcceptable: // Microsoft's service throttles with 406
+		return result{outcome: outcomeThrottled, retryAfter: retryAfter}
+	case isServerError, status == http.StatusRequestTimeout:
+		return result{outcome: outcomeUnavailable}
 	}
-	return outcomeRefused
+	return result{outcome: outcomeRefused, reason: fmt.Sprintf("HTTP %d %.200q", status, bytes.TrimSpace(body))}
 }

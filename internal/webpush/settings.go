@@ -16,7 +16,7 @@ import (
 
 // Settings is the operator's configuration. The zero value is valid.
 type Settings struct {
-	// Contact is a mailto: or https: URL at which push services can reach the operator. Some require it.
+	// Contact is a mailto: or https: URL at which push services can reach the operator. The default is a placeholder.
 	Contact string `json:"contact,omitzero"`
 	// AllowPrivateAddresses lets any account make the relay post to its own machine and local
 	// network, also without TLS.

@@ -1,19 +1,27 @@
 package webpush
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/hkdf"
-	"crypto/rand"
 	"crypto/sha256"
+	"encoding/asn1"
 	"encoding/base64"
 	"encoding/json"
+	"math/big"
 	"strconv"
 	"time"
 )
 
-// tokenLifetime is half of the maximum, so that a token is valid with a clock that is hours off either way.
-const tokenLifetime = 12 * time.Hour
+const (
+	// tokenLifetime is half of the maximum, so that a token is valid with a clock that is hours off either way.
+	tokenLifetime = 12 * time.Hour
+	// tokenPeriod is how long the same token is sent. Apple asks for at most one new token an hour.
+	tokenPeriod = 4 * time.Hour
+	// placeholderContact replaces a missing Settings.Contact, because Apple refuses a token without a subject. Its domain is reserved (RFC 2606).
+	placeholderContact = "mailto:hypermesh-relay@example.com"
+)
 
 var encodeBase64 = base64.RawURLEncoding.EncodeToString
 
@@ -37,24 +45,29 @@ func deriveServerKey(secret []byte) (serverKey, error) {
 	}
 }
 
-// signAuthorization returns the Authorization header for the push service at origin.
+// signAuthorization returns the Authorization header for the push service at origin. The signature is
+// deterministic (RFC 6979), so the token stays the same for a tokenPeriod without a cache, also across restarts.
 func (k serverKey) signAuthorization(origin, contact string, now time.Time) (string, error) {
 	claims, err := json.Marshal(struct {
 		Audience  string `json:"aud"`
 		ExpiresAt int64  `json:"exp"`
-		Subject   string `json:"sub,omitzero"`
-	}{origin, now.Add(tokenLifetime).Unix(), contact})
+		Subject   string `json:"sub"`
+	}{origin, now.Truncate(tokenPeriod).Add(tokenLifetime).Unix(), contact})
 	if err != nil {
 		return "", err
 	}
 	content := encodeBase64([]byte(`{"typ":"JWT","alg":"ES256"}`)) + "." + encodeBase64(claims)
 	digest := sha256.Sum256([]byte(content))
-	r, s, err := ecdsa.Sign(rand.Reader, k.private, digest[:])
+	encoded, err := k.private.Sign(nil, digest[:], crypto.SHA256)
 	if err != nil {
 		return "", err
 	}
+	var parts struct{ R, S *big.Int }
+	if _, err := asn1.Unmarshal(encoded, &parts); err != nil {
+		return "", err
+	}
 	var signature [64]byte
-	r.FillBytes(signature[:32])
-	s.FillBytes(signature[32:])
+	parts.R.FillBytes(signature[:32])
+	parts.S.FillBytes(signature[32:])
 	return "vapid t=" + content + "." + encodeBase64(signature[:]) + ", k=" + k.public, nil
 }

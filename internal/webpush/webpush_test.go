@@ -9,6 +9,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"io"
+	"log/slog"
 	"maps"
 	"math/big"
 	"net/http"
@@ -133,7 +134,7 @@ func TestPusherRetriesDropsAndIsolatesSlowEndpoints(t *testing.T) {
 		service, gone := &fakeService{requestCounts: map[string]int{}}, make(chan string, 1)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		pusher := must(New(ctx, Settings{}, []byte("secret"), func(message.WakeUp) bool { return true }, func(ended message.WakeUp) { gone <- ended.Push.Endpoint }))
+		pusher := must(New(ctx, Settings{}, []byte("secret"), slog.New(slog.DiscardHandler), func(message.WakeUp) bool { return true }, func(ended message.WakeUp) { gone <- ended.Push.Endpoint }))
 		pusher.client.Transport = service
 		wake := func(account, device int, path string) {
 			pusher.Wake(message.WakeUp{Session: message.Session{Account: identity.AccountID{byte(account)}, Token: message.TokenHash{byte(device)}}, Push: newSubscription(path)})
@@ -147,8 +148,8 @@ func TestPusherRetriesDropsAndIsolatesSlowEndpoints(t *testing.T) {
 		service.expectCounts(t, map[string]int{"/silent": 1, "/ok": 1, "/gone": 1, "/busy": 1, "/redirect": 1})
 		time.Sleep(24 * time.Hour)
 		service.expectCounts(t, map[string]int{"/silent": 2 * maxWorkers * 4, "/ok": 1, "/gone": 1, "/busy": 4, "/redirect": 1})
-		if endpoint := <-gone; endpoint != "https://push.example/gone" || len(pusher.jobs)+len(pusher.retryTimers) > 0 {
-			t.Errorf("%s is gone, and %d jobs and %d timers remain", endpoint, len(pusher.jobs), len(pusher.retryTimers))
+		if endpoint := <-gone; endpoint != "https://push.example/gone" || len(pusher.jobs)+len(pusher.retries) > 0 {
+			t.Errorf("%s is gone, and %d jobs and %d timers remain", endpoint, len(pusher.jobs), len(pusher.retries))
 		}
 	})
 }
@@ -156,7 +157,7 @@ func TestPusherRetriesDropsAndIsolatesSlowEndpoints(t *testing.T) {
 func TestSilentHostsDoNotDelayAnotherHost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := &fakeService{requestCounts: map[string]int{}}
-		pusher := must(New(t.Context(), Settings{}, []byte("secret"), func(message.WakeUp) bool { return true }, nil))
+		pusher := must(New(t.Context(), Settings{}, []byte("secret"), slog.New(slog.DiscardHandler), func(message.WakeUp) bool { return true }, nil))
 		pusher.client.Transport = service
 		wakeDevice := func(account, device int, endpoint string) {
 			wakeUp := message.WakeUp{Session: message.Session{Account: identity.AccountID{byte(account)}, Token: message.TokenHash{byte(device)}}, Push: newSubscription("/")}
