@@ -1,5 +1,7 @@
 package client
 
+import "time"
+
 // RelayStatus is what a relay reports to its operator.
 type RelayStatus struct {
 	RelayID       string  `json:"relay_id"`
@@ -33,6 +35,9 @@ type RelayStatus struct {
 
 	// ResidualAccounts have messages in the log although they are not hosted: their keys are missing, or their new home has yet to take the messages.
 	ResidualAccounts int `json:"residual_accounts,omitzero"`
+
+	// CertificateExpiresAt is the earliest expiry of the TLS certificates that the API serves, if it has any.
+	CertificateExpiresAt time.Time `json:"certificate_expires_at,omitzero"`
 
 	LargestAccounts []StorageUse `json:"largest_accounts,omitzero"` // largest first
 

@@ -1,9 +1,10 @@
 package api
 
 import (
-	"errors"
 	"math"
 	"syscall"
+
+	"mosaiccommons.example/hypermesh/internal/hostmemory"
 )
 
 const (
@@ -30,9 +31,9 @@ type connectionCapacity struct {
 type processLimits struct{ descriptorCount, memoryBytes uint64 }
 
 func readProcessLimits() (processLimits, error) {
-	var descriptors, data syscall.Rlimit // the Go runtime has raised the soft limit on open files to the hard one
-	err := errors.Join(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors), syscall.Getrlimit(syscall.RLIMIT_DATA, &data))
-	return processLimits{descriptors.Cur, min(readMemoryLimit(), data.Cur)}, err
+	var descriptors syscall.Rlimit // the Go runtime has raised the soft limit on open files to the hard one
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors)
+	return processLimits{descriptors.Cur, hostmemory.ReadLimit()}, err
 }
 
 // computeCapacity returns as many connections as limits allow. maxConnections, unless it is 0,

@@ -115,7 +115,7 @@ func FuzzOpenTicket(f *testing.F) {
 	f.Add("", "bob", uint8(0))
 	f.Add("AAAA", "alice", uint8(0))
 	f.Fuzz(func(t *testing.T, prefix, handle string, ageSeconds uint8) {
-		opened, err := sealer.openTicket(prefix+ticket, handle, now.Add(time.Duration(ageSeconds)*time.Second))
+		opened, err := sealer.openTicket(prefix+ticket, "", handle, now.Add(time.Duration(ageSeconds)*time.Second))
 		isValid := strings.Trim(prefix, "\r\n") == "" && handle == "alice" && ageSeconds <= 60 // base64 ignores line breaks
 		if isValid != (err == nil) || isValid && opened != alice {
 			t.Fatalf("openTicket returned %+v and %v, expected validity %t", opened, err, isValid)
@@ -148,5 +148,33 @@ func TestOpenAPIFileListsExactlyTheRoutes(t *testing.T) {
 func TestClientBodyLimitMatchesRelay(t *testing.T) {
 	if client.MaxBodySize != message.MaxBodySize {
 		t.Errorf("client.MaxBodySize is %d, expected %d", client.MaxBodySize, message.MaxBodySize)
+	}
+}
+
+func TestResumptionTokenExtendsOnlyItsOwnTicket(t *testing.T) {
+	sealer, err := newTicketSealer(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	start, alice := time.Now(), caller{handle: "alice"}
+	ticket, other := sealer.sealTicket(alice, start).Ticket, sealer.sealTicket(alice, start).Ticket
+	lastWrite := start.Add(48 * time.Hour)
+	token := sealer.sealResumption(ticket, lastWrite)
+	for description, attempt := range map[string]struct {
+		ticket, token, handle string
+		delay                 time.Duration
+		isValid               bool
+	}{
+		"in time":               {ticket, token, "alice", resumptionLifetime, true},
+		"too late":              {ticket, token, "alice", resumptionLifetime + time.Second, false},
+		"no token":              {ticket, "", "alice", 0, false},
+		"another ticket":        {other, token, "alice", 0, false},
+		"another account":       {ticket, token, "bob", 0, false},
+		"the token as a ticket": {token, token, ticket, 0, false},
+		"the ticket as a token": {ticket, ticket, "alice", 0, false},
+	} {
+		if _, err := sealer.openTicket(attempt.ticket, attempt.token, attempt.handle, lastWrite.Add(attempt.delay)); (err == nil) != attempt.isValid {
+			t.Errorf("%s: the error is %v, expected validity %t", description, err, attempt.isValid)
+		}
 	}
 }

@@ -73,6 +73,8 @@ type Settings struct {
 	// TLSCertificateFile and TLSKeyFile are PEM files. With them, the API serves only HTTPS.
 	TLSCertificateFile string `json:"tls_certificate_file,omitzero"`
 	TLSKeyFile         string `json:"tls_key_file,omitzero"`
+	// ACME replaces those files by certificates that the relay obtains itself.
+	ACME ACMESettings `json:"acme,omitzero"`
 	// MaxConnections limits the connections that accounts use. By default, memory does. The limit
 	// on open files always does.
 	MaxConnections int `json:"max_connections,omitzero"`
@@ -87,6 +89,7 @@ func (s Settings) ResolvePaths(resolve func(string) string) Settings {
 	if s.TLSCertificateFile != "" && s.TLSKeyFile != "" {
 		s.TLSCertificateFile, s.TLSKeyFile = resolve(s.TLSCertificateFile), resolve(s.TLSKeyFile)
 	}
+	s.ACME.cacheDirectory = resolve(acmeCacheDirectory)
 	return s
 }
 
@@ -100,8 +103,11 @@ func (s Settings) Validate() error {
 	if (s.TLSCertificateFile == "") != (s.TLSKeyFile == "") {
 		return errors.New("tls_certificate_file and tls_key_file must be set together")
 	}
+	if s.TLSCertificateFile != "" && s.ACME.isEnabled() {
+		return errors.New("tls_certificate_file and acme are both set, expected one source of certificates")
+	}
 	if s.MaxConnections < 0 {
 		return fmt.Errorf("max_connections is %d, expected a positive number", s.MaxConnections)
 	}
-	return s.Push.Validate()
+	return errors.Join(s.ACME.validate(), s.Push.Validate())
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strings"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -18,7 +17,8 @@ func (h *Handler) authenticateReader(r *http.Request) (caller, error) {
 	if ticket == "" {
 		return h.authenticateBearerReader(r)
 	}
-	account, err := h.tickets.openTicket(ticket, r.PathValue("account"), time.Now())
+	_, resumptionToken := splitLastEventID(r)
+	account, err := h.tickets.openTicket(ticket, resumptionToken, r.PathValue("account"), time.Now())
 	account.shard = h.findShard(account.session.Account.String()) // the handle may have changed since the ticket was issued
 	return account, err
 }
@@ -53,7 +53,7 @@ func (h *Handler) readEvents(w http.ResponseWriter, r *http.Request) error {
 	if err != nil && !isExportedOwner(account, err) { // the read itself is refused unless a failure notice follows its cursor
 		return err
 	}
-	if strings.Contains(r.Header.Get("Accept"), serverSentEvents.contentType) {
+	if acceptsServerSentEvents(r) {
 		return h.serveAccount(w, r, account, streamRequest, h.writeServerSentEvents)
 	}
 	return h.serveAccount(w, r, account, streamRequest, h.writePage)
@@ -67,7 +67,8 @@ func parseEventQuery(r *http.Request, account caller) (typeFilter, message.Curso
 	if err != nil {
 		return nil, "", err
 	}
-	after := message.Cursor(cmp.Or(r.Header.Get("Last-Event-ID"), query.Get("after")))
+	lastCursor, _ := splitLastEventID(r)
+	after := message.Cursor(cmp.Or(lastCursor, query.Get("after")))
 	isRelative := after.IsRelative()
 	after, err = queryService(account.shard, func(service message.Service) (message.Cursor, error) {
 		return service.ReadEvents(account.session, after, 0, &message.Page{})
@@ -82,6 +83,9 @@ func (h *Handler) writeServerSentEvents(w http.ResponseWriter, r *http.Request, 
 	filter, after, err := parseEventQuery(r, account)
 	if err != nil {
 		return err
+	}
+	if r.URL.Query().Get("ticket") != "" {
+		w = h.newResumableWriter(w, r)
 	}
 	response, _, err := h.openResponseStream(w, r, serverSentEvents)
 	if err != nil {

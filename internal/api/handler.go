@@ -27,8 +27,11 @@ type Handler struct {
 	tickets    ticketSealer
 	pumps      pumpRunner
 
-	connections connectionTable
-	socketCount atomic.Int64 // of the open WebSockets, which http.Server does not track
+	connections  connectionTable
+	handshakes   handshakeQueue
+	certificates certificateSource // nil without TLS
+	serverLog    *serverLog
+	socketCount  atomic.Int64 // of the open WebSockets, which http.Server does not track
 
 	running     context.Context // ends when the streams must end
 	stopStreams context.CancelCauseFunc
@@ -103,6 +106,7 @@ func NewHandler(config Config) (*Handler, error) {
 	h := &Handler{
 		config: config, backend: config.Backend, adminToken: message.HashToken(config.AdminToken),
 		mux: http.NewServeMux(), refusals: newRefusalCounts(), tickets: tickets,
+		handshakes: handshakeQueue{getSlotCount: countProcessors}, serverLog: newServerLog(config.Logger),
 	}
 	h.leases, _ = config.Backend.(Leases)
 	h.running, h.stopStreams = context.WithCancelCause(context.Background())
@@ -149,7 +153,7 @@ func (h *Handler) registerProfiler() {
 func (h *Handler) registerHandler(pattern string, handle handlerFunc) {
 	h.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		unpadHandles(r)
-		if err := handle(w, r); err != nil {
+		if err := handle(w, r); err != nil && !h.deferResumption(w, r, err) {
 			h.writeError(w, err)
 		}
 	})

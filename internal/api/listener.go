@@ -23,6 +23,8 @@ type clientConnection struct {
 	net.Conn
 	// readAhead is set for a send stream, which net/http would read with a system call for every 4 KiB.
 	readAhead atomic.Pointer[bufio.Reader]
+	// heldHandshakeSlot is the queue of the slot that the connection's TLS handshake holds, or nil.
+	heldHandshakeSlot atomic.Pointer[handshakeQueue]
 
 	table *connectionTable
 	state connectionState
@@ -53,6 +55,11 @@ func (c *clientConnection) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer)
 }
 
+func (c *clientConnection) Write(buffer []byte) (int, error) {
+	c.releaseHandshakeSlot()
+	return c.Conn.Write(buffer)
+}
+
 func (c *clientConnection) enableReadAhead() {
 	if c != nil && c.readAhead.Load() == nil {
 		c.readAhead.CompareAndSwap(nil, bufio.NewReaderSize(c.Conn, readAheadSize))
@@ -60,6 +67,7 @@ func (c *clientConnection) enableReadAhead() {
 }
 
 func (c *clientConnection) Close() error {
+	c.releaseHandshakeSlot()
 	c.updateState(markClosed)
 	return c.Conn.Close()
 }
@@ -75,14 +83,14 @@ func (l clientListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	limitUnsentBytes(accepted)
+	setSocketOptions(accepted)
 	connection := &clientConnection{Conn: accepted, table: l.table}
 	l.table.addConnection(connection)
 	return connection, nil
 }
 
-// limitUnsentBytes ignores errors: without the option, the kernel's larger default applies.
-func limitUnsentBytes(connection net.Conn) {
+// setSocketOptions ignores errors: without an option, the kernel's larger default applies.
+func setSocketOptions(connection net.Conn) {
 	socket, isSocket := connection.(syscall.Conn)
 	if !isSocket {
 		return
@@ -90,6 +98,9 @@ func limitUnsentBytes(connection net.Conn) {
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+			// A stream's keepalive line to a vanished client blocks no write and suspends TCP keepalive, so
+			// by default the connection would count against the limit for 16 minutes.
+			_ = setRetransmissionTimeout(int(descriptor), stallTimeout)
 		})
 	}
 }

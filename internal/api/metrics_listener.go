@@ -31,7 +31,7 @@ func (h *Handler) startMetricsListener() (stop func(), err error) {
 			h.writeError(w, err)
 		}
 	})
-	server := &http.Server{Handler: mux, MaxHeaderBytes: maxHeaderSize, ReadTimeout: headerTimeout, WriteTimeout: requestTimeout}
+	server := &http.Server{Handler: mux, MaxHeaderBytes: maxHeaderSize, ReadTimeout: headerTimeout, WriteTimeout: requestTimeout, ErrorLog: h.serverLog.newErrorLog()}
 	server.SetKeepAlivesEnabled(false) // an idle scraper must not hold one of the few connections
 	go func() { _ = server.Serve(netutil.LimitListener(listener, maxMetricsConnections)) }()
 	return func() { _, _ = server.Close(), listener.Close() }, nil

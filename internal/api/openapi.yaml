@@ -773,7 +773,7 @@ components:
   securitySchemes:
     accountToken: {type: http, scheme: bearer, description: Opens one account on its home relay.}
     adminToken: {type: http, scheme: bearer, description: The content of admin.token in the relay's keys directory.}
-    ticket: {type: apiKey, in: query, name: ticket, description: Starts reads of one account's events for a minute.}
+    ticket: {type: apiKey, in: query, name: ticket, description: "Starts reads of one account's events for a minute, and later with the Last-Event-ID of its stream."}
   parameters:
     Account: {name: account, in: path, required: true, schema: {type: string}, description: A handle or a hexadecimal account ID.}
     Caller: {name: account, in: query, required: true, schema: {type: string}, description: The account that the bearer token opens.}
@@ -1127,6 +1127,7 @@ components:
         held_logs: {type: array, items: {$ref: '#/components/schemas/HeldLog'}}
         verifying_held_logs: {type: boolean, description: held_logs is not complete yet.}
         log_bytes: {type: integer, format: int64}
+        certificate_expires_at: {type: string, format: date-time, description: The earliest expiry of the served TLS certificates.}
         largest_accounts: {type: array, items: {$ref: '#/components/schemas/StorageUse'}}
         counters: {type: object, additionalProperties: {type: integer, format: int64}}
         shards: {type: array, items: {$ref: '#/components/schemas/Shard'}}

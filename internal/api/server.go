@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"crypto/tls"
-	"log/slog"
 	"net"
 	"net/http"
 	"time"
@@ -33,6 +32,12 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		return err
 	}
 	defer handler.Close()
+	var tlsConfig *tls.Config
+	if config.HasTLS() {
+		if tlsConfig, err = handler.startTLS(handler.running); err != nil {
+			return err
+		}
+	}
 	stopMetrics, err := handler.startMetricsListener()
 	if err != nil {
 		return err
@@ -42,17 +47,12 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		Handler: handler, MaxHeaderBytes: maxHeaderSize, ConnContext: attachConnection,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: idleTimeout,
 		HTTP2:    &http.HTTP2Config{MaxReadFrameSize: maxFrameSize},
-		ErrorLog: slog.NewLogLogger(handler.config.Logger.Handler(), slog.LevelWarn),
+		ErrorLog: handler.serverLog.newErrorLog(), TLSConfig: tlsConfig,
 	}
 	defer server.Close()
 	listener = clientListener{rawio.WrapListener(listener), &handler.connections}
 	serve := func() error { return server.Serve(listener) }
-	if config.TLSCertificateFile != "" {
-		loader := &certificateLoader{config: handler.config}
-		if _, err := loader.getCertificate(nil); err != nil {
-			return err
-		}
-		server.TLSConfig = &tls.Config{GetCertificate: loader.getCertificate}
+	if tlsConfig != nil {
 		serve = func() error { return server.ServeTLS(listener, "", "") }
 	}
 	failed := make(chan error, 1)

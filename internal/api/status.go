@@ -48,6 +48,11 @@ func (h *Handler) collectStatus() client.RelayStatus {
 		status.Counters["api_requests_refused."+string(code)] = count.Load()
 	}
 	AddProblems(&status, h.connections.describeUsage(status.Counters)...)
+	status.Counters["api_connection_errors"] = h.serverLog.connectionCount.Load()
+	status.Counters["api_handshakes_shed"] = h.handshakes.timeoutCount.Load()
+	if h.certificates != nil {
+		addCertificateStatus(&status, h.certificates)
+	}
 	return status
 }
 

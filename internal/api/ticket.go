@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
-	"io"
 	"net/http"
 	"time"
 
@@ -43,31 +42,49 @@ func newTicketSealer(secret []byte) (ticketSealer, error) {
 	return ticketSealer{aead}, err
 }
 
-func (s ticketSealer) sealTicket(account caller, now time.Time) client.Ticket {
-	content := ticketContent{account.session, now.Add(ticketLifetime).Unix()}
-	plaintext, _ := binary.Append(nil, binary.LittleEndian, content) // fails only for a variable-size type
+// sealValue encrypts a value of fixed size, and binds it to scope.
+func (s ticketSealer) sealValue(value any, scope string) string {
+	plaintext, _ := binary.Append(nil, binary.LittleEndian, value) // fails only for a variable-size type
 	nonce := make([]byte, chacha20poly1305.NonceSizeX)
 	_, _ = rand.Read(nonce) // documented never to fail
-	sealed := s.aead.Seal(nonce, nonce, plaintext, []byte(account.handle))
-	return client.Ticket{Ticket: base64.RawURLEncoding.EncodeToString(sealed), ExpiresAt: time.Unix(content.ExpiresAt, 0).UTC()}
+	return base64.RawURLEncoding.EncodeToString(s.aead.Seal(nonce, nonce, plaintext, []byte(scope)))
 }
 
-func (s ticketSealer) openTicket(ticket, handle string, now time.Time) (caller, error) {
+// openValue reports whether sealed is a result of sealValue for that scope, and for a value of exactly that size.
+func (s ticketSealer) openValue(sealed, scope string, value any) bool {
+	data, err := base64.RawURLEncoding.DecodeString(sealed)
+	if err != nil || len(data) < chacha20poly1305.NonceSizeX {
+		return false
+	}
+	if data, err = s.aead.Open(nil, data[:chacha20poly1305.NonceSizeX], data[chacha20poly1305.NonceSizeX:], []byte(scope)); err != nil {
+		return false
+	}
+	size, err := binary.Decode(data, binary.LittleEndian, value)
+	return err == nil && size == len(data)
+}
+
+func (s ticketSealer) sealTicket(account caller, now time.Time) client.Ticket {
+	content := ticketContent{account.session, now.Add(ticketLifetime).Unix()}
+	return client.Ticket{Ticket: s.sealValue(content, account.handle), ExpiresAt: time.Unix(content.ExpiresAt, 0).UTC()}
+}
+
+// openTicket accepts an expired ticket if resumptionToken extends it.
+func (s ticketSealer) openTicket(ticket, resumptionToken, handle string, now time.Time) (caller, error) {
 	var content ticketContent
-	data, err := base64.RawURLEncoding.DecodeString(ticket)
-	if len(data) < chacha20poly1305.NonceSizeX {
-		err = io.ErrUnexpectedEOF
-	}
-	if err == nil {
-		data, err = s.aead.Open(nil, data[:chacha20poly1305.NonceSizeX], data[chacha20poly1305.NonceSizeX:], []byte(handle))
-	}
-	if err == nil {
-		_, err = binary.Decode(data, binary.LittleEndian, &content)
-	}
-	if err != nil || now.Unix() > content.ExpiresAt {
+	if !s.openValue(ticket, handle, &content) || now.Unix() > content.ExpiresAt && !s.isResumable(ticket, resumptionToken, now) {
 		return caller{}, message.Refuse(message.CodeUnauthorized, "the ticket has expired, or was not issued for account %.80q", handle)
 	}
 	return caller{handle: handle, session: content.Session}, nil
+}
+
+// sealResumption returns a token that extends ticket, and is of no use without it.
+func (s ticketSealer) sealResumption(ticket string, now time.Time) string {
+	return s.sealValue(now.Add(resumptionLifetime).Unix(), ticket)
+}
+
+func (s ticketSealer) isResumable(ticket, resumptionToken string, now time.Time) bool {
+	var expiresAt int64
+	return s.openValue(resumptionToken, ticket, &expiresAt) && now.Unix() <= expiresAt
 }
 
 func (h *Handler) createTicket(w http.ResponseWriter, _ *http.Request, account caller) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/cli"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
@@ -115,15 +116,15 @@ func locateLocalRelay(directory config.Directory) (location relayLocation, err e
 	if address, _ := netip.ParseAddr(host); host == "" || address.IsUnspecified() {
 		host = "127.0.0.1"
 	}
+	if location.adminToken, err = directory.ReadAdminToken(); err != nil {
+		return location, err
+	}
 	scheme := "http"
-	if settings.API.TLSCertificateFile != "" {
+	if settings.API.HasTLS() {
 		scheme = "https"
-		if location.tls, err = pinCertificate(directory.Resolve(settings.API.TLSCertificateFile)); err != nil {
-			return location, err
-		}
+		location.tls, err = api.NewOperatorTLSConfig(location.adminToken)
 	}
 	location.url, location.directory = scheme+"://"+net.JoinHostPort(host, port), directory
-	location.adminToken, err = directory.ReadAdminToken()
 	return location, err
 }
 

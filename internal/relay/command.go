@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/cli"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/epoch/cache"
+	"mosaiccommons.example/hypermesh/internal/hostmemory"
 	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
@@ -51,6 +52,7 @@ func newRelayCommand() *cobra.Command {
 				newLogger(output).Error("dropped log lines, because standard error was not read", "count", count)
 			})
 			setHeapProfileRate()
+			hostmemory.SetRuntimeLimit()
 			platform, err := NewSystemPlatform()
 			if err != nil {
 				return err

@@ -5,10 +5,16 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
+	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/config"
 )
 
 func TestCommandsTrustARenewedCertificate(t *testing.T) {
@@ -21,7 +27,8 @@ func TestCommandsTrustARenewedCertificate(t *testing.T) {
 
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	apitest.RequireNoError(t, err)
-	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, publicKey, privateKey)
+	template := &x509.Certificate{NotBefore: time.Now(), NotAfter: time.Now().Add(time.Hour)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	apitest.RequireNoError(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
 	apitest.RequireNoError(t, err)
@@ -33,4 +40,41 @@ func TestCommandsTrustARenewedCertificate(t *testing.T) {
 	c.restartRelay(home.Index)
 	c.runCommand("send --timeout 1m --from alice --to bob reconnected")
 	expectBody("reconnected")
+}
+
+func listCertificateProblems(status client.RelayStatus) (codes string) {
+	for _, listed := range status.ProblemDetails {
+		if code, isFound := strings.CutPrefix(listed.Code, "certificate_"); isFound {
+			codes += code
+		}
+	}
+	return codes
+}
+
+func TestDamagedCertificateLeavesCommandsWorkingUntilItIsRepaired(t *testing.T) {
+	c := startCluster(t, 3)
+	home := c.findHome("bob")
+	url, _ := c.enableTLS(home)
+	path, trustedPath := home.KeysDirectory.Resolve("tls.crt"), filepath.Join(t.TempDir(), "trusted.crt")
+	intact, err := os.ReadFile(path)
+	apitest.RequireNoError(t, errors.Join(err, os.WriteFile(trustedPath, intact, 0o600), os.Truncate(path, 100)))
+	waitForProblems := func(expected string) {
+		c.waitForLocalStatus(home.Index, "the certificate's problems are "+expected, func(status client.RelayStatus) bool {
+			return status.Ready && listCertificateProblems(status) == expected
+		})
+	}
+	remoteArguments := []string{url, "--token", home.Accounts["bob"], "--ca-file", trustedPath}
+
+	waitForProblems("unusable")
+	c.runCommand("inbox bob --url", remoteArguments...) // the previous certificate is still served
+	c.killRelay(home.Index)
+	apitest.RequireNoError(t, errors.Join(os.Remove(path), home.Start()))
+	waitForProblems("unusable")
+	c.runCommand("account list --dir", string(home.KeysDirectory))
+	apitest.RequireNoError(t, os.WriteFile(path, intact, 0o600))
+	waitForProblems("")
+	c.runCommand("inbox bob --url", remoteArguments...)
+
+	apitest.RequireNoError(t, os.WriteFile(home.KeysDirectory.Resolve(config.AdminTokenFile), []byte("another relay's"), 0o600))
+	c.expectFailure("not this directory's relay", "status --dir", string(home.KeysDirectory))
 }

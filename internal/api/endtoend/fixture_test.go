@@ -95,11 +95,15 @@ func (c *testCluster) restartRelay(index int) {
 }
 
 func (c *testCluster) updateSettings(index int, update func(*config.Settings)) {
+	c.writeSettings(index, update)
+	c.restartRelay(index)
+}
+
+func (c *testCluster) writeSettings(index int, update func(*config.Settings)) {
 	settings, err := c.Processes[index].KeysDirectory.ReadSettings()
 	apitest.RequireNoError(c.t, err)
 	update(&settings)
 	apitest.RequireNoError(c.t, c.Processes[index].KeysDirectory.WriteSettings(settings))
-	c.restartRelay(index)
 }
 
 // newCommand returns hypermesh with the words of line, and then extra, as its arguments.

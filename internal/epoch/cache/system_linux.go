@@ -2,6 +2,7 @@ package cache
 
 import (
 	"errors"
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -21,4 +22,10 @@ func startWriteback(file *os.File) error {
 // without preemption, which stalls a relay on the same core (journal/epoch-change-cost.md).
 func disableHugePages() {
 	_ = unix.Prctl(unix.PR_SET_THP_DISABLE, 1, 0, 0, 0) // advisory
+}
+
+// raiseOOMScore makes a worker the kernel's first choice when memory runs out. By size alone, that
+// would be a large relay, which serves accounts, while a worker's task can be repeated.
+func raiseOOMScore(processID int) {
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", processID), []byte("1000"), 0) // advisory
 }

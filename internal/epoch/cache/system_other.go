@@ -9,3 +9,6 @@ func startWriteback(*os.File) error { return nil }
 
 // disableHugePages does nothing. Only Linux has transparent huge pages.
 func disableHugePages() {}
+
+// raiseOOMScore does nothing. Only Linux has that score.
+func raiseOOMScore(int) {}

@@ -123,7 +123,8 @@ func (c Cache) runTask(ctx context.Context, t task) error {
 		return fmt.Errorf("start worker: %w", err)
 	}
 	_ = unix.Setpriority(unix.PRIO_PGRP, command.Process.Pid, workerNiceness) // fails if already lower
-	_ = json.NewEncoder(input).Encode(t)                                      // Wait reports an early exit
+	raiseOOMScore(command.Process.Pid)
+	_ = json.NewEncoder(input).Encode(t) // Wait reports an early exit
 	if err := command.Wait(); err != nil {
 		if bytes.Contains(diagnostics.Bytes(), []byte("SIGBUS")) { // the runtime's report of a failed read of a mapping
 			c.RemoveUnreadableFiles(ctx)

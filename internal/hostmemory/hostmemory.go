@@ -1,0 +1,40 @@
+// Package hostmemory finds out how much memory the process may use, and keeps the Go heap within it.
+package hostmemory
+
+import (
+	"math"
+	"os"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+// runtimePercent of the limit is for the Go runtime. The rest is left for socket buffers, mapped epochs and the worker.
+const runtimePercent = 80
+
+// ReadLimit returns the least of the machine's memory, the limit of the process's cgroup (version 1 or 2)
+// and RLIMIT_DATA, in bytes.
+func ReadLimit() uint64 {
+	limit := uint64(math.MaxInt64)
+	for _, readSource := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup, readDataLimit} {
+		if sourceLimit, err := readSource(); err == nil && sourceLimit > 0 { // an error means that the source has no limit
+			limit = min(limit, sourceLimit)
+		}
+	}
+	return limit
+}
+
+func readDataLimit() (uint64, error) {
+	var limit syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_DATA, &limit)
+	return limit.Cur, err
+}
+
+// SetRuntimeLimit makes the garbage collector run more often as the heap approaches ReadLimit, instead of letting it
+// double until the kernel kills the process. It leaves the limit alone if the environment sets GOMEMLIMIT.
+func SetRuntimeLimit() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(ReadLimit() / 100 * runtimePercent))
+	}
+}
