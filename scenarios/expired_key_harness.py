@@ -20,10 +20,9 @@ def wait_for_key_expiry():
     require(wait_until(lambda: send_until_saved(sender, sender.handle, "filler") and "state" not in sender.get_message(first["id"]), 150), "the key did not expire")
 
 
-def restart_sender(program):
-    sender.relay.stop()
-    mesh.PROGRAM = program
-    restart_relay(sender.relay)
+def upgrade_all_relays():
+    upgrade_relays(relays)
+    require(wait_until(lambda: all(relay.is_ready() for relay in relays), 90), "the upgraded relays are not ready")
     wait_for_key_expiry()
 
 
@@ -39,8 +38,6 @@ def reuse_key():
 mesh.PROGRAM = RELEASED_PROGRAM
 relays, accounts = start_mesh(4, prepare_relay)
 sender, recipient = accounts[1], accounts[2]
-recipient.relay.stop()
-require(wait_until(recipient.relay.start(program=PROGRAM).is_ready, 60), "the upgraded relay is not ready")
 first = send_until_saved(sender, recipient.handle, "alive", idempotency_key="heartbeat")
 require(wait_until(lambda: recipient.list_bodies() == ["alive"], 30), "the first message did not arrive")
 wait_for_key_expiry()

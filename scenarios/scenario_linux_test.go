@@ -33,7 +33,7 @@ const (
 // A script with upgradePrefix starts with the programs of a release, which RELEASED_PROGRAMS names.
 const upgradePrefix = "upgrade-"
 
-var releaseCommits = []string{"2d12b00", "748df51"}
+var releaseCommits = []string{"2d12b00", "748df51", "6b503134"}
 
 // readDirective returns the arguments of a script's line "# scenario: NAME ARGUMENT...". The names are
 // "expected-failure", for a script that shows a known issue, and "releases", which replaces releaseCommits.
@@ -58,10 +58,10 @@ func runCommand(t *testing.T, name string, arguments ...string) {
 	}
 }
 
-func buildPrograms(t *testing.T, sourceDirectory string) (programDirectory string) {
+func buildPrograms(t *testing.T, sourceDirectory string, flags ...string) (programDirectory string) {
 	t.Helper()
 	programDirectory = t.TempDir()
-	runCommand(t, "go", "build", "-C", sourceDirectory, "-o", programDirectory, "./cmd/...")
+	runCommand(t, "go", slices.Concat([]string{"build", "-C", sourceDirectory, "-o", programDirectory}, flags, []string{"./cmd/..."})...)
 	return programDirectory
 }
 
@@ -142,9 +142,13 @@ func TestScenarios(t *testing.T) {
 			runUpgrades(t, commit, programDirectory)
 		})
 	}
+	t.Run(laterReleaseScript, func(t *testing.T) {
+		t.Parallel()
+		checkScript(t, laterReleaseScript, programDirectory, "LATER_PROGRAMS="+buildLaterRelease(t))
+	})
 	for _, entry := range entries {
 		name := entry.Name()
-		if entry.IsDir() || strings.Contains(name, ".") || strings.HasPrefix(name, upgradePrefix) {
+		if entry.IsDir() || strings.Contains(name, ".") || strings.HasPrefix(name, upgradePrefix) || name == laterReleaseScript {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {

@@ -12,13 +12,6 @@ def prepare_relay(index):
     return relay
 
 
-def restart_with(relay, program):
-    mesh.PROGRAM = program
-    relay.stop()
-    restart_relay(relay)
-    mesh.PROGRAM = RELEASED_PROGRAM
-
-
 def send_payment():
     return send_until_saved(sender, recipient.handle, "payment", idempotency_key="key")
 
@@ -48,14 +41,13 @@ mesh.PROGRAM = RELEASED_PROGRAM
 relays, accounts = start_mesh(6, prepare_relay)
 sender = accounts[1]
 recipient = choose_recipient(sender, accounts)
-restart_with(recipient.relay, PROGRAM)
 for attempt_index in range(4):
     if attempt_index:
         sender.relay.set_conditions()
         restart_relay(sender.relay)
-    require(wait_until(lambda: sender.deliver_message(recipient.handle) == "delivered", 60), "no delivery after the upgrade")
+    require(wait_until(lambda: sender.deliver_message(recipient.handle) == "delivered", 60), "the probe was not delivered")
     has_arrived = forward_without_commit()
     recipient.relay.set_conditions()
     if has_arrived:
         break
-restart_with(recipient.relay, PROGRAM)
+upgrade_relays(relays)

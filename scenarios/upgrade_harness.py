@@ -29,11 +29,8 @@ def upgrade_and_recreate_recipient(prepare=None, **fields):
     return accounts, message_id
 
 
-def prepare_relay_with_released_sender(index):
-    """Relay 1 runs the earlier release, unless IS_CONTROL. Epochs are dropped early."""
-    is_released = index == 1 and not IS_CONTROL
-    relay = Relay(index, initialize=not is_released)
-    if is_released:
-        run_command("init", "--network", "network.json", "--dir", relay.directory, "--listen", "127.0.0.1:7001", "--api-listen", "127.0.0.1:8001", program=RELEASED_PROGRAM)
-    relay.update_settings(limits={"epoch": {"retention": "30s", "message_lifetime": "20s", "max_epochs": 3}, "delivery": {"message_timeout": "10s"}})
-    return relay.start(program=RELEASED_PROGRAM if is_released else None)
+def start_mesh_with_short_epochs():
+    """The relays run the earlier release, unless IS_CONTROL. Epochs are dropped early."""
+    mesh.PROGRAM = PROGRAM if IS_CONTROL else RELEASED_PROGRAM
+    limits = {"epoch": {"retention": "30s", "message_lifetime": "20s", "max_epochs": 3}, "delivery": {"message_timeout": "10s"}}
+    return start_mesh(5, lambda index: (relay := Relay(index), relay.update_settings(limits=limits))[0])

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
@@ -101,7 +102,7 @@ func (r *receiver) sendVerdict(now clock.Instant, from *source, pair *dedup.Pair
 	answer := protocol.Answer{ID: subject.ID, Sequence: subject.Sequence, Attempt: attempt, Verdict: verdict}
 	switch {
 	case verdict == protocol.VerdictBlocked && r.isFirstAttempt(now, subject, attempt) && !r.mayLackOwnRecord(from, subject): // no other home had a copy
-	case (verdict == protocol.VerdictBarred || verdict == protocol.VerdictBlocked) && r.isInGap(from, subject):
+	case verdict.IsRefusal() && r.isInGap(from, subject):
 		answer.Verdict = protocol.VerdictLost
 	case verdict == protocol.VerdictForgotten && !pair.HasReleased(subject) && !from.recipient.isCreatedAfter(subject):
 		if horizon := r.inbox.getGaps(from.recipient).GetHorizon(subject); !horizon.Less(subject.SavedAt) {
@@ -163,7 +164,7 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 		return protocol.VerdictBusy // the replacement would make an earlier message of a unified lineage forgotten
 	}
 	verdict := r.classifyMessage(now, pair, &attempt.Descriptor, attempt.FollowsKeyExpiry)
-	isBlocked := r.refusesSender(from)
+	refusal, refusalCounter := r.findRefusal(from, attempt)
 	switch {
 	case verdict == protocol.VerdictForgotten && pair.HasReleased(&attempt.Descriptor):
 		r.counters.belowFloor.Increment() // normally a late copy, whose sender already has the outcome
@@ -171,9 +172,9 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 		return r.refusePossibleRepetition(now, pair, attempt)
 	case verdict == protocol.VerdictForgotten:
 		r.counters.forgotten.Increment()
-	case verdict == protocol.VerdictBarred && isBlocked:
-		r.counters.blocked.Increment()
-		return protocol.VerdictBlocked
+	case verdict == protocol.VerdictBarred && refusal != 0:
+		refusalCounter.Increment()
+		return refusal
 	case verdict == protocol.VerdictBarred:
 		r.counters.barred.Increment()
 	case !pair.Watermark.Less(attempt.Sequence):
@@ -193,10 +194,10 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 		r.changePair(now, pair, &attempt.Descriptor, dedup.State{
 			Watermark: attempt.Sequence, Accepted: []dedup.Accepted{dedup.NewAccepted(&attempt.Descriptor)},
 		})
-	case isBlocked:
-		r.counters.blocked.Increment()
+	case refusal != 0:
+		refusalCounter.Increment()
 		r.changePair(now, pair, &attempt.Descriptor, dedup.State{Watermark: attempt.Sequence, Floor: attempt.Floor})
-		return protocol.VerdictBlocked
+		return refusal
 	case r.exceedsStrangerQuota(from, pair):
 		r.counters.strangerQuota.Increment()
 		return protocol.VerdictFull
@@ -212,6 +213,17 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 		return protocol.VerdictDelivered
 	}
 	return verdict
+}
+
+// findRefusal returns the verdict that keeps a new message out of the mailbox for good, or 0.
+func (r *receiver) findRefusal(from *source, attempt *protocol.Message) (protocol.Verdict, *counter.Counter) {
+	switch {
+	case r.refusesSender(from):
+		return protocol.VerdictBlocked, r.counters.blocked
+	case attempt.IsUnsupported:
+		return protocol.VerdictUnsupported, r.counters.unsupported
+	}
+	return 0, nil
 }
 
 // refusePossibleRepetition advances the pair to just below attempt, so that the ID that it matches expires even if the

@@ -138,6 +138,8 @@ func (d *dispatcher) applyVerdict(now clock.Instant, c *conversation, index int,
 		d.outbox.failMessage(now, c, index, record.OutcomeNo, record.ReasonSuperseded)
 	case protocol.VerdictBlocked:
 		d.outbox.failMessage(now, c, index, record.OutcomeNo, record.ReasonBlocked)
+	case protocol.VerdictUnsupported:
+		d.outbox.failMessage(now, c, index, record.OutcomeNo, record.ReasonUnsupported)
 	case protocol.VerdictLost:
 		d.outbox.failMessage(now, c, index, record.OutcomeUnknown, record.ReasonLost)
 	case protocol.VerdictForgotten:

@@ -6,24 +6,24 @@ import (
 )
 
 type counters struct {
-	saved, repeated, delivered, failed, settled, abandoned                *counter.Counter
-	deliveredFirstAttempt, deliveredOverdue                               *counter.Counter
-	firstAttempts, retransmissions, probes, cancels                       *counter.Counter
-	reportedQueued                                                        *counter.Counter
-	pathsAvoided, pathsRestored                                           *counter.Counter
-	received, held, earlyExpired, rewoundPairs                            *counter.Counter
-	agreements, compactedBytes, readErrors, lateRecords                   *counter.Counter
-	refusedInvalid, refusedNotReady                                       *counter.Counter
-	refusedMailbox, refusedStorage                                        *counter.Counter
-	refusedByQueues                                                       [admission.CauseCount]*counter.Counter
-	queuedSubmissions, refusedLogQueue                                    *counter.Counter
-	receiptLatency                                                        *counter.Histogram
-	refusedRestricted, strangerQuota                                      *counter.Counter
-	belowFloor, failedAsForgotten                                         *counter.Counter
-	commitTimeouts, staleAnswers                                          *counter.Counter
-	malformed, unauthentic, notHosted, notReady, unopenedFull, logStalled *counter.Counter
-	pairsFull, earlyFull, answersFull, lateReplies                        *counter.Counter
-	duplicate, barred, blocked, forgotten, noRoom, mailboxIsFull          *counter.Counter
+	saved, repeated, delivered, failed, settled, abandoned                    *counter.Counter
+	deliveredFirstAttempt, deliveredOverdue                                   *counter.Counter
+	firstAttempts, retransmissions, probes, cancels                           *counter.Counter
+	reportedQueued                                                            *counter.Counter
+	pathsAvoided, pathsRestored                                               *counter.Counter
+	received, held, earlyExpired, rewoundPairs                                *counter.Counter
+	agreements, compactedBytes, readErrors, lateRecords                       *counter.Counter
+	refusedInvalid, refusedNotReady                                           *counter.Counter
+	refusedMailbox, refusedStorage                                            *counter.Counter
+	refusedByQueues                                                           [admission.CauseCount]*counter.Counter
+	queuedSubmissions, refusedLogQueue                                        *counter.Counter
+	receiptLatency                                                            *counter.Histogram
+	refusedRestricted, strangerQuota                                          *counter.Counter
+	belowFloor, failedAsForgotten                                             *counter.Counter
+	commitTimeouts, staleAnswers                                              *counter.Counter
+	malformed, unauthentic, notHosted, notReady, unopenedFull, logStalled     *counter.Counter
+	pairsFull, earlyFull, answersFull, lateReplies                            *counter.Counter
+	duplicate, barred, blocked, unsupported, forgotten, noRoom, mailboxIsFull *counter.Counter
 }
 
 func registerCounters(set *counter.Set) counters {
@@ -86,6 +86,7 @@ func registerCounters(set *counter.Set) counters {
 		staleAnswers:  registerRejection("stale_answer"),
 		duplicate:     registerRejection("duplicate"),
 		barred:        registerRejection("barred"),
+		unsupported:   registerRejection("unsupported"),
 		blocked:       registerRejection("blocked"),
 		belowFloor:    registerRejection("below_floor"),
 		forgotten:     registerRejection("forgotten"),

@@ -35,17 +35,11 @@ func (d *dispatcher) queryFormerKey(now clock.Instant, c *conversation, waiting 
 		}
 		return
 	}
-	sendQuery := func() {
-		d.buffers.plaintext = query.Append(d.buffers.plaintext[:0])
-		t.sendRequest(now, c, active, waiting, true)
-	}
-	if isKeyReplaced { // separately, because an earlier version discards a query with an epoch
-		sendQuery()
-	}
 	if mayBeDropped {
 		query.Epoch = pinned.Number
-		sendQuery()
 	}
+	d.buffers.plaintext = query.Append(d.buffers.plaintext[:0])
+	t.sendRequest(now, c, active, waiting, true)
 }
 
 // answerKeyQuery says nothing if the key and the epoch are held, because the message then arrives in its own epoch.

@@ -122,6 +122,9 @@ func (r *receiver) openRequest(now clock.Instant, from *source, sealed sealing.S
 		r.counters.unauthentic.Increment()
 	case request.Decode(plaintext, from.epochNumber) != nil:
 		r.counters.malformed.Increment()
+	case request.Kind == protocol.KindUnknown:
+		r.counters.unsupported.Increment()
+		r.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: request.KeyQuery.ID, Sequence: request.KeyQuery.Sequence, Verdict: protocol.VerdictUnknownKind})
 	case request.Kind == protocol.KindKeyQuery:
 		r.answerKeyQuery(now, from, &request.KeyQuery)
 	case request.Kind == protocol.KindTransfer:

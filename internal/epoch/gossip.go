@@ -156,8 +156,9 @@ func (m *Manager) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
 		if pair, accounts := readSnapshotPair(&reader), readAccounts(&reader); reader.Finish() == nil {
 			m.handleRenamesReply(peer, pair, accounts)
 		}
-	default:
+	case 0:
 		reader.Fail()
+	default: // a later release may add kinds
 	}
 	if reader.Err() != nil {
 		m.counters.malformed.Increment()

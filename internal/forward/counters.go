@@ -10,7 +10,7 @@ func (s Service) String() string {
 }
 
 func (f Failure) String() string {
-	return [failureLimit]string{"none", "no_route", "unknown_epoch", "overloaded", "hop_limit", "target_absent", "target_crowded"}[f]
+	return [failureLimit]string{"none", "no_route", "unknown_epoch", "overloaded", "hop_limit", "target_absent", "target_crowded", "unsupported"}[f]
 }
 
 type counters struct {
@@ -18,7 +18,7 @@ type counters struct {
 	arrivals                                                              [route.Recovery + 1]*counter.Counter // of deliveries, by final mode
 	failures                                                              [failureLimit]*counter.Counter
 	shortcuts, detours, deflections, busyNotices, revisits, watchListFull *counter.Counter
-	siblingHandoffs                                                       *counter.Counter
+	siblingHandoffs, skippedFrames                                        *counter.Counter
 
 	malformed, forgedPath, repeatedAttempt, brokenReturnPath, responseOverBudget *counter.Counter
 }
@@ -30,6 +30,7 @@ func registerCounters(set *counter.Set) counters {
 		deflections:        set.Register("forward_deflections"),
 		busyNotices:        set.Register("forward_busy_notices"),
 		siblingHandoffs:    set.Register("forward_sibling_handoffs"),
+		skippedFrames:      set.Register("forward_frames_skipped"),
 		revisits:           set.Register("forward_revisits"),
 		watchListFull:      set.RegisterCause("forward_dropped", "watch_list_full"),
 		malformed:          set.RegisterCause("forward_dropped", "malformed"),

@@ -111,8 +111,16 @@ func New(config Config) *Forwarder {
 // its lookups through the Forwarder.
 func (f *Forwarder) SetTopology(topology Topology) { f.topology = topology }
 
-// Register sets the Handler of service. Traffic of a service without one is dropped.
+// Register sets the Handler of service. Requests for a service without one fail.
 func (f *Forwarder) Register(service Service, handler Handler) { f.handlers[service] = handler }
+
+// findHandler returns nil for a service that has no Handler.
+func (f *Forwarder) findHandler(service Service) Handler {
+	if service >= serviceLimit {
+		return nil
+	}
+	return f.handlers[service]
+}
 
 // AddEpoch implements epoch.Observer.
 func (f *Forwarder) AddEpoch(_ clock.Instant, added *epoch.Epoch) { f.epochs = append(f.epochs, added) }
@@ -173,8 +181,10 @@ func (f *Forwarder) HandleFrame(now clock.Instant, peer link.Peer, frame []byte)
 		f.receiveWatch(now, kind, body)
 	case kindBusy:
 		f.getPeerState(peer).busyUntil = now.Add(busyPeriod)
-	default:
+	case 0:
 		f.counters.malformed.Increment()
+	default: // a later release may add kinds
+		f.counters.skippedFrames.Increment()
 	}
 }
 

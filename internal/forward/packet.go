@@ -30,7 +30,10 @@ const (
 	maxExcluded = MaxAvoided + maxDetours
 )
 
-const tagSize = 8
+const (
+	tagSize           = 8
+	maxExtensionsSize = 1 << 10
+)
 
 // tagList is a sequence of relay tags in wire form.
 type tagList []byte
@@ -80,7 +83,8 @@ type requestPacket struct {
 	path     tagList // relays before this one, origin first
 	payload  []byte
 
-	flags requestFlags
+	flags      requestFlags    // unknown ones are passed on
+	extensions wire.Extensions // likewise; none is assigned yet
 }
 
 // variationMask covers the bits of a varied attempt's number that hold Request.Variation.
@@ -91,7 +95,6 @@ type requestFlags uint8
 const (
 	flagUnreliable requestFlags = 1 << iota // see Request.Unreliable
 	flagVaried                              // see Request.VaryPath
-	flagLimit
 )
 
 // appendFrame encodes the packet as sender forwards it, with sender at the end of the path.
@@ -105,7 +108,7 @@ func (p *requestPacket) appendFrame(buffer []byte, sender identity.RelayTag) []b
 	buffer = binary.LittleEndian.AppendUint64(buffer, p.token)
 	buffer = appendTagList(buffer, p.excluded)
 	buffer = appendTag(append(append(buffer, byte(p.path.count()+1)), p.path...), sender)
-	return append(buffer, p.payload...)
+	return append(wire.AppendBytes(buffer, p.extensions), p.payload...)
 }
 
 // decode reads the fields that follow the frame kind. The path of a valid packet is not empty.
@@ -117,8 +120,8 @@ func (p *requestPacket) decode(body []byte) error {
 	p.target = graph.Index(reader.Uint32())
 	p.attempt, p.token = reader.Uint64(), reader.Uint64()
 	p.excluded, p.path = readTagList(&reader, maxExcluded), readTagList(&reader, maxHops)
-	p.payload = reader.Rest()
-	if p.service >= serviceLimit || p.flags >= flagLimit || p.progress.Mode > route.Recovery || len(p.path) == 0 || len(p.payload) > MaxPayloadSize {
+	p.extensions, p.payload = reader.Extensions(), reader.Rest()
+	if len(p.extensions) > maxExtensionsSize || p.progress.Mode > route.Recovery || len(p.path) == 0 || len(p.payload) > MaxPayloadSize {
 		reader.Fail()
 	}
 	return reader.Err()
@@ -148,7 +151,7 @@ func (p *responsePacket) decode(body []byte) error {
 	p.service, p.failure, p.token = Service(reader.Uint8()), Failure(reader.Uint8()), reader.Uint64()
 	p.path = readTagList(&reader, maxHops)
 	p.payload = reader.Rest()
-	if p.service >= serviceLimit || p.failure >= failureLimit || len(p.payload) > MaxPayloadSize {
+	if len(p.payload) > MaxPayloadSize {
 		reader.Fail()
 	}
 	return reader.Err()

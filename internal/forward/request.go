@@ -112,6 +112,8 @@ func (f *Forwarder) routeRequest(now clock.Instant, peer link.Peer, packet *requ
 		f.fail(now, packet, FailureUnknownEpoch)
 	case !isAccount(held, packet.target):
 		f.counters.malformed.Increment()
+	case !packet.extensions.IsSupported():
+		f.fail(now, packet, FailureUnsupported)
 	case f.isHosted(held, packet.target) || f.canAnswerLookup(held, packet):
 		f.arrive(now, held, packet)
 	case packet.path.count() == maxHops:
@@ -122,7 +124,9 @@ func (f *Forwarder) routeRequest(now clock.Instant, peer link.Peer, packet *requ
 	case !f.admitTransit(now, peer, len(packet.payload)):
 		f.fail(now, packet, FailureOverloaded)
 	default:
-		f.counters.transits[packet.service].Increment()
+		if packet.service < serviceLimit {
+			f.counters.transits[packet.service].Increment()
+		}
 		if packet.service == ServiceTrace {
 			f.replyToTrace(now, held, packet)
 		}
@@ -148,7 +152,9 @@ func (f *Forwarder) arrive(now clock.Instant, held *epoch.Epoch, packet *request
 	}
 	if packet.service == ServiceTrace {
 		f.replyToTrace(now, held, packet)
-	} else if handler := f.handlers[packet.service]; handler != nil {
+	} else if handler := f.findHandler(packet.service); handler == nil {
+		f.fail(now, packet, FailureUnsupported)
+	} else {
 		handler.HandleRequest(now, Arrival{
 			Epoch: held, Target: packet.target, Hops: packet.path.count(),
 			Return: f.makeReturnPath(packet), Payload: packet.payload,

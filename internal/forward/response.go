@@ -79,7 +79,7 @@ func (f *Forwarder) receiveResponse(now clock.Instant, peer link.Peer, body []by
 	if packet.failure == FailureUnknownEpoch {
 		f.reportEpochMismatch(now, peer)
 	}
-	switch handler := f.handlers[packet.service]; {
+	switch handler := f.findHandler(packet.service); {
 	case packet.path.contains(f.selfTag):
 		f.counters.forgedPath.Increment()
 	case len(packet.path) > 0:

@@ -13,7 +13,7 @@ import (
 // Service selects the Handler of a routed request.
 type Service uint8
 
-// The services of wire version 1.
+// The services that this program handles. It forwards the requests and responses of any other too.
 const (
 	// ServiceDelivery requests arrive at the relay that hosts the target, or fail.
 	ServiceDelivery Service = iota
@@ -74,7 +74,7 @@ type Arrival struct {
 // of the attempt may have arrived all the same.
 type Failure uint8
 
-// The causes of a negative acknowledgement.
+// The causes of a negative acknowledgement. A Handler treats an unknown one like FailureNoRoute.
 const (
 	FailureNoRoute       Failure = iota + 1 // no unvisited neighbour is closer to the target
 	FailureUnknownEpoch                     // a relay on the path does not hold the epoch
@@ -82,6 +82,7 @@ const (
 	FailureHopLimit                         // the attempt used up its hops or detours
 	FailureTargetAbsent                     // the target's ring neighbour has no route to it, and watches for one
 	FailureTargetCrowded                    // the same, and so many origins wait for it that their probes must be rare
+	FailureUnsupported                      // a relay on the path lacks a required field, or the target's relay lacks the service
 	failureLimit
 )
 

@@ -63,6 +63,7 @@ type Info struct {
 	// Server is where this relay can open a TCP connection to the peer. It is zero if there is no such endpoint.
 	Server netip.AddrPort
 
+	Features   Features      // that both ends support
 	RoundTrip  time.Duration // smoothed; measured from the handshake onwards
 	LastHeard  clock.Instant
 	Sibling    bool // the peer runs in this process, behind the same socket

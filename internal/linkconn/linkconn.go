@@ -169,7 +169,7 @@ func (m *Multiplexer) HandleFrame(now clock.Instant, peer link.Peer, frame []byt
 	kind, key := reader.Uint8(), connectionKey{peer, reader.Uvarint()}
 	data, c := reader.Rest(), m.connections[key]
 	switch {
-	case reader.Err() != nil:
+	case reader.Err() != nil, kind > frameClose: // a later release may add kinds
 	case c == nil && kind == frameOpen:
 		m.acceptConnection(now, key)
 	case c == nil:

@@ -121,7 +121,8 @@ func (s *service) handleFrame(now clock.Instant, peer link.Peer, kind frameKind,
 		if reader.Finish() == nil {
 			s.handleLocate(now, peer, relay)
 		}
-	default:
+	case 0:
 		reader.Fail()
+	default: // a later release may add kinds
 	}
 }

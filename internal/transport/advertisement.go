@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"slices"
 
@@ -229,16 +230,18 @@ func (t *Transport) sendAdvertisement(now clock.Instant, s *session) {
 	t.sendLinkFrame(now, s, frameAdvertisement, t.own.advertisement.appendTo(nil))
 }
 
-// appendEndpoints ends a handshake's payload with this relay's advertisement, and the endpoint at
-// which it reaches the peer.
-func (t *Transport) appendEndpoints(payload []byte, s *session) []byte {
+// appendOffer ends a handshake's payload with this relay's advertisement, the endpoint at
+// which it reaches the peer, and its features.
+func (t *Transport) appendOffer(payload []byte, s *session) []byte {
 	observed := packEndpoint(s.endpoint)
-	return append(t.own.advertisement.appendTo(payload), observed[:]...)
+	payload = append(t.own.advertisement.appendTo(payload), observed[:]...)
+	return binary.LittleEndian.AppendUint64(payload, uint64(link.SupportedFeatures))
 }
 
-func (s *session) readEndpoints(reader *wire.Reader) {
+func (s *session) readOffer(reader *wire.Reader) {
 	s.advertisement = readAdvertisement(reader)
 	reader.Fill(s.observed[:])
+	s.features = link.Features(reader.Uint64()) & link.SupportedFeatures
 }
 
 // IsAdvertisingGateway reports whether the advertised endpoint is that of a gateway.

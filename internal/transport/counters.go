@@ -9,6 +9,7 @@ type counters struct {
 	bytesReceived       *counter.Counter
 	framesSent          *counter.Counter
 	framesReceived      *counter.Counter
+	framesSkipped       *counter.Counter
 	congestionEvents    *counter.Counter
 	probesSent          *counter.Counter
 	probesDeferred      *counter.Counter
@@ -68,6 +69,7 @@ func registerCounters(set *counter.Set) counters {
 		bytesReceived:       set.Register("link_bytes_received"),
 		framesSent:          set.Register("link_frames_sent"),
 		framesReceived:      set.Register("link_frames_received"),
+		framesSkipped:       set.Register("link_frames_skipped"),
 		congestionEvents:    set.Register("link_congestion_events"),
 		probesSent:          set.Register("link_probes_sent"),
 		probesDeferred:      set.Register("link_probes_deferred"),

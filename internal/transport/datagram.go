@@ -26,9 +26,10 @@ const (
 //	from gateway  kind, client's index of that link, source endpoint 18, tag of its client 8
 //
 // No reply to an unauthenticated datagram is larger than that datagram. A hello has the same first
-// byte in every version, so that relays of different versions can tell their operators.
+// byte in every version, so that relays of different versions can tell their operators. Relays of
+// different versions cannot link, so a change should be a link.Features bit or a wire.Extensions field instead.
 const (
-	wireVersion = 2
+	wireVersion = 3
 	kindMask    = 0x0f
 
 	kindHello       = 0x11
@@ -44,12 +45,13 @@ const (
 	keySize            = 32
 	tagSize            = 16
 	cookieSize         = 16
-	endpointsSize      = advertisementSize + len(packedEndpoint{}) // see appendEndpoints
+	offerSize          = advertisementSize + len(packedEndpoint{}) + 8 // see appendOffer
 	prefixSize         = 1 + 4
 	helloSize          = prefixSize + keySize + cookieSize
 	responderTagOffset = prefixSize + 8
-	initiationSize     = responderTagOffset + 8 + 1 + cookieSize + keySize + (keySize + tagSize) + (keySize + 4 + endpointsSize + tagSize)
-	responseSize       = prefixSize + 1 + keySize + (3*4 + endpointsSize + tagSize)
+	initiationSize     = responderTagOffset + 8 + 1 + cookieSize + keySize + (keySize + tagSize) + (keySize + 4 + offerSize + tagSize)
+	responseSize       = prefixSize + 1 + keySize + (3*4 + offerSize + tagSize)
+	maxHandshakeSize   = 512 // a later release may append to either Noise payload
 	dataHeaderSize     = prefixSize + nonceSize
 	minDataSize        = dataHeaderSize + 1 + tagSize
 	maxPacketSize      = FullDatagramSize - dataHeaderSize - tagSize
@@ -102,9 +104,9 @@ func hasValidSize(kind byte, size int) bool {
 	case kindHello, kindCookie:
 		return size == helloSize
 	case kindInitiation:
-		return size == initiationSize
+		return size >= initiationSize && size <= maxHandshakeSize
 	case kindResponse:
-		return size == responseSize
+		return size >= responseSize && size <= maxHandshakeSize
 	case kindUnknown:
 		return size == prefixSize
 	}

@@ -8,8 +8,7 @@ import (
 )
 
 // This file notices that the relay's network passes short UDP datagrams and drops full-size ones, in either direction.
-// A test asks a peer to echo one of each. Only a short echo counts against the network, so neither an outage nor
-// a peer of an earlier version, which echoes nothing, can cause a fallback.
+// A test asks a peer to echo one of each. Only a short echo counts against the network, so an outage cannot cause a fallback.
 
 const (
 	sizeTestInterval        = 30 * time.Second
@@ -146,10 +145,6 @@ func (t *Transport) chooseTestedLink(now clock.Instant, family families) *sessio
 func (t *Transport) requestEchoes(s *session, to path) {
 	t.sendEcho(s, to, echoRequest, shortEchoSize) // first, or segmentation offload would show a local filter one datagram
 	t.sendEcho(s, to, echoRequest, maxPacketSize)
-	if !t.canSendTo(to.endpoint) { // a peer of an earlier version follows the path of any packet, until this one
-		s.pendingFlags |= flagPing
-		t.queueFlush(s)
-	}
 }
 
 func (t *Transport) sendEcho(s *session, to path, kind echoKind, packetSize int) {

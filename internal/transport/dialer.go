@@ -168,7 +168,7 @@ func (t *Transport) prepareInitiation(now clock.Instant, s *session, relay ident
 	handshake := t.noise.newHandshake(relay, true)
 	s.relay, s.dial.handshake, s.dial.isComputing = relay, handshake, true
 	t.dialer.byRelay[relay] = append(t.dialer.byRelay[relay], s)
-	payload := t.appendEndpoints(binary.LittleEndian.AppendUint32(slices.Clone(t.self[:]), uint32(s.localIndex)), s)
+	payload := t.appendOffer(binary.LittleEndian.AppendUint32(slices.Clone(t.self[:]), uint32(s.localIndex)), s)
 	handshake.bindEphemeralKey(payload)
 	var message []byte
 	var err error
@@ -316,7 +316,7 @@ func (t *Transport) acceptResponse(now clock.Instant, s *session, from path, pay
 		t.removeSession(s)
 		return
 	}
-	s.readEndpoints(&fields)
+	s.readOffer(&fields)
 	s.pendingFlags = flagPing // confirms the session to the responder
 	hasBypassedGateway := s.dial.isStreamTrial && from.isStream
 	t.openLink(now, s, from, roundTrip)

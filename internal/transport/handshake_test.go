@@ -141,7 +141,7 @@ func TestFalseUnknownSessionHintKeepsTheLink(t *testing.T) {
 	captured := captureDatagrams(network, a)
 	expectExchange(t, network, a, b)
 	for range 50 {
-		b.SendDatagram(a.Endpoint, append([]byte{0x26}, (*captured)[0][1:5]...))
+		b.SendDatagram(a.Endpoint, append([]byte{0x36}, (*captured)[0][1:5]...))
 		network.RunFor(10 * time.Millisecond)
 	}
 	a.expectCount(t, "handshakes_started", 2)
@@ -243,7 +243,7 @@ func TestRelayOfAnOlderVersionIsReported(t *testing.T) {
 	}
 	a.Transport.Connect(a.Now(), older.Endpoint, identity.RelayID{})
 	network.RunFor(time.Minute)
-	expected := "the relay at 10.0.0.3:7400 uses wire version 1 and this one version 2, so they cannot link: upgrade that relay"
+	expected := "the relay at 10.0.0.3:7400 uses wire version 1 and this one version 3, so they cannot link: upgrade that relay"
 	if err := a.Transport.GetVersionMismatch(a.Now()); err == nil || err.Error() != expected {
 		t.Fatalf("GetVersionMismatch() = %v, expected %q", err, expected)
 	}

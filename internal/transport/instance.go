@@ -53,5 +53,5 @@ func SelectInstance(datagram []byte, relays []identity.RelayID) int {
 
 // IsInitiation reports whether a datagram starts a handshake with the relay that it names.
 func IsInitiation(datagram []byte) bool {
-	return len(datagram) == initiationSize && datagram[0] == kindInitiation
+	return len(datagram) >= initiationSize && datagram[0] == kindInitiation
 }

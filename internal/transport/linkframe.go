@@ -42,6 +42,6 @@ func (t *Transport) handleLinkFrame(now clock.Instant, s *session, frame []byte)
 		t.own.hasNewObservation = true
 		t.scheduleTunnelCheck(now)
 	default:
-		t.counters.rejectedMalformed.Increment()
+		t.counters.framesSkipped.Increment()
 	}
 }

@@ -156,7 +156,7 @@ func (t *Transport) answerInitiation(now clock.Instant, key initiationKey, attem
 		state: stateUnconfirmed, isInbound: true, relay: relay, endpoint: key.from.endpoint, openedAt: now,
 		remoteIndex: sessionIndex(fields.Uint32()), accept: &acceptState{key: key},
 	})
-	s.readEndpoints(&fields)
+	s.readOffer(&fields)
 	t.listener.unconfirmed[key] = s
 	t.timers.SetTimer(&s.timer, s, now.Add(confirmTimeout).RoundUp(time.Second))
 	t.prepareResponse(s, attempt, handshake)
@@ -173,7 +173,7 @@ func (t *Transport) prepareResponse(s *session, attempt uint8, handshake *handsh
 	}
 	payload := binary.LittleEndian.AppendUint32(nil, uint32(s.localIndex))
 	payload = binary.LittleEndian.AppendUint32(payload, uint32(openIndex))
-	payload = t.appendEndpoints(binary.LittleEndian.AppendUint32(payload, uint32(dialingIndex)), s)
+	payload = t.appendOffer(binary.LittleEndian.AppendUint32(payload, uint32(dialingIndex)), s)
 	handshake.bindEphemeralKey(payload)
 	var message []byte
 	var send, receive *noise.CipherState

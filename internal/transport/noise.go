@@ -33,7 +33,7 @@ func newNoiseParameters(config Config) noiseParameters {
 		config: noise.Config{
 			CipherSuite:   noise.NewCipherSuite(agreement, noise.CipherAESGCM, noise.HashSHA256),
 			Pattern:       noise.HandshakeIK,
-			Prologue:      slices.Concat([]byte("hypermesh link v2\x00"), config.NetworkID[:]),
+			Prologue:      slices.Concat([]byte("hypermesh link v3\x00"), config.NetworkID[:]),
 			StaticKeypair: noise.DHKey{Private: private[:], Public: public[:]},
 		},
 	}

@@ -176,18 +176,27 @@ func (t *Transport) releaseAckedFrames(now clock.Instant, s *session, ack *ackno
 	return outcome
 }
 
-// deliverFrame passes a frame to its handler. Frames of unknown protocols are dropped, so that a
-// later version can add one.
+// deliverFrame passes a frame to its handler. It skips what a later release may have added: a frame
+// of an unknown protocol, an optional field, and a frame with a required field.
 func (t *Transport) deliverFrame(now clock.Instant, s *session, frame []byte) {
-	if len(frame) > 0 && link.Protocol(frame[0]) == protocolLink {
-		t.handleLinkFrame(now, s, frame)
-		return
+	isSupported := true
+	if len(frame) > 0 && frame[0] == link.ExtendedFrameMarker {
+		reader := wire.NewReader(frame[1:])
+		isSupported = reader.Extensions().IsSupported()
+		frame = reader.Rest()
 	}
-	if len(frame) == 0 || link.Protocol(frame[0]) >= link.ProtocolLimit || t.handlers[frame[0]] == nil {
+	if len(frame) == 0 {
 		t.counters.rejectedMalformed.Increment()
 		return
 	}
-	s.lastUsed = now
-	t.counters.framesReceived.Increment()
-	t.handlers[frame[0]].HandleFrame(now, s.peer, frame)
+	switch protocol := link.Protocol(frame[0]); {
+	case isSupported && protocol == protocolLink:
+		t.handleLinkFrame(now, s, frame)
+	case isSupported && protocol < link.ProtocolLimit && t.handlers[protocol] != nil:
+		s.lastUsed = now
+		t.counters.framesReceived.Increment()
+		t.handlers[protocol].HandleFrame(now, s.peer, frame)
+	default:
+		t.counters.framesSkipped.Increment()
+	}
 }

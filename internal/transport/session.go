@@ -32,6 +32,7 @@ type session struct {
 	advertised     netip.AddrPort // where the peer can be dialled
 	advertisement  advertisement
 	observed       packedEndpoint // where the peer last said that it reaches this relay
+	features       link.Features
 	localIndex     sessionIndex
 	remoteIndex    sessionIndex
 	peer           link.Peer

@@ -208,7 +208,7 @@ func TestGatewayPassesOnlyItsClientsDatagramsToAllowedEndpoints(t *testing.T) {
 	captured, initialCount := captureDatagrams(network, stranger), gateway.getCount("datagrams_tunnelled")
 	stranger.sendTo(gateway, makeFrame(0, 100))
 	network.RunFor(time.Second)
-	asClient := append(append([]byte{0x28}, (*captured)[0][1:5]...), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 10, 0, 0, 9, 0xe8, 0x1c)
+	asClient := append(append([]byte{0x38}, (*captured)[0][1:5]...), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 10, 0, 0, 9, 0xe8, 0x1c)
 	stranger.SendDatagram(gateway.Endpoint, append(append(asClient, make([]byte, 8)...), (*captured)[0]...))
 	client.Transport.Connect(client.Now(), netip.MustParseAddrPort("127.0.0.1:7400"), identity.RelayID{})
 	network.RunFor(300 * time.Millisecond)

@@ -16,6 +16,7 @@ const (
 	VerdictDelivered    Verdict = iota + 1 // final: the message is or was in the mailbox
 	VerdictBarred                          // final: it never was, and this send of it never will be
 	VerdictBlocked                         // final: barred, and the sender is on the block list
+	VerdictUnsupported                     // final: barred, because the recipient's relay lacks a required field
 	VerdictForgotten                       // final: it will not be accepted, but it may have been
 	VerdictLost                            // final: barred, but a lost log tail or a former home may have accepted it
 	VerdictHeld                            // it waits in the early buffer for its predecessor
@@ -25,11 +26,23 @@ const (
 	VerdictFenceSet                        // the answer to KindFence, after the commit: no later message has arrived
 	VerdictFenced                          // retry later, with Message.OldestPending
 	VerdictEpochDropped                    // the answer to a KeyQuery with an Epoch that the recipient's relay has dropped
+	VerdictUnknownKind                     // the answer to KindUnknown, which has changed nothing
 	verdictLimit
 )
 
 // IsFinal reports whether v ends the sender's attempts.
 func (v Verdict) IsFinal() bool { return v <= VerdictLost }
+
+// IsRefusal reports whether v is VerdictBarred or names a cause for it.
+func (v Verdict) IsRefusal() bool {
+	return v == VerdictBarred || v == VerdictBlocked || v == VerdictUnsupported
+}
+
+// flagAnswerHasExtensions is set in the byte of the verdict if wire.Extensions end the answer.
+const flagAnswerHasExtensions = 0x80
+
+// fieldHorizon is the extension field that holds Answer.Horizon.
+const fieldHorizon wire.ExtensionKey = 2
 
 // Answer is the verdict on one attempt or cancel request.
 type Answer struct {
@@ -43,12 +56,37 @@ type Answer struct {
 
 // Append appends a to a reply, which starts with the encodings of Reply.Home and Reply.Watermark.
 func (a *Answer) Append(buffer []byte) []byte {
+	start := len(buffer)
 	buffer = a.Sequence.Append(append(append(buffer, byte(a.Verdict)), a.ID[:]...))
 	buffer = binary.AppendUvarint(buffer, uint64(a.Attempt))
-	if a.Verdict == VerdictForgotten {
-		buffer = a.Horizon.Append(buffer)
+	if a.Horizon != (Timestamp{}) {
+		buffer[start] |= flagAnswerHasExtensions
+		buffer = wire.AppendBytes(buffer, wire.Extensions(nil).Add(fieldHorizon, a.Horizon.Append(nil)))
 	}
 	return buffer
+}
+
+// readAnswer turns an answer that this program cannot interpret into VerdictBusy, which is safe whatever
+// it meant: the sender retries until the deadline, and then reports an unknown outcome.
+func readAnswer(reader *wire.Reader) (answer Answer) {
+	header := reader.Uint8()
+	reader.Fill(answer.ID[:])
+	answer.Verdict, answer.Sequence, answer.Attempt = Verdict(header&^flagAnswerHasExtensions), ReadSequence(reader), uint32(reader.Uvarint())
+	var extensions wire.Extensions
+	if header&flagAnswerHasExtensions != 0 {
+		extensions = reader.Extensions()
+	}
+	for key, value := range extensions.All() {
+		if field := wire.NewReader(value); key == fieldHorizon {
+			if answer.Horizon = ReadTimestamp(&field); field.Err() != nil {
+				reader.Fail()
+			}
+		}
+	}
+	if answer.Verdict == 0 || answer.Verdict >= verdictLimit || !extensions.IsSupported() {
+		answer.Verdict = VerdictBusy
+	}
+	return answer
 }
 
 // Reply is a batch of answers for one pair.
@@ -64,16 +102,7 @@ func (r *Reply) Decode(data []byte) error {
 	r.Home = shortcut.ReadHome(&reader)
 	r.Watermark, r.Answers = ReadSequence(&reader), r.Answers[:0]
 	for reader.Len() > 0 {
-		answer := Answer{Verdict: Verdict(reader.Uint8())}
-		reader.Fill(answer.ID[:])
-		answer.Sequence, answer.Attempt = ReadSequence(&reader), uint32(reader.Uvarint())
-		if answer.Verdict == 0 || answer.Verdict >= verdictLimit {
-			reader.Fail()
-		}
-		if answer.Verdict == VerdictForgotten {
-			answer.Horizon = ReadTimestamp(&reader)
-		}
-		r.Answers = append(r.Answers, answer)
+		r.Answers = append(r.Answers, readAnswer(&reader))
 	}
 	return reader.Err()
 }

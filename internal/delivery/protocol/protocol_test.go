@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"bytes"
 	"math"
 	"reflect"
 	"slices"
@@ -10,6 +9,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/shortcut"
+	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
 var testDescriptor = Descriptor{ID: message.ID{1}, Sequence: Sequence{2, 9}, Origin: Sequence{1, 300}, SavedAt: Timestamp{5, -1}}
@@ -26,30 +26,63 @@ func TestMoveOutranksEveryGeneration(t *testing.T) {
 	}
 }
 
-func TestLostSendFlagLeavesTheDescriptorOfAnAttemptUnchanged(t *testing.T) {
-	flagged := newTestMessage()
-	flagged.MayRepeatLostSend, flagged.KeyRetention = true, MaxKeyRetention/2
-	encoded := flagged.Append(nil)
-	if expected := testDescriptor.Append([]byte{byte(KindMessage)}); !bytes.HasPrefix(encoded, expected) {
-		t.Errorf("encoded %x, expected the prefix %x", encoded, expected)
-	}
-	var request Request
-	if err := request.Decode(encoded, 5); err != nil || !reflect.DeepEqual(request.Message, flagged) {
-		t.Fatalf("decoded %+v with error %v, expected %+v", request.Message, err, flagged)
+func TestMessageFieldsSurviveTheEncoding(t *testing.T) {
+	for name, change := range map[string]func(*Message){
+		"lost send":       func(m *Message) { m.MayRepeatLostSend, m.RecipientKey = true, math.MaxInt32 },
+		"key expiry":      func(m *Message) { m.FollowsKeyExpiry, m.Attempt = true, math.MaxUint32 },
+		"short retention": func(m *Message) { m.KeyRetention = 31 * time.Second },
+		"full retention":  func(m *Message) { m.KeyRetention = MaxKeyRetention },
+		"forgery":         func(m *Message) { m.Forgery = &Forgery{Sequence{9, 9}, Timestamp{5, 1}} },
+		"oldest pending":  func(m *Message) { m.OldestPending = m.Previous },
+	} {
+		sent, request := newTestMessage(), Request{}
+		change(&sent)
+		if err := request.Decode(sent.Append(nil), 5); err != nil || !reflect.DeepEqual(request.Message, sent) {
+			t.Errorf("%s: decoded %+v with error %v, expected %+v", name, request.Message, err, sent)
+		}
 	}
 }
 
-func TestKeyExpiryFlagIsIndependentOfTheRetention(t *testing.T) {
-	for retention, expected := range map[time.Duration]time.Duration{MaxKeyRetention: MaxKeyRetention, 31 * time.Second: 30 * time.Second, time.Second: 0} {
-		for _, followsKeyExpiry := range []bool{false, true} {
-			sent := newTestMessage()
-			sent.KeyRetention, sent.FollowsKeyExpiry = retention, followsKeyExpiry
+func TestUnknownFieldOfAMessageIsSkippedUnlessRequired(t *testing.T) {
+	for _, key := range []wire.ExtensionKey{100, 101} {
+		extensions := wire.AppendBytes(nil, wire.Extensions(nil).Add(key, []byte("value")))
+		sent := newTestMessage()
+		sent.KeyRetention = MaxKeyRetention
+		plain := sent.Append(nil)
+		inAttempt := slices.Concat(plain[:len(plain)-len(sent.Content)-1], extensions, sent.Content)
+		sent.Content = slices.Concat([]byte{contentHasExtensions}, extensions, []byte("\x00body"))
+		for _, encoded := range [][]byte{inAttempt, sent.Append(nil)} {
 			var request Request
-			err := request.Decode(sent.Append(nil), 5)
-			if sent.KeyRetention = expected; err != nil || !reflect.DeepEqual(request.Message, sent) {
-				t.Errorf("decoded %+v with error %v, expected %+v", request.Message, err, sent)
+			err := request.Decode(encoded, 5)
+			content, contentErr := DecodeContent(request.Message.Content)
+			if err != nil || contentErr != nil || string(content.Body) != "body" || request.Message.IsUnsupported != key.IsRequired() {
+				t.Errorf("key %d: decoded %+v with errors %v and %v", key, request.Message, err, contentErr)
 			}
 		}
+	}
+}
+
+func TestUnknownKindOfRequestCanBeAnswered(t *testing.T) {
+	var request Request
+	encoded := append(testDescriptor.Sequence.Append(append([]byte{100}, testDescriptor.ID[:]...)), "later fields"...)
+	err := request.Decode(encoded, 5)
+	if err != nil || request.Kind != KindUnknown || request.KeyQuery.ID != testDescriptor.ID || request.KeyQuery.Sequence != testDescriptor.Sequence {
+		t.Fatalf("decoded %+v with error %v", request, err)
+	}
+}
+
+func TestUnknownAnswerIsNotFinalAndHidesNoOther(t *testing.T) {
+	encoded := Sequence{}.Append(shortcut.Home{Tag: 1}.Append(nil))
+	encoded = (&Answer{Verdict: 100}).Append(encoded)
+	for _, key := range []wire.ExtensionKey{101, 100} {
+		encoded = (&Answer{Verdict: VerdictDelivered | flagAnswerHasExtensions}).Append(encoded)
+		encoded = wire.AppendBytes(encoded, wire.Extensions(nil).Add(key, nil))
+	}
+	last := Answer{Verdict: VerdictForgotten, Horizon: Timestamp{3, 4}}
+	expected := []Answer{{Verdict: VerdictBusy}, {Verdict: VerdictBusy}, {Verdict: VerdictDelivered}, last}
+	var reply Reply
+	if err := reply.Decode(last.Append(encoded)); err != nil || !slices.Equal(reply.Answers, expected) {
+		t.Fatalf("decoded %+v with error %v, expected %+v", reply.Answers, err, expected)
 	}
 }
 
@@ -90,13 +123,15 @@ func FuzzRequest(f *testing.F) {
 	f.Add(AppendCancels(nil, KindCancel, []Descriptor{testDescriptor, testDescriptor}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Request
-		if first.Decode(data, 5) != nil {
+		if first.Decode(data, 5) != nil || first.Kind == KindUnknown || first.Message.IsUnsupported {
 			return
 		}
 		encoded := first.Message.Append(nil)
 		switch first.Kind {
 		case KindCancel, KindSelectiveCancel, KindFence:
 			encoded = AppendCancels(nil, first.Kind, first.Cancels)
+		case KindTransfer:
+			encoded = first.Transfer.Append(nil)
 		case KindKeyQuery:
 			encoded = first.KeyQuery.Append(nil)
 		}

@@ -2,23 +2,14 @@ package protocol
 
 import (
 	"encoding/binary"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/shortcut"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
 // MaxCancels is the limit on the number of messages that one cancel request names.
 const MaxCancels = 32
-
-// MaxKeyRetention is the limit on Message.KeyRetention.
-const MaxKeyRetention = time.Hour
-
-// flagFollowsKeyExpiry is the lowest bit of the encoded Message.KeyRetention. A relay that does not know the flag
-// reads a retention that is 1 s shorter, whereas a higher bit would make it read 0.
-const flagFollowsKeyExpiry = 1 << 32
 
 // Kind is the type of a Request.
 type Kind uint8
@@ -28,59 +19,13 @@ const (
 	KindMessage Kind = iota + 1
 	KindCancel
 	KindKeyQuery
-	kindRewindingMessage // the encoding of KindMessage if Message.Forgery is set
 	KindTransfer
 	KindSelectiveCancel // unlike KindCancel, it bars no earlier message of the pair
 	KindFence           // one descriptor, encoded like a cancel; see dedup.State.Fence
-	kindOldestPending   // precedes the encoding of KindMessage if Message.OldestPending is set
+	// KindUnknown stands for any kind that a later release has added. Each starts with an ID and a Sequence,
+	// which Request.KeyQuery receives, so that it can get VerdictUnknownKind.
+	KindUnknown
 )
-
-// Message is one attempt to deliver a message.
-type Message struct {
-	Descriptor
-	Previous Sequence      // the latest earlier message of the pair that is still pending, or zero
-	Floor    Sequence      // the sender durably knows the outcome of everything that it saved below it
-	Forgery  *Forgery      // normally nil
-	Attempt  uint32        // echoed in the answer, which makes round-trip samples unambiguous
-	Home     shortcut.Home // of the sender
-	Content  []byte        // encoded by AppendContent
-	// KeyRetention is how long, at least, the sender keeps the idempotency key after the outcome. The encoding has
-	// the seconds by which it is below MaxKeyRetention, rounded up to an even number, in bits that earlier versions ignore.
-	KeyRetention time.Duration
-	// FollowsKeyExpiry says that the message has an idempotency key, and that every key that an earlier
-	// incarnation may have lost had expired when it was submitted, by the uptime of the sender's relay.
-	FollowsKeyExpiry bool
-	// OldestPending passes a fence that Floor does not. No earlier message of the pair can become pending again. Normally zero.
-	OldestPending Sequence
-}
-
-// Forgery is a watermark that the recipient has reported, and that the sender had not issued at SeenAt.
-type Forgery struct {
-	Watermark Sequence
-	SeenAt    Timestamp
-}
-
-// Append appends a request that carries m.
-func (m *Message) Append(buffer []byte) []byte {
-	if !m.OldestPending.IsZero() {
-		buffer = m.OldestPending.Append(append(buffer, byte(kindOldestPending)))
-	}
-	if m.Forgery == nil {
-		buffer = append(buffer, byte(KindMessage))
-	} else {
-		buffer = m.Forgery.SeenAt.Append(m.Forgery.Watermark.Append(append(buffer, byte(kindRewindingMessage))))
-	}
-	missingSeconds := uint64(max(0, MaxKeyRetention/time.Second-m.KeyRetention/time.Second))
-	descriptor, packed := m.Descriptor, (missingSeconds+missingSeconds%2)<<32|uint64(m.Attempt)
-	if m.FollowsKeyExpiry {
-		packed |= flagFollowsKeyExpiry
-	}
-	if descriptor.MayRepeatLostSend { // an earlier version ignores this bit here, but may read it there as part of RecipientKey
-		descriptor.MayRepeatLostSend, packed = false, packed|flagMayRepeatLostSend
-	}
-	buffer = m.Floor.Append(m.Previous.Append(descriptor.Append(buffer)))
-	return append(m.Home.Append(binary.AppendUvarint(buffer, packed)), m.Content...)
-}
 
 // AppendCancels appends a request to bar each message that has not arrived yet. kind is KindCancel or KindSelectiveCancel.
 // It also encodes KindFence.
@@ -103,10 +48,7 @@ type KeyQuery struct {
 // Append appends a request that carries q.
 func (q *KeyQuery) Append(buffer []byte) []byte {
 	buffer = append(q.Sequence.Append(append(append(buffer, byte(KindKeyQuery)), q.ID[:]...)), q.Key[:]...)
-	if q.Epoch != 0 {
-		buffer = binary.AppendUvarint(buffer, q.Epoch)
-	}
-	return buffer
+	return binary.AppendUvarint(buffer, q.Epoch)
 }
 
 // AppendPing appends a request that any recipient answers without a commit: a KeyQuery for the zero key.
@@ -168,58 +110,32 @@ type Request struct {
 // Message.Content and Transfer.Records alias data.
 func (r *Request) Decode(data []byte, epochNumber uint64) error {
 	reader := wire.NewReader(data)
-	r.Kind, r.Cancels, r.Message.Forgery = Kind(reader.Uint8()), r.Cancels[:0], nil
-	r.Message.OldestPending = Sequence{}
-	if r.Kind == kindOldestPending {
-		r.Message.OldestPending, r.Kind = ReadSequence(&reader), Kind(reader.Uint8())
-		if r.Kind != KindMessage && r.Kind != kindRewindingMessage {
-			reader.Fail()
-		}
-	}
+	r.Kind, r.Cancels = Kind(reader.Uint8()), r.Cancels[:0]
 	switch r.Kind {
 	case KindMessage:
 		r.Message.read(&reader, epochNumber)
-	case kindRewindingMessage:
-		r.Kind, r.Message.Forgery = KindMessage, &Forgery{ReadSequence(&reader), ReadTimestamp(&reader)}
-		r.Message.read(&reader, epochNumber)
-		if r.Message.Sequence.Counter == 0 {
-			reader.Fail()
-		}
 	case KindTransfer:
 		r.Transfer.read(&reader)
 	case KindKeyQuery:
 		reader.Fill(r.KeyQuery.ID[:])
 		r.KeyQuery.Sequence = ReadSequence(&reader)
 		reader.Fill(r.KeyQuery.Key[:])
-		if r.KeyQuery.Epoch = 0; reader.Len() > 0 {
-			r.KeyQuery.Epoch = reader.Uvarint()
-		}
+		r.KeyQuery.Epoch = reader.Uvarint()
 	case KindFence:
 		r.Cancels = append(r.Cancels, readValidDescriptor(&reader, epochNumber))
 	case KindCancel, KindSelectiveCancel:
 		for more := true; more; more = reader.Len() > 0 && len(r.Cancels) < MaxCancels {
 			r.Cancels = append(r.Cancels, readValidDescriptor(&reader, epochNumber))
 		}
-	default:
+	case 0:
 		reader.Fail()
+	default:
+		r.Kind = KindUnknown
+		reader.Fill(r.KeyQuery.ID[:])
+		r.KeyQuery.Sequence = ReadSequence(&reader)
+		reader.Rest()
 	}
 	return reader.Finish()
-}
-
-func (m *Message) read(reader *wire.Reader, epochNumber uint64) {
-	m.Descriptor = readValidDescriptor(reader, epochNumber)
-	m.Previous, m.Floor = ReadSequence(reader), ReadSequence(reader)
-	packed := reader.Uvarint()
-	missingSeconds := packed &^ (flagMayRepeatLostSend | flagFollowsKeyExpiry) >> 32
-	m.Attempt, m.KeyRetention = uint32(packed), max(0, MaxKeyRetention-time.Duration(missingSeconds)*time.Second)
-	m.FollowsKeyExpiry = packed&flagFollowsKeyExpiry != 0
-	m.MayRepeatLostSend = m.MayRepeatLostSend || packed&flagMayRepeatLostSend != 0
-	m.Home = shortcut.ReadHome(reader)
-	m.Content = reader.Rest()
-	content, err := DecodeContent(m.Content)
-	if err != nil || !IsValidText(&content) || !m.Previous.Less(m.Sequence) || m.Sequence.Less(m.Floor) {
-		reader.Fail()
-	}
 }
 
 func readValidDescriptor(reader *wire.Reader, epochNumber uint64) (descriptor Descriptor) {

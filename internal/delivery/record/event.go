@@ -95,12 +95,13 @@ const (
 	ReasonDataLoss
 	ReasonLost // as ReasonForgotten, except that the recipient will accept a retry
 	ReasonCancelled
+	ReasonUnsupported
 	reasonLimit
 )
 
 var reasons = [reasonLimit]string{
 	"", "no_answer", "no_route", "network_overloaded", "epoch_unavailable", "key_unusable",
-	"recipient_busy", "mailbox_full", "blocked", "superseded", "forgotten", "storage_error", "data_loss", "forgotten", "cancelled",
+	"recipient_busy", "mailbox_full", "blocked", "superseded", "forgotten", "storage_error", "data_loss", "forgotten", "cancelled", "unsupported",
 }
 
 func (r Reason) String() string { return reasons[r] }

@@ -1,0 +1,105 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/shortcut"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// MaxKeyRetention is the limit on Message.KeyRetention.
+const MaxKeyRetention = time.Hour
+
+// The extension fields of a Message. Each is absent while it has its usual value.
+const (
+	fieldKeyRetention  wire.ExtensionKey = 2 // whole seconds, as a varint
+	fieldForgery       wire.ExtensionKey = 4
+	fieldOldestPending wire.ExtensionKey = 6
+)
+
+// Message is one attempt to deliver a message.
+type Message struct {
+	Descriptor
+	Previous Sequence      // the latest earlier message of the pair that is still pending, or zero
+	Floor    Sequence      // the sender durably knows the outcome of everything that it saved below it
+	Forgery  *Forgery      // normally nil
+	Attempt  uint32        // echoed in the answer, which makes round-trip samples unambiguous
+	Home     shortcut.Home // of the sender
+	Content  []byte        // encoded by AppendContent
+	// KeyRetention is how long, at least, the sender keeps the idempotency key after the outcome.
+	KeyRetention time.Duration
+	// FollowsKeyExpiry says that the message has an idempotency key, and that every key that an earlier
+	// incarnation may have lost had expired when it was submitted, by the uptime of the sender's relay.
+	FollowsKeyExpiry bool
+	// OldestPending passes a fence that Floor does not. No earlier message of the pair can become pending again. Normally zero.
+	OldestPending Sequence
+	// IsUnsupported is set by Request.Decode if the attempt or its content has a required field that this
+	// program does not know. Such a message must not be shown, since its meaning would be lost.
+	IsUnsupported bool
+}
+
+// Forgery is a watermark that the recipient has reported, and that the sender had not issued at SeenAt.
+type Forgery struct {
+	Watermark Sequence
+	SeenAt    Timestamp
+}
+
+// Append appends a request that carries m.
+func (m *Message) Append(buffer []byte) []byte {
+	buffer = m.Floor.Append(m.Previous.Append(m.Descriptor.Append(append(buffer, byte(KindMessage)))))
+	buffer = wire.AppendBool(binary.AppendUvarint(buffer, uint64(m.Attempt)), m.FollowsKeyExpiry)
+	return append(wire.AppendBytes(m.Home.Append(buffer), m.encodeExtensions()), m.Content...)
+}
+
+func (m *Message) encodeExtensions() (extensions wire.Extensions) {
+	if m.KeyRetention < MaxKeyRetention {
+		extensions = extensions.Add(fieldKeyRetention, binary.AppendUvarint(nil, uint64(m.KeyRetention/time.Second)))
+	}
+	if m.Forgery != nil {
+		extensions = extensions.Add(fieldForgery, m.Forgery.SeenAt.Append(m.Forgery.Watermark.Append(nil)))
+	}
+	if !m.OldestPending.IsZero() {
+		extensions = extensions.Add(fieldOldestPending, m.OldestPending.Append(nil))
+	}
+	return extensions
+}
+
+func (m *Message) read(reader *wire.Reader, epochNumber uint64) {
+	m.Descriptor = readValidDescriptor(reader, epochNumber)
+	m.Previous, m.Floor = ReadSequence(reader), ReadSequence(reader)
+	m.Attempt, m.FollowsKeyExpiry, m.Home = uint32(reader.Uvarint()), reader.Bool(), shortcut.ReadHome(reader)
+	extensions := reader.Extensions()
+	m.Content = reader.Rest()
+
+	contentReader := wire.NewReader(m.Content)
+	content, contentExtensions := readContent(&contentReader)
+	m.IsUnsupported = !extensions.IsSupported() || !contentExtensions.IsSupported()
+	if m.decodeExtensions(extensions) != nil || contentReader.Err() != nil || !IsValidText(&content) || !m.isOrdered() {
+		reader.Fail()
+	}
+}
+
+func (m *Message) decodeExtensions(extensions wire.Extensions) error {
+	m.KeyRetention, m.Forgery, m.OldestPending = MaxKeyRetention, nil, Sequence{}
+	for key, value := range extensions.All() {
+		reader := wire.NewReader(value)
+		switch key {
+		case fieldKeyRetention:
+			m.KeyRetention = time.Duration(min(reader.Uvarint(), uint64(MaxKeyRetention/time.Second))) * time.Second
+		case fieldForgery:
+			m.Forgery = &Forgery{ReadSequence(&reader), ReadTimestamp(&reader)}
+		case fieldOldestPending:
+			m.OldestPending = ReadSequence(&reader)
+		}
+		if err := reader.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isOrdered reports whether the sequence numbers of m are consistent. A rewind needs a number below Sequence.
+func (m *Message) isOrdered() bool {
+	return m.Previous.Less(m.Sequence) && !m.Sequence.Less(m.Floor) && (m.Forgery == nil || m.Sequence.Counter > 0)
+}

@@ -1,0 +1,13 @@
+package link
+
+// Features is a set of optional capabilities, one bit each. Both ends offer theirs in the handshake,
+// and Info.Features has those that both offered. A relay uses a feature only on such a link, so that
+// relays of different releases keep working together. No bit is assigned yet, and none is ever reused.
+type Features uint64
+
+// SupportedFeatures is what this program offers.
+const SupportedFeatures Features = 0
+
+// ExtendedFrameMarker starts a frame that consists of wire.Extensions and an ordinary frame. It lets
+// a later release add fields to any frame of any protocol, at no cost to the frames that have none.
+const ExtendedFrameMarker = 0xff
