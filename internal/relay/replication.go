@@ -16,8 +16,9 @@ func (r *Relay) identifyMachine(data disk.Directory) replica.Machine {
 	if machine.MachineID == 0 {
 		machine.MachineID = rand.Uint64()
 	}
-	marks, err := openVolatileMarks(r.platform.VolatileDirectory)
-	if err != nil {
+	marks := newVolatileMarks(r.platform.VolatileDirectory)
+	r.background.Go(func() { marks.repairMarks(r.running) })
+	if err := marks.ensureDirectory(); err != nil {
 		r.logger.Warn("cannot keep commit marks in memory, so every restart counts as a reboot", "error", err)
 	}
 	machine.VolatileMarks = marks
