@@ -37,7 +37,8 @@ func newRelayCommand() *cobra.Command {
 		Use:   "relay",
 		Short: "Run a relay",
 		Long: "Run the relay whose directory \"init\" created, and log to standard error.\n" +
-			"On SIGTERM, SIGINT or SIGHUP it refuses new sends, lets messages in flight finish, and exits.",
+			"On SIGTERM, SIGINT or SIGHUP it refuses new sends, lets messages in flight finish, and exits.\n" +
+			"As a systemd service of Type=notify, it ignores SIGHUP.",
 		Example: "  hypermesh relay --dir /var/lib/hypermesh/keys",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -51,6 +52,7 @@ func newRelayCommand() *cobra.Command {
 			cli.QueueOutput(command, func(output io.Writer, count int64) {
 				newLogger(output).Error("dropped log lines, because standard error was not read", "count", count)
 			})
+			ignoreReloadSignal()
 			setHeapProfileRate()
 			hostmemory.SetRuntimeLimit()
 			platform, err := NewSystemPlatform()

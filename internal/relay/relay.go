@@ -96,6 +96,7 @@ func runGeneration(ctx context.Context, platform Platform, directory config.Dire
 	}
 	logger.Info("relay started", "id", relay.key.Public(), "listen", loaded.settings.Listen, "api", loaded.settings.APIListen,
 		"shard_count", len(relay.listShards()))
+	relay.notifyStarted()
 	relay.background.Go(func() { fail(relay.socket.Receive(relay.handleDatagrams)) })
 	relay.maintenance.Go(func() { relay.maintainShards(running) })
 	relay.background.Go(func() { relay.maintainEndpoints(running) })
@@ -137,6 +138,7 @@ func newRelay(running context.Context, fail context.CancelCauseFunc, platform Pl
 // in the log, and resume on the next start.
 func (r *Relay) drain(ctx context.Context) {
 	r.logger.Info("relay is draining")
+	r.notifyStopping()
 	r.pollUntil(ctx, func(_ clock.Instant, n *node.Node) bool {
 		n.StartDraining()
 		return !n.Delivery.HasMessagesInFlight()
