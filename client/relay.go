@@ -36,6 +36,9 @@ type RelayStatus struct {
 	// ResidualAccounts have messages in the log although they are not hosted: their keys are missing, or their new home has yet to take the messages.
 	ResidualAccounts int `json:"residual_accounts,omitzero"`
 
+	Connections      int    `json:"connections"` // that carry an authenticated request
+	ConnectionLimit  int    `json:"connection_limit"`
+	MemoryLimitBytes uint64 `json:"memory_limit_bytes"` // of the machine or container, at the start
 	// CertificateExpiresAt is the earliest expiry of the TLS certificates that the API serves, if it has any.
 	CertificateExpiresAt time.Time `json:"certificate_expires_at,omitzero"`
 
@@ -62,6 +65,10 @@ type Shard struct {
 	Peers           int    `json:"peers"`
 	PendingMessages int    `json:"pending_messages"`
 	LogBytes        uint64 `json:"log_bytes"`
+	// StoredBytes is the unacknowledged events and undelivered messages of its accounts. Their shares are parts of
+	// StorageLimitBytes, which follows from the settings and from the free space here and on the replicas.
+	StoredBytes       uint64 `json:"stored_bytes"`
+	StorageLimitBytes uint64 `json:"storage_limit_bytes"`
 	// BusySeconds is the time that the shard has worked. Its rate of increase is the shard's utilization.
 	BusySeconds float64 `json:"busy_seconds"`
 }
@@ -87,6 +94,8 @@ type HeldEpoch struct {
 	Active       bool   `json:"active"`
 	Accounts     int    `json:"accounts"` // in the snapshot
 	RouteEntries int    `json:"route_entries"`
+	// ActivatesAt is the time in the manifest.
+	ActivatesAt time.Time `json:"activates_at"`
 }
 
 // Replica is a peer that stores a copy of a relay's log.

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"sync"
 
+	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/problem"
 )
@@ -137,17 +138,17 @@ func (c *clientConnection) pinForAccount(openRequestCount int) error {
 	return nil
 }
 
-// describeUsage adds the table's counters to counters, and returns what the operator should change.
-func (t *connectionTable) describeUsage(counters map[string]uint64) (problems []problem.Problem) {
+// addStatus adds the table's usage to status, and what the operator should change.
+func (t *connectionTable) addStatus(status *client.RelayStatus) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	counters["api_connections_evicted"], counters["api_connections_refused"] = t.evictedCount, t.refusedCount
+	status.Counters["api_connections_evicted"], status.Counters["api_connections_refused"] = t.evictedCount, t.refusedCount
 	capacity := t.getCapacity()
+	status.Connections, status.ConnectionLimit = t.pinnedCount, capacity.pinned
 	if capacity.missingDescriptors > 0 {
-		problems = append(problems, problem.New(problem.DescriptorLimit, "The relay can run out of descriptors. Raise %s by %d or more.", descriptorLimitName, capacity.missingDescriptors))
+		AddProblems(status, problem.New(problem.DescriptorLimit, "The relay can run out of descriptors. Raise %s by %d or more.", descriptorLimitName, capacity.missingDescriptors))
 	}
 	if t.pinnedCount >= capacity.pinned-capacity.pinned/10 {
-		problems = append(problems, problem.New(problem.ConnectionLimit, "Clients use %d of %d connections. To serve more, raise %s.", t.pinnedCount, capacity.pinned, capacity.source))
+		AddProblems(status, problem.New(problem.ConnectionLimit, "Clients use %d of %d connections. To serve more, raise %s.", t.pinnedCount, capacity.pinned, capacity.source))
 	}
-	return problems
 }

@@ -27,6 +27,7 @@ type Handler struct {
 	tickets    ticketSealer
 	pumps      pumpRunner
 
+	limits       processLimits
 	connections  connectionTable
 	handshakes   handshakeQueue
 	certificates certificateSource // nil without TLS
@@ -106,7 +107,7 @@ func NewHandler(config Config) (*Handler, error) {
 	h := &Handler{
 		config: config, backend: config.Backend, adminToken: message.HashToken(config.AdminToken),
 		mux: http.NewServeMux(), refusals: newRefusalCounts(), tickets: tickets,
-		handshakes: handshakeQueue{getSlotCount: countProcessors}, serverLog: newServerLog(config.Logger),
+		limits: limits, handshakes: handshakeQueue{getSlotCount: countProcessors}, serverLog: newServerLog(config.Logger),
 	}
 	h.leases, _ = config.Backend.(Leases)
 	h.running, h.stopStreams = context.WithCancelCause(context.Background())

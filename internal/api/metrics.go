@@ -56,13 +56,59 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge("unsettled_messages", "Failed messages whose delivery is unknown.", float64(status.UnsettledMessages))
 	sendGauge("unacknowledged_events", "Events in all mailboxes.", float64(status.UnacknowledgedEvents))
 	sendGauge("log_bytes", "Size of the relay's log.", float64(status.LogBytes))
+	sendGauge("overdue_messages", "Failed messages that are retried automatically.", float64(status.OverdueMessages))
+	sendGauge("api_connections", "Client connections that carry an authenticated request.", float64(status.Connections))
+	sendGauge("api_connection_limit", "Client connections that memory, descriptors and the settings allow.", float64(status.ConnectionLimit))
+	sendGauge("memory_limit_bytes", "Memory of the machine or container when the relay started.", float64(status.MemoryLimitBytes))
+	if !status.CertificateExpiresAt.IsZero() {
+		sendGauge("certificate_expiry_timestamp_seconds", "Earliest expiry of the served TLS certificates, in Unix time.", float64(status.CertificateExpiresAt.Unix()))
+	}
+	for _, held := range status.HeldEpochs {
+		if held.Active {
+			age := c.handler.config.ReadClock().Sub(held.ActivatesAt)
+			sendGauge("epoch_age_seconds", "Time since the active epoch was due to start. It grows while no newer one arrives.", max(0, age.Seconds()))
+		}
+	}
+	collectProblems(metrics, status.ProblemDetails)
+	collectReplicas(metrics, status.Replicas)
 	collectShards(metrics, status.Shards)
 	collectHistograms(metrics, status.Histograms)
 	for key, value := range status.Counters {
 		name, cause, _ := strings.Cut(key, ".")
-		description := prometheus.NewDesc(metricPrefix+name+"_total", "Count of "+strings.ReplaceAll(name, "_", " ")+".", []string{"cause"}, nil)
+		description := prometheus.NewDesc(metricPrefix+name+"_total", getMetricHelp(name), []string{"cause"}, nil)
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value), cause)
 	}
+}
+
+// sendLabelledGauges sends one series for each value of the label.
+func sendLabelledGauges(metrics chan<- prometheus.Metric, name, help, label string, values map[string]float64) {
+	description := prometheus.NewDesc(metricPrefix+name, help, []string{label}, nil)
+	for labelValue, value := range values {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labelValue)
+	}
+}
+
+func collectProblems(metrics chan<- prometheus.Metric, problems []client.Problem) {
+	counts := map[string]float64{}
+	for _, listed := range problems {
+		counts[listed.Code]++
+	}
+	sendLabelledGauges(metrics, "problem", "Current problems with this code; absent if there is none. The status describes them.", "code", counts)
+}
+
+// collectReplicas has no label for a replica's ID, because replicas change.
+func collectReplicas(metrics chan<- prometheus.Metric, replicas []client.Replica) {
+	lags, counts := map[string]float64{"primary": 0, "secondary": 0}, map[string]float64{"caught_up": 0}
+	for _, replica := range replicas {
+		role := "secondary"
+		if replica.Primary {
+			role = "primary"
+		}
+		lags[role] = max(lags[role], float64(replica.LagBytes))
+		counts[replica.State]++
+	}
+	sendLabelledGauges(metrics, "replica_lag_bytes", "Most bytes of a log that a replica in this role has not confirmed.", "role", lags)
+	sendLabelledGauges(metrics, "replicas_by_state", "Peers that store a copy of the log, by the state of that copy.", "state", counts)
 }
 
 func collectShards(metrics chan<- prometheus.Metric, shards []client.Shard) {
@@ -72,6 +118,8 @@ func collectShards(metrics chan<- prometheus.Metric, shards []client.Shard) {
 		}
 		sendValue("shard_busy_seconds_total", "Time that the shard has worked. Its rate is the shard's utilization.", prometheus.CounterValue, shard.BusySeconds)
 		sendValue("shard_accounts", "Accounts that the shard hosts.", prometheus.GaugeValue, float64(shard.Accounts))
+		sendValue("shard_stored_bytes", "Unacknowledged events and undelivered messages of the shard's accounts.", prometheus.GaugeValue, float64(shard.StoredBytes))
+		sendValue("shard_storage_limit_bytes", "What the settings, the disk and the replicas let the shard store; 0 until its log is recovered.", prometheus.GaugeValue, float64(shard.StorageLimitBytes))
 		sendValue("shard_pending_messages", "The shard's saved messages that are neither delivered nor failed.", prometheus.GaugeValue, float64(shard.PendingMessages))
 	}
 }
@@ -82,7 +130,7 @@ func collectHistograms(metrics chan<- prometheus.Metric, histograms map[string]c
 		for _, bucket := range histogram.Buckets {
 			buckets[bucket.MaxSeconds] = bucket.Count
 		}
-		description := prometheus.NewDesc(metricPrefix+name+"_seconds", "Distribution of "+strings.ReplaceAll(name, "_", " ")+".", nil, nil)
+		description := prometheus.NewDesc(metricPrefix+name+"_seconds", getMetricHelp(name), nil, nil)
 		metrics <- prometheus.MustNewConstHistogram(description, histogram.Count, histogram.SumSeconds, buckets)
 	}
 }

@@ -1079,6 +1079,7 @@ components:
         hash: {type: string}
         digest: {type: string}
         active: {type: boolean}
+        activates_at: {type: string, format: date-time}
         accounts: {type: integer, format: int64}
         route_entries: {type: integer, format: int64}
     Replica:
@@ -1127,6 +1128,9 @@ components:
         held_logs: {type: array, items: {$ref: '#/components/schemas/HeldLog'}}
         verifying_held_logs: {type: boolean, description: held_logs is not complete yet.}
         log_bytes: {type: integer, format: int64}
+        connections: {type: integer, format: int64, description: Those that carry an authenticated request.}
+        connection_limit: {type: integer, format: int64}
+        memory_limit_bytes: {type: integer, format: int64, description: "Of the machine or container, at the start."}
         certificate_expires_at: {type: string, format: date-time, description: The earliest expiry of the served TLS certificates.}
         largest_accounts: {type: array, items: {$ref: '#/components/schemas/StorageUse'}}
         counters: {type: object, additionalProperties: {type: integer, format: int64}}
@@ -1158,6 +1162,8 @@ components:
         peers: {type: integer, format: int64}
         pending_messages: {type: integer, format: int64}
         log_bytes: {type: integer, format: int64}
+        stored_bytes: {type: integer, format: int64, description: Unacknowledged events and undelivered messages.}
+        storage_limit_bytes: {type: integer, format: int64, description: "The limit of stored_bytes, or 0 until the log is recovered."}
         busy_seconds: {type: number, description: "Its rate of increase is the shard's utilization."}
     Histogram:
       type: object

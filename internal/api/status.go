@@ -47,7 +47,8 @@ func (h *Handler) collectStatus() client.RelayStatus {
 	for code, count := range h.refusals {
 		status.Counters["api_requests_refused."+string(code)] = count.Load()
 	}
-	AddProblems(&status, h.connections.describeUsage(status.Counters)...)
+	h.connections.addStatus(&status)
+	status.MemoryLimitBytes = h.limits.memoryBytes
 	status.Counters["api_connection_errors"] = h.serverLog.connectionCount.Load()
 	status.Counters["api_handshakes_shed"] = h.handshakes.timeoutCount.Load()
 	if h.certificates != nil {

@@ -253,12 +253,18 @@ type Status struct {
 	PairKeys          int   `json:"pair_keys"`
 	EarlyBytes        int64 `json:"early_bytes"`
 	LiveLogBytes      int64 `json:"live_log_bytes"`
+	StoredBytes       int64 `json:"stored_bytes"`        // of all accounts, as their shares count it
+	StorageLimitBytes int64 `json:"storage_limit_bytes"` // 0 until the log is recovered
 
 	flow.Status
 }
 
 // Status describes the Engine in constant time.
 func (e *Engine) Status() Status {
+	var storageLimit int64
+	if e.isRecovered() {
+		storageLimit = max(0, e.storage.getTotalLimit())
+	}
 	return Status{
 		Ready:             e.isRecovered(),
 		Accounts:          e.accounts.countHosted(),
@@ -275,6 +281,8 @@ func (e *Engine) Status() Status {
 		PairKeys:          e.keyring.Len(),
 		EarlyBytes:        e.early.bytes,
 		LiveLogBytes:      e.compactor.estimateLiveBytes(),
+		StoredBytes:       e.inbox.ledger.Total().Sum(),
+		StorageLimitBytes: storageLimit,
 		Status:            e.scheduler.flow.Status(),
 	}
 }

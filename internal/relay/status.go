@@ -111,6 +111,7 @@ func (s *shard) addTotals(status *client.RelayStatus) (problems []problem.Proble
 	described := client.Shard{
 		RelayID: s.relayID.String(), Ready: refusal == nil, Accounts: delivery.Accounts, Peers: s.node.CountOtherRelays(),
 		PendingMessages: delivery.PendingMessages, BusySeconds: s.busyTime.Seconds(),
+		StoredBytes: uint64(delivery.StoredBytes), StorageLimitBytes: uint64(delivery.StorageLimitBytes),
 	}
 	status.Shards = append(status.Shards, described)
 	status.Peers += described.Peers
@@ -143,6 +144,7 @@ func (r *Relay) addEpochs(s *shard, status *client.RelayStatus) (problems []prob
 			if info.IsHeld() {
 				status.HeldEpochs = append(status.HeldEpochs, client.HeldEpoch{
 					Number: info.Number, Hash: info.Hash.String(), Digest: info.Digest.String(), Active: info.Number == epochs.Active, Accounts: info.Accounts,
+					ActivatesAt: info.ActivatesAt,
 				})
 			}
 		}
