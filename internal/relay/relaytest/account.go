@@ -83,13 +83,12 @@ func (a *Account) GetMessageStatus(id string) client.MessageStatus {
 
 // WaitForState waits until a message that the account has sent has that state. It allows for the default message_timeout.
 func (a *Account) WaitForState(id string, expected client.State) (status client.MessageStatus) {
-	const timeout = 3 * DefaultTimeout
 	var err error
-	if !Poll(timeout, func() bool {
+	if !Poll(outcomeTimeout, func() bool {
 		status, err = a.API().GetMessageStatus(a.getContext(), id)
 		return status.State == expected
 	}) {
-		Failf("timeout after %v: message %s of %s has the status %+v and the error %v, expected the state %q", timeout, id, a, status, err, expected)
+		Failf("timeout after %v: message %s of %s has the status %+v and the error %v, expected the state %q", outcomeTimeout, id, a, status, err, expected)
 	}
 	return status
 }
@@ -169,4 +168,23 @@ func (a *Account) Move(destination *Relay) {
 	former := a.Home
 	a.Import(destination, a.Export(destination))
 	Must(former.RunCommand("account", "discard", a.ID))
+}
+
+// ForceRedirect replaces the export that former holds by one to destination without asking the first destination, and imports
+// it. With former as destination, that cancels the move.
+func (a *Account) ForceRedirect(former, destination *Relay) {
+	a.Import(destination, RetryValue(func() ([]byte, error) { // refused until former has replaced a replica that is down
+		return a.At(former).TryExport(client.Move{To: destination.GetID(), Redirect: true, Force: true})
+	}))
+}
+
+// SetStrangerQuota limits the unacknowledged messages from accounts that the account does not follow.
+func (a *Account) SetStrangerQuota(messageCount uint32) {
+	Must(a.API().UpdatePreferences(a.getContext(), client.PreferencesUpdate{StrangerQuota: &messageCount}))
+}
+
+// Unlist removes the account from the Graph. Its methods name it by its ID from then on.
+func (a *Account) Unlist() {
+	delete(a.Home.mesh.Graph.Entries, a.externalID)
+	a.Handle = a.ID
 }

@@ -111,3 +111,9 @@ func Retry(call func() error) {
 		Failf("timeout after %v: the last error is %v", DefaultTimeout, err)
 	}
 }
+
+// RetryValue is Retry for a call that has a result.
+func RetryValue[T any](call func() (T, error)) (value T) {
+	Retry(func() (err error) { value, err = call(); return err })
+	return value
+}

@@ -17,6 +17,8 @@ const fillerCount = 40
 type Graph struct {
 	// Entries is by the network's immutable identifier, which is the handle at creation.
 	Entries map[string]GraphEntry
+
+	newcomerCount int
 }
 
 // GraphEntry is one account of a Graph.
@@ -33,6 +35,13 @@ func (g *Graph) SetEntry(id string, entry GraphEntry) {
 	g.Entries[id] = entry
 }
 
+// AddNewcomer adds an account without a key.
+func (g *Graph) AddNewcomer() {
+	g.newcomerCount++
+	name := fmt.Sprint("newcomer", g.newcomerCount)
+	g.SetEntry(name, GraphEntry{Handle: name})
+}
+
 // PublishEpoch publishes Graph as the next epoch, and waits until relays, by default all that run, are ready in it.
 func (m *Mesh) PublishEpoch(relays ...*Relay) (number uint64) {
 	if len(relays) == 0 {
@@ -47,9 +56,15 @@ func (m *Mesh) PublishEpoch(relays ...*Relay) (number uint64) {
 	return number
 }
 
+// PublishNewcomer is PublishEpoch with one more account, since a Graph that has not changed makes no new epoch.
+func (m *Mesh) PublishNewcomer(relays ...*Relay) (number uint64) {
+	m.Graph.AddNewcomer()
+	return m.PublishEpoch(relays...)
+}
+
 // ImportGraph writes Graph to the snapshot with "graph import" and its further arguments.
 func (m *Mesh) ImportGraph(arguments ...string) {
-	all := Graph{maps.Clone(m.Graph.Entries)}
+	all := Graph{Entries: maps.Clone(m.Graph.Entries)}
 	for index := range fillerCount {
 		name := fmt.Sprint("filler", index)
 		all.SetEntry(name, GraphEntry{Handle: name})

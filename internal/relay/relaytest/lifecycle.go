@@ -121,9 +121,11 @@ func (r *Relay) Stop() {
 	Check(r.WaitForExit())
 }
 
-// Restart stops and starts the relay, and waits until it is ready.
+// Restart stops the relay if it runs, starts it, and waits until it is ready.
 func (r *Relay) Restart() {
-	r.Stop()
+	if r.IsRunning() {
+		r.Stop()
+	}
 	r.Start()
 	r.WaitUntilReady()
 }

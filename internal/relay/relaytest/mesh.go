@@ -69,6 +69,15 @@ func (m *Mesh) ListRunningRelays(excluded ...*Relay) []*Relay {
 	return slices.DeleteFunc(slices.Clone(m.Relays), func(r *Relay) bool { return !r.IsRunning() || slices.Contains(excluded, r) })
 }
 
+// FindNonReplica returns a running relay that is neither home, one of its replicas nor the bootstrap relay.
+func (m *Mesh) FindNonReplica(home *Relay) *Relay {
+	candidates := m.ListRunningRelays(append(home.ListReplicas(), home, m.Relays[0])...)
+	if len(candidates) == 0 {
+		Failf("every running relay is a replica of %s or the bootstrap relay, expected a larger mesh", home)
+	}
+	return candidates[0]
+}
+
 // Partition blocks all traffic between the relays of side and all others, until Heal. Clients still reach every relay.
 func (m *Mesh) Partition(side ...*Relay) {
 	for _, inside := range side {

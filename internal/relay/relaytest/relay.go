@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 )
 
@@ -124,6 +125,11 @@ func (r *Relay) SetConditions(conditions config.Conditions) {
 		r.run.sendSignal(syscall.SIGUSR1)
 		synctest.Wait()
 	}
+}
+
+// SetRoundTrip replaces the conditions by a delay of half of roundTrip for each datagram that the relay sends.
+func (r *Relay) SetRoundTrip(roundTrip time.Duration) {
+	r.SetConditions(config.Conditions{RoundTrip: clock.Duration{Duration: roundTrip}})
 }
 
 // StepClock moves the machine's calendar clock. The step outlasts a reboot.

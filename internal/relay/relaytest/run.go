@@ -57,6 +57,14 @@ func Run(t *testing.T, test func(t *testing.T, mesh *Mesh)) {
 	})
 }
 
+// RunTable calls test for each of cases, in a subtest with a mesh of its own.
+func RunTable[Case any](t *testing.T, cases map[string]Case, test func(t *testing.T, mesh *Mesh, current Case)) {
+	t.Parallel()
+	for name, current := range cases {
+		t.Run(name, func(t *testing.T) { Run(t, func(t *testing.T, mesh *Mesh) { test(t, mesh, current) }) })
+	}
+}
+
 // createDirectory prefers a memory file system, because the account store and the epoch cache sync their files.
 func createDirectory(t *testing.T) string {
 	const memoryFileSystem, minFreeBytes = "/dev/shm", 1 << 30
