@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ const (
 // failure is the panic with which this package ends a test. Run reports it, so that helpers need no testing.T.
 type failure string
 
-// Failf ends the test. Like the other checks, it must be called on the goroutine that Run started.
+// Failf ends the test. Like the other checks, it must be called on a goroutine that Run or Go started.
 func Failf(format string, arguments ...any) {
 	var callers [32]uintptr
 	location := ""
@@ -116,4 +117,12 @@ func Retry(call func() error) {
 func RetryValue[T any](call func() (T, error)) (value T) {
 	Retry(func() (err error) { value, err = call(); return err })
 	return value
+}
+
+// Go runs task in group. Unlike on other goroutines, it may call the functions that end a test; they end only task.
+func Go(t *testing.T, group *sync.WaitGroup, task func()) {
+	group.Go(func() {
+		defer reportFailure(t)
+		task()
+	})
 }

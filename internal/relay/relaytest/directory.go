@@ -74,6 +74,7 @@ func (d *directory) openFile(name string, flags int, size int64) (disk.File, err
 	}
 	if err == nil {
 		f.info, err = d.readInfo(opened)
+		f.size = f.info.Size
 	}
 	if err != nil {
 		opened.Close()
@@ -117,6 +118,7 @@ type file struct {
 	directory *directory
 	opened    *os.File
 	info      disk.Info
+	size      int64 // guarded by the disk's mutex
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -140,10 +142,11 @@ func (f *file) AwaitLoad(offset int64, size int) (isLoaded bool) {
 func (f *file) Write(parts [][]byte, offset int64, done disk.Completion) {
 	data, d := bytes.Join(parts, nil), f.directory
 	d.runWrite(func() error {
-		if d.capacity != 0 {
-			if info, err := f.opened.Stat(); err == nil && offset+int64(len(data))-info.Size() > d.countFreeBytes() {
+		if end := offset + int64(len(data)); end > f.size {
+			if end-f.size > d.countFreeBytes() {
 				return disk.ErrFull
 			}
+			f.size = end
 		}
 		delete(d.syncedPrefixes, f.opened.Name())
 		_, err := f.opened.WriteAt(data, offset)

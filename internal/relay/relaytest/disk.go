@@ -28,6 +28,7 @@ type Disk struct {
 	capacity     int64         // of all files below Path, in bytes; 0 is unlimited
 	resumed      chan struct{} // nil unless the disk is stalled
 	stallsReads  bool
+	staysFull    bool
 	// syncedPrefixes has, by path, the bytes that a power loss restores. See disk.File.WriteUnsynced.
 	syncedPrefixes map[string][]byte
 	// aliases maps the IDs in the disk.Info of a restored image's files to those of the originals.
@@ -48,7 +49,7 @@ func (d *Disk) SetWriteLatency(latency time.Duration) {
 // StallWrites delays every write until Resume.
 func (d *Disk) StallWrites() { d.stall(false) }
 
-// Stall delays every write and read until Resume, as if nothing were in the page cache.
+// Stall is StallWrites, and also delays the loads of disk.File, as if nothing were in the page cache. ReadAt itself never waits.
 func (d *Disk) Stall() { d.stall(true) }
 
 func (d *Disk) stall(stallsReads bool) {
@@ -73,7 +74,14 @@ func (d *Disk) Resume() {
 func (d *Disk) SetFreeBytes(byteCount int64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.capacity = max(1, d.CountUsedBytes()+byteCount)
+	d.capacity, d.staysFull = max(1, d.CountUsedBytes()+byteCount), false
+}
+
+// KeepFull takes all free space, and any that the relay frees, until SetFreeBytes.
+func (d *Disk) KeepFull() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.staysFull = true
 }
 
 // CountUsedBytes returns the sum of the file sizes.
@@ -91,7 +99,9 @@ func (d *Disk) CountUsedBytes() (byteCount int64) {
 
 // countFreeBytes requires the mutex.
 func (d *Disk) countFreeBytes() int64 {
-	if d.capacity == 0 {
+	if d.staysFull {
+		return 0
+	} else if d.capacity == 0 {
 		return unlimitedFreeBytes
 	}
 	return max(0, d.capacity-d.CountUsedBytes())

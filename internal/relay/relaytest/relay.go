@@ -1,8 +1,11 @@
 package relaytest
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"net/http"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -143,6 +146,14 @@ func (r *Relay) StepClock(step time.Duration) {
 // RunCommand runs "hypermesh ARGUMENTS --dir KEYS" on the relay's machine, and returns its standard output.
 func (r *Relay) RunCommand(arguments ...string) (output string, err error) {
 	return r.mesh.runCommand(r.shell, append(slices.Clone(arguments), "--dir", r.Keys.Path))
+}
+
+// SendRequest makes a request that the Go client has no method for. The caller closes the response's body.
+func (r *Relay) SendRequest(ctx context.Context, method, path string, header http.Header, body string) *http.Response {
+	request := Must(http.NewRequestWithContext(ctx, method, r.GetURL()+path, strings.NewReader(body)))
+	maps.Copy(request.Header, header)
+	transport := &http.Transport{DialContext: r.mesh.clients.dial, DisableKeepAlives: true}
+	return Must(transport.RoundTrip(request)) //nolint:bodyclose // it is returned
 }
 
 // ReadLog returns the log lines of all runs so far.

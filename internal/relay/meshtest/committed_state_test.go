@@ -1,0 +1,105 @@
+package meshtest
+
+// Invariant: a relay confirms or shows a change only once it is committed, so the loss of one disk undoes nothing that a client has seen.
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+func TestReadsShowNoUncommittedRevocationBlockOrRetry(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(4)
+		owner, api := users[1], users[1].API()
+		phone := relaytest.Must(api.CreateDevice(t.Context(), client.NewDevice{Name: "stolen phone"}))
+		users[2].Home.Stop()
+		saved := owner.Save(client.Message{To: "user2", Body: "hello"})
+		owner.CancelMessage(saved.ID)
+		time.Sleep(2 * time.Second)
+		changes := []struct {
+			name    string
+			request func() error
+			isShown func() (bool, error)
+		}{
+			{"revocation", func() error { return api.RevokeDevice(t.Context(), phone.ID) }, func() (bool, error) {
+				devices, err := api.ListDevices(t.Context())
+				return len(devices) == 1, err
+			}},
+			{"block", func() error { return api.SetBlocked(t.Context(), "user3", true) }, func() (bool, error) {
+				blocked, err := api.ListBlocked(t.Context())
+				return len(blocked) == 1, err
+			}},
+			{"retry", func() error { return relaytest.GetError(api.RetryMessage(t.Context(), saved.ID)) }, func() (bool, error) {
+				status, err := api.GetMessageStatus(t.Context(), saved.ID)
+				return !status.Deadline.Equal(saved.Deadline), err
+			}},
+		}
+		mesh.Partition(owner.Home)
+		var requests sync.WaitGroup
+		for _, change := range changes {
+			requests.Go(func() { _ = change.request() }) // none is committed
+		}
+		requests.Wait()
+		for _, change := range changes {
+			if isShown, err := change.isShown(); isShown && err == nil {
+				t.Errorf("a read shows the uncommitted %s", change.name)
+			}
+		}
+
+		owner.Home.Kill()
+		owner.Home.Data.Wipe()
+		mesh.Heal()
+		users[2].Home.Start()
+		owner.Home.Restart()
+		for _, change := range changes {
+			if relaytest.Retry(change.request); !relaytest.RetryValue(change.isShown) {
+				t.Errorf("a read does not show the repeated %s", change.name)
+			}
+		}
+	})
+}
+
+func TestRevocationIsAppendedWhileAnotherSettingIsUncommitted(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(4)
+		owner, home := users[1], users[1].Home
+		issued := relaytest.Must(home.Admin.CreateToken(t.Context(), owner.ID))
+		mesh.Partition(home)
+		if relaytest.GetError(owner.API().UpdatePreferences(t.Context(), client.PreferencesUpdate{StrangerQuota: new(uint32(5))})) == nil ||
+			home.Admin.RevokeToken(t.Context(), owner.ID, issued.ID) == nil {
+			t.Fatal("a change succeeded without a replica")
+		}
+		mesh.Heal()
+		relaytest.WaitWithin(time.Minute, "the token is revoked", func() bool {
+			return relaytest.GetRefusal(relaytest.GetError(home.Client.Identify(t.Context(), issued.Token))).Code == client.CodeUnauthorized
+		})
+	})
+}
+
+func TestCreationWithoutAReplicaIsRefusedOrSurvivesTheDisk(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, _ := mesh.Start(4)
+		home, peers := relays[3], relays[:3]
+		keys := home.Keys.BackUp()
+		for _, peer := range peers {
+			peer.Pause()
+		}
+		_, creationError := home.RunCommand("account", "create", "carol")
+		time.Sleep(3 * time.Second)
+		home.Kill()
+		keys.Restore()
+		home.Data.Wipe()
+		for _, peer := range peers { // a kill discards the datagrams in the socket
+			peer.Kill()
+			peer.Start()
+		}
+		home.Restart()
+		if accounts := home.ListAccounts(); creationError == nil && len(accounts) != 2 {
+			t.Errorf("the creation succeeded, and after the restore the accounts are %v", accounts)
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package meshtest
+
+// Invariant: without --force, "account discard" and "retire" delete no account unless another home has imported this copy.
+
+import (
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+func expectListed(home *relaytest.Relay, handle string) {
+	if accounts := home.ListAccounts(); accounts[handle].ID == "" {
+		relaytest.Failf("%s has the accounts %v, expected it to keep %s", home, slices.Sorted(maps.Keys(accounts)), handle)
+	}
+}
+
+// expectRetirementToWait retires home to destination, which imports nothing.
+func expectRetirementToWait(mesh *relaytest.Mesh, home, destination *relaytest.Relay, handle string) {
+	output, err := home.RunCommand("retire", "--to", destination.GetID(), "--out", mesh.GetPath("exports"), "--timeout", "20s")
+	if exports, _ := os.ReadDir(mesh.GetPath("exports")); err == nil || len(exports) == 0 {
+		relaytest.Failf("retire wrote %d exports and ended with %q and the error %v, expected it to export and time out", len(exports), output, err)
+	}
+	expectListed(home, handle)
+}
+
+func TestRetirementDoesNotTrustAnOutdatedHome(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(6)
+		home, outdatedHome, account := relays[1], relays[2], users[1]
+		account.Import(outdatedHome, account.Export(outdatedHome))
+		outdatedHome.Stop()
+		account.ForceRedirect(home, home)
+		users[0].Deliver(account, "confirmed")
+		account.Export(relays[3])
+		for _, peer := range mesh.ListRunningRelays(home) { // so that none remembers the later claim
+			peer.Restart()
+		}
+		outdatedHome.Restart()
+		time.Sleep(5 * time.Second)
+		expectRetirementToWait(mesh, home, relays[3], account.Handle)
+	})
+}
+
+func TestRetirementDoesNotTrustARecreatedAccount(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		users[0].Deliver(users[1], "unread")
+		relays[1].Stop()
+		recreateAccount(mesh, users[1], relays[2])
+		relays[1].Start()
+		relays[1].WaitForEpoch(2)
+		expectRetirementToWait(mesh, relays[1], relays[3], "user1")
+	})
+}
+
+func TestRetirementDoesNotTrustAHomeWithoutTheRotatedKey(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(6)
+		account, home := users[1], relays[2]
+		account.Import(home, account.Export(home))
+		home.Stop()
+		account.ForceRedirect(relays[1], relays[1])
+		home.Restart()
+		relaytest.WaitUntil("the home has seen the other's claim", func() bool { return strings.Contains(home.ReadLog(), "another relay proved") })
+		account.At(home).RotateKey()
+		expectRetirementToWait(mesh, home, relays[3], account.Handle)
+	})
+}
+
+func TestDiscardThatWaitsBehindAnExportIsRefused(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		home, account := relays[2], users[2]
+		fillMailbox(users[0], account, 100)
+		home.CreateAccount("other")
+		peers := mesh.ListRunningRelays(home)
+		for _, peer := range peers {
+			peer.Pause()
+		}
+		var commands sync.WaitGroup
+		for _, arguments := range [][]string{
+			{"account", "delete", "other", "--yes"}, // waits for a replica, and makes the others wait
+			{"account", "export", account.Handle, "--to", relays[1].GetID(), "--out", mesh.GetPath("export")},
+			{"account", "discard", account.Handle},
+		} {
+			commands.Go(func() { _, _ = home.RunCommand(arguments...) })
+			time.Sleep(1500 * time.Millisecond)
+		}
+		for _, peer := range peers {
+			peer.Resume()
+		}
+		commands.Wait()
+		expectListed(home, account.Handle)
+	})
+}

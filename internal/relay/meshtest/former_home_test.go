@@ -1,0 +1,147 @@
+package meshtest
+
+// Invariant: after an export, the former home serves only the notices of the sends that were pending, and only until the import.
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+const mediumMessageTimeout = "delivery.message_timeout=40s"
+
+// expectMovedTo checks that a read is refused with the ID of destination.
+func expectMovedTo(account *relaytest.Account, destination *relaytest.Relay) {
+	var err error
+	relaytest.Poll(relaytest.DefaultTimeout, func() bool { // a relay that has just started may resolve no handle yet
+		_, err = account.ReadEvents("")
+		return relaytest.GetRefusal(err).Code != client.CodeNotReady
+	})
+	refusal := relaytest.ExpectRefusal(err, client.CodeForbidden)
+	if refusal.MovedTo == "" || !strings.HasPrefix(destination.GetID(), refusal.MovedTo) {
+		relaytest.Failf("the refusal for %s has moved_to %q, expected the ID of %s, %s", account, refusal.MovedTo, destination, destination.GetID())
+	}
+}
+
+func TestFormerHomeGivesTheNoticeOnlyOfAnAccountInTransit(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(6, mediumMessageTimeout)
+		home, destination, late, prompt := relays[1], relays[3], users[1], addResidents(mesh, relays[1], 1)[0]
+		relays[2].Stop()
+		pending := client.Message{To: "user2", Body: "pending", IdempotencyKey: "key"}
+		prompt.Save(pending)
+		promptExport := prompt.Export(destination)
+		id := late.Save(pending).ID
+		lateExport := late.Export(destination)
+		prompt.Import(destination, promptExport)
+		home.Restart()
+		var notice client.EventPage
+		relaytest.WaitWithin(55*time.Second, "the former home shows the notice", func() bool {
+			notice, _ = late.API().ReadEvents(t.Context(), client.EventQuery{Types: []client.EventType{client.EventFailed}})
+			return len(notice.Events) > 0
+		})
+		relaytest.ExpectRefusal(relaytest.GetError(late.ReadEvents(notice.Cursor)), client.CodeForbidden)
+		relaytest.ExpectRefusal(relaytest.GetError(prompt.At(home).API().ReadEvents(t.Context(), client.EventQuery{})), client.CodeForbidden)
+
+		late.Import(destination, lateExport)
+		relays[2].Start()
+		relaytest.WaitUntil("the notice's cursor continues at the new home", func() bool {
+			later := relaytest.Must(late.ReadEvents(notice.Cursor, client.EventDelivered, client.EventSettled)).Events
+			return len(later) > 0 && later[0].ID == id
+		})
+	})
+}
+
+func TestRestartOfAFormerHomeDoesNotReopenTheMailbox(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(5, mediumMessageTimeout)
+		account, formerHome := users[1], relays[1]
+		device := relaytest.Must(formerHome.Admin.CreateToken(t.Context(), account.Handle))
+		users[0].Deliver(account, "private")
+		relays[2].Stop()
+		id := account.Save(client.Message{To: "user2", Body: "pending", IdempotencyKey: "key"}).ID
+		account.Import(relays[3], account.Export(relays[3]))
+		relays[2].Start()
+		account.WaitForState(id, client.StateDelivered)
+		account.AcknowledgeEvents()
+		relaytest.Check(relays[3].Admin.RevokeToken(t.Context(), account.Handle, device.ID))
+		time.Sleep(45 * time.Second)
+		formerHome.Restart()
+		time.Sleep(20 * time.Second)
+		page, err := account.At(formerHome).WithToken(device.Token).API().ReadEvents(t.Context(), client.EventQuery{})
+		if code := relaytest.GetRefusal(err).Code; code != client.CodeForbidden && code != client.CodeUnauthorized {
+			t.Errorf("the former home answers a revoked token with %+v and the error %v, expected 401 or 403", page.Events, err)
+		}
+	})
+}
+
+func TestLongPollEndsWithTheRefusalOfAnExportOrARevocation(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"export": true, "revocation": false}, func(t *testing.T, mesh *relaytest.Mesh, isExported bool) {
+		relays, users := mesh.Start(3)
+		device := relaytest.Must(users[1].API().CreateDevice(t.Context(), client.NewDevice{Name: "laptop"}))
+		result := make(chan error, 1)
+		go func() {
+			result <- relaytest.GetError(mesh.RunCommand("inbox", "user1", "--wait", "5m", "--token", device.Token, "--url", relays[1].GetURL()))
+		}()
+		time.Sleep(47 * time.Second)
+		expected := client.CodeUnauthorized
+		if isExported {
+			expected = client.CodeForbidden
+			users[1].Export(relays[2])
+		} else {
+			relaytest.Check(users[1].API().RevokeDevice(t.Context(), device.ID))
+		}
+		relaytest.WaitWithin(30*time.Second, "the command ends", func() bool { return len(result) > 0 })
+		relaytest.ExpectRefusal(<-result, expected)
+	})
+}
+
+// supersedeHome redirects the account from home, which is down, to destination, and lets home return after delay.
+func supersedeHome(account *relaytest.Account, origin, home, destination *relaytest.Relay, prober *relaytest.Account, delay time.Duration) {
+	account.ForceRedirect(origin, destination)
+	prober.Deliver(account, "probe")
+	time.Sleep(delay)
+	home.Restart()
+	relaytest.WaitUntil(fmt.Sprint(home, " is superseded"), func() bool {
+		return relaytest.GetRefusal(relaytest.GetError(account.At(home).ReadEvents(""))).Code == client.CodeForbidden
+	})
+}
+
+func TestSupersededHomeHandsOverASendThatExpiredWhileItWasDown(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(7, mediumMessageTimeout)
+		account, recipient := users[0], users[6]
+		account.Import(relays[1], account.Export(relays[1]))
+		recipient.Home.Stop()
+		account.Save(client.Message{To: recipient.Handle, Body: "pending", IdempotencyKey: "key"})
+		relays[1].Kill()
+		supersedeHome(account, relays[0], relays[1], relays[2], users[4], 42*time.Second)
+		recipient.Home.Restart()
+		relaytest.WaitWithin(time.Minute, "the send arrives or has a notice", func() bool { return len(recipient.ListBodies()) > 0 || hasNotice(account) })
+	})
+}
+
+func TestSupersededHomeHandsOverARetry(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(7, "delivery.message_timeout=30s")
+		account, recipient := users[0], users[6]
+		recipient.Home.Stop()
+		id := account.Save(client.Message{To: recipient.Handle, Body: "original"}).ID
+		account.WaitForOutcome(id)
+		recipient.Home.Restart()
+		expectLastOutcome(account.WaitForFinalOutcome(id), client.EventSettled, client.DeliveryNo)
+		account.Import(relays[1], account.Export(relays[1]))
+		recipient.Home.Stop()
+		retry := account.RetryMessage(id)
+		relays[1].Kill()
+		supersedeHome(account, relays[0], relays[1], relays[2], users[4], 0)
+		recipient.Home.Restart()
+		relaytest.WaitWithin(40*time.Second, "the retry arrives or has a notice", func() bool {
+			return len(recipient.ListBodies()) > 0 || account.ListOutcomes(id).GetLast().Deadline.Equal(retry.Deadline)
+		})
+	})
+}

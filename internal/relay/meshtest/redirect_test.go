@@ -1,0 +1,97 @@
+package meshtest
+
+// Invariant: without --force, an export is redirected only if its destination has not imported it, and a refusal changes nothing.
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+func TestRedirectIsRefusedWhileTheDestinationThatImportedIsDown(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(6)
+		account, sender := users[0], users[4]
+		account.Import(relays[1], account.Export(relays[1]))
+		sender.Deliver(account, "first")
+		relays[1].Kill()
+		time.Sleep(30 * time.Second) // until the former home commits without it
+		relaytest.ExpectRefusal(relaytest.GetError(account.At(relays[0]).TryExport(client.Move{To: relays[2].GetID(), Redirect: true})), client.CodeConflict)
+		relays[1].Restart()
+		sender.Deliver(account, "second")
+		account.ExpectBodies("first", "second")
+	})
+}
+
+func TestRefusedRedirectDoesNotBarTheLatestExport(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(5)
+		account, destination := users[3], mesh.FindNonReplica(relays[3])
+		first := account.Export(destination)
+		destination.Pause()
+		relaytest.ExpectRefusal(relaytest.GetError(account.TryExport(client.Move{To: relays[0].GetID(), Redirect: true})), client.CodeConflict)
+		destination.Resume() // it answers the queued request
+		time.Sleep(3 * time.Second)
+		destination.WaitUntilReady()
+		if destination.TryImport(first) != nil {
+			relaytest.Check(destination.TryImport(account.Export(destination)))
+		}
+		users[0].Deliver(account, "after the import")
+	})
+}
+
+func TestRedirectReachesADestinationWithoutALink(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(30)
+		time.Sleep(15 * time.Second)
+		destination := mesh.AddRelay()
+		destination.Restart()
+		time.Sleep(5 * time.Second)
+		for _, account := range users[24:] {
+			account.Export(destination)
+			cancellation := client.Move{To: account.Home.GetID(), Redirect: true}
+			if relaytest.GetError(account.TryExport(cancellation)) != nil {
+				relaytest.Must(account.TryExport(cancellation))
+			}
+		}
+	})
+}
+
+func TestOwnersExportToASilentRelayCanBeRepeatedAndTakenBack(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		const mistypedID = "3712f9aef5c7bee5"
+		relays, users := mesh.Start(3)
+		home, account, fileCount := relays[1], users[1], 0
+		fillMailbox(users[0], account, 600) // more than a connection buffers
+		leave := func(destinationID string, flags ...string) error {
+			fileCount++
+			return relaytest.GetError(mesh.RunCommand(append([]string{
+				"leave", account.Handle, "--url", home.GetURL(), "--token", account.Token, "--to", destinationID, "--out", mesh.GetPath(fmt.Sprint(fileCount, ".export")),
+			}, flags...)...))
+		}
+		reader, brokenOutput := io.Pipe()
+		reader.Close()
+		if err := account.API().Export(t.Context(), client.Move{To: mistypedID}, brokenOutput); !errors.Is(err, io.ErrClosedPipe) {
+			t.Fatalf("the export ended with %v, expected the download to break", err)
+		}
+		relaytest.Retry(func() error { return leave(mistypedID) })
+		err := leave(relays[2].GetID(), "--redirect", "--force")
+		if text := fmt.Sprint(err); !strings.Contains(text, "has not confirmed") || !strings.Contains(text, "account export") {
+			t.Fatalf("the owner's forced redirect ended with %v, expected the cause and the operator's command", err)
+		}
+
+		relaytest.Must(account.TryExport(client.Move{To: relays[2].GetID(), Redirect: true, Force: true}))
+		relaytest.Retry(func() error { return leave(relays[2].GetID()) })
+		for range 2 {
+			relaytest.Retry(func() error { return leave(home.GetID(), "--redirect") })
+		}
+		relaytest.Must(home.RunCommand("account", "import", mesh.GetPath(fmt.Sprint(fileCount, ".export"))))
+		users[0].Deliver(account, "after the cancellation")
+	})
+}

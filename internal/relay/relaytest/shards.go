@@ -1,0 +1,52 @@
+package relaytest
+
+import (
+	"fmt"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/problem"
+)
+
+// AddShards restarts the relay with shardCount shards, which needs as many accounts, and with further limits. The new ones are empty.
+func (r *Relay) AddShards(shardCount int, limits ...string) {
+	r.SetLimits("process.accounts_per_shard=1", fmt.Sprint("process.max_shards=", shardCount))
+	r.SetLimits(limits...)
+	r.Restart()
+	r.WaitForShards(shardCount)
+	r.WaitForReplicas(min(2, len(r.mesh.ListRunningRelays(r))))
+}
+
+// ListShardSizes returns the number of accounts of each shard.
+func (r *Relay) ListShardSizes() (accountCounts []int) {
+	for _, shard := range r.GetStatus().Shards {
+		accountCounts = append(accountCounts, shard.Accounts)
+	}
+	return accountCounts
+}
+
+// ListAccounts returns the result of "account list" by handle, or nothing if the relay refuses it.
+func (r *Relay) ListAccounts() map[string]client.HostedAccount {
+	listed, _ := r.Admin.ListAccounts(r.mesh.t.Context())
+	accounts := map[string]client.HostedAccount{}
+	for _, account := range listed {
+		accounts[account.Account] = account
+	}
+	return accounts
+}
+
+// HasProblem reports whether the status has a problem with that code.
+func (r *Relay) HasProblem(code problem.Code) bool {
+	return slices.ContainsFunc(r.GetStatus().ProblemDetails, func(listed client.Problem) bool { return listed.Code == string(code) })
+}
+
+// StartRebalance does not wait for the moves.
+func (r *Relay) StartRebalance() {
+	Retry(func() error { return r.Admin.Rebalance(r.mesh.t.Context()) })
+}
+
+// Rebalance waits until the moves have ended.
+func (r *Relay) Rebalance() {
+	r.StartRebalance()
+	WaitUntil(fmt.Sprint("the rebalance of ", r, " has ended"), func() bool { return !r.HasProblem(problem.RebalanceRunning) })
+}
