@@ -25,7 +25,7 @@ func waitUntilNothingIsPending(relay *relaytest.Relay) {
 }
 
 func TestUntransmittedMessagesReachARecreatedRecipientAfterRestartsAndAMove(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(4)
 		sender, bodies := users[1], []string{"a", "b", "c", "d"}
 		relaytest.Must(relays[2].RunCommand("account", "delete", "user2", "--yes"))
@@ -87,7 +87,7 @@ func TestShutdownUnbindsTheBacklogFromTheRecipientsKey(t *testing.T) {
 }
 
 func TestBacklogResumesSoonAlthoughTheWatchesOfItsRecipientAreLost(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(12)
 		var absent []*relaytest.Account
 		for index := range 69 {

@@ -30,7 +30,7 @@ func expectRetirementToWait(mesh *relaytest.Mesh, home, destination *relaytest.R
 }
 
 func TestRetirementDoesNotTrustAnOutdatedHome(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(6)
 		home, outdatedHome, account := relays[1], relays[2], users[1]
 		account.Import(outdatedHome, account.Export(outdatedHome))
@@ -48,7 +48,7 @@ func TestRetirementDoesNotTrustAnOutdatedHome(t *testing.T) {
 }
 
 func TestRetirementDoesNotTrustARecreatedAccount(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(4)
 		users[0].Deliver(users[1], "unread")
 		relays[1].Stop()
@@ -60,7 +60,7 @@ func TestRetirementDoesNotTrustARecreatedAccount(t *testing.T) {
 }
 
 func TestRetirementDoesNotTrustAHomeWithoutTheRotatedKey(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(6)
 		account, home := users[1], relays[2]
 		account.Import(home, account.Export(home))
@@ -74,7 +74,7 @@ func TestRetirementDoesNotTrustAHomeWithoutTheRotatedKey(t *testing.T) {
 }
 
 func TestDiscardThatWaitsBehindAnExportIsRefused(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(4)
 		home, account := relays[2], users[2]
 		fillMailbox(users[0], account, 100)

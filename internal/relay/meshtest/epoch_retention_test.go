@@ -12,7 +12,7 @@ import (
 )
 
 func TestExpiredEpochsDoNotBlockTheNextAfterARestart(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(4, "epoch.max_epochs=3", "epoch.retention=70s", "epoch.message_lifetime=60s", "delivery.message_timeout=40s")
 		mesh.PublishNewcomer()
 		mesh.PublishNewcomer()

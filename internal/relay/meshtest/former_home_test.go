@@ -112,7 +112,7 @@ func supersedeHome(account *relaytest.Account, origin, home, destination *relayt
 }
 
 func TestSupersededHomeHandsOverASendThatExpiredWhileItWasDown(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(7, mediumMessageTimeout)
 		account, recipient := users[0], users[6]
 		account.Import(relays[1], account.Export(relays[1]))
@@ -126,7 +126,7 @@ func TestSupersededHomeHandsOverASendThatExpiredWhileItWasDown(t *testing.T) {
 }
 
 func TestSupersededHomeHandsOverARetry(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(7, "delivery.message_timeout=30s")
 		account, recipient := users[0], users[6]
 		recipient.Home.Stop()

@@ -29,7 +29,7 @@ func loseLease(mesh *relaytest.Mesh, sender *relaytest.Account, users []*relayte
 }
 
 func TestStreamThatOpensWithoutALeaseShowsTheNoticeWithinFiveMinutes(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		_, users := mesh.Start(5)
 		loseLease(mesh, users[1], users)
 		deadline := time.Now().Add(295 * time.Second)

@@ -241,7 +241,7 @@ func TestOldHomeDoesNotDenyWhatItsSuccessorSent(t *testing.T) {
 }
 
 func TestOldHomeDoesNotSettleAsNoWhatItsSuccessorRetried(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(6)
 		sender, recipient := users[1], users[2]
 		sender.Deliver(recipient, "probe")

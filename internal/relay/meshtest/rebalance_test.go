@@ -84,7 +84,7 @@ func startSlowRebalance(mesh *relaytest.Mesh, mailboxSize int, messageTimeout st
 }
 
 func TestStalledMoveShowsNoticesAndAFailedOneReturnsItsAccount(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		const mailboxSize = 600
 		sender, moving, residents := startSlowRebalance(mesh, mailboxSize, "15s")
 		home := moving.Home

@@ -15,7 +15,7 @@ import (
 )
 
 func TestRedirectIsRefusedWhileTheDestinationThatImportedIsDown(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(6)
 		account, sender := users[0], users[4]
 		account.Import(relays[1], account.Export(relays[1]))
@@ -30,7 +30,7 @@ func TestRedirectIsRefusedWhileTheDestinationThatImportedIsDown(t *testing.T) {
 }
 
 func TestRefusedRedirectDoesNotBarTheLatestExport(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(5)
 		account, destination := users[3], mesh.FindNonReplica(relays[3])
 		first := account.Export(destination)
@@ -47,7 +47,7 @@ func TestRefusedRedirectDoesNotBarTheLatestExport(t *testing.T) {
 }
 
 func TestRedirectReachesADestinationWithoutALink(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		_, users := mesh.Start(30)
 		time.Sleep(15 * time.Second)
 		destination := mesh.AddRelay()

@@ -62,7 +62,7 @@ func TestDeadRecipientLeavesItsSendersTheirOtherConversations(t *testing.T) {
 }
 
 func TestOutcomeEventsOfFullSharesLeaveOtherAccountsTheirStorage(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		home := mesh.AddRelay("replica.max_log_bytes=50000000", mediumMessageTimeout)
 		relays, users := mesh.Start(4)
 		var batch []client.Message

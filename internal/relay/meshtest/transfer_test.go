@@ -62,7 +62,7 @@ func TestTransferWithAPausedRelayTimesOut(t *testing.T) {
 }
 
 func TestImportReplacesReplicasThatAreTooSmall(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		home := mesh.AddRelay()
 		mesh.Start(3, "replica.max_held_bytes=67108864")
 		var large []*relaytest.Account
