@@ -40,7 +40,13 @@ func (a *Account) SendOnce(ctx context.Context, message Message) (Saved, error) 
 	if err := message.validate(); err != nil {
 		return Saved{}, err
 	}
-	return a.saveMessage(ctx, "/messages", message, &message)
+	names := pair{normalizeName(a.credential.Account), normalizeName(message.To)}
+	a.client.pins.applyPin(names, &message)
+	saved, err := a.saveMessage(ctx, "/messages", message, &message)
+	if err == nil {
+		a.client.pins.recordPin(names, &message, &saved)
+	}
+	return saved, err
 }
 
 func (a *Account) saveMessage(ctx context.Context, subpath string, input any, message *Message) (Saved, error) {

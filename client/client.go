@@ -63,7 +63,8 @@ type Client struct {
 	clockOffset  atomic.Int64  // the relay's clock minus the local one, in nanoseconds
 	hasRelayTime atomic.Bool   // a response had TimeHeader, which earlier versions do not send
 	hasSucceeded atomic.Bool   // a request got a 2xx status, so baseURL is right
-	followers    sync.Map      // its keys are the open Followers that track deadlines
+	pins         recipientPins
+	followers    sync.Map // its keys are the open Followers that track deadlines
 
 	readWallClock func() time.Time
 }

@@ -19,6 +19,7 @@ const (
 	CodeNotFound           Code = "not_found"           // 404
 	CodeMethodNotAllowed   Code = "method_not_allowed"  // 405
 	CodeConflict           Code = "conflict"            // 409
+	CodeRecipientChanged   Code = "recipient_changed"   // 409; see Message.ToID
 	CodeCursorExpired      Code = "cursor_expired"      // 410
 	CodeTooLarge           Code = "too_large"           // 413
 	CodeUpgradeRequired    Code = "upgrade_required"    // 426; a proxy does not forward WebSockets

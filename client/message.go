@@ -21,7 +21,11 @@ type Credential struct {
 
 // Message is what a sender writes.
 type Message struct {
-	To   string `json:"to"`
+	To string `json:"to"` // a handle or an account ID
+	// ToID, if set, is the ID of the account that To must name; otherwise the send fails with CodeRecipientChanged.
+	// If it is empty, Account and Sender fill in the Saved.ToID of the sender's earlier message to To through the same
+	// Client. To write to a handle's new account, set it once to that account's ID, which Client.GetAddress returns.
+	ToID string `json:"to_id,omitempty"`
 	Body string `json:"body"` // UTF-8 text of at most 16,384 bytes
 	// BinaryBody, if it is not empty, replaces Body.
 	BinaryBody  []byte `json:"body_base64,omitempty"`
@@ -38,8 +42,8 @@ func (m *Message) validate() error {
 	switch size := len(m.Body) + len(m.BinaryBody); {
 	case size > MaxBodySize:
 		return &Error{Code: CodeTooLarge, Status: http.StatusRequestEntityTooLarge, Message: fmt.Sprintf("body has %d bytes, the limit is %d", size, MaxBodySize)}
-	case len(m.To)+len(m.ContentType)+len(m.ReplyTo)+len(m.IdempotencyKey) > maxFieldsSize:
-		return &Error{Code: CodeInvalid, Status: http.StatusBadRequest, Message: "to, content_type, reply_to or idempotency_key is too long"}
+	case len(m.To)+len(m.ToID)+len(m.ContentType)+len(m.ReplyTo)+len(m.IdempotencyKey) > maxFieldsSize:
+		return &Error{Code: CodeInvalid, Status: http.StatusBadRequest, Message: "to, to_id, content_type, reply_to or idempotency_key is too long"}
 	case !utf8.ValidString(m.Body) || !utf8.ValidString(m.To) || !utf8.ValidString(m.ContentType) || !utf8.ValidString(m.IdempotencyKey):
 		return &Error{Code: CodeInvalid, Status: http.StatusBadRequest, Message: "a text field is not valid UTF-8; send such a body as binary"}
 	}
@@ -48,7 +52,10 @@ func (m *Message) validate() error {
 
 // Saved confirms that a message is durable. By Deadline it has a delivered or failed event.
 type Saved struct {
-	ID       string    `json:"id,omitzero"`
+	ID string `json:"id,omitzero"`
+	// ToID is the recipient's account ID. It is empty in a MessageStatus, and can be for the retry of a delivered
+	// message, or its repetition after a rename.
+	ToID     string    `json:"to_id,omitzero"`
 	Epoch    uint64    `json:"epoch,omitzero"`
 	Deadline time.Time `json:"deadline,omitzero"`
 	// AutoRetry is set if a pending message has it although the request did not say so:

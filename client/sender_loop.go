@@ -87,6 +87,7 @@ func (l *sendLoop) addMessage(queue *pairQueue, pending *PendingMessage) {
 func (l *sendLoop) hasSocket() bool { return l.connection != nil && !l.usesBatches }
 
 func (l *sendLoop) addUnanswered(pending *PendingMessage) {
+	l.opener.client.pins.applyPin(pending.key, &pending.request.Message)
 	pending.request.Resume = pending.queue.unansweredCount == 0
 	if l.currentOpener != l.opener {
 		pending.request.Token = l.getToken(pending) // a line without one would use that of currentOpener
@@ -129,6 +130,7 @@ func (l *sendLoop) handleResult(received receivedResult) {
 	case pending.isComplete: // it expired while its line was unanswered
 	case refusal == nil:
 		pending.saved, queue.retries = received.result.Saved, backoff{}
+		l.opener.client.pins.recordPin(pending.key, &pending.request.Message, &pending.saved)
 		l.completeMessage(pending)
 	default:
 		pending.failure.recordAttempt(refusal)

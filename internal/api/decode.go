@@ -19,6 +19,7 @@ import (
 	fastjson "github.com/segmentio/encoding/json"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/ndjson"
 )
@@ -162,6 +163,13 @@ func convertMessage(decoded *client.Message, submission *message.Submission) err
 		submission.Body, submission.Binary = decoded.BinaryBody, true
 	default:
 		return message.Refuse(message.CodeInvalid, `the message must have exactly one of the fields "body" and "body_base64"`)
+	}
+	if decoded.ToID != "" {
+		id, isID := identity.ParseAccountID(decoded.ToID)
+		if !isID || id == (identity.AccountID{}) {
+			return message.Refuse(message.CodeInvalid, "to_id is %.40q, expected an account ID of 32 hexadecimal digits", decoded.ToID)
+		}
+		submission.ExpectedID = id
 	}
 	if decoded.ReplyTo != "" {
 		if err := submission.ReplyTo.UnmarshalText([]byte(decoded.ReplyTo)); err != nil {

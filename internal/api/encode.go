@@ -79,6 +79,9 @@ func appendContent(output []byte, content *message.Content) []byte {
 func appendSaved(output []byte, index uint64, saved *message.Saved) []byte {
 	output = strconv.AppendUint(append(output, `{"index":`...), index, 10)
 	output = appendID(output, `,"id":`, saved.ID)
+	if saved.RecipientID != (identity.AccountID{}) {
+		output = appendID(output, `,"to_id":`, message.ID(saved.RecipientID))
+	}
 	output = strconv.AppendUint(append(output, `,"epoch":`...), saved.Epoch, 10)
 	return appendAutoRetry(appendTime(output, `,"deadline":`, saved.Deadline), saved.AutoRetry)
 }

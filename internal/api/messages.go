@@ -5,11 +5,16 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 func convertSaved(saved message.Saved) client.Saved {
-	return client.Saved{ID: saved.ID.String(), Epoch: saved.Epoch, Deadline: saved.Deadline.UTC(), AutoRetry: saved.AutoRetry, To: saved.Recipient}
+	converted := client.Saved{ID: saved.ID.String(), Epoch: saved.Epoch, Deadline: saved.Deadline.UTC(), AutoRetry: saved.AutoRetry, To: saved.Recipient}
+	if saved.RecipientID != (identity.AccountID{}) {
+		converted.ToID = saved.RecipientID.String()
+	}
+	return converted
 }
 
 func parseMessageID(r *http.Request) (id message.ID, err error) {

@@ -17,6 +17,7 @@ paths:
       summary: Send a message
       description: >-
         The same idempotency_key again gives the same id, or 409 for other content.
+        A handle can pass to another account, so pass the to_id of the first response in each later send.
       requestBody:
         required: true
         content:
@@ -803,7 +804,7 @@ components:
       description: After a 4xx status, nothing was or will be sent.
       required: [code, message, status]
       properties:
-        code: {type: string, enum: [invalid_request, unauthorized, forbidden, unknown_recipient, not_enrolled, not_found, method_not_allowed, conflict, cursor_expired, too_large, upgrade_required, overloaded, predecessor_refused, internal, not_ready, unavailable]}
+        code: {type: string, enum: [invalid_request, unauthorized, forbidden, unknown_recipient, not_enrolled, not_found, method_not_allowed, conflict, recipient_changed, cursor_expired, too_large, upgrade_required, overloaded, predecessor_refused, internal, not_ready, unavailable]}
         message: {type: string}
         status: {type: integer, format: int64}
         retry_after_ms: {type: integer, format: int64}
@@ -876,6 +877,7 @@ components:
       required: [to]
       properties:
         to: {type: string, description: "The recipient's handle or account ID."}
+        to_id: {type: string, description: "The ID of the account that to must name. Otherwise the send gets 409 recipient_changed."}
         body: {type: string, description: "UTF-8 text of at most 16384 bytes."}
         body_base64: {type: string, format: byte, description: "At most 16384 bytes when decoded."}
         content_type: {type: string, description: "At most 128 bytes."}
@@ -887,6 +889,7 @@ components:
       required: [id, epoch, deadline]
       properties:
         id: {type: string}
+        to_id: {type: string, description: "The recipient's account ID. It can be absent for the retry of a delivered message, or its repetition after a rename."}
         epoch: {type: integer, format: int64}
         deadline: {type: string, format: date-time, description: "By then the message has a delivered or failed event."}
         auto_retry: {type: boolean, description: "The retried or repeated message has auto_retry, although this request does not say so."}
@@ -912,6 +915,7 @@ components:
         from: {type: string, description: "The default is the account that opened the stream."}
         token: {type: string, description: "The default is the token that opened the stream."}
         to: {type: string}
+        to_id: {type: string}
         body: {type: string}
         body_base64: {type: string, format: byte}
         content_type: {type: string}
@@ -926,6 +930,7 @@ components:
       properties:
         index: {type: integer, format: int64, description: "Counts the request lines from 0, blank ones excepted."}
         id: {type: string}
+        to_id: {type: string}
         epoch: {type: integer, format: int64}
         deadline: {type: string, format: date-time}
         auto_retry: {type: boolean, description: "The repeated message has auto_retry, although this line does not say so."}

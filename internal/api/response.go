@@ -33,6 +33,7 @@ var statusByCode = map[message.Code]int{
 	message.CodeNotFound:         http.StatusNotFound,
 	codeMethodNotAllowed:         http.StatusMethodNotAllowed,
 	message.CodeConflict:         http.StatusConflict,
+	message.CodeRecipientChanged: http.StatusConflict,
 	message.CodeCursorExpired:    http.StatusGone,
 	message.CodeTooLarge:         http.StatusRequestEntityTooLarge,
 	codeUpgradeRequired:          http.StatusUpgradeRequired,

@@ -50,6 +50,7 @@ func newSendCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.from, "from", "", "the sender's `handle` (environment: "+accountVariable+")")
 	flags.StringVar(&options.message.To, "to", "", "the recipient's `handle`")
+	flags.StringVar(&options.message.ToID, "to-id", "", "refuse the send unless the handle belongs to the account with this `ID`, which --json prints as to_id")
 	flags.StringVar(&options.file, "file", "", "read the body from `file`, or from standard input if it is -")
 	flags.BoolVar(&options.isBinary, "binary", false, "the body is bytes and not UTF-8 text")
 	flags.StringVar(&options.message.ContentType, "content-type", "", "media `type` of the body")
@@ -100,7 +101,9 @@ func (o *sendOptions) sendMessage(command *cobra.Command, words []string) error 
 	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
 	defer cancel()
 	status := client.MessageStatus{State: client.StatePending}
-	switch status.Saved, err = account.Send(ctx, o.message); {
+	status.Saved, err = account.Send(ctx, o.message)
+	recipientID := status.ToID // which a status lacks
+	switch {
 	case err != nil:
 		return err
 	case o.wait:
@@ -108,6 +111,7 @@ func (o *sendOptions) sendMessage(command *cobra.Command, words []string) error 
 	case o.message.IdempotencyKey != "": // an earlier run may have saved it
 		status, err = o.fetchStatus(command.Context(), account, status.ID)
 	}
+	status.ToID = recipientID
 	if status.State == client.StateFailed && status.Reason == client.ReasonRelayUnreachable && (o.message.AutoRetry || status.AutoRetry) {
 		status.RetryUntil = status.Deadline.Add(client.DefaultAutoRetryPeriod)
 	}

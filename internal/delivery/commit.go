@@ -9,6 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -31,6 +32,7 @@ type completion struct {
 	done       func(error)
 	doneSaving func(message.Saved, error)
 	saved      history.Entry
+	recipient  identity.AccountID // of saved; zero if it is unknown
 }
 
 // publication is an event that becomes visible when its record is committed. A notice also does at
@@ -125,7 +127,9 @@ func (c *completion) finish(err error) {
 	case err != nil:
 		c.doneSaving(message.Saved{}, err)
 	default:
-		c.doneSaving(describeSaved(&c.saved), nil)
+		saved := describeSaved(&c.saved)
+		saved.RecipientID = c.recipient
+		c.doneSaving(saved, nil)
 	}
 }
 

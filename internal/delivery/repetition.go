@@ -7,7 +7,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
-	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -38,7 +37,7 @@ func (s *submitter) answerRepetition(now clock.Instant, sender *account, id mess
 		if retained := s.outbox.findMessage(sender, earlier.ID); retained != nil && retained.isPending() && retained.HasAutoRetry && !request.AutoRetry {
 			done = addSavedDetails(done, "", true)
 		}
-		s.confirmSaved(now, earlier, done)
+		s.confirmSaved(now, earlier, s.findSavedRecipient(sender, earlier.ID, request), done)
 	default:
 		done(message.Saved{}, errStillQueued)
 	}
@@ -65,13 +64,28 @@ func (s *submitter) matchesFormerRecipient(sender *account, savedID message.ID, 
 		return true
 	}
 	// The ID of a message that an earlier version saved does not cover the handle.
-	return slices.ContainsFunc(s.epochs.held, func(held *epoch.Epoch) bool {
-		index, isListed := held.Snapshot.FindName(request.To)
-		if isListed {
-			id, _ = s.encodeSubmission(sender, held.Snapshot.ID(index), request.To, request)
+	return s.findSavedRecipient(sender, savedID, request) != identity.AccountID{}
+}
+
+// findSavedRecipient returns the recipient of the message savedID that request repeats, or zero. The history does not store
+// it, but the message's ID covers it, so each account that request can mean is tried.
+func (s *submitter) findSavedRecipient(sender *account, savedID message.ID, request *message.Submission) identity.AccountID {
+	named, _ := identity.ParseAccountID(request.To)
+	candidates := []identity.AccountID{request.ExpectedID, named}
+	for _, held := range slices.Backward(s.epochs.held) {
+		if index, isListed := held.Snapshot.FindName(request.To); isListed {
+			candidates = append(candidates, held.Snapshot.ID(index))
 		}
-		return isListed && protocol.IsSameMessage(id, savedID)
-	})
+	}
+	for _, candidate := range candidates {
+		if candidate == (identity.AccountID{}) {
+			continue
+		}
+		if id, _ := s.encodeSubmission(sender, candidate, request.To, request); protocol.IsSameMessage(id, savedID) {
+			return candidate
+		}
+	}
+	return identity.AccountID{}
 }
 
 // lacksAutoRetry reports whether the undelivered message with the idempotency key of id has no auto-retry.

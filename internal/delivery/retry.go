@@ -22,10 +22,12 @@ func (s *submitter) retryMessage(now clock.Instant, sender *account, id message.
 		done(message.Saved{}, err)
 		return
 	}
+	var recipient identity.AccountID
 	if retained := s.outbox.findMessage(sender, id); retained != nil {
+		recipient = retained.recipient
 		done = addSavedDetails(done, s.epochs.getName(retained.recipient), retained.HasAutoRetry)
 	}
-	s.confirmSaved(now, saved, done)
+	s.confirmSaved(now, saved, recipient, done)
 }
 
 // addSavedDetails makes done report what its request did not say. A client needs that for its own failure notice.

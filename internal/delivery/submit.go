@@ -53,9 +53,8 @@ func (s *submitter) submitMessage(now clock.Instant, sender *account, request *m
 	if request.IdempotencyKey != "" && s.answerRepetition(now, sender, added.id, request, done) {
 		return
 	}
-	if refusal := s.epochs.checkName(now, request.To); refusal != nil {
-		s.counters.refusedNotReady.Increment()
-		done(message.Saved{}, cmp.Or(s.checkAdmission(now), refusal))
+	if refusal := s.checkRecipient(now, request, added.recipient); refusal != nil {
+		done(message.Saved{}, refusal)
 		return
 	}
 	own := &added.sender.state.sending.submissions
@@ -74,8 +73,26 @@ func (s *submitter) submitMessage(now clock.Instant, sender *account, request *m
 	}
 }
 
-func (s *submitter) confirmSaved(now clock.Instant, saved history.Entry, done func(message.Saved, error)) {
-	s.events.awaitCommit(now, completion{doneSaving: done, saved: saved})
+// checkRecipient refuses request if resolved, the account that its To names in the active epoch, may not be the one that
+// its client means. Only an ID identifies a recipient: one that matches is safe whatever a later epoch does to the handle.
+func (s *submitter) checkRecipient(now clock.Instant, request *message.Submission, resolved identity.AccountID) *message.Refusal {
+	if request.ExpectedID == resolved {
+		return nil
+	}
+	if refusal := s.epochs.checkName(now, request.To); refusal != nil {
+		s.counters.refusedNotReady.Increment()
+		return cmp.Or(s.checkAdmission(now), refusal)
+	}
+	if request.ExpectedID == (identity.AccountID{}) {
+		return nil
+	}
+	s.counters.refusedInvalid.Increment()
+	return s.epochs.refuseUnlisted(message.Refuse(message.CodeRecipientChanged,
+		"%.80q names account %s in epoch %d, expected to_id %s", request.To, resolved, s.epochs.active.Number, request.ExpectedID))
+}
+
+func (s *submitter) confirmSaved(now clock.Instant, saved history.Entry, recipient identity.AccountID, done func(message.Saved, error)) {
+	s.events.awaitCommit(now, completion{doneSaving: done, saved: saved, recipient: recipient})
 }
 
 // prepareSubmission validates and encodes request. The result's content is valid until the next call.
@@ -114,7 +131,7 @@ func (s *submitter) saveSubmission(now clock.Instant, added *submission, done fu
 	saved := s.saveMessage(now, added.sender, &event, added.handle, added.arrival, added.isInSecondShare)
 	saved.mayHaveArrived, saved.followsKeyExpiry = added.mayHaveArrived, added.followsKeyExpiry
 	if done != nil {
-		s.confirmSaved(now, saved.summarize(), done)
+		s.confirmSaved(now, saved.summarize(), saved.recipient, done)
 	}
 }
 

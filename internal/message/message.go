@@ -41,9 +41,10 @@ type Content struct {
 
 // Submission asks a relay to send a message.
 type Submission struct {
-	To             string // the recipient's handle in the active epoch, or its hexadecimal ID
-	IdempotencyKey string // if empty, the message is distinct from every other
-	AutoRetry      bool   // attempts go on after the failure notice
+	To             string             // the recipient's handle in the active epoch, or its hexadecimal ID
+	ExpectedID     identity.AccountID // unless it is zero, To must name this account
+	IdempotencyKey string             // if empty, the message is distinct from every other
+	AutoRetry      bool               // attempts go on after the failure notice
 	Content
 }
 
@@ -54,8 +55,9 @@ type Saved struct {
 	Deadline time.Time // by then the message is delivered, or the sender has a failed event
 	// AutoRetry says that attempts will go on after the deadline. It is set only in StatePending, and
 	// for a retry or repetition whose request does not say so.
-	AutoRetry bool
-	Recipient string // set only for a retry
+	AutoRetry   bool
+	Recipient   string             // set only for a retry
+	RecipientID identity.AccountID // zero in a Status, and if a delivered message's record no longer has it
 }
 
 // State is the stage of a saved message.

@@ -21,6 +21,7 @@ const (
 	CodeNotEnrolled      Code = "not_enrolled"
 	CodeNotFound         Code = "not_found"
 	CodeConflict         Code = "conflict"
+	CodeRecipientChanged Code = "recipient_changed"
 	CodeCursorExpired    Code = "cursor_expired"
 	CodeTooLarge         Code = "too_large"
 	CodeOverloaded       Code = "overloaded"
