@@ -26,14 +26,14 @@ type SocketRequest struct {
 }
 
 // SocketEvent is one response line of a Socket: an event or, with Type EventResult, a send's result,
-// which has the ID, Epoch and Deadline of Saved, or an Error.
+// which has the ID, ToID, Epoch and Deadline of Saved, or an Error.
 type SocketEvent struct {
 	Event
 	Index uint64 `json:"index,omitzero"` // result: counts the socket's sends from 0
 }
 
 func (e *SocketEvent) getSaved() Saved {
-	return Saved{ID: e.ID, Epoch: e.Epoch, Deadline: e.Deadline, AutoRetry: e.AutoRetry}
+	return Saved{ID: e.ID, ToID: e.ToID, Epoch: e.Epoch, Deadline: e.Deadline, AutoRetry: e.AutoRetry}
 }
 
 // SocketOptions selects the events of a Socket.

@@ -16,8 +16,7 @@ import (
 
 // Between export and import no relay attempts an account's pending sends, but their failure notices are still due. So
 // the old home gives them, with an unknown outcome, unless the new home has answered. They change no state: the new
-// home has the messages from the export, and gives their outcomes in its turn. Its attempts resume whenever the import
-// is made, so these notices always have retry_until.
+// home has the messages from the export, and gives their outcomes in its turn.
 
 // The old home looks for the new one every transitProbeInterval, and every urgentProbeInterval shortly before a notice
 // and after it. After a start it first does so for startProbeDuration, since the import may be long past.
@@ -162,11 +161,14 @@ func (n *transitNotifier) notifyAccount(now clock.Instant, owner *account) clock
 
 func (n *transitNotifier) appendNotice(now clock.Instant, pending *outgoing) protocol.Sequence {
 	event := record.Event{
-		Roles: record.RoleMailbox | record.RoleOverdue, Type: record.TypeFailed, Outcome: record.OutcomeUnknown, Reason: record.ReasonNoAnswer,
+		Roles: record.RoleMailbox, Type: record.TypeFailed, Outcome: record.OutcomeUnknown, Reason: record.ReasonNoAnswer,
 		Stamp: n.events.allocateSequence(pending.sender), Descriptor: pending.Descriptor, Peer: pending.recipient,
 		Epoch: pending.epoch, Attempts: pending.attempts,
 	}
-	event.SetDeadlines(pending.deadline, pending.announcedDeadline)
+	event.SetDeadlines(n.restateDeadline(now, pending), pending.announcedDeadline)
+	if pending.outlastsNotice() {
+		event.Roles |= record.RoleOverdue
+	}
 	n.events.appendEvent(now, pending.sender, &event, 0, nil)
 	n.events.commits.setNoticeDeadline(now.Add(n.limits.getNoticeMargin() / 4))
 	return event.Stamp

@@ -109,8 +109,6 @@ type Config struct {
 	SaveState func(state []byte)
 	// ExpectsPeers is false for a relay that knows no other. Any other awaits an answer before it activates a new epoch.
 	ExpectsPeers bool
-	// MeasureClockOffset, if set, returns how far Wall is ahead of the peers' clocks.
-	MeasureClockOffset func(now clock.Instant) time.Duration
 
 	Limits   Limits
 	Random   *rand.ChaCha8

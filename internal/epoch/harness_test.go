@@ -114,7 +114,7 @@ func (m *mesh) addRelay() *testRelay {
 		r.Relay, r.held, r.active = relay, map[uint64]bool{}, 0
 		var err error
 		r.manager, err = epoch.NewManager(m.Now(), epoch.Config{
-			Network: m.publisher.Network, Links: relay.Transport, Loader: r.wrapLoader(r.loader), Observers: []epoch.Observer{r},
+			Network: m.publisher.Network, Links: relay.Transport, Loader: r.wrapLoader(r.loader), ListRenamed: r.loader.ListRenamed, Observers: []epoch.Observer{r},
 			State: r.savedState, SaveState: func(state []byte) { r.savedState = state },
 			Limits: m.limits, Random: relay.Random, Counters: relay.Counters, Wall: relay.Wall,
 		})

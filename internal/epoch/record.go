@@ -50,10 +50,8 @@ type record struct {
 	wasLackedByPeers                bool // at the latest answer, which outlasts the links of those peers
 
 	// These serve IsHandleCurrent, here and on peers.
-	receivedAt, heldByHalfAt clock.Instant
-	claimedPublishedAt       clock.Instant                // publishedAt by the sender or the saved state alone
-	renames                  map[graph.Hash][]graph.Index // the result of a ListRenamedFunc for each earlier snapshot
-	reports                  renameReports
+	renames map[graph.Hash][]graph.Index // the result of a ListRenamedFunc for each earlier snapshot
+	reports renameReports
 
 	stage        stage
 	epoch        *Epoch // set once it is loaded, which is at or before stageHeld
@@ -82,9 +80,8 @@ func newRecord(now clock.Instant, wall time.Time, manifest *SignedManifest, clai
 	r := &record{
 		manifest: manifest, hash: manifest.Hash(), supported: manifest.CheckSupport() == nil,
 		publishedAt: now.Add(-age), expiresAt: clock.Never, adoptedHereAt: clock.Never, adoptedByPeersAt: clock.Never,
-		receivedAt: now, renames: map[graph.Hash][]graph.Index{}, isCalendarSlow: manifest.IssuedAt.Sub(wall) > maxPublisherSkew,
+		renames: map[graph.Hash][]graph.Index{}, isCalendarSlow: manifest.IssuedAt.Sub(wall) > maxPublisherSkew,
 	}
-	r.claimedPublishedAt = now.Add(-max(0, min(claimedAge, maxTimeDifference)))
 	byCalendar := now.Add(max(-maxTimeDifference, min(manifest.ActivatesAt.Sub(wall), maxTimeDifference)))
 	byLeadTime := r.publishedAt.Add(manifest.ActivatesAt.Sub(manifest.IssuedAt))
 	r.dueAt = max(r.publishedAt, min(byLeadTime, byCalendar.Add(maxClockSkew)))
@@ -95,12 +92,6 @@ func newRecord(now clock.Instant, wall time.Time, manifest *SignedManifest, clai
 // isCalendarSuspect reports whether the manifest or the saved state is evidence that activatesAt may be late.
 func (r *record) isCalendarSuspect() bool {
 	return r.isCalendarSlow || r.wasActivatedAhead
-}
-
-// getClaimedDueTime returns when the lead time ends by the claimed age. It precedes activatesAt only if the
-// calendar clock has limited that age, as after a restart with a clock that is behind the publisher's.
-func (r *record) getClaimedDueTime() clock.Instant {
-	return r.claimedPublishedAt.Add(r.manifest.ActivatesAt.Sub(r.manifest.IssuedAt))
 }
 
 // getAdoptionTime returns when the epoch was adopted, or clock.Never. An epoch that requires an

@@ -12,7 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-// requestsPerSecondOfDelay slows the requests to peers that never report, such as those of an earlier version.
+// requestsPerSecondOfDelay slows the requests to peers that never report.
 const requestsPerSecondOfDelay = 10
 
 // renameReports is what peers say of a snapshot that this relay lacks. It trusts them as the survey does:

@@ -101,11 +101,7 @@ func (m *Manager) recordAnswer(now clock.Instant, peer link.Peer, theirs invento
 	m.survey.addAnswer(surveyAnswer{peer, now, theirs}, now.Add(-m.config.Limits.getSurveyLifetime()))
 	for _, r := range m.records {
 		r.adoptedByPeersAt = m.survey.findAdoption(r.manifest.Number)
-		isLacked := !m.survey.isHeldByHalf(r.manifest.Number)
-		if r.wasLackedByPeers && !isLacked {
-			r.heldByHalfAt = now
-		}
-		r.wasLackedByPeers = isLacked
+		r.wasLackedByPeers = !m.survey.isHeldByHalf(r.manifest.Number)
 		m.followAdoption(now, r)
 	}
 	m.updateExpiries(now)

@@ -22,7 +22,7 @@ func (m *Manager) encodeState(now clock.Instant) []byte {
 	for _, known := range m.listMissingManifests(now, inventory{}) {
 		var age adoptionAge
 		if r := m.findRecord(known.manifest.Number); r != nil {
-			age, known.age = newAdoptionAge(now, r.getAdoptionTime()), now.Sub(r.claimedPublishedAt)
+			age = newAdoptionAge(now, r.getAdoptionTime())
 			known.hasSnapshot = known.hasSnapshot || m.mayBeOnlyChoice(r)
 		}
 		state = binary.AppendUvarint(known.appendEncoding(state), uint64(age))

@@ -20,13 +20,12 @@ const (
 // network really uses, whatever its own calendar clock says and whether or not a published
 // snapshot has spread.
 type survey struct {
-	requestedAt      map[link.Peer]clock.Instant // of each peer's oldest unanswered request
-	answers          []surveyAnswer              // oldest first, one for each peer
-	answeredAt       clock.Instant               // of the latest answer; zero before the first
-	firstAnsweredAt  clock.Instant
-	adoptedNumber    uint64 // of the newest epoch that most peers had reached at the latest answer
-	activeNumber     uint64 // the same, but an activation counts before its adoption
-	halfActiveNumber uint64 // as activeNumber, for at least half of the peers
+	requestedAt     map[link.Peer]clock.Instant // of each peer's oldest unanswered request
+	answers         []surveyAnswer              // oldest first, one for each peer
+	answeredAt      clock.Instant               // of the latest answer; zero before the first
+	firstAnsweredAt clock.Instant
+	adoptedNumber   uint64 // of the newest epoch that most peers had reached at the latest answer
+	activeNumber    uint64 // the same, but an activation counts before its adoption
 }
 
 type surveyAnswer struct {
@@ -81,18 +80,18 @@ func (s *survey) addAnswer(answer surveyAnswer, staleBefore clock.Instant) {
 	}
 	s.answers, s.answeredAt = append(s.answers, answer), answer.receivedAt
 	s.firstAnsweredAt = cmp.Or(s.firstAnsweredAt, answer.receivedAt)
-	s.adoptedNumber, _ = s.findMedianNumbers(surveyAnswer.getAdoptedNumber)
-	s.activeNumber, s.halfActiveNumber = s.findMedianNumbers(surveyAnswer.getActiveNumber)
+	s.adoptedNumber = s.findMedianNumber(surveyAnswer.getAdoptedNumber)
+	s.activeNumber = s.findMedianNumber(surveyAnswer.getActiveNumber)
 }
 
-// findMedianNumbers returns the highest numbers that getNumber reaches for most answers, and for at least half.
-func (s *survey) findMedianNumbers(getNumber func(surveyAnswer) uint64) (lower, upper uint64) {
+// findMedianNumber returns the highest number that getNumber reaches for most answers.
+func (s *survey) findMedianNumber(getNumber func(surveyAnswer) uint64) uint64 {
 	numbers := make([]uint64, len(s.answers))
 	for index, answer := range s.answers {
 		numbers[index] = getNumber(answer)
 	}
 	slices.Sort(numbers)
-	return numbers[(len(numbers)-1)/2], numbers[len(numbers)/2]
+	return numbers[(len(numbers)-1)/2]
 }
 
 func (s *survey) removePeer(peer link.Peer) {
@@ -115,13 +114,9 @@ func (s *survey) isHeldByHalf(number uint64) bool {
 	return 2*holderCount >= len(s.answers)
 }
 
-// hasAdopterSince reports whether some surveyed peer adopted the epoch with that number at or after start.
-func (s *survey) hasAdopterSince(number uint64, start clock.Instant) bool {
-	return slices.ContainsFunc(s.answers, func(answer surveyAnswer) bool {
-		return slices.ContainsFunc(answer.entries, func(entry inventoryEntry) bool {
-			return entry.number == number && entry.adoptionAge != 0 && entry.adoptionAge.convertToInstant(answer.receivedAt) >= start
-		})
-	})
+// hasAdopter reports whether the epoch with that number is the latest that some surveyed peer has adopted.
+func (s *survey) hasAdopter(number uint64) bool {
+	return slices.ContainsFunc(s.answers, func(answer surveyAnswer) bool { return answer.getAdoptedNumber() == number })
 }
 
 // isAdoptedByMost reports whether most surveyed peers have adopted an epoch that satisfies isMatch.

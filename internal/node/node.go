@@ -127,7 +127,6 @@ func New(now clock.Instant, config Config) (*Node, error) {
 		Observers: observers, ExpectsPeers: len(config.Bootstrap)+len(config.Remembered) > 0,
 		State: config.EpochState, SaveState: config.SaveEpochState, Limits: config.Limits.Epoch,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
-		MeasureClockOffset: n.Clock.MeasureOffset,
 	})
 	if err != nil {
 		return nil, err

@@ -137,7 +137,7 @@ func (r *relay) startProcess() {
 	config := node.Config{
 		Key: r.key, Network: w.publisher.Network, Accounts: r.accounts, Limits: w.plan.Limits, Remembered: r.files.remembered,
 		Bootstrap: slices.DeleteFunc(slices.Clone(w.bootstrap), func(endpoint netip.AddrPort) bool { return w.network.FindHost(endpoint) == r.Host }),
-		Output:    r.Host, Keys: r.keys, Data: r.data, Loader: &r.loader, Offload: r.Offload,
+		Output:    r.Host, Keys: r.keys, Data: r.data, Loader: &r.loader, ListRenamed: r.loader.ListRenamed, Offload: r.Offload,
 		LocalEndpoints: r.ListLocalEndpoints(), Streams: r.Streams(),
 		EpochState: r.files.epochState, SaveEpochState: func(state []byte) { r.files.epochState = state },
 		Wall: r.Wall, Random: r.NewRandom(), Counters: r.counters, Logger: r.logger,

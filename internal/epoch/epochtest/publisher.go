@@ -99,5 +99,16 @@ func (l *Loader) LoadEpoch(manifest *epoch.Manifest, done func(clock.Instant, *e
 	})
 }
 
+// ListRenamed is an epoch.ListRenamedFunc.
+func (l *Loader) ListRenamed(earlier, later graph.Hash, done func(clock.Instant, []graph.Index, error)) {
+	tables := map[graph.Hash]*graph.HandleTable{}
+	for _, published := range l.Publisher.epochs {
+		if hash := published.Snapshot.Hash(); hash == earlier || hash == later {
+			tables[hash] = graph.NewHandleTable(published.Snapshot)
+		}
+	}
+	l.Schedule(0, func(now clock.Instant) { done(now, tables[earlier].ListRenamed(tables[later]), nil) })
+}
+
 // ReleaseEpoch implements epoch.Loader.
 func (l *Loader) ReleaseEpoch(*epoch.Epoch) {}
