@@ -1,0 +1,46 @@
+# Only an ID identifies a recipient
+
+**Problem.** A handle can pass to another account with an epoch. A relay that was still in the earlier epoch had to decide whether the network had
+moved on, and did so by time: its calendar, the manifest's claimed age, its peers' clocks, how long half of the peers had held the epoch, and when
+one had adopted it. Each clause came from one misdelivery, and one stayed open: a fast publisher's manifest that arrives from a restarted peer
+has no true age anywhere.
+
+**Rule.** Two parts, neither of which reads a clock.
+
+1. The relay refuses a handle that any known later snapshot takes from its account. If it cannot compare a snapshot that peers may use, it refuses all listed handles.
+   "May use" is that half of them hold it, which every activation needs, or that one has adopted it.
+2. The 202 names the recipient's ID, and a send may state the ID that it expects. A match is saved whatever part 1 says, and a mismatch gets 409.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Estimate the activation | Misdelivers in 46 of the 100 seeds of the new property test. That harness has no peers' clocks, so the real figure was lower. |
+| **Refuse throughout the lead time** | 0 of 100. `epoch` loses 100 lines and gains 45. |
+| Also delete the peers' reports of renames (159 lines) | Not done. A volunteer with a slow download would refuse every handle at each epoch, from the time that half of its peers hold it. With them, an unchanged handle is never refused in 20 seeded publications, one relay of which cannot download at all. |
+| Reserve a released handle for some epochs | Does not help. The platform renames before any epoch does, so even a healthy mesh is minutes behind. |
+| Pin in the relay, for each pair | The relay forgets idle pairs, and cannot know that a user means the new account. |
+
+An unlisted handle has no former account, so it keeps the test for an outdated epoch. Treating it as "cannot be compared", as I first read the rule, would
+refuse `account create` during every lead time.
+
+The Go client pins for each sender and handle, and not for each handle: on an application server, one user's old contact must not block another's first message.
+A 409 keeps the pin, so that a blind retry cannot misdeliver. The history stores no recipient, but a message's ID covers it, so a repetition
+finds its `to_id` by trying the accounts that the request can mean.
+
+## Costs
+
+- A handle that is about to change gets 503 during the lead time. Its user has already given it up on the platform.
+- Every relay compares each new snapshot's handles once, in time linear in the accounts, off the driver's goroutine. Before, only late relays did. Not measured at scale.
+- With two or four surveyed peers, exactly half can hold an epoch while too few can report on it. Bare handles then get 503 until the download ends.
+- `to_id` adds 43 bytes to each result, and to each pinned send.
+
+## What remains
+
+**A bare handle can reach its former account during a partition.** A relay that hears of no epoch cannot tell a partition from publishers that
+have stopped, and refusing all handles then would stop a network whose publisher is away. A send with `to_id` or to an ID is safe. A first contact by
+handle is as current as the epoch that its 202 names.
+
+**A relay with a slightly slow clock can save messages in the earlier epoch until the adoption,** after a restart without its `manifests` file or a common step. That
+is no wrong answer: the 202 names the epoch, the peers hold it for 15 minutes after the adoption, the message arrives in it (P4), and the handles that
+differ are refused. The two scripts now assert the arrival in that epoch, and that the relay then joins the later one.
