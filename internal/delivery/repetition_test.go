@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -35,8 +36,15 @@ func TestRepetitionSurvivesChangesOfItsRecipient(t *testing.T) {
 			for _, to := range []string{recipient.handle, recipient.account.ID.String()} {
 				repeated := sender.send(&user{handle: to}, "a")
 				w.runFor(time.Second)
-				expectEqual(t, "reply", *repeated, *saved)
+				expected := *saved
+				if keepsHandle := name == "unenrolled" || name == "sender removed"; to == recipient.handle && !keepsHandle {
+					expected.RecipientID = identity.AccountID{} // nothing that the relay holds names the handle's former account
+				}
+				expectEqual(t, "reply", *repeated, expected)
 			}
+			pinned := sender.submit(&message.Submission{To: recipient.handle, ExpectedID: recipient.account.ID, IdempotencyKey: "a", Content: message.Content{Body: []byte("a")}})
+			w.runFor(time.Second)
+			expectEqual(t, "reply with ExpectedID", *pinned, *saved)
 			expectCode(t, sender.send(w.users[3], "a").err, message.CodeConflict)
 			changed := message.Submission{To: recipient.handle, IdempotencyKey: "a", Content: message.Content{Body: []byte("b")}}
 			expectCode(t, sender.submit(&changed).err, message.CodeConflict)

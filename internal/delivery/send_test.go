@@ -14,6 +14,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -30,12 +31,13 @@ func TestMessageArrivesWithEveryField(t *testing.T) {
 	sentAt := sender.home.readClock(w.now).UTC()
 	saved := sender.submit(&message.Submission{To: recipient.handle, Content: content})
 	w.runFor(2 * time.Second)
-	expectEqual(t, "confirmation", *saved, result{Saved: message.Saved{ID: saved.ID, Epoch: 1, Deadline: sentAt.Add(270 * time.Second)}, isDone: true})
+	expectEqual(t, "confirmation", *saved, result{Saved: message.Saved{ID: saved.ID, RecipientID: recipient.account.ID, Epoch: 1, Deadline: sentAt.Add(270 * time.Second)}, isDone: true})
 	actual := recipient.readNewEvents()
 	expected := []message.Event{{
 		Cursor: recipient.cursor, Type: message.EventMessage, ID: saved.ID, Peer: sender.handle, PeerID: sender.account.ID, SentAt: sentAt, Epoch: 1, Hops: 3, Content: content,
 	}}
 	expectEqual(t, "equality of the events", reflect.DeepEqual(actual, expected), true)
+	saved.RecipientID = identity.AccountID{} // a status has none
 	expectEqual(t, "status", sender.getStatus(saved.ID), message.Status{State: message.StateDelivered, Attempts: 1, Saved: saved.Saved})
 	expectEqual(t, "visibility of the body in transit", bytes.Contains(w.requests[0].Payload, content.Body[:16]), false)
 }
