@@ -1,0 +1,142 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+// election holds the timers that start and end a leadership. They affect only liveness.
+type election struct {
+	leader        MemberID      // the last one that was heard, which may be this member; 0 if none was
+	leaderHeardAt clock.Instant // or when the member was opened
+	campaignAt    clock.Instant
+}
+
+// getLeader returns the leader, or 0 if none has been heard within leaderTimeout.
+func (m *Member) getLeader(now clock.Instant) MemberID {
+	switch e := &m.election; {
+	case m.state.isLeading():
+		return m.config.ID
+	case m.state == StateFollower && e.leader != m.config.ID && isRecent(now, e.leaderHeardAt, leaderTimeout):
+		return e.leader
+	}
+	return 0
+}
+
+// becomeFollower starts to take part in Raft.
+func (m *Member) becomeFollower(now clock.Instant) {
+	m.openNode()
+	m.checkFloor()
+	m.postponeCampaign(now)
+	if len(m.active.listVoters()) == 1 {
+		m.election.campaignAt = now
+	}
+}
+
+func (m *Member) followLeader(now clock.Instant, leader MemberID) {
+	m.election.leader, m.election.leaderHeardAt = leader, now
+	m.postponeCampaign(now)
+}
+
+// postponeCampaign gives each voter other than the last leader its own slot. A draining one comes last.
+func (m *Member) postponeCampaign(now clock.Instant) {
+	slot := 0
+	for _, id := range m.active.Voters {
+		if id != m.election.leader && (id < m.config.ID || m.transfer.isDraining) {
+			slot++
+		}
+	}
+	m.election.campaignAt = now.Add(leaderTimeout + time.Duration(slot)*campaignStagger)
+}
+
+// canCampaign excludes a member that is still replaying older configurations. Their quorums, such as a sole voter's,
+// may be ones that no rejoining member asks.
+func (m *Member) canCampaign() bool {
+	return m.node != nil && m.active.isVoter(m.config.ID) && !m.storage.newest.isNewerThan(&m.active) && m.hasReachedFloor()
+}
+
+func (m *Member) campaignIfDue(now clock.Instant) {
+	if m.state != StateFollower && m.state != StateCandidate || now < m.election.campaignAt {
+		return
+	}
+	jitter := time.Duration(m.config.Random.Uint64() % uint64(campaignStagger))
+	m.election.campaignAt = now.Add(campaignStagger + jitter)
+	if m.held.Len() > 0 { // a vote may be among them
+		return
+	}
+	// The leader may have committed a configuration and died. Its outgoing voters may be gone, so use what a report has shown.
+	if s := m.storage; s.newest.Index > s.commit && s.hasEntry(entryID{s.newest.Term, s.newest.Index}) {
+		s.commit = s.newest.Index
+		s.saveCheckpoint()
+		m.openNode()
+		m.updateLog()
+	}
+	if m.canCampaign() {
+		_ = m.node.Campaign() // it never fails
+	}
+}
+
+// canSupportCandidate filters vote requests. Ignoring pre-votes while the leader is heard keeps a member that
+// is cut off from that leader from deposing it. The first candidate's timeout may end one heartbeat before this member's.
+func (m *Member) canSupportCandidate(now clock.Instant, candidate MemberID, request *raftpb.Message) bool {
+	if (entryID{request.GetLogTerm(), request.GetIndex()}).isBehind(m.rejoin.floor) {
+		return false
+	}
+	leader := m.getLeader(now)
+	return request.GetType() == raftpb.MsgVote || leader == 0 || leader == candidate ||
+		leader != m.config.ID && !isRecent(now, m.election.leaderHeardAt, leaderTimeout-heartbeatInterval)
+}
+
+func (m *Member) changeRole(now clock.Instant, role raft.StateType) {
+	switch {
+	case role == raft.StateLeader && !m.state.isLeading():
+		m.setState(StateElected)
+		m.election.leader, m.election.leaderHeardAt = m.config.ID, now
+	case role == raft.StateFollower:
+		if m.state.isLeading() && m.election.leader == m.config.ID {
+			// No successor is known. A voter that has lost entries may have ended the term, and then this log is the best.
+			m.election.campaignAt = now
+		}
+		m.setState(StateFollower)
+	case role != raft.StateLeader:
+		m.setState(StateCandidate)
+	}
+}
+
+// isResponsive reports whether a leader has had a response from id within leaderTimeout.
+func (m *Member) isResponsive(now clock.Instant, id MemberID) bool {
+	return id == m.config.ID || isRecent(now, m.getPeer(id).respondedAt, leaderTimeout)
+}
+
+// tickLeader does a leader's periodic work. One that hears no majority steps down, which silences its engine.
+func (m *Member) tickLeader(now clock.Instant) {
+	if !m.state.isLeading() {
+		return
+	}
+	if !m.active.isQuorum(func(id MemberID) bool { return m.isResponsive(now, id) }) {
+		m.stepDown(now)
+		return
+	}
+	m.election.leaderHeardAt = now
+	m.node.Tick()
+	m.barriers.started = m.barriers.passed // a change of the voters can leave a ReadIndex unanswered
+	m.processOutput(now)
+	m.tickTransfer(now)
+	m.reconcileVoters(now)
+	m.measureQuorumRoom(now)
+}
+
+func (m *Member) stepDown(now clock.Instant) {
+	m.openNode()
+	m.election.campaignAt = now
+}
+
+// listOtherVoters returns the voters of the active configuration without this member.
+func (m *Member) listOtherVoters() []MemberID {
+	return slices.DeleteFunc(m.active.listVoters(), func(id MemberID) bool { return id == m.config.ID })
+}

@@ -1,0 +1,216 @@
+package group
+
+import (
+	"encoding/binary"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+// This file connects the library's RawNode to storage and to the link. A commit is a pipeline:
+//
+//	Log.Append -> proposal -+-> leader's write   -> own acknowledgement -+-> commit at a majority
+//	                        +-> frame -> follower's write -> its frame --+
+//
+// Entries are sent before the leader's write completes, and any number of proposals are in progress.
+// Votes and acknowledgements, including a member's own, are held until what they state is durable.
+
+const maxInflightAppends = 1024
+
+// openNode replaces the node by a follower with the stored state, which is always up to date. That is the one way
+// to step down, to raise the term, and to change the configuration of a member that does not lead.
+func (m *Member) openNode() {
+	s := m.storage
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(m.config.ID), Storage: s, Applied: s.commit, Logger: raftLogger{m.config.Logger},
+		// Only a leader ticks, for its heartbeats. The other timers are in election.go.
+		HeartbeatTick: 1, ElectionTick: math.MaxInt32,
+		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: 1 << 20,
+		MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: uint64(m.config.Limits.MaxInflightBytes),
+		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+	})
+	if err != nil {
+		m.stop(err)
+		return
+	}
+	m.node, m.active, m.appliedIndex = node, *s.getConfigurationAt(s.commit), s.commit
+	for range m.held.Len() { // the former node's messages to itself are void
+		if held := m.held.PopFront(); held.to != m.config.ID {
+			m.held.PushBack(held)
+		}
+	}
+	m.setState(StateFollower)
+}
+
+// stepNode ignores the library's errors, which say that it has dropped a response from a member that it does not know.
+func (m *Member) stepNode(message *raftpb.Message) { _ = m.node.Step(message) }
+
+func (m *Member) handleMessage(now clock.Instant, sender *peer, message *raftpb.Message) {
+	message.From, message.To = new(uint64(sender.id)), new(uint64(m.config.ID))
+	isCurrent := message.GetTerm() >= m.storage.term
+	switch message.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if !m.canSupportCandidate(now, sender.id, message) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if !m.canLead(now) {
+			return
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp:
+		if isCurrent {
+			sender.respondedAt = now
+		}
+	case raftpb.MsgHeartbeat:
+		if isCurrent && m.endTermIfEntriesAreLost(message) {
+			isCurrent = false
+		}
+		fallthrough
+	case raftpb.MsgApp, raftpb.MsgSnap:
+		if isCurrent {
+			m.followLeader(now, sender.id)
+		}
+	}
+	if snapshot := message.Snapshot; snapshot != nil {
+		// The library refuses a snapshot that does not name its receiver, but a trim point may precede that member's addition.
+		if decoded, _ := decodeSnapshot(snapshot.Data); !decoded.configuration.isMember(m.config.ID) {
+			snapshot.Metadata.ConfState.Learners = append(snapshot.Metadata.ConfState.Learners, uint64(m.config.ID))
+		}
+	}
+	m.stepNode(message)
+}
+
+// processOutput runs until the node has nothing more to do, and no held frame is durable.
+func (m *Member) processOutput(now clock.Instant) {
+	for m.state != StateStopped {
+		switch err := m.storage.getError(); {
+		case err != nil:
+			m.config.Logger.Error("the log's disk has failed", "error", err)
+			m.stop(err)
+		case m.node != nil && m.node.HasReady():
+			if ready := m.node.Ready(); m.storage.getError() == nil {
+				m.handleReady(now, &ready)
+			}
+		case m.held.Len() > 0 && m.held.Front().syncedEnd <= m.storage.file.Synced():
+			m.updateMark()
+			m.releaseFrame(now, m.held.PopFront())
+		default:
+			m.updateMark()
+			return
+		}
+	}
+}
+
+func (m *Member) releaseFrame(now clock.Instant, held heldFrame) {
+	if held.to == m.config.ID {
+		m.stepNode(held.message)
+		return
+	}
+	if message := held.message; message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgVoteResp && !message.GetReject() {
+		m.postponeCampaign(now) // from now rather than from the start of the write, so that a slow disk cannot prevent an election
+	}
+	m.sendFrame(now, held.to, held.frame)
+}
+
+func (m *Member) handleReady(now clock.Instant, ready *raft.Ready) {
+	m.storeReady(ready)
+	for _, message := range ready.Messages {
+		m.routeMessage(now, message)
+	}
+	if ready.SoftState != nil {
+		m.changeRole(now, ready.RaftState)
+	}
+	for _, read := range ready.ReadStates {
+		m.barriers.passed = max(m.barriers.passed, BarrierID(binary.LittleEndian.Uint64(read.RequestCtx)))
+	}
+	m.checkFloor()
+	m.applyCommit(now)
+}
+
+// storeReady writes the term before the entries and the snapshot of that term.
+func (m *Member) storeReady(ready *raft.Ready) {
+	s, commit := m.storage, m.storage.commit
+	if state := ready.HardState; state != nil {
+		commit = state.GetCommit()
+		if state.GetTerm() != s.term || MemberID(state.GetVote()) != s.vote {
+			s.term, s.vote = state.GetTerm(), MemberID(state.GetVote())
+			s.saveCheckpoint()
+		}
+	}
+	if ready.Snapshot != nil {
+		received, _ := decodeSnapshot(ready.Snapshot.Data) // decodeFrame has checked it
+		m.replaceEntries(received)
+	}
+	for _, entry := range ready.Entries {
+		s.appendEntry(entry, commit)
+	}
+	s.commit = commit
+}
+
+func (m *Member) routeMessage(now clock.Instant, message *raftpb.Message) {
+	to := MemberID(message.GetTo())
+	switch message.GetType() {
+	case raftpb.MsgStorageAppend:
+		for _, response := range message.Responses {
+			m.holdFrame(MemberID(response.GetTo()), frame{message: response})
+		}
+	case raftpb.MsgStorageApply: // applyCommit has the effects, and readers fetch the records
+		m.appliedIndex = message.Entries[len(message.Entries)-1].GetIndex()
+		m.stepNode(message.Responses[0])
+	case raftpb.MsgVote:
+		// A candidate's term must be durable first: after a rollback, its voter may learn of that term from nobody else.
+		m.holdFrame(to, frame{message: message})
+	case raftpb.MsgHeartbeat:
+		m.addCommitTerm(message)
+		m.sendFrame(now, to, frame{message: message})
+	case raftpb.MsgSnap:
+		// A snapshot is one small frame. If it is lost, the next append is rejected and causes another.
+		m.sendFrame(now, to, frame{message: message})
+		m.node.ReportSnapshot(uint64(to), raft.SnapshotFinish)
+	default:
+		m.sendFrame(now, to, frame{message: message})
+	}
+}
+
+// applyCommit acts on the commit index. It runs after every step of the node, so a configuration is in effect before
+// the next campaign or proposal.
+func (m *Member) applyCommit(now clock.Instant) {
+	s := m.storage
+	if committed := *s.getConfigurationAt(s.commit); committed.Index != m.active.Index {
+		if m.state.isLeading() {
+			m.applyConfigurationAsLeader(&committed)
+		} else {
+			m.openNode()
+		}
+		if !m.adoptConfiguration(&committed) {
+			s.saveCheckpoint() // a restart must not return to a configuration whose voters may be gone
+		}
+	}
+	if m.state == StateElected && s.hasEntry(entryID{s.term, s.commit}) {
+		m.setState(StateLeader)
+	}
+	m.updateLog()
+	m.continueTransfer(now)
+}
+
+// replaceEntries discards the log, and with it the positions that a reader has seen.
+func (m *Member) replaceEntries(replacement snapshot) {
+	m.closeLog(ErrReplaced)
+	m.storage.replaceEntries(replacement)
+}
+
+// trimStorage frees the entries that the group has declared dead, unless this member's reader still refers to them.
+func (m *Member) trimStorage() {
+	if m.node == nil {
+		return
+	}
+	before := m.storage.getCommittedTrim()
+	if m.log != nil {
+		before = min(before, m.log.start)
+	}
+	m.storage.trimEntries(before, m.appliedIndex)
+	m.storage.evictEntries(m.appliedIndex, m.config.Limits.CacheBytes)
+}

@@ -1,0 +1,107 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+// transferRetryInterval is how long a leader serves after a failed transfer, before it starts another by itself.
+const transferRetryInterval = time.Second
+
+// ErrNotLeader reports a request that only a member in StateLeader can serve.
+var ErrNotLeader = errors.New("this member is not the leader")
+
+// transfer is a handover of leadership. The leader commits all that was appended before its start, so no client
+// of those records is left without an answer, and then tells the successor to campaign.
+type transfer struct {
+	isDraining bool
+	successor  MemberID
+	isSignaled bool // since the last tick
+	expiresAt  clock.Instant
+	retryAt    clock.Instant
+}
+
+// SetDraining sets whether the member avoids leading, as before a planned stop or while its engine is far behind.
+// It then transfers leadership whenever another voter can take it, and is the last to campaign. It still votes.
+func (m *Member) SetDraining(isDraining bool) {
+	if m.transfer.isDraining = isDraining; isDraining {
+		m.tickAt = 0
+	}
+}
+
+// TransferLeadership starts a transfer to successor. It has succeeded once the state is no longer StateTransferring or
+// StateLeader. Records that are appended in the meantime are committed only if it fails.
+func (m *Member) TransferLeadership(now clock.Instant, successor MemberID) error {
+	if m.state != StateLeader {
+		return fmt.Errorf("%w: it is %v", ErrNotLeader, m.state)
+	}
+	if eligible := m.listSuccessors(now); !slices.Contains(eligible, successor) {
+		return fmt.Errorf("successor is member %d, expected one of the voters that can lead at present, %v", successor, eligible)
+	}
+	m.beginTransfer(now, successor)
+	return nil
+}
+
+// canLead reports whether the member would accept leadership, and keep it.
+func (m *Member) canLead(now clock.Instant) bool {
+	return m.canCampaign() && !m.transfer.isDraining && !m.storage.isStalled(now) && slices.Contains(m.active.TargetVoters, m.config.ID)
+}
+
+func (m *Member) listSuccessors(now clock.Instant) []MemberID {
+	return slices.DeleteFunc(m.listOtherVoters(), func(id MemberID) bool {
+		return !m.isResponsive(now, id) || !m.getPeer(id).canLead || !m.isCaughtUp(id)
+	})
+}
+
+// getMatchIndex returns the last index that a leader knows to be durable at id.
+func (m *Member) getMatchIndex(id MemberID) (index uint64) {
+	m.node.WithProgress(func(visited uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if MemberID(visited) == id {
+			index = progress.Match
+		}
+	})
+	return index
+}
+
+func (m *Member) tickTransfer(now clock.Instant) {
+	switch t := &m.transfer; {
+	case m.state == StateTransferring && now >= t.expiresAt:
+		t.retryAt = now.Add(transferRetryInterval)
+		m.setState(StateLeader)
+	case m.state == StateTransferring:
+		t.isSignaled = false
+		m.continueTransfer(now)
+	case m.state == StateLeader && now >= t.retryAt && !m.canLead(now):
+		if successors := m.listSuccessors(now); len(successors) > 0 {
+			m.beginTransfer(now, slices.MaxFunc(successors, func(a, b MemberID) int { return int(m.getMatchIndex(a) - m.getMatchIndex(b)) }))
+		}
+	}
+}
+
+func (m *Member) beginTransfer(now clock.Instant, successor MemberID) {
+	m.proposeRecords(now)
+	if m.processOutput(now); m.state != StateLeader {
+		return
+	}
+	t := &m.transfer
+	t.successor, t.isSignaled, t.expiresAt = successor, false, now.Add(leaderTimeout)
+	m.setState(StateTransferring)
+	m.continueTransfer(now)
+}
+
+// continueTransfer sends the library's own signal. RawNode.TransferLeader would not wait for the commit, and ends only by its timer.
+func (m *Member) continueTransfer(now clock.Instant) {
+	t, s := &m.transfer, m.storage
+	if m.state == StateTransferring && !t.isSignaled && s.commit == s.getLastIndex() && m.getMatchIndex(t.successor) == s.commit {
+		t.isSignaled = true
+		m.sendFrame(now, t.successor, frame{message: &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), Term: new(s.term)}})
+	}
+}
