@@ -46,7 +46,8 @@ type Directory interface {
 	Remove(name string) error
 	// AwaitRemovals calls done once only a power loss can undo the removals so far.
 	AwaitRemovals(now clock.Instant, done Completion)
-	// FreeBytes returns the space that is available to new files.
+	// FreeBytes returns the space that is available to new files. On a file system that answers slowly, it
+	// returns the last measurement instead of waiting. That is never from before the last completed Create.
 	FreeBytes() (int64, error)
 	// BootID changes whenever the machine restarts. It is zero if the platform has none.
 	BootID() uint64

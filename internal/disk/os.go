@@ -14,7 +14,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/aio"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
 // loadTimeout is below the margin by which a failure notice precedes its deadline.
@@ -31,6 +30,7 @@ type OS struct {
 	queue       writeQueue
 	names       nameTable
 	descriptors *descriptorCache
+	space       *spaceMeter
 	isLoading   atomic.Bool // for File.AwaitLoad
 }
 
@@ -40,6 +40,7 @@ func OpenOS(path string, post Post) (*OS, error) {
 		return nil, err
 	}
 	d := &OS{path: path, post: post, descriptors: newDescriptorCache()}
+	d.space = newSpaceMeter(func() (int64, error) { return measureFreeBytes(path) })
 	if err := d.names.loadNames(path); err != nil {
 		return nil, err
 	}
@@ -85,6 +86,7 @@ func (d *OS) Create(name string, size int64, done func(clock.Instant, File, erro
 		if err == nil {
 			d.names.addName(name)
 		}
+		d.space.updateResult() // done may base the next allocation on it
 		d.post(func(now clock.Instant) { done(now, file, classifyError(err)) })
 	}()
 }
@@ -118,13 +120,7 @@ func (d *OS) AwaitRemovals(_ clock.Instant, done Completion) {
 }
 
 // FreeBytes implements Directory.
-func (d *OS) FreeBytes() (int64, error) {
-	var status unix.Statfs_t
-	if err := rawio.ReadFileSystemStatus(d.path, &status); err != nil {
-		return 0, &os.PathError{Op: "statfs", Path: d.path, Err: err}
-	}
-	return int64(status.Bavail * uint64(status.Bsize)), nil
-}
+func (d *OS) FreeBytes() (int64, error) { return d.space.getFreeBytes() }
 
 // BootID implements Directory.
 func (d *OS) BootID() uint64 {

@@ -35,3 +35,10 @@ func (writeQueue) close() {}
 
 // isInPageCache returns true, because macOS cannot tell.
 func isInPageCache(*os.File, int64, int) bool { return true }
+
+func countAvailableBytes(status *unix.Statfs_t) int64 {
+	return int64(status.Bavail * uint64(status.Bsize))
+}
+
+// IsBootIDReplaced reports whether a container has a boot ID of its own, which only Linux allows.
+func IsBootIDReplaced() bool { return false }

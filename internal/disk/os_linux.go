@@ -1,11 +1,13 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -80,9 +82,34 @@ func readInfo(file *os.File) (Info, error) {
 	}, err
 }
 
+// countAvailableBytes uses the fragment size, which is the unit of the block counts. The block size is
+// only the preferred size of a transfer, and is 256 times as large on virtiofs.
+func countAvailableBytes(status *unix.Statfs_t) int64 {
+	return int64(status.Bavail * uint64(cmp.Or(status.Frsize, status.Bsize)))
+}
+
+const bootIDPath = "/proc/sys/kernel/random/boot_id"
+
 func readBootID() (string, error) {
-	text, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	text, err := os.ReadFile(bootIDPath)
 	return string(text), err
+}
+
+// IsBootIDReplaced reports whether a file is mounted over the kernel's boot ID, as in the containers of LXC and
+// systemd-nspawn. Directory.BootID then differs between containers on one machine.
+func IsBootIDReplaced() bool {
+	mounts, _ := os.ReadFile("/proc/self/mountinfo") // without /proc there is no boot ID either
+	return hasMountPoint(string(mounts), bootIDPath)
+}
+
+// hasMountPoint reports whether path is the fifth field of a line of mounts; see proc_pid_mountinfo(5).
+func hasMountPoint(mounts, path string) bool {
+	for line := range strings.Lines(mounts) {
+		if fields := strings.Fields(line); len(fields) > 4 && fields[4] == path {
+			return true
+		}
+	}
+	return false
 }
 
 // isInPageCache also returns true if the file system cannot tell. It starts no I/O, unlike a read with

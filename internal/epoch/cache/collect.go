@@ -52,12 +52,13 @@ func (c Cache) CollectGarbage(now time.Time) error {
 	return err
 }
 
+// isPinned is also true if the lock cannot be tested, because a snapshot that is in use must not be removed.
 func isPinned(path string) bool {
 	lock, err := filelock.Open(path, os.O_RDONLY, fileMode, filelock.Exclusive)
 	if err == nil {
 		lock.Close()
 	}
-	return errors.Is(err, filelock.ErrHeld)
+	return err != nil && !errors.Is(err, fs.ErrNotExist)
 }
 
 // listNeededFiles returns the parts of a snapshot, and the files that computing its addresses, or
