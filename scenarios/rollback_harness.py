@@ -27,6 +27,14 @@ class Snapshot:
                     shutil.copyfile(f"{copy}/{name}", f"{directory}/{name}")
 
 
+def create_intolerant_relay(index):
+    """Returns a relay that fails over with one named relay, and whose restore needs all."""
+    relay = Relay(index)
+    limits = json.load(open(relay.directory + "/relay.json")).get("limits", {})
+    relay.update_settings(limits={**limits, "replica": {**limits.get("replica", {}), "max_absent_relays": 0}})
+    return relay
+
+
 def list_files(directory):
     return {entry.name for entry in os.scandir(directory) if entry.is_file()}
 

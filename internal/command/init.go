@@ -32,6 +32,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&options.networkPath, "network", "", "the network file that the publishers distribute")
 	flags.StringVar(&options.settings.DataDirectory, "data-dir", "", "directory for messages, replicas and snapshots (default: the keys directory's path plus \"-data\")")
 	flags.StringVar(&options.settings.CacheDirectory, "cache-dir", "", "snapshot cache to share with other relays on this machine")
+	flags.StringVar(&options.settings.MachineID, "machine-id", "", "a `name` that is the same in every container or virtual machine of this host")
 	flags.StringVar(&options.settings.Listen, "listen", ":7400", "host and port for peers, on both UDP and TCP")
 	flags.StringVar(&options.settings.Advertise, "advertise", "", "public host and port, if they differ from --listen")
 	flags.StringVar(&options.settings.APIListen, "api-listen", "127.0.0.1:7401", "host and port of the HTTP API")

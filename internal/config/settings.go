@@ -28,6 +28,8 @@ type Settings struct {
 	// The default is a subdirectory of DataDirectory.
 	CacheDirectory string       `json:"cache_dir,omitzero"`
 	API            api.Settings `json:"api,omitzero"`
+	// MachineID names the physical machine. Relays with the same value avoid holding each other's logs.
+	MachineID string `json:"machine_id,omitzero"`
 	// Limits holds the members of node.Limits that differ from their defaults.
 	Limits json.RawMessage `json:"limits,omitzero"`
 }

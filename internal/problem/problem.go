@@ -28,6 +28,7 @@ const (
 
 	ReplicationUnhealthy Code = "replication_unhealthy"
 	ReplicationWarning   Code = "replication_warning"
+	MachineUnidentified  Code = "machine_unidentified"
 
 	EpochUnknown    Code = "epoch_unknown"
 	EpochLate       Code = "epoch_late"

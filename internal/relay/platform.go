@@ -27,6 +27,8 @@ type Platform struct {
 	OpenDirectory disk.Opener
 	// VolatileDirectory is a file system that a reboot empties, and that no restore of a disk includes.
 	VolatileDirectory string
+	// IsBootIDReplaced is the result of disk.IsBootIDReplaced.
+	IsBootIDReplaced bool
 	// EpochWorkerCommand is cache.Cache.WorkerCommand.
 	EpochWorkerCommand []string
 	// WatchConditions sends to signals whenever the file of a test network's conditions has changed.
@@ -78,6 +80,7 @@ func NewSystemPlatform() (Platform, error) {
 	return Platform{
 		Clock: newOSClock(), Network: osNetwork{net.DefaultResolver}, OpenDirectory: disk.OpenSystemDirectory,
 		VolatileDirectory: sharedMemoryDirectory, EpochWorkerCommand: worker, WatchConditions: watchConditionsSignal, OwnsProcess: true,
+		IsBootIDReplaced: disk.IsBootIDReplaced(),
 	}, err
 }
 

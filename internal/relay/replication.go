@@ -12,9 +12,9 @@ import (
 // identifyMachine returns what shows that a peer runs on this machine. Where the platform has no
 // boot ID, only the addresses do.
 func (r *Relay) identifyMachine(data disk.Directory) replica.Machine {
-	machine := replica.Machine{MachineID: data.BootID(), LocalAddresses: r.listLocalAddresses()}
-	if machine.MachineID == 0 {
-		machine.MachineID = rand.Uint64()
+	machine := replica.Machine{KernelID: data.BootID(), MachineID: r.settings.MachineID, LocalAddresses: r.listLocalAddresses()}
+	if machine.KernelID == 0 {
+		machine.KernelID = rand.Uint64()
 	}
 	marks := newVolatileMarks(r.platform.VolatileDirectory)
 	r.background.Go(func() { marks.repairMarks(r.running) })
@@ -23,6 +23,15 @@ func (r *Relay) identifyMachine(data disk.Directory) replica.Machine {
 	}
 	machine.VolatileMarks = marks
 	return machine
+}
+
+// checkMachineIdentity returns a problem if nothing would show that a replica shares this relay's disk.
+func (r *Relay) checkMachineIdentity() []problem.Problem {
+	if !r.platform.IsBootIDReplaced || r.settings.MachineID != "" || r.limits.Replica.AllowSameMachine {
+		return nil
+	}
+	return []problem.Problem{problem.New(problem.MachineUnidentified, "This container has a boot ID of its own, so the relay cannot tell whether its "+
+		"replicas are on the same machine. Set machine_id in relay.json, to the same value in every container of the machine.")}
 }
 
 func (s *shard) addReplication(status *client.RelayStatus) (problems []problem.Problem) {

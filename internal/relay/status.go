@@ -59,6 +59,7 @@ func (r *Relay) GetStatus() client.RelayStatus {
 	api.AddProblems(&status, labelProblems(problem.AccountConflict, r.administration.listConflicts())...)
 	api.AddProblems(&status, r.administration.describeBalance()...)
 	api.AddProblems(&status, r.pusher.ListProblems()...)
+	api.AddProblems(&status, r.checkMachineIdentity()...)
 	r.primary.query(func(*node.Node) {
 		api.AddProblems(&status, labelProblems(problem.NameUnresolved, r.names.listProblems())...)
 		r.addReachability(&status)

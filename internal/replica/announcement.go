@@ -9,9 +9,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/link"
 )
 
-// confirmationCount is how many established relays must store a membership to establish its newcomers.
+// minConfirmationCount is how many established relays must store a membership to establish its newcomers.
 // One is too few: if it lost its disk, it would answer a restore as if the log had never moved.
-const confirmationCount = 2
+const minConfirmationCount = 2
 
 // announcer is the state of having each membership confirmed, which makes every start from an earlier
 // one learn of it. A start that hears from all named relays learns of it from established ones. A start
@@ -33,7 +33,12 @@ type confirmation struct {
 }
 
 func (m *membership) needsConfirmation() bool {
-	return len(m.newcomers)+len(m.departed) > 0 || m.hasUnconfirmedToken()
+	return len(m.newcomers)+len(m.departed)+len(m.formerPrimaries) > 0 || m.formerTolerance > m.absenceTolerance || m.hasUnconfirmedToken()
+}
+
+// getConfirmationCount returns how many established relays confirm m if that many are reachable.
+func (m *membership) getConfirmationCount() int {
+	return max(minConfirmationCount, m.getBindingTolerance()+1)
 }
 
 // announceMembership sends the membership to every witness that lacks it. They are asked to confirm
@@ -47,8 +52,8 @@ func (o *owner) announceMembership(now clock.Instant) {
 		}
 	}
 	kind, needsConfirmation := kindAnnounceLazily, o.membership.needsConfirmation()
-	needsWitnesses := needsConfirmation && healthyCount < confirmationCount
-	isUrgent := o.phase == phaseFencing || needsConfirmation && o.isConfirmationAwaited ||
+	needsWitnesses := needsConfirmation && healthyCount < o.membership.getConfirmationCount()
+	isUrgent := o.phase == phaseFencing || needsConfirmation && o.isConfirmationAwaited || !o.areFormerPrimariesResponsive() ||
 		needsWitnesses && (healthyCount == 0 || len(o.membership.listEstablished()) < witnessCount)
 	if isUrgent || needsWitnesses {
 		kind = kindAnnounce
@@ -105,7 +110,7 @@ func countMissingForWriteQuorum(m *membership, isPresent func(member) bool) int 
 
 func (o *owner) applyConfirmations() {
 	established := o.membership.listEstablished()
-	requiredCount, establishedCount, activeCount := min(confirmationCount, max(len(established), 1)), 0, 0
+	requiredCount, establishedCount, activeCount := min(minConfirmationCount, len(established)), 0, 0
 	for _, relay := range established {
 		c := o.findConfirmation(relay.id)
 		if c == nil {
@@ -119,6 +124,7 @@ func (o *owner) applyConfirmations() {
 			requiredCount = 1
 		}
 	}
+	requiredCount = max(requiredCount, o.membership.getBindingTolerance()+1)
 	switch {
 	case activeCount < requiredCount && (establishedCount == 0 || o.countMissingConfirmations() > 0):
 	case establishedCount >= requiredCount:
@@ -132,7 +138,7 @@ func (o *owner) applyConfirmations() {
 // it needs no confirmation.
 func (o *owner) findSoleConfirmer(now clock.Instant) (relay member, found bool) {
 	c := o.findActiveConfirmation()
-	if c == nil || !o.isFailoverBlocked() || o.membership.hasMember(c.relay.id) {
+	if c == nil || o.membership.getBindingTolerance() > 0 || !o.isFailoverBlocked() || o.membership.hasMember(c.relay.id) {
 		return member{}, false
 	}
 	return c.relay, o.pollTimer(now, c.receivedAt.Add(secondConfirmationTimeout))
@@ -151,8 +157,12 @@ func (o *owner) confirmMembership() {
 	if o.saving != nil {
 		next := &o.saving.membership
 		next.newcomers = slices.DeleteFunc(slices.Clone(next.newcomers), o.membership.hasRelay)
+		next.formerTolerance, next.formerPrimaries = o.membership.absenceTolerance, nil
+		if next.primary != o.membership.primary && next.getBindingTolerance() > 0 {
+			next.formerPrimaries = []identity.RelayID{o.membership.primary}
+		}
 	}
-	o.membership.newcomers, o.announcer = nil, announcer{}
+	o.membership.newcomers, o.membership.formerTolerance, o.membership.formerPrimaries, o.announcer = nil, 0, nil, announcer{}
 	o.activateRelays()
 }
 
@@ -180,10 +190,15 @@ func (o *owner) canConfirm() bool {
 			activeCount++
 		}
 	}
-	return activeCount >= confirmationCount || linkedCount >= confirmationCount && countMissingForWriteQuorum(&o.membership, isLinked) <= 0
+	requiredCount := o.membership.getConfirmationCount()
+	return activeCount >= requiredCount || linkedCount >= requiredCount && countMissingForWriteQuorum(&o.membership, isLinked) <= 0
 }
 
-func (o *owner) isFailoverBlocked() bool { return o.isConfirmationAwaited && !o.isPrimaryResponsive() }
+// isFailoverBlocked reports whether commits wait for the membership to be confirmed.
+func (o *owner) isFailoverBlocked() bool {
+	return o.isConfirmationAwaited && !o.isPrimaryResponsive() ||
+		o.phase == phaseRunning && o.isPrimaryResponsive() && !o.areFormerPrimariesResponsive()
+}
 
 // IsEstablishingSecondRelay reports whether only the primary could confirm its own replacement, and a peer is
 // linked that is about to change that.

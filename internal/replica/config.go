@@ -70,6 +70,10 @@ type Limits struct {
 	MinFreeBytes        int64 `json:"min_free_bytes"`     // disk space in reserve for notices and compaction
 	MinSegmentBytes     int64 `json:"min_segment_bytes"`
 	MaxSegmentBytes     int64 `json:"max_segment_bytes"`
+	// MaxAbsentRelays is how many named relays other than the primary a restore, or a start after a power loss, may go
+	// on without. A failover needs one more than that, so 0 suits a relay that is often cut off from most of its peers.
+	MaxAbsentRelays int `json:"max_absent_relays"`
+
 	// AllowSameMachine lets the relays of a test cluster hold each other's logs on one machine whenever
 	// no other machine will, and keeps Status from reporting that. One failed disk then loses records.
 	AllowSameMachine bool `json:"allow_same_machine"`
@@ -93,6 +97,7 @@ func DefaultLimits() Limits {
 		MaxHeldBytes:        32 << 30,
 		MaxHeldLogs:         32,
 		MaxWitnessedLogs:    128,
+		MaxAbsentRelays:     maxAbsenceTolerance,
 		MinFreeBytes:        32 << 20,
 		MinSegmentBytes:     1 << 20,
 		MaxSegmentBytes:     64 << 20,
@@ -111,6 +116,8 @@ func (l Limits) Validate() error {
 			l.MaxHeldBytes, l.MaxHeldLogs, l.MaxWitnessedLogs, l.MinFreeBytes)
 	case l.MinSegmentBytes < disk.BlockSize || l.MaxSegmentBytes < l.MinSegmentBytes || l.MaxSegmentBytes > 1<<30:
 		return fmt.Errorf("min_segment_bytes (%d) and max_segment_bytes (%d) must ascend from %d to at most 1 GiB", l.MinSegmentBytes, l.MaxSegmentBytes, disk.BlockSize)
+	case l.MaxAbsentRelays < 0 || l.MaxAbsentRelays > maxAbsenceTolerance:
+		return fmt.Errorf("max_absent_relays (%d) must be from 0 to %d", l.MaxAbsentRelays, maxAbsenceTolerance)
 	case l.MinCommitInterval.Duration < 0 || l.MinCommitInterval.Duration > time.Second:
 		return fmt.Errorf("min_commit_interval (%v) must be from 0 to 1s", l.MinCommitInterval)
 	case min(l.DiscoveryTimeout.Duration, l.AbandonTimeout.Duration) <= 0:

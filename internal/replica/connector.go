@@ -20,7 +20,7 @@ type connector struct {
 
 func (o *owner) connectMember(now clock.Instant, m member, c *connector) {
 	if now >= c.connectAt {
-		if c.connectInterval > 0 && (o.phase <= phaseFencing || o.isConfirmationAwaited) {
+		if c.connectInterval > 0 && (o.phase <= phaseFencing || o.isConfirmationAwaited || o.isFailoverBlocked()) {
 			o.locateMember(now, m, c)
 		}
 		o.Links.Connect(now, m.endpoint, m.id)

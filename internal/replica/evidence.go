@@ -82,6 +82,7 @@ func (o *owner) learnMembership(now clock.Instant, learned membership) {
 		o.recovery.areKeysCurrent, o.recovery.highestTerm = false, max(o.recovery.highestTerm, o.membership.term, learned.term)
 		if o.membership.isOutranked(&learned) {
 			o.adoptMembership(now, learned)
+			o.reopenStatements()
 			if o.recovery.isLossAccepted { // its relays get their own discovery timeout, and its log may be shorter
 				o.recovery.firstPeerAt, o.recovery.offeredEnd = now, 0
 			}

@@ -71,17 +71,18 @@ func readBatch(reader *wire.Reader) store.Batch {
 
 // helloFrame is the first frame of each end of a link. It is repeated when the receiver needs to know of a change.
 type helloFrame struct {
-	machineTag uint64
-	token      token // for the receiver
-	isFull     bool  // the sender stores no membership of the receiver, and will not be its witness
+	machineTags
+	token  token // for the receiver
+	isFull bool  // the sender stores no membership of the receiver, and will not be its witness
 }
 
 func (f helloFrame) appendTo(buffer []byte) []byte {
-	return wire.AppendBool(append(binary.LittleEndian.AppendUint64(buffer, f.machineTag), f.token[:]...), f.isFull)
+	buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, f.kernel), f.machine)
+	return wire.AppendBool(append(buffer, f.token[:]...), f.isFull)
 }
 
 func readHelloFrame(reader *wire.Reader) helloFrame {
-	f := helloFrame{machineTag: reader.Uint64()}
+	f := helloFrame{machineTags: machineTags{reader.Uint64(), reader.Uint64()}}
 	reader.Fill(f.token[:])
 	f.isFull = reader.Bool()
 	return f

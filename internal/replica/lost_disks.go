@@ -72,18 +72,6 @@ func (o *owner) findHighestLostTerm() (highest term) {
 	return highest
 }
 
-// isCoveredByStatement reports whether the relay id has stated that it stored nothing which this start lacks.
-func (o *owner) isCoveredByStatement(id identity.RelayID) bool {
-	lineage := o.getLineage()
-	return o.countMissingVotes() <= 0 && slices.ContainsFunc(o.recovery.retainedStatements, func(signed signedStatement) bool {
-		if signed.issuer != id {
-			return false
-		}
-		s, isAuthentic := o.openStatement(signed)
-		return isAuthentic && o.isVersionKnown(s.version) && o.findReachableEnd(lineage) >= s.findUsableEnd(lineage)
-	})
-}
-
 // mayHideMembership reports whether relay, whose answer is unreliable and whose token is present, may have
 // committed records under a membership that no answer shows.
 func (o *owner) mayHideMembership(relay member, present token) bool {
@@ -118,6 +106,9 @@ func (o *owner) listLostDisks() (lost []member) {
 	}
 	if lost != nil {
 		return lost
+	}
+	if o.toleratesAbsentRelays() {
+		return nil
 	}
 	for _, r := range o.remotes {
 		if r.isMember && r.report != nil && !r.report.isReliable() && o.mayHideMembership(r.member, o.peers[r.peer].token) {

@@ -34,9 +34,7 @@ func appendLostRuns(buffer []byte, runs []lostRun) []byte {
 		buffer = appendPosition(binary.LittleEndian.AppendUint64(buffer, uint64(run.successor.term)), run.successor.start)
 		buffer = append(appendVersion(buffer, run.version), run.primary[:]...)
 	}
-	if len(runs) > 0 {
-		buffer = binary.LittleEndian.AppendUint64(buffer, 0) // no successor has this term
-	}
+	buffer = binary.LittleEndian.AppendUint64(buffer, 0) // no successor has this term
 	for _, run := range runs {
 		buffer = binary.AppendUvarint(buffer, uint64(len(run.relays)))
 		for _, relay := range run.relays {

@@ -16,8 +16,11 @@ import (
 type Machine struct {
 	// LocalAddresses are the machine's own, apart from loopback.
 	LocalAddresses []netip.Addr
-	// MachineID is equal in all containers of one kernel, whatever their addresses. Zero disables its use.
-	MachineID uint64
+	// KernelID is equal in the containers of one kernel, whatever their addresses, unless each has a boot ID of its own.
+	// Zero disables its use and that of MachineID.
+	KernelID uint64
+	// MachineID is the operator's name of the machine, or "". It can only add to the peers that count as local.
+	MachineID string
 	// VolatileMarks may be nil. A rollback of both directories without a reboot then looks like a crash.
 	VolatileMarks VolatileMarks
 }
@@ -55,10 +58,24 @@ func (o *owner) acceptsLocalPeers() bool {
 	return !slices.ContainsFunc(o.membership.listRelays(), func(relay member) bool { return !o.isLocal(relay) })
 }
 
-// deriveMachineTag is specific to the receiver, so that tags reveal nothing to anyone else.
-func (e *environment) deriveMachineTag(receiver identity.RelayID) uint64 {
-	digest := blake3.Sum256(binary.LittleEndian.AppendUint64(receiver[:], e.MachineID))
-	return binary.LittleEndian.Uint64(digest[:])
+// machineTags are hashes of Machine.KernelID and Machine.MachineID. The second is zero without a MachineID.
+type machineTags struct{ kernel, machine uint64 }
+
+// deriveMachineTags is specific to the receiver, so that tags reveal nothing to anyone else.
+func (m *Machine) deriveMachineTags(receiver identity.RelayID) machineTags {
+	computeTag := func(id []byte) uint64 {
+		digest := blake3.Sum256(append(receiver[:], id...))
+		return binary.LittleEndian.Uint64(digest[:])
+	}
+	tags := machineTags{kernel: computeTag(binary.LittleEndian.AppendUint64(nil, m.KernelID))}
+	if m.MachineID != "" {
+		tags.machine = computeTag([]byte(m.MachineID))
+	}
+	return tags
+}
+
+func (t machineTags) isSameMachine(other machineTags) bool {
+	return t.kernel == other.kernel || t.machine != 0 && t.machine == other.machine
 }
 
 // getMachinePenalty assumes a shared kernel until peer has shown otherwise.
@@ -66,7 +83,7 @@ func (o *owner) getMachinePenalty(peer link.Peer, relay member) (total penalty) 
 	if o.isLocal(relay) {
 		total |= penaltyLocalAddress
 	}
-	if o.MachineID != 0 && !o.peers[peer].hasOtherKernel {
+	if o.KernelID != 0 && !o.peers[peer].hasOtherKernel {
 		total |= penaltySameKernel
 	}
 	return total

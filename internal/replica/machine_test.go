@@ -19,7 +19,8 @@ var shareMachine = map[string]func(nodes []*node){
 			}
 		}
 	},
-	"containers": func(nodes []*node) { applyToNodes(func(n *node) { n.machine.MachineID = 1 }, nodes) },
+	"containers":                            func(nodes []*node) { applyToNodes(func(n *node) { n.machine.KernelID = 1 }, nodes) },
+	"containers with boot IDs of their own": func(nodes []*node) { applyToNodes(func(n *node) { n.machine.MachineID = "host" }, nodes) },
 }
 
 // newMachineCluster returns stopped nodes, of which the first sharedCount are on one machine.
@@ -32,7 +33,7 @@ func newMachineCluster(t *testing.T, share func([]*node), sharedCount, otherCoun
 		return simnet.Conditions{Latency: 15 * time.Millisecond}
 	}
 	for index := range sharedCount + otherCount {
-		c.addNode().machine.MachineID = uint64(2 + index)
+		c.addNode().machine.KernelID = uint64(2 + index)
 	}
 	share(c.nodes[:sharedCount])
 	return c

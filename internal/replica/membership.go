@@ -59,6 +59,7 @@ type membership struct {
 	tokens   map[identity.RelayID]namedToken // immutable
 	// quorumTerm is the last term that a write quorum stored before its run began (see isOutranked).
 	quorumTerm term
+	absenceRule
 }
 
 // isOutranked reports whether other describes the log better than m. A start that never finished may
@@ -161,10 +162,10 @@ func (m *membership) encode() []byte {
 		named := m.tokens[relay.id]
 		buffer = wire.AppendBool(append(buffer, named.token[:]...), named.isUnconfirmed)
 	}
-	return appendLostRuns(buffer, m.lostRuns)
+	return m.appendAbsenceRule(appendLostRuns(buffer, m.lostRuns))
 }
 
-// decodeMembership also accepts an encoding that ends before the witnesses, the base or the quorum term.
+// decodeMembership also accepts an encoding that ends before the witnesses, the base, the quorum term or the absence rule.
 func decodeMembership(encoded []byte) (membership, error) {
 	reader := wire.NewReader(encoded)
 	m := membership{version: readVersion(&reader), members: readMembers(&reader)}
@@ -192,5 +193,8 @@ func decodeMembership(encoded []byte) (membership, error) {
 		}
 	}
 	m.lostRuns = readLostRuns(&reader)
+	if reader.Len() > 0 {
+		m.absenceRule = readAbsenceRule(&reader)
+	}
 	return m, reader.Finish()
 }

@@ -100,7 +100,7 @@ func (t *witnessTable) deriveDiskID(ownerID identity.RelayID) (derived diskID) {
 
 func (t *witnessTable) sendHello(now clock.Instant, peer link.Peer) {
 	id := t.Links.Info(peer).Relay
-	t.sendFrame(now, peer, helloFrame{t.deriveMachineTag(id), t.deriveToken(id), t.refusesOwner(id)}.appendTo(beginFrame(t.frame, kindHello, 0)))
+	t.sendFrame(now, peer, helloFrame{t.deriveMachineTags(id), t.deriveToken(id), t.refusesOwner(id)}.appendTo(beginFrame(t.frame, kindHello, 0)))
 }
 
 // repeatOutdatedHellos gives the peers tokens with the present diskID.

@@ -82,7 +82,7 @@ func (o *owner) reviewMembership(now clock.Instant) {
 		o.lastInterruption = o.getRequiredEnd()
 	}
 	o.reviewCapacity(now, c)
-	next.primary = o.choosePrimary(c)
+	next.setPrimary(o.choosePrimary(c))
 	next.base = o.chooseBase(next.primary)
 	o.endSuffixes(c)
 	o.reviewLoneSuffix(now, c)
@@ -119,10 +119,13 @@ func (o *owner) reviewMembership(now clock.Instant) {
 	isChanged = isChanged || next.primary != o.membership.primary || next.base != o.membership.base
 	selectionAt := o.selectionAt // chooseWitnesses keeps postponing it while there is a vacancy
 	o.chooseWitnesses(now, &next, isChanged)
+	o.membership.retainConfirmers(&next)
 	isTokenReplaced, isTokenAdded := o.admitTokens(&next)
+	next.newcomers, next.departed = next.listNewcomers(&o.membership), next.listDeparted(&o.membership)
+	next.setAbsenceTolerance(o.chooseAbsenceTolerance(&next))
 	switch {
-	case isChanged, isTokenReplaced, !slices.Equal(next.witnesses, o.membership.witnesses), isTokenAdded && o.pollTimer(now, selectionAt):
-		next.newcomers, next.departed = next.listNewcomers(&o.membership), next.listDeparted(&o.membership)
+	case isChanged, isTokenReplaced, !slices.Equal(next.witnesses, o.membership.witnesses), next.absenceTolerance != o.membership.absenceTolerance,
+		isTokenAdded && o.pollTimer(now, selectionAt):
 		o.saveMembership(next)
 	case o.isConfirmationUnsaved:
 		o.saveMembership(o.membership)
@@ -158,7 +161,7 @@ func (o *owner) isDispensable(now clock.Instant, c census, r *remote) bool {
 	switch {
 	case r.failedSince != 0:
 		return o.isFailedMemberDispensable(now, c, r)
-	case o.isFailoverBlocked() && o.membership.isEstablished(r.id):
+	case o.isFailoverBlocked() && o.membership.isEstablished(r.id), slices.Contains(o.membership.formerPrimaries, r.id):
 		return false
 	case r.stream.isSuffix():
 		return o.hasWholePrimary() && len(c.caughtUp)+len(c.catchingUp) >= replicaCount

@@ -16,7 +16,7 @@ func (o *owner) isAwaited(r *remote) bool {
 	// primary's disk is the one that failed.
 	needsCopy := r.id == o.membership.primary && o.hasRollbackEvidence()
 	if !o.hasAnswered(r) || r.report.mayHaveEvicted {
-		return r.isMember && (needsCopy || o.mayMembershipBeStale()) && !o.isExcused(r.id)
+		return r.isMember && (needsCopy || o.mayMembershipBeStale() && !o.isExcused(r.id))
 	}
 	_, isRelated := r.report.findFork(o.membership.lineage)
 	return needsCopy && (r.report.state != copyComplete || !isRelated)

@@ -201,6 +201,7 @@ func (o *owner) beginRunning() {
 	}
 	if o.recovery.isLossAccepted {
 		next.confirmTokens()
+		next.absenceRule = absenceRule{}
 	}
 	o.resetVolatileMark()
 	o.wasRestored = o.hasRollbackEvidence()
@@ -227,6 +228,7 @@ func (r *Replicator) AcceptDataLoss(clock.Instant) error {
 		return errors.New("the relay is not waiting for a replica, so there is no data loss to accept")
 	case o.isFailoverBlocked():
 		o.confirmMembership()
+		o.membership.absenceTolerance = 0
 	default:
 		o.recovery.isLossAccepted, o.recovery.offeredEnd = true, o.findReachableEnd(o.getLineage())
 		o.requestReview()

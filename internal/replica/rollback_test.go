@@ -142,7 +142,7 @@ func TestLostDisksThatMayHideAFailoverBlockARestore(t *testing.T) {
 		"two witnesses, disk image": {2, (*disk.Memory).RestoreImage},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, owner, witnesses := startClusterWithWitnesses(t, 14)
+			c, owner, witnesses := startIntolerantCluster(t, 14)
 			keys, data, confirmers := owner.keys.TakeBackup(), owner.data.TakeBackup(), witnesses[:test.confirmerCount]
 			former := owner.listMembers()
 			applyToNodes((*node).stop, former, witnesses[test.confirmerCount:])
@@ -160,7 +160,7 @@ func TestLostDisksThatMayHideAFailoverBlockARestore(t *testing.T) {
 }
 
 func TestStatementOfALostSolePrimaryBlocksADiskImage(t *testing.T) {
-	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	c, owner, witnesses := startIntolerantCluster(t, 14)
 	restore, isolated := owner.takeImage(), slices.Concat(owner.listMembers(), witnesses[1:])
 	applyToNodes((*node).stop, isolated)
 	owner.commitRecords(5)
@@ -211,7 +211,7 @@ func TestFailedDiskOfASolePrimaryBlocksARestore(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, owner, witnesses := startClusterWithWitnesses(t, 14)
+			c, owner, witnesses := startIntolerantCluster(t, 14)
 			witnesses[0].replaceMarks()
 			witnesses[0].start()
 			c.RunFor(20 * time.Second)

@@ -3,6 +3,8 @@ package replica
 import (
 	"iter"
 	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // readQuorum is how many named relays prove that no run has followed a clean shutdown, or the last
@@ -56,12 +58,17 @@ func (o *owner) acceptsReadQuorum() bool {
 func (o *owner) countMissingVotes() int {
 	missingCount := readQuorum
 	for _, relay := range o.membership.listEstablished() {
-		if o.hasRemote(func(r *remote) bool { return r.id == relay.id && r.report != nil && r.report.isReliable() }) ||
-			slices.ContainsFunc(o.witnesses, func(w *witness) bool { return w.id == relay.id && w.answer.isReliable }) {
+		if o.hasVote(relay.id) {
 			missingCount--
 		}
 	}
 	return missingCount
+}
+
+// hasVote reports whether the relay id has answered from a disk that shows no sign of a restore.
+func (o *owner) hasVote(id identity.RelayID) bool {
+	return o.hasRemote(func(r *remote) bool { return r.id == id && r.report != nil && r.report.isReliable() }) ||
+		slices.ContainsFunc(o.witnesses, func(w *witness) bool { return w.id == id && w.answer.isReliable })
 }
 
 func (o *owner) needsWriteQuorum() bool {

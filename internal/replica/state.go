@@ -65,6 +65,11 @@ func decodeSavedState(encoded []byte) (savedState, error) {
 // InitializeKeysDirectory records that the keys at path are new, so that the first start need not
 // wait to learn whether replicas exist. It must not be called for a key that has been in use.
 func InitializeKeysDirectory(path string, openDirectory disk.Opener) error {
+	return runOnDirectory(path, openDirectory, InitializeKeys)
+}
+
+// runOnDirectory starts an operation on a directory that no relay is using, and waits for its result.
+func runOnDirectory(path string, openDirectory disk.Opener, start func(disk.Directory, disk.Completion)) error {
 	completions := make(chan func(clock.Instant))
 	directory, release, err := openDirectory(path, func(completion func(clock.Instant)) { completions <- completion })
 	if err != nil {
@@ -72,7 +77,7 @@ func InitializeKeysDirectory(path string, openDirectory disk.Opener) error {
 	}
 	defer release()
 	isDone := false
-	InitializeKeys(directory, func(_ clock.Instant, result error) { isDone, err = true, result })
+	start(directory, func(_ clock.Instant, result error) { isDone, err = true, result })
 	for !isDone {
 		(<-completions)(1)
 	}

@@ -123,10 +123,25 @@ func (o *owner) isVersionKnown(stored version) bool {
 	return !o.membership.isBefore(stored) && (isAncestor || stored.term == o.membership.term)
 }
 
+// reopenStatements follows a change of the membership during discovery, because that names the tokens.
+func (o *owner) reopenStatements() {
+	clear(o.recovery.statements)
+	for _, signed := range o.recovery.retainedStatements {
+		if s, isAuthentic := o.openStatement(signed); isAuthentic && o.isVersionKnown(s.version) {
+			o.recovery.statements[signed.issuer] = s
+		}
+	}
+}
+
 // isExcused reports whether a start may go on without an answer from the named relay id.
 func (o *owner) isExcused(id identity.RelayID) bool {
+	return o.isCoveredByStatement(id) || o.toleratesAbsentRelays()
+}
+
+// isCoveredByStatement reports whether the relay id has stated that it stored nothing which this start lacks.
+func (o *owner) isCoveredByStatement(id identity.RelayID) bool {
 	s, found := o.recovery.statements[id]
-	if !found || o.hasRollbackEvidence() || o.countMissingVotes() > 0 {
+	if !found || o.countMissingVotes() > 0 {
 		return false
 	}
 	lineage := o.getLineage()

@@ -180,7 +180,7 @@ func TestNewTokenDoesNotCountWhileItIsBeingSaved(t *testing.T) {
 
 // Two witnesses alone learn of the move, and all that answer still store the image's membership.
 func TestStatementOfALaterMembershipExcusesNothing(t *testing.T) {
-	c, owner, witnesses := startClusterWithWitnesses(t, 11)
+	c, owner, witnesses := startIntolerantCluster(t, 11)
 	restore, informed := owner.takeImage(), witnesses[:2]
 	applyToNodes(func(n *node) { n.replicator.Limits.MaxHeldLogs = 0 }, informed)
 	successor := c.addNode()
@@ -220,7 +220,7 @@ func TestMinorityDoesNotFenceAPausedOwner(t *testing.T) {
 }
 
 func TestStatementThatARelayHasAlteredIsIgnored(t *testing.T) {
-	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	c, owner, witnesses := startIntolerantCluster(t, 14)
 	owner.losePower()
 	c.RunFor(outageDuration)
 	witnesses[0].stop()

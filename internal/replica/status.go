@@ -195,8 +195,8 @@ func (o *owner) describeBlockage() string {
 		return fmt.Sprintf(format, "this start", len(unfenced)-readQuorum+1, unfenced)
 	case o.isFailoverBlocked():
 		active := slices.DeleteFunc(o.membership.listEstablished(), func(relay member) bool { return o.membership.tokens[relay.id].isUnconfirmed })
-		if len(active) > 0 {
-			return fmt.Sprintf(format, "the change of replicas", 1, active)
+		if tolerance := o.membership.getBindingTolerance(); len(active) > tolerance {
+			return fmt.Sprintf(format, "the change of replicas", tolerance+1, active)
 		}
 		missing := slices.DeleteFunc(slices.Concat(o.membership.listDistinctRelays(), o.membership.departed), func(relay member) bool { return o.findConfirmation(relay.id) != nil })
 		return fmt.Sprintf(format, "the change of replicas", max(o.countMissingConfirmations(), 1), missing)

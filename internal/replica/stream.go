@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -121,7 +122,8 @@ func (o *owner) advanceStreams(now clock.Instant) {
 	mayFailOver := !o.isPrimaryResponsive() || primary.stream.probedAt != 0 || primary.stream.acknowledged < o.getRequiredEnd()
 	for _, r := range o.remotes {
 		if r != primary && r.stream.id != 0 {
-			isNext := r.id == o.placement.preferredPrimary || o.saving != nil && r.id == o.saving.membership.primary
+			isNext := r.id == o.placement.preferredPrimary || o.saving != nil && r.id == o.saving.membership.primary ||
+				slices.Contains(o.membership.formerPrimaries, r.id)
 			o.advanceStream(now, r, o.chooseMode(r, mayFailOver || isNext))
 		}
 	}
@@ -142,6 +144,9 @@ func (o *owner) advanceCommit(now clock.Instant) {
 	end := min(o.log.Synced(), o.getCountedEnd(o.membership.primary))
 	if o.saving != nil {
 		end = min(end, o.getCountedEnd(o.saving.membership.primary))
+	}
+	for _, id := range o.membership.formerPrimaries {
+		end = min(end, o.getCountedEnd(id))
 	}
 	// A more distant successor would never have all that is committed, unless commits wait for it.
 	if r := o.findRemoteByID(o.placement.preferredPrimary); isResponsive(r) && o.isReady() && o.isActive(r.id, r.peer) && o.isNearEnd(now, r) {

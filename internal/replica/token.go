@@ -30,7 +30,7 @@ type peerIdentity struct {
 }
 
 func (o *owner) handleHello(now clock.Instant, peer link.Peer, hello helloFrame) {
-	o.peers[peer] = peerIdentity{hello.token, hello.machineTag != o.deriveMachineTag(o.id), hello.isFull, o.peers[peer].isDiskStalled}
+	o.peers[peer] = peerIdentity{hello.token, !hello.isSameMachine(o.deriveMachineTags(o.id)), hello.isFull, o.peers[peer].isDiskStalled}
 	o.considerPeer(now, peer)
 	if o.membership.hasRelay(o.Links.Info(peer).Relay) {
 		o.requestReview()

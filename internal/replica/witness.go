@@ -107,24 +107,17 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 	if !isResponsive(o.findRemoteByID(next.primary)) {
 		return // this relay may be the unreachable one
 	}
-	canConfirm := o.canConfirm()
+	canConfirm, removableCount := o.canConfirm(), o.membership.countRemovableRelays()
 	next.witnesses = nil
 	for _, w := range o.witnesses {
-		if w.isDeparted || o.peers[w.peer].isFull || o.isGivenUp(w.answer.isPresent || w.peer != link.NoPeer) ||
-			o.hasRemote(func(r *remote) bool {
-				return next.hasMember(r.id) && r.isCaughtUp() && o.sharesProcess(r.member, w.member)
-			}) ||
-			o.duplicatesWitness(w, next.witnesses) {
-			continue
-		}
-		isPresent := w.peer != link.NoPeer && !o.peers[w.peer].isDiskStalled
-		if isPresent {
-			w.member, w.absentSince = newMember(o.Links.Info(w.peer)), 0
-		} else if w.absentSince == 0 {
-			w.absentSince = now
-		}
-		isNeeded := !canConfirm && o.membership.isEstablished(w.id)
-		if isPresent || isNeeded || !o.pollTimer(now, w.absentSince.Add(witnessAbsenceTimeout).RoundUp(time.Second)) {
+		switch {
+		case w.isDeparted:
+		case o.keepsWitness(now, w, next, canConfirm):
+			next.witnesses = append(next.witnesses, w.member)
+		case !o.membership.isEstablished(w.id) || next.hasMember(w.id):
+		case removableCount > 0:
+			removableCount--
+		default:
 			next.witnesses = append(next.witnesses, w.member)
 		}
 	}
@@ -135,6 +128,23 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 		o.selectionAt = now.Add(witnessSelectionInterval)
 		o.addWitnesses(next)
 	}
+}
+
+func (o *owner) keepsWitness(now clock.Instant, w *witness, next *membership, canConfirm bool) bool {
+	isReplica := func(r *remote) bool {
+		return next.hasMember(r.id) && r.isCaughtUp() && o.sharesProcess(r.member, w.member)
+	}
+	if o.peers[w.peer].isFull || o.isGivenUp(w.answer.isPresent || w.peer != link.NoPeer) || o.hasRemote(isReplica) || o.duplicatesWitness(w, next.witnesses) {
+		return false
+	}
+	if w.peer != link.NoPeer && !o.peers[w.peer].isDiskStalled {
+		w.member, w.absentSince = newMember(o.Links.Info(w.peer)), 0
+		return true
+	}
+	if w.absentSince == 0 {
+		w.absentSince = now
+	}
+	return !canConfirm && o.membership.isEstablished(w.id) || !o.pollTimer(now, w.absentSince.Add(witnessAbsenceTimeout).RoundUp(time.Second))
 }
 
 // duplicatesWitness reports whether others has another shard of the relay of w. Both can be named while one has

@@ -15,7 +15,19 @@ import (
 
 // startClusterWithWitnesses returns the first node once it has all of its witnesses.
 func startClusterWithWitnesses(t *testing.T, nodeCount int) (c *cluster, owner *node, witnesses []*node) {
-	c = startCluster(t, nodeCount)
+	return startClusterWithTolerance(t, nodeCount, maxAbsenceTolerance)
+}
+
+// startIntolerantCluster is startClusterWithWitnesses for relays that fail over with one named relay, and whose restores need all.
+func startIntolerantCluster(t *testing.T, nodeCount int) (c *cluster, owner *node, witnesses []*node) {
+	return startClusterWithTolerance(t, nodeCount, 0)
+}
+
+func startClusterWithTolerance(t *testing.T, nodeCount, maxAbsentRelays int) (c *cluster, owner *node, witnesses []*node) {
+	c = newCluster(t, 1)
+	c.limits.MaxAbsentRelays = maxAbsentRelays
+	c.addNodes(nodeCount)
+	c.waitUntilStable()
 	c.RunFor(20 * time.Second)
 	owner = c.nodes[0]
 	for _, w := range owner.replicator.owner.membership.witnesses {
@@ -63,7 +75,7 @@ var restoreMethods = map[string]func(*disk.Memory, disk.Backup){
 func TestOldKeysWaitForSuccessorsThatNoFormerMemberKnows(t *testing.T) {
 	for name, restore := range restoreMethods {
 		t.Run(name, func(t *testing.T) {
-			_, owner, witnesses := startClusterWithWitnesses(t, 14)
+			_, owner, witnesses := startIntolerantCluster(t, 14)
 			keys, data := owner.keys.TakeBackup(), owner.data.TakeBackup()
 			informed, uninformed := witnesses[:1], witnesses[1:]
 			informed[0].replicator.Limits.MaxHeldLogs = 0 // so it cannot become a member
@@ -85,7 +97,7 @@ func TestOldKeysWaitForSuccessorsThatNoFormerMemberKnows(t *testing.T) {
 }
 
 func TestKeysOfStateVersion1WaitForWitnessesOnlyAfterARestore(t *testing.T) {
-	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	c, owner, witnesses := startIntolerantCluster(t, 14)
 	register, encoded, err := store.OpenRegister(owner.keys, stateName)
 	if err != nil {
 		t.Fatal(err)
@@ -106,7 +118,7 @@ func TestKeysOfStateVersion1WaitForWitnessesOnlyAfterARestore(t *testing.T) {
 func TestNewcomerCommitsOnlyAfterAWitnessHasSyncedIt(t *testing.T) {
 	for name, isRestarted := range map[string]bool{"in one run": false, "across a restart": true} {
 		t.Run(name, func(t *testing.T) {
-			c, owner, witnesses := startClusterWithWitnesses(t, 14)
+			c, owner, witnesses := startIntolerantCluster(t, 14)
 			applyToNodes((*node).stop, owner.listMembers(), witnesses)
 			owner.appendRecord(true)
 			isWaiting := func() bool { return owner.replicator.owner.isFailoverBlocked() }
@@ -125,7 +137,7 @@ func TestNewcomerCommitsOnlyAfterAWitnessHasSyncedIt(t *testing.T) {
 }
 
 func TestRelayWithoutMembersAndWitnessesCommitsOnlyOnceOneReturns(t *testing.T) {
-	_, owner, witnesses := startClusterWithWitnesses(t, 14)
+	_, owner, witnesses := startIntolerantCluster(t, 14)
 	keys, former := owner.keys.TakeBackup(), owner.listMembers()
 	applyToNodes((*node).stop, former, witnesses)
 	owner.appendRecord(true)
@@ -146,7 +158,7 @@ func TestRelayWithoutMembersAndWitnessesCommitsOnlyOnceOneReturns(t *testing.T) 
 }
 
 func TestLogStaysWithASoleWitnessUntilASecondOneReturns(t *testing.T) {
-	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	c, owner, witnesses := startIntolerantCluster(t, 14)
 	keys, data, former := owner.keys.TakeBackup(), owner.data.TakeBackup(), owner.listMembers()
 	applyToNodes((*node).stop, former, witnesses[1:])
 	owner.commitRecords(1)
@@ -181,7 +193,7 @@ func TestOperatorEndsTheWaitOfARunningRelayWithoutALoss(t *testing.T) {
 
 func TestEveryWitnessCanConfirmAfterARestart(t *testing.T) {
 	for index := range witnessCount {
-		_, owner, witnesses := startClusterWithWitnesses(t, 14)
+		_, owner, witnesses := startIntolerantCluster(t, 14)
 		applyToNodes((*node).stop, owner.listMembers(), slices.Delete(witnesses, index, index+1))
 		owner.start()
 		owner.expectRecoveryWithoutLoss(5)

@@ -79,6 +79,7 @@ func (r *Relay) newPlatform(current *run) relay.Platform {
 	p := current.process
 	return relay.Platform{
 		Clock: p, Network: p, VolatileDirectory: r.memory.Path, WatchConditions: current.watchSignals,
+		IsBootIDReplaced: r.IsBootIDReplaced,
 		OpenDirectory: func(path string, post disk.Post) (disk.Directory, func(), error) {
 			device := r.Data
 			if strings.HasPrefix(path, r.Keys.Path) {

@@ -25,6 +25,8 @@ const peerPort, apiPort = 7400, 7401
 type Relay struct {
 	Index      int
 	Keys, Data *Disk
+	// IsBootIDReplaced makes the next start see a container that has a boot ID of its own.
+	IsBootIDReplaced bool
 	// Client and Admin reach the relay's API from the clients' machine.
 	Client *client.Client
 	Admin  *client.Admin

@@ -17,11 +17,18 @@ const (
 	skipsWriteQuorum      mutation = "a start needs no write quorum"
 	ranksByVersionOnly    mutation = "memberships are not ranked by quorum term"
 	prefersHigherLocalLog mutation = "a local log with a higher term overrides a learned lineage"
+	commitsWithoutFormer  mutation = "a new primary commits alone before a confirmation"
+	confirmsWithOne       mutation = "one relay confirms whatever the absence tolerance"
+	lowersToleranceAtOnce mutation = "a lower absence tolerance needs no confirmation"
+	toleratesPrimary      mutation = "the primary may be among the absent relays"
+	toleratesOneMore      mutation = "one more relay may be absent"
+	toleratesWithoutVotes mutation = "absent relays are tolerated without a read quorum"
 )
 
 // rules are the transitions of a model.
 type rules struct {
 	peerCount, readQuorum int
+	hasTolerance          bool // the absence tolerance can be 1
 	mutation              mutation
 	// visit receives each successor of the state that is being expanded.
 	visit func(next *state, event string, peer int)
@@ -38,13 +45,13 @@ func (r *rules) hasWriteQuorum(m *membership, present peerSet) bool {
 func (s *state) getMembership() membership {
 	m := s.disk.membership
 	if s.process.isConfirmed {
-		m.established, m.unconfirmed, m.departed = m.named, 0, 0
+		m.established, m.unconfirmed, m.departed, m.formerPrimaries, m.formerTolerance = m.named, 0, 0, 0, 0
 	}
 	return m
 }
 
 func (s *state) saveMembership(next membership) {
-	s.disk.membership, s.process.confirmers, s.process.isConfirmed = next, 0, false
+	s.disk.membership, s.process.confirmers, s.process.activeConfirmers, s.process.isConfirmed = next, 0, 0, false
 }
 
 // isActive is owner.isActive.
@@ -103,14 +110,26 @@ func (r *rules) announceMembership(s state, index int) {
 	case p.stored.term > m.term:
 		r.endRun(s, index)
 		return
-	case m.established != m.named || m.unconfirmed|m.departed != 0: // owner.applyConfirmations
+	case m.established != m.named || m.unconfirmed|m.departed|m.formerPrimaries != 0 || m.formerTolerance > m.absenceTolerance:
 		s.process.confirmers |= 1 << index
-		if r.isActive(&s, index) || s.process.confirmers&m.established != 0 && r.hasWriteQuorum(&m, s.process.confirmers) {
-			s.process.isConfirmed, s.process.confirmers = true, 0
+		if r.isActive(&s, index) {
+			s.process.activeConfirmers |= 1 << index
+		}
+		if r.isConfirmed(&m, &s.process) {
+			s.process.isConfirmed, s.process.confirmers, s.process.activeConfirmers = true, 0, 0
 		}
 	}
 	p.stored = s.disk.membership
 	r.visit(&s, "announce", index)
+}
+
+// isConfirmed is owner.applyConfirmations.
+func (r *rules) isConfirmed(m *membership, p *process) bool {
+	requiredCount := 1 + int(max(m.absenceTolerance, m.formerTolerance))
+	if r.mutation == confirmsWithOne {
+		requiredCount = 1
+	}
+	return countPeers(p.activeConfirmers) >= requiredCount || countPeers(p.confirmers&m.established) >= requiredCount && r.hasWriteQuorum(m, p.confirmers)
 }
 
 // endRun is owner.endRun for a peer that stores a later term.
@@ -127,7 +146,7 @@ func (r *rules) endRun(s state, index int) {
 // openStream is owner.sendRewind, and the copy that follows it.
 func (r *rules) openStream(s state, index int) {
 	m, p := &s.disk.membership, &s.peers[index]
-	isUseful := int(m.primary) == index || s.budget.changes > 0
+	isUseful := int(m.primary) == index || m.formerPrimaries.has(index) || s.budget.changes > 0
 	if isUseful && m.members.has(index) && p.stored.version == m.version {
 		p.log = s.disk.log
 		s.process.streaming |= 1 << index
@@ -171,6 +190,9 @@ func (r *rules) changeMembership(s *state, index int) {
 		save("admit the token", func(m *membership) { r.admitToken(m, index, p.token) })
 	}
 	if int(current.primary) == index {
+		if r.hasTolerance {
+			save("change the absence tolerance", r.toggleTolerance)
+		}
 		return
 	}
 	save("exchange the roles of member and witness", func(m *membership) { m.members ^= bit })
@@ -181,8 +203,24 @@ func (r *rules) changeMembership(s *state, index int) {
 		m.named, m.members, m.established, m.unconfirmed, m.tokens[index] = m.named&^bit, m.members&^bit, m.established&^bit, m.unconfirmed&^bit, 0
 	})
 	if s.process.streaming.has(index) && r.isActive(s, index) && p.log == s.disk.log {
-		save("make primary", func(m *membership) { m.primary = int8(index) })
+		save("make primary", func(m *membership) { r.changePrimary(m, index) })
 	}
+}
+
+// changePrimary is membership.setPrimary.
+func (r *rules) changePrimary(m *membership, index int) {
+	if max(m.absenceTolerance, m.formerTolerance) > 0 && r.mutation != commitsWithoutFormer {
+		m.formerPrimaries |= 1 << m.primary
+	}
+	m.primary, m.formerPrimaries = int8(index), m.formerPrimaries&^(1<<index)
+}
+
+// toggleTolerance is membership.setAbsenceTolerance.
+func (r *rules) toggleTolerance(m *membership) {
+	if r.mutation != lowersToleranceAtOnce {
+		m.formerTolerance = max(m.formerTolerance, m.absenceTolerance)
+	}
+	m.absenceTolerance ^= 1
 }
 
 func (r *rules) addRelay(m *membership, index int, first token) {
@@ -208,10 +246,7 @@ func (r *rules) advanceRun(s *state) {
 		next.budget.appends--
 		r.visit(&next, "append", noPeer)
 	}
-	if next, primary := *s, int(m.primary); s.process.streaming.has(primary) && r.isActive(s, primary) {
-		next.peers[primary].log, next.committed = s.disk.log, s.disk.log
-		r.visit(&next, "commit", primary)
-	}
+	r.commitLog(*s, m.formerPrimaries|1<<m.primary)
 	next := *s
 	next.saveMembership(m)
 	if s.process.isConfirmed {
@@ -219,6 +254,21 @@ func (r *rules) advanceRun(s *state) {
 	}
 	next.disk.closedTerm = m.term
 	r.stopOwner(next, "shut down")
+}
+
+// commitLog is owner.advanceCommit.
+func (r *rules) commitLog(s state, acknowledgers peerSet) {
+	for index := range r.peerCount {
+		if !acknowledgers.has(index) {
+			continue
+		}
+		if !s.process.streaming.has(index) || !r.isActive(&s, index) {
+			return
+		}
+		s.peers[index].log = s.disk.log
+	}
+	s.committed = s.disk.log
+	r.visit(&s, "commit", noPeer)
 }
 
 func (r *rules) takeImage(s state) {
@@ -230,7 +280,7 @@ func (r *rules) takeImage(s state) {
 	}
 }
 
-// stopOwner leaves the disk as it is, or reboots, or restores each image.
+// stopOwner leaves the disk as it is, or reboots, or restores each image, whole or without its log.
 func (r *rules) stopOwner(s state, event string) {
 	if s.budget.starts == 0 {
 		return
@@ -246,6 +296,8 @@ func (r *rules) stopOwner(s state, event string) {
 	for _, image := range images {
 		if s.disk = image; image.membership.term != 0 {
 			r.visit(&s, "restore an image", noPeer)
+			s.disk.log, s.disk.areKeysStale, s.disk.isLogMissing = log{}, true, true
+			r.visit(&s, "restore the keys alone", noPeer)
 		}
 	}
 }

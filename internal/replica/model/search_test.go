@@ -17,12 +17,14 @@ const noPeer = -1
 type scope struct {
 	peerCount, namedCount, readQuorum int
 	budget                            budget
+	absenceTolerance                  uint8 // at the beginning; if it is 1, a change can toggle it
 }
 
 func (s scope) buildInitialState() state {
 	const firstTerm = runsPerGeneration
 	records, named := log{firstTerm}, peerSet(1<<s.namedCount-1)
 	m := membership{version: version{firstTerm, 1}, quorumTerm: firstTerm, named: named, members: named & 0b11, established: named, lineage: records}
+	m.absenceTolerance = s.absenceTolerance
 	for index := range s.namedCount {
 		m.tokens[index] = 1
 	}
@@ -80,7 +82,7 @@ func (s *search) addSuccessor(next *state, event string, peer int) {
 // searchScope returns the text of a counterexample, or "".
 func searchScope(t *testing.T, bounds scope, weakened mutation) string {
 	s := &search{seed: maphash.MakeSeed(), visited: map[uint64]struct{}{}}
-	s.rules = rules{bounds.peerCount, bounds.readQuorum, weakened, s.addSuccessor}
+	s.rules = rules{bounds.peerCount, bounds.readQuorum, bounds.absenceTolerance > 0, weakened, s.addSuccessor}
 	var text strings.Builder
 	for _, found := range s.findCounterexample(step{"begin", noPeer, bounds.buildInitialState()}) {
 		fmt.Fprintf(&text, "\n%s, peer %d: disk %v, process %v", found.event, found.peer, found.next.disk, found.next.process)
@@ -90,7 +92,10 @@ func searchScope(t *testing.T, bounds scope, weakened mutation) string {
 }
 
 // newScope returns a scope of three peers with a read quorum of two.
-func newScope(namedCount int, events budget) scope { return scope{3, namedCount, 2, events} }
+func newScope(namedCount int, events budget) scope { return scope{3, namedCount, 2, events, 0} }
+
+// newTolerantScope is newScope with three named peers, of which a start tolerates one absent.
+func newTolerantScope(events budget) scope { return scope{3, 3, 2, events, 1} }
 
 func TestNoRunLacksACommittedRecord(t *testing.T) {
 	scopes := []scope{
@@ -98,15 +103,24 @@ func TestNoRunLacksACommittedRecord(t *testing.T) {
 		newScope(2, budget{starts: 1, changes: 2, appends: 1, images: 1}),
 		newScope(3, budget{starts: 2, fences: 1, appends: 1, images: 1}),
 		newScope(3, budget{starts: 3, images: 1}),
-		{2, 2, 2, budget{starts: 3, images: 2}},
+		{2, 2, 2, budget{starts: 3, images: 2}, 0},
+		newTolerantScope(budget{starts: 1, changes: 2, appends: 1, images: 1}),
+		newTolerantScope(budget{starts: 1, changes: 1, fences: 2, appends: 1, images: 1}),
+		newTolerantScope(budget{starts: 2, changes: 1, images: 1}),
+		newTolerantScope(budget{starts: 3, images: 1}),
 	}
 	if *isLarge {
 		scopes = []scope{
 			newScope(3, budget{starts: 1, changes: 2, fences: 2, appends: 1, images: 1}),
 			newScope(3, budget{starts: 2, changes: 1, fences: 1, appends: 1, images: 1}),
 			newScope(3, budget{starts: 3, fences: 1, images: 2}),
-			{4, 4, 3, budget{starts: 1, changes: 1, fences: 2, appends: 1, images: 1}},
-			{4, 4, 2, budget{starts: 2, fences: 2, images: 1}},
+			{4, 4, 3, budget{starts: 1, changes: 1, fences: 2, appends: 1, images: 1}, 0},
+			{4, 4, 2, budget{starts: 2, fences: 2, images: 1}, 0},
+			newTolerantScope(budget{starts: 1, changes: 3, fences: 1, appends: 1, images: 1}),
+			newTolerantScope(budget{starts: 2, changes: 1, fences: 1, appends: 1, images: 1}),
+			newTolerantScope(budget{starts: 3, changes: 1, images: 2}),
+			{4, 4, 2, budget{starts: 1, changes: 2, fences: 1, appends: 1, images: 1}, 1},
+			{4, 3, 2, budget{starts: 1, changes: 3, appends: 1, images: 1}, 1},
 		}
 	}
 	for _, bounds := range scopes {
@@ -130,7 +144,13 @@ func TestEachWeakenedRuleLosesARecord(t *testing.T) {
 		ignoresStatedVersion:  newScope(3, budget{starts: 2, fences: 1, images: 1}),
 		skipsWriteQuorum:      newScope(3, budget{starts: 2, fences: 1, images: 1}),
 		ranksByVersionOnly:    newScope(3, budget{starts: 3, images: 1}),
-		prefersHigherLocalLog: {2, 2, 2, budget{starts: 3, images: 2}},
+		prefersHigherLocalLog: {2, 2, 2, budget{starts: 3, images: 2}, 0},
+		commitsWithoutFormer:  newTolerantScope(budget{starts: 1, changes: 1, appends: 1, images: 1}),
+		confirmsWithOne:       newTolerantScope(budget{starts: 1, changes: 1, appends: 1, images: 1}),
+		lowersToleranceAtOnce: newTolerantScope(budget{starts: 1, changes: 2, appends: 1, images: 1}),
+		toleratesPrimary:      newTolerantScope(budget{starts: 1, appends: 1, images: 1}),
+		toleratesOneMore:      {4, 4, 2, budget{starts: 1, changes: 1, appends: 1, images: 1}, 1},
+		toleratesWithoutVotes: {3, 3, 3, budget{starts: 3, images: 1}, 1},
 	} {
 		t.Run(string(weakened), func(t *testing.T) {
 			t.Parallel()

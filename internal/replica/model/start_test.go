@@ -93,7 +93,7 @@ func (a *start) findLongestLog(sources peerSet) log {
 
 // isExcused is owner.isExcused.
 func (a *start) isExcused(index int, sources peerSet) bool {
-	if !a.stated.has(index) || a.disk.areKeysStale || !a.hasReadQuorum() && a.mutation != skipsReadQuorum {
+	if !a.stated.has(index) || !a.hasReadQuorum() && a.mutation != skipsReadQuorum {
 		return false
 	}
 	return a.mutation == ignoresStatedLog ||
@@ -104,12 +104,31 @@ func (a *start) isExcused(index int, sources peerSet) bool {
 func (a *start) isBlocked(sources peerSet) bool {
 	m := &a.disk.membership
 	awaited := m.named &^ (a.answered&^m.members | sources)
+	if a.disk.isLogMissing && !sources.has(int(m.primary)) {
+		return true
+	}
 	for index := range a.peerCount {
-		if awaited.has(index) && (a.disk.hasRebooted || a.disk.areKeysStale) && !a.isExcused(index, sources) {
-			return true
+		if a.isExcused(index, sources) {
+			awaited &^= 1 << index
 		}
 	}
-	return false
+	return awaited != 0 && (a.disk.hasRebooted || a.disk.areKeysStale) && !a.toleratesAbsence(awaited)
+}
+
+// toleratesAbsence is owner.toleratesAbsentRelays.
+func (a *start) toleratesAbsence(awaited peerSet) bool {
+	m, absent := &a.disk.membership, awaited
+	for index := range a.peerCount {
+		if m.named.has(index) && a.peers[index].stored.term == 0 {
+			absent |= 1 << index
+		}
+	}
+	limit := int(m.absenceTolerance)
+	if a.mutation == toleratesOneMore {
+		limit++
+	}
+	return countPeers(absent) <= limit && (!absent.has(int(m.primary)) || a.mutation == toleratesPrimary) &&
+		(a.hasReadQuorum() || a.mutation == toleratesWithoutVotes)
 }
 
 // beginTerm is owner.beginTerm, after which each subset of the named relays stores the term.

@@ -67,6 +67,9 @@ type membership struct {
 	tokens                             [maxPeerCount]token
 	primary                            int8
 	lineage                            log
+	formerPrimaries                    peerSet
+	// absenceTolerance is 0 or 1, so a confirmation needs one or two relays.
+	absenceTolerance, formerTolerance uint8
 }
 
 // disk is both directories of the owner.
@@ -75,7 +78,7 @@ type disk struct {
 	log        log
 	closedTerm term
 	// These stay until a run begins.
-	hasRebooted, areKeysStale bool
+	hasRebooted, areKeysStale, isLogMissing bool
 }
 
 type statement struct {
@@ -93,9 +96,9 @@ type peer struct {
 // process is what the owner has in memory.
 type process struct {
 	isRunning bool
-	// The peers that have confirmed the saved membership, and that have a stream.
-	confirmers, streaming peerSet
-	isConfirmed           bool // the saved membership does not show that yet
+	// The peers that have confirmed the saved membership, that were active then, and that have a stream.
+	confirmers, activeConfirmers, streaming peerSet
+	isConfirmed                             bool // the saved membership does not show that yet
 }
 
 // budget is the number of events of each kind that may still happen.

@@ -1,0 +1,58 @@
+# A restore goes on without two named relays
+
+## Problem
+
+In a trial, a relay with eight shards lost its machine, and one witness stopped 70 s later. Every replica was up, yet the restore
+waited until the operator accepted a data loss, and 300,000 accounts got `data_loss` for nothing. Eight shards name up to 80
+volunteers. If each is up with probability 0.95, all are with 0.017. Accepting a loss now also voids tokens.
+
+The cause is the bound of [the earlier trade-off](quorum-trade-off.md): a start must hear from every group with which the owner could have
+committed, and any one named relay was such a group. That entry kept ten groups of one. This one supersedes it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Use statements in a restore | Built. It was only forbidden, and the model finds no counterexample with it. It covers the trial, but not a relay that leaves within a minute of the loss, as in a regional power cut. |
+| Fence after a second instead of 40 s | Not built. A relay that fails with the owner still states nothing, and every restart would need a write quorum. |
+| Let the operator pin replicas and witnesses | Not built. It helps only operators with ten machines. |
+| Start, and report `data_loss` only once a loss is known | Rejected. The relay would serve revoked tokens until then. |
+| Confirm a failover by three relays | Built. It is the only option that covers any two relays, whenever they left. |
+
+No rule keeps both properties. If the owner may commit with X alone, then "X left with the owner" and "the owner committed with X, and then
+both left" look the same to a restore.
+
+## Design
+
+The membership has an absence tolerance t. A change of primary is confirmed by t + 1 established relays, and a start needs the primary and all but t of the others.
+
+- **Until the confirmation, commits need every primary since the last one.** A plain wait would have stalled each planned move for a round trip and
+  two syncs, and a spurious failover in a partition for as long as that lasts. With this rule both go on while the former primary answers.
+- **t is stored in the membership,** not derived by the reader. Memberships of earlier releases decode as 0, which is what their owners obeyed.
+- **t is at most the number of established relays less six.** A start also needs six answers in order to rank itself above an unfinished one. The first
+  design left that out, on the argument that only commits matter. The mutation "absent relays are tolerated without a read quorum" loses a record with three starts.
+  So networks of up to seven relays keep the former rule, under which any two of them keep working.
+- **A lower t is confirmed under the higher one.** Otherwise an owner in a minority would lower it, and fail over unseen.
+- **Six established relays stay named until a confirmation.** The first version lacked that, and 6 of 24 seeds of `TestRandomRollbacksAcrossFences` ended
+  blocked for good: partitions had removed all but two established relays, and those that came back were newcomers. The former rule had hidden this by making do with fewer.
+
+The model has both rules with t of 0 and 1. Six mutations each give a counterexample. A seventh, "only the last former primary is required", gave none
+within 100 s, and needs t = 2 by argument: with t = 1 two later primaries already store a later membership. `TestRandomRestoresWithAbsentRelays` runs the real code with t = 2.
+
+## Gain and cost
+
+All from simulation, with 400 relays.
+
+| Relays that refuse sends a minute into a partition | t = 0 | t = 2 |
+|---|---|---|
+| Two halves, of 1,600 | 2 | 62 |
+| One site of ten, of its 80 | 2 | 2 |
+| A tenth regardless of distance, of its 80 | 34 | 68 |
+
+The halves match the calculation: the primary is on the other side with probability 0.5, and fewer than three of the other nine are on this one with 0.09.
+A partition that follows the topology costs nothing more, because the primary is a near peer.
+
+A failover takes one more round trip: the slowest commit of `TestBusyLogSurvivesItsReplicasQuickly` rose from 591 to 675 ms, and from 1,043 to 1,109 ms without both replicas.
+
+A lost machine is far more common than an even partition, and its cost was a sign-out of every user, while that of a partition ends with it. So 2 is the default.
+`max_absent_relays` 0 keeps the other design.
