@@ -64,11 +64,12 @@ func (a *availability) areConnected(first, second int32, start, end time.Duratio
 		})
 }
 
-// findReconnection returns the end of the last fault between the two relays that had ended by now, or 0.
+// findReconnection returns the end of the last fault between the two relays that had started by now, or 0. A restarted
+// relay can deliver before it reports that it is ready, so a fault that is still in force counts as ending now.
 func (a *availability) findReconnection(first, second int32, now time.Duration) (latest time.Duration) {
 	addFault := func(fault interval) {
-		if fault.end <= now {
-			latest = max(latest, fault.end)
+		if fault.start <= now {
+			latest = max(latest, min(fault.end, now))
 		}
 	}
 	for _, relay := range []int32{first, second} {

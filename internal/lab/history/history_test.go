@@ -275,6 +275,20 @@ func TestWorstWindowExposesShortOutage(t *testing.T) {
 	}
 }
 
+func TestArrivalBeforeReadinessIsNotTimedFromAnEarlierFault(t *testing.T) {
+	report := runScript(t, newWorkload(1, 0, 100), func(s *script) {
+		s.RecordRelayDown(0, 1)
+		s.RecordPartition(0, []int{0})
+		s.RecordPartition(5*time.Second, nil)
+		s.latency = 130 * time.Second
+		s.deliver(0)
+		s.RecordRelayUp(131*time.Second, 1)
+	})
+	if backlog := report.Backlog; backlog.Count != 1 || backlog.Max > 1 {
+		t.Errorf("backlog = %+v, expected one message without a delay", backlog)
+	}
+}
+
 func TestBacklogIsTimedFromTheEndOfItsFault(t *testing.T) {
 	report := runScript(t, newWorkload(3, 10_000, 100), func(s *script) {
 		s.RecordPartition(time.Second, []int{1})
