@@ -161,6 +161,12 @@ func newDirectLoad(b *testing.B, accountsPerRelay int) *directLoad {
 	return load
 }
 
+func (l *directLoad) runCommitRound() {
+	l.now = l.now.Add(2 * time.Millisecond)
+	l.sender.commitAndAdvance(l.now)
+	l.recipient.commitAndAdvance(l.now)
+}
+
 func (l *directLoad) sendMessages(b *testing.B, count, recipientsPerSender int, readsEvents bool) {
 	const batchSize = 100
 	submission, page := message.Submission{Content: message.Content{Body: bytes.Repeat([]byte("x"), 400)}}, &message.Page{}
@@ -178,13 +184,15 @@ func (l *directLoad) sendMessages(b *testing.B, count, recipientsPerSender int, 
 		if number%batchSize != 0 && number != count {
 			continue
 		}
-		l.now = l.now.Add(2 * time.Millisecond)
-		l.sender.commitAndAdvance(l.now)
-		l.recipient.commitAndAdvance(l.now)
+		l.runCommitRound()
 		if readsEvents {
 			l.sender.readEvents(b, l.now, page, l.random)
 			l.recipient.readEvents(b, l.now, page, l.random)
 		}
+	}
+	// A pair with several messages in the last batch can need a commit round for each.
+	for round := 0; round < batchSize && l.sender.Status().PendingMessages > 0; round++ {
+		l.runCommitRound()
 	}
 	expectEqual(b, "pending messages", l.sender.Status().PendingMessages, 0)
 }
