@@ -14,7 +14,7 @@
 | No probes through any new neighbour | At most 2 s sooner |
 
 - **Test.** `TestSaturatedMachineRecovers` has 8 of 120 relays again, with the limits on recovery that were set for the smaller mesh. With a long queue, its datagrams rise 1.98 to 2.06 times. That case has the limit of 2.3 that it had at this size, and the smaller mesh still runs every case, that one with the later limit of 2. `TestHintsForASessionThatTimedOutBackOff` covers the hints.
-- **Still open: a spare capacity of 1.5.** The promises hold and no message fails, but three cases have not recovered after 60 s, and starvation takes 32 s. In some seeds a correct relay is banned for a minute. At 2.5 times, the largest load that remains is the senders' repeated requests, about two for each new message. Longer intervals between them [broke the limit on recovery from outages](local-health.md). `TestSaturatedMachineWithLittleSpareCapacityRecoversLate` runs the four cases as expected failures.
+- **Still open: a spare capacity of 1.5.** The promises hold and no message fails, but three cases have not recovered after 60 s, and starvation takes 32 s. At 2.5 times, the largest load that remains is the senders' repeated requests, about two for each new message. Longer intervals between them [broke the limit on recovery from outages](local-health.md). `TestSaturatedMachineWithLittleSpareCapacityRecoversLate` runs the four cases as expected failures.
 
 These were then tried at 1.5 times, with one seed. Each figure is the recovery in seconds, and 60 means none before the trace ended.
 

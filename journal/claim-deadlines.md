@@ -36,3 +36,20 @@ A new relay key still buys about 6 s of false entries from the first retry that 
 One honest source of denials was found on the way: a restarted relay answered "not hosted" for an account that it had not yet published in a second epoch. It now answers "unknown epoch".
 
 The first version counted every new link as an ignored request. Simulation seed 438 then banned a correct relay that exited 2 ms after each start. A request now counts only if it was acknowledged before its link ended.
+
+## A saturated relay was banned
+
+The expected failure of a machine with 1.5 times its steady load accepted any failed check, and so hid a ban (fault "loss", seed 1). A trace showed the
+claimant receive and answer every repeated request for 27 s, while the backlog of its link grew from 14 to 23 KB. Acknowledgements are not subject to the congestion
+window, and reliable frames are. So the asker counted 16 requests as acknowledged and ignored.
+
+On a link with a backlog, the reply to a repeated request is now also sent unreliably, which passes the window as the acknowledgement does.
+
+| Fault "loss", simulated | Bans | `unanswered_claim` |
+|---|---|---|
+| Seed 1, before and after | 1, 0 | 17, 4 |
+| Seed 4 | 0, 0 | 10, 2 |
+
+Recovery is unchanged. The cost is one more frame for each repeated request on such a link, whose second copy counts as `unsolicited_reply`. A ban now needs all 16 replies to be lost.
+Dropping the ban altogether was rejected: a peer that ignores requests would keep its 64 of the 4,096 pending claims for good.
+`TestReplyToARepeatedClaimRequestPassesTheBacklog` covers it, and the saturation test now accepts only a late recovery.

@@ -30,10 +30,14 @@ func (a *claimArbiter) handleClaimRequest(peer *peerState, request claimRequest)
 		return
 	}
 	sendReply := func(isHosted bool, claim identity.HostingClaim) {
-		if reply := (claimReply{request.tag, request.account, isHosted, claim}); request.isRetry {
-			a.announcer.transmitFrame(peer, reply)
-		} else {
+		// The peer counts each request that this relay acknowledges. An acknowledgement passes the link's backlog,
+		// and so must the reply: only an unreliable frame does.
+		reply := claimReply{request.tag, request.account, isHosted, claim}
+		if !request.isRetry || a.links.Backlog(peer.handle) > 0 {
 			a.announcer.transmitUnreliably(peer, reply)
+		}
+		if request.isRetry {
+			a.announcer.transmitFrame(peer, reply)
 		}
 	}
 	switch {

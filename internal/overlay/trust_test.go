@@ -144,6 +144,33 @@ func TestUnansweredClaimOutlastsItsLinkAndEndsInABan(t *testing.T) {
 	}
 }
 
+// A peer counts every request that is acknowledged, and a saturated relay's acknowledgements pass its backlog.
+func TestReplyToARepeatedClaimRequestPassesTheBacklog(t *testing.T) {
+	t.Parallel()
+	peer := newFaultyPeer(t)
+	transport, handle := peer.subject.Transport, peer.subject.FindPeer(peer.Relay)
+	filler := append([]byte{byte(link.ProtocolOverlay)}, make([]byte, 10000)...)
+	receivedCount, countBeforeReply := 0, -1
+	peer.Transport.Register(link.ProtocolOverlay, frameFilter{consumeFrame: func(_ link.Peer, data []byte) bool {
+		decoded, _ := decodeFrame(data)
+		if reply, isReply := decoded.(claimReply); isReply && reply.isHosted && countBeforeReply < 0 {
+			countBeforeReply = receivedCount
+		} else if len(data) == len(filler) {
+			receivedCount++
+		}
+		return true
+	}})
+	const fillerCount = 20
+	for range fillerCount {
+		transport.Send(peer.Now(), handle, filler)
+	}
+	peer.sendFrame(claimRequest{peer.view.epoch.Tag, peer.hosted, true})
+	peer.mesh.RunFor(5 * time.Second)
+	if receivedCount != fillerCount || countBeforeReply < 0 || countBeforeReply == fillerCount {
+		t.Errorf("the reply followed %d of %d received frames, expected it before the last of %d", countBeforeReply, receivedCount, fillerCount)
+	}
+}
+
 func TestDisowningAnEpochDoesNotEndAClaimRequest(t *testing.T) {
 	t.Parallel()
 	peer := newFaultyPeer(t)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -159,7 +158,7 @@ func (s *saturation) measureRecovery() time.Duration {
 	return 0
 }
 
-// runSaturation checks the promises and fault.maxAmplification. It returns an error if the mesh has not recovered cleanly in time.
+// runSaturation checks the promises, the simulator's own checks and fault.maxAmplification. It returns an error only if the mesh has not recovered in time.
 func runSaturation(t *testing.T, mesh saturationMesh, fault saturationFault, seed uint64) error {
 	t.Helper()
 	s := newSaturation(t, mesh, seed)
@@ -168,8 +167,8 @@ func runSaturation(t *testing.T, mesh saturationMesh, fault saturationFault, see
 	if err != nil {
 		t.Fatal(err)
 	}
-	if result.Report.Err() != nil || result.Failed > 0 {
-		t.Errorf("%d messages failed and Report.Err() = %v, expected 0 and nil", result.Failed, result.Report.Err())
+	if result.Err() != nil || result.Failed > 0 {
+		t.Errorf("%d messages failed and Err() = %v, expected 0 and nil", result.Failed, result.Err())
 	}
 	if *printsSaturation {
 		t.Log(s.formatTimeline())
@@ -179,9 +178,9 @@ func runSaturation(t *testing.T, mesh saturationMesh, fault saturationFault, see
 	t.Logf("%.2f times the steady datagrams during the fault; recovery after %v", amplification, recovery)
 	expectAtMost(t, "factor by which the fault raises the machine's datagrams", amplification, fault.maxAmplification)
 	if recovery > fault.maxRecovery {
-		return errors.Join(result.Err(), fmt.Errorf("recovery is %v, expected at most %v", recovery, fault.maxRecovery))
+		return fmt.Errorf("recovery is %v, expected at most %v", recovery, fault.maxRecovery)
 	}
-	return result.Err()
+	return nil
 }
 
 // A relay that cannot send or run takes every peer for silent. Its reaction must not keep its machine saturated.
@@ -205,7 +204,7 @@ func TestSaturatedMachineRecovers(t *testing.T) {
 	}
 }
 
-// This is an expected failure: every promise must hold, but each case still misses its limit on recovery, and can ban a correct relay.
+// This is an expected failure: every check must hold, but each case still misses its limit on recovery.
 // See journal/bug-saturation-test-was-eased.md.
 func TestSaturatedMachineWithLittleSpareCapacityRecoversLate(t *testing.T) {
 	t.Parallel()
