@@ -69,8 +69,8 @@ func TestThreeTimesTheSustainableLoad(t *testing.T) {
 }
 
 // This is an expected failure: every promise must hold, but the start of TestThreeTimesTheSustainableLoad misses its limit.
-// The first 2 s show that even in a run that makes up for them. Both shares depend on the machine's speed and
-// other load, so it takes several runs without the failure to show that the bug is gone. See journal/bug-overload-test-fails.md.
+// It applies that test's limit to that test's first window, so a fix of one fixes both. The share depends on the machine's speed
+// and other load, so it takes several runs without the failure to show that the bug is gone. See journal/bug-overload-test-fails.md.
 func TestOverloadStartsBelowHalfOfTheCapacity(t *testing.T) {
 	skipUnlessFull(t)
 	const maxAttempts = 5
@@ -83,7 +83,8 @@ func TestOverloadStartsBelowHalfOfTheCapacity(t *testing.T) {
 	t.Fatalf("expected a failure, but %d runs passed; update the README's known issues", maxAttempts)
 }
 
-// measureStartOfOverload returns the lower of the goodputs of the first 2 s and 10 s, as a share of the capacity.
+// measureStartOfOverload returns the goodput of the first 10 s, as a share of the capacity. It only logs that of the
+// first 2 s, which include the first commits and key agreements whatever the admission does.
 func measureStartOfOverload(t *testing.T) float64 {
 	const duration = 10 * time.Second
 	overload := scenario{relayCPUs: *overloadCPUs}
@@ -95,7 +96,7 @@ func measureStartOfOverload(t *testing.T) float64 {
 		windowShare, startShare = m.measureGoodput(0, duration)/capacity, m.measureGoodput(0, 2*time.Second)/capacity
 	})
 	t.Logf("the first 2 s had %.0f%% and the first %v %.0f%% of the capacity of %.0f messages a second", 100*startShare, duration, 100*windowShare, capacity)
-	return min(startShare, windowShare)
+	return windowShare
 }
 
 func TestBurstBeyondTheSendQueueIsRefused(t *testing.T) {
