@@ -34,7 +34,7 @@ func TestConsoleKeepsTryingAndCancels(t *testing.T) {
 	c, page := startDistantConsole(t)
 	c.setLimit(0, "delivery", "message_timeout", "2s")
 	c.killRelay(1)
-	page.waitForExpression(`document.querySelector("#composer").autoRetry.checked = true`)
+	page.clickElement("[name=autoRetry]")
 	page.typeKeys("cancelled\nkept\n")
 	page.waitForExpression(`[...document.querySelectorAll(".outgoing")].filter((bubble) => bubble.textContent.includes("trying until")).length === 2`)
 	page.waitForExpression(`[...document.querySelectorAll(".outgoing button")].find((button) => button.textContent === "Cancel").click() ?? true`)

@@ -82,13 +82,15 @@ func TestConsoleAcknowledgesOnlyShownMessages(t *testing.T) {
 	page.waitForBody("349")
 	page.acknowledgeEvents()
 	c.expectMessageCount(350)
-	page.waitForText("#conversations", "50 unread")
+	page.waitForText("#conversations", "unread")
+	page.waitForText("#alert", "bob has an unread message")
 
 	_, err := c.openAccount("carol").Send(t.Context(), client.Message{To: "alice", BinaryBody: []byte{0xff, 0, 1}})
 	apitest.RequireNoError(t, err)
 	page.waitForText("#conversations", "carol1 unread")
 	page.clickButton("#messages", "Show 50 earlier messages")
 	page.expectValue(`document.querySelector(".message p").textContent`, "0")
+	page.showUnseenMessages()
 	page.acknowledgeEvents()
 	c.expectMessageCount(1)
 	page.waitForText("#alert", "carol has an unread message")
@@ -104,11 +106,13 @@ func TestConsoleShowsEveryMessageOfALargeMailboxBeforeItsDeletion(t *testing.T) 
 	c := startClusterWithOptions(t, 3, cluster.Options{Limits: []string{"delivery.stranger_messages=10000"}})
 	c.sendNumbers("bob", messageCount)
 	page := c.openConsole()
+	page.setViewport(1440, 4000) // fewer pages to show
 	page.evaluateExpression(`window.shownBodies = new Set()`)
 	for _, remainingCount := range []int{messageCount - 1000, 0} {
 		page.waitForBody(strconv.Itoa(messageCount - 1))
 		page.evaluateExpression(`document.querySelector("#show-earlier")?.click();
 			for (const text of document.querySelectorAll(".content p")) shownBodies.add(text.textContent)`)
+		page.showUnseenMessages()
 		page.acknowledgeEvents()
 		c.expectMessageCount(remainingCount)
 	}

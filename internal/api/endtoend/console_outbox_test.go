@@ -18,10 +18,17 @@ const (
 	}`
 )
 
+// openConversation returns once the console has resolved handle, so that it posts a message even if its relay is down.
+func (b *browser) openConversation(handle, id string) {
+	b.t.Helper()
+	b.submitForm("#open-conversation", handle)
+	b.waitForExpression(`Object.values(sessionStorage).some((value) => JSON.parse(value).peer === "` + id + `")`)
+}
+
 func TestConsoleKeepsTheOrderAfterALongOutage(t *testing.T) {
 	c := startCluster(t, 3)
 	page := c.openConsole()
-	page.submitForm("#open-conversation", "bob")
+	page.openConversation("bob", c.getAccountID("bob"))
 	c.killRelay(c.findHome("alice").Index)
 	page.typeKeys("first\nsecond\n")
 	page.waitForText("#alert", "cannot be reached")
@@ -107,7 +114,7 @@ func TestConsoleHoldsLaterMessagesBehindOneThatWasSavedAndFailed(t *testing.T) {
 func TestConsoleDoesNotTakeAnotherClientsMessageForItsFailedOne(t *testing.T) {
 	c := startCluster(t, 3)
 	page := c.openConsole()
-	page.submitForm("#open-conversation", "bob")
+	page.openConversation("bob", c.getAccountID("bob"))
 	c.killRelay(c.findHome("alice").Index)
 	page.typeKeys("pay\n")
 	page.waitForText("#alert", "cannot be reached")

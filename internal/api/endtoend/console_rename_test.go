@@ -61,7 +61,7 @@ func TestConsoleKeepsUnsentTextWhenItsAccountIsRenamed(t *testing.T) {
 	device, err := c.openByID(c.sam).CreateDevice(t.Context(), client.NewDevice{Name: "browser"})
 	apitest.RequireNoError(t, err)
 	page.submitForm("#sign-in", "sam", device.Token)
-	page.submitForm("#open-conversation", "alice")
+	page.openConversation("alice", c.getAccountID("alice"))
 	page.blockRequests("*/messages")
 	page.typeKeys("unsent\ndraft")
 	c.publishHandles("samuel", "sam")
@@ -71,6 +71,7 @@ func TestConsoleKeepsUnsentTextWhenItsAccountIsRenamed(t *testing.T) {
 	page.loadPage("Runtime.evaluate", parameters{"expression": `document.querySelector("#sign-in-again").click()`})
 	page.blockRequests()
 	page.submitForm("#sign-in", "samuel", c.sam.Token)
+	page.clickButton(".outgoing", "Send again") // with another token, the console does not repeat it by itself
 	c.expectBodies("alice", "unsent")
 	page.expectValue(draftExpression, "draft")
 }

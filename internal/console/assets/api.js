@@ -37,6 +37,8 @@ async function fetchResponse(path, options) {
 
 // Returns the decoded response. The timeout restarts whenever a part of it arrives. controller aborts the request. Other options replace those of fetch.
 export async function callRelay(method, path, token, body, { timeoutMillis = requestTimeoutMillis, controller = new AbortController(), ...options } = {}) {
+  // fetch rejects most other characters in a header with the error that it gives for a network failure.
+  if (/[^!-~]/.test(token ?? "")) throw Object.assign(new Error("The token is not valid: it has a space, or a character that is not printable ASCII."), { status: 401, code: "unauthorized" });
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   const startTimer = () => setTimeout(() => controller.abort(), timeoutMillis);
   let timer = startTimer();
@@ -66,8 +68,8 @@ export class Account {
   #readWaiters = []; // each gets the error of the next read of followEvents, if any
 
   // name is a handle or an ID.
-  constructor(name, token) {
-    Object.assign(this, { name, token, path: `/v1/accounts/${encodeURIComponent(name)}` });
+  constructor(name, token, tokenID) {
+    Object.assign(this, { name, token, tokenID, path: `/v1/accounts/${encodeURIComponent(name)}` });
   }
 
   getResource(subpath) {

@@ -9,16 +9,19 @@ const maxBodySize = 16384;
 export class Composer {
   peer;
   #drafts; // by peer: { text, replyTo: { id, preview } }
+  #autoRetryPeers; // those for which "Keep trying" is checked
   #stored;
   #field = findElement("#composer textarea");
 
   // handleMessage takes over a message synchronously.
   constructor(owner, handleMessage) {
     this.#stored = new StoredValue("drafts.v1", owner);
-    const { peer = null, drafts = [] } = this.#stored.load() ?? {};
+    const { peer = null, drafts = [], autoRetryPeers = [] } = this.#stored.load() ?? {};
+    this.#autoRetryPeers = new Set(autoRetryPeers);
     this.#drafts = new Map(drafts);
     this.selectPeer(peer);
     this.#field.addEventListener("input", () => this.#updateDraft({ text: this.#field.value }));
+    this.#field.form.autoRetry.addEventListener("change", ({ target }) => this.#setAutoRetry(target.checked));
     this.#field.addEventListener("keydown", (event) => {
       if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
       event.preventDefault();
@@ -51,6 +54,7 @@ export class Composer {
 
   // Joins the draft of handle to that of the account id.
   replacePeer(handle, id) {
+    if (this.#autoRetryPeers.delete(handle)) this.#autoRetryPeers.add(id);
     if (this.peer !== handle && !this.#drafts.has(handle)) return;
     const drafts = [id, handle].map((peer) => this.#drafts.get(peer)).filter(Boolean);
     this.#drafts.delete(handle);
@@ -64,9 +68,10 @@ export class Composer {
     this.focusField();
   }
 
-  // Puts text before the current draft.
-  restoreText(text) {
-    this.#updateDraft({ text: [text, this.#field.value].filter(Boolean).join("\n") });
+  // Puts the text of an unsent message before the current draft.
+  restoreMessage({ body, auto_retry }) {
+    if (auto_retry) this.#setAutoRetry(true);
+    this.#updateDraft({ text: [body, this.#field.value].filter(Boolean).join("\n") });
     this.focusField();
   }
 
@@ -74,11 +79,18 @@ export class Composer {
     this.#field.focus();
   }
 
+  #setAutoRetry(isChecked) {
+    if (isChecked) this.#autoRetryPeers.add(this.peer);
+    else this.#autoRetryPeers.delete(this.peer);
+    this.#updateDraft({ text: this.#field.value });
+  }
+
   #updateDraft(changes) {
     const draft = { text: "", ...this.#drafts.get(this.peer), ...changes };
     if (draft.text || draft.replyTo) this.#drafts.set(this.peer, draft);
     else this.#drafts.delete(this.peer);
-    this.#stored.save({ peer: this.peer, drafts: [...this.#drafts] });
+    this.#stored.save({ peer: this.peer, drafts: [...this.#drafts], autoRetryPeers: [...this.#autoRetryPeers] });
+    this.#field.form.autoRetry.checked = this.#autoRetryPeers.has(this.peer);
     if (this.#field.value !== draft.text) this.#field.value = draft.text;
     setText(findElement("#cancel-reply"), draft.replyTo ? `✕  Replying to: ${draft.replyTo.preview}` : "");
   }

@@ -7,6 +7,7 @@ import { Outbox } from "./outbox.js";
 import { Outcomes } from "./outcomes.js";
 import { ignoreNotFound, isAccountID, normalizeName, Peers } from "./peers.js";
 import { Bubble, Thread } from "./thread.js";
+import { listInWindow, SeenSlices } from "./visibility.js";
 
 const maxShownMessages = 300;
 const maxCatchUpReads = 5;
@@ -35,10 +36,12 @@ function createAvatar(handle) {
 
 export class Conversations {
   #mailbox = new Mailbox();
-  #displayedOutcomes = new Map(); // by each message that is on the page
+  #displayed = []; // { message, outcome, element } of each message in the thread, in order
+  #displayedLosses = []; // the same of each data loss
+  #listed = []; // { peer, messages, entries } of each row of the list
   #bubbles = new WeakMap(); // by content, message without content, or outbox entry
   #rows = new Map(); // the buttons of the list, by peer
-  #thread = new Thread();
+  #thread = new Thread(() => this.#handleUserAction());
   #earlierButton = createElement("button", { id: "show-earlier", click: () => this.#showEarlierMessages() });
   #shownLimit = maxShownMessages;
   #composer;
@@ -63,7 +66,11 @@ export class Conversations {
     });
     findElement("#trace-peer").addEventListener("click", () => runAction(() => traceRoute(this.#composer.peer, this.#peers.getName(this.#composer.peer))));
     findElement("#acknowledge").addEventListener("click", () => runAction(() => this.#acknowledgeEvents()));
+    findElement("#show-unseen").addEventListener("click", () => this.#showNextUnseen());
     addEventListener("focus", () => this.#checkDisplayedFailures());
+    for (const type of ["pointerdown", "keydown", "wheel"]) addEventListener(type, () => this.#markViewAsShown(), { capture: true, passive: true });
+    addEventListener("scroll", () => this.#handleUserAction());
+    addEventListener("resize", () => this.#scheduleRender());
     this.#scheduleRender();
   }
 
@@ -155,21 +162,50 @@ export class Conversations {
 
   // Another tab or device may have retried them.
   #checkDisplayedFailures() {
-    for (const message of [...this.#displayedOutcomes.keys()].filter(hasFailed)) this.#outcomes.requestStatus(message);
+    for (const message of this.#displayed.map(({ message }) => message).filter(hasFailed)) this.#outcomes.requestStatus(message);
   }
 
-  // A message counts as shown if it is on the page when the user acts. One that only passed through the thread does not.
-  #markDisplayedAsShown() {
-    for (const [message, outcome] of this.#displayedOutcomes) message.shownOutcome = outcome;
+  #listDisplayedInWindow() {
+    return [...this.#displayedLosses, ...listInWindow(this.#displayed, ({ element }) => element)];
+  }
+
+  #findUnseenOffset({ message, outcome, element }) {
+    return (message.seenSlices ??= new SeenSlices()).findUnseenOffset(element, outcome);
+  }
+
+  // A message counts as shown once each part of it has been in view while the user acted. One that only passed through the thread does not.
+  #markViewAsShown() {
+    for (const displayed of this.#listDisplayedInWindow()) {
+      const { message, outcome, element } = displayed;
+      if (message.shownOutcome === outcome) continue;
+      if (this.#findUnseenOffset(displayed) === undefined) message.shownOutcome = outcome;
+      else message.seenSlices.recordView(element, outcome);
+    }
+  }
+
+  #handleUserAction() {
+    this.#markViewAsShown();
+    this.#renderList();
+  }
+
+  #showNextUnseen() {
+    this.#markViewAsShown();
+    const isNext = (message) => message.peer === this.#composer.peer && !isShown(message), next = this.#mailbox.messages.find(isNext);
+    if (!this.#displayed.some(({ message }) => message === next)) this.#shownLimit = Infinity;
+    this.#renderAll();
+    const displayed = this.#displayed.find(({ message }) => message === next);
+    if (displayed) this.#thread.showPosition(displayed.element, this.#findUnseenOffset(displayed) ?? 0);
+    this.#handleUserAction();
   }
 
   #selectPeer(peer) {
-    this.#markDisplayedAsShown();
+    this.#markViewAsShown();
     this.#composer.selectPeer(peer);
     this.#shownLimit = maxShownMessages;
     this.#renderAll();
     this.#thread.showNewest();
     this.#composer.focusField();
+    this.#renderList();
     this.#checkDisplayedFailures();
   }
 
@@ -177,6 +213,7 @@ export class Conversations {
     this.#shownLimit = Infinity;
     this.#renderAll();
     this.#thread.showOldest();
+    this.#handleUserAction();
   }
 
   // A status can report a delivery before the stream does. An acknowledgement at the stream's cursor would keep that message.
@@ -190,7 +227,7 @@ export class Conversations {
 
   // A cursor acknowledges every earlier event, so this stops before the first one that must stay.
   async #acknowledgeEvents() {
-    this.#markDisplayedAsShown();
+    this.#markViewAsShown();
     if (this.#mailbox.messages.some(lacksDeliveryEvent)) await this.#fetchDeliveryEvents();
     const failures = this.#mailbox.messages.filter((message) => hasFailed(message) && isShown(message));
     if (failures.length > 0) await this.#outcomes.refreshOutcomes(failures); // another client may have retried them
@@ -206,7 +243,9 @@ export class Conversations {
       this.account.restartEvents();
     }
     this.#scheduleRender();
-    if (blocker && !isShown(blocker)) throw new Error(`The conversation with ${this.#peers.getName(blocker.peer)} has an unread message. It and all later messages are kept.`);
+    if (blocker?.type === "data_loss") throw new Error("The notice of a data loss has not been in view. It and all later messages are kept.");
+    const unseen = blocker?.type === "sent" ? "a message of yours that has not been in view" : "an unread message";
+    if (blocker && !isShown(blocker)) throw new Error(`The conversation with ${this.#peers.getName(blocker.peer)} has ${unseen}. It and all later messages are kept.`);
     if (blocker) throw new Error(`Your message to ${this.#peers.getName(blocker.peer)} is still being tried. It and all later messages are kept.`);
   }
 
@@ -223,11 +262,11 @@ export class Conversations {
     messagesByPeer.delete(undefined);
     const entriesByPeer = Map.groupBy(this.#outbox.entries.filter(({ state }) => state !== "saved"), (entry) => entry.message.to);
     const displayed = messages.filter((message, index) => index >= messages.length - this.#shownLimit || hasFailed(message) || !isFinished(message));
-    this.#displayedOutcomes = new Map([...dataLosses, ...displayed].map((message) => [message, message.outcome]));
+    this.#displayed = displayed.map((message) => ({ message, outcome: message.outcome, element: this.#renderMessage(message) }));
+    this.#displayedLosses = dataLosses.map((message) => ({ message, outcome: message.outcome, element: findElement("#mailbox-notice") }));
     const newestFirst = this.#mailbox.messages.map((message) => message.peer).reverse().filter((other) => messagesByPeer.has(other));
     const peers = new Set([...entriesByPeer.keys(), ...newestFirst, ...this.#composer.listPeers(), ...(peer ? [peer] : [])]);
-    this.#rows = new Map([...peers].map((other) => [other, this.#renderRow(other, messagesByPeer.get(other), entriesByPeer.get(other))]));
-    setChildren(findElement("#conversations"), [...this.#rows.values()]);
+    this.#listed = [...peers].map((other) => ({ peer: other, messages: messagesByPeer.get(other) ?? [], entries: entriesByPeer.get(other) ?? [] }));
     setText(findElement("#mailbox-notice"), [dataLosses.length > 0 && dataLossText, this.#mailbox.isTruncated && truncationText].filter(Boolean).join(" "));
     setText(findElement("#thread-title"), this.#peers.getName(peer) ?? "No conversation yet");
     findElement("#composer textarea").placeholder = `Message to ${this.#peers.getName(peer)}`;
@@ -237,17 +276,28 @@ export class Conversations {
     setText(this.#earlierButton, `Show ${earlierCount} earlier ${earlierCount === 1 ? "message" : "messages"}`);
     this.#thread.setElements([
       ...(earlierCount > 0 ? [this.#earlierButton] : []),
-      ...displayed.map((message) => this.#renderMessage(message)),
+      ...this.#displayed.map(({ element }) => element),
       ...(entriesByPeer.get(peer) ?? []).map((entry) => this.#renderEntry(entry)),
     ]);
+    this.#renderList();
   }
 
-  #renderRow(peer, messages = [], entries = []) {
+  // What is in view now counts as read here, and is recorded at the user's next action.
+  #renderList() {
+    const inView = this.#listDisplayedInWindow().filter((displayed) => !isShown(displayed.message) && this.#findUnseenOffset(displayed) === undefined);
+    const outcomesInView = new Map(inView.map(({ message, outcome }) => [message, outcome]));
+    const isUnseen = (message) => !isShown(message, outcomesInView.get(message));
+    this.#rows = new Map(this.#listed.map((listed) => [listed.peer, this.#renderRow(listed, isUnseen)]));
+    setChildren(findElement("#conversations"), [...this.#rows.values()]);
+    findElement("#show-unseen").hidden = !this.#listed.find(({ peer }) => peer === this.#composer.peer)?.messages.some(isUnseen);
+  }
+
+  #renderRow({ peer, messages, entries }, isUnseen) {
     const name = this.#peers.getName(peer), previousRow = this.#rows.get(peer);
     const row = previousRow?.querySelector("b").textContent === name ? previousRow : createElement("button", { click: () => this.#selectPeer(peer) },
       createAvatar(name), createElement("b", {}, name), createElement("span", { class: "unread" }), createElement("span", {}));
     const failureCount = messages.filter(hasFailed).length + entries.filter(({ state }) => state === "unsent").length;
-    const unreadCount = messages.filter((message) => !isShown(message, this.#displayedOutcomes.get(message))).length;
+    const unreadCount = messages.filter((message) => message.type === "message" && isUnseen(message)).length;
     const draft = peer === this.#composer.peer ? "" : this.#composer.getDraftText(peer);
     let summary = entries.length + messages.length > 0 ? getPreview(entries.at(-1)?.message ?? messages.at(-1).content) : "New conversation";
     if (draft) summary = `Draft: ${getPreview({ body: draft })}`;
@@ -285,7 +335,7 @@ export class Conversations {
       Retry: () => runAction(() => this.#outbox.retryEntry(entry)),
       Edit: () => runAction(() => {
         this.#outbox.withdrawEntry(entry);
-        this.#composer.restoreText(entry.message.body);
+        this.#composer.restoreMessage(entry.message);
       }),
       "Send again": () => runAction(() => this.#outbox.resendEntry(entry)),
       "Send now": () => runAction(() => this.#outbox.skipPredecessor(entry)),

@@ -17,6 +17,23 @@ export async function refreshReadiness() {
   setProblem("relay", await callRelay("GET", "/readyz").then(() => null, (error) => (error.code ? error.message : "relay unreachable")));
 }
 
+let refreshedAt; // of the figures and the disk
+
+function markFigures(staleText) {
+  findElement("main").classList.toggle("stale", Boolean(staleText));
+  for (const notice of document.querySelectorAll(".stale-notice")) setText(notice, staleText);
+}
+
+export function markFiguresAsFresh() {
+  refreshedAt = new Date();
+  markFigures("");
+}
+
+// Marks the figures by their age, which covers a relay that is down, one that hangs, and a refused token.
+export function watchFigureAge(maxAgeMillis) {
+  setInterval(() => Date.now() - refreshedAt > maxAgeMillis && markFigures(`Out of date: last updated ${refreshedAt.toLocaleString()}.`), 1000);
+}
+
 export function renderHealth(status) {
   const figures = {
     "Relay": status.relay_id.slice(0, 8),

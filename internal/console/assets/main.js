@@ -4,7 +4,7 @@ import { Account, callRelay, isTemporary } from "./api.js";
 import { Conversations } from "./conversations.js";
 import { renderDisk } from "./disk.js";
 import { findElement, handleSubmit, runAction, setText, showAlert } from "./dom.js";
-import { refreshReadiness, renderHealth, setProblem } from "./health.js";
+import { markFiguresAsFresh, refreshReadiness, renderHealth, setProblem, watchFigureAge } from "./health.js";
 import { resolvePathName } from "./peers.js";
 import { StoredValue, transferValues } from "./storage.js";
 
@@ -16,7 +16,9 @@ let conversations = null;
 function pollRelay(refresh) {
   const handleError = (error) => isTemporary(error) || showAlert(error.message); // the badge shows the temporary ones
   refresh().catch(handleError);
-  setInterval(() => document.hidden || refresh().catch(handleError), refreshIntervalMillis);
+  const refreshIfVisible = () => document.hidden || refresh().catch(handleError);
+  setInterval(refreshIfVisible, refreshIntervalMillis);
+  document.addEventListener("visibilitychange", refreshIfVisible);
 }
 
 async function followAccount(account) {
@@ -39,15 +41,21 @@ function reloadSignedOut() {
   location.reload();
 }
 
-function startConsole({ id, handle, token, adminToken }) {
+function startConsole({ id, tokenID, handle, token, adminToken }) {
   const view = {};
+  let traceCount = 0;
   const redrawDisk = () => renderDisk(view, (target) => runAction(() => traceRoute(target)));
 
   async function traceRoute(target, name = target) {
     findElement("#trace input").value = name;
-    view.trace = await callRelay("GET", `/v1/traces/${encodeURIComponent(await resolvePathName(target))}?${new URLSearchParams({ account: id })}`, adminToken || token);
+    const traceNumber = ++traceCount;
+    view.trace = null; // the route on the page is always that of the name in the field
     redrawDisk();
-    if (!view.trace.reached) throw new Error(`The probe did not reach the relay of ${name}: ${view.trace.failure}.`);
+    const trace = await callRelay("GET", `/v1/traces/${encodeURIComponent(await resolvePathName(target))}?${new URLSearchParams({ account: id })}`, adminToken || token);
+    if (traceNumber !== traceCount) return;
+    view.trace = trace;
+    redrawDisk();
+    if (!trace.reached) throw new Error(`The probe did not reach the relay of ${name}: ${trace.failure}.`);
   }
 
   async function refreshView() {
@@ -62,6 +70,7 @@ function startConsole({ id, handle, token, adminToken }) {
     // Addresses of different epochs are not comparable.
     if (view.trace?.target.epoch < (view.home ?? view.table.routes[0])?.epoch) view.trace = null;
     redrawDisk();
+    markFiguresAsFresh();
     await conversations?.refreshPeers(view.home.epoch);
   }
 
@@ -72,8 +81,9 @@ function startConsole({ id, handle, token, adminToken }) {
   findElement("#identity").textContent = token ? handle : "operator";
   handleSubmit("#trace", (fields) => traceRoute(fields.handle.value.trim()));
   pollRelay(refreshView);
+  watchFigureAge(2 * refreshIntervalMillis);
   if (token) {
-    const account = new Account(id, token);
+    const account = new Account(id, token, tokenID);
     conversations = new Conversations(account, traceRoute);
     followAccount(account);
   }
@@ -89,12 +99,12 @@ async function signIn(fields) {
 
 // A session and its stored values belong to the account's ID, which a rename does not change.
 async function openSession({ handle, token, adminToken }) {
-  const { id } = token ? await callRelay("GET", "/v1/whoami", token) : {};
+  const { id, token_id: tokenID } = token ? await callRelay("GET", "/v1/whoami", token) : {};
   if (findElement("#sign-in").hidden) return; // an earlier submission has signed in
   if (id) transferValues(handle, id); // earlier versions stored them by handle
-  storedCredentials.save({ id, handle, token, adminToken });
+  storedCredentials.save({ id, tokenID, handle, token, adminToken });
   findElement("#sign-in").reset();
-  startConsole({ id, handle, token, adminToken });
+  startConsole({ id, tokenID, handle, token, adminToken });
 }
 
 handleSubmit("#sign-in", signIn);

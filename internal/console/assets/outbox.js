@@ -9,6 +9,9 @@ const eventsTimeoutMillis = 15000;
 const retryDelayMillis = 1000;
 const maxRetryDelayMillis = 10000; // the cause of a refusal can end before its retry_after_ms
 
+// A relay that has lost the idempotency keys of an account also refuses its earlier tokens.
+const otherTokenText = "The relay did not confirm it before you signed in with another token.";
+
 const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 // An entry has the request in message, and the state "sending" or "unsent". Only a recipient's first entry
@@ -16,6 +19,7 @@ const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 // An entry that turns out to be saved after it has expired may have failed at the relay too. It stays,
 // with the state "saved" and an id, until the later ones cannot overtake it.
 // An entry is posted only to an ID, so that no retry can reach another account.
+// Only a request to send it can set mayBeSent, and its idempotency key holds only with the token of that request.
 export class Outbox {
   entries;
   #account;
@@ -25,7 +29,6 @@ export class Outbox {
   #handleChange;
   #handleSaved;
   #activeRecipients = new Set();
-  #postedEntries = new Set(); // those with a request in flight
   #interruptDelays = new Map(); // by recipient
 
   // handleChange gets an entry if its error has changed. handleSaved gets an entry that has an id.
@@ -38,7 +41,9 @@ export class Outbox {
     this.#stored = new StoredValue("outbox.v1", account?.name);
     this.entries = this.#stored.load() ?? [];
     for (const entry of this.entries) {
-      entry.mayBeSent ||= entry.state === "sending" && Boolean(entry.expiresAt); // the reload interrupted it
+      entry.mayBeSent ||= entry.isInFlight ?? (entry.state === "sending" && Boolean(entry.expiresAt)); // the reload interrupted it; earlier versions did not store isInFlight
+      entry.isInFlight = false;
+      if (entry.mayBeSent && entry.state === "sending" && entry.tokenID !== account.tokenID) Object.assign(entry, { state: "unsent", hasExpired: true, error: otherTokenText });
       queueMicrotask(() => (entry.state === "saved" ? handleSaved(entry) : this.#postEntries(entry.message.to)));
     }
   }
@@ -46,7 +51,7 @@ export class Outbox {
   // A sent event lacks the idempotency key, so content_type repeats it.
   addMessage(message) {
     const key = generateKey();
-    this.entries.push({ message: { ...message, idempotency_key: key, content_type: `text/plain; id=${key}` }, state: "sending" });
+    this.entries.push({ message: { ...message, idempotency_key: key, content_type: `text/plain; id=${key}` }, state: "sending", isInFlight: false });
     this.#saveEntries();
     this.#postEntries(message.to);
   }
@@ -60,7 +65,7 @@ export class Outbox {
 
   // The relay may forget the key of an entry with mayBeSent after expiresAt, so only resendEntry extends that.
   retryEntry(entry) {
-    if (!entry.mayBeSent && !this.#postedEntries.has(entry)) entry.expiresAt = Date.now() + retryTimeoutMillis;
+    if (!entry.mayBeSent && !entry.isInFlight) entry.expiresAt = Date.now() + retryTimeoutMillis;
     Object.assign(entry, { state: "sending", error: "" });
     this.#saveEntries(entry);
     this.#interruptDelays.get(entry.message.to)?.();
@@ -74,7 +79,7 @@ export class Outbox {
   }
 
   withdrawEntry(entry) {
-    if (this.#postedEntries.has(entry) || !this.entries.includes(entry)) throw new Error("The message is being sent, so it cannot be edited now.");
+    if (entry.isInFlight || !this.entries.includes(entry)) throw new Error("The message is being sent, so it cannot be edited now.");
     this.#removeEntry(entry);
   }
 
@@ -154,10 +159,11 @@ export class Outbox {
     const lookupError = await this.#resolveRecipient(entry) ?? (entry.isResent ? await this.#readSentEvents() : null);
     if (this.#findFirst(recipient) !== entry || entry.id) return undefined;
     if (lookupError) return this.#recordError(entry, lookupError);
-    this.#postedEntries.add(entry);
+    Object.assign(entry, { isInFlight: true, tokenID: this.#account.tokenID });
     this.#saveEntries();
     const [saved, error] = await this.#account.postRequest("/messages", entry.message).then((result) => [result], (cause) => [null, cause]);
-    this.#postedEntries.delete(entry);
+    entry.isInFlight = false;
+    entry.mayBeSent ||= !saved && !(error.status < 500) && error.code !== "not_ready";
     if (!saved) return entry.id ? undefined : this.#recordError(entry, error);
     this.#confirmEntry(entry, saved.id);
     const message = this.#mailbox.findMessage("sent", saved.id);
@@ -181,7 +187,6 @@ export class Outbox {
   #recordError(entry, error) {
     const isNewError = entry.error !== error.message || !isTemporary(error);
     entry.error = error.message;
-    entry.mayBeSent ||= !(error.status < 500) && error.code !== "not_ready";
     if (!isTemporary(error)) entry.state = "unsent";
     this.#saveEntries(isNewError ? entry : undefined);
     return isTemporary(error) ? Math.min(error.retryAfterMillis || retryDelayMillis, maxRetryDelayMillis) : undefined;

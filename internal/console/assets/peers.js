@@ -12,7 +12,7 @@ const isDotSegment = (name) => name === "." || name === ".."; // a browser remov
 const fetchAddress = (name) => callRelay("GET", `/v1/addresses${isDotSegment(name) ? "?handle=" : "/"}${encodeURIComponent(name)}`);
 
 // Returns a name of the same account that can be part of a path.
-export const resolvePathName = async (name) => (isDotSegment(name) ? (await fetchAddress(name)).id : name);
+export const resolvePathName = async (name) => (isDotSegment(name) ? (await fetchAddress(name)).id : name.toWellFormed());
 
 export class Peers {
   #listings = new Map(); // the newest { id, handle, epoch }, by ID

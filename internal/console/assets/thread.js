@@ -3,6 +3,7 @@
 import { createElement, findElement, setChildren, setText } from "./dom.js";
 
 const bottomMarginPixels = 40;
+const topMarginPixels = 4;
 
 // Keeps the newest message in view until the user scrolls up.
 export class Thread {
@@ -10,11 +11,13 @@ export class Thread {
   #showsNewest = true;
   #scrollTop = 0;
 
-  constructor() {
+  // handleScroll is called after a scroll that this class has not caused.
+  constructor(handleScroll) {
     const list = this.#list;
     list.addEventListener("scroll", () => {
       if (list.scrollHeight - list.scrollTop - list.clientHeight < bottomMarginPixels) this.#showsNewest = true;
       else if (list.scrollTop < this.#scrollTop) this.#showsNewest = false;
+      if (list.scrollTop !== this.#scrollTop) handleScroll();
       this.#scrollTop = list.scrollTop;
     });
     new ResizeObserver(() => this.#keepPosition()).observe(list);
@@ -28,6 +31,15 @@ export class Thread {
   showOldest() {
     this.#showsNewest = false;
     this.#list.scrollTop = this.#scrollTop = 0;
+  }
+
+  // Scrolls to the point that is offset pixels below the top of element.
+  showPosition(element, offset) {
+    const list = this.#list;
+    list.scrollIntoView({ block: "nearest" });
+    list.scrollTop += element.getBoundingClientRect().top + offset - list.getBoundingClientRect().top - topMarginPixels;
+    this.#showsNewest = list.scrollHeight - list.scrollTop - list.clientHeight < 1;
+    this.#scrollTop = list.scrollTop;
   }
 
   setElements(elements) {
