@@ -34,7 +34,7 @@ type SendError struct {
 	// if an attempt got no definite answer, whatever later attempts got, and in a call that repeats a generated key.
 	// A caller that repeats a key of its own must remember the DeliveryUnknown of an earlier call.
 	Delivery       Delivery
-	IdempotencyKey string // identifies the message in a later attempt
+	IdempotencyKey string // identifies the message in a later attempt with the same token
 	Cause          error  // of the last attempt; an *Error if the relay answered
 }
 

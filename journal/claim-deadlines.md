@@ -48,6 +48,8 @@ On a link with a backlog, the reply to a repeated request is now also sent unrel
 | Fault "loss", simulated | Bans | `unanswered_claim` |
 |---|---|---|
 | Seed 1, before and after | 1, 0 | 17, 4 |
+| Seed 2 | 0, 0 | 26, 7 |
+| Seed 3 | 0, 0 | 9, 0 |
 | Seed 4 | 0, 0 | 10, 2 |
 
 Recovery is unchanged. The cost is one more frame for each repeated request on such a link, whose second copy counts as `unsolicited_reply`. A ban now needs all 16 replies to be lost.
