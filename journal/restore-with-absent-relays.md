@@ -35,6 +35,8 @@ The membership has an absence tolerance t. A change of primary is confirmed by t
 - **A lower t is confirmed under the higher one.** Otherwise an owner in a minority would lower it, and fail over unseen.
 - **Six established relays stay named until a confirmation.** The first version lacked that, and 6 of 24 seeds of `TestRandomRollbacksAcrossFences` ended
   blocked for good: partitions had removed all but two established relays, and those that came back were newcomers. The former rule had hidden this by making do with fewer.
+- **A primary that has left a statement is bound by it, even if it answers later.** The model's larger scopes found this in the first version. Discovery ended on the primary's
+  statement, because the second replica had the stated records. The primary then answered the new term with a retired copy, the second replica left, and the start went on without the records.
 
 The model has both rules with t of 0 and 1. Six mutations each give a counterexample. A seventh, "only the last former primary is required", gave none
 within 100 s, and needs t = 2 by argument: with t = 1 two later primaries already store a later membership. `TestRandomRestoresWithAbsentRelays` runs the real code with t = 2.

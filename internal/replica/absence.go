@@ -101,6 +101,10 @@ func (o *owner) areFormerPrimariesResponsive() bool {
 // toleratesAbsentRelays reports whether the answers so far prove that the primary has every committed record. A relay
 // whose disk may have lost a membership counts as absent. The read quorum ranks this start above every earlier one.
 func (o *owner) toleratesAbsentRelays() bool {
+	// Discovery may have ended on the primary's statement. Its answer is then too late to lead to a later membership.
+	if _, hasStated := o.recovery.statements[o.membership.primary]; hasStated && !o.isCoveredByStatement(o.membership.primary) {
+		return false
+	}
 	absentCount := 0
 	for _, relay := range o.membership.listDistinctRelays() {
 		switch r := o.findRemoteByID(relay.id); {

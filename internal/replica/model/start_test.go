@@ -112,16 +112,19 @@ func (a *start) isBlocked(sources peerSet) bool {
 			awaited &^= 1 << index
 		}
 	}
-	return awaited != 0 && (a.disk.hasRebooted || a.disk.areKeysStale) && !a.toleratesAbsence(awaited)
+	return awaited != 0 && (a.disk.hasRebooted || a.disk.areKeysStale) && !a.toleratesAbsence(awaited, sources)
 }
 
 // toleratesAbsence is owner.toleratesAbsentRelays.
-func (a *start) toleratesAbsence(awaited peerSet) bool {
+func (a *start) toleratesAbsence(awaited, sources peerSet) bool {
 	m, absent := &a.disk.membership, awaited
 	for index := range a.peerCount {
 		if m.named.has(index) && a.peers[index].stored.term == 0 {
 			absent |= 1 << index
 		}
+	}
+	if primary := int(m.primary); a.stated.has(primary) && !a.isExcused(primary, sources) {
+		absent |= 1 << primary
 	}
 	limit := int(m.absenceTolerance)
 	if a.mutation == toleratesOneMore {
