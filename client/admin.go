@@ -50,7 +50,7 @@ func (a *Admin) ConfirmFirstStart(ctx context.Context) error {
 }
 
 // AcceptDataLoss lets a relay whose restore is blocked continue without the replicas that it
-// waits for. The affected accounts get an EventDataLoss.
+// waits for. The affected accounts get an EventDataLoss. If records may be missing, their tokens become void.
 func (a *Admin) AcceptDataLoss(ctx context.Context) error {
 	_, err := callWhileHealthy[struct{}](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/accept-data-loss"), nil)
 	return err
@@ -82,7 +82,7 @@ func (a *Admin) RotateKey(ctx context.Context, account string) (Enrolment, error
 	return callWhileHealthy[Enrolment](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/keys"), nil)
 }
 
-// ListTokens returns the IDs of an account's tokens.
+// ListTokens describes an account's valid and void tokens.
 func (a *Admin) ListTokens(ctx context.Context, account string) ([]Token, error) {
 	list, err := callJSON[TokenList](ctx, a.client, a.newAccountRequest(http.MethodGet, account, "/tokens"), nil)
 	return list.Tokens, err

@@ -69,6 +69,10 @@ type Move struct {
 type Token struct {
 	ID    string `json:"id"` // the first 8 bytes of the token's SHA-256 hash, in hexadecimal
 	Token string `json:"token,omitzero"`
+	// Only a list of tokens has the following fields, which are those of Device.
+	Name         string `json:"name,omitzero"`
+	Unrestricted bool   `json:"unrestricted,omitzero"`
+	Void         bool   `json:"void,omitzero"`
 }
 
 // TokenList is the response body that lists an account's tokens.

@@ -18,6 +18,8 @@ type Device struct {
 	// Dormant tokens have not acknowledged for so long that the relay keeps no events for their sake.
 	Dormant bool `json:"dormant"`
 	Push    bool `json:"push"` // the token has a push subscription
+	// Void tokens open nothing, as after a data loss. They keep their events until [Admin.ReplaceToken] or a revocation.
+	Void bool `json:"void,omitzero"`
 }
 
 // DeviceList is the response body that lists an account's tokens to its owner.

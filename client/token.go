@@ -55,6 +55,14 @@ func (a *Admin) PutToken(ctx context.Context, account string, hash TokenHash) (T
 	return callJSON[Token](ctx, a.client, r, nil)
 }
 
+// ReplaceToken gives the name and cursor of the void token with tokenID to the token with hash, which must have the
+// same rights. It is idempotent.
+func (a *Admin) ReplaceToken(ctx context.Context, account, tokenID string, hash TokenHash) (Token, error) {
+	r := a.newAccountRequest(http.MethodPut, account, "/token-hashes/"+escapeSegment(hash.SHA256))
+	r.query = url.Values{"unrestricted": {strconv.FormatBool(hash.Unrestricted)}, "replaces": {tokenID}}
+	return callJSON[Token](ctx, a.client, r, nil)
+}
+
 // CreateToken returns a new restricted token of an account. It repeats PutToken after a lost response.
 func (a *Admin) CreateToken(ctx context.Context, account string) (Token, error) {
 	return a.createToken(ctx, account, GenerateToken(false))

@@ -21,6 +21,7 @@ def roll_back_data(home, relays):
     home.update_settings(bootstrap=[get_endpoint(relay) for relay in others])
     home.start()
     require(wait_until(accept_loss, 120), "home is not ready")
+    reissue_tokens(home)
     return replicas
 
 

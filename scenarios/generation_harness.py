@@ -26,6 +26,7 @@ def run_generation_trial(lost_run_offset, recovery_offset, do_replicas_return=Tr
     home.start()
     time.sleep(5)
     require(wait_until(lambda: run_command("accept-data-loss", "--yes", "--dir", home.directory, check=False) and wait_until(home.is_ready, 8), 90), "home is not ready")
+    reissue_tokens(home)
     require(wait_until(lambda: sender.deliver_message(sender.handle, "between", 60) == "delivered", 60), "no delivery after the loss")
     for relay in returning:
         relay.start()

@@ -8,8 +8,8 @@ def list_replica_relays(home, relays, shard_index=0):
     return [relay for relay in relays if any(held["relay_id"] == shard_id for held in relay.get_status().get("held_logs") or [])]
 
 
-def lose_log(home, relays, replicas, archive, **settings):
-    """Stops replicas, restores home from archive, and accepts the loss."""
+def lose_log(home, relays, replicas, archive, reissues_tokens=True, **settings):
+    """Stops replicas, restores home from archive, and accepts the loss. Returns the result of reissue_tokens."""
     time.sleep(2)
     home.stop(signal.SIGKILL)
     for relay in replicas:
@@ -20,6 +20,7 @@ def lose_log(home, relays, replicas, archive, **settings):
     time.sleep(5)
     require(wait_until(lambda: run_command("accept-data-loss", "--yes", "--dir", home.directory, check=False) and wait_until(home.is_ready, 8), 90), "home is not ready")
     time.sleep(3)
+    return reissue_tokens(home) if reissues_tokens else {}
 
 
 def return_late_tail(home, replicas):

@@ -22,6 +22,7 @@ type Administration interface {
 	GetRestriction(ctx context.Context, account string) (client.Restriction, error)
 	UpdateRestriction(ctx context.Context, account string, update client.RestrictionUpdate) (client.Restriction, error)
 	PutToken(ctx context.Context, account string, hash client.TokenHash) (client.Token, error)
+	ReplaceToken(ctx context.Context, account, tokenID string, hash client.TokenHash) (client.Token, error)
 	ListTokens(ctx context.Context, account string) ([]client.Token, error)
 	RevokeToken(ctx context.Context, account, tokenID string) error
 	ExportAccount(ctx context.Context, account string, move client.Move, output io.Writer) error
@@ -29,6 +30,9 @@ type Administration interface {
 	DiscardAccount(ctx context.Context, account string, force bool) error
 	DeleteAccount(ctx context.Context, account string) error
 	ForceDeleteAccount(ctx context.Context, account string) error
+	ListQuarantine(ctx context.Context) ([]client.QuarantinedAccount, error)
+	ApplyQuarantine(ctx context.Context, account string) error
+	DiscardQuarantine(ctx context.Context, account string) error
 }
 
 var _ Administration = (*client.Admin)(nil)
@@ -57,6 +61,9 @@ func (h *Handler) listAdminRoutes() []route {
 		{http.MethodPut, accountPath + "/restriction", h.updateRestriction},
 		{http.MethodPost, accountPath + "/export", h.exportAccount},
 		{http.MethodPost, "/v1/admin/imports", h.importAccount},
+		{http.MethodGet, "/v1/admin/quarantine", h.listQuarantine},
+		{http.MethodPost, "/v1/admin/quarantine/{account}/apply", serveQuarantineDecision(admin.ApplyQuarantine)},
+		{http.MethodDelete, "/v1/admin/quarantine/{account}", serveQuarantineDecision(admin.DiscardQuarantine)},
 	}
 	for index := range routes {
 		routes[index].handle = h.requireAdmin(routes[index].handle)

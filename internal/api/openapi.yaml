@@ -605,6 +605,7 @@ paths:
       security: [{adminToken: []}]
       parameters:
         - {name: unrestricted, in: query, description: Whether the token starts with hm_owner_., schema: {type: boolean, default: false}}
+        - {name: replaces, in: query, description: 'The ID of a void token with the same rights, whose name and cursor the new one takes.', schema: {type: string}}
       responses:
         '200':
           description: The token is durable.
@@ -678,6 +679,47 @@ paths:
           description: The change is durable.
           content:
             application/json: {schema: {$ref: '#/components/schemas/Restriction'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/quarantine:
+    get:
+      operationId: listQuarantine
+      tags: [operator]
+      summary: List the changes that turned up after a data loss and were not applied
+      description: A record that is still missing may have undone any of them.
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The accounts that have such changes.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/QuarantineList'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/quarantine/{account}:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    delete:
+      operationId: discardQuarantine
+      tags: [operator]
+      summary: Delete an account's quarantined changes
+      description: That includes its quarantined keys.
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The change is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/quarantine/{account}/apply:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    post:
+      operationId: applyQuarantine
+      tags: [operator]
+      summary: Apply an account's quarantined changes
+      description: A restored account has void tokens. A deleted or moved one stops being served, and keeps its data.
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The change is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
         default: {$ref: '#/components/responses/Error'}
   /v1/admin/imports:
     post:
@@ -827,6 +869,7 @@ components:
         unrestricted: {type: boolean, description: It can manage the other tokens and export the account.}
         current: {type: boolean, description: It made this request.}
         dormant: {type: boolean, description: The relay keeps no events for its sake.}
+        void: {type: boolean, description: 'It opens nothing, as after a data loss, and keeps its events until it is replaced or revoked.'}
         push: {type: boolean, description: It has a push subscription.}
     DeviceList:
       type: object
@@ -1228,6 +1271,28 @@ components:
       properties:
         id: {type: string}
         token: {type: string}
+        name: {type: string, description: Only in a list.}
+        unrestricted: {type: boolean, description: Only in a list.}
+        void: {type: boolean, description: Only in a list. See Device.}
+    QuarantineList:
+      type: object
+      required: [accounts]
+      properties:
+        accounts:
+          type: array
+          items:
+            type: object
+            required: [account, id]
+            properties:
+              account: {type: string}
+              id: {type: string}
+              keys: {type: boolean, description: 'The account was created, imported or taken back.'}
+              deleted: {type: boolean}
+              moved_to: {type: string}
+              blocked: {type: array, items: {type: string}}
+              unblocked: {type: array, items: {type: string}}
+              preferences: {$ref: '#/components/schemas/Preferences'}
+              restriction: {$ref: '#/components/schemas/Restriction'}
     TokenList:
       type: object
       required: [tokens]

@@ -61,7 +61,7 @@ func (h *Handler) identifyToken(w http.ResponseWriter, r *http.Request) error {
 func convertDevice(device message.Device, account caller) client.Device {
 	return client.Device{
 		ID: device.Token.FormatID(), Name: device.Name, Unrestricted: device.Token.IsUnrestricted(),
-		Current: device.Token == account.session.Token, Dormant: device.IsDormant, Push: device.Push.Endpoint != "",
+		Current: device.Token == account.session.Token, Dormant: device.IsDormant, Void: device.IsVoid, Push: device.Push.Endpoint != "",
 	}
 }
 
@@ -118,7 +118,8 @@ func savePushSubscription(w http.ResponseWriter, r *http.Request, account caller
 	})
 }
 
-func convertPreferences(stored message.Preferences) client.Preferences {
+// ConvertPreferences returns the form of stored that the API has.
+func ConvertPreferences(stored message.Preferences) client.Preferences {
 	preferences := client.Preferences{Accept: client.AcceptAnyone, StrangerQuota: stored.StrangerQuota}
 	if stored.RefusesStrangers {
 		preferences.Accept = client.AcceptFollowed
@@ -130,7 +131,7 @@ func getPreferences(w http.ResponseWriter, r *http.Request, account caller) erro
 	stored, err := querySettings(r.Context(), account, func(service message.Service) (message.Preferences, error) {
 		return service.GetPreferences(account.session)
 	})
-	return writeResult(w, convertPreferences(stored), err)
+	return writeResult(w, ConvertPreferences(stored), err)
 }
 
 // updatePreferences reads and writes in one step of the shard, so that no concurrent update is lost.
@@ -157,7 +158,7 @@ func updatePreferences(w http.ResponseWriter, r *http.Request, account caller) e
 		}
 		service.SetPreferences(now, account.session, preferences, fields, func(err error) { done(preferences, err) })
 	})
-	return writeResult(w, convertPreferences(stored), err)
+	return writeResult(w, ConvertPreferences(stored), err)
 }
 
 // isExportedOwner reports whether the authentication of account failed with err only because it has been exported.

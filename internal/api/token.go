@@ -67,6 +67,10 @@ func (h *Handler) putToken(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	hash := client.TokenHash{SHA256: r.PathValue("sha256"), Unrestricted: isUnrestricted}
+	if query := r.URL.Query(); query.Has("replaces") {
+		created, err := h.config.Administration.ReplaceToken(r.Context(), r.PathValue("account"), query.Get("replaces"), hash)
+		return writeResult(w, created, err)
+	}
 	created, err := h.config.Administration.PutToken(r.Context(), r.PathValue("account"), hash)
 	return writeResult(w, created, err)
 }

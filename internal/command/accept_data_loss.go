@@ -18,7 +18,11 @@ func newAcceptDataLossCommand() *cobra.Command {
 		Long: `A relay that lost its data directory waits for the replicas that may hold its newest messages;
 "status" names them. If they are gone for good, this command starts the relay with the data that
 it has. Saved messages can be missing afterwards, and every account gets a data_loss event, unless
-the relay waited only to have a start or a change of replicas recorded.`,
+the relay waited only to have a start or a change of replicas recorded.
+
+If a directory was lost or restored, a missing record may have revoked any token, so all tokens become
+void. "account token reissue --all" then issues a new one for each device. If the missing records turn
+up later, their messages are delivered, and "quarantine list" shows their other changes.`,
 		Example: "  hypermesh accept-data-loss --dir /var/lib/hypermesh/keys --yes",
 		Args:    cobra.NoArgs,
 	}
@@ -29,7 +33,8 @@ the relay waited only to have a start or a change of replicas recorded.`,
 		}
 		return map[string]bool{"accepted": true}, admin.AcceptDataLoss(ctx)
 	}, func(output io.Writer, _ map[string]bool) {
-		fmt.Fprintln(output, "The relay is starting without the missing data, and notifies its accounts.")
+		fmt.Fprintln(output, "The relay is starting without the missing data, and notifies its accounts. "+
+			`If "status" then reports void tokens, run "hypermesh account token reissue --all".`)
 	})
 	return command
 }

@@ -15,7 +15,7 @@ import (
 
 func newTokenCommand(connection *connectionFlags) *cobra.Command {
 	command := newCommandGroup("token", "Manage an account's bearer tokens")
-	command.AddCommand(newTokenCreateCommand(connection), &cobra.Command{
+	command.AddCommand(newTokenCreateCommand(connection), newTokenReissueCommand(connection), &cobra.Command{
 		Use:     "list HANDLE",
 		Short:   "List the IDs of an account's tokens",
 		Example: "  hypermesh account token list carol\n  printf %s \"$HYPERMESH_TOKEN\" | sha256sum | cut -c-16   # the ID of a token",
@@ -59,7 +59,11 @@ func listTokens(ctx context.Context, admin *client.Admin, arguments []string) (c
 
 func writeTokens(output io.Writer, list client.TokenList) {
 	for _, token := range list.Tokens {
-		fmt.Fprintln(output, cli.EscapeText(token.ID))
+		line := cli.EscapeText(token.ID)
+		if token.Void {
+			line += "  void"
+		}
+		fmt.Fprintln(output, line)
 	}
 }
 

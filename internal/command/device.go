@@ -87,9 +87,9 @@ func newDevicePushCommand(connection *connectionFlags) *cobra.Command {
 func writeDevices(output io.Writer, list client.DeviceList) {
 	for _, device := range list.Tokens {
 		line := fmt.Sprintf("%s  %q", device.ID, device.Name)
-		for index, isSet := range []bool{device.Current, device.Unrestricted, device.Push, device.Dormant} {
+		for index, isSet := range []bool{device.Current, device.Unrestricted, device.Push, device.Dormant, device.Void} {
 			if isSet {
-				line += "  " + [...]string{"current", "unrestricted", "push", "dormant"}[index]
+				line += "  " + [...]string{"current", "unrestricted", "push", "dormant", "void"}[index]
 			}
 		}
 		fmt.Fprintln(output, cli.EscapeText(line))

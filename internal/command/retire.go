@@ -220,7 +220,7 @@ func checkResidualAccounts(status client.RelayStatus) error {
 	if status.ResidualAccounts == 0 {
 		return checkReadiness(status) // it may have restarted meanwhile
 	}
-	return fmt.Errorf("the log still has messages of %d accounts: %s", status.ResidualAccounts, strings.Join(status.Problems, " "))
+	return fmt.Errorf("the log still has messages or quarantined changes of %d accounts: %s", status.ResidualAccounts, strings.Join(status.Problems, " "))
 }
 
 // checkHeldLogs fails if the owner of a held log may have lost its own copy.

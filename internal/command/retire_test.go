@@ -68,7 +68,8 @@ func TestRetireDeletesOnlyImportedAccounts(t *testing.T) {
 		t.Fatal(err)
 	}
 	waitForReadyCount(t, program, 3)
-	if inbox := runProgram(t, program, "inbox", "carol", "--relay", destinationIndex); !strings.Contains(inbox, "before the move") {
+	token := strings.Split(runProgram(t, program, "account", "token", "reissue", "carol", "--relay", destinationIndex), "\t")[2] // the forced redirect has voided it
+	if inbox := runProgram(t, program, "inbox", "carol", "--relay", destinationIndex, "--token", token); !strings.Contains(inbox, "before the move") {
 		t.Errorf("at the new relay, the inbox is %q", inbox)
 	}
 }

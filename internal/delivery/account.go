@@ -24,6 +24,7 @@ type account struct {
 	home                 record.Home
 	keys                 []*identity.PrivateKey // one per public key that the account has had
 	initialTokens        []message.TokenHash
+	voidGeneration       uint64        // a copy of accountTable.voidGeneration
 	state                *accountState // nil until the account is first used
 
 	// These back the usual keys and initialTokens, which saves two objects and their cache misses.
@@ -41,15 +42,16 @@ type accountState struct {
 	inlineWatchers [1]message.Watcher
 	location       location
 
-	tokens       []record.Token
-	blocked      []identity.AccountID               // sorted
-	blockChanges map[identity.AccountID]blockChange // may be nil
-	absorbed     []protocol.Sequence                // sorted; see record.Record.Absorbed
-	settings     *accountSettings                   // may be nil
-	departures   []record.Departure
-	moveState    record.MoveState
-	stranded     *strandedState // may be nil
-	gaps         dedup.Gaps     // of earlier homes; see also dedup.Table.Gaps
+	tokens      []record.Token
+	blocked     []identity.AccountID                        // sorted
+	blockedIn   map[identity.AccountID]protocol.Incarnation // see record.Record.BlockedIn; may be nil
+	absorbed    []protocol.Sequence                         // sorted; see record.Record.Absorbed
+	settings    *accountSettings                            // may be nil
+	departures  []record.Departure
+	moveState   record.MoveState
+	stranded    *strandedState                    // may be nil
+	quarantined map[lateSubject]record.Quarantine // may be nil; outlasts record.KindPurge
+	gaps        dedup.Gaps                        // of earlier homes; see also dedup.Table.Gaps
 	// The fields above, home and mailbox.Freed can be rebuilt from the records from
 	// settingsPosition on. It is noPosition if there is no such record.
 	settingsPosition store.Position
@@ -73,6 +75,9 @@ type accountTable struct {
 	// tokenOwners maps a token's prefix to the last account that it was given to. It serves IdentifyToken,
 	// and selects the error code for a token that is presented for the wrong account.
 	tokenOwners map[[8]byte]uint32
+	// voidGeneration is record.Record.VoidGeneration.
+	voidGeneration uint64
+	voidScanIndex  int // no account below this index of all has a void token
 }
 
 func newAccountTable() accountTable {
@@ -85,7 +90,7 @@ func (t *accountTable) countHosted() int { return max(t.hostedCount, len(t.listi
 func (t *accountTable) getOrCreate(id identity.AccountID) *account {
 	found := t.byID.Get(id)
 	if found == nil {
-		found = &account{id: id, index: uint32(len(t.all))}
+		found = &account{id: id, index: uint32(len(t.all)), voidGeneration: t.voidGeneration}
 		found.initialTokens = found.inlineTokens[:0]
 		t.byID.Put(id, found)
 		t.all = append(t.all, found)

@@ -36,10 +36,10 @@ func (l *ringLog) End() store.Position        { return l.end }
 func (l *ringLog) Committed() store.Position  { return l.committed }
 func (l *ringLog) Generation() uint64         { return 1 + min(1, uint64(l.end)) }
 func (l *ringLog) DataLossGeneration() uint64 { return 0 }
-func (l *ringLog) GetCapacity() int64         { return 1 << 40 }
-func (l *ringLog) HasRoom() bool              { return l.end-l.start < ringSize*9/10 }
 
-func (l *ringLog) CountLossesAfter(uint64) int { return 0 }
+func (l *ringLog) VoidGeneration() uint64 { return 0 }
+func (l *ringLog) GetCapacity() int64     { return 1 << 40 }
+func (l *ringLog) HasRoom() bool          { return l.end-l.start < ringSize*9/10 }
 
 func (l *ringLog) Trim(_ clock.Instant, before store.Position) { l.start = before }
 

@@ -23,26 +23,15 @@ func (s *accountState) isBlocked(id identity.AccountID) bool {
 	return found
 }
 
-// blockChange describes the latest record of KindBlock about one sender.
-type blockChange struct {
-	blockedIn protocol.Incarnation
-	version   record.Version
-}
-
-// precedes reports whether the change is earlier than late. That of an earlier program has at most a generation.
-func (c blockChange) precedes(late record.Version) bool {
-	return c.version.Less(late) && (!c.version.IsZero() || !followsGeneration(c.blockedIn, late))
-}
-
-// applyBlock applies a record of KindBlock. An unblocking is remembered only if it has BlockedIn.
+// applyBlock applies a record of KindBlock.
 func (s *settings) applyBlock(owner *account, applied *record.Record) {
-	state, id, blocked := owner.state, applied.Peer, applied.Blocked
-	delete(state.blockChanges, id)
-	if blocked || applied.BlockedIn != 0 {
-		if state.blockChanges == nil {
-			state.blockChanges = map[identity.AccountID]blockChange{}
+	state, id, blocked := owner.getState(), applied.Peer, applied.Blocked
+	delete(state.blockedIn, id)
+	if blocked && applied.BlockedIn != 0 {
+		if state.blockedIn == nil {
+			state.blockedIn = map[identity.AccountID]protocol.Incarnation{}
 		}
-		state.blockChanges[id] = blockChange{applied.BlockedIn, applied.BlockVersion}
+		state.blockedIn[id] = applied.BlockedIn
 	}
 	switch index, found := state.searchBlocked(id); {
 	case blocked && !found:
@@ -56,31 +45,14 @@ func (s *settings) applyBlock(owner *account, applied *record.Record) {
 
 // changeBlock sets BlockedIn only where a later home may exist: after a move or a data loss.
 func (s *settings) changeBlock(now clock.Instant, owner *account, peer identity.AccountID, blocked bool) {
-	change := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked, BlockVersion: s.events.getVersion()}
+	change := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked}
 	if blocked && (owner.home.MoveCounter > 0 || s.log.DataLossGeneration() > 0) {
 		change.BlockedIn = s.events.getIncarnation(owner)
 	}
 	s.appendBlock(now, owner, &change)
 }
 
-// maxUnblockingsBeforeLoss limits the unblockings that an account remembers, for a compacted late tail, while no loss is known.
-const maxUnblockingsBeforeLoss = 256
-
-// appendBlock remembers up to Limits.BlockedPerAccount unblockings. Any other raises a barrier.
 func (s *settings) appendBlock(now clock.Instant, owner *account, change *record.Record) {
-	state := owner.getState()
-	limit := s.limits.BlockedPerAccount
-	if s.log.DataLossGeneration() == 0 {
-		limit = min(limit, maxUnblockingsBeforeLoss)
-	}
-	isRemembered := state.blockChanges[change.Peer] != blockChange{} && !state.isBlocked(change.Peer)
-	switch hasRoom := isRemembered || len(state.blockChanges)-len(state.blocked) < limit; {
-	case change.Blocked:
-	case hasRoom:
-		change.BlockedIn = s.events.getIncarnation(owner)
-	default:
-		s.events.raiseBarriers(now, owner, record.Barriers{Unblocking: change.BlockVersion})
-	}
 	s.applyBlock(owner, change)
 	s.events.appendSetting(now, owner, change, true)
 }

@@ -219,7 +219,7 @@ func (c *compactor) stepCompaction(now clock.Instant) {
 		c.settingsBytes = c.measuredBytes
 		c.shards.emitEntries(emit)
 		// The horizon stands in for the dropped pairs, whose records the trim removes.
-		c.end, c.stepAt = c.events.appendRecord(now, c.inbox.newGapsRecord(), true)+1, clock.Never
+		c.end, c.stepAt = c.events.appendRecord(now, c.inbox.newGapsRecord(c.accounts), true)+1, clock.Never
 		c.pendingBytes = 0
 	}
 	c.log.ReserveCopyRoom(c.pendingBytes)

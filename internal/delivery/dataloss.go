@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -15,24 +14,24 @@ import (
 // lossHandler reports a loss of committed records, and absorbs those that turn up later.
 type lossHandler struct {
 	*environment
-	accounts  *accountTable
-	events    *eventLog
-	inbox     *inbox
-	outbox    *outbox
-	scheduler *scheduler
-	receiver  *receiver
-	hosting   *hosting
-	mover     *mover
+	accounts   *accountTable
+	events     *eventLog
+	inbox      *inbox
+	outbox     *outbox
+	scheduler  *scheduler
+	receiver   *receiver
+	hosting    *hosting
+	mover      *mover
+	quarantine *quarantine
 
-	summaries  map[identity.AccountID]*lateSummary
-	lateOrigin lateOrigin           // see SetLateOrigin
-	copyTails  map[uint64]lostTails // what each copy says about the losses before its own; may be nil
+	summaries map[identity.AccountID]*lateSummary
 }
 
 // reportDataLoss tells every account, once, that the relay started without records that it may have
 // committed. The lost records may have held a message of any epoch so far, so from then on none of
 // those is said not to have arrived. They are still accepted, because most of them never did.
 func (l *lossHandler) reportDataLoss(now clock.Instant) {
+	l.voidAllTokens(now)
 	if !l.isRecovered() || l.epochs.active == nil || l.log.DataLossGeneration() <= l.inbox.notifiedGeneration {
 		return
 	}
@@ -42,9 +41,8 @@ func (l *lossHandler) reportDataLoss(now clock.Instant) {
 		}
 	}
 	l.inbox.notifiedGeneration = l.log.DataLossGeneration()
-	l.inbox.lostTails = l.inbox.lostTails.mergeTails(record.LostTail{Generation: l.inbox.notifiedGeneration})
 	l.inbox.pairs.Gaps.Merge(dedup.Gaps{CompleteFrom: l.epochs.active.Number + 1, IsOpen: true})
-	l.events.appendRecord(now, l.inbox.newGapsRecord(), true)
+	l.events.appendRecord(now, l.inbox.newGapsRecord(l.accounts), true)
 	l.logger.Warn("notified the hosted accounts of a data loss", "generation", l.inbox.notifiedGeneration)
 	l.closeGaps(now)
 }
@@ -62,7 +60,7 @@ func (l *lossHandler) closeGaps(now clock.Instant) {
 	closed := dedup.Gaps{CompleteFrom: max(l.epochs.active.Number, l.epochs.getNewestNumber()) + 1}
 	if l.inbox.pairs.Gaps.IsOpen {
 		l.inbox.pairs.Gaps.ApplyUpdate(closed)
-		l.events.appendRecord(now, l.inbox.newGapsRecord(), true)
+		l.events.appendRecord(now, l.inbox.newGapsRecord(l.accounts), true)
 	}
 	for _, owner := range l.accounts.all {
 		if owner.state != nil && owner.state.gaps.IsOpen {
@@ -106,67 +104,6 @@ func (l *lossHandler) markSurvivors(now clock.Instant, owner *account) {
 	}
 }
 
-// PreviewLateRecord must see a whole late tail before HandleLateRecord does, because a message's
-// acknowledgement, and its account's move or deletion, follow it.
-func (l *lossHandler) PreviewLateRecord(data []byte) {
-	var late record.Record
-	switch {
-	case late.Decode(data) != nil: // HandleLateRecord reports an error
-	case late.Account != identity.AccountID{}:
-		l.getSummary(late.Account).addRecord(&late, l.lateOrigin)
-	case late.Kind == record.KindGaps:
-		l.previewLostTails(&late)
-	}
-}
-
-func (l *lossHandler) getSummary(id identity.AccountID) *lateSummary {
-	if l.summaries[id] == nil {
-		l.summaries[id] = newLateSummary()
-	}
-	return l.summaries[id]
-}
-
-// HandleLateRecord takes the next record of a lost log tail that has turned up after a data loss.
-// An unacknowledged message is added to the end of the mailbox, wherever that is now. A sent one fails as unknown
-// and is then settled. See applySummary for the rest of an account. Lost shards return. Repeating records is harmless.
-func (e *Engine) HandleLateRecord(now clock.Instant, data []byte) {
-	var late record.Record
-	if err := cmp.Or(e.Recover(now), late.Decode(data)); err != nil {
-		e.logger.Error("cannot use a record of a late log tail", "error", err)
-		return
-	}
-	e.reportDataLoss(now)
-	switch {
-	case late.Kind == record.KindShard:
-		e.absorbShardEntry(now, late.ShardIndex, late.ShardMembership)
-	case late.Account != identity.AccountID{}:
-		e.handleAccountRecord(now, e.accounts.getOrCreate(late.Account), &late)
-	}
-}
-
-func (l *lossHandler) handleAccountRecord(now clock.Instant, owner *account, late *record.Record) {
-	summary, event := l.getSummary(owner.id), &late.Event
-	l.applySummary(now, owner, summary)
-	isAcknowledged := event.Type == record.TypeMessage && summary.freed.covers(event.Stamp)
-	switch {
-	case late.Kind == record.KindStranded && len(late.Stranded.Record) > 0:
-		if stranded := new(record.Record); stranded.Decode(late.Stranded.Record) == nil {
-			l.hosting.stranded.strandRecord(now, owner, stranded)
-		}
-	case late.Kind == record.KindForwardingKey:
-		l.mover.replayer.applySetting(owner, late, l.events.appendSetting(now, owner, late, true))
-	case late.Kind != record.KindEvent || !isAbsorbable(event) || summary.hasLeftLog(event.Stamp):
-	case owner.home.Phase == record.PhaseActive:
-		l.notifyAccount(now, owner)
-		l.absorbEvent(now, owner, event, absorption{isAcknowledged: isAcknowledged, trustsPair: !summary.hasRestoredAccount})
-		if owner.lacksKeys() && !slices.Contains(l.hosting.keyless, owner) {
-			l.hosting.keyless = append(l.hosting.keyless, owner)
-		}
-	case owner.isElsewhere() && !isAcknowledged && !l.wasExportedInTail(owner, summary):
-		l.hosting.stranded.strandRecord(now, owner, late)
-	}
-}
-
 // isAbsorbable reports whether event is a received message, a pending send, a receipt or a cancellation.
 func isAbsorbable(event *record.Event) bool {
 	isPendingSend := event.Type == record.TypeSent && event.Roles&record.RoleState != 0 && event.Outcome == record.OutcomePending
@@ -176,8 +113,8 @@ func isAbsorbable(event *record.Event) bool {
 // absorbStranded takes a record from a former home of owner, which is this log unless isFromOtherLog.
 func (l *lossHandler) absorbStranded(now clock.Instant, owner *account, late *record.Record, isFromOtherLog bool) {
 	switch event := &late.Event; {
-	case late.Kind == record.KindToken && owner.acceptsToken(late.Token.Hash):
-		l.revokeLateToken(now, owner, late.Token.Hash)
+	case late.Kind == record.KindToken && owner.holdsToken(late.Token.Hash):
+		l.endLateToken(now, owner, late.Token.Hash, record.TokenRevoked)
 	case late.Kind == record.KindBlock && late.Blocked && len(owner.getState().blocked) < l.limits.BlockedPerAccount:
 		l.hosting.settings.changeBlock(now, owner, late.Peer, true)
 	case late.Kind != record.KindEvent:
@@ -243,7 +180,7 @@ func (l *lossHandler) absorbReceived(now clock.Instant, recipient *account, even
 		l.receiver.changePair(now, pair, &event.Descriptor, *describeAcceptance(event, dedup.NewAccepted(&event.Descriptor)))
 	default:
 		event.Roles, event.LostStamp = record.RoleLate, event.Stamp
-		// restoreAccount can purge a message and append a data_loss event in the same incarnation. A cursor then
+		// A purged message can return behind a data_loss event of the same incarnation. A cursor then
 		// passes the message's stamp without reading it, so none may cover its LostStamp.
 		if recipient.state.moveState.Loss.Stamp.Covers(event.Stamp) {
 			event.LostStamp.Counter = math.MaxUint64

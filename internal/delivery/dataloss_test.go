@@ -1,29 +1,68 @@
 package delivery_test
 
 import (
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/bearer"
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// loseTail restarts the relay, as after an operator's override, without the records from position on.
-func (r *testRelay) loseTail(position store.Position) (tail [][]byte) {
+// lateRecord is a record of a lost tail, with its origin.
+type lateRecord struct {
+	generation uint64
+	position   store.Position
+	data       []byte
+}
+
+// acceptDataLoss restarts the relay, as after an operator's override, without the records from position on.
+func (r *testRelay) acceptDataLoss(position store.Position) (tail []lateRecord) {
 	r.crash()
 	tail, r.log.dataLossGeneration = r.log.truncate(position), r.log.generation+1
+	r.log.voidGeneration = r.log.dataLossGeneration
 	r.start()
 	return tail
 }
 
-func (r *testRelay) receiveLateTail(tail [][]byte) {
+// loseTail is acceptDataLoss, after which the operator gives each user a new token.
+func (r *testRelay) loseTail(position store.Position) (tail []lateRecord) {
+	tail = r.acceptDataLoss(position)
+	r.reissueTokens()
+	return tail
+}
+
+func (r *testRelay) reissueTokens() {
+	for _, u := range r.world.users {
+		if u.home == r {
+			u.reissueToken()
+		}
+	}
+}
+
+// reissueToken replaces the user's token if that is void. If the log has lost the token, it replaces another void one.
+func (u *user) reissueToken() {
+	w, engine := u.world, u.home.engine
+	devices, _ := engine.ListAccountDevices(u.account.ID) // an account that is not served has none
+	index := slices.IndexFunc(devices, func(device message.Device) bool { return device.Token == u.session.Token })
+	if index = max(index, 0); len(devices) > 0 && devices[index].IsVoid {
+		u.session.Token = message.HashToken(bearer.UnrestrictedPrefix + strconv.FormatUint(w.random.Uint64(), 16))
+		engine.ReplaceToken(w.now, u.account.ID, devices[index].Token.FormatID(), u.session.Token, w.check)
+	}
+}
+
+func (r *testRelay) receiveLateTail(tail []lateRecord) {
 	for _, late := range tail {
-		r.engine.PreviewLateRecord(late)
+		r.engine.PreviewLateRecord(late.generation, late.position, late.data)
 	}
 	for _, late := range tail {
-		r.engine.HandleLateRecord(r.world.now, late)
+		r.engine.HandleLateRecord(r.world.now, late.generation, late.position, late.data)
 	}
 	r.world.runFor(5 * time.Second)
 }
@@ -66,9 +105,10 @@ func TestLateTailOfAnUndetectedRollbackIsReportedAndSettled(t *testing.T) {
 	sender.deliverEach(recipient, "later")
 	sender.readNewEvents()
 
-	home.log.dataLossGeneration = home.log.generation
+	home.log.dataLossGeneration, home.log.voidGeneration = home.log.generation, home.log.generation
 	home.receiveLateTail(tail)
 	home.restart()
+	home.reissueTokens()
 	w.runFor(time.Minute)
 	sender.expectEvents("data_loss", "failed data_loss unknown", "settled forgotten unknown")
 	expectEqual(t, "unsettled messages", home.engine.Status().UnsettledMessages, 0)
@@ -116,6 +156,7 @@ func TestLateTailShowsEachCursorWhatItHasNotSeen(t *testing.T) {
 	tail := recipient.home.loseTail(0)
 	w.runFor(time.Second)
 	recipient.expectEvents("data_loss")
+	otherDevice.session = recipient.session
 	otherDevice.expectEvents("data_loss")
 	recipient.acknowledge()
 	recipient.home.receiveLateTail(tail)
@@ -170,4 +211,8 @@ func TestLateTailOmitsAMessageThatItsSenderHasRepeated(t *testing.T) {
 	recipient.home.restart()
 	recipient.home.receiveLateTail(tail)
 	recipient.expectBodies("repeated", "later")
+}
+
+func (r *testRelay) applyQuarantine(id identity.AccountID) error {
+	return r.world.await(func(done func(error)) { r.engine.ApplyQuarantine(r.world.now, id, done) })
 }

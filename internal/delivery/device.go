@@ -2,8 +2,6 @@ package delivery
 
 import (
 	"cmp"
-	"encoding/hex"
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -82,7 +80,7 @@ func (l *eventLog) countMissedDays(now clock.Instant, owner *account, acknowledg
 		own.MissedDayCount = 0
 		l.appendDevice(now, owner, own, false)
 	}
-	for token := range owner.getValidTokens {
+	for token := range owner.getHeldTokens {
 		if token.Hash == acknowledged.Hash || !token.Acknowledged.Events.Less(acknowledged.Acknowledged.Events) {
 			continue
 		}
@@ -101,18 +99,33 @@ func (e *environment) isDormant(owner *account, hash message.TokenHash) bool {
 }
 
 // ListDevices implements message.OwnerService.
-func (s *settings) ListDevices(session message.Session) (devices []message.Device, err error) {
+func (s *settings) ListDevices(session message.Session) ([]message.Device, error) {
 	owner, err := s.sessions.checkSession(session)
 	if err != nil {
 		return nil, err
 	}
-	for token := range owner.getValidTokens {
-		if session.Token.IsUnrestricted() || token.Hash == session.Token {
-			stored := owner.state.getDevice(token.Hash)
-			devices = append(devices, message.Device{Token: token.Hash, Name: stored.Name, IsDormant: s.isDormant(owner, token.Hash), Push: stored.Push})
-		}
+	return slices.DeleteFunc(s.describeDevices(owner), func(listed message.Device) bool {
+		return !session.Token.IsUnrestricted() && listed.Token != session.Token
+	}), nil
+}
+
+// ListAccountDevices is ListDevices for the operator.
+func (s *settings) ListAccountDevices(id identity.AccountID) ([]message.Device, error) {
+	owner, err := s.sessions.findServedAccount(id)
+	if err != nil {
+		return nil, err
 	}
-	return devices, nil
+	return s.describeDevices(owner), nil
+}
+
+func (s *settings) describeDevices(owner *account) (devices []message.Device) {
+	for token := range owner.getHeldTokens {
+		stored := owner.getState().getDevice(token.Hash)
+		devices = append(devices, message.Device{
+			Token: token.Hash, Name: stored.Name, IsDormant: s.isDormant(owner, token.Hash), IsVoid: owner.isVoid(token), Push: stored.Push,
+		})
+	}
+	return devices
 }
 
 func checkDeviceName(name string) error {
@@ -135,10 +148,7 @@ func (s *settings) AddDevice(now clock.Instant, session message.Session, added m
 	if !s.admitToken(now, owner, added.Token, done) {
 		return
 	}
-	version := s.events.getVersion()
-	provenance := cmp.Or(owner.state.getDevice(session.Token).Provenance, owner.newOperatorProvenance(session.Token, record.Version{}))
-	provenance.CreatedAt = version
-	s.events.appendDevice(now, owner, record.Device{Hash: added.Token, Name: strings.Clone(added.Name), Version: version, PushVersion: version, Provenance: provenance}, true)
+	s.events.appendDevice(now, owner, record.Device{Hash: added.Token, Name: strings.Clone(added.Name)}, true)
 	s.AddToken(now, session.Account, added.Token, done)
 }
 
@@ -162,7 +172,7 @@ func (s *settings) RenameDevice(now clock.Instant, session message.Session, toke
 	}
 	owner := s.accounts.byID.Get(session.Account)
 	stored := owner.state.getDevice(found.Token)
-	stored.Name, stored.Version = strings.Clone(name), s.events.getVersion()
+	stored.Name = strings.Clone(name)
 	s.events.appendDevice(now, owner, stored, true)
 	s.events.awaitCommit(now, completion{done: done})
 }
@@ -170,52 +180,15 @@ func (s *settings) RenameDevice(now clock.Instant, session message.Session, toke
 // RemoveDevice implements message.OwnerService.
 func (s *settings) RemoveDevice(now clock.Instant, session message.Session, tokenID string, done func(error)) {
 	found, devices, err := s.findOwnDevice(session, tokenID)
-	isOtherUnrestricted := func(other message.Device) bool { return other.Token != found.Token && other.Token.IsUnrestricted() }
-	switch refusal, isRefusal := errors.AsType[*message.Refusal](err); {
-	case isRefusal && refusal.Code == message.CodeNotFound:
-		s.BarLostToken(now, session.Account, tokenID, func(commitErr error) { done(cmp.Or(commitErr, err)) })
+	isOtherUnrestricted := func(other message.Device) bool {
+		return other.Token != found.Token && other.Token.IsUnrestricted() && !other.IsVoid
+	}
+	switch {
 	case err != nil:
 		done(err)
 	case found.Token.IsUnrestricted() && !slices.ContainsFunc(devices, isOtherUnrestricted):
 		done(message.Refuse(message.CodeConflict, "token %s is the account's last unrestricted one; create another first", tokenID))
 	default:
 		s.RevokeToken(now, session.Account, found.Token, done)
-	}
-}
-
-// BarLostToken keeps a late tail from adding the token with tokenID, which the account lacks. Beyond
-// Limits.TokensPerAccount such IDs, no late tail adds any token.
-func (s *settings) BarLostToken(now clock.Instant, id identity.AccountID, tokenID string, done func(error)) {
-	owner, err := s.findTokenOwner(id)
-	prefix, parseErr := hex.DecodeString(tokenID)
-	if err != nil || parseErr != nil || len(prefix) != len(record.TokenPrefix{}) || s.log.DataLossGeneration() == 0 {
-		done(err)
-		return
-	}
-	if err := s.storage.CheckSettingRoom(); err != nil && !strings.Contains(owner.getState().moveState.Barriers.BarredTokens, string(prefix)) {
-		done(err)
-		return
-	}
-	s.barTokens(now, owner, string(prefix))
-	s.events.awaitCommit(now, completion{done: done})
-}
-
-// barTokens adds prefixes, a concatenation of record.TokenPrefix values, to the account's barred tokens.
-func (s *settings) barTokens(now clock.Instant, owner *account, prefixes string) {
-	for prefix := range slices.Chunk([]byte(prefixes), len(record.TokenPrefix{})) {
-		switch barred := owner.getState().moveState.Barriers.BarredTokens; {
-		case strings.Contains(barred, string(prefix)):
-		case len(barred) < min(s.limits.TokensPerAccount*len(prefix), record.MaxSize/4):
-			s.events.raiseBarriers(now, owner, record.Barriers{BarredTokens: string(prefix)})
-		default:
-			s.barAllLateTokens(now, owner)
-		}
-	}
-}
-
-// barAllLateTokens keeps the tails of all losses so far from adding a token to the account.
-func (s *settings) barAllLateTokens(now clock.Instant, owner *account) {
-	if owner.getState().moveState.Barriers.Revocation.Less(newVersion(s.log.DataLossGeneration(), 0)) {
-		s.events.raiseBarriers(now, owner, record.Barriers{Revocation: s.events.getVersion()})
 	}
 }

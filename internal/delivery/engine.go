@@ -48,8 +48,8 @@ type Log interface {
 	// DataLossGeneration is the latest generation in which a loss of committed records was accepted
 	// or discovered, or 0.
 	DataLossGeneration() uint64
-	// CountLossesAfter returns the number of known losses whose next start has a higher generation than generation.
-	CountLossesAfter(generation uint64) int
+	// VoidGeneration is the latest generation that had evidence of missing records, or 0. It voids all earlier tokens.
+	VoidGeneration() uint64
 	// HasRoom reports whether new messages may be appended. Append works regardless.
 	HasRoom() bool
 	// GetCopyRoom returns how many bytes may be appended in order to trim the records that precede before.
@@ -158,6 +158,7 @@ type Engine struct {
 	*replayer
 	*mover
 	*lossHandler
+	*quarantine
 	*forwarder
 }
 
@@ -208,6 +209,7 @@ func (e *environment) isRecovered() bool { return e.recoveredAt != 0 }
 
 // Advance sends what is queued and runs the timers that are due.
 func (e *Engine) Advance(now clock.Instant) {
+	e.reportDataLoss(now)
 	e.closeGaps(now)
 	e.handlePackets(now)
 	e.outbox.expireMessages(now)
@@ -229,7 +231,7 @@ func (e *Engine) Advance(now clock.Instant) {
 
 // Deadline returns when Advance is next needed.
 func (e *Engine) Deadline() clock.Instant {
-	if e.hasPackets() || e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() || e.canCloseGaps() || e.canRecordListings() {
+	if e.hasPackets() || e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() || e.canCloseGaps() || e.needsVoidRecord() || e.canRecordListings() {
 		return 0
 	}
 	commitDeadline := e.events.commits.getDeadline(e.scheduler.expiries.getOvertakingLead(&e.limits))

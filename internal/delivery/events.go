@@ -268,7 +268,7 @@ func (r *eventReader) AcknowledgeLazily(now clock.Instant, session message.Sessi
 func (s *settings) freeAcknowledged(owner *account) {
 	var lowest protocol.Sequence
 	isFirst := true
-	for token := range owner.getValidTokens {
+	for token := range owner.getHeldTokens {
 		if (isFirst || token.Acknowledged.Events.Less(lowest)) && !s.isDormant(owner, token.Hash) {
 			lowest, isFirst = token.Acknowledged.Events, false
 		}

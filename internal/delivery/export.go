@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"math"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
@@ -51,12 +53,14 @@ type moveProgress struct {
 	historyChunks []uint64
 	messages      []*outgoing
 	isLocal       bool               // the import is from another shard of this relay
+	exportEpoch   uint64             // see MayHaveLostImport
 	nextOffset    uint64             // of the piece that an import expects
 	exportedAt    protocol.Timestamp // the latest epoch in an import's records, and the calendar time of their piece
 }
 
 // BeginExport implements message.Mover.
 func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move message.Move, done func(message.Export, error)) {
+	wasServed := m.accounts.byID.Get(id).isServed()
 	owner, err := m.retireAccount(now, id, move)
 	if err != nil {
 		done(message.Export{}, err)
@@ -66,9 +70,11 @@ func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 	progress := &moveProgress{historyChunks: m.outbox.history.ListChunks(owner.index), messages: m.hosting.suspendMessages(owner)}
 	encode := func(exported *record.Record) { progress.records = append(progress.records, exported.Append(nil)) }
 	encode(&record.Record{Kind: record.KindHome, Account: id, Freed: owner.state.mailbox.Freed})
-	if loss := owner.state.moveState.Loss; loss != (record.Loss{}) {
-		encode(&record.Record{Kind: record.KindMoveState, Account: id, MoveState: record.MoveState{Loss: loss}})
+	progress.exportEpoch = owner.state.moveState.ExportEpoch
+	if move.IsLocal && wasServed { // its import follows in this process, and so after every loss of the other shard
+		progress.exportEpoch = math.MaxUint64
 	}
+	encode(&record.Record{Kind: record.KindMoveState, Account: id, MoveState: record.MoveState{Loss: owner.state.moveState.Loss, ExportEpoch: progress.exportEpoch}})
 	emitOwnerSettings(owner, !move.IsLocal, encode)
 	emitClientSettings(owner, listExportedTokens(owner), nil, encode)
 	for _, slot := range m.inbox.pairs.ListSlots(owner.index) {
@@ -98,6 +104,7 @@ func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 		m.hosting.submitter.flushSubmissions(now, owner)
 		m.hosting.setConfirmedMoveCounter(now, owner, 0)
 		m.skipLostMoveCounters(now, owner)
+		m.recordExportEpoch(now, owner)
 	case owner.home.Destination == move.Destination:
 		return owner, nil
 	case move.Redirect:
@@ -170,11 +177,14 @@ func (h *hosting) suspendMessages(sender *account) []*outgoing {
 	return messages
 }
 
-// listExportedTokens returns the valid tokens in a form that needs no keys directory.
+// listExportedTokens returns the valid and the void tokens in a form that depends on no keys directory and no log.
 func listExportedTokens(owner *account) (tokens []record.Token) {
-	for token := range owner.getValidTokens {
-		token.Status = record.TokenAdded
-		tokens = append(tokens, token)
+	for token := range owner.getHeldTokens {
+		exported := record.Token{Hash: token.Hash, Status: record.TokenAdded, Acknowledged: token.Acknowledged}
+		if owner.isVoid(token) {
+			exported.Status = record.TokenVoid
+		}
+		tokens = append(tokens, exported)
 	}
 	return tokens
 }

@@ -15,9 +15,10 @@ const fakeRecordOverhead = 40
 type fakeLog struct {
 	relay                          *testRelay
 	positions                      []store.Position
-	records                        [][]byte
+	records                        []lateRecord
 	start, end, committed          store.Position
 	generation, dataLossGeneration uint64
+	voidGeneration                 uint64
 	isFull, isReplicaStalled       bool
 	isDiskStalled                  bool
 	capacity                       int64                   // 0 is unlimited
@@ -31,13 +32,8 @@ func (l *fakeLog) Start() store.Position     { return l.start }
 func (l *fakeLog) End() store.Position       { return l.end }
 func (l *fakeLog) Committed() store.Position { return l.committed }
 func (l *fakeLog) Generation() uint64        { return l.generation }
-func (l *fakeLog) CountLossesAfter(generation uint64) int {
-	if l.dataLossGeneration > generation {
-		return 1
-	}
-	return 0
-}
 
+func (l *fakeLog) VoidGeneration() uint64     { return l.voidGeneration }
 func (l *fakeLog) DataLossGeneration() uint64 { return l.dataLossGeneration }
 func (l *fakeLog) HasRoom() bool              { return !l.isFull && int64(l.end-l.start) < l.GetCapacity() }
 func (l *fakeLog) GetCapacity() int64         { return cmp.Or(l.capacity, 1<<40) }
@@ -56,7 +52,7 @@ func (l *fakeLog) GetCopyRoom(store.Position) int64 {
 
 func (l *fakeLog) Append(_ clock.Instant, data []byte, urgent bool) store.Position {
 	position := l.end
-	l.positions, l.records = append(l.positions, position), append(l.records, slices.Clone(data))
+	l.positions, l.records = append(l.positions, position), append(l.records, lateRecord{l.generation, position, slices.Clone(data)})
 	l.end += store.Position(len(data) + fakeRecordOverhead)
 	if urgent {
 		l.scheduleFlush(time.Millisecond)
@@ -119,7 +115,7 @@ func (l *fakeLog) Read(position store.Position, buffer []byte) ([]byte, store.Po
 	if l.isCold(position) {
 		l.coldReadCount++
 	}
-	data := l.records[index]
+	data := l.records[index].data
 	return append(buffer[:0], data...), position + store.Position(len(data)+fakeRecordOverhead), nil
 }
 
@@ -132,7 +128,7 @@ func (l *fakeLog) Trim(_ clock.Instant, before store.Position) {
 }
 
 // truncate drops the records from position on, and returns them.
-func (l *fakeLog) truncate(position store.Position) [][]byte {
+func (l *fakeLog) truncate(position store.Position) []lateRecord {
 	index, _ := slices.BinarySearch(l.positions, position)
 	lost := slices.Clone(l.records[index:])
 	if len(lost) > 0 {

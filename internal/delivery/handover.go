@@ -27,19 +27,14 @@ const (
 // isExclusive reports whether no export from before a conflict of homes can hold the event or send at stamp:
 // it was written under the present move counter, and after any data loss.
 func (a *account) isExclusive(stamp protocol.Sequence) bool {
-	return a.isExclusiveAfter(stamp, a.state.moveState.Loss.Stamp)
-}
-
-// isExclusiveAfter is isExclusive for the data loss at lossStamp, which need not be the latest.
-func (a *account) isExclusiveAfter(stamp, lossStamp protocol.Sequence) bool {
 	loss, firstIncarnation := a.state.moveState.Loss, protocol.NewIncarnation(a.home.MoveCounter, 0)
 	wasRaisedHere := loss.ResumedAt > firstIncarnation // by a late tail, without a move
-	return lossStamp.Less(stamp) && (stamp.Incarnation >= firstIncarnation || wasRaisedHere)
+	return loss.Stamp.Less(stamp) && (stamp.Incarnation >= firstIncarnation || wasRaisedHere)
 }
 
-func (h *hosting) listHandoverPositions(owner *account, scope handoverScope, lossStamp protocol.Sequence) (positions []store.Position) {
+func (h *hosting) listHandoverPositions(owner *account, scope handoverScope) (positions []store.Position) {
 	for _, entry := range owner.getState().mailbox.Entries() {
-		if entry.Pair != 0 && (scope == handOverAll || scope == handOverExclusive && owner.isExclusiveAfter(entry.Stamp, lossStamp)) {
+		if entry.Pair != 0 && (scope == handOverAll || scope == handOverExclusive && owner.isExclusive(entry.Stamp)) {
 			positions = append(positions, entry.Position)
 		}
 	}
@@ -50,20 +45,20 @@ func (h *hosting) listHandoverPositions(owner *account, scope handoverScope, los
 }
 
 // awaitHandoverLoads is Log.AwaitLoad for the reads of listHandoverEvents.
-func (h *hosting) awaitHandoverLoads(owner *account, scope handoverScope, lossStamp protocol.Sequence) (isLoaded bool) {
-	return !slices.ContainsFunc(h.listHandoverPositions(owner, scope, lossStamp), func(position store.Position) bool { return !h.log.AwaitLoad(position) })
+func (h *hosting) awaitHandoverLoads(owner *account, scope handoverScope) (isLoaded bool) {
+	return !slices.ContainsFunc(h.listHandoverPositions(owner, scope), func(position store.Position) bool { return !h.log.AwaitLoad(position) })
 }
 
 // listHandoverEvents returns the messages and sends of owner that scope selects, in the form of a late tail.
-func (h *hosting) listHandoverEvents(owner *account, scope handoverScope, lossStamp protocol.Sequence) (events []record.Event, err error) {
-	for _, position := range h.listHandoverPositions(owner, scope, lossStamp) {
+func (h *hosting) listHandoverEvents(owner *account, scope handoverScope) (events []record.Event, err error) {
+	for _, position := range h.listHandoverPositions(owner, scope) {
 		stored, err := h.events.readEvent(position)
 		if err != nil {
 			return nil, message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
 		}
 		event := *stored
 		event.PeerHandle, event.Content, event.Reason = slices.Clone(stored.PeerHandle), slices.Clone(stored.Content), record.ReasonNone
-		if !owner.isExclusiveAfter(event.Stamp, lossStamp) || event.Roles&record.RoleLate != 0 && event.LostStamp.Less(lossStamp) {
+		if !owner.isExclusive(event.Stamp) || event.Roles&record.RoleLate != 0 && event.LostStamp.Less(owner.state.moveState.Loss.Stamp) {
 			event.Reason = reasonInherited
 		}
 		if event.Type == record.TypeSent { // its client may not have read a notice, and gets another
@@ -78,27 +73,22 @@ func (h *hosting) listHandoverEvents(owner *account, scope handoverScope, lossSt
 
 // strandRecords must precede the purge of an account that has lost a conflict of homes.
 func (h *hosting) strandRecords(now clock.Instant, owner *account, scope handoverScope) error {
-	lossStamp := owner.getState().moveState.Loss.Stamp
-	if !h.awaitHandoverLoads(owner, scope, lossStamp) {
+	if !h.awaitHandoverLoads(owner, scope) {
 		return message.RefuseTemporarily(message.CodeUnavailable, "timeout: the disk has not returned the records of account %s", owner.id)
 	}
-	return h.strandRecordsAfter(now, owner, scope, lossStamp)
+	return h.strandLoadedRecords(now, owner, scope)
 }
 
-// strandRecordsAfter is strandRecords for the data loss at lossStamp. It follows awaitHandoverLoads.
-func (h *hosting) strandRecordsAfter(now clock.Instant, owner *account, scope handoverScope, lossStamp protocol.Sequence) error {
+// strandLoadedRecords is strandRecords after awaitHandoverLoads.
+func (h *hosting) strandLoadedRecords(now clock.Instant, owner *account, scope handoverScope) error {
 	for _, token := range owner.getState().tokens {
 		if token.Status == record.TokenRevoked {
 			h.stranded.strandRevocation(now, owner, token.Hash)
 		}
 	}
-	h.strandBlocks(now, owner, lossStamp)
-	events, err := h.listHandoverEvents(owner, scope, lossStamp)
+	h.strandBlocks(now, owner)
+	events, err := h.listHandoverEvents(owner, scope)
 	for _, event := range events {
-		// Without a destination the message returns to this log, where markSurvivors has barred its stamp.
-		if owner.home.Destination == 0 && event.Type == record.TypeMessage && event.Reason != reasonInherited && !owner.isExclusive(event.Stamp) {
-			event.Stamp = h.events.allocateSequence(owner)
-		}
 		h.stranded.strandRecord(now, owner, &record.Record{Kind: record.KindEvent, Event: event})
 	}
 	h.strandCancellations(now, owner)
@@ -116,12 +106,11 @@ func (h *hosting) strandCancellations(now clock.Instant, owner *account) {
 }
 
 // strandBlocks hands over each exclusive block once. The later home may have lifted an inherited one, or one that it was given earlier.
-func (h *hosting) strandBlocks(now clock.Instant, owner *account, lossStamp protocol.Sequence) {
+func (h *hosting) strandBlocks(now clock.Instant, owner *account) {
 	for _, peer := range owner.state.blocked {
-		if change := owner.state.blockChanges[peer]; change.blockedIn != 0 && owner.isExclusiveAfter(protocol.Sequence{Incarnation: change.blockedIn, Counter: math.MaxUint64}, lossStamp) {
+		if blockedIn := owner.state.blockedIn[peer]; blockedIn != 0 && owner.isExclusive(protocol.Sequence{Incarnation: blockedIn, Counter: math.MaxUint64}) {
 			block := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: true}
 			h.stranded.strandRecord(now, owner, &block)
-			block.BlockVersion = change.version
 			h.settings.appendBlock(now, owner, &block)
 		}
 	}

@@ -52,7 +52,9 @@ func (h *hosting) AddAccount(now clock.Instant, added identity.Account, tokens [
 		return
 	}
 	owner := h.accounts.getOrCreate(added.ID)
+	earlierTokens := slices.Clone(owner.initialTokens)
 	if h.applyListing(now, owner, listing{added, tokens}) {
+		h.settings.validateInitialTokens(now, owner, earlierTokens)
 		h.markChanged(now, owner)
 		h.logCredentials(now, owner)
 	}
@@ -72,22 +74,8 @@ func (h *hosting) applyListings(now clock.Instant) {
 	comparisons := make([]comparison, len(table.all))
 	for _, listed := range table.listings {
 		owner := table.byID.Get(listed.ID)
-		compared, logged, keyCount, tokenCount := &comparisons[owner.index], owner.home, len(owner.keys), len(owner.initialTokens)
+		compared := &comparisons[owner.index]
 		compared.isChanged = h.applyListing(now, owner, listed) || compared.isChanged
-		if owner.home != logged && h.events.generation > 1 {
-			h.events.raiseBarriers(now, owner, record.Barriers{Home: h.events.getVersion()})
-		}
-		if listed.Lineage != owner.home.Lineage { // see hasLaterLineage
-			if len(owner.keys) > keyCount {
-				mixed := owner.getState().moveState
-				mixed.Barriers.ListedLineage = listed.Lineage
-				h.setMoveState(now, owner, mixed)
-			}
-			for _, hash := range owner.initialTokens[min(tokenCount, len(owner.initialTokens)):] {
-				provenance := record.Provenance{CreatedAt: h.events.getVersion(), Root: record.TokenPrefix(hash[:]), Lineage: listed.Lineage}
-				h.events.appendDevice(now, owner, record.Device{Hash: hash, Provenance: provenance}, true)
-			}
-		}
 		compared.keyCount++
 		compared.isBehind = compared.isBehind || listed.Lineage != owner.home.Lineage ||
 			listed.MoveCounter != owner.home.MoveCounter && owner.home.Phase == record.PhaseActive
@@ -303,8 +291,6 @@ func (h *hosting) discardAccount(now clock.Instant, owner *account) {
 	if destination != 0 {
 		h.stranded.keepForwardingKeys(now, owner, owner.keys)
 	}
-	owner.getState().moveState.Barriers.ListedLineage = 0
-	h.events.raiseBarriers(now, owner, record.Barriers{Purge: h.events.getVersion()})
 	h.suspendMessages(owner)
 	h.accounts.setKeys(owner, nil)
 	owner.initialTokens, owner.getState().location = nil, location{}
@@ -338,6 +324,6 @@ func (h *hosting) purgeAccount(owner *account) {
 	state := owner.getState()
 	h.settings.chargeBlockList(owner, -len(state.blocked))
 	state.mailbox, state.tokens, state.checkedToken, state.blocked = mailbox.Mailbox{}, nil, message.TokenHash{}, nil
-	state.settings, state.blockChanges = nil, nil
+	state.settings, state.blockedIn = nil, nil
 	state.gaps.ResetLineage()
 }

@@ -46,11 +46,7 @@ func (m *mover) BeginLocalImport(now clock.Instant, id identity.AccountID, expor
 	owner := m.accounts.byID.Get(id)
 	owner.state.move.isLocal = true
 	if owner.state.getOperatorPolicy() != (record.Policy{}) {
-		var lifted record.Policy
-		for _, field := range restrictionFields {
-			lifted.Versions[field] = m.events.getVersion()
-		}
-		m.events.appendPolicy(now, owner, lifted)
+		m.events.appendPolicy(now, owner, record.Policy{})
 	}
 	return nil
 }
@@ -122,7 +118,6 @@ func (m *mover) AbortImport(now clock.Instant, id identity.AccountID) {
 
 // adaptRecord makes a record of the old home a record of this one.
 func (m *mover) adaptRecord(owner *account, imported *record.Record) {
-	m.events.replaceVersions(imported)
 	switch event := &imported.Event; {
 	case imported.Kind == record.KindHome:
 		freed := imported.Freed
@@ -130,12 +125,15 @@ func (m *mover) adaptRecord(owner *account, imported *record.Record) {
 		imported.Freed = freed
 	case imported.Kind == record.KindMoveState:
 		loss := imported.MoveState.Loss
+		owner.state.move.exportEpoch = imported.MoveState.ExportEpoch
 		imported.MoveState = owner.state.moveState
 		imported.MoveState.Loss = loss
+	case imported.Kind == record.KindToken:
+		imported.Token.VoidGeneration = owner.voidGeneration
 	case imported.Kind == record.KindPolicy:
 		imported.Policy.Restriction = cmp.Or(owner.state.getPolicy().Restriction, imported.Policy.Restriction)
 	case imported.Kind == record.KindGaps:
-		imported.Account, imported.NotifiedGeneration, imported.LostTails = owner.id, 0, nil
+		imported.Account, imported.NotifiedGeneration, imported.VoidGeneration = owner.id, 0, 0
 	case imported.Kind == record.KindEvent && !owner.state.move.isLocal:
 		event.BootExpiry = clock.BootTime{} // containers and cloned machines share a boot ID, but not its clock
 	}
@@ -160,14 +158,18 @@ func (m *mover) FinishImport(now clock.Instant, id identity.AccountID, done func
 		done(err)
 		return
 	}
-	if m.mayHaveLostImport(now, owner.state.move.exportedAt) {
+	if m.mayHaveLostImportedKeys(now, owner.state.move.exportedAt) {
 		m.outbox.recordLostKeys(now, owner)
+	}
+	if m.MayHaveLostImport(owner.state.move.exportEpoch) {
+		m.hosting.settings.voidAccountTokens(now, owner)
 	}
 	m.activateAccount(now, owner, done)
 }
 
 func (m *mover) activateAccount(now clock.Instant, owner *account, done func(error)) {
 	m.hosting.setPhase(now, owner, record.PhaseActive)
+	m.accounts.rescanForVoidTokens(owner)
 	m.events.revealStoredEvents(owner)
 	m.events.wakeUps.noteStoredEvents(now, owner)
 	m.outbox.uncommittedSendsUntil = now.Add(m.limits.Retention.Duration)
@@ -201,6 +203,9 @@ func (m *mover) CancelExport(now clock.Instant, id identity.AccountID, done func
 // counter stays, because a restore may undo this and finish the move, whose stamps must follow any that are issued meanwhile.
 func (m *mover) AbandonExport(now clock.Instant, id identity.AccountID) {
 	if owner := m.accounts.byID.Get(id); owner != nil && owner.home.Phase == record.PhaseExported {
+		if progress := owner.state.move; progress == nil || m.MayHaveLostImport(progress.exportEpoch) {
+			m.hosting.settings.voidAccountTokens(now, owner)
+		}
 		m.resumeAccount(now, owner, func(error) {})
 	}
 }

@@ -16,9 +16,8 @@ type inbox struct {
 	ledger     quota.Ledger
 	// notifiedGeneration is the latest Log.DataLossGeneration that the accounts have been told of.
 	notifiedGeneration uint64
-	lostTails          lostTails
-	// relayLossEnd is the highest GetLossEnd of the relay's shards.
-	relayLossEnd uint64
+	// relayLossEnd and relayVoidEnd are the highest GetLossEnd and GetVoidEnd of the relay's shards.
+	relayLossEnd, relayVoidEnd uint64
 	// mayHaveOpenAccountGaps is set by an account that was imported with dedup.Gaps.IsOpen.
 	mayHaveOpenAccountGaps bool
 }
@@ -51,6 +50,7 @@ func (b *inbox) restorePair(now clock.Instant, recipient *account, sender identi
 	return b.pairs.CreatePair(now, key, position)
 }
 
-func (b *inbox) newGapsRecord() *record.Record {
-	return &record.Record{Kind: record.KindGaps, Gaps: b.pairs.Gaps, NotifiedGeneration: b.notifiedGeneration, LostTails: b.lostTails}
+// newGapsRecord restates the relay's gaps and losses.
+func (b *inbox) newGapsRecord(accounts *accountTable) *record.Record {
+	return &record.Record{Kind: record.KindGaps, Gaps: b.pairs.Gaps, NotifiedGeneration: b.notifiedGeneration, VoidGeneration: accounts.voidGeneration}
 }

@@ -20,6 +20,8 @@ func TestLateTailRestoresKeysExceptThoseOfDeletedAccounts(t *testing.T) {
 	home.engine.DeleteAccount(w.now, deleted.ID, w.check)
 	w.runFor(time.Second)
 	home.receiveLateTail(home.loseTail(0))
+	expectEqual(t, "key count before the operator's decision", len(home.engine.GetHosting(created.ID).Keys), 0)
+	w.check(home.applyQuarantine(created.ID))
 	expectEqual(t, "whether the new account is outdated", slices.Contains(home.engine.TakeOutdatedAccounts(), created.ID), true)
 	home.restart()
 	for id, expectedCount := range map[identity.AccountID]int{rotated.ID: 2, created.ID: 1, deleted.ID: 0} {

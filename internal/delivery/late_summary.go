@@ -1,7 +1,7 @@
 package delivery
 
 import (
-	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
@@ -10,140 +10,109 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// lateSummary is what the late tails say about one account. Several replicas can supply the same tail, in
-// different lengths, so a record's content ranks it and not its order of arrival.
+// lateSummary is what the late tails say about one account, apart from its events. Each field is a union or a
+// maximum, so neither the order of the records nor their repetition changes it.
 type lateSummary struct {
-	home      lateHome                   // the latest; see hasHome
-	keys      []*identity.PrivateKey     // of the latest home that had any
-	movedTo   identity.RelayTag          // of the latest export
-	copies    []*lateCopy                // in order of arrival
-	homeCopy  *lateCopy                  // the one that has home
-	revoked   []message.TokenHash        // in any lineage
-	freed     stampLimits                // acknowledged by every token
-	written   stampLimits                // of any event
-	discarded stampLimits                // deleted, or moved away, with their account
-	imported  map[protocol.Sequence]bool // stamps that an import has brought back since
+	freed    map[protocol.Incarnation]uint64          // the highest counter that every token has acknowledged
+	tokens   map[message.TokenHash]record.TokenStatus // TokenVoid, or how the token has ended
+	lineages map[identity.Lineage]lateLineage
+	latest   map[lateSubject]record.Quarantine // by record.Origin
 
-	hasHome            bool
-	isApplied          bool // see applySummary
-	hasRestoredAccount bool // so the account has received nothing since the tail
+	isMerged bool // no record was added since mergeSummary
 }
 
-// stampLimits holds the highest counter of each incarnation. An earlier incarnation may belong to the tail of another loss.
-type stampLimits map[protocol.Incarnation]uint64
-
-func (l stampLimits) raiseTo(stamp protocol.Sequence) {
-	l[stamp.Incarnation] = max(l[stamp.Incarnation], stamp.Counter)
+// lateLineage is every key that a lineage had in the late tails, and its highest move counter.
+type lateLineage struct {
+	keys        []*identity.PrivateKey
+	moveCounter uint32
 }
 
-func (l stampLimits) covers(stamp protocol.Sequence) bool {
-	return stamp.Counter <= l[stamp.Incarnation]
-}
-
-// lateHome is a record of KindHome.
-type lateHome struct {
-	record.Home
-	record.Credentials
-	generation uint64 // of the log that wrote it, or 0 if unknown
-}
-
-func (h *lateHome) hasReplaced(lineage identity.Lineage) bool {
-	return slices.ContainsFunc(h.Departures, func(departure record.Departure) bool { return departure.Lineage == lineage })
-}
-
-// phaseOrder is the order of the phases under one move counter.
-var phaseOrder = []record.Phase{record.PhaseImporting, record.PhaseActive, record.PhaseExported, record.PhaseSuperseded, record.PhaseDiscarded}
-
-// compareHomes orders two homes of one lineage.
-func compareHomes(a, b record.Home) int {
-	return cmp.Or(cmp.Compare(a.MoveCounter, b.MoveCounter), cmp.Compare(slices.Index(phaseOrder, a.Phase), slices.Index(phaseOrder, b.Phase)))
-}
+// lateSubject is a record's kind, followed by what tells it from the account's other records of that kind.
+type lateSubject string
 
 func newLateSummary() *lateSummary {
 	return &lateSummary{
-		imported: map[protocol.Sequence]bool{},
-		freed:    stampLimits{}, written: stampLimits{}, discarded: stampLimits{},
+		freed: map[protocol.Incarnation]uint64{}, tokens: map[message.TokenHash]record.TokenStatus{},
+		lineages: map[identity.Lineage]lateLineage{}, latest: map[lateSubject]record.Quarantine{},
 	}
 }
 
-// addRecord takes ownership of late, except of its byte slices.
-func (s *lateSummary) addRecord(late *record.Record, origin lateOrigin) {
-	source := s.findCopy(origin.copyID)
-	if source == nil {
-		source = &lateCopy{id: origin.copyID, start: origin.version, bySubject: map[settingSubject]int{}}
-		s.copies = append(s.copies, source)
+// addRecord takes late, which was decoded from data.
+func (s *lateSummary) addRecord(late *record.Record, origin record.Origin, data []byte) {
+	s.freed[late.Freed.Incarnation] = max(s.freed[late.Freed.Incarnation], late.Freed.Counter)
+	switch {
+	case late.Kind == record.KindToken:
+		s.addToken(late.Token)
+	case late.Kind == record.KindHome && late.Credentials != nil && len(late.Credentials.Keys) > 0:
+		s.addCredentials(late.Home, late.Credentials)
+	case late.Kind == record.KindQuarantine: // of an earlier loss
+		if inner := new(record.Record); inner.Decode(late.Quarantine.Record) == nil && late.Quarantine.IsPending {
+			s.addRecord(inner, late.Quarantine.Origin, late.Quarantine.Record)
+		}
 	}
-	if source.addRecord(late, origin.version) {
-		s.isApplied = false
+	if subject := findSubject(late, origin); subject != "" {
+		if known, found := s.latest[subject]; !found || known.Origin.Compare(origin) < 0 {
+			s.latest[subject] = record.Quarantine{Origin: origin, Record: slices.Clone(data)}
+		}
 	}
-	s.freed.raiseTo(late.Freed)
-	switch late.Kind {
-	case record.KindHome:
-		s.addHome(late, source)
-	case record.KindEvent:
-		s.written.raiseTo(late.Event.Stamp)
-		if s.hasHome && s.home.Phase == record.PhaseImporting {
-			s.imported[late.Event.Stamp] = true
-		}
-	case record.KindToken:
-		if isRevocation(late.Token) && !slices.Contains(s.revoked, late.Token.Hash) {
-			s.revoked = append(s.revoked, late.Token.Hash)
-		}
-	case record.KindPolicy:
-		if source.isDiscarded() { // an account that has returned can still have MovedTo
-			s.movedTo = cmp.Or(late.Policy.MovedTo, s.movedTo)
-		}
+	s.isMerged = false
+}
+
+func (s *lateSummary) addToken(token record.Token) {
+	switch known := s.tokens[token.Hash]; {
+	case token == record.Token{Hash: token.Hash}, token.Status == record.TokenRevoked: // the former is a forgotten revocation
+		s.tokens[token.Hash] = record.TokenRevoked
+	case token.Status == record.TokenReplaced && known != record.TokenRevoked:
+		s.tokens[token.Hash] = record.TokenReplaced
+	case known == record.TokenInitial:
+		s.tokens[token.Hash] = record.TokenVoid
 	}
 }
 
-func (s *lateSummary) findCopy(id uint64) *lateCopy {
-	if index := slices.IndexFunc(s.copies, func(source *lateCopy) bool { return source.id == id }); index >= 0 {
-		return s.copies[index]
+func (s *lateSummary) addCredentials(home record.Home, credentials *record.Credentials) {
+	for _, hash := range credentials.InitialTokens {
+		s.addToken(record.Token{Hash: hash, Status: record.TokenAdded})
 	}
-	return nil
+	lineage := s.lineages[home.Lineage]
+	lineage.keys = uniteKeys(lineage.keys, credentials.Keys)
+	if home.Phase != record.PhaseImporting { // whose move counter was never served
+		lineage.moveCounter = max(lineage.moveCounter, home.MoveCounter)
+	}
+	s.lineages[home.Lineage] = lineage
 }
 
-// endsWithDeletion reports whether a complete copy shows that the account was not created again after s.home.
-func (s *lateSummary) endsWithDeletion() bool {
-	return slices.ContainsFunc(s.copies, func(source *lateCopy) bool {
-		return source.isComplete && source.isDiscarded() && source.home.Lineage == s.home.Lineage
+func (s *lateSummary) isAcknowledged(event *record.Event) bool {
+	return event.Type == record.TypeMessage && event.Stamp.Counter <= s.freed[event.Stamp.Incarnation]
+}
+
+// findSubject returns "" unless late belongs in the quarantine.
+func findSubject(late *record.Record, origin record.Origin) lateSubject {
+	subject := []byte{byte(late.Kind)}
+	switch {
+	case late.Kind == record.KindHome && late.Credentials != nil && (len(late.Credentials.Keys) > 0 || late.Home.Phase == record.PhaseDiscarded):
+		return lateSubject(binary.BigEndian.AppendUint32(subject, uint32(late.Home.Lineage)))
+	case late.Kind == record.KindPurge:
+		return lateSubject(binary.BigEndian.AppendUint64(subject, origin.Generation))
+	case late.Kind == record.KindBlock:
+		return lateSubject(append(subject, late.Peer[:]...))
+	case late.Kind == record.KindDevice:
+		return lateSubject(append(subject, late.Device.Hash[:]...))
+	case late.Kind == record.KindPolicy:
+		return lateSubject(subject)
+	}
+	return ""
+}
+
+// uniteKeys returns the keys of both lists. The latest is that of present, unless late has every key of present.
+func uniteKeys(present, late []*identity.PrivateKey) []*identity.PrivateKey {
+	if len(subtractKeys(present, late)) == 0 {
+		return slices.Clone(late)
+	}
+	return append(subtractKeys(late, present), present...)
+}
+
+func subtractKeys(keys, removed []*identity.PrivateKey) []*identity.PrivateKey {
+	return slices.DeleteFunc(slices.Clone(keys), func(key *identity.PrivateKey) bool {
+		return slices.ContainsFunc(removed, func(other *identity.PrivateKey) bool { return other.Public() == key.Public() })
 	})
-}
-
-func isRevocation(token record.Token) bool {
-	return token.Status == record.TokenRevoked || token == record.Token{Hash: token.Hash}
-}
-
-func (s *lateSummary) addHome(late *record.Record, source *lateCopy) {
-	if late.Credentials == nil { // the account is as the keys directory lists it
-		return
-	}
-	added := *source.home
-	isLater := !s.home.hasReplaced(added.Lineage)
-	if added.Lineage == s.home.Lineage {
-		isLater = cmp.Or(compareHomes(added.Home, s.home.Home), cmp.Compare(len(added.Keys), len(s.home.Keys))) > 0
-	}
-	if s.hasHome && !isLater {
-		return
-	}
-	s.home, s.hasHome, s.homeCopy = added, true, source
-	if len(added.Keys) > 0 {
-		s.keys = added.Keys
-	}
-	if added.Phase != record.PhaseDiscarded {
-		s.movedTo = added.Destination
-		return
-	}
-	clear(s.imported)
-	for incarnation, counter := range s.written {
-		s.discarded[incarnation] = counter
-	}
-}
-
-// hasLeftLog reports whether the event at stamp was deleted or moved away in the tail, or is part of an unfinished import.
-func (s *lateSummary) hasLeftLog(stamp protocol.Sequence) bool {
-	if s.imported[stamp] {
-		return s.home.Phase == record.PhaseImporting
-	}
-	return s.discarded.covers(stamp)
 }

@@ -42,7 +42,7 @@ func TestCursorOfAnotherLineageSkipsNothing(t *testing.T) {
 }
 
 // loseRecreation creates u again, delivers "before" to peer, and loses the records of both.
-func (u *user) loseRecreation(peer *user) (tail [][]byte) {
+func (u *user) loseRecreation(peer *user) (tail []lateRecord) {
 	u.moveTo(u.world.relays[2]) // the log then has its key, and a move counter above the next lineage's
 	u.world.runFor(time.Second)
 	survivingEnd := u.home.log.committed

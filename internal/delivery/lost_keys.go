@@ -41,12 +41,14 @@ func (m *mover) GetLossEnd() uint64 {
 	return m.inbox.pairs.Gaps.CompleteFrom
 }
 
-// SetRelayLossEnd takes the highest GetLossEnd of the relay's shards, any of which may have lost an import.
-func (m *mover) SetRelayLossEnd(epochNumber uint64) { m.inbox.relayLossEnd = epochNumber }
+// SetRelayLossEnd takes the highest GetLossEnd and GetVoidEnd of the relay's shards, any of which may have lost an import.
+func (m *mover) SetRelayLossEnd(lossEnd, voidEnd uint64) {
+	m.inbox.relayLossEnd, m.inbox.relayVoidEnd = lossEnd, voidEnd
+}
 
-// mayHaveLostImport reports whether lost records may hold an earlier import of an export. The export follows the loss
+// mayHaveLostImportedKeys reports whether lost records may hold the idempotency keys of an earlier import of an export. The export follows the loss
 // if it names a later epoch, or if it was written in this run, and the run has outlasted the lost keys.
-func (m *mover) mayHaveLostImport(now clock.Instant, exportedAt protocol.Timestamp) bool {
+func (m *mover) mayHaveLostImportedKeys(now clock.Instant, exportedAt protocol.Timestamp) bool {
 	uptime := now.Sub(m.recoveredAt)
 	return exportedAt.Epoch < max(m.GetLossEnd(), m.inbox.relayLossEnd) &&
 		(uptime < m.limits.Retention.Duration || m.wall(now).Sub(time.UnixMicro(exportedAt.UnixMicro)) > uptime)

@@ -85,7 +85,7 @@ func TestPromisesHoldWithRegressionSeeds(t *testing.T) {
 func TestSameSeedGivesSameLog(t *testing.T) {
 	first, second := runModel(t, 7, 0), runModel(t, 7, 0)
 	for index, relay := range first.relays {
-		if !slices.EqualFunc(relay.log.records, second.relays[index].log.records, bytes.Equal) {
+		if !slices.EqualFunc(relay.log.records, second.relays[index].log.records, func(a, b lateRecord) bool { return bytes.Equal(a.data, b.data) }) {
 			t.Fatalf("the logs of relay %d differ between two runs of one seed", index)
 		}
 	}
@@ -164,9 +164,9 @@ func (m *model) injectFault() {
 // inspectLostRecords marks the messages whose records a crash is about to lose. Later messages have
 // passed one that failed unconfirmed, so repeating it amounts to a retry.
 func (m *model) inspectLostRecords(relay *testRelay) {
-	for index, data := range relay.log.records {
+	for index, logged := range relay.log.records {
 		var stored record.Record
-		m.check(stored.Decode(data))
+		m.check(stored.Decode(logged.data))
 		if relay.log.positions[index] < relay.log.committed || stored.Kind != record.KindEvent || stored.Event.Type != record.TypeSent {
 			continue
 		}

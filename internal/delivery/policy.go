@@ -35,19 +35,9 @@ func (s *accountState) getPolicy() record.Policy {
 	return s.settings.policy
 }
 
-var (
-	preferencesFields = []message.PolicyField{message.FieldRefusesStrangers, message.FieldStrangerQuota}
-	restrictionFields = []message.PolicyField{message.FieldIsSuspended, message.FieldMessagesPerHour}
-)
-
 // getOperatorPolicy returns the part of the policy that stays on this relay while the account is away.
-func (s *accountState) getOperatorPolicy() (kept record.Policy) {
-	if policy := s.getPolicy(); policy.Restriction != (message.Restriction{}) {
-		for _, field := range restrictionFields {
-			kept.SetField(field, &policy, policy.Versions[field])
-		}
-	}
-	return kept
+func (s *accountState) getOperatorPolicy() record.Policy {
+	return record.Policy{Restriction: s.getPolicy().Restriction}
 }
 
 func (s *accountState) setPolicy(policy record.Policy) {
@@ -80,15 +70,15 @@ func emitOwnerSettings(owner *account, leavesRelay bool, emit emitRecord) {
 	for _, described := range settings.devices {
 		stored := described.Device
 		if leavesRelay {
-			stored.Push, stored.Version, stored.PushVersion, stored.Provenance = message.PushSubscription{}, record.Version{}, record.Version{}, record.Provenance{}
+			stored.Push = message.PushSubscription{}
 		}
 		emit(&record.Record{Kind: record.KindDevice, Account: owner.id, Device: &stored})
 	}
 }
 
-// measureOwnerSettings estimates the size of what emitOwnerSettings and emitStranded emit, and of the unblockings.
+// measureOwnerSettings estimates the size of what emitOwnerSettings, emitStranded and emitQuarantine emit.
 func measureOwnerSettings(state *accountState) (size int64) {
-	size = measureStranded(state.stranded) + int64(len(state.blockChanges)-len(state.blocked))*settingSize
+	size = measureStranded(state.stranded) + measureQuarantine(state)
 	if state.settings == nil {
 		return size
 	}
@@ -121,7 +111,7 @@ func (s *settings) SetPreferences(now clock.Instant, session message.Session, pr
 func (s *settings) saveFields(now clock.Instant, owner *account, source *record.Policy, fields []message.PolicyField, done func(error)) {
 	policy := owner.getState().getPolicy()
 	for _, field := range fields {
-		policy.SetField(field, source, s.events.getVersion())
+		policy.SetField(field, source)
 	}
 	s.events.appendPolicy(now, owner, policy)
 	s.events.awaitCommit(now, completion{done: done})

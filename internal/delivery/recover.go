@@ -64,14 +64,15 @@ func (e *Engine) Recover(now clock.Instant) error {
 // replayer rebuilds state from stored or imported records.
 type replayer struct {
 	*environment
-	accounts  *accountTable
-	inbox     *inbox
-	outbox    *outbox
-	scheduler *scheduler
-	compactor *compactor
-	settings  *settings
-	hosting   *hosting
-	stored    historyReader
+	accounts   *accountTable
+	inbox      *inbox
+	outbox     *outbox
+	scheduler  *scheduler
+	compactor  *compactor
+	settings   *settings
+	hosting    *hosting
+	quarantine *quarantine
+	stored     historyReader
 
 	next         store.Position
 	replayedAt   clock.Instant // 0 before the first call of ReplayRecords
@@ -116,11 +117,8 @@ func (r *replayer) applyRecord(now clock.Instant, applied *record.Record, positi
 			return
 		}
 		r.inbox.pairs.Gaps.ApplyUpdate(applied.Gaps)
-		r.inbox.lostTails = r.inbox.lostTails.mergeRecord(applied)
-		if applied.NotifiedGeneration > r.inbox.notifiedGeneration {
-			r.inbox.notifiedGeneration = applied.NotifiedGeneration
-			r.accounts.deriveBaselines(applied.NotifiedGeneration)
-		}
+		r.inbox.notifiedGeneration = max(r.inbox.notifiedGeneration, applied.NotifiedGeneration)
+		r.accounts.raiseVoidGeneration(applied.VoidGeneration)
 	case record.KindShard:
 		r.compactor.shards.setEntry(applied.ShardIndex, applied.ShardMembership)
 	case record.KindClock: // obsolete
@@ -176,6 +174,8 @@ func (r *replayer) applySetting(owner *account, setting *record.Record, position
 		state.moveState = setting.MoveState
 	case record.KindStranded:
 		r.hosting.stranded.applyStranded(owner, setting.Stranded)
+	case record.KindQuarantine:
+		r.quarantine.setEntry(owner, setting.Quarantine)
 	case record.KindForwardingKey:
 		state.getStranded().addKey(setting.ForwardingKey)
 	case record.KindAbsorbed:

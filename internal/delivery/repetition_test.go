@@ -120,15 +120,15 @@ func TestMessageOfAnEarlierVersionIsRepeatedAndSettledAfterARename(t *testing.T)
 	w.runFor(time.Second)
 	sender.home.crash()
 	saved.ID[protocol.StableIDSize]++
-	for index, data := range sender.home.log.records {
+	for index, logged := range sender.home.log.records {
 		var stored record.Record
-		if w.check(stored.Decode(data)); stored.Kind == record.KindEvent {
+		if w.check(stored.Decode(logged.data)); stored.Kind == record.KindEvent {
 			stored.Event.ID, stored.Event.RecipientKey = saved.ID, 0
-			sender.home.log.records[index] = stored.Append(nil)
+			sender.home.log.records[index].data = stored.Append(nil)
 			if last := index + 1; last < len(sender.home.log.records) {
 				t.Fatalf("the sent event is record %d, expected the last, whose size may change", index)
 			}
-			sender.home.log.end -= store.Position(len(data) - len(sender.home.log.records[index]))
+			sender.home.log.end -= store.Position(len(logged.data) - len(sender.home.log.records[index].data))
 			sender.home.log.committed = sender.home.log.end
 		}
 	}

@@ -32,6 +32,9 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 		}
 		return session, err
 	}
+	if owner := s.accounts.byID.Get(id); found && owner != nil && owner.isVoidOrReplaced(token) {
+		return message.Session{}, s.refuseAccount(id, errVoidToken)
+	}
 	index, isKnown := s.accounts.tokenOwners[[8]byte(token[:])]
 	opensOtherAccount := isKnown && s.accounts.all[index].acceptsToken(token)
 	_, isID := identity.ParseAccountID(handle)
@@ -74,6 +77,9 @@ func (s *sessions) checkSession(session message.Session) (*account, error) {
 	case owner == nil || session.Token == message.TokenHash{}:
 		return nil, s.refuseAccount(session.Account, errUnauthorized)
 	case owner.getState().checkedToken != session.Token:
+		if owner.isVoidOrReplaced(session.Token) {
+			return nil, s.refuseAccount(session.Account, errVoidToken)
+		}
 		if !owner.acceptsToken(session.Token) {
 			return nil, s.refuseAccount(session.Account, errUnauthorized)
 		}

@@ -1,13 +1,13 @@
 package delivery
 
 import (
-	"maps"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
@@ -33,30 +33,24 @@ func emitSettings(owner *account, emit emitRecord) {
 		emit(&record.Record{Kind: record.KindMoveState, Account: owner.id, MoveState: moveState})
 	}
 	emitStranded(owner, emit)
+	emitQuarantine(owner, emit)
 	emitOwnerSettings(owner, false, emit)
-	emitClientSettings(owner, owner.state.tokens, owner.state.blockChanges, emit)
+	emitClientSettings(owner, owner.state.tokens, owner.state.blockedIn, emit)
 }
 
-// emitClientSettings emits the settings that are the same at every home. An export has no blockChanges.
-func emitClientSettings(owner *account, tokens []record.Token, blockChanges map[identity.AccountID]blockChange, emit emitRecord) {
+// emitClientSettings emits the settings that are the same at every home. An export has no blockedIn.
+func emitClientSettings(owner *account, tokens []record.Token, blockedIn map[identity.AccountID]protocol.Incarnation, emit emitRecord) {
 	state := owner.state
 	for _, token := range tokens {
 		emit(&record.Record{Kind: record.KindToken, Account: owner.id, Token: token, Freed: state.mailbox.Freed})
 	}
-	emitBlocks(owner, blockChanges, emit)
+	block := record.Record{Kind: record.KindBlock, Account: owner.id, Blocked: true}
+	for _, peer := range state.blocked {
+		block.Peer, block.BlockedIn = peer, blockedIn[peer]
+		emit(&block)
+	}
 	for stamps := range slices.Chunk(state.absorbed, record.MaxAccepted) {
 		emit(&record.Record{Kind: record.KindAbsorbed, Account: owner.id, Absorbed: stamps})
-	}
-}
-
-// emitBlocks emits the block list, and the unblockings in changes.
-func emitBlocks(owner *account, changes map[identity.AccountID]blockChange, emit emitRecord) {
-	unblocked := slices.DeleteFunc(slices.SortedFunc(maps.Keys(changes), compareAccountIDs), owner.state.isBlocked)
-	block := record.Record{Kind: record.KindBlock, Account: owner.id}
-	for index, peer := range slices.Concat(owner.state.blocked, unblocked) {
-		block.Peer, block.Blocked = peer, index < len(owner.state.blocked)
-		block.BlockedIn, block.BlockVersion = changes[peer].blockedIn, changes[peer].version
-		emit(&block)
 	}
 }
 

@@ -31,10 +31,12 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 		environment: shared, accounts: accounts, events: events, inbox: inbox, outbox: outbox,
 		snapshots: snapshots, sessions: e.sessions, hosting: e.hosting, replayer: e.replayer, transmitter: e.dispatcher.transmitter,
 	}
+	e.quarantine = &quarantine{environment: shared, accounts: accounts, events: events, hosting: e.hosting, mover: e.mover}
 	e.lossHandler = &lossHandler{
 		environment: shared, accounts: accounts, events: events, inbox: inbox, outbox: outbox, scheduler: e.scheduler, receiver: e.receiver,
-		hosting: e.hosting, mover: e.mover, summaries: map[identity.AccountID]*lateSummary{},
+		hosting: e.hosting, mover: e.mover, quarantine: e.quarantine, summaries: map[identity.AccountID]*lateSummary{},
 	}
+	e.replayer.quarantine, e.quarantine.notifyAccount = e.quarantine, e.lossHandler.notifyAccount
 	e.forwarder = &forwarder{
 		environment: shared, accounts: accounts, queue: stranded, losses: e.lossHandler, replier: e.replier,
 		network: dependencies.Sender, sealer: e.sealer, byToken: map[uint64]*account{},

@@ -68,11 +68,13 @@ func TestLateDeletionKeepsMessagesThatArrivedSince(t *testing.T) {
 	tail := home.loseTail(0)
 	sender.deliverEach(recipient, "since")
 	home.receiveLateTail(tail)
+	w.check(home.applyQuarantine(account.ID))
 	home.restart()
 	expectEqual(t, "supersession", home.engine.IsSuperseded(account.ID), true)
 	expectCode(t, recipient.send(sender, "refused").err, message.CodeForbidden)
 	recipient.rotateKey()
 	home.engine.ReclaimAccount(w.now, account.ID)
+	recipient.reissueToken()
 	home.receiveLateTail(tail)
 	recipient.expectEvents("data_loss", "message since")
 }

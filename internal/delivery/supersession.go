@@ -35,12 +35,11 @@ func (m *mover) HandleLaterHome(now clock.Instant, later LaterHome) (isHandled b
 	if mayHaveMoved {
 		scope = handOverExclusive
 	}
-	lossStamp := owner.getState().moveState.Loss.Stamp
-	if !m.hosting.awaitHandoverLoads(owner, scope, lossStamp) {
+	if !m.hosting.awaitHandoverLoads(owner, scope) {
 		return false
 	}
 	m.SupersedeAccount(now, owner.id, later.Relay)
-	_ = m.hosting.strandRecordsAfter(now, owner, scope, lossStamp) // after a read error, DiscardExport repeats it
+	_ = m.hosting.strandLoadedRecords(now, owner, scope) // after a read error, DiscardExport repeats it
 	return true
 }
 
@@ -102,10 +101,10 @@ func (h *hosting) ListSupersededAccounts() (ids []identity.AccountID) {
 	return ids
 }
 
-// markChanged records that a command has changed the keys or the home of owner, which no late tail then undoes.
+// markChanged records that a command has changed the keys or the home of owner since the latest data loss.
 func (h *hosting) markChanged(now clock.Instant, owner *account) {
 	changed := owner.getState().moveState
-	changed.ChangedGeneration, changed.Barriers.Command = h.log.DataLossGeneration(), h.events.getVersion()
+	changed.ChangedGeneration = h.log.DataLossGeneration()
 	h.setMoveState(now, owner, changed)
 }
 

@@ -29,6 +29,7 @@ func (t *accountTable) addInitialTokens(owner *account, hashes []message.TokenHa
 		if !slices.Contains(owner.initialTokens, hash) {
 			owner.initialTokens = append(owner.initialTokens, hash)
 			t.indexToken(owner, hash)
+			t.rescanForVoidTokens(owner)
 		}
 	}
 }
@@ -45,13 +46,21 @@ func (a *account) getToken(hash message.TokenHash) record.Token {
 	return record.Token{Hash: hash}
 }
 
+// acceptsToken reports whether the token opens the account.
 func (a *account) acceptsToken(hash message.TokenHash) bool {
-	status := a.getToken(hash).Status
-	return status == record.TokenAdded || status == record.TokenInitial && slices.Contains(a.initialTokens, hash)
+	token := a.getToken(hash)
+	return a.isHeld(token) && !a.isVoid(token)
 }
 
-// getValidTokens yields each token that opens the account.
-func (a *account) getValidTokens(yield func(record.Token) bool) {
+// holdsToken reports whether the token is valid or void. Either keeps the events that it has not acknowledged.
+func (a *account) holdsToken(hash message.TokenHash) bool { return a.isHeld(a.getToken(hash)) }
+
+func (a *account) isHeld(token record.Token) bool {
+	return !token.HasEnded() && (token.Status != record.TokenInitial || slices.Contains(a.initialTokens, token.Hash))
+}
+
+// getHeldTokens yields each token for which holdsToken is true.
+func (a *account) getHeldTokens(yield func(record.Token) bool) {
 	for _, hash := range a.initialTokens {
 		if token := a.getToken(hash); token.Status == record.TokenInitial && !yield(token) {
 			return
@@ -61,7 +70,7 @@ func (a *account) getValidTokens(yield func(record.Token) bool) {
 		return
 	}
 	for _, token := range a.state.tokens {
-		if token.Status == record.TokenAdded && !yield(token) {
+		if token.Status != record.TokenInitial && !token.HasEnded() && !yield(token) {
 			return
 		}
 	}
@@ -72,8 +81,11 @@ func (s *settings) setToken(owner *account, token record.Token) {
 	state.checkedToken = message.TokenHash{}
 	index := slices.IndexFunc(state.tokens, func(stored record.Token) bool { return stored.Hash == token.Hash })
 	isDefault := token == record.Token{Hash: token.Hash}
-	if isDefault || token.Status == record.TokenRevoked {
+	if isDefault || token.HasEnded() {
 		state.deleteDevice(token.Hash)
+	}
+	if owner.isVoid(token) {
+		s.accounts.rescanForVoidTokens(owner)
 	}
 	switch {
 	case index >= 0 && isDefault:
@@ -115,26 +127,18 @@ func (s *settings) AddToken(now clock.Instant, id identity.AccountID, hash messa
 	if !s.admitToken(now, owner, hash, done) {
 		return
 	}
-	if device := owner.getState().getDevice(hash); device.CreatedAt.IsZero() && !owner.acceptsToken(hash) { // AddDevice has not preceded this
-		device.Provenance = owner.newOperatorProvenance(hash, s.events.getVersion())
-		s.events.appendDevice(now, owner, device, true)
-	}
-	token := owner.getToken(hash)
-	token.Status = record.TokenAdded
-	s.saveToken(now, owner, token, done)
+	s.saveToken(now, owner, record.Token{Hash: hash, Status: record.TokenAdded, VoidGeneration: owner.voidGeneration}, done)
 }
 
 // admitToken reports whether hash can be added to owner. If not, it calls done: with a refusal, or with the commit of
 // the earlier request that this one repeats. Clients choose hash, so it can be any value.
 func (s *settings) admitToken(now clock.Instant, owner *account, hash message.TokenHash, done func(error)) bool {
-	switch tokens, _ := s.ListTokens(owner.id); {
+	switch err := s.checkNewToken(owner, hash); {
 	case owner.acceptsToken(hash):
 		s.events.awaitCommit(now, completion{done: done})
-	case owner.getToken(hash).Status != record.TokenInitial || slices.Contains(owner.initialTokens, hash):
-		done(message.Refuse(message.CodeConflict, "token %s is no longer valid, and cannot be added again; generate another", hash.FormatID()))
-	case s.accounts.isTokenIDUsed(hash):
-		done(message.Refuse(message.CodeConflict, "token ID %s is in use; generate another token", hash.FormatID()))
-	case len(tokens) >= s.limits.TokensPerAccount:
+	case err != nil:
+		done(err)
+	case len(slices.Collect(owner.getHeldTokens)) >= s.limits.TokensPerAccount:
 		done(newTokenLimitError(owner.id, s.limits.TokensPerAccount))
 	default:
 		return true
@@ -142,10 +146,21 @@ func (s *settings) admitToken(now clock.Instant, owner *account, hash message.To
 	return false
 }
 
+// checkNewToken refuses a hash that owner has or had, or whose ID is in use.
+func (s *settings) checkNewToken(owner *account, hash message.TokenHash) error {
+	switch {
+	case owner.getToken(hash).Status != record.TokenInitial || slices.Contains(owner.initialTokens, hash):
+		return message.Refuse(message.CodeConflict, "token %s is no longer valid, and cannot be added again; generate another", hash.FormatID())
+	case s.accounts.isTokenIDUsed(hash):
+		return message.Refuse(message.CodeConflict, "token ID %s is in use; generate another token", hash.FormatID())
+	}
+	return nil
+}
+
 // isTokenIDUsed reports whether adding hash would replace the entry of a valid token in tokenOwners.
 func (t *accountTable) isTokenIDUsed(hash message.TokenHash) bool {
 	if index, isKnown := t.tokenOwners[[8]byte(hash[:])]; isKnown {
-		for token := range t.all[index].getValidTokens {
+		for token := range t.all[index].getHeldTokens {
 			if [8]byte(token.Hash[:]) == [8]byte(hash[:]) {
 				return true
 			}
@@ -154,27 +169,14 @@ func (t *accountTable) isTokenIDUsed(hash message.TokenHash) bool {
 	return false
 }
 
-func (a *account) newOperatorProvenance(hash message.TokenHash, createdAt record.Version) record.Provenance {
-	return record.Provenance{CreatedAt: createdAt, Root: record.TokenPrefix(hash[:]), IssuedAt: createdAt, Lineage: a.home.Lineage}
-}
-
 func newTokenLimitError(id identity.AccountID, limit int) error {
 	return message.Refuse(message.CodeConflict, "account %s already has the limit of %d tokens", id, limit)
 }
 
-// findTokenOwner also returns an account that a late tail's deletion has superseded, because a longer one can serve its tokens again.
-func (s *settings) findTokenOwner(id identity.AccountID) (*account, error) {
-	owner, err := s.sessions.findServedAccount(id)
-	if kept := s.accounts.byID.Get(id); message.HasCode(err, message.CodeNotFound) && kept != nil && kept.home.Phase == record.PhaseSuperseded && kept.home.Destination == 0 {
-		return kept, nil
-	}
-	return owner, err
-}
-
 // RevokeToken implements message.Service.
 func (s *settings) RevokeToken(now clock.Instant, id identity.AccountID, hash message.TokenHash, done func(error)) {
-	owner, err := s.findTokenOwner(id)
-	if err == nil && !owner.acceptsToken(hash) {
+	owner, err := s.sessions.findServedAccount(id)
+	if err == nil && !owner.holdsToken(hash) {
 		err = message.Refuse(message.CodeNotFound, "account %s has no such token", id)
 	}
 	if err != nil {
@@ -189,45 +191,27 @@ func (s *settings) RevokeToken(now clock.Instant, id identity.AccountID, hash me
 	owner.notifyWatchers()
 }
 
-// maxRevocationsAfterLoss limits the revocations that an account remembers once forgetting one bars a late tail's tokens.
-const maxRevocationsAfterLoss = 1024
-
-func (s *settings) getRevocationLimit() int {
-	if s.log.DataLossGeneration() == 0 {
-		return s.limits.TokensPerAccount
-	}
-	return max(2*s.limits.TokensPerAccount, maxRevocationsAfterLoss)
-}
-
-func (a *account) countRevocations() (count int) {
-	for _, token := range a.getState().tokens {
-		if token.Status == record.TokenRevoked {
-			count++
-		}
-	}
-	return count
-}
-
-// limitRevocations forgets the newest revoked token once an account has over getRevocationLimit of them. The
+// limitRevocations forgets the newest revoked token once an account has over Limits.TokensPerAccount of them. The
 // oldest came with its import, and so are the ones that another home may have.
 func (s *settings) limitRevocations(now clock.Instant, owner *account) {
 	revoked := slices.DeleteFunc(slices.Clone(owner.getState().tokens), func(token record.Token) bool {
-		return token.Status != record.TokenRevoked || slices.Contains(owner.initialTokens, token.Hash)
+		return !token.HasEnded() || slices.Contains(owner.initialTokens, token.Hash)
 	})
-	if len(revoked) > s.getRevocationLimit() {
-		s.events.raiseBarriers(now, owner, record.Barriers{Revocation: s.events.getVersion()})
+	if len(revoked) > s.limits.TokensPerAccount {
 		s.appendToken(now, owner, record.Token{Hash: revoked[len(revoked)-1].Hash}, true)
 	}
 }
 
 // ListTokens implements message.Service.
 func (s *settings) ListTokens(id identity.AccountID) (hashes []message.TokenHash, err error) {
-	owner, err := s.findTokenOwner(id)
+	owner, err := s.sessions.findServedAccount(id)
 	if err != nil {
 		return nil, err
 	}
-	for token := range owner.getValidTokens {
-		hashes = append(hashes, token.Hash)
+	for token := range owner.getHeldTokens {
+		if !owner.isVoid(token) {
+			hashes = append(hashes, token.Hash)
+		}
 	}
 	return hashes, nil
 }

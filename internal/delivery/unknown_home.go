@@ -10,7 +10,9 @@ import (
 
 // recordUnknownHome records that another relay may have served owner, and that its records are missing here. It may
 // have received any message so far, and have retried any failed one, so none of them is said not to have arrived.
+// It may also have revoked any token.
 func (m *mover) recordUnknownHome(now clock.Instant, owner *account) {
+	m.hosting.settings.voidAccountTokens(now, owner)
 	m.outbox.recordLostKeys(now, owner)
 	sharedKeys := owner.keys
 	if owner.home.Phase == record.PhaseSuperseded { // see ReclaimAccount

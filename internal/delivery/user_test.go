@@ -194,6 +194,7 @@ func (u *user) importPieces(home *testRelay, moveCounter uint32, pieces [][]byte
 	}
 	u.home, u.account.MoveCounter = home, moveCounter
 	home.engine.AddAccount(w.now, u.account, nil)
+	u.reissueToken() // after a data loss of home
 	return nil
 }
 

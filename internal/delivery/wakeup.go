@@ -138,7 +138,7 @@ func (q *wakeUpQueue) wakeDevices(now clock.Instant, check wakeUpCheck) (isCompl
 			isDue = acknowledged.Events.Less(visible.Notices) && acknowledged.Notices.Less(visible.Notices) && target.wokenNotice.Less(visible.Notices)
 		}
 		switch {
-		case !target.hasSubscription() || !isDue:
+		case !target.hasSubscription() || !isDue || !check.owner.acceptsToken(target.Hash):
 		case target.wokenAt != 0 && acknowledged == target.wokenAfter && now.Sub(target.wokenAt) < wakeUpInterval:
 			isComplete = false
 		default:
@@ -160,7 +160,7 @@ func (s *settings) SetPushSubscription(now clock.Instant, session message.Sessio
 		return
 	}
 	stored := owner.state.getDevice(session.Token)
-	stored.Push, stored.Push.Endpoint, stored.PushVersion = push, strings.Clone(push.Endpoint), s.events.getVersion()
+	stored.Push, stored.Push.Endpoint = push, strings.Clone(push.Endpoint)
 	s.events.appendDevice(now, owner, stored, true)
 	s.events.awaitCommit(now, completion{done: done})
 }

@@ -130,15 +130,8 @@ func convertToGeneration(term uint64) uint64 { return max(term, 1) - 1 }
 // DataLossGeneration returns the first generation that can follow the last forced recovery, or 0.
 func (l *Log) DataLossGeneration() uint64 { return l.member.storage.newest.getLineage() }
 
-// CountLossesAfter returns the number of forced recoveries that happened after generation.
-func (l *Log) CountLossesAfter(generation uint64) (lossCount int) {
-	for _, term := range l.member.storage.newest.RecoveryTerms {
-		if convertToGeneration(term+1) > generation {
-			lossCount++
-		}
-	}
-	return lossCount
-}
+// VoidGeneration is DataLossGeneration, because every forced recovery may lack committed records.
+func (l *Log) VoidGeneration() uint64 { return l.DataLossGeneration() }
 
 // Append copies record to the log and returns its position. An urgent record is committed at once, with all earlier
 // ones; any other within about a second. It panics if the Log is following, or record exceeds MaxRecordSize.

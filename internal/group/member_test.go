@@ -432,7 +432,7 @@ func TestForcedRecoveryBarsAbsentVotersAndReportsLoss(t *testing.T) {
 	})
 	w.waitForVoters(best.id, behind.id)
 	log := w.waitForLeader().log
-	if log.DataLossGeneration() != log.Generation() || log.Generation() < recoveryTermGap || log.CountLossesAfter(1) != 1 || log.CountLossesAfter(log.Generation()) != 0 {
+	if log.DataLossGeneration() != log.Generation() || log.Generation() < recoveryTermGap || log.VoidGeneration() != log.Generation() {
 		t.Errorf("Generation is %d and DataLossGeneration %d, expected one loss in the first generation after a gap", log.Generation(), log.DataLossGeneration())
 	}
 

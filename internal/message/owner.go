@@ -17,6 +17,7 @@ type Device struct {
 	Name  string
 	// IsDormant marks a token for which the relay no longer keeps what the others have acknowledged.
 	IsDormant bool
+	IsVoid    bool // the token opens nothing, and keeps its events until the operator replaces it
 	Push      PushSubscription
 }
 

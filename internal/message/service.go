@@ -73,6 +73,6 @@ type Service interface {
 	AddToken(now clock.Instant, account identity.AccountID, token TokenHash, done func(error))
 	// RevokeToken undoes AddToken. The caller must have authenticated the operator.
 	RevokeToken(now clock.Instant, account identity.AccountID, token TokenHash, done func(error))
-	// ListTokens returns the tokens of account. The caller must have authenticated the operator.
+	// ListTokens returns the valid tokens of account. The caller must have authenticated the operator.
 	ListTokens(account identity.AccountID) ([]TokenHash, error)
 }

@@ -6,6 +6,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // AddAccount starts to host an account, or adds a key to a hosted one.
@@ -47,13 +48,14 @@ func (n *Node) reconcileAccounts(now clock.Instant) {
 	n.reportOutdatedAccounts(now, n.Delivery.TakeOutdatedAccounts())
 }
 
-func (n *Node) handleLateRecord(now clock.Instant, record []byte) {
-	n.Delivery.HandleLateRecord(now, record)
+func (n *Node) handleLateRecord(now clock.Instant, generation uint64, position store.Position, record []byte) {
+	n.Delivery.HandleLateRecord(now, generation, position, record)
 	n.reportLateAccounts(now)
 }
 
-func (n *Node) finishLateCopy(now clock.Instant, copyID, lossGeneration uint64) {
-	n.Delivery.FinishLateCopy(now, copyID, lossGeneration)
+// ApplyQuarantine is delivery.Engine.ApplyQuarantine, and updates the overlay's claim to the account.
+func (n *Node) ApplyQuarantine(now clock.Instant, id identity.AccountID, done func(error)) {
+	n.Delivery.ApplyQuarantine(now, id, done)
 	n.reportLateAccounts(now)
 }
 

@@ -28,6 +28,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/peerclock"
 	"mosaiccommons.example/hypermesh/internal/replica"
 	"mosaiccommons.example/hypermesh/internal/shortcut"
+	"mosaiccommons.example/hypermesh/internal/store"
 	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
@@ -212,12 +213,10 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		Machine: config.Machine, MayHaveRunElsewhere: config.MayHaveRunElsewhere, GetReservedBytes: n.estimateSnapshotSpace, GetOwnStallTime: n.getStallTime,
 		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed, IdentifyRelay: n.Overlay.IdentifyRelay,
 		MeasureClockOffset: func(now clock.Instant) time.Duration { return n.Clock.MeasureOffset(now) },
-		PreviewLateRecord:  func(record []byte) { n.Delivery.PreviewLateRecord(record) },
-		SetLateOrigin:      func(copyID, generation, position uint64) { n.Delivery.SetLateOrigin(copyID, generation, position) },
-		CompleteLateCopy:   func(copyID, start uint64) { n.Delivery.CompleteLateCopy(copyID, start) },
-		FinishLateCopy:     n.finishLateCopy,
-		AwaitLateLoads:     func(record []byte) bool { return n.Delivery.AwaitLateLoads(record) },
-		HandleLateRecord:   n.handleLateRecord,
+		PreviewLateRecord: func(generation uint64, position store.Position, record []byte) {
+			n.Delivery.PreviewLateRecord(generation, position, record)
+		},
+		HandleLateRecord: n.handleLateRecord,
 	})
 	if err != nil {
 		return err

@@ -43,6 +43,8 @@ const (
 	AccountStranded    Code = "account_stranded"
 	AccountKeysMissing Code = "account_keys_missing"
 	AccountConflict    Code = "account_conflict"
+	AccountQuarantined Code = "account_quarantined"
+	TokensVoid         Code = "tokens_void"
 
 	ShardsUnbalanced Code = "shards_unbalanced"
 	RebalanceRunning Code = "rebalance_running"

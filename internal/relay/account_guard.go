@@ -135,15 +135,15 @@ func (a settledAdministration) ImportAccount(ctx context.Context, export io.Read
 
 // shareLossEnd tells each shard of the others' data losses, because an import that was lost leaves no trace of its shard.
 func (r *Relay) shareLossEnd() {
-	var lossEnd uint64
+	var lossEnd, voidEnd uint64
 	for _, s := range r.listShards() {
 		s.query(func(n *node.Node) {
 			if n.IsRecovered() {
-				lossEnd = max(lossEnd, n.Delivery.GetLossEnd())
+				lossEnd, voidEnd = max(lossEnd, n.Delivery.GetLossEnd()), max(voidEnd, n.Delivery.GetVoidEnd())
 			}
 		})
 	}
-	r.postToAll(func(_ clock.Instant, n *node.Node) { n.Delivery.SetRelayLossEnd(lossEnd) })
+	r.postToAll(func(_ clock.Instant, n *node.Node) { n.Delivery.SetRelayLossEnd(lossEnd, voidEnd) })
 }
 
 func (a settledAdministration) DiscardAccount(ctx context.Context, account string, force bool) error {

@@ -61,6 +61,7 @@ func (s *shard) findExport(id identity.AccountID) (subject renunciation.Subject)
 	s.query(func(n *node.Node) {
 		subject.Account = id
 		subject.Export, subject.Destination = n.Delivery.FindExport(id)
+		subject.ExportEpoch = n.Delivery.GetExportEpoch(id)
 	})
 	return subject
 }
@@ -77,6 +78,7 @@ func (r *Relay) mayHaveImported(subject renunciation.Subject) bool {
 func (a *administration) renounceExports(subjects []renunciation.Subject) []renunciation.Answer {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
+	a.relay.shareLossEnd()
 	answers := make([]renunciation.Answer, len(subjects))
 	var group sync.WaitGroup
 	for index, subject := range subjects {
@@ -96,6 +98,10 @@ func (a *administration) renounceExport(subject renunciation.Subject) renunciati
 		return renunciation.AnswerNone
 	case r.mayHaveImported(subject):
 		return renunciation.AnswerImported
+	}
+	var mayHaveLostImport bool
+	if r.primary.query(func(n *node.Node) { mayHaveLostImport = n.Delivery.MayHaveLostImport(subject.ExportEpoch) }); mayHaveLostImport {
+		return renunciation.AnswerDataLoss
 	}
 	err := api.AwaitCommit(r.running, r.primary, func(now clock.Instant, _ message.Service, done func(error)) {
 		r.primary.node.Delivery.RenounceExport(now, subject.Account, subject.Export, subject.RequestCount, done)
@@ -140,6 +146,9 @@ func (r *Relay) obtainRenunciation(ctx context.Context, home *shard, subject ren
 		return nil
 	case renunciation.AnswerImported:
 		return message.Refuse(message.CodeConflict, "relay %s has imported the earlier export of account %s; export the account from its present home", subject.Destination, subject.Account)
+	case renunciation.AnswerDataLoss:
+		return message.Refuse(message.CodeConflict, "relay %s has lost records that may hold its import of the earlier export of account %s; "+
+			"import that export there, or add force, which voids the account's tokens", subject.Destination, subject.Account)
 	case renunciation.AnswerTransferring:
 		return message.Refuse(message.CodeConflict, "relay %s is importing account %s, or moving it between its shards; "+
 			"once that has ended, export the account from there, or repeat this if the import has failed", subject.Destination, subject.Account)

@@ -28,8 +28,9 @@ func (s *shard) addAccounts(status *client.RelayStatus) (problems []problem.Prob
 	status.LargestAccounts = status.LargestAccounts[:min(len(status.LargestAccounts), largestAccountCount)]
 	keyless, stranded := s.node.Delivery.ListKeylessAccounts(), s.node.Delivery.ListStrandedAccounts()
 	status.ResidualAccounts += len(keyless) + len(stranded)
+	problems = append(problems, s.addLossRemains(status)...)
 	if superseded := s.node.Delivery.ListSupersededAccounts(); len(superseded) > 0 {
-		problems = append(problems, problem.New(problem.AccountSuperseded, "%d accounts, such as %s, are not served, because another relay proved a later move, or lost records show their deletion. "+
+		problems = append(problems, problem.New(problem.AccountSuperseded, "%d accounts, such as %s, are not served, because another relay proved a later move, or their quarantined move or deletion was applied. "+
 			`"account discard" sends the messages that arrived here to the new home, "account delete" drops them, and "account rotate-key" serves the account here again.`, len(superseded), superseded[0]))
 	}
 	if len(stranded) > 0 {
@@ -38,7 +39,7 @@ func (s *shard) addAccounts(status *client.RelayStatus) (problems []problem.Prob
 	}
 	if len(keyless) > 0 {
 		problems = append(problems, problem.New(problem.AccountKeysMissing, "The log has data of %d accounts whose keys are missing, such as %s. "+
-			`Restore a newer backup of the keys directory, repeat their "account import", or give them new keys with "account create".`, len(keyless), keyless[0]))
+			`Run "quarantine apply" if it lists them, restore a newer backup of the keys directory, repeat their "account import", or give them new keys with "account create".`, len(keyless), keyless[0]))
 	}
 	if offset := s.node.Clock.MeasureOffset(s.readClock()); offset != 0 {
 		problems = append(problems, problem.New(problem.ClockOffset, "This machine's clock differs from its peers' by %v, so its messages show a wrong time. Synchronize it with NTP.", offset))

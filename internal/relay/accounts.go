@@ -13,6 +13,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -246,7 +247,7 @@ func (a *administration) RotateKey(ctx context.Context, account string) (client.
 		return client.Enrolment{}, err
 	}
 	defer a.changeMutex.Unlock()
-	record, _, err = a.findTokens(ctx, record.ID.String()) // fails unless this relay is the account's home
+	record, err = a.findServedRecord(ctx, record.ID.String()) // fails unless this relay is the account's home
 	var isSuperseded bool
 	a.relay.getShard(record).query(func(n *node.Node) { isSuperseded = n.Delivery.IsSuperseded(record.ID) })
 	if err != nil && !isSuperseded {
@@ -271,38 +272,58 @@ func (a *administration) RotateKey(ctx context.Context, account string) (client.
 	return a.describeEnrolment(record), nil
 }
 
-func (a *administration) findTokens(ctx context.Context, account string) (record accountstore.Record, hashes []message.TokenHash, err error) {
-	record, err = a.findRecord(account)
-	if err == nil {
-		hashes, err = api.QueryCommitted(ctx, a.relay.getShard(record), record.ID, message.ID{}, func(service message.Service) ([]message.TokenHash, error) {
-			return service.ListTokens(record.ID)
+// findServedRecord is findRecord for an account that this relay serves. It waits until the account's settings are committed.
+func (a *administration) findServedRecord(ctx context.Context, account string) (accountstore.Record, error) {
+	record, _, err := a.findDevices(ctx, account)
+	return record, err
+}
+
+func (a *administration) findDevices(ctx context.Context, account string) (record accountstore.Record, devices []message.Device, err error) {
+	if record, err = a.findRecord(account); err == nil {
+		home := a.relay.getShard(record)
+		devices, err = api.QueryCommitted(ctx, home, record.ID, message.ID{}, func(message.Service) ([]message.Device, error) {
+			return home.node.Delivery.ListAccountDevices(record.ID)
 		})
 	}
-	return record, hashes, err
+	return record, devices, err
 }
 
 func (a *administration) ListTokens(ctx context.Context, account string) (tokens []client.Token, err error) {
-	_, hashes, err := a.findTokens(ctx, account)
-	for _, hash := range hashes {
-		tokens = append(tokens, client.Token{ID: hash.FormatID()})
+	_, devices, err := a.findDevices(ctx, account)
+	for _, device := range devices {
+		tokens = append(tokens, client.Token{ID: device.Token.FormatID(), Name: device.Name, Unrestricted: device.Token.IsUnrestricted(), Void: device.IsVoid})
 	}
 	return tokens, err
 }
 
 func (a *administration) PutToken(ctx context.Context, account string, digest client.TokenHash) (client.Token, error) {
+	return a.storeToken(ctx, account, digest, (*delivery.Engine).AddToken)
+}
+
+func (a *administration) ReplaceToken(ctx context.Context, account, tokenID string, digest client.TokenHash) (client.Token, error) {
+	return a.storeToken(ctx, account, digest, func(engine *delivery.Engine, now clock.Instant, id identity.AccountID, hash message.TokenHash, done func(error)) {
+		engine.ReplaceToken(now, id, tokenID, hash, done)
+	})
+}
+
+// tokenAddition makes hash a token of an account.
+type tokenAddition func(engine *delivery.Engine, now clock.Instant, id identity.AccountID, hash message.TokenHash, done func(error))
+
+func (a *administration) storeToken(ctx context.Context, account string, digest client.TokenHash, add tokenAddition) (client.Token, error) {
 	hash, err := message.ParseTokenDigest(digest.SHA256, digest.Unrestricted)
 	if err != nil {
 		return client.Token{}, err
 	}
-	record, _, err := a.findTokens(ctx, account)
+	record, err := a.findServedRecord(ctx, account)
 	if err == nil {
 		err = a.checkTokenUnused(record.ID, hash)
 	}
 	if err != nil {
 		return client.Token{}, err
 	}
-	return client.Token{ID: hash.FormatID()}, api.AwaitCommit(ctx, a.relay.getShard(record), func(now clock.Instant, service message.Service, done func(error)) {
-		service.AddToken(now, record.ID, hash, done)
+	home := a.relay.getShard(record)
+	return client.Token{ID: hash.FormatID()}, api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
+		add(home.node.Delivery, now, record.ID, hash, done)
 	})
 }
 
@@ -319,28 +340,22 @@ func (a *administration) checkTokenUnused(id identity.AccountID, hash message.To
 }
 
 func (a *administration) RevokeToken(ctx context.Context, account, tokenID string) error {
-	var hashes []message.TokenHash
+	var devices []message.Device
 	record, err := a.findRecord(account)
 	if err == nil { // a revocation waits for no earlier commit
-		a.relay.getShard(record).Query(func(service message.Service) { hashes, err = service.ListTokens(record.ID) })
+		a.relay.getShard(record).query(func(n *node.Node) { devices, err = n.Delivery.ListAccountDevices(record.ID) })
 	}
 	if err != nil {
 		return err
 	}
-	index := slices.IndexFunc(hashes, func(hash message.TokenHash) bool { return hash.FormatID() == tokenID })
+	index := slices.IndexFunc(devices, func(device message.Device) bool { return device.Token.FormatID() == tokenID })
 	if index < 0 {
-		if _, _, err := a.findTokens(ctx, record.ID.String()); err != nil { // the absence may be uncommitted
-			return err
-		}
-		home := a.relay.getShard(record)
-		if err := api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
-			home.node.Delivery.BarLostToken(now, record.ID, tokenID, done)
-		}); err != nil {
+		if _, err := a.findServedRecord(ctx, record.ID.String()); err != nil { // the absence may be uncommitted
 			return err
 		}
 		return message.Refuse(message.CodeNotFound, "account %q has no such token", account)
 	}
 	return api.AwaitCommit(ctx, a.relay.getShard(record), func(now clock.Instant, service message.Service, done func(error)) {
-		service.RevokeToken(now, record.ID, hashes[index], done)
+		service.RevokeToken(now, record.ID, devices[index].Token, done)
 	})
 }

@@ -44,6 +44,20 @@ func (r *testRelay) acceptDataLoss() {
 	})
 }
 
+// reissueTokens replaces each void token of r.Accounts, and returns their number.
+func (r *testRelay) reissueTokens() (count int) {
+	for _, handle := range r.listHandles() {
+		tokens, err := r.admin.ListTokens(r.t.Context(), handle)
+		apitest.RequireNoError(r.t, err)
+		if tokens[0].Void {
+			r.Accounts[handle], count = client.GenerateToken(tokens[0].Unrestricted), count+1
+			_, err = r.admin.ReplaceToken(r.t.Context(), handle, tokens[0].ID, client.HashToken(r.Accounts[handle]))
+			apitest.RequireNoError(r.t, err)
+		}
+	}
+	return count
+}
+
 func expectConflict(t *testing.T, err error) {
 	t.Helper()
 	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != client.CodeConflict {
@@ -73,6 +87,9 @@ func TestAcceptedDataLossStartsEveryBlockedShard(t *testing.T) {
 	expectConflict(t, r.admin.ConfirmFirstStart(t.Context()))
 	r.acceptDataLoss()
 	r.waitForShards(3)
+	if count := r.reissueTokens(); count != len(r.Accounts) {
+		t.Errorf("%d accounts have a void token, expected %d", count, len(r.Accounts))
+	}
 	r.sendToAll(r, "after")
 	r.expectBodies("after")
 	if count := r.countAccountsWithDataLoss(); count != len(r.Accounts) {
@@ -88,6 +105,9 @@ func TestAcceptedDataLossSparesIntactShards(t *testing.T) {
 	status := r.waitForProblem("Shard 1: ")
 	r.acceptDataLoss()
 	r.waitForShards(3)
+	if count := r.reissueTokens(); count != status.Shards[1].Accounts {
+		t.Errorf("%d accounts have a void token, expected the %d of shard 1", count, status.Shards[1].Accounts)
+	}
 	if count := r.countAccountsWithDataLoss(); count != status.Shards[1].Accounts {
 		t.Errorf("%d accounts have a data_loss event, expected the %d of shard 1", count, status.Shards[1].Accounts)
 	}

@@ -231,6 +231,9 @@ func (a *administration) moveAccount(ctx context.Context, move shardMove) error 
 	if isRetired && len(hosting.Keys) == 0 { // only the commit of the last step is outstanding
 		return api.AwaitCommit(ctx, source, discardExport)
 	}
+	if isRetired { // an earlier attempt may have been imported by a shard that has lost it
+		a.relay.shareLossEnd()
+	}
 	export, err := api.AwaitResult(ctx, source, func(now clock.Instant, _ message.Service, done func(message.Export, error)) {
 		source.node.Delivery.BeginExport(now, move.id, message.Move{Destination: target.relayID.Tag(), IsLocal: true}, done)
 		source.node.WithdrawIfRetired(now, move.id)

@@ -63,7 +63,6 @@ func (o *owner) announceMembership(now clock.Instant) {
 		case o.membership.hasMember(w.id), w.isDeparted && kind == kindAnnounceLazily:
 		case w.peer == link.NoPeer:
 			o.connectMember(now, w.member, &w.connector)
-		case o.mayEraseAnswer(w.id):
 		case w.sentVersion == o.membership.version && (kind == w.sentKind || kind == kindAnnounceLazily):
 		case !isUrgent && !o.pollTimer(now, w.sendAt):
 		case o.sendToWitness(now, w, o.buildConfigureFrame().appendTo(beginFrame(o.frame, kind, 0))):

@@ -107,16 +107,14 @@ func (o *owner) abandonBranch(now clock.Instant, other membership, start store.P
 		other = o.overtaking.other
 	}
 	start = max(min(start, o.getRequiredEnd()), o.log.Start())
-	copyID := o.Random.Uint64()
 	for position := start; position < o.committed && o.err == nil; {
 		sealed, err := o.log.Read(position)
 		o.fail(err)
 		if err == nil {
-			o.spoolEntry(now, copyID, position, sealed)
+			o.spoolEntry(now, position, sealed)
 			position = position.Next(sealed)
 		}
 	}
-	o.spoolCompletion(now, copyID, 0)
 	if other.primary != o.membership.primary {
 		other.number = max(other.number, o.membership.number+2) // above one that is being saved
 	}

@@ -74,6 +74,7 @@ func TestCommitsOfBothBranchesSurviveAndALossIsReported(t *testing.T) {
 	owner.cluster.RunFor(5 * time.Second)
 	applyToNodes((*node).start, members)
 	owner.restartAfterRollback(original)
+	owner.cluster.RunFor(longerCopyTimeout + time.Second)
 	for serial := uint64(6); serial <= 8; serial++ {
 		if owner.lateRecords[serial] == 0 || owner.dataLossGeneration == 0 {
 			t.Fatalf("late records %v with loss generation %d, expected records 6 to 8 and a loss", owner.lateRecords, owner.dataLossGeneration)

@@ -66,14 +66,14 @@ func (b *bundle) getRecord(position store.Position) (record []byte, next store.P
 	return record, position + store.Position(recordPrefixSize+len(record))
 }
 
-func (b *bundle) listRecords() iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
+func (b *bundle) listRecords() iter.Seq2[store.Position, []byte] {
+	return func(yield func(store.Position, []byte) bool) {
 		for position := b.start; position < b.end; {
 			record, next := b.getRecord(position)
-			position = next
-			if !yield(record) {
+			if !yield(position, record) {
 				return
 			}
+			position = next
 		}
 	}
 }

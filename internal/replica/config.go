@@ -12,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // Config holds a Replicator's identity and dependencies.
@@ -32,19 +33,10 @@ type Config struct {
 	// HandleLateRecord receives, in order and only while the log is ready, the records of a lost
 	// tail that a replica turns out to hold. It may receive a record twice. The tail is kept
 	// until everything that these calls appended is committed.
-	HandleLateRecord func(now clock.Instant, record []byte)
-	// AwaitLateLoads, if set, precedes HandleLateRecord, and postpones it by returning false.
-	AwaitLateLoads func(record []byte) (isLoaded bool)
+	// generation and position are those at which the record was written.
+	HandleLateRecord func(now clock.Instant, generation uint64, position store.Position, record []byte)
 	// PreviewLateRecord, if set, receives all of a tail's records before HandleLateRecord receives any.
-	PreviewLateRecord func(record []byte)
-	// SetLateOrigin, if set, receives the generation and log position of the records that PreviewLateRecord receives next.
-	// The records of one copyID are in log order, and from one transfer.
-	SetLateOrigin func(copyID, generation, position uint64)
-	// CompleteLateCopy, if set, follows the last preview of a copy that lacks no commit from the position start on.
-	CompleteLateCopy func(copyID, start uint64)
-	// FinishLateCopy, if set, follows CompleteLateCopy once HandleLateRecord has received the copy's records, which
-	// may have been long before. lossGeneration is that of the run that started without them.
-	FinishLateCopy func(now clock.Instant, copyID, lossGeneration uint64)
+	PreviewLateRecord func(generation uint64, position store.Position, record []byte)
 	// IdentifyRelay, if set, is overlay.Overlay.IdentifyRelay.
 	IdentifyRelay func(shard identity.RelayID) (relay identity.RelayID, isKnown bool)
 	// GetOwnStallTime, if set, returns when the own log's write in progress counts as stalled, or clock.Never without one.

@@ -46,7 +46,6 @@ func (o *owner) handleFrame(now clock.Instant, peer link.Peer, kind frameKind, i
 	case kindHello:
 		if f := readHelloFrame(reader); reader.Finish() == nil {
 			o.handleHello(now, peer, f)
-			o.requestFirstReport(now, peer)
 		}
 	case kindStatement:
 		if f := readSignedStatement(reader); reader.Finish() == nil {
@@ -62,7 +61,7 @@ func (o *owner) handleFrame(now clock.Instant, peer link.Peer, kind frameKind, i
 		}
 	case kindWitnessing:
 		if reader.Finish() == nil {
-			o.handleWitnessing(now, peer)
+			o.dismissIfUnnamed(now, peer)
 		}
 	default:
 		reader.Fail()

@@ -76,7 +76,6 @@ func (o *owner) findDataProblem(state savedState, lineage history) string {
 
 // learnMembership takes note of an authentic membership that a replica holds.
 func (o *owner) learnMembership(now clock.Instant, learned membership) {
-	o.notePrimary(&learned)
 	switch {
 	case o.phase == phaseDiscovering && (o.membership.isBefore(learned.version) || o.membership.isOutranked(&learned)):
 		o.recovery.areKeysCurrent, o.recovery.highestTerm = false, max(o.recovery.highestTerm, o.membership.term, learned.term)

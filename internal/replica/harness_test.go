@@ -216,8 +216,8 @@ func (n *node) buildConfig() Config {
 		IsEndpointAllowed: func(endpoint netip.AddrPort) bool { return !endpoint.Addr().IsLoopback() },
 		GetReservedBytes:  func() int64 { return n.reservedBytes },
 		Machine:           n.machine,
-		PreviewLateRecord: func(record []byte) { previewed[n.decodeRecord(record)] = true },
-		HandleLateRecord: func(_ clock.Instant, record []byte) {
+		PreviewLateRecord: func(_ uint64, _ store.Position, record []byte) { previewed[n.decodeRecord(record)] = true },
+		HandleLateRecord: func(_ clock.Instant, _ uint64, _ store.Position, record []byte) {
 			if n.Advance(0); !previewed[n.decodeRecord(record)] {
 				n.failTest("late record %d was not previewed", n.decodeRecord(record))
 			}

@@ -25,15 +25,9 @@ func (l *Log) Generation() uint64 { return l.header.term.getGeneration() }
 // late tail, or 0. Positions from before that start may have been reused.
 func (l *Log) DataLossGeneration() uint64 { return l.membership.lossTerm.getGeneration() }
 
-// CountLossesAfter returns the number of lost runs in the membership whose successor has a higher generation than generation.
-func (l *Log) CountLossesAfter(generation uint64) (lossCount int) {
-	for _, run := range l.membership.lostRuns {
-		if run.successor.term.getGeneration() > generation {
-			lossCount++
-		}
-	}
-	return lossCount
-}
+// VoidGeneration returns the last generation that had evidence of missing records, or 0. Unlike DataLossGeneration,
+// it does not rise when the operator ends the wait of a relay whose log is intact.
+func (l *Log) VoidGeneration() uint64 { return l.membership.voidTerm.getGeneration() }
 
 // Start returns the position of the first record. It may precede the last argument of Trim: by
 // less than a bundle, or after a restart by more.

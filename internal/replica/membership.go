@@ -47,7 +47,8 @@ type membership struct {
 	lineage history
 	// lossTerm is the last term that started without a required replica or found a late tail, or 0.
 	lossTerm term
-	lostRuns []lostRun // by successor; immutable
+	// voidTerm is the last term that had evidence of missing records, or 0. A wait that ends with an intact log has none.
+	voidTerm term
 	// witnesses hold no records. They store the latest membership.
 	witnesses []member
 	// newcomers are the members and witnesses that an earlier membership may not lead to. The others
@@ -162,7 +163,7 @@ func (m *membership) encode() []byte {
 		named := m.tokens[relay.id]
 		buffer = wire.AppendBool(append(buffer, named.token[:]...), named.isUnconfirmed)
 	}
-	return m.appendAbsenceRule(appendLostRuns(buffer, m.lostRuns))
+	return m.appendAbsenceRule(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, 0), uint64(m.voidTerm)))
 }
 
 // decodeMembership also accepts an encoding that ends before the witnesses, the base, the quorum term or the absence rule.
@@ -192,9 +193,11 @@ func decodeMembership(encoded []byte) (membership, error) {
 			m.tokens[relay.id] = named
 		}
 	}
-	m.lostRuns = readLostRuns(&reader)
+	if reader.Len() > 0 && reader.Uint64() != 0 { // version 0.2 ends with the primaries of its lost runs
+		reader.Rest()
+	}
 	if reader.Len() > 0 {
-		m.absenceRule = readAbsenceRule(&reader)
+		m.voidTerm, m.absenceRule = term(reader.Uint64()), readAbsenceRule(&reader)
 	}
 	return m, reader.Finish()
 }

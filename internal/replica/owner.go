@@ -151,7 +151,6 @@ func (o *owner) review(now clock.Instant) {
 		o.reviewOvertaking(now)
 	case o.phase == phaseRunning:
 		o.reviewMembership(now)
-		o.saveAnswers()
 	case o.keysStamp.id != 0 && o.dataStamp.id != 0:
 		o.advanceRecovery(now)
 	}

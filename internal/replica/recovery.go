@@ -92,12 +92,13 @@ func (o *owner) beginTerm(now clock.Instant) {
 		seconds := o.readCalendarBound(now).Sub(generationEpoch) / time.Second
 		generation = max(generation, uint64(min(max(seconds, 2), math.MaxInt32)))
 	}
-	o.notePrimary(&o.membership)
 	random := o.Random.Uint64()
 	o.header = recordHeader{term: term(generation<<32 | random>>32), salt: uint32(random)}
 	next := o.deriveMembership()
-	if o.isBlocked() || o.recovery.branchStart != 0 && o.spool.End() > 0 {
-		next.lossTerm = next.term
+	if o.recovery.branchStart != 0 && o.spool.End() > 0 {
+		next.lossTerm, next.voidTerm = next.term, next.term
+	} else if o.isBlocked() {
+		o.markAcceptedLoss(&next)
 	}
 	o.phase = phaseFencing
 	o.commitMark.createFile(o.Keys, o.fail)
@@ -137,7 +138,7 @@ func (o *owner) compareLogs(now clock.Instant) {
 
 	switch next := o.deriveMembership(); {
 	case o.isBlocked() && next.lossTerm != next.term:
-		next.lossTerm = next.term
+		o.markAcceptedLoss(&next)
 		o.saveMembership(next)
 	case !isBehind:
 		o.appendMarker(now)
@@ -192,7 +193,6 @@ func (o *owner) beginRunning() {
 	next := o.deriveMembership()
 	next.lineage = o.log.history.addAncestors(next.lineage).getRecentSpans()
 	if next.lossTerm == next.term {
-		next.lostRuns, _ = o.updateLostRuns(&next, next.term-1)
 		o.Logger.Error("starting from a log that may lack committed records; every account is told of a data loss")
 	}
 	o.admitTokens(&next)

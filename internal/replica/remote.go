@@ -165,14 +165,14 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 	case !r.isLinked():
 		o.connectMember(now, r.member, &r.connector)
 	case r.request.id != 0 || o.phase > phaseRunning || !o.pollTimer(now, r.retryAt):
-	case r.report == nil, o.needsFirstReport(r.id): // a recruit has an assumed report
+	case r.report == nil:
 		o.sendRequest(now, r, kindQuery, nil)
 	case o.membership.term != o.header.term || o.phase == phaseDiscovering:
 	case r.stream.id == 0 && r.fetch == nil && !o.awaitComparedRecords(r.report):
 		o.scheduleReview(now.Add(retryInterval))
 	case r.stream.id == 0 && o.mayHoldOtherBranch(r.report):
 		o.compareBranches(now, r)
-	case o.overtaking != nil, o.mayEraseAnswer(r.id):
+	case o.overtaking != nil:
 	case r.isMember && (r.version != o.membership.version || r.report.state < copyIncomplete):
 		o.sendRequest(now, r, kindConfigure, o.buildConfigureFrame().appendTo)
 	case o.phase == phaseRestoring && r.fetch != nil:
@@ -231,7 +231,6 @@ func (o *owner) handleReport(now clock.Instant, peer link.Peer, id requestID, re
 		received.extent = extent{}
 	}
 	o.recordRecheckAnswer(peer)
-	o.noteFirstReport(now, peer, &held, received)
 	if w := o.findWitness(peer); w != nil && !received.mayHaveEvicted {
 		w.answer = witnessAnswer{true, received.isReliable(), held.term, o.peers[peer].token}
 		o.requestReview()

@@ -83,7 +83,7 @@ func (o *owner) isWitnessAwaited(w *witness) bool {
 func (o *owner) queryWitnesses(now clock.Instant) {
 	for _, w := range o.witnesses {
 		switch {
-		case !o.isWitnessAwaited(w) && (w.peer == link.NoPeer || !o.needsFirstReport(w.id)):
+		case !o.isWitnessAwaited(w):
 		case w.peer == link.NoPeer:
 			o.connectMember(now, w.member, &w.connector)
 		case !w.isQueried && o.findRemote(w.peer) == nil:

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -140,6 +141,16 @@ func runJSON[T any](c *testCluster, line string, extra ...string) (result T) {
 	c.t.Helper()
 	apitest.RequireNoError(c.t, json.Unmarshal([]byte(c.runCommand("--json "+line, extra...)), &result))
 	return result
+}
+
+// reissueToken returns the replacement of token, which must be void, and the only void one of its account.
+func (c *testCluster) reissueToken(relayIndex int, handle, token string) string {
+	c.t.Helper()
+	line := runJSON[struct{ Replaces, Token string }](c, "account token reissue --relay", strconv.Itoa(relayIndex), handle)
+	if expected := client.HashToken(token).SHA256[:16]; line.Replaces != expected {
+		c.t.Fatalf("the replaced token of %s is %s, expected %s", handle, line.Replaces, expected)
+	}
+	return line.Token
 }
 
 func (c *testCluster) expectFailure(expectedText, line string, extra ...string) {

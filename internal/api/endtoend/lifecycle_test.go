@@ -152,7 +152,7 @@ func TestFloodedMailboxIsNamedAndStopsNobodyElse(t *testing.T) {
 func TestRotatedKeyUndoesWhatAFormerHomeHasForged(t *testing.T) {
 	c := startCluster(t, 3)
 	alice := c.openAccount("alice")
-	created, owner := c.createAccount(1, "sam")
+	created, _ := c.createAccount(1, "sam")
 	c.publishEnrolments(2, created)
 	records, err := accountstore.Read(c.Processes[1].KeysDirectory)
 	copied := records[len(records)-1]
@@ -163,6 +163,7 @@ func TestRotatedKeyUndoesWhatAFormerHomeHasForged(t *testing.T) {
 	sendMessage(t, c.Processes[2].Client.Account("sam", created.Token), client.Message{To: "alice", Body: "forged"})
 	expectBodies(t, alice, "forged")
 	c.publishEnrolments(3, runJSON[client.Enrolment](c, "account rotate-key --relay 1 sam"))
+	owner := c.Processes[1].Client.Account("sam", c.reissueToken(1, "sam", created.Token))
 	sendMessage(t, owner, client.Message{To: "alice", Body: "genuine"})
 	expectBodies(t, alice, "forged", "genuine")
 }

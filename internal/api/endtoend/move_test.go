@@ -110,7 +110,7 @@ func TestExportToAMistypedRelayIsRedirected(t *testing.T) {
 	c.runCommand("account export bob --out bob.export --redirect --force --to", c.getRelayID(2)[:16])
 	c.runCommand("account import bob.export --relay 2")
 	c.runCommand("send --wait --from alice --to bob after")
-	expectText(t, c.runCommand("inbox bob --relay 2"), "before", "after")
+	expectText(t, c.runCommand("inbox bob --relay 2 --token", c.reissueToken(2, "bob", c.Processes[1].Accounts["bob"])), "before", "after")
 	apitest.WaitUntil(t, "the former home finds the new one", func() bool { return c.newCommand("trace bob --relay 1").Run() == nil })
 	c.expectFailure("already hosts", "account export bob --out stale.export --redirect --force --to", c.getRelayID(0))
 }

@@ -155,9 +155,12 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	_ = admin.DeleteAccount(ctx, "alice")
 	_ = admin.ConfirmFirstStart(ctx)
 	_ = admin.AcceptDataLoss(ctx)
+	_, _ = admin.ListQuarantine(ctx)
 	_ = admin.Rebalance(ctx)
 	delete(transport.untested, "rebalance")         // a relay with one shard refuses it; see package relay
 	delete(transport.untested, "acceptDataLoss")    // a healthy relay refuses it; see TestOperatorAcceptsDataLoss
+	delete(transport.untested, "applyQuarantine")   // likewise; see package relay
+	delete(transport.untested, "discardQuarantine") // likewise
 	delete(transport.untested, "confirmFirstStart") // likewise; see installation_test.go
 	if len(transport.untested) > 0 {
 		t.Errorf("these operations had no successful response: %v", transport.untested)

@@ -40,9 +40,11 @@ func TestOperatorAcceptsDataLoss(t *testing.T) {
 	c.expectFailure("not_ready", "send --from bob --to bob --timeout 2s refused")
 
 	c.runCommand("accept-data-loss --relay 1 --yes")
-	c.waitForStatus(1, "The relay is ready.")
-	c.runCommand("send --wait --from bob --to bob after")
-	expectText(t, c.runCommand("inbox bob"), "data loss", "after")
+	c.waitForStatus(1, "have void tokens")
+	c.expectFailure("the token is void", "inbox bob")
+	token := c.reissueToken(1, "bob", c.Processes[1].Accounts["bob"])
+	c.runCommand("send --wait --from bob --to bob after --token", token)
+	expectText(t, c.runCommand("inbox bob --token", token), "data loss", "after")
 }
 
 func TestStatusReportsLateEpoch(t *testing.T) {

@@ -19,51 +19,9 @@ type MoveState struct {
 	ChangedGeneration uint64
 	// ConfirmedMoveCounter is that of the latest export whose new home has answered, or 0.
 	ConfirmedMoveCounter uint32
-	Loss                 Loss // the only field that an export has
-	Barriers             Barriers
-}
-
-// Barriers holds the versions of an account's latest changes that no setting records. Each bars a part of the
-// late tails that do not follow it.
-type Barriers struct {
-	Command    Version // changed the keys or the home; bars all settings
-	Home       Version // a start or a late tail changed the home; bars the settings of a tail that names none
-	Revocation Version // a revoked token was forgotten; bars new tokens
-	Unblocking Version // an unblocked sender was forgotten; bars new blocks
-	Purge      Version // bars nothing; in a tail, it shows a discard whose record was trimmed
-
-	// An earlier program's tokens have no Provenance. It stored the TokenPrefix of each that preceded the loss of BaselineGeneration.
-	BaselineGeneration uint64
-	BaselineTokens     string
-
-	BarredTokens string // the TokenPrefix of each that was revoked while only a late tail could have it
-	// ListedLineage is another lineage whose key the keys directory has added since the last discard, or 0.
-	ListedLineage identity.Lineage
-}
-
-// readBarriers also reads the baseline that an earlier program stored in their place.
-func readBarriers(reader *wire.Reader, notifiedGeneration uint64) Barriers {
-	if reader.Len() == 0 {
-		return Barriers{}
-	}
-	nested := wire.NewReader(reader.Bytes())
-	if len(reader.Rest()) > 0 {
-		return Barriers{BaselineGeneration: notifiedGeneration, BaselineTokens: string(nested.Rest())}
-	}
-	var barriers Barriers
-	for _, version := range [...]*Version{&barriers.Command, &barriers.Home, &barriers.Revocation, &barriers.Unblocking, &barriers.Purge} {
-		*version = protocol.ReadSequence(&nested)
-	}
-	if nested.Len() > 0 {
-		barriers.BaselineGeneration, barriers.BaselineTokens, barriers.BarredTokens = nested.Uvarint(), string(nested.Bytes()), string(nested.Bytes())
-	}
-	if nested.Len() > 0 {
-		barriers.ListedLineage = identity.Lineage(nested.Uint32())
-	}
-	if nested.Finish() != nil {
-		reader.Fail()
-	}
-	return barriers
+	// ExportEpoch is the epoch that was active when the latest export retired the account, or 0. No import precedes that epoch.
+	ExportEpoch uint64
+	Loss        Loss // an export has only this field and ExportEpoch
 }
 
 // Renunciation bars the files of one export that were written before its old home had made RequestCount requests
@@ -99,24 +57,18 @@ func (s *MoveState) append(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, s.NotifiedGeneration), s.ChangedGeneration)
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.ConfirmedMoveCounter)
 	buffer = wire.AppendBool(binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt)), s.Loss.HasForcedRedirect)
-	if b := s.Barriers; b != (Barriers{}) {
-		versions := b.Purge.Append(b.Unblocking.Append(b.Revocation.Append(b.Home.Append(b.Command.Append(nil)))))
-		if b.BaselineGeneration != 0 || b.BaselineTokens != "" || b.BarredTokens != "" || b.ListedLineage != 0 {
-			versions = wire.AppendBytes(wire.AppendBytes(binary.AppendUvarint(versions, b.BaselineGeneration), b.BaselineTokens), b.BarredTokens)
-			versions = binary.LittleEndian.AppendUint32(versions, uint32(b.ListedLineage))
-		}
-		buffer = wire.AppendBytes(buffer, versions)
-	}
-	return buffer
+	return binary.AppendUvarint(buffer, s.ExportEpoch)
 }
 
-func readMoveState(reader *wire.Reader) MoveState {
+func readMoveState(reader *wire.Reader, foundVersion uint8) MoveState {
 	state := MoveState{
-		readRenunciation(reader), readRenunciation(reader), reader.Uvarint(), reader.Uvarint(), reader.Uint32(),
-		Loss{protocol.ReadSequence(reader), protocol.Incarnation(reader.Uvarint()), reader.Bool()},
-		Barriers{},
+		Renounced: readRenunciation(reader), Requested: readRenunciation(reader),
+		NotifiedGeneration: reader.Uvarint(), ChangedGeneration: reader.Uvarint(), ConfirmedMoveCounter: reader.Uint32(),
+		Loss: Loss{protocol.ReadSequence(reader), protocol.Incarnation(reader.Uvarint()), reader.Bool()},
 	}
-	state.Barriers = readBarriers(reader, state.NotifiedGeneration)
+	if foundVersion > 2 {
+		state.ExportEpoch = reader.Uvarint()
+	}
 	return state
 }
 

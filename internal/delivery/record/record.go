@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
@@ -37,9 +38,9 @@ const (
 	KindEvent         Kind = iota // Event
 	KindPair                      // Peer, Pair: a change to what the account remembers about sender Peer
 	KindHistory                   // History: delivered messages of any accounts
-	KindGaps                      // Gaps of the account; or without one, Gaps of the relay, NotifiedGeneration and LostTails
+	KindGaps                      // Gaps of the account; or without one, Gaps of the relay, NotifiedGeneration and VoidGeneration
 	KindToken                     // Token, Freed
-	KindBlock                     // Peer, Blocked, BlockedIn, BlockVersion
+	KindBlock                     // Peer, Blocked, BlockedIn
 	KindHome                      // Home, Freed, Credentials
 	KindPurge                     // deletes the account's events, outgoing messages, tokens and settings
 	KindAbsorbed                  // Absorbed
@@ -56,6 +57,7 @@ const (
 	KindReleased                  // Peer, Released
 	KindClock                     // obsolete: a reading of the clocks, which is skipped
 	KindKeyBinding                // KeyBinding
+	KindQuarantine                // Quarantine
 	kindLimit
 )
 
@@ -67,6 +69,8 @@ const (
 	TokenInitial TokenStatus = iota // valid if the keys directory lists it
 	TokenAdded
 	TokenRevoked
+	TokenVoid     // opens nothing, but keeps its events and its device until it is replaced or revoked
+	TokenReplaced // was void, and another token has its device
 	tokenStatusLimit
 )
 
@@ -75,18 +79,17 @@ type Token struct {
 	Hash         message.TokenHash
 	Status       TokenStatus
 	Acknowledged mailbox.Cursor
+	// VoidGeneration is the log's Record.VoidGeneration when the token was issued or imported. A higher one voids it.
+	VoidGeneration uint64
 }
+
+// HasEnded reports whether the token was revoked or replaced, which is final.
+func (t Token) HasEnded() bool { return t.Status == TokenRevoked || t.Status == TokenReplaced }
 
 // HistoryEntry is a history.Entry with the ID of its account. Entry.Account is not stored.
 type HistoryEntry struct {
 	Sender identity.AccountID
 	history.Entry
-}
-
-// LostTail says whether a log has merged all the records that the data loss of Generation took.
-type LostTail struct {
-	Generation uint64
-	IsMerged   bool
 }
 
 // Record is a decoded record. Only the fields of its Kind are meaningful.
@@ -106,15 +109,15 @@ type Record struct {
 	Blocked bool
 	Home    Home
 
-	Credentials        *Credentials  // nil if the keys directory has the only copy, and Home.Lineage is 0
-	HistoryAge         time.Duration // in whole seconds; at least so long ago were the messages delivered
-	NotifiedGeneration uint64        // the latest data loss that the accounts have been told of
-	LostTails          []LostTail
+	Credentials        *Credentials         // nil if the keys directory has the only copy, and Home.Lineage is 0
+	HistoryAge         time.Duration        // in whole seconds; at least so long ago were the messages delivered
+	NotifiedGeneration uint64               // the latest data loss that the accounts have been told of
+	VoidGeneration     uint64               // the latest data loss that has voided all earlier tokens, or 0
 	Absorbed           []protocol.Sequence  // stamps of messages that a late log tail must not add
-	BlockedIn          protocol.Incarnation // of a block that a later home may lack, or an unblocking that a late tail must not undo, or 0
-	BlockVersion       Version
+	BlockedIn          protocol.Incarnation // of a block that a later home may lack, or 0
 	MoveState          MoveState
 	Stranded           Stranded
+	Quarantine         Quarantine
 	ForwardingKey      ForwardingKey
 	Released           Released
 	KeyBinding         KeyBinding
@@ -148,20 +151,13 @@ func (r *Record) Append(buffer []byte) []byte {
 	case KindGaps:
 		buffer = binary.AppendUvarint(binary.AppendUvarint(r.Gaps.Horizon.Append(buffer), r.NotifiedGeneration), r.Gaps.CompleteFrom)
 		buffer = r.Gaps.AutoRetryHorizon.Append(buffer)
-		if r.Gaps.IsOpen || r.Gaps.ListedFrom != 0 || r.Gaps.SharedKey != 0 || len(r.LostTails) > 0 {
-			buffer = binary.AppendUvarint(wire.AppendBool(buffer, r.Gaps.IsOpen), r.Gaps.ListedFrom)
-		}
-		if r.Gaps.SharedKey != 0 || len(r.LostTails) > 0 {
-			buffer = binary.LittleEndian.AppendUint32(buffer, uint32(r.Gaps.SharedKey))
-		}
-		for _, tail := range r.LostTails {
-			buffer = wire.AppendBool(binary.AppendUvarint(buffer, tail.Generation), tail.IsMerged)
-		}
+		buffer = binary.AppendUvarint(wire.AppendBool(buffer, r.Gaps.IsOpen), r.Gaps.ListedFrom)
+		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint32(buffer, uint32(r.Gaps.SharedKey)), r.VoidGeneration)
 	case KindToken:
 		buffer = append(append(buffer, r.Token.Hash[:]...), byte(r.Token.Status))
 		buffer = r.Freed.Append(r.Token.Acknowledged.Notices.Append(r.Token.Acknowledged.Events.Append(buffer)))
-		if beforeLoss := r.Token.Acknowledged.BeforeLoss; !beforeLoss.IsZero() {
-			buffer = beforeLoss.Append(buffer)
+		if beforeLoss := r.Token.Acknowledged.BeforeLoss; !beforeLoss.IsZero() || r.Token.VoidGeneration != 0 {
+			buffer = binary.AppendUvarint(beforeLoss.Append(buffer), r.Token.VoidGeneration)
 		}
 	case KindDevice:
 		buffer = r.Device.append(buffer)
@@ -169,15 +165,15 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = r.Policy.append(buffer)
 	case KindBlock:
 		buffer = wire.AppendBool(append(buffer, r.Peer[:]...), r.Blocked)
-		if r.BlockedIn != 0 || !r.BlockVersion.IsZero() {
-			buffer = r.BlockVersion.Append(binary.AppendUvarint(buffer, uint64(r.BlockedIn)))
-		}
+		buffer = binary.AppendUvarint(buffer, uint64(r.BlockedIn))
 	case KindHome:
 		buffer = r.appendHome(buffer)
 	case KindMoveState:
 		buffer = r.MoveState.append(buffer)
 	case KindStranded:
 		buffer = append(binary.AppendUvarint(buffer, r.Stranded.Index), r.Stranded.Record...)
+	case KindQuarantine:
+		buffer = r.Quarantine.append(buffer)
 	case KindForwardingKey:
 		buffer = append(append(buffer, r.ForwardingKey.PublicKey[:]...), r.ForwardingKey.PairKey[:]...)
 	case KindReleased:
@@ -218,7 +214,7 @@ func (r *Record) Decode(data []byte) error {
 	case KindHistory, KindAgedHistory:
 		r.readHistory(&reader)
 	case KindGaps:
-		r.Gaps, r.NotifiedGeneration, r.LostTails = dedup.Gaps{Horizon: protocol.ReadTimestamp(&reader)}, reader.Uvarint(), nil
+		r.Gaps, r.NotifiedGeneration, r.VoidGeneration = dedup.Gaps{Horizon: protocol.ReadTimestamp(&reader)}, reader.Uvarint(), 0
 		if found > 1 {
 			r.Gaps.CompleteFrom, r.Gaps.AutoRetryHorizon = reader.Uvarint(), protocol.ReadTimestamp(&reader)
 			r.Gaps.IsOpen = reader.Len() > 0 && reader.Bool()
@@ -228,9 +224,9 @@ func (r *Record) Decode(data []byte) error {
 			if reader.Len() > 0 {
 				r.Gaps.SharedKey = protocol.KeyTag(reader.Uint32())
 			}
-			for reader.Len() > 0 {
-				r.LostTails = append(r.LostTails, LostTail{reader.Uvarint(), reader.Bool()})
-			}
+		}
+		if found > 2 {
+			r.VoidGeneration = reader.Uvarint()
 		}
 	case KindToken:
 		reader.Fill(r.Token.Hash[:])
@@ -240,25 +236,27 @@ func (r *Record) Decode(data []byte) error {
 		if reader.Len() > 0 {
 			r.Token.Acknowledged.BeforeLoss = protocol.ReadSequence(&reader)
 		}
+		if r.Token.VoidGeneration = 0; reader.Len() > 0 {
+			r.Token.VoidGeneration = reader.Uvarint()
+		}
 	case KindDevice:
 		r.Device = readDevice(&reader)
 	case KindPolicy:
 		r.Policy = readPolicy(&reader)
 	case KindBlock:
 		reader.Fill(r.Peer[:])
-		r.Blocked, r.BlockedIn, r.BlockVersion = reader.Bool(), 0, Version{}
+		r.Blocked, r.BlockedIn = reader.Bool(), 0
 		if reader.Len() > 0 {
 			r.BlockedIn = protocol.Incarnation(reader.Uvarint())
-		}
-		if reader.Len() > 0 {
-			r.BlockVersion = protocol.ReadSequence(&reader)
 		}
 	case KindHome:
 		r.readHome(&reader)
 	case KindMoveState:
-		r.MoveState = readMoveState(&reader)
+		r.MoveState = readMoveState(&reader, found)
 	case KindStranded:
 		r.Stranded = readStranded(&reader)
+	case KindQuarantine:
+		r.Quarantine = readQuarantine(&reader)
 	case KindForwardingKey:
 		reader.Fill(r.ForwardingKey.PublicKey[:])
 		reader.Fill(r.ForwardingKey.PairKey[:])
@@ -276,8 +274,14 @@ func (r *Record) Decode(data []byte) error {
 			r.Absorbed = append(r.Absorbed, protocol.ReadSequence(&reader))
 		}
 	}
+	if found < 3 && slices.Contains(kindsWithMergeFields, r.Kind) {
+		reader.Rest()
+	}
 	return reader.Finish()
 }
+
+// kindsWithMergeFields are the kinds that, before version 3, end in fields that ordered the settings of late tails.
+var kindsWithMergeFields = []Kind{KindGaps, KindBlock, KindDevice, KindPolicy, KindMoveState}
 
 func (r *Record) readHistory(reader *wire.Reader) {
 	r.History, r.HistoryAge = r.History[:0], 0

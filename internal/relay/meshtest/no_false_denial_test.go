@@ -310,8 +310,9 @@ func startWithTwoHomes(mesh *relaytest.Mesh) (users []*relaytest.Account, atOldH
 	users[2].Import(relays[3], users[2].Export(relays[3]))
 	users[1].Deliver(users[2], "first probe")
 	relays[3].Stop()
+	atNewHome = users[2].At(relays[3])
 	users[2].ForceRedirect(relays[2], relays[2])
-	return users, users[2], users[2].At(relays[3])
+	return users, users[2], atNewHome
 }
 
 // hideHome stops home, and restarts the other relays, which would pass its claim on.

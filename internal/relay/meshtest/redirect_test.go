@@ -87,7 +87,13 @@ func TestOwnersExportToASilentRelayCanBeRepeatedAndTakenBack(t *testing.T) {
 		}
 
 		relaytest.Must(account.TryExport(client.Move{To: relays[2].GetID(), Redirect: true, Force: true}))
-		relaytest.Retry(func() error { return leave(relays[2].GetID()) })
+		if err := leave(relays[2].GetID()); err == nil { // the first destination may have revoked the token
+			t.Fatal("a token from before the forced redirect downloaded the account's key")
+		}
+		account.Import(relays[2], relaytest.Must(account.TryExport(client.Move{To: relays[2].GetID()})))
+		account.ReissueToken()
+		home = relays[2]
+		relaytest.Retry(func() error { return leave(relays[0].GetID()) })
 		for range 2 {
 			relaytest.Retry(func() error { return leave(home.GetID(), "--redirect") })
 		}

@@ -172,10 +172,12 @@ func (a *Account) Move(destination *Relay) {
 
 // ForceRedirect replaces the export that former holds by one to destination without asking the first destination, and imports
 // it. With former as destination, that cancels the move.
+// It then replaces the Token, which that has voided.
 func (a *Account) ForceRedirect(former, destination *Relay) {
 	a.Import(destination, RetryValue(func() ([]byte, error) { // refused until former has replaced a replica that is down
 		return a.At(former).TryExport(client.Move{To: destination.GetID(), Redirect: true, Force: true})
 	}))
+	a.ReissueToken()
 }
 
 // SetStrangerQuota limits the unacknowledged messages from accounts that the account does not follow.

@@ -77,6 +77,7 @@ func TestAcceptedDataLossIsReportedToTheAccount(t *testing.T) {
 			t.Fatal("the relay is ready without its log")
 		}
 		home.AcceptDataLoss()
+		users[1].ReissueToken()
 		users[1].ExpectBodies()
 		if events := users[1].ListEvents(client.EventDataLoss); len(events) != 1 {
 			t.Errorf("the data_loss events are %+v, expected one", events)

@@ -1,7 +1,7 @@
 // Package renunciation lets an account's old home ask the destination of an export to promise that it
 // has not imported the export, and never will. Only then can another export replace it without a loss.
 //
-//	subject  = account ID (16), lineage (4), move counter (4), request count (4)
+//	subject  = account ID (16), lineage (4), move counter (4), request count (4), export epoch (8)
 //	request  = link.ProtocolRenunciation, 0, subject, signature (64)
 //	answer   = link.ProtocolRenunciation, Answer, subject
 //	locate   = link.ProtocolRenunciation, 3, relay tag (8)
@@ -42,6 +42,7 @@ const (
 	AnswerImported
 	AnswerTransferring = Answer(kindLocation) + 1 // an import is in progress, so the request is repeated
 	AnswerNotImported  = Answer(kindQuery) + 1    // only to a query; it promises nothing
+	AnswerDataLoss     = AnswerNotImported + 1    // an import may be among the destination's lost records
 )
 
 // These frames have a kind in place of an Answer.
@@ -63,6 +64,7 @@ type Subject struct {
 	message.Export
 	Destination  identity.RelayTag
 	RequestCount uint32 // see record.Renunciation
+	ExportEpoch  uint64 // see record.MoveState
 }
 
 func (s Subject) encodeFrame(answer Answer) []byte {
@@ -70,7 +72,7 @@ func (s Subject) encodeFrame(answer Answer) []byte {
 	for _, field := range [...]uint32{uint32(s.Lineage), s.MoveCounter, s.RequestCount} {
 		frame = binary.LittleEndian.AppendUint32(frame, field)
 	}
-	return frame
+	return binary.LittleEndian.AppendUint64(frame, s.ExportEpoch)
 }
 
 func (s Subject) encodeStatement() []byte {
@@ -212,13 +214,14 @@ func (h handler) handleSubject(sender identity.RelayTag, answer Answer, reader *
 	subject := Subject{Destination: sender}
 	reader.Fill(subject.Account[:])
 	subject.Lineage, subject.MoveCounter, subject.RequestCount = identity.Lineage(reader.Uint32()), reader.Uint32(), reader.Uint32()
+	subject.ExportEpoch = reader.Uint64()
 	var signature identity.Signature
 	if answer == AnswerNone {
 		subject.Destination = h.self
 		reader.Fill(signature[:])
 	}
 	switch waiter, _ := h.service.waiters.Load(subject); {
-	case reader.Finish() != nil || answer > AnswerNotImported || subject.MoveCounter == 0 || subject.RequestCount == 0:
+	case reader.Finish() != nil || answer > AnswerDataLoss || subject.MoveCounter == 0 || subject.RequestCount == 0:
 	case answer == Answer(kindQuery):
 		h.service.queries.enqueueRequest(receivedRequest{requester: sender, subject: subject}, h.service.config.Go, h.service.answerQueries)
 	case answer != AnswerNone:

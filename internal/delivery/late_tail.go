@@ -1,0 +1,151 @@
+package delivery
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// A late tail is committed records that turn up after the relay has continued without them. The relay cannot know
+// whether it has the whole tail, or whether another is still missing. So a tail contributes only what is right
+// whatever followed it: unions of messages, outcomes, revocations, void tokens, and the keys of a hosted lineage.
+// It makes no token valid. Whatever a later record could have undone goes to the quarantine.
+
+// PreviewLateRecord should see all records of a late tail before HandleLateRecord does, because a message's
+// acknowledgement or deletion follows it. A message whose acknowledgement was not previewed is repeated.
+func (l *lossHandler) PreviewLateRecord(generation uint64, position store.Position, data []byte) {
+	var late record.Record
+	if late.Decode(data) == nil && late.Account != (identity.AccountID{}) { // HandleLateRecord reports an error
+		l.getSummary(late.Account).addRecord(&late, record.Origin{Generation: generation, Position: uint64(position)}, data)
+	}
+}
+
+func (l *lossHandler) getSummary(id identity.AccountID) *lateSummary {
+	if l.summaries[id] == nil {
+		l.summaries[id] = newLateSummary()
+	}
+	return l.summaries[id]
+}
+
+// HandleLateRecord takes a previewed record of a late tail, which was written at position in generation.
+// An unacknowledged message is added to the end of the mailbox, wherever that is now. A sent one fails as unknown
+// and is then settled. Lost shards return. Repeating records is harmless.
+func (e *Engine) HandleLateRecord(now clock.Instant, generation uint64, position store.Position, data []byte) {
+	var late record.Record
+	if err := cmp.Or(e.Recover(now), late.Decode(data)); err != nil {
+		e.logger.Error("cannot use a record of a late log tail", "error", err)
+		return
+	}
+	e.reportDataLoss(now)
+	switch {
+	case late.Kind == record.KindShard:
+		e.absorbShardEntry(now, late.ShardIndex, late.ShardMembership)
+	case late.Account != identity.AccountID{}:
+		e.handleAccountRecord(now, e.accounts.getOrCreate(late.Account), &late, record.Origin{Generation: generation, Position: uint64(position)})
+	}
+}
+
+func (l *lossHandler) handleAccountRecord(now clock.Instant, owner *account, late *record.Record, origin record.Origin) {
+	summary, event := l.getSummary(owner.id), &late.Event
+	l.mergeSummary(now, owner, summary)
+	switch {
+	case late.Kind == record.KindStranded && len(late.Stranded.Record) > 0:
+		if stranded := new(record.Record); stranded.Decode(late.Stranded.Record) == nil {
+			l.hosting.stranded.strandRecord(now, owner, stranded)
+		}
+	case late.Kind == record.KindForwardingKey:
+		l.mover.replayer.applySetting(owner, late, l.events.appendSetting(now, owner, late, true))
+	case late.Kind != record.KindEvent || !isAbsorbable(event) || owner.wasPurgedAfter(origin):
+	case owner.home.Phase == record.PhaseActive:
+		l.notifyAccount(now, owner)
+		l.absorbEvent(now, owner, event, absorption{isAcknowledged: summary.isAcknowledged(event), trustsPair: true})
+		if owner.lacksKeys() && !slices.Contains(l.hosting.keyless, owner) {
+			l.hosting.keyless = append(l.hosting.keyless, owner)
+		}
+	case !summary.isAcknowledged(event) && (owner.isElsewhere() || summary.hasLineageThatRemains(owner)):
+		l.hosting.stranded.strandRecord(now, owner, late)
+	}
+}
+
+// isElsewhere reports whether the account has a home, or is about to, that is not this log.
+func (a *account) isElsewhere() bool {
+	return a.home.Phase != record.PhaseActive && (a.home.Phase != record.PhaseDiscarded || a.findDestination() != 0)
+}
+
+// hasLineageThatRemains reports whether the tails have a state of owner that no deletion or move in this log follows.
+func (s *lateSummary) hasLineageThatRemains(owner *account) bool {
+	for lineage, late := range s.lineages {
+		if !owner.hasLeft(lineage, late.moveCounter) {
+			return true
+		}
+	}
+	return false
+}
+
+// mergeSummary precedes the account's late events.
+func (l *lossHandler) mergeSummary(now clock.Instant, owner *account, late *lateSummary) {
+	if late.isMerged {
+		return
+	}
+	late.isMerged = true
+	l.mergeKeys(now, owner, late)
+	hashes := slices.SortedFunc(maps.Keys(late.tokens), func(a, b message.TokenHash) int { return bytes.Compare(a[:], b[:]) })
+	if late.hasLineageThatRemains(owner) || len(late.lineages) == 0 && len(owner.keys) > 0 {
+		for _, hash := range hashes { // before the revocations, which free events
+			if late.tokens[hash] == record.TokenVoid && !owner.holdsToken(hash) && !owner.getToken(hash).HasEnded() {
+				// The lost cursor may pass events since the loss, so the device starts at the oldest one.
+				l.hosting.settings.appendToken(now, owner, record.Token{Hash: hash, Status: record.TokenVoid}, true)
+			}
+		}
+	}
+	for _, hash := range hashes {
+		if status := late.tokens[hash]; status != record.TokenVoid {
+			l.endLateToken(now, owner, hash, status)
+		}
+	}
+	l.quarantine.addSummary(now, owner, late)
+}
+
+// mergeKeys adds the lost keys of the lineage that this log has, and raises the move counter to the one that peers have seen.
+func (l *lossHandler) mergeKeys(now clock.Instant, owner *account, summary *lateSummary) {
+	late := summary.lineages[owner.home.Lineage]
+	if len(owner.keys) == 0 {
+		if owner.findDestination() != 0 {
+			l.hosting.stranded.keepForwardingKeys(now, owner, late.keys)
+		}
+		return
+	}
+	isRaised := owner.isServed() && late.moveCounter > owner.home.MoveCounter
+	if !isRaised && len(subtractKeys(late.keys, owner.keys)) == 0 {
+		return
+	}
+	l.accounts.setKeys(owner, uniteKeys(owner.keys, late.keys))
+	if isRaised {
+		l.notifyAccount(now, owner)
+		owner.home.MoveCounter = late.moveCounter
+		raised := owner.state.moveState
+		raised.Loss.ResumedAt = l.events.getIncarnation(owner)
+		l.hosting.setMoveState(now, owner, raised)
+	}
+	l.hosting.logCredentials(now, owner)
+	l.hosting.outdated = append(l.hosting.outdated, owner.id)
+}
+
+// endLateToken also records the end of a token that the account lacks, since a shorter copy of the tail would add it.
+func (l *lossHandler) endLateToken(now clock.Instant, owner *account, hash message.TokenHash, status record.TokenStatus) {
+	if owner.isElsewhere() && status == record.TokenRevoked {
+		l.hosting.stranded.strandRevocation(now, owner, hash)
+	}
+	if known := owner.getToken(hash).Status; known != record.TokenRevoked && known != status {
+		l.hosting.settings.limitRevocations(now, owner)
+		l.hosting.settings.appendToken(now, owner, record.Token{Hash: hash, Status: status}, true)
+		owner.notifyWatchers()
+	}
+}
