@@ -38,21 +38,25 @@ func newAccountCreateCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create HANDLE",
 		Short: "Generate an account's key and first token",
-		Long: `Generate an account's key and first token, on a running relay or before its first start. The account
+		Long: `Generate an account's key and first token, and commit them on the relay and its replica. The account
 can send and receive once the publishers have put its enrolment record into an epoch.`,
 		Example: `  hypermesh account create carol
   hypermesh account create carol --id 1048576   # where the publishing network has its own identifiers`,
 		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().StringVar(&account.ExternalID, "id", "", "the publishing network's immutable `identifier` (default: from the running relay's epoch, else the handle)")
-	force := command.Flags().Bool("force", false, "create it on a stopped relay that has run, although the key is then on one disk until the next start")
+	force := command.Flags().Bool("force", false, "create it on a stopped relay, although the key is then on one disk until the relay has a replica")
 	createOnline := runAdminCall(connection, func(ctx context.Context, admin *client.Admin, _ []string) (client.Enrolment, error) {
 		return admin.CreateAccount(ctx, account)
 	}, writeEnrolment)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		account.Account = arguments[0]
 		if directory, isStopped := connection.findStoppedRelay(account.Account); isStopped {
-			enrolment, err := relay.CreateAccountOffline(directory, account, *force)
+			if !*force {
+				return errors.New("the relay is stopped, so the key would be on this disk only, and its log may already have the account; " +
+					`start the relay first, or add --force, after which a relay that has never run needs "confirm-first-start"`)
+			}
+			enrolment, err := relay.CreateAccountOffline(directory, account)
 			return printOutcome(command, enrolment, err, writeEnrolment)
 		}
 		return createOnline(command, arguments)

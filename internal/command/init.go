@@ -69,6 +69,6 @@ func initializeRelay(command *cobra.Command, options initOptions) error {
 	return cli.PrintResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "Created a relay of network %q. If you can, open %s to UDP and TCP. Then run:\n\n", network.Name, settings.Listen)
 		fmt.Fprintf(output, "  hypermesh relay --dir %s\n\n", directory)
-		fmt.Fprintf(output, "That generates the relay's key. Back up %s once the relay is ready.\n", directory)
+		fmt.Fprintf(output, "The relay saves a new key when it reaches its first peer. Back up %s once it is ready.\n", directory)
 	})
 }

@@ -53,13 +53,14 @@ func TestCreateWritesPrivateFilesAndNeverReplacesTheKey(t *testing.T) {
 	if err := directory.Create(validSettings, []byte("{}")); err != nil {
 		t.Fatal(err)
 	}
-	first, firstError := directory.GenerateKey()
+	first := identity.GeneratePrivateKey()
+	firstError := directory.WriteKey(first)
 	for _, name := range []string{".", SettingsFile, KeyFile, AdminTokenFile} {
 		if info, err := os.Stat(directory.Resolve(name)); err != nil || info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s is missing or open to other users; error is %v", name, err)
 		}
 	}
-	if _, err := directory.GenerateKey(); err == nil {
+	if err := directory.WriteKey(identity.GeneratePrivateKey()); err == nil {
 		t.Error("a second GenerateKey succeeded")
 	}
 	if directory.Create(validSettings, nil) == nil {

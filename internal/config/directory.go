@@ -90,14 +90,13 @@ func (d Directory) Create(settings Settings, network []byte) error {
 	return d.WriteSettings(settings)
 }
 
-// GenerateKey durably writes a new relay key, unless the directory has one. Only the holder of the
+// WriteKey durably writes the relay's key, unless the directory has one. Only the holder of the
 // directory's lock may call it.
-func (d Directory) GenerateKey() (*identity.PrivateKey, error) {
+func (d Directory) WriteKey(key *identity.PrivateKey) error {
 	if _, err := os.Lstat(d.Resolve(KeyFile)); err == nil {
-		return nil, fmt.Errorf("generate %s: %w", d.Resolve(KeyFile), fs.ErrExist)
+		return fmt.Errorf("write %s: %w", d.Resolve(KeyFile), fs.ErrExist)
 	}
-	key := identity.GeneratePrivateKey()
-	return key, d.writeJSON(KeyFile, keyFile{formatVersion, SecretSeed(key.Seed())})
+	return d.writeJSON(KeyFile, keyFile{formatVersion, SecretSeed(key.Seed())})
 }
 
 // ReadKey returns the relay's private key.

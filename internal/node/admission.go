@@ -66,12 +66,11 @@ func (n *Node) checkAdmission(now clock.Instant) *message.Refusal {
 }
 
 // CheckAccountName returns a refusal if name is a handle, and the active epoch may no longer say whose it is.
-// A new relay that no peer has answered uses what it has, as a stopped one does.
 func (n *Node) CheckAccountName(now clock.Instant, name string) *message.Refusal {
 	if n.Epochs.IsHandleCurrent(now, name) {
 		return nil
 	}
-	if _, isID := identity.ParseAccountID(name); isID || !n.Epochs.HasManifest() || !n.Epochs.IsConfirmed(now) && n.Replicator.IsFirstStart() {
+	if _, isID := identity.ParseAccountID(name); isID || !n.Epochs.HasManifest() {
 		return nil
 	}
 	return message.ErrOutdatedHandle

@@ -50,7 +50,8 @@ type Config struct {
 	Limits         Limits
 	Machine        replica.Machine
 
-	MayHaveRunElsewhere bool // see replica.Config
+	MayHaveRunElsewhere bool         // see replica.Config
+	SaveNewKey          func() error // likewise
 
 	// These fields connect the shards of one relay. A node alone needs none.
 	Instance       transport.Instance
@@ -210,7 +211,8 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	n.Replicator, err = replica.New(replica.Config{
 		Key: config.Key, Links: n.ExternalLinks(), Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica, Offload: config.Offload,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
-		Machine: config.Machine, MayHaveRunElsewhere: config.MayHaveRunElsewhere, GetReservedBytes: n.estimateSnapshotSpace, GetOwnStallTime: n.getStallTime,
+		Machine: config.Machine, MayHaveRunElsewhere: config.MayHaveRunElsewhere, SaveNewKey: config.SaveNewKey,
+		GetReservedBytes: n.estimateSnapshotSpace, GetOwnStallTime: n.getStallTime,
 		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed, IdentifyRelay: n.Overlay.IdentifyRelay,
 		MeasureClockOffset: func(now clock.Instant) time.Duration { return n.Clock.MeasureOffset(now) },
 		PreviewLateRecord: func(generation uint64, position store.Position, record []byte) {

@@ -27,6 +27,11 @@ func (r *Relay) checkSettled() error {
 	if r.placement.isSettled() {
 		return nil
 	}
+	var hasHistory bool
+	if r.primary.query(func(n *node.Node) { hasHistory = n.Replicator.IsVerifying() || n.Replicator.HasHistory() }); !hasHistory {
+		return message.RefuseTemporarily(message.CodeNotReady, "the relay has no replica yet, so a key would be on one disk only; "+
+			`it needs a link to another relay, and a new network needs two relays; "hypermesh status" says what it waits for`)
+	}
 	if r.isSearchingShards.Load() {
 		return message.RefuseTemporarily(message.CodeNotReady, "the relay is asking its peers, from another UDP port, for shards that are newer than its keys directory; "+
 			"if no peer can answer and there is no such shard, stop the relay and delete %s there", shardSearchFile)
@@ -35,6 +40,14 @@ func (r *Relay) checkSettled() error {
 		return message.RefuseTemporarily(message.CodeNotReady, "the log of shard %d is not recovered and replicated yet, so accounts or keys may be missing", bits.TrailingZeros32(missing))
 	}
 	return message.RefuseTemporarily(message.CodeNotReady, "the relay is updating its keys directory from its logs")
+}
+
+// checkServable is checkSettled for the readiness of the relay.
+func (r *Relay) checkServable() error {
+	if r.placement.isServable() {
+		return nil
+	}
+	return r.checkSettled()
 }
 
 func (r *Relay) waitUntilSettled(ctx context.Context) error {
@@ -47,17 +60,8 @@ func (r *Relay) waitUntilSettled(ctx context.Context) error {
 	}
 }
 
-// isFirstStart reports whether the relay has never had a replica. Like a stopped relay, it has only its keys directory.
-func (r *Relay) isFirstStart() (isFirstStart bool) {
-	r.primary.query(func(n *node.Node) { isFirstStart = n.Replicator.IsFirstStart() })
-	return isFirstStart
-}
-
 // checkCommits returns an error if the log of home cannot commit, so that a command is refused before it changes anything.
 func (r *Relay) checkCommits(ctx context.Context, home *shard) error {
-	if !home.isRecovered() { // only in a first start
-		return nil
-	}
 	return api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) { home.node.CommitBarrier(now, done) })
 }
 
@@ -66,9 +70,6 @@ func (a settledAdministration) commitEnrolment(ctx context.Context, command func
 	a.relay.primary.waitUntil(ctx, func(n *node.Node) bool { return !n.Replicator.IsVerifying() })
 	if ctx.Err() != nil {
 		return client.Enrolment{}, ctx.Err()
-	}
-	if a.relay.isFirstStart() {
-		return command()
 	}
 	if err := a.relay.waitUntilSettled(ctx); err != nil {
 		return client.Enrolment{}, err

@@ -19,12 +19,11 @@ import (
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
 // CreateAccountOffline adds an account to a stopped relay. It returns config.ErrLocked if the relay runs.
-// Unless force is set, it refuses a relay that has a replicated log, which may know the account and would not get its key.
-func CreateAccountOffline(directory config.Directory, account client.NewAccount, force bool) (client.Enrolment, error) {
+// No replica gets the key until the next start, and the relay's log may already have the account.
+func CreateAccountOffline(directory config.Directory, account client.NewAccount) (client.Enrolment, error) {
 	account, err := normalizeNewAccount(account)
 	if err != nil {
 		return client.Enrolment{}, err
@@ -34,13 +33,7 @@ func CreateAccountOffline(directory config.Directory, account client.NewAccount,
 		return client.Enrolment{}, err
 	}
 	defer lock.Close()
-	switch hasLog, err := replica.HasBegunTerm(string(directory)); {
-	case err != nil:
-		return client.Enrolment{}, err
-	case hasLog && !force:
-		return client.Enrolment{}, errors.New("the relay is stopped, so the key would be on this disk only, and its log may already have the account; start the relay first, or add --force")
-	}
-	if _, err := EnsureKey(directory); err != nil {
+	if err := ensureSavedKey(directory); err != nil {
 		return client.Enrolment{}, err
 	}
 	store, records, err := accountstore.Open(directory)

@@ -111,7 +111,7 @@ func (a *administration) findRecord(name string) (accountstore.Record, error) {
 	case err != nil:
 		return accountstore.Record{}, err
 	case len(records) == 0:
-		if settlementError != nil && !a.relay.isFirstStart() {
+		if settlementError != nil {
 			return accountstore.Record{}, settlementError
 		}
 		return accountstore.Record{}, message.Refuse(message.CodeNotFound, "this relay holds no key of account %.80q", name)

@@ -45,7 +45,7 @@ func (r *Relay) open(ctx context.Context) error {
 	if err := r.lockDataDirectory(); err != nil {
 		return err
 	}
-	if r.key, err = ensureKey(r.directory, r.platform.OpenDirectory); err != nil {
+	if err := r.openKey(); err != nil {
 		return err
 	}
 	r.shardKeys = deriveShardKeys(r.key)

@@ -21,6 +21,8 @@ type placement struct {
 	// These have a bit for each shard that is known to exist, whose log has been read, and whose accounts
 	// have been reconciled. A log may know better than an old backup.
 	knownShards, replayedShards, settledShards atomic.Uint32
+	// emptyAddedShards has a bit for each shard that this run has added, or that the registry shows never to have had an account.
+	emptyAddedShards atomic.Uint32
 
 	mutex         sync.RWMutex
 	shards        flatmap.Map[identity.AccountID, uint8]
@@ -114,6 +116,14 @@ func (p *placement) countAccounts() int {
 
 // isSettled reports whether the placement and the account store agree with the logs of all shards.
 func (p *placement) isSettled() bool { return p.settledShards.Load() == p.knownShards.Load()|1 }
+
+// isServable is isSettled without the added shards, whose start takes nothing from the accounts that the relay serves.
+func (p *placement) isServable() bool {
+	known := p.knownShards.Load() | 1 // first, because a shard is added before it is known
+	return known&^p.emptyAddedShards.Load()&^p.settledShards.Load() == 0
+}
+
+func (p *placement) wasAddedEmpty(index int) bool { return p.emptyAddedShards.Load()&(1<<index) != 0 }
 
 // mayBeElsewhere reports whether a shard other than the one at index hosts an account, or may be about to.
 func (p *placement) mayBeElsewhere(id identity.AccountID, index uint8) bool {

@@ -56,6 +56,7 @@ type Relay struct {
 	primary             *shard // the first shard, which has the relay's own key
 	shards              atomic.Pointer[[]*shard]
 	shardKeys           []*identity.PrivateKey // of api.MaxShards shards, running or not
+	saveNewKey          func() error           // nil unless this process has generated the key; see openKey
 	shardIDs            []identity.RelayID     // likewise
 	placement           placement
 	shardSearch         shardSearchCondition // constant once a shard runs

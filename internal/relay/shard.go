@@ -85,7 +85,7 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 		LocalEndpoints: r.listLocalEndpoints(), Streams: conditionedStreams{s.streams, &r.conditions},
 		Output: s.output, Keys: keys, Data: data, Machine: r.identifyMachine(data), Offload: s.offload,
 		Loader: r.epochs.newLoader(s.post), ListRenamed: r.distribution.NewRenameLister(s.post), EpochState: r.distribution.State(),
-		MayHaveRunElsewhere: s.index == 0 && !isKeyRecent(r.directory),
+		MayHaveRunElsewhere: r.mayHaveRunElsewhere(s.index),
 		IsOnOtherShard:      func(id identity.AccountID) bool { return r.placement.mayBeElsewhere(id, uint8(s.index)) },
 		HandleOutdatedAccounts: func(ids []identity.AccountID) {
 			s.outdatedAccounts = append(s.outdatedAccounts, ids...)
@@ -95,7 +95,7 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 		WakeDevice: r.pusher.Wake, Wall: s.readWallClock, Random: &s.random, Counters: &s.counters, Logger: r.logger,
 	}
 	if s.index == 0 {
-		config.SaveEpochState = r.distribution.SaveState
+		config.SaveEpochState, config.SaveNewKey = r.distribution.SaveState, r.saveNewKey
 	} else {
 		config.Logger = r.logger.With("shard", s.index)
 	}
@@ -152,6 +152,11 @@ func (s *shard) startInbox() {
 func (s *shard) isRecovered() (isRecovered bool) {
 	s.query(func(n *node.Node) { isRecovered = n.IsRecovered() })
 	return isRecovered
+}
+
+func (s *shard) checkReady() (err error) {
+	s.query(func(n *node.Node) { err = n.CheckReady(s.readClock()) })
+	return err
 }
 
 // close tells the shard's peers and releases its resources. It accepts a shard that failed to open.

@@ -38,6 +38,9 @@ func (r *Relay) handleRecoveredShard(ctx context.Context, s *shard, outdated []i
 		return
 	}
 	r.primary.waitUntil(ctx, (*node.Node).IsRecovered)
+	for r.isSpare(s) && s.checkReady() != nil && r.primary.checkReady() == nil && clock.Sleep(ctx, conditionPollInterval) {
+		// Its first registration lets s host accounts, which must not make a ready relay unready.
+	}
 	var registered, current []byte
 	for ctx.Err() == nil {
 		s.query(func(n *node.Node) { current = n.Replicator.GetSealedMembership() })
@@ -47,6 +50,11 @@ func (r *Relay) handleRecoveredShard(ctx context.Context, s *shard, outdated []i
 		}
 		clock.Sleep(ctx, registryUpdateInterval)
 	}
+}
+
+// isSpare reports whether s is an added shard that cannot have been given an account yet. It does not count for readiness.
+func (r *Relay) isSpare(s *shard) bool {
+	return r.placement.wasAddedEmpty(s.index) && !s.isRegistered.Load()
 }
 
 func (r *Relay) markReplayed(s *shard) {
@@ -94,6 +102,7 @@ func (r *Relay) applyShardRegistry() {
 			// It never held an account. The call fails if it needs no confirmation.
 			shards[index].run(func(now clock.Instant) { _ = shards[index].node.Replicator.ConfirmFirstStart(now) })
 			if !r.hasLostRegistry() { // account commands need not wait until it has a replica
+				r.placement.emptyAddedShards.Or(1 << index)
 				r.placement.replayedShards.Or(1 << index)
 			}
 		}

@@ -56,6 +56,9 @@ func avoidShardSearch(directory config.Directory, key *identity.PrivateKey) erro
 
 // prepareShardSearch precedes the first shard's start, which adds the version marks. They are as old as the registry.
 func (r *Relay) prepareShardSearch() error {
+	if r.saveNewKey != nil {
+		return nil
+	}
 	if text, err := os.ReadFile(r.directory.Resolve(shardSearchFile)); !errors.Is(err, fs.ErrNotExist) {
 		switch string(text) {
 		case formatAvoidedText(r.key):

@@ -174,6 +174,7 @@ func (r *Relay) addMissingShards(ctx context.Context) (isFinished bool, err erro
 	count := max(storedCount, bits.Len32(r.placement.knownShards.Load()))
 	neededCount := r.limits.Process.chooseShardCount(r.placement.countAccounts())
 	if count <= len(shards) && neededCount > len(shards) && isRecovered {
+		r.placement.emptyAddedShards.Or(1 << len(shards))
 		if err := r.registerShard(ctx, len(shards), nil); err != nil {
 			return false, err
 		}
@@ -210,14 +211,14 @@ func (r *Relay) chooseShard(id identity.AccountID) *shard {
 	return chosen
 }
 
-// InitializeAccounts gives a relay that has never run its key, its shards and records as its accounts.
+// InitializeAccounts gives a test network's relay that has never run its key, its shards and records as its accounts.
 // It sets the Shard of each record. The caller has exclusive access to directory.
 func InitializeAccounts(directory config.Directory, records []accountstore.Record) error {
 	loaded, err := loadConfiguration(directory)
 	if err != nil {
 		return err
 	}
-	_, err = EnsureKey(directory)
+	err = pregenerateKey(directory)
 	count := loaded.limits.Process.chooseShardCount(len(records))
 	for index := 1; index < count; index++ {
 		err = cmp.Or(err, initializeShard(string(directory), index, disk.OpenSystemDirectory))

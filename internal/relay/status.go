@@ -20,15 +20,17 @@ func ReadVersion() string {
 	return "(devel)"
 }
 
-// CheckReady implements api.Backend. A relay is ready when all of its shards are, and its accounts are reconciled.
-func (r *Relay) CheckReady() (err error) {
+// CheckReady implements api.Backend. A relay is ready when all shards that may host an account are, and its accounts are reconciled.
+func (r *Relay) CheckReady() error {
 	for _, s := range r.listShards() {
-		s.query(func(n *node.Node) { err = n.CheckReady(s.readClock()) })
-		if err != nil {
+		if r.isSpare(s) {
+			continue
+		}
+		if err := s.checkReady(); err != nil {
 			return err
 		}
 	}
-	return r.checkSettled()
+	return r.checkServable()
 }
 
 // GetStatus implements api.Backend.
@@ -37,12 +39,12 @@ func (r *Relay) GetStatus() client.RelayStatus {
 		RelayID: r.key.Public().String(), Version: ReadVersion(), UptimeSeconds: r.systemClock.readClock().Sub(startInstant).Seconds(),
 		Ready: true, HeldEpochs: []client.HeldEpoch{}, Replicas: []client.Replica{}, Counters: map[string]uint64{},
 	}
-	settlementError := r.checkSettled()
+	settlementError := r.checkServable()
 	shards, histograms := r.listShards(), map[string]*counter.Histogram{}
 	problems := make([][]problem.Problem, len(shards))
 	for _, s := range shards {
 		s.query(func(*node.Node) {
-			problems[s.index] = slices.Concat(s.addTotals(&status), r.addEpochs(s, &status), s.addReplication(&status), s.addAccounts(&status))
+			problems[s.index] = slices.Concat(s.addTotals(&status, r.isSpare(s)), r.addEpochs(s, &status), s.addReplication(&status), s.addAccounts(&status))
 			for histogram := range s.counters.Histograms() {
 				histograms[histogram.Name] = cmp.Or(histograms[histogram.Name], &counter.Histogram{})
 				histograms[histogram.Name].Merge(&histogram)
@@ -107,7 +109,7 @@ func describeHistograms(histograms map[string]*counter.Histogram) map[string]cli
 }
 
 // addTotals, addEpochs and addReplication add one shard to status, and return its problems. The caller holds its mutex.
-func (s *shard) addTotals(status *client.RelayStatus) (problems []problem.Problem) {
+func (s *shard) addTotals(status *client.RelayStatus, isSpare bool) (problems []problem.Problem) {
 	delivery, refusal := s.node.Delivery.Status(), s.node.CheckReady(s.readClock())
 	described := client.Shard{
 		RelayID: s.relayID.String(), Ready: refusal == nil, Accounts: delivery.Accounts, Peers: s.node.CountOtherRelays(),
@@ -124,7 +126,7 @@ func (s *shard) addTotals(status *client.RelayStatus) (problems []problem.Proble
 	for count := range s.counters.All() {
 		status.Counters[count.Key()] += count.Value
 	}
-	if refusal != nil {
+	if refusal != nil && !isSpare {
 		status.Ready, problems = false, []problem.Problem{describeNotReady(refusal)}
 	}
 	if err := s.node.Transport.GetVersionMismatch(s.readClock()); err != nil {

@@ -49,6 +49,9 @@ type Config struct {
 	GetReservedBytes func() int64
 	// MayHaveRunElsewhere says that a copy of Keys may have committed, although they are the original and never have.
 	MayHaveRunElsewhere bool
+	// SaveNewKey, unless it is nil, says that this process has generated Key, so no log of it exists. It is called for each new
+	// peer, and returns once Key is durable. Nothing is sealed with Key or promised to a peer before that.
+	SaveNewKey func() error
 	Machine
 }
 

@@ -48,6 +48,9 @@ func (o *owner) assessDirectories(encodedState []byte) (err error) {
 		keysMatch == stampTouched || o.dataStamp.compareID(state.dataStamp, state.hasLegacyStamps) == stampTouched {
 		o.recovery.bootID = 0 // so that a restart before the end of recovery does not forget it
 	}
+	if o.SaveNewKey != nil {
+		o.recovery.areKeysCurrent, o.recovery.bootID = true, o.getBootID()
+	}
 	o.recovery.hasRebooted = o.recovery.bootID == 0
 	if o.log.history.getLastTerm() > saved.term {
 		o.recovery.areKeysCurrent = false

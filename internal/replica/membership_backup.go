@@ -40,12 +40,6 @@ func (r *Replicator) DialFormerReplicas(now clock.Instant, sealed []byte) (isFin
 	return r.owner.membership.lossTerm != 0 && r.Links.FindByTag(former.primary.Tag()) != link.NoPeer
 }
 
-// IsFirstStart reports whether the relay has never committed a record, provably or by the operator's confirmation.
-func (r *Replicator) IsFirstStart() bool {
-	o := r.owner
-	return r.isOwnLogOpen() && o.membership.primary == noRelay && o.log.committed == 0 && !o.isHistoryUnknown()
-}
-
 // HasHistory reports whether the relay is known to have had a primary or a commit.
 func (r *Replicator) HasHistory() bool {
 	return r.isOwnLogOpen() && (r.owner.membership.primary != noRelay || r.owner.log.committed > 0)

@@ -114,6 +114,11 @@ func (r *Replicator) Deadline() clock.Instant {
 
 // HandlePeerUp implements link.Handler.
 func (r *Replicator) HandlePeerUp(now clock.Instant, peer link.Peer) {
+	if r.SaveNewKey != nil {
+		if r.fail(r.SaveNewKey()); r.err != nil {
+			return
+		}
+	}
 	if r.opening == nil {
 		r.service.handlePeerUp(now, peer)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io/fs"
+	"strings"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -60,6 +61,11 @@ func decodeSavedState(encoded []byte) (savedState, error) {
 	}
 	state.synced, state.sealedMembership = readPosition(&reader), reader.Rest()
 	return state, reader.Err()
+}
+
+// ImpliesPeer reports whether a file in the keys or data directory is one that only a relay that has had a peer creates.
+func ImpliesPeer(fileName string) bool {
+	return fileName == commitMarkName || strings.HasPrefix(fileName, ownLogName+".") || strings.HasPrefix(fileName, heldLogPrefix)
 }
 
 // InitializeKeysDirectory records that the keys at path are new, so that the first start need not

@@ -187,7 +187,7 @@ func (o *owner) describeBlockage() string {
 	const format = "nothing can be saved until %s is recorded by any %d of %v; only accepting data loss overrides this"
 	switch unfenced := o.listUnfencedRelays(); {
 	case o.mayBeFirstStart():
-		return `the keys directory could be an early backup, because of a copy, a reboot or an interrupted first start; waiting for a replica to make contact; ` +
+		return `the keys directory could be an early backup, because it has a key but names no replica; waiting for a replica to make contact; ` +
 			`if this relay is new and has never been ready, run "hypermesh confirm-first-start"`
 	case o.phase <= phaseFencing && o.isBlocked():
 		return o.describeAwaitedAnswers()

@@ -37,7 +37,7 @@ func TestCopyOfANewDirectoryStartsWithoutTheOperator(t *testing.T) {
 func TestCopyOfANewDirectoryWithAnAccountNeedsAConfirmation(t *testing.T) {
 	c := startCluster(t, 3)
 	c.updateSettings(2, func(settings *config.Settings) { settings.Limits = []byte(`{"replica": {"discovery_timeout": "1s"}}`) })
-	c.installCopy(2, "account create newcomer")
+	c.installCopy(2, "account create --force newcomer")
 	c.waitForStatus(2, "hypermesh confirm-first-start")
 	c.runCommand("confirm-first-start --dir", string(c.Processes[2].KeysDirectory))
 	c.waitForStatus(2, "The relay is ready.")
@@ -47,7 +47,7 @@ func TestMissingKeyOfAUsedDirectoryIsNotReplaced(t *testing.T) {
 	c := startCluster(t, 2)
 	c.killRelay(1)
 	directory := c.Processes[1].KeysDirectory
-	for _, name := range []string{config.KeyFile, config.AccountsFile, replica.StampName} {
+	for _, name := range []string{config.KeyFile, config.AccountsFile, replica.StampName, "replication.committed"} {
 		apitest.RequireNoError(t, os.Remove(directory.Resolve(name)))
 		c.expectFailure("restore the directory from a backup", "relay --dir", string(directory))
 	}

@@ -82,7 +82,7 @@ func (r *Relay) GetURL() string {
 	return "http://" + netip.AddrPortFrom(r.machine.getAddress(), apiPort).String()
 }
 
-// GetID returns the relay's ID, which it has from its first start on.
+// GetID returns the relay's ID, which it has from its first peer on.
 func (r *Relay) GetID() string { return Must(r.getDirectory().ReadKey()).Public().String() }
 
 // UpdateSettings edits relay.json, which the next start reads.
