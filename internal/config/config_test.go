@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 const validMembers = `"listen": ":7400", "api_listen": "127.0.0.1:7401", "data_dir": "data"`

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"math/bits"
@@ -27,11 +28,6 @@ func (r *Relay) checkSettled() error {
 	if r.placement.isSettled() {
 		return nil
 	}
-	var hasHistory bool
-	if r.primary.query(func(n *node.Node) { hasHistory = n.Replicator.IsVerifying() || n.Replicator.HasHistory() }); !hasHistory {
-		return message.RefuseTemporarily(message.CodeNotReady, "the relay has no replica yet, so a key would be on one disk only; "+
-			`it needs a link to another relay, and a new network needs two relays; "hypermesh status" says what it waits for`)
-	}
 	if r.isSearchingShards.Load() {
 		return message.RefuseTemporarily(message.CodeNotReady, "the relay is asking its peers, from another UDP port, for shards that are newer than its keys directory; "+
 			"if no peer can answer and there is no such shard, stop the relay and delete %s there", shardSearchFile)
@@ -54,10 +50,24 @@ func (r *Relay) waitUntilSettled(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, settlementTimeout)
 	defer cancel()
 	for {
-		if err := r.checkSettled(); err == nil || !clock.Sleep(ctx, drainPollInterval) {
-			return err
+		switch err := r.checkSettled(); {
+		case err == nil:
+			return nil
+		case !clock.Sleep(ctx, drainPollInterval):
+			return cmp.Or(r.checkHasReplica(), err)
 		}
 	}
+}
+
+// checkHasReplica explains the wait of a new relay.
+func (r *Relay) checkHasReplica() (err error) {
+	r.primary.query(func(n *node.Node) {
+		if !n.Replicator.IsVerifying() && !n.Replicator.HasHistory() {
+			err = message.RefuseTemporarily(message.CodeNotReady, "the relay has no replica yet, so a key would be on one disk only; "+
+				`it needs a link to another relay, and a new network needs two relays; "hypermesh status" says what it waits for`)
+		}
+	})
+	return err
 }
 
 // checkCommits returns an error if the log of home cannot commit, so that a command is refused before it changes anything.
