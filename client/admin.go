@@ -49,6 +49,12 @@ func (a *Admin) ConfirmFirstStart(ctx context.Context) error {
 	return err
 }
 
+// ConfirmShardCount tells a relay whose search for shards is inconclusive how many it had before its restore.
+func (a *Admin) ConfirmShardCount(ctx context.Context, count int) error {
+	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/confirm-shard-count"), ShardCount{count})
+	return err
+}
+
 // AcceptDataLoss lets a relay whose restore is blocked continue without the replicas that it
 // waits for. The affected accounts get an EventDataLoss. If records may be missing, their tokens become void.
 func (a *Admin) AcceptDataLoss(ctx context.Context) error {

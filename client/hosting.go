@@ -48,6 +48,11 @@ type NewAccount struct {
 	TokenSHA256 string `json:"token_sha256,omitzero"`
 }
 
+// ShardCount is the request body that states the number of a relay's shards.
+type ShardCount struct {
+	ShardCount int `json:"shard_count"`
+}
+
 // Enrolment holds the record with which an account's owner asks the publishers to list a key.
 type Enrolment struct {
 	HostedAccount

@@ -13,6 +13,7 @@ import (
 // documents them. An account is named by its handle or its hexadecimal ID.
 type Administration interface {
 	ConfirmFirstStart(ctx context.Context) error
+	ConfirmShardCount(ctx context.Context, count int) error
 	AcceptDataLoss(ctx context.Context) error
 	Rebalance(ctx context.Context) error
 	ListAccounts(ctx context.Context) ([]client.HostedAccount, error)
@@ -45,6 +46,7 @@ func (h *Handler) listAdminRoutes() []route {
 	}
 	routes := []route{
 		{http.MethodPost, "/v1/admin/confirm-first-start", allowVerification(serveOverride(admin.ConfirmFirstStart))},
+		{http.MethodPost, "/v1/admin/confirm-shard-count", h.confirmShardCount},
 		{http.MethodPost, "/v1/admin/accept-data-loss", allowVerification(serveOverride(admin.AcceptDataLoss))},
 		{http.MethodPost, "/v1/admin/rebalance", serveOverride(admin.Rebalance)},
 		{http.MethodGet, "/v1/admin/accounts", h.listAccounts},
@@ -92,6 +94,14 @@ func serveOverride(call func(ctx context.Context) error) handlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		return writeResult(w, struct{}{}, call(r.Context()))
 	}
+}
+
+func (h *Handler) confirmShardCount(w http.ResponseWriter, r *http.Request) error {
+	request, err := decodeRequest[client.ShardCount](w, r, maxRequestSize)
+	if err != nil {
+		return err
+	}
+	return writeResult(w, struct{}{}, h.config.Administration.ConfirmShardCount(r.Context(), request.ShardCount))
 }
 
 func (h *Handler) listAccounts(w http.ResponseWriter, r *http.Request) error {

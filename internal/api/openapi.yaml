@@ -761,6 +761,23 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Empty'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/admin/confirm-shard-count:
+    post:
+      operationId: confirmShardCount
+      tags: [operator]
+      summary: State the number of shards before a restore whose search for them is inconclusive
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [shard_count], properties: {shard_count: {type: integer, minimum: 1}}}
+      responses:
+        '200':
+          description: The search ends, and the relay restores that many shards.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/admin/accept-data-loss:
     post:
       operationId: acceptDataLoss

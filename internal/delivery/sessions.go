@@ -49,7 +49,7 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 	case opensOtherAccount && !found:
 		return message.Session{}, s.refuseUnknownHandle(handle, s.accounts.all[index])
 	case opensOtherAccount:
-		return message.Session{}, message.RefuseOtherToken(handle)
+		return message.Session{}, s.refuseOtherToken(handle, s.accounts.all[index])
 	}
 	return message.Session{}, s.refuseAccount(id, errUnauthorized)
 }
@@ -60,7 +60,17 @@ func (s *sessions) refuseUnknownHandle(handle string, tokenOwner *account) *mess
 		moved.IsForToken = true
 		return moved
 	}
-	return message.RefuseOtherToken(handle)
+	return s.refuseOtherToken(handle, tokenOwner)
+}
+
+// refuseOtherToken does not claim that name is another account while tokenOwner has no handle, as before its first epoch.
+func (s *sessions) refuseOtherToken(name string, tokenOwner *account) *message.Refusal {
+	_, isID := identity.ParseAccountID(name)
+	if _, isListed := s.epochs.active.Snapshot.FindID(tokenOwner.id); isID || isListed {
+		return message.RefuseOtherToken(name)
+	}
+	return message.Refuse(message.CodeForbidden, "the token's account is not in epoch %d, so it has no handle and cannot be named %q; "+
+		"name it by its ID, %s, until an epoch lists it", s.epochs.active.Number, name, tokenOwner.id)
 }
 
 // hasUnsettledShard asks about an ID that no account has, which only a shard with an unread log may host.

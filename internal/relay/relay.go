@@ -53,20 +53,21 @@ type Relay struct {
 	background     sync.WaitGroup
 	cleanups       []func() // run in reverse order
 
-	primary             *shard // the first shard, which has the relay's own key
-	shards              atomic.Pointer[[]*shard]
-	shardKeys           []*identity.PrivateKey // of api.MaxShards shards, running or not
-	saveNewKey          func() error           // nil unless this process has generated the key; see openKey
-	shardIDs            []identity.RelayID     // likewise
-	placement           placement
-	shardSearch         shardSearchCondition // constant once a shard runs
-	isSearchingShards   atomic.Bool
-	hosting             node.HostingIndex
-	sharedKeys          *sealing.SharedKeys // nil while there is one shard
-	maintenanceRequests chan struct{}
-	maintenance         sync.WaitGroup
-	exchangeCount       atomic.Int64 // see api.Config
-	hasSocketBacklog    atomic.Bool  // see driver
+	primary               *shard // the first shard, which has the relay's own key
+	shards                atomic.Pointer[[]*shard]
+	shardKeys             []*identity.PrivateKey // of api.MaxShards shards, running or not
+	saveNewKey            func() error           // nil unless this process has generated the key; see openKey
+	shardIDs              []identity.RelayID     // likewise
+	placement             placement
+	shardSearch           shardSearchCondition // constant once a shard runs
+	isShardCountConfirmed atomic.Bool          // by the operator, which ends the search
+	isSearchingShards     atomic.Bool
+	hosting               node.HostingIndex
+	sharedKeys            *sealing.SharedKeys // nil while there is one shard
+	maintenanceRequests   chan struct{}
+	maintenance           sync.WaitGroup
+	exchangeCount         atomic.Int64 // see api.Config
+	hasSocketBacklog      atomic.Bool  // see driver
 
 	reachability reachabilityReport // guarded by the mutex of primary
 }

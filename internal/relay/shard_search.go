@@ -1,11 +1,15 @@
 package relay
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/bits"
 	"os"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/api"
@@ -15,23 +19,27 @@ import (
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
 // A log from before the shard registry does not name the shards that are newer than a backup, and their replicas
 // dial only the old address. So a relay that is restored from such a backup asks its peers for each further shard.
+//
+// One answer proves that a shard exists. That none exists follows only from the answers of the whole network, which the relay
+// can list only if the first shard names all of it. In any other case it goes on asking until the operator states the count.
 
 const (
 	// shardSearchFile is in the keys directory from the first start after an upgrade until the registry is complete.
 	shardSearchFile = "shard-search.pending"
 	// Its content is this for searchIfFetched, and that of formatAvoidedText for searchNever. Any other means searchAlways.
 	ifFetchedText = "if-fetched\n"
+	// Once a search has begun, it is this and a searchScope in JSON, because later memberships omit the silent relays.
+	scopePrefix = "scope "
 
-	// A probe lasts at least minProbeDuration, in which the recovered shards link to their neighbours. After
-	// probeTimeout it gives up the silent peers, if another one has answered.
+	// A probe lasts at least minProbeDuration, in which the recovered shards link to their neighbours.
 	minProbeDuration = 3 * time.Second
-	probeTimeout     = 20 * time.Second
 )
 
 // shardSearchCondition says when a start searches for shards.
@@ -43,6 +51,46 @@ const (
 	searchIfRestored                      // the first start after an upgrade
 	searchAlways                          // an unfinished start may have erased the evidence of a restore
 )
+
+// searchScope is what the first shard knew of the network when its search began.
+type searchScope struct {
+	NamedRelays    []identity.RelayID `json:"named_relays"`
+	IsWholeNetwork bool               `json:"is_whole_network"`
+}
+
+// loadSearchScope returns the scope of an interrupted search, or else records a new one.
+func (r *Relay) loadSearchScope() (scope searchScope) {
+	text, _ := os.ReadFile(r.directory.Resolve(shardSearchFile))
+	if encoded, hasScope := bytes.CutPrefix(text, []byte(scopePrefix)); hasScope {
+		if json.Unmarshal(encoded, &scope) != nil {
+			return searchScope{}
+		}
+		return scope
+	}
+	var isFull bool
+	r.primary.query(func(n *node.Node) { scope.NamedRelays, isFull = n.Replicator.ListNamedRelays() })
+	scope.IsWholeNetwork = !isFull && !r.hasLostRegistry() // an accepted loss has given up some relays
+	encoded, _ := json.Marshal(scope)                      // its types cannot fail
+	r.recordPendingSearch(scopePrefix + string(encoded))
+	return scope
+}
+
+// ConfirmShardCount ends the search, and has the shards that it did not find started as after a restore.
+func (a *administration) ConfirmShardCount(_ context.Context, count int) error {
+	r := a.relay
+	switch knownCount := bits.Len32(r.placement.knownShards.Load()); {
+	case count < 1 || count > api.MaxShards:
+		return message.Refuse(message.CodeInvalid, "shard_count is %d, expected 1 to %d", count, api.MaxShards)
+	case !r.isSearchingShards.Load():
+		return message.Refuse(message.CodeConflict, "the relay is not searching for shards")
+	case count < knownCount:
+		return message.Refuse(message.CodeConflict, "shard_count is %d, but the relay has found %d shards", count, knownCount)
+	}
+	r.reportUsedShard(count - 1)
+	r.isShardCountConfirmed.Store(true)
+	r.logger.Warn("ending the search for shards on the operator's order", "shard_count", count)
+	return nil
+}
 
 // formatAvoidedText names the key, because an earlier release's backup that is unpacked over the directory keeps the file.
 func formatAvoidedText(key *identity.PrivateKey) string {
@@ -99,20 +147,24 @@ func (r *Relay) completeShardRegistry(ctx context.Context) {
 	case searchNever:
 		return
 	case searchIfFetched:
-		if r.primary.query(func(n *node.Node) { isSearchDue = n.Replicator.HasFetchedLog() }); isSearchDue {
-			r.recordPendingSearch("")
-		}
+		r.primary.query(func(n *node.Node) { isSearchDue = n.Replicator.HasFetchedLog() })
 	case searchIfRestored:
 		isSearchDue = r.primary.wasRestored()
 	}
 	if isSearchDue {
+		scope := r.loadSearchScope()
 		r.isSearchingShards.Store(true)
 		defer r.isSearchingShards.Store(false)
-		for err := r.searchShards(ctx); err != nil; err = r.searchShards(ctx) {
+		for err := r.searchShards(ctx, scope); err != nil; err = r.searchShards(ctx, scope) {
 			if !clock.Sleep(ctx, maintenanceRetryInterval) {
 				return
 			}
 			r.logger.Warn("cannot search for shards", "error", err)
+		}
+	}
+	for len(r.listShards()) < bits.Len32(r.placement.knownShards.Load()) { // until its directory exists, a restart would forget a stated shard
+		if !clock.Sleep(ctx, conditionPollInterval) {
+			return
 		}
 	}
 	if err := os.Remove(r.directory.Resolve(shardSearchFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -120,10 +172,10 @@ func (r *Relay) completeShardRegistry(ctx context.Context) {
 	}
 }
 
-// searchShards ends at the first index that no peer knows, because shards are created in order.
-func (r *Relay) searchShards(ctx context.Context) error {
+// searchShards ends at the first index that does not exist, because shards are created in order.
+func (r *Relay) searchShards(ctx context.Context, scope searchScope) error {
 	for index := 1; index < api.MaxShards; index++ {
-		membership, err := r.probeShard(ctx, index)
+		membership, err := r.probeShard(ctx, index, scope)
 		switch {
 		case err != nil:
 			return err
@@ -143,9 +195,9 @@ func (r *Relay) searchShards(ctx context.Context) error {
 
 func (r *Relay) isShardKnown(index int) bool { return r.placement.knownShards.Load()&(1<<index) != 0 }
 
-// probeShard returns the latest membership that any peer stores for the shard at index, or nil. It ends
+// probeShard returns the latest membership that any peer stores for the shard at index, or nil if there is no such shard. It ends
 // as soon as that shard is known otherwise, since a peer has only one link to its ID.
-func (r *Relay) probeShard(ctx context.Context, index int) ([]byte, error) {
+func (r *Relay) probeShard(ctx context.Context, index int, scope searchScope) ([]byte, error) {
 	if r.isShardKnown(index) {
 		return nil, nil
 	}
@@ -155,17 +207,13 @@ func (r *Relay) probeShard(ctx context.Context, index int) ([]byte, error) {
 	}
 	defer closeProbe()
 	peers, start := map[identity.RelayID]link.Info{}, r.systemClock.readClock()
-	for clock.Sleep(ctx, conditionPollInterval) && !r.isShardKnown(index) {
+	for clock.Sleep(ctx, conditionPollInterval) && !r.isShardKnown(index) && !r.isShardCountConfirmed.Load() {
 		r.collectPeers(peers)
 		silentCount, membership := probe.queryPeers(peers)
-		duration := r.systemClock.readClock().Sub(start)
-		switch {
-		case duration < minProbeDuration:
-		case membership != nil, silentCount == 0 && len(peers) > 0:
+		isAbsent := scope.IsWholeNetwork && silentCount == 0 && len(peers) > 0 &&
+			!slices.ContainsFunc(scope.NamedRelays, func(id identity.RelayID) bool { _, isPeer := peers[id]; return !isPeer })
+		if r.systemClock.readClock().Sub(start) >= minProbeDuration && (membership != nil || isAbsent) {
 			return membership, nil
-		case duration >= probeTimeout && silentCount < len(peers):
-			r.logger.Warn("some peers did not say whether they store the log of a shard", "shard", index, "silent_count", silentCount, "peer_count", len(peers))
-			return nil, nil
 		}
 	}
 	return nil, ctx.Err()

@@ -76,3 +76,12 @@ func PredatesVersionMarks(keys disk.Directory) (predatesMarks, hasMembership boo
 	state, err := decodeSavedState(values[0])
 	return true, len(state.sealedMembership) > 0, err
 }
+
+// ListNamedRelays returns the replicas and witnesses of a recovered log, and whether there are as many as a membership can
+// name. If there are fewer, the log's last run found no other peer.
+func (r *Replicator) ListNamedRelays() (ids []identity.RelayID, isFull bool) {
+	for _, relay := range r.owner.membership.listDistinctRelays() {
+		ids = append(ids, relay.id)
+	}
+	return ids, len(r.owner.membership.witnesses) >= witnessCount
+}

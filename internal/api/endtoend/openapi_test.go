@@ -154,6 +154,7 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	_ = admin.DiscardAccount(ctx, "newcomer", true)
 	_ = admin.DeleteAccount(ctx, "alice")
 	_ = admin.ConfirmFirstStart(ctx)
+	_ = admin.ConfirmShardCount(ctx, 1)
 	_ = admin.AcceptDataLoss(ctx)
 	_, _ = admin.ListQuarantine(ctx)
 	_ = admin.Rebalance(ctx)
@@ -162,6 +163,7 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	delete(transport.untested, "applyQuarantine")   // likewise; see package relay
 	delete(transport.untested, "discardQuarantine") // likewise
 	delete(transport.untested, "confirmFirstStart") // likewise; see installation_test.go
+	delete(transport.untested, "confirmShardCount") // likewise; see scenarios/upgrade-silent-peers-hide-shard
 	if len(transport.untested) > 0 {
 		t.Errorf("these operations had no successful response: %v", transport.untested)
 	}
