@@ -35,7 +35,7 @@ type shardProbe struct {
 // openShardProbe returns a probe for the shard at index, and the function that closes it.
 func (r *Relay) openShardProbe(ctx context.Context, index int) (*shardProbe, func(), error) {
 	host, _ := splitEndpoint(r.settings.Listen)
-	socket, err := udp.Listen(net.JoinHostPort(host, "0"))
+	socket, err := r.platform.Network.ListenUDP(net.JoinHostPort(host, "0"))
 	if err != nil {
 		return nil, nil, err
 	}

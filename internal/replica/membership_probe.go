@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -80,7 +82,7 @@ func PredatesVersionMarks(keys disk.Directory) (predatesMarks, hasMembership boo
 // ListNamedRelays returns the replicas and witnesses of a recovered log, and whether there are as many as a membership can
 // name. If there are fewer, the log's last run found no other peer.
 func (r *Replicator) ListNamedRelays() (ids []identity.RelayID, isFull bool) {
-	for _, relay := range r.owner.membership.listDistinctRelays() {
+	for _, relay := range slices.Concat(r.owner.membership.listDistinctRelays(), r.owner.membership.departed) {
 		ids = append(ids, relay.id)
 	}
 	return ids, len(r.owner.membership.witnesses) >= witnessCount

@@ -1,0 +1,162 @@
+package meshtest
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+func expectErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("the error is %v, expected one with %q", err, expected)
+	}
+}
+
+func hasProblem(r *relaytest.Relay, text string) bool {
+	return strings.Contains(strings.Join(r.GetStatus().Problems, "\n"), text)
+}
+
+func TestNoAccountIsConfirmedFromOneDisk(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		home, peer := mesh.AddRelay(), mesh.AddRelay()
+		expectErrorText(t, relaytest.GetError(home.RunCommand("account", "create", "alice")), "start the relay first")
+		home.Start()
+		expectErrorText(t, relaytest.GetError(home.RunCommand("account", "create", "alice")), "no replica yet")
+		if accounts := relaytest.Must(home.Admin.ListAccounts(t.Context())); len(accounts) > 0 {
+			t.Fatalf("the refused commands have left the accounts %v", accounts)
+		}
+
+		peer.Start()
+		home.WaitForReplicas(1)
+		backup := home.Keys.BackUp()
+		alice := home.CreateAccount("alice")
+		home.LosePower()
+		home.Data.Wipe()
+		backup.Restore()
+		home.Start()
+		mesh.PublishEpoch()
+		alice.Deliver(alice, "after the restore")
+	})
+}
+
+func TestRelayWithoutAPeerRestartsUnattended(t *testing.T) {
+	for name, stop := range map[string]func(*relaytest.Relay){
+		"stop": (*relaytest.Relay).Stop, "kill": (*relaytest.Relay).Kill, "power loss": (*relaytest.Relay).LosePower,
+		"copy": func(r *relaytest.Relay) { r.Stop(); r.Keys.BackUp().Restore() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+				first := mesh.AddRelay()
+				first.Start()
+				mesh.ImportGraph()
+				mesh.SignEpoch()
+				mesh.UploadEpoch(first)
+				time.Sleep(time.Minute)
+				stop(first)
+				time.Sleep(2 * time.Hour)
+				_, users := mesh.Start(3)
+				users[1].Deliver(users[0], "hello")
+			})
+		})
+	}
+}
+
+// Each image is of a moment in a first start. It is started, as the original of a copy would be, after the relay has
+// run and while none of its replicas is reachable.
+func TestNoEarlyImageServesAnEmptyLogUnderTheSameID(t *testing.T) {
+	outcomeCounts := map[string]int{}
+	for delay := time.Millisecond; delay < 3*time.Second; delay *= 2 {
+		relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+			peers, _ := mesh.Start(2)
+			home := mesh.AddRelay()
+			home.Keys.SetWriteLatency(20 * time.Millisecond)
+			mesh.Partition(home)
+			home.Start()
+			keys, data := home.Keys.BackUp(), home.Data.BackUp()
+			if mesh.Heal(); delay > time.Millisecond {
+				for len(relaytest.Must(home.Admin.ListPeers(t.Context()))) == 0 {
+					time.Sleep(time.Millisecond)
+				}
+				time.Sleep(delay)
+				keys, data = home.Keys.BackUp(), home.Data.BackUp()
+			}
+			carol := home.CreateAccount("carol")
+			mesh.PublishEpoch()
+			mesh.WaitForReplicas()
+			carol.Deliver(carol, "unread")
+			formerID := home.GetID()
+			home.LosePower()
+			keys.RestoreImage()
+			data.RestoreImage()
+
+			newcomer := mesh.AddRelay()
+			mesh.Partition(home)
+			newcomer.Start()
+			newcomer.WaitUntilReady()
+			mesh.Heal()
+			mesh.Partition(peers...)
+			home.SetBootstrap(newcomer)
+			home.Start()
+			time.Sleep(time.Minute)
+			if home.GetStatus().RelayID != formerID {
+				outcomeCounts["another relay"]++
+				return
+			}
+			if hasProblem(home, "confirm-first-start") {
+				outcomeCounts["no replica is named"]++
+			} else {
+				outcomeCounts["a replica is named"]++
+			}
+			relaytest.ExpectRefusal(relaytest.GetError(carol.ReadEvents("")), client.CodeNotReady)
+			mesh.Heal()
+			carol.WaitForBodies("unread")
+		})
+	}
+	if len(outcomeCounts) != 3 {
+		t.Errorf("the outcomes are %v, expected images from all three stages", outcomeCounts)
+	}
+}
+
+func TestForcedAccountBeforeTheFirstStartNeedsAConfirmation(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		mesh.Start(2)
+		home := mesh.AddRelay()
+		relaytest.Must(home.RunCommand("account", "create", "carol", "--force"))
+		home.Start()
+		if relaytest.Poll(time.Minute, home.IsReady) || !hasProblem(home, "confirm-first-start") {
+			t.Fatalf("the problems are %q, expected a wait for confirm-first-start", home.GetStatus().Problems)
+		}
+		relaytest.Must(home.RunCommand("confirm-first-start"))
+		home.WaitUntilReady()
+	})
+}
+
+func TestLostKeyIsNotReplacedBesideAnyTraceOfItsUse(t *testing.T) {
+	for name, loseKey := range map[string]func(*relaytest.Relay){
+		"data directory": func(r *relaytest.Relay) { r.Keys.Wipe(); r.Initialize() },
+		"keys directory": func(r *relaytest.Relay) {
+			r.Data.Wipe()
+			relaytest.Check(os.Remove(filepath.Join(r.Keys.Path, config.KeyFile)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+				mesh.Start(2)
+				home := mesh.AddRelay()
+				home.Start()
+				home.WaitUntilReady()
+				home.Stop()
+				loseKey(home)
+				home.Start()
+				expectErrorText(t, home.WaitForExit(), "restore the directory from a backup")
+			})
+		})
+	}
+}
