@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +18,10 @@ func expectErrorText(t *testing.T, err error, expected string) {
 	if err == nil || !strings.Contains(err.Error(), expected) {
 		t.Fatalf("the error is %v, expected one with %q", err, expected)
 	}
+}
+
+func runSubtest(t *testing.T, name string, test func(*testing.T, *relaytest.Mesh)) {
+	t.Run(name, func(t *testing.T) { relaytest.Run(t, test) })
 }
 
 func hasProblem(r *relaytest.Relay, text string) bool {
@@ -71,9 +76,16 @@ func TestRelayWithoutAPeerRestartsUnattended(t *testing.T) {
 // Each image is of a moment in a first start. It is started, as the original of a copy would be, after the relay has
 // run and while none of its replicas is reachable.
 func TestNoEarlyImageServesAnEmptyLogUnderTheSameID(t *testing.T) {
-	outcomeCounts := map[string]int{}
+	var outcomes sync.Map
+	t.Cleanup(func() {
+		for _, stage := range []string{"another relay", "no replica is named", "a replica is named"} {
+			if _, isSeen := outcomes.Load(stage); !isSeen {
+				t.Errorf("no image had the outcome %q", stage)
+			}
+		}
+	})
 	for delay := time.Millisecond; delay < 3*time.Second; delay *= 2 {
-		relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		runSubtest(t, delay.String(), func(t *testing.T, mesh *relaytest.Mesh) {
 			peers, _ := mesh.Start(2)
 			home := mesh.AddRelay()
 			home.Keys.SetWriteLatency(20 * time.Millisecond)
@@ -106,21 +118,18 @@ func TestNoEarlyImageServesAnEmptyLogUnderTheSameID(t *testing.T) {
 			home.Start()
 			time.Sleep(time.Minute)
 			if home.GetStatus().RelayID != formerID {
-				outcomeCounts["another relay"]++
+				outcomes.Store("another relay", nil)
 				return
 			}
 			if hasProblem(home, "confirm-first-start") {
-				outcomeCounts["no replica is named"]++
+				outcomes.Store("no replica is named", nil)
 			} else {
-				outcomeCounts["a replica is named"]++
+				outcomes.Store("a replica is named", nil)
 			}
 			relaytest.ExpectRefusal(relaytest.GetError(carol.ReadEvents("")), client.CodeNotReady)
 			mesh.Heal()
 			carol.WaitForBodies("unread")
 		})
-	}
-	if len(outcomeCounts) != 3 {
-		t.Errorf("the outcomes are %v, expected images from all three stages", outcomeCounts)
 	}
 }
 
