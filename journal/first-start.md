@@ -1,31 +1,46 @@
-# The first start generates the relay's key
+# No identity and no account before a replica
 
 ## Problem
 
-`init` generated the key. After a reboot, or a copy to the server, the first start then waited for replicas that did not exist, and the
-only way out was `accept-data-loss`. That also gave every account a `data_loss` event.
+Three scripts failed, with one cause: state that exists before the first replica is on one disk, and that disk can be copied.
 
-The wait was right: such a directory is bit for bit a backup from after `init` of a relay that has run since, and
-[starting it served an old log](confirmed-failovers.md#four-more-ways-to-an-old-log).
+- [`account create` confirmed a key](bug-created-account-lost-with-disk.md) that a restore did not bring back.
+- [The original of a copied directory](bug-unstarted-original-serves-empty-log.md) served an empty log after the copy had run. A copy leaves no trace in it.
+- The guard against that trusted a key for an hour. So it missed the first hour, and [stopped a network's first relay](bug-launch-restart-waits-for-confirmation.md) after it.
 
-## Options
+## Rules
 
-| Option | Verdict |
+1. Only the process that has generated a key knows that it has no log. Any other start without a primary waits for a replica or `confirm-first-start`.
+2. A new key stays in memory until the first link. Before that, a restart or a copy is another relay, so rule 1 rarely applies.
+3. `account create` needs a replica. It waits 10 s for one, and then says why it refuses.
+
+Rule 1 also covers an added shard, which had been exempt. The shard registry confirms that one, so it needs no operator.
+
+## When to save the key
+
+`TestCopyBeforeTheFirstMembership` searches three directories and three keys, with undetected copies and no contact from any replica. The rules hold in all 36,107 states.
+
+| Option | Result |
 |---|---|
-| Start after a timeout | Wrong answers whenever the replicas are paused. That was 1e01e7e. |
-| Start if the directory hosts no account | If an operator restores the wrong backup, the empty run supersedes the real log. |
-| A flag, `relay --first-start` | It stays in the service file, and then applies to every restore. |
-| Repeating `init` renews the evidence | Entry-point scripts run `init` before every start. |
-| **Generate the key at its first use** | Chosen. A directory without a key has no log, and no account to answer for. Clones of one image also get distinct keys. |
+| At the start, and trust it later | An empty log, in 10 events |
+| At the start, and never trust it | Safe, but each restart of a lone relay needs the operator. |
+| With the first primary | The first plan, since no stored key would then lack a primary. But a relay is its peers' replica from its first link, and a kill would then lose the ID that they have named: a crash would act as a lost disk. Refusing that service until then deadlocks a network of two. A log and a membership would also be sealed with a key that is gone, and a start would have to delete them. |
+| **With the first link** | Chosen. Nothing is sealed or promised before it, so a restart has nothing to delete. The write blocks one step, once in a relay's life. |
 
-`account create` on a stopped relay generates the key too. Otherwise a restore of that directory would serve the account from a new, empty log.
+A directory without a key used to count as a lost key if it had any file of a run. It now does if it has an account, a commit mark, a log or a shard, all of which follow the first link.
 
-## What remains
+## Cost
 
-A key that is copied, or whose machine reboots, before its first commit still cannot be told from a backup: for example the first relay of a
-network, before a second exists. `confirm-first-start` ends that wait without an event. It is a request to the running relay, so it cannot persist
-in a configuration. It is refused if the log or a replica shows a commit. If it was false anyway, the returning replicas cause `data_loss` and a late tail
-(`TestFalseConfirmationOfAFirstStartIsRefusedOrReported`). For that, such a start now takes its generation from the calendar after a reboot too.
+- A script that creates accounts before the first start breaks, as does one that creates them on a network's only relay. No safe way keeps it: until a replica exists, nothing
+  outside one disk changes. 424045d refused in the same way and was reverted for that reason; a lost key now weighs more. `--force` and `confirm-first-start` keep the old order of steps.
+- A backup from before the first link has no key. The manual always asked for one after the relay is ready.
+- Test clusters generate keys ahead, and their faults may hit the first start. A file that only `cluster up` and `meshlab` write, and only a test network honours, exempts them from rule 1.
 
-The price: `init` no longer prints a relay ID, and a backup from before the first start is only the settings. A missing key is an error if either directory
-has been used. An independent check found that the data directory was ignored at first, and that a kill in the milliseconds between the key and its stamp also needs the confirmation.
+**The bound that remains.** A relay that stops between its first link and its first primary waits for `confirm-first-start`. It has no account then. The option that closes
+this window is the third above. So that command stays, and with it the check that refuses it for a shard once another has run.
+
+## An added shard and readiness
+
+The same boundary decides readiness. `/readyz` required every shard, also one that had just been added and hosted nothing, so a load balancer removed a growing relay.
+A shard now counts from the registration of its replica set, which is also what lets it get accounts, and a ready relay delays that until the shard is ready.
+Skipping every shard without accounts was rejected, because a shard that is being restored has none yet either.

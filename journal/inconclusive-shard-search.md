@@ -1,0 +1,34 @@
+# An inconclusive search for shards asks the operator
+
+## Problem
+
+A log from before the shard registry does not name the shards that are newer than a backup, so a restore [asks its peers](bug-upgrade-restore-on-new-address-loses-shard.md).
+It gave up silent peers after 20 s, and [then served without the shard](bug-upgrade-silent-peers-hide-shard.md), whose accounts got 401.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Delete the search, and always ask | It saves about 370 lines, but the operator must know a number that the peers can often tell. |
+| Wait for the silent peers only | The first guess. It misses a relay that was down before the start, and so is no peer. In a large network, all peers can answer although none is among the shard's ten. |
+| Derive the count from the accounts | Accounts are deleted and settings change, and the count never falls. |
+| **Rule a shard out only by the whole network** | Chosen |
+
+One answer proves a shard. Its absence needs the answer of every relay that could store it. The relay can list those only if shard 0 has fewer witnesses than it looks for, and has given
+up no relay in a data loss. It records that list when the search begins, because a later membership drops the silent ones. Otherwise the search goes on, the relay is not ready, and `status` asks for `confirm-shard-count`.
+
+## Cost
+
+In a network of nine relays or more, each restore of a backup from before 0.2.0 needs that command once, and so does an upgrade whose first start is interrupted. The known accounts are served meanwhile. A newer backup needs nothing.
+
+**The bounds that remain.** Too low a count hides a shard, on the operator's word. Too high a count waits for `accept-data-loss`, which affects no account. The small network's proof assumes that shard 0 named some relay
+that the other shard named, which fails only if all of the latter's were unreachable long before the loss.
+
+## Two bounds of moves
+
+The same test, whether silence proves anything, was applied to two outages of moves. Neither deletes data or gives a wrong answer, so both stay, with their defaults in `docs/promises.md`.
+
+- **[A mistyped destination](bug-owner-cannot-redirect-mistyped-export.md).** Exporting only to a relay that has answered was not built. A relay is found by its ID only through a common peer, because there is no
+  directory. In a large network many right IDs would be refused, and users would learn to pass `--force`. It also leaves the case of a destination that answers and then stays down.
+- **[A former home's forced redirect](bug-former-home-stops-real-home.md).** The real home gets the same signed claim as after a redirect that the owner asked for, where serving on would lose messages and admit revoked tokens.
+  It stops, keeps everything, and `rotate-key` ends that.
