@@ -38,8 +38,9 @@ func (r *Relay) handleRecoveredShard(ctx context.Context, s *shard, outdated []i
 		return
 	}
 	r.primary.waitUntil(ctx, (*node.Node).IsRecovered)
-	for r.isSpare(s) && s.checkReady() != nil && r.primary.checkReady() == nil && clock.Sleep(ctx, conditionPollInterval) {
-		// Its first registration lets s host accounts, which must not make a ready relay unready.
+	// Its first registration lets s host accounts, which must not make a ready relay unready.
+	for r.isSpare(s) && s.checkReady() != nil && r.primary.checkReady() == nil && ctx.Err() == nil {
+		clock.Sleep(ctx, conditionPollInterval)
 	}
 	var registered, current []byte
 	for ctx.Err() == nil {
