@@ -3,7 +3,7 @@
 ## Problem
 
 A log from before the shard registry does not name the shards that are newer than a backup, so a restore [asks its peers](bug-upgrade-restore-on-new-address-loses-shard.md).
-It gave up silent peers after 20 s, and [then served without the shard](bug-upgrade-silent-peers-hide-shard.md), whose accounts got 401.
+It gave up silent peers after 20 s, and [then served without the shard](bug-silent-peers-hide-shard.md), whose accounts got 401.
 
 ## Options
 

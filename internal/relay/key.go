@@ -98,11 +98,12 @@ func ensureSavedKey(directory config.Directory) error {
 	return err
 }
 
-// pregenerateKey gives a test network's relay that has never run a key with which it starts unattended.
+// pregenerateKey gives a test network's relay that has never run a key with which it starts unattended, unless it has one.
 func pregenerateKey(directory config.Directory) error {
-	if err := ensureSavedKey(directory); err != nil {
+	key, isNew, err := readOrGenerateKey(directory)
+	if !isNew {
 		return err
 	}
-	return errors.Join(replica.InitializeKeysDirectory(string(directory), disk.OpenSystemDirectory),
+	return errors.Join(writeNewKey(directory, key), replica.InitializeKeysDirectory(string(directory), disk.OpenSystemDirectory),
 		atomicfile.WriteBytes(directory.Resolve(pregeneratedKeyFile), nil, 0o600))
 }
