@@ -60,7 +60,7 @@ type Problem struct {
 // Shard is a part of a relay with its own accounts, log and links. Peers see it as a relay.
 type Shard struct {
 	RelayID         string `json:"relay_id"`
-	Ready           bool   `json:"ready"`
+	Ready           bool   `json:"ready"` // a ready relay can have an added shard that is not, which has no accounts yet
 	Accounts        int    `json:"accounts"`
 	Peers           int    `json:"peers"`
 	PendingMessages int    `json:"pending_messages"`

@@ -120,7 +120,8 @@ func (r *testRelay) waitForShards(count int) (status client.RelayStatus) {
 	r.t.Helper()
 	apitest.WaitUntil(r.t, fmt.Sprintf("relay %d is ready with %d shards", r.Index, count), func() bool {
 		status, _ = r.admin.GetStatus(r.t.Context())
-		return status.Ready && len(status.Shards) == count && len(status.Replicas) >= count
+		return status.Ready && len(status.Shards) == count && len(status.Replicas) >= count &&
+			!slices.ContainsFunc(status.Shards, func(shard client.Shard) bool { return !shard.Ready })
 	})
 	return status
 }

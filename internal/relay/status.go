@@ -112,7 +112,7 @@ func describeHistograms(histograms map[string]*counter.Histogram) map[string]cli
 func (s *shard) addTotals(status *client.RelayStatus, isSpare bool) (problems []problem.Problem) {
 	delivery, refusal := s.node.Delivery.Status(), s.node.CheckReady(s.readClock())
 	described := client.Shard{
-		RelayID: s.relayID.String(), Ready: refusal == nil, Accounts: delivery.Accounts, Peers: s.node.CountOtherRelays(),
+		RelayID: s.relayID.String(), Ready: refusal == nil && !isSpare, Accounts: delivery.Accounts, Peers: s.node.CountOtherRelays(),
 		PendingMessages: delivery.PendingMessages, BusySeconds: s.busyTime.Seconds(),
 		StoredBytes: uint64(delivery.StoredBytes), StorageLimitBytes: uint64(delivery.StorageLimitBytes),
 	}

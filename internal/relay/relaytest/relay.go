@@ -180,7 +180,10 @@ func (r *Relay) WaitForEpoch(number uint64) {
 
 // WaitForShards waits until the relay is ready with shardCount shards.
 func (r *Relay) WaitForShards(shardCount int) {
-	WaitUntil(fmt.Sprintf("%s is ready with %d shards", r, shardCount), func() bool { return len(r.GetStatus().Shards) == shardCount && r.IsReady() })
+	WaitUntil(fmt.Sprintf("%s is ready with %d shards", r, shardCount), func() bool {
+		shards := r.GetStatus().Shards
+		return len(shards) == shardCount && r.IsReady() && !slices.ContainsFunc(shards, func(shard client.Shard) bool { return !shard.Ready })
+	})
 }
 
 // WaitForReplicas waits until replicaCount replicas for each shard are caught up.
