@@ -36,7 +36,7 @@ func createDirectory(t *testing.T) config.Directory {
 }
 
 func generateKey(directory config.Directory) error {
-	_, err := directory.GenerateKey()
+	err := directory.WriteKey(identity.GeneratePrivateKey())
 	return err
 }
 
