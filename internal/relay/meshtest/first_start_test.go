@@ -133,17 +133,41 @@ func TestNoEarlyImageServesAnEmptyLogUnderTheSameID(t *testing.T) {
 	}
 }
 
+// The directory is the original, and its machine has not rebooted. It is the same as if a copy had run meanwhile.
+func TestRestartBetweenTheFirstPeerAndTheFirstPrimaryNeedsAConfirmation(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		peers, _ := mesh.Start(2)
+		for _, peer := range peers {
+			peer.Data.StallWrites()
+		}
+		home := mesh.AddRelay()
+		home.Start()
+		time.Sleep(3 * time.Second)
+		home.Kill()
+		for _, peer := range peers {
+			peer.Data.Resume()
+		}
+		confirmFirstStart(t, home)
+	})
+}
+
+// confirmFirstStart starts r, and requires that only the operator's confirmation makes it ready.
+func confirmFirstStart(t *testing.T, r *relaytest.Relay) {
+	t.Helper()
+	r.Start()
+	if relaytest.Poll(time.Minute, r.IsReady) || !hasProblem(r, "confirm-first-start") {
+		t.Fatalf("the problems are %q, expected a wait for confirm-first-start", r.GetStatus().Problems)
+	}
+	relaytest.Must(r.RunCommand("confirm-first-start"))
+	r.WaitUntilReady()
+}
+
 func TestForcedAccountBeforeTheFirstStartNeedsAConfirmation(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		mesh.Start(2)
 		home := mesh.AddRelay()
 		relaytest.Must(home.RunCommand("account", "create", "carol", "--force"))
-		home.Start()
-		if relaytest.Poll(time.Minute, home.IsReady) || !hasProblem(home, "confirm-first-start") {
-			t.Fatalf("the problems are %q, expected a wait for confirm-first-start", home.GetStatus().Problems)
-		}
-		relaytest.Must(home.RunCommand("confirm-first-start"))
-		home.WaitUntilReady()
+		confirmFirstStart(t, home)
 	})
 }
 

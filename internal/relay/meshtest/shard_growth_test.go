@@ -47,7 +47,10 @@ func TestRelayStaysReadyWhileItAddsShards(t *testing.T) {
 					home.Start()
 					home.AcceptDataLoss()
 				}
-				home.SetConditions(config.Conditions{RoundTrip: clock.Duration{Duration: 80 * time.Millisecond}})
+				home.SetConditions(config.Conditions{
+					RoundTrip:  clock.Duration{Duration: 80 * time.Millisecond},
+					EpochDelay: clock.Duration{Duration: 3 * time.Second}, // so a new shard has a replica before it is ready
+				})
 				time.Sleep(time.Minute)
 				defer requireReadiness(t, home)()
 				for index := range 9 {
