@@ -67,7 +67,8 @@ func startReleasedCluster(t *testing.T) *testCluster {
 	apitest.RequireNoError(t, c.Start(c.Processes))
 	for _, process := range c.Processes { // every copy of every log is a restored one, so none can vouch for another
 		apitest.WaitUntil(t, "the relay is ready", func() bool {
-			_ = process.Client.Admin(process.AdminToken).AcceptDataLoss(t.Context()) // refused until the relay is blocked
+			_ = process.Client.Admin(process.AdminToken).AcceptDataLoss(t.Context())       // refused until the relay is blocked
+			_ = process.Client.Admin(process.AdminToken).ConfirmShardCount(t.Context(), 1) // the loss makes its search inconclusive
 			status, _ := process.QueryStatus(t.Context())
 			return status.Ready
 		})
