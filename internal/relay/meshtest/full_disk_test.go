@@ -36,7 +36,7 @@ func saveDoomedMessages(mesh *relaytest.Mesh, home *relaytest.Relay, messageCoun
 	for index := range recipientCount {
 		var created client.Enrolment
 		handle := fmt.Sprint("absent", index)
-		relaytest.Check(json.Unmarshal([]byte(relaytest.Must(absent.RunCommand("account", "create", handle, "--json"))), &created))
+		relaytest.Check(json.Unmarshal([]byte(relaytest.Must(absent.RunCommand("account", "create", handle, "--force", "--json"))), &created))
 		mesh.Graph.SetEntry(handle, relaytest.GraphEntry{Handle: handle, Enrolment: created.Record})
 	}
 	senders = addResidents(mesh, home, senderCount)
