@@ -21,6 +21,11 @@ const smallSegments = "replica.max_segment_bytes=1048576"
 // fullDisks selects the disk that another process keeps full, in a mesh of two relays.
 var fullDisks = map[string]int{"own disk": 0, "primary's disk": 1}
 
+func fillDisks(relay *relaytest.Relay) {
+	relay.Keys.KeepFull()
+	relay.Data.KeepFull()
+}
+
 // startWithSmallDisks returns the first relay, whose only peer is its primary.
 func startWithSmallDisks(mesh *relaytest.Mesh, limits ...string) (home *relaytest.Relay, users []*relaytest.Account) {
 	relays, users := mesh.Start(2, limits...)
@@ -76,7 +81,7 @@ func TestNoticesOfAdmittedMessagesFitOnAFullDisk(t *testing.T) {
 	relaytest.RunTable(t, fullDisks, func(t *testing.T, mesh *relaytest.Mesh, fullIndex int) {
 		home, _ := startWithSmallDisks(mesh, "delivery.message_timeout=30s", smallSegments)
 		senders, savedCount := saveDoomedMessages(mesh, home, 24000)
-		mesh.Relays[fullIndex].Data.KeepFull()
+		fillDisks(mesh.Relays[fullIndex])
 		time.Sleep(45 * time.Second)
 		expectNoticeCount(senders, savedCount)
 		relaytest.Check(acknowledgeOneEvent(t, senders[0]))
@@ -92,7 +97,7 @@ func TestSettingsAndDenialsLeaveSpaceForAcknowledgementsAndAStart(t *testing.T) 
 		home, users := startWithSmallDisks(mesh, smallSegments)
 		sender, recipient := users[0], addResidents(mesh, home, 1)[0]
 		sender.WaitForState(sender.SendAll(slices.Repeat([]client.Message{{To: recipient.Handle, Body: "x"}}, messageCount)...)[messageCount-1].ID, client.StateDelivered)
-		mesh.Relays[fullIndex].Data.KeepFull()
+		fillDisks(mesh.Relays[fullIndex])
 		var err error
 		for index := 0; index < maxChangeCount && err == nil; index++ {
 			_, err = recipient.API().UpdatePreferences(t.Context(), client.PreferencesUpdate{StrangerQuota: new(uint32(10 + index%2))})
@@ -128,7 +133,7 @@ func TestEachEventCanBeAcknowledgedSinglyOnAFullDisk(t *testing.T) {
 			sender.SendAll(slices.Repeat([]client.Message{{To: accounts[(index+1)%accountCount].Handle, Body: "x"}}, messagesPerAccount)...)
 		}
 		time.Sleep(4 * time.Second)
-		mesh.Relays[fullIndex].Data.KeepFull()
+		fillDisks(mesh.Relays[fullIndex])
 		var clients sync.WaitGroup
 		for _, account := range accounts {
 			relaytest.Go(t, &clients, func() { acknowledgeEachEvent(t, account) })
@@ -158,7 +163,7 @@ func TestRestartsDoNotGiveAcknowledgementsTheSpaceOfNotices(t *testing.T) {
 				}
 			}
 		}
-		home.Data.KeepFull()
+		fillDisks(home)
 		for range restartCount {
 			for isRefused := false; !isRefused && len(acknowledgements) > 0; {
 				batch := acknowledgements[:min(1000, len(acknowledgements))]
@@ -189,7 +194,7 @@ func TestCompactionLeavesSpaceForAnAcknowledgementAndAStart(t *testing.T) {
 		account.AcknowledgeEvents()
 		receiveSlowly(160)
 		time.Sleep(2 * time.Second)
-		home.Data.KeepFull()
+		fillDisks(home)
 		waitUntilSendsAreRefused(t, account)
 		time.Sleep(3 * time.Second)
 		relaytest.Check(acknowledgeOneEvent(t, account))

@@ -21,7 +21,11 @@ package relaytest
 import (
 	"fmt"
 	"os"
+	"regexp"
+	"runtime"
 	"runtime/debug"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -35,6 +39,9 @@ import (
 // frozenTimeout is the real time that one virtual second may take.
 const frozenTimeout = time.Minute
 
+// bubbleLabelPattern matches the end of the first line of a goroutine's stack trace.
+var bubbleLabelPattern = regexp.MustCompile(`synctest bubble \d+\]`)
+
 // Run calls test with an empty mesh, in parallel with other tests.
 func Run(t *testing.T, test func(t *testing.T, mesh *Mesh)) {
 	t.Parallel()
@@ -43,7 +50,10 @@ func Run(t *testing.T, test func(t *testing.T, mesh *Mesh)) {
 	finished := make(chan struct{})
 	defer close(finished)
 	go watchVirtualTime(t.Name(), &virtualSeconds, finished)
+	var bubbleLabel string
+	defer func() { reportBlockedGoroutines(t, recover(), bubbleLabel) }()
 	synctest.Test(t, func(t *testing.T) {
+		bubbleLabel = bubbleLabelPattern.FindString(string(debug.Stack()))
 		time.Sleep(time.Until(realTime)) // from the year 2000, so that the times of files are not in the future
 		go func() {
 			for clock.Sleep(t.Context(), time.Second) {
@@ -55,6 +65,18 @@ func Run(t *testing.T, test func(t *testing.T, mesh *Mesh)) {
 		defer reportFailure(t)
 		test(t, mesh)
 	})
+}
+
+// reportBlockedGoroutines takes the panic with which synctest reports goroutines that outlive their bubble, and fails only t.
+func reportBlockedGoroutines(t *testing.T, recovered any, bubbleLabel string) {
+	if err, isError := recovered.(error); isError && strings.HasPrefix(err.Error(), "deadlock:") {
+		buffer := make([]byte, 64<<20)
+		stacks := strings.Split(string(buffer[:runtime.Stack(buffer, true)]), "\n\n")
+		stacks = slices.DeleteFunc(stacks, func(stack string) bool { return !strings.Contains(stack, bubbleLabel) })
+		t.Errorf("%v:\n%s", err, strings.Join(stacks, "\n\n"))
+	} else if recovered != nil {
+		panic(recovered)
+	}
 }
 
 // RunTable calls test for each of cases, in a subtest with a mesh of its own.
