@@ -5,4 +5,4 @@
 - **Cause.** The source served under a move counter above the export's before that was committed, and a notice put it into a cursor. The restore finished the move under the lower one.
 - **Fix.** The source keeps its counter. Committing the higher one first was rejected: notices are due while nothing commits.
 - **Cost.** None.
-- **Test.** `scenarios/abandoned-move-expires-cursor`.
+- **Test.** `meshtest.TestCursorOfAnAbandonedMoveSurvivesTheLossOfTheDataDirectory`.

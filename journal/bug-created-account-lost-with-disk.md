@@ -14,4 +14,4 @@
 
 **No other fix exists.** Until the first replica, a creation changes nothing outside one disk. After that disk's loss, the backup and every peer are the same whether the account was created or not, so no restore can list it. Deriving keys and tokens from the relay's key does not help: the handle is lost too, and every old backup would hold the keys of later and of deleted accounts. So either the command refuses, against its documented use, or the key needs a backup. `account create` with the same handle replaces such a key.
 
-**Test.** `scenarios/created-account-lost-with-disk` and `stopped-relay-confirms-key-from-one-disk`; `key-before-first-replica-is-on-one-disk` is an expected failure.
+**Test.** `meshtest.TestCreationWithoutAReplicaIsRefusedOrSurvivesTheDisk` and `stopped-relay-confirms-key-from-one-disk`; `key-before-first-replica-is-on-one-disk` is an expected failure.

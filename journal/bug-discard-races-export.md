@@ -6,4 +6,4 @@ Found by an independent test of the operator's tools.
 - **Cause.** The account's state was read before the mutex.
 - **Fix.** The state is compared again under the mutex. Two similar inferences, found by reading, are gone too: the probe followed a handle that had passed to another account, and `rebalance` took any conflict for a finished import.
 - **Cost.** Such a discard is refused temporarily. After such a conflict the source shard keeps its copy.
-- **Test.** `discard-races-export`. The two similar cases have no test.
+- **Test.** `meshtest.TestDiscardThatWaitsBehindAnExportIsRefused`. The two similar cases have no test.

@@ -44,7 +44,7 @@ A developer who wrote none of them read every change to an existing test, checke
 | `send_without_commit`, which waits 0.4 s instead of 5 | Both `unsaved-send` scripts still fail at 748df51. |
 | `TestOverdueMessagesLeaveRoomForOthers`, `TestOneSenderCannotFillAMailbox` | A message is [charged more](bug-outcome-events-overrun-storage.md). The shares in bytes are the same, and both ranges are as narrow. |
 | `--force` in three tests of commands | The commands now refuse without it, which `accounts_test.go` and `move_test.go` assert. |
-| `scenarios/discard-trusts-outdated-home`, which no longer restarts the home | The former version passes too, in 3 of 3 runs. |
+| `meshtest.TestRetirementDoesNotTrustAnOutdatedHome`, which no longer restarts the home | The former version passes too, in 3 of 3 runs. |
 
 ## The changes from 772d829 to 4d25a6b
 
@@ -68,7 +68,7 @@ Three testers checked these as they landed, and a developer who wrote none of th
 | `TestDeadlineThatARebootHasConverted…` | The states are checked 2 s apart instead of 10. |
 | `TestImportIsRepeatedAfterCrashBeforeActivation`, `TestRollbackRepeatsNoKeyAndNonce` | The same assertions. The set-up changed so that it still reaches the intended state. |
 | `scenario_linux_test.go` | An upgrade script can be an expected failure. Only two new scripts skip the first release. |
-| `scenarios/auto-retry-repeats-in-recreated-account`, `scenarios/returning-export-imported-as-cancellation`, `scenarios/stalled-rebalance-hides-notices` | Stricter: a final outcome, no pass by a refusal, and one more delivery |
+| `meshtest.TestRecreatedRecipientNeitherDeniesNorRepeatsAMessage`, `scenarios/returning-export-imported-as-cancellation`, `meshtest.TestStalledMoveShowsNoticesAndAFailedOneReturnsItsAccount` | Stricter: a final outcome, no pass by a refusal, and one more delivery |
 | `scenarios/import-replaces-recreated-account` | `retire` rightly waits for an import now, so it has a timeout. Its result was never asserted. |
 | `scenarios/upgrade-on-full-disk-refuses-acks` | All relays are upgraded, as the first release requires. The assertion is the same. |
 | `scenarios/forced-redirect-shares-move-counter` | One more account, and 60 s to arrive instead of 80. A refused send is repeated; the bug was an arrival at the wrong home. |
@@ -88,8 +88,8 @@ The independent tests of the fixes read each changed test. Two that had stopped 
 | Test | Change |
 |---|---|
 | The scenarios of late tails | A merge may take 48 s instead of 8, since it [waits for the last primary](late-settings.md). |
-| `upgrade-earlier-sender-repeats-key`, `restart-revives-expired-failure` | Twice the timeouts of their first versions |
-| `stalled-rebalance-hides-notices` | A send on a relay that has just resumed from a pause is repeated if it is refused. That step had failed once, within 0.2 s. |
+| `upgrade-earlier-sender-repeats-key`, `meshtest.TestRestartDoesNotReviveAnExpiredFailure` | Twice the timeouts of their first versions |
+| `meshtest.TestStalledMoveShowsNoticesAndAFailedOneReturnsItsAccount` | A send on a relay that has just resumed from a pause is repeated if it is refused. That step had failed once, within 0.2 s. |
 | `old-data-directory-revokes-issued-token` | It repeats a set-up that is refused. The assertion is the same, and it still fails without its fix. |
 | Two Go tests of notices, and `TestStreamsKeepEachAccountsOrderAcrossShards` | They accept the [checkpoint after an omitted event](bug-filtered-stream-holds-stranger-quota.md). The third bounds their number. |
 

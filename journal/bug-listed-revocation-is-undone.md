@@ -5,4 +5,4 @@
 - **Cause.** Reads used memory, which changes when a record is appended.
 - **Fix.** A read of tokens, blocks, preferences or a restriction waits for the commit if that account has an uncommitted setting. So does the status of a message with an uncommitted retry. That holds for the operator's reads too.
 - **Cost.** Those reads wait for up to 10 s, and then get 503. Other accounts' reads, other statuses and events do not wait.
-- **Test.** `scenarios/listed-revocation-is-undone`.
+- **Test.** `meshtest.TestReadsShowNoUncommittedRevocationBlockOrRetry`.

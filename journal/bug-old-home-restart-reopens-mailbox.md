@@ -5,4 +5,4 @@
 - **Cause.** The new home's answer was not stored, a start gave expired notices before any probe could return, and no probe followed a notice.
 - **Fix.** The old home probes from the export on, and logs the answer, which ends the reads. After a start it probes for 4 s first, and repeats no notice. Reads end `retention` after the last notice in any case.
 - **Cost.** A probe every 1 to 5 s for each exported account with a pending send. An old home that has never reached the new one still serves those reads.
-- **Test.** `scenarios/old-home-restart-reopens-mailbox`.
+- **Test.** `meshtest.TestRestartOfAFormerHomeDoesNotReopenTheMailbox`.

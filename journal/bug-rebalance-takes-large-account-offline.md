@@ -5,4 +5,4 @@
 - **Cause.** The plan took accounts of any size, although it balances only counts, and the copy held the mutex of all account commands.
 - **Fix.** Accounts above `process.max_rebalanced_account_bytes`, 2 MiB, stay, and smaller ones move instead. If only such accounts remain, `status` says so. The copy [no longer holds that mutex](bug-large-import-always-times-out.md).
 - **Cost.** A shard of mostly large accounts stays uneven until the operator raises the limit.
-- **Test.** `scenarios/rebalance-takes-large-account-offline`. The three scenarios that need a long copy raise the limit, and are otherwise unchanged.
+- **Test.** `meshtest.TestRebalanceLeavesLargeAccountsUntilTheLimitIsRaised`. The three scenarios that need a long copy raise the limit, and are otherwise unchanged.

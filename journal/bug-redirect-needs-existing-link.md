@@ -5,4 +5,4 @@
 - **Cause.** The request for the renunciation used only a link that was already there.
 - **Fix.** The old home asks all of its peers for the destination's endpoint, and dials it.
 - **Cost.** One datagram to each peer, up to four times for a redirect. Two relays without a common peer still cannot ask each other, since nothing maps IDs to endpoints; how often that happens at full size was not measured.
-- **Test.** `scenarios/redirect-needs-existing-link`.
+- **Test.** `meshtest.TestRedirectReachesADestinationWithoutALink`.

@@ -5,4 +5,4 @@
 - **Cause.** A repeated export was identical to the renounced one.
 - **Fix.** The old home numbers its requests in its log, and each file carries the number so far. A renunciation bars only earlier files. Raising the move counter instead was rejected: the destination may have imported the first file.
 - **Cost.** One commit for each redirect. The export must be repeated after a refused one.
-- **Test.** `scenarios/refused-redirect-bars-import`.
+- **Test.** `meshtest.TestRefusedRedirectDoesNotBarTheLatestExport`.

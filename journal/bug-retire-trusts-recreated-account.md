@@ -5,4 +5,4 @@
 - **Cause.** Once the key was replaced, any home's answer counted as proof.
 - **Fix.** That answer no longer suffices, at first only for a copy with events or pending sends, and now [for any](bug-retire-trusts-former-home-of-new-key.md). So a `discard` after the new home's `rotate-key` can need `--force`. `scenarios/second-copy-is-served-after-move` relied on the old rule, and now passes that flag.
 - **Cost.** After a change of keys, `discard` needs `--force` even if it was imported, and `retire` waits for it until its timeout.
-- **Test.** `scenarios/retire-trusts-recreated-account`, which fails without the fix.
+- **Test.** `meshtest.TestRetirementDoesNotTrustARecreatedAccount`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause.** The command first listed the tokens, which waits for the commit of any changed setting.
 - **Fix.** It appends the revocation at once. Only the answer that there is no such token waits for earlier commits.
 - **Cost.** None.
-- **Test.** `scenarios/revocation-waits-for-uncommitted-setting`.
+- **Test.** `meshtest.TestRevocationIsAppendedWhileAnotherSettingIsUncommitted`.

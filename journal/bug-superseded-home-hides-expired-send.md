@@ -5,4 +5,4 @@
 - **Cause.** It failed the send at its start, before it heard of the later home, and only pending sends were handed over at once.
 - **Fix.** Every undelivered send that was saved there is handed over at once, as it would be at `discard`.
 - **Cost.** A notice that the client had read is given again, after a `data_loss` event. A former home that misuses the key is also sent the failed messages that are still retained.
-- **Test.** `scenarios/superseded-home-hides-expired-send`.
+- **Test.** `meshtest.TestSupersededHomeHandsOverASendThatExpiredWhileItWasDown`.

@@ -5,4 +5,4 @@
 - **Cause.** The former shard still knew the token and said that the account may be elsewhere. That 503 took precedence over the current shard's answer.
 - **Fix.** Such an answer is replaced by that of the account's current shard. An unknown token gets 503 until every shard has read its log.
 - **Cost.** One more query of a shard for such a token.
-- **Test.** `scenarios/whoami-answers-503-after-rebalance`, which fails without the fix.
+- **Test.** `meshtest.TestRebalancedAccountGetsDefiniteAnswersAndFollowsItsNoticeAfterAnExport`, which fails without the fix.
