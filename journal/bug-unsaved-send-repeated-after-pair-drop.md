@@ -4,4 +4,4 @@
 - **Symptom.** A send arrived, and its relay lost its disk before the commit. The client repeated the key, and that relay was then off for over `retention`, while the recipient dropped the idle pair. The repetition was settled as `no`, and a retry added a second copy.
 - **Cause.** The repetition had a new "saved at", above the horizon that the first copy had left.
 - **Fix.** That of [the unsaved send](bug-unsaved-send-arrives.md), with its cost: a message that may have arrived is always in its sender's log, with its first timestamp.
-- **Test.** `meshtest.TestSendDoesNotArriveBeforeItsCommit`. It required the unsaved send to arrive, which is now impossible. It now injects the same faults, and requires one copy, and no `no` if that send has arrived. It still fails at 748df51.
+- **Test.** `meshtest.TestSendDoesNotArriveBeforeItsCommit`, which requires that an uncommitted send does not arrive.

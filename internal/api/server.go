@@ -43,8 +43,12 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		return err
 	}
 	defer stopMetrics()
+	// net/http does not end the context of a request whose body is unread when it closes the connection.
+	requests, endRequests := context.WithCancel(context.WithoutCancel(ctx))
+	defer endRequests()
 	server := &http.Server{
-		Handler: handler, MaxHeaderBytes: maxHeaderSize, ConnContext: attachConnection,
+		BaseContext: func(net.Listener) context.Context { return requests },
+		Handler:     handler, MaxHeaderBytes: maxHeaderSize, ConnContext: attachConnection,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: idleTimeout,
 		HTTP2:    &http.HTTP2Config{MaxReadFrameSize: maxFrameSize},
 		ErrorLog: handler.serverLog.newErrorLog(), TLSConfig: tlsConfig,
