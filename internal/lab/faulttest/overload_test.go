@@ -73,7 +73,7 @@ func TestThreeTimesTheSustainableLoad(t *testing.T) {
 // and other load, so it takes several runs without the failure to show that the bug is gone. See journal/bug-overload-test-fails.md.
 func TestOverloadStartsBelowHalfOfTheCapacity(t *testing.T) {
 	skipUnlessFull(t)
-	const maxAttempts = 5
+	const maxAttempts = 20 // about one run in three shows the failure, and the first that does ends the test
 	for range maxAttempts {
 		if measureStartOfOverload(t) < 0.5 {
 			t.Log("expected failure: expected at least half of the capacity")
