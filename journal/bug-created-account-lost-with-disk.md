@@ -1,5 +1,7 @@
 # A confirmed key was on one disk only
 
+What this entry leaves open was closed by [the rules for a first start](first-start.md).
+
 **Found by** an independent review. The printed token and record belonged to a key that a restore did not bring back.
 
 **Cause.** `account create` and `rotate-key` answered before their commit.

@@ -1,5 +1,7 @@
 # An interrupted request left a token that no client held
 
+Superseded: [the markers are gone](token-issue.md), with the scripts that needed them.
+
 - **Found by** an independent test of the operator's tools.
 - **Symptom.** After a kill during `account create`, or a 503 for an owner's `POST` of a token, no event was deleted for 30 days, and messages waited as `mailbox_full`.
 - **Cause.** The token is stored before its commit. Only the operator's commands revoked it after a failure, and not after a crash.

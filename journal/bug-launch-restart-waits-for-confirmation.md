@@ -1,5 +1,7 @@
 # A network's first relay waits for its operator after a restart
 
+What this entry leaves open was closed by [the rules for a first start](first-start.md).
+
 - **Found by** an independent test of [the fix for unstarted originals](bug-unstarted-original-serves-empty-log.md), which caused it.
 - **Symptom.** A relay that has never had a peer restarts over an hour after its first start. It waits for `confirm-first-start`, as its status says.
 - **Cause.** Its directory is the same as one of which a copy has since run elsewhere.

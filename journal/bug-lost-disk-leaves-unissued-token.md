@@ -1,5 +1,7 @@
 # A lost data directory left a token that no client held
 
+Superseded: [the markers are gone](token-issue.md), with the scripts that needed them.
+
 - **Found by** an independent test of [the fix for unissued tokens](bug-killed-create-leaves-token.md).
 - **Symptom.** The token returned from the replica, and was never revoked.
 - **Cause.** Its marker was lost with the directory.

@@ -1,5 +1,7 @@
 # An old data directory revoked tokens that clients held
 
+Superseded: [the markers are gone](token-issue.md), with the scripts that needed them.
+
 - **Found by** an independent test of [the fix for unissued tokens](bug-killed-create-leaves-token.md), which caused it.
 - **Symptom.** A relay started from a copy that was taken while a token request awaited its commit. That token got 401 for good.
 - **Cause.** The copy had the request's marker, from which the start inferred that no response had followed.

@@ -1,5 +1,7 @@
 # Open: a restore with memory and a lost data directory revoke an issued token
 
+Superseded: [the markers are gone](token-issue.md), with the scripts that needed them.
+
 - **Found by** an independent test of the last fixes.
 - **Symptom.** A token that had been used got 401 for good.
 - **Cause.** A missing data directory [no longer counts as a rollback](bug-lost-disk-leaves-unissued-token.md), so the start trusts the marker that the snapshot brought back.

@@ -1,5 +1,7 @@
 # The search for shards misses one whose replicas and witnesses are down
 
+This was closed by [asking the operator](inconclusive-shard-search.md).
+
 - **Found by** a developer, as the limit of [that search](bug-upgrade-restore-on-new-address-loses-shard.md).
 - **Symptom.** A relay of 748df51 was restored at a new address, from a backup without its second shard. Its three former peers were killed when the search started, and a newer relay answered. The relay was ready without that shard, also after their return, and the shard's account got 401.
 - **Cause.** The search gives up silent peers after 20 s, and is not repeated.

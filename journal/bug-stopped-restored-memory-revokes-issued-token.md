@@ -1,5 +1,7 @@
 # A restored process that was stopped before it reached a peer revoked an issued token
 
+Superseded: [the markers are gone](token-issue.md), with the scripts that needed them.
+
 - **Found by** an independent test of [the fix for restores with memory](bug-restored-memory-revokes-issued-token.md).
 - **Symptom.** The operator restarted a restored relay while it was cut off, and a token that a client held got 401 for good.
 - **Cause.** Only a process that learned of the later run deleted its markers. The next start trusted them, although it found the rollback itself.

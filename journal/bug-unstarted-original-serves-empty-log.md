@@ -1,5 +1,7 @@
 # The unstarted original of a copied keys directory served an empty log
 
+What this entry leaves open was closed by [the rules for a first start](first-start.md).
+
 - **Found by** an independent test of the operator's tools.
 - **Symptom.** A directory was prepared with `account create`, and a copy ran on a server until its disk failed. The original then started with an empty mailbox and accepted a revoked token, until a replica made contact.
 - **Cause.** A key that has never committed counts as new until its directory is copied or the machine reboots. A copy leaves no trace in the original.

@@ -30,7 +30,7 @@ func (r *Relay) checkSettled() error {
 	}
 	if r.isSearchingShards.Load() {
 		return message.RefuseTemporarily(message.CodeNotReady, "the relay is asking its peers, from another UDP port, for shards that are newer than its keys directory; "+
-			`it has found %d in all, and only the answers of a whole network of under 9 relays rule out more; if this lasts over a minute, run "hypermesh confirm-shard-count COUNT"`,
+			`it has found %d in all, and only the answers of a whole network of up to 10 relays rule out more; if this lasts over a minute, run "hypermesh confirm-shard-count COUNT"`,
 			bits.Len32(r.placement.knownShards.Load()))
 	}
 	if missing := r.placement.knownShards.Load() &^ r.placement.replayedShards.Load(); missing != 0 {

@@ -163,7 +163,7 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	delete(transport.untested, "applyQuarantine")   // likewise; see package relay
 	delete(transport.untested, "discardQuarantine") // likewise
 	delete(transport.untested, "confirmFirstStart") // likewise; see installation_test.go
-	delete(transport.untested, "confirmShardCount") // likewise; see scenarios/upgrade-silent-peers-hide-shard
+	delete(transport.untested, "confirmShardCount") // likewise; see package meshtest
 	if len(transport.untested) > 0 {
 		t.Errorf("these operations had no successful response: %v", transport.untested)
 	}

@@ -96,10 +96,10 @@ func TestSearchForShardsAsksTheOperatorOnlyIfItIsInconclusive(t *testing.T) {
 		relayCount, statedCount   int // statedCount is 0 if the search is conclusive
 		hasSilentPeer, isRepeated bool
 	}{
-		{name: "whole network answers", relayCount: 4},
+		{name: "whole network answers", relayCount: 10},
 		{name: "silent relay", relayCount: 4, statedCount: 1, hasSilentPeer: true},
 		{name: "silent relay and a restart", relayCount: 5, statedCount: 1, hasSilentPeer: true, isRepeated: true},
-		{name: "large network", relayCount: 13, statedCount: 2},
+		{name: "large network", relayCount: 11, statedCount: 2},
 	} {
 		t.Run(trial.name, func(t *testing.T) {
 			relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
