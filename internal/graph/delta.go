@@ -64,6 +64,14 @@ func ReadDeltaInfo(delta []byte) (DeltaInfo, error) {
 	return readDeltaInfo(&reader)
 }
 
+// ReadDeltaBase returns DeltaInfo.Base from the first 40 bytes of a delta.
+func ReadDeltaBase(start []byte) (base Hash, isDelta bool) {
+	reader := wire.NewReader(start)
+	isDelta = string(reader.Next(len(deltaMagic))) == deltaMagic
+	reader.Fill(base[:])
+	return base, isDelta && reader.Err() == nil
+}
+
 func readDeltaInfo(reader *wire.Reader) (info DeltaInfo, err error) {
 	if string(reader.Next(len(deltaMagic))) != deltaMagic {
 		return info, fmt.Errorf("%w: no header of a version 1 delta", ErrCorrupt)

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
@@ -28,6 +29,14 @@ const (
 
 var errStalled = errors.New("relay stopped responding")
 
+// ErrRefused matches every error that is the relay's own answer, as opposed to a failure of the connection.
+var ErrRefused = errors.New("relay refused the request")
+
+// refusal adds ErrRefused to an error without changing its text.
+type refusal struct{ error }
+
+func (r refusal) Unwrap() []error { return []error{r.error, ErrRefused} }
+
 // Client makes requests to one relay, each on its own connection.
 type Client struct {
 	Endpoint string           // HOST:PORT
@@ -41,18 +50,30 @@ type Client struct {
 func (c Client) FetchProbe(ctx context.Context) (probe Probe, err error) {
 	err = c.exchange(ctx, call{
 		method: http.MethodGet, path: probePath, timeout: handshakeTimeout,
-		consume: func(body io.Reader) error { return readJSON(body, &probe) },
+		consume: func(_ http.Header, body io.Reader) error { return readJSON(body, &probe) },
 	})
 	return probe, err
 }
 
-// DownloadDelta passes consume an unverified transfer of target, which omits what it can of bases.
-func (c Client) DownloadDelta(ctx context.Context, target graph.Hash, bases []graph.Hash, consume func(io.Reader) error) error {
+// Download asks for the transfer of Target, which omits what it can of Bases.
+type Download struct {
+	Target graph.Hash
+	Bases  []graph.Hash
+	From   Position
+}
+
+// DownloadTransfer passes consume an unverified transfer: from download.From if isResumed, and otherwise
+// from its start. It waits for as long as bytes arrive.
+func (c Client) DownloadTransfer(ctx context.Context, download Download, consume func(transfer io.Reader, isResumed bool) error) error {
 	query := url.Values{}
-	for _, base := range bases {
+	for _, base := range download.Bases {
 		query.Add(baseParameter, base.String())
 	}
-	return c.exchange(ctx, call{method: http.MethodGet, path: snapshotsPath + target.String(), query: query, timeout: chunkTimeout, consume: consume})
+	download.From.addTo(query)
+	return c.exchange(ctx, call{
+		method: http.MethodGet, path: snapshotsPath + download.Target.String(), query: query, timeout: chunkTimeout, progressSize: 1,
+		consume: func(header http.Header, body io.Reader) error { return consume(body, header.Get(resumedHeader) != "") },
+	})
 }
 
 // PublishEpoch hands a manifest to the relay. If delta is nil and the relay lacks the snapshot, the
@@ -62,7 +83,6 @@ func (c Client) PublishEpoch(ctx context.Context, manifest *epoch.SignedManifest
 }
 
 // PublishHandover hands a manifest that names successors to the relay, whether or not it has the snapshot.
-// An earlier version answers ErrNoSnapshot.
 func (c Client) PublishHandover(ctx context.Context, manifest *epoch.SignedManifest) error {
 	return c.postManifest(ctx, handoversPath, manifest, nil)
 }
@@ -77,8 +97,9 @@ type call struct {
 	query        url.Values
 	header       http.Header
 	body         io.Reader
-	timeout      time.Duration // restarts whenever either body makes progress
-	consume      func(body io.Reader) error
+	timeout      time.Duration // restarts whenever either body advances by progressSize
+	progressSize int           // 0 selects chunkSize
+	consume      func(header http.Header, body io.Reader) error
 }
 
 func (c Client) exchange(ctx context.Context, current call) error {
@@ -87,7 +108,7 @@ func (c Client) exchange(ctx context.Context, current call) error {
 	watchdog := time.AfterFunc(current.timeout, func() { cancel(errStalled) })
 	defer watchdog.Stop()
 	watchProgress := func(body io.Reader) io.Reader {
-		return &progressReader{input: body, extendDeadline: func() { watchdog.Reset(current.timeout) }}
+		return &progressReader{input: body, stepSize: cmp.Or(current.progressSize, chunkSize), extendDeadline: func() { watchdog.Reset(current.timeout) }}
 	}
 	if current.body != nil {
 		current.body = watchProgress(current.body)
@@ -95,8 +116,10 @@ func (c Client) exchange(ctx context.Context, current call) error {
 	response, err := c.sendRequest(ctx, current)
 	if err == nil {
 		defer response.Body.Close()
-		if err = readError(response); err == nil && current.consume != nil {
-			err = current.consume(watchProgress(response.Body))
+		if err = readError(response); err != nil {
+			err = refusal{err}
+		} else if current.consume != nil {
+			err = current.consume(response.Header, watchProgress(response.Body))
 		}
 	}
 	if err != nil {

@@ -55,7 +55,7 @@ func (c Client) RequestDialBack(ctx context.Context, request DialBackRequest) (r
 	}
 	err = c.exchange(ctx, call{
 		method: http.MethodPost, path: dialBackPath, body: bytes.NewReader(body), timeout: 2 * handshakeTimeout,
-		consume: func(body io.Reader) error { return readJSON(body, &result) },
+		consume: func(_ http.Header, body io.Reader) error { return readJSON(body, &result) },
 	})
 	return result, err
 }

@@ -30,7 +30,7 @@ const (
 	maxJSONSize    = 256 << 10
 
 	handshakeTimeout = 5 * time.Second
-	// A transfer is abandoned when it moves less than chunkSize in chunkTimeout.
+	// A server ends a transfer that moves less than chunkSize in chunkTimeout. A download then resumes.
 	chunkSize    = 64 << 10
 	chunkTimeout = 15 * time.Second
 )

@@ -170,6 +170,10 @@ func (s *server) handleDownload(response http.ResponseWriter, request *http.Requ
 			return wire.ErrMalformed
 		}
 	}
+	from, err := parsePosition(request.URL.Query())
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	source := parseSource(request.RemoteAddr)
@@ -181,7 +185,7 @@ func (s *server) handleDownload(response http.ResponseWriter, request *http.Requ
 	output := &uploadWriter{server: s, ctx: ctx, response: response, upload: admitted}
 	defer context.AfterFunc(ctx, output.interrupt)()
 	response.Header().Set("Content-Type", "application/octet-stream")
-	err := s.Backend.WriteTransfer(output, hashes[0], hashes[1:])
+	err = s.Backend.WriteTransfer(newResumingWriter(output, response.Header(), from), hashes[0], hashes[1:])
 	if err != nil && output.hasStarted {
 		panic(http.ErrAbortHandler) // the client must not see a complete response
 	}
@@ -214,7 +218,7 @@ func (s *server) handlePublication(response http.ResponseWriter, request *http.R
 	var transfer io.Reader
 	if request.ContentLength != 0 {
 		controller := http.NewResponseController(response)
-		transfer = &progressReader{input: request.Body, extendDeadline: func() { _ = controller.SetReadDeadline(time.Now().Add(chunkTimeout)) }}
+		transfer = &progressReader{input: request.Body, stepSize: chunkSize, extendDeadline: func() { _ = controller.SetReadDeadline(time.Now().Add(chunkTimeout)) }}
 	}
 	return s.Backend.PublishEpoch(manifest, transfer)
 }

@@ -53,8 +53,8 @@ func TestUploadsAreLimitedInRateAndNumber(t *testing.T) {
 	content := bytes.Repeat([]byte("data"), 5*chunkSize/4)
 	client, backend := startServer(t, content, 2*chunkSize)
 	start := time.Now()
-	err := client.DownloadDelta(t.Context(), graph.Hash{}, nil, func(body io.Reader) error {
-		if client.DownloadDelta(t.Context(), graph.Hash{}, nil, nil) == nil || <-backend.rejections != RejectionBusy {
+	err := client.DownloadTransfer(t.Context(), Download{}, func(body io.Reader, _ bool) error {
+		if client.DownloadTransfer(t.Context(), Download{}, nil) == nil || <-backend.rejections != RejectionBusy {
 			t.Error("a second upload was not refused")
 		}
 		received, err := io.ReadAll(body)
@@ -70,11 +70,11 @@ func TestUploadsAreLimitedInRateAndNumber(t *testing.T) {
 
 func TestFailuresAreCountedAndRevealNoPath(t *testing.T) {
 	client, backend := startServer(t, nil, chunkSize)
-	if client.DownloadDelta(t.Context(), graph.Hash{}, make([]graph.Hash, epoch.MaxBases+1), nil) == nil || <-backend.rejections != RejectionMalformed {
+	if client.DownloadTransfer(t.Context(), Download{Bases: make([]graph.Hash, epoch.MaxBases+1)}, nil) == nil || <-backend.rejections != RejectionMalformed {
 		t.Error("too many bases were not refused")
 	}
 	_ = os.Remove(backend.path)
-	err := client.DownloadDelta(t.Context(), graph.Hash{}, nil, nil)
+	err := client.DownloadTransfer(t.Context(), Download{}, nil)
 	if err == nil || strings.Contains(err.Error(), backend.path) || <-backend.rejections != RejectionInternal {
 		t.Errorf("got error %v", err)
 	}

@@ -9,10 +9,11 @@ import (
 	"time"
 )
 
-// progressReader extends a deadline each time chunkSize bytes have arrived, so that a transfer of
+// progressReader extends a deadline each time stepSize bytes have arrived, so that a transfer of
 // any length can complete while one that trickles cannot.
 type progressReader struct {
 	input          io.Reader
+	stepSize       int
 	extendDeadline func()
 	remaining      int // bytes until the next extension
 }
@@ -20,7 +21,7 @@ type progressReader struct {
 func (r *progressReader) Read(buffer []byte) (int, error) {
 	if r.remaining <= 0 {
 		r.extendDeadline()
-		r.remaining = chunkSize
+		r.remaining = r.stepSize
 	}
 	count, err := r.input.Read(buffer)
 	r.remaining -= count

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
 // memoryUplink counts the upload slots in use.
@@ -58,16 +57,16 @@ func checkSlowUploads(t *testing.T) {
 func TestStalledClientDoesNotBlockDownloads(t *testing.T) {
 	t.Parallel()
 	client, backend := startServer(t, make([]byte, 32<<20), 1<<30)
-	discardBody := func(body io.Reader) error {
+	discardBody := func(body io.Reader, _ bool) error {
 		_, err := io.Copy(io.Discard, body)
 		return err
 	}
-	err := client.DownloadDelta(t.Context(), graph.Hash{}, nil, func(stalled io.Reader) error {
-		for client.DownloadDelta(t.Context(), graph.Hash{}, nil, discardBody) != nil {
+	err := client.DownloadTransfer(t.Context(), Download{}, func(stalled io.Reader, _ bool) error {
+		for client.DownloadTransfer(t.Context(), Download{}, discardBody) != nil {
 			<-backend.rejections
 			time.Sleep(100 * time.Millisecond)
 		}
-		return discardBody(stalled)
+		return discardBody(stalled, false)
 	})
 	if err != nil {
 		t.Errorf("the stalled download failed with %v, expected it to finish after the other one", err)

@@ -81,7 +81,7 @@ func (c Cache) VerifySnapshot(ctx context.Context, hash graph.Hash) error {
 }
 
 // FetchSnapshot makes a snapshot available. If a part is missing, one of the processes that ask for
-// it calls its download function, which must call StoreTransfer.
+// it calls its download function, which must call StoreDownload.
 func (c Cache) FetchSnapshot(ctx context.Context, hash graph.Hash, download func() error) error {
 	if download == nil && !c.HasSnapshot(hash) {
 		return ErrNoSnapshot

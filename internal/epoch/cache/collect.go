@@ -26,10 +26,15 @@ func (c Cache) recordUse(hash graph.Hash) {
 // snapshot that a process holds or has used within that time. It ignores files of other programs.
 func (c Cache) CollectGarbage(now time.Time) error {
 	files, err := c.listFiles("")
-	isRecent := func(file storedFile) bool { return now.Sub(file.modifiedAt) < collectionAge }
+	isRecent := func(file storedFile) bool {
+		age := now.Sub(file.modifiedAt)
+		return age < collectionAge || age < partialLifetime && strings.HasSuffix(file.path, partialSuffix)
+	}
 	roots := map[graph.Hash]bool{}
 	for _, file := range files {
-		if file.path == c.getPath(file.hash, useSuffix) && isRecent(file) {
+		// The lock of a snapshot is touched throughout its download.
+		isUse := file.path == c.getPath(file.hash, useSuffix) || file.path == c.getSnapshotPath(file.hash)+lockSuffix
+		if isUse && isRecent(file) {
 			roots[file.hash] = true
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
 )
@@ -24,28 +23,48 @@ import (
 const maxDeltaFiles = 4
 
 // StoreTransfer reads an untrusted transfer until the cache has all of target. It stores only parts
-// that target names, and keeps them after an error.
+// that target names, and keeps the complete ones after an error.
 func (c Cache) StoreTransfer(ctx context.Context, target graph.Reference, transfer io.Reader) error {
+	return c.receiveParts(ctx, target, Partial{}, transfer, c.openTemporarySpool)
+}
+
+// StoreDownload is StoreTransfer for a transfer that continues after resumed. It also keeps an
+// incomplete part, for FindPartial.
+func (c Cache) StoreDownload(ctx context.Context, target graph.Reference, resumed Partial, transfer io.Reader) error {
+	return c.receiveParts(ctx, target, resumed, transfer, c.openResumableSpool)
+}
+
+func (c Cache) receiveParts(ctx context.Context, target graph.Reference, resumed Partial, transfer io.Reader, openSpool openSpoolFunc) error {
 	if err := os.MkdirAll(c.Directory, 0o755); err != nil {
 		return err
 	}
-	input, part := bufio.NewReaderSize(transfer, 64<<10), target
-	for {
-		header, err := input.Peek(graph.RevisionHeaderSize) // the next read repeats any other error
-		if len(header) == 0 && errors.Is(err, io.EOF) && part != target {
-			return fmt.Errorf("%w: the transfer ends before its part %s", ErrNoSnapshot, part.Hash)
-		} else if !graph.IsRevision(header) {
-			return c.storeBase(ctx, part, input)
+	input := bufio.NewReaderSize(transfer, 64<<10)
+	for part := target; ; resumed = (Partial{}) {
+		if resumed.Size == 0 {
+			header, err := input.Peek(partHeaderSize)
+			if len(header) == 0 && errors.Is(err, io.EOF) && part != target {
+				return fmt.Errorf("%w: the transfer ends before its part %s", ErrNoSnapshot, part.Hash)
+			} else if err != nil && !errors.Is(err, io.EOF) { // the verification reports a part that is too short
+				return err
+			}
+			resumed.Header = header
 		}
-		info, err := graph.ReadRevisionInfo(header)
+		if !graph.IsRevision(resumed.Header) {
+			return receivePart(ctx, openSpool, part.Hash, resumed, io.LimitReader(input, part.Size+graph.MaxDeltaOverhead-resumed.Size), func(delta *os.File) error {
+				return c.runTask(ctx, task{Kind: taskApplyDelta, Snapshot: part.Hash, SnapshotSize: part.Size, DeltaPath: delta.Name()})
+			})
+		}
+		info, err := graph.ReadRevisionInfo(resumed.Header)
 		if err != nil {
 			return err
 		} else if info.SnapshotSize != part.Size {
 			return fmt.Errorf("revision yields a snapshot of %d bytes, expected %d", info.SnapshotSize, part.Size)
 		}
-		err = writeFile(c.getRevisionPath(part.Hash), func(file *pacedFile) error {
-			_, err := graph.CopyRevision(file, input, part.Hash)
-			return err
+		err = receivePart(ctx, openSpool, part.Hash, resumed, io.LimitReader(input, part.Size-info.Previous.Size-resumed.Size), func(revision *os.File) error {
+			return writeFile(c.getRevisionPath(part.Hash), func(file *pacedFile) error {
+				_, err := graph.CopyRevision(file, revision, part.Hash)
+				return err
+			})
 		})
 		if err != nil {
 			return err
@@ -58,17 +77,23 @@ func (c Cache) StoreTransfer(ctx context.Context, target graph.Reference, transf
 	}
 }
 
-func (c Cache) storeBase(ctx context.Context, base graph.Reference, delta io.Reader) error {
-	file, err := os.CreateTemp(c.Directory, base.Hash.String()+".*"+atomicfile.TemporarySuffix)
+// receivePart spools the rest of a part, and has install verify and store the whole. Only an
+// interruption leaves a resumable spool: after any other error, its bytes may be the cause.
+func receivePart(ctx context.Context, openSpool openSpoolFunc, part graph.Hash, resumed Partial, rest io.Reader, install func(*os.File) error) error {
+	file, err := openSpool(part, resumed)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
-	_, err = io.Copy(file, io.LimitReader(delta, base.Size+graph.MaxDeltaOverhead))
-	if err := errors.Join(err, file.Close()); err != nil {
-		return err
+	defer file.Close()
+	_, err = io.Copy(io.NewOffsetWriter(file, resumed.Size), rest)
+	isInterrupted := err != nil
+	if !isInterrupted {
+		err = install(file.File)
 	}
-	return c.runTask(ctx, task{Kind: taskApplyDelta, Snapshot: base.Hash, SnapshotSize: base.Size, DeltaPath: file.Name()})
+	if !file.isResumable || !isInterrupted && ctx.Err() == nil {
+		_ = os.Remove(file.Name()) // CollectGarbage tries again
+	}
+	return err
 }
 
 // ListKnownSnapshots returns the snapshots that a download should name as known: the first two of

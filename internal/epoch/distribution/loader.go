@@ -1,21 +1,13 @@
 package distribution
 
 import (
-	"context"
 	"errors"
-	"io"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
-	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
 	"mosaiccommons.example/hypermesh/internal/epoch/cache"
 	"mosaiccommons.example/hypermesh/internal/graph"
-)
-
-const (
-	minDownloadTimeout = time.Minute
-	maxDownloadTimeout = time.Hour
 )
 
 var errNoSource = errors.New("no peer has offered the snapshot yet")
@@ -23,8 +15,8 @@ var errNoSource = errors.New("no peer has offered the snapshot yet")
 // FetchSnapshot implements epoch.Loader.
 func (s *Service) FetchSnapshot(request epoch.FetchRequest, done func(clock.Instant, error)) {
 	var download func() error
-	if len(request.Sources) > 0 {
-		download = func() error { return s.downloadSnapshot(request) }
+	if sources := s.listSources(request); len(sources) > 0 {
+		download = func() error { return s.downloadSnapshot(request, sources) }
 	}
 	s.startGoroutine(func() {
 		s.ensureReadableCache()
@@ -34,39 +26,6 @@ func (s *Service) FetchSnapshot(request epoch.FetchRequest, done func(clock.Inst
 		}
 		s.postCompletion(func(now clock.Instant) { done(now, err) })
 	})
-}
-
-// downloadSnapshot tries the sources in turn and returns the last one's error.
-func (s *Service) downloadSnapshot(request epoch.FetchRequest) (err error) {
-	for _, source := range request.Sources {
-		if err = s.downloadFrom(source, request); err == nil {
-			s.postCompletion(func(clock.Instant) { s.downloads.Increment() })
-			return nil
-		}
-	}
-	s.collectGarbage() // the disk may be full
-	return err
-}
-
-// downloadFrom abandons a slow source. The timeout doubles each time it expires, in case this relay's
-// own connection is the slow one, and halves after a fast download.
-func (s *Service) downloadFrom(source epoch.Source, request epoch.FetchRequest) error {
-	ctx, cancel := context.WithTimeout(s.ctx, s.downloadTimeout)
-	defer cancel()
-	start, client := time.Now(), bulk.Client{Endpoint: source.Endpoint.String(), Relay: source.Relay}
-	if !source.Endpoint.IsValid() {
-		client.Endpoint, client.Dial = source.Relay.Tag().String(), s.config.DialOverLink
-	}
-	missing := s.cache.FindMissingPart(request.Manifest.SnapshotReference())
-	err := client.DownloadDelta(ctx, missing.Hash, s.cache.ListKnownSnapshots(request.Bases), func(transfer io.Reader) error {
-		return s.cache.StoreTransfer(s.ctx, missing, transfer)
-	})
-	if err != nil && ctx.Err() != nil {
-		s.downloadTimeout = min(2*s.downloadTimeout, maxDownloadTimeout)
-	} else if err == nil && time.Since(start) < s.downloadTimeout/4 {
-		s.downloadTimeout = max(s.downloadTimeout/2, minDownloadTimeout)
-	}
-	return err
 }
 
 // LoadEpoch implements epoch.Loader.

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
@@ -67,12 +66,12 @@ type Service struct {
 	startMutex sync.Mutex // orders starting a goroutine before Close waits for it
 	goroutines sync.WaitGroup
 
-	downloadTimeout time.Duration      // belongs to the one outstanding fetch
-	deltaMutex      sync.Mutex         // anonymous requests may keep at most one worker busy
-	unsavedState    chan pendingState  // holds the latest state only
-	flushRequests   chan chan struct{} // each is closed once the latest state is written
-	checkMutex      sync.Mutex         // held during a reachability check, which alone reads nonces
-	nonces          chan bulk.Nonce
+	lastSource    epoch.Source       // that made progress in a failed download; belongs to the one outstanding fetch
+	deltaMutex    sync.Mutex         // anonymous requests may keep at most one worker busy
+	unsavedState  chan pendingState  // holds the latest state only
+	flushRequests chan chan struct{} // each is closed once the latest state is written
+	checkMutex    sync.Mutex         // held during a reachability check, which alone reads nonces
+	nonces        chan bulk.Nonce
 
 	// The driver's mutex guards the remaining fields.
 	manager    *epoch.Manager
@@ -89,15 +88,14 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 			limits.UploadBytesPerSecond, limits.MaxUploads, limits.EmbedWorkers, bulk.MinBytesPerSecondPerUpload)
 	}
 	s := &Service{
-		config:          config,
-		cache:           cache.Cache{Directory: config.CacheDirectory, WorkerCommand: config.WorkerCommand, EmbedWorkers: config.Limits.EmbedWorkers},
-		downloadTimeout: minDownloadTimeout,
-		unsavedState:    make(chan pendingState, 1),
-		flushRequests:   make(chan chan struct{}),
-		nonces:          make(chan bulk.Nonce, 8),
-		entries:         map[*epoch.Epoch]*cache.Entry{},
-		downloads:       config.Counters.Register("bulk_snapshots_downloaded"),
-		rejections:      map[bulk.Rejection]*counter.Counter{},
+		config:        config,
+		cache:         cache.Cache{Directory: config.CacheDirectory, WorkerCommand: config.WorkerCommand, EmbedWorkers: config.Limits.EmbedWorkers},
+		unsavedState:  make(chan pendingState, 1),
+		flushRequests: make(chan chan struct{}),
+		nonces:        make(chan bulk.Nonce, 8),
+		entries:       map[*epoch.Epoch]*cache.Entry{},
+		downloads:     config.Counters.Register("bulk_snapshots_downloaded"),
+		rejections:    map[bulk.Rejection]*counter.Counter{},
 	}
 	for _, cause := range bulk.Rejections {
 		s.rejections[cause] = config.Counters.RegisterCause("bulk_requests_rejected", string(cause))

@@ -86,7 +86,8 @@ func (p *pair) startRelay(index int, directory string) {
 	r := &testRelay{info: link.Info{Relay: identity.RelayID(key.Public()), Server: listener.Addr().(*net.TCPAddr).AddrPort()}, other: &p.relays[1-index]}
 	r.Service, err = Open(context.Background(), Config{
 		Network: p.publisher.Network, Key: key, CacheDirectory: directory, StatePath: filepath.Join(directory, "manifests"),
-		Post: p.postAction, Limits: DefaultLimits(), Counters: counters, Logger: slog.New(slog.DiscardHandler),
+		DialOverLink: func(identity.RelayID) (net.Conn, error) { return nil, errors.ErrUnsupported },
+		Post:         p.postAction, Limits: DefaultLimits(), Counters: counters, Logger: slog.New(slog.DiscardHandler),
 	})
 	p.checkError(err)
 	p.t.Cleanup(r.Service.Close)
@@ -204,7 +205,7 @@ func TestClientPinsRelayKey(t *testing.T) {
 	p := newPair(t, true)
 	for index, expected := range []string{bulk.ErrNoSnapshot.Error(), "server is not relay"} {
 		client := bulk.Client{Endpoint: p.listEndpoints()[0], Relay: p.relays[index].info.Relay}
-		err := client.DownloadDelta(t.Context(), graph.Hash{1}, nil, func(io.Reader) error { return errors.New("unexpected body") })
+		err := client.DownloadTransfer(t.Context(), bulk.Download{Target: graph.Hash{1}}, func(io.Reader, bool) error { return errors.New("unexpected body") })
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("got error %v, expected %q", err, expected)
 		}
