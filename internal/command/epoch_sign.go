@@ -60,7 +60,7 @@ The key's ledger, a file beside it, keeps it from ever signing two manifests wit
 	flags.StringVar(&options.keyPath, "key", defaultPublisherKeyPath, "publisher key `file`")
 	flags.StringVar(&options.snapshotPath, "snapshot", "", "snapshot `file` of the epoch")
 	flags.StringVar(&options.outputPath, "out", "epoch.json", "manifest `file` to write; when co-signing, MANIFEST")
-	flags.DurationVar(&options.proposal.LeadTime, "activate-in", 0, "time that relays get to prepare the epoch (default: 5m, and 30m for a new base after revisions)")
+	flags.DurationVar(&options.proposal.LeadTime, "activate-in", 0, "time that relays get to prepare the epoch (default: 5m, and 30m or more for a new base after revisions)")
 	flags.StringVar(&options.previousPath, "previous", "", "manifest `file` to follow (default: the last that the key signed)")
 	flags.Uint64Var(&options.proposal.Number, "number", 0, "epoch number, to skip that of an abandoned manifest")
 	flags.BoolVar(&options.proposal.AllowShrink, "allow-shrink", false, "sign although accounts, keys or follows fell by more than 10%")

@@ -74,6 +74,9 @@ func (m *Manager) startFetch(now clock.Instant) {
 		r.sources, r.fallbackAt = []Source{r.fallback}, 0
 	}
 	request := FetchRequest{Manifest: &r.manifest.Manifest, Sources: r.sources, Bases: m.listBases(r)}
+	if r.awaitsSource && len(r.sources) > 0 { // a long download must not report the lack of a source
+		r.lastError = nil
+	}
 	m.fetching, r.busy, r.sources = true, true, nil
 	m.config.Loader.FetchSnapshot(request, func(now clock.Instant, err error) {
 		m.fetching, r.busy, m.scheduleAt = false, false, now

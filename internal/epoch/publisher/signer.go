@@ -70,18 +70,27 @@ const (
 	DefaultLeadTime = 5 * time.Minute
 	// NewBaseLeadTime is the time that they get to download and embed a new base, and replace most links.
 	NewBaseLeadTime = 30 * time.Minute
+	// minLineBytesPerSecond is the smallest supported connection, of 5 Mbit/s.
+	minLineBytesPerSecond = 625_000
 )
 
-// ChooseLeadTime returns NewBaseLeadTime for a base that replaces a revised snapshot. A revision
+// computeBaseLeadTime extends NewBaseLeadTime for a large base. A base travels at under half of its
+// size, so the smallest line then needs under half of the lead time.
+func computeBaseLeadTime(baseSize int64) time.Duration {
+	return max(NewBaseLeadTime, time.Duration(baseSize/minLineBytesPerSecond)*time.Second)
+}
+
+// ChooseLeadTime returns at least NewBaseLeadTime for a base that replaces a revised snapshot. A revision
 // gets DefaultLeadTime, but does not cut short the lead time of its base.
 func (s *Signer) ChooseLeadTime(snapshot *graph.Snapshot, now time.Time) time.Duration {
 	last := s.ledger.Networks[s.network.ID()]
 	hasOtherBase := last.Base != graph.Hash{} && last.Base != snapshot.Base().Hash()
+	baseLeadTime := computeBaseLeadTime(snapshot.Base().Size())
 	switch {
 	case snapshot.RevisionCount() > 0 && !hasOtherBase:
-		return max(DefaultLeadTime, min(last.Manifest.ActivatesAt.Sub(now), NewBaseLeadTime))
+		return max(DefaultLeadTime, min(last.Manifest.ActivatesAt.Sub(now), baseLeadTime))
 	case last.Snapshot.RevisionCount > 0:
-		return NewBaseLeadTime
+		return baseLeadTime
 	default:
 		return DefaultLeadTime
 	}
