@@ -41,5 +41,5 @@ keeps whichever it saw first, so senders would reach different mailboxes, and a 
 
 The destination is in the old home's replicated log, not its keys directory, which may be restored from any backup.
 Otherwise a second `export` would reopen the gap. A mistyped ID must not strand the account, so `--redirect` names another
-relay under the next move counter. That needs [the first destination's renunciation](bug-redirect-strands-delivered-messages.md) or `--force`, and if the
+relay under the next move counter. That needs [the first destination's renunciation](bugs/moves/redirect-strands-delivered-messages.md) or `--force`, and if the
 first file was imported after all, the higher counter wins. The check guards against mistakes only, since whoever has the file has the key.

@@ -3,7 +3,7 @@
 ## Problem
 
 "Acknowledge and clear" took every message in the open thread's document for shown. That included those that arrived while the user was scrolled up, and all
-of them at 568x320, where the layout left the thread no height. An [earlier fix](bug-console-acknowledges-unshown-messages.md) had excluded only messages that were not rendered.
+of them at 568x320, where the layout left the thread no height. An [earlier fix](bugs/clients/console-acknowledges-unshown-messages.md) had excluded only messages that were not rendered.
 
 ## Rule
 

@@ -4,9 +4,9 @@
 
 Three scripts failed, with one cause: state that exists before the first replica is on one disk, and that disk can be copied.
 
-- [`account create` confirmed a key](bug-created-account-lost-with-disk.md) that a restore did not bring back.
-- [The original of a copied directory](bug-unstarted-original-serves-empty-log.md) served an empty log after the copy had run. A copy leaves no trace in it.
-- The guard against that trusted a key for an hour. So it missed the first hour, and [stopped a network's first relay](bug-launch-restart-waits-for-confirmation.md) after it.
+- [`account create` confirmed a key](bugs/starts/created-account-lost-with-disk.md) that a restore did not bring back.
+- [The original of a copied directory](bugs/starts/unstarted-original-serves-empty-log.md) served an empty log after the copy had run. A copy leaves no trace in it.
+- The guard against that trusted a key for an hour. So it missed the first hour, and [stopped a network's first relay](bugs/starts/launch-restart-waits-for-confirmation.md) after it.
 
 ## Rules
 

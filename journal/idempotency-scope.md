@@ -6,10 +6,10 @@ Deduplication needs a record, and records are finite. Four known issues came fro
 
 | Issue | Histories that give the same inputs |
 |---|---|
-| A repeated key adds a copy after both accounts were [created again](bug-repeated-key-repeats-after-two-recreations.md) | A first send; a repetition whose two records are gone |
+| A repeated key adds a copy after both accounts were [created again](bugs/deduplication/repeated-key-repeats-after-two-recreations.md) | A first send; a repetition whose two records are gone |
 | The echo bot skipped a message | A message that it had answered; a later one with the same ID |
-| After a [crash](bug-crash-keeps-unsent-messages-bound.md), unsent messages for a recreated recipient end as `forgotten` | A crash just before a transmission; one just after it |
-| After a [long partition](bug-long-partition-leaves-sends-forgotten.md), messages that never arrived end as `forgotten` | Never received; received, and its pair's record dropped |
+| After a [crash](bugs/deduplication/crash-keeps-unsent-messages-bound.md), unsent messages for a recreated recipient end as `forgotten` | A crash just before a transmission; one just after it |
+| After a [long partition](bugs/deduplication/long-partition-leaves-sends-forgotten.md), messages that never arrived end as `forgotten` | Never received; received, and its pair's record dropped |
 
 ## A repetition after two recreations
 

@@ -2,8 +2,8 @@
 
 ## Problem
 
-A log from before the shard registry does not name the shards that are newer than a backup, so a restore [asks its peers](bug-upgrade-restore-on-new-address-loses-shard.md).
-It gave up silent peers after 20 s, and [then served without the shard](bug-silent-peers-hide-shard.md), whose accounts got 401.
+A log from before the shard registry does not name the shards that are newer than a backup, so a restore [asks its peers](bugs/upgrades/upgrade-restore-on-new-address-loses-shard.md).
+It gave up silent peers after 20 s, and [then served without the shard](bugs/starts/silent-peers-hide-shard.md), whose accounts got 401.
 
 ## Options
 
@@ -28,7 +28,7 @@ that the other shard named, which fails only if all of the latter's were unreach
 
 The same test, whether silence proves anything, was applied to two outages of moves. Neither deletes data or gives a wrong answer, so both stay, with their defaults in `docs/promises.md`.
 
-- **[A mistyped destination](bug-owner-cannot-redirect-mistyped-export.md).** Exporting only to a relay that has answered was not built. A relay is found by its ID only through a common peer, because there is no
+- **[A mistyped destination](bugs/moves/owner-cannot-redirect-mistyped-export.md).** Exporting only to a relay that has answered was not built. A relay is found by its ID only through a common peer, because there is no
   directory. In a large network many right IDs would be refused, and users would learn to pass `--force`. It also leaves the case of a destination that answers and then stays down.
-- **[A former home's forced redirect](bug-former-home-stops-real-home.md).** The real home gets the same signed claim as after a redirect that the owner asked for, where serving on would lose messages and admit revoked tokens.
+- **[A former home's forced redirect](bugs/moves/former-home-stops-real-home.md).** The real home gets the same signed claim as after a redirect that the owner asked for, where serving on would lose messages and admit revoked tokens.
   It stops, keeps everything, and `rotate-key` ends that.

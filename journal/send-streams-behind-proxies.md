@@ -9,7 +9,7 @@ Go's HTTP/1.1 server, which Caddy and `httputil.ReverseProxy` use, discards up t
 header. The proxy's transport reads the same body meanwhile, so the relay gets a well-formed chunked request with holes.
 `ReverseProxy` with `Rewrite` and `SetURL` adds no header and replaces `Host`, so such a proxy is not exotic.
 
-Two earlier fixes ([one](bug-chunked-stream-behind-caddy-confirms-lost-lines.md), [two](bug-keepalive-before-batch-confirms-lost-lines.md)) looked for
+Two earlier fixes ([one](bugs/ambiguous-input/chunked-stream-behind-caddy-confirms-lost-lines.md), [two](bugs/ambiguous-input/keepalive-before-batch-confirms-lost-lines.md)) looked for
 signs of a proxy. These two histories give the relay the same bytes at the same times:
 
 1. A direct client writes line 0, reads its result, and writes line 1.

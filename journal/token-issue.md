@@ -3,7 +3,7 @@
 ## Problem
 
 A token that no client holds never acknowledges, so it retains its account's events for 30 days. The relay therefore
-[wrote a marker](bug-killed-create-leaves-token.md) for each request in progress, and revoked the tokens of markers that a start found.
+[wrote a marker](bugs/token-issue/killed-create-leaves-token.md) for each request in progress, and revoked the tokens of markers that a start found.
 But a marker means only "this machine does not remember a response". A restore brings back a marker whose response was sent. Five later fixes moved
 the markers to `/dev/shm` and weighed evidence of a rollback against them, and each broke the opposite history. Three scripts still failed: two
 revoked an issued token, possibly an account's only one, and one kept the token of a response that the network lost.

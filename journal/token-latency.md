@@ -15,4 +15,4 @@ A reply within 10 ms precedes any other machine's knowledge of the token. So eit
 None was built. Each trades a guarantee about a credential for 80 ms of a request that is made once for each device. Requests for different accounts share their commits, and the time does
 not depend on the number of accounts, which was the fault behind the target.
 
-The first token and key of a new account had the weakness of the first row. They now [wait for their commit](bug-created-account-lost-with-disk.md) too.
+The first token and key of a new account had the weakness of the first row. They now [wait for their commit](bugs/starts/created-account-lost-with-disk.md) too.

@@ -75,7 +75,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	}
 }
 
-// With 2956, 3619 and 4530 a notice once came late. See journal/bug-failing-delivery-seed.md.
+// With 2956, 3619 and 4530 a notice once came late. See journal/bugs/tests/failing-delivery-seed.md.
 func TestPromisesHoldWithRegressionSeeds(t *testing.T) {
 	for _, seed := range []uint64{2956, firstAutoRetrySeed + 2956/2, 3619, 4530, firstAutoRetrySeed + 4530/2} {
 		checkModelSeed(t, seed)

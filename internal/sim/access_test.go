@@ -91,7 +91,7 @@ func TestRelaysWithEveryKindOfAccessDeliverEverything(t *testing.T) {
 	runWithLossOfGateway(t, newAccessPlan(t, public, preserving, symmetric, symmetric, public, preserving, preserving, symmetric))
 }
 
-// With these seeds, the killed relay is the gateway of one that sends through it. See journal/bug-new-gateway-stalls-busy-links.md.
+// With these seeds, the killed relay is the gateway of one that sends through it. See journal/bugs/network/new-gateway-stalls-busy-links.md.
 func TestLossOfAGatewayDelaysItsClientsBriefly(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{19, 25} {

@@ -104,7 +104,7 @@ func TestDroppingRelayIsRoutedAroundWithoutShortcuts(t *testing.T) {
 	testDroppingRelay(t, func(plan *Plan) { plan.Limits.Shortcut.MaxEntries = 0 })
 }
 
-// Each of these meshes once exceeded the limit. See journal/bug-false-queue-report-stalls-busy-pair.md.
+// Each of these meshes once exceeded the limit. See journal/bugs/network/false-queue-report-stalls-busy-pair.md.
 func TestFalseQueueReportsDoNotStallBusyPairs(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{4, 9, 17} {

@@ -64,7 +64,7 @@ func (w *world) runOutage() {
 	}
 }
 
-// With the listed seeds, a TCP dial from the outage opens a link before UDP does. See journal/bug-network-wide-outage-recovers-late.md.
+// With the listed seeds, a TCP dial from the outage opens a link before UDP does. See journal/bugs/network/network-wide-outage-recovers-late.md.
 func TestNetworkWideOutageRecovers(t *testing.T) {
 	t.Parallel()
 	const maxRecoveryTime = 15 * time.Second

@@ -205,7 +205,7 @@ func TestSaturatedMachineRecovers(t *testing.T) {
 }
 
 // This is an expected failure: every check must hold, but each case still misses its limit on recovery.
-// See journal/bug-saturation-test-was-eased.md.
+// See journal/bugs/tests/saturation-test-was-eased.md.
 func TestSaturatedMachineWithLittleSpareCapacityRecoversLate(t *testing.T) {
 	t.Parallel()
 	for name, fault := range saturationFaults {

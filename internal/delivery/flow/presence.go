@@ -16,7 +16,7 @@ const (
 
 // presenceSchedule bounds the delay after a lost return hint. Only the origin survives every loss of a watch, so it
 // asks for a route to each destination in StateAbsent that has had no request for MaxProbeInterval. Unlike
-// a probe, such a presence check carries no message. See journal/bug-backlog-waits-after-lost-hint.md.
+// a probe, such a presence check carries no message. See journal/bugs/delivery/backlog-waits-after-lost-hint.md.
 type presenceSchedule struct {
 	timers      clock.TimerHeap[*Destination]
 	pausedUntil clock.Instant

@@ -70,7 +70,7 @@ func TestThreeTimesTheSustainableLoad(t *testing.T) {
 
 // This is an expected failure: every promise must hold, but the start of TestThreeTimesTheSustainableLoad misses its limit.
 // It applies that test's limit to that test's first window, so a fix of one fixes both. The share depends on the machine's speed
-// and other load, so it takes several runs without the failure to show that the bug is gone. See journal/bug-overload-test-fails.md.
+// and other load, so it takes several runs without the failure to show that the bug is gone. See journal/bugs/tests/overload-test-fails.md.
 func TestOverloadStartsBelowHalfOfTheCapacity(t *testing.T) {
 	skipUnlessFull(t)
 	const maxAttempts = 20 // about one run in three shows the failure, and the first that does ends the test

@@ -1,8 +1,0 @@
-# Open: a common step back before the send fails a moved message early
-
-- **Found by** an independent test of the fixes for clocks.
-- **Symptom.** The notice came after 6 s instead of 36 s.
-- **Cause.** [The fix for a step in transit](bug-common-step-back-in-transit-delays-notice.md) takes the earlier of two deadlines, since the new home cannot tell whether the export preceded the step.
-- **Why it is open.** It is a regression of that fix, which was kept because a late notice is worse than an early one. No other rule was tried.
-- **Cost.** None, as nothing changed.
-- **Test.** `scenarios/common-step-back-before-send-fails-message-early`, an expected failure.
