@@ -111,7 +111,7 @@ be dead ends at every angle. With the reserved arc, none of the 2,000,000 origin
 
 ## Checking the specification
 
-A separate Python program with unbounded integers was written to follow `docs/addresses.md`. It gave the three golden
+A separate Python program with unbounded integers was written to follow `docs/design/addresses.md`. It gave the three golden
 digests on its first run, so no 64-bit value overflows on those graphs. It had the same author as the Go code, so it
 shows that the formulas are right, not that a stranger would read them the same way.
 

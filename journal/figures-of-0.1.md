@@ -3,8 +3,8 @@
 This was `docs/performance.md` until the redesign for large relays. Its runs are superseded, and are kept for their commits, machines and methods.
 Its links and its plot are not maintained.
 
-Figures are from real relay processes. Durability and security are on, and clients use the public API. [meshlab](../docs/meshlab.md)
-defines the measures. See also [memory and disk](../docs/resources.md), [route quality](../docs/route-quality.md) and [embedding](../docs/embedding-performance.md).
+Figures are from real relay processes. Durability and security are on, and clients use the public API. [meshlab](../docs/reference/meshlab.md)
+defines the measures. See also [memory and disk](../docs/reference/resources.md), [route quality](../docs/reference/route-quality.md) and [embedding](../docs/reference/embedding-performance.md).
 
 ## Many machines
 
@@ -24,7 +24,7 @@ meshlab generate --compact --accounts 2000000 --relays 40000 --seed 7 --offline-
     --fault at=185s,action=outage,shard=100/250,for=95s --fault at=185s,action=outage,shard=170/250,for=95s --out workload
 ```
 
-[Run the shards](../docs/meshlab.md#many-machines) with `prepare --product-limits` and
+[Run the shards](../docs/reference/meshlab.md#many-machines) with `prepare --product-limits` and
 `nice -n -10 meshlab bench --epoch-lead 265s --relay-niceness 10 --hot-relay-cpus 0-7`.
 
 ### 40,000 relays
@@ -46,9 +46,9 @@ Rates are scheduled sends. Of the refusals, 6.3 M were on relays that were down,
 were not ready. 241 messages between live relays were refused or failed. The final backlog of 7.1 M messages cleared in 78 s.
 
 The bottleneck was the relay that received 6,750 messages/s, on a machine that was 10 to 28% idle. Three times its delay passed the
-senders' retry timeout, and it then got up to 1.7 duplicates per message for up to 50 s. Senders are now [told that a request is queued](../docs/flow-control.md#timeouts-and-loss),
+senders' retry timeout, and it then got up to 1.7 duplicates per message for up to 50 s. Senders are now [told that a request is queued](../docs/design/flow-control.md#timeouts-and-loss),
 which leaves 0.01 to 0.12 with 200 relays, and has not run at full size. The power losses dropped unsynced writes but kept the boot ID, so they
-did not exercise the [wait after a reboot](../docs/durability.md#what-a-start-waits-for).
+did not exercise the [wait after a reboot](../docs/design/durability.md#what-a-start-waits-for).
 
 ### By size
 
@@ -174,7 +174,7 @@ These runs have 1,000 relays with 50 accounts each, and strangers are 2.8 to 2.9
 | `lossy`: 250 ms, 1% loss | A | 8,400 | 15 s | 647 | 1,147 | 1,147 | 2,600 | 61 |
 
 The disk sets the latency of `sparse`. It completes about 25,000 syncs/s, all on one CPU, so each relay
-[commits](../docs/operating.md#batching-and-pacing) about 12 times a second. The slowest 1% of messages wait about 100 ms for that commit to
+[commits](../docs/guides/operating.md#batching-and-pacing) about 12 times a second. The slowest 1% of messages wait about 100 ms for that commit to
 start, and 60 ms for it to end. The relays use 23 cores. The first second is often the worst, so shorter runs can exceed 250 ms.
 
 #### Quiet relays of earlier versions

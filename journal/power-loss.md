@@ -46,7 +46,7 @@ One to three relays were ready 3 to 10 s after their guests had booted, an older
 - A ninth run has no verdict. After one loss Linux refused to mount the disk (`JBD2: journal transaction 94 is corrupt`), and the other 11 relays waited for that one, as
   documented. The likely cause is a torn 4 KiB journal block that failed its checksum. The runs with 8 guests used ext4 without `metadata_csum`, and it did not recur.
 - With 12 guests, some kernels miscalibrated their clocks, which ran about five times too fast and so stepped back by minutes at the next boot. In that run two messages failed
-  early as `unknown` and were settled as delivered, which is what [delivery.md](../docs/delivery.md) specifies for such a step.
+  early as `unknown` and were settled as delivered, which is what [delivery.md](../docs/design/delivery.md) specifies for such a step.
 
 ## Not covered
 

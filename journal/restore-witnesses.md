@@ -28,7 +28,7 @@ three writes would tolerate two absent relays, but an island of two relays could
 
 Any two connected relays must be able to commit, so the write quorum is any one relay, and only a read of the whole network is
 sure to intersect it. The owner therefore proceeds after 3 s without a confirmation, and keeps announcing. That happened in 76 of
-25,077 failovers in seeds 1 to 2,000; I did not classify them. No check failed in those seeds. `docs/durability.md` lists what else
+25,077 failovers in seeds 1 to 2,000; I did not classify them. No check failed in those seeds. `docs/design/durability.md` lists what else
 must coincide for a wrong answer. Waiting without limit would remove this case, and would stop a running relay on any side of a
 partition that has none of its ten relays.
 

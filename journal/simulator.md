@@ -65,7 +65,7 @@ the sweep listed such runs apart. It was undecidable only with what the relay ha
 | Epoch of a repeated send | Too lenient: it did not require the crash, so a relay that moved a saved message to another epoch could pass. It also accepted a case that `docs/promises.md` did not state. | The two submissions must reach different processes, and the case is documented. It occurs with real processes too (`final-check.md`). |
 | Retry only what was seen saved | It narrows the workload and weakens no check. A retry of a send with only a provisional notice is now not simulated. | None. |
 | Reply after a retry | Right, but it showed how little was checked after a retry: one that was dropped silently passed, on the first notice. | A retry needs its own notice or a delivery, and nothing may arrive between `"no"` and the retry. |
-| The exemption under "Not fixed" | The condition is narrow and is assumption 2 of `docs/durability.md`, but it excused every violation in the run. If both directories share a disk, it is a real gap in P7. | Loops, phantoms and corrupted, misdelivered or refused messages now fail such a run too. |
+| The exemption under "Not fixed" | The condition is narrow and is assumption 2 of `docs/design/durability.md`, but it excused every violation in the run. If both directories share a disk, it is a real gap in P7. | Loops, phantoms and corrupted, misdelivered or refused messages now fail such a run too. |
 
 Seeds 1 to 400 pass the stricter checks.
 
@@ -87,7 +87,7 @@ over 2.5 hops apart.
 
 ## Scale
 
-The table is in `docs/simulator.md`. At 2,000 relays with 5 accounts each, a relay took 680 KB of heap:
+The table is in `docs/testing.md`. At 2,000 relays with 5 accounts each, a relay took 680 KB of heap:
 38% disk buffers and 20% expanded link keys. So the largest runs use 5 accounts a relay instead of 50.
 The 40,000-relay run had 30%, 71%, 90% and 98.7% of its relays ready after 10, 20, 30 and 40 virtual
 seconds, and was stopped at 10 minutes and 51 GB. At 20,000 relays, 290,663 initiations were dropped at

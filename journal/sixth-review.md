@@ -42,7 +42,7 @@ A second reader derived the same limit: five appends, their five link acknowledg
 | `TestLogAndIndexesStayBoundedUnderSteadyTraffic` | Sets a retention of 270 s, which was its effective one before keys were kept for an hour. Its bounds are unchanged. |
 | The tests of batching, of the collector, of connection capacity, and `TestSignatureChecksOfALargeRelayAreBounded` | They follow new formulas. The last one's bound is about the same. |
 | `TestMisbehavingPeerIsRejectedOrRoutedAroundWithDefaultLimits` | Now every misbehaviour instead of five, but with a shortcut table of 128 entries |
-| `TestEveryRingEntryIsVerifiedWithoutTraffic`, which is newer than e434dfb | Waits 4 hours instead of one, as the [documents](../docs/overlay.md#trust) now say. It fails with one. |
+| `TestEveryRingEntryIsVerifiedWithoutTraffic`, which is newer than e434dfb | Waits 4 hours instead of one, as the [documents](../docs/design/overlay.md#trust) now say. It fails with one. |
 | `TestKeysThatShareACacheSlotKeepTheirOwnConversions` | Deleted with its cache |
 
 ### As strict or stricter

@@ -117,6 +117,6 @@ adopt 240 each, and the graph grows severalfold.
 
 ## Checking the specification
 
-A Python program with unbounded integers follows section 7 of `docs/addresses.md`, starting from the table that 2d12b00 computes for the base. It gave the
+A Python program with unbounded integers follows section 7 of `docs/design/addresses.md`, starting from the table that 2d12b00 computes for the base. It gave the
 three digests on its first run, and the two smaller ones again after the bound on moves was added. It has the same author as the Go code, so it shows that the text
 and the code agree, not that a stranger would read the text the same way. The golden digests also pass on 386, and on arm64 under emulation.

@@ -1,5 +1,5 @@
 // Package delivery saves, sends, orders, deduplicates and stores the messages of the accounts that
-// a relay hosts. docs/delivery.md describes the protocol and why it is correct.
+// a relay hosts. docs/design/delivery.md describes the protocol and why it is correct.
 //
 // Engine is a state machine without I/O. Two rules hold throughout it:
 //

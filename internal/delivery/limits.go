@@ -15,7 +15,7 @@ const chargeOverhead = 512
 func computeCharge(size int) int64 { return int64(size) + chargeOverhead }
 
 // Limits bounds an Engine. Memory is allocated on demand, so a high limit costs nothing until it
-// is used. docs/delivery.md lists the defaults.
+// is used. docs/design/delivery.md lists the defaults.
 type Limits struct {
 	// MessageTimeout is the time from saving a message to its delivery or failure notice.
 	MessageTimeout clock.Duration `json:"message_timeout"`

@@ -3,7 +3,7 @@
 // Delivery rests on one invariant: every hosted account has an entry for the nearest live account
 // on each side. Far ring entries, follow entries and advertised entries only shorten routes. An entry
 // always comes from the relay that hosts the account; what third parties say is a contact, which is
-// dialled and asked first. docs/overlay.md describes the protocol.
+// dialled and asked first. docs/design/overlay.md describes the protocol.
 //
 // The parts form four layers, and each calls upward only through the functions that it is given:
 //

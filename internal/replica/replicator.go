@@ -14,7 +14,7 @@
 //     quorum with the statements that the others left during the outage (statement.go).
 //  3. A replica reports its copy complete only if it still has all that it acknowledged.
 //
-// docs/durability.md has the fault model and the full argument.
+// docs/design/durability.md has the fault model and the full argument.
 package replica
 
 import (

@@ -1,6 +1,6 @@
 // Package transport implements link.Links over datagrams: Noise IK handshakes, AES-GCM packets
 // and two reliable, congestion-controlled streams of frames per link. It is a state machine without
-// I/O, clock or goroutines. docs/transport.md describes the protocol.
+// I/O, clock or goroutines. docs/design/transport.md describes the protocol.
 package transport
 
 import (

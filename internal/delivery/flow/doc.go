@@ -16,5 +16,5 @@
 // A destination that is not StateOpen has no window and no urgent route. It sends one request, a
 // probe, whenever its backoff has passed.
 //
-// docs/flow-control.md has the model behind each constant.
+// docs/design/flow-control.md has the model behind each constant.
 package flow
