@@ -46,6 +46,7 @@ type Event struct {
 	Reason      string    `json:"reason,omitzero"`       // failed; settled if it stays unknown
 	Delivery    Delivery  `json:"delivery,omitzero"`     // failed, settled
 	Deadline    time.Time `json:"deadline,omitzero"`     // sent, delivered, failed, settled: Saved.Deadline of the send or retry that it is about
+	Recovered   bool      `json:"recovered,omitzero"`    // message: it turned up after a data loss, and so may be out of order or repeated
 	AutoRetry   bool      `json:"auto_retry,omitzero"`   // sent
 	RetryUntil  time.Time `json:"retry_until,omitzero"`  // failed, if the relay goes on trying
 	Error       *Error    `json:"error,omitzero"`        // error

@@ -37,7 +37,7 @@ def run_generation_trial(lost_run_offset, recovery_offset, do_replicas_return=Tr
     time.sleep(5)
     if not home.is_running():
         finish_trial(False, f"the relay has exited: {home.read_log(3)}")
-    if not wait_until(lambda: home.is_ready() and "between" in sender.list_bodies(), 90):
+    if not wait_until(lambda: reissue_void_tokens(home) and home.is_ready() and "between" in sender.list_bodies(), 90):
         finish_trial(False, f"the events are {describe_events(sender)}; {describe_relay(home)}")
     log(describe_events(sender))
     outcome = sender.deliver_message("user2", "after", 60)

@@ -24,11 +24,13 @@ def lose_log(home, relays, replicas, archive, reissues_tokens=True, **settings):
 
 
 def return_late_tail(home, replicas):
+    """Returns the replacements of the void tokens that the tail has added."""
     for relay in replicas:
         relay.start()
     require(wait_until(lambda: "had lost" in home.read_log(1000), 90), "no late tail was fetched")
     time.sleep(8)
     wait_for_merge(home)
+    return reissue_tokens(home) if "void tokens" in str(home.get_status().get("problems")) else {}
 
 
 def wait_for_merge(home):

@@ -29,6 +29,9 @@ func appendEvent(output []byte, account string, event *message.Event) []byte {
 		output = appendOptionalString(output, `,"from":`, event.PeerID.SelectName(event.Peer))
 		output = appendAccountID(output, `,"from_id":`, event.PeerID)
 		output = strconv.AppendInt(append(output, `,"hops":`...), int64(event.Hops), 10)
+		if event.IsRecovered {
+			output = append(output, `,"recovered":true`...)
+		}
 	} else {
 		output = appendOptionalString(output, `,"to":`, event.PeerID.SelectName(event.Peer))
 		output = appendAccountID(output, `,"to_id":`, event.PeerID)

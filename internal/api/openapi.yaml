@@ -1018,6 +1018,7 @@ components:
         reason: {type: string}
         delivery: {type: string, enum: ['no', unknown, 'yes']}
         deadline: {type: string, format: date-time, description: "In sent, delivered, failed and settled: the deadline of the send or retry that the event is about."}
+        recovered: {type: boolean, description: "In message: it turned up after a data loss, and so may be out of order or repeated."}
         auto_retry: {type: boolean, description: "In sent: the message has auto_retry."}
         retry_until: {type: string, format: date-time, description: "The message has failed, and the relay goes on trying until then."}
         error: {$ref: '#/components/schemas/Error'}

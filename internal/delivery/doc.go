@@ -23,7 +23,8 @@
 //
 //	transit      gives the failure notices of exported accounts     transit.go
 //	forwarder    sends stranded records to an account's next home   forwarder.go, stranded.go, handover.go
-//	lossHandler  reports a data loss, and absorbs a late log tail   dataloss.go, late_summary.go, late_accounts.go
+//	lossHandler  reports a data loss, and absorbs a late log tail   dataloss.go, void_token.go, late_tail.go
+//	quarantine   keeps a late tail's changes for the operator     quarantine.go
 //	mover        exports, imports and supersedes accounts           export.go, import.go, supersession.go
 //	replayer     rebuilds state from records                        recover.go, deadline.go
 //	hosting      adds and deletes accounts                          hosting.go

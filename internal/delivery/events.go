@@ -184,7 +184,7 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 	page.Events = append(page.Events, message.Event{
 		Cursor: cursor, Type: stored.Type.Name(), ID: stored.ID, Peer: r.getPeerName(stored), PeerID: stored.Peer,
 		Hops: int(stored.Hops), Reason: stored.Reason.String(), Outcome: stored.Outcome.Name(),
-		AutoRetry: stored.Type == record.TypeSent && stored.HasAutoRetry,
+		AutoRetry: stored.Type == record.TypeSent && stored.HasAutoRetry, IsRecovered: stored.Roles&record.RoleLate != 0,
 	})
 	if stored.Type != record.TypeMessage && stored.Type != record.TypeDataLoss {
 		page.Events[len(page.Events)-1].Deadline = time.UnixMicro(stored.GetAnnouncedDeadline()).UTC()
