@@ -1,5 +1,7 @@
 # Merging the settings of late tails
 
+Superseded by [void tokens and the quarantine](void-tokens-and-quarantine.md).
+
 ## Problem
 
 A late tail's tokens, devices, blocks and policy were merged by special cases: all of them into a restored account, none into a served one, and against a

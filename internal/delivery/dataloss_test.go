@@ -52,19 +52,27 @@ func (u *user) reissueToken() {
 	devices, _ := engine.ListAccountDevices(u.account.ID) // an account that is not served has none
 	index := slices.IndexFunc(devices, func(device message.Device) bool { return device.Token == u.session.Token })
 	if index = max(index, 0); len(devices) > 0 && devices[index].IsVoid {
-		u.session.Token = message.HashToken(bearer.UnrestrictedPrefix + strconv.FormatUint(w.random.Uint64(), 16))
+		secret := strconv.FormatUint(w.random.Uint64(), 16)
+		if devices[index].Token.IsUnrestricted() {
+			secret = bearer.UnrestrictedPrefix + secret
+		}
+		u.session.Token = message.HashToken(secret)
 		engine.ReplaceToken(w.now, u.account.ID, devices[index].Token.FormatID(), u.session.Token, w.check)
 	}
 }
 
 func (r *testRelay) receiveLateTail(tail []lateRecord) {
+	r.mergeLateRecords(tail)
+	r.world.runFor(5 * time.Second)
+}
+
+func (r *testRelay) mergeLateRecords(tail []lateRecord) {
 	for _, late := range tail {
 		r.engine.PreviewLateRecord(late.generation, late.position, late.data)
 	}
 	for _, late := range tail {
 		r.engine.HandleLateRecord(r.world.now, late.generation, late.position, late.data)
 	}
-	r.world.runFor(5 * time.Second)
 }
 
 // deliverEach sends each body once the previous one's outcome is committed, so the floor passes it.

@@ -145,12 +145,28 @@ func (h *lossHistory) mergeCopies(orderSeed uint64) {
 	random.Shuffle(len(copies), func(a, b int) { copies[a], copies[b] = copies[b], copies[a] })
 	for len(copies) > 0 {
 		count := 1 + random.IntN(min(2, len(copies)))
+		if random.IntN(3) == 0 {
+			h.interruptMerge(slices.Concat(copies[:count]...), random)
+		}
 		if h.home.receiveLateTail(slices.Concat(copies[:count]...)); random.IntN(3) == 0 {
 			h.home.restart()
 		}
 		copies = copies[count:]
 		h.expectValidTokens("after a late tail", h.owner.session.Token)
 	}
+}
+
+// interruptMerge crashes the relay after any of the records that merging tail appends.
+func (h *lossHistory) interruptMerge(tail []lateRecord, random *rand.Rand) {
+	log := &h.home.log
+	h.runFor(2 * time.Second)
+	earlierCount := len(log.positions)
+	h.home.mergeLateRecords(tail)
+	if appended := log.positions[earlierCount:]; len(appended) > 0 {
+		log.committed = appended[random.IntN(len(appended))]
+	}
+	h.home.restart()
+	h.expectValidTokens("after an interrupted merge", h.owner.session.Token)
 }
 
 // describeSets checks that nothing confirmed is missing, and returns the state that must not depend on the order.

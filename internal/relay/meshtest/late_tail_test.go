@@ -299,3 +299,27 @@ func TestMoveInAnEpochAfterTheLossKeepsItsTokens(t *testing.T) {
 		users[1].Deliver(users[0], "with the same token")
 	})
 }
+
+func TestRebalanceInTheEpochOfALossKeepsValidAndVoidTokens(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		home := mesh.AddRelay("process.accounts_per_shard=2", "process.max_shards=1")
+		_, users := mesh.Start(8)
+		accounts := append(addResidents(mesh, home, 5), users[0])
+		loss := prepareLogLoss(mesh, home)
+		users[1].Deliver(users[0], "lost")
+		loss.returnTail(loss.acceptLoss())
+		for _, account := range accounts[1:] {
+			account.ReissueToken()
+		}
+		home.SetLimits("process.max_shards=2")
+		home.Restart()
+		home.WaitForShards(2)
+		relaytest.Retry(func() error { return home.Admin.Rebalance(t.Context()) })
+		relaytest.WaitUntil("shard 1 has half of the accounts", func() bool { return home.GetStatus().Shards[1].Accounts == len(accounts)/2 })
+		time.Sleep(10 * time.Second)
+		expectVoidToken(accounts[0])
+		for _, account := range accounts[1:] {
+			account.Deliver(users[1], "with the reissued token")
+		}
+	})
+}
