@@ -58,7 +58,7 @@ func startSlowTLSServer(t *testing.T) *slowTLSServer {
 		t.Fatalf("cannot prepare the certificate: %v", err)
 	}
 	s := &slowTLSServer{signer: &slowSigner{Signer: certificate.PrivateKey.(crypto.Signer), processor: make(chan struct{}, 1)}, handler: &Handler{
-		config:     Config{Logger: slog.New(slog.DiscardHandler), Settings: Settings{TLSCertificateFile: path, TLSKeyFile: path}},
+		config:     Config{AdminToken: "admin", Logger: slog.New(slog.DiscardHandler), Settings: Settings{TLSCertificateFile: path, TLSKeyFile: path}},
 		handshakes: handshakeQueue{getSlotCount: func() int { return 1 }},
 	}}
 	if s.config, err = s.handler.startTLS(t.Context()); err != nil {
@@ -114,6 +114,21 @@ func TestReturningClientsAllConnectWhateverTheirTimeout(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOperatorBypassesAFullHandshakeQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startSlowTLSServer(t)
+		server.handler.handshakes.acquireSlot()
+		operator, _ := NewOperatorTLSConfig("admin") // the handshake fails without it
+		if err := tls.Client(server.openConnection(), operator).Handshake(); err != nil {
+			t.Errorf("the operator's handshake failed: %v", err)
+		}
+		if err := performHandshake(server.openConnection(), time.Minute); err == nil || server.handler.handshakes.timeoutCount.Load() != 1 {
+			t.Errorf("a client's handshake has error %v, expected one timeout in the queue", err)
+		}
+		server.connections.Wait()
+	})
 }
 
 // unreadConnection is a client that sends its ClientHello and never reads the answer.

@@ -34,13 +34,18 @@ func (h *Handler) startTLS(ctx context.Context) (*tls.Config, error) {
 		return nil, err
 	}
 	config := &tls.Config{
-		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, h.handshakes.admitHandshake(hello) },
-		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			if err := h.handshakes.admitHandshake(hello); err != nil { // a HelloRetryRequest has released the first slot
-				return nil, err
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if operator.isRequested(hello) { // the operator's commands bypass the queue, since they are needed most in an overload
+				return nil, nil //nolint:nilnil // crypto/tls then keeps this configuration
 			}
+			return nil, h.handshakes.admitHandshake(hello)
+		},
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 			if operator.isRequested(hello) {
 				return &operator.certificate, nil
+			}
+			if err := h.handshakes.admitHandshake(hello); err != nil { // a HelloRetryRequest has released the first slot
+				return nil, err
 			}
 			return h.certificates.getCertificate(hello)
 		},
