@@ -3,7 +3,6 @@ package backup
 import (
 	"archive/tar"
 	"compress/gzip"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"mosaiccommons.example/hypermesh/internal/accountstore"
@@ -106,8 +106,8 @@ func TestBackupSucceedsWhileFilesChangeAndVanish(t *testing.T) {
 
 	var writers sync.WaitGroup
 	defer writers.Wait()
-	ctx, stopWriters := context.WithCancel(t.Context())
-	defer stopWriters()
+	const writeCount = 1000 // bounds the account store, whose growth slows each backup
+	var finishedCount atomic.Int64
 	for _, write := range []func(index int) error{
 		func(index int) error {
 			temporary := accountstore.Record{ID: identity.AccountID{2}, Handle: fmt.Sprint("user", index), Keys: keys}
@@ -119,7 +119,8 @@ func TestBackupSucceedsWhileFilesChangeAndVanish(t *testing.T) {
 		},
 	} {
 		writers.Go(func() {
-			for index := 0; ctx.Err() == nil; index++ {
+			defer finishedCount.Add(1)
+			for index := range writeCount {
 				if err := write(index); err != nil {
 					t.Error(err)
 					return
@@ -127,7 +128,7 @@ func TestBackupSucceedsWhileFilesChangeAndVanish(t *testing.T) {
 			}
 		})
 	}
-	for range 100 {
+	for backupCount := 0; backupCount == 0 || finishedCount.Load() < 2; backupCount++ {
 		outputPath := restored.Resolve("keys.tar.gz")
 		_, err := WriteFile(directory, outputPath)
 		requireNoError(t, err)
