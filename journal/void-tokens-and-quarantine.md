@@ -61,6 +61,11 @@ A move between shards that begins in the running process is exempt.
 Reclaiming a superseded copy also voids. The model did not need that, because in it a token is valid at one home only; with supersession it had 4,242,924 states and no further trace.
 The rule covers what it omits: an undetected rollback, and a token that is revoked at the home where it is void.
 
+## An interrupted import
+
+After a loss a relay keeps an unfinished import, because the lost records may finish it and the old home may have discarded its copy. That blocked `retire`. Letting the quarantine hold
+the key does not help: the imported events are only here. But a home with a higher move counter has the export's data in both histories, so its answer now allows the discard, as for any export.
+
 ## What failed on the way
 
 - The first version voided whenever `data_loss` was sent. That includes a rebooted relay with intact directories whose peers have left, so the membership has a second term for losses with evidence.
@@ -89,6 +94,5 @@ The change deletes the versions, barriers, provenance, lost runs and their answe
 | Case | Why no rule removes it | Safe default |
 |---|---|---|
 | A late message is out of order or repeated | Replicas that are gone and replicas that are off look the same. Holding later messages back would undo the override. | Wait. After the override, `data_loss` precedes it and it is marked `recovered`. |
-| An import that a crash interrupted before a loss blocks `retire` | The lost records may finish it, and the old home may have discarded its copy. The quarantine would then hold the key, but the imported events are only here. | Keep it until `account delete`. |
 | An old disk image is overridden without `declare-restore` | It equals an intact relay whose peers have left. | `data_loss`; tokens become void once a tail turns up. |
 | The first destination of a forced redirect accepts its tokens until it sees the later home | It is cut off from every record that could tell it. | It is superseded at the first contact. |

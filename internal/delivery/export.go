@@ -97,6 +97,8 @@ func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 	switch {
 	case m.hosting.IsSuperseded(id):
 		return nil, message.Refuse(message.CodeConflict, "this relay has only an outdated copy of account %s; discard it, or rotate its key to serve it here", id)
+	case owner.isInterruptedImport():
+		return nil, message.Refuse(message.CodeConflict, "this relay has only an unfinished import of account %s; repeat the import, or discard it once another home answers", id)
 	case owner == nil || owner.home.Phase != record.PhaseExported:
 		if _, err := m.sessions.findServedAccount(id); err != nil {
 			return nil, err
@@ -272,9 +274,20 @@ func (m *mover) exportItem(now clock.Instant, owner *account, piece *record.Piec
 	return piece.Next + 1, err
 }
 
+// mayHaveLaterHome reports whether a home with a higher move counter makes this log's data of the account redundant.
+// That includes an import whose end a data loss may have taken: the later home has the export's data either way.
+func (a *account) mayHaveLaterHome() bool {
+	return a.home.Phase >= record.PhaseExported || a.isInterruptedImport()
+}
+
+// isInterruptedImport reports whether a start has kept an unfinished import; see mayHaveLostImportEnd.
+func (a *account) isInterruptedImport() bool {
+	return a != nil && a.home.Phase == record.PhaseImporting && len(a.keys) > 0 && a.getState().move == nil
+}
+
 // DiscardExport implements message.Mover.
 func (m *mover) DiscardExport(now clock.Instant, id identity.AccountID, done func(error)) {
-	if owner := m.accounts.byID.Get(id); m.isRecovered() && (owner == nil || owner.home.Phase < record.PhaseExported) {
+	if owner := m.accounts.byID.Get(id); m.isRecovered() && (owner == nil || !owner.mayHaveLaterHome()) {
 		done(message.Refuse(message.CodeConflict, "account %s has not been exported from this relay", id))
 		return
 	}

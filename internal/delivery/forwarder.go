@@ -203,7 +203,7 @@ func (f *forwarder) receiveTransfer(now clock.Instant, from *source, transfer *p
 // and otherwise asks again. canProbe is false if the active epoch lists none of the account's keys.
 func (f *forwarder) ProbeNewHome(now clock.Instant, id identity.AccountID) (hasAnswered, canProbe bool) {
 	owner := f.accounts.byID.Get(id)
-	if !f.isRecovered() || owner == nil || owner.home.Phase < record.PhaseExported {
+	if !f.isRecovered() || owner == nil || !owner.mayHaveLaterHome() {
 		return false, false
 	}
 	state := owner.getState().getStranded()
