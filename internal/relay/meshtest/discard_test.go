@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -29,33 +28,45 @@ func expectRetirementToWait(mesh *relaytest.Mesh, home, destination *relaytest.R
 	expectListed(home, handle)
 }
 
+// exportBesideOutdatedHome exports user1, which has the message "confirmed", from relay 1 to relay 3. Relay 2 still serves an
+// earlier export of it, which relay 1 has cancelled by force.
+func exportBesideOutdatedHome(mesh *relaytest.Mesh) *relaytest.Account {
+	relays, users := mesh.Start(6)
+	home, outdatedHome, account := relays[1], relays[2], users[1]
+	account.Import(outdatedHome, account.Export(outdatedHome))
+	outdatedHome.Stop()
+	account.ForceRedirect(home, home)
+	users[0].Deliver(account, "confirmed")
+	account.Export(relays[3])
+	for _, peer := range mesh.ListRunningRelays(home) { // so that none remembers the later claim
+		peer.Restart()
+	}
+	outdatedHome.Restart()
+	time.Sleep(5 * time.Second)
+	return account
+}
+
 func TestRetirementDoesNotTrustAnOutdatedHome(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
-		relays, users := mesh.Start(6)
-		home, outdatedHome, account := relays[1], relays[2], users[1]
-		account.Import(outdatedHome, account.Export(outdatedHome))
-		outdatedHome.Stop()
-		account.ForceRedirect(home, home)
-		users[0].Deliver(account, "confirmed")
-		account.Export(relays[3])
-		for _, peer := range mesh.ListRunningRelays(home) { // so that none remembers the later claim
-			peer.Restart()
-		}
-		outdatedHome.Restart()
-		time.Sleep(5 * time.Second)
-		expectRetirementToWait(mesh, home, relays[3], account.Handle)
+		account := exportBesideOutdatedHome(mesh)
+		expectRetirementToWait(mesh, account.Home, mesh.Relays[3], account.Handle)
 	})
 }
 
 func TestRetirementDoesNotTrustARecreatedAccount(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
-		relays, users := mesh.Start(4)
-		users[0].Deliver(users[1], "unread")
-		relays[1].Stop()
-		recreateAccount(mesh, users[1], relays[2])
-		relays[1].Start()
-		relays[1].WaitForEpoch(2)
-		expectRetirementToWait(mesh, relays[1], relays[3], "user1")
+		_, former, _ := startWithTwoLineages(mesh)
+		expectRetirementToWait(mesh, former.Home, mesh.Relays[3], former.Handle)
+	})
+}
+
+func TestRetirementDoesNotTrustTheHomeOfAnEarlierKey(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		relays, _ := mesh.Start(4)
+		retiring := mesh.AddRelay()
+		retiring.Restart()
+		retiring.CreateAccount("user1") // no epoch lists this key yet
+		expectRetirementToWait(mesh, retiring, relays[3], "user1")
 	})
 }
 
@@ -67,7 +78,7 @@ func TestRetirementDoesNotTrustAHomeWithoutTheRotatedKey(t *testing.T) {
 		home.Stop()
 		account.ForceRedirect(relays[1], relays[1])
 		home.Restart()
-		relaytest.WaitUntil("the home has seen the other's claim", func() bool { return strings.Contains(home.ReadLog(), "another relay proved") })
+		waitForForeignClaim(home)
 		account.At(home).RotateKey()
 		expectRetirementToWait(mesh, home, relays[3], account.Handle)
 	})

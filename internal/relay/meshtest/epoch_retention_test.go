@@ -52,3 +52,31 @@ func TestMessageOfADroppedEpochDoesNotBlockItsPair(t *testing.T) {
 		relaytest.WaitWithin(30*time.Second, "the second message arrives", func() bool { return slices.Contains(recipient.ListBodies(), "second") })
 	})
 }
+
+func TestOnePeersClockMakesNoRelayDropTheEpochOfAWaitingMessage(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"intact disk": false, "empty disk": true}, func(_ *testing.T, mesh *relaytest.Mesh, losesData bool) {
+		relays, users := mesh.Start(5)
+		sender, recipient := users[1], users[3]
+		recipient.Home.Stop()
+		sender.Save(client.Message{To: recipient.Handle, Body: "first"})
+		mesh.PublishNewcomer()
+		time.Sleep(5 * time.Second)
+		for _, relay := range mesh.ListRunningRelays() {
+			relay.Stop()
+		}
+		if losesData {
+			sender.Home.Data.Wipe()
+		}
+		relays[0].StepClock(time.Hour)
+		for _, relay := range relays {
+			relay.Start()
+			time.Sleep(time.Second)
+			if relay == sender.Home { // its only peer answers meanwhile
+				time.Sleep(11 * time.Second)
+			}
+		}
+		sender.Save(client.Message{To: recipient.Handle, Body: "second"})
+		time.Sleep(45 * time.Second)
+		recipient.ExpectBodies("first", "second")
+	})
+}

@@ -3,6 +3,7 @@ package meshtest
 // Invariant: after an export, the former home serves only the notices of the sends that were pending, and only until the import.
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -143,5 +144,25 @@ func TestSupersededHomeHandsOverARetry(t *testing.T) {
 		relaytest.WaitWithin(40*time.Second, "the retry arrives or has a notice", func() bool {
 			return len(recipient.ListBodies()) > 0 || account.ListOutcomes(id).GetLast().Deadline.Equal(retry.Deadline)
 		})
+	})
+}
+
+func TestFollowerGetsTheNoticeOfAnAccountInTransit(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(6, "delivery.message_timeout=30s")
+		account := users[1]
+		relays[2].Stop()
+		follower := account.API().Follow(client.FollowOptions{})
+		defer follower.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		account.Save(client.Message{To: "user2", Body: "pending", IdempotencyKey: "key"})
+		for _, expected := range []client.EventType{client.EventSent, client.EventFailed} {
+			if event := relaytest.Must(follower.Next(ctx)); event.Type != expected {
+				t.Fatalf("the follower has read %+v, expected an event of type %s", event, expected)
+			} else if expected == client.EventSent {
+				account.Export(relays[3])
+			}
+		}
 	})
 }

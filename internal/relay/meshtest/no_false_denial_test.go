@@ -5,7 +5,6 @@ package meshtest
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -363,7 +362,7 @@ func TestReclaimingHomeDeniesNothingThatTheOtherHomeReceived(t *testing.T) {
 		users, atOldHome, atNewHome := startWithTwoHomes(mesh)
 		sender := users[1]
 		atNewHome.Home.Restart()
-		relaytest.WaitUntil("the new home has seen the other's claim", func() bool { return strings.Contains(atNewHome.Home.ReadLog(), "another relay proved") })
+		waitForForeignClaim(atNewHome.Home)
 		listed := mesh.Graph.Entries["user2"]
 		atNewHome.RotateKey()
 		rotated := mesh.Graph.Entries["user2"]

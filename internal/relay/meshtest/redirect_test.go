@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -99,5 +100,50 @@ func TestOwnersExportToASilentRelayCanBeRepeatedAndTakenBack(t *testing.T) {
 		}
 		relaytest.Must(home.RunCommand("account", "import", mesh.GetPath(fmt.Sprint(fileCount, ".export"))))
 		users[0].Deliver(account, "after the cancellation")
+	})
+}
+
+func TestOwnersRepeatAndRedirectTheirExportsConcurrently(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, _ := mesh.Start(4)
+		owners := addResidents(mesh, relays[1], 40)
+		for _, relay := range relays {
+			relay.SetRoundTrip(60 * time.Millisecond)
+		}
+		for _, owner := range owners {
+			leaveAsOwner(t, owner, relays[2])
+		}
+		for _, move := range []client.Move{{To: relays[2].GetID()}, {To: relays[3].GetID(), Redirect: true}} {
+			var downloads sync.WaitGroup
+			for _, owner := range owners {
+				relaytest.Go(t, &downloads, func() { relaytest.Check(owner.API().Export(t.Context(), move, io.Discard)) })
+			}
+			downloads.Wait()
+		}
+	})
+}
+
+func TestStalledImportRefusesOnlyTheRedirectOfItsOwnAccount(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		uploaded, other, destination := users[0], users[1], relays[2]
+		export, redirect := uploaded.Export(destination), client.Move{To: relays[3].GetID(), Redirect: true}
+		other.Export(destination)
+		body, upload := io.Pipe()
+		defer upload.Close()
+		var requests sync.WaitGroup
+		relaytest.Go(t, &requests, func() { relaytest.Must(destination.Admin.ImportAccount(t.Context(), body)) })
+		relaytest.Must(upload.Write(export[:len(export)-1]))
+		time.Sleep(time.Second)
+		relaytest.Go(t, &requests, func() {
+			time.Sleep(time.Second) // behind the first account's request
+			relaytest.Must(other.TryExport(redirect))
+		})
+		if err := relaytest.GetError(uploaded.TryExport(redirect)); !strings.Contains(fmt.Sprint(err), "is importing") {
+			t.Errorf("the redirect ended with %v, expected the import as the cause", err)
+		}
+		relaytest.Must(upload.Write(export[len(export)-1:]))
+		upload.Close()
+		requests.Wait()
 	})
 }

@@ -5,6 +5,7 @@ package meshtest
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -214,5 +215,52 @@ func TestDeadlineNamesItsSendThroughMovesRestartsAndClockSteps(t *testing.T) {
 				t.Errorf("after the %s, the retry has the deadline %v, expected one after %v", change.name, saved.Deadline, previous)
 			}
 		}
+	})
+}
+
+func TestMessageCancelledBeforeItsReceiptHasNoRetryUntil(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(4)
+		sender := users[1]
+		sender.Deliver(users[2], "probe")
+		stream := users[2].OpenStream()
+		sender.Home.SetRoundTrip(time.Second)
+		users[2].Home.SetRoundTrip(400 * time.Millisecond)
+		id := sender.Save(client.Message{To: "user2", Body: "cancelled", AutoRetry: true}).ID
+		stream.WaitForBody("cancelled")
+		statuses := make([]client.MessageStatus, 21)
+		statuses[0] = sender.CancelMessage(id)
+		var reads sync.WaitGroup
+		for index := 1; index < len(statuses); index++ {
+			relaytest.Go(t, &reads, func() { statuses[index] = sender.GetMessageStatus(id) })
+			time.Sleep(100 * time.Millisecond)
+		}
+		reads.Wait()
+		if statuses[0].Reason != "cancelled" || slices.ContainsFunc(statuses, func(status client.MessageStatus) bool { return !status.RetryUntil.IsZero() }) {
+			t.Errorf("the statuses are %+v, expected a cancellation and no retry_until", statuses)
+		}
+	})
+}
+
+func TestEvictedDenialKeepsItsIdempotencyKey(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		const maxFailedCount = 16
+		relays, users := mesh.Start(4, fmt.Sprint("delivery.failed_messages=", maxFailedCount))
+		sender, recipient, neighbour := users[1], users[2], addResidents(mesh, relays[1], 1)[0]
+		relaytest.Check(recipient.API().SetBlocked(t.Context(), neighbour.Handle, true))
+		recipient.Home.Stop()
+		payment := client.Message{To: recipient.Handle, Body: "payment", IdempotencyKey: "key"}
+		saved := sender.Save(payment)
+		sender.CancelMessage(saved.ID)
+		recipient.Home.Restart()
+		expectLastOutcome(sender.WaitForFinalOutcome(saved.ID), client.EventSettled, client.DeliveryNo)
+		for range maxFailedCount + 4 {
+			neighbour.WaitForState(neighbour.Send(recipient, "blocked").ID, client.StateFailed)
+		}
+		if repeated := sender.Save(payment); !repeated.Deadline.Equal(saved.Deadline) {
+			t.Errorf("the repetition is saved as %+v, expected %+v", repeated, saved)
+		}
+		time.Sleep(3 * time.Second)
+		recipient.ExpectBodies()
 	})
 }

@@ -1,0 +1,57 @@
+package meshtest
+
+// Invariant: a relay that has any peer ends up with a whole, bounded copy of its log there.
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+func TestOnlyPeerWithASuffixGetsTheWholeLog(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(5)
+		owner, account := relays[0], users[0]
+		fillMailbox(users[1], account, 200)
+		time.Sleep(8 * time.Second)
+		owner.WaitForReplicas(2)
+		for _, replica := range owner.ListReplicas() {
+			replica.Kill()
+		}
+		account.Save(client.Message{To: "user1", Body: "needs a commit", IdempotencyKey: "key"})
+		primary := owner.ListReplicas()[0]
+		for _, other := range mesh.ListRunningRelays(owner, primary) {
+			other.Kill()
+		}
+		time.Sleep(90 * time.Second)
+		owner.Kill()
+		for _, segment := range relaytest.Must(filepath.Glob(filepath.Join(owner.Data.Path, "log.*"))) {
+			relaytest.Check(os.Remove(segment))
+		}
+		owner.Start()
+		account.WaitForBodies(slices.Repeat([]string{largeBody}, 200)...)
+	})
+}
+
+func TestFailedImportLeavesTheLogUsable(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		mesh.AddRelay()
+		mesh.AddRelay()
+		destination := mesh.AddRelay("replica.max_log_bytes=33554432")
+		relays, users := mesh.Start(4)
+		sender, account, resident := users[0], users[1], users[2]
+		fillMailbox(sender, account, 2600)
+		if destination.TryImport(account.Export(destination)) == nil {
+			t.Fatal("an import of 41 MB fitted a log of 32 MiB")
+		}
+		account.Import(relays[1], relaytest.Must(account.TryExport(client.Move{To: relays[1].GetID(), Redirect: true})))
+		destination.Restart()
+		resident.Deliver(sender, "outgoing")
+		deliverAtOnce(sender, resident, "incoming")
+	})
+}
