@@ -5,4 +5,4 @@
 - **Cause.** `describeEvent` omitted `retry_until`, `deadline` and the reason of `settled`.
 - **Fix.** It prints all three.
 - **Cost.** The text of outcome lines changes, which affects scripts that parse it instead of `--json`.
-- **Test.** `scenarios/inbox-hides-automatic-retry`, which fails without the fix.
+- **Test.** `meshtest.TestInboxTellsAnAutomaticRetryFromAFinalFailure`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause.** A mailbox shows the stamps up to its newest committed one. A start raised that bound to the deleted account's move counter, and so did the commit of an event that had been purged. The new lineage's stamps were all below it.
 - **Fix.** A new lineage with a new mailbox resets the bound, and an event from before a purge does not raise it.
 - **Cost.** 8 bytes of memory for each account in use.
-- **Test.** `scenarios/recreated-account-shows-uncommitted-events`, and `TestAccountThatIsCreatedAgainShowsOnlyCommittedEvents` for both causes.
+- **Test.** `meshtest.TestAccountRecreatedOnAFormerHomeShowsNoUncommittedEvent`, and `TestAccountThatIsCreatedAgainShowsOnlyCommittedEvents` for both causes.

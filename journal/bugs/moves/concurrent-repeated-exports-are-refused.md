@@ -5,4 +5,4 @@
 - **Cause.** The destination answered one query at a time, and dropped those that arrived during its commit. Their repetitions collided again. Requests for a renunciation had the same limit.
 - **Fix.** Both wait in a queue, with a limit for each peer. All that are waiting share one commit.
 - **Cost.** One peer has at most 64 of each kind in the queue, and repeats the others every 500 ms.
-- **Test.** `scenarios/concurrent-repeated-exports-are-refused`.
+- **Test.** `meshtest.TestOwnersRepeatAndRedirectTheirExportsConcurrently`.

@@ -5,4 +5,4 @@
 - **Cause.** The first keepalive had sent status 200.
 - **Fix.** The keepalives are removed.
 - **Cost.** One request with a `wait` of over 60 s fails again behind a default nginx.
-- **Test.** `scenarios/long-poll-hides-export`, which fails without the fix.
+- **Test.** `meshtest.TestLongPollEndsWithTheRefusalOfAnExportOrARevocation`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause.** The destination waited 15 s for the import and then sent no answer. It handles one request at a time, so meanwhile it answered for no other account either.
 - **Fix.** It answers at once that a transfer is in progress. The old home repeats its request for 10 s, and then names that cause.
 - **Cost.** A new kind of answer, which an old home of an earlier version ignores.
-- **Test.** `scenarios/redirect-during-import-calls-relay-down`, which fails without the fix.
+- **Test.** `meshtest.TestStalledImportRefusesOnlyTheRedirectOfItsOwnAccount`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause.** For a copy without messages and without the listed key, a trace to any home counted as proof. With the listed key, any home with a higher move counter did, even one on another branch.
 - **Fix.** Only a sealed probe is proof, and it names the copy's latest key. A home answers it only if it holds that key.
 - **Cost.** Once an epoch lists a key that the new home has made, `discard` needs `--force` for an empty copy too. A transfer has 32 more bytes, and one with records is followed by a probe. No release had that request.
-- **Test.** `scenarios/retire-trusts-former-home-of-new-key` and `meshtest.TestRetirementDoesNotTrustAHomeWithoutTheRotatedKey`, which fail without the fix.
+- **Test.** `meshtest.TestRetirementDoesNotTrustTheHomeOfAnEarlierKey` and `meshtest.TestRetirementDoesNotTrustAHomeWithoutTheRotatedKey`, which fail without the fix.

@@ -69,10 +69,10 @@ Three testers checked these as they landed, and a developer who wrote none of th
 | `TestImportIsRepeatedAfterCrashBeforeActivation`, `TestRollbackRepeatsNoKeyAndNonce` | The same assertions. The set-up changed so that it still reaches the intended state. |
 | `scenario_linux_test.go` | An upgrade script can be an expected failure. Only two new scripts skip the first release. |
 | `meshtest.TestRecreatedRecipientNeitherDeniesNorRepeatsAMessage`, `scenarios/returning-export-imported-as-cancellation`, `meshtest.TestStalledMoveShowsNoticesAndAFailedOneReturnsItsAccount` | Stricter: a final outcome, no pass by a refusal, and one more delivery |
-| `scenarios/import-replaces-recreated-account` | `retire` rightly waits for an import now, so it has a timeout. Its result was never asserted. |
+| `meshtest.TestExportOfAnEarlierLineageIsRefusedAndCanBeCancelled` | `retire` rightly waits for an import now, so it has a timeout. Its result was never asserted. |
 | `scenarios/upgrade-on-full-disk-refuses-acks` | All relays are upgraded, as the first release requires. The assertion is the same. |
 | `scenarios/forced-redirect-shares-move-counter` | One more account, and 60 s to arrive instead of 80. A refused send is repeated; the bug was an arrival at the wrong home. |
-| `scenarios/failed-import-fills-log`, `scenarios/notice-in-transit-gives-no-wake-up` | Longer timeouts in the set-up only, and a shared function |
+| `meshtest.TestFailedImportLeavesTheLogUsable`, `scenarios/notice-in-transit-gives-no-wake-up` | Longer timeouts in the set-up only, and a shared function |
 
 Independent tests of later fixes checked the tests that those changed, mostly by reading. They found three weaker, and each was then corrected: `upgrade-auto-retry-outlasts-epoch` never left its first epoch,
 `TestOnePeerKeepsTheDeadlineThroughARebootWithAFarWrongClock` was given its measurement at every start, and the overload's expected failure compared with a floor instead of the measured capacity.
