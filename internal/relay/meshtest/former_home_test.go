@@ -5,7 +5,9 @@ package meshtest
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -148,21 +150,76 @@ func TestSupersededHomeHandsOverARetry(t *testing.T) {
 }
 
 func TestFollowerGetsTheNoticeOfAnAccountInTransit(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		relays, users := mesh.Start(6, "delivery.message_timeout=30s")
+	relaytest.RunTable(t, map[string]time.Duration{"no outage": 0, "outage of the former home": 25 * time.Second}, func(t *testing.T, mesh *relaytest.Mesh, outage time.Duration) {
+		relays, users := mesh.Start(6, "delivery.message_timeout=60s")
 		account := users[1]
 		relays[2].Stop()
 		follower := account.API().Follow(client.FollowOptions{})
 		defer follower.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 75*time.Second)
 		defer cancel()
 		account.Save(client.Message{To: "user2", Body: "pending", IdempotencyKey: "key"})
-		for _, expected := range []client.EventType{client.EventSent, client.EventFailed} {
-			if event := relaytest.Must(follower.Next(ctx)); event.Type != expected {
-				t.Fatalf("the follower has read %+v, expected an event of type %s", event, expected)
-			} else if expected == client.EventSent {
-				account.Export(relays[3])
+		relaytest.Must(follower.Next(ctx)) // the sent event
+		var reads sync.WaitGroup
+		relaytest.Go(t, &reads, func() {
+			if event := relaytest.Must(follower.Next(ctx)); !isFailure(event) || event.Reason == client.ReasonRelayUnreachable {
+				t.Errorf("the follower has read %+v, expected the relay's notice", event)
 			}
+		})
+		account.Export(relays[3])
+		if outage > 0 {
+			time.Sleep(2 * time.Second)
+			account.Home.Stop()
+			time.Sleep(outage)
+			account.Home.Restart()
+		}
+		reads.Wait()
+	})
+}
+
+// A former home learns of no revocation. So it repeats an export only if the destination confirms that it has not imported the file.
+func TestFormerHomeRepeatsNoExportForATokenThatWasRevokedElsewhere(t *testing.T) {
+	type variant struct{ missesImport, isKeyRotated, isHomeDown bool }
+	relaytest.RunTable(t, map[string]variant{
+		"import seen":                  {isHomeDown: true},
+		"import missed, new home down": {missesImport: true, isHomeDown: true},
+		"import missed, key rotated":   {missesImport: true, isKeyRotated: true},
+	}, func(t *testing.T, mesh *relaytest.Mesh, current variant) {
+		relays, users := mesh.Start(5, "delivery.message_timeout=30s", "epoch.retention=30s", "epoch.message_lifetime=30s")
+		formerHome, home, account := relays[1], relays[2], users[1]
+		revoked := account.At(formerHome)
+		expectRefusedExport := func(move client.Move) {
+			if refusal := relaytest.ExpectRefusal(revoked.API().Export(t.Context(), move, io.Discard), client.CodeForbidden); refusal.MovedTo == "" {
+				t.Errorf("the refusal %v has no moved_to", &refusal)
+			}
+		}
+		leaveAsOwner(t, account, home)
+		export := leaveAsOwner(t, account, home) // it can be repeated before the import
+		if current.missesImport {
+			formerHome.Stop()
+		}
+		relaytest.Retry(func() error { return home.TryImport(export) })
+		account.Home = home
+		firstDevice := relaytest.Must(account.API().ListDevices(t.Context()))[0]
+		account.Token = relaytest.Must(account.API().CreateDevice(t.Context(), client.NewDevice{Unrestricted: true})).Token
+		relaytest.Check(account.API().RevokeDevice(t.Context(), firstDevice.ID))
+		if current.isKeyRotated {
+			account.RotateKey()
+			mesh.PublishEpoch()
+			relaytest.WaitUntil("the first epoch is dropped", func() bool { return len(home.GetStatus().HeldEpochs) == 1 })
+		}
+		if !current.missesImport {
+			users[0].Deliver(account, "probe")
+			expectRefusedExport(client.Move{To: home.GetID()})
+		}
+		if current.isHomeDown {
+			home.Stop()
+		}
+		formerHome.Restart()
+		for range 3 {
+			expectRefusedExport(client.Move{To: home.GetID()})
+			expectRefusedExport(client.Move{To: relays[3].GetID(), Redirect: true, Force: true})
+			time.Sleep(10 * time.Second)
 		}
 	})
 }

@@ -55,3 +55,33 @@ func TestFailedImportLeavesTheLogUsable(t *testing.T) {
 		deliverAtOnce(sender, resident, "incoming")
 	})
 }
+
+func TestShardsOfOneRelayAreNeverBothReplicas(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(3)
+		owner, large := relays[2], mesh.AddRelay()
+		large.Restart()
+		addResidents(mesh, large, 12)
+		large.AddShards(3)
+		large.Rebalance()
+		for _, relay := range mesh.Relays {
+			relay.SetRoundTrip(80 * time.Millisecond)
+		}
+		time.Sleep(8 * time.Second)
+		relays[0].Kill()
+		relays[1].Kill()
+		users[2].Deliver(users[2], "needs a commit")
+		time.Sleep(15 * time.Second)
+		replicas := slices.DeleteFunc(owner.GetStatus().Replicas, func(replica client.Replica) bool { return replica.State != "caught_up" })
+		if len(replicas) != 1 {
+			t.Errorf("the replicas are %+v, expected one on the only remaining peer", replicas)
+		}
+		owner.LosePower()
+		large.Kill()
+		large.Data.Wipe()
+		for _, relay := range []*relaytest.Relay{relays[0], relays[1], large, owner} {
+			relay.Start()
+		}
+		relaytest.WaitWithin(50*time.Second, "the owner is ready", owner.IsReady)
+	})
+}

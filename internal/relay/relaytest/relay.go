@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"testing/synctest"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -128,7 +127,7 @@ func (r *Relay) SetConditions(conditions config.Conditions) {
 	Check(r.getDirectory().WriteConditions(conditions))
 	if r.IsRunning() {
 		r.run.sendSignal(syscall.SIGUSR1)
-		synctest.Wait()
+		time.Sleep(time.Nanosecond) // which ends once the relay has read the file
 	}
 }
 

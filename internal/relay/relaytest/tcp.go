@@ -96,7 +96,7 @@ func (p *process) connectOnce(source, destination netip.AddrPort) (*connection, 
 	case l != nil && (!n.isConnected(p.machine, l.process.machine) || len(l.backlog) == listenBacklog):
 		return nil, nil
 	case l == nil || l.lifetime.Err() != nil:
-		return nil, newSocketError("connect", syscall.ECONNREFUSED)
+		return nil, newSocketError("dial", syscall.ECONNREFUSED)
 	}
 	hasChanged := sync.NewCond(&n.mutex)
 	dialled, accepted := p.openConnection(source, hasChanged), l.process.openConnection(destination, hasChanged)
