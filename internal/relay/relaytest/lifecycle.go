@@ -62,7 +62,7 @@ func (r *Relay) Start() {
 		Failf("%s has exited: %v", r, r.run.err)
 	}
 	r.mesh.Logf("%s: start", r)
-	Check(os.MkdirAll(r.memory.Path, 0o700))
+	Check(os.MkdirAll(r.Memory.Path, 0o700))
 	current := &run{process: r.machine.newProcess(), exited: make(chan struct{})}
 	var ctx context.Context
 	ctx, current.terminate = context.WithCancel(context.WithoutCancel(current.process.newContext()))
@@ -78,7 +78,7 @@ func (r *Relay) Start() {
 func (r *Relay) newPlatform(current *run) relay.Platform {
 	p := current.process
 	return relay.Platform{
-		Clock: p, Network: p, VolatileDirectory: r.memory.Path, WatchConditions: current.watchSignals,
+		Clock: p, Network: p, VolatileDirectory: r.Memory.Path, WatchConditions: current.watchSignals,
 		IsBootIDReplaced: r.IsBootIDReplaced,
 		OpenDirectory: func(path string, post disk.Post) (disk.Directory, func(), error) {
 			device := r.Data
@@ -149,7 +149,7 @@ func (r *Relay) Kill() {
 	}
 	r.mesh.Logf("%s: kill", r)
 	// The goroutines still run to their end. Their changes to the files outside the Platform are undone.
-	keys, memory := r.Keys.BackUp(), r.memory.BackUp()
+	keys, memory := r.Keys.BackUp(), r.Memory.BackUp()
 	r.run.process.kill()
 	r.Resume()
 	_ = r.WaitForExit() // the error is that of the closed socket
@@ -166,7 +166,7 @@ func (r *Relay) Reboot() {
 	r.mesh.Logf("%s: boot", r)
 	r.Keys.syncWrites()
 	r.Data.syncWrites()
-	r.memory.Wipe()
+	r.Memory.Wipe()
 	r.machine.boot(rebootUptime)
 }
 

@@ -24,6 +24,8 @@ const peerPort, apiPort = 7400, 7401
 type Relay struct {
 	Index      int
 	Keys, Data *Disk
+	// Memory is relay.Platform.VolatileDirectory. A reboot or a new container wipes it.
+	Memory *Disk
 	// IsBootIDReplaced makes the next start see a container that has a boot ID of its own.
 	IsBootIDReplaced bool
 	// Client and Admin reach the relay's API from the clients' machine.
@@ -32,7 +34,6 @@ type Relay struct {
 
 	mesh    *Mesh
 	machine *machine
-	memory  *Disk    // relay.Platform.VolatileDirectory
 	shell   *process // runs the operator's commands
 	run     *run     // the latest; nil before the first start
 	log     logBuffer
@@ -42,7 +43,7 @@ type Relay struct {
 func (m *Mesh) AddRelay(limits ...string) *Relay {
 	r := &Relay{Index: len(m.Relays), mesh: m, machine: newMachine(m.network)}
 	root := m.GetPath(r.String())
-	r.Keys, r.Data, r.memory = newDisk(filepath.Join(root, "keys")), newDisk(filepath.Join(root, "data")), newDisk(filepath.Join(root, "memory"))
+	r.Keys, r.Data, r.Memory = newDisk(filepath.Join(root, "keys")), newDisk(filepath.Join(root, "data")), newDisk(filepath.Join(root, "memory"))
 	r.shell = r.machine.newProcess()
 	m.Relays = append(m.Relays, r)
 	if r.Index == 0 {

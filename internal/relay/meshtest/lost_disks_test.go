@@ -1,0 +1,172 @@
+package meshtest
+
+// Invariant: a relay that starts from an old state serves its newest commit, waits, or reports data_loss, even if the only other
+// disks that had this commit have failed too. It does not wait for disks that held nothing which it lacks.
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+// image is a backup of both directories.
+type image struct{ keys, data relaytest.Backup }
+
+func takeImage(relay *relaytest.Relay) image { return image{relay.Keys.BackUp(), relay.Data.BackUp()} }
+
+func (i image) restoreInPlace() {
+	i.keys.RestoreInPlace()
+	i.data.RestoreInPlace()
+}
+
+// listWitnesses returns the peers of home that are neither its replicas nor the bootstrap relay. With under 10 peers, all are witnesses.
+func listWitnesses(mesh *relaytest.Mesh, home *relaytest.Relay) []*relaytest.Relay {
+	mesh.WaitForReplicas()
+	time.Sleep(16 * time.Second) // until the newest has synced
+	return mesh.ListRunningRelays(append(home.ListReplicas(), home, mesh.Relays[0])...)
+}
+
+// expectNoOldLog watches for longer than discovery_timeout.
+func expectNoOldLog(account *relaytest.Account, body string) {
+	if relaytest.Poll(time.Minute, func() bool { return relaytest.GetError(account.ReadEvents("")) == nil }) &&
+		!slices.ContainsFunc(account.ListEvents(), func(event client.Event) bool { return event.Body == body || event.Type == client.EventDataLoss }) {
+		relaytest.Failf("%s is served with neither the message %q nor data_loss", account, body)
+	}
+}
+
+func zeroFiles(disk *relaytest.Disk) {
+	relaytest.Check(filepath.Walk(disk.Path, func(path string, info os.FileInfo, err error) error {
+		if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+			return err
+		}
+		return os.WriteFile(path, make([]byte, info.Size()), 0)
+	}))
+}
+
+func TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed(t *testing.T) {
+	type variant struct {
+		relayCount, survivorCount int
+		isImage                   bool // otherwise the home has only its old keys
+		damage                    func(survivor *relaytest.Relay, earlier image)
+	}
+	eraseData := func(survivor *relaytest.Relay, _ image) { survivor.Data.Wipe() }
+	relaytest.RunTable(t, map[string]variant{
+		"old keys, erased primary":                {9, 1, false, eraseData},
+		"old keys, zeroed primary":                {7, 1, false, func(survivor *relaytest.Relay, _ image) { zeroFiles(survivor.Data) }},
+		"old keys, primary from a copy":           {7, 1, false, func(_ *relaytest.Relay, earlier image) { earlier.data.Restore() }},
+		"old keys, primary rolled back in place":  {7, 1, false, func(_ *relaytest.Relay, earlier image) { earlier.restoreInPlace() }},
+		"image, erased primary":                   {5, 1, true, eraseData},
+		"image, two erased replicas":              {9, 2, true, eraseData},
+		"image, two replicas from their old keys": {9, 2, true, func(survivor *relaytest.Relay, earlier image) { earlier.keys.Restore(); survivor.Data.Wipe() }},
+	}, func(_ *testing.T, mesh *relaytest.Mesh, current variant) {
+		var limits []string
+		if current.relayCount == 9 { // so that the home fails over with so few of its named relays
+			limits = append(limits, "replica.max_absent_relays=0")
+		}
+		relays, users := mesh.Start(current.relayCount, limits...)
+		home, account := relays[1], users[1]
+		survivors := listWitnesses(mesh, home)[:current.survivorCount]
+		images := map[*relaytest.Relay]image{}
+		for _, relay := range append(survivors, home) {
+			images[relay] = takeImage(relay)
+		}
+		for _, other := range mesh.ListRunningRelays(append(survivors, home)...) {
+			other.Kill()
+		}
+		account.Deliver(account, "confirmed")
+		for _, relay := range append([]*relaytest.Relay{home}, survivors...) {
+			relay.Kill()
+		}
+
+		if home.Reboot(); current.isImage {
+			images[home].restoreInPlace()
+		} else {
+			images[home].keys.Restore()
+			home.Data.Wipe()
+		}
+		for _, survivor := range survivors {
+			current.damage(survivor, images[survivor])
+		}
+		for _, relay := range relays {
+			relay.Start()
+		}
+		expectNoOldLog(account, "confirmed")
+
+		for _, relay := range relays { // the survivors' logs may have been on the home
+			if !relaytest.Poll(5*time.Second, relay.IsReady) {
+				_, _ = relay.RunCommand("accept-data-loss", "--yes") // refused if it waits for something else
+			}
+		}
+		home.WaitUntilReady()
+		if relaytest.GetRefusal(relaytest.GetError(account.ReadEvents(""))).Code == client.CodeUnauthorized {
+			account.ReissueToken()
+		}
+		relaytest.Retry(func() error { return relaytest.GetError(account.ReadEvents("")) })
+		expectNoOldLog(account, "confirmed")
+	})
+}
+
+func TestRollbackWithoutARebootWaitsForTheReplicas(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"same container": false, "new container": true}, func(t *testing.T, mesh *relaytest.Mesh, isNewContainer bool) {
+		relays, users := mesh.Start(7)
+		home, account := relays[1], users[1]
+		time.Sleep(8 * time.Second)
+		earlier := takeImage(home)
+		users[0].Deliver(account, "confirmed")
+		replicas := home.ListReplicas()
+		for _, relay := range append([]*relaytest.Relay{home}, replicas...) {
+			relay.Kill()
+		}
+		earlier.restoreInPlace()
+		if isNewContainer {
+			home.Memory.Wipe()
+		}
+		home.SetBootstrap(mesh.ListRunningRelays()...)
+		home.Start()
+		expectNoOldLog(account, "confirmed")
+		for _, replica := range replicas {
+			replica.Start()
+		}
+		account.WaitForBodies("confirmed")
+		if losses := account.ListEvents(client.EventDataLoss); len(losses) > 0 {
+			t.Errorf("the account has %+v, expected no data loss", losses)
+		}
+	})
+}
+
+func TestStartDoesNotWaitForTheFormerDisksOfWitnesses(t *testing.T) {
+	type variant struct{ isKilled, isRestored bool }
+	relaytest.RunTable(t, map[string]variant{"reboot": {}, "power loss": {isKilled: true}, "old keys": {true, true}}, func(t *testing.T, mesh *relaytest.Mesh, current variant) {
+		relays, users := mesh.Start(7)
+		home, account := relays[1], users[1]
+		users[0].Deliver(account, "confirmed")
+		witnesses := listWitnesses(mesh, home)[:2]
+		keys := home.Keys.BackUp()
+		if current.isKilled {
+			home.LosePower()
+		} else {
+			home.Reboot()
+		}
+		for _, witness := range witnesses {
+			relaytest.WaitUntil("no log stays on the home", func() bool { return !slices.Contains(witness.ListReplicas(), home) })
+			witness.WaitForReplicas(2)
+			witness.Kill()
+			witness.Data.Wipe()
+			witness.Restart()
+		}
+		if current.isRestored {
+			keys.Restore()
+			home.Data.Wipe()
+		}
+		home.Start()
+		account.WaitForBodies("confirmed")
+		if events := account.ListEvents(); len(events) != 1 {
+			t.Errorf("the events are %+v, expected only the message", events)
+		}
+	})
+}
