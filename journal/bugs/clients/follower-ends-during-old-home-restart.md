@@ -5,4 +5,4 @@
 - **Cause.** It gave up on an old home after 20 s without an answer.
 - **Fix.** It waits 5 minutes, by which time every deadline has passed.
 - **Cost.** If the old home is gone for good, the final `moved_to` error comes after 5 minutes instead of 20 s.
-- **Test.** `scenarios/follower-ends-during-old-home-restart`, which fails without the fix.
+- **Test.** `meshtest.TestFollowerGetsTheNoticeOfAnAccountInTransit`, which fails without the fix.

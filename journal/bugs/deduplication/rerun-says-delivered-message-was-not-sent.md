@@ -5,4 +5,4 @@
 - **Cause.** Each call started from "no", also with the key of an earlier one.
 - **Fix.** Generated keys have a prefix, and a call that is given one starts from "unknown". The client cannot know the history of a caller's own key, so that error's text names the exception. Starting all of those from "unknown" would have taken every "no" from programs that always set a key.
 - **Cost.** Generated keys are 10 bytes longer.
-- **Test.** `scenarios/rerun-says-delivered-message-was-not-sent`.
+- **Test.** `meshtest.TestRepeatedSendCommandDoesNotDenyTheFirstRun`.

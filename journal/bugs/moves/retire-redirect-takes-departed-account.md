@@ -7,4 +7,4 @@
   It does not redirect an account that its owner exports during the run.
 - **Cost.** Such accounts need `account export --redirect --force`, one at a time, or their new home's return.
 - **Limit.** If all unconfirmed exports have one destination, `--force` replaces them, also [if an owner chose it](retire-force-takes-only-unconfirmed-export.md).
-- **Test.** `scenarios/retire-redirect-takes-departed-account`, `scenarios/retire-redirect-takes-unconfirmed-export`.
+- **Test.** `meshtest.TestForcedRetirementSkipsAnAccountWhoseImportIsConfirmed`, `meshtest.TestForcedRetirementRefusesToChooseAmongUnconfirmedDestinations`.

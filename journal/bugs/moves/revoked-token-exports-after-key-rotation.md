@@ -5,4 +5,4 @@
 - **Cause.** The former home had no listed key with which to probe, and took that for a missing import.
 - **Fix.** A repetition needs [the destination's denial of the import](revoked-token-exports-key-at-former-home.md), which takes no key. Refusing whenever the epoch listed an unknown key [locked out recreated accounts](recreated-account-cannot-repeat-export.md).
 - **Cost.** That of the query: a repetition needs the destination to answer.
-- **Test.** `scenarios/revoked-token-exports-after-key-rotation`.
+- **Test.** `meshtest.TestFormerHomeRepeatsNoExportForATokenThatWasRevokedElsewhere`.

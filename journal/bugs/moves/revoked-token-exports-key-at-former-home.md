@@ -6,4 +6,4 @@
 - **Fix.** Each repetition or redirect by an owner needs the destination's fresh answer that it has not imported the file, or the knowledge that no whole file has been sent. Otherwise it gets 403 with the cause. The operator can still export.
 - **What failed.** The first fix only probed for the new home, and stored its answer. It took silence for a missing import, so a new home that was down left the token valid.
 - **Cost.** An owner needs the operator after a mistyped ID, and if the destination is down, of an earlier version, or has no common peer with the old home: none of these differs from a home that has revoked the token. A repetition takes a commit at the destination, and a refusal up to 10 s. One probe every 1 to 30 s for each account between export and import.
-- **Test.** `scenarios/revoked-token-exports-key-at-former-home`, `scenarios/revoked-token-exports-key-while-home-is-unreachable`, and for the recovery `meshtest.TestOwnersExportToASilentRelayCanBeRepeatedAndTakenBack`.
+- **Test.** `meshtest.TestFormerHomeRepeatsNoExportForATokenThatWasRevokedElsewhere`, and for the recovery `meshtest.TestOwnersExportToASilentRelayCanBeRepeatedAndTakenBack`.
