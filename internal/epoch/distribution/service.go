@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -106,6 +107,7 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 			config.Logger.Warn("removed an unreadable file from the cache directory; check the disk", "path", path)
 		}
 	})
+	runtime.AddCleanup(s, closeEntries, s.entries)
 	s.startGoroutine(s.writeStates)
 	return s, nil
 }
@@ -131,13 +133,19 @@ func (s *Service) Serve(listener net.Listener, manager *epoch.Manager, links lin
 	})
 }
 
-// Close stops all work and writes the latest state. Loaded epochs stay mapped. The caller must not
-// hold the driver's mutex.
+// Close stops all work and writes the latest state. The caller must not hold the driver's mutex.
+// Loaded epochs stay mapped until the Service is unreachable, because a request may outlast its relay.
 func (s *Service) Close() {
 	s.startMutex.Lock()
 	s.cancel()
 	s.startMutex.Unlock()
 	s.goroutines.Wait()
+}
+
+func closeEntries(entries map[*epoch.Epoch]*cache.Entry) {
+	for _, entry := range entries {
+		entry.Close()
+	}
 }
 
 func (s *Service) publishInstalledManifest() {

@@ -15,7 +15,7 @@ var shortRetention = []string{"delivery.message_timeout=10s", "delivery.retentio
 
 // expireKey sends other messages until the relay has forgotten the message id, because keys expire by whole chunks.
 func expireKey(t *testing.T, sender *relaytest.Account, id string) {
-	filler := slices.Repeat([]client.Message{{To: "user3", Body: "filler"}}, 8)
+	filler := slices.Repeat([]client.Message{{To: sender.Handle, Body: "filler"}}, 8)
 	relaytest.WaitWithin(3*time.Minute, "the key has expired", func() bool {
 		sender.TrySendAll(filler...)
 		return relaytest.GetRefusal(relaytest.GetError(sender.API().GetMessageStatus(t.Context(), id))).Code == client.CodeNotFound
