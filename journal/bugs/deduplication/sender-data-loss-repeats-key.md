@@ -6,4 +6,4 @@
 - **Fix.** An entry in the sender's history stands for its lost keys, and survives and expires as they would. A data loss, an import in the hour after it, a forced redirect and the reclaiming of a superseded copy write it. Sends then have a flag, and the recipient compares them with all IDs and fingerprints, which now have the time of their send. A match within `retention` is `delivered`. An older one may be a repetition after a long outage or an expired key, so it fails as `forgotten`; that also holds for a later lineage. A rewind keeps fingerprints.
 - **Failed attempt.** Comparing every later incarnation with the fingerprints [lost messages after a plain restart](restart-drops-message-of-expired-key.md).
 - **Cost.** A fingerprint takes 12 bytes instead of 8. Descriptors and the records of pairs and fingerprints have new fields. In the hour after a loss, each send with a key scans up to 65,536 fingerprints; the effect on throughput was not measured.
-- **Test.** `scenarios/sender-data-loss-repeats-key`, `scenarios/data-loss-after-move-repeats-key`, and `internal/delivery/lost_keys_test.go` for restarts, moves and compaction at both ends.
+- **Test.** `meshtest.TestRepeatedKeysAddNoCopyAfterTheSendersDataLoss`, and `internal/delivery/lost_keys_test.go` for restarts, moves and compaction at both ends.

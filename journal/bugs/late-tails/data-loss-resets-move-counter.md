@@ -5,4 +5,4 @@
 - **Cause.** The generation rises by the calendar, but the move counter returned to the backup's, so all new sequence numbers were below the recipients' watermarks.
 - **Fix.** An account that has had a data loss rewinds such a watermark, as one with a rotated key does. A cursor under a lost move counter resumes at the `data_loss` event.
 - **Cost.** One round trip for each such pair. That cursor can be shown late messages that it had read.
-- **Test.** `scenarios/data-loss-resets-move-counter`.
+- **Test.** `meshtest.TestAccountWhoseMovesWereLostKeepsItsCursorAndCorrespondents`.

@@ -5,4 +5,4 @@
 - **Cause.** A higher move counter withdrew the account from the overlay only. The delivery engine never heard of it, and a late tail's export was ignored.
 - **Fix.** The claim now marks the copy as superseded, in the log. Deleting it, or forwarding its mailbox unasked, was rejected: a hostile former home can make the same claim. So `rotate-key` undoes the mark, and the messages that only this copy has are handed over at `discard`, or at once if a data loss explains the claim.
 - **Cost.** A former home that misuses the key now also stops reads and sends at the real home, until `rotate-key`. Until the relay sees the claim, which needs the real home to run, it still accepts local messages; they are handed over later.
-- **Test.** `scenarios/data-loss-revives-moved-account`, `meshtest.TestSupersededHomeRedirectsClientsAndHandsOverItsMessagesAtTheDiscard`, `meshtest.TestRotatedKeyReclaimsASupersededAccount`, and `TestStaleCopyHandsOverOnlyWhatItHasReceivedSinceTheLoss`.
+- **Test.** `meshtest.TestRestoredFormerHomeTakesNoMessageForAMovedAccount`, `meshtest.TestSupersededHomeRedirectsClientsAndHandsOverItsMessagesAtTheDiscard`, `meshtest.TestRotatedKeyReclaimsASupersededAccount`, and `TestStaleCopyHandsOverOnlyWhatItHasReceivedSinceTheLoss`.

@@ -5,4 +5,4 @@
 - **Cause.** The event waited for an active epoch, which only the gap needs.
 - **Fix.** [Each account is told](late-account-gets-no-data-loss.md) before its first late record.
 - **Cost.** None beyond that of the linked fix.
-- **Test.** `scenarios/late-tail-precedes-data-loss`.
+- **Test.** `meshtest.TestStoredCursorGetsDataLossAndThenOnlyUnreadLateMessages`.

@@ -5,4 +5,4 @@
 - **Cause.** The relay still held the earlier lineage's range of lost move counters.
 - **Fix.** An import or a new creation clears it.
 - **Cost.** An import or a creation on a former home also resets that state in the log. Not measured.
-- **Test.** `scenarios/stale-loss-breaks-cursors`.
+- **Test.** `meshtest.TestDataLossOfAnEarlierLineageDoesNotAffectCursors`.

@@ -5,4 +5,4 @@
 - **Cause.** The notice's move counter, the last skipped one, counted as lost.
 - **Fix.** The lost counters end below it.
 - **Cost.** None; one bound of a range changed.
-- **Test.** `scenarios/transit-notice-rewinds-cursor`.
+- **Test.** `meshtest.TestNoticeInTransitDoesNotRewindTheCursorToADataLoss`.

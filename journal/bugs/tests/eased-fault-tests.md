@@ -76,7 +76,7 @@ Three testers checked these as they landed, and a developer who wrote none of th
 
 Independent tests of later fixes checked the tests that those changed, mostly by reading. They found three weaker, and each was then corrected: `upgrade-auto-retry-outlasts-epoch` never left its first epoch,
 `TestOnePeerKeepsTheDeadlineThroughARebootWithAFarWrongClock` was given its measurement at every start, and the overload's expected failure compared with a floor instead of the measured capacity.
-That test now needs its dip in one of five runs, as the scenarios do. Three changes remain less strict: `late-tail-repeats-acknowledged-message` waits until neither replica lags, which avoids an open repetition, [launchers wait for two replicas](../starts/new-relay-depends-on-first-replica.md), and `send_wait_test.go` no longer covers the fallback to `Date`.
+That test now needs its dip in one of five runs, as the scenarios do. Three changes remain less strict: `meshtest.TestLateTailRepeatsNoMessageThatWasAcknowledgedAfterARestart` waits until neither replica lags, which avoids an open repetition, [launchers wait for two replicas](../starts/new-relay-depends-on-first-replica.md), and `send_wait_test.go` no longer covers the fallback to `Date`.
 
 A developer who wrote none of them read the remaining changes up to 38b4852, and found no weaker limit, workload, seed or assertion. Four things are looser in the harnesses: the timeouts of `go test` in CI are 30 and 20 minutes instead of 10,
 a scenario that needs a loop device or `fsfreeze` is skipped without one, `replica/harness_test.go` allows a third offloaded call, and `disk_test.go` no longer closes its file right after `WriteUnsynced`.
