@@ -98,7 +98,9 @@ func (m *Member) changeRole(now clock.Instant, role raft.StateType) {
 		m.setState(StateElected)
 		m.election.leader, m.election.leaderHeardAt = m.config.ID, now
 	case role == raft.StateFollower:
-		if m.state.isLeading() && m.election.leader == m.config.ID {
+		if m.state == StateTransferring {
+			m.postponeCampaign(now) // the successor's election is in progress
+		} else if m.state.isLeading() && m.election.leader == m.config.ID {
 			// No successor is known. A voter that has lost entries may have ended the term, and then this log is the best.
 			m.election.campaignAt = now
 		}

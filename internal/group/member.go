@@ -216,7 +216,7 @@ func (m *Member) Receive(now clock.Instant, from MemberID, data []byte) error {
 	}
 	newest := &m.storage.newest
 	switch {
-	case received.lineage > newest.getLineage():
+	case received.lineage > newest.getLineage() && m.state != StateRemoved:
 		m.sendReport(from, m.rejoin.query, 0) // the answer has the configuration of that lineage
 	case received.lineage < newest.getLineage() || newest.isRemoved(from) || m.state == StateRemoved:
 		// One of the two has left the group, so only the newest configuration passes between them. In particular, a

@@ -463,3 +463,19 @@ func TestForcedRecoveryReportsIncompleteCopy(t *testing.T) {
 		t.Errorf("the recovery is %+v with the error %v, expected LacksCompactedRecords", recovery, err)
 	}
 }
+
+// The successor's higher term can reach the old leader in a response, before its vote request does.
+func TestDrainUnderLoadTakesOneElection(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed).startGroup(3)
+		w.jitter = time.Millisecond
+		w.startLoad(2 * time.Millisecond)
+		w.runFor(200 * time.Millisecond)
+		leader := w.waitForLeader()
+		leader.call(func() { leader.member.SetDraining(true) })
+		w.runFor(200 * time.Millisecond)
+		if next := w.findLeader(); next == nil || next == leader || next.log.Generation() != 2 {
+			w.failf("seed %d: expected another leader in generation 2", seed)
+		}
+	}
+}

@@ -99,6 +99,7 @@ func (m *Member) processOutput(now clock.Instant) {
 			m.releaseFrame(now, m.held.PopFront())
 		default:
 			m.updateMark()
+			m.continueTransfer(now)
 			return
 		}
 	}
@@ -127,7 +128,7 @@ func (m *Member) handleReady(now clock.Instant, ready *raft.Ready) {
 		m.barriers.passed = max(m.barriers.passed, BarrierID(binary.LittleEndian.Uint64(read.RequestCtx)))
 	}
 	m.checkFloor()
-	m.applyCommit(now)
+	m.applyCommit()
 }
 
 // storeReady writes the term before the entries and the snapshot of that term.
@@ -177,7 +178,7 @@ func (m *Member) routeMessage(now clock.Instant, message *raftpb.Message) {
 
 // applyCommit acts on the commit index. It runs after every step of the node, so a configuration is in effect before
 // the next campaign or proposal.
-func (m *Member) applyCommit(now clock.Instant) {
+func (m *Member) applyCommit() {
 	s := m.storage
 	if committed := *s.getConfigurationAt(s.commit); committed.Index != m.active.Index {
 		if m.state.isLeading() {
@@ -193,7 +194,6 @@ func (m *Member) applyCommit(now clock.Instant) {
 		m.setState(StateLeader)
 	}
 	m.updateLog()
-	m.continueTransfer(now)
 }
 
 // replaceEntries discards the log, and with it the positions that a reader has seen.

@@ -63,16 +63,22 @@ func runRandomFaults(t *testing.T, seed uint64) *world {
 	}
 	w.startGroup(3 + int(seed%2)*2).startLoad(40 * time.Millisecond)
 	f := faultInjector{world: w, backups: map[MemberID][]disk.Backup{}}
-	for range 40 {
-		f.injectFault()
-		w.runFor(w.drawDuration([]time.Duration{5 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second}[w.random.IntN(3)]))
-	}
-	f.endFaults()
-	w.waitForConvergence()
+	f.runFaults(40)
 	if seed%5 == 0 {
 		f.loseMajority()
+		f.runFaults(20) // with images from both lineages
 	}
 	return w
+}
+
+// runFaults injects count faults, and then expects the group to recover by itself.
+func (f *faultInjector) runFaults(count int) {
+	for range count {
+		f.injectFault()
+		f.runFor(f.drawDuration([]time.Duration{5 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second}[f.random.IntN(3)]))
+	}
+	f.endFaults()
+	f.waitForConvergence()
 }
 
 // pickMachine prefers the leader, and then the present members.
@@ -208,7 +214,7 @@ func (f *faultInjector) endFaults() {
 	}
 }
 
-// loseMajority stops a majority under load, recovers by force, and lets the stopped voters return.
+// loseMajority stops a majority under load, recovers by force, lets the stopped voters return, and adds two voters.
 func (f *faultInjector) loseMajority() {
 	voters := slices.Clone(f.waitForLeader().member.active.Voters)
 	f.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
@@ -244,5 +250,13 @@ func (f *faultInjector) loseMajority() {
 	f.waitUntil("that the absent voters are barred", func() bool {
 		return !slices.ContainsFunc(absent, func(id MemberID) bool { return f.getMachine(id).member.state != StateRemoved })
 	})
+	target := mergeIDs(f.waitForLeader().member.active.Voters, []MemberID{f.addMachineAfterGap().id, f.addMachine().id})
+	f.changeVoters(func(leader *Member) error { return leader.SetVoters(f.now, target) })
+	f.waitForVoters(target...)
 	f.waitForConvergence()
+}
+
+func (f *faultInjector) addMachineAfterGap() *machine {
+	f.lastID = f.waitForLeader().member.active.LastID
+	return f.addMachine()
 }

@@ -29,14 +29,17 @@ type world struct {
 	events eventQueue
 	limits Limits
 
-	machines []*machine // the one with ID n is at index n-1
+	machines []*machine
+	lastID   MemberID
 
 	roundTrip, syncTime time.Duration
 	jitter              time.Duration // reorders frames
 	lossRate            float64
 	replayRate          float64 // of frames that arrive again, up to maxReplayDelay later
 	isCut               map[[2]MemberID]bool
-	traceHash           uint32 // of every frame and its time
+	traceHash           uint32              // of every frame and its time
+	reportCounts        map[[2]MemberID]int // on each link since countedFrom
+	countedFrom         clock.Instant
 
 	// newApplication returns what runs on a machine's Log. The default is a keyValueStore.
 	newApplication func(*machine, *Log) application
@@ -94,7 +97,7 @@ func newWorld(t testing.TB, seed uint64) *world {
 	w := &world{
 		t: t, now: clock.Instant(time.Second), random: rand.New(rand.NewPCG(seed, 0)), limits: DefaultLimits(),
 		roundTrip: 2 * time.Millisecond, syncTime: 2 * time.Millisecond, isCut: map[[2]MemberID]bool{},
-		newApplication: newKeyValueStore, history: newHistory(),
+		reportCounts: map[[2]MemberID]int{}, newApplication: newKeyValueStore, history: newHistory(),
 	}
 	// Small limits make a short run cross segments, read from the disk and fill the flow-control window.
 	w.limits.MinSegmentBytes, w.limits.MaxSegmentBytes, w.limits.MinFreeBytes = 32<<10, 128<<10, 64<<10
@@ -117,7 +120,8 @@ func (w *world) startGroup(voterCount int) *world {
 }
 
 func (w *world) addMachine() *machine {
-	m := &machine{world: w, id: MemberID(len(w.machines) + 1)}
+	w.lastID++
+	m := &machine{world: w, id: w.lastID}
 	m.disk = disk.NewMemory(w.random.Uint64(), func(delay time.Duration, complete func(clock.Instant)) {
 		w.schedule(delay, func() { m.call(func() { complete(w.now) }) })
 	})
@@ -127,11 +131,17 @@ func (w *world) addMachine() *machine {
 	return m
 }
 
-func (w *world) getMachine(id MemberID) *machine { return w.machines[id-1] }
+// getMachine returns nil if there is none with id.
+func (w *world) getMachine(id MemberID) *machine {
+	if index := slices.IndexFunc(w.machines, func(m *machine) bool { return m.id == id }); index >= 0 {
+		return w.machines[index]
+	}
+	return nil
+}
 
 func (w *world) checkError(err error) {
-	w.t.Helper()
 	if err != nil {
+		w.t.Helper()
 		w.failf("%v", err)
 	}
 }
@@ -233,10 +243,12 @@ func (w *world) waitForVoters(expected ...MemberID) {
 
 func (w *world) sendFrame(from, to MemberID, frame []byte) {
 	w.traceHash = crc32.Update(w.traceHash^uint32(w.now), crc32.IEEETable, frame)
-	if int(to) > len(w.machines) || w.isCut[[2]MemberID{from, to}] || w.random.Float64() < w.lossRate {
+	w.checkReportRate(from, to, frame)
+	receiver := w.getMachine(to)
+	if receiver == nil || w.isCut[[2]MemberID{from, to}] || w.random.Float64() < w.lossRate {
 		return
 	}
-	frame, receiver := slices.Clone(frame), w.getMachine(to)
+	frame = slices.Clone(frame)
 	deliver := func() {
 		receiver.call(func() {
 			if receiver.member != nil {
@@ -247,6 +259,20 @@ func (w *world) sendFrame(from, to MemberID, frame []byte) {
 	w.schedule(w.roundTrip/2+w.drawDuration(w.jitter), deliver)
 	if w.random.Float64() < w.replayRate {
 		w.schedule(w.drawDuration(maxReplayDelay), deliver)
+	}
+}
+
+// checkReportRate detects members that answer each other's answers. A Raft frame can also cause a report, and
+// a resumed process handles a backlog of them, so the limit is far above the normal 20 a second.
+func (w *world) checkReportRate(from, to MemberID, frame []byte) {
+	const maxReportsPerSecond = 400
+	if w.now.Sub(w.countedFrom) > time.Second {
+		w.reportCounts, w.countedFrom = map[[2]MemberID]int{}, w.now
+	}
+	if link := [2]MemberID{from, to}; frameKind(frame[1]) == kindReport {
+		if w.reportCounts[link]++; w.reportCounts[link] > maxReportsPerSecond {
+			w.failf("member %d sends member %d over %d reports a second", from, to, maxReportsPerSecond)
+		}
 	}
 }
 
