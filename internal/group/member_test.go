@@ -102,6 +102,8 @@ func TestImageOfSoleVoterStartsNoSecondGroup(t *testing.T) {
 	first.disk.RestoreImage(image)
 	first.start()
 	w.runFor(5 * time.Second)
+	// Not even the report of a member that knows no later configuration ends the wait.
+	first.receiveFrame(9, frame{report: &report{answer: first.member.rejoin.query, newest: first.member.storage.newest}})
 	w.expectOutage(first, CauseSoleVoter)
 	clear(w.isCut)
 	w.waitForConvergence()

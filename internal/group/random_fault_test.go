@@ -138,7 +138,8 @@ func (f *faultInjector) undoLater(undo func()) {
 }
 
 func (f *faultInjector) maybeLoseAllPower() {
-	if f.random.IntN(3) == 0 {
+	if commitCount := f.history.commitCount; f.random.IntN(3) == 0 {
+		f.runUntil(200*time.Millisecond, func() bool { return f.history.commitCount > commitCount }) // the worst moment
 		for _, m := range f.machines {
 			m.losePower()
 			f.undoLater(m.start)

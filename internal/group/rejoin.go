@@ -19,7 +19,8 @@ import (
 //  3. A member that votes in none of these needs only a quorum's reports, which would show its promotion.
 //     So a learner can join while the voter that it replaces is dead.
 //  4. It adopts the highest reported term, and casts no vote in it.
-//  5. It supports no candidate, itself included, whose log is behind the floor: the most advanced reported one.
+//  5. It supports no candidate, itself included, whose log is behind the floor: the most advanced one among
+//     the newest configuration's voters. A learner's log does not count, because it can never be elected.
 //  6. A sole voter never rejoins by itself, because its disk may be an image from before the group grew.
 //     For the same reason, no member campaigns in a configuration that it knows to be superseded.
 //
@@ -192,8 +193,8 @@ func (m *Member) completeRound(now clock.Instant) {
 	}
 	var term uint64
 	var floor entryID
-	for _, answer := range r.answers {
-		if term = max(term, answer.term); floor.isBehind(answer.last) {
+	for id, answer := range r.answers {
+		if term = max(term, answer.term); s.newest.isVoter(id) && floor.isBehind(answer.last) {
 			floor = answer.last
 		}
 	}

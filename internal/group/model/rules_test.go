@@ -437,7 +437,10 @@ func (c *scenario) emitReports(s *state, emit emitter) {
 			asker.newest, *round = reporter.newest, queryRound{}
 		}
 		round.reporters |= newSet(index)
-		round.term, round.rank = max(round.term, reporter.term), max(round.rank, reporter.log.getRank())
+		round.term = max(round.term, reporter.term)
+		if c.configurations[asker.newest].getAllVoters().contains(index) {
+			round.rank = max(round.rank, reporter.log.getRank())
+		}
 		round.pending = max(round.pending, reporter.log.countEntries(configurationEntry))
 		emit(next, "%d reports to %d", index, c.faulty)
 	}
