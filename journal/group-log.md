@@ -13,11 +13,11 @@ not held, and start again after 3 s. The first three parts hold for fixed voters
 | Question | Tried | Result |
 |---|---|---|
 | Whom does a voter of five hear? | Three of the four others, which intersects every majority | Two leaders, found after 6,473 states. A candidate can be the only one that knows its term. So it is all four, and a rebooted voter stays out until a dead one is removed. |
-| An image predates a replacement | Ask the image's voters, since their answers "put it behind" | A committed entry is lost (94,733 states): the new voter holds the forgotten vote. It would also wait forever for the replaced machine. |
-| | Ask the voters of the newest committed configuration | Two leaders (500,185): the rolled-back member may have been the only one that knew that the next was committed. Uncommitted configurations count too. |
-| A removed voter is not asked | Nothing more | A lost entry (488,830): its election completes afterwards with a forgotten vote. |
+| An image predates a replacement | Ask the image's voters, since their answers "put it behind" | A committed entry is lost (99,598 states): the new voter holds the forgotten vote. It would also wait forever for the replaced machine. |
+| | Ask the voters of the newest committed configuration | Two leaders (501,402): the rolled-back member may have been the only one that knew that the next was committed. Uncommitted configurations count too. |
+| A removed voter is not asked | Nothing more | A lost entry (490,068): its election completes afterwards with a forgotten vote. |
 | | It does not campaign once its log has its removal | Rejected by reasoning: it can hold the only complete log, and then nobody is elected. |
-| | **Members store the newest configuration from any report, and ignore removed members** | Holds. A report counts only if its sender has stored it (else 329,890). The same rule tells a returning voter that it is removed, and bars voters after a forced recovery. |
+| | **Members store the newest configuration from any report, and ignore removed members** | Holds. A report counts only if its sender has stored it (else 330,007). The same rule tells a returning voter that it is removed, and bars voters after a forced recovery. |
 | A learner | Hear all voters | The dead voter that it replaces never answers. |
 | | Hear nobody | A lost entry (118,232): the image is from before its promotion. A quorum is enough. |
 | The leader's `Match` | In the answer, as proposed | Needs a link that drops frames in flight at a restart: a late acknowledgement raises `Match` after the answer. |
@@ -45,7 +45,7 @@ The model's limits: one change of the voters per search, mostly two terms, and i
 | `Committed` is Raft's commit | The lesser of that and the local sync | Two other disks are a majority. A leader with a stalled disk keeps committing until it has handed over. |
 | A vote request waits for its term's sync | The library sends it at once | Otherwise a candidate and its rolled-back voter can both forget the term. It costs one sync per election. |
 | A forced recovery keeps one voter, and the others copy again | Keep the survivors' logs | An image of theirs may have committed entries that the new lineage lacks. There is one copy until they have caught up. |
-| Each member encrypts its own file | The leader seals bundles once | A nonce from term and index repeats after two forced recoveries. The cipher is 6% of the commit benchmark. |
+| Each member encrypts its own file | The leader seals bundles once | A nonce from term and index repeats after two forced recoveries. Encryption is 6% of the commit benchmark's profile. |
 
 Not built: resetting one follower's `Match` by removing and adding it locally, which would spare the election after a wiped follower. It does not work in a joint
 configuration, so it would be a second mechanism.
@@ -63,7 +63,7 @@ Thirteen rules were then removed from the real code, one at a time. Each removal
 filter of removed members and the held vote request need schedules that they do not produce. The model and directed tests cover those.
 
 A crash costs 0.61 s at 2 ms, as in the earlier experiment. At 80 ms it is 1.07 s against 0.93: this figure includes a record's commit after the leader's first entry, and the
-held vote request. A commit costs about 45 µs of CPU over three members, much of it the library's 288 allocations, and a record about 3.5 µs. So batching decides the cost. One
+held vote request. A commit costs about 45 µs of CPU over three members, with 288 allocations (the allocator is 27% of the profile), and a record about 3.5 µs. So batching decides the cost. One
 shard at 2,000 commits a second, the most that the 0.5 ms interval allows under load, would use 0.09 cores over three machines besides its records.
 
 ## What wiring it in needs

@@ -109,17 +109,20 @@ func TestImageFromEarlierLineageIsDiscarded(t *testing.T) {
 	w.waitForConvergence()
 }
 
-// Only the learner stores the entry that promotes it. The rejoining voters must ask it, but it cannot be elected.
+// Only the learner stores the last entry. It is a pending voter, so the rejoining voters must ask it, but it cannot be elected.
 func TestLearnersLogSetsNoFloor(t *testing.T) {
 	w := newWorld(t, 1).startGroup(3)
 	leader, followers, learner := w.waitForLeader(), w.listFollowers(), w.addMachine()
 	w.changeVoters(func(leader *Member) error { return leader.AddVoter(w.now, learner.id) })
-	w.waitUntil("that the learner has joined", func() bool { return learner.member.GetState() == StateFollower })
+	w.waitUntil("the joint configuration", func() bool { return leader.member.storage.getLastConfiguration().isJoint() })
+	w.isolate(leader, false, true) // it is stored, but never committed
+	w.runFor(20 * time.Millisecond)
 	for _, m := range append(followers, leader) {
 		m.disk.Latency = time.Hour
 	}
-	w.waitUntil("the joint configuration", func() bool { return learner.member.storage.getLastConfiguration().isJoint() })
+	leader.call(func() { leader.getStore().writeKey(0, 10, true) })
 	w.runFor(20 * time.Millisecond)
+	clear(w.isCut)
 	for _, m := range append(followers, leader) {
 		backup := m.disk.TakeBackup() // without the write in progress
 		m.losePower()
