@@ -1,5 +1,7 @@
 # Pacing the commits of 1,000 relays on one disk
 
+**Superseded** by [One rule for when a commit starts](commit-rule.md).
+
 ## Problem
 
 `sparse` had a p99 of 1.5 to 3.8 s with cores to spare. The first guess was the device. But a durable AIO write finishes in a

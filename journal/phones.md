@@ -1,5 +1,7 @@
 # One connection for each user
 
+**Superseded in its batching threshold** by [A batch interval without a threshold](batch-interval.md).
+
 **Problem.** Every benchmark used one stream a relay. With 8,000 TLS clients at 2,000 messages a second, 2d12b00 had a median of
 32 ms where Centrifugo with a synced Redis had 3, took 87 to 103 KiB a connection, and had a p99 of 272 to 792 ms over HTTP/2.
 

@@ -1,5 +1,7 @@
 # Why partitions and power losses cannot both be cheap
 
+**Superseded** by [A restore goes on without two named relays](restore-with-absent-relays.md).
+
 ## Problem
 
 A relay that reaches none of its ten named relays refuses sends: 0.1% of relays in an even partition, and 8 of 100 in a randomly chosen quarter of 400 real

@@ -1,5 +1,7 @@
 # Old keys: wait for witnesses, not for a timeout
 
+**Superseded in the number of answers that a restore needs** by [A restore goes on without two named relays](restore-with-absent-relays.md).
+
 Every count here is from simulation. [A read quorum](reboot-quorum.md) later removed the price that reboots paid.
 
 ## Problem

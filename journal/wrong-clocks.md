@@ -1,5 +1,7 @@
 # Deadlines and horizons under wrong clocks
 
+**Superseded in its deadlines** by [Two timers and no peer's clock](two-timers.md).
+
 **Problem.** With real processes, a failure notice took 355 s after a move to a relay 90 s behind, and other skews failed pending messages at once.
 `accept-data-loss` on a fast clock rejected new messages, and an export spread that to a healthy relay.
 
