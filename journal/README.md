@@ -80,7 +80,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 
 - [Exact deduplication in bounded memory](delivery-deduplication.md)
 - [Idempotency keys for an hour on a busy shard](idempotency-for-an-hour.md)
-- [Forwarding before the sender's commit](commit-before-forwarding.md)
+- [Forwarding before the sender's commit](commit-before-forwarding.md) (*superseded*)
 - [Notices while the log cannot commit](late-notices.md)
 - [Late notices on a saturated machine](late-notices-under-saturation.md)
 - [Notices in time on a starved relay](notice-lead.md)
@@ -157,6 +157,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [The console never locks its text field](console-drafts.md)
 - [A send stream accepts no line that a proxy may have damaged](send-streams-behind-proxies.md)
 - [The console deletes only what was in view](console-seen-messages.md)
+- [Returning clients, certificates and EventSource](returning-clients.md)
 
 ## CPU and memory
 
@@ -194,7 +195,3 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Review of the changes since 2d12b00](sixth-review.md)
 
 <!-- The rest is generated by: go test ./internal/manual -update -->
-
-## Other decisions
-
-- [Returning clients, certificates and EventSource](returning-clients.md)

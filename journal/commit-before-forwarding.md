@@ -1,5 +1,7 @@
 # Forwarding before the sender's commit
 
+**Superseded:** a message now leaves only after its sender's commit, because [an unsaved send could arrive](bugs/deduplication/unsaved-send-arrives.md).
+
 ## Problem
 
 An [independent client](final-check.md) saw two epochs for one of 176,099 sends. The relay forwarded the send before its commit, and the

@@ -1,4 +1,6 @@
-# Open: a common step back before the send fails a moved message early
+# A common step back before the send fails a moved message early
+
+This was open at commit 6b503134. [Two timers and no peer's clock](../../two-timers.md) removed its cause.
 
 - **Found by** an independent test of the fixes for clocks.
 - **Symptom.** The notice came after 6 s instead of 36 s.

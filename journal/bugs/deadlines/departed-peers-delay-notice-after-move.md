@@ -1,4 +1,6 @@
-# Open: samples of departed relays delay the notice after a move
+# Samples of departed relays delay the notice after a move
+
+This was open at commit 6b503134. [Two timers and no peer's clock](../../two-timers.md) removed its cause.
 
 - **Found by** an independent test of the fixes for clocks.
 - **Symptom.** After a common step of the clocks, the notice came after 64 s with a timeout of 40 s.

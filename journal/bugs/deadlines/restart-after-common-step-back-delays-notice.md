@@ -1,4 +1,6 @@
-# Open: the new home's restart after a common step back delays the notice
+# The new home's restart after a common step back delays the notice
+
+This was open at commit 6b503134. [Two timers and no peer's clock](../../two-timers.md) removed its cause.
 
 - **Found by** an independent test of the fixes for clocks.
 - **Symptom.** The notice came after 56 s with a timeout of 40 s.

@@ -1,4 +1,6 @@
-# Open: a manifest from a restarted peer resolves a passed handle
+# A manifest from a restarted peer resolves a passed handle
+
+This was open at commit 6b503134. [Only an ID identifies a recipient](../../recipient-ids.md) removed its cause.
 
 - **Found by** an independent test of the fixes for clocks.
 - **Symptom.** With a publisher's clock 3 minutes ahead, a message reached the handle's former account.

@@ -1,4 +1,6 @@
-# Open: a late tail's token rarely stays lost
+# A late tail's token rarely stays lost
+
+This was open at commit 6b503134. [Void tokens and the quarantine](../../void-tokens-and-quarantine.md) removed its cause.
 
 - **Found by** CI.
 - **Symptom.** In the set-up of `scenarios/repeated-tail-revives-revoked-token`, the token had not returned 90 s after the replicas. A developer had seen the same once in a similar set-up.

@@ -1,4 +1,6 @@
-# Open: a superseded account drops a late tail's key
+# A superseded account drops a late tail's key
+
+This was open at commit 6b503134. [Void tokens and the quarantine](../../void-tokens-and-quarantine.md) removed its cause.
 
 - **Found by** an independent test of the last fixes.
 - **Symptom.** One loss took a deletion and a second a later `rotate-key`. After both tails, the account was retired and lacked the rotated key.

@@ -1,4 +1,6 @@
-# Open: a restore with memory and a lost data directory revoke an issued token
+# A restore with memory and a lost data directory revoke an issued token
+
+This was open at commit 6b503134. [Only a command revokes a token](../../token-issue.md) removed its cause.
 
 Superseded: [the markers are gone](../../token-issue.md), with the scripts that needed them.
 
