@@ -174,7 +174,7 @@ These runs have 1,000 relays with 50 accounts each, and strangers are 2.8 to 2.9
 | `lossy`: 250 ms, 1% loss | A | 8,400 | 15 s | 647 | 1,147 | 1,147 | 2,600 | 61 |
 
 The disk sets the latency of `sparse`. It completes about 25,000 syncs/s, all on one CPU, so each relay
-[commits](../docs/guides/operating.md#batching-and-pacing) about 12 times a second. The slowest 1% of messages wait about 100 ms for that commit to
+[commits](../docs/reference/settings.md#replica) about 12 times a second. The slowest 1% of messages wait about 100 ms for that commit to
 start, and 60 ms for it to end. The relays use 23 cores. The first second is often the worst, so shorter runs can exceed 250 ms.
 
 #### Quiet relays of earlier versions

@@ -19,7 +19,7 @@ up no relay in a data loss. It records that list when the search begins, because
 
 ## Cost
 
-In a network of over ten relays, each restore of a backup from before 0.2.0 needs that command once, and so does an upgrade whose first start is interrupted. The known accounts are served meanwhile. A newer backup needs nothing.
+In a network of over ten relays, each restore of a backup from before 6b503134 needs that command once, and so does an upgrade whose first start is interrupted. The known accounts are served meanwhile. A newer backup needs nothing.
 
 **The bounds that remain.** Too low a count hides a shard, on the operator's word. Too high a count waits for `accept-data-loss`, which affects no account. The small network's proof assumes that shard 0 named some relay
 that the other shard named, which fails only if all of the latter's were unreachable long before the loss.

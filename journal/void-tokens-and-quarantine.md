@@ -5,7 +5,7 @@ This replaces the merge of late settings that [late-settings.md](late-settings.m
 ## The problem
 
 After `accept-data-loss` a relay continues without committed records. Some may return later as a late tail, in copies of different lengths, from several
-losses, in any order. Version 0.2.0 tried to rebuild from them what would have been true without the loss. It had a version on each setting, five barriers for each account,
+losses, in any order. Release 6b503134 tried to rebuild from them what would have been true without the loss. It had a version on each setting, five barriers for each account,
 the provenance of each token, and a protocol that asked every named relay which copy was complete. About 60 bug entries belong to that code, and it still had
 seven open ones. Each fix guessed between two histories with the same inputs, and broke the other:
 

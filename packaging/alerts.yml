@@ -1,5 +1,5 @@
 # Prometheus alerting rules for hypermesh relays. They assume that the scrape job is named "hypermesh".
-# "hypermesh status" has the details of each problem, and docs/guides/operating.md the remedy for each code.
+# "hypermesh status" has the details of each problem, and docs/guides/recovery.md the remedy for each code.
 groups:
   - name: hypermesh
     rules:

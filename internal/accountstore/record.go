@@ -2,7 +2,7 @@
 //
 // A change appends one frame, so its cost does not depend on the number of accounts, and every prefix
 // of the file is an earlier state: a copy that is taken while the relay runs is a valid backup.
-// docs/guides/accounts.md specifies the format.
+// docs/reference/formats.md specifies the format.
 package accountstore
 
 import (

@@ -15,7 +15,7 @@ func newConfirmShardCountCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "confirm-shard-count COUNT",
 		Short: "Tell a restored relay how many shards it had",
-		Long: `A backup from before version 0.2.0 does not lead to the shards that were added after it, so the relay asks
+		Long: `A backup from before release 6b503134 does not lead to the shards that were added after it, so the relay asks
 its peers for them. If their answers cannot rule out another shard, it waits for this command, and "status" says so.
 
 COUNT is the number of shards before the loss. By default that is one for every 8,192 accounts that the relay

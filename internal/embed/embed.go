@@ -14,7 +14,7 @@
 //
 // The result is a pure function of the snapshot. The package uses integers only, fixed iteration
 // counts and total orders, and no parallel loop reads what another of its iterations writes.
-// docs/design/addresses.md specifies the function; any change to its result needs a new Version.
+// docs/reference/embedding.md specifies the function; any change to its result needs a new Version.
 package embed
 
 import (

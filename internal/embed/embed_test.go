@@ -12,7 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
-// These digests are also in docs/design/addresses.md. A change to one of them needs a new Version.
+// These digests are also in docs/reference/embedding.md. A change to one of them needs a new Version.
 func TestGoldenDigestsForAnyWorkerCountAndRowOrder(t *testing.T) {
 	type graphSize struct{ accountCount, extraCount int }
 	for size, expected := range map[graphSize]string{

@@ -29,7 +29,7 @@ func makeConstantStake(stake uint64) func(int) uint64 { return func(int) uint64 
 
 func getMixedStake(number int) uint64 { return uint64(number % 7) }
 
-// newCircleGraph returns the test-vector graph of docs/design/addresses.md. Accounts follow nearby numbers,
+// newCircleGraph returns the test-vector graph of docs/reference/embedding.md. Accounts follow nearby numbers,
 // rounded down to a multiple of a power of two, which makes hubs.
 func newCircleGraph(accountCount int, getStake func(int) uint64) *testGraph {
 	g := newEmptyGraph(accountCount, getStake)

@@ -21,7 +21,7 @@ func (g *testGraph) reviseSnapshot(t testing.TB, previous *graph.Snapshot) *grap
 	return revised
 }
 
-// changeCircleGraph makes revision number of the test vectors in docs/design/addresses.md, from a graph
+// changeCircleGraph makes revision number of the test vectors in docs/reference/embedding.md, from a graph
 // that began with accountCount accounts.
 func (g *testGraph) changeCircleGraph(accountCount, number int) {
 	for index, follow := range g.follows {
@@ -47,7 +47,7 @@ func buildRevisions(t testing.TB, accountCount, revisionCount int) *graph.Snapsh
 	return snapshot
 }
 
-// These digests are also in docs/design/addresses.md. A change to one of them needs a new Version.
+// These digests are also in docs/reference/embedding.md. A change to one of them needs a new Version.
 func TestGoldenDigestsOfRevisions(t *testing.T) {
 	for size, expected := range map[[2]int]string{
 		{1000, 1}:   "b148622b483c9b82ac8ad4c7a50430ebcde5eebcabdcd7718c57be9c9fe35f78",

@@ -12,7 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-// frameKind is the second byte of a frame. docs/design/forwarding.md gives the layouts.
+// frameKind is the second byte of a frame. docs/reference/wire.md gives the layouts.
 type frameKind uint8
 
 const (

@@ -13,7 +13,7 @@ import (
 
 const wireVersion = 2
 
-// frameKind is the second byte of a frame. docs/design/overlay.md gives the layouts.
+// frameKind is the second byte of a frame. docs/reference/wire.md gives the layouts.
 type frameKind uint8
 
 const (

@@ -213,7 +213,7 @@ func TestSaturatedMachineWithLittleSpareCapacityRecoversLate(t *testing.T) {
 			t.Parallel()
 			err := runSaturation(t, saturationMesh{120, 8, 1.5}, fault, 1)
 			if t.Log("expected failure:", err); err == nil {
-				t.Error("the case passed; move it to TestSaturatedMachineRecovers, and update the README's known issues")
+				t.Error("the case passed; move it to TestSaturatedMachineRecovers, and update docs/known-issues.md")
 			}
 		})
 	}

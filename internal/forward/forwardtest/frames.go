@@ -1,5 +1,5 @@
 // Package forwardtest reads and builds forwarding frames for misbehaving test peers. It follows
-// docs/design/forwarding.md instead of the encoders of package forward.
+// docs/reference/wire.md instead of the encoders of package forward.
 package forwardtest
 
 import (

@@ -80,7 +80,7 @@ func TestOverloadStartsBelowHalfOfTheCapacity(t *testing.T) {
 			return
 		}
 	}
-	t.Fatalf("expected a failure, but %d runs passed; update the README's known issues", maxAttempts)
+	t.Fatalf("expected a failure, but %d runs passed; update docs/known-issues.md", maxAttempts)
 }
 
 // measureStartOfOverload returns the goodput of the first 10 s, as a share of the capacity. It only logs that of the
