@@ -24,6 +24,7 @@ type account struct {
 	home                 record.Home
 	keys                 []*identity.PrivateKey // one per public key that the account has had
 	initialTokens        []message.TokenHash
+	handle               string        // see identity.Account
 	voidGeneration       uint64        // a copy of accountTable.voidGeneration
 	state                *accountState // nil until the account is first used
 

@@ -222,6 +222,7 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.keyring.StartBatches(now)
 	e.expireCommitWaits(now)
 	e.events.wakeUps.runDueChecks(now)
+	e.backfillCredentials(now)
 	e.recordListings(now)
 	e.reserveDueRoom()
 	e.compactor.advanceCompaction(now)
@@ -231,7 +232,7 @@ func (e *Engine) Advance(now clock.Instant) {
 
 // Deadline returns when Advance is next needed.
 func (e *Engine) Deadline() clock.Instant {
-	if e.hasPackets() || e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() || e.canCloseGaps() || e.needsVoidRecord() || e.canRecordListings() {
+	if e.hasPackets() || e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() || e.canCloseGaps() || e.needsVoidRecord() || e.canRecordListings() || e.canBackfillCredentials() {
 		return 0
 	}
 	commitDeadline := e.events.commits.getDeadline(e.scheduler.expiries.getOvertakingLead(&e.limits))

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -8,11 +9,12 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// Two places say which accounts a relay hosts: its keys directory, which can be a backup of any age,
-// and its log, which lacks the accounts that were created while the relay was stopped. The log
-// therefore copies what the directory lists, and wins wherever it has the later state.
+// The log is the authority for which accounts a relay hosts. The keys directory can be a backup of any age, and
+// contributes only what the log lacks: accounts of an earlier version, those that were created while the relay was
+// stopped, and those of lost records. The log appends these once, and wins wherever it has the later state.
 
 // listing is one key of an account in the keys directory.
 type listing struct {
@@ -26,6 +28,7 @@ type Hosting struct {
 	Lineage     identity.Lineage
 	MoveCounter uint32
 	Tokens      []message.TokenHash
+	Handle      string // see identity.Account
 }
 
 // hosting adds and deletes accounts.
@@ -38,6 +41,7 @@ type hosting struct {
 	submitter *submitter
 	stranded  *strandedQueue
 
+	backfill   credentialBackfill
 	outdated   []identity.AccountID // see TakeOutdatedAccounts
 	keyless    []*account           // as of Recover; see lacksKeys
 	superseded []*account           // see ListSupersededAccounts
@@ -68,8 +72,8 @@ func (h *hosting) applyListings(now clock.Instant) {
 		table.getOrCreate(listed.ID)
 	}
 	type comparison struct {
-		keyCount            int
-		isChanged, isBehind bool
+		keyCount                        int
+		isChanged, isBehind, addsHandle bool
 	}
 	comparisons := make([]comparison, len(table.all))
 	for _, listed := range table.listings {
@@ -77,14 +81,19 @@ func (h *hosting) applyListings(now clock.Instant) {
 		compared := &comparisons[owner.index]
 		compared.isChanged = h.applyListing(now, owner, listed) || compared.isChanged
 		compared.keyCount++
-		compared.isBehind = compared.isBehind || listed.Lineage != owner.home.Lineage ||
+		if owner.handle == "" && listed.Handle != "" && len(owner.keys) > 0 {
+			owner.handle, compared.addsHandle = listed.Handle, true
+		}
+		compared.isBehind = compared.isBehind || listed.Lineage != owner.home.Lineage || listed.Handle != owner.handle ||
 			listed.MoveCounter != owner.home.MoveCounter && owner.home.Phase == record.PhaseActive
 	}
 	table.listings = nil
 	for index, compared := range comparisons {
 		owner := table.all[index]
-		if compared.isChanged {
+		if compared.isChanged && !owner.isPregenerated() {
 			h.logCredentials(now, owner)
+		} else if compared.isChanged || compared.addsHandle {
+			h.backfill.queue = append(h.backfill.queue, owner)
 		}
 		if compared.isBehind || compared.keyCount != len(owner.keys) {
 			h.outdated = append(h.outdated, owner.id)
@@ -152,6 +161,9 @@ func (t *accountTable) mergeListing(owner *account, listed listing) (isChanged b
 	if isNewKey {
 		t.setKeys(owner, append(owner.keys, listed.Key))
 	}
+	if isChanged || isNewKey {
+		owner.handle = cmp.Or(listed.Handle, owner.handle)
+	}
 	return isChanged || isNewKey
 }
 
@@ -180,13 +192,10 @@ func (a *account) beginLineage(lineage identity.Lineage, moveCounter uint32) {
 	state.gaps.ResetLineage()
 }
 
-// logCredentials copies the account's keys to the log. It skips an account that is as a test cluster
-// or version 0.1 created it, so that a first start need not write a record for every account.
-func (h *hosting) logCredentials(now clock.Instant, owner *account) {
-	if owner.hasLoggedCredentials || owner.home.Lineage != 0 || owner.home.MoveCounter > 0 || len(owner.keys) > 1 {
-		owner.hasLoggedCredentials = true
-		h.events.appendSetting(now, owner, newHomeRecord(owner), true)
-	}
+// logCredentials appends the account's keys, initial tokens and handle.
+func (h *hosting) logCredentials(now clock.Instant, owner *account) store.Position {
+	owner.hasLoggedCredentials = true
+	return h.events.appendSetting(now, owner, newHomeRecord(owner), true)
 }
 
 // restoreHome applies a replayed record of KindHome.
@@ -194,6 +203,7 @@ func (t *accountTable) restoreHome(owner *account, replayed *record.Record) {
 	owner.home = replayed.Home
 	if credentials := replayed.Credentials; credentials != nil {
 		owner.hasLoggedCredentials, owner.initialTokens, owner.state.departures = true, nil, credentials.Departures
+		owner.handle = credentials.Handle
 		t.setKeys(owner, credentials.Keys)
 		t.addInitialTokens(owner, credentials.InitialTokens)
 	}
@@ -237,7 +247,7 @@ func (h *hosting) GetHosting(id identity.AccountID) Hosting {
 	if owner == nil {
 		return Hosting{}
 	}
-	return Hosting{slices.Clone(owner.keys), owner.home.Lineage, owner.home.MoveCounter, slices.Clone(owner.initialTokens)}
+	return Hosting{slices.Clone(owner.keys), owner.home.Lineage, owner.home.MoveCounter, slices.Clone(owner.initialTokens), owner.handle}
 }
 
 // HasAccount reports whether the relay hosts an account, or its log says anything about it.
@@ -293,7 +303,7 @@ func (h *hosting) discardAccount(now clock.Instant, owner *account) {
 	}
 	h.suspendMessages(owner)
 	h.accounts.setKeys(owner, nil)
-	owner.initialTokens, owner.getState().location = nil, location{}
+	owner.initialTokens, owner.handle, owner.getState().location = nil, "", location{}
 	h.setPhase(now, owner, phase) // first, so that no crash leaves an empty account exportable
 	kept := owner.state.getOperatorPolicy()
 	h.deleteAccountData(now, owner)

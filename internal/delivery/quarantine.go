@@ -279,6 +279,7 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 
 // restoreHome adds the keys of late, and serves the account unless this log has a state of it that late does not follow.
 func (q *quarantine) restoreHome(now clock.Instant, owner *account, late *record.Record) {
+	owner.handle = cmp.Or(owner.handle, late.Credentials.Handle)
 	keys := uniteKeys(owner.keys, late.Credentials.Keys)
 	if slices.ContainsFunc(late.Credentials.Departures, func(departure record.Departure) bool { return departure.Lineage == owner.home.Lineage }) {
 		keys = uniteKeys(late.Credentials.Keys, owner.keys)

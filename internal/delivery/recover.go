@@ -57,6 +57,7 @@ func (e *Engine) Recover(now clock.Instant) error {
 	e.restoreFailureAges(now)
 	e.reportDataLoss(now)
 	e.reserveDueRoom()
+	e.backfillCredentials(now)
 	e.compactor.checkCompaction(now)
 	return nil
 }

@@ -56,6 +56,7 @@ func TestInvalidSubmissionsAreRefusedDuringTheCall(t *testing.T) {
 	w, sender, _ := newPair(t, nil)
 	unenrolled, _ := w.epochs[0].Snapshot.FindHandle("u2")
 	w.changeEpoch(epochtest.Change{Unenrol: []graph.Index{unenrolled}})
+	initialEnd := sender.home.log.End()
 	for code, submission := range map[message.Code]*message.Submission{
 		message.CodeUnknownRecipient: {To: "absent"},
 		message.CodeNotEnrolled:      {To: "u2"},
@@ -69,7 +70,7 @@ func TestInvalidSubmissionsAreRefusedDuringTheCall(t *testing.T) {
 	expectCode(t, sender.send(sender, "a").err, message.CodeNotReady)
 	sender.home.refusal, sender.home.log.isFull = nil, true
 	expectCode(t, sender.send(sender, "a").err, message.CodeOverloaded)
-	expectEqual(t, "log size", sender.home.log.End(), 0)
+	expectEqual(t, "log size", sender.home.log.End(), initialEnd)
 }
 
 func TestPauseDoesNotTimeOutACommit(t *testing.T) {

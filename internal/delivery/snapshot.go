@@ -58,7 +58,7 @@ func newHomeRecord(owner *account) *record.Record {
 	state := owner.getState()
 	home := &record.Record{Kind: record.KindHome, Account: owner.id, Home: owner.home, Freed: state.mailbox.Freed}
 	if owner.hasLoggedCredentials {
-		home.Credentials = &record.Credentials{Keys: owner.keys, InitialTokens: owner.initialTokens, Departures: state.departures}
+		home.Credentials = &record.Credentials{Keys: owner.keys, InitialTokens: owner.initialTokens, Handle: owner.handle, Departures: state.departures}
 	}
 	return home
 }

@@ -13,6 +13,7 @@ type Account struct {
 	Key         *PrivateKey
 	Lineage     Lineage
 	MoveCounter uint32 // rises each time the account moves to another relay
+	Handle      string // at its creation or import, or empty if that is unknown; the active epoch has the current one
 }
 
 // HostingClaim is an account's signed statement that a relay is its home.

@@ -129,7 +129,7 @@ func (a *administration) storeHosting(home *shard, id identity.AccountID) error 
 	stored, err := a.relay.accounts.Get(id)
 	switch {
 	case errors.Is(err, accountstore.ErrNotFound):
-		stored.Handle = id.String() // the log has no handles, and an epoch that lists the account supplies it
+		stored.Handle = id.String() // an earlier version's log has no handles, and an epoch that lists the account supplies it
 	case err != nil:
 		return err
 	}
@@ -137,12 +137,13 @@ func (a *administration) storeHosting(home *shard, id identity.AccountID) error 
 		return a.deleteRecord(id)
 	}
 	a.relay.placement.setShard(id, uint8(home.index))
-	if int(stored.Shard) == home.index && stored.Lineage == hosting.Lineage && stored.MoveCounter == hosting.MoveCounter && slices.Equal(stored.Tokens, hosting.Tokens) &&
+	handle := cmp.Or(hosting.Handle, stored.Handle)
+	if stored.Handle == handle && int(stored.Shard) == home.index && stored.Lineage == hosting.Lineage && stored.MoveCounter == hosting.MoveCounter && slices.Equal(stored.Tokens, hosting.Tokens) &&
 		slices.EqualFunc(stored.Keys, hosting.Keys, func(a, b *identity.PrivateKey) bool { return a.Public() == b.Public() }) {
 		return nil
 	}
 	return a.relay.accounts.Put(accountstore.Record{
-		ID: id, Handle: stored.Handle, Keys: hosting.Keys, Lineage: hosting.Lineage,
+		ID: id, Handle: handle, Keys: hosting.Keys, Lineage: hosting.Lineage,
 		MoveCounter: hosting.MoveCounter, Shard: uint8(home.index), Tokens: hosting.Tokens,
 	})
 }

@@ -41,6 +41,10 @@ func (s *shard) addAccounts(status *client.RelayStatus) (problems []problem.Prob
 		problems = append(problems, problem.New(problem.AccountKeysMissing, "The log has data of %d accounts whose keys are missing, such as %s. "+
 			`Run "quarantine apply" if it lists them, restore a newer backup of the keys directory, repeat their "account import", or give them new keys with "account create".`, len(keyless), keyless[0]))
 	}
+	if blockedCount := s.node.Delivery.CountBlockedBackfill(); blockedCount > 0 {
+		problems = append(problems, problem.New(problem.AccountsUnreplicated, "The log has no space for the keys or handles of %d accounts, which only the keys directory has. "+
+			"They are served; keep a backup of that directory, and free disk space or raise replica.max_log_bytes.", blockedCount))
+	}
 	if offset := s.node.Clock.MeasureOffset(s.readClock()); offset != 0 {
 		problems = append(problems, problem.New(problem.ClockOffset, "This machine's clock differs from its peers' by %v, so its messages show a wrong time. Synchronize it with NTP.", offset))
 	}

@@ -152,8 +152,11 @@ func (c *configuration) getDataDirectory() string {
 }
 
 func appendAccountKeys(accounts []node.Account, record accountstore.Record) []node.Account {
+	if id, isID := identity.ParseAccountID(record.Handle); isID && id == record.ID { // see storeHosting
+		record.Handle = ""
+	}
 	for _, key := range record.Keys {
-		account := identity.Account{ID: record.ID, Key: key, Lineage: record.Lineage, MoveCounter: record.MoveCounter}
+		account := identity.Account{ID: record.ID, Key: key, Lineage: record.Lineage, MoveCounter: record.MoveCounter, Handle: record.Handle}
 		accounts = append(accounts, node.Account{Account: account, Tokens: record.Tokens})
 	}
 	return accounts

@@ -243,7 +243,7 @@ func (a *administration) moveAccount(ctx context.Context, move shardMove) error 
 	} else if err != nil {
 		return err
 	}
-	record := accountstore.Record{ID: move.id, Keys: hosting.Keys, Lineage: export.Lineage, MoveCounter: export.MoveCounter}
+	record := accountstore.Record{ID: move.id, Handle: hosting.Handle, Keys: hosting.Keys, Lineage: export.Lineage, MoveCounter: export.MoveCounter}
 	if err := copyAccount(ctx, source, target, record); message.HasCode(err, message.CodeConflict) {
 		a.relay.logger.Warn("the target shard has another state of the account, so the source shard keeps its exported copy",
 			"account", move.id, "source", move.source, "target", move.target, "error", err)

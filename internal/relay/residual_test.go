@@ -8,8 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
 )
 
-// An account of a test cluster, like one of version 0.1, has no copy of its key in the log.
-func TestMailboxWithoutItsKeyIsAResidualAccount(t *testing.T) {
+func TestPregeneratedAccountThatTheStoreLacksReturnsWithItsMailbox(t *testing.T) {
 	relays := startRelays(t, 1, 1, 1)
 	r := relays[0]
 	relays[1].sendToAll(r, "unread")
@@ -19,7 +18,8 @@ func TestMailboxWithoutItsKeyIsAResidualAccount(t *testing.T) {
 	apitest.RequireNoError(t, err)
 	apitest.RequireNoError(t, accountstore.Write(r.KeysDirectory, slices.Delete(records, 0, 1)))
 	r.start()
-	if count := r.waitForShards(1).ResidualAccounts; count != 1 {
-		t.Errorf("status has %d residual accounts, expected 1", count)
+	if count := r.waitForShards(1).ResidualAccounts; count != 0 {
+		t.Errorf("status has %d residual accounts, expected 0", count)
 	}
+	r.expectBodies("unread")
 }

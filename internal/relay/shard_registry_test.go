@@ -42,8 +42,6 @@ func TestExportDuringRestoreIncludesRotatedKey(t *testing.T) {
 func TestAccountOnTwoShardsIsReportedAndServedFromTheListedCopy(t *testing.T) {
 	relays := startRelays(t, 2, 1, 1)
 	r := relays[0]
-	_, err := r.admin.RotateKey(t.Context(), "alice") // copies the keys of a test account to the log
-	apitest.RequireNoError(t, err)
 	relays[1].sendToAll(r, "before")
 	r.expectBodies("before")
 	r.stop()

@@ -45,11 +45,12 @@ type Departure struct {
 	MoveCounter uint32
 }
 
-// Credentials is the log's copy of what the keys directory holds about an account. It restores what
-// an old backup of that directory lacks. An export has none.
+// Credentials is all that the keys directory holds about an account, so the log can rebuild that
+// directory. An export has none.
 type Credentials struct {
 	Keys          []*identity.PrivateKey // oldest first
 	InitialTokens []message.TokenHash
+	Handle        string // see identity.Account; empty before version 3
 	Departures    []Departure
 }
 
@@ -69,13 +70,14 @@ func (r *Record) appendHome(buffer []byte) []byte {
 	for _, token := range r.Credentials.InitialTokens {
 		buffer = append(buffer, token[:]...)
 	}
+	buffer = wire.AppendBytes(buffer, r.Credentials.Handle)
 	for _, departure := range r.Credentials.Departures {
 		buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(departure.Lineage)), departure.MoveCounter)
 	}
 	return buffer
 }
 
-func (r *Record) readHome(reader *wire.Reader) {
+func (r *Record) readHome(reader *wire.Reader, found uint8) {
 	r.Home, r.Credentials = Home{MoveCounter: reader.Uint32(), Phase: readEnum(reader, phaseLimit)}, nil
 	r.Freed = protocol.ReadSequence(reader)
 	if r.Home.HasDestination() {
@@ -91,6 +93,9 @@ func (r *Record) readHome(reader *wire.Reader) {
 	}
 	for range reader.Count(len(message.TokenHash{})) {
 		read.InitialTokens = append(read.InitialTokens, message.TokenHash(reader.Next(len(message.TokenHash{}))))
+	}
+	if found > 2 {
+		read.Handle = string(reader.Bytes())
 	}
 	for reader.Len() > 0 {
 		read.Departures = append(read.Departures, Departure{identity.Lineage(reader.Uint32()), reader.Uint32()})

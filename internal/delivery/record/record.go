@@ -250,7 +250,7 @@ func (r *Record) Decode(data []byte) error {
 			r.BlockedIn = protocol.Incarnation(reader.Uvarint())
 		}
 	case KindHome:
-		r.readHome(&reader)
+		r.readHome(&reader, found)
 	case KindMoveState:
 		r.MoveState = readMoveState(&reader, found)
 	case KindStranded:

@@ -50,7 +50,8 @@ func listTestRecords() []Record {
 		{Kind: KindBlock, Account: account, Peer: peer, Blocked: true, BlockedIn: 1 << 33},
 		{Kind: KindHome, Account: account, Freed: sequence, Home: Home{0, 2, PhaseExported, 7}},
 		{Kind: KindHome, Account: account, Home: Home{Lineage: 8}, Credentials: &Credentials{
-			Keys: identity.NewPrivateKeys([]identity.Seed{{1}, {2}}), InitialTokens: []message.TokenHash{{4}}, Departures: []Departure{{5, 6}},
+			Handle: "alice",
+			Keys:   identity.NewPrivateKeys([]identity.Seed{{1}, {2}}), InitialTokens: []message.TokenHash{{4}}, Departures: []Departure{{5, 6}},
 		}},
 		{Kind: KindAbsorbed, Account: account, Absorbed: []protocol.Sequence{sequence}},
 		{Kind: KindEvent, Account: account, Event: Event{Roles: RoleLate, LostStamp: sequence, PeerHandle: []byte("peer"), Content: []byte{0, 0}}},

@@ -1,0 +1,61 @@
+package delivery
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+const (
+	// backfillBatchSize bounds the records of one step and one commit, to about 150 KB.
+	backfillBatchSize = 1024
+	// minSettingsBytes is estimateSettingsBytes of an account with one key.
+	minSettingsBytes = 3 * settingSize
+)
+
+// credentialBackfill appends the credentials that only the keys directory has, as after an upgrade or at the first start
+// of a test network. That can be every account of the relay, so the accounts are served meanwhile, a batch follows the
+// commit of the last, and none uses the space that a full disk reserves. A start finds the rest of an interrupted backfill.
+//
+// It validates no token: initial tokens have generation 0, so those that are void stay void.
+type credentialBackfill struct {
+	queue    []*account
+	batchEnd store.Position // the next batch follows once Log.Committed reaches it
+}
+
+// isPregenerated reports whether the account is as a test network or version 0.1 created it. The log then has
+// no record that contradicts the keys directory, so its credentials can wait for the backfill.
+func (a *account) isPregenerated() bool {
+	return !a.hasLoggedCredentials && a.home.Lineage == 0 && a.home.MoveCounter == 0 && len(a.keys) <= 1
+}
+
+// hasBackfillSpace keeps the credentials within half of the live data's share of the log, so that they never displace all messages.
+func (h *hosting) hasBackfillSpace() bool {
+	return h.log.HasRoom() && int64(h.accounts.hostedCount)*minSettingsBytes <= h.log.GetCapacity()/4
+}
+
+func (h *hosting) canBackfillCredentials() bool {
+	return len(h.backfill.queue) > 0 && h.backfill.batchEnd <= h.log.Committed() && h.hasBackfillSpace()
+}
+
+func (h *hosting) backfillCredentials(now clock.Instant) {
+	if !h.canBackfillCredentials() {
+		return
+	}
+	batch := h.backfill.queue[:min(len(h.backfill.queue), backfillBatchSize)]
+	for _, owner := range batch {
+		if len(owner.keys) > 0 { // otherwise it has been deleted since
+			h.backfill.batchEnd = h.logCredentials(now, owner) + 1
+		}
+	}
+	if h.backfill.queue = h.backfill.queue[len(batch):]; len(h.backfill.queue) == 0 {
+		h.backfill.queue = nil
+	}
+}
+
+// CountBlockedBackfill returns the number of accounts whose credentials wait for space in the log.
+func (h *hosting) CountBlockedBackfill() int {
+	if len(h.backfill.queue) == 0 || h.hasBackfillSpace() {
+		return 0
+	}
+	return len(h.backfill.queue)
+}
