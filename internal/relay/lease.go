@@ -87,7 +87,7 @@ func (r *Relay) AwaitReadBarrier(ctx context.Context, shardIndex int) (isConfirm
 	err = api.AwaitCommit(ctx, s, func(now clock.Instant, _ message.Service, done func(error)) {
 		s.node.Replicator.AwaitReadBarrier(now, done)
 	})
-	if errors.Is(err, replica.ErrOvertaken) {
+	if errors.Is(err, replica.ErrStaleState) {
 		return false, api.ErrUnconfirmed
 	}
 	return err == nil && r.HasLease(shardIndex), nil

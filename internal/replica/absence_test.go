@@ -5,14 +5,16 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
 )
 
 // listOtherRelays returns the named relays of n other than its primary: the second replica first.
 func (n *node) listOtherRelays() (others []*node) {
-	current := n.replicator.owner.membership
-	for _, relay := range current.listDistinctRelays() {
-		if relay.id != current.primary {
-			others = append(others, n.cluster.findNode(relay.id))
+	current := n.getMembership()
+	for _, relay := range current.ListDistinctRelays() {
+		if relay.ID != current.Primary {
+			others = append(others, n.cluster.findNode(relay.ID))
 		}
 	}
 	return others
@@ -20,7 +22,7 @@ func (n *node) listOtherRelays() (others []*node) {
 
 // The backup names other replicas than the last membership, and the two relays leave with the machine, so they state nothing.
 func TestRestoreOfOldKeysToleratesAnyTwoAbsentRelays(t *testing.T) {
-	for first := range replicaCount + witnessCount - 1 {
+	for first := range protocol.ReplicaCount + protocol.WitnessCount - 1 {
 		t.Run(fmt.Sprint("first=", first), func(t *testing.T) {
 			t.Parallel()
 			c, owner, _ := startClusterWithWitnesses(t, 14)
@@ -102,8 +104,8 @@ func TestUnconfirmedFailoverCommitsOnBothPrimaries(t *testing.T) {
 	c.waitUntil("the primary changes", time.Second, func() bool { return owner.listMembers()[0] == members[1] })
 	members[0].Resume()
 	owner.commitRecords(3)
-	if held := members[0].findCopy(owner); held.log.Synced() < owner.getLog().Committed() {
-		t.Fatalf("the former primary has synced %d, expected %d", held.log.Synced(), owner.getLog().Committed())
+	if held := members[0].findCopy(owner); held.Synced() < owner.getLog().Committed() {
+		t.Fatalf("the former primary has synced %d, expected %d", held.Synced(), owner.getLog().Committed())
 	}
 }
 
@@ -111,8 +113,8 @@ func TestShrinkingNetworkLowersTheTolerance(t *testing.T) {
 	c, owner, witnesses := startClusterWithWitnesses(t, 11)
 	applyToNodes((*node).stop, witnesses[1:])
 	c.RunFor(3 * time.Minute)
-	if current := owner.replicator.owner.membership; current.getBindingTolerance() != 0 || len(current.listDistinctRelays()) != 3 {
-		t.Fatalf("the membership names %d relays with %+v, expected 3 and no tolerance", len(current.listDistinctRelays()), current.absenceRule)
+	if current := owner.getMembership(); current.GetBindingTolerance() != 0 || len(current.ListDistinctRelays()) != 3 {
+		t.Fatalf("the membership names %d relays with a tolerance of %d, expected 3 and no tolerance", len(current.ListDistinctRelays()), current.GetBindingTolerance())
 	}
 	applyToNodes((*node).stop, slices.Concat(owner.listMembers()[:1], witnesses))
 	owner.commitRecords(1)
@@ -152,7 +154,7 @@ func TestWitnessThatMissedItsAnnouncementDoesNotDelayAStart(t *testing.T) {
 	c, owner, _ := startClusterWithWitnesses(t, 10)
 	added := c.addNode()
 	added.start()
-	c.waitUntil("the new relay is named", time.Minute, func() bool { return owner.replicator.owner.membership.hasRelay(added.ID) })
+	c.waitUntil("the new relay is named", time.Minute, func() bool { return owner.getMembership().HasRelay(added.ID) })
 	applyToNodes((*node).losePower, []*node{added, owner})
 	applyToNodes((*node).start, []*node{added, owner})
 	owner.expectRecoveryWithin(5 * time.Second)

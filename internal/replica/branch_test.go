@@ -5,6 +5,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+	"mosaiccommons.example/hypermesh/internal/replica/sealedlog"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // restoreWithMemory returns a node whose process is in the state before continueRun, in a cluster
@@ -87,8 +91,8 @@ func TestRestoreWithMemoryRepeatsNoNonce(t *testing.T) {
 	salts := map[uint32]bool{}
 	for _, record := range []string{"first", "other"} {
 		for _, commitLag := range []uint32{0, 1} {
-			sealed := o.keyring.sealRecord(nil, recordHeader{o.header.term, o.header.salt, commitLag}, 100, []byte(record))
-			salts[parseRecordHeader(sealed).salt] = true
+			sealed := o.keyring.SealRecord(nil, sealedlog.Header{Term: o.run.Term, CommitLag: commitLag}, 100, []byte(record))
+			salts[sealedlog.ParseHeader(sealed).Salt] = true
 		}
 	}
 	if len(salts) != 4 {
@@ -101,12 +105,12 @@ func TestUnprovenBranchDoesNotStopTheRelay(t *testing.T) {
 	owner := c.nodes[0]
 	owner.commitRecords(5)
 	held := c.nodes[1].findCopy(owner)
-	last, _ := held.log.Read(owner.committed[4].position)
-	held.log.Append(slices.Clone(last)) // authentic only at its own position
-	held.log.ScheduleSync(c.Now())
-	held.endTransfers()
+	last, _ := held.Read(owner.committed[4].position)
+	held.Append(slices.Clone(last)) // authentic only at its own position
+	held.ScheduleSync(c.Now())
+	owner.sendFrame(c.nodes[1], protocol.FetchFrame{From: store.MaxPosition - 1, Limit: store.MaxPosition}.AppendTo(protocol.BeginFrame(nil, protocol.KindFetch, 100))) // ends the stream
 	owner.commitRecords(1)
-	if err := owner.replicator.Err(); err != nil || held.log.End() != owner.getLog().End() {
-		t.Fatalf("Err returned %v, and the copy ends at %d", err, held.log.End())
+	if err := owner.replicator.Err(); err != nil || held.End() != owner.getLog().End() {
+		t.Fatalf("Err returned %v, and the copy ends at %d", err, held.End())
 	}
 }

@@ -3,6 +3,9 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/replica/sealedlog"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 func TestRecordsOfOneCommitShareEntries(t *testing.T) {
@@ -26,8 +29,12 @@ func TestRecordsOfOneCommitShareEntries(t *testing.T) {
 	checkRecords("before the commit")
 	c.RunFor(2 * time.Second)
 	owner.commitRecords(1)
-	if o := owner.replicator.owner; len(o.log.entries) > recordCount/10 || o.bundles.recent.Len() != 1 {
-		t.Errorf("%d entries and %d recent bundles, expected at most %d and 1", len(o.log.entries), o.bundles.recent.Len(), recordCount/10)
+	entries := map[store.Position]bool{}
+	for _, record := range expected {
+		entries[owner.replicator.owner.log.FindEntryStart(record.position)] = true
+	}
+	if len(entries) > recordCount/10 {
+		t.Errorf("the records are in %d entries, expected at most %d", len(entries), recordCount/10)
 	}
 	checkRecords("after their plaintext expired")
 	owner.stop()
@@ -59,7 +66,8 @@ func TestEntriesOfVersion1AreReadBesideBundles(t *testing.T) {
 	for range 5 {
 		owner.lastSerial++
 		owner.pending = append(owner.pending, modelRecord{position: owner.getLog().End(), serial: owner.lastSerial})
-		owner.replicator.owner.appendRecord(maxCommitLag, encodeRecord(owner.lastSerial, 100))
+		o := owner.replicator.owner
+		o.log.Append(o.keyring.SealRecord(nil, sealedlog.Header{Term: o.run.Term, CommitLag: sealedlog.MaxCommitLag}, o.log.End(), encodeRecord(owner.lastSerial, 100)))
 	}
 	owner.appendRecord(true)
 	owner.commitRecords(2)

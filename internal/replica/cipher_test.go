@@ -8,6 +8,8 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+	"mosaiccommons.example/hypermesh/internal/replica/sealedlog"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -31,7 +33,7 @@ func TestRollbackRepeatsNoKeyAndNonce(t *testing.T) {
 	owner := c.nodes[0]
 	owner.ClockSkew = -100_000 * time.Hour // the calendar does not separate the generations
 	restoreOwner, restoreReplica := owner.takeImage(), c.nodes[1].takeImage()
-	headers, generations := map[recordHeader]bool{}, map[uint64]bool{}
+	headers, generations := map[sealedlog.Header]bool{}, map[uint64]bool{}
 	for range 5 {
 		restoreOwner()
 		restoreReplica()
@@ -39,7 +41,9 @@ func TestRollbackRepeatsNoKeyAndNonce(t *testing.T) {
 		owner.start()
 		c.nodes[1].start()
 		owner.waitUntilRecovered()
-		headers[owner.replicator.owner.header], generations[owner.generation] = true, true
+		o := owner.replicator.owner
+		marker, _ := o.log.Read(o.pipeline.GetRecoveredEnd() - sealedlog.MarkerEntrySize)
+		headers[sealedlog.ParseHeader(marker)], generations[owner.generation] = true, true
 	}
 	if len(headers) != 5 || len(generations) != 1 {
 		t.Fatalf("%d distinct terms and salts in %d generations, expected 5 in 1", len(headers), len(generations))
@@ -53,18 +57,18 @@ func TestAlteredRecordIsNotRestored(t *testing.T) {
 	c.RunFor(10 * time.Second)
 
 	held, position := owner.listMembers()[0].findCopy(owner), owner.committed[9].position
-	original, _ := held.log.Read(position)
+	original, _ := held.Read(position)
 	altered := bytes.Clone(original)
-	altered[recordHeaderSize] ^= 1
-	if err := held.log.Truncate(position); err != nil {
+	altered[sealedlog.HeaderSize] ^= 1
+	if err := held.Truncate(position); err != nil {
 		t.Fatal(err)
 	}
-	held.log.Append(altered) // with a valid checksum
+	held.Append(altered) // with a valid checksum
 
 	owner.data.Erase()
 	owner.start()
-	if owner.waitUntilRecovered(); owner.replicator.counters.rejectedForged.Value != 1 {
-		t.Fatalf("%d forgeries were counted, expected 1", owner.replicator.counters.rejectedForged.Value)
+	if owner.waitUntilRecovered(); owner.replicator.env.Counters.RejectedForged.Value != 1 {
+		t.Fatalf("%d forgeries were counted, expected 1", owner.replicator.env.Counters.RejectedForged.Value)
 	}
 }
 
@@ -97,11 +101,11 @@ func FuzzHandleFrame(f *testing.F) {
 	for _, frame := range frames {
 		f.Add(frame)
 	}
-	f.Add(ackFrame{synced: store.MaxPosition}.appendTo(beginFrame(nil, kindAck, 2)))
-	f.Add(configureFrame{version: version{term: 2 << 32}, sealedMembership: []byte("sealed"), named: []member{{id: c.nodes[0].ID}}}.appendTo(beginFrame(nil, kindAnnounce, 0)))
-	f.Add(configureFrame{version: version{term: 2 << 32}, sealedMembership: []byte("sealed"), named: []member{{id: c.nodes[0].ID}}}.appendTo(beginFrame(nil, kindAnnounceLazily, 0)))
-	f.Add(append(beginFrame(nil, kindLocate, 0), c.nodes[1].ID[:]...))
-	f.Add(appendMember(beginFrame(nil, kindLocation, 0), member{c.nodes[1].ID, c.nodes[1].Endpoint}))
+	f.Add(protocol.AckFrame{Synced: store.MaxPosition}.AppendTo(protocol.BeginFrame(nil, protocol.KindAck, 2)))
+	f.Add(protocol.ConfigureFrame{Version: protocol.Version{Term: 2 << 32}, SealedMembership: []byte("sealed"), Named: []protocol.Member{{ID: c.nodes[0].ID}}}.AppendTo(protocol.BeginFrame(nil, protocol.KindAnnounce, 0)))
+	f.Add(protocol.ConfigureFrame{Version: protocol.Version{Term: 2 << 32}, SealedMembership: []byte("sealed"), Named: []protocol.Member{{ID: c.nodes[0].ID}}}.AppendTo(protocol.BeginFrame(nil, protocol.KindAnnounceLazily, 0)))
+	f.Add(append(protocol.BeginFrame(nil, protocol.KindLocate, 0), c.nodes[1].ID[:]...))
+	f.Add(protocol.AppendMember(protocol.BeginFrame(nil, protocol.KindLocation, 0), protocol.Member{ID: c.nodes[1].ID, Endpoint: c.nodes[1].Endpoint}))
 
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		c := startCluster(t, 2)
@@ -115,25 +119,4 @@ func FuzzHandleFrame(f *testing.F) {
 		n.start()
 		n.waitUntilRecovered()
 	})
-}
-
-func FuzzDecodeStoredValues(f *testing.F) {
-	f.Add((&membership{members: make([]member, 2), witnesses: make([]member, 1), lineage: history{{1, 0}, {2, 100}}}).encode())
-	f.Add(heldMetadata{sealedMembership: []byte("sealed")}.encode())
-	f.Add(savedState{sealedMembership: []byte("sealed")}.encode())
-	f.Add(witnessState{witnessEntries{{sealedMembership: []byte("sealed")}, {}}, []ownerPrefix{{1, 2}}, []*namingOwner{{statements: make([]signedStatement, 1)}}, tokenSalt{1}, 1}.encode())
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		checkRoundTrip(t, encoded, decodeWitnessState, witnessState.encode)
-		checkRoundTrip(t, encoded, decodeMembership, func(m membership) []byte { return m.encode() })
-		checkRoundTrip(t, encoded, decodeHeldMetadata, heldMetadata.encode)
-		checkRoundTrip(t, encoded, decodeSavedState, savedState.encode)
-	})
-}
-
-func checkRoundTrip[T any](t *testing.T, encoded []byte, decode func([]byte) (T, error), encode func(T) []byte) {
-	if value, err := decode(encoded); err == nil {
-		if again, err := decode(encode(value)); err != nil || !bytes.Equal(encode(again), encode(value)) {
-			t.Fatalf("round trip gave %+v and error %v, expected %+v", again, err, value)
-		}
-	}
 }

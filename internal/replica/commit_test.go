@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/replica/commit"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -22,7 +23,7 @@ func TestCommitStartsAfterThePreviousWriteAndTheMinimumInterval(t *testing.T) {
 		c.limits.MinCommitInterval.Duration = test.interval
 		c.addNodes(2)
 		c.waitUntilStable()
-		owner, heldSyncs := c.nodes[0], c.nodes[1].replicator.counters.heldSyncs
+		owner, heldSyncs := c.nodes[0], c.nodes[1].replicator.env.Counters.HeldSyncs
 		owner.maxRecordSize, owner.writeInterval, owner.data.Latency = 100, 5*time.Millisecond, test.diskLatency
 		c.RunFor(2 * time.Second) // the first write takes up to a second to start
 		owner.latencies, heldSyncs.Value = nil, 0
@@ -42,7 +43,7 @@ func TestSlowLocalDiskExtendsThePrimaryTimeout(t *testing.T) {
 		owner := c.nodes[0]
 		owner.maxRecordSize, owner.writeInterval, owner.data.Latency = 100, 50*time.Millisecond, localLatency
 		c.RunFor(6 * time.Second)
-		probes := owner.replicator.counters.probes
+		probes := owner.replicator.env.Counters.Probes
 		probes.Value, c.nodes[1].data.Latency = 0, 500*time.Millisecond
 		c.RunFor(3 * time.Second)
 		if (probes.Value > 0) != expectsProbe {
@@ -64,10 +65,10 @@ func TestBacklogFollowsTheThroughput(t *testing.T) {
 		size         store.Position
 		isBacklogged bool
 	}{
-		{0, minBacklogSize / 2, false},
-		{0, 8 * minBacklogSize, true},
-		{0, 4 * minBacklogSize, false},
-		{2 * backlogDelay, 4 * minBacklogSize, true},
+		{0, commit.MinBacklogSize / 2, false},
+		{0, 8 * commit.MinBacklogSize, true},
+		{0, 4 * commit.MinBacklogSize, false},
+		{2 * commit.BacklogDelay, 4 * commit.MinBacklogSize, true},
 	} {
 		c.RunFor(step.idleTime)
 		appendBytes(step.size)
@@ -95,7 +96,7 @@ func TestSchedulingDelaysCauseFewFailovers(t *testing.T) {
 		delayed.Resume()
 		c.RunFor(time.Second)
 	}
-	if count := owner.replicator.counters.failovers.Value; count > 5 {
+	if count := owner.replicator.env.Counters.Failovers.Value; count > 5 {
 		t.Errorf("100 delays caused %d failovers, expected at most 5", count)
 	}
 

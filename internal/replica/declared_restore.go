@@ -9,6 +9,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/replica/holder"
+	"mosaiccommons.example/hypermesh/internal/replica/host"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -18,7 +20,7 @@ func DeclareRestore(keysPath, dataPath string, openDirectory disk.Opener) error 
 	if err := runOnDirectory(keysPath, openDirectory, invalidateKeys); err != nil {
 		return err
 	}
-	if err := os.Remove(filepath.Join(dataPath, StampName)); errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(filepath.Join(dataPath, host.StampName)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
@@ -35,7 +37,7 @@ func invalidateKeys(keys disk.Directory, done disk.Completion) {
 	}
 	finish := func(now clock.Instant, err error) {
 		register.Close()
-		if err = errors.Join(err, deleteVersionMarks(keys)); err != nil {
+		if err = errors.Join(err, holder.DeleteVersionMarks(keys)); err != nil {
 			done(now, err)
 			return
 		}
@@ -51,12 +53,4 @@ func invalidateKeys(keys disk.Directory, done disk.Completion) {
 		state.keysStamp, state.closedTerm = 0, 0
 		register.Write(state.encode(), finish)
 	}
-}
-
-func deleteVersionMarks(keys disk.Directory) error {
-	register, _, err := store.OpenRegister(keys, versionMarksName)
-	if err != nil {
-		return err
-	}
-	return register.Delete()
 }

@@ -2,126 +2,123 @@ package replica
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/replica/membership"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+	"mosaiccommons.example/hypermesh/internal/store"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-func (kind frameKind) isForOwner() bool {
-	switch kind {
-	case kindReport, kindAck, kindPong, kindRecords, kindNoSpace, kindHello, kindWitnessing, kindStatement, kindRoom, kindLostVersion, kindDiskStall:
-		return true
-	default:
-		return false
-	}
-}
-
 // handleFrame fails reader if the frame is malformed.
-func (o *owner) handleFrame(now clock.Instant, peer link.Peer, kind frameKind, id requestID, reader *wire.Reader) {
+func (o *owner) handleFrame(now clock.Instant, peer link.Peer, kind protocol.FrameKind, id protocol.RequestID, reader *wire.Reader) {
 	switch kind {
-	case kindReport:
-		if f := readReport(reader); reader.Finish() == nil {
+	case protocol.KindReport:
+		if f := protocol.ReadReport(reader); reader.Finish() == nil {
 			o.handleReport(now, peer, id, f)
 		}
-	case kindAck:
-		if f := readAckFrame(reader); reader.Finish() == nil {
+	case protocol.KindAck:
+		if f := protocol.ReadAckFrame(reader); reader.Finish() == nil {
 			o.handleAck(now, peer, id, f)
 		}
-	case kindRoom:
-		if f := readRoomFrame(reader); reader.Finish() == nil {
-			o.handleRoom(peer, id, f)
+	case protocol.KindSpaceLimit:
+		if f := protocol.ReadSpaceLimitFrame(reader); reader.Finish() == nil {
+			o.pipeline.HandleSpaceLimit(o.roster.FindRemote(peer).GetFollower(), id, f)
 		}
-	case kindPong:
-		if f := readPingFrame(reader); reader.Finish() == nil {
-			o.handlePong(peer, id, f)
+	case protocol.KindPong:
+		if f := protocol.ReadPingFrame(reader); reader.Finish() == nil {
+			o.barrier.HandlePong(o.roster.FindRemote(peer).GetFollower(), id, f)
 		}
-	case kindRecords:
-		if batch := readBatch(reader); reader.Finish() == nil {
+	case protocol.KindRecords:
+		if batch := protocol.ReadBatch(reader); reader.Finish() == nil {
 			o.handleRecords(now, peer, id, batch)
 		}
-	case kindNoSpace:
+	case protocol.KindNoSpace:
 		if reader.Finish() == nil {
-			o.handleNoSpace(peer, id)
+			o.placer.HandleNoSpace(peer, id)
 		}
-	case kindHello:
-		if f := readHelloFrame(reader); reader.Finish() == nil {
-			o.handleHello(now, peer, f)
+	case protocol.KindHello:
+		if f := protocol.ReadHelloFrame(reader); reader.Finish() == nil {
+			o.roster.HandleHello(peer, f)
+			o.placer.ConsiderPeer(now, peer)
 		}
-	case kindStatement:
-		if f := readSignedStatement(reader); reader.Finish() == nil {
+	case protocol.KindStatement:
+		if f := protocol.ReadSignedStatement(reader); reader.Finish() == nil {
 			o.handleStatement(f)
 		}
-	case kindLostVersion:
-		if lost := readVersion(reader); reader.Finish() == nil {
-			o.handleLostVersion(peer, lost)
+	case protocol.KindLostVersion:
+		if lost := protocol.ReadVersion(reader); reader.Finish() == nil && o.run.Phase == membership.PhaseDiscovering {
+			o.startup.handleLostVersion(peer, lost)
 		}
-	case kindDiskStall:
-		if isStalled := reader.Bool(); reader.Finish() == nil {
-			o.handleDiskStall(now, peer, isStalled)
+	case protocol.KindDiskStall:
+		if isStalled := reader.Bool(); reader.Finish() == nil && o.roster.HandleDiskStall(peer, isStalled) {
+			o.placer.ConsiderPeer(now, peer)
 		}
-	case kindWitnessing:
+	case protocol.KindWitnessing:
 		if reader.Finish() == nil {
-			o.dismissIfUnnamed(now, peer)
+			o.roster.DismissIfUnnamed(now, peer)
 		}
 	default:
 		reader.Fail()
 	}
 }
 
-// handleFrame fails reader if the frame is malformed.
-func (s *service) handleFrame(now clock.Instant, peer link.Peer, kind frameKind, id requestID, reader *wire.Reader) {
-	switch kind {
-	case kindQuery:
-		if reader.Finish() == nil {
-			s.handleQuery(now, peer, id)
+func (o *owner) handlePeerUp(now clock.Instant, peer link.Peer) {
+	if isRemote := o.roster.HandlePeerUp(peer); o.startup != nil {
+		o.startup.handlePeerUp(now, isRemote)
+	}
+	o.placer.ConsiderPeer(now, peer)
+}
+
+func (o *owner) handlePeerSilent(now clock.Instant, peer link.Peer, isSilent bool) {
+	o.roster.HandlePeerSilent(now, peer, isSilent)
+	if !isSilent && o.placer.NeedsPeers() {
+		o.timer.RequestRun()
+	}
+}
+
+func (o *owner) handleAck(now clock.Instant, peer link.Peer, id protocol.RequestID, ack protocol.AckFrame) {
+	if r := o.roster.FindRemote(peer); o.pipeline.HandleAck(now, r.GetFollower(), id, ack) {
+		o.placer.HandleProgress(r)
+	}
+}
+
+func (o *owner) handleRecords(now clock.Instant, peer link.Peer, id protocol.RequestID, batch store.Batch) {
+	if r := o.roster.HandleRecords(now, peer, id, batch); r != nil && o.run.Phase == membership.PhaseRestoring {
+		if r.Fetch != nil && !r.IsFetching() {
+			r.EndFetch()
 		}
-	case kindConfigure, kindRetire:
-		if f := readConfigureFrame(reader); reader.Finish() == nil {
-			s.handleConfigure(now, peer, id, f, kind == kindRetire)
+		o.log.ScheduleSync(now)
+	}
+}
+
+func (o *owner) handleStatement(signed protocol.SignedStatement) {
+	if o.run.Phase > membership.PhaseFencing || !o.startup.handleStatement(signed) {
+		o.env.Counters.RejectedStale.Increment()
+	}
+}
+
+// handleReport believes nothing of a report without an authentic membership, except that the relay has no copy.
+func (o *owner) handleReport(now clock.Instant, peer link.Peer, id protocol.RequestID, received protocol.Report) {
+	var held *membership.Membership
+	stored, isAuthentic := membership.Unseal(o.keyring, received.SealedMembership)
+	received.SealedMembership = nil // it aliases the frame
+	switch {
+	case isAuthentic:
+		held = &stored
+		if o.learnMembership(now, stored); o.run.Phase <= membership.PhaseFencing {
+			o.startup.learnCommitted(received)
 		}
-	case kindAnnounce, kindAnnounceLazily:
-		if f := readConfigureFrame(reader); reader.Finish() == nil {
-			s.handleAnnounce(now, peer, f, kind == kindAnnounce)
-		}
-	case kindRewind:
-		if f := readRewindFrame(reader); reader.Finish() == nil {
-			s.handleRewind(now, peer, id, f)
-		}
-	case kindAppend:
-		if header, batch := readAppendHeader(reader), readBatch(reader); reader.Finish() == nil {
-			s.handleAppend(now, peer, id, header, batch)
-		}
-	case kindReserve:
-		if byteCount := int64(readPosition(reader)); reader.Finish() == nil {
-			s.handleReserve(peer, id, byteCount)
-		}
-	case kindPing:
-		if f := readPingFrame(reader); reader.Finish() == nil {
-			s.handlePing(now, peer, id, f)
-		}
-	case kindFetch:
-		if f := readFetchFrame(reader); reader.Finish() == nil {
-			s.handleFetch(peer, id, f)
-		}
-	case kindDeposit:
-		var ownerID identity.RelayID
-		reader.Fill(ownerID[:])
-		if f := readSignedStatement(reader); reader.Finish() == nil {
-			s.witnessTable.handleDeposit(now, peer, ownerID, f)
-		}
-	case kindDismiss:
-		if reader.Finish() == nil {
-			s.witnessTable.forgetOwner(s.Links.Info(peer).Relay)
-			s.updateHold(now, peer)
-		}
-	case kindLocate:
-		var relay identity.RelayID
-		reader.Fill(relay[:])
-		if reader.Finish() == nil {
-			s.handleLocate(now, peer, relay)
-		}
-	case 0:
-		reader.Fail()
-	default: // a later release may add kinds
+		o.confirmer.RecordConfirmation(now, peer, stored.Version)
+	case received.State != protocol.CopyAbsent:
+		o.env.Counters.RejectedForged.Increment()
+		received = protocol.Report{}
+	default:
+		received.Extent = protocol.Extent{}
+	}
+	if o.run.Phase == membership.PhaseDiscovering {
+		o.startup.recordRecheckAnswer(peer)
+	}
+	if refuser := o.roster.HandleReport(now, peer, id, received, held); refuser != nil {
+		o.placer.HandleRefusal(refuser)
 	}
 }

@@ -1,130 +1,187 @@
 package replica
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
+	"math"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/replica/membership"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+	"mosaiccommons.example/hypermesh/internal/replica/recovery"
+	"mosaiccommons.example/hypermesh/internal/replica/sealedlog"
 )
 
-const problemOutdated = "the data directory is out of date"
+// The bounds on what discovery keeps from relays that the membership does not name.
+const (
+	maxRetainedStatements = 64
+	maxLostVersions       = 1024
+)
 
-// assessDirectories decides what the two directories prove by themselves.
-func (o *owner) assessDirectories(encodedState []byte) (err error) {
-	var state savedState
-	if encodedState != nil {
-		if state, err = decodeSavedState(encodedState); err != nil {
-			return fmt.Errorf("read %s: %w", stateName, err)
+// collectEvidence returns all that the start knows at present. It is valid until the next event.
+func (s *startup) collectEvidence() recovery.Evidence {
+	o, current := s.owner, s.owner.roster.GetCurrent()
+	e := recovery.Evidence{
+		Directories: o.directories, Term: o.run.Term, ReadQuorum: protocol.ReadQuorum,
+		Version: current.Version, Lineage: current.Lineage, LossTerm: current.LossTerm, AbsenceTolerance: current.AbsenceTolerance,
+		Local: o.log.GetExtent(), LocalCommitted: o.log.Committed, LocalHistory: o.log.History,
+		RequiredEnd: s.requiredEnd, RequiredLineage: s.lineage, HasHadPeer: s.firstPeerAt != 0, Override: s.override,
+	}
+	for range o.env.ListPeers() {
+		e.HasPeer = true
+		break
+	}
+	for _, r := range o.roster.ListRemotes() {
+		if !r.IsMember() {
+			continue
 		}
-	}
-	saved, isAuthentic := o.keyring.openMembership(state.sealedMembership)
-	if !isAuthentic && len(state.sealedMembership) > 0 {
-		return fmt.Errorf("%s in the keys directory was written with another relay's key", stateName)
-	}
-	if first, err := o.log.Read(o.log.Start()); err == nil {
-		if _, isAuthentic := o.keyring.openRecord(nil, o.log.Start(), first); !isAuthentic {
-			return errors.New("the log in the data directory was written with another relay's key")
+		relay := s.describeRelay(r.Member, o.roster.GetPresentToken(r.Peer))
+		relay.Role, relay.IsLinked, relay.Report, relay.StoredTerm = recovery.RoleReplica, r.IsLinked(), r.Report, r.StoredVersion.Term
+		switch r.ID {
+		case current.Primary:
+			relay.Role = recovery.RolePrimary
+		case current.Base.ID:
+			relay.Role = recovery.RoleBase
 		}
+		e.Relays = append(e.Relays, relay)
 	}
-
-	keysMark := o.commitMark.getPosition(saved.lineage.getLastTerm())
-	volatileMark, isSameBoot := o.readVolatileMark(state.bootID)
-	areKeysRolledBack := volatileMark > max(state.synced, keysMark, 1)
-	state.synced = max(state.synced, keysMark, volatileMark)
-	// A register that lacks its own identity is trusted only beside a log that is provably the original.
-	dataProblem := o.findDataProblem(state, saved.lineage)
-	keysMatch := o.keysStamp.compareID(state.keysStamp, state.hasLegacyStamps)
-	isOriginal := keysMatch != stampReplaced && !areKeysRolledBack &&
-		(state.registerID == 0 && dataProblem == "" || state.registerID != 0 && state.registerID == o.register.CreationID())
-	o.recovery = recovery{
-		areKeysCurrent: isOriginal, dataProblem: dataProblem, bootID: state.bootID, closedTerm: state.closedTerm, branchStart: state.branchStart,
-		statements: map[identity.RelayID]statement{}, committedEnd: max(keysMark, volatileMark), knownLossTerm: saved.lossTerm,
-		lossEvidence: lossEvidence{lostVersions: map[identity.RelayID]version{}},
+	for _, w := range o.roster.ListWitnesses() {
+		if current.HasMember(w.ID) {
+			continue
+		}
+		relay := s.describeRelay(w.Member, w.Answer.Token)
+		relay.Role, relay.HasAnswered, relay.StoredTerm = recovery.RoleWitness, w.Answer.IsPresent, w.Answer.StoredTerm
+		if w.IsDeparted {
+			relay.Role = recovery.RoleDeparted
+		}
+		e.Relays = append(e.Relays, relay)
 	}
-	if !isSameBoot || o.MayHaveRunElsewhere && saved.primary == noRelay ||
-		keysMatch == stampTouched || o.dataStamp.compareID(state.dataStamp, state.hasLegacyStamps) == stampTouched {
-		o.recovery.bootID = 0 // so that a restart before the end of recovery does not forget it
-	}
-	if o.SaveNewKey != nil {
-		o.recovery.areKeysCurrent, o.recovery.bootID = true, o.getBootID()
-	}
-	o.recovery.hasRebooted = o.recovery.bootID == 0
-	if o.log.history.getLastTerm() > saved.term {
-		o.recovery.areKeysCurrent = false
-	}
-	o.membership = saved
-	return o.discardBranch()
+	return e
 }
 
-func (o *owner) findDataProblem(state savedState, lineage history) string {
-	switch health := o.log.Health(); {
-	case health == store.Missing:
-		return "the data directory holds no log"
-	case health == store.Damaged:
-		return fmt.Sprintf("the log is damaged at position %d", o.log.End())
-	case state.branchStart != 0:
-		return "the last run was overtaken by another with the same key"
-	case state.dataStamp == 0:
-		return "the last recovery did not finish"
-	case health == store.Copied || o.dataStamp.compareID(state.dataStamp, state.hasLegacyStamps) == stampReplaced:
-		return "the data directory is a copy and may be out of date"
-	case o.log.End() < state.synced || o.log.history.getLastTerm() < lineage.getLastTerm():
-		return problemOutdated
+// describeRelay returns what is known of relay whatever its role. present is the token of its answer.
+func (s *startup) describeRelay(relay protocol.Member, present protocol.Token) recovery.Relay {
+	roster := s.owner.roster
+	r, namedDisk := roster.FindRemoteByID(relay.ID), roster.GetCurrent().GetToken(relay.ID).GetDiskID()
+	described := recovery.Relay{
+		Member: relay, IsEstablished: roster.GetCurrent().IsEstablished(relay.ID), HasOtherDisk: namedDisk != protocol.DiskID{} && namedDisk != present.GetDiskID(),
+		IsReliable: r != nil && r.Report != nil && r.Report.IsReliable() ||
+			slices.ContainsFunc(roster.ListWitnesses(), func(w *membership.Witness) bool { return w.ID == relay.ID && w.Answer.IsReliable }),
 	}
-	return ""
+	described.LostVersion, described.HasLostData = s.lostVersions[relay.ID]
+	if stated, found := s.statements[relay.ID]; found {
+		described.Stated = &stated.Extent
+	}
+	return described
 }
 
-// learnMembership takes note of an authentic membership that a replica holds.
-func (o *owner) learnMembership(now clock.Instant, learned membership) {
-	switch {
-	case o.phase == phaseDiscovering && (o.membership.isBefore(learned.version) || o.membership.isOutranked(&learned)):
-		o.recovery.areKeysCurrent, o.recovery.highestTerm = false, max(o.recovery.highestTerm, o.membership.term, learned.term)
-		if o.membership.isOutranked(&learned) {
-			o.adoptMembership(now, learned)
-			o.reopenStatements()
-			if o.recovery.isLossAccepted { // its relays get their own discovery timeout, and its log may be shorter
-				o.recovery.firstPeerAt, o.recovery.offeredEnd = now, 0
-			}
+// queryWitnesses asks the witnesses that the start waits for.
+func (s *startup) queryWitnesses(now clock.Instant) {
+	e := s.collectEvidence()
+	a := recovery.Decide(e)
+	for _, w := range s.owner.roster.ListWitnesses() {
+		if index := e.FindRelay(w.ID); a.Awaited.HasIndex(index) && e.Relays[index].Role == recovery.RoleWitness {
+			s.owner.roster.QueryWitness(now, w)
 		}
-		o.requestReview()
-	case o.phase != phaseDiscovering && o.phase != phaseEnding && learned.term > o.header.term:
-		o.endRun(mergeMemberships(o.membership, learned), cmp.Or(o.committed, o.recovery.branchStart), fmt.Errorf("%w: this is generation %d, and a replica knows generation %d",
-			o.classifyLaterTerm(&learned), o.header.term.getGeneration(), learned.term.getGeneration()))
-	case o.isFromOtherBranch(learned.version):
-		o.suspectBranch(now, learned)
 	}
 }
 
-// classifyLaterTerm takes a run that knows nothing of this log's data loss for the lost one, whose clock was fast.
-// If it is a second process after all, this relay's next start fences it.
-func (o *owner) classifyLaterTerm(learned *membership) error {
-	if _, isSuccessor := learned.lineage.findTerm(o.membership.lossTerm); learned.lossTerm < o.membership.lossTerm && !isSuccessor {
-		return ErrGenerationTooLow
+// followMembership makes discovery follow learned if it is better than the best membership so far.
+func (s *startup) followMembership(now clock.Instant, learned membership.Membership) {
+	o, current := s.owner, s.owner.roster.GetCurrent()
+	isOutranked := current.IsOutranked(&learned)
+	if !isOutranked && !current.IsBefore(learned.Version) {
+		return
 	}
-	return ErrSuperseded
+	o.directories.Keys, s.highestTerm = recovery.KeysStale, max(s.highestTerm, current.Term, learned.Term)
+	o.timer.RequestRun()
+	if !isOutranked {
+		return
+	}
+	o.adoptMembership(now, learned)
+	clear(s.statements) // the membership names the tokens that authenticate them
+	for _, signed := range s.retainedStatements {
+		if opened, isAuthentic := signed.OpenWithToken(learned.GetToken(signed.Issuer)); isAuthentic {
+			s.acceptStatement(signed.Issuer, opened)
+		}
+	}
+	if s.override.IsLossAccepted { // its relays get their own discovery timeout, and its log may be shorter
+		s.firstPeerAt, s.override.OfferedEnd = now, 0
+	}
 }
 
 // learnCommitted takes note of what a replica's copy proves to have been committed. That includes
 // all that precedes a suffix.
-func (o *owner) learnCommitted(held report) {
-	committed := held.committed
-	if held.isSuffix {
-		committed = max(committed, held.start)
+func (s *startup) learnCommitted(held protocol.Report) {
+	o, committed := s.owner, held.Committed
+	if held.IsSuffix {
+		committed = max(committed, held.Start)
 	}
-	if o.phase <= phaseFencing && o.recovery.dataProblem == "" && min(committed, held.findUsableEnd(o.membership.lineage)) > o.log.End() {
-		o.recovery.dataProblem = problemOutdated
+	if o.directories.DataProblem == "" && min(committed, held.FindUsableEnd(o.roster.GetCurrent().Lineage)) > o.log.End() {
+		o.directories.DataProblem = recovery.ProblemOutdated
 	}
 }
 
-// hasRollbackEvidence reports whether anything shows that a directory was copied, damaged or rolled back.
-func (o *owner) hasRollbackEvidence() bool {
-	return !o.recovery.areKeysCurrent || o.recovery.dataProblem != ""
+// handleStatement reports whether signed was made with the token that the membership names.
+func (s *startup) handleStatement(signed protocol.SignedStatement) (isAuthentic bool) {
+	o, current := s.owner, s.owner.roster.GetCurrent()
+	isDiscovering := o.run.Phase == membership.PhaseDiscovering
+	isDuplicate := slices.ContainsFunc(s.retainedStatements, func(other protocol.SignedStatement) bool { return other.MAC == signed.MAC })
+	if isDiscovering && !isDuplicate && len(s.retainedStatements) < maxRetainedStatements {
+		s.retainedStatements = append(s.retainedStatements, signed)
+		o.timer.RequestRun()
+	}
+	opened, isAuthentic := signed.OpenWithToken(current.GetToken(signed.Issuer))
+	if !isAuthentic {
+		return false
+	}
+	if isDiscovering && current.IsBefore(opened.Version) {
+		o.directories.Keys = recovery.KeysStale
+	}
+	s.acceptStatement(signed.Issuer, opened)
+	return true
 }
 
-// mayMembershipBeStale includes every reboot, because a disk image that was rolled back looks intact.
-func (o *owner) mayMembershipBeStale() bool {
-	return !o.recovery.areKeysCurrent || o.recovery.hasRebooted
+func (s *startup) acceptStatement(issuer identity.RelayID, opened protocol.Statement) {
+	if current := s.owner.roster.GetCurrent(); recovery.IsVersionKnown(opened.Version, current.Version, current.Lineage) {
+		s.statements[issuer] = opened
+		s.owner.timer.RequestRun()
+	}
+}
+
+// appendStatementTails extends a log that looks intact with the records that absent members hold beyond it.
+func (s *startup) appendStatementTails(now clock.Instant) {
+	o, current := s.owner, s.owner.roster.GetCurrent()
+	for _, m := range current.Members {
+		stated := s.statements[m.ID]
+		s.learnCommitted(protocol.Report{Extent: stated.Extent})
+		for position, sealed := range stated.Tail.All() {
+			if position != o.log.End() || o.directories.HasRollbackEvidence() {
+				continue
+			}
+			header, lastTerm := sealedlog.ParseHeader(sealed), o.log.History.GetLastTerm()
+			_, isAuthentic := o.keyring.OpenRecord(nil, position, sealed)
+			if isAuthentic && header.Term == lastTerm && lastTerm == current.Lineage.GetLastTerm() {
+				o.log.Append(sealed)
+				o.log.ScheduleSync(now)
+			}
+		}
+	}
+}
+
+func (s *startup) handleLostVersion(peer link.Peer, lost protocol.Version) {
+	if id := s.owner.env.Links.Info(peer).Relay; len(s.lostVersions) < maxLostVersions || s.owner.roster.GetCurrent().HasRelay(id) {
+		s.lostVersions[id] = lost
+	}
+}
+
+// findHighestLostTerm ignores a generation above the calendar bound's maximum, because lost versions are not authenticated.
+func (s *startup) findHighestLostTerm() (highest protocol.Term) {
+	for _, relay := range s.owner.roster.GetCurrent().ListRelays() {
+		if lost := s.lostVersions[relay.ID].Term; lost.GetGeneration() <= math.MaxInt32 {
+			highest = max(highest, lost)
+		}
+	}
+	return highest
 }

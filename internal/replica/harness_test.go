@@ -14,6 +14,11 @@ import (
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/replica/holder"
+	"mosaiccommons.example/hypermesh/internal/replica/host"
+	"mosaiccommons.example/hypermesh/internal/replica/membership"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+	"mosaiccommons.example/hypermesh/internal/replica/sealedlog"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -22,7 +27,7 @@ import (
 type cluster struct {
 	*simnet.Network
 	t      testing.TB
-	limits Limits
+	limits host.Limits
 	nodes  []*node
 	// linkDistance, if positive, limits maintainLinks to nodes whose indexes differ by at most that, cyclically.
 	linkDistance int
@@ -37,10 +42,12 @@ type node struct {
 	replicator *Replicator
 	// wrapLinks, if set, intercepts what the relay sends from its next start on.
 	wrapLinks func(link.Links) link.Links
+	// wrapKeys, if set, intercepts its use of the keys directory from then on.
+	wrapKeys func(disk.Directory) disk.Directory
 	// nonNeighbour, if set, is a node to which maintainLinks does not connect.
 	nonNeighbour                   *node
 	reservedBytes                  int64
-	machine                        Machine
+	machine                        host.Machine
 	scanDuration, heldScanDuration time.Duration // of opening the logs at a start
 
 	isAlive, isRecovered bool
@@ -71,7 +78,7 @@ type modelRecord struct {
 type modelTrim struct{ deadSerial, replacementSerial uint64 }
 
 func newCluster(t testing.TB, seed uint64) *cluster {
-	c := &cluster{Network: simnet.New(seed), t: t, limits: DefaultLimits()}
+	c := &cluster{Network: simnet.New(seed), t: t, limits: host.DefaultLimits()}
 	c.limits.MinSegmentBytes, c.limits.MinFreeBytes = 16<<10, 64<<10
 	return c
 }
@@ -131,14 +138,14 @@ func (c *cluster) isStable() bool {
 	alive := c.listAliveNodes()
 	for _, n := range alive {
 		o, caughtUpCount := n.replicator.owner, 0
-		for _, r := range o.remotes {
-			if holder := c.findNode(r.id); r.isCaughtUp() && holder.isAlive && holder.isStreaming(n, r.stream.id) {
+		for _, r := range o.roster.ListRemotes() {
+			if peer := c.findNode(r.ID); r.IsCaughtUp() && peer.isAlive && peer.isStreaming(n, r.GetStreamID()) {
 				caughtUpCount++
-			} else if r.id == o.membership.primary {
+			} else if r.ID == o.roster.GetCurrent().Primary {
 				return false
 			}
 		}
-		if !n.isRecovered || o.saving != nil || caughtUpCount != min(replicaCount, len(alive)-1) {
+		if !n.isRecovered || o.saving != nil || caughtUpCount != min(protocol.ReplicaCount, len(alive)-1) {
 			return false
 		}
 	}
@@ -154,27 +161,13 @@ func (c *cluster) findNode(id identity.RelayID) *node {
 	return c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.ID == id })]
 }
 
-func (n *node) findCopy(owner *node) *heldLog {
-	for _, h := range n.replicator.service.held {
-		if h.ownerID == owner.ID {
-			return h
-		}
-	}
-	return nil
-}
-
-func (n *node) isStreaming(owner *node, id requestID) bool {
-	h := n.findCopy(owner)
-	return h != nil && h.streamID == id
-}
-
 // listMembers returns the node's replicas, the primary first.
 func (n *node) listMembers() []*node {
-	current := n.replicator.owner.membership
-	members := []*node{n.cluster.findNode(current.primary)}
-	for _, m := range current.members {
-		if m.id != current.primary {
-			members = append(members, n.cluster.findNode(m.id))
+	current := n.getMembership()
+	members := []*node{n.cluster.findNode(current.Primary)}
+	for _, m := range current.Members {
+		if m.ID != current.Primary {
+			members = append(members, n.cluster.findNode(m.ID))
 		}
 	}
 	return members
@@ -224,6 +217,9 @@ func (n *node) buildConfig() Config {
 			n.lateRecords[n.decodeRecord(record)]++
 			n.appendRecord(false)
 		},
+	}
+	if n.wrapKeys != nil {
+		config.Keys = n.wrapKeys(config.Keys)
 	}
 	if n.wrapLinks != nil {
 		config.Links = n.wrapLinks(config.Links)
@@ -401,4 +397,56 @@ func (n *node) checkRecovery() {
 		recovered = slices.DeleteFunc(recovered, func(r modelRecord) bool { return r.serial <= trim.deadSerial })
 	}
 	n.committed, n.generation, n.dataLossGeneration = recovered, log.Generation(), log.DataLossGeneration()
+}
+
+// describeOwner returns what n stores for owner.
+func (n *node) describeOwner(owner *node) holder.OwnerState {
+	return n.replicator.holder.DescribeOwner(owner.ID)
+}
+
+// findCopy returns n's copy of the log of owner, or nil.
+func (n *node) findCopy(owner *node) *sealedlog.Log { return n.describeOwner(owner).Log }
+
+func (n *node) isStreaming(owner *node, id protocol.RequestID) bool {
+	return n.describeOwner(owner).StreamID == id
+}
+
+// getMembership returns the membership of n's own log.
+func (n *node) getMembership() *membership.Membership { return n.replicator.owner.roster.GetCurrent() }
+
+// sendFrame hands receiver a frame as if n had sent it.
+func (n *node) sendFrame(receiver *node, frame []byte) {
+	receiver.replicator.HandleFrame(n.cluster.Now(), receiver.FindPeer(n.Relay), frame)
+}
+
+// firstExtraPeer is above the peers of any transport.
+const firstExtraPeer link.Peer = 1 << 30
+
+// extraPeers adds owners that have no host, and whose links end with each of their frames.
+type extraPeers struct{ link.Links }
+
+func getExtraOwnerID(index int) identity.RelayID { return identity.RelayID{byte(index)} }
+
+func (l extraPeers) Info(peer link.Peer) link.Info {
+	if peer < firstExtraPeer {
+		return l.Links.Info(peer)
+	}
+	return link.Info{Relay: getExtraOwnerID(int(peer - firstExtraPeer))}
+}
+
+func (l extraPeers) Send(now clock.Instant, peer link.Peer, frame []byte) bool {
+	return peer >= firstExtraPeer || l.Links.Send(now, peer, frame)
+}
+
+func (extraPeers) Hold(clock.Instant, link.Peer, link.Protocol, time.Duration) {}
+
+func (extraPeers) Release(clock.Instant, link.Peer, link.Protocol) {}
+
+// receiveExtraMembership hands n the first membership of the extra owner with that index.
+func (n *node) receiveExtraMembership(index int, kind protocol.FrameKind) {
+	links := n.replicator.env.Links
+	n.replicator.env.Links = extraPeers{links}
+	frame := protocol.ConfigureFrame{Version: protocol.Version{Term: 1, Number: 1}, MaxHeldLogs: protocol.FairHeldLogs, SealedMembership: []byte("sealed")}
+	n.replicator.HandleFrame(n.cluster.Now(), firstExtraPeer+link.Peer(index), frame.AppendTo(protocol.BeginFrame(nil, kind, 1)))
+	n.replicator.env.Links = links
 }

@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/replica/commit"
+	"mosaiccommons.example/hypermesh/internal/replica/membership"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+	"mosaiccommons.example/hypermesh/internal/replica/sealedlog"
 	"mosaiccommons.example/hypermesh/internal/store"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -14,145 +18,141 @@ const (
 	// longerCopyTimeout is how long spooled records wait for other copies of their tail, which can have later
 	// acknowledgements. It exceeds a replica's dial interval. A copy that arrives later only repeats read messages.
 	longerCopyTimeout = 20 * time.Second
+	spoolPollInterval = 100 * time.Millisecond // while late records are in transit
 )
 
 // spool is a local queue of late records: each is its original position and its sealed form. It lets
 // a replica give up a late tail before the log is ready, which may need that very replica.
 type spool struct {
-	*store.Log
+	owner      *owner
+	log        *store.Log
 	previewed  store.Position // the first record that Config.PreviewLateRecord has not received
 	next       store.Position // the first record that Config.HandleLateRecord has not received
 	handledEnd store.Position // the end of the relay's own log after the last such call
 	dueAt      clock.Instant  // the end of longerCopyTimeout; 0 until this process has seen the spool's first record
 }
 
-// findLateTail returns where a replica's copy leaves the lineage, if records after that point may
+// findLateTail returns where a replica's copy leaves the lineage of m, if records after that point may
 // have been committed. Any other divergent tail was never acknowledged, and is discarded.
-func (o *owner) findLateTail(held extent) (start store.Position, found bool) {
-	lineage, lastTerm := o.membership.lineage, held.history.getLastTerm()
-	fork, isRelated := held.findFork(lineage)
+func findLateTail(m *membership.Membership, held protocol.Extent) (start store.Position, found bool) {
+	lastTerm := held.History.GetLastTerm()
+	fork, isRelated := held.FindFork(m.Lineage)
 	if !isRelated {
-		return held.start, held.committed > 0 && held.start < held.end && !o.isTermForgotten(lastTerm)
+		return held.Start, held.Committed > 0 && held.Start < held.End && !m.Lineage.HasForgotten(lastTerm)
 	}
-	wasSkipped := held.committed > 0 && lastTerm < o.membership.lossTerm
-	return max(fork, held.start), fork < held.end && (wasSkipped || held.committed > fork)
+	wasSkipped := held.Committed > 0 && lastTerm < m.LossTerm
+	return max(fork, held.Start), fork < held.End && (wasSkipped || held.Committed > fork)
 }
 
-// isTermForgotten reports whether t is older than a lineage that has reached its size limit.
-func (o *owner) isTermForgotten(t term) bool {
-	return len(o.membership.lineage) == maxHistorySize && t < o.membership.lineage[0].term
-}
+func (s *spool) isEmpty() bool { return s.log.End() == 0 }
+
+func (s *spool) isSynced() bool { return s.log.Synced() >= s.log.End() }
 
 // collectLateTail reports whether r's copy may be truncated. If not, it transfers the late tail.
-func (o *owner) collectLateTail(now clock.Instant, r *remote) bool {
-	start, found := o.findLateTail(r.report.extent)
+func (s *spool) collectLateTail(now clock.Instant, r *membership.Remote) bool {
+	o, current := s.owner, s.owner.roster.GetCurrent()
+	start, found := findLateTail(current, r.Report.Extent)
 	if !found {
 		return true
 	}
-	if lastTerm := r.report.history.getLastTerm(); lastTerm >= o.membership.voidTerm && o.membership.voidTerm != o.header.term {
-		o.recordDataLoss(lastTerm)
+	if lastTerm := r.Report.History.GetLastTerm(); lastTerm >= current.VoidTerm && current.VoidTerm != o.run.Term {
+		s.recordDataLoss(lastTerm)
 		return false
 	}
-	if r.fetch == nil {
-		o.Logger.Warn("a replica holds records that this relay had lost", "replica", r.id, "bytes", r.report.end-start)
-		o.fetchLateTail(now, r, start)
+	if r.Fetch == nil {
+		o.env.Logger.Warn("a replica holds records that this relay had lost", "replica", r.ID, "bytes", r.Report.End-start)
+		o.roster.BeginFetch(now, r, start, r.Report.End, s.acceptLateEntry)
 	}
-	o.continueFetch(now, r, o.spool.Synced()+fetchWindow >= o.spool.End())
-	o.scheduleReview(now.Add(spoolPollInterval))
-	if r.fetch == nil || r.fetch.next < r.fetch.end || o.spool.Synced() < o.spool.End() {
+	o.roster.ContinueFetch(now, r, s.log.Synced()+membership.FetchWindow >= s.log.End())
+	o.timer.ScheduleRun(now.Add(spoolPollInterval))
+	if r.Fetch == nil || r.IsFetching() || !s.isSynced() {
 		return false
 	}
 	// Unless commits are waiting for it, the replica keeps the tail until the spool is empty.
-	return o.spool.End() == 0 || !o.hasRemote(isResponsive)
+	return s.isEmpty() || !o.roster.HasRemote((*membership.Remote).IsResponsive)
 }
 
-// recordDataLoss records that a late tail has turned up, which ends in lastTerm and which no voidTerm follows.
-func (o *owner) recordDataLoss(lastTerm term) {
-	if next := o.deriveMembership(); o.saving == nil {
-		if next.voidTerm = next.term; lastTerm >= next.lossTerm { // no operator has accepted this loss
-			next.lossTerm = next.term
+// recordDataLoss records that a late tail has turned up, which ends in lastTerm and which no VoidTerm follows.
+func (s *spool) recordDataLoss(lastTerm protocol.Term) {
+	if next := s.owner.roster.DeriveNext(); s.owner.saving == nil {
+		if next.VoidTerm = next.Term; lastTerm >= next.LossTerm { // no operator has accepted this loss
+			next.LossTerm = next.Term
 		}
-		o.saveMembership(next)
+		s.owner.saveMembership(next)
 	}
 }
 
-// markAcceptedLoss records in next that the start continues although isBlocked. A rebooted relay whose directories are
-// the originals waits only because peers are absent, so its tokens stay valid unless a late tail turns up.
-func (o *owner) markAcceptedLoss(next *membership) {
-	next.lossTerm = next.term
-	if o.hasRollbackEvidence() || o.isMembershipMissing() || o.isHistoryUnknown() || o.listLostDisks() != nil {
-		next.voidTerm = next.term
+// acceptLateEntry refuses an entry that belongs to the lineage.
+func (s *spool) acceptLateEntry(now clock.Instant, position store.Position, sealed, _ []byte) bool {
+	lineage, entryTerm := s.owner.roster.GetCurrent().Lineage, sealedlog.ParseHeader(sealed).Term
+	if entryTerm == lineage.GetTermAt(position) || lineage.HasForgotten(entryTerm) {
+		return false
+	}
+	s.appendEntry(now, position, sealed)
+	return true
+}
+
+func (s *spool) appendEntry(now clock.Instant, position store.Position, sealed []byte) {
+	if !sealedlog.ParseHeader(sealed).IsMarker() {
+		s.log.Append(append(protocol.AppendPosition(nil, position), sealed...))
+		s.log.ScheduleSync(now)
 	}
 }
 
-// fetchLateTail begins to spool r's records from start on, none of which may belong to the lineage.
-func (o *owner) fetchLateTail(now clock.Instant, r *remote, start store.Position) {
-	o.beginFetch(now, r, start, r.report.end)
-	r.fetch.acceptRecord = func(now clock.Instant, f *fetch, sealed, _ []byte) bool {
-		if header := parseRecordHeader(sealed); header.term == o.membership.lineage.getTermAt(f.next) || o.isTermForgotten(header.term) {
-			return false
-		}
-		o.spoolEntry(now, f.next, sealed)
-		return true
-	}
-}
-
-func (o *owner) spoolEntry(now clock.Instant, position store.Position, sealed []byte) {
-	if !parseRecordHeader(sealed).isMarker() {
-		o.spool.Append(append(appendPosition(nil, position), sealed...))
-		o.spool.ScheduleSync(now)
-	}
-}
-
-// drainSpool passes late records on, and empties the spool once their effects are committed.
-func (o *owner) drainSpool(now clock.Instant) {
-	s := &o.spool
-	if s.End() == 0 {
+// drainRecords passes late records on, and empties the spool once their effects are committed.
+func (s *spool) drainRecords(now clock.Instant) {
+	o := s.owner
+	if s.isEmpty() {
 		return
 	}
 	if s.dueAt == 0 {
 		s.dueAt = now.Add(longerCopyTimeout)
 	}
-	for limit := s.previewed + fetchWindow; s.previewed < min(s.End(), limit) && o.err == nil && s.AwaitLoad(s.previewed); {
-		previewed, generation := o.readSpool(&s.previewed)
-		for origin, record := range previewed.listRecords() {
-			if o.PreviewLateRecord != nil {
-				o.PreviewLateRecord(generation, origin, record)
+	for limit := s.previewed + membership.FetchWindow; s.canRead(s.previewed, limit); {
+		previewed, generation := s.readBundle(&s.previewed)
+		for origin, record := range previewed.ListRecords() {
+			if o.config.PreviewLateRecord != nil {
+				o.config.PreviewLateRecord(generation, origin, record)
 			}
 		}
 	}
-	isPreviewed := now >= s.dueAt && s.previewed == s.End() && !o.hasRemote(func(r *remote) bool { return r.fetch != nil && r.fetch.next < r.fetch.end })
-	for limit := s.next + fetchWindow; isPreviewed && s.next < min(s.End(), limit) && o.err == nil && (*Log)(o).HasRoom() && s.AwaitLoad(s.next); {
-		handled, generation := o.readSpool(&s.next)
-		for origin, record := range handled.listRecords() {
-			o.counters.lateRecords.Increment()
-			o.HandleLateRecord(now, generation, origin, record)
-			s.handledEnd = (*Log)(o).End()
+	isPreviewed := now >= s.dueAt && s.previewed == s.log.End() && !o.roster.HasRemote((*membership.Remote).IsFetching)
+	for limit := s.next + membership.FetchWindow; isPreviewed && o.pipeline.HasFreeSpace() && s.canRead(s.next, limit); {
+		handled, generation := s.readBundle(&s.next)
+		for origin, record := range handled.ListRecords() {
+			o.env.Counters.LateRecords.Increment()
+			o.config.HandleLateRecord(now, generation, origin, record)
+			s.handledEnd = o.pipeline.GetRecords().GetEnd()
 		}
 	}
-	if s.next < s.End() || o.committed < s.handledEnd {
-		o.scheduleReview(now.Add(spoolPollInterval))
+	if s.next < s.log.End() || o.pipeline.GetCommitted() < s.handledEnd {
+		o.timer.ScheduleRun(now.Add(spoolPollInterval))
 		return
 	}
-	s.Reset(0)
+	s.log.Reset(0)
 	s.previewed, s.next, s.dueAt = 0, 0, 0
-	o.Logger.Info("merged the late records into the log")
+	o.env.Logger.Info("merged the late records into the log")
 }
 
-// readSpool returns the bundle at *position, and the generation in which it was written.
+// canRead reports whether there is an entry at position, before limit, that can be read without waiting for the disk.
+func (s *spool) canRead(position, limit store.Position) bool {
+	return position < min(s.log.End(), limit) && s.owner.env.Err == nil && s.log.AwaitLoad(position)
+}
+
+// readBundle returns the bundle at *position, and the generation in which it was written.
 // It advances position unless the read fails.
-func (o *owner) readSpool(position *store.Position) (opened *bundle, generation uint64) {
-	entry, err := o.spool.Read(*position)
+func (s *spool) readBundle(position *store.Position) (opened *commit.Bundle, generation uint64) {
+	entry, err := s.log.Read(*position)
 	if err != nil {
-		o.fail(fmt.Errorf("read a late record: %w", err))
-		return &bundle{}, 0
+		s.owner.env.Fail(fmt.Errorf("read a late record: %w", err))
+		return &commit.Bundle{}, 0
 	}
 	*position = position.Next(entry)
 	reader := wire.NewReader(entry)
-	origin, sealed := readPosition(&reader), reader.Rest()
-	header := parseRecordHeader(sealed)
-	if header.isMarker() { // a control entry of version 0.2
-		return &bundle{}, 0
+	origin, sealed := protocol.ReadPosition(&reader), reader.Rest()
+	header := sealedlog.ParseHeader(sealed)
+	if header.IsMarker() { // a control entry of version 0.2
+		return &commit.Bundle{}, 0
 	}
-	return new(o.keyring.openBundle(nil, origin, sealed)), header.term.getGeneration()
+	return new(commit.OpenBundle(s.owner.keyring, nil, origin, sealed)), header.Term.GetGeneration()
 }

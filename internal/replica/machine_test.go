@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 )
 
@@ -95,14 +96,14 @@ func TestCutOffMachineCommitsOnlyInATestCluster(t *testing.T) {
 }
 
 func TestWitnessesMoveToOtherMachines(t *testing.T) {
-	const sharedCount = 1 + replicaCount + witnessCount
+	const sharedCount = 1 + protocol.ReplicaCount + protocol.WitnessCount
 	c := newMachineCluster(t, shareMachine["addresses"], sharedCount, 12)
 	applyToNodes((*node).start, c.nodes[:sharedCount])
 	c.RunFor(10 * time.Second)
 	applyToNodes((*node).start, c.nodes[sharedCount:])
 	c.RunFor(time.Minute)
-	named := c.nodes[0].replicator.owner.membership.listRelays()
-	if len(named) != replicaCount+witnessCount || slices.ContainsFunc(named, c.nodes[0].replicator.isLocal) {
+	named := c.nodes[0].getMembership().ListRelays()
+	if len(named) != protocol.ReplicaCount+protocol.WitnessCount || slices.ContainsFunc(named, c.nodes[0].replicator.env.IsLocal) {
 		t.Fatalf("the membership names %v", named)
 	}
 }
@@ -119,9 +120,9 @@ func TestLocationOutsideTheEndpointFilterIsNotDialled(t *testing.T) {
 	applyToNodes((*node).losePower, witnesses[:1], []*node{owner})
 	owner.start()
 	c.RunFor(3 * time.Second)
-	frame := appendMember(beginFrame(nil, kindLocation, 0), member{witnesses[0].ID, forbidden})
+	frame := protocol.AppendMember(protocol.BeginFrame(nil, protocol.KindLocation, 0), protocol.Member{ID: witnesses[0].ID, Endpoint: forbidden})
 	owner.replicator.HandleFrame(c.Now(), owner.FindPeer(witnesses[1].Relay), frame)
-	if c.RunFor(20 * time.Second); owner.replicator.counters.rejectedUnexpected.Value != 1 {
+	if c.RunFor(20 * time.Second); owner.replicator.env.Counters.RejectedUnexpected.Value != 1 {
 		t.Fatalf("counters: %v", owner.Counters.Values())
 	}
 }
@@ -135,7 +136,7 @@ func TestMembershipNamesTheAdvertisedEndpoint(t *testing.T) {
 	if named := owner.replicator.Status().Replicas[0].Endpoint; named != forwarded.Advertise {
 		t.Errorf("the replica is named at %v, expected %v", named, forwarded.Advertise)
 	}
-	if named := owner.findCopy(forwarded).metadata.ownerEndpoint; named != forwarded.Advertise {
+	if named := owner.describeOwner(forwarded).Endpoint; named != forwarded.Advertise {
 		t.Errorf("the held log names its owner at %v, expected %v", named, forwarded.Advertise)
 	}
 }

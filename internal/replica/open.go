@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
-	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/replica/holder"
+	"mosaiccommons.example/hypermesh/internal/replica/host"
+	"mosaiccommons.example/hypermesh/internal/replica/recovery"
 )
 
 // maxDeferredBytes bounds the frames that wait for the logs to open. Each is charged
@@ -41,15 +42,16 @@ func New(config Config) (*Replicator, error) {
 	if config.Limits.RemovedRebootQuorum {
 		config.Logger.Warn("the limit replica.reboot_quorum is ignored, because it could serve an old log; a start after a clean shutdown needs only a quorum anyway")
 	}
-	r := &Replicator{environment: environment{
-		Config: config, id: identity.RelayID(config.Key.Public()), counters: registerCounters(config.Counters), freeBytes: config.Limits.MaxLogBytes,
-	}, opening: &opening{}}
-	r.getKeepalive = r.chooseKeepalive
-	r.owner = &owner{
-		environment: &r.environment, keyring: newKeyring(config.Key),
-		peers: map[link.Peer]peerIdentity{}, flushAt: clock.Never, streamAt: clock.Never,
+	env := &host.Environment{
+		ID: identity.RelayID(config.Key.Public()), Links: config.Links, Keys: config.Keys, Data: config.Data, Random: config.Random,
+		Logger: config.Logger, Limits: config.Limits, Offload: config.Offload, IdentifyRelay: config.IdentifyRelay, IsBootstrap: config.IsBootstrap,
+		IsEndpointAllowed: config.IsEndpointAllowed, Machine: config.Machine, Counters: host.RegisterCounters(config.Counters), FreeBytes: config.Limits.MaxLogBytes,
 	}
-	r.service = &service{environment: &r.environment, stallRetryAt: clock.Never}
+	r := &Replicator{
+		env: env, owner: newOwner(env, config), opening: &opening{},
+		holder: holder.NewService(env, holder.Config{GetOwnStallTime: config.GetOwnStallTime, GetReservedBytes: config.GetReservedBytes}),
+	}
+	env.GetKeepalive, r.log = r.chooseKeepalive, Log{owner: r.owner, pipeline: r.owner.pipeline}
 	var err error
 	config.Offload(func() { err = r.openFiles() }, func(now clock.Instant) {
 		if r.checkOpening(err) {
@@ -64,123 +66,61 @@ func (r *Replicator) checkOpening(err error) bool {
 	if err != nil {
 		r.opening.isOwnLogOpen = false
 		r.closeFiles()
-		r.fail(fmt.Errorf("open the log: %w", err))
+		r.env.Fail(fmt.Errorf("open the log: %w", err))
 	}
 	return err == nil
-}
-
-// openHeldLogs lets recovery begin meanwhile, unless the data directory was restored: recovery erases
-// the evidence of that, which the held logs need.
-func (r *Replicator) openHeldLogs(now clock.Instant) {
-	isRestored := r.owner.recovery.dataProblem != "" || r.versionMarks.isRolledBack
-	if !isRestored {
-		r.startOwner(now)
-	}
-	var held []*heldLog
-	var err error
-	r.Offload(func() { held, err = r.service.openHeldLogs() }, func(now clock.Instant) {
-		r.service.held = held
-		if r.checkOpening(err) {
-			r.startService(now, isRestored)
-		}
-	})
 }
 
 // openFiles opens all but the held logs. It uses neither Links nor a counter.
 func (r *Replicator) openFiles() error {
 	var keysErr, dataErr error
-	r.keysStamp, keysErr = openStamp(r.Keys)
-	r.dataStamp, dataErr = openStamp(r.Data)
+	r.env.KeysStamp, keysErr = host.OpenStamp(r.env.Keys)
+	r.env.DataStamp, dataErr = host.OpenStamp(r.env.Data)
 	if err := cmp.Or(keysErr, dataErr); err != nil {
 		return err
 	}
 	if err := r.owner.openFiles(); err != nil {
 		return err
 	}
-	var err error
-	if r.versionMarks, err = openVersionMarks(&r.environment); err != nil {
-		return err
-	}
-	r.versionMarks.ensureID()
-	r.service.witnessTable, err = openWitnessTable(&r.environment)
-	return err
+	return r.holder.OpenRegisters()
 }
 
-func (o *owner) openFiles() (err error) {
-	var encodedState []byte
-	if o.register, encodedState, err = store.OpenRegister(o.Keys, stateName); err != nil {
-		return err
+// openHeldLogs lets recovery begin meanwhile, unless the data directory was restored: recovery erases
+// the evidence of that, which the held logs need.
+func (r *Replicator) openHeldLogs(now clock.Instant) {
+	origin := holder.DataOriginal
+	if problem := r.owner.directories.DataProblem; problem == recovery.ProblemOutdated || r.holder.AreMarksRolledBack() {
+		origin = holder.DataRolledBack
+	} else if problem != "" {
+		origin = holder.DataRestored
+	} else {
+		r.startOwner(now)
 	}
-	options := o.buildStoreOptions(o.Limits.MaxLogBytes, o.counters.ownSyncs)
-	options.MinFreeBytes = max(o.Limits.MinFreeBytes, o.Limits.MinSegmentBytes)
-	options.MinRecentBytes = min(2*lazyBatchSize, o.Limits.MinSegmentBytes) // followers are served from memory
-	if o.log, err = openIndexedLog(ownLogName, options); err != nil {
-		return err
-	}
-	if o.spool.Log, err = store.Open(spoolName, options, func(store.Position, []byte) {}); err != nil {
-		return err
-	}
-	if err := o.commitMark.openFile(o.Keys); err != nil {
-		return err
-	}
-	return o.assessDirectories(encodedState)
-}
-
-// openHeldLogs changes nothing in s. After an error it returns the logs that it has opened.
-func (s *service) openHeldLogs() (held []*heldLog, err error) {
-	names, err := store.ListLogs(s.Data)
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range names {
-		var ownerID identity.RelayID
-		if text, isHeld := strings.CutPrefix(name, heldLogPrefix); isHeld && ownerID.UnmarshalText([]byte(text)) == nil {
-			h, err := s.openHeldLog(ownerID)
-			if err != nil {
-				return held, err
-			}
-			held = append(held, h)
+	r.holder.LoadHeldLogs(func(now clock.Instant, err error) {
+		if r.checkOpening(err) {
+			r.startHolder(now, origin)
 		}
-	}
-	return held, nil
+	})
 }
 
 func (r *Replicator) startOwner(now clock.Instant) {
 	r.opening.isOwnLogOpen = true
-	r.owner.adoptMembership(now, r.owner.membership)
-	for peer := range r.Links.Peers() {
+	r.owner.adoptMembership(now, r.owner.startup.saved)
+	for peer := range r.env.Links.Peers() {
 		r.HandlePeerUp(now, peer)
 	}
 	r.replayFrames(now, r.opening)
 }
 
-func (r *Replicator) startService(now clock.Instant, isRestored bool) {
-	isRolledBack := r.versionMarks.isRolledBack || isRestored && r.owner.recovery.dataProblem == problemOutdated
-	for _, h := range slices.Clone(r.service.held) {
-		h.absentSince = now
-		switch {
-		case h.log.Health() == store.Missing:
-			r.service.deleteHeldLog(h)
-		case h.mayLackRecords(), isRolledBack && !h.metadata.isRetired:
-			h.markIncomplete()
-			r.versionMarks.markLost(h.ownerID, h.metadata.version)
-		case h.metadata.isRetired && isRestored:
-			r.service.evictHeldLog(h)
-		}
-	}
-	_, r.service.openedBytes = r.service.measureUsage()
-	if isRestored || !r.service.witnessTable.areSaltsCurrent() {
-		r.service.witnessTable.replaceSalts()
-	}
-	if isRestored {
-		r.service.witnessTable.markRestored()
+func (r *Replicator) startHolder(now clock.Instant, origin holder.DataOrigin) {
+	r.holder.StartService(now, origin)
+	if origin != holder.DataOriginal {
 		r.startOwner(now)
 	}
-	r.service.compareVersionMarks()
 	finished := r.opening
 	r.opening = nil
-	for peer := range r.Links.Peers() {
-		r.service.handlePeerUp(now, peer)
+	for peer := range r.env.Links.Peers() {
+		r.holder.HandlePeerUp(now, peer)
 		r.holdIfNeeded(now, peer)
 	}
 	r.replayFrames(now, finished)
@@ -197,11 +137,11 @@ func (r *Replicator) replayFrames(now clock.Instant, from *opening) {
 
 func (r *Replicator) isOwnLogOpen() bool { return r.opening == nil || r.opening.isOwnLogOpen }
 
-// deferFrame closes the link if there is no room, because only a new link repeats a request.
+// deferFrame closes the link if the buffer is full, because only a new link repeats a request.
 func (r *Replicator) deferFrame(now clock.Instant, peer link.Peer, frame []byte) {
 	if r.opening.byteCount >= maxDeferredBytes {
-		r.counters.rejectedUnexpected.Increment()
-		r.Links.Close(now, peer, 0)
+		r.env.Counters.RejectedUnexpected.Increment()
+		r.env.Links.Close(now, peer, 0)
 		return
 	}
 	r.opening.byteCount += len(frame) + deferredFrameOverhead
@@ -224,26 +164,7 @@ func (r *Replicator) Close() {
 	}
 }
 
-// closeFiles also accepts the state that a failure of openFiles leaves.
 func (r *Replicator) closeFiles() {
-	o, s := r.owner, r.service
-	o.commitMark.closeFile()
-	if o.register != nil {
-		o.register.Close()
-	}
-	if o.log != nil && o.log.Log != nil {
-		o.log.Close()
-	}
-	if o.spool.Log != nil {
-		o.spool.Close()
-	}
-	if r.versionMarks != nil {
-		r.versionMarks.register.Close()
-	}
-	if s.witnessTable != nil {
-		s.witnessTable.register.Close()
-	}
-	for _, h := range s.held {
-		h.log.Close()
-	}
+	r.owner.closeFiles()
+	r.holder.CloseFiles()
 }

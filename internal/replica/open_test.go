@@ -9,17 +9,17 @@ import (
 
 func TestQueryThatArrivesDuringTheScanIsAnsweredAfterIt(t *testing.T) {
 	c := startCluster(t, 2)
-	owner, holder := c.nodes[0], c.nodes[1]
+	owner, peer := c.nodes[0], c.nodes[1]
 	owner.commitRecords(5)
-	holder.scanDuration = 10 * time.Second
-	holder.start()
+	peer.scanDuration = 10 * time.Second
+	peer.start()
 	for range 2 { // the first link's query must be discarded
 		owner.data.Erase()
 		owner.start()
 		c.RunFor(4 * time.Second)
 	}
-	if state := holder.replicator.Status().State; state != "verifying" || owner.isRecovered {
-		t.Fatalf("the holder's state is %q and isRecovered is %v, expected \"verifying\" and false", state, owner.isRecovered)
+	if state := peer.replicator.Status().State; state != "verifying" || owner.isRecovered {
+		t.Fatalf("the peer's state is %q and isRecovered is %v, expected \"verifying\" and false", state, owner.isRecovered)
 	}
 	owner.expectRecoveryWithin(3 * time.Second)
 	owner.expectRecoveryWithoutLoss(5)
@@ -35,7 +35,7 @@ func TestFramesDeferredDuringTheScanAreBounded(t *testing.T) {
 	for range maxDeferredBytes/link.MaxFrameSize + 1 {
 		n.replicator.HandleFrame(c.Now(), n.FindPeer(c.nodes[1].Relay), make([]byte, link.MaxFrameSize))
 	}
-	if c.RunFor(time.Second); n.replicator.counters.rejectedUnexpected.Value != 1 || n.replicator.opening.byteCount > link.MaxFrameSize {
+	if c.RunFor(time.Second); n.replicator.env.Counters.RejectedUnexpected.Value != 1 || n.replicator.opening.byteCount > link.MaxFrameSize {
 		t.Fatalf("%d bytes are deferred, expected the link's frames to be discarded; counters: %v", n.replicator.opening.byteCount, n.Counters.Values())
 	}
 	c.waitUntilStable()
@@ -43,11 +43,11 @@ func TestFramesDeferredDuringTheScanAreBounded(t *testing.T) {
 
 func TestOwnLogDoesNotWaitForTheScanOfHeldLogs(t *testing.T) {
 	c := startCluster(t, 3)
-	holder := c.nodes[0]
-	holder.commitRecords(5)
-	holder.heldScanDuration = time.Minute
-	holder.start()
-	holder.expectRecoveryWithin(time.Second)
-	holder.commitRecords(1)
+	peer := c.nodes[0]
+	peer.commitRecords(5)
+	peer.heldScanDuration = time.Minute
+	peer.start()
+	peer.expectRecoveryWithin(time.Second)
+	peer.commitRecords(1)
 	c.waitUntilStable()
 }

@@ -8,108 +8,102 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
-	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/replica/commit"
+	"mosaiccommons.example/hypermesh/internal/replica/host"
+	"mosaiccommons.example/hypermesh/internal/replica/membership"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+	"mosaiccommons.example/hypermesh/internal/replica/recovery"
+	"mosaiccommons.example/hypermesh/internal/replica/sealedlog"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-const ownLogName = "log"
-
-// phase is how far a run of the owner has come. Only a failed restore goes back, to phaseFencing.
-type phase uint8
-
-const (
-	phaseDiscovering phase = iota // reads the members' reports to find the newest membership
-	phaseFencing                  // gives them the new term, and chooses the longest log
-	phaseRestoring                // copies records from a member
-	phaseMarking                  // syncs the term's marker
-	phaseRunning
-	phaseClosed // records a clean shutdown
-	phaseEnding // records that another run has overtaken this one, and then stops
-)
-
-// owner replicates the relay's own log. Its data path (stream.go) runs on every append and
-// acknowledgement. Its control path (review) derives every other action from the current state,
-// and runs only after an event or a timer that could change the outcome.
+// owner replicates the relay's own log. It owns the run's phase and the register in the keys directory, and connects
+// the parts. The data path, pipeline.advance, runs on every append and acknowledgement. The control path,
+// reconcileState, derives every other action from the current state, and runs only after an event or a
+// timer that could change the outcome.
 type owner struct {
-	*environment
-	keyring    *keyring
-	log        *indexedLog
-	bundles    bundleCache
-	spool      spool
-	register   *store.Register
-	commitMark commitMark
+	env     *host.Environment
+	config  Config
+	keyring *sealedlog.Keyring
+	timer   host.Timer
 
-	phase      phase
-	header     recordHeader // of this run's records
-	recovery   recovery
-	recheck    recheck
-	overtaking *overtaking // nil unless another branch is known
-	ending     ending
-	barrier    readBarrier
+	run         membership.Run
+	directories recovery.Directories
+	log         *sealedlog.Log
+	register    *store.Register
+	saving      *pendingSave // nil unless the register is being written
 
-	membership       membership // durable, from phaseFencing on
-	sealedMembership []byte
-	saving           *pendingSave // nil unless the register is being written
+	pipeline  *commit.Pipeline
+	barrier   *commit.ReadBarrier
+	roster    *membership.Roster
+	confirmer *membership.Confirmer
+	placer    *membership.Placer
+	startup   *startup // nil once recovery has finished
+	spool     spool
+	branches  branchGuard
+	overload  overloadDetector
 
-	remotes   []*remote
-	placement placement
-	peers     map[link.Peer]peerIdentity
-	witnessSet
-	announcer
-	lastRequestID requestID
-
-	// recoveredEnd follows this term's marker. Nothing counts as committed before all of that does.
-	recoveredEnd     store.Position
-	committed        store.Position
-	lastInterruption store.Position // the required end when the primary was last not responsive
-	dueEnd           store.Position // the records before it are due to be committed
-	flushed          store.Position // those before it also have room, so their commit has started
-	requestedTrim    store.Position
-	stagedTrim       store.Position // the requestedTrim that is applied next
-	areReplicasFull  bool
-	capacity         replicaCapacity
-	copyBytes        int64          // see Log.ReserveCopyRoom
-	noticeBytes      int64          // see Log.ReserveDueRoom
-	ackBytes         int64          // likewise
-	replicaRoomEnd   store.Position // up to which some member can take the log; zero until one has a stream
-
-	expectedAt     clock.Instant // of the next advance
-	failoverDelay  failoverDelay
-	observedSynced store.Position // by detectOverload
-
-	nextCommitAt clock.Instant // see Limits.MinCommitInterval
-	throughput   throughputMeter
-
-	flushAt, streamAt, reviewAt clock.Instant
-	blockageLogAt               clock.Instant // zero while there is none
-	scratch                     []byte
+	ending        ending
+	outcome       recoveryOutcome
+	blockageLogAt clock.Instant // zero while there is no blockage
 }
 
 type pendingSave struct {
-	membership membership
-	state      savedState
-	retryAt    clock.Instant // Never while the write is in progress
+	state   savedState
+	retryAt clock.Instant // Never while the write is in progress
 }
 
-func (o *owner) isReady() bool { return (*Log)(o).IsReady() }
+func newOwner(env *host.Environment, config Config) *owner {
+	o, delay := &owner{env: env, config: config, keyring: sealedlog.NewKeyring(config.Key)}, &commit.FailoverDelay{}
+	o.roster = membership.NewRoster(env, membership.RosterConfig{Run: &o.run, Keyring: o.keyring, Timer: &o.timer, FailoverDelay: delay})
+	o.pipeline = commit.NewPipeline(env, commit.Config{Keyring: o.keyring, Timer: &o.timer, FailoverDelay: delay, FailFollower: o.roster.FailFollower})
+	o.barrier = commit.NewReadBarrier(o.pipeline, o.checkStateIsLatest)
+	o.confirmer = membership.NewConfirmer(o.roster)
+	o.placer = membership.NewPlacer(o.confirmer, o.pipeline)
+	o.spool.owner, o.branches.owner = o, o
+	return o
+}
 
-// hasRecordedRun reports whether the keys directory shows that this run has finished recovery.
-func (o *owner) hasRecordedRun() bool { return o.membership.lineage.getLastTerm() == o.header.term }
+// openFiles may run on any goroutine. Nothing else uses the owner until it has returned.
+func (o *owner) openFiles() (err error) {
+	var encodedState []byte
+	if o.register, encodedState, err = store.OpenRegister(o.env.Keys, stateName); err != nil {
+		return err
+	}
+	limits := o.env.Limits
+	options := o.env.BuildStoreOptions(limits.MaxLogBytes, o.env.Counters.OwnSyncs)
+	options.MinFreeBytes = max(limits.MinFreeBytes, limits.MinSegmentBytes)
+	options.MinRecentBytes = min(2*commit.LazyBatchSize, limits.MinSegmentBytes) // followers are served from memory
+	if o.log, err = sealedlog.Open(sealedlog.OwnLogName, options); err != nil {
+		return err
+	}
+	if o.spool.log, err = store.Open(spoolName, options, func(store.Position, []byte) {}); err != nil {
+		return err
+	}
+	if err := o.pipeline.AttachLog(o.log); err != nil {
+		return err
+	}
+	saved, err := o.inspectDirectories(encodedState)
+	o.startup = newStartup(o, saved)
+	return err
+}
+
+// closeFiles also accepts the state that a failure of openFiles leaves.
+func (o *owner) closeFiles() {
+	o.pipeline.CloseMark()
+	if o.register != nil {
+		o.register.Close()
+	}
+	if o.log != nil && o.log.Log != nil {
+		o.log.Close()
+	}
+	if o.spool.log != nil {
+		o.spool.log.Close()
+	}
+}
 
 func (o *owner) getDeadline() clock.Instant {
-	return min(o.getFlushDeadline(), o.streamAt, o.reviewAt, o.barrier.advanceAt, o.log.Deadline(), o.spool.Deadline())
-}
-
-func (o *owner) requestReview() { o.reviewAt = 0 }
-
-func (o *owner) scheduleReview(deadline clock.Instant) { o.reviewAt = min(o.reviewAt, deadline) }
-
-// pollTimer reports whether deadline has passed, and otherwise schedules a review for then.
-func (o *owner) pollTimer(now, deadline clock.Instant) bool {
-	if now < deadline {
-		o.scheduleReview(deadline)
-	}
-	return now >= deadline
+	return min(o.pipeline.GetDeadline(), o.timer.GetDeadline(), o.barrier.GetDeadline(), o.log.Deadline(), o.spool.log.Deadline())
 }
 
 func (o *owner) advance(now clock.Instant) {
@@ -117,82 +111,96 @@ func (o *owner) advance(now clock.Instant) {
 		return
 	}
 	o.detectOverload(now)
-	if now >= o.reviewAt || o.phase != phaseRunning {
-		o.review(now)
+	if now >= o.timer.GetDeadline() || o.run.Phase != membership.PhaseRunning {
+		o.reconcileState(now)
 	}
-	if o.phase == phaseRunning {
-		o.advanceStreams(now)
+	if o.run.Phase == membership.PhaseRunning {
+		o.updatePlan()
+		o.pipeline.Advance(now)
 	} else {
-		o.flushAt, o.streamAt = clock.Never, clock.Never
+		o.pipeline.CancelTimers()
 	}
-	o.advanceReadBarrier(now)
+	o.barrier.Advance(now, o.run.Phase == membership.PhaseRunning)
 	o.log.Advance(now)
-	o.spool.Advance(now)
-	o.fail(cmp.Or(o.log.Err(), o.spool.Err()))
-	o.expectedAt = max(now, o.getDeadline())
+	o.spool.log.Advance(now)
+	o.env.Fail(cmp.Or(o.log.Err(), o.spool.log.Err()))
+	o.overload.expectedAt = max(now, o.getDeadline())
 	if o.log.IsWriting() {
-		o.expectedAt = now
+		o.overload.expectedAt = now
 	}
 }
 
-func (o *owner) review(now clock.Instant) {
-	o.reviewAt = clock.Never
-	for _, r := range o.remotes {
-		if r.silentSince != 0 && o.pollTimer(now, r.silentSince.Add(o.getFailoverDelay(now))) {
-			r.isSilent = true
-		}
-	}
+// updatePlan precedes each advance of the pipeline, and follows each change of the members, which the space budget reads.
+func (o *owner) updatePlan() {
+	plan := o.placer.BuildPlan()
+	plan.IsSuspended = plan.IsSuspended || o.branches.divergence != nil
+	o.pipeline.SetPlan(plan)
+}
+
+// reconcileState is the control path.
+func (o *owner) reconcileState(now clock.Instant) {
+	o.timer.ResetDeadline()
+	o.roster.DetectSilence(now)
 	switch {
 	case o.saving != nil:
-		if o.pollTimer(now, o.saving.retryAt) {
+		if o.timer.PollDeadline(now, o.saving.retryAt) {
 			o.writeRegister()
 		}
-	case o.phase == phaseRunning && o.overtaking != nil:
-		o.reviewOvertaking(now)
-	case o.phase == phaseRunning:
-		o.reviewMembership(now)
-	case o.keysStamp.id != 0 && o.dataStamp.id != 0:
-		o.advanceRecovery(now)
+	case o.run.Phase == membership.PhaseRunning:
+		o.reconcileRun(now)
+	case o.env.KeysStamp.ID == 0 || o.env.DataStamp.ID == 0:
+	case o.run.Phase == membership.PhaseClosed:
+		o.saveShutdown()
+	case o.run.Phase == membership.PhaseEnding:
+		o.advanceEnding()
+	default:
+		o.startup.advance(now)
 	}
-	if o.isReady() && o.phase == phaseRunning {
-		o.drainSpool(now)
+	if o.pipeline.IsReady() && o.run.Phase == membership.PhaseRunning {
+		o.spool.drainRecords(now)
 	}
-	for _, r := range slices.Clone(o.remotes) {
-		o.reviewRemote(now, r)
+	for _, r := range slices.Clone(o.roster.ListRemotes()) {
+		if o.roster.AdvanceSession(now, r) {
+			o.reconcileCopy(now, r)
+		}
 	}
-	o.queryWitnesses(now)
+	if o.run.Phase < membership.PhaseRunning {
+		o.startup.queryWitnesses(now)
+	}
 	o.logBlockage(now)
 }
 
-func (o *owner) appendRecord(commitLag uint32, record []byte) {
-	o.header.commitLag = commitLag
-	o.scratch = o.keyring.sealRecord(o.scratch, o.header, o.log.End(), record)
-	o.log.Append(o.scratch)
+func (o *owner) reconcileRun(now clock.Instant) {
+	if o.branches.divergence != nil {
+		o.branches.resolveDivergence(now)
+		return
+	}
+	if !o.roster.IsPrimaryResponsive() {
+		o.branches.lastInterruption = o.pipeline.GetRequiredEnd()
+	}
+	if next, isDue := o.placer.ReconcileMembership(now); isDue {
+		o.saveMembership(next)
+	}
+	o.updatePlan()
 }
 
-// deriveMembership returns the successor of the current membership, for the caller to modify.
-func (o *owner) deriveMembership() membership {
-	next := o.membership
-	next.version = version{o.header.term, next.number + 1}
-	next.members = slices.Clone(next.members)
-	return next
-}
-
-// saveMembership syncs next beside the keys. It takes effect once that is done.
-func (o *owner) saveMembership(next membership) {
+// saveMembership syncs next beside the keys, with what is known of the directories. It takes effect once that is done.
+func (o *owner) saveMembership(next membership.Membership) {
+	d := &o.directories
 	state := savedState{
-		bootID: o.recovery.bootID, registerID: o.register.CreationID(), closedTerm: o.recovery.closedTerm,
-		branchStart: o.recovery.branchStart, sealedMembership: o.keyring.sealMembership(o.Random, next),
+		bootID: d.BootID, registerID: o.register.CreationID(), closedTerm: d.ClosedTerm,
+		branchStart: d.BranchStart, sealedMembership: next.Seal(o.keyring, o.env.Random),
 		// A log that awaits its restore must not put the keys directory behind the volatile mark.
-		synced: max(o.log.Synced(), o.recovery.committedEnd),
+		synced: max(o.log.Synced(), d.CommittedEnd),
 	}
-	if o.recovery.areKeysCurrent {
-		state.keysStamp = o.keysStamp.id
+	if d.Keys != recovery.KeysStale {
+		state.keysStamp = o.env.KeysStamp.ID
 	}
-	if o.recovery.dataProblem == "" {
-		state.dataStamp = o.dataStamp.id
+	if d.DataProblem == "" {
+		state.dataStamp = o.env.DataStamp.ID
 	}
-	o.saving, o.isConfirmationUnsaved = &pendingSave{membership: next, state: state}, false
+	o.saving = &pendingSave{state: state}
+	o.roster.BeginSave(next)
 	o.writeRegister()
 }
 
@@ -200,35 +208,52 @@ func (o *owner) writeRegister() {
 	saving := o.saving
 	saving.retryAt = clock.Never
 	o.register.Write(saving.state.encode(), func(now clock.Instant, err error) {
-		o.requestReview()
+		o.timer.RequestRun()
 		switch {
 		case errors.Is(err, disk.ErrFull):
-			saving.retryAt = now.Add(fullRetryInterval)
+			saving.retryAt = now.Add(protocol.RetryInterval)
 		case err != nil:
-			o.fail(fmt.Errorf("write %s: %w", stateName, err))
+			o.env.Fail(fmt.Errorf("write %s: %w", stateName, err))
 		default:
-			o.saving, o.sealedMembership = nil, saving.state.sealedMembership
-			o.adoptMembership(now, saving.membership)
+			o.saving = nil
+			o.roster.FinishSave(now, saving.state.sealedMembership)
+			o.updatePlan()
 		}
 	})
 }
 
-func (o *owner) adoptMembership(now clock.Instant, adopted membership) {
-	o.membership = adopted
-	o.adoptWitnesses(now)
-	for _, member := range adopted.members {
-		o.ensureRemote(now, member)
+// adoptMembership makes discovery follow adopted.
+func (o *owner) adoptMembership(now clock.Instant, adopted membership.Membership) {
+	o.roster.AdoptMembership(now, adopted)
+	o.updatePlan()
+}
+
+// learnMembership takes note of an authentic membership that another relay stores.
+func (o *owner) learnMembership(now clock.Instant, learned membership.Membership) {
+	switch current := o.roster.GetCurrent(); {
+	case o.run.Phase == membership.PhaseDiscovering:
+		o.startup.followMembership(now, learned)
+	case o.run.Phase != membership.PhaseEnding && learned.Term > o.run.Term:
+		o.endRun(membership.Merge(*current, learned), cmp.Or(o.pipeline.GetCommitted(), o.directories.BranchStart),
+			fmt.Errorf("%w: this is generation %d, and a replica knows generation %d", classifyLaterTerm(current, &learned), o.run.Term.GetGeneration(), learned.Term.GetGeneration()))
+	case o.branches.isFromOtherBranch(learned.Version):
+		o.branches.suspectBranch(now, learned)
 	}
-	for _, r := range o.remotes {
-		wasMember := r.isMember
-		r.isMember = adopted.hasMember(r.id)
-		if r.isMember != wasMember {
-			r.resetSession()
-			r.hasFailed, r.failedSince, r.retryAt = false, 0, 0
-			r.isRecruit, r.hasCaughtUp = o.phase == phaseRunning, false
-			if r.isMember && r.isRecruit {
-				r.report = &report{} // saves the round trip of a query
-			}
-		}
+}
+
+// classifyLaterTerm takes a run that knows nothing of this log's data loss for the lost one, whose clock was fast.
+// If it is a second process after all, this relay's next start fences it.
+func classifyLaterTerm(current, learned *membership.Membership) error {
+	if _, isSuccessor := learned.Lineage.FindTerm(current.LossTerm); learned.LossTerm < current.LossTerm && !isSuccessor {
+		return ErrGenerationTooLow
 	}
+	return ErrSuperseded
+}
+
+// checkStateIsLatest returns ErrStaleState once another run is known to have continued the log.
+func (o *owner) checkStateIsLatest() error {
+	if o.branches.divergence != nil || o.run.Phase == membership.PhaseEnding {
+		return ErrStaleState
+	}
+	return nil
 }

@@ -161,9 +161,9 @@ func TestDiskLossDuringFailover(t *testing.T) {
 		if c.RunFor(1500 * time.Millisecond); seed%2 == 0 {
 			members[0].Pause()
 		} else {
-			owner.replicator.LocalAddresses = append(owner.replicator.LocalAddresses, members[0].Endpoint.Addr())
+			owner.replicator.env.LocalAddresses = append(owner.replicator.env.LocalAddresses, members[0].Endpoint.Addr())
 		}
-		c.waitUntil("a change of primary begins", time.Minute, func() bool { return owner.replicator.counters.failovers.Value > 0 })
+		c.waitUntil("a change of primary begins", time.Minute, func() bool { return owner.replicator.env.Counters.Failovers.Value > 0 })
 		members[0].Resume()
 		members[1].stop()
 		c.RunFor(time.Duration(c.Random.Int64N(int64(3 * owner.keys.Latency))))
@@ -314,7 +314,7 @@ func (f *faultInjector) rollBackImage(n *node) {
 // confirmFirstStarts uses the override only for relays that have never been ready, which no replica can prove.
 func (f *faultInjector) confirmFirstStarts() {
 	for _, n := range f.nodes {
-		if !f.RunUntil(time.Minute, func() bool { return n.generation > 0 }) && n.replicator.owner.isHistoryUnknown() {
+		if !f.RunUntil(time.Minute, func() bool { return n.generation > 0 }) && n.isHistoryUnknown() {
 			if err := n.replicator.AcceptDataLoss(f.Now()); err != nil {
 				n.failTest("AcceptDataLoss: %v", err)
 			}
@@ -331,4 +331,9 @@ func (f *faultInjector) repairAll() {
 			n.Resume()
 		}
 	}
+}
+
+func (n *node) isHistoryUnknown() bool {
+	s := n.replicator.owner.startup
+	return s != nil && new(s.collectEvidence()).IsHistoryUnknown()
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/replica/commit"
 )
 
 func (n *node) passReadBarrier() (elapsed time.Duration, result error) {
@@ -29,8 +31,8 @@ func TestReadAfterARestoreWithMemoryIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			owner, _ := restoreWithMemory(t, continueRun)
 			applyToNodes((*node).start, owner.cluster.nodes[1:])
-			if elapsed, err := owner.passReadBarrier(); !errors.Is(err, ErrOvertaken) {
-				t.Fatalf("the read barrier returned %v after %v, expected ErrOvertaken", err, elapsed)
+			if elapsed, err := owner.passReadBarrier(); !errors.Is(err, ErrStaleState) {
+				t.Fatalf("the read barrier returned %v after %v, expected ErrStaleState", err, elapsed)
 			}
 		})
 	}
@@ -39,8 +41,8 @@ func TestReadAfterARestoreWithMemoryIsRefused(t *testing.T) {
 func TestReadBarrierTakesOneRoundTripAndOneTimeoutForEachOutage(t *testing.T) {
 	c := startCluster(t, 3)
 	owner, roundTrip := c.nodes[0], 2*c.Conditions.Latency
-	syncCount := owner.replicator.counters.ownSyncs.Value
-	if owner.expectReadWithin(roundTrip, roundTrip+time.Millisecond); owner.replicator.counters.ownSyncs.Value != syncCount {
+	syncCount := owner.replicator.env.Counters.OwnSyncs.Value
+	if owner.expectReadWithin(roundTrip, roundTrip+time.Millisecond); owner.replicator.env.Counters.OwnSyncs.Value != syncCount {
 		t.Fatal("the read barrier synced the log")
 	}
 	for range 2 {
@@ -48,7 +50,7 @@ func TestReadBarrierTakesOneRoundTripAndOneTimeoutForEachOutage(t *testing.T) {
 		members[0].stop()
 		owner.expectReadWithin(roundTrip, time.Second)
 		members[1].stop()
-		owner.expectReadWithin(readBarrierTimeout, readBarrierTimeout)
+		owner.expectReadWithin(commit.ReadBarrierTimeout, commit.ReadBarrierTimeout)
 		owner.expectReadWithin(0, 0)
 		c.RunFor(time.Minute)
 		owner.expectReadWithin(0, 0)

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/disk"
-	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/replica/commit"
+	"mosaiccommons.example/hypermesh/internal/replica/membership"
+	"mosaiccommons.example/hypermesh/internal/replica/recovery"
 )
 
 // A power loss leaves the log intact, so either way out of the wait must keep every record.
@@ -166,7 +168,7 @@ func TestRolledBackImageIsDetectedWithoutThePrimary(t *testing.T) {
 		includesKeys       bool
 	}{
 		"by the commit mark":   {0, 2, false},
-		"by the other replica": {2 * lazyFlushInterval, 1, true},
+		"by the other replica": {2 * commit.LazyFlushInterval, 1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, owner, _ := startClusterWithWitnesses(t, 14)
@@ -192,20 +194,6 @@ func TestIdleRelayWritesNothing(t *testing.T) {
 	if c.RunFor(5 * time.Minute); owner.keys.WriteCount+owner.data.WriteCount != writeCount {
 		t.Errorf("%d writes without a commit, expected 0", owner.keys.WriteCount+owner.data.WriteCount-writeCount)
 	}
-}
-
-func FuzzCommitMark(f *testing.F) {
-	f.Add(uint64(1<<32), uint64(100), uint8(0))
-	f.Fuzz(func(t *testing.T, markTerm, position uint64, bitIndex uint8) {
-		var mark commitMark
-		mark.setPosition(term(markTerm), store.Position(position))
-		if mark.getPosition(term(markTerm)) != store.Position(position) || mark.getPosition(term(markTerm+1)) != 0 {
-			t.Fatalf("mark %x does not give position %d for term %d only", mark.encoded, position, markTerm)
-		}
-		if mark.encoded[bitIndex/8%commitMarkSize] ^= 1 << (bitIndex % 8); mark.getPosition(term(markTerm)) != 0 {
-			t.Fatalf("damaged mark %x was accepted", mark.encoded)
-		}
-	})
 }
 
 func TestRebootedRelayLocatesAReplicaThatMovedAndLostItsCopy(t *testing.T) {
@@ -243,7 +231,7 @@ func TestEvidenceOutlivesTheReplicaThatReportedIt(t *testing.T) {
 	owner.start()
 	c.RunFor(1500 * time.Millisecond)
 	members[1].stop()
-	owner.expectBlocked(problemOutdated)
+	owner.expectBlocked(recovery.ProblemOutdated)
 }
 
 // The model check found this. A run that no named relay heard of has a higher term than the next one.
@@ -263,7 +251,7 @@ func TestImageOfAnUnknownRunDoesNotOverrideALaterRun(t *testing.T) {
 	owner.ClockSkew = time.Hour
 	owner.start()
 	c.waitUntil("the run has begun", time.Minute, func() bool {
-		return owner.replicator.owner.phase == phaseRunning && owner.replicator.owner.hasRecordedRun()
+		return owner.replicator.owner.run.Phase == membership.PhaseRunning && owner.replicator.owner.roster.HasRecordedRun()
 	})
 	unknownKeys, unknownData := owner.keys.TakeBackup(), owner.data.TakeBackup()
 	applyToNodes((*node).stop, unnamed)

@@ -7,6 +7,10 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/replica/holder"
+	"mosaiccommons.example/hypermesh/internal/replica/host"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+	"mosaiccommons.example/hypermesh/internal/replica/recovery"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -69,7 +73,7 @@ func TestRestoreFromEveryKindOfDataLoss(t *testing.T) {
 			owner.commitRecords(100)
 			limit, bootID := time.Second, owner.data.BootID()
 			if damage(owner.data, old); owner.data.BootID() != bootID {
-				limit += DefaultLimits().DiscoveryTimeout.Duration
+				limit += host.DefaultLimits().DiscoveryTimeout.Duration
 			}
 			owner.start()
 			owner.expectRecoveryWithin(limit)
@@ -96,7 +100,7 @@ func TestRolledBackDiskImageWaitsForThePrimary(t *testing.T) {
 	primary.stop()
 	owner.data.RestoreImage(old)
 	owner.start()
-	owner.expectBlocked(problemOutdated)
+	owner.expectBlocked(recovery.ProblemOutdated)
 	primary.start()
 	owner.expectRecoveryWithin(5 * time.Second)
 }
@@ -109,7 +113,7 @@ func TestRebootedRelayProceedsIfThePrimaryLostItsCopy(t *testing.T) {
 	owner.losePower()
 	primary.start()
 	owner.start()
-	owner.expectRecoveryWithin(DefaultLimits().DiscoveryTimeout.Duration + 3*time.Second)
+	owner.expectRecoveryWithin(host.DefaultLimits().DiscoveryTimeout.Duration + 3*time.Second)
 }
 
 func TestRestoreWaitsForThePrimaryOnly(t *testing.T) {
@@ -131,7 +135,7 @@ func TestReplicaThatLostDataDoesNotVouch(t *testing.T) {
 		"empty":    func(_, primary *node, _ disk.Backup) { primary.data.Erase() },
 		"old copy": func(_, primary *node, old disk.Backup) { primary.data.RestoreFiles(old) },
 		"bit flip": func(owner, primary *node, _ disk.Backup) {
-			primary.data.FlipBit(heldLogPrefix+owner.ID.String()+".00000000.segment", int64(owner.getLog().End())*8-20)
+			primary.data.FlipBit(holder.LogNamePrefix+owner.ID.String()+".00000000.segment", int64(owner.getLog().End())*8-20)
 		},
 	}
 	for name, damage := range cases {
@@ -189,7 +193,7 @@ func TestUncommittedTailIsDiscarded(t *testing.T) {
 	owner.data.WriteError = disk.ErrFull // only the replica syncs the next record
 	owner.appendRecord(true)
 	c.RunFor(100 * time.Millisecond)
-	if primary.findCopy(owner).log.Synced() <= owner.getLog().Synced() {
+	if primary.findCopy(owner).Synced() <= owner.getLog().Synced() {
 		t.Fatal("the replica is not ahead")
 	}
 	primary.stop()
@@ -241,7 +245,7 @@ func TestRetiredReplicaNamesItsSuccessors(t *testing.T) {
 	oldKeys := owner.keys.TakeBackup()
 	for _, former := range owner.replaceMembers() {
 		former.start()
-		c.waitUntil("the former member is retired", time.Minute, func() bool { return former.findCopy(owner).metadata.isRetired })
+		c.waitUntil("the former member is retired", time.Minute, func() bool { return former.describeOwner(owner).IsRetired })
 	}
 	successors := owner.listMembers()
 	for _, successor := range successors {
@@ -251,19 +255,6 @@ func TestRetiredReplicaNamesItsSuccessors(t *testing.T) {
 	owner.data.Erase()
 	owner.start()
 	owner.expectBlocked(successors[0].Endpoint.String())
-}
-
-func TestEvictedLogStillNamesItsSuccessors(t *testing.T) {
-	c := startCluster(t, 6)
-	owner := c.nodes[0]
-	former := owner.replaceMembers()[0]
-	former.start()
-	c.RunFor(time.Minute)
-	held, service := former.findCopy(owner), former.replicator.service
-	service.evictHeldLog(held)
-	if stored := service.witnessTable.entries.findEntry(owner.ID).version; stored != held.metadata.version {
-		t.Fatalf("the witness table has version %v, expected %v", stored, held.metadata.version)
-	}
 }
 
 // A disk image that is rolled back without a reboot cannot be recognized while no replica is reachable.
@@ -313,20 +304,20 @@ func TestEarlierGenerationIsFencedAndStops(t *testing.T) {
 
 func TestReplicaRejectsFramesOfAnEarlierTerm(t *testing.T) {
 	c := startCluster(t, 2)
-	owner, holder := c.nodes[0], c.nodes[1]
-	earlier := owner.replicator.owner.buildConfigureFrame()
+	owner, peer := c.nodes[0], c.nodes[1]
+	earlier := owner.replicator.owner.placer.BuildConfigureFrame()
 	owner.start()
 	owner.waitUntilRecovered()
 	owner.commitRecords(5)
 	for _, frame := range [][]byte{
-		earlier.appendTo(beginFrame(nil, kindConfigure, 100)),
-		rewindFrame{term: earlier.version.term, isReset: true}.appendTo(beginFrame(nil, kindRewind, 101)),
-		earlier.appendTo(beginFrame(nil, kindRetire, 102)),
+		earlier.AppendTo(protocol.BeginFrame(nil, protocol.KindConfigure, 100)),
+		protocol.RewindFrame{Term: earlier.Version.Term, IsReset: true}.AppendTo(protocol.BeginFrame(nil, protocol.KindRewind, 101)),
+		earlier.AppendTo(protocol.BeginFrame(nil, protocol.KindRetire, 102)),
 	} {
-		holder.replicator.HandleFrame(c.Now(), holder.FindPeer(owner.Relay), frame)
+		peer.replicator.HandleFrame(c.Now(), peer.FindPeer(owner.Relay), frame)
 	}
-	if end := holder.findCopy(owner).log.End(); end != owner.getLog().End() || holder.replicator.counters.rejectedStale.Value != 3 {
-		t.Fatalf("the copy ends at %d, expected %d; counters: %v", end, owner.getLog().End(), holder.Counters.Values())
+	if end := peer.findCopy(owner).End(); end != owner.getLog().End() || peer.replicator.env.Counters.RejectedStale.Value != 3 {
+		t.Fatalf("the copy ends at %d, expected %d; counters: %v", end, owner.getLog().End(), peer.Counters.Values())
 	}
 }
 
@@ -384,7 +375,7 @@ func TestRestoreUsesTheOtherReplicaIfOneIsDamaged(t *testing.T) {
 	owner, primary := c.nodes[0], c.nodes[0].listMembers()[0]
 	owner.commitRecords(500)
 	c.RunFor(2 * time.Second)
-	primary.data.FlipBit(heldLogPrefix+owner.ID.String()+".00000000.segment", 80_000)
+	primary.data.FlipBit(holder.LogNamePrefix+owner.ID.String()+".00000000.segment", 80_000)
 	owner.data.Erase()
 	owner.start()
 	owner.expectRecoveryWithin(3 * time.Second)
@@ -410,7 +401,7 @@ func TestDirectoriesOfAnotherRelayAreRefused(t *testing.T) {
 
 func TestLogSurvivesMoreRestartsThanTheLineageRecords(t *testing.T) {
 	owner := startCluster(t, 2).nodes[0]
-	for range maxHistorySize + 10 {
+	for range protocol.MaxHistorySize + 10 {
 		owner.commitRecords(1)
 		owner.start()
 		owner.waitUntilRecovered()

@@ -51,9 +51,9 @@ func TestFilesOfTheLastReleaseOpenWhole(t *testing.T) {
 	c.loadReleasedFiles(n.data, "data")
 	n.start()
 
-	o, s := n.replicator.owner, n.replicator.service
-	if m := o.membership; len(m.listEstablished()) != 3 || !m.hasMember(m.primary) || o.recovery.closedTerm != m.term || m.quorumTerm != m.term {
-		t.Errorf("the membership is %+v, after a shutdown in term %d", m, o.recovery.closedTerm)
+	o, s := n.replicator.owner, n.replicator.holder
+	if m := o.roster.GetCurrent(); len(m.ListEstablished()) != 3 || !m.HasMember(m.Primary) || o.directories.ClosedTerm != m.Term || m.QuorumTerm != m.Term {
+		t.Errorf("the membership is %+v, after a shutdown in term %d", m, o.directories.ClosedTerm)
 	}
 	var plaintext []byte
 	for position := n.getLog().Start(); position < n.getLog().End(); {
@@ -68,22 +68,20 @@ func TestFilesOfTheLastReleaseOpenWhole(t *testing.T) {
 			t.Errorf("the log lacks the message %q", body)
 		}
 	}
-	for _, h := range s.held {
-		if h.getSize() == 0 || h.metadata.version.term == 0 || !h.metadata.ownerEndpoint.IsValid() {
-			t.Errorf("a held log has %d bytes and the metadata %+v", h.getSize(), h.metadata)
+	heldCount := 0
+	for _, relay := range o.roster.GetCurrent().ListDistinctRelays() {
+		stored := s.DescribeOwner(relay.ID)
+		if stored.SealedMembership == nil {
+			t.Errorf("no membership of %v is stored", relay)
+		}
+		if stored.Log == nil {
+			continue
+		}
+		if heldCount++; stored.Log.End() == stored.Log.Start() || !stored.Endpoint.IsValid() {
+			t.Errorf("the log of %v is held as %+v", relay, stored)
 		}
 	}
-	if len(s.held) == 0 || len(s.held)+len(s.witnessTable.entries) < 3 {
-		t.Errorf("%d logs and %d memberships are stored, expected one for each of 3 peers", len(s.held), len(s.witnessTable.entries))
-	}
-}
-
-func TestStampOfTheLastReleaseMatches(t *testing.T) {
-	info := disk.Info{CreationID: 1<<40 + 1, ChangeID: 1<<41 + 2}
-	s := stamp{id: newStampID(info), changeID: info.ChangeID}
-	for saved, expected := range map[stampID]stampMatch{stampID(info.ChangeID): stampUnchanged, 3: stampTouched, 0: stampReplaced} {
-		if match := s.compareID(saved, true); match != expected {
-			t.Errorf("compareID(%d) = %d, expected %d", saved, match, expected)
-		}
+	if heldCount == 0 {
+		t.Error("no log is held")
 	}
 }

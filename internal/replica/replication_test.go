@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/replica/commit"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 )
 
@@ -30,7 +32,7 @@ func TestCommitCostsTwoDatagramsAndTwoSyncs(t *testing.T) {
 	datagramCount, owner := 0, c.nodes[0]
 	c.Filter = func(*simnet.Host, netip.AddrPort, []byte) bool { datagramCount++; return true }
 	countSyncs := func() uint64 {
-		return owner.replicator.counters.ownSyncs.Value + c.nodes[1].replicator.counters.heldSyncs.Value
+		return owner.replicator.env.Counters.OwnSyncs.Value + c.nodes[1].replicator.env.Counters.HeldSyncs.Value
 	}
 	before := countSyncs()
 	owner.maxRecordSize = 100
@@ -47,9 +49,9 @@ func TestLazyRecordsReachEveryReplica(t *testing.T) {
 	c := startCluster(t, 3)
 	owner := c.nodes[0]
 	owner.appendRecord(false)
-	c.waitUntil("the record is committed", lazyFlushInterval+100*time.Millisecond, func() bool { return len(owner.pending) == 0 })
+	c.waitUntil("the record is committed", commit.LazyFlushInterval+100*time.Millisecond, func() bool { return len(owner.pending) == 0 })
 	follower := owner.listMembers()[1].findCopy(owner)
-	c.waitUntil("the second replica has synced it", lazySyncInterval, func() bool { return follower.log.Synced() == owner.getLog().End() })
+	c.waitUntil("the second replica has synced it", protocol.LazySyncInterval, func() bool { return follower.Synced() == owner.getLog().End() })
 }
 
 func TestCommitsContinueWhenReplicasFail(t *testing.T) {
@@ -103,11 +105,11 @@ func TestLogsAreSpreadEvenly(t *testing.T) {
 	total := 0
 	for _, n := range c.nodes {
 		heldCount := n.replicator.Status().HeldLogs
-		if total += heldCount; heldCount > fairHeldLogs+1 {
+		if total += heldCount; heldCount > protocol.FairHeldLogs+1 {
 			t.Errorf("node %d holds %d logs", n.Index, heldCount)
 		}
 	}
-	if total != replicaCount*len(c.nodes) {
+	if total != protocol.ReplicaCount*len(c.nodes) {
 		t.Errorf("%d logs are held in all", total)
 	}
 }
@@ -140,7 +142,7 @@ func TestPeersOnOtherMachinesArePreferred(t *testing.T) {
 	c.addNodes(6)
 	owner := c.nodes[0]
 	for _, n := range c.nodes[:4] {
-		owner.replicator.LocalAddresses = append(owner.replicator.LocalAddresses, n.Endpoint.Addr())
+		owner.replicator.env.LocalAddresses = append(owner.replicator.env.LocalAddresses, n.Endpoint.Addr())
 	}
 	c.RunFor(time.Minute)
 	if members := owner.listMembers(); len(members) != 2 || members[0].Index < 4 || members[1].Index < 4 {
@@ -195,7 +197,7 @@ func TestFullDiskRefusesMessagesButKeepsWorking(t *testing.T) {
 			owner.waitUntilRecovered()
 			owner.commitRecords(3)
 			full.data.Capacity = math.MaxInt64
-			c.waitUntil("the log has room", 3*time.Second, owner.getLog().HasRoom)
+			c.waitUntil("the log has space", 3*time.Second, owner.getLog().HasRoom)
 		})
 	}
 }
@@ -210,7 +212,7 @@ func TestHeldBytesAreCapped(t *testing.T) {
 		owner.commitRecords(1)
 	}
 	owner.trimRecords(len(owner.committed) - 1)
-	c.waitUntil("the trim makes room", 3*time.Second, owner.getLog().HasRoom)
+	c.waitUntil("the trim frees space", 3*time.Second, owner.getLog().HasRoom)
 
 	for range 2000 {
 		owner.appendRecord(true)
@@ -233,7 +235,7 @@ func TestUncommittedBacklogIsLimited(t *testing.T) {
 		t.Fatalf("status: %+v", owner.replicator.Status())
 	}
 	c.nodes[1].start()
-	c.waitUntil("the log has room", 5*time.Second, owner.getLog().HasRoom)
+	c.waitUntil("the log has space", 5*time.Second, owner.getLog().HasRoom)
 }
 
 func TestSyncErrorStopsTheRelay(t *testing.T) {
@@ -246,21 +248,21 @@ func TestSyncErrorStopsTheRelay(t *testing.T) {
 	}
 }
 
-func TestAbandonedLogExpiresOnlyWhenItsRoomIsNeeded(t *testing.T) {
+func TestAbandonedLogExpiresOnlyWhenItsSpaceIsNeeded(t *testing.T) {
 	for _, newcomerDelay := range []time.Duration{0, 3 * time.Hour} {
 		c := newCluster(t, 1)
 		c.limits.MaxHeldLogs, c.limits.AbandonTimeout = 1, clock.Duration{Duration: 2 * time.Hour}
 		c.addNodes(2)
 		c.waitUntilStable()
-		absent, holder := c.nodes[0], c.nodes[1]
+		absent, peer := c.nodes[0], c.nodes[1]
 		absent.stop()
-		if c.RunFor(newcomerDelay); holder.findCopy(absent) == nil {
+		if c.RunFor(newcomerDelay); peer.findCopy(absent) == nil {
 			t.Fatal("the log was deleted without need")
 		}
 		c.addNodes(1)
 		c.RunFor(time.Minute)
 		isExpected := newcomerDelay > c.limits.AbandonTimeout.Duration
-		if isDeleted := holder.findCopy(absent) == nil; isDeleted != isExpected || c.nodes[2].isRecovered != isExpected {
+		if isDeleted := peer.findCopy(absent) == nil; isDeleted != isExpected || c.nodes[2].isRecovered != isExpected {
 			t.Fatalf("after %v: deleted %t, newcomer ready %t", newcomerDelay, isDeleted, c.nodes[2].isRecovered)
 		}
 	}
@@ -279,8 +281,8 @@ func TestSecondReplicaCostsOneExchangeASecond(t *testing.T) {
 		return true
 	}
 	owner.maxRecordSize, owner.writeInterval = 20, 500*time.Millisecond
-	c.RunFor(intervalCount * lazySyncInterval)
-	const maxDatagramCount = intervalCount * int(2*lazySyncInterval/lazyFlushInterval+1) // a sync adds an answer
+	c.RunFor(intervalCount * protocol.LazySyncInterval)
+	const maxDatagramCount = intervalCount * int(2*protocol.LazySyncInterval/commit.LazyFlushInterval+1) // a sync adds an answer
 	if datagramCount > maxDatagramCount {
 		t.Errorf("%d intervals took %d datagrams, expected at most %d", intervalCount, datagramCount, maxDatagramCount)
 	}
@@ -291,13 +293,15 @@ func TestLostAcknowledgementOfTheSecondReplicaIsRepeated(t *testing.T) {
 	owner := c.nodes[0]
 	second := owner.listMembers()[1]
 	owner.commitRecords(1)
-	c.waitUntil("the second replica has the record", lazySyncInterval+time.Second, func() bool { return second.findCopy(owner).log.End() == owner.getLog().End() })
+	c.waitUntil("the second replica has the record", protocol.LazySyncInterval+time.Second, func() bool { return second.findCopy(owner).End() == owner.getLog().End() })
 	c.Cut(second.Host, owner.Host)
 	c.RunFor(50 * time.Millisecond)
 	c.Heal()
-	isAcknowledged := func() bool { return owner.replicator.owner.getAcknowledged(second.ID) == owner.getLog().End() }
+	isAcknowledged := func() bool {
+		return owner.replicator.owner.roster.FindRemoteByID(second.ID).GetAcknowledged() == owner.getLog().End()
+	}
 	if isAcknowledged() {
 		t.Fatal("the acknowledgement was not lost")
 	}
-	c.waitUntil("the owner knows that", lazySyncInterval+time.Second, isAcknowledged)
+	c.waitUntil("the owner knows that", protocol.LazySyncInterval+time.Second, isAcknowledged)
 }

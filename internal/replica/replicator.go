@@ -1,126 +1,84 @@
-// Package replica makes a relay's log survive the loss or rollback of any one disk.
-//
-// The owner of a log streams it, encrypted, to the members of its replica set. A record is
-// committed once it is synced locally and on the primary member. The membership, which names the
-// primary, is a register beside the relay's keys. Safety rests on three invariants:
-//
-//  1. The primary holds every committed record. Another member replaces it only after
-//     acknowledging them all, and while that change is being synced commits need both.
-//  2. A run appends only after it has every record that earlier runs committed: either its
-//     directories are provably the originals, or it has fenced the primary and copied its log.
-//     After a reboot, or if the membership itself is a copy or outdated, it follows every member
-//     and witness to the newest one. Every earlier membership leads there (announcement.go).
-//     After a clean shutdown a quorum of them is enough (shutdown.go), and after a power loss a
-//     quorum with the statements that the others left during the outage (statement.go).
-//  3. A replica reports its copy complete only if it still has all that it acknowledged.
-//
-// docs/design/durability.md has the fault model and the full argument.
 package replica
 
 import (
-	"errors"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/counter"
-	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
-	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/replica/holder"
+	"mosaiccommons.example/hypermesh/internal/replica/host"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
-
-// ErrSuperseded reports that another process with this relay's key has started a later generation.
-var ErrSuperseded = errors.New("a later generation of this relay exists")
-
-// ErrGenerationTooLow reports that a run which a data loss has hidden had a higher generation. A restart recovers.
-var ErrGenerationTooLow = errors.New("a run from before the data loss had a higher generation")
 
 // Replicator is the state machine of link.ProtocolReplica. It replicates the relay's own log, and
 // holds copies of other relays' logs. The second role never waits for the first, so that relays
 // which restart together cannot wait for each other.
 type Replicator struct {
-	environment
+	env     *host.Environment
 	owner   *owner
-	service *service
+	holder  *holder.Service
+	log     Log
 	opening *opening // nil once the logs are open
 }
 
-// environment is what the two roles share.
-type environment struct {
-	Config
-	id                   identity.RelayID
-	counters             counters
-	keysStamp, dataStamp stamp
-	versionMarks         *versionMarks
-	frame                []byte        // scratch space for the frame that is being sent
-	freeBytes            int64         // on the data directory's disk, as last measured
-	overloadedUntil      clock.Instant // see owner.detectOverload
-	hasFetchedLog        bool          // see Replicator.HasFetchedLog
-	wasRestored          bool          // see Replicator.WasRestored
-	err                  error
-	getKeepalive         func(link.Peer) time.Duration // 0 if neither role needs the link
-}
-
 func (r *Replicator) chooseKeepalive(peer link.Peer) time.Duration {
-	switch {
-	case r.owner.findRemote(peer) != nil || r.service.isLinkNeeded(peer):
-		return keepaliveInterval
-	case r.owner.findWitness(peer) != nil || r.service.witnessTable.findOwner(r.Links.Info(peer).Relay) != nil:
-		return witnessKeepaliveInterval
+	own, held := r.owner.roster.ChooseKeepalive(peer), r.holder.ChooseKeepalive(peer)
+	if own == 0 || held == 0 {
+		return own + held
 	}
-	return 0
+	return min(own, held)
 }
 
 // Log returns the relay's own log.
-func (r *Replicator) Log() *Log { return (*Log)(r.owner) }
+func (r *Replicator) Log() *Log { return &r.log }
 
 // Err returns the error that requires the relay to stop. After store.ErrDamaged, a restart repairs
 // the log from a replica. After ErrSuperseded the relay should stay down.
-func (r *Replicator) Err() error { return r.err }
+func (r *Replicator) Err() error { return r.env.Err }
 
 // Advance runs due timers and queued work.
 func (r *Replicator) Advance(now clock.Instant) {
-	if r.err != nil || !r.isOwnLogOpen() {
+	if r.env.Err != nil || !r.isOwnLogOpen() {
 		return
 	}
-	if now >= min(r.keysStamp.createAt, r.dataStamp.createAt) {
-		r.keysStamp.create(now, r.handleStampCreated)
-		r.dataStamp.create(now, r.handleStampCreated)
+	if now >= min(r.env.KeysStamp.CreateAt, r.env.DataStamp.CreateAt) {
+		r.env.KeysStamp.Create(now, r.handleStampCreated)
+		r.env.DataStamp.Create(now, r.handleStampCreated)
 	}
 	r.owner.advance(now)
 	if r.opening == nil {
-		r.service.witnessTable.repeatOutdatedHellos(now)
-		r.service.advance(now)
+		r.holder.Advance(now)
 	}
 }
 
 func (r *Replicator) handleStampCreated(err error) {
-	r.fail(err)
-	r.versionMarks.ensureID()
-	r.owner.requestReview()
+	r.env.Fail(err)
+	r.holder.HandleStampCreated()
+	r.owner.timer.RequestRun()
 }
 
 // Deadline returns when Advance is next needed.
 func (r *Replicator) Deadline() clock.Instant {
-	if r.err != nil || !r.isOwnLogOpen() {
+	if r.env.Err != nil || !r.isOwnLogOpen() {
 		return clock.Never
 	}
-	deadline := min(r.keysStamp.createAt, r.dataStamp.createAt, r.owner.getDeadline())
+	deadline := min(r.env.KeysStamp.CreateAt, r.env.DataStamp.CreateAt, r.owner.getDeadline())
 	if r.opening == nil {
-		deadline = min(deadline, r.service.getDeadline())
+		deadline = min(deadline, r.holder.GetDeadline())
 	}
 	return deadline
 }
 
 // HandlePeerUp implements link.Handler.
 func (r *Replicator) HandlePeerUp(now clock.Instant, peer link.Peer) {
-	if r.SaveNewKey != nil {
-		if r.fail(r.SaveNewKey()); r.err != nil {
+	if saveKey := r.owner.config.SaveNewKey; saveKey != nil {
+		if r.env.Fail(saveKey()); r.env.Err != nil {
 			return
 		}
 	}
 	if r.opening == nil {
-		r.service.handlePeerUp(now, peer)
+		r.holder.HandlePeerUp(now, peer)
 	}
 	if r.isOwnLogOpen() {
 		r.owner.handlePeerUp(now, peer)
@@ -129,8 +87,8 @@ func (r *Replicator) HandlePeerUp(now clock.Instant, peer link.Peer) {
 }
 
 func (r *Replicator) holdIfNeeded(now clock.Instant, peer link.Peer) {
-	if r.getKeepalive(peer) > 0 {
-		r.updateHold(now, peer)
+	if r.chooseKeepalive(peer) > 0 {
+		r.env.UpdateHold(now, peer)
 	}
 }
 
@@ -144,10 +102,10 @@ func (r *Replicator) HandlePeerSilent(now clock.Instant, peer link.Peer, silent 
 // HandlePeerDown implements link.Handler.
 func (r *Replicator) HandlePeerDown(now clock.Instant, peer link.Peer) {
 	if r.isOwnLogOpen() {
-		r.owner.handlePeerDown(peer)
+		r.owner.roster.HandlePeerDown(peer)
 	}
 	if r.opening == nil {
-		r.service.handlePeerDown(now, peer)
+		r.holder.HandlePeerDown(now, peer)
 	} else {
 		r.opening.discardFrames(peer)
 	}
@@ -155,59 +113,53 @@ func (r *Replicator) HandlePeerDown(now clock.Instant, peer link.Peer) {
 
 // HandleFrame implements link.Handler.
 func (r *Replicator) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
-	if r.err != nil {
+	if r.env.Err != nil {
 		return
 	}
 	reader := wire.NewReader(frame)
 	reader.Uint8()
-	kind, id := frameKind(reader.Uint8()), requestID(reader.Uvarint())
+	kind, id := protocol.FrameKind(reader.Uint8()), protocol.RequestID(reader.Uvarint())
 	switch {
-	case kind == kindLocation && r.isOwnLogOpen():
+	case kind == protocol.KindLocation && r.isOwnLogOpen():
 		r.handleLocation(now, &reader)
-	case kind.isForOwner() && r.isOwnLogOpen():
+	case kind.IsForOwner() && r.isOwnLogOpen():
 		r.owner.handleFrame(now, peer, kind, id, &reader)
 	case r.opening == nil:
-		r.service.handleFrame(now, peer, kind, id, &reader)
+		r.holder.HandleFrame(now, peer, kind, id, &reader)
 	default:
 		r.deferFrame(now, peer, frame)
 	}
 	if reader.Err() != nil {
-		r.counters.rejectedMalformed.Increment()
+		r.env.Counters.RejectedMalformed.Increment()
 	}
 }
 
-// fail stops the state machine, unless err is nil. The first error is kept.
-func (e *environment) fail(err error) {
-	if e.err == nil {
-		e.err = err
+// handleLocation passes the answer to a locate frame to both roles.
+func (r *Replicator) handleLocation(now clock.Instant, reader *wire.Reader) {
+	if located := protocol.ReadMember(reader); reader.Finish() == nil {
+		r.owner.roster.HandleLocation(located)
+		if r.opening == nil {
+			r.holder.HandleLocation(now, located)
+		}
 	}
 }
 
-// sendFrame sends a frame that was built in e.frame's memory, and keeps that memory for the next.
-func (e *environment) sendFrame(now clock.Instant, peer link.Peer, frame []byte) bool {
-	e.frame = frame
-	return e.Links.Send(now, peer, frame)
-}
-
-// sendRecordFrame is sendFrame for append and records frames, which no other frame waits for.
-func (e *environment) sendRecordFrame(now clock.Instant, peer link.Peer, frame []byte) bool {
-	e.frame = frame
-	return e.Links.SendBulk(now, peer, frame)
-}
-
-func (e *environment) updateHold(now clock.Instant, peer link.Peer) {
-	switch {
-	case peer == link.NoPeer:
-	case e.getKeepalive(peer) > 0:
-		e.Links.Hold(now, peer, link.ProtocolReplica, e.getKeepalive(peer))
-	default:
-		e.Links.Release(now, peer, link.ProtocolReplica)
+// AwaitReadBarrier calls done once a replica has confirmed that the relay's state is the latest, or none has
+// answered for 3 s. The error is nil or ErrStaleState.
+func (r *Replicator) AwaitReadBarrier(now clock.Instant, done func(error)) {
+	if !r.log.IsReady() {
+		done(nil)
+	} else if r.owner.barrier.AddWaiter(now, done) {
+		r.owner.roster.RedialMembers() // a member may know of a later state
 	}
 }
 
-func (e *environment) buildStoreOptions(maxBytes int64, syncs *counter.Counter) store.Options {
-	return store.Options{
-		Directory: e.Data, Syncs: syncs, MaxBytes: maxBytes,
-		MinSegmentBytes: e.Limits.MinSegmentBytes, MaxSegmentBytes: e.Limits.MaxSegmentBytes,
-	}
+// IsEstablishingSecondRelay reports whether only the primary could confirm its own replacement, and a peer is
+// linked that is about to change that.
+func (r *Replicator) IsEstablishingSecondRelay() bool {
+	return r.isOwnLogOpen() && r.owner.placer.IsEstablishingSecondRelay()
 }
+
+// Shutdown ends all commits, and records beside the keys that this run ended with the present log.
+// It reports whether that is finished, and is called until it is.
+func (r *Replicator) Shutdown() (isFinished bool) { return !r.isOwnLogOpen() || r.owner.closeRun() }

@@ -7,6 +7,9 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/replica/membership"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+	"mosaiccommons.example/hypermesh/internal/replica/recovery"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -99,9 +102,11 @@ func TestRandomCrashesLeaveVolatileMarksConsistent(t *testing.T) {
 		for range 30 {
 			f.startWrites(owner)
 			owner.start()
-			f.waitUntil("the log is open", time.Second, func() bool { return !owner.replicator.IsVerifying() && owner.replicator.owner.phase < phaseRunning })
-			if o := owner.replicator.owner; o.hasRollbackEvidence() || o.recovery.hasRebooted {
-				owner.failTest("the start suspects a rollback: %+v", o.recovery)
+			f.waitUntil("the log is open", time.Second, func() bool {
+				return !owner.replicator.IsVerifying() && owner.replicator.owner.run.Phase < membership.PhaseRunning
+			})
+			if o := owner.replicator.owner; o.directories.HasRollbackEvidence() || o.directories.MayMembershipBeStale() {
+				owner.failTest("the start suspects a rollback: %+v", o.directories)
 			}
 			f.RunFor(f.chooseDuration(8 * time.Second))
 		}
@@ -121,8 +126,8 @@ func TestRandomKillsOfRestoresLeaveTheKeysCurrent(t *testing.T) {
 			}
 			owner.start()
 			f.waitUntil("the log is open", time.Second, func() bool { return !owner.replicator.IsVerifying() })
-			if !owner.replicator.owner.recovery.areKeysCurrent {
-				owner.failTest("the start suspects a rollback of the keys: %+v", owner.replicator.owner.recovery)
+			if owner.replicator.owner.directories.Keys == recovery.KeysStale {
+				owner.failTest("the start suspects a rollback of the keys: %+v", owner.replicator.owner.directories)
 			}
 			f.RunFor(f.chooseDuration(2 * time.Second))
 		}
@@ -181,9 +186,9 @@ func TestWitnessThatHadNotSyncedDoesNotBlockARestore(t *testing.T) {
 	owner.waitUntilRecovered()
 	owner.commitRecords(2)
 	keys := owner.keys.TakeBackup()
-	if !slices.ContainsFunc(owner.replicator.owner.witnesses, func(w *witness) bool {
-		witness := c.findNode(w.id)
-		return witness.findCopy(owner) == nil && witness.replicator.service.witnessTable.synced.findEntry(owner.ID).sealedMembership == nil
+	if !slices.ContainsFunc(owner.replicator.owner.roster.ListWitnesses(), func(w *membership.Witness) bool {
+		stored := c.findNode(w.ID).describeOwner(owner)
+		return stored.Log == nil && !stored.IsSynced
 	}) {
 		t.Fatal("every witness has synced the membership")
 	}
@@ -291,10 +296,10 @@ func TestMembershipOfASmallNetworkRecordsEveryDiskID(t *testing.T) {
 	late.start()
 	c.RunFor(time.Minute)
 	for _, n := range c.nodes {
-		current := n.replicator.owner.membership
-		for _, relay := range current.listRelays() {
-			if current.tokens[relay.id].token.getDiskID() == (diskID{}) {
-				t.Errorf("node %d has no disk ID of node %d", n.Index, c.findNode(relay.id).Index)
+		current := n.getMembership()
+		for _, relay := range current.ListRelays() {
+			if current.GetToken(relay.ID).GetDiskID() == (protocol.DiskID{}) {
+				t.Errorf("node %d has no disk ID of node %d", n.Index, c.findNode(relay.ID).Index)
 			}
 		}
 	}

@@ -5,15 +5,17 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+	"mosaiccommons.example/hypermesh/internal/replica/recovery"
 )
 
-const writeQuorum = replicaCount + witnessCount - readQuorum + 1
+const writeQuorum = protocol.ReplicaCount + protocol.WitnessCount - protocol.ReadQuorum + 1
 
 func TestRebootAfterAShutdownNeedsOnlyAReadQuorum(t *testing.T) {
 	c, owner, witnesses := startClusterWithWitnesses(t, 14)
 	owner.shutDown()
 	applyToNodes((*node).losePower, c.nodes)
-	applyToNodes((*node).start, witnesses[:readQuorum], []*node{owner})
+	applyToNodes((*node).start, witnesses[:protocol.ReadQuorum], []*node{owner})
 	owner.expectRecoveryWithin(3 * time.Second)
 	owner.expectRecoveryWithoutLoss(5)
 }
@@ -42,9 +44,9 @@ func TestWitnessThatLostItsDiskDoesNotVote(t *testing.T) {
 			witnesses[0].start()
 			witnesses[0].waitUntilRecovered()
 			applyToNodes((*node).losePower, c.nodes)
-			applyToNodes((*node).start, witnesses[:readQuorum], []*node{owner})
+			applyToNodes((*node).start, witnesses[:protocol.ReadQuorum], []*node{owner})
 			owner.expectBlocked("any 1 of")
-			witnesses[readQuorum].start()
+			witnesses[protocol.ReadQuorum].start()
 			owner.expectRecoveryWithoutLoss(5)
 		})
 	}
@@ -84,7 +86,7 @@ func TestShutdownDoesNotExcuseAnOlderDataImage(t *testing.T) {
 	applyToNodes((*node).losePower, members, []*node{owner})
 	owner.data.RestoreImage(data)
 	owner.start()
-	owner.expectBlocked(problemOutdated)
+	owner.expectBlocked(recovery.ProblemOutdated)
 	members[0].start()
 	owner.expectRecoveryWithoutLoss(6)
 }
@@ -116,6 +118,6 @@ func TestNewcomerDoesNotVote(t *testing.T) {
 	owner.expectBlockedStatus("the change of replicas")
 	owner.shutDown()
 	owner.losePower()
-	applyToNodes((*node).start, witnesses[:readQuorum-1], []*node{owner})
+	applyToNodes((*node).start, witnesses[:protocol.ReadQuorum-1], []*node{owner})
 	owner.expectBlocked("any 1 of")
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/disk"
-	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 const smallDiskSize = 4 << 20
@@ -19,7 +18,7 @@ func startSmallSegmentCluster(t *testing.T, nodeCount int) *cluster {
 	return c
 }
 
-// fillLog commits records until the log has no room, or is size bytes long.
+// fillLog commits records until the log has no space, or is size bytes long.
 func (n *node) fillLog(size int64) {
 	for n.maxRecordSize = 20_000; n.getLog().HasRoom() && n.replicator.Status().LogBytes < size; {
 		n.commitRecords(1)
@@ -55,7 +54,7 @@ func TestIdleLogMovesWhenItsReplicaNeedsTheSpace(t *testing.T) {
 	volunteer := owner.listMembers()[0]
 	volunteer.data.Capacity = smallDiskSize
 	volunteer.fillLog(smallDiskSize * 5 / 8)
-	if c.RunFor(10 * time.Second); volunteer.findCopy(owner).getSize() != 0 || !volunteer.getLog().HasRoom() || !owner.getLog().HasRoom() {
+	if c.RunFor(10 * time.Second); !volunteer.describeOwner(owner).IsRetired || !volunteer.getLog().HasRoom() || !owner.getLog().HasRoom() {
 		t.Fatalf("the volunteer's status is %+v, and the owner's %+v", volunteer.replicator.Status(), owner.replicator.Status())
 	}
 }
@@ -69,7 +68,7 @@ func TestLogIsNotSentToPeersWithoutSpaceForIt(t *testing.T) {
 	applyToNodes(func(n *node) { n.data.Capacity = smallDiskSize }, c.nodes[1:])
 	members[0].data.Capacity *= 4
 	members[1].stop()
-	sentBytes := owner.replicator.counters.sentBytes
+	sentBytes := owner.replicator.env.Counters.SentBytes
 	sentBytes.Value = 0
 	if c.RunFor(time.Minute); sentBytes.Value > 0 || !owner.hasWarning("no space") {
 		t.Fatalf("%d bytes were sent; status: %+v", sentBytes.Value, owner.replicator.Status())
@@ -88,26 +87,7 @@ func TestDiskThatAnotherProcessFillsIsNoticedByTheNextWrite(t *testing.T) {
 	c.RunFor(time.Second)
 	owner.data.Capacity = owner.data.UsedBytes() + disk.BlockSize
 	if owner.commitRecords(1); owner.getLog().HasRoom() {
-		t.Fatal("the log has room on a full disk")
-	}
-}
-
-func TestAnnouncedSizeReservesAtMostAnEqualShare(t *testing.T) {
-	c := startCluster(t, 2)
-	owner, holder := c.nodes[0], c.nodes[1]
-	service, held := holder.replicator.service, holder.findCopy(owner)
-	admissionLimit := service.getCapacity() / 4 * 3
-	held.markIncomplete()
-	for _, announcedBytes := range []int64{admissionLimit - 1, int64(store.MaxPosition)} {
-		frame := owner.replicator.owner.buildConfigureFrame()
-		frame.logBytes = announcedBytes
-		service.handleConfigure(c.Now(), held.peer, 100, frame, false)
-		if !service.makeRoom(c.Now(), admissionLimit/3) {
-			t.Errorf("after an announcement of %d bytes, a log within its share was refused", announcedBytes)
-		}
-		if service.makeRoom(c.Now(), admissionLimit/3*2) {
-			t.Errorf("an announcement of %d bytes did not reserve its share", announcedBytes)
-		}
+		t.Fatal("the log has space on a full disk")
 	}
 }
 
@@ -126,20 +106,20 @@ func TestStartCommitsALogThatExceedsMaxHeldBytes(t *testing.T) {
 	}
 	applyToNodes((*node).start, c.nodes)
 	owner.waitUntilRecovered()
-	c.waitUntil("compaction has room", 3*time.Second, func() bool { return owner.getLog().GetCopyRoom(owner.getLog().End()) > 1000 })
+	c.waitUntil("compaction has space", 3*time.Second, func() bool { return owner.getLog().GetCopyRoom(owner.getLog().End()) > 1000 })
 	owner.commitRecords(1)
 	owner.trimRecords(len(owner.committed) - 1)
-	c.waitUntil("the trim makes room", 3*time.Second, owner.getLog().HasRoom)
+	c.waitUntil("the trim frees space", 3*time.Second, owner.getLog().HasRoom)
 	c.waitUntilStable()
 }
 
-func TestCopyRoomCommitsAndLeavesAReserve(t *testing.T) {
+func TestCompactionBudgetCommitsAndLeavesAReserve(t *testing.T) {
 	for name, limitSpace := range map[string]func(owner, replica *node){
 		"own disk":         func(owner, _ *node) { owner.data.Capacity = owner.data.UsedBytes() + 100<<10 },
 		"own inodes":       func(owner, _ *node) { owner.data.IsOutOfInodes = true },
 		"replica's disk":   func(_, replica *node) { replica.data.Capacity = replica.data.UsedBytes() },
 		"replica's inodes": func(_, replica *node) { replica.data.IsOutOfInodes = true },
-		"max_held_bytes":   func(_, replica *node) { replica.replicator.Limits.MaxHeldBytes = 600 << 10 },
+		"max_held_bytes":   func(_, replica *node) { replica.replicator.env.Limits.MaxHeldBytes = 600 << 10 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startSmallSegmentCluster(t, 2)
@@ -159,23 +139,23 @@ func TestCopyRoomCommitsAndLeavesAReserve(t *testing.T) {
 	}
 }
 
-func TestSmallLogWithoutAnotherReplicaIsHeldOnLoan(t *testing.T) {
+func TestSmallLogWithoutAnotherReplicaIsOvercommitted(t *testing.T) {
 	c := newCluster(t, 1)
 	c.limits.MinFreeBytes = 512 << 10
 	c.addNodes(4)
 	c.waitUntilStable()
 	owner := c.nodes[0]
 	members := owner.listMembers()
-	holder := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n != owner && !slices.Contains(members, n) })]
-	holder.data.Capacity = holder.data.UsedBytes() + c.limits.MinFreeBytes*3/2
+	peer := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n != owner && !slices.Contains(members, n) })]
+	peer.data.Capacity = peer.data.UsedBytes() + c.limits.MinFreeBytes*3/2
 	c.RunFor(5 * time.Second)
 	applyToNodes((*node).stop, members)
-	for range 100 { // several times the loan passes through the log
-		c.waitUntil("the log has room", 5*time.Second, owner.getLog().HasRoom)
+	for range 100 { // several times the overcommitted space passes through the log
+		c.waitUntil("the log has space", 5*time.Second, owner.getLog().HasRoom)
 		owner.commitRecords(30)
 		owner.trimRecords(len(owner.committed) - 1)
 	}
-	if freeBytes, _ := holder.data.FreeBytes(); freeBytes < c.limits.MinFreeBytes {
+	if freeBytes, _ := peer.data.FreeBytes(); freeBytes < c.limits.MinFreeBytes {
 		t.Fatalf("%d bytes are free, expected at least min_free_bytes", freeBytes)
 	}
 }
@@ -186,7 +166,7 @@ func TestLogMovesToLargerReplicasWhenTheirCapacityLimitsIt(t *testing.T) {
 	applyToNodes(func(n *node) { n.data.Capacity = smallDiskSize }, c.nodes[1:])
 	owner.fillLog(smallDiskSize / 32)
 	c.RunFor(10 * time.Second)
-	sentBytes := owner.replicator.counters.sentBytes
+	sentBytes := owner.replicator.env.Counters.SentBytes
 	sentBytes.Value = 0
 	owner.getLog().RequestCapacity()
 	if c.RunFor(time.Minute); sentBytes.Value > 0 || owner.getLog().GetCapacity() > smallDiskSize/2 {

@@ -21,7 +21,7 @@ func TestChangeOfAttributesIsNoRollback(t *testing.T) {
 				t.Fatalf("the restart took %v", elapsed)
 			}
 			for _, n := range c.nodes {
-				if count := n.replicator.counters.unreliableLogs.Value; count != 0 {
+				if count := n.replicator.env.Counters.UnreliableLogs.Value; count != 0 {
 					t.Errorf("node %d distrusts %d held logs", n.Index, count)
 				}
 			}

@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/replica/commit"
+	"mosaiccommons.example/hypermesh/internal/replica/holder"
+	"mosaiccommons.example/hypermesh/internal/replica/host"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+	"mosaiccommons.example/hypermesh/internal/replica/sealedlog"
 	"mosaiccommons.example/hypermesh/internal/store"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -16,22 +20,20 @@ import (
 const (
 	stateName    = "replication.state"
 	stateVersion = 3
-
-	fullRetryInterval = time.Second
 )
 
 // savedState is the register in the keys directory.
 type savedState struct {
-	// keysStamp and dataStamp are the stamps of the directories that are known to be current.
+	// keysStamp and DataStamp are the stamps of the directories that are known to be current.
 	// Zero means that a recovery has yet to establish that.
-	keysStamp, dataStamp stampID
-	hasLegacyStamps      bool // see stamp.compareID
+	keysStamp, dataStamp host.StampID
+	hasLegacyStamps      bool // see stamp.CompareID
 	bootID               uint64
 	// registerID is the register's own CreationID, or 0 if it is unknown. It reveals a restore by a
 	// program that skips unchanged files, and therefore the stamp.
 	registerID       uint64
-	closedTerm       term           // see recovery
-	branchStart      store.Position // see recovery
+	closedTerm       protocol.Term  // see recovery.Directories
+	branchStart      store.Position // likewise
 	synced           store.Position // a log that ends before it is out of date
 	sealedMembership []byte         // empty before the first start
 }
@@ -41,31 +43,31 @@ func (s savedState) encode() []byte {
 	for _, field := range []uint64{uint64(s.keysStamp), uint64(s.dataStamp), s.bootID, s.registerID, uint64(s.closedTerm), uint64(s.branchStart)} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, field)
 	}
-	return append(appendPosition(buffer, s.synced), s.sealedMembership...)
+	return append(protocol.AppendPosition(buffer, s.synced), s.sealedMembership...)
 }
 
-// decodeSavedState also accepts version 2, which has no branchStart, and version 1, which has neither
-// registerID nor closedTerm.
+// decodeSavedState also accepts version 2, which has no BranchStart, and version 1, which has neither
+// registerID nor ClosedTerm.
 func decodeSavedState(encoded []byte) (savedState, error) {
 	reader := wire.NewReader(encoded)
 	version := reader.Uint8()
 	if version < 1 || version > stateVersion {
 		return savedState{}, fmt.Errorf("%w %d", store.ErrVersion, version)
 	}
-	state := savedState{keysStamp: stampID(reader.Uint64()), dataStamp: stampID(reader.Uint64()), bootID: reader.Uint64(), hasLegacyStamps: version < 3}
+	state := savedState{keysStamp: host.StampID(reader.Uint64()), dataStamp: host.StampID(reader.Uint64()), bootID: reader.Uint64(), hasLegacyStamps: version < 3}
 	if version > 1 {
-		state.registerID, state.closedTerm = reader.Uint64(), term(reader.Uint64())
+		state.registerID, state.closedTerm = reader.Uint64(), protocol.Term(reader.Uint64())
 	}
 	if version > 2 {
 		state.branchStart = store.Position(reader.Uint64())
 	}
-	state.synced, state.sealedMembership = readPosition(&reader), reader.Rest()
+	state.synced, state.sealedMembership = protocol.ReadPosition(&reader), reader.Rest()
 	return state, reader.Err()
 }
 
 // ImpliesPeer reports whether a file in the keys or data directory is one that only a relay that has had a peer creates.
 func ImpliesPeer(fileName string) bool {
-	return fileName == commitMarkName || strings.HasPrefix(fileName, ownLogName+".") || strings.HasPrefix(fileName, heldLogPrefix)
+	return fileName == commit.MarkFileName || strings.HasPrefix(fileName, sealedlog.OwnLogName+".") || strings.HasPrefix(fileName, holder.LogNamePrefix)
 }
 
 // InitializeKeysDirectory records that the keys at path are new, so that the first start need not
@@ -92,12 +94,12 @@ func runOnDirectory(path string, openDirectory disk.Opener, start func(disk.Dire
 
 // InitializeKeys is InitializeKeysDirectory for any disk.Directory.
 func InitializeKeys(directory disk.Directory, done disk.Completion) {
-	directory.Create(StampName, 0, func(now clock.Instant, file disk.File, err error) {
+	directory.Create(host.StampName, 0, func(now clock.Instant, file disk.File, err error) {
 		if err != nil {
 			done(now, err)
 			return
 		}
-		state := savedState{keysStamp: newStampID(file.Info()), bootID: directory.BootID()}
+		state := savedState{keysStamp: host.NewStampID(file.Info()), bootID: directory.BootID()}
 		file.Close()
 		register, existing, err := store.OpenRegister(directory, stateName)
 		if existing != nil {

@@ -5,7 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+
 	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/replica/membership"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -40,7 +46,7 @@ func TestStartAfterAPowerLossDoesNotWaitForRelaysThatLeftDuringIt(t *testing.T) 
 			c.RunFor(outageDuration)
 			applyToNodes((*node).losePower, c.nodes) // the statements are on disk
 			applyToNodes((*node).start, slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return slices.Contains(leavers, n) }))
-			c.waitUntil("the term has begun", 5*time.Second, func() bool { return owner.replicator.owner.phase == phaseFencing })
+			c.waitUntil("the term has begun", 5*time.Second, func() bool { return owner.replicator.owner.run.Phase == membership.PhaseFencing })
 			owner.losePower()
 			owner.start()
 			owner.expectRecoveryWithin(5 * time.Second)
@@ -55,12 +61,12 @@ func TestFirstWitnessesLeaveAStatementAfterAnEarlyPowerLoss(t *testing.T) {
 	for delay := time.Duration(0); delay < 4*time.Second; delay += 500 * time.Millisecond {
 		c := startCluster(t, 4)
 		owner := c.nodes[0]
-		getWitnesses := func() []member { return owner.replicator.owner.membership.witnesses }
+		getWitnesses := func() []protocol.Member { return owner.getMembership().Witnesses }
 		c.waitUntil("there is a witness", 10*time.Second, func() bool { return len(getWitnesses()) > 0 })
-		first := c.findNode(getWitnesses()[0].id)
+		first := c.findNode(getWitnesses()[0].ID)
 		c.RunFor(delay)
 		c.addNodes(10)
-		c.waitUntil("there are enough witnesses", 10*time.Second, func() bool { return len(getWitnesses()) >= readQuorum })
+		c.waitUntil("there are enough witnesses", 10*time.Second, func() bool { return len(getWitnesses()) >= protocol.ReadQuorum })
 		c.RunFor(100 * time.Millisecond)
 		owner.losePower()
 		c.RunFor(outageDuration)
@@ -96,7 +102,7 @@ func TestImageWaitsForRecordsThatAStatementShows(t *testing.T) {
 	for name, commit := range map[string]func(owner *node){
 		"several commits": func(owner *node) { owner.commitRecords(3) },
 		"one large commit": func(owner *node) {
-			for end := owner.getLog().End() + 2*maxStatementTail; owner.getLog().End() < end; {
+			for end := owner.getLog().End() + 2*protocol.MaxStatementTail; owner.getLog().End() < end; {
 				owner.appendRecord(true)
 			}
 			owner.commitRecords(1)
@@ -123,7 +129,7 @@ func TestImageDetectsCommitsThatFollowedTheStatements(t *testing.T) {
 	restore, members := owner.takeImage(), owner.listMembers()
 	owner.Pause()
 	c.RunFor(outageDuration)
-	informed, uninformed := append(members, witnesses[:writeQuorum-replicaCount]...), witnesses[writeQuorum-replicaCount:]
+	informed, uninformed := append(members, witnesses[:writeQuorum-protocol.ReplicaCount]...), witnesses[writeQuorum-protocol.ReplicaCount:]
 	c.Partition(listHosts(informed[:writeQuorum-1], []*node{owner})...)
 	owner.Resume()
 	owner.appendRecord(true)
@@ -182,7 +188,7 @@ func TestNewTokenDoesNotCountWhileItIsBeingSaved(t *testing.T) {
 func TestStatementOfALaterMembershipExcusesNothing(t *testing.T) {
 	c, owner, witnesses := startIntolerantCluster(t, 11)
 	restore, informed := owner.takeImage(), witnesses[:2]
-	applyToNodes(func(n *node) { n.replicator.Limits.MaxHeldLogs = 0 }, informed)
+	applyToNodes(func(n *node) { n.replicator.env.Limits.MaxHeldLogs = 0 }, informed)
 	successor := c.addNode()
 	successor.start()
 	c.Partition(listHosts(informed, []*node{owner, successor})...)
@@ -201,8 +207,8 @@ func TestDepartedRelaysCountInAWriteQuorumUntilAConfirmation(t *testing.T) {
 	members, remaining := owner.listMembers(), witnesses[4:]
 	applyToNodes((*node).stop, witnesses[:4])
 	c.waitUntil("a witness has departed", 3*time.Minute, func() bool {
-		saving := owner.replicator.owner.saving
-		return saving != nil && len(saving.membership.departed) > 0
+		saving := owner.replicator.owner.roster.GetPending()
+		return saving != nil && len(saving.Departed) > 0
 	})
 	applyToNodes((*node).stop, members, remaining)
 	owner.shutDown()
@@ -225,12 +231,7 @@ func TestStatementThatARelayHasAlteredIsIgnored(t *testing.T) {
 	c.RunFor(outageDuration)
 	witnesses[0].stop()
 	for _, n := range c.listAliveNodes() {
-		if w := n.replicator.service.witnessTable.findOwner(owner.ID); w != nil {
-			body := w.statements[w.findStatement(witnesses[0].ID)].body
-			reader := wire.NewReader(body)
-			stored := readVersion(&reader)
-			copy(body, appendVersion(nil, version{stored.term, stored.number - 1}))
-		}
+		n.replicator.env.Links = statementForger{n.replicator.env.Links, witnesses[0].ID}
 	}
 	owner.start()
 	owner.expectBlocked(witnesses[0].Endpoint.String())
@@ -244,7 +245,7 @@ func TestUnfinishedStartDoesNotOutrankALaterRun(t *testing.T) {
 	c.RunFor(outageDuration)
 	owner.ClockSkew = 100 * time.Hour
 	owner.start()
-	c.waitUntil("the term has begun", time.Minute, func() bool { return owner.replicator.owner.phase == phaseFencing })
+	c.waitUntil("the term has begun", time.Minute, func() bool { return owner.replicator.owner.run.Phase == membership.PhaseFencing })
 	c.Partition(owner.Host, loner.Host)
 	c.RunFor(5 * time.Second)
 	loner.stop()
@@ -260,8 +261,8 @@ func TestUnfinishedStartDoesNotOutrankALaterRun(t *testing.T) {
 	owner.data.RestoreFiles(disk.Backup{})
 	applyToNodes((*node).start, slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.isAlive }))
 	c.waitUntil("the owner has heard from all", time.Minute, func() bool { return loner.FindPeer(owner.Relay) != 0 })
-	sealed := loner.replicator.service.witnessTable.entries.findEntry(owner.ID).sealedMembership
-	owner.replicator.HandleFrame(c.Now(), owner.FindPeer(loner.Relay), report{state: copyRetired, sealedMembership: sealed}.appendTo(beginFrame(nil, kindReport, 0)))
+	sealed := loner.describeOwner(owner).SealedMembership
+	owner.replicator.HandleFrame(c.Now(), owner.FindPeer(loner.Relay), protocol.Report{State: protocol.CopyRetired, SealedMembership: sealed}.AppendTo(protocol.BeginFrame(nil, protocol.KindReport, 0)))
 	owner.expectRecoveryWithoutLoss(10)
 }
 
@@ -286,7 +287,7 @@ func TestPowerLossBeforeAnAnnouncementDelaysTheStart(t *testing.T) {
 	owner.commitRecords(1)
 	added := c.addNode()
 	added.start()
-	for added.replicator == nil || !owner.replicator.owner.membership.hasRelay(added.replicator.id) {
+	for added.replicator == nil || !owner.getMembership().HasRelay(added.replicator.env.ID) {
 		c.RunFor(50 * time.Microsecond)
 	}
 	added.losePower() // so that the announcement never arrives
@@ -297,4 +298,21 @@ func TestPowerLossBeforeAnAnnouncementDelaysTheStart(t *testing.T) {
 	if elapsed := owner.waitUntilRecovered(); elapsed <= 5*time.Second {
 		t.Fatalf("recovery took %v, so the known issue is gone; require that instead", elapsed)
 	}
+}
+
+// statementForger lowers the version in each statement of issuer that it passes on to an owner.
+type statementForger struct {
+	link.Links
+	issuer identity.RelayID
+}
+
+func (f statementForger) Send(now clock.Instant, peer link.Peer, frame []byte) bool {
+	if protocol.FrameKind(frame[1]) == protocol.KindStatement {
+		if signed := protocol.ReadSignedStatement(new(wire.NewReader(frame[3:]))); signed.Issuer == f.issuer {
+			stored := protocol.ReadVersion(new(wire.NewReader(signed.Body)))
+			copy(signed.Body, protocol.AppendVersion(nil, protocol.Version{Term: stored.Term, Number: stored.Number - 1}))
+			frame = signed.AppendTo(protocol.BeginFrame(nil, protocol.KindStatement, 0))
+		}
+	}
+	return f.Links.Send(now, peer, frame)
 }

@@ -1,24 +1,27 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"net/netip"
-	"slices"
-	"strings"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/replica/holder"
+	"mosaiccommons.example/hypermesh/internal/replica/membership"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+	"mosaiccommons.example/hypermesh/internal/replica/recovery"
 )
+
+// blockageLogDelay is how long a wait for particular relays lasts before it is logged.
+const blockageLogDelay = 5 * time.Second
 
 // Status describes replication for the operator.
 type Status struct {
 	// State is "verifying", "comparing", "blocked", "restoring", "replicating", "ready" or "stopped".
 	State   string `json:"state"`
 	Summary string `json:"summary"`
-	// Healthy means ready, with room, and with at least one replica that is caught up.
+	// Healthy means ready, with free space, and with at least one replica that is caught up.
 	Healthy bool `json:"healthy"`
 	// Warnings are conditions that need attention although the log may be healthy.
 	Warnings           []string `json:"warnings,omitempty"`
@@ -31,21 +34,12 @@ type Status struct {
 	RestoredBytes    int64 `json:"restored_bytes,omitempty"` // of RestoreBytes
 	RestoreBytes     int64 `json:"restore_bytes,omitempty"`
 
-	Replicas  []MemberStatus `json:"replicas"`
-	HeldLogs  int            `json:"held_logs"`
-	HeldBytes int64          `json:"held_bytes"`
-	Held      []HeldStatus   `json:"held"` // the largest first
+	Replicas  []MemberStatus      `json:"replicas"`
+	HeldLogs  int                 `json:"held_logs"`
+	HeldBytes int64               `json:"held_bytes"`
+	Held      []holder.HeldStatus `json:"held"` // the largest first
 	// IsVerifyingHeld means that Held is not complete yet.
 	IsVerifyingHeld bool `json:"verifying_held,omitempty"`
-}
-
-// HeldStatus describes this relay's copy of another relay's log.
-type HeldStatus struct {
-	Owner          identity.RelayID `json:"owner"`
-	Endpoint       netip.AddrPort   `json:"endpoint"`
-	IsLinked       bool             `json:"linked"`
-	IsStreaming    bool             `json:"streaming"`
-	AllocatedBytes int64            `json:"allocated_bytes"`
 }
 
 // MemberStatus describes one replica of the relay's own log.
@@ -69,40 +63,33 @@ func (r *Replicator) Status() Status {
 	if !r.isOwnLogOpen() {
 		return Status{State: "verifying", Summary: "verifying the logs in the data directory", Replicas: []MemberStatus{}, IsVerifyingHeld: true}
 	}
-	o, log := r.owner, r.Log()
+	o := r.owner
 	status := Status{
-		Generation: log.Generation(), DataLossGeneration: log.DataLossGeneration(), Replicas: []MemberStatus{},
+		Generation: r.log.Generation(), DataLossGeneration: r.log.DataLossGeneration(),
 		LogBytes: int64(o.log.End() - o.log.Start()), AllocatedBytes: o.log.AllocatedBytes(),
-		UncommittedBytes: int64((*Log)(o).End() - max(o.committed, o.log.Start())), IsVerifyingHeld: r.opening != nil,
+		UncommittedBytes: int64(r.log.End() - max(o.pipeline.GetCommitted(), o.log.Start())), IsVerifyingHeld: r.opening != nil,
+		Held: r.holder.DescribeHeldLogs(), Warnings: o.listWarnings(),
 	}
-	status.HeldLogs, status.HeldBytes = r.service.measureUsage()
-	status.Held, status.Warnings = r.service.describeHeldLogs(), o.listWarnings()
-	caughtUpCount := 0
-	for _, remote := range o.remotes {
-		if remote.isMember {
-			status.Replicas = append(status.Replicas, o.describeMember(remote))
-			if remote.isCaughtUp() && !remote.isUnreachable() {
-				caughtUpCount++
-			}
-		}
-	}
+	status.HeldLogs, status.HeldBytes = r.holder.MeasureUsage()
+	var caughtUpCount int
+	status.Replicas, caughtUpCount = o.describeMembers()
 	switch source, blockage := o.findRestoreSource(), o.describeBlockage(); {
-	case r.err != nil:
-		status.State, status.Summary = "stopped", r.err.Error()
+	case r.env.Err != nil:
+		status.State, status.Summary = "stopped", r.env.Err.Error()
 	case blockage != "":
 		status.State, status.Summary = "blocked", blockage
-	case o.isReady():
+	case r.log.IsReady():
 		status.State, status.Summary = "ready", o.describeRunning(caughtUpCount)
-		status.Healthy = caughtUpCount > 0 && log.HasRoom()
+		status.Healthy = caughtUpCount > 0 && o.pipeline.HasFreeSpace()
 	case !o.log.HasRoom() && o.log.GetRoom(0) < 0:
 		status.State, status.Summary = "replicating", "the disk is full; the start continues once a few megabytes are free"
-	case o.phase == phaseRestoring && source != nil:
-		status.RestoredBytes, status.RestoreBytes = int64(source.fetch.next-source.fetch.start), int64(source.fetch.end-source.fetch.start)
+	case o.run.Phase == membership.PhaseRestoring && source != nil:
+		status.RestoredBytes, status.RestoreBytes = int64(source.Fetch.Next-source.Fetch.Start), int64(source.Fetch.End-source.Fetch.Start)
 		status.State = "restoring"
-		status.Summary = fmt.Sprintf("restoring the log from replica %v: %d of %d bytes", source.member, status.RestoredBytes, status.RestoreBytes)
-	case o.phase > phaseRestoring:
+		status.Summary = fmt.Sprintf("restoring the log from replica %v: %d of %d bytes", source.Member, status.RestoredBytes, status.RestoreBytes)
+	case o.run.Phase > membership.PhaseRestoring:
 		status.State, status.Summary = "replicating", "waiting until the local disk and one replica hold the log"
-	case o.recovery.firstPeerAt == 0:
+	case o.startup.firstPeerAt == 0:
 		status.State, status.Summary = "comparing", "waiting for a first peer"
 	default:
 		status.State, status.Summary = "comparing", "waiting briefly for replicas that may know a later state of this relay"
@@ -110,96 +97,80 @@ func (r *Replicator) Status() Status {
 	return status
 }
 
-func (m member) String() string { return fmt.Sprintf("%v at %v", m.id.Tag(), m.endpoint) }
-
-func (o *owner) describeMember(r *remote) MemberStatus {
-	status := MemberStatus{
-		Relay: r.id, Endpoint: r.endpoint, Primary: r.id == o.membership.primary, State: "catching_up",
-		Awaited:         o.phase <= phaseFencing && o.isAwaited(r),
-		SameMachine:     o.isOnSameMachine(r),
-		LagBytes:        int64(o.log.End() - max(o.getAcknowledged(r.id), o.log.Start())),
-		RoundTripMillis: float64(r.minRoundTrip) / float64(time.Millisecond),
+func (o *owner) describeMembers() (members []MemberStatus, caughtUpCount int) {
+	members = []MemberStatus{}
+	var awaited recovery.RelaySet
+	if o.run.Phase <= membership.PhaseFencing {
+		awaited = recovery.Decide(o.startup.collectEvidence()).Awaited // the evidence starts with the members, in the same order
 	}
+	for _, r := range o.roster.ListRemotes() {
+		if !r.IsMember() {
+			continue
+		}
+		members = append(members, MemberStatus{
+			Relay: r.ID, Endpoint: r.Endpoint, Primary: r.ID == o.roster.GetCurrent().Primary, State: o.describeCopy(r),
+			Awaited: awaited.HasIndex(len(members)), SameMachine: o.placer.IsOnSameMachine(r),
+			LagBytes:        int64(o.log.End() - max(r.GetAcknowledged(), o.log.Start())),
+			RoundTripMillis: float64(r.MinRoundTrip) / float64(time.Millisecond),
+		})
+		if r.IsCaughtUp() && !r.IsUnreachable() {
+			caughtUpCount++
+		}
+	}
+	return members, caughtUpCount
+}
+
+// describeCopy returns the MemberStatus.State of r.
+func (o *owner) describeCopy(r *membership.Remote) string {
 	switch {
-	case r.isUnreachable():
-		status.State = "unreachable"
-	case r.stream.id == 0:
-		status.State = "comparing"
-	case r.stream.isSuffix():
-		status.State = "suffix"
-	case r.isCaughtUp() && (o.membership.isEstablished(r.id) || !o.isPrimaryResponsive()): // a newcomer cannot take over yet
-		status.State = "caught_up"
+	case r.IsUnreachable():
+		return "unreachable"
+	case !r.IsStreaming():
+		return "comparing"
+	case r.HasSuffix():
+		return "suffix"
+	case r.IsCaughtUp() && (o.roster.GetCurrent().IsEstablished(r.ID) || !o.roster.IsPrimaryResponsive()): // a newcomer cannot take over yet
+		return "caught_up"
 	}
-	return status
-}
-
-// isUnreachable reports whether the link or the disk of r has stopped answering.
-func (r *remote) isUnreachable() bool {
-	return !r.isLinked() || r.isSilent || r.isDiskStalled || r.stream.isOverdue && r.failedSince != 0
-}
-
-// isOnSameMachine waits for a stream, by which time r has sent its machine tag.
-func (o *owner) isOnSameMachine(r *remote) bool {
-	return o.isLocal(r.member) || r.stream.id != 0 && o.getMachinePenalty(r.peer, r.member) != 0
+	return "catching_up"
 }
 
 func (o *owner) listWarnings() (warnings []string) {
-	primary := o.findRemoteByID(o.membership.primary)
-	if primary != nil && o.isOnSameMachine(primary) && !o.Limits.AllowSameMachine {
+	if primary := o.roster.FindPrimary(); primary != nil && o.placer.IsOnSameMachine(primary) && !o.env.Limits.AllowSameMachine {
 		warnings = append(warnings, fmt.Sprintf("the primary replica %v is on the same machine as this relay, so one failed disk can lose saved messages; "+
-			"it moves as soon as a peer on another machine takes the log", primary.member))
+			"it moves as soon as a peer on another machine takes the log", primary.Member))
 	}
-	if o.membership.base.id != noRelay && o.phase == phaseRunning {
+	if o.roster.GetCurrent().Base.ID != protocol.NoRelay && o.run.Phase == membership.PhaseRunning {
 		warnings = append(warnings, "the replicas failed, and the older part of the log is still being copied to a new one")
 	}
-	if count := o.placement.spaceRefusalCount; count > 0 && (o.placement.isSearching || o.areReplicasFull) {
+	if _, count := o.placer.DescribeSpace(); count > 0 {
 		warnings = append(warnings, fmt.Sprintf("a replica is needed, and peers have answered %d times that they have no space for a log of %d bytes", count, o.log.End()-o.log.Start()))
 	}
 	return warnings
 }
 
-func (s *service) describeHeldLogs() (held []HeldStatus) {
-	for _, h := range s.held {
-		if !h.metadata.isRetired {
-			held = append(held, HeldStatus{h.ownerID, h.metadata.ownerEndpoint, h.peer != link.NoPeer, h.streamID != 0 && !s.Links.Info(h.peer).Silent, h.log.AllocatedBytes()})
-		}
-	}
-	slices.SortStableFunc(held, func(a, b HeldStatus) int { return cmp.Compare(b.AllocatedBytes, a.AllocatedBytes) })
-	return held
-}
-
 func (o *owner) describeRunning(caughtUpCount int) string {
-	switch {
+	switch areReplicasFull, _ := o.placer.DescribeSpace(); {
 	case !o.log.HasRoom():
 		return "new messages are refused: the disk is nearly full, or the log has reached max_log_bytes"
-	case o.areReplicasFull:
+	case areReplicasFull:
 		return "new messages are refused: every replica is nearly out of space"
-	case !o.hasSpace():
+	case !o.pipeline.GetBudget().FitsMessages():
 		return "new messages are refused: compaction needs the space that the disk or the primary replica has left"
 	case caughtUpCount == 0:
 		return "nothing can be saved until a replica is reachable and has the log"
 	}
-	return fmt.Sprintf("the log is on %d of %d replicas", caughtUpCount, max(replicaCount, caughtUpCount))
+	return fmt.Sprintf("the log is on %d of %d replicas", caughtUpCount, max(protocol.ReplicaCount, caughtUpCount))
 }
 
 // describeBlockage returns "" unless the log waits for particular relays.
 func (o *owner) describeBlockage() string {
-	const format = "nothing can be saved until %s is recorded by any %d of %v; only accepting data loss overrides this"
-	switch unfenced := o.listUnfencedRelays(); {
-	case o.mayBeFirstStart():
-		return `the keys directory could be an early backup, because it has a key but names no replica; waiting for a replica to make contact; ` +
-			`if this relay is new and has never been ready, run "hypermesh confirm-first-start"`
-	case o.phase <= phaseFencing && o.isBlocked():
-		return o.describeAwaitedAnswers()
-	case unfenced != nil:
-		return fmt.Sprintf(format, "this start", len(unfenced)-readQuorum+1, unfenced)
-	case o.isFailoverBlocked():
-		active := slices.DeleteFunc(o.membership.listEstablished(), func(relay member) bool { return o.membership.tokens[relay.id].isUnconfirmed })
-		if tolerance := o.membership.getBindingTolerance(); len(active) > tolerance {
-			return fmt.Sprintf(format, "the change of replicas", tolerance+1, active)
-		}
-		missing := slices.DeleteFunc(slices.Concat(o.membership.listDistinctRelays(), o.membership.departed), func(relay member) bool { return o.findConfirmation(relay.id) != nil })
-		return fmt.Sprintf(format, "the change of replicas", max(o.countMissingConfirmations(), 1), missing)
+	if o.run.Phase <= membership.PhaseFencing {
+		e := o.startup.collectEvidence()
+		return recovery.DescribeWait(e, recovery.Decide(e))
+	} else if o.roster.IsFailoverBlocked() {
+		relays, requiredCount := o.confirmer.ListAwaitedConfirmers()
+		return recovery.DescribeQuorumWait("the change of replicas", requiredCount, relays)
 	}
 	return ""
 }
@@ -211,47 +182,9 @@ func (o *owner) logBlockage(now clock.Instant) {
 		o.blockageLogAt = 0
 	case o.blockageLogAt == 0:
 		o.blockageLogAt = now.Add(blockageLogDelay)
-		o.scheduleReview(o.blockageLogAt)
-	case o.pollTimer(now, o.blockageLogAt):
+		o.timer.ScheduleRun(o.blockageLogAt)
+	case o.timer.PollDeadline(now, o.blockageLogAt):
 		o.blockageLogAt = clock.Never
-		o.Logger.Warn("the log is blocked: " + o.describeBlockage())
+		o.env.Logger.Warn("the log is blocked: " + o.describeBlockage())
 	}
-}
-
-func (o *owner) describeAwaitedAnswers() string {
-	reason := cmp.Or(o.recovery.dataProblem, "the machine restarted or the attributes of the files changed, so its disk may be an older image")
-	if !o.recovery.areKeysCurrent {
-		reason = "the keys directory may be out of date"
-	}
-	var awaited []string
-	if o.isMembershipMissing() || o.isHistoryUnknown() {
-		awaited = append(awaited, "the replicas of the last run to make contact")
-	}
-	for _, r := range o.remotes {
-		switch {
-		case !o.isAwaited(r):
-		case o.hasAnswered(r):
-			awaited = append(awaited, fmt.Sprintf("replica %v, which has lost part or all of its copy", r.member))
-		default:
-			awaited = append(awaited, fmt.Sprintf("replica %v, which has not answered", r.member))
-		}
-	}
-	for _, w := range o.witnesses {
-		if o.isWitnessAwaited(w) {
-			awaited = append(awaited, fmt.Sprintf("witness %v, which may know of later replicas", w.member))
-		}
-	}
-	if len(awaited) == 0 && o.lacksCommittedRecords() {
-		awaited = append(awaited, fmt.Sprintf("a replica with the records that were committed up to position %d", o.recovery.committedEnd))
-	}
-	if o.isOfferedCopyMissing() {
-		awaited = append(awaited, fmt.Sprintf("the replica that had records up to position %d when the loss was accepted", o.recovery.offeredEnd))
-	}
-	if lost := o.listLostDisks(); len(awaited) == 0 && lost != nil {
-		awaited = append(awaited, fmt.Sprintf("the former data directories of %v, which may have known of later replicas", lost))
-	}
-	if missingCount := o.countMissingVotes(); o.acceptsReadQuorum() && missingCount > 0 && missingCount < len(awaited) {
-		awaited[0] = fmt.Sprintf("any %d of: %s", missingCount, awaited[0])
-	}
-	return fmt.Sprintf("%s; waiting for %s; only accepting data loss overrides this", reason, strings.Join(awaited, " and "))
 }

@@ -5,6 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/replica/commit"
+	"mosaiccommons.example/hypermesh/internal/replica/holder"
+	"mosaiccommons.example/hypermesh/internal/replica/host"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 )
 
@@ -18,7 +22,7 @@ func startLargeLog(t *testing.T) (c *cluster, owner *node) {
 	owner.fillLog(2 << 20)
 	c.RunFor(10 * time.Second)
 	for _, n := range c.nodes[1:] {
-		n.replicator.Limits.MaxSegmentBytes = 16 << 10 // each takes four operations of the disk
+		n.replicator.env.Limits.MaxSegmentBytes = 16 << 10 // each takes four operations of the disk
 		n.data.Latency = 20 * time.Millisecond
 	}
 	owner.maxRecordSize, owner.writeInterval = 300, 30*time.Millisecond
@@ -27,7 +31,7 @@ func startLargeLog(t *testing.T) (c *cluster, owner *node) {
 	return c, owner
 }
 
-func (n *node) hasBase() bool { return n.replicator.owner.membership.base.id != noRelay }
+func (n *node) hasBase() bool { return n.getMembership().Base.ID != protocol.NoRelay }
 
 func (n *node) commitOnASuffix() {
 	n.cluster.t.Helper()
@@ -133,20 +137,20 @@ func TestInterruptedCopyResumes(t *testing.T) {
 	owner.writeInterval = 0
 	former, size := owner.listMembers(), owner.getLog().End()
 	former[1].stop()
-	owner.replicator.counters.sentBytes.Value = 0
-	var recruit *node
+	owner.replicator.env.Counters.SentBytes.Value = 0
+	var learner *node
 	c.waitUntil("half of the log is copied", time.Minute, func() bool {
-		recruit = owner.listMembers()[len(owner.listMembers())-1]
-		return !slices.Contains(former, recruit) && owner.replicator.owner.getAcknowledged(recruit.ID) > size/2
+		learner = owner.listMembers()[len(owner.listMembers())-1]
+		return !slices.Contains(former, learner) && owner.replicator.owner.roster.FindRemoteByID(learner.ID).GetAcknowledged() > size/2
 	})
-	synced := recruit.findCopy(owner).log.Synced()
-	recruit.stop()
+	synced := learner.findCopy(owner).Synced()
+	learner.stop()
 	c.RunFor(3 * time.Second)
-	sentBytes := owner.replicator.counters.sentBytes
+	sentBytes := owner.replicator.env.Counters.SentBytes
 	sentBytes.Value = 0
-	recruit.start()
+	learner.start()
 	if c.waitUntilStable(); sentBytes.Value > uint64(size-synced)*11/10 {
-		t.Fatalf("%d more bytes were sent, although the recruit lacked %d", sentBytes.Value, size-synced)
+		t.Fatalf("%d more bytes were sent, although the learner lacked %d", sentBytes.Value, size-synced)
 	}
 }
 
@@ -158,7 +162,7 @@ func TestLogLeavesReplicasThatCannotKeepUp(t *testing.T) {
 		n.data.Latency = 20 * time.Millisecond
 		n.start()
 	}
-	c.limits.MaxSegmentBytes = DefaultLimits().MaxSegmentBytes
+	c.limits.MaxSegmentBytes = host.DefaultLimits().MaxSegmentBytes
 	c.waitUntilStable()
 	owner.maxRecordSize, owner.writeInterval = 10_000, 10*time.Millisecond
 	c.RunFor(30 * time.Second)
@@ -173,18 +177,18 @@ func TestLogLeavesReplicasThatCannotKeepUp(t *testing.T) {
 func TestBurstOnASlowUplinkReplacesNoReplica(t *testing.T) {
 	const burstSize, bitsPerSecond = 8 << 20, 5e6
 	c, owner, _ := startClusterWithWitnesses(t, 12)
-	members, counters := owner.listMembers(), owner.replicator.counters
+	members, counters := owner.listMembers(), owner.replicator.env.Counters
 	c.Conditions.Latency, owner.Uplink = 10*time.Millisecond, simnet.Uplink{BitsPerSecond: bitsPerSecond, MaxDelay: 100 * time.Millisecond}
 	for owner.maxRecordSize = 32_000; owner.getLog().End() < burstSize; {
 		owner.appendRecord(true)
 	}
 	elapsed := c.waitUntil("the burst is committed", 2*time.Minute, func() bool { return len(owner.pending) == 0 })
 	c.RunFor(time.Minute)
-	t.Logf("committed after %v, with %d bytes sent and %d recruitments", elapsed, counters.sentBytes.Value, counters.recruitments.Value)
-	if copyTime := burstSize * 8 * time.Second / bitsPerSecond; elapsed > 3*copyTime || counters.sentBytes.Value > 3*burstSize {
-		t.Errorf("the burst took %v and %d bytes, expected at most three copies", elapsed, counters.sentBytes.Value)
+	t.Logf("committed after %v, with %d bytes sent and %d addedLearners", elapsed, counters.SentBytes.Value, counters.AddedLearners.Value)
+	if copyTime := burstSize * 8 * time.Second / bitsPerSecond; elapsed > 3*copyTime || counters.SentBytes.Value > 3*burstSize {
+		t.Errorf("the burst took %v and %d bytes, expected at most three copies", elapsed, counters.SentBytes.Value)
 	}
-	if current := owner.listMembers(); len(current) != replicaCount || !slices.Contains(members, current[0]) {
+	if current := owner.listMembers(); len(current) != protocol.ReplicaCount || !slices.Contains(members, current[0]) {
 		t.Errorf("status: %+v", owner.replicator.Status())
 	}
 }
@@ -210,12 +214,12 @@ func TestLogIsNotCopiedIfItsReplicasReturnSoon(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, owner := startLargeLog(t)
-			members, sentBytes := owner.listMembers(), owner.replicator.counters.sentBytes
+			members, sentBytes := owner.listMembers(), owner.replicator.env.Counters.SentBytes
 			sentBytes.Value = 0
 			interrupt(c, owner)
 			c.RunFor(30 * time.Second)
 			current := owner.listMembers()
-			if len(current) != replicaCount || !slices.Contains(members, current[0]) || sentBytes.Value > uint64(owner.getLog().End())*3/4 {
+			if len(current) != protocol.ReplicaCount || !slices.Contains(members, current[0]) || sentBytes.Value > uint64(owner.getLog().End())*3/4 {
 				t.Fatalf("%d bytes were sent for a log of %d; status: %+v", sentBytes.Value, owner.getLog().End(), owner.replicator.Status())
 			}
 		})
@@ -226,13 +230,13 @@ func TestLogIsNotCopiedIfItsReplicasReturnSoon(t *testing.T) {
 func TestOverloadedOwnerKeepsItsReplicas(t *testing.T) {
 	c, owner, _ := startClusterWithWitnesses(t, 12)
 	owner.fillLog(2 << 20)
-	counters := owner.replicator.counters
-	counters.recruitments.Value = 0
+	counters := owner.replicator.env.Counters
+	counters.AddedLearners.Value = 0
 	owner.data.Latency, owner.maxRecordSize, owner.writeInterval = 300*time.Millisecond, 10_000, 50*time.Millisecond
 	c.RunFor(5 * time.Second)
 	owner.data.Latency, owner.Uplink = time.Second, simnet.Uplink{BitsPerSecond: 1e6, MaxDelay: time.Second}
-	if c.RunFor(time.Minute); counters.recruitments.Value+counters.slowMembers.Value > 0 {
-		t.Fatalf("%d recruitments and %d slow members, expected none", counters.recruitments.Value, counters.slowMembers.Value)
+	if c.RunFor(time.Minute); counters.AddedLearners.Value+counters.SlowMembers.Value > 0 {
+		t.Fatalf("%d addedLearners and %d slow members, expected none", counters.AddedLearners.Value, counters.SlowMembers.Value)
 	}
 }
 
@@ -243,14 +247,14 @@ func TestReplacementOfTheSecondReplicaIsPaced(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	owner.maxRecordSize, owner.writeInterval = 300, 30*time.Millisecond
 	owner.listMembers()[1].stop()
-	counters := owner.replicator.counters
-	counters.recruitments.Value, counters.probes.Value = 0, 0
-	c.waitUntil("a replica is recruited", time.Minute, func() bool { return counters.recruitments.Value > 0 })
-	if copyTime, expected := c.waitUntilStable(), logSize*time.Second/minPacedRate; copyTime < expected*3/4 || copyTime > expected*3/2 {
+	counters := owner.replicator.env.Counters
+	counters.AddedLearners.Value, counters.Probes.Value = 0, 0
+	c.waitUntil("a learner is added", time.Minute, func() bool { return counters.AddedLearners.Value > 0 })
+	if copyTime, expected := c.waitUntilStable(), logSize*time.Second/commit.MinPacedRate; copyTime < expected*3/4 || copyTime > expected*3/2 {
 		t.Errorf("the copy took %v, expected about %v", copyTime, expected)
 	}
-	if counters.probes.Value+counters.slowMembers.Value > 0 {
-		t.Errorf("%d probes and %d slow members, expected none", counters.probes.Value, counters.slowMembers.Value)
+	if counters.Probes.Value+counters.SlowMembers.Value > 0 {
+		t.Errorf("%d probes and %d slow members, expected none", counters.Probes.Value, counters.SlowMembers.Value)
 	}
 }
 
@@ -258,13 +262,13 @@ func TestReplacementOfTheSecondReplicaIsPaced(t *testing.T) {
 func TestBusyLogSurvivesItsReplicasQuickly(t *testing.T) {
 	for stoppedCount, maxLatency := range map[int]time.Duration{1: 800 * time.Millisecond, 2: 2 * time.Second} {
 		c := newCluster(t, 1)
-		c.limits, c.Conditions.Latency = DefaultLimits(), 40*time.Millisecond
+		c.limits, c.Conditions.Latency = host.DefaultLimits(), 40*time.Millisecond
 		c.addNodes(12)
 		c.waitUntilStable()
 		owner := c.nodes[0]
 		owner.maxRecordSize, owner.writeInterval = 10_000, 5*time.Millisecond
 		c.RunFor(5 * time.Second)
-		owner.replicator.owner.failoverDelay.recordFalseAlarm(c.Now(), time.Second)
+		owner.replicator.owner.roster.FailoverDelay.RecordFalseAlarm(c.Now(), time.Second)
 		owner.latencies = nil
 		applyToNodes((*node).stop, owner.listMembers()[:stoppedCount])
 		c.RunFor(15 * time.Second)
@@ -277,8 +281,8 @@ func TestBusyLogSurvivesItsReplicasQuickly(t *testing.T) {
 
 func TestResumedOwnerWaitsForItsReplicasToRelink(t *testing.T) {
 	c, owner := startLargeLog(t)
-	members, recruitments := owner.listMembers(), owner.replicator.counters.recruitments
-	recruitments.Value = 0
+	members, addedLearners := owner.listMembers(), owner.replicator.env.Counters.AddedLearners
+	addedLearners.Value = 0
 	owner.Pause()
 	c.RunFor(30 * time.Second)
 	c.Partition(listHosts(members)...) // as if their handshakes were queued behind thousands
@@ -288,18 +292,18 @@ func TestResumedOwnerWaitsForItsReplicasToRelink(t *testing.T) {
 	c.RunFor(2 * time.Second)
 	pendingCount := len(owner.pending)
 	c.RunFor(10 * time.Second)
-	if recruitments.Value > 0 || pendingCount > 10 {
-		t.Errorf("%d recruitments and %d pending records, expected 0 and at most 10", recruitments.Value, pendingCount)
+	if addedLearners.Value > 0 || pendingCount > 10 {
+		t.Errorf("%d addedLearners and %d pending records, expected 0 and at most 10", addedLearners.Value, pendingCount)
 	}
 }
 
 func TestOverloadedRelayIsNotChosenForALargeLog(t *testing.T) {
 	for idleIndex := range 3 {
 		c, owner, candidates := startClusterWithWitnesses(t, 6)
-		owner.fillLog(largeLogSize + 1<<20)
+		owner.fillLog(holder.LargeLogSize + 1<<20)
 		idle := candidates[idleIndex]
 		for _, n := range slices.Delete(candidates, idleIndex, idleIndex+1) {
-			n.replicator.overloadedUntil = c.Now().Add(time.Hour)
+			n.replicator.env.OverloadedUntil = c.Now().Add(time.Hour)
 		}
 		owner.listMembers()[1].stop()
 		c.RunFor(time.Minute)

@@ -10,12 +10,15 @@ import (
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/replica/holder"
+	"mosaiccommons.example/hypermesh/internal/replica/host"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // startClusterWithWitnesses returns the first node once it has all of its witnesses.
 func startClusterWithWitnesses(t *testing.T, nodeCount int) (c *cluster, owner *node, witnesses []*node) {
-	return startClusterWithTolerance(t, nodeCount, maxAbsenceTolerance)
+	return startClusterWithTolerance(t, nodeCount, protocol.MaxAbsenceTolerance)
 }
 
 // startIntolerantCluster is startClusterWithWitnesses for relays that fail over with one named relay, and whose restores need all.
@@ -30,8 +33,8 @@ func startClusterWithTolerance(t *testing.T, nodeCount, maxAbsentRelays int) (c 
 	c.waitUntilStable()
 	c.RunFor(20 * time.Second)
 	owner = c.nodes[0]
-	for _, w := range owner.replicator.owner.membership.witnesses {
-		if n := c.findNode(w.id); !slices.Contains(owner.listMembers(), n) {
+	for _, w := range owner.getMembership().Witnesses {
+		if n := c.findNode(w.ID); !slices.Contains(owner.listMembers(), n) {
 			witnesses = append(witnesses, n)
 		}
 	}
@@ -78,7 +81,7 @@ func TestOldKeysWaitForSuccessorsThatNoFormerMemberKnows(t *testing.T) {
 			_, owner, witnesses := startIntolerantCluster(t, 14)
 			keys, data := owner.keys.TakeBackup(), owner.data.TakeBackup()
 			informed, uninformed := witnesses[:1], witnesses[1:]
-			informed[0].replicator.Limits.MaxHeldLogs = 0 // so it cannot become a member
+			informed[0].replicator.env.Limits.MaxHeldLogs = 0 // so it cannot become a member
 			applyToNodes((*node).stop, uninformed)
 			former := owner.replaceMembers()
 			successors := owner.listMembers()
@@ -121,7 +124,7 @@ func TestNewcomerCommitsOnlyAfterAWitnessHasSyncedIt(t *testing.T) {
 			c, owner, witnesses := startIntolerantCluster(t, 14)
 			applyToNodes((*node).stop, owner.listMembers(), witnesses)
 			owner.appendRecord(true)
-			isWaiting := func() bool { return owner.replicator.owner.isFailoverBlocked() }
+			isWaiting := func() bool { return owner.replicator.owner.roster.IsFailoverBlocked() }
 			if c.waitUntil("a newcomer has the log", time.Minute, isWaiting); isRestarted {
 				owner.start()
 				c.waitUntil("a newcomer has the log again", time.Minute, isWaiting)
@@ -192,7 +195,7 @@ func TestOperatorEndsTheWaitOfARunningRelayWithoutALoss(t *testing.T) {
 }
 
 func TestEveryWitnessCanConfirmAfterARestart(t *testing.T) {
-	for index := range witnessCount {
+	for index := range protocol.WitnessCount {
 		_, owner, witnesses := startIntolerantCluster(t, 14)
 		applyToNodes((*node).stop, owner.listMembers(), slices.Delete(witnesses, index, index+1))
 		owner.start()
@@ -204,8 +207,8 @@ func TestWitnessThatEvictedTheMembershipDoesNotVouch(t *testing.T) {
 	c, owner, witnesses := startClusterWithWitnesses(t, 6)
 	owner.losePower()
 	c.RunFor(5 * time.Minute)
-	for index := range byte(200) {
-		witnesses[0].replicator.service.witnessTable.storeEntry(witnessEntry{ownerID: identity.RelayID{index}, sealedMembership: []byte("sealed")}, c.Now())
+	for index := range 200 {
+		witnesses[0].receiveExtraMembership(index, protocol.KindAnnounce)
 	}
 	c.RunFor(time.Second)
 	applyToNodes((*node).start, witnesses[:1], []*node{owner})
@@ -278,26 +281,6 @@ func TestRebootedRelayLocatesAWitnessAtANewEndpoint(t *testing.T) {
 	owner.expectRecoveryWithoutLoss(5)
 }
 
-func TestWitnessTableIsBounded(t *testing.T) {
-	c, owner, witnesses := startClusterWithWitnesses(t, 6)
-	table := witnesses[0].replicator.service.witnessTable
-	linkedCount := len(table.entries)
-	for index := range byte(200) {
-		table.storeEntry(witnessEntry{ownerID: identity.RelayID{index}, sealedMembership: []byte("sealed")}, c.Now())
-	}
-	c.RunFor(time.Second)
-	witnesses[0].losePower()
-	witnesses[0].start()
-	c.RunFor(time.Second)
-	entries := witnesses[0].replicator.service.witnessTable.entries
-	if expected := 2*linkedCount + maxAbsentOwners; len(entries) != expected {
-		t.Errorf("the table has %d entries, expected %d", len(entries), expected)
-	}
-	if entries.findEntry(owner.ID).sealedMembership == nil || entries.findEntry(identity.RelayID{199}).sealedMembership == nil {
-		t.Error("the entry of a linked owner or the latest entry was evicted")
-	}
-}
-
 func TestNewRelayCommitsWithoutItsFirstReplicas(t *testing.T) {
 	c := newCluster(t, 1)
 	c.addNodes(3)
@@ -334,7 +317,7 @@ func TestFormerWitnessIsDismissed(t *testing.T) {
 	witnesses[0].stop()
 	c.RunFor(3 * time.Minute)
 	witnesses[0].start()
-	if c.RunFor(10 * time.Second); witnesses[0].replicator.service.witnessTable.findOwner(owner.ID) != nil {
+	if c.RunFor(10 * time.Second); witnesses[0].describeOwner(owner).IsNamed {
 		t.Fatal("the former witness still dials the owner")
 	}
 }
@@ -344,18 +327,18 @@ func TestFullWitnessDoesNotKeepLaterRelaysUnconfirmed(t *testing.T) {
 	c := newCluster(t, 1)
 	c.Conditions.Latency = 40 * time.Millisecond
 	full, primary, owner := c.addNode(), c.addNode(), c.addNode()
-	// The owner does not learn that full has no room before it has named it.
+	// The owner does not learn that full has no space before it has named it.
 	full.wrapLinks = func(links link.Links) link.Links { return &firstHelloFilter{Links: links} }
 	c.limits.MaxWitnessedLogs, c.limits.MaxHeldLogs = 0, 0
 	full.start()
-	c.limits.MaxWitnessedLogs, c.limits.MaxHeldLogs = DefaultLimits().MaxWitnessedLogs, DefaultLimits().MaxHeldLogs
+	c.limits.MaxWitnessedLogs, c.limits.MaxHeldLogs = host.DefaultLimits().MaxWitnessedLogs, host.DefaultLimits().MaxHeldLogs
 	applyToNodes((*node).start, []*node{primary, owner})
 	owner.waitUntilRecovered()
 	owner.commitRecords(5)
 	c.addNodes(12)
 	c.RunFor(20 * time.Second)
-	if established := owner.replicator.owner.membership.listEstablished(); len(established) != replicaCount+witnessCount {
-		t.Errorf("%d relays are established, expected %d", len(established), replicaCount+witnessCount)
+	if established := owner.getMembership().ListEstablished(); len(established) != protocol.ReplicaCount+protocol.WitnessCount {
+		t.Errorf("%d relays are established, expected %d", len(established), protocol.ReplicaCount+protocol.WitnessCount)
 	}
 	applyToNodes((*node).stop, owner.listMembers())
 	owner.commitRecords(5)
@@ -368,9 +351,36 @@ type firstHelloFilter struct {
 }
 
 func (f *firstHelloFilter) Send(now clock.Instant, peer link.Peer, frame []byte) bool {
-	if frameKind(frame[1]) == kindHello && !slices.Contains(f.greeted, peer) {
+	if protocol.FrameKind(frame[1]) == protocol.KindHello && !slices.Contains(f.greeted, peer) {
 		f.greeted = append(f.greeted, peer)
 		return true
 	}
 	return f.Links.Send(now, peer, frame)
+}
+
+func TestWitnessTableIsBounded(t *testing.T) {
+	const extraCount = 200
+	c, owner, witnesses := startClusterWithWitnesses(t, 6)
+	n, linkedCount := witnesses[0], 0
+	for _, other := range c.nodes {
+		if stored := n.describeOwner(other); stored.Log == nil && stored.SealedMembership != nil {
+			linkedCount++
+		}
+	}
+	for index := range extraCount {
+		n.receiveExtraMembership(index, protocol.KindAnnounce)
+	}
+	c.RunFor(time.Second)
+	n.losePower()
+	n.start()
+	c.RunFor(time.Second)
+	isStored := func(index int) bool { return n.replicator.holder.DescribeOwner(getExtraOwnerID(index)).IsSynced }
+	for index := range extraCount {
+		if expected := index >= extraCount-linkedCount-holder.MaxAbsentOwners; isStored(index) != expected {
+			t.Errorf("the membership of absent owner %d is stored: %t, expected %t", index, !expected, expected)
+		}
+	}
+	if !n.describeOwner(owner).IsSynced {
+		t.Error("the entry of a linked owner was evicted")
+	}
 }

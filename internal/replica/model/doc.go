@@ -1,8 +1,8 @@
 // Package model checks the rules by which package replica changes a membership and starts a run, in every
 // state that a few relays can reach within a budget of events. It has only tests.
 //
-// The model restates the rules; each function names the one of package replica that it stands for. Its
-// invariant is that a run which begins has every record that any earlier run committed.
+// A start calls recovery.Decide itself, and a mutation of its rules falsifies the evidence. The rules of a running owner
+// are restated; each function names the one that it stands for. The invariant is that a run which begins has every record that any earlier run committed.
 //
 // The owner crashes, shuts down, loses power and is restored from any of its images, in any phase. A peer
 // fences it at any time, and any frame can be lost. The calendar that bounds a term is arbitrary.

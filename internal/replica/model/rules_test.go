@@ -22,6 +22,8 @@ const (
 	lowersToleranceAtOnce mutation = "a lower absence tolerance needs no confirmation"
 	toleratesPrimary      mutation = "the primary may be among the absent relays"
 	toleratesOneMore      mutation = "one more relay may be absent"
+	ignoresForeignTerms   mutation = "absent relays are tolerated beside a term that the membership does not know"
+	ignoresLateStatement  mutation = "an answer after discovery replaces a statement"
 	toleratesWithoutVotes mutation = "absent relays are tolerated without a read quorum"
 )
 
@@ -30,13 +32,14 @@ type rules struct {
 	peerCount, readQuorum int
 	hasTolerance          bool // the absence tolerance can be 1
 	mutation              mutation
+	evidenceBuffers
 	// visit receives each successor of the state that is being expanded.
 	visit func(next *state, event string, peer int)
 }
 
 func countPeers(s peerSet) int { return bits.OnesCount8(uint8(s)) }
 
-// hasWriteQuorum is countMissingForWriteQuorum.
+// hasWriteQuorum is Membership.countMissingForWriteQuorum.
 func (r *rules) hasWriteQuorum(m *membership, present peerSet) bool {
 	return countPeers((m.named|m.departed)&^present) < r.readQuorum
 }
@@ -54,14 +57,14 @@ func (s *state) saveMembership(next membership) {
 	s.disk.membership, s.process.confirmers, s.process.activeConfirmers, s.process.isConfirmed = next, 0, 0, false
 }
 
-// isActive is owner.isActive.
+// isActive is Roster.isActive.
 func (r *rules) isActive(s *state, index int) bool {
 	m := s.getMembership()
 	matches := m.tokens[index] == 0 || m.tokens[index] == s.peers[index].token || r.mutation == countsAnyToken
 	return m.established.has(index) && !m.unconfirmed.has(index) && matches
 }
 
-// isOutranked is membership.isOutranked.
+// isOutranked is Membership.IsOutranked.
 func (r *rules) isOutranked(m, other *membership) bool {
 	if m.quorumTerm == other.quorumTerm || r.mutation == ranksByVersionOnly {
 		return m.isBefore(other.version)
@@ -88,7 +91,7 @@ func (r *rules) expandState(s *state) {
 	}
 }
 
-// fenceOwner is service.fenceOwner. A peer's reboot is a fence whose statement is never used.
+// fenceOwner is Service.fenceOwner. A peer's reboot is a fence whose statement is never used.
 func (r *rules) fenceOwner(s state, index int) {
 	p := &s.peers[index]
 	if s.budget.fences == 0 || int(p.token)+1 == maxTokenCount || p.stored.term == 0 {
@@ -123,7 +126,7 @@ func (r *rules) announceMembership(s state, index int) {
 	r.visit(&s, "announce", index)
 }
 
-// isConfirmed is owner.applyConfirmations.
+// isConfirmed is Confirmer.applyConfirmations.
 func (r *rules) isConfirmed(m *membership, p *process) bool {
 	requiredCount := 1 + int(max(m.absenceTolerance, m.formerTolerance))
 	if r.mutation == confirmsWithOne {
@@ -154,7 +157,7 @@ func (r *rules) openStream(s state, index int) {
 	}
 }
 
-// retireCopy is the retire frame of owner.reviewRemote.
+// retireCopy is owner.retireCopy.
 func (r *rules) retireCopy(s state, index int) {
 	m, p := s.getMembership(), &s.peers[index]
 	isPrimaryCurrent := s.process.streaming.has(int(m.primary)) && r.isActive(&s, int(m.primary))
@@ -164,7 +167,7 @@ func (r *rules) retireCopy(s state, index int) {
 	}
 }
 
-// changeMembership is owner.reviewMembership, for one change at a time.
+// changeMembership is Placer.ReconcileMembership, for one change at a time.
 func (r *rules) changeMembership(s *state, index int) {
 	if s.budget.changes == 0 {
 		return
@@ -207,7 +210,7 @@ func (r *rules) changeMembership(s *state, index int) {
 	}
 }
 
-// changePrimary is membership.setPrimary.
+// changePrimary is Membership.setPrimary.
 func (r *rules) changePrimary(m *membership, index int) {
 	if max(m.absenceTolerance, m.formerTolerance) > 0 && r.mutation != commitsWithoutFormer {
 		m.formerPrimaries |= 1 << m.primary
@@ -215,7 +218,7 @@ func (r *rules) changePrimary(m *membership, index int) {
 	m.primary, m.formerPrimaries = int8(index), m.formerPrimaries&^(1<<index)
 }
 
-// toggleTolerance is membership.setAbsenceTolerance.
+// toggleTolerance is Membership.setAbsenceTolerance.
 func (r *rules) toggleTolerance(m *membership) {
 	if r.mutation != lowersToleranceAtOnce {
 		m.formerTolerance = max(m.formerTolerance, m.absenceTolerance)
@@ -230,7 +233,7 @@ func (r *rules) addRelay(m *membership, index int, first token) {
 	}
 }
 
-// admitToken is owner.admitTokens.
+// admitToken is Roster.AdmitTokens.
 func (r *rules) admitToken(m *membership, index int, present token) {
 	if m.tokens[index] != 0 && m.tokens[index] != present && r.mutation != skipsTokenQuorum {
 		m.unconfirmed |= 1 << index
@@ -256,7 +259,7 @@ func (r *rules) advanceRun(s *state) {
 	r.stopOwner(next, "shut down")
 }
 
-// commitLog is owner.advanceCommit.
+// commitLog is Placer.BuildPlan and Pipeline.advanceCommit.
 func (r *rules) commitLog(s state, acknowledgers peerSet) {
 	for index := range r.peerCount {
 		if !acknowledgers.has(index) {
@@ -296,7 +299,7 @@ func (r *rules) stopOwner(s state, event string) {
 	for _, image := range images {
 		if s.disk = image; image.membership.term != 0 {
 			r.visit(&s, "restore an image", noPeer)
-			s.disk.log, s.disk.areKeysStale, s.disk.isLogMissing = log{}, true, true
+			s.disk.log, s.disk.areKeysStale, s.disk.isLogOutdated = log{}, true, true
 			r.visit(&s, "restore the keys alone", noPeer)
 		}
 	}

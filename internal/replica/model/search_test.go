@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
 )
 
 var isLarge = flag.Bool("large", false, "search the scopes that take minutes and gigabytes")
@@ -82,7 +84,7 @@ func (s *search) addSuccessor(next *state, event string, peer int) {
 // searchScope returns the text of a counterexample, or "".
 func searchScope(t *testing.T, bounds scope, weakened mutation) string {
 	s := &search{seed: maphash.MakeSeed(), visited: map[uint64]struct{}{}}
-	s.rules = rules{bounds.peerCount, bounds.readQuorum, bounds.absenceTolerance > 0, weakened, s.addSuccessor}
+	s.rules = rules{bounds.peerCount, bounds.readQuorum, bounds.absenceTolerance > 0, weakened, evidenceBuffers{extents: map[log]*protocol.Extent{}}, s.addSuccessor}
 	var text strings.Builder
 	for _, found := range s.findCounterexample(step{"begin", noPeer, bounds.buildInitialState()}) {
 		fmt.Fprintf(&text, "\n%s, peer %d: disk %v, process %v", found.event, found.peer, found.next.disk, found.next.process)
@@ -134,7 +136,7 @@ func TestNoRunLacksACommittedRecord(t *testing.T) {
 }
 
 func TestEachWeakenedRuleLosesARecord(t *testing.T) {
-	for weakened, bounds := range map[mutation]scope{
+	scopes := map[mutation]scope{
 		countsAnyToken:        newScope(3, budget{starts: 1, fences: 1, appends: 1, images: 1}),
 		ignoresStatedLog:      newScope(3, budget{starts: 1, fences: 1, appends: 1, images: 1}),
 		skipsTokenQuorum:      newScope(3, budget{starts: 1, changes: 1, fences: 1, appends: 1, images: 1}),
@@ -151,7 +153,12 @@ func TestEachWeakenedRuleLosesARecord(t *testing.T) {
 		toleratesPrimary:      newTolerantScope(budget{starts: 1, appends: 1, images: 1}),
 		toleratesOneMore:      {4, 4, 2, budget{starts: 1, changes: 1, appends: 1, images: 1}, 1},
 		toleratesWithoutVotes: {3, 3, 3, budget{starts: 3, images: 1}, 1},
-	} {
+	}
+	if *isLarge {
+		scopes[ignoresForeignTerms] = newTolerantScope(budget{starts: 3, changes: 1, images: 2})
+		scopes[ignoresLateStatement] = newTolerantScope(budget{starts: 1, changes: 3, fences: 1, appends: 1, images: 1})
+	}
+	for weakened, bounds := range scopes {
 		t.Run(string(weakened), func(t *testing.T) {
 			t.Parallel()
 			if searchScope(t, bounds, weakened) == "" {

@@ -1,21 +1,26 @@
 package model
 
-import "slices"
+import (
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+	"mosaiccommons.example/hypermesh/internal/replica/recovery"
+)
 
-// start is an attempt to begin a run. It is one transition, because only a fence could come between its steps,
-// and that has the same effect before or after it.
+// start is an attempt to begin a run, which follows recovery.Decide. It is one transition, because only a fence could come
+// between its steps, and that has the same effect before or after it.
 type start struct {
 	*rules
-	peers       *[maxPeerCount]peer
 	disk        disk
 	answered    peerSet // during discovery
 	stated      peerSet // the issuers of valid statements
 	highestTerm term    // of any answer
+	// isFencing says that disk has the run's term, and fenced are the relays that store it.
+	isFencing bool
+	fenced    peerSet
 }
 
 func (r *rules) startOwner(s state) {
 	s.budget.starts--
-	start{rules: r, peers: &s.peers, disk: s.disk}.discoverMemberships(&s)
+	start{rules: r, disk: s.disk}.discoverMemberships(&s)
 }
 
 // discoverMemberships ends discovery after the answers so far, and after further ones in each order.
@@ -26,13 +31,13 @@ func (a start) discoverMemberships(s *state) {
 	for index := range a.peerCount {
 		if next := a; !a.answered.has(index) {
 			next.answered |= 1 << index
-			next.learnMembership(&a.peers[index].stored)
+			next.learnMembership(&s.peers[index].stored)
 			next.discoverMemberships(s)
 		}
 	}
 }
 
-// learnMembership is owner.learnMembership during discovery.
+// learnMembership is startup.followMembership.
 func (a *start) learnMembership(learned *membership) {
 	m := &a.disk.membership
 	a.highestTerm = max(a.highestTerm, m.term, learned.term)
@@ -42,118 +47,45 @@ func (a *start) learnMembership(learned *membership) {
 	}
 }
 
-// hasReadQuorum is owner.countMissingVotes.
-func (a *start) hasReadQuorum() bool {
-	voters := a.answered & a.disk.membership.established
-	for index := range a.peerCount {
-		if a.peers[index].stored.term == 0 {
-			voters &^= 1 << index
-		}
-	}
-	return countPeers(voters) >= a.readQuorum
+func (a *start) getStatement(s *state, index int) *statement {
+	return &s.peers[index].statements[a.disk.membership.tokens[index]]
 }
 
-func (a *start) getStatement(index int) *statement {
-	return &a.peers[index].statements[a.disk.membership.tokens[index]]
-}
-
-// findValidStatements is owner.handleStatement.
-func (a *start) findValidStatements() (issuers peerSet) {
+// findValidStatements is startup.acceptStatement.
+func (a *start) findValidStatements(s *state) (issuers peerSet) {
 	m := &a.disk.membership
 	for index := range a.peerCount {
-		stated := a.getStatement(index).version
-		isKnown := !m.isBefore(stated) && (stated.term == m.term || slices.Contains(m.lineage[:], stated.term))
-		if stated.term != 0 && (isKnown || a.mutation == ignoresStatedVersion) {
+		stated := a.getStatement(s, index).version
+		if stated.term != 0 && (a.mutation == ignoresStatedVersion || recovery.IsVersionKnown(stated.convert(), m.convert(), a.getExtent(m.lineage).History)) {
 			issuers |= 1 << index
 		}
 	}
 	return issuers
 }
 
-// getLineage is owner.getLineage.
-func (a *start) getLineage() log {
-	lastTerm := a.disk.membership.lineage.getLastTerm()
-	if a.disk.log.getLastTerm() > lastTerm && (slices.Contains(a.disk.log[:], lastTerm) || a.mutation == prefersHigherLocalLog) {
-		return a.disk.log
-	}
-	return a.disk.membership.lineage
-}
-
-// findLongestLog is owner.findReachableEnd.
-func (a *start) findLongestLog(sources peerSet) log {
-	lineage := a.getLineage()
-	longest := a.disk.log.cutToLineage(lineage)
-	for index := range a.peerCount {
-		if usable := a.peers[index].log.cutToLineage(lineage); sources.has(index) && usable.getLength() > longest.getLength() {
-			longest = usable
-		}
-	}
-	return longest
-}
-
-// isExcused is owner.isExcused.
-func (a *start) isExcused(index int, sources peerSet) bool {
-	if !a.stated.has(index) || !a.hasReadQuorum() && a.mutation != skipsReadQuorum {
-		return false
-	}
-	return a.mutation == ignoresStatedLog ||
-		a.findLongestLog(sources).getLength() >= a.getStatement(index).log.cutToLineage(a.getLineage()).getLength()
-}
-
-// isBlocked is owner.isBlocked. sources are the members whose answer is final for the phase.
-func (a *start) isBlocked(sources peerSet) bool {
-	m := &a.disk.membership
-	awaited := m.named &^ (a.answered&^m.members | sources)
-	if a.disk.isLogMissing && !sources.has(int(m.primary)) {
-		return true
-	}
-	for index := range a.peerCount {
-		if a.isExcused(index, sources) {
-			awaited &^= 1 << index
-		}
-	}
-	return awaited != 0 && (a.disk.hasRebooted || a.disk.areKeysStale) && !a.toleratesAbsence(awaited, sources)
-}
-
-// toleratesAbsence is owner.toleratesAbsentRelays.
-func (a *start) toleratesAbsence(awaited, sources peerSet) bool {
-	m, absent := &a.disk.membership, awaited
-	for index := range a.peerCount {
-		if m.named.has(index) && a.peers[index].stored.term == 0 {
-			absent |= 1 << index
-		}
-	}
-	if primary := int(m.primary); a.stated.has(primary) && !a.isExcused(primary, sources) {
-		absent |= 1 << primary
-	}
-	limit := int(m.absenceTolerance)
-	if a.mutation == toleratesOneMore {
-		limit++
-	}
-	return countPeers(absent) <= limit && (!absent.has(int(m.primary)) || a.mutation == toleratesPrimary) &&
-		(a.hasReadQuorum() || a.mutation == toleratesWithoutVotes)
-}
-
-// beginTerm is owner.beginTerm, after which each subset of the named relays stores the term.
+// beginTerm is startup.advanceDiscovery, after which each subset of the named relays stores the term.
 // The calendar may add to the generation.
 func (a start) beginTerm(s *state) {
 	m := &a.disk.membership
-	if s.budget.starts == 0 && a.findLongestLog(0).hasPrefix(s.committed) {
-		return // the last start cannot violate the invariant, whoever else answers
-	}
-	if !a.disk.areKeysStale && a.disk.closedTerm == m.term && a.hasReadQuorum() {
+	a.stated = a.findValidStatements(s)
+	action := recovery.Decide(a.collectEvidence(s))
+	if action.Step == recovery.StepTrustKeys {
 		a.disk.hasRebooted = false
+		action = recovery.Decide(a.collectEvidence(s))
 	}
-	a.stated = a.findValidStatements()
-	if a.isBlocked(a.answered & m.members) {
+	if action.Step != recovery.StepBeginTerm {
 		return
 	}
+	if s.budget.starts == 0 && a.disk.log.cutAt(int(a.getExtent(a.disk.log).FindUsableEnd(action.Lineage))).hasPrefix(s.committed) {
+		return // the last start cannot violate the invariant, whoever else answers
+	}
 	generation := max(a.highestTerm, a.disk.log.getLastTerm()) / runsPerGeneration
-	for _, step := range [...]term{2, 1} {
-		m.version = version{(generation+step)*runsPerGeneration + term(s.budget.starts), 0}
-		for fenced := range peerSet(1 << a.peerCount) {
-			if fenced&^(m.named|m.departed) == 0 {
-				a.fenceRelays(*s, fenced)
+	a.isFencing = true
+	for _, increase := range [...]term{2, 1} {
+		m.version = version{(generation+increase)*runsPerGeneration + term(s.budget.starts), 0}
+		for a.fenced = range peerSet(1 << a.peerCount) {
+			if a.fenced&^(m.named|m.departed) == 0 {
+				a.fenceRelays(*s)
 			}
 		}
 		if s.budget.starts == 0 {
@@ -162,38 +94,54 @@ func (a start) beginTerm(s *state) {
 	}
 }
 
-// fenceRelays gives the term to the relays in fenced. The owner then stops, or begins its run if it may.
-func (a *start) fenceRelays(s state, fenced peerSet) {
+// fenceRelays gives the term to the relays in a.fenced. The owner then stops, or begins its run if it may.
+func (a start) fenceRelays(s state) {
 	s.disk = a.disk
 	for index := range a.peerCount {
-		if p := &s.peers[index]; fenced.has(index) && p.stored.term > a.disk.membership.term {
+		if p := &s.peers[index]; a.fenced.has(index) && p.stored.term > a.disk.membership.term {
 			a.endRun(s, index)
 			return
-		} else if fenced.has(index) {
+		} else if a.fenced.has(index) {
 			p.stored = a.disk.membership
 		}
 	}
 	a.stopOwner(s, "stop before the run begins")
-	a.beginRunning(s, fenced)
+	if a.restoreLog(&s) {
+		a.beginRunning(s)
+	}
 }
 
-// beginRunning is owner.isFencingComplete, compareLogs and beginRunning.
-func (a *start) beginRunning(s state, fenced peerSet) {
-	m := a.disk.membership
-	needsWriteQuorum := a.disk.closedTerm != 0 || a.disk.hasRebooted || a.disk.areKeysStale
-	if a.isBlocked(fenced&m.members) || needsWriteQuorum && !a.hasWriteQuorum(&m, fenced) && a.mutation != skipsWriteQuorum {
-		return
+// restoreLog is startup.advanceFencing. It reports whether the start may append its marker.
+func (a *start) restoreLog(s *state) bool {
+	for {
+		e := a.collectEvidence(s)
+		switch action := recovery.Decide(e); action.Step {
+		case recovery.StepRecordOutdatedData:
+			a.disk.isLogOutdated = true
+		case recovery.StepFetch:
+			a.disk.log = s.peers[e.Relays[action.Fetch.Source].ID[0]].log.cutAt(int(action.Fetch.End))
+		default:
+			return action.Step == recovery.StepAppendMarker
+		}
 	}
-	recovered := a.findLongestLog(fenced & m.members).appendRecord(m.term)
+}
+
+// beginRunning is startup.beginRunning.
+func (a *start) beginRunning(s state) {
+	m, recovered := a.disk.membership, a.disk.log.appendRecord(a.disk.membership.term)
 	m.number, m.lineage = m.number+1, recovered
-	if needsWriteQuorum {
+	if new(a.disk.describeDirectories()).NeedsWriteQuorum() {
 		m.quorumTerm = m.term
 	}
 	for index := range a.peerCount {
-		if (fenced & m.named).has(index) {
+		if (a.fenced & m.named).has(index) {
 			a.admitToken(&m, index, s.peers[index].token)
 		}
 	}
 	s.disk, s.process = disk{membership: m, log: recovered}, process{isRunning: true}
 	a.visit(&s, "start and begin a run", noPeer)
+}
+
+func (v version) convert() protocol.Version {
+	return protocol.Version{Term: protocol.Term(v.term), Number: uint64(v.number)}
 }

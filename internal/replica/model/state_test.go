@@ -39,17 +39,6 @@ func (l log) hasPrefix(prefix log) bool {
 	return slices.Equal(l[:length], prefix[:length])
 }
 
-// cutToLineage returns the records that follow lineage, whose last term has no end (extent.findUsableEnd).
-func (l log) cutToLineage(lineage log) (usable log) {
-	for index := 0; index < len(l) && l[index] != 0; index++ {
-		if l[index] != lineage[min(index, lineage.getLength()-1)] {
-			break
-		}
-		usable[index] = l[index]
-	}
-	return usable
-}
-
 type version struct {
 	term   term
 	number uint8
@@ -78,7 +67,7 @@ type disk struct {
 	log        log
 	closedTerm term
 	// These stay until a run begins.
-	hasRebooted, areKeysStale, isLogMissing bool
+	hasRebooted, areKeysStale, isLogOutdated bool
 }
 
 type statement struct {
@@ -115,4 +104,10 @@ type state struct {
 
 func (s *state) violatesInvariant() bool {
 	return s.process.isRunning && !s.disk.log.hasPrefix(s.committed)
+}
+
+// cutAt returns the first length records.
+func (l log) cutAt(length int) log {
+	clear(l[length:])
+	return l
 }

@@ -1,0 +1,80 @@
+package commit
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+const (
+	// MarkFileName is the file in the keys directory that has the committed position.
+	MarkFileName      = "replication.committed"
+	commitMarkVersion = 1
+	commitMarkSize    = 1 + 8 + 8 + crc32.Size
+)
+
+// commitMark is the committed position, kept in the keys directory so that a start detects a data
+// directory that was rolled back by even one commit. It is never synced: a power loss leaves an earlier
+// value, and the start after one waits for the primary anyway.
+type commitMark struct {
+	file       disk.File // nil until the file exists
+	encoded    [commitMarkSize]byte
+	writtenEnd store.Position // of the last write of this run that has finished
+	isWriting  bool
+}
+
+func (m *commitMark) openFile(keys disk.Directory) error {
+	switch file, err := keys.Open(MarkFileName); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case file.Info().Size < disk.BlockSize: // its creation was interrupted
+		file.Close()
+	default:
+		m.file = file
+		_, _ = file.ReadAt(m.encoded[:], 0) // an unreadable mark fails its checksum
+	}
+	return nil
+}
+
+// createFile creates the file if it is missing. A full disk postpones that to the next start.
+func (m *commitMark) createFile(keys disk.Directory, done func(error)) {
+	if m.file != nil {
+		return
+	}
+	keys.Create(MarkFileName, disk.BlockSize, func(_ clock.Instant, file disk.File, err error) {
+		m.file = file
+		if !errors.Is(err, disk.ErrFull) {
+			done(err)
+		}
+	})
+}
+
+func (m *commitMark) closeFile() {
+	if m.file != nil {
+		m.file.Close()
+	}
+}
+
+// getPosition returns 0 unless the mark is valid and was written in expectedTerm.
+func (m *commitMark) getPosition(expectedTerm protocol.Term) store.Position {
+	reader := wire.NewReader(m.encoded[:])
+	version, markTerm, position := reader.Uint8(), protocol.Term(reader.Uint64()), store.Position(reader.Uint64())
+	if version != commitMarkVersion || markTerm != expectedTerm || reader.Uint32() != crc32.ChecksumIEEE(m.encoded[:commitMarkSize-crc32.Size]) {
+		return 0
+	}
+	return position
+}
+
+func (m *commitMark) setPosition(currentTerm protocol.Term, position store.Position) {
+	encoded := binary.LittleEndian.AppendUint64(append(m.encoded[:0], commitMarkVersion), uint64(currentTerm))
+	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(position))
+	binary.LittleEndian.PutUint32(m.encoded[len(encoded):], crc32.ChecksumIEEE(encoded))
+}

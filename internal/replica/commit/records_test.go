@@ -1,0 +1,36 @@
+package commit
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/replica/sealedlog"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+func TestPlaintextOfOldBundlesExpires(t *testing.T) {
+	directory := disk.NewMemory(1, func(time.Duration, func(clock.Instant)) {})
+	log, err := sealedlog.Open(sealedlog.OwnLogName, store.Options{Directory: directory, MaxBytes: 1 << 20, MinSegmentBytes: 16 << 10, MaxSegmentBytes: 16 << 10})
+	if err != nil {
+		t.Fatal(err)
+	}
+	records := Records{log: log, keyring: sealedlog.NewKeyring(identity.NewPrivateKey(identity.Seed{1})), header: sealedlog.Header{Term: 1}}
+	var positions []store.Position
+	for index, offset := range []time.Duration{0, 0, 0, 2 * time.Second} {
+		now := clock.Instant(1).Add(offset)
+		positions = append(positions, records.appendRecord(now, []byte{byte(index)}, 0))
+		records.sealBundle(now, 0)
+	}
+	if records.recent.Len() != 1 {
+		t.Errorf("%d bundles are in memory, expected 1", records.recent.Len())
+	}
+	for index, position := range positions {
+		if record, _, err := records.ReadRecord(position, nil); err != nil || !bytes.Equal(record, []byte{byte(index)}) {
+			t.Errorf("record %d is %v with error %v", index, record, err)
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package host
+
+import (
+	"iter"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/replica/protocol"
+)
+
+// locatePeerCount is how many peers are asked for an absent relay at each connection attempt.
+const locatePeerCount = 32
+
+// SendFrame sends a frame that was built in e.frame's memory, and keeps that memory for the next.
+func (e *Environment) SendFrame(now clock.Instant, peer link.Peer, frame []byte) bool {
+	e.Frame = frame
+	return e.Links.Send(now, peer, frame)
+}
+
+// SendRecordFrame is SendFrame for append and records frames, which no other frame waits for.
+func (e *Environment) SendRecordFrame(now clock.Instant, peer link.Peer, frame []byte) bool {
+	e.Frame = frame
+	return e.Links.SendBulk(now, peer, frame)
+}
+
+// UpdateHold keeps the link open for as long as a role needs it. peer may be link.NoPeer.
+func (e *Environment) UpdateHold(now clock.Instant, peer link.Peer) {
+	switch {
+	case peer == link.NoPeer:
+	case e.GetKeepalive(peer) > 0:
+		e.Links.Hold(now, peer, link.ProtocolReplica, e.GetKeepalive(peer))
+	default:
+		e.Links.Release(now, peer, link.ProtocolReplica)
+	}
+}
+
+// FindPeer returns the link to the relay id, or link.NoPeer.
+func (e *Environment) FindPeer(id identity.RelayID) link.Peer {
+	if peer := e.Links.FindByTag(id.Tag()); peer != link.NoPeer && e.Links.Info(peer).Relay == id {
+		return peer
+	}
+	return link.NoPeer
+}
+
+// ListPeers yields the peers that answer.
+func (e *Environment) ListPeers() iter.Seq2[link.Peer, link.Info] {
+	return func(yield func(link.Peer, link.Info) bool) {
+		for peer := range e.Links.Peers() {
+			if info := e.Links.Info(peer); !info.Silent && !yield(peer, info) {
+				return
+			}
+		}
+	}
+}
+
+// SamplePeers returns up to count random peers that are eligible and not silent.
+func (e *Environment) SamplePeers(count int, isEligible func(link.Peer, link.Info) bool) (sample []link.Peer) {
+	eligibleCount := uint64(0)
+	for peer, info := range e.ListPeers() {
+		if !isEligible(peer, info) {
+			continue
+		}
+		eligibleCount++
+		if len(sample) < count {
+			sample = append(sample, peer)
+		} else if index := e.Random.Uint64() % eligibleCount; index < uint64(count) {
+			sample[index] = peer
+		}
+	}
+	return sample
+}
+
+// RequestLocation asks the named relays among the peers for the endpoint of relay, and a sample of the others.
+func (e *Environment) RequestLocation(now clock.Instant, relay identity.RelayID, isNamedRelay func(identity.RelayID) bool) {
+	isNamed := func(_ link.Peer, info link.Info) bool { return isNamedRelay(info.Relay) }
+	isUnnamed := func(peer link.Peer, info link.Info) bool { return !isNamed(peer, info) }
+	for _, peer := range append(e.SamplePeers(locatePeerCount, isNamed), e.SamplePeers(locatePeerCount, isUnnamed)...) {
+		e.SendLocate(now, peer, relay)
+	}
+}
+
+// SendLocate asks peer for the endpoint of relay.
+func (e *Environment) SendLocate(now clock.Instant, peer link.Peer, relay identity.RelayID) {
+	e.SendFrame(now, peer, append(protocol.BeginFrame(e.Frame, protocol.KindLocate, 0), relay[:]...))
+}
+
+// SharesProcess reports whether the two are one relay, or shards of one large relay.
+// An endpoint does not show that behind a gateway: its clients share one, and each shard chooses its own gateway.
+func (e *Environment) SharesProcess(first, second protocol.Member) bool {
+	sharesEndpoint, relays := first.Endpoint == second.Endpoint, [...]identity.RelayID{first.ID, second.ID}
+	for index, shard := range relays {
+		if peer := e.FindPeer(shard); peer != link.NoPeer && e.IdentifyRelay != nil {
+			relay, isKnown := e.IdentifyRelay(shard)
+			relays[index], sharesEndpoint = relay, sharesEndpoint && (!isKnown || !e.Links.Info(peer).HasGateway)
+		}
+	}
+	return relays[0] == relays[1] || sharesEndpoint
+}
+
+// SharesProcessWithAny reports whether SharesProcess holds for relay and one of others.
+func (e *Environment) SharesProcessWithAny(relay protocol.Member, others []protocol.Member) bool {
+	return slices.ContainsFunc(others, func(other protocol.Member) bool { return e.SharesProcess(relay, other) })
+}
