@@ -91,7 +91,7 @@ messages over 400 ms from about 2.7% to 2.0% (real processes, one seed, a loaded
 
 ## The comparison with real processes
 
-Three seeds that nothing was tuned on gave 1.50, 1.47 and 1.51 times the all-public p99 ([figures](../docs/performance.md#relays-behind-nat)). The aim is 1.5, so it is reached and has no margin. The simulator gives
+Three seeds that nothing was tuned on gave 1.50, 1.47 and 1.51 times the all-public p99 ([figures](figures-of-748df51.md#relays-behind-nat)). The aim is 1.5, so it is reached and has no margin. The simulator gives
 365 to 401 ms on eight seeds, where all-public was 283 on one. The tail is routes of five or more hops, on which each pair that cannot be direct adds 40 or 80 ms.
 Nine other pairs of runs, with six clusters at once on an overloaded machine, lost no message either. Their p99 was 0.4 to 9 s with and without NAT, mostly from waits around the epoch's activation.
 
