@@ -279,7 +279,7 @@ func TestRunningOwnerNeedsAWriteQuorumIfAllThatItReachesHaveRebooted(t *testing.
 	owner.commitRecords(1)
 }
 
-// This is an expected failure of the README's known issues.
+// This is an expected failure of docs/known-issues.md.
 func TestPowerLossBeforeAnAnnouncementDelaysTheStart(t *testing.T) {
 	c := startCluster(t, 4)
 	owner := c.nodes[0]
