@@ -57,7 +57,7 @@ func TestRelayWithoutAPeerRestartsUnattended(t *testing.T) {
 		"copy": func(r *relaytest.Relay) { r.Stop(); r.Keys.BackUp().Restore() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+			relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 				first := mesh.AddRelay()
 				first.Start()
 				mesh.ImportGraph()
