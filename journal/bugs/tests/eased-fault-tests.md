@@ -56,8 +56,8 @@ Three testers checked these as they landed, and a developer who wrote none of th
 | `scenarios/slow-clock-lowers-generation` | It tolerated the restart that a fast clock needs, which also recovers from this bug. | A restart fails it. It fails again without its fix. |
 | `TestDeadlineSurvivesAnyClockUntilAReboot` | 10 s instead of 2 | 1 s |
 | The delivery tests of an unknown clock offset, and the model | One peer with a right clock always answered. | Each also runs with no answer. |
-| `scenarios/disk-image-and-lost-primary-serve-old-log` | A stronger fault replaced the case that had been fixed. | The former script runs unchanged as `scenarios/disk-image-and-lost-data-serve-old-log`. |
-| `scenarios/two-lost-disks-serve-old-log` | It probably no longer reached the rule that counts two disks. | `scenarios/disk-image-and-two-restored-peers-serve-old-log` does. |
+| `scenarios/disk-image-and-lost-primary-serve-old-log` | A stronger fault replaced the case that had been fixed. | The former script runs unchanged as `meshtest.TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed`. |
+| `meshtest.TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed` | It probably no longer reached the rule that counts two disks. | `meshtest.TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed` does. |
 | `scenarios/second-copy-is-served-after-move` | A conditional `discard --force` preceded `retire`, in the control too. | Only the trial discards, as [the new rule](../moves/retire-trusts-recreated-account.md) requires, and no account may remain. |
 | `TestMessagesForADeletedKeyDoNotBlockThePair`, `deleteAndCreate` | A delay avoided the failing case, or either result passed. | The former timing runs too, with one expected result. At 4d25a6b that was `forgotten` instead of delivery, which was [a bug](../deduplication/restart-drops-untransmitted-auto-retries.md). |
 
