@@ -10,6 +10,9 @@ func (s Service) String() string {
 }
 
 func (f Failure) String() string {
+	if f >= failureLimit { // any relay on a path chooses f, and a later release may add values
+		return "unknown"
+	}
 	return [failureLimit]string{"none", "no_route", "unknown_epoch", "overloaded", "hop_limit", "target_absent", "target_crowded", "unsupported"}[f]
 }
 

@@ -214,3 +214,9 @@ func TestUnreliableLookupEndsOneHopEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestFailureOfALaterReleaseHasAName(t *testing.T) {
+	if name := failureLimit.String(); name != "unknown" {
+		t.Errorf("the name is %q, expected %q", name, "unknown")
+	}
+}
