@@ -40,6 +40,7 @@ type submission struct {
 	ordinal    int32 // absent if no account has that handle
 	text       string
 	submitted  int64 // by the publisher's clock or counter; 0 without that column
+	isInteger  bool  // submitted was written as a number, whose unit and origin are unknown
 	record     enrolment.Record
 	err        error
 }
@@ -86,7 +87,9 @@ func (m *importer) readSubmissions(ctx context.Context) ([]submission, error) {
 			return err
 		}
 		if row.hasColumn(submittedColumn) {
-			current.submitted, err = parseSubmitted(string(row.values[submittedColumn]), m.options.SubmittedOffset)
+			text := string(row.values[submittedColumn])
+			current.isInteger = isInteger(text)
+			current.submitted, err = parseSubmitted(text, m.options.SubmittedOffset)
 		}
 		submissions = append(submissions, current)
 		return err
@@ -137,6 +140,10 @@ func assignKey(account *graph.Account, own []*submission, unmatched *submission)
 	}
 	latest := own[0].submitted
 	for _, current := range own {
+		if current.isInteger != own[0].isInteger {
+			return lineError{current.lineNumber, fmt.Errorf("submitted of account %q is an integer and a time, here and in line %d, "+
+				"so the order of its records is unknown; export one form in all rows", account.Handle, own[0].lineNumber)}
+		}
 		latest = max(latest, current.submitted)
 	}
 	var records []enrolment.Record

@@ -101,3 +101,12 @@ func TestEverySpellingOfATimeGivesItsInstant(t *testing.T) {
 		}
 	}
 }
+
+// Read as microseconds, a Unix time in seconds would precede every time that is written out.
+func TestIntegerAndTimeOfOneAccountAreNotCompared(t *testing.T) {
+	rows := formatRow("2027-01-04T09:30:00Z", 1) + formatRow("1805565731", 3)
+	options := input{follows: "a,b\n", enrolments: "account,enrolment,submitted\n" + rows}.writeFiles(t)
+	if _, err := Import(t.Context(), options); err == nil || !strings.Contains(err.Error(), "an integer and a time") {
+		t.Errorf("got error %v, expected one about an integer and a time", err)
+	}
+}

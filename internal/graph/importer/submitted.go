@@ -31,6 +31,12 @@ func parseOffset(zone string) (offset time.Duration, isValid bool) {
 	return offset, err == nil
 }
 
+// isInteger reports whether parseSubmitted reads text as a serial number.
+func isInteger(text string) bool {
+	_, err := strconv.ParseInt(text, 10, 64)
+	return err == nil
+}
+
 // parseSubmitted returns a serial number, or a time in microseconds. defaultZone applies to a time without a zone. If it
 // is empty, such a time is an error: local times repeat when daylight saving ends, so a replaced key could win.
 func parseSubmitted(text, defaultZone string) (int64, error) {
