@@ -42,6 +42,17 @@ func (c Cache) FindPartial(part graph.Hash) Partial {
 	return Partial{header, size}
 }
 
+// ErrPartIsStored ends a transfer whose next part has arrived before, whole or in part, as when a later epoch has added
+// a revision during a slow download. A new request continues at FindMissingPart.
+var ErrPartIsStored = errors.New("an earlier download has stored bytes of the next part")
+
+func (c Cache) checkPartIsNew(part graph.Reference) error {
+	if c.FindMissingPart(part) != part || c.FindPartial(part.Hash).Size > 0 {
+		return ErrPartIsStored
+	}
+	return nil
+}
+
 // ListBases returns the snapshots that a download should name as known, so that its source chooses
 // the delta that p has begun. known is the list for a new download.
 func (p Partial) ListBases(known []graph.Hash) []graph.Hash {

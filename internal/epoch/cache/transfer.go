@@ -25,16 +25,17 @@ const maxDeltaFiles = 4
 // StoreTransfer reads an untrusted transfer until the cache has all of target. It stores only parts
 // that target names, and keeps the complete ones after an error.
 func (c Cache) StoreTransfer(ctx context.Context, target graph.Reference, transfer io.Reader) error {
-	return c.receiveParts(ctx, target, Partial{}, transfer, c.openTemporarySpool)
+	return c.receiveParts(ctx, target, Partial{}, transfer, c.openTemporarySpool, func(graph.Reference) error { return nil })
 }
 
 // StoreDownload is StoreTransfer for a transfer that continues after resumed. It also keeps an
-// incomplete part, for FindPartial.
+// incomplete part, for FindPartial. It returns ErrPartIsStored instead of receiving a byte twice.
 func (c Cache) StoreDownload(ctx context.Context, target graph.Reference, resumed Partial, transfer io.Reader) error {
-	return c.receiveParts(ctx, target, resumed, transfer, c.openResumableSpool)
+	return c.receiveParts(ctx, target, resumed, transfer, c.openResumableSpool, c.checkPartIsNew)
 }
 
-func (c Cache) receiveParts(ctx context.Context, target graph.Reference, resumed Partial, transfer io.Reader, openSpool openSpoolFunc) error {
+// receiveParts calls checkNext before each part that follows the first.
+func (c Cache) receiveParts(ctx context.Context, target graph.Reference, resumed Partial, transfer io.Reader, openSpool openSpoolFunc, checkNext func(graph.Reference) error) error {
 	if err := os.MkdirAll(c.Directory, 0o755); err != nil {
 		return err
 	}
@@ -74,6 +75,9 @@ func (c Cache) receiveParts(ctx context.Context, target graph.Reference, resumed
 			return err
 		}
 		part = info.Previous
+		if err := checkNext(part); err != nil {
+			return err
+		}
 	}
 }
 

@@ -65,8 +65,18 @@ func (s *Service) listClients(source epoch.Source) (clients []bulk.Client) {
 	return append(clients, bulk.Client{Endpoint: source.Relay.Tag().String(), Relay: source.Relay, Dial: s.config.DialOverLink})
 }
 
-// downloadFrom continues the download on one connection.
+// downloadFrom continues the download on one path. Each repetition follows a stored revision, so their number is finite.
 func (s *Service) downloadFrom(client bulk.Client, request epoch.FetchRequest) (receivedSize int64, err error) {
+	for {
+		size, err := s.receiveTransfer(client, request)
+		if receivedSize += size; !errors.Is(err, cache.ErrPartIsStored) {
+			return receivedSize, err
+		}
+	}
+}
+
+// receiveTransfer continues the download on one connection.
+func (s *Service) receiveTransfer(client bulk.Client, request epoch.FetchRequest) (receivedSize int64, err error) {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	defer cancel(nil)
 	missing := s.cache.FindMissingPart(request.Manifest.SnapshotReference())

@@ -123,3 +123,22 @@ func TestDamagedPartialDownloadIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+// Publishers do not wait for a slow relay, so its next connection may be for a later epoch.
+func TestLaterEpochKeepsWhatHasArrivedOfEarlierParts(t *testing.T) {
+	f := newDownloadFixture(t)
+	earlierSize, err := f.download(1 << 30)
+	f.checkError(err)
+	f.directory = t.TempDir()
+	storedSize, _ := f.download(int(earlierSize) - 10_000) // it ends within the base, which is the last part
+
+	publication := f.newPublication(epochtest.Next(f.publisher.FindEpoch(f.request.Manifest), epochtest.Change{RewiredShare: 0.01}))
+	f.checkError(f.publishEpoch(publication))
+	f.waitForAdoption(publication.Manifest)
+	f.request.Manifest = &publication.Manifest.Manifest
+	remainingSize, err := f.download(1 << 30)
+	f.checkError(err)
+	if remainingSize > earlierSize/2 {
+		t.Fatalf("received %d more bytes, although %d of the earlier epoch's %d had arrived", remainingSize, storedSize, earlierSize)
+	}
+}
