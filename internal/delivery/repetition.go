@@ -24,7 +24,8 @@ func (s *submitter) answerRepetition(now clock.Instant, sender *account, id mess
 		done(message.Saved{}, err)
 	case !isSaved && queued == nil:
 		return false
-	case !protocol.IsSameMessage(earlier.ID, id) && !s.matchesFormerRecipient(sender, earlier.ID, request):
+	case !protocol.IsSameMessage(earlier.ID, id) && !s.matchesFormerRecipient(sender, earlier.ID, request),
+		request.ExpectedID != (identity.AccountID{}) && s.findSavedRecipient(sender, earlier.ID, request) != request.ExpectedID:
 		s.counters.refusedInvalid.Increment()
 		done(message.Saved{}, message.Refuse(message.CodeConflict,
 			"idempotency_key %q belongs to message %s, which has another recipient or content", request.IdempotencyKey, earlier.ID))

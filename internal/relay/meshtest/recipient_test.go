@@ -98,3 +98,22 @@ func TestPassingHandleIsRefusedThroughoutTheLeadTime(t *testing.T) {
 		users[2].ExpectBodies()
 	})
 }
+
+func TestRepeatedKeyConfirmsNoSendToAnotherRecipientID(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(4)
+		sendOnce := func(handle string, recipient *relaytest.Account) error {
+			message := client.Message{To: handle, ToID: recipient.ID, Body: "welcome", IdempotencyKey: "welcome user1"}
+			return relaytest.GetError(users[0].API().SendOnce(t.Context(), message))
+		}
+		relaytest.Check(sendOnce("user1", users[1]))
+		relaytest.ExpectRefusal(sendOnce("user1", users[2]), client.CodeConflict)
+		swapHandles(users[1], users[2])
+		mesh.PublishEpoch()
+		relaytest.ExpectRefusal(sendOnce("user1", users[2]), client.CodeConflict)
+		relaytest.Check(sendOnce("user1", users[1]))
+		relaytest.Check(sendOnce("user2", users[1]))
+		users[1].ExpectBodies("welcome")
+		users[2].ExpectBodies()
+	})
+}
