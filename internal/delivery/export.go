@@ -179,7 +179,8 @@ func (h *hosting) suspendMessages(sender *account) []*outgoing {
 	return messages
 }
 
-// listExportedTokens returns the valid and the void tokens in a form that depends on no keys directory and no log.
+// listExportedTokens returns the tokens in a form that depends on no keys directory and no log. It includes the
+// ended ones, because a client can repeat the request that added one, which the new home must refuse too.
 func listExportedTokens(owner *account) (tokens []record.Token) {
 	for token := range owner.getHeldTokens {
 		exported := record.Token{Hash: token.Hash, Status: record.TokenAdded, Acknowledged: token.Acknowledged}
@@ -187,6 +188,11 @@ func listExportedTokens(owner *account) (tokens []record.Token) {
 			exported.Status = record.TokenVoid
 		}
 		tokens = append(tokens, exported)
+	}
+	for _, token := range owner.state.tokens {
+		if token.HasEnded() {
+			tokens = append(tokens, record.Token{Hash: token.Hash, Status: record.TokenRevoked})
+		}
 	}
 	return tokens
 }

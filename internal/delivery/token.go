@@ -93,8 +93,9 @@ func (s *settings) setToken(owner *account, token record.Token) {
 	case index >= 0:
 		state.tokens[index] = token
 	case !isDefault:
-		state.tokens = append(state.tokens, token)
-		s.accounts.indexToken(owner, token.Hash)
+		if state.tokens = append(state.tokens, token); token.Status != record.TokenRevoked { // its hash may open another account
+			s.accounts.indexToken(owner, token.Hash)
+		}
 	}
 }
 

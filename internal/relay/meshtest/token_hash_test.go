@@ -45,3 +45,28 @@ func TestTokenHashOpensOneAccountUntilItIsRevoked(t *testing.T) {
 		}
 	})
 }
+
+// An application may store a secret and repeat its PUT at each start.
+func TestRevokedTokenHashIsRefusedAfterAMove(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(3)
+		ctx, owner, first := t.Context(), users[0], client.HashToken(users[0].Token)
+		added := client.HashToken(client.GenerateToken(false))
+		relaytest.Must(owner.API().PutDevice(ctx, added, "stolen phone"))
+		owner.Token = relaytest.Must(relays[0].Admin.CreateUnrestrictedToken(ctx, owner.ID)).Token
+		for _, hash := range []client.TokenHash{first, added} {
+			relaytest.Check(owner.API().RevokeDevice(ctx, hash.SHA256[:16]))
+		}
+		for _, destination := range []*relaytest.Relay{relays[1], relays[0]} {
+			owner.Move(destination)
+			destination.Restart()
+			for _, hash := range []client.TokenHash{first, added} {
+				relaytest.ExpectRefusal(relaytest.GetError(owner.API().PutDevice(ctx, hash, "repeated")), client.CodeConflict)
+				relaytest.ExpectRefusal(relaytest.GetError(destination.Admin.PutToken(ctx, owner.ID, hash)), client.CodeConflict)
+			}
+			if devices := relaytest.Must(owner.API().ListDevices(ctx)); len(devices) != 1 {
+				t.Errorf("the account has the tokens %+v on %s, expected one", devices, destination)
+			}
+		}
+	})
+}
