@@ -83,7 +83,7 @@ func TestConsoleShowsANoticeInTransit(t *testing.T) {
 	c := startClusterWithOptions(t, 3, cluster.Options{Limits: []string{"delivery.message_timeout=15s"}})
 	page := c.openConsole()
 	c.exportWithPendingSend(func() { page.waitForText(".outgoing", "pending") })
-	page.waitForText(".outgoing .pending", "trying until") // the old home cannot know that the attempts have ended
+	page.waitForText(".outgoing .failed", "failed")
 	page.waitForText("#sign-in-again", "")
 }
 
