@@ -45,8 +45,8 @@ const (
 	ProtocolShortcut // holds links, and has no frames
 	ProtocolClock
 	ProtocolConnection
-	ProtocolRenunciation // cannot hold links
-	ProtocolLimit        // one above the highest protocol
+	ProtocolImportCancellation // cannot hold links
+	ProtocolLimit              // one above the highest protocol
 )
 
 // Info describes an established link.

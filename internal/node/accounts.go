@@ -109,3 +109,16 @@ func (n *Node) getLaterHomesDeadline() clock.Instant {
 	}
 	return n.laterHomesDueAt
 }
+
+// FindListedKey returns the key that the active epoch lists for an account, or zero.
+func (n *Node) FindListedKey(id identity.AccountID) identity.PublicKey {
+	if active := n.Epochs.Active(); active != nil {
+		if index, found := active.Snapshot.FindID(id); found {
+			return active.Snapshot.PublicKey(index)
+		}
+	}
+	return identity.PublicKey{}
+}
+
+// HasLostData reports whether a loss of committed records of this log was ever accepted or discovered. The node must have recovered.
+func (n *Node) HasLostData() bool { return n.Replicator.Log().DataLossGeneration() > 0 }

@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/accountstore"
+	"mosaiccommons.example/hypermesh/internal/accounts"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
@@ -27,6 +27,8 @@ const (
 	defaultAccountsPerShard = 8192
 	// defaultMaxShards carries the largest relay of the design. Each shard has its own links to the peers.
 	defaultMaxShards = 8
+	// defaultMaxRebalancedAccountBytes adds 8 commits to a move, which then takes about a second at a round trip of 80 ms.
+	defaultMaxRebalancedAccountBytes = 2 << 20
 
 	// No relay reaches these, and sums and small multiples of them do not overflow.
 	maxIntegerLimit  = 1 << 48
@@ -47,14 +49,8 @@ type Limits struct {
 type ProcessLimits struct {
 	// BatchInterval is how long a busy relay delays work in order to batch it; 0 never delays.
 	BatchInterval clock.Duration `json:"batch_interval"`
-	// AccountsPerShard is the number of accounts for which the relay adds a shard.
-	AccountsPerShard int `json:"accounts_per_shard"`
-	// MaxShards is the number of shards beyond which none is added. The default is one for each core,
-	// up to defaultMaxShards. Lowering it removes no shard.
-	MaxShards int `json:"max_shards"`
-	// MaxRebalancedAccountBytes is the size above which a rebalance leaves an account on its shard, because it
-	// would be unavailable for one commit for each 256 KiB.
-	MaxRebalancedAccountBytes int64 `json:"max_rebalanced_account_bytes"`
+	// The default of MaxShards is one for each core, up to defaultMaxShards.
+	accounts.Limits
 }
 
 func (l ProcessLimits) validate() error {
@@ -71,16 +67,13 @@ func (l ProcessLimits) validate() error {
 	return nil
 }
 
-func (l ProcessLimits) chooseShardCount(accountCount int) int {
-	return min(1+max(accountCount-1, 0)/l.AccountsPerShard, l.MaxShards)
-}
-
 // ParseLimits applies overrides, a JSON object or nothing, to the default limits.
 func ParseLimits(overrides []byte) (Limits, error) {
 	limits := Limits{node.DefaultLimits(), distribution.DefaultLimits(), ProcessLimits{
-		BatchInterval:    clock.Duration{Duration: defaultBatchInterval},
-		AccountsPerShard: defaultAccountsPerShard, MaxShards: min(coreCount, defaultMaxShards),
-		MaxRebalancedAccountBytes: defaultMaxRebalancedAccountBytes,
+		BatchInterval: clock.Duration{Duration: defaultBatchInterval},
+		Limits: accounts.Limits{
+			AccountsPerShard: defaultAccountsPerShard, MaxShards: min(coreCount, defaultMaxShards), MaxRebalancedAccountBytes: defaultMaxRebalancedAccountBytes,
+		},
 	}}
 	if len(overrides) > 0 {
 		if err := config.DecodeStrict(overrides, &limits); err != nil {
@@ -149,15 +142,4 @@ func ReadNetwork(path string) (epoch.Network, error) {
 
 func (c *configuration) getDataDirectory() string {
 	return c.directory.Resolve(c.settings.DataDirectory)
-}
-
-func appendAccountKeys(accounts []node.Account, record accountstore.Record) []node.Account {
-	if id, isID := identity.ParseAccountID(record.Handle); isID && id == record.ID { // see storeHosting
-		record.Handle = ""
-	}
-	for _, key := range record.Keys {
-		account := identity.Account{ID: record.ID, Key: key, Lineage: record.Lineage, MoveCounter: record.MoveCounter, Handle: record.Handle}
-		accounts = append(accounts, node.Account{Account: account, Tokens: record.Tokens})
-	}
-	return accounts
 }

@@ -20,14 +20,14 @@ func (r *Relay) handleDatagrams(batch []udp.Datagram, hasMore bool) {
 	for _, datagram := range batch {
 		index := transport.SelectInstance(datagram.Payload, r.shardIDs)
 		if index >= len(shards) && transport.IsInitiation(datagram.Payload) {
-			r.reportUsedShard(index) // its tag is derived from the relay's key, and secret until it has run
+			r.accounts.coordinator.ReportUsedShard(index) // its tag is derived from the relay's key, and secret until it has run
 		} else if len(shards) > 1 {
 			pushDatagram(shards, index, datagram.Endpoint, datagram.Payload)
 		}
 	}
 	r.hasSocketBacklog.Store(hasMore)
 	if len(shards) == 1 {
-		r.primary.post(func(now clock.Instant) {
+		r.primary.postCompletion(func(now clock.Instant) {
 			for _, datagram := range batch {
 				r.primary.handleDatagram(now, datagram.Endpoint, datagram.Payload)
 			}

@@ -88,22 +88,22 @@ func (d *driver) endStep(start clock.Instant) {
 	d.busyTime += duration
 }
 
-// run calls input under the mutex. The work that it causes follows at once, or with the next batch.
-func (d *driver) run(input func(now clock.Instant)) {
+// runInput calls input under the mutex. The work that it causes follows at once, or with the next batch.
+func (d *driver) runInput(input func(now clock.Instant)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.batcher.followsPeer = false
 	d.runStep(input)
 }
 
-// runInBatch is run, but a shard that batches beside others calls input at the start of its next batch.
+// runInBatch is runInput, but a shard that batches beside others calls input at the start of its next batch.
 // That saves a step for each burst of a client, and the batch finds what input has touched in its own
 // core's cache. A single shard gets the same by sleeping between batches.
 func (d *driver) runInBatch(input func(now clock.Instant)) {
 	if d.deferInput(input) {
 		<-d.deferredInputDone
 	} else {
-		d.run(input)
+		d.runInput(input)
 	}
 }
 
@@ -135,8 +135,8 @@ func (d *driver) stop() {
 	d.defersInput.Store(false)
 }
 
-// post is run for completions of background work, which are dropped once the relay has stopped.
-func (d *driver) post(completion func(now clock.Instant)) {
+// postCompletion is runInput for completions of background work, which are dropped once the relay has stopped.
+func (d *driver) postCompletion(completion func(now clock.Instant)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if !d.stopped {
@@ -155,8 +155,8 @@ func (d *driver) runStep(input func(now clock.Instant)) {
 	}
 }
 
-// query calls read under the mutex, and starts no step. read must cause no work and draw no random number.
-func (d *driver) query(read func(*node.Node)) {
+// ReadNode calls read under the mutex, and starts no step. read must cause no work and draw no random number.
+func (d *driver) ReadNode(read func(*node.Node)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	start := d.readClock()
@@ -179,7 +179,7 @@ type job struct {
 // Run implements parallel.Task.
 func (j *job) Run() {
 	j.work()
-	j.driver.post(func(now clock.Instant) {
+	j.driver.postCompletion(func(now clock.Instant) {
 		j.done(now)
 		j.driver.processors.jobCount-- // after done, so that a job and its successor overlap
 	})

@@ -15,7 +15,7 @@ func TestRestoredMemoryRepeatsNoRandomNumber(t *testing.T) {
 		batcher: batcher{active: true}, // so that a step advances no node
 	}
 	snapshot, drawn := d.random, map[uint64]bool{}
-	for _, runStep := range []func(func(clock.Instant)){d.run, d.run, d.post, d.post} {
+	for _, runStep := range []func(func(clock.Instant)){d.runInput, d.runInput, d.postCompletion, d.postCompletion} {
 		d.random = snapshot
 		runStep(func(clock.Instant) { drawn[d.random.Uint64()] = true })
 	}

@@ -37,7 +37,7 @@ func (r *Relay) maintainEndpoints(ctx context.Context) {
 	})
 	for interval := firstMaintenanceInterval; clock.Sleep(ctx, interval/2+rand.N(interval)); interval = checker.limitInterval(min(4*interval, maxMaintenanceInterval)) {
 		remembered := saved
-		r.primary.post(func(clock.Instant) {
+		r.primary.postCompletion(func(clock.Instant) {
 			remembered.Endpoints = r.primary.node.Overlay.ListRememberedEndpoints()
 			remembered.IPv6Endpoints = r.primary.node.Transport.ListIPv6Endpoints(remembered.Endpoints)
 		})

@@ -36,7 +36,7 @@ func (r *Relay) openKey() (err error) {
 func (r *Relay) mayHaveRunElsewhere(index int) bool {
 	_, err := os.Stat(r.directory.Resolve(pregeneratedKeyFile))
 	isPregenerated := err == nil && r.network.Test
-	return !isPregenerated && !r.placement.wasAddedEmpty(index)
+	return !isPregenerated && !r.placement.WasAddedEmpty(index)
 }
 
 // readOrGenerateKey does not write a new key. It refuses to replace a lost one, which would hide the need for a restore.

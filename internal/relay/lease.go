@@ -75,7 +75,7 @@ func (r *Relay) RenewLease(shardIndex int) error {
 		})
 		if l.renewalError != nil {
 			l.renewalError = api.ErrUnconfirmed
-			s.query(func(n *node.Node) { l.renewalError = cmp.Or(n.Delivery.CheckSettingRoom(), l.renewalError) })
+			s.ReadNode(func(n *node.Node) { l.renewalError = cmp.Or(n.Delivery.CheckSettingRoom(), l.renewalError) })
 		}
 	}
 	return l.renewalError

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
 	"mosaiccommons.example/hypermesh/internal/filelock"
@@ -58,16 +57,10 @@ func (r *Relay) open(ctx context.Context) error {
 	if err := r.openDistribution(ctx); err != nil {
 		return err
 	}
-	store, accounts, err := accountstore.Open(r.directory)
-	if err != nil {
+	if err := r.openAccounts(); err != nil {
 		return err
 	}
-	r.accounts = store
-	r.closeLater(store)
-	if err := r.openStoredShards(accounts); err != nil {
-		return err
-	}
-	r.primary.query(func(primary *node.Node) { r.distribution.Serve(bulkListener, primary.Epochs, primary.ExternalLinks()) })
+	r.primary.ReadNode(func(primary *node.Node) { r.distribution.Serve(bulkListener, primary.Epochs, primary.ExternalLinks()) })
 	return nil
 }
 
@@ -118,12 +111,12 @@ func (r *Relay) openDistribution(ctx context.Context) (err error) {
 		Network: r.network, Key: r.key, ShardKeys: r.shardKeys[1:], CacheDirectory: cacheDirectory, WorkerCommand: r.platform.EpochWorkerCommand,
 		ServeDatagrams: r.primary.streams.Serve, LinkListener: r.linkListener, DialOverLink: r.dialOverLink, ListPeerSources: r.listPeerSources,
 		StatePath: filepath.Join(r.getDataDirectory(), manifestsFile),
-		Post:      r.primary.post, Limits: r.limits.Snapshots, Counters: &r.primary.counters, Logger: r.logger,
+		Post:      r.primary.postCompletion, Limits: r.limits.Snapshots, Counters: &r.primary.counters, Logger: r.logger,
 	})
 	if err != nil {
 		return err
 	}
 	r.cleanups = append(r.cleanups, r.distribution.Close)
-	r.epochs = newSharedEpochs(r.distribution, r.primary.post, func() time.Duration { return r.conditions.Load().EpochDelay.Duration })
+	r.epochs = newSharedEpochs(r.distribution, r.primary.postCompletion, func() time.Duration { return r.conditions.Load().EpochDelay.Duration })
 	return nil
 }

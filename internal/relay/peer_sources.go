@@ -11,7 +11,7 @@ import (
 func (r *Relay) listPeerSources() map[netip.Prefix]bool {
 	sources := map[netip.Prefix]bool{}
 	for _, s := range r.listShards() {
-		s.query(func(n *node.Node) {
+		s.ReadNode(func(n *node.Node) {
 			links := n.ExternalLinks()
 			for peer := range links.Peers() {
 				sources[link.GetSource(links.Info(peer).Endpoint)] = true

@@ -19,15 +19,15 @@ func (r *Relay) openPusher(ctx context.Context) (err error) {
 // hasPushSubscription asks every shard, because a rebalance may have moved the account since the wake-up.
 func (r *Relay) hasPushSubscription(wakeUp message.WakeUp) (found bool) {
 	for _, s := range r.listShards() {
-		s.query(func(n *node.Node) { found = found || n.Delivery.HasPushSubscription(wakeUp) })
+		s.ReadNode(func(n *node.Node) { found = found || n.Delivery.HasPushSubscription(wakeUp) })
 	}
 	return found
 }
 
 func (r *Relay) dropPushSubscription(ended message.WakeUp) {
-	index, isHosted := r.placement.findByID(ended.Account)
+	index, isHosted := r.placement.FindByID(ended.Account)
 	if shards := r.listShards(); isHosted && int(index) < len(shards) {
 		home := shards[index]
-		home.post(func(now clock.Instant) { home.node.Delivery.DropPushSubscription(now, ended) })
+		home.postCompletion(func(now clock.Instant) { home.node.Delivery.DropPushSubscription(now, ended) })
 	}
 }

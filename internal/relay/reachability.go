@@ -61,7 +61,7 @@ func (c *reachabilityChecker) checkReachability(ctx context.Context) {
 		report.mapping = fmt.Sprintf(", at port %d, which the router forwards on a request by %s", c.mapping.ExternalPort, c.mapping.Protocol)
 	}
 	c.postToAll(func(now clock.Instant, n *node.Node) { n.Transport.SetVerdict(now, verdict) })
-	c.primary.post(func(clock.Instant) { c.reachability = report })
+	c.primary.postCompletion(func(clock.Instant) { c.reachability = report })
 }
 
 func (c *reachabilityChecker) requestDialBack(ctx context.Context) (distribution.Reachability, error) {
@@ -70,7 +70,7 @@ func (c *reachabilityChecker) requestDialBack(ctx context.Context) (distribution
 		port = c.mapping.ExternalPort
 	}
 	result, err := c.distribution.CheckReachability(ctx, port)
-	c.primary.query(func(n *node.Node) { result.UDP = n.Transport.TakeDialledCount() >= minDialledCount || result.UDP })
+	c.primary.ReadNode(func(n *node.Node) { result.UDP = n.Transport.TakeDialledCount() >= minDialledCount || result.UDP })
 	return result, err
 }
 

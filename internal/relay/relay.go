@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/accountstore"
+	"mosaiccommons.example/hypermesh/internal/accounts"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
@@ -21,7 +21,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/linkconn"
 	"mosaiccommons.example/hypermesh/internal/node"
-	"mosaiccommons.example/hypermesh/internal/relay/renunciation"
 	"mosaiccommons.example/hypermesh/internal/replica"
 	"mosaiccommons.example/hypermesh/internal/webpush"
 )
@@ -34,40 +33,36 @@ const (
 // Relay is a running relay: one or more shards behind one socket and one API.
 type Relay struct {
 	configuration
-	platform       Platform
-	systemClock    *systemClock
-	running        context.Context         // ends when the relay stops
-	fail           context.CancelCauseFunc // stops the relay
-	logger         *slog.Logger
-	names          *nameTable
-	socket         Socket
-	conditions     atomic.Pointer[conditions]
-	accounts       *accountstore.Store
-	administration administration
-	renunciations  *renunciation.Service
-	distribution   *distribution.Service
-	epochs         *sharedEpochs
-	pusher         *webpush.Pusher
-	linkListener   *linkconn.Listener
-	apiListener    net.Listener
-	background     sync.WaitGroup
-	cleanups       []func() // run in reverse order
+	platform     Platform
+	systemClock  *systemClock
+	running      context.Context         // ends when the relay stops
+	fail         context.CancelCauseFunc // stops the relay
+	logger       *slog.Logger
+	names        *nameTable
+	socket       Socket
+	conditions   atomic.Pointer[conditions]
+	accounts     *accountDriver
+	destinations *destinations
+	distribution *distribution.Service
+	epochs       *sharedEpochs
+	pusher       *webpush.Pusher
+	linkListener *linkconn.Listener
+	apiListener  net.Listener
+	background   sync.WaitGroup
+	cleanups     []func() // run in reverse order
 
-	primary               *shard // the first shard, which has the relay's own key
-	shards                atomic.Pointer[[]*shard]
-	shardKeys             []*identity.PrivateKey // of api.MaxShards shards, running or not
-	saveNewKey            func() error           // nil unless this process has generated the key; see openKey
-	shardIDs              []identity.RelayID     // likewise
-	placement             placement
-	shardSearch           shardSearchCondition // constant once a shard runs
-	isShardCountConfirmed atomic.Bool          // by the operator, which ends the search
-	isSearchingShards     atomic.Bool
-	hosting               node.HostingIndex
-	sharedKeys            *sealing.SharedKeys // nil while there is one shard
-	maintenanceRequests   chan struct{}
-	maintenance           sync.WaitGroup
-	exchangeCount         atomic.Int64 // see api.Config
-	hasSocketBacklog      atomic.Bool  // see driver
+	primary          *shard // the first shard, which has the relay's own key
+	shards           atomic.Pointer[[]*shard]
+	shardKeys        []*identity.PrivateKey // of api.MaxShards shards, running or not
+	saveNewKey       func() error           // nil unless this process has generated the key; see openKey
+	shardIDs         []identity.RelayID     // likewise
+	placement        *accounts.Placement
+	search           *shardSearch
+	hosting          node.HostingIndex
+	sharedKeys       *sealing.SharedKeys // nil while there is one shard
+	maintenance      sync.WaitGroup      // of the goroutines that may start or use shards
+	exchangeCount    atomic.Int64        // see api.Config
+	hasSocketBacklog atomic.Bool         // see driver
 
 	reachability reachabilityReport // guarded by the mutex of primary
 }
@@ -100,7 +95,6 @@ func runGeneration(ctx context.Context, platform Platform, directory config.Dire
 		"shard_count", len(relay.listShards()))
 	relay.notifyStarted()
 	relay.background.Go(func() { fail(relay.socket.Receive(relay.handleDatagrams)) })
-	relay.maintenance.Go(func() { relay.maintainShards(running) })
 	relay.background.Go(func() { relay.maintainEndpoints(running) })
 	relay.background.Go(func() { relay.followNames(running) })
 
@@ -110,14 +104,14 @@ func runGeneration(ctx context.Context, platform Platform, directory config.Dire
 		relay.drain(running)
 		stopServing()
 	})()
-	seed := relay.key.Seed()
+	seed, admin := relay.key.Seed(), administration{relay.accounts, relay}
 	err = api.Serve(serving, relay.apiListener, api.Config{
-		Backend: relay, Administration: settledAdministration{&relay.administration}, PushKey: relay.pusher.PublicKey(),
+		Backend: relay, Administration: admin, PushKey: relay.pusher.PublicKey(),
 		ReadClock: func() time.Time {
 			return relay.systemClock.readCalendar().Add(relay.conditions.Load().ClockOffset.Duration)
 		},
 		ExchangeCount: &relay.exchangeCount, CountReservedDescriptors: countReservedDescriptors,
-		CheckNotImported: relay.administration.checkNotImported,
+		CheckNotImported: admin.checkNotImported,
 		AdminToken:       loaded.adminToken, TicketSecret: seed[:], Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})
 	relay.pollUntil(running, func(_ clock.Instant, n *node.Node) bool { return n.Replicator.Shutdown() })
@@ -127,9 +121,9 @@ func runGeneration(ctx context.Context, platform Platform, directory config.Dire
 func newRelay(running context.Context, fail context.CancelCauseFunc, platform Platform, loaded configuration, logger *slog.Logger) *Relay {
 	r := &Relay{
 		configuration: loaded, platform: platform, systemClock: newSystemClock(platform.Clock), running: running, fail: fail, logger: logger,
-		linkListener: linkconn.NewListener(), maintenanceRequests: make(chan struct{}, 1),
+		linkListener: linkconn.NewListener(),
 	}
-	r.administration.relay, r.renunciations = r, r.newRenunciationService()
+	r.destinations, r.search = newDestinations(r), &shardSearch{relay: r}
 	r.conditions.Store(&conditions{})
 	r.shards.Store(new([]*shard))
 	r.primary = r.newShard(0)
@@ -164,7 +158,7 @@ func (r *Relay) pollUntil(ctx context.Context, isFinished func(clock.Instant, *n
 // postToAll gives input to one shard after another.
 func (r *Relay) postToAll(input func(now clock.Instant, n *node.Node)) {
 	for _, s := range r.listShards() {
-		s.post(func(now clock.Instant) { input(now, s.node) })
+		s.postCompletion(func(now clock.Instant) { input(now, s.node) })
 	}
 }
 

@@ -111,7 +111,7 @@ func (r *Relay) TraceRoute(ctx context.Context, handle string) (client.Trace, er
 	var targetAddress client.Address
 	var err error
 	finished := make(chan forward.Trace, 1)
-	s.run(func(now clock.Instant) {
+	s.runInput(func(now clock.Instant) {
 		var active *epoch.Epoch
 		var target graph.Index
 		if active, target, err = s.findAccount(handle); err == nil {

@@ -7,8 +7,6 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
@@ -33,10 +31,6 @@ type shard struct {
 	streams     *tcpcarrier.Carrier
 	counters    counter.Set // guarded by the driver's mutex
 	cleanups    []func()    // run in reverse order
-
-	recoveryOnce     sync.Once
-	outdatedAccounts []identity.AccountID // the queue of reconcileAccounts; guarded by the driver's mutex
-	isRegistered     atomic.Bool          // the shard registry has committed a membership of this run
 }
 
 // knownEndpoints is what a node needs to join the mesh. See node.Config.
@@ -53,7 +47,7 @@ func (r *Relay) newShard(index int) *shard {
 	s.hasSocketBacklog, s.inbox, s.deferredInputDone = &r.hasSocketBacklog, newInbox(), make(chan struct{}, 1)
 	s.workers = parallel.NewSpawner(r.limits.Delivery.AgreementWorkers, r.running.Done())
 	s.streams = tcpcarrier.New(r.running, bulk.DialDatagrams, func(from netip.AddrPort, datagram []byte) {
-		s.post(func(now clock.Instant) { s.node.Transport.HandleStreamDatagram(now, from, datagram) })
+		s.postCompletion(func(now clock.Instant) { s.node.Transport.HandleStreamDatagram(now, from, datagram) })
 	})
 	s.inboxDrops = s.counters.Register("shard_datagrams_dropped")
 	s.batcher = batcher{fullInterval: r.limits.Process.BatchInterval.Duration, countExchanges: r.countExchangesPerShard}
@@ -62,7 +56,7 @@ func (r *Relay) newShard(index int) *shard {
 }
 
 // openShard builds the node of a shard whose mutex is held.
-func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndpoints) error {
+func (r *Relay) openShard(s *shard, hosted []node.Account, endpoints knownEndpoints) error {
 	s.relayID = r.shardIDs[s.index]
 	sender, err := r.socket.NewSender(&s.counters)
 	if err != nil {
@@ -79,21 +73,16 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 	}
 	s.cleanups = append(s.cleanups, s.timer.Close)
 	config := node.Config{
-		Key: r.shardKeys[s.index], Network: r.network, Accounts: accounts, Limits: r.limits.Limits,
+		Key: r.shardKeys[s.index], Network: r.network, Accounts: hosted, Limits: r.limits.Limits,
 		Advertise: endpoints.advertised, Bootstrap: endpoints.bootstrap, Remembered: endpoints.remembered.Endpoints, RememberedIPv6: endpoints.remembered.IPv6Endpoints,
-		Instance: transport.Instance{Index: s.index, Relays: r.shardIDs}, Hosting: &r.hosting, EpochObserver: &r.placement,
+		Instance: transport.Instance{Index: s.index, Relays: r.shardIDs}, Hosting: &r.hosting,
 		LocalEndpoints: r.listLocalEndpoints(), Streams: conditionedStreams{s.streams, &r.conditions},
 		Output: s.output, Keys: keys, Data: data, Machine: r.identifyMachine(data), Offload: s.offload,
-		Loader: r.epochs.newLoader(s.post), ListRenamed: r.distribution.NewRenameLister(s.post), EpochState: r.distribution.State(),
+		Loader: r.epochs.newLoader(s.postCompletion), ListRenamed: r.distribution.NewRenameLister(s.postCompletion), EpochState: r.distribution.State(),
 		MayHaveRunElsewhere: r.mayHaveRunElsewhere(s.index),
-		IsOnOtherShard:      func(id identity.AccountID) bool { return r.placement.mayBeElsewhere(id, uint8(s.index)) },
-		HandleOutdatedAccounts: func(ids []identity.AccountID) {
-			s.outdatedAccounts = append(s.outdatedAccounts, ids...)
-			s.recoveryOnce.Do(func() { r.background.Go(func() { r.handleRecoveredShard(r.running, s, ids) }) })
-			r.requestMaintenance()
-		},
-		WakeDevice: r.pusher.Wake, Wall: s.readWallClock, Random: &s.random, Counters: &s.counters, Logger: r.logger,
+		WakeDevice:          r.pusher.Wake, Wall: s.readWallClock, Random: &s.random, Counters: &s.counters, Logger: r.logger,
 	}
+	r.accounts.coordinator.ConnectNode(s.index, &config)
 	if s.index == 0 {
 		config.SaveEpochState, config.SaveNewKey = r.distribution.SaveState, r.saveNewKey
 	} else {
@@ -105,7 +94,7 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 		return err
 	}
 	s.node.SetBoot(r.systemClock.describeBoot(data.BootID()))
-	s.connections = linkconn.New(r.running, s.node.Transport, s.post, r.linkListener)
+	s.connections = linkconn.New(r.running, s.node.Transport, s.postCompletion, r.linkListener)
 	s.node.Transport.Register(link.ProtocolConnection, s.connections)
 	s.timer.Reset(0)
 	return nil
@@ -122,7 +111,7 @@ func (r *Relay) dialOverLink(relay identity.RelayID) (net.Conn, error) {
 }
 
 func (s *shard) openDirectory(open disk.Opener, path string) (disk.Directory, error) {
-	directory, release, err := open(path, s.post)
+	directory, release, err := open(path, s.postCompletion)
 	if err == nil {
 		s.cleanups = append(s.cleanups, release)
 	}
@@ -143,19 +132,19 @@ func (s *shard) startInbox() {
 			case <-ctx.Done():
 				return
 			case <-s.inbox.arrived:
-				s.post(func(clock.Instant) {})
+				s.postCompletion(func(clock.Instant) {})
 			}
 		}
 	}()
 }
 
-func (s *shard) isRecovered() (isRecovered bool) {
-	s.query(func(n *node.Node) { isRecovered = n.IsRecovered() })
-	return isRecovered
+// RunStep implements accounts.Shard.
+func (s *shard) RunStep(input func(now clock.Instant, n *node.Node)) {
+	s.runInput(func(now clock.Instant) { input(now, s.node) })
 }
 
 func (s *shard) checkReady() (err error) {
-	s.query(func(n *node.Node) { err = n.CheckReady(s.readClock()) })
+	s.ReadNode(func(n *node.Node) { err = n.CheckReady(s.readClock()) })
 	return err
 }
 

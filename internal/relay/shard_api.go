@@ -24,13 +24,13 @@ func (r *Relay) FindShards(handles []string, shardIndexes []int) {
 		return
 	}
 	for start := 0; start < len(handles); start += message.PrefetchCount {
-		r.placement.findByNames(handles[start:min(start+message.PrefetchCount, len(handles))], shardIndexes[start:])
+		r.placement.FindByNames(handles[start:min(start+message.PrefetchCount, len(handles))], shardIndexes[start:])
 	}
 }
 
 // Do implements api.Shard.
 func (s *shard) Do(work func(now clock.Instant, service message.Service)) {
-	s.run(func(now clock.Instant) { s.serveClients(now, work) })
+	s.runInput(func(now clock.Instant) { s.serveClients(now, work) })
 }
 
 // DoInBatch implements api.Shard.
@@ -44,9 +44,9 @@ func (s *shard) serveClients(now clock.Instant, work func(now clock.Instant, ser
 }
 
 // GetPlacementVersion implements api.Backend.
-func (r *Relay) GetPlacementVersion() uint64 { return r.placement.version.Load() }
+func (r *Relay) GetPlacementVersion() uint64 { return r.placement.GetVersion() }
 
 // Query implements api.Shard.
 func (s *shard) Query(work func(service message.Service)) {
-	s.query(func(n *node.Node) { work(n.Delivery) })
+	s.ReadNode(func(n *node.Node) { work(n.Delivery) })
 }

@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/accounts/exportfile"
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/relay/exportfile"
 )
 
 func TestExportDuringRestoreIncludesRotatedKey(t *testing.T) {

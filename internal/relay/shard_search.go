@@ -7,11 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/bits"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/accounts"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -40,7 +41,17 @@ const (
 
 	// A probe lasts at least minProbeDuration, in which the recovered shards link to their neighbours.
 	minProbeDuration = 3 * time.Second
+
+	searchPollInterval  = 100 * time.Millisecond
+	searchRetryInterval = time.Second
 )
+
+// shardSearch is that search.
+type shardSearch struct {
+	relay            *Relay
+	condition        shardSearchCondition // constant once a shard runs
+	isCountConfirmed atomic.Bool          // by the operator, which ends the search
+}
 
 // shardSearchCondition says when a start searches for shards.
 type shardSearchCondition uint8
@@ -59,36 +70,37 @@ type searchScope struct {
 }
 
 // loadSearchScope returns the scope of an interrupted search, or else records a new one.
-func (r *Relay) loadSearchScope() (scope searchScope) {
-	text, _ := os.ReadFile(r.directory.Resolve(shardSearchFile))
+func (search *shardSearch) loadSearchScope() (scope searchScope) {
+	text, _ := os.ReadFile(search.relay.directory.Resolve(shardSearchFile))
 	if encoded, hasScope := bytes.CutPrefix(text, []byte(scopePrefix)); hasScope {
 		if json.Unmarshal(encoded, &scope) != nil {
 			return searchScope{}
 		}
 		return scope
 	}
-	var isFull bool
-	r.primary.query(func(n *node.Node) { scope.NamedRelays, isFull = n.Replicator.ListNamedRelays() })
-	scope.IsWholeNetwork = !isFull && !r.hasLostRegistry() // an accepted loss has given up some relays
-	encoded, _ := json.Marshal(scope)                      // its types cannot fail
-	r.recordPendingSearch(scopePrefix + string(encoded))
+	search.relay.primary.ReadNode(func(n *node.Node) {
+		named, isFull := n.Replicator.ListNamedRelays()
+		scope = searchScope{named, !isFull && !n.HasLostData()} // an accepted loss has given up some relays
+	})
+	encoded, _ := json.Marshal(scope) // its types cannot fail
+	search.recordPendingSearch(scopePrefix + string(encoded))
 	return scope
 }
 
 // ConfirmShardCount ends the search, and has the shards that it did not find started as after a restore.
-func (a *administration) ConfirmShardCount(_ context.Context, count int) error {
-	r := a.relay
-	switch knownCount := bits.Len32(r.placement.knownShards.Load()); {
+func (a administration) ConfirmShardCount(_ context.Context, count int) error {
+	search := a.relay.search
+	switch knownCount := search.relay.placement.CountKnownShards(); {
 	case count < 1 || count > api.MaxShards:
 		return message.Refuse(message.CodeInvalid, "shard_count is %d, expected 1 to %d", count, api.MaxShards)
-	case !r.isSearchingShards.Load():
+	case !search.relay.placement.IsSearching():
 		return message.Refuse(message.CodeConflict, "the relay is not searching for shards")
 	case count < knownCount:
 		return message.Refuse(message.CodeConflict, "shard_count is %d, but the relay has found %d shards", count, knownCount)
 	}
-	r.reportUsedShard(count - 1)
-	r.isShardCountConfirmed.Store(true)
-	r.logger.Warn("ending the search for shards on the operator's order", "shard_count", count)
+	search.relay.accounts.coordinator.ReportUsedShard(count - 1)
+	search.isCountConfirmed.Store(true)
+	search.relay.logger.Warn("ending the search for shards on the operator's order", "shard_count", count)
 	return nil
 }
 
@@ -102,117 +114,121 @@ func avoidShardSearch(directory config.Directory, key *identity.PrivateKey) erro
 	return atomicfile.WriteBytes(directory.Resolve(shardSearchFile), []byte(formatAvoidedText(key)), 0o600)
 }
 
-// prepareShardSearch precedes the first shard's start, which adds the version marks. They are as old as the registry.
-func (r *Relay) prepareShardSearch() error {
-	if r.saveNewKey != nil {
+// prepareSearch precedes the first shard's start, which adds the version marks. They are as old as the registry.
+func (search *shardSearch) prepareSearch() error {
+	if search.relay.saveNewKey != nil {
 		return nil
 	}
-	if text, err := os.ReadFile(r.directory.Resolve(shardSearchFile)); !errors.Is(err, fs.ErrNotExist) {
+	if text, err := os.ReadFile(search.relay.directory.Resolve(shardSearchFile)); !errors.Is(err, fs.ErrNotExist) {
 		switch string(text) {
-		case formatAvoidedText(r.key):
-			r.shardSearch = searchNever
+		case formatAvoidedText(search.relay.key):
+			search.condition = searchNever
 		case ifFetchedText:
-			r.shardSearch = searchIfFetched
+			search.condition = searchIfFetched
 		default:
-			r.shardSearch = searchAlways
+			search.condition = searchAlways
 		}
 		return err
 	}
-	keys, err := disk.OpenOS(string(r.directory), r.primary.post)
+	keys, err := disk.OpenOS(string(search.relay.directory), search.relay.primary.postCompletion)
 	if err != nil {
 		return err
 	}
 	defer keys.Close()
 	predatesRegistry, hasMembership, err := replica.PredatesVersionMarks(keys)
 	if hasMembership {
-		r.shardSearch = searchIfRestored
-		r.recordPendingSearch("")
+		search.condition = searchIfRestored
+		search.recordPendingSearch("")
 	} else if predatesRegistry {
-		r.shardSearch = searchIfFetched
-		r.recordPendingSearch(ifFetchedText)
+		search.condition = searchIfFetched
+		search.recordPendingSearch(ifFetchedText)
 	}
 	return err
 }
 
-func (r *Relay) recordPendingSearch(text string) {
-	if err := atomicfile.WriteBytes(r.directory.Resolve(shardSearchFile), []byte(text), 0o600); err != nil { // a full disk must not prevent the start
-		r.logger.Warn("cannot record that the shard registry may be incomplete", "error", err)
+func (search *shardSearch) recordPendingSearch(text string) {
+	if err := atomicfile.WriteBytes(search.relay.directory.Resolve(shardSearchFile), []byte(text), 0o600); err != nil { // a full disk must not prevent the start
+		search.relay.logger.Warn("cannot record that the shard registry may be incomplete", "error", err)
 	}
 }
 
-// completeShardRegistry registers the shards that only peers know of. The first shard must have recovered.
-func (r *Relay) completeShardRegistry(ctx context.Context) {
+// completeRegistry registers the shards that only peers know of. The first shard must have recovered.
+func (search *shardSearch) completeRegistry(ctx context.Context) {
 	isSearchDue := true
-	switch r.shardSearch {
+	switch search.condition {
 	case searchNever:
 		return
 	case searchIfFetched:
-		r.primary.query(func(n *node.Node) { isSearchDue = n.Replicator.HasFetchedLog() })
+		search.relay.primary.ReadNode(func(n *node.Node) { isSearchDue = n.Replicator.HasFetchedLog() })
 	case searchIfRestored:
-		isSearchDue = r.primary.wasRestored()
+		isSearchDue = search.relay.primary.wasRestored()
 	}
 	if isSearchDue {
-		scope := r.loadSearchScope()
-		r.isSearchingShards.Store(true)
-		defer r.isSearchingShards.Store(false)
-		for err := r.searchShards(ctx, scope); err != nil; err = r.searchShards(ctx, scope) {
-			if !clock.Sleep(ctx, maintenanceRetryInterval) {
+		scope := search.loadSearchScope()
+		search.relay.placement.SetSearching(true)
+		defer search.relay.placement.SetSearching(false)
+		for err := search.searchShards(ctx, scope); err != nil; err = search.searchShards(ctx, scope) {
+			if !clock.Sleep(ctx, searchRetryInterval) {
 				return
 			}
-			r.logger.Warn("cannot search for shards", "error", err)
+			search.relay.logger.Warn("cannot search for shards", "error", err)
 		}
 	}
-	for len(r.listShards()) < bits.Len32(r.placement.knownShards.Load()) { // until its directory exists, a restart would forget a stated shard
-		if !clock.Sleep(ctx, conditionPollInterval) {
+	for len(search.relay.listShards()) < search.relay.placement.CountKnownShards() { // until its directory exists, a restart would forget a stated shard
+		if !clock.Sleep(ctx, searchPollInterval) {
 			return
 		}
 	}
-	if err := os.Remove(r.directory.Resolve(shardSearchFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		r.logger.Warn("the next start will search for shards again", "error", err)
+	if err := os.Remove(search.relay.directory.Resolve(shardSearchFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		search.relay.logger.Warn("the next start will search for shards again", "error", err)
 	}
 }
 
 // searchShards ends at the first index that does not exist, because shards are created in order.
-func (r *Relay) searchShards(ctx context.Context, scope searchScope) error {
+func (search *shardSearch) searchShards(ctx context.Context, scope searchScope) error {
 	for index := 1; index < api.MaxShards; index++ {
-		membership, err := r.probeShard(ctx, index, scope)
+		membership, err := search.probeShard(ctx, index, scope)
 		switch {
 		case err != nil:
 			return err
-		case r.isShardKnown(index):
+		case search.isShardKnown(index):
 			continue
 		case membership == nil:
 			return nil
 		}
-		if err := r.registerShard(ctx, index, membership); err != nil {
+		if err := search.relay.accounts.runCommand(ctx, func(t *accounts.Task) error {
+			return search.relay.accounts.coordinator.RegisterShard(t, index, membership)
+		}); err != nil {
 			return err
 		}
-		r.logger.Info("peers store the log of a shard that is newer than the backup", "shard", index)
-		r.reportUsedShard(index)
+		search.relay.logger.Info("peers store the log of a shard that is newer than the backup", "shard", index)
+		search.relay.accounts.coordinator.ReportUsedShard(index)
 	}
 	return nil
 }
 
-func (r *Relay) isShardKnown(index int) bool { return r.placement.knownShards.Load()&(1<<index) != 0 }
+func (search *shardSearch) isShardKnown(index int) bool {
+	return index < search.relay.placement.CountKnownShards()
+}
 
 // probeShard returns the latest membership that any peer stores for the shard at index, or nil if there is no such shard. It ends
 // as soon as that shard is known otherwise, since a peer has only one link to its ID.
-func (r *Relay) probeShard(ctx context.Context, index int, scope searchScope) ([]byte, error) {
-	if r.isShardKnown(index) {
+func (search *shardSearch) probeShard(ctx context.Context, index int, scope searchScope) ([]byte, error) {
+	if search.isShardKnown(index) {
 		return nil, nil
 	}
-	probe, closeProbe, err := r.openShardProbe(ctx, index)
+	probe, closeProbe, err := search.relay.openShardProbe(ctx, index)
 	if err != nil {
 		return nil, err
 	}
 	defer closeProbe()
-	peers, start := map[identity.RelayID]link.Info{}, r.systemClock.readClock()
-	for clock.Sleep(ctx, conditionPollInterval) && !r.isShardKnown(index) && !r.isShardCountConfirmed.Load() {
-		r.collectPeers(peers)
+	peers, start := map[identity.RelayID]link.Info{}, search.relay.systemClock.readClock()
+	for clock.Sleep(ctx, searchPollInterval) && !search.isShardKnown(index) && !search.isCountConfirmed.Load() {
+		search.collectPeers(peers)
 		silentCount, membership := probe.queryPeers(peers)
 		isAbsent := scope.IsWholeNetwork && silentCount == 0 && len(peers) > 0 &&
 			!slices.ContainsFunc(scope.NamedRelays, func(id identity.RelayID) bool { _, isPeer := peers[id]; return !isPeer })
-		if r.systemClock.readClock().Sub(start) >= minProbeDuration && (membership != nil || isAbsent) {
+		if search.relay.systemClock.readClock().Sub(start) >= minProbeDuration && (membership != nil || isAbsent) {
 			return membership, nil
 		}
 	}
@@ -220,9 +236,9 @@ func (r *Relay) probeShard(ctx context.Context, index int, scope searchScope) ([
 }
 
 // collectPeers adds the relays to which any shard has a link.
-func (r *Relay) collectPeers(peers map[identity.RelayID]link.Info) {
-	for _, s := range r.listShards() {
-		s.query(func(n *node.Node) {
+func (search *shardSearch) collectPeers(peers map[identity.RelayID]link.Info) {
+	for _, s := range search.relay.listShards() {
+		s.ReadNode(func(n *node.Node) {
 			for peer := range n.ExternalLinks().Peers() {
 				info := n.Transport.Info(peer)
 				peers[info.Relay] = info
@@ -232,6 +248,6 @@ func (r *Relay) collectPeers(peers map[identity.RelayID]link.Info) {
 }
 
 func (s *shard) wasRestored() (wasRestored bool) {
-	s.query(func(n *node.Node) { wasRestored = n.Replicator.WasRestored() })
+	s.ReadNode(func(n *node.Node) { wasRestored = n.Replicator.WasRestored() })
 	return wasRestored
 }

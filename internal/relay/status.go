@@ -23,14 +23,14 @@ func ReadVersion() string {
 // CheckReady implements api.Backend. A relay is ready when all shards that may host an account are, and its accounts are reconciled.
 func (r *Relay) CheckReady() error {
 	for _, s := range r.listShards() {
-		if r.isSpare(s) {
+		if r.placement.IsSpare(s.index) {
 			continue
 		}
 		if err := s.checkReady(); err != nil {
 			return err
 		}
 	}
-	return r.checkServable()
+	return r.placement.CheckServable()
 }
 
 // GetStatus implements api.Backend.
@@ -39,12 +39,12 @@ func (r *Relay) GetStatus() client.RelayStatus {
 		RelayID: r.key.Public().String(), Version: ReadVersion(), UptimeSeconds: r.systemClock.readClock().Sub(startInstant).Seconds(),
 		Ready: true, HeldEpochs: []client.HeldEpoch{}, Replicas: []client.Replica{}, Counters: map[string]uint64{},
 	}
-	settlementError := r.checkServable()
+	accountsError := r.placement.CheckServable()
 	shards, histograms := r.listShards(), map[string]*counter.Histogram{}
 	problems := make([][]problem.Problem, len(shards))
 	for _, s := range shards {
-		s.query(func(*node.Node) {
-			problems[s.index] = slices.Concat(s.addTotals(&status, r.isSpare(s)), r.addEpochs(s, &status), s.addReplication(&status), s.addAccounts(&status))
+		s.ReadNode(func(*node.Node) {
+			problems[s.index] = slices.Concat(s.addTotals(&status, r.placement.IsSpare(s.index)), r.addEpochs(s, &status), s.addReplication(&status), s.addAccounts(&status))
 			for histogram := range s.counters.Histograms() {
 				histograms[histogram.Name] = cmp.Or(histograms[histogram.Name], &counter.Histogram{})
 				histograms[histogram.Name].Merge(&histogram)
@@ -54,15 +54,14 @@ func (r *Relay) GetStatus() client.RelayStatus {
 	r.pusher.AddCounters(status.Counters)
 	status.Histograms = describeHistograms(histograms)
 	api.AddProblems(&status, mergeProblems(problems)...)
-	if settlementError != nil && (status.Ready || len(shards) > 1) {
+	if accountsError != nil && (status.Ready || len(shards) > 1) {
 		status.Ready = false
-		api.AddProblems(&status, describeNotReady(settlementError))
+		api.AddProblems(&status, describeNotReady(accountsError))
 	}
-	api.AddProblems(&status, labelProblems(problem.AccountConflict, r.administration.listConflicts())...)
-	api.AddProblems(&status, r.administration.describeBalance()...)
+	api.AddProblems(&status, r.accounts.listProblems()...)
 	api.AddProblems(&status, r.pusher.ListProblems()...)
 	api.AddProblems(&status, r.checkMachineIdentity()...)
-	r.primary.query(func(*node.Node) {
+	r.primary.ReadNode(func(*node.Node) {
 		api.AddProblems(&status, labelProblems(problem.NameUnresolved, r.names.listProblems())...)
 		r.addReachability(&status)
 	})
@@ -169,7 +168,7 @@ func (r *Relay) addEpochs(s *shard, status *client.RelayStatus) (problems []prob
 // ListPeers implements api.Backend. A relay that several shards link to is listed once for each.
 func (r *Relay) ListPeers() (peers []client.Peer) {
 	for _, s := range r.listShards() {
-		s.query(func(n *node.Node) { peers = appendPeers(peers, n) })
+		s.ReadNode(func(n *node.Node) { peers = appendPeers(peers, n) })
 	}
 	return peers
 }

@@ -1,17 +1,17 @@
-// Package renunciation lets an account's old home ask the destination of an export to promise that it
+// Package importcancel lets an account's old home ask the destination of an export to promise that it
 // has not imported the export, and never will. Only then can another export replace it without a loss.
 //
 //	subject  = account ID (16), lineage (4), move counter (4), request count (4), export epoch (8)
-//	request  = link.ProtocolRenunciation, 0, subject, signature (64)
-//	answer   = link.ProtocolRenunciation, Answer, subject
-//	locate   = link.ProtocolRenunciation, 3, relay tag (8)
-//	location = link.ProtocolRenunciation, 4, relay ID (32), endpoint
-//	query    = link.ProtocolRenunciation, 6, subject with a nonce as its request count
+//	request  = link.ProtocolImportCancellation, 0, subject, signature (64)
+//	answer   = link.ProtocolImportCancellation, Answer, subject
+//	locate   = link.ProtocolImportCancellation, 3, relay tag (8)
+//	location = link.ProtocolImportCancellation, 4, relay ID (32), endpoint
+//	query    = link.ProtocolImportCancellation, 6, subject with a nonce as its request count
 //
-// A query only asks whether the export has been imported, so it has no signature. An earlier version ignores it.
+// A query only asks whether the export has been imported, so it has no signature.
 // An old home without a link to the destination sends locate to all of its peers, and dials a location.
 // The account's key signs the request for one destination. The link authenticates the answer.
-package renunciation
+package importcancel
 
 import (
 	"context"
@@ -38,7 +38,7 @@ type Answer uint8
 // The answers. AnswerNone is not sent, and marks a request instead.
 const (
 	AnswerNone      Answer = iota
-	AnswerRenounced        // the promise is committed
+	AnswerCancelled        // the promise is committed
 	AnswerImported
 	AnswerTransferring = Answer(kindLocation) + 1 // an import is in progress, so the request is repeated
 	AnswerNotImported  = Answer(kindQuery) + 1    // only to a query; it promises nothing
@@ -68,7 +68,7 @@ type Subject struct {
 }
 
 func (s Subject) encodeFrame(answer Answer) []byte {
-	frame := append([]byte{byte(link.ProtocolRenunciation), byte(answer)}, s.Account[:]...)
+	frame := append([]byte{byte(link.ProtocolImportCancellation), byte(answer)}, s.Account[:]...)
 	for _, field := range [...]uint32{uint32(s.Lineage), s.MoveCounter, s.RequestCount} {
 		frame = binary.LittleEndian.AppendUint32(frame, field)
 	}
@@ -88,8 +88,8 @@ type Config struct {
 	BroadcastFrame func(frame []byte)
 	// FindKey returns the key that the active epoch lists for an account, or zero.
 	FindKey func(identity.AccountID) identity.PublicKey
-	// Renounce returns an answer for each subject: AnswerNone if it can give no other at present.
-	Renounce func([]Subject) []Answer
+	// CancelImports returns an answer for each subject: AnswerNone if it can give no other at present.
+	CancelImports func([]Subject) []Answer
 	// AnswerQueries returns AnswerImported, AnswerNotImported or AnswerNone for each subject.
 	AnswerQueries func([]Subject) []Answer
 	// Go runs work on a goroutine that the relay awaits when it stops.
@@ -106,9 +106,9 @@ type Service struct {
 // New returns a Service.
 func New(config Config) *Service { return &Service{config: config} }
 
-// RequestRenunciation returns the answer of subject.Destination, or once ctx ends AnswerTransferring
+// RequestCancellation returns the answer of subject.Destination, or once ctx ends AnswerTransferring
 // or AnswerNone. key is the account's listed one. The caller excludes concurrent calls for one account.
-func (s *Service) RequestRenunciation(ctx context.Context, subject Subject, key *identity.PrivateKey) Answer {
+func (s *Service) RequestCancellation(ctx context.Context, subject Subject, key *identity.PrivateKey) Answer {
 	signature := key.Sign(subject.encodeStatement())
 	return s.awaitAnswer(ctx, subject, append(subject.encodeFrame(AnswerNone), signature[:]...))
 }
@@ -127,7 +127,7 @@ func (s *Service) awaitAnswer(ctx context.Context, subject Subject, frame []byte
 	lastAnswer := AnswerNone
 	for attemptCount := 0; ctx.Err() == nil; attemptCount++ {
 		if !s.config.SendFrame(subject.Destination, frame) && attemptCount%locateInterval == 0 {
-			s.config.BroadcastFrame(binary.LittleEndian.AppendUint64([]byte{byte(link.ProtocolRenunciation), kindLocate}, uint64(subject.Destination)))
+			s.config.BroadcastFrame(binary.LittleEndian.AppendUint64([]byte{byte(link.ProtocolImportCancellation), kindLocate}, uint64(subject.Destination)))
 		}
 		select {
 		case lastAnswer = <-answers:
@@ -146,7 +146,7 @@ func (s *Service) answerRequests(batch []receivedRequest) {
 	s.sendAnswers(slices.DeleteFunc(batch, func(request receivedRequest) bool {
 		key := s.config.FindKey(request.subject.Account)
 		return key.IsZero() || !key.Verify(request.subject.encodeStatement(), request.signature)
-	}), s.config.Renounce)
+	}), s.config.CancelImports)
 }
 
 func (s *Service) answerQueries(batch []receivedRequest) {
@@ -168,7 +168,7 @@ func (s *Service) sendAnswers(batch []receivedRequest, computeAnswers func([]Sub
 	}
 }
 
-// NewHandler returns the handler of link.ProtocolRenunciation for the shard self, whose links are links.
+// NewHandler returns the handler of link.ProtocolImportCancellation for the shard self, whose links are links.
 func (s *Service) NewHandler(self identity.RelayID, links link.Links, isEndpointAllowed func(netip.AddrPort) bool) link.Handler {
 	return handler{s, self.Tag(), links, isEndpointAllowed}
 }
@@ -187,7 +187,7 @@ func (h handler) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
 	case kindLocate:
 		if located := h.links.FindByTag(identity.RelayTag(reader.Uint64())); reader.Finish() == nil && located != link.NoPeer {
 			info := h.links.Info(located)
-			h.links.SendUnreliable(now, peer, wire.AppendEndpoint(append([]byte{byte(link.ProtocolRenunciation), kindLocation}, info.Relay[:]...), info.Advertised))
+			h.links.SendUnreliable(now, peer, wire.AppendEndpoint(append([]byte{byte(link.ProtocolImportCancellation), kindLocation}, info.Relay[:]...), info.Advertised))
 		}
 	case kindLocation:
 		var relay identity.RelayID

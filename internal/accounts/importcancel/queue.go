@@ -1,4 +1,4 @@
-package renunciation
+package importcancel
 
 import (
 	"slices"

@@ -27,8 +27,8 @@ type Header struct {
 	Lineage     identity.Lineage    `json:"lineage,omitzero"`
 	MoveCounter uint32              `json:"move_counter"` // at the new home
 	Destination identity.RelayTag   `json:"destination"`  // no other relay imports the file
-	// RenunciationCount is the number of redirects that had asked Destination to renounce this export. They do not bar this file.
-	RenunciationCount uint32 `json:"renunciation_count,omitzero"`
+	// CancellationRequestCount is the number of redirects that had asked Destination to cancel its import of this export. They do not bar this file.
+	CancellationRequestCount uint32 `json:"renunciation_count,omitzero"`
 	// IsCancellation marks an export that Destination wrote itself. Another home can use the same move counter.
 	IsCancellation bool `json:"cancellation,omitzero"`
 }
