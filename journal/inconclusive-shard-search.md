@@ -24,6 +24,10 @@ In a network of over ten relays, each restore of a backup from before 6b503134 n
 **The bounds that remain.** Too low a count hides a shard, on the operator's word. Too high a count waits for `accept-data-loss`, which affects no account. The small network's proof assumes that shard 0 named some relay
 that the other shard named, which fails only if all of the latter's were unreachable long before the loss.
 
+Too few witnesses show only that shard 0 named all its peers, and a relay is not linked to every other. With one account on each, some relays had 7 to 9 peers in networks of 11, 13 and 20,
+and such a relay ends the search by itself. The bound holds for a relay that has a shard to lose. At the default limits it had over 8,192 accounts before it added one, so it has ring neighbours on,
+and links to, every relay of a small network that hosts an account. A much lower `accounts_per_shard` weakens that argument.
+
 ## Two bounds of moves
 
 The same test, whether silence proves anything, was applied to two outages of moves. Neither deletes data or gives a wrong answer, so both stay, with their defaults in `docs/promises.md`.

@@ -39,6 +39,20 @@ func expectNoOldLog(account *relaytest.Account, body string) {
 	}
 }
 
+func expectNoOldLogAfterAcceptedLoss(mesh *relaytest.Mesh, home *relaytest.Relay, account *relaytest.Account, body string) {
+	for _, relay := range mesh.Relays { // the peers' logs may have been on the home
+		if !relaytest.Poll(5*time.Second, relay.IsReady) {
+			_, _ = relay.RunCommand("accept-data-loss", "--yes") // refused if it waits for something else
+		}
+	}
+	home.WaitUntilReady()
+	if relaytest.GetRefusal(relaytest.GetError(account.ReadEvents(""))).Code == client.CodeUnauthorized {
+		account.ReissueToken()
+	}
+	relaytest.Retry(func() error { return relaytest.GetError(account.ReadEvents("")) })
+	expectNoOldLog(account, body)
+}
+
 func zeroFiles(disk *relaytest.Disk) {
 	relaytest.Check(filepath.Walk(disk.Path, func(path string, info os.FileInfo, err error) error {
 		if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
@@ -96,18 +110,7 @@ func TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed(t *testing.T) {
 			relay.Start()
 		}
 		expectNoOldLog(account, "confirmed")
-
-		for _, relay := range relays { // the survivors' logs may have been on the home
-			if !relaytest.Poll(5*time.Second, relay.IsReady) {
-				_, _ = relay.RunCommand("accept-data-loss", "--yes") // refused if it waits for something else
-			}
-		}
-		home.WaitUntilReady()
-		if relaytest.GetRefusal(relaytest.GetError(account.ReadEvents(""))).Code == client.CodeUnauthorized {
-			account.ReissueToken()
-		}
-		relaytest.Retry(func() error { return relaytest.GetError(account.ReadEvents("")) })
-		expectNoOldLog(account, "confirmed")
+		expectNoOldLogAfterAcceptedLoss(mesh, home, account, "confirmed")
 	})
 }
 
@@ -167,6 +170,58 @@ func TestStartDoesNotWaitForTheFormerDisksOfWitnesses(t *testing.T) {
 		account.WaitForBodies("confirmed")
 		if events := account.ListEvents(); len(events) != 1 {
 			t.Errorf("the events are %+v, expected only the message", events)
+		}
+	})
+}
+
+func TestRollbackOfARelayAndItsOnlyReplicaReportsDataLoss(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(2)
+		mesh.WaitForReplicas()
+		time.Sleep(5 * time.Second)
+		images := []image{takeImage(relays[0]), takeImage(relays[1])}
+		users[1].Deliver(users[1], "confirmed")
+		for index, relay := range relays {
+			relay.Kill()
+			images[index].restoreInPlace()
+		}
+		for _, relay := range relays {
+			relay.Start()
+		}
+		expectNoOldLog(users[1], "confirmed")
+		expectNoOldLogAfterAcceptedLoss(mesh, relays[1], users[1], "confirmed")
+	})
+}
+
+func TestTwoRelaysChangeMachinesAtOnceWithoutAnOperator(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(7)
+		mesh.WaitForReplicas()
+		time.Sleep(16 * time.Second)
+		var moved []int // the indexes of two relays, neither a replica of the other
+		for first := 1; first < len(relays); first++ {
+			for second := 1; second < first; second++ {
+				if !slices.Contains(relays[first].ListReplicas(), relays[second]) && !slices.Contains(relays[second].ListReplicas(), relays[first]) {
+					moved = []int{first, second}
+				}
+			}
+		}
+		for _, index := range moved {
+			users[0].Deliver(users[index], "confirmed")
+		}
+		for _, index := range moved {
+			relays[index].Reboot()
+			relays[index].Keys.BackUp().Restore()
+			relays[index].Data.Wipe()
+		}
+		for _, index := range moved {
+			relays[index].Start()
+		}
+		for _, index := range [2]int(moved) {
+			relays[index].WaitUntilReady()
+			if events := users[index].ListEvents(); len(events) != 1 || events[0].Body != "confirmed" {
+				t.Errorf("the events are %+v, expected only the message", events)
+			}
 		}
 	})
 }

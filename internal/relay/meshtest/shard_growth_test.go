@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -90,6 +91,18 @@ func TestTokenOfAnUnlistedAccountIsToldToUseItsID(t *testing.T) {
 	})
 }
 
+// findRelayWithPeers exists because a relay with one account need not have a link to every other.
+func findRelayWithPeers(t *testing.T, relays []*relaytest.Relay, peerCount int) *relaytest.Relay {
+	t.Helper()
+	index := slices.IndexFunc(relays, func(relay *relaytest.Relay) bool {
+		return len(relaytest.Must(relay.Admin.ListPeers(t.Context()))) == peerCount
+	})
+	if index < 0 {
+		t.Fatalf("no relay has %d peers", peerCount)
+	}
+	return relays[index]
+}
+
 func TestSearchForShardsAsksTheOperatorOnlyIfItIsInconclusive(t *testing.T) {
 	for _, trial := range []struct {
 		name                      string
@@ -99,13 +112,16 @@ func TestSearchForShardsAsksTheOperatorOnlyIfItIsInconclusive(t *testing.T) {
 		{name: "whole network answers", relayCount: 10},
 		{name: "silent relay", relayCount: 4, statedCount: 1, hasSilentPeer: true},
 		{name: "silent relay and a restart", relayCount: 5, statedCount: 1, hasSilentPeer: true, isRepeated: true},
-		{name: "large network", relayCount: 11, statedCount: 2},
+		{name: "ten peers", relayCount: 11, statedCount: 2},
 	} {
 		t.Run(trial.name, func(t *testing.T) {
 			relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 				relays, _ := mesh.Start(trial.relayCount)
 				home := relays[1]
 				time.Sleep(time.Minute)
+				if trial.relayCount > 10 {
+					home = findRelayWithPeers(t, relays[1:], 10)
+				}
 				relaytest.ExpectRefusal(home.Admin.ConfirmShardCount(t.Context(), 1), client.CodeConflict)
 				home.Stop()
 				if trial.hasSilentPeer {
