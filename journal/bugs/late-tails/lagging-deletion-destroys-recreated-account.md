@@ -6,4 +6,4 @@
 - **Fix.** The move state records the lineage that the keys directory has listed. A tail that does not know that lineage revokes the deleted account's tokens, and discards nothing.
 - **Cost and limit.** The new account keeps the deleted one's mailbox and settings until a longer copy arrives.
 - **Failed attempt.** Only the first token recorded that lineage. An independent test lost an account whose token had been replaced, and an imported one.
-- **Test.** `scenarios/lagging-deletion-destroys-recreated-account`, `scenarios/lagging-deletion-destroys-account-with-replaced-token`, `scenarios/lagging-deletion-destroys-imported-account`.
+- **Test.** `scenarios/lagging-deletion-destroys-recreated-account`, `scenarios/lagging-deletion-destroys-account-with-replaced-token`, `meshtest.TestLaggingDeletionKeepsAnImportedSuccessor`.

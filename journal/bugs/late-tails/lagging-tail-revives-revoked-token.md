@@ -7,4 +7,4 @@
 - **Failed attempt.** Undoing the merge for accounts that never moved lost [their added tokens](late-creation-lacks-tokens-with-current-keys.md), and left the bug for imported ones.
 - **Cost.** If that primary never returns, neither do the tail's tokens, and the operator issues new ones. The membership has about 60 more bytes for each of the last eight losses.
 - **Limit.** A former primary counted as the last if [no reachable relay knew of the change](unknown-failover-revives-revoked-token.md).
-- **Test.** `scenarios/lagging-tail-revives-revoked-token`, `scenarios/lagging-tail-revives-revoked-token-after-move`, `scenarios/former-primary-tail-revives-revoked-token`, `scenarios/kill-during-late-merge-loses-settings`.
+- **Test.** `scenarios/lagging-tail-revives-revoked-token`, `meshtest.TestLaggingTailRevivesNoRevokedTokenOfAnImportedAccount`, `scenarios/kill-during-late-merge-loses-settings`.

@@ -5,4 +5,4 @@
 - **Cause.** The account had moved away and back in the lost records, so its acknowledged stamps were above every event since the loss.
 - **Fix.** A token keeps its present acknowledgement if that of the tail passes the loss.
 - **Cost.** See [the regression with the same cause](late-tail-deletes-messages-of-imported-account.md).
-- **Test.** `scenarios/late-acknowledgement-covers-later-messages`.
+- **Test.** `meshtest.TestLateAcknowledgementCoversNoMessageSinceTheLoss`.

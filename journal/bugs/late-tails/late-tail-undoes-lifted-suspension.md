@@ -5,4 +5,4 @@
 - **Cause.** The merge compares values with the baseline, so a change back to the default is no change.
 - **Fix.** The merge compares [versions](../../late-settings.md), not values.
 - **Cost.** That of [the versions](../../late-settings.md).
-- **Test.** `scenarios/late-tail-undoes-lifted-suspension` and `scenarios/late-tail-undoes-lifted-suspension-after-move`.
+- **Test.** `scenarios/late-tail-undoes-lifted-suspension` and `meshtest.TestLateTailRestoresNoLiftedSuspensionOfAnImportedAccount`.

@@ -5,12 +5,12 @@
 | Case | Cause | Fix | Test, in `scenarios/` or `meshtest` |
 |---|---|---|---|
 | Both directories are rolled back in place with no reboot, while the replicas are off | They are bit for bit those after a crash, which needs any one named relay | Each commit also sets a mark in `/dev/shm`, which no restore of a disk includes. A mark ahead of the keys directory is evidence of a rollback, and a missing one counts as a reboot. | `meshtest.TestRollbackWithoutARebootWaitsForTheReplicas` |
-| The primary is rolled back too | Its complete copy was trusted, although a commit mark was beyond its end | A restore waits until some copy reaches the marks | `rollback-of-relay-and-primary-serves-old-log` |
+| The primary is rolled back too | Its complete copy was trusted, although a commit mark was beyond its end | A restore waits until some copy reaches the marks | `meshtest.TestRollbackOfARelayAndItsOnlyReplicaReportsDataLoss` |
 | The keys are restored and the sole primary has lost its disk; or two confirming witnesses have, also under a disk image | A relay without a membership counted as one that knew of no later one | A token starts with an ID of its issuer's disk. A start that may be a restore waits once two disks may have failed. A statement of a later membership is evidence of a rollback. | `meshtest.TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed` |
 | **Open:** the owner returns to a disk image or to keys of a clean shutdown, and the only relays that it reached since lose both directories or return to images | See below | None | `disk-image-and-lost-primary-serve-old-log`, an expected failure |
 | The sole primary's data directory is zeroed or rolled back | The ID was that of the data directory's stamp, which survived | A relay syncs each version in its keys directory before it reports it, and tells the owner which one its data directory has lost. The ID is now that of these version marks. | `meshtest.TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed` |
 | The membership lacks the lost relay's ID | With under ten peers, the search for witnesses kept postponing the save of a first token. A token from before the stamp's creation has no ID. | The save is not postponed, and the token is sent again | `erased-primary-serves-old-log-without-token` |
-| Regressions: a move, a reboot or a restore waited for ever beside relays that had new disks | Every new data directory counted as one that may hide a membership | A witness whose version marks or statement show nothing later does not count. A clean shutdown is no failure, and tolerates up to four new disks. | `two-machine-changes-need-data-loss`, `meshtest.TestStartDoesNotWaitForTheFormerDisksOfWitnesses` |
+| Regressions: a move, a reboot or a restore waited for ever beside relays that had new disks | Every new data directory counted as one that may hide a membership | A witness whose version marks or statement show nothing later does not count. A clean shutdown is no failure, and tolerates up to four new disks. | `meshtest.TestTwoRelaysChangeMachinesAtOnceWithoutAnOperator`, `meshtest.TestStartDoesNotWaitForTheFormerDisksOfWitnesses` |
 | The keys are restored, and the primary is rolled back in place while its own log is idle | The volatile mark covered only a relay's own log | The version marks and each held log have one too. A relay that finds its own log outdated reports its copies as incomplete. | `meshtest.TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed` |
 | A regression: a relay with a full keys disk blocked its peer's start | It withheld reports until it could write its marks | It deletes the marks and reports. Its ID is then that of its two stamps. | `full-keys-disk-blocks-peer` |
 
