@@ -13,9 +13,10 @@ import (
 
 // deadlineTrial has a sender on relays[0], its possible new home on relays[1], and one more peer.
 type deadlineTrial struct {
-	relays     []*relaytest.Relay
-	sender     *relaytest.Account
-	stepClocks func()
+	relays      []*relaytest.Relay
+	sender      *relaytest.Account
+	stepClocks  func()
+	isInTransit bool // the account was exported, and is never imported
 }
 
 func startRelays(relays ...*relaytest.Relay) {
@@ -51,16 +52,20 @@ func (d *deadlineTrial) moveSender(duringTransit func()) {
 
 // deadlineInterruptions each call stepClocks, which only has an effect once.
 var deadlineInterruptions = map[string]func(*deadlineTrial){
-	"restart":                 (*deadlineTrial).restartHome,
-	"reboot":                  func(d *deadlineTrial) { d.rebootRelays(d.relays[0]) },
-	"common reboot":           func(d *deadlineTrial) { d.rebootRelays(d.relays...) },
-	"power loss":              func(d *deadlineTrial) { d.relays[0].LosePower(); d.stepClocks(); startRelays(d.relays[0]) },
-	"reboot, restart":         func(d *deadlineTrial) { d.relays[0].Reboot(); startRelays(d.relays[0]); d.restartHome() },
-	"step, move":              func(d *deadlineTrial) { d.stepClocks(); d.moveSender(func() {}) },
-	"step in transit":         func(d *deadlineTrial) { d.moveSender(d.stepClocks) },
-	"move, restart":           func(d *deadlineTrial) { d.moveSender(func() {}); d.restartHome() },
-	"new home boots, import":  func(d *deadlineTrial) { d.moveSender(func() { d.rebootRelays(d.relays[1]) }) },
-	"old home boots, no move": func(d *deadlineTrial) { d.sender.Export(d.relays[1]); d.rebootRelays(d.relays[0]) },
+	"restart":                (*deadlineTrial).restartHome,
+	"reboot":                 func(d *deadlineTrial) { d.rebootRelays(d.relays[0]) },
+	"common reboot":          func(d *deadlineTrial) { d.rebootRelays(d.relays...) },
+	"power loss":             func(d *deadlineTrial) { d.relays[0].LosePower(); d.stepClocks(); startRelays(d.relays[0]) },
+	"reboot, restart":        func(d *deadlineTrial) { d.relays[0].Reboot(); startRelays(d.relays[0]); d.restartHome() },
+	"step, move":             func(d *deadlineTrial) { d.stepClocks(); d.moveSender(func() {}) },
+	"step in transit":        func(d *deadlineTrial) { d.moveSender(d.stepClocks) },
+	"move, restart":          func(d *deadlineTrial) { d.moveSender(func() {}); d.restartHome() },
+	"new home boots, import": func(d *deadlineTrial) { d.moveSender(func() { d.rebootRelays(d.relays[1]) }) },
+	"old home boots, no move": func(d *deadlineTrial) {
+		d.sender.Export(d.relays[1])
+		d.rebootRelays(d.relays[0])
+		d.isInTransit = true
+	},
 }
 
 // P1 in true time, whatever the calendar clocks do: the notice comes within 5 minutes, and a message arrives if its
@@ -100,7 +105,6 @@ func checkDeadlines(t *testing.T, mesh *relaytest.Mesh, interrupt func(*deadline
 	sender.SendMessage(client.Message{To: absent.Handle, Body: "retried", AutoRetry: true})
 	time.Sleep(50 * time.Second)
 	interrupt(trial)
-	hasHome := relaytest.GetError(sender.API().GetMessageStatus(t.Context(), failing.ID)) == nil
 	listNotices := func() []client.Event {
 		page, _ := sender.ReadEvents("", client.EventFailed) // an old home refuses a read without a notice
 		return slices.DeleteFunc(page.Events, func(event client.Event) bool { return event.ID != failing.ID })
@@ -117,13 +121,44 @@ func checkDeadlines(t *testing.T, mesh *relaytest.Mesh, interrupt func(*deadline
 	if notices := listNotices(); len(notices) == 0 || !notices[0].Deadline.Equal(failing.Deadline) {
 		t.Fatalf("the notices after 270 s are %+v, expected one with the deadline %v", notices, failing.Deadline)
 	}
-	if !hasHome {
+	if trial.isInTransit {
 		return
 	}
 	returning.ExpectBodies("in time")
 	relaytest.WaitWithin(270*time.Second, "the attempts have ended", func() bool { return sender.GetMessageStatus(failing.ID).RetryUntil.IsZero() })
 	absent.Home.Start()
 	absent.WaitForBodies("retried")
+}
+
+// Shards share one monotonic clock, so a rebalance gives no provisional notice, and a step back delays no final one.
+func TestRebalanceKeepsADeadlineAmongWrongClocks(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(5)
+		home := relays[0]
+		residents := append(addResidents(mesh, home, 3), users[0])
+		home.AddShards(2)
+		relays[4].Stop()
+		time.Sleep(time.Minute)
+		sentAt := time.Now()
+		for _, resident := range residents {
+			resident.Send(users[4], "pending")
+		}
+		time.Sleep(50 * time.Second)
+		for index, step := range []time.Duration{-time.Hour, time.Hour, -time.Minute} {
+			relays[index].StepClock(step)
+		}
+		if home.Rebalance(); slices.Contains(home.ListShardSizes(), 0) {
+			t.Fatalf("the shards have %v accounts, expected a move", home.ListShardSizes())
+		}
+		for expectedCount, elapsed := range []time.Duration{260 * time.Second, 270 * time.Second} {
+			time.Sleep(time.Until(sentAt.Add(elapsed)))
+			for _, resident := range residents {
+				if notices := resident.ListEvents(client.EventFailed); len(notices) != expectedCount || expectedCount > 0 && !notices[0].RetryUntil.IsZero() {
+					t.Errorf("%s has the notices %+v after %v, expected %d without retry_until", resident, notices, elapsed, expectedCount)
+				}
+			}
+		}
+	})
 }
 
 func TestStatusNamesAWrongClock(t *testing.T) {

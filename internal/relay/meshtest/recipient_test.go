@@ -117,3 +117,32 @@ func TestRepeatedKeyConfirmsNoSendToAnotherRecipientID(t *testing.T) {
 		users[2].ExpectBodies()
 	})
 }
+
+// A relay that restarts with a slow clock can return to the earlier epoch until the adoption. Its handles must not.
+func TestSlowClockResolvesNoHandleInALeftEpoch(t *testing.T) {
+	for name, slowIndexes := range map[string][]int{"one relay": {1}, "all relays": {0, 1, 2, 3}} {
+		runSubtest(t, name, func(t *testing.T, mesh *relaytest.Mesh) {
+			relays, users := mesh.Start(4)
+			swapHandles(users[2], users[3])
+			mesh.ImportGraph()
+			number := mesh.SignEpoch("--activate-in", "55s")
+			time.Sleep(45 * time.Second)
+			mesh.UploadEpoch(relays[0])
+			for _, relay := range relays {
+				relay.WaitForEpoch(number)
+			}
+			for _, index := range slowIndexes {
+				relays[index].Stop()
+				relays[index].StepClock(-50 * time.Second)
+			}
+			for _, index := range slowIndexes {
+				relays[index].Start()
+			}
+			if saved := users[1].Save(client.Message{To: "user2", Body: "private"}); saved.Epoch != number || saved.ToID != users[3].ID {
+				t.Errorf("the send was saved as %+v, expected epoch %d and to_id %s", saved, number, users[3].ID)
+			}
+			users[3].WaitForBodies("private")
+			users[2].ExpectBodies()
+		})
+	}
+}
