@@ -62,3 +62,11 @@ A mesh of two wire versions is two meshes, so the mixed-version scripts could no
 | `upgrade-restarted-sender-forgets-expired-key`, `-earlier-release-imports-later-export`, `-earlier-release-shards-become-both-replicas`, `-filtered-peers-disable-udp`, `-restart-returns-to-left-epoch`, `-slow-clock-resolves-passed-handle` | Deleted. Each needed a linked peer of the earlier release, and checked no stored data. |
 
 The general scripts now also start from 6b503134.
+
+## Independent check
+
+| Attempt | Result |
+|---|---|
+| A relay on the path reports a failure that a later release has added | **A trace panicked,** because it indexed the table of names with that value, which any transit relay chooses. It is now `unknown`. Delivery was not affected. |
+| 60 messages of one pair, a third with a required field and some of 16 KiB, with and without `auto_retry`, under 20% loss and a kill of the recipient's relay | The others arrived once and in order, and each of those failed once as `unsupported`. |
+| An account with a stored message that has a required field moves from the later release to this one | The message is shown, because only its arrival checks the field. So the release that first assigns a required field of the content must also raise the version of the records, which makes this one refuse the export. |

@@ -44,3 +44,14 @@ this window is the third above. So that command stays, and with it the check tha
 The same boundary decides readiness. `/readyz` required every shard, also one that had just been added and hosted nothing, so a load balancer removed a growing relay.
 A shard now counts from the registration of its replica set, which is also what lets it get accounts, and a ready relay delays that until the shard is ready.
 Skipping every shard without accounts was rejected, because a shard that is being restored has none yet either.
+
+## Independent check
+
+Nothing broke the rules.
+
+| Attempt | Result |
+|---|---|
+| The launch of the publishers' guide, on real processes with a network that is not a test network. The lone relay is killed after the first epoch. | Before the second relay, `account create` and `backup` refuse with the cause. Afterwards both accounts enrol and a message is delivered, with no confirmation. |
+| Both relays of a new network lose power, at 30 moments of their first 2.5 s | 20 restarted unattended. In 10 both asked for `confirm-first-start`, which is the stated bound. All then enrolled accounts and delivered. |
+
+One outage showed in the set-up of another test. In a network of nine, a clean reboot in the first seconds after its launch waited for one absent witness. Two minutes later it did not.

@@ -46,3 +46,14 @@ The cost is that this half of the derivation is now public. Stored IDs had fixed
 In the last two issues, each other answer is wrong in one history: `no` is false if the message arrived, and another attempt delivers it twice.
 `unknown` with the reason `forgotten` is true in both, comes with a notice, and leaves the choice to the sender. A shorter lookahead or a longer memory
 would make the cases rarer, and cannot remove them. They are bounds of the promises.
+
+## Independent check
+
+Four histories that the property test does not draw were run. Each repeats a delivered send with its first token, and none added a copy.
+
+| After the first send | The repetition gets |
+|---|---|
+| The home is killed, and the former home redirects its older export by force | 401, void |
+| The log and all its replicas are lost, and the operator accepts that | 401, void |
+| The account is deleted, and its older export is imported again | 401. The import is refused. |
+| Both accounts rotate their keys and move, and 50 minutes pass | 202 |

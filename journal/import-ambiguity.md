@@ -39,3 +39,9 @@ neither orders is refused with both line numbers.
 
 A row under a handle that no longer exists used to be skipped, which silently removed a renamed account's key. It cannot be used either,
 because the handle is the evidence of who submitted it. It is now an error if the record's account still exists.
+
+## Independent check
+
+Times without a zone are refused, but the same wrong order had another cause. One account's records with `submitted` as `2027-01-04T09:30:00Z` and as the later Unix time `1805565731` were compared
+as microseconds, so **the replaced key won** without a warning. An integer has no known unit, so an account with both forms now stops the import (`TestIntegerAndTimeOfOneAccountAreNotCompared`).
+A local time that is written as an integer, such as `20271031013000`, cannot be told from a serial number.

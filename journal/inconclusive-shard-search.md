@@ -36,3 +36,15 @@ The same test, whether silence proves anything, was applied to two outages of mo
   directory. In a large network many right IDs would be refused, and users would learn to pass `--force`. It also leaves the case of a destination that answers and then stays down.
 - **[A former home's forced redirect](bugs/moves/former-home-stops-real-home.md).** The real home gets the same signed claim as after a redirect that the owner asked for, where serving on would lose messages and admit revoked tokens.
   It stops, keeps everything, and `rotate-key` ends that.
+
+## Independent check
+
+No attempt hid a shard. These ran in virtual time, with a pending search on a current log.
+
+| Attempt | Result |
+|---|---|
+| The operator states two shards too many, with or without a restore, and a power loss follows the command | The relay still waits for them. `accept-data-loss` then voids no token of shard 0, and gives it no `data_loss`. |
+| 12 restores each in networks of 11 and 24 relays | 23 asked the operator. One relay of 11 had only nine links, named nine, and took them for the whole network. |
+
+So a membership that is not full shows that the relay had few links, and not that the network is small. The conclusion is safe for another reason: with the default settings
+a second shard needs 8,192 accounts, and their ring neighbours link such a relay to nearly all of a small network, or to far more than ten relays of a large one.

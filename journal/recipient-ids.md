@@ -44,3 +44,14 @@ handle is as current as the epoch that its 202 names.
 **A relay with a slightly slow clock can save messages in the earlier epoch until the adoption,** after a restart without its `manifests` file or a common step. That
 is no wrong answer: the 202 names the epoch, the peers hold it for 15 minutes after the adoption, the message arrives in it (P4), and the handles that
 differ are refused. The two scripts now assert the arrival in that epoch, and that the relay then joins the later one.
+
+## Independent check
+
+| Attempt | Result |
+|---|---|
+| A key is repeated with the `to_id` of another account, as by a program whose keys derive from the handle, after that has passed | **A wrong answer.** It got the 202 of the first send, and the named account got nothing, because a repetition was answered before `to_id` was compared. It now gets 409 `conflict`, like any other reuse of a key. See `TestRepeatedKeyConfirmsNoSendToAnotherRecipientID`. |
+| A block and an operator's command name a passing handle in the lead time, also after the relay has lost its data directory | 503 throughout |
+| A later epoch undoes the rename before it is active | The handle works again. |
+| One relay, or all, restart 50 s slow just after the activation | The handle reaches its new account. `TestSlowClockResolvesNoHandleInALeftEpoch` keeps that. |
+
+The fix costs the Go client one case: once a sender's pin has moved to the handle's new account, repeating a key of the former one gets 409, unless it states that `to_id`.

@@ -45,3 +45,10 @@ The lead time of a new base now grows with its size, from about 3,500,000 accoun
 
 A hostile source can append wrong bytes, or answer from the start. That costs the part once each time that it is chosen, and the hash catches it.
 A source without the earlier base cannot continue a delta from it; the download then starts the whole base, which any source can continue.
+
+## Independent check
+
+| Attempt | Result |
+|---|---|
+| A later epoch is published while a base is partly downloaded, which is the normal case at one epoch in 10 minutes | **The download started again:** 510 kB more, with 492 of 509 kB stored. The new transfer began with the new revision, and replaced the partial base when it got there. A base that needs longer than the interval between epochs would never have arrived. A transfer now ends before any part of which bytes are stored, and the next request resumes there. See `TestLaterEpochKeepsWhatHasArrivedOfEarlierParts`. |
+| By reading: a kill after the last byte, a partial file that is too long or has a hole, a base that was collected meanwhile, two sources that choose different deltas | Each costs at most that part once. |

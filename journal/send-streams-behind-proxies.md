@@ -65,3 +65,21 @@ list of subscriptions can lose some; their events stay in the mailboxes.
 
 `TestLossyProxyNeverGetsAnotherLineConfirmed` runs 200 seeded schedules in virtual time, with holes from the start of the response on. Without the hold it fails at seed 0.
 `scenarios/chunked-stream-behind-headerless-proxy-confirms-lost-lines` uses Caddy.
+
+## Independent check
+
+Eight writers ran on real processes, through a Caddy without forwarding headers. Each result was compared with the recipient's mailbox.
+
+| Writer | Results that named another line |
+|---|---|
+| Pauses for over 1 s within a line, chunked or with a length of 1.2 MB | 0 of 88, and 0 of 4; then 503 |
+| Writes for over 10 s | 0 of 248. The response then broke off within a line, so the client must resend the lines without a result. |
+| Sends `Expect: 100-continue`; starts with three blank lines | 0 of 600 each |
+| **Writes four blank lines, and then its messages without waiting for the header** | **249 of 254** chunked, and 0 of 300 with a length |
+| **Is idle at first, and writes a blank line every 0.5 s** | **198 of 200** |
+
+The last two make the promise and break it, the second by accident. That is the bound of the rule, and it was not fixed: the relay gets the same bytes from a direct client that has waited.
+A delay before the header would catch only writers that are faster than it. The one complete fix is a proof instead of a promise: the response header carries a nonce, which the first line must repeat.
+That breaks every client that opens a stream as 6b503134 documented. A writer that cannot wait for the header, such as `curl -T -`, must not start with blank lines.
+
+Through the proxy and directly, `/metrics`, `/v1/status` and the profiler got 401 without a token. The metrics listener served `/metrics`, and 404 for those others.

@@ -72,3 +72,12 @@ time when it applies a record knows the expiry to within the replication delay, 
 - `TestNoticeIsNeverLateAndAttemptsNeverEndEarly`: 300 seeds of sends, compactions, restarts, reboots, moves and clock steps from -50 years to +30 days, checked every second against the true time.
 - `TestNoticeIsInTimeAndMessageArrivesWhateverTheClocks`: whole relays, 10 interruptions by 6 clock histories. It replaces 31 scripts.
 - The simulator accepts a provisional notice only after a reboot, a move or a clock step of its sender, and still requires the arrival.
+
+## Independent check
+
+Someone who did not write the rule tried two histories on whole relays in virtual time. Neither broke it.
+
+| Attempt | Result |
+|---|---|
+| Clients act on provisional notices: six random retries, cancellations and repetitions of five messages, some with `auto_retry`, between one or two reboots or moves. In half of the seeds only the recipient's answers are lost. | 48 seeds: no copy, no false `no`, and every message that was not cancelled arrived. `TestRequestsAfterAProvisionalNoticeAddNoCopyAndNoFalseDenial` keeps 12. |
+| The sender returns 200 to 268 s after the send with a clock that is an hour slow: from a power loss, with an empty data directory, under another boot ID, or from a suspend | 20 runs: the latest notice came after 288.6 s. |

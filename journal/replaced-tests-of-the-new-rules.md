@@ -1,0 +1,54 @@
+# The tests that the new rules replaced
+
+The rules for [deadlines](two-timers.md), [recipients](recipient-ids.md), [tokens](token-issue.md), [first starts](first-start.md),
+[send streams](send-streams-behind-proxies.md) and [the wire](extensible-wire.md) deleted or changed tests that asserted the earlier behaviour. Someone who wrote none
+of them compared the authors' lists with the difference from 6b503134. The question for each was whether it is as strict under its new rule, with no limit, timing, workload or seed eased.
+The tests of late tails and restores, and the scripts that were only ported to virtual time, were not part of this check.
+
+## What was lost, and is restored
+
+| Test | Loss | Now |
+|---|---|---|
+| `TestNoticeIsInTimeAndMessageArrivesWhateverTheClocks`, which replaces 31 scripts | It skipped all its checks of arrival if one status request failed for any reason. Only one of its ten interruptions should. | That interruption says so. All 60 cases pass. |
+| `TestMoveToANewShardKeepsADeadlineAmongSeveralWrongClocks` | The table that replaced it has no rebalance, which is the one import that keeps an exact expiry. Only the engine's test had it. | `TestRebalanceKeepsADeadlineAmongWrongClocks` |
+| `upgrade-earlier-release-imports-later-export` | It was deleted as checking no stored data, but an export is stored data, and its refusal needs no link. The file's version is still that of 6b503134, so only the records' version stops that release. | `upgrade-earlier-release-refuses-later-export`, from 748df51 and 6b503134. It also imports the refused file after the upgrade. |
+| `upgrade-restart-returns-to-left-epoch`; `common-clock-step-uses-old-epoch` and `slightly-slow-clock-without-manifests-uses-old-epoch` | The first had a slow relay return to an epoch with a passed handle. The others now accept the earlier epoch because its changed handles are refused, but change none. | `TestSlowClockResolvesNoHandleInALeftEpoch` |
+| `TestConsoleShowsANoticeInTransit` | Two authors repaired one failure, one in the relay and one in the expectation, so the test failed again. | It has its original assertion again. |
+
+## As strict, or stricter
+
+| Tests | Verdict |
+|---|---|
+| The other scripts and 11 engine tests of deadlines | The table has the default timeout, and requires the notice by 270 s and the arrival. It allows a provisional notice after a plain restart, which `TestTimersAfterEachKindOfInterruption` and the simulator forbid. The set-ups of peers' samples tested deleted code, as did the tests of `peerclock` and `clock` that are gone. `TestClockFieldsOfVersion2AreSkipped` keeps the stored form. |
+| The delivery model | Stricter: half of the timeout after a move or a stepped reboot, instead of all. Its seeds are unchanged. It runs half as often, because the mode without clock samples is gone. |
+| Four engine tests that got a boot ID | They mean a restart, and keep their assertions. The property test covers reboots. |
+| `internal/sim/checker.go` | It only adds a violation. A provisional notice is not accepted as an outcome that ends the wait for a message. |
+| `restart-follows-one-fast-clock`, and the replies with a recipient's ID | Each adds an assertion. |
+| Five scripts of unissued tokens | The replacement has their kills, lost data and 503, and requires the exact set of tokens. It no longer requires that a `POST` leaves none, which is the rule's stated cost. Two triggers concerned only the markers. |
+| `restored-memory-without-data-revokes-issued-token` | It still requires a snapshot from within the request, and is no longer an expected failure. |
+| Four scripts of first starts, and the set-ups that gained `--force` or a confirmation | The original is no longer aged, and images of three stages must each occur. The set-ups follow the documented upgrade step. |
+| The waits for shards | They also require each shard to be ready. |
+| Metrics, times without a zone, two streams, the echo bot's key | The expectation or the set-up follows the rule, and no other assertion changed. |
+| The console's tests | One accepts any unread count instead of 50, but still counts the retained messages exactly, and gains an alert. The tests of the view check exact counts. |
+| The saturation test | Stricter: a failed check is no longer the expected failure. |
+| The certificates, the mock router, the benchmark's last batch | The same steps and assertions, or more. |
+| The converted `upgrade-*` scripts | Their assertions are unchanged. `upgrade-expired-key-is-forgotten` passes because its history can no longer occur, and not through a fix. The four other deleted ones needed a link between two releases. |
+
+Not on any list: the protocol's two tests of flags became a table with more cases, and `FuzzRequest` skips the round trip of requests that this release cannot encode. Both follow the new format.
+`history.findReconnection` now times an arrival during a fault as immediate. That can lower the reported backlog latency of a message that arrives just after a second fault has begun.
+It excuses no violation, and no fault test has a limit on that figure. No script became an expected failure, and the runner repeats nothing.
+
+## Twenty attempts at the start of an overload
+
+`TestOverloadStartsBelowHalfOfTheCapacity` is an expected failure that ends at the first start below 50%, and fails if there is none. Raising its attempts from 5 to 20 eases nothing: the load,
+the window and the limit are those of `TestThreeTimesTheSustainableLoad`, every attempt checks the promises, and a real fix still makes it fail. It only asks for more evidence before it reports one.
+
+**It can fail by chance,** because the share lies near the limit. Fifteen more starts, at load averages of 40 to 145 on 32 cores, had 40, 42, 44, 48, 48, 49, 52, 52, 52, 55, 55, 57, 63, 65 and 101%.
+
+| Starts below 50% | False report with 5 attempts | With 20 |
+|---|---|---|
+| 11 of all 39 so far | 19% | 0.1% |
+| 2 of 15, the best series | 49% | 6% |
+
+These figures treat starts as independent, but the starts of one run share their machine. None was measured on an idle one, where the limit may always hold. The test would then
+fail every time, after 27 minutes, and the known issue would be one of loaded machines only.
