@@ -22,7 +22,7 @@ The tests of late tails and restores, and the scripts that were only ported to v
 | The other scripts and 11 engine tests of deadlines | The table has the default timeout, and requires the notice by 270 s and the arrival. It allows a provisional notice after a plain restart, which `TestTimersAfterEachKindOfInterruption` and the simulator forbid. The set-ups of peers' samples tested deleted code, as did the tests of `peerclock` and `clock` that are gone. `TestClockFieldsOfVersion2AreSkipped` keeps the stored form. |
 | The delivery model | Stricter: half of the timeout after a move or a stepped reboot, instead of all. Its seeds are unchanged. It runs half as often, because the mode without clock samples is gone. |
 | Four engine tests that got a boot ID | They mean a restart, and keep their assertions. The property test covers reboots. |
-| `internal/sim/checker.go` | It only adds a violation. A provisional notice is not accepted as an outcome that ends the wait for a message. |
+| `internal/sim/checker.go` | It only adds a violation. The arrival is still required, and only `auto_retry` excuses a later epoch. |
 | `restart-follows-one-fast-clock`, and the replies with a recipient's ID | Each adds an assertion. |
 | Five scripts of unissued tokens | The replacement has their kills, lost data and 503, and requires the exact set of tokens. It no longer requires that a `POST` leaves none, which is the rule's stated cost. Two triggers concerned only the markers. |
 | `restored-memory-without-data-revokes-issued-token` | It still requires a snapshot from within the request, and is no longer an expected failure. |
