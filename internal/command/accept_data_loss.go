@@ -33,8 +33,9 @@ up later, their messages are delivered, and "quarantine list" shows their other 
 		}
 		return map[string]bool{"accepted": true}, admin.AcceptDataLoss(ctx)
 	}, func(output io.Writer, _ map[string]bool) {
-		fmt.Fprintln(output, "The relay is starting without the missing data, and notifies its accounts. "+
-			`If "status" then reports void tokens, run "hypermesh account token reissue --all".`)
+		fmt.Fprintln(output, "The relay goes on without the awaited relays, and notifies its accounts if data may be missing.\n"+
+			`Once it is ready, run "hypermesh account token reissue --all" if "status" reports void tokens.`+"\n"+
+			`Then run "hypermesh backup", and delete the earlier backups: a restore of one may not notice what it lacks.`)
 	})
 	return command
 }
