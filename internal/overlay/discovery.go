@@ -16,6 +16,9 @@ const (
 	// anchorCount peers are held whatever accounts they host. They give a relay without accounts
 	// its links, and give lookups a first hop that does not depend on the ring.
 	anchorCount = 4
+	// shardAnchorCount applies to each shard of a relay that has several. An added shard has no ring neighbours yet, and
+	// its log must name ten peers: with fewer than eight, one absent witness can block the restore of the whole relay.
+	shardAnchorCount = 10
 
 	minSearchDelay = 250 * time.Millisecond
 	maxSearchDelay = time.Minute
@@ -139,7 +142,7 @@ func (d *discovery) advance() {
 	if len(d.dialer.bootstrap)+len(d.remembered)+len(d.peers.siblings) > 0 && d.pollTimer(visitAt) {
 		d.visitEndpoints(usefulCount == 0)
 	}
-	if usefulCount == anchorCount {
+	if usefulCount >= d.getAnchorTarget() {
 		d.searchAt, d.searchDelay = 0, 0
 	} else if d.peers.count > len(d.peers.siblings) && d.pollTimer(d.searchAt) {
 		d.searchAnchors()
@@ -215,7 +218,7 @@ func (d *discovery) searchAnchors() {
 			d.considerAnchor(peer)
 		}
 	}
-	if anchor := d.pickAnchor(); anchor != nil && d.searchDelay > 0 && d.countUsefulAnchors() < anchorCount {
+	if anchor := d.pickAnchor(); anchor != nil && d.searchDelay > 0 && d.countUsefulAnchors() < d.getAnchorTarget() {
 		d.requestReferrals(anchor, false)
 	}
 	d.searchDelay = doubleDelay(d.searchDelay, minSearchDelay+2*d.roundTrip, maxSearchDelay)
@@ -225,6 +228,13 @@ func (d *discovery) searchAnchors() {
 // isUseful reports whether peer can be the first hop of a lookup in the active epoch.
 func (d *discovery) isUseful(peer *peerState) bool {
 	return peer.isGreeted() && peer.host.accountCount > 0 && !peer.host.isDistrusted() && d.holdsActiveEpoch(peer)
+}
+
+func (d *discovery) getAnchorTarget() int {
+	if len(d.peers.siblings) > 0 {
+		return shardAnchorCount
+	}
+	return anchorCount
 }
 
 func (d *discovery) countUsefulAnchors() int {
@@ -269,7 +279,7 @@ func (d *discovery) considerAnchor(peer *peerState) {
 	if peer.isBusyBootstrap && d.searchDelay < lastResortSearchDelay {
 		return
 	}
-	if len(d.anchors) == anchorCount {
+	if len(d.anchors) >= d.getAnchorTarget() {
 		index := slices.IndexFunc(d.anchors, func(anchor *peerState) bool { return !d.isUseful(anchor) })
 		if index < 0 || !d.isUseful(peer) {
 			return

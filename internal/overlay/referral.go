@@ -104,7 +104,7 @@ func (d *discovery) handleReferral(peer *peerState, referral referralFrame) {
 	if len(referral.relays) < anchorCount {
 		d.considerAnchor(peer)
 	}
-	missingCount := anchorCount - d.countUsefulAnchors()
+	missingCount := d.getAnchorTarget() - d.countUsefulAnchors()
 	for _, address := range referral.relays {
 		if missingCount > 0 && d.peers.findRelay(address.relay) == nil && d.dialer.isReachable(address) && d.dialReferred(peer, address) {
 			missingCount--

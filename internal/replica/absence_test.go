@@ -159,3 +159,24 @@ func TestWitnessThatMissedItsAnnouncementDoesNotDelayAStart(t *testing.T) {
 	applyToNodes((*node).start, []*node{added, owner})
 	owner.expectRecoveryWithin(5 * time.Second)
 }
+
+// A relay that answers from a lost disk counts as absent, so it cannot stand in for the third that knows of a failover.
+func TestLostDiskAndTwoAbsentRelaysThatHideAFailoverBlockARestore(t *testing.T) {
+	for name, restore := range restoreMethods {
+		t.Run(name, func(t *testing.T) {
+			c, owner, witnesses := startClusterWithWitnesses(t, 14)
+			keys, data, members := owner.keys.TakeBackup(), owner.data.TakeBackup(), owner.listMembers()
+			applyToNodes((*node).stop, members[:1], witnesses[2:])
+			owner.commitRecords(1)
+
+			applyToNodes((*node).stop, c.nodes)
+			restore(owner.keys, keys)
+			restore(owner.data, data)
+			witnesses[1].data.Erase()
+			applyToNodes((*node).start, members[:1], witnesses[1:], []*node{owner})
+			owner.expectBlocked("only accepting data loss")
+			applyToNodes((*node).start, members[1:], witnesses[:1])
+			owner.expectRecoveryWithoutLoss(6)
+		})
+	}
+}
