@@ -31,35 +31,35 @@ const (
 
 // openPair returns the pair of an authenticated request, or nil if the table is full.
 func (r *receiver) openPair(now clock.Instant, from *source) *dedup.Pair {
-	from.recipient.getState() // a local recipient may have none yet
-	key := dedup.Key{Sender: from.sender, Recipient: from.recipient.index}
-	if pair := r.inbox.pairs.FindPair(now, key); pair != nil {
+	key := dedup.Key{Sender: from.sender, Recipient: from.recipient.Index()}
+	if pair := r.state.Pairs().FindPair(now, key); pair != nil {
 		return pair
 	}
-	r.sweepPairs(now)
-	if r.inbox.pairs.Len() >= r.limits.Pairs {
+	r.sweepPairs(now, now)
+	if r.state.Pairs().Len() >= r.limits.Pairs {
 		r.counters.pairsFull.Increment()
 		return nil
 	}
-	return r.inbox.pairs.CreatePair(now, key, r.log.End())
+	return r.state.Pairs().CreatePair(now, key, r.log.End())
 }
 
 // sweepPairs drops some idle pairs. Normally their epochs must be gone, so that the horizon cannot
 // affect a message that can still arrive. But an epoch lasts for as long as the publishers are
 // absent, so a larger table also drops pairs by calendar time, and a nearly full one does so sooner.
-func (r *receiver) sweepPairs(now clock.Instant) {
-	retention := r.limits.Retention.Duration
-	if r.inbox.pairs.Len() < r.limits.Pairs/8*7 || r.epochs.active == nil {
-		cutoff := protocol.Timestamp{Epoch: r.epochs.getOldestNumber(), UnixMicro: math.MinInt64}
-		if r.inbox.pairs.Len() > smallTableSize {
-			cutoff.UnixMicro = r.wall(now).Add(-max(retention, maxClockLag)).UnixMicro()
+// pairTime is now on the clock of the pairs, which differs in a Standby.
+func (e *environment) sweepPairs(now, pairTime clock.Instant) {
+	retention := e.limits.Retention.Duration
+	if e.state.Pairs().Len() < e.limits.Pairs/8*7 || e.epochs.active == nil {
+		cutoff := protocol.Timestamp{Epoch: e.epochs.getOldestNumber(), UnixMicro: math.MinInt64}
+		if e.state.Pairs().Len() > smallTableSize {
+			cutoff.UnixMicro = e.wall(now).Add(-max(retention, maxClockLag)).UnixMicro()
 		}
-		r.inbox.pairs.Sweep(sweepSlotsPerPair, now.Add(-retention), r.limits.AutoRetryPeriod.Duration, cutoff)
+		e.state.Pairs().Sweep(sweepSlotsPerPair, pairTime.Add(-retention), e.limits.AutoRetryPeriod.Duration, cutoff)
 		return
 	}
-	retention = max(retention/4, 2*r.limits.MessageTimeout.Duration)
-	cutoff := protocol.Timestamp{Epoch: r.epochs.active.Number, UnixMicro: r.wall(now).Add(-retention).UnixMicro()}
-	r.inbox.pairs.Sweep(sweepSlotsWhenFull, now.Add(-retention), 0, cutoff)
+	retention = max(retention/4, 2*e.limits.MessageTimeout.Duration)
+	cutoff := protocol.Timestamp{Epoch: e.epochs.active.Number, UnixMicro: e.wall(now).Add(-retention).UnixMicro()}
+	e.state.Pairs().Sweep(sweepSlotsWhenFull, pairTime.Add(-retention), 0, cutoff)
 }
 
 // receiveMessage decides on one authenticated attempt.
@@ -88,7 +88,6 @@ func (r *receiver) recordKeyRetention(now clock.Instant, pair *dedup.Pair, keyRe
 	}
 	change := dedup.State{Lineage: pair.Lineage, MissingRetentionSeconds: missingSeconds}
 	r.appendPairChange(now, record.KindPair, pair, &change)
-	r.inbox.pairs.Merge(now, pair, &change)
 	return true
 }
 
@@ -105,7 +104,7 @@ func (r *receiver) sendVerdict(now clock.Instant, from *source, pair *dedup.Pair
 	case verdict.IsRefusal() && r.isInGap(from, subject):
 		answer.Verdict = protocol.VerdictLost
 	case verdict == protocol.VerdictForgotten && !pair.HasReleased(subject) && !from.recipient.isCreatedAfter(subject):
-		if horizon := r.inbox.getGaps(from.recipient).GetHorizon(subject); !horizon.Less(subject.SavedAt) {
+		if horizon := r.state.GetGaps(&from.recipient.Account).GetHorizon(subject); !horizon.Less(subject.SavedAt) {
 			answer.Horizon = horizon
 		}
 	}
@@ -124,18 +123,18 @@ func (r *receiver) isInGap(from *source, subject *protocol.Descriptor) bool {
 // mayLackOwnRecord is isInGap without dedup.Gaps.SharedKey.
 func (r *receiver) mayLackOwnRecord(from *source, subject *protocol.Descriptor) bool {
 	mayPrecede, _ := r.mayPrecedeCreation(from, subject)
-	gaps := r.inbox.getGapsAfterLoss(from.recipient, r.log.DataLossGeneration())
+	gaps := r.state.GetGapsAfterLoss(&from.recipient.Account, r.log.DataLossGeneration())
 	return mayPrecede || from.recipient.isCreatedAfter(subject) || gaps.IsOpen || subject.SavedAt.Epoch < gaps.CompleteFrom
 }
 
 // mayPrecedeCreation is isCreatedAfter for a message of an earlier version, which has no RecipientKey. Only the
 // epoch of SavedAt can name that key, so the result is not certain once an epoch before Gaps.ListedFrom is dropped.
 func (r *receiver) mayPrecedeCreation(from *source, subject *protocol.Descriptor) (mayPrecede, isCertain bool) {
-	if subject.RecipientKey != 0 || from.recipient.home.Lineage == 0 || subject.SavedAt.Epoch >= from.epochNumber {
+	if subject.RecipientKey != 0 || from.recipient.Home().Lineage == 0 || subject.SavedAt.Epoch >= from.epochNumber {
 		return false, true
 	}
 	saved := r.epochs.findByNumber(subject.SavedAt.Epoch)
-	if listedFrom := from.recipient.state.gaps.ListedFrom; saved == nil && listedFrom != 0 && listedFrom <= subject.SavedAt.Epoch {
+	if listedFrom := from.recipient.Gaps().ListedFrom; saved == nil && listedFrom != 0 && listedFrom <= subject.SavedAt.Epoch {
 		return false, true
 	}
 	return saved == nil || from.recipient.locate(saved).key == nil, saved != nil
@@ -148,13 +147,13 @@ func (r *receiver) mayRepeatFormerArrival(from *source, subject *protocol.Descri
 	if !mayPrecede || isCertain || !subject.HasAutoRetry {
 		return mayPrecede
 	}
-	firstRequestEpoch := from.recipient.state.gaps.CompleteFrom
+	firstRequestEpoch := from.recipient.Gaps().CompleteFrom
 	return firstRequestEpoch == 0 || subject.SavedAt.Epoch < firstRequestEpoch
 }
 
 // isCreatedAfter reports whether a message may have arrived under a key that the account has lost.
 func (a *account) isCreatedAfter(subject *protocol.Descriptor) bool {
-	return subject.RecipientKey != 0 && !slices.ContainsFunc(a.keys, func(key *identity.PrivateKey) bool {
+	return subject.RecipientKey != 0 && !slices.ContainsFunc(a.Keys(), func(key *identity.PrivateKey) bool {
 		return protocol.NewKeyTag(key.Public()) == subject.RecipientKey
 	})
 }
@@ -168,7 +167,7 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 	switch {
 	case verdict == protocol.VerdictForgotten && pair.HasReleased(&attempt.Descriptor):
 		r.counters.belowFloor.Increment() // normally a late copy, whose sender already has the outcome
-	case verdict == protocol.VerdictForgotten && r.inbox.pairs.MayRepeatUnsavedSend(now, r.wall(now), pair, &attempt.Descriptor, attempt.FollowsKeyExpiry):
+	case verdict == protocol.VerdictForgotten && r.state.Pairs().MayRepeatUnsavedSend(now, r.wall(now), pair, &attempt.Descriptor, attempt.FollowsKeyExpiry):
 		return r.refusePossibleRepetition(now, pair, attempt)
 	case verdict == protocol.VerdictForgotten:
 		r.counters.forgotten.Increment()
@@ -205,7 +204,7 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 		r.counters.mailboxIsFull.Increment()
 		return protocol.VerdictFull
 	default:
-		r.acceptMessage(now, from.recipient, pair, &record.Event{
+		r.acceptMessage(now, from.recipient, &record.Event{
 			Descriptor: attempt.Descriptor, Peer: from.sender, PeerHandle: []byte(from.senderHandle),
 			Epoch: from.epochNumber, Floor: attempt.Floor, Hops: uint32(from.hops), Content: attempt.Content,
 		}, attempt.KeyRetention)
@@ -239,8 +238,8 @@ func (r *receiver) refusePossibleRepetition(now clock.Instant, pair *dedup.Pair,
 
 // classifyMessage returns the final verdict on a message, or 0 if the pair can still accept it.
 func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descriptor *protocol.Descriptor, followsKeyExpiry bool) protocol.Verdict {
-	recipient := r.accounts.all[pair.Recipient]
-	horizon := r.inbox.getGaps(recipient).GetHorizon(descriptor)
+	recipient := r.getAccount(int(pair.Recipient))
+	horizon := r.state.GetGaps(&recipient.Account).GetHorizon(descriptor)
 	if pair.IsReplacedBy(descriptor) {
 		r.early.dropQueue(pair.Key)
 		r.changePair(now, pair, descriptor, dedup.State{})
@@ -249,7 +248,7 @@ func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descript
 	if verdict == protocol.VerdictBarred && pair.HasAcceptedAnySend(descriptor) { // the sender may have lost the record of that retry
 		return protocol.VerdictDelivered
 	}
-	if verdict != protocol.VerdictDelivered && (recipient.isCreatedAfter(descriptor) || r.inbox.pairs.MayRepeatUnsavedSend(now, r.wall(now), pair, descriptor, followsKeyExpiry)) {
+	if verdict != protocol.VerdictDelivered && (recipient.isCreatedAfter(descriptor) || r.state.Pairs().MayRepeatUnsavedSend(now, r.wall(now), pair, descriptor, followsKeyExpiry)) {
 		return protocol.VerdictForgotten
 	}
 	if verdict == protocol.VerdictBarred && pair.Newest.Less(descriptor.SavedAt) {
@@ -276,7 +275,7 @@ func (r *receiver) hasRoomForPair(now clock.Instant, pair *dedup.Pair, floor pro
 	releasedCount := pair.CountAcceptedFrom(protocol.Sequence{Incarnation: floor.Incarnation}) - pair.CountAcceptedFrom(floor)
 	ownCount := len(pair.Accepted) - releasedCount
 	if pair.CountAcceptedFrom(floor) >= maxAcceptedPerPair || ownCount >= 4*maxAcceptedPerPair ||
-		admission.ExceedsShare(ownCount, r.inbox.pairs.AcceptedCount()-releasedCount, 2*r.limits.Pairs) {
+		admission.ExceedsShare(ownCount, r.state.Pairs().AcceptedCount()-releasedCount, 2*r.limits.Pairs) {
 		r.counters.pairsFull.Increment()
 		return false
 	}
@@ -284,32 +283,21 @@ func (r *receiver) hasRoomForPair(now clock.Instant, pair *dedup.Pair, floor pro
 }
 
 // acceptMessage puts a message in the mailbox and advances the watermark, in one record.
-func (r *receiver) acceptMessage(now clock.Instant, recipient *account, pair *dedup.Pair, event *record.Event, keyRetention time.Duration) {
+func (r *receiver) acceptMessage(now clock.Instant, recipient *account, event *record.Event, keyRetention time.Duration) {
 	event.Roles, event.Type, event.Stamp = event.Roles|record.RoleMailbox|record.RoleState, record.TypeMessage, r.events.allocateSequence(recipient)
-	r.events.appendEvent(now, recipient, event, pair.Slot, nil)
-	accepted := dedup.NewAccepted(&event.Descriptor)
-	accepted.KeyValidUntil = now.Add(keyRetention)
-	r.inbox.pairs.Merge(now, pair, describeAcceptance(event, accepted))
+	_, effect := r.events.appendEvent(now, recipient, event, nil)
+	effect.Pair.SetKeyValidUntil(event.Sequence, now.Add(keyRetention))
 	r.counters.received.Increment()
-}
-
-// describeAcceptance returns the change that a received message makes to its pair.
-func describeAcceptance(event *record.Event, accepted dedup.Accepted) *dedup.State {
-	return &dedup.State{
-		Lineage: event.Lineage, HasAutoRetry: event.HasAutoRetry, Watermark: event.Sequence, Floor: event.Floor, Newest: event.SavedAt,
-		Accepted: []dedup.Accepted{accepted},
-	}
 }
 
 // changePair durably applies a change that the request about cause has made.
 func (r *receiver) changePair(now clock.Instant, pair *dedup.Pair, cause *protocol.Descriptor, change dedup.State) {
 	change.Lineage, change.HasAutoRetry, change.Newest = cause.Lineage, cause.HasAutoRetry, cause.SavedAt
 	r.appendPairChange(now, record.KindPair, pair, &change)
-	r.inbox.pairs.Merge(now, pair, &change)
 }
 
 func (r *receiver) appendPairChange(now clock.Instant, kind record.Kind, pair *dedup.Pair, change *dedup.State) {
-	r.events.appendRecord(now, &record.Record{Kind: kind, Account: r.accounts.all[pair.Recipient].id, Peer: pair.Sender, Pair: *change}, true)
+	r.events.appendRecord(now, &record.Record{Kind: kind, Account: r.getAccount(int(pair.Recipient)).ID(), Peer: pair.Sender, Pair: *change}, true)
 }
 
 // receiveCancels reports the outcome of each message, and first bars those that could still arrive.

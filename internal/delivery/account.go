@@ -1,124 +1,101 @@
 package delivery
 
 import (
-	"math"
+	"cmp"
 
-	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
-	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
-	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
-	"mosaiccommons.example/hypermesh/internal/delivery/quota"
-	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/epoch"
-	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// account is an account that the relay hosts, or whose data is in the log.
+// account is a state.Account and what this run of the Engine keeps about it.
 type account struct {
-	id                   identity.AccountID
-	index                uint32 // in accountTable.all
-	hasLoggedCredentials bool   // see record.Credentials
-	home                 record.Home
-	keys                 []*identity.PrivateKey // one per public key that the account has had
-	initialTokens        []message.TokenHash
-	handle               string        // see identity.Account
-	voidGeneration       uint64        // a copy of accountTable.voidGeneration
-	state                *accountState // nil until the account is first used
-
-	// These back the usual keys and initialTokens, which saves two objects and their cache misses.
-	inlineKeys   [1]*identity.PrivateKey
-	inlineTokens [1]message.TokenHash
+	state.Account
+	volatile       *volatileAccount // nil until the account is first used in this run
+	listedHandle   string           // from the keys directory; see getHandle
+	listedKeyCount uint16           // of the keys that the keys directory has listed
+	isListedBehind bool             // the keys directory has listed an earlier lineage or move counter
 }
 
-type accountState struct {
-	// checkedToken is the valid token that was last checked, or zero. It saves two cache misses a call.
-	checkedToken message.TokenHash
-
-	counter        uint64 // of the latest sequence number
-	mailbox        mailbox.Mailbox
-	watchers       []message.Watcher
-	inlineWatchers [1]message.Watcher
-	location       location
-
-	tokens      []record.Token
-	blocked     []identity.AccountID                        // sorted
-	blockedIn   map[identity.AccountID]protocol.Incarnation // see record.Record.BlockedIn; may be nil
-	absorbed    []protocol.Sequence                         // sorted; see record.Record.Absorbed
-	settings    *accountSettings                            // may be nil
-	departures  []record.Departure
-	moveState   record.MoveState
-	stranded    *strandedState                    // may be nil
-	quarantined map[lateSubject]record.Quarantine // may be nil; outlasts record.KindPurge
-	gaps        dedup.Gaps                        // of earlier homes; see also dedup.Table.Gaps
-	// The fields above, home and mailbox.Freed can be rebuilt from the records from
-	// settingsPosition on. It is noPosition if there is no such record.
-	settingsPosition store.Position
-	purgePosition    store.Position // of the latest purge in this run; the events before it are deleted
-
+// volatileAccount is the state of an account that no record stores. A restart begins with none.
+type volatileAccount struct {
+	counter           uint64 // of the latest sequence number
+	watchers          []message.Watcher
+	inlineWatchers    [1]message.Watcher
+	location          location
+	purgePosition     store.Position // of the latest purge in this run; the events before it are deleted
 	sending           senderState
-	usage             quota.Usage
 	unopenedBytes     int64
 	needsNotification bool
-	move              *moveProgress
-	transit           *transit // nil unless the account is exported
+
+	// These are nil for most accounts.
+	sendBudget *ratelimit.Bucket // see getSendBudget
+	wakeUps    *accountWakeUps
+	stranded   *strandedState
+	move       *moveProgress
+	transit    *transit // of an exported account
 }
 
-const noPosition = store.Position(math.MaxUint64)
-
-type accountTable struct {
-	byID        flatmap.Map[identity.AccountID, *account]
-	all         []*account
-	hostedCount int
-	listings    []listing // until Recover
-	// tokenOwners maps a token's prefix to the last account that it was given to. It serves IdentifyToken,
-	// and selects the error code for a token that is presented for the wrong account.
-	tokenOwners map[[8]byte]uint32
-	// voidGeneration is record.Record.VoidGeneration.
-	voidGeneration uint64
-	voidScanIndex  int // no account below this index of all has a void token
-}
-
-func newAccountTable() accountTable {
-	return accountTable{tokenOwners: map[[8]byte]uint32{}}
-}
-
-// countHosted is an estimate until Recover.
-func (t *accountTable) countHosted() int { return max(t.hostedCount, len(t.listings)) }
-
-func (t *accountTable) getOrCreate(id identity.AccountID) *account {
-	found := t.byID.Get(id)
-	if found == nil {
-		found = &account{id: id, index: uint32(len(t.all)), voidGeneration: t.voidGeneration}
-		found.initialTokens = found.inlineTokens[:0]
-		t.byID.Put(id, found)
-		t.all = append(t.all, found)
+// toAccount returns the account that embeds durable, which may be nil.
+func toAccount(durable *state.Account) *account {
+	if durable == nil {
+		return nil
 	}
-	return found
+	return durable.Container.(*account)
+}
+
+// findAccount returns nil for an account that neither the log nor the keys directory mentions.
+func (e *environment) findAccount(id identity.AccountID) *account {
+	return toAccount(e.state.FindAccount(id))
+}
+
+func (e *environment) internAccount(id identity.AccountID) *account {
+	return toAccount(e.state.InternAccount(id))
+}
+
+// getAccount returns the account with that state.Account.Index.
+func (e *environment) getAccount(index int) *account { return toAccount(e.state.Accounts()[index]) }
+
+// listAccounts returns the accounts in subset. The result stays valid.
+func (e *environment) listAccounts(subset state.Subset) (members []*account) {
+	for _, member := range e.state.ListSubset(subset) {
+		members = append(members, toAccount(member))
+	}
+	return members
+}
+
+func (e *environment) listAccountIDs(subset state.Subset) (ids []identity.AccountID) {
+	for _, member := range e.state.ListSubset(subset) {
+		ids = append(ids, member.ID())
+	}
+	return ids
+}
+
+// allAccounts yields the accounts that exist at the time of the call.
+func (e *environment) allAccounts(yield func(*account) bool) {
+	for _, durable := range e.state.Accounts() {
+		if !yield(toAccount(durable)) {
+			return
+		}
+	}
 }
 
 // isServed reports whether this relay is the home of a, which may be nil.
-func (a *account) isServed() bool {
-	return a != nil && len(a.keys) > 0 && a.home.Phase == record.PhaseActive
-}
+func (a *account) isServed() bool { return a != nil && a.IsServed() }
 
-func (a *account) findKey(public identity.PublicKey) *identity.PrivateKey {
-	for _, key := range a.keys {
-		if key.Public() == public {
-			return key
-		}
-	}
-	return nil
-}
+// getHandle returns identity.Account.Handle, even while it waits for the credentialBackfill.
+func (a *account) getHandle() string { return cmp.Or(a.Handle(), a.listedHandle) }
 
-func (a *account) getState() *accountState {
-	if a.state == nil {
-		a.state = &accountState{settingsPosition: noPosition}
-		a.state.watchers = a.state.inlineWatchers[:0]
+func (a *account) getVolatile() *volatileAccount {
+	if a.volatile == nil {
+		a.volatile = &volatileAccount{}
+		a.volatile.watchers = a.volatile.inlineWatchers[:0]
 	}
-	return a.state
+	return a.volatile
 }
 
 // Refusals are immutable, so the frequent ones are shared.
@@ -137,12 +114,12 @@ type location struct {
 
 // locate finds the account in an epoch, and caches a successful result.
 func (a *account) locate(held *epoch.Epoch) location {
-	state := a.getState()
-	if state.location.key == nil || state.location.tag != held.Tag {
-		state.location = location{tag: held.Tag}
-		if index, found := held.Snapshot.FindID(a.id); found {
-			state.location.index, state.location.key = index, a.findKey(held.Snapshot.PublicKey(index))
+	volatile := a.getVolatile()
+	if volatile.location.key == nil || volatile.location.tag != held.Tag {
+		volatile.location = location{tag: held.Tag}
+		if index, found := held.Snapshot.FindID(a.ID()); found {
+			volatile.location.index, volatile.location.key = index, a.FindKey(held.Snapshot.PublicKey(index))
 		}
 	}
-	return state.location
+	return volatile.location
 }

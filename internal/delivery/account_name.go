@@ -1,6 +1,8 @@
 package delivery
 
-import "mosaiccommons.example/hypermesh/internal/identity"
+import (
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
 
 // ResolveAccountName implements message.Service.
 func (s *sessions) ResolveAccountName(name string) (id identity.AccountID, shownName string, found bool) {

@@ -25,7 +25,7 @@ func (s *submitter) admitMessage(now clock.Instant, sender *account, recipient i
 	if err := s.checkQueues(now, sender, recipient); err != nil {
 		return false, err
 	}
-	sender.state.chargeSendBudget(now)
+	sender.chargeSendBudget(now)
 	return isInSecondShare, nil
 }
 
@@ -63,7 +63,7 @@ func refuseOverloaded(detail string) *message.Refusal {
 func (s *submitter) checkQueues(now clock.Instant, sender *account, recipient identity.AccountID) error {
 	var empty admission.Queue
 	request := admission.Request{
-		Queues:         admission.Queues{Sender: &sender.state.sending.pending, Destination: &empty, Pair: &empty},
+		Queues:         admission.Queues{Sender: &sender.getVolatile().sending.pending, Destination: &empty, Pair: &empty},
 		NeedsAgreement: func() bool { return s.needsAgreement(sender, recipient) },
 		Congestion:     s.scheduler.getCongestion(now), CommitWait: s.measureCommitWait(now),
 	}
@@ -74,7 +74,7 @@ func (s *submitter) checkQueues(now clock.Instant, sender *account, recipient id
 		}
 	}
 	controller := s.scheduler.admission
-	controller.SetAccountCount(s.scheduler.accounts.hostedCount)
+	controller.SetAccountCount(s.state.HostedCount())
 	cause := controller.Check(now, &request)
 	if cause == admission.CauseNone {
 		return nil
@@ -88,7 +88,7 @@ func (s *submitter) checkQueues(now clock.Instant, sender *account, recipient id
 func (s *submitter) needsAgreement(sender *account, recipient identity.AccountID) bool {
 	active := s.epochs.active
 	index, isListed := active.Snapshot.FindID(recipient)
-	if !isListed || s.scheduler.accounts.byID.Get(recipient).isServed() {
+	if !isListed || s.findAccount(recipient).isServed() {
 		return false
 	}
 	pair := sealing.Pair{Local: sender.locate(active).key, Remote: active.Snapshot.PublicKey(index)}

@@ -57,7 +57,7 @@ func (d *dispatcher) applyAnswer(now clock.Instant, c *conversation, watermark p
 		return
 	}
 	index := c.findPending(answer.Sequence)
-	if index < 0 || c.queue.At(index).ID != answer.ID {
+	if index < 0 || c.queue.At(index).ID() != answer.ID {
 		d.outbox.settleMessage(now, c, answer)
 		return
 	}

@@ -107,7 +107,7 @@ func (r *directRelay) start(b *testing.B, active *epoch.Epoch) {
 		CheckAdmission:    func(clock.Instant) *message.Refusal { return nil },
 	})
 	r.ActivateEpoch(1, active)
-	expectEqual(b, "error of Recover", r.Recover(1), nil)
+	expectEqual(b, "error of Promote", r.Promote(1), nil)
 }
 
 func (r *directRelay) commitAndAdvance(now clock.Instant) {

@@ -48,7 +48,7 @@ type publication struct {
 }
 
 // isPurged reports whether the event was deleted with its account. Its stamp says nothing about a later mailbox.
-func (p *publication) isPurged() bool { return p.position < p.owner.state.purgePosition }
+func (p *publication) isPurged() bool { return p.position < p.owner.getVolatile().purgePosition }
 
 var errCommitTimeout = message.RefuseTemporarily(message.CodeUnavailable,
 	"the write was not committed in time and its outcome is unknown; repeat the same request")
@@ -97,7 +97,7 @@ func (l *eventLog) revealNotices(now, cutoff clock.Instant) {
 			q.overdueAt = min(q.overdueAt, notice.overdueAt)
 			continue
 		}
-		switch box := &notice.owner.state.mailbox; {
+		switch box := notice.owner.Mailbox(); {
 		case notice.isPurged():
 		case notice.receiptID.IsZero():
 			box.Visible.Notices.RaiseTo(notice.stamp)
@@ -143,7 +143,7 @@ func (e *Engine) AwaitCommit(now clock.Instant, done func(error)) {
 }
 
 // CommitBarrier appends a record that changes nothing, and calls done as a message.Service would. A replica takes
-// it only if it has no later state of this relay. It must not be called before Recover.
+// it only if it has no later state of this relay. It must not be called before Promote.
 func (e *Engine) CommitBarrier(now clock.Instant, done func(error)) {
 	e.events.appendRecord(now, &record.Record{Kind: record.KindHistory}, true)
 	e.AwaitCommit(now, done)
@@ -151,7 +151,7 @@ func (e *Engine) CommitBarrier(now clock.Instant, done func(error)) {
 
 // HandleLogProgress must be called whenever Log.Committed has moved.
 func (e *Engine) HandleLogProgress(now clock.Instant) {
-	if !e.isRecovered() {
+	if !e.isPromoted() {
 		return
 	}
 	queues, committed := &e.events.commits, e.log.Committed()
@@ -163,7 +163,7 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 		}
 		published := queues.publications.PopFront()
 		if !published.isPurged() {
-			published.owner.state.mailbox.Visible.Events.RaiseTo(published.stamp)
+			published.owner.Mailbox().Visible.Events.RaiseTo(published.stamp)
 		}
 		queues.markUnnotified(published.owner)
 		if published.conversation != nil {
@@ -197,15 +197,15 @@ func (e *Engine) expireCommitWaits(now clock.Instant) {
 }
 
 func (q *commitQueues) markUnnotified(owner *account) {
-	if !owner.state.needsNotification && len(owner.state.watchers) > 0 {
-		owner.state.needsNotification = true
+	if !owner.getVolatile().needsNotification && len(owner.getVolatile().watchers) > 0 {
+		owner.getVolatile().needsNotification = true
 		q.unnotified = append(q.unnotified, owner)
 	}
 }
 
 func (q *commitQueues) notifyAccounts() {
 	for _, owner := range q.unnotified {
-		owner.state.needsNotification = false
+		owner.getVolatile().needsNotification = false
 		owner.notifyWatchers()
 	}
 	q.unnotified = q.unnotified[:0]

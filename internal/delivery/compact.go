@@ -2,14 +2,15 @@ package delivery
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
-	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -32,12 +33,9 @@ const (
 	releasedCapacityDivisor = 32
 
 	// Estimates of sizes in the log, in bytes.
-	recordOverhead   = 40
-	pairSize         = recordOverhead + 56
-	acceptedSize     = 27
+	pairSize         = state.RecordOverhead + 56
 	fingerprintSize  = 12
 	historyEntrySize = 44
-	settingSize      = recordOverhead + 64
 )
 
 // compactor reclaims the start of the log. A pass picks a mark, walks the in-memory indexes,
@@ -45,12 +43,9 @@ const (
 // mark once those are committed. Dead records are never read.
 type compactor struct {
 	*environment
-	accounts  *accountTable
 	events    *eventLog
-	inbox     *inbox
 	outbox    *outbox
 	snapshots *snapshotter
-	shards    shardRegistry
 
 	phase    compactionPhase
 	stepAt   clock.Instant
@@ -88,15 +83,15 @@ const (
 )
 
 func (c *compactor) estimateLiveBytes() int64 {
-	return c.inbox.getEventBytes() + int64(c.inbox.eventCount)*(recordOverhead-chargeOverhead) +
-		c.outbox.recordBytes + int64(c.outbox.messages.Len())*recordOverhead + c.estimateIndexBytes()
+	return c.state.GetEventBytes() + int64(c.state.EventCount())*(state.RecordOverhead-state.ChargeOverhead) +
+		c.state.MessageCounts().RecordBytes + int64(c.state.MessageCount())*state.RecordOverhead + c.estimateIndexBytes()
 }
 
 // estimateIndexBytes returns the size in the log of the live data that is no message or event.
 func (c *compactor) estimateIndexBytes() int64 {
-	pairs := c.inbox.pairs
-	return int64(pairs.Len())*pairSize + int64(pairs.AcceptedCount())*acceptedSize + int64(pairs.ReleasedCount())*fingerprintSize +
-		int64(c.outbox.history.Len())*historyEntrySize + c.settingsBytes
+	pairs := c.state.Pairs()
+	return int64(pairs.Len())*pairSize + int64(pairs.AcceptedCount())*state.AcceptedSize + int64(pairs.ReleasedCount())*fingerprintSize +
+		int64(c.state.History().Len())*historyEntrySize + c.settingsBytes
 }
 
 func (c *compactor) getCompactionSlack() int64 {
@@ -111,7 +106,7 @@ func getTargetSize(live, slack int64) int64 { return 2*live + slack + 2*min(live
 // isTrimDue reports whether the log asks for a pass, whatever its size.
 func (c *compactor) isTrimDue() bool {
 	due := c.log.GetDueTrim()
-	return due > c.trimmed && c.isRecovered() && due > c.log.Start()
+	return due > c.trimmed && c.isPromoted() && due > c.log.Start()
 }
 
 func (c *compactor) getDeadline() clock.Instant {
@@ -134,7 +129,7 @@ func (c *compactor) advanceCompaction(now clock.Instant) {
 // checkCompaction ends a pass whose copies are committed, and starts one if the log has reached its
 // target size. When the log is nearly full, a smaller gain is worth a pass.
 func (c *compactor) checkCompaction(now clock.Instant) {
-	c.inbox.pairs.SetMaxReleasedCount(int(min(int64(c.limits.MaxHistoryMessages), c.log.GetCapacity()/releasedCapacityDivisor/fingerprintSize)))
+	c.limitFingerprints()
 	if c.phase == phaseCommit && c.log.Committed() >= c.end {
 		c.log.Trim(now, c.mark)
 		c.phase, c.trimmed = phaseIdle, c.mark
@@ -201,9 +196,9 @@ func (c *compactor) stepCompaction(now clock.Instant) {
 	}
 	c.credit = min(c.credit, roomBytes)
 	emit := func(copied *record.Record) {
-		c.lastPosition = c.events.appendRecord(now, copied, false)
+		c.lastPosition = c.events.appendCopy(now, copied)
 		c.budget -= len(c.buffers.write)
-		c.pendingBytes = max(0, c.pendingBytes-int64(len(c.buffers.write)+recordOverhead))
+		c.pendingBytes = max(0, c.pendingBytes-int64(len(c.buffers.write)+state.RecordOverhead))
 		c.credit, c.creditedEnd = c.credit-int64(len(c.buffers.write)), c.log.End()
 		c.counters.compactedBytes.Add(len(c.buffers.write))
 	}
@@ -217,10 +212,10 @@ func (c *compactor) stepCompaction(now clock.Instant) {
 	}
 	if c.phase == phaseCommit {
 		c.settingsBytes = c.measuredBytes
-		c.shards.emitEntries(emit)
+		c.state.EmitShards(emit)
 		// The horizon stands in for the dropped pairs, whose records the trim removes.
-		c.end, c.stepAt = c.events.appendRecord(now, c.inbox.newGapsRecord(c.accounts), true)+1, clock.Never
-		c.pendingBytes = 0
+		position, _ := c.events.appendRecord(now, c.state.NewGapsRecord(), true)
+		c.end, c.stepAt, c.pendingBytes = position+1, clock.Never, 0
 	}
 	c.log.ReserveCopyRoom(c.pendingBytes)
 }
@@ -232,26 +227,26 @@ func (c *compactor) abortPass(resumeAt clock.Instant) {
 }
 
 // compactNextItem copies one item if it depends on a record before the mark, or starts the next phase.
-func (c *compactor) compactNextItem(now clock.Instant, emit emitRecord) error {
-	firstChunk, endChunk := c.outbox.history.GetChunkRange()
+func (c *compactor) compactNextItem(now clock.Instant, emit state.Emit) error {
+	firstChunk, endChunk := c.state.History().GetChunkRange()
 	switch {
-	case c.phase == phaseAccounts && c.index < uint64(len(c.accounts.all)):
-		return c.compactAccount(c.accounts.all[c.index], emit)
-	case c.phase == phasePairs && c.index+1 < uint64(c.inbox.pairs.SlotLimit()):
-		if pair := c.inbox.pairs.At(dedup.Slot(c.index + 1)); pair.Slot != 0 && pair.Position < c.mark {
+	case c.phase == phaseAccounts && c.index < uint64(len(c.state.Accounts())):
+		return c.compactAccount(c.getAccount(int(c.index)), emit)
+	case c.phase == phasePairs && c.index+1 < uint64(c.state.Pairs().SlotLimit()):
+		if pair := c.state.Pairs().At(dedup.Slot(c.index + 1)); pair.Slot != 0 && pair.Position < c.mark {
 			pair.Position = c.log.End()
-			c.snapshots.emitPair(pair, func(copied *record.Record) {
+			c.state.EmitPair(pair, &c.buffers.emitted, func(copied *record.Record) {
 				if copied.Kind == record.KindPair {
-					copied.Kind, copied.PairAge = record.KindAgedPair, c.inbox.pairs.MeasureAge(now, pair)
+					copied.Kind, copied.PairAge = record.KindAgedPair, c.state.Pairs().MeasureAge(now, pair)
 				}
 				emit(copied)
 			})
 		}
-	case c.phase == phaseMessages && c.outbox.byAge.oldest != nil && c.outbox.byAge.oldest.position < c.mark:
-		return c.compactMessage(now, c.outbox.byAge.oldest, emit)
+	case c.phase == phaseMessages && c.state.OldestMessage() != nil && c.state.OldestMessage().Position() < c.mark:
+		return c.compactMessage(now, toOutgoing(c.state.OldestMessage()), emit)
 	case c.phase == phaseHistory && max(c.index, firstChunk) < endChunk:
 		c.index = max(c.index, firstChunk)
-		if chunk := c.outbox.history.FindChunk(c.index); chunk.Position < c.mark {
+		if chunk := c.state.History().FindChunk(c.index); chunk.Position < c.mark {
 			return c.compactChunk(now, chunk, emit)
 		}
 	default:
@@ -262,26 +257,25 @@ func (c *compactor) compactNextItem(now clock.Instant, emit emitRecord) error {
 	return nil
 }
 
-func (c *compactor) compactMessage(now clock.Instant, retained *outgoing, emit emitRecord) error {
-	if c.startLoad(retained.position, c.listUpcomingMessages) {
+func (c *compactor) compactMessage(now clock.Instant, retained *outgoing, emit state.Emit) error {
+	if c.startLoad(retained.Position(), c.listUpcomingMessages) {
 		return nil
 	}
 	if err := c.snapshots.emitMessage(now, retained, emit); err != nil {
 		return err
 	}
-	c.outbox.relocateMessage(retained, c.lastPosition)
 	c.budget -= readCost
 	return nil
 }
 
-func (c *compactor) compactChunk(now clock.Instant, chunk *history.Chunk, emit emitRecord) error {
+func (c *compactor) compactChunk(now clock.Instant, chunk *history.Chunk, emit state.Emit) error {
 	if chunk.IsEvicted() && c.startLoad(chunk.Position, c.listUpcomingChunks) {
 		return nil
 	}
-	if err := c.snapshots.emitHistory(now, chunk, nil, emit); err != nil {
+	if err := c.state.EmitHistory(now, chunk, nil, &c.buffers.emitted, emit); err != nil {
 		return err
 	}
-	c.outbox.history.RelocateChunk(chunk, c.lastPosition)
+	c.state.History().RelocateChunk(chunk, c.lastPosition)
 	c.index++
 	return nil
 }
@@ -304,15 +298,16 @@ func (c *compactor) startLoad(position store.Position, upcoming iter.Seq[store.P
 }
 
 func (c *compactor) listUpcomingMessages(yield func(store.Position) bool) {
-	retained := c.outbox.byAge.oldest
-	for retained != nil && retained.position < c.mark && yield(retained.position) {
-		retained = retained.newer
+	for retained := range c.state.Messages {
+		if retained.Position() >= c.mark || !yield(retained.Position()) {
+			return
+		}
 	}
 }
 
 func (c *compactor) listUpcomingChunks(yield func(store.Position) bool) {
 	for number := c.index; number < c.index+maxExaminedCount; number++ {
-		chunk := c.outbox.history.FindChunk(number)
+		chunk := c.state.History().FindChunk(number)
 		if chunk == nil || chunk.IsEvicted() && chunk.Position < c.mark && !yield(chunk.Position) {
 			return
 		}
@@ -321,11 +316,8 @@ func (c *compactor) listUpcomingChunks(yield func(store.Position) bool) {
 
 func (c *compactor) listUpcomingEvents(yield func(store.Position) bool) {
 	stamp, examinedCount := c.stamp, 0
-	for _, owner := range c.accounts.all[c.index:] {
-		var entries []mailbox.Entry
-		if owner.state != nil {
-			entries = owner.state.mailbox.GetEntriesAfter(stamp)
-		}
+	for _, owner := range c.state.Accounts()[c.index:] {
+		entries := owner.GetEntriesAfter(stamp)
 		for _, entry := range entries[:min(len(entries), maxExaminedCount)] {
 			if entry.Position < c.mark && !yield(entry.Position) {
 				return
@@ -339,13 +331,8 @@ func (c *compactor) listUpcomingEvents(yield func(store.Position) bool) {
 }
 
 // compactAccount copies an account's events as far as the budget allows, and then its settings.
-func (c *compactor) compactAccount(owner *account, emit emitRecord) error {
-	state := owner.state
-	if state == nil {
-		c.index++
-		return nil
-	}
-	entries := state.mailbox.GetEntriesAfter(c.stamp)
+func (c *compactor) compactAccount(owner *account, emit state.Emit) error {
+	entries := owner.GetEntriesAfter(c.stamp)
 	for index := range entries {
 		c.budget -= examineCost / 4
 		if c.budget <= 0 {
@@ -359,23 +346,26 @@ func (c *compactor) compactAccount(owner *account, emit emitRecord) error {
 			if err := c.snapshots.emitEvent(entry, emit); err != nil {
 				return err
 			}
-			entry.Position = c.lastPosition
 			c.budget -= readCost
 		}
 		c.stamp = entry.Stamp
 	}
-	if state.settingsPosition < c.mark {
-		state.settingsPosition = c.log.End()
-		emitSettings(owner, emit)
+	if owner.SettingsPosition() < c.mark {
+		owner.RelocateSettings(c.log.End())
+		owner.EmitSettings(emit)
 	}
-	if state.settingsPosition != noPosition {
-		c.measuredBytes += estimateSettingsBytes(owner)
+	if owner.SettingsPosition() != state.NoPosition {
+		c.measuredBytes += owner.EstimateSettingsBytes()
 	}
 	c.index, c.stamp = c.index+1, protocol.Sequence{}
 	return nil
 }
 
-func estimateSettingsBytes(owner *account) int64 {
-	state := owner.state
-	return int64(2+len(owner.keys)+len(state.tokens)+len(state.blocked))*settingSize + int64(len(state.absorbed))*acceptedSize + measureOwnerSettings(state)
+func (c *compactor) limitFingerprints() {
+	c.state.Pairs().SetMaxReleasedCount(int(min(int64(c.limits.MaxHistoryMessages), c.log.GetCapacity()/releasedCapacityDivisor/fingerprintSize)))
+}
+
+// dropMarksThrough forgets the candidate marks that a trim to start has passed.
+func (c *compactor) dropMarksThrough(start store.Position) {
+	c.marks = slices.DeleteFunc(c.marks, func(mark store.Position) bool { return mark <= start })
 }

@@ -1,10 +1,9 @@
 package delivery
 
 import (
-	"slices"
-
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -13,7 +12,7 @@ const planBucketCount = 4096
 
 // planPass sets mark and pendingBytes. It returns false if the log has room for no pass.
 func (c *compactor) planPass(start, end, span store.Position) bool {
-	c.marks = slices.DeleteFunc(c.marks, func(mark store.Position) bool { return mark <= start })
+	c.dropMarksThrough(start)
 	c.mark = end
 	for index, mark := range c.marks {
 		if index == 0 || mark <= start+span {
@@ -48,8 +47,8 @@ func (c *compactor) findAffordableMark(start, end store.Position, targetBytes in
 	})
 	buckets[planBucketCount] = bucket{end, 1}
 
-	totalBytes := int64(settingSize) // of the record that ends a pass
-	c.shards.emitEntries(func(entry *record.Record) { totalBytes += settingSize + int64(len(entry.ShardMembership)) })
+	totalBytes := int64(state.SettingSize) // of the record that ends a pass
+	c.state.EmitShards(func(entry *record.Record) { totalBytes += state.SettingSize + int64(len(entry.ShardMembership)) })
 	mark = start
 	for _, next := range buckets {
 		if next.byteCount > 0 && (mark == start || copyBytes < targetBytes) && totalBytes <= c.log.GetCopyRoom(next.first) {
@@ -62,25 +61,22 @@ func (c *compactor) findAffordableMark(start, end store.Position, targetBytes in
 
 // visitLiveItems calls visit for all that a pass could copy, with the first position that it depends on.
 func (c *compactor) visitLiveItems(visit func(position store.Position, byteCount int64)) {
-	for _, owner := range c.accounts.all {
-		if owner.state == nil {
-			continue
+	for _, owner := range c.state.Accounts() {
+		for _, entry := range owner.Entries() {
+			visit(entry.Position, state.RecordOverhead+int64(entry.Size))
 		}
-		for _, entry := range owner.state.mailbox.Entries() {
-			visit(entry.Position, recordOverhead+int64(entry.Size))
-		}
-		visit(owner.state.settingsPosition, estimateSettingsBytes(owner))
+		visit(owner.SettingsPosition(), owner.EstimateSettingsBytes())
 	}
-	for slot := dedup.Slot(1); slot < c.inbox.pairs.SlotLimit(); slot++ {
-		if pair := c.inbox.pairs.At(slot); pair.Slot != 0 {
-			visit(pair.Position, pairSize+int64(len(pair.Accepted))*acceptedSize)
+	for slot := dedup.Slot(1); slot < c.state.Pairs().SlotLimit(); slot++ {
+		if pair := c.state.Pairs().At(slot); pair.Slot != 0 {
+			visit(pair.Position, pairSize+int64(len(pair.Accepted))*state.AcceptedSize)
 		}
 	}
-	for retained := c.outbox.byAge.oldest; retained != nil; retained = retained.newer {
-		visit(retained.position, recordOverhead+int64(retained.size))
+	for retained := range c.state.Messages {
+		visit(retained.Position(), state.RecordOverhead+int64(retained.Size()))
 	}
-	for number, endNumber := c.outbox.history.GetChunkRange(); number < endNumber; number++ {
-		chunk := c.outbox.history.FindChunk(number)
-		visit(chunk.Position, recordOverhead+int64(chunk.Len())*historyEntrySize)
+	for number, endNumber := c.state.History().GetChunkRange(); number < endNumber; number++ {
+		chunk := c.state.History().FindChunk(number)
+		visit(chunk.Position, state.RecordOverhead+int64(chunk.Len())*historyEntrySize)
 	}
 }

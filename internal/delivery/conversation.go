@@ -132,7 +132,7 @@ func (c *conversation) seekNextMessage() int {
 		}
 		return c.firstLostIndex
 	}
-	for c.sentCount < c.queue.Len() && !c.queue.At(c.sentCount).isPending() {
+	for c.sentCount < c.queue.Len() && !c.queue.At(c.sentCount).IsPending() {
 		c.sentCount++
 	}
 	return c.sentCount
@@ -182,7 +182,7 @@ func (c *conversation) rewindWindow() {
 }
 
 func (c *conversation) getQueues() admission.Queues {
-	return admission.Queues{Sender: &c.sender.state.sending.pending, Destination: &c.destination.pending, Pair: &c.pending}
+	return admission.Queues{Sender: &c.sender.getVolatile().sending.pending, Destination: &c.destination.pending, Pair: &c.pending}
 }
 
 // isStalled reports whether the recipient is unreachable or has asked the sender to wait.
@@ -199,10 +199,10 @@ func (c *conversation) getReason() record.Reason {
 // findPending returns the index in the queue of the pending message with that sequence, or -1.
 func (c *conversation) findPending(sequence protocol.Sequence) int {
 	index, length := 0, c.queue.Len()
-	if length > 1 && c.queue.Front().Sequence != sequence {
-		index = sort.Search(length, func(index int) bool { return !c.queue.At(index).Sequence.Less(sequence) })
+	if length > 1 && c.queue.Front().Sequence() != sequence {
+		index = sort.Search(length, func(index int) bool { return !c.queue.At(index).Sequence().Less(sequence) })
 	}
-	if index == length || c.queue.At(index).Sequence != sequence || !c.queue.At(index).isPending() {
+	if index == length || c.queue.At(index).Sequence() != sequence || !c.queue.At(index).IsPending() {
 		return -1
 	}
 	return index
@@ -211,8 +211,8 @@ func (c *conversation) findPending(sequence protocol.Sequence) int {
 // findPrevious returns protocol.Message.Previous for the message at index.
 func (c *conversation) findPrevious(index int) protocol.Sequence {
 	for index--; index >= 0; index-- {
-		if earlier := c.queue.At(index); earlier.isPending() {
-			return earlier.Sequence
+		if earlier := c.queue.At(index); earlier.IsPending() {
+			return earlier.Sequence()
 		}
 	}
 	return protocol.Sequence{}

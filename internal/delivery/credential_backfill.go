@@ -2,14 +2,16 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 const (
 	// backfillBatchSize bounds the records of one step and one commit, to about 150 KB.
 	backfillBatchSize = 1024
-	// minSettingsBytes is estimateSettingsBytes of an account with one key.
-	minSettingsBytes = 3 * settingSize
+	// minSettingsBytes is state.Account.EstimateSettingsBytes of an account with one key.
+	minSettingsBytes = 3 * state.SettingSize
 )
 
 // credentialBackfill appends the credentials that only the keys directory has, as after an upgrade or at the first start
@@ -22,15 +24,15 @@ type credentialBackfill struct {
 	batchEnd store.Position // the next batch follows once Log.Committed reaches it
 }
 
-// isPregenerated reports whether the account is as a test network or version 0.1 created it. The log then has
-// no record that contradicts the keys directory, so its credentials can wait for the backfill.
-func (a *account) isPregenerated() bool {
-	return !a.hasLoggedCredentials && a.home.Lineage == 0 && a.home.MoveCounter == 0 && len(a.keys) <= 1
+// staysPregenerated reports whether the account is as a test network or version 0.1 created it, also after change. The
+// log then has no record that contradicts the keys directory, so its credentials can wait for the backfill.
+func (a *account) staysPregenerated(change *homeChange) bool {
+	return !a.HasLoggedCredentials() && change.Home == (record.Home{}) && a.Home() == change.Home && len(change.Keys) <= 1
 }
 
 // hasBackfillSpace keeps the credentials within half of the live data's share of the log, so that they never displace all messages.
 func (h *hosting) hasBackfillSpace() bool {
-	return h.log.HasRoom() && int64(h.accounts.hostedCount)*minSettingsBytes <= h.log.GetCapacity()/4
+	return h.log.HasRoom() && int64(h.state.HostedCount())*minSettingsBytes <= h.log.GetCapacity()/4
 }
 
 func (h *hosting) canBackfillCredentials() bool {
@@ -43,8 +45,8 @@ func (h *hosting) backfillCredentials(now clock.Instant) {
 	}
 	batch := h.backfill.queue[:min(len(h.backfill.queue), backfillBatchSize)]
 	for _, owner := range batch {
-		if len(owner.keys) > 0 { // otherwise it has been deleted since
-			h.backfill.batchEnd = h.logCredentials(now, owner) + 1
+		if len(owner.Keys()) > 0 { // otherwise it has been deleted since
+			h.backfill.batchEnd = h.appendHome(now, owner, owner.editHome()) + 1
 		}
 	}
 	if h.backfill.queue = h.backfill.queue[len(batch):]; len(h.backfill.queue) == 0 {

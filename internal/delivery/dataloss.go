@@ -8,15 +8,14 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // lossHandler reports a loss of committed records, and absorbs those that turn up later.
 type lossHandler struct {
 	*environment
-	accounts   *accountTable
 	events     *eventLog
-	inbox      *inbox
 	outbox     *outbox
 	scheduler  *scheduler
 	receiver   *receiver
@@ -32,23 +31,24 @@ type lossHandler struct {
 // those is said not to have arrived. They are still accepted, because most of them never did.
 func (l *lossHandler) reportDataLoss(now clock.Instant) {
 	l.voidAllTokens(now)
-	if !l.isRecovered() || l.epochs.active == nil || l.log.DataLossGeneration() <= l.inbox.notifiedGeneration {
+	if !l.isPromoted() || l.epochs.active == nil || l.log.DataLossGeneration() <= l.state.NotifiedGeneration() {
 		return
 	}
-	for _, owner := range l.accounts.all {
-		if owner.isServed() || owner.lacksKeys() || owner.home.HasDestination() {
+	for owner := range l.allAccounts {
+		if owner.isServed() || owner.LacksKeys() || owner.Home().HasDestination() {
 			l.notifyAccount(now, owner)
 		}
 	}
-	l.inbox.notifiedGeneration = l.log.DataLossGeneration()
-	l.inbox.pairs.Gaps.Merge(dedup.Gaps{CompleteFrom: l.epochs.active.Number + 1, IsOpen: true})
-	l.events.appendRecord(now, l.inbox.newGapsRecord(l.accounts), true)
-	l.logger.Warn("notified the hosted accounts of a data loss", "generation", l.inbox.notifiedGeneration)
+	reported := l.state.NewGapsRecord()
+	reported.NotifiedGeneration = l.log.DataLossGeneration()
+	reported.Gaps.Merge(dedup.Gaps{CompleteFrom: l.epochs.active.Number + 1, IsOpen: true})
+	l.events.appendRecord(now, reported, true)
+	l.logger.Warn("notified the hosted accounts of a data loss", "generation", l.state.NotifiedGeneration())
 	l.closeGaps(now)
 }
 
 func (l *lossHandler) canCloseGaps() bool {
-	return (l.inbox.pairs.Gaps.IsOpen || l.inbox.mayHaveOpenAccountGaps) && l.isRecovered() && l.epochs.active != nil && !l.epochs.mayBeOutdated()
+	return (l.state.Pairs().Gaps.IsOpen || l.state.CountSubset(state.SubsetOpenGaps) > 0) && l.isPromoted() && l.epochs.active != nil && !l.epochs.mayBeOutdated()
 }
 
 // closeGaps ends the open gaps once the relay has caught up: a restored one starts in an earlier epoch than its lost
@@ -58,22 +58,21 @@ func (l *lossHandler) closeGaps(now clock.Instant) {
 		return
 	}
 	closed := dedup.Gaps{CompleteFrom: max(l.epochs.active.Number, l.epochs.getNewestNumber()) + 1}
-	if l.inbox.pairs.Gaps.IsOpen {
-		l.inbox.pairs.Gaps.ApplyUpdate(closed)
-		l.events.appendRecord(now, l.inbox.newGapsRecord(l.accounts), true)
+	if l.state.Pairs().Gaps.IsOpen {
+		relayGaps := l.state.NewGapsRecord()
+		relayGaps.Gaps.ApplyUpdate(closed)
+		l.events.appendRecord(now, relayGaps, true)
 	}
-	for _, owner := range l.accounts.all {
-		if owner.state != nil && owner.state.gaps.IsOpen {
-			owner.state.gaps.ApplyUpdate(closed)
-			l.events.appendSetting(now, owner, &record.Record{Kind: record.KindGaps, Gaps: owner.state.gaps}, true)
-		}
+	for _, owner := range l.listAccounts(state.SubsetOpenGaps) {
+		gaps := owner.Gaps()
+		gaps.ApplyUpdate(closed)
+		l.events.appendSetting(now, owner, &record.Record{Kind: record.KindGaps, Gaps: gaps}, true)
 	}
-	l.inbox.mayHaveOpenAccountGaps = false
 }
 
 // notifyAccount gives owner the data_loss event of the latest loss, unless it has that.
 func (l *lossHandler) notifyAccount(now clock.Instant, owner *account) {
-	notified := owner.getState().moveState
+	notified := owner.MoveState()
 	if notified.NotifiedGeneration >= l.log.DataLossGeneration() {
 		return
 	}
@@ -86,7 +85,7 @@ func (l *lossHandler) notifyAccount(now clock.Instant, owner *account) {
 func (l *lossHandler) appendLossEvent(now clock.Instant, owner *account) protocol.Sequence {
 	l.outbox.recordLostKeys(now, owner)
 	event := record.Event{Roles: record.RoleMailbox, Type: record.TypeDataLoss, Stamp: l.events.allocateSequence(owner)}
-	l.events.appendEvent(now, owner, &event, 0, nil)
+	l.events.appendEvent(now, owner, &event, nil)
 	return event.Stamp
 }
 
@@ -94,8 +93,8 @@ func (l *lossHandler) appendLossEvent(now clock.Instant, owner *account) protoco
 // can hold copies of them, and turn up after they were acknowledged.
 func (l *lossHandler) markSurvivors(now clock.Instant, owner *account) {
 	var stamps []protocol.Sequence
-	for _, entry := range owner.getState().mailbox.Entries() {
-		if entry.Pair != 0 && owner.state.markAbsorbed(entry.Stamp) {
+	for _, entry := range owner.Entries() {
+		if entry.Pair != 0 && !owner.IsAbsorbed(entry.Stamp) {
 			stamps = append(stamps, entry.Stamp)
 		}
 	}
@@ -113,12 +112,12 @@ func isAbsorbable(event *record.Event) bool {
 // absorbStranded takes a record from a former home of owner, which is this log unless isFromOtherLog.
 func (l *lossHandler) absorbStranded(now clock.Instant, owner *account, late *record.Record, isFromOtherLog bool) {
 	switch event := &late.Event; {
-	case late.Kind == record.KindToken && owner.holdsToken(late.Token.Hash):
+	case late.Kind == record.KindToken && owner.HoldsToken(late.Token.Hash):
 		l.endLateToken(now, owner, late.Token.Hash, record.TokenRevoked)
-	case late.Kind == record.KindBlock && late.Blocked && len(owner.getState().blocked) < l.limits.BlockedPerAccount:
+	case late.Kind == record.KindBlock && late.Blocked && len(owner.Blocked()) < l.limits.BlockedPerAccount:
 		l.hosting.settings.changeBlock(now, owner, late.Peer, true)
 	case late.Kind != record.KindEvent:
-	case event.Type == record.TypeDataLoss && event.Stamp != owner.getState().moveState.Loss.Stamp && owner.state.markAbsorbed(event.Stamp):
+	case event.Type == record.TypeDataLoss && event.Stamp != owner.MoveState().Loss.Stamp && !owner.IsAbsorbed(event.Stamp):
 		l.appendLossEvent(now, owner)
 		l.appendAbsorbed(now, owner, event.Stamp)
 	case isAbsorbable(event):
@@ -136,14 +135,14 @@ type absorption struct {
 }
 
 func (l *lossHandler) absorbEvent(now clock.Instant, owner *account, event *record.Event, how absorption) {
-	switch state, stamp := owner.getState(), event.Stamp; {
+	switch stamp := event.Stamp; {
 	case isCancellation(event):
 		l.absorbCancellation(now, owner, event)
 	case isReceipt(event):
-		if failed := l.outbox.findMessage(owner, event.ID); failed != nil && failed.conversation != nil {
-			l.outbox.settleMessage(now, failed.conversation, &protocol.Answer{ID: event.ID, Sequence: failed.Sequence, Verdict: protocol.VerdictDelivered})
+		if failed := l.findMessage(owner, event.ID); failed != nil && failed.conversation != nil {
+			l.outbox.settleMessage(now, failed.conversation, &protocol.Answer{ID: event.ID, Sequence: failed.Sequence(), Verdict: protocol.VerdictDelivered})
 		}
-	case !state.holdsEvent(stamp) && state.markAbsorbed(stamp):
+	case !owner.holdsEvent(stamp) && !owner.IsAbsorbed(stamp):
 		if event.Type == record.TypeSent {
 			l.absorbSent(now, owner, event)
 		} else {
@@ -157,35 +156,26 @@ func (l *lossHandler) appendAbsorbed(now clock.Instant, owner *account, stamp pr
 	l.events.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{stamp}}, true)
 }
 
-func (s *accountState) holdsEvent(stamp protocol.Sequence) bool {
-	_, found := s.mailbox.FindEntry(stamp)
+func (a *account) holdsEvent(stamp protocol.Sequence) bool {
+	_, found := a.Mailbox().FindEntry(stamp)
 	return found
 }
 
-// markAbsorbed records stamp, and reports whether it is new.
-func (s *accountState) markAbsorbed(stamp protocol.Sequence) bool {
-	index, found := slices.BinarySearchFunc(s.absorbed, stamp, protocol.Sequence.Compare)
-	if !found {
-		s.absorbed = slices.Insert(s.absorbed, index, stamp)
-	}
-	return !found
-}
-
 func (l *lossHandler) absorbReceived(now clock.Instant, recipient *account, event *record.Event, how absorption) {
-	pair := l.inbox.restorePair(now, recipient, event.Peer, l.log.End())
+	pair := l.state.InternPair(now, &recipient.Account, event.Peer, l.log.End())
 	switch {
 	case how.trustsPair && pair.Classify(now, &event.Descriptor, protocol.Timestamp{}, l.limits.Retention.Duration) == protocol.VerdictDelivered:
-	case !how.isOwnArrival && recipient.state.hasArrivedSinceLoss(&event.Descriptor):
+	case !how.isOwnArrival && recipient.hasArrivedSinceLoss(&event.Descriptor):
 	case how.isAcknowledged:
-		l.receiver.changePair(now, pair, &event.Descriptor, *describeAcceptance(event, dedup.NewAccepted(&event.Descriptor)))
+		l.receiver.changePair(now, pair, &event.Descriptor, state.DescribeAcceptance(event, new([1]dedup.Accepted)))
 	default:
 		event.Roles, event.LostStamp = record.RoleLate, event.Stamp
 		// A purged message can return behind a data_loss event of the same incarnation. A cursor then
 		// passes the message's stamp without reading it, so none may cover its LostStamp.
-		if recipient.state.moveState.Loss.Stamp.Covers(event.Stamp) {
+		if recipient.MoveState().Loss.Stamp.Covers(event.Stamp) {
 			event.LostStamp.Counter = math.MaxUint64
 		}
-		l.receiver.acceptMessage(now, recipient, pair, event, 0)
+		l.receiver.acceptMessage(now, recipient, event, 0)
 		l.counters.lateRecords.Increment()
 	}
 }

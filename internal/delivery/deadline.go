@@ -25,13 +25,6 @@ const unknownAgeMargins = 4
 // The bounds are negative if that has passed.
 type expiryBounds struct{ atLeast, atMost time.Duration }
 
-// storedTimers is what the record of a pending message says about its expiry.
-type storedTimers struct {
-	bootExpiry    clock.Instant // 0 unless the record is of this boot
-	remainingTime time.Duration // see record.Event.RemainingTime
-	tickCount     int           // of the replay, at the record
-}
-
 // SetBoot lets expiries outlast a restart of the process exactly. It must precede ReplayRecords.
 func (e *Engine) SetBoot(boot clock.Boot) { e.boot = boot }
 
@@ -50,28 +43,29 @@ func (e *environment) setTimers(now clock.Instant, pending *outgoing, bounds exp
 		bounds.atLeast = bounds.atMost
 	}
 	pending.expiresAt = now.Add(max(0, bounds.atLeast))
-	pending.attemptsEndAt = now.Add(max(0, bounds.atMost+e.getRetryPeriod(pending.HasAutoRetry)))
-	if pending.isOverdue {
+	pending.attemptsEndAt = now.Add(max(0, bounds.atMost+e.getRetryPeriod(pending.HasAutoRetry())))
+	if pending.IsOverdue() {
 		pending.expiresAt = pending.attemptsEndAt
 	}
 }
 
 // restoreTimers starts the timers of a replayed or imported message, whose record is at least minRecordAge old.
 func (e *environment) restoreTimers(now clock.Instant, pending *outgoing, minRecordAge time.Duration) {
-	stored, margin, lifetime := pending.storedTimers, e.limits.getNoticeMargin(), e.limits.getLifetime()
+	stored, margin, lifetime := pending.LatestRecord(), e.limits.getNoticeMargin(), e.limits.getLifetime()
 	bounds := expiryBounds{atLeast: unknownAgeMargins * margin, atMost: lifetime - minRecordAge}
-	if stored.remainingTime != 0 {
-		bounds.atMost = min(lifetime, stored.remainingTime-e.getRetryPeriod(pending.HasAutoRetry)) - minRecordAge
+	if stored.RemainingTime != 0 {
+		bounds.atMost = min(lifetime, stored.RemainingTime-e.getRetryPeriod(pending.HasAutoRetry())) - minRecordAge
 	}
 	// More than lifetime means that message_timeout was lowered, or that a container's clock began anew.
-	if exact := stored.bootExpiry.Sub(now); stored.bootExpiry != 0 && exact <= lifetime+margin {
+	bootExpiry := e.boot.ConvertToInstant(stored.BootExpiry) // 0 unless the record is of this boot
+	if exact := bootExpiry.Sub(now); bootExpiry != 0 && exact <= lifetime+margin {
 		bounds = expiryBounds{atLeast: exact, atMost: exact}
 	}
 	// Even this boot's monotonic clock can have missed time: it stops while a virtual machine is saved.
 	byCalendar := time.UnixMicro(pending.deadline).Add(-margin).Sub(e.wall(now))
 	bounds.atLeast = min(bounds.atLeast, bounds.atMost, max(0, byCalendar))
 	e.setTimers(now, pending, bounds)
-	if pending.isOverdue {
+	if pending.IsOverdue() {
 		pending.deadline = e.restateDeadline(now, pending)
 	}
 }
@@ -83,7 +77,7 @@ func storeTimers(now clock.Instant, pending *outgoing, event *record.Event) {
 
 // getLatestExpiry returns the upper bound of the expiry of pending.
 func (e *environment) getLatestExpiry(pending *outgoing) clock.Instant {
-	return pending.attemptsEndAt.Add(-e.getRetryPeriod(pending.HasAutoRetry))
+	return pending.attemptsEndAt.Add(-e.getRetryPeriod(pending.HasAutoRetry()))
 }
 
 // restateDeadline returns the deadline from which the retry period of an overdue message counts, on the calendar clock

@@ -7,84 +7,36 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
-	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// device is the stored description of a token, and the state of its wake-ups.
-type device struct {
-	record.Device
-	wokenAt clock.Instant
-	// At wokenAt the token had acknowledged up to wokenAfter, and events up to wokenThrough were visible.
-	wokenAfter   mailbox.Cursor
-	wokenThrough protocol.Sequence
-	wokenNotice  protocol.Sequence // the newest provisional notice at wokenAt
-}
-
 var errRestricted = message.Refuse(message.CodeForbidden,
 	`the token is restricted: managing other tokens and exporting the account need one that starts with "hm_owner_", which the operator can issue`)
-
-// findDevice returns nil for a token of which nothing is stored.
-func (s *accountState) findDevice(hash message.TokenHash) *device {
-	if s.settings != nil {
-		for _, candidate := range s.settings.devices {
-			if candidate.Hash == hash {
-				return candidate
-			}
-		}
-	}
-	return nil
-}
-
-// getDevice returns default values for a token of which nothing is stored.
-func (s *accountState) getDevice(hash message.TokenHash) record.Device {
-	if found := s.findDevice(hash); found != nil {
-		return found.Device
-	}
-	return record.Device{Hash: hash}
-}
 
 // HasPushSubscription reports whether the token of wakeUp is valid and still has its subscription.
 func (s *settings) HasPushSubscription(wakeUp message.WakeUp) bool {
 	owner, _, err := s.sessions.checkReader(wakeUp.Session)
-	return err == nil && owner.state.getDevice(wakeUp.Token).Push == wakeUp.Push
-}
-
-func (s *accountState) setDevice(stored record.Device) {
-	if found := s.findDevice(stored.Hash); found != nil {
-		found.Device = stored
-		return
-	}
-	settings := s.getSettings()
-	settings.devices = append(settings.devices, &device{Device: stored})
-}
-
-func (s *accountState) deleteDevice(hash message.TokenHash) {
-	if s.settings != nil {
-		s.settings.devices = slices.DeleteFunc(s.settings.devices, func(candidate *device) bool { return candidate.Hash == hash })
-	}
+	return err == nil && owner.GetDevice(wakeUp.Token).Push == wakeUp.Push
 }
 
 func (l *eventLog) appendDevice(now clock.Instant, owner *account, stored record.Device, urgent bool) {
-	owner.getState().setDevice(stored)
 	l.appendSetting(now, owner, &record.Record{Kind: record.KindDevice, Device: &stored}, urgent)
 }
 
 // countMissedDays is called when acknowledged has advanced. It counts changes of the date, not their
 // size, so a wrong calendar clock makes no token dormant early.
 func (l *eventLog) countMissedDays(now clock.Instant, owner *account, acknowledged record.Token) {
-	if own := owner.state.getDevice(acknowledged.Hash); own.MissedDayCount > 0 {
+	if own := owner.GetDevice(acknowledged.Hash); own.MissedDayCount > 0 {
 		own.MissedDayCount = 0
 		l.appendDevice(now, owner, own, false)
 	}
-	for token := range owner.getHeldTokens {
+	for token := range owner.HeldTokens {
 		if token.Hash == acknowledged.Hash || !token.Acknowledged.Events.Less(acknowledged.Acknowledged.Events) {
 			continue
 		}
-		other, day := owner.state.getDevice(token.Hash), uint32(l.wall(now).Unix()/int64(24*time.Hour/time.Second))
+		other, day := owner.GetDevice(token.Hash), uint32(l.wall(now).Unix()/int64(24*time.Hour/time.Second))
 		if other.MissedDay != day && !l.isDormant(owner, token.Hash) {
 			other.MissedDay, other.MissedDayCount = day, other.MissedDayCount+1
 			l.appendDevice(now, owner, other, false)
@@ -94,8 +46,7 @@ func (l *eventLog) countMissedDays(now clock.Instant, owner *account, acknowledg
 
 // isDormant reports whether events are deleted without the acknowledgement of this token.
 func (e *environment) isDormant(owner *account, hash message.TokenHash) bool {
-	found := owner.state.findDevice(hash)
-	return found != nil && int64(found.MissedDayCount) > int64(e.limits.DormantTokenDays)
+	return len(owner.Devices()) > 0 && int64(owner.GetDevice(hash).MissedDayCount) > int64(e.limits.DormantTokenDays)
 }
 
 // ListDevices implements message.OwnerService.
@@ -119,10 +70,10 @@ func (s *settings) ListAccountDevices(id identity.AccountID) ([]message.Device, 
 }
 
 func (s *settings) describeDevices(owner *account) (devices []message.Device) {
-	for token := range owner.getHeldTokens {
-		stored := owner.getState().getDevice(token.Hash)
+	for token := range owner.HeldTokens {
+		stored := owner.GetDevice(token.Hash)
 		devices = append(devices, message.Device{
-			Token: token.Hash, Name: stored.Name, IsDormant: s.isDormant(owner, token.Hash), IsVoid: owner.isVoid(token), Push: stored.Push,
+			Token: token.Hash, Name: stored.Name, IsDormant: s.isDormant(owner, token.Hash), IsVoid: owner.IsVoid(token), Push: stored.Push,
 		})
 	}
 	return devices
@@ -138,7 +89,7 @@ func checkDeviceName(name string) error {
 // AddDevice implements message.OwnerService.
 func (s *settings) AddDevice(now clock.Instant, session message.Session, added message.Device, done func(error)) {
 	owner, err := s.sessions.checkSession(session)
-	if err = cmp.Or(err, s.sessions.CheckUnrestricted(session), checkDeviceName(added.Name)); err == nil && !owner.acceptsToken(added.Token) {
+	if err = cmp.Or(err, s.sessions.CheckUnrestricted(session), checkDeviceName(added.Name)); err == nil && !owner.AcceptsToken(added.Token) {
 		err = s.storage.CheckSettingRoom()
 	}
 	if err != nil {
@@ -170,8 +121,8 @@ func (s *settings) RenameDevice(now clock.Instant, session message.Session, toke
 		done(err)
 		return
 	}
-	owner := s.accounts.byID.Get(session.Account)
-	stored := owner.state.getDevice(found.Token)
+	owner := s.findAccount(session.Account)
+	stored := owner.GetDevice(found.Token)
 	stored.Name = strings.Clone(name)
 	s.events.appendDevice(now, owner, stored, true)
 	s.events.awaitCommit(now, completion{done: done})

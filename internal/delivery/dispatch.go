@@ -6,6 +6,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 )
 
 const (
@@ -141,6 +142,6 @@ func (d *dispatcher) sendCancels(now clock.Instant, c *conversation, grant flow.
 		c.settlement.sentAt, c.settlement.isInFlight = now, true
 		c.settlement.requestCount++
 		d.scheduler.flow.Release(now, &c.flow, &c.settlement.ticket)
-		c.settlement.ticket = d.scheduler.recordRequest(now, c, grant, chargeOverhead, result)
+		c.settlement.ticket = d.scheduler.recordRequest(now, c, grant, state.ChargeOverhead, result)
 	}
 }

@@ -4,7 +4,7 @@
 // Engine is a state machine without I/O. Two rules hold throughout it:
 //
 //   - Every durable change is applied in memory at the moment its record is appended to the log,
-//     so the state always corresponds to the log's end, and Recover rebuilds it from any prefix.
+//     so the state always corresponds to the log's end, and Promote rebuilds it from any prefix.
 //   - Nothing that depends on a record leaves the relay before that record is committed: no
 //     confirmation, event or final answer. The two exceptions are the attempts to deliver a new
 //     message and overdue failure notices.

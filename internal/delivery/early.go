@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 )
 
 // earlyTimeout is how long a pair's early messages are kept. The sender repeats what is dropped.
@@ -61,8 +62,8 @@ func (r *receiver) holdEarly(now clock.Instant, from *source, pair *dedup.Pair, 
 	held := &earlyMessage{*from, *attempt}
 	held.attempt.Content = slices.Clone(attempt.Content)
 	queue.messages = slices.Insert(queue.messages, index, held)
-	queue.bytes += computeCharge(len(attempt.Content))
-	box.bytes += computeCharge(len(attempt.Content))
+	queue.bytes += state.ComputeCharge(len(attempt.Content))
+	box.bytes += state.ComputeCharge(len(attempt.Content))
 	r.counters.held.Increment()
 	return protocol.VerdictHeld
 }
@@ -70,8 +71,8 @@ func (r *receiver) holdEarly(now clock.Instant, from *source, pair *dedup.Pair, 
 func (b *earlyBuffer) popMessage(queue *earlyQueue) *earlyMessage {
 	first := queue.messages[0]
 	queue.messages[0], queue.messages = nil, queue.messages[1:]
-	queue.bytes -= computeCharge(len(first.attempt.Content))
-	b.bytes -= computeCharge(len(first.attempt.Content))
+	queue.bytes -= state.ComputeCharge(len(first.attempt.Content))
+	b.bytes -= state.ComputeCharge(len(first.attempt.Content))
 	if len(queue.messages) == 0 {
 		queue.messages = nil
 		delete(b.queues, queue.pair)

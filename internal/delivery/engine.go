@@ -7,11 +7,11 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
-	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -111,18 +111,21 @@ type Dependencies struct {
 
 // environment is what every part of an Engine may use.
 type environment struct {
-	shortcuts   Shortcuts
-	log         Log
-	random      *rand.Rand
-	wall        clock.Wall
-	boot        clock.Boot
-	logger      *slog.Logger
-	recoveredAt clock.Instant // 0 until Recover has succeeded
-	limits      Limits
-	counters    counters
-	epochs      epochSet
-	loader      loader
-	buffers     buffers
+	shortcuts  Shortcuts
+	log        Log
+	random     *rand.Rand
+	wall       clock.Wall
+	boot       clock.Boot
+	logger     *slog.Logger
+	role       Role
+	promotedAt clock.Instant
+	state      *state.State
+	listings   []listing // from AddAccount until Promote
+	limits     Limits
+	counters   counters
+	epochs     epochSet
+	loader     loader
+	buffers    buffers
 }
 
 // Engine is the delivery state machine of one relay. It is not safe for concurrent use.
@@ -132,9 +135,7 @@ type Engine struct {
 	sealer  *sealing.Sealer
 	keyring *sealing.Keyring
 
-	accounts accountTable
-	inbox    inbox
-	events   *eventLog
+	events *eventLog
 
 	submitter  *submitter
 	dispatcher *dispatcher
@@ -142,9 +143,11 @@ type Engine struct {
 	scheduler  *scheduler
 
 	compactor   *compactor
+	replayer    *replayer
 	replier     *replier
 	transit     *transitNotifier
 	listingScan listingScan
+	shutdown    bindingShutdown
 
 	// These parts contribute exported methods.
 	*intake
@@ -155,7 +158,6 @@ type Engine struct {
 	*settings
 	*eventReader
 	*hosting
-	*replayer
 	*mover
 	*lossHandler
 	*quarantine
@@ -179,7 +181,7 @@ var (
 	_ epoch.Observer  = (*Engine)(nil)
 )
 
-// New returns an Engine that refuses clients and defers arrivals until Recover.
+// New returns an Engine that refuses clients and defers arrivals until Promote.
 func New(dependencies Dependencies) *Engine {
 	shared := &environment{
 		shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}),
@@ -194,21 +196,21 @@ func New(dependencies Dependencies) *Engine {
 		environment: shared,
 		sealer:      sealing.NewSealer(dependencies.Random),
 		keyring:     sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, shared.counters.agreements),
-		accounts:    newAccountTable(),
-		inbox:       inbox{pairs: dedup.NewTable(limits.Retention.Duration + tickInterval)},
 	}
-	e.events = &eventLog{environment: shared, inbox: &e.inbox, commits: commitQueues{overdueAt: clock.Never}, wakeUps: wakeUpQueue{wake: dependencies.WakeDevice}}
+	e.events = &eventLog{environment: shared, commits: commitQueues{overdueAt: clock.Never}, wakeUps: wakeUpQueue{wake: dependencies.WakeDevice}}
 	e.buildSendingSide(dependencies)
 	e.buildStorageSide(dependencies)
-	e.prefetcher = &prefetcher{environment: shared, accounts: &e.accounts, scheduler: e.scheduler, outbox: e.outbox, keyring: e.keyring, pairs: e.inbox.pairs}
+	e.prefetcher = &prefetcher{environment: shared, scheduler: e.scheduler, outbox: e.outbox, keyring: e.keyring}
 	e.intake = &intake{receiver: e.receiver, dispatcher: e.dispatcher, prefetcher: e.prefetcher, forwarder: e.forwarder}
 	return e
 }
 
-func (e *environment) isRecovered() bool { return e.recoveredAt != 0 }
-
 // Advance sends what is queued and runs the timers that are due.
 func (e *Engine) Advance(now clock.Instant) {
+	if !e.isPromoted() {
+		e.handlePackets(now)
+		return
+	}
 	e.reportDataLoss(now)
 	e.closeGaps(now)
 	e.handlePackets(now)
@@ -232,6 +234,9 @@ func (e *Engine) Advance(now clock.Instant) {
 
 // Deadline returns when Advance is next needed.
 func (e *Engine) Deadline() clock.Instant {
+	if !e.isPromoted() && !e.hasPackets() {
+		return clock.Never
+	}
 	if e.hasPackets() || e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() || e.canCloseGaps() || e.needsVoidRecord() || e.canRecordListings() || e.canBackfillCredentials() {
 		return 0
 	}
@@ -265,26 +270,26 @@ type Status struct {
 // Status describes the Engine in constant time.
 func (e *Engine) Status() Status {
 	var storageLimit int64
-	if e.isRecovered() {
-		storageLimit = max(0, e.storage.getTotalLimit())
+	if e.isPromoted() {
+		storageLimit = max(0, e.getTotalLimit())
 	}
 	return Status{
-		Ready:             e.isRecovered(),
-		Accounts:          e.accounts.countHosted(),
+		Ready:             e.isPromoted(),
+		Accounts:          max(e.state.HostedCount(), len(e.listings)), // an estimate until Promote
 		PendingMessages:   e.scheduler.admission.Total().Len(),
 		WaitingMessages:   e.scheduler.admission.Total().CountWaiting(),
-		OverdueMessages:   e.outbox.overdueCount,
-		FailedMessages:    e.outbox.failedCount,
+		OverdueMessages:   e.state.MessageCounts().Overdue,
+		FailedMessages:    e.state.MessageCounts().Failed,
 		UnsettledMessages: e.outbox.unsettledCount,
-		HistoryMessages:   e.outbox.history.Len(),
+		HistoryMessages:   e.state.History().Len(),
 		Destinations:      e.scheduler.destinations.Len(),
-		MailboxEvents:     e.inbox.eventCount,
-		MailboxBytes:      e.inbox.getEventBytes(),
-		Pairs:             e.inbox.pairs.Len(),
+		MailboxEvents:     e.state.EventCount(),
+		MailboxBytes:      e.state.GetEventBytes(),
+		Pairs:             e.state.Pairs().Len(),
 		PairKeys:          e.keyring.Len(),
 		EarlyBytes:        e.early.bytes,
 		LiveLogBytes:      e.compactor.estimateLiveBytes(),
-		StoredBytes:       e.inbox.ledger.Total().Sum(),
+		StoredBytes:       e.state.TotalUsage().Sum(),
 		StorageLimitBytes: storageLimit,
 		Status:            e.scheduler.flow.Status(),
 	}

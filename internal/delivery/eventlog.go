@@ -4,17 +4,16 @@ import (
 	"fmt"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
-	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// eventLog appends records to the log, indexes the events among them, and tracks what waits for their commit.
+// eventLog is the only writer of the log. It appends each record, applies it to the state in the same step, and tracks
+// what waits for its commit. So the state always corresponds to the log's end.
 type eventLog struct {
 	*environment
-	inbox      *inbox
 	commits    commitQueues
 	wakeUps    wakeUpQueue
 	generation uint64
@@ -29,35 +28,47 @@ func (l *eventLog) appendEncoded(now clock.Instant, encoded []byte, urgent bool)
 	return position
 }
 
-func (l *eventLog) appendRecord(now clock.Instant, appended *record.Record, urgent bool) store.Position {
+// appendRecord appends and applies a record. Its encoding stays in buffers.write.
+func (l *eventLog) appendRecord(now clock.Instant, appended *record.Record, urgent bool) (store.Position, state.Effect) {
 	l.buffers.write = appended.Append(l.buffers.write[:0])
-	return l.appendEncoded(now, l.buffers.write, urgent)
+	position := l.appendEncoded(now, l.buffers.write, urgent)
+	effect := l.state.Apply(now, appended, position, len(l.buffers.write))
+	l.state.SortMailboxes()
+	return position, effect
+}
+
+// appendCopy appends a record of compaction. That of a message or an event is applied, which relocates it. Any other
+// restates what memory has, and applying it would only make a pair or its fingerprints younger.
+func (l *eventLog) appendCopy(now clock.Instant, copied *record.Record) store.Position {
+	if copied.Kind == record.KindEvent {
+		position, _ := l.appendRecord(now, copied, false)
+		return position
+	}
+	l.buffers.write = copied.Append(l.buffers.write[:0])
+	return l.appendEncoded(now, l.buffers.write, false)
 }
 
 // appendSetting appends a record about owner's tokens, block list or home.
 func (l *eventLog) appendSetting(now clock.Instant, owner *account, setting *record.Record, urgent bool) store.Position {
-	setting.Account = owner.id
-	state := owner.getState()
-	position := l.appendRecord(now, setting, urgent)
-	state.settingsPosition = min(state.settingsPosition, position)
+	setting.Account = owner.ID()
+	position, _ := l.appendRecord(now, setting, urgent)
 	if kind := setting.Kind; urgent && (kind == record.KindToken || kind == record.KindDevice || kind == record.KindBlock || kind == record.KindPolicy) {
-		l.commits.noteChange(changeSubject{account: owner.id})
+		l.commits.noteChange(changeSubject{account: owner.ID()})
 	}
 	return position
 }
 
-// appendEvent appends an event of owner and, if it has the mailbox role, indexes it. pair is the
-// slot that a received message is charged to, and source is the conversation of an outcome.
-func (l *eventLog) appendEvent(now clock.Instant, owner *account, event *record.Event, pair dedup.Slot, source *conversation) mailbox.Entry {
+// appendEvent appends and applies an event of owner. One with the mailbox role becomes visible with its commit.
+// source is the conversation of an outcome.
+func (l *eventLog) appendEvent(now clock.Instant, owner *account, event *record.Event, source *conversation) (store.Position, state.Effect) {
 	l.appendTickIfDue(now)
-	l.buffers.write = event.Append(l.buffers.write[:0], owner.id)
+	l.buffers.write = event.Append(l.buffers.write[:0], owner.ID())
 	position := l.appendEncoded(now, l.buffers.write, event.Type != record.TypeDelivered)
-	entry := newMailboxEntry(event, position, len(l.buffers.write), pair)
+	effect := l.state.ApplyEvent(now, &owner.Account, event, position, len(l.buffers.write))
+	l.state.SortMailboxes()
 	if event.Roles&record.RoleMailbox == 0 {
-		return entry
+		return position, effect
 	}
-	owner.getState().mailbox.Add(entry)
-	l.chargeEntry(owner, entry, 1)
 	if event.Type == record.TypeMessage || event.Type == record.TypeFailed {
 		l.wakeUps.noteEvent(now, owner, event.Stamp)
 	}
@@ -66,7 +77,7 @@ func (l *eventLog) appendEvent(now clock.Instant, owner *account, event *record.
 		published.receiptID = event.ID
 	}
 	l.commits.publications.PushBack(published)
-	return entry
+	return position, effect
 }
 
 // readEvent reads the event at position. The result is valid until the next read.
@@ -97,19 +108,19 @@ func (l *eventLog) awaitCommit(now clock.Instant, waiter completion) {
 }
 
 func (l *eventLog) getIncarnation(owner *account) protocol.Incarnation {
-	return protocol.NewIncarnation(owner.home.MoveCounter, l.generation)
+	return protocol.NewIncarnation(owner.Home().MoveCounter, l.generation)
 }
 
 func (l *eventLog) allocateSequence(owner *account) protocol.Sequence {
-	state := owner.getState()
-	if owner.home.Lineage != 0 {
-		state.counter = max(state.counter, lineageCounterBase)
+	volatile := owner.getVolatile()
+	if owner.Home().Lineage != 0 {
+		volatile.counter = max(volatile.counter, lineageCounterBase)
 	}
-	state.counter++
-	return protocol.Sequence{Incarnation: l.getIncarnation(owner), Counter: state.counter}
+	volatile.counter++
+	return protocol.Sequence{Incarnation: l.getIncarnation(owner), Counter: volatile.counter}
 }
 
 // revealStoredEvents makes the events of earlier incarnations visible.
 func (l *eventLog) revealStoredEvents(owner *account) {
-	owner.state.mailbox.Visible.Events.RaiseTo(protocol.Sequence{Incarnation: l.getIncarnation(owner)})
+	owner.Mailbox().Visible.Events.RaiseTo(protocol.Sequence{Incarnation: l.getIncarnation(owner)})
 }

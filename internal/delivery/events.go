@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // eventReader serves the clients' reads and acknowledgements.
@@ -23,8 +21,8 @@ type eventReader struct {
 }
 
 func (a *account) notifyWatchers() {
-	if a.state != nil {
-		for _, watcher := range a.state.watchers {
+	if a.volatile != nil {
+		for _, watcher := range a.volatile.watchers {
 			watcher.NotifyOfEvents()
 		}
 	}
@@ -34,41 +32,26 @@ func (a *account) notifyWatchers() {
 func (r *eventReader) Watch(session message.Session, watcher message.Watcher) error {
 	owner, _, err := r.sessions.checkReader(session)
 	if err == nil {
-		owner.state.watchers = append(owner.state.watchers, watcher)
+		owner.getVolatile().watchers = append(owner.getVolatile().watchers, watcher)
 	}
 	return err
 }
 
 // Unwatch implements message.Service.
 func (r *eventReader) Unwatch(session message.Session, watcher message.Watcher) {
-	if owner := r.sessions.accounts.byID.Get(session.Account); owner != nil && owner.state != nil {
-		owner.state.watchers = slices.DeleteFunc(owner.state.watchers, func(other message.Watcher) bool { return other == watcher })
+	if owner := r.findAccount(session.Account); owner != nil {
+		owner.getVolatile().watchers = slices.DeleteFunc(owner.getVolatile().watchers, func(other message.Watcher) bool { return other == watcher })
 	}
-}
-
-func newMailboxEntry(event *record.Event, position store.Position, size int, pair dedup.Slot) mailbox.Entry {
-	entry := mailbox.Entry{Stamp: event.Stamp, Position: position, Pair: pair, Size: uint16(size)}
-	switch event.Type {
-	case record.TypeSent:
-		entry.Class = mailbox.ClassSent
-	case record.TypeDelivered:
-		entry.Class = mailbox.ClassDelivered
-	case record.TypeFailed:
-		entry.Class, entry.RepeatsFailure = mailbox.ClassFailed, mayResumeRetries(event)
-	case record.TypeDataLoss:
-		entry.Class = mailbox.ClassDataLoss
-	}
-	return entry
 }
 
 // parseCursor returns the cursor for text, which must not be ahead of the visible events.
 func (r *eventReader) parseCursor(owner *account, token message.TokenHash, text message.Cursor) (mailbox.Cursor, error) {
 	if text == "" {
-		cursor := owner.getToken(token).Acknowledged
-		cursor.Events.RaiseTo(owner.state.mailbox.Freed)
+		cursor := owner.GetToken(token).Acknowledged
+		cursor.Events.RaiseTo(owner.Mailbox().Freed)
 		return cursor, nil
 	}
-	cursor, lineage, err := mailbox.ParseCursor(text.MakeAbsolute(), owner.id)
+	cursor, lineage, err := mailbox.ParseCursor(text.MakeAbsolute(), owner.ID())
 	if err != nil {
 		return cursor, message.Refuse(message.CodeInvalid, "cursor %.80q is not a cursor of this account", text)
 	}
@@ -77,18 +60,18 @@ func (r *eventReader) parseCursor(owner *account, token message.TokenHash, text 
 	}
 	incarnationStart := protocol.Sequence{Incarnation: r.events.getIncarnation(owner)}
 	limit := mailbox.Cursor{Events: incarnationStart, Notices: incarnationStart}
-	limit.RaiseTo(owner.state.mailbox.Visible)
+	limit.RaiseTo(owner.Mailbox().Visible)
 	isAhead := limit.Events.Less(cursor.Events) || limit.Notices.Less(cursor.Notices)
 	// A cursor under a move counter that was lost would pass the data_loss event, and what follows it.
-	if loss, incarnation := owner.state.moveState.Loss, cursor.Events.Incarnation; !loss.Stamp.IsZero() &&
+	if loss, incarnation := owner.MoveState().Loss, cursor.Events.Incarnation; !loss.Stamp.IsZero() &&
 		incarnation.GetMoveCounter() > loss.Stamp.Incarnation.GetMoveCounter() && (isAhead || incarnation < loss.ResumedAt) {
 		return mailbox.Cursor{Events: protocol.Sequence{Incarnation: loss.Stamp.Incarnation, Counter: loss.Stamp.Counter - 1}}, nil
 	}
 	if isAhead {
 		return cursor, message.Refuse(message.CodeCursorExpired, "cursor %q is ahead of this relay's events; read again without a cursor", text)
 	}
-	if text.IsRelative() && cursor.Events.Less(owner.state.mailbox.Freed) {
-		cursor.RaiseTo(owner.getToken(token).Acknowledged) // that of a dormant token stays expired
+	if text.IsRelative() && cursor.Events.Less(owner.Mailbox().Freed) {
+		cursor.RaiseTo(owner.GetToken(token).Acknowledged) // that of a dormant token stays expired
 	}
 	return cursor, nil
 }
@@ -100,16 +83,16 @@ func (r *eventReader) ReadEvents(session message.Session, after message.Cursor, 
 		return "", err
 	}
 	cursor, err := r.parseCursor(owner, session.Token, after)
-	if refusal != nil && (err != nil || !cursor.Events.Less(owner.state.transit.latestNotice)) {
+	if refusal != nil && (err != nil || !cursor.Events.Less(owner.getVolatile().transit.latestNotice)) {
 		return "", refusal
 	} else if err != nil {
 		return "", err
 	}
-	if cursor.Events.Less(owner.state.mailbox.Freed) {
+	if cursor.Events.Less(owner.Mailbox().Freed) {
 		return "", message.Refuse(message.CodeCursorExpired, "events after cursor %q were acknowledged and deleted; read again without a cursor", after)
 	}
 	firstIndex := len(page.Events)
-	for item := range owner.state.mailbox.ReadAfter(cursor) {
+	for item := range owner.Mailbox().ReadAfter(cursor) {
 		if len(page.Events)-firstIndex >= limit {
 			break
 		}
@@ -138,18 +121,13 @@ func (r *eventReader) HasFailureAfter(session message.Session, after message.Cur
 		return false
 	}
 	cursor, err := r.parseCursor(owner, session.Token, after)
-	return err == nil && !cursor.Events.Less(owner.state.mailbox.Freed) && owner.state.mailbox.HasFailureAfter(cursor)
+	return err == nil && !cursor.Events.Less(owner.Mailbox().Freed) && owner.Mailbox().HasFailureAfter(cursor)
 }
 
 // IsTokenDormant implements message.Service.
 func (r *eventReader) IsTokenDormant(session message.Session) bool {
 	owner, err := r.sessions.checkSession(session)
 	return err == nil && r.isDormant(owner, session.Token)
-}
-
-// mayResumeRetries reports whether a restart that lost outcome would resume the automatic retries of its message.
-func mayResumeRetries(outcome *record.Event) bool {
-	return outcome.HasAutoRetry && (outcome.Type == record.TypeDelivered || outcome.Reason == record.ReasonCancelled)
 }
 
 func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, cursor message.Cursor) error {
@@ -167,7 +145,7 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 	// A restore can undo a provisional notice and send the message after all, so such a notice
 	// never says "no". A client that saw it gets the "no" as a settlement after the commit.
 	// Nor does it say that automatic retries have ended, if a restart would resume them.
-	mayResume := mayResumeRetries(stored)
+	mayResume := stored.MayResumeRetries()
 	switch {
 	case item.IsProvisional && stored.Type == record.TypeDelivered:
 		stored.Type, stored.Outcome, stored.Reason = record.TypeFailed, record.OutcomeUnknown, record.ReasonStorageError
@@ -212,7 +190,7 @@ func (r *eventReader) getPeerName(stored *record.Event) string {
 }
 
 func (r *eventReader) formatCursor(owner *account, cursor mailbox.Cursor) message.Cursor {
-	return message.Cursor(r.buffers.strings.copyString(cursor.AppendFormatted(make([]byte, 0, 64), owner.id, owner.home.Lineage)))
+	return message.Cursor(r.buffers.strings.copyString(cursor.AppendFormatted(make([]byte, 0, 64), owner.ID(), owner.Home().Lineage)))
 }
 
 // stringArena makes many short immutable strings with one allocation.
@@ -250,7 +228,7 @@ func (r *eventReader) AcknowledgeLazily(now clock.Instant, session message.Sessi
 	if err != nil {
 		return err
 	}
-	token := owner.getToken(session.Token)
+	token := owner.GetToken(session.Token)
 	cursor.RaiseTo(token.Acknowledged)
 	if cursor != token.Acknowledged {
 		if err := r.checkAckRoom(); err != nil {
@@ -261,19 +239,6 @@ func (r *eventReader) AcknowledgeLazily(now clock.Instant, session message.Sessi
 		r.events.commits.acknowledgedEnd = r.settings.appendToken(now, owner, token, false) + 1
 	}
 	return nil
-}
-
-// freeAcknowledged deletes the events that every token has acknowledged, except the dormant ones.
-// An account without other tokens keeps its events.
-func (s *settings) freeAcknowledged(owner *account) {
-	var lowest protocol.Sequence
-	isFirst := true
-	for token := range owner.getHeldTokens {
-		if (isFirst || token.Acknowledged.Events.Less(lowest)) && !s.isDormant(owner, token.Hash) {
-			lowest, isFirst = token.Acknowledged.Events, false
-		}
-	}
-	owner.state.mailbox.FreeThrough(lowest, func(entry mailbox.Entry) { s.events.chargeEntry(owner, entry, -1) })
 }
 
 func isOmitted(page *message.Page, item *mailbox.Item) bool {

@@ -32,14 +32,14 @@ const (
 // mover implements message.Mover. The state of a move is in its account.
 type mover struct {
 	*environment
-	accounts  *accountTable
 	events    *eventLog
-	inbox     *inbox
 	outbox    *outbox
 	snapshots *snapshotter
 	sessions  *sessions
 	hosting   *hosting
-	replayer  *replayer
+
+	// relayLossEnd and relayVoidEnd are the highest GetLossEnd and GetVoidEnd of the relay's shards.
+	relayLossEnd, relayVoidEnd uint64
 
 	trackExport func(clock.Instant, *account) // see transitNotifier
 	transmitter *transmitter
@@ -60,153 +60,129 @@ type moveProgress struct {
 
 // BeginExport implements message.Mover.
 func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move message.Move, done func(message.Export, error)) {
-	wasServed := m.accounts.byID.Get(id).isServed()
+	wasServed := m.findAccount(id).isServed()
 	owner, err := m.retireAccount(now, id, move)
 	if err != nil {
 		done(message.Export{}, err)
 		return
 	}
-	m.transmitter.unbindUntransmitted(now, m.outbox.listOwnMessages(owner)) // also for a repetition after a crash
-	progress := &moveProgress{historyChunks: m.outbox.history.ListChunks(owner.index), messages: m.hosting.suspendMessages(owner)}
+	m.transmitter.unbindUntransmitted(now, m.listOwnMessages(owner)) // also for a repetition after a crash
+	progress := &moveProgress{historyChunks: m.state.History().ListChunks(owner.Index()), messages: m.hosting.suspendMessages(owner)}
 	encode := func(exported *record.Record) { progress.records = append(progress.records, exported.Append(nil)) }
-	encode(&record.Record{Kind: record.KindHome, Account: id, Freed: owner.state.mailbox.Freed})
-	progress.exportEpoch = owner.state.moveState.ExportEpoch
+	encode(&record.Record{Kind: record.KindHome, Account: id, Freed: owner.Mailbox().Freed})
+	progress.exportEpoch = owner.MoveState().ExportEpoch
 	if move.IsLocal && wasServed { // its import follows in this process, and so after every loss of the other shard
 		progress.exportEpoch = math.MaxUint64
 	}
-	encode(&record.Record{Kind: record.KindMoveState, Account: id, MoveState: record.MoveState{Loss: owner.state.moveState.Loss, ExportEpoch: progress.exportEpoch}})
-	emitOwnerSettings(owner, !move.IsLocal, encode)
-	emitClientSettings(owner, listExportedTokens(owner), nil, encode)
-	for _, slot := range m.inbox.pairs.ListSlots(owner.index) {
-		if pair := m.inbox.pairs.At(slot); len(pair.Accepted) > record.MaxAccepted || len(pair.GetReleased().Fingerprints) > record.MaxFingerprints {
-			m.snapshots.emitPair(pair, encode)
+	encode(&record.Record{Kind: record.KindMoveState, Account: id, MoveState: record.MoveState{Loss: owner.MoveState().Loss, ExportEpoch: progress.exportEpoch}})
+	owner.EmitExportedSettings(!move.IsLocal, encode)
+	for _, slot := range m.state.Pairs().ListSlots(owner.Index()) {
+		if pair := m.state.Pairs().At(slot); len(pair.Accepted) > record.MaxAccepted || len(pair.GetReleased().Fingerprints) > record.MaxFingerprints {
+			m.state.EmitPair(pair, &m.buffers.emitted, encode)
 		} else {
 			progress.pairs = append(progress.pairs, slot)
 		}
 	}
-	owner.state.move = progress
+	owner.getVolatile().move = progress
 	m.trackExport(now, owner)
-	export := message.Export{Lineage: owner.home.Lineage, MoveCounter: owner.home.MoveCounter + 1}
+	export := message.Export{Lineage: owner.Home().Lineage, MoveCounter: owner.Home().MoveCounter + 1}
 	m.events.awaitCommit(now, completion{done: func(err error) { done(export, err) }})
 }
 
 // retireAccount binds the account's next move counter to one destination, so that no two relays
 // can become its home with the same counter.
 func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move message.Move) (*account, error) {
-	owner := m.accounts.byID.Get(id)
+	owner := m.findAccount(id)
+	var skippedCount uint32 // of move counters
 	switch {
 	case m.hosting.IsSuperseded(id):
 		return nil, message.Refuse(message.CodeConflict, "this relay has only an outdated copy of account %s; discard it, or rotate its key to serve it here", id)
 	case owner.isInterruptedImport():
 		return nil, message.Refuse(message.CodeConflict, "this relay has only an unfinished import of account %s; repeat the import, or discard it once another home answers", id)
-	case owner == nil || owner.home.Phase != record.PhaseExported:
+	case owner == nil || owner.Home().Phase != record.PhaseExported:
 		if _, err := m.sessions.findServedAccount(id); err != nil {
 			return nil, err
 		}
 		m.hosting.submitter.flushSubmissions(now, owner)
 		m.hosting.setConfirmedMoveCounter(now, owner, 0)
-		m.skipLostMoveCounters(now, owner)
+		skippedCount = m.skipLostMoveCounters(now, owner)
 		m.recordExportEpoch(now, owner)
-	case owner.home.Destination == move.Destination:
+	case owner.Home().Destination == move.Destination:
 		return owner, nil
 	case move.Redirect:
-		redirected := owner.state.moveState
+		redirected := owner.MoveState()
 		redirected.Loss.HasForcedRedirect = redirected.Loss.HasForcedRedirect || move.IsForced
 		m.hosting.setMoveState(now, owner, redirected)
 		if move.IsForced {
 			m.recordUnknownHome(now, owner)
 		}
-		owner.home.MoveCounter++
-		if !move.IsCancellation {
-			m.skipUnconfirmedMoveCounters(owner)
+		if skippedCount = 1; !move.IsCancellation {
+			skippedCount += m.drawUnconfirmedMoveCount(owner, owner.Home().MoveCounter+1)
 		}
 	default:
 		return nil, message.Refuse(message.CodeConflict,
-			"the account is already exported to relay %s; if that relay has not imported it and never will, use redirect", owner.home.Destination)
+			"the account is already exported to relay %s; if that relay has not imported it and never will, use redirect", owner.Home().Destination)
 	}
-	owner.home.Destination = move.Destination
+	retired := owner.editHome()
+	retired.MoveCounter, retired.Destination = retired.MoveCounter+skippedCount, move.Destination
 	m.hosting.markChanged(now, owner)
-	m.hosting.setPhase(now, owner, record.PhaseExported)
+	m.hosting.setPhase(now, owner, retired, record.PhaseExported)
 	owner.notifyWatchers()
 	return owner, nil
 }
 
-// skipLostMoveCounters keeps the first export after a data loss from repeating a move counter of the lost records.
-func (m *mover) skipLostMoveCounters(now clock.Instant, owner *account) {
-	skipped := owner.getState().moveState
-	if stamp := skipped.Loss.Stamp; !stamp.IsZero() && stamp.Incarnation.GetMoveCounter() == owner.home.MoveCounter {
-		owner.home.MoveCounter += lostMoveCount
-		skipped.Loss.ResumedAt = protocol.NewIncarnation(owner.home.MoveCounter, 0)
-		m.hosting.setMoveState(now, owner, skipped)
+// skipLostMoveCounters returns how many move counters the first export after a data loss skips, so that it repeats none
+// of the lost records.
+func (m *mover) skipLostMoveCounters(now clock.Instant, owner *account) (skippedCount uint32) {
+	skipped, moveCounter := owner.MoveState(), owner.Home().MoveCounter
+	if stamp := skipped.Loss.Stamp; stamp.IsZero() || stamp.Incarnation.GetMoveCounter() != moveCounter {
+		return 0
 	}
+	skipped.Loss.ResumedAt = protocol.NewIncarnation(moveCounter+lostMoveCount, 0)
+	m.hosting.setMoveState(now, owner, skipped)
+	return lostMoveCount
 }
 
-// skipUnconfirmedMoveCounters passes the counters that the earlier destination of a forced redirect can reach by its own
-// moves and a data loss. The count is random in case that home forces a redirect too, and never exhausts the counter.
-func (m *mover) skipUnconfirmedMoveCounters(owner *account) {
-	if !owner.getState().moveState.Loss.HasForcedRedirect {
-		return
+// drawUnconfirmedMoveCount returns how many counters after moveCounter to skip: those that the earlier destination of a
+// forced redirect can reach by its own moves and a data loss. The count is random in case that home forces a redirect
+// too, and never exhausts the counter.
+func (m *mover) drawUnconfirmedMoveCount(owner *account, moveCounter uint32) uint32 {
+	if !owner.MoveState().Loss.HasForcedRedirect {
+		return 0
 	}
-	remainingCount := protocol.MaxMoveCounter - min(owner.home.MoveCounter, protocol.MaxMoveCounter)
-	owner.home.MoveCounter += min(2*lostMoveCount+m.random.Uint32N(2*lostMoveCount), remainingCount/lostMoveCount)
+	remainingCount := protocol.MaxMoveCounter - min(moveCounter, protocol.MaxMoveCounter)
+	return min(2*lostMoveCount+m.random.Uint32N(2*lostMoveCount), remainingCount/lostMoveCount)
 }
 
 // FinishCancellation is CancelExport after a move with IsCancellation. It skips counters only now, so that
 // until then a later export from the earlier destination can be imported instead.
 func (m *mover) FinishCancellation(now clock.Instant, id identity.AccountID, done func(error)) {
-	if owner := m.accounts.byID.Get(id); owner != nil && owner.home.Phase == record.PhaseExported {
-		m.skipUnconfirmedMoveCounters(owner)
+	var skippedCount uint32
+	if owner := m.findAccount(id); owner != nil && owner.Home().Phase == record.PhaseExported {
+		skippedCount = m.drawUnconfirmedMoveCount(owner, owner.Home().MoveCounter)
 	}
-	m.CancelExport(now, id, done)
-}
-
-func (h *hosting) setPhase(now clock.Instant, owner *account, phase record.Phase) {
-	owner.home.Phase = phase
-	owner.hasLoggedCredentials = true
-	h.events.appendSetting(now, owner, newHomeRecord(owner), true)
-	owner.state.move = nil
-	if phase != record.PhaseExported {
-		owner.state.transit = nil
-	}
+	m.cancelExport(now, id, skippedCount, done)
 }
 
 // suspendMessages stops the attempts of all of sender's messages, and returns them.
 func (h *hosting) suspendMessages(sender *account) []*outgoing {
-	messages := h.outbox.listOwnMessages(sender)
+	messages := h.listOwnMessages(sender)
 	for _, retained := range messages {
 		h.outbox.suspendMessage(retained)
 	}
 	return messages
 }
 
-// listExportedTokens returns the tokens in a form that depends on no keys directory and no log. It includes the
-// ended ones, because a client can repeat the request that added one, which the new home must refuse too.
-func listExportedTokens(owner *account) (tokens []record.Token) {
-	for token := range owner.getHeldTokens {
-		exported := record.Token{Hash: token.Hash, Status: record.TokenAdded, Acknowledged: token.Acknowledged}
-		if owner.isVoid(token) {
-			exported.Status = record.TokenVoid
-		}
-		tokens = append(tokens, exported)
-	}
-	for _, token := range owner.state.tokens {
-		if token.HasEnded() {
-			tokens = append(tokens, record.Token{Hash: token.Hash, Status: record.TokenRevoked})
-		}
-	}
-	return tokens
-}
-
 // ReadExport implements message.Mover.
 func (m *mover) ReadExport(now clock.Instant, id identity.AccountID, offset uint64) (encoded []byte, next uint64, err error) {
-	owner := m.accounts.byID.Get(id)
-	if owner == nil || owner.home.Phase != record.PhaseExported || owner.state.move == nil {
+	owner := m.findAccount(id)
+	if owner == nil || owner.Home().Phase != record.PhaseExported || owner.getVolatile().move == nil {
 		return nil, 0, message.Refuse(message.CodeConflict, "no export of account %s has begun", id)
 	}
 	if offset >= sectionEnd {
 		return nil, offset, nil
 	}
-	piece := record.Piece{Account: id, MoveCounter: owner.home.MoveCounter + 1, Offset: offset, Next: offset, WrittenAt: m.wall(now).UnixMicro()}
+	piece := record.Piece{Account: id, MoveCounter: owner.Home().MoveCounter + 1, Offset: offset, Next: offset, WrittenAt: m.wall(now).UnixMicro()}
 	for range exportItemLimit {
 		if piece.Next >= sectionEnd || len(piece.Records) > message.MaxExportPieceSize-2*record.MaxSize {
 			break
@@ -223,9 +199,9 @@ func (m *mover) ReadExport(now clock.Instant, id identity.AccountID, offset uint
 
 // FindExportLoad returns a function that waits for the disk, on any goroutine, so that ReadExport at offset need not.
 func (m *mover) FindExportLoad(id identity.AccountID, offset uint64) (load func()) {
-	owner := m.accounts.byID.Get(id)
+	owner := m.findAccount(id)
 	return findLoads(m.log, func(yield func(store.Position) bool) {
-		for next := offset; owner != nil && owner.getState().move != nil; next++ {
+		for next := offset; owner != nil && owner.getVolatile().move != nil; next++ {
 			if position, isStored := m.findExportRecord(owner, next); !isStored || !yield(position) {
 				return
 			}
@@ -236,13 +212,13 @@ func (m *mover) FindExportLoad(id identity.AccountID, offset uint64) (load func(
 // findExportRecord returns the position of the item at offset, if exportItem reads it from the log.
 func (m *mover) findExportRecord(owner *account, offset uint64) (position store.Position, isStored bool) {
 	index := offset % (1 << sectionShift)
-	switch chunks, messages, entries := owner.state.move.historyChunks, owner.state.move.messages, owner.state.mailbox.Entries(); {
+	switch chunks, messages, entries := owner.getVolatile().move.historyChunks, owner.getVolatile().move.messages, owner.Entries(); {
 	case offset-index == sectionHistory && index < uint64(len(chunks)):
-		if chunk := m.outbox.history.FindChunk(chunks[index]); chunk != nil && chunk.IsEvicted() {
+		if chunk := m.state.History().FindChunk(chunks[index]); chunk != nil && chunk.IsEvicted() {
 			return chunk.Position, true
 		}
 	case offset-index == sectionMessages && index < uint64(len(messages)):
-		return messages[index].position, true
+		return messages[index].Position(), true
 	case offset-index == sectionEvents && index < uint64(len(entries)):
 		return entries[index].Position, true
 	}
@@ -256,24 +232,24 @@ func (m *mover) exportItem(now clock.Instant, owner *account, piece *record.Piec
 		piece.AddRecord(m.buffers.write)
 	}
 	index := piece.Next % (1 << sectionShift)
-	progress, entries := owner.state.move, owner.state.mailbox.Entries()
+	progress, entries := owner.getVolatile().move, owner.Entries()
 	switch section := piece.Next - index; {
 	case section == sectionSettings && index < uint64(len(progress.records)):
 		piece.AddRecord(progress.records[index])
 	case section == sectionPairs && index < uint64(len(progress.pairs)):
-		if pair := m.inbox.pairs.At(progress.pairs[index]); pair.Slot != 0 && pair.Recipient == owner.index {
-			m.snapshots.emitPair(pair, emit)
+		if pair := m.state.Pairs().At(progress.pairs[index]); pair.Slot != 0 && pair.Recipient == owner.Index() {
+			m.state.EmitPair(pair, &m.buffers.emitted, emit)
 		}
 	case section == sectionHistory && index < uint64(len(progress.historyChunks)):
-		if chunk := m.outbox.history.FindChunk(progress.historyChunks[index]); chunk != nil {
-			err = m.snapshots.emitHistory(now, chunk, owner, emit)
+		if chunk := m.state.History().FindChunk(progress.historyChunks[index]); chunk != nil {
+			err = m.state.EmitHistory(now, chunk, &owner.Account, &m.buffers.emitted, emit)
 		}
 	case section == sectionMessages && index < uint64(len(progress.messages)):
 		err = m.snapshots.emitMessage(now, progress.messages[index], emit)
 	case section == sectionEvents && index < uint64(len(entries)):
 		err = m.snapshots.emitEvent(&entries[index], emit)
 	case section == sectionGaps && index == 0:
-		emit(&record.Record{Kind: record.KindGaps, Account: owner.id, Gaps: m.inbox.getGapsAfterLoss(owner, m.log.DataLossGeneration())})
+		emit(&record.Record{Kind: record.KindGaps, Account: owner.ID(), Gaps: m.state.GetGapsAfterLoss(&owner.Account, m.log.DataLossGeneration())})
 	default:
 		return section + 1<<sectionShift, nil
 	}
@@ -283,17 +259,17 @@ func (m *mover) exportItem(now clock.Instant, owner *account, piece *record.Piec
 // mayHaveLaterHome reports whether a home with a higher move counter makes this log's data of the account redundant.
 // That includes an import whose end a data loss may have taken: the later home has the export's data either way.
 func (a *account) mayHaveLaterHome() bool {
-	return a.home.Phase >= record.PhaseExported || a.isInterruptedImport()
+	return a.Home().Phase >= record.PhaseExported || a.isInterruptedImport()
 }
 
 // isInterruptedImport reports whether a start has kept an unfinished import; see mayHaveLostImportEnd.
 func (a *account) isInterruptedImport() bool {
-	return a != nil && a.home.Phase == record.PhaseImporting && len(a.keys) > 0 && a.getState().move == nil
+	return a != nil && a.Home().Phase == record.PhaseImporting && len(a.Keys()) > 0 && a.getVolatile().move == nil
 }
 
 // DiscardExport implements message.Mover.
 func (m *mover) DiscardExport(now clock.Instant, id identity.AccountID, done func(error)) {
-	if owner := m.accounts.byID.Get(id); m.isRecovered() && (owner == nil || !owner.mayHaveLaterHome()) {
+	if owner := m.findAccount(id); m.isPromoted() && (owner == nil || !owner.mayHaveLaterHome()) {
 		done(message.Refuse(message.CodeConflict, "account %s has not been exported from this relay", id))
 		return
 	}
@@ -308,5 +284,5 @@ func (m *mover) strandIfSuperseded(now clock.Instant, id identity.AccountID) err
 	if !m.hosting.IsSuperseded(id) {
 		return nil
 	}
-	return m.hosting.strandRecords(now, m.accounts.byID.Get(id), handOverAll)
+	return m.hosting.strandRecords(now, m.findAccount(id), handOverAll)
 }

@@ -29,11 +29,11 @@ func (c *conversation) getFence() *fenceState {
 
 // listFenceableMessages returns the bound messages that a fence at the oldest one proves not to have arrived.
 func (c *conversation) listFenceableMessages() (messages []*outgoing) {
-	key := c.queue.Front().RecipientKey
+	key := c.queue.Front().Descriptor().RecipientKey
 	for index := 1; index < c.queue.Len() && key != 0; index++ {
 		queued := c.queue.At(index)
-		isBound := queued.isPending() && queued.HasAutoRetry && !queued.isKeyUnbound && queued.RecipientKey == key
-		if isBound && !queued.IsRetry() && !queued.MayRepeatLostSend && !c.sender.mayLackBinding(queued.Sequence) {
+		isBound := queued.IsPending() && queued.HasAutoRetry() && !queued.isKeyUnbound && queued.Descriptor().RecipientKey == key
+		if isBound && !queued.IsRetry() && !queued.Descriptor().MayRepeatLostSend && !c.sender.mayLackBinding(queued.Sequence()) {
 			messages = append(messages, queued)
 		}
 	}
@@ -44,18 +44,18 @@ func (c *conversation) listFenceableMessages() (messages []*outgoing) {
 // of an earlier version.
 func (t *transmitter) requestFence(now clock.Instant, c *conversation) {
 	oldest := c.queue.Front()
-	if c.deferralCount < minFenceDeferrals || c.getFence().handled == oldest.Sequence || c.outcomeEnd > t.log.Committed() {
+	if c.deferralCount < minFenceDeferrals || c.getFence().handled == oldest.Sequence() || c.outcomeEnd > t.log.Committed() {
 		return
 	}
 	switch pinned := t.chooseEpoch(oldest); {
 	case len(c.listFenceableMessages()) == 0:
-		c.fence.handled = oldest.Sequence
+		c.fence.handled = oldest.Sequence()
 	case t.openChannel(now, c, pinned) != sendStarted:
 	case c.channel.local != nil:
-		t.source = source{recipient: c.channel.local, sender: c.sender.id, epochNumber: pinned.Number, route: replyRoute{local: c}}
-		t.local.receiveFence(now, &t.source, &oldest.Descriptor)
+		t.source = source{recipient: c.channel.local, sender: c.sender.ID(), epochNumber: pinned.Number, route: replyRoute{local: c}}
+		t.local.receiveFence(now, &t.source, new(oldest.describe()))
 	default:
-		t.buffers.plaintext = protocol.AppendCancels(t.buffers.plaintext[:0], protocol.KindFence, []protocol.Descriptor{oldest.Descriptor})
+		t.buffers.plaintext = protocol.AppendCancels(t.buffers.plaintext[:0], protocol.KindFence, []protocol.Descriptor{oldest.describe()})
 		t.sendRequest(now, c, pinned, oldest, false)
 	}
 }
@@ -80,7 +80,7 @@ func (t *transmitter) unbindFencedMessages(now clock.Instant, c *conversation, f
 	if fenced == c.queue.Front() && c.sendsOnlyOldest() && c.sentCount <= 1 && t.log.HasRoom() {
 		t.appendUnbindings(now, c, c.listFenceableMessages())
 		t.unbindMessages(now, c)
-		c.getFence().handled = fenced.Sequence
+		c.getFence().handled = fenced.Sequence()
 	}
 }
 
@@ -88,7 +88,7 @@ func (t *transmitter) unbindFencedMessages(now clock.Instant, c *conversation, f
 // The floor alone may never pass the fence, since a retry at the end of the queue can hold it.
 func (d *dispatcher) passFence(now clock.Instant, c *conversation) {
 	if c.outcomeEnd <= d.log.Committed() {
-		c.getFence().oldestPending = c.queue.Front().Sequence
+		c.getFence().oldestPending = c.queue.Front().Sequence()
 	} else {
 		d.log.ScheduleCommit(now)
 	}

@@ -17,7 +17,7 @@ type listingScan struct {
 
 func (e *Engine) canRecordListings() bool {
 	scan := &e.listingScan
-	return scan.nextIndex < len(e.accounts.all) && e.isRecovered() && scan.batchEnd <= e.log.Committed() && e.log.HasRoom()
+	return scan.nextIndex < len(e.state.Accounts()) && e.isPromoted() && scan.batchEnd <= e.log.Committed() && e.log.HasRoom()
 }
 
 func (e *Engine) recordListings(now clock.Instant) {
@@ -25,20 +25,21 @@ func (e *Engine) recordListings(now clock.Instant) {
 		return
 	}
 	scan := &e.listingScan
-	batch := e.accounts.all[scan.nextIndex:min(scan.nextIndex+listingsPerAdvance, len(e.accounts.all))]
+	batch := e.state.Accounts()[scan.nextIndex:min(scan.nextIndex+listingsPerAdvance, len(e.state.Accounts()))]
 	scan.nextIndex += len(batch)
-	for _, owner := range batch {
-		if !owner.isServed() || owner.home.Lineage == 0 || owner.getState().gaps.ListedFrom != 0 {
+	for _, durable := range batch {
+		owner := toAccount(durable)
+		if !owner.isServed() || owner.Home().Lineage == 0 || owner.Gaps().ListedFrom != 0 {
 			continue
 		}
-		gaps := &owner.state.gaps
+		gaps := owner.Gaps()
 		for _, held := range e.epochs.held {
 			if (gaps.ListedFrom == 0 || held.Number < gaps.ListedFrom) && owner.locate(held).key != nil {
 				gaps.ListedFrom = held.Number
 			}
 		}
 		if gaps.ListedFrom != 0 {
-			scan.batchEnd = e.events.appendSetting(now, owner, &record.Record{Kind: record.KindGaps, Gaps: *gaps}, false) + 1
+			scan.batchEnd = e.events.appendSetting(now, owner, &record.Record{Kind: record.KindGaps, Gaps: gaps}, false) + 1
 			e.log.ScheduleCommit(now)
 		}
 	}

@@ -23,8 +23,8 @@ type floorTracker struct {
 
 func (f *floorTracker) addOrigin(added *outgoing) {
 	if added.IsRetry() {
-		index, _ := slices.BinarySearchFunc(f.origins, added.Origin, protocol.Sequence.Compare)
-		f.origins = slices.Insert(f.origins, index, added.Origin)
+		index, _ := slices.BinarySearchFunc(f.origins, added.Origin(), protocol.Sequence.Compare)
+		f.origins = slices.Insert(f.origins, index, added.Origin())
 	}
 }
 
@@ -32,7 +32,7 @@ func (f *floorTracker) removeOrigin(removed *outgoing) {
 	if !removed.IsRetry() {
 		return
 	}
-	if index, found := slices.BinarySearchFunc(f.origins, removed.Origin, protocol.Sequence.Compare); found {
+	if index, found := slices.BinarySearchFunc(f.origins, removed.Origin(), protocol.Sequence.Compare); found {
 		f.origins = slices.Delete(f.origins, index, index+1)
 	}
 }
@@ -55,9 +55,9 @@ func (c *conversation) computeFloor(committed store.Position) protocol.Sequence 
 
 // findLowestUnresolved returns the lowest sequence that c may still ask its recipient about.
 func (c *conversation) findLowestUnresolved() protocol.Sequence {
-	lowest := c.queue.Front().Sequence
-	if len(c.unsettled) > 0 && c.unsettled[0].Sequence.Less(lowest) {
-		lowest = c.unsettled[0].Sequence
+	lowest := c.queue.Front().Sequence()
+	if len(c.unsettled) > 0 && c.unsettled[0].Sequence().Less(lowest) {
+		lowest = c.unsettled[0].Sequence()
 	}
 	origins := c.floor.origins
 	passedCount, _ := slices.BinarySearchFunc(origins, c.floor.next, protocol.Sequence.Compare)

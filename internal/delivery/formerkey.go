@@ -18,19 +18,19 @@ func (d *dispatcher) queryFormerKey(now clock.Instant, c *conversation, waiting 
 	if active == nil || pinned == nil || active.Number <= pinned.Number {
 		return
 	}
-	formerIndex, wasListed := pinned.Snapshot.FindID(waiting.recipient)
-	index, isListed := active.Snapshot.FindID(waiting.recipient)
+	formerIndex, wasListed := pinned.Snapshot.FindID(waiting.Recipient())
+	index, isListed := active.Snapshot.FindID(waiting.Recipient())
 	if !wasListed || !isListed {
 		return
 	}
-	query := protocol.KeyQuery{ID: waiting.ID, Sequence: waiting.Sequence, Key: pinned.Snapshot.PublicKey(formerIndex)}
+	query := protocol.KeyQuery{ID: waiting.ID(), Sequence: waiting.Sequence(), Key: pinned.Snapshot.PublicKey(formerIndex)}
 	isKeyReplaced := query.Key != active.Snapshot.PublicKey(index)
 	mayBeDropped := d.epochs.mayBeDropped != nil && d.epochs.mayBeDropped(now, pinned.Number)
 	if !isKeyReplaced && !mayBeDropped || t.openChannel(now, c, active) != sendStarted {
 		return
 	}
 	if c.channel.local != nil {
-		if c.channel.local.findKey(query.Key) == nil {
+		if c.channel.local.FindKey(query.Key) == nil {
 			d.expireForLostKey(now, c, waiting, protocol.VerdictKeyLost)
 		}
 		return
@@ -46,7 +46,7 @@ func (d *dispatcher) queryFormerKey(now clock.Instant, c *conversation, waiting 
 func (r *receiver) answerKeyQuery(now clock.Instant, from *source, query *protocol.KeyQuery) {
 	answer := protocol.Answer{ID: query.ID, Sequence: query.Sequence}
 	switch {
-	case from.recipient.findKey(query.Key) == nil:
+	case from.recipient.FindKey(query.Key) == nil:
 		answer.Verdict = protocol.VerdictKeyLost
 	case query.Epoch != 0 && query.Epoch < r.epochs.getOldestNumber():
 		answer.Verdict = protocol.VerdictEpochDropped
@@ -59,12 +59,12 @@ func (r *receiver) answerKeyQuery(now clock.Instant, from *source, query *protoc
 // expireForLostKey brings the deadline forward for the messages of c that are pinned to the epoch of subject.
 // Those with auto-retry thereby move to the active epoch.
 func (d *dispatcher) expireForLostKey(now clock.Instant, c *conversation, subject *outgoing, verdict protocol.Verdict) {
-	for index := min(c.seekNextNotice(), c.seekWithoutAutoRetry()); index < c.queue.Len() && c.queue.At(index).epoch <= subject.epoch; index++ {
+	for index := min(c.seekNextNotice(), c.seekWithoutAutoRetry()); index < c.queue.Len() && c.queue.At(index).Epoch() <= subject.Epoch(); index++ {
 		queued := c.queue.At(index)
-		if !queued.isPending() || queued.epoch != subject.epoch || queued.isRetriedAutomatically() {
+		if !queued.IsPending() || queued.Epoch() != subject.Epoch() || queued.isRetriedAutomatically() {
 			continue
 		}
-		if queued.expiresAt = min(queued.expiresAt, now); !queued.HasAutoRetry {
+		if queued.expiresAt = min(queued.expiresAt, now); !queued.HasAutoRetry() {
 			queued.attemptsEndAt = queued.expiresAt
 		}
 	}
@@ -81,14 +81,14 @@ func (d *dispatcher) expireForLostKey(now clock.Instant, c *conversation, subjec
 // key and no such loss may be a former home itself.
 func (d *dispatcher) isForged(sender *account, verdict protocol.Verdict, watermark protocol.Sequence) bool {
 	isRejected := verdict == protocol.VerdictBarred || verdict == protocol.VerdictForgotten || verdict == protocol.VerdictLost
-	latest := protocol.Sequence{Incarnation: d.events.getIncarnation(sender), Counter: sender.state.counter}
-	return isRejected && (len(sender.keys) > 1 || !sender.state.moveState.Loss.Stamp.IsZero()) && latest.Less(watermark)
+	latest := protocol.Sequence{Incarnation: d.events.getIncarnation(sender), Counter: sender.getVolatile().counter}
+	return isRejected && (len(sender.Keys()) > 1 || !sender.MoveState().Loss.Stamp.IsZero()) && latest.Less(watermark)
 }
 
 // disownWatermark makes the next attempts of c ask the recipient to rewind the pair.
 func (d *dispatcher) disownWatermark(now clock.Instant, c *conversation, watermark protocol.Sequence) {
-	seenAt := c.queue.Back().SavedAt
-	seenAt.RaiseTo(protocol.Timestamp{Epoch: c.queue.Back().epoch, UnixMicro: d.wall(now).UnixMicro()})
+	seenAt := c.queue.Back().describe().SavedAt
+	seenAt.RaiseTo(protocol.Timestamp{Epoch: c.queue.Back().Epoch(), UnixMicro: d.wall(now).UnixMicro()})
 	c.forgery = &protocol.Forgery{Watermark: watermark, SeenAt: seenAt}
 }
 
@@ -102,7 +102,7 @@ func (r *receiver) rewindPair(now clock.Instant, pair *dedup.Pair, attempt *prot
 	rewound := dedup.State{Watermark: attempt.Sequence, Floor: attempt.Origin}
 	rewound.Watermark.Counter--
 	r.appendPairChange(now, record.KindRewoundPair, pair, &rewound)
-	r.inbox.pairs.Rewind(now, pair, &rewound)
+	r.state.Pairs().Rewind(now, pair, &rewound)
 	r.early.dropQueue(pair.Key)
 	r.counters.rewoundPairs.Increment()
 }
@@ -110,7 +110,7 @@ func (r *receiver) rewindPair(now clock.Instant, pair *dedup.Pair, attempt *prot
 // expireForDroppedEpoch ends the attempts of blocked if it is overdue and the network has dropped its epoch, as after
 // a night without power. It can never arrive, and would delay the pair's new messages for a whole message_timeout.
 func (d *dispatcher) expireForDroppedEpoch(now clock.Instant, c *conversation, blocked *outgoing) {
-	if blocked.hasProvisionalNotice() && blocked.epoch < d.epochs.getOldestNumber() && d.epochs.mayBeDropped != nil && d.epochs.mayBeDropped(now, blocked.epoch) {
+	if blocked.hasProvisionalNotice() && blocked.Epoch() < d.epochs.getOldestNumber() && d.epochs.mayBeDropped != nil && d.epochs.mayBeDropped(now, blocked.Epoch()) {
 		d.expireForLostKey(now, c, blocked, protocol.VerdictEpochDropped)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -27,12 +28,11 @@ const (
 // takes those of its former homes. Each account has one request in flight, and repeating one is harmless.
 type forwarder struct {
 	*environment
-	accounts *accountTable
-	queue    *strandedQueue
-	losses   *lossHandler
-	replier  *replier
-	network  forward.Sender
-	sealer   *sealing.Sealer
+	queue   *strandedQueue
+	losses  *lossHandler
+	replier *replier
+	network forward.Sender
+	sealer  *sealing.Sealer
 
 	byToken map[uint64]*account // of the requests in flight
 }
@@ -51,7 +51,7 @@ type strandedTransfer struct {
 func (t *strandedTransfer) getToken() uint64 { return binary.LittleEndian.Uint64(t.id[:]) }
 
 func (f *forwarder) getTransferDeadline() clock.Instant {
-	if len(f.queue.accounts) == 0 || !f.isRecovered() {
+	if f.state.CountSubset(state.SubsetStranded) == 0 {
 		return clock.Never
 	}
 	return f.queue.dueAt
@@ -63,33 +63,30 @@ func (f *forwarder) forwardRecords(now clock.Instant) {
 	}
 	queue, transferCount := f.queue, 0
 	queue.dueAt = clock.Never
-	queue.accounts = slices.DeleteFunc(queue.accounts, func(owner *account) bool {
-		state := owner.state.stranded
-		state.isListed = len(state.records) > 0
-		if state.isListed && state.transfer.retryAt <= now && transferCount < maxTransfersPerStep {
+	for _, owner := range f.listAccounts(state.SubsetStranded) {
+		transfer := &owner.getStranded().transfer
+		if transfer.retryAt <= now && transferCount < maxTransfersPerStep {
 			f.transferRecords(now, owner)
 			transferCount++
 		}
-		queue.dueAt = min(queue.dueAt, max(state.transfer.retryAt, now.Add(transferStepPause)))
-		return !state.isListed
-	})
+		queue.dueAt = min(queue.dueAt, max(transfer.retryAt, now.Add(transferStepPause)))
+	}
 }
 
 // listNextRecords returns the records of one request, and the index that follows them.
-func (s *strandedState) listNextRecords() (records [][]byte, endIndex uint64) {
+func (a *account) listNextRecords() (records [][]byte, endIndex uint64) {
 	byteCount := 0
-	for _, stored := range s.records {
-		if byteCount += len(stored.content) + binary.MaxVarintLen16; byteCount > maxTransferBytes && len(records) > 0 {
+	for _, stored := range a.StrandedRecords() {
+		if byteCount += len(stored.Content) + binary.MaxVarintLen16; byteCount > maxTransferBytes && len(records) > 0 {
 			break
 		}
-		records, endIndex = append(records, []byte(stored.content)), stored.index+1
+		records, endIndex = append(records, []byte(stored.Content)), stored.Index+1
 	}
 	return records, endIndex
 }
 
 func (f *forwarder) transferRecords(now clock.Instant, owner *account) {
-	state := owner.state.stranded
-	records, endIndex := state.listNextRecords()
+	records, endIndex := owner.listNextRecords()
 	if owner.isServed() && f.log.HasRoom() { // the account has returned
 		for _, encoded := range records {
 			var late record.Record
@@ -108,15 +105,15 @@ func findForwardingKey(owner *account, held *epoch.Epoch) (key sealing.Key, bind
 	if held == nil {
 		return key, binding
 	}
-	index, found := held.Snapshot.FindID(owner.id)
+	index, found := held.Snapshot.FindID(owner.ID())
 	if !found {
 		return key, binding
 	}
 	listed := held.Snapshot.PublicKey(index)
-	if private := owner.findKey(listed); private != nil {
+	if private := owner.FindKey(listed); private != nil {
 		key = deriveForwardingKey(private)
 	}
-	for _, kept := range owner.state.stranded.keys {
+	for _, kept := range owner.ForwardingKeys() {
 		if kept.PublicKey == listed {
 			key = kept.PairKey
 		}
@@ -126,12 +123,12 @@ func findForwardingKey(owner *account, held *epoch.Epoch) (key sealing.Key, bind
 
 // sendTransfer makes one attempt, if the active epoch lists a key that can seal it.
 func (f *forwarder) sendTransfer(now clock.Instant, owner *account, records [][]byte, endIndex uint64) {
-	transfer := &owner.state.stranded.transfer
-	if transfer.id.IsZero() || transfer.endIndex != endIndex || transfer.home != owner.home {
+	transfer := &owner.getStranded().transfer
+	if transfer.id.IsZero() || transfer.endIndex != endIndex || transfer.home != owner.Home() {
 		delete(f.byToken, transfer.getToken())
 		binary.LittleEndian.PutUint64(transfer.id[:], f.random.Uint64())
 		binary.LittleEndian.PutUint64(transfer.id[8:], f.random.Uint64())
-		transfer.endIndex, transfer.home, transfer.attemptCount, f.byToken[transfer.getToken()] = endIndex, owner.home, 0, owner
+		transfer.endIndex, transfer.home, transfer.attemptCount, f.byToken[transfer.getToken()] = endIndex, owner.Home(), 0, owner
 	}
 	transfer.retryAt = now.Add(min(minTransferInterval<<min(transfer.attemptCount, 8), maxTransferInterval))
 	transfer.attemptCount++
@@ -139,9 +136,9 @@ func (f *forwarder) sendTransfer(now clock.Instant, owner *account, records [][]
 	if key.IsZero() {
 		return
 	}
-	request := protocol.Transfer{ID: transfer.id, FormerMoveCounter: owner.home.MoveCounter, Records: records}
-	if len(owner.keys) > 0 {
-		request.LatestKey = owner.keys[len(owner.keys)-1].Public()
+	request := protocol.Transfer{ID: transfer.id, FormerMoveCounter: owner.Home().MoveCounter, Records: records}
+	if len(owner.Keys()) > 0 {
+		request.LatestKey = owner.Keys()[len(owner.Keys())-1].Public()
 	}
 	f.network.Send(now, forward.Request{
 		Service: forward.ServiceDelivery, Epoch: f.epochs.active, Target: binding.Recipient, Token: transfer.getToken(),
@@ -161,7 +158,7 @@ func (f *forwarder) handleReply(now clock.Instant, token uint64, payload []byte)
 	}
 	key, binding := findForwardingKey(owner, f.epochs.findByTag(tag))
 	plaintext, err := f.sealer.OpenReply(key, binding, sealed)
-	transfer, reply := &owner.state.stranded.transfer, &f.buffers.reply
+	transfer, reply := &owner.getStranded().transfer, &f.buffers.reply
 	if key.IsZero() || err != nil || reply.Decode(plaintext) != nil {
 		f.counters.unauthentic.Increment()
 	} else if slices.Contains(reply.Answers, protocol.Answer{ID: transfer.id, Verdict: protocol.VerdictDelivered}) {
@@ -170,8 +167,8 @@ func (f *forwarder) handleReply(now clock.Instant, token uint64, payload []byte)
 		if transfer.endIndex == 0 {
 			transfer.confirmed = transfer.home
 		}
-		if transfer.confirmed == owner.home && owner.awaitsImport() {
-			f.losses.hosting.setConfirmedMoveCounter(now, owner, owner.home.MoveCounter+1)
+		if transfer.confirmed == owner.Home() && owner.awaitsImport() {
+			f.losses.hosting.setConfirmedMoveCounter(now, owner, owner.Home().MoveCounter+1)
 		}
 		*transfer, f.queue.dueAt = strandedTransfer{confirmed: transfer.confirmed}, 0
 	}
@@ -182,15 +179,15 @@ func (f *forwarder) handleReply(now clock.Instant, token uint64, payload []byte)
 func (f *forwarder) receiveTransfer(now clock.Instant, from *source, transfer *protocol.Transfer) {
 	owner, records := from.recipient, make([]record.Record, len(transfer.Records))
 	for index, encoded := range transfer.Records {
-		if late := &records[index]; late.Decode(encoded) != nil || !late.IsExportOf(owner.id) {
+		if late := &records[index]; late.Decode(encoded) != nil || !late.IsExportOf(owner.ID()) {
 			f.counters.malformed.Increment()
 			return
 		}
 	}
-	if from.sender != owner.id || owner.home.MoveCounter <= transfer.FormerMoveCounter || len(records) > 0 && !f.log.HasRoom() {
+	if from.sender != owner.ID() || owner.Home().MoveCounter <= transfer.FormerMoveCounter || len(records) > 0 && !f.log.HasRoom() {
 		return
 	}
-	if len(records) == 0 && transfer.LatestKey != (identity.PublicKey{}) && owner.findKey(transfer.LatestKey) == nil {
+	if len(records) == 0 && transfer.LatestKey != (identity.PublicKey{}) && owner.FindKey(transfer.LatestKey) == nil {
 		return
 	}
 	for index := range records {
@@ -202,17 +199,17 @@ func (f *forwarder) receiveTransfer(now clock.Instant, from *source, transfer *p
 // ProbeNewHome reports whether a home with a higher move counter and the latest key has answered for a retired account,
 // and otherwise asks again. canProbe is false if the active epoch lists none of the account's keys.
 func (f *forwarder) ProbeNewHome(now clock.Instant, id identity.AccountID) (hasAnswered, canProbe bool) {
-	owner := f.accounts.byID.Get(id)
-	if !f.isRecovered() || owner == nil || !owner.mayHaveLaterHome() {
+	owner := f.findAccount(id)
+	if !f.isPromoted() || owner == nil || !owner.mayHaveLaterHome() {
 		return false, false
 	}
-	state := owner.getState().getStranded()
+	transfer := &owner.getStranded().transfer
 	if key, _ := findForwardingKey(owner, f.epochs.active); key.IsZero() {
 		return false, false
 	}
-	if state.transfer.confirmed != owner.home {
-		records, endIndex := state.listNextRecords()
+	if transfer.confirmed != owner.Home() {
+		records, endIndex := owner.listNextRecords()
 		f.sendTransfer(now, owner, records, endIndex)
 	}
-	return state.transfer.confirmed == owner.home, true
+	return transfer.confirmed == owner.Home(), true
 }

@@ -27,19 +27,19 @@ const (
 // isExclusive reports whether no export from before a conflict of homes can hold the event or send at stamp:
 // it was written under the present move counter, and after any data loss.
 func (a *account) isExclusive(stamp protocol.Sequence) bool {
-	loss, firstIncarnation := a.state.moveState.Loss, protocol.NewIncarnation(a.home.MoveCounter, 0)
+	loss, firstIncarnation := a.MoveState().Loss, protocol.NewIncarnation(a.Home().MoveCounter, 0)
 	wasRaisedHere := loss.ResumedAt > firstIncarnation // by a late tail, without a move
 	return loss.Stamp.Less(stamp) && (stamp.Incarnation >= firstIncarnation || wasRaisedHere)
 }
 
 func (h *hosting) listHandoverPositions(owner *account, scope handoverScope) (positions []store.Position) {
-	for _, entry := range owner.getState().mailbox.Entries() {
+	for _, entry := range owner.Entries() {
 		if entry.Pair != 0 && (scope == handOverAll || scope == handOverExclusive && owner.isExclusive(entry.Stamp)) {
 			positions = append(positions, entry.Position)
 		}
 	}
-	for _, retained := range h.outbox.listOwnMessages(owner) {
-		positions = append(positions, retained.position)
+	for _, retained := range h.listOwnMessages(owner) {
+		positions = append(positions, retained.Position())
 	}
 	return positions
 }
@@ -58,7 +58,7 @@ func (h *hosting) listHandoverEvents(owner *account, scope handoverScope) (event
 		}
 		event := *stored
 		event.PeerHandle, event.Content, event.Reason = slices.Clone(stored.PeerHandle), slices.Clone(stored.Content), record.ReasonNone
-		if !owner.isExclusive(event.Stamp) || event.Roles&record.RoleLate != 0 && event.LostStamp.Less(owner.state.moveState.Loss.Stamp) {
+		if !owner.isExclusive(event.Stamp) || event.Roles&record.RoleLate != 0 && event.LostStamp.Less(owner.MoveState().Loss.Stamp) {
 			event.Reason = reasonInherited
 		}
 		if event.Type == record.TypeSent { // its client may not have read a notice, and gets another
@@ -74,14 +74,14 @@ func (h *hosting) listHandoverEvents(owner *account, scope handoverScope) (event
 // strandRecords must precede the purge of an account that has lost a conflict of homes.
 func (h *hosting) strandRecords(now clock.Instant, owner *account, scope handoverScope) error {
 	if !h.awaitHandoverLoads(owner, scope) {
-		return message.RefuseTemporarily(message.CodeUnavailable, "timeout: the disk has not returned the records of account %s", owner.id)
+		return message.RefuseTemporarily(message.CodeUnavailable, "timeout: the disk has not returned the records of account %s", owner.ID())
 	}
 	return h.strandLoadedRecords(now, owner, scope)
 }
 
 // strandLoadedRecords is strandRecords after awaitHandoverLoads.
 func (h *hosting) strandLoadedRecords(now clock.Instant, owner *account, scope handoverScope) error {
-	for _, token := range owner.getState().tokens {
+	for _, token := range owner.Tokens() {
 		if token.Status == record.TokenRevoked {
 			h.stranded.strandRevocation(now, owner, token.Hash)
 		}
@@ -97,9 +97,9 @@ func (h *hosting) strandLoadedRecords(now clock.Instant, owner *account, scope h
 
 // strandCancellations keeps the later home from attempting an inherited send that was cancelled here.
 func (h *hosting) strandCancellations(now clock.Instant, owner *account) {
-	for _, retained := range h.outbox.listOwnMessages(owner) {
-		if retained.reason == record.ReasonCancelled {
-			event := record.Event{Type: record.TypeFailed, Outcome: retained.outcome, Reason: retained.reason, Descriptor: retained.Descriptor, Deadline: retained.announcedDeadline}
+	for _, retained := range h.listOwnMessages(owner) {
+		if retained.Reason() == record.ReasonCancelled {
+			event := record.Event{Type: record.TypeFailed, Outcome: retained.Outcome(), Reason: retained.Reason(), Descriptor: retained.describe(), Deadline: retained.AnnouncedDeadline()}
 			h.stranded.strandRecord(now, owner, &record.Record{Kind: record.KindEvent, Event: event})
 		}
 	}
@@ -107,11 +107,11 @@ func (h *hosting) strandCancellations(now clock.Instant, owner *account) {
 
 // strandBlocks hands over each exclusive block once. The later home may have lifted an inherited one, or one that it was given earlier.
 func (h *hosting) strandBlocks(now clock.Instant, owner *account) {
-	for _, peer := range owner.state.blocked {
-		if blockedIn := owner.state.blockedIn[peer]; blockedIn != 0 && owner.isExclusive(protocol.Sequence{Incarnation: blockedIn, Counter: math.MaxUint64}) {
+	for _, peer := range owner.Blocked() {
+		if blockedIn := owner.GetBlockedIn(peer); blockedIn != 0 && owner.isExclusive(protocol.Sequence{Incarnation: blockedIn, Counter: math.MaxUint64}) {
 			block := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: true}
 			h.stranded.strandRecord(now, owner, &block)
-			h.settings.appendBlock(now, owner, &block)
+			h.events.appendSetting(now, owner, &block, true)
 		}
 	}
 }
@@ -123,7 +123,7 @@ func (q *strandedQueue) strandRevocation(now clock.Instant, owner *account, hash
 // takeStranded absorbs a record from a former home of owner, unless the account has inherited it.
 func (f *forwarder) takeStranded(now clock.Instant, owner *account, late *record.Record, isFromOtherLog bool) {
 	if late.Event.Reason == reasonInherited {
-		if owner.getState().moveState.Loss == (record.Loss{}) {
+		if owner.MoveState().Loss == (record.Loss{}) {
 			return
 		}
 		late.Event.Reason = record.ReasonNone

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -17,23 +18,23 @@ type HomeState struct {
 
 // GetHomeState returns the zero value for an account that the log does not mention.
 func (h *hosting) GetHomeState(id identity.AccountID) HomeState {
-	owner := h.accounts.byID.Get(id)
-	isImporting := owner != nil && owner.home.Phase == record.PhaseImporting
-	return HomeState{h.GetHosting(id), h.IsRetired(id), isImporting, owner != nil && owner.lacksKeys(), owner.findDestination()}
+	owner := h.findAccount(id)
+	isImporting := owner != nil && owner.Home().Phase == record.PhaseImporting
+	return HomeState{h.GetHosting(id), h.IsRetired(id), isImporting, owner != nil && owner.LacksKeys(), owner.findDestination()}
 }
 
 // HasAccountLeft reports whether this log discarded an account at or after lineage and moveCounter.
 func (h *hosting) HasAccountLeft(id identity.AccountID, lineage identity.Lineage, moveCounter uint32) bool {
-	owner := h.accounts.byID.Get(id)
-	return owner != nil && owner.hasLeft(lineage, moveCounter)
+	owner := h.findAccount(id)
+	return owner != nil && owner.HasLeft(lineage, moveCounter)
 }
 
 // ListDiscardedAccounts returns the destination of each discarded account, or 0 for a deleted one.
 func (h *hosting) ListDiscardedAccounts() map[identity.AccountID]identity.RelayTag {
 	destinations := map[identity.AccountID]identity.RelayTag{}
-	for _, owner := range h.accounts.all {
-		if owner.home.Phase == record.PhaseDiscarded {
-			destinations[owner.id] = owner.findDestination()
+	for _, owner := range h.listAccounts(state.SubsetInactive) {
+		if owner.Home().Phase == record.PhaseDiscarded {
+			destinations[owner.ID()] = owner.findDestination()
 		}
 	}
 	return destinations
@@ -41,8 +42,8 @@ func (h *hosting) ListDiscardedAccounts() map[identity.AccountID]identity.RelayT
 
 // FindExport returns an account's latest export and its destination, or zero values unless it is exported and not discarded.
 func (h *hosting) FindExport(id identity.AccountID) (export message.Export, destination identity.RelayTag) {
-	if owner := h.accounts.byID.Get(id); owner != nil && owner.home.Phase == record.PhaseExported {
-		return message.Export{Lineage: owner.home.Lineage, MoveCounter: owner.home.MoveCounter + 1}, owner.home.Destination
+	if owner := h.findAccount(id); owner != nil && owner.Home().Phase == record.PhaseExported {
+		return message.Export{Lineage: owner.Home().Lineage, MoveCounter: owner.Home().MoveCounter + 1}, owner.Home().Destination
 	}
 	return export, 0
 }
@@ -50,12 +51,12 @@ func (h *hosting) FindExport(id identity.AccountID) (export message.Export, dest
 // CountPendingSends returns the number of an account's saved messages that are still to be attempted. Those
 // of an unfinished import do not count, because its old home has them.
 func (h *hosting) CountPendingSends(id identity.AccountID) (pendingCount int) {
-	owner := h.accounts.byID.Get(id)
-	if owner == nil || owner.home.Phase == record.PhaseImporting {
+	owner := h.findAccount(id)
+	if owner == nil || owner.Home().Phase == record.PhaseImporting {
 		return 0
 	}
-	for _, retained := range h.outbox.listOwnMessages(owner) {
-		if retained.isPending() {
+	for _, retained := range h.listOwnMessages(owner) {
+		if retained.IsPending() {
 			pendingCount++
 		}
 	}

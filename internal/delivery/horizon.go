@@ -11,15 +11,15 @@ import (
 // first sent in this run and is still pending is younger, so it is below the horizon only by a wrong clock.
 func (d *dispatcher) passHorizon(c *conversation, rejected *outgoing, horizon protocol.Timestamp) bool {
 	isYoung := func(queued *outgoing) bool {
-		return queued.isPending() && !queued.isOverdue && !queued.IsRetry() && queued.Sequence.Incarnation == d.events.getIncarnation(c.sender) && queued.SavedAt.Epoch == horizon.Epoch
+		return queued.IsPending() && !queued.IsOverdue() && !queued.IsRetry() && queued.Sequence().Incarnation == d.events.getIncarnation(c.sender) && queued.describe().SavedAt.Epoch == horizon.Epoch
 	}
 	if !isYoung(rejected) {
 		return false
 	}
 	for queued := range c.queue.Iter() {
 		if isYoung(queued) {
-			queued.SavedAt.RaiseTo(protocol.Timestamp{Epoch: horizon.Epoch, UnixMicro: horizon.UnixMicro + 1})
+			queued.minSavedAt = max(queued.minSavedAt, horizon.UnixMicro+1)
 		}
 	}
-	return horizon.Less(rejected.SavedAt)
+	return horizon.Less(rejected.describe().SavedAt)
 }

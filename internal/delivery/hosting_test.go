@@ -150,7 +150,7 @@ func (r *testRelay) restartWithBackup(tokens []message.TokenHash, listed ...iden
 	for _, account := range listed {
 		r.engine.AddAccount(r.world.now, account, tokens)
 	}
-	r.world.check(r.engine.Recover(r.world.now))
+	r.world.check(r.engine.Promote(r.world.now))
 	return r.engine.TakeOutdatedAccounts()
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
-	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -14,12 +13,12 @@ import (
 // BeginImport implements message.Mover.
 func (m *mover) BeginImport(now clock.Instant, id identity.AccountID, export message.Export) error {
 	switch {
-	case !m.isRecovered():
+	case !m.isPromoted():
 		return errRecovering
 	case export.MoveCounter == 0 || export.MoveCounter >= protocol.MaxMoveCounter:
 		return message.Refuse(message.CodeInvalid, "move counter is %d, expected 1 to %d", export.MoveCounter, protocol.MaxMoveCounter-1)
 	}
-	owner := m.accounts.getOrCreate(id)
+	owner := m.internAccount(id)
 	if err := owner.checkImport(export); err != nil {
 		return err
 	}
@@ -27,14 +26,15 @@ func (m *mover) BeginImport(now clock.Instant, id identity.AccountID, export mes
 		return err
 	}
 	m.hosting.markChanged(now, owner)
-	m.hosting.clearHistory(now, owner)   // the export has the account's own
-	m.hosting.discardAccount(now, owner) // the export lists every valid token
-	if export.Lineage != owner.home.Lineage {
-		owner.beginLineage(export.Lineage, export.MoveCounter)
+	m.hosting.clearHistory(now, owner)                     // the export has the account's own
+	m.hosting.discardAccount(now, owner, owner.editHome()) // the export lists every valid token
+	importing := owner.editHome()
+	if export.Lineage != importing.Lineage {
+		importing.beginLineage(export.Lineage, export.MoveCounter)
 	}
-	owner.home.MoveCounter = export.MoveCounter
-	m.hosting.setPhase(now, owner, record.PhaseImporting)
-	owner.state.move = &moveProgress{}
+	importing.MoveCounter = export.MoveCounter
+	m.hosting.setPhase(now, owner, importing, record.PhaseImporting)
+	owner.getVolatile().move = &moveProgress{}
 	return nil
 }
 
@@ -43,31 +43,31 @@ func (m *mover) BeginLocalImport(now clock.Instant, id identity.AccountID, expor
 	if err := m.BeginImport(now, id, export); err != nil {
 		return err
 	}
-	owner := m.accounts.byID.Get(id)
-	owner.state.move.isLocal = true
-	if owner.state.getOperatorPolicy() != (record.Policy{}) {
+	owner := m.findAccount(id)
+	owner.getVolatile().move.isLocal = true
+	if owner.getOperatorPolicy() != (record.Policy{}) {
 		m.events.appendPolicy(now, owner, record.Policy{})
 	}
 	return nil
 }
 
 func (a *account) checkImport(export message.Export) error {
-	home, isSameLineage := a.home, export.Lineage == a.home.Lineage
+	home, isSameLineage := a.Home(), export.Lineage == a.Home().Lineage
 	switch {
-	case isSameLineage && export.MoveCounter == home.MoveCounter && a.lacksKeys():
+	case isSameLineage && export.MoveCounter == home.MoveCounter && a.LacksKeys():
 		return message.ErrKeysMissing
-	case a.hasLeft(export.Lineage, export.MoveCounter),
+	case a.HasLeft(export.Lineage, export.MoveCounter),
 		isSameLineage && (export.MoveCounter < home.MoveCounter || export.MoveCounter == home.MoveCounter && home.Phase != record.PhaseImporting):
-		return message.Refuse(message.CodeConflict, "account %s has already reached the export's move counter, %d, on this relay", a.id, export.MoveCounter)
-	case home.Phase == record.PhaseActive && a.state != nil && (len(a.state.mailbox.Entries()) > 0 || a.state.usage[quota.ClassRetained] > int64(len(a.state.blocked))*settingSize):
-		return message.Refuse(message.CodeForbidden, "account %s has events or pending messages on this relay, which an import would delete; delete the account first", a.id)
+		return message.Refuse(message.CodeConflict, "account %s has already reached the export's move counter, %d, on this relay", a.ID(), export.MoveCounter)
+	case home.Phase == record.PhaseActive && (len(a.Entries()) > 0 || a.HasMessages()):
+		return message.Refuse(message.CodeForbidden, "account %s has events or pending messages on this relay, which an import would delete; delete the account first", a.ID())
 	}
 	return nil
 }
 
 func (m *mover) findImport(id identity.AccountID) (*account, error) {
-	owner := m.accounts.byID.Get(id)
-	if owner == nil || owner.home.Phase != record.PhaseImporting || owner.state.move == nil {
+	owner := m.findAccount(id)
+	if owner == nil || owner.Home().Phase != record.PhaseImporting || owner.getVolatile().move == nil {
 		return nil, message.Refuse(message.CodeInvalid, "no import of account %s has begun", id)
 	}
 	return owner, nil
@@ -85,9 +85,9 @@ func (m *mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 	switch {
 	case err != nil:
 		done(message.Refuse(message.CodeInvalid, "export piece is damaged: %v", err))
-	case piece.Account != id || piece.MoveCounter != owner.home.MoveCounter || piece.Offset != owner.state.move.nextOffset:
+	case piece.Account != id || piece.MoveCounter != owner.Home().MoveCounter || piece.Offset != owner.getVolatile().move.nextOffset:
 		done(message.Refuse(message.CodeInvalid, "export piece has account %s, move counter %d and offset %#x, expected %s, %d and %#x",
-			piece.Account, piece.MoveCounter, piece.Offset, id, owner.home.MoveCounter, owner.state.move.nextOffset))
+			piece.Account, piece.MoveCounter, piece.Offset, id, owner.Home().MoveCounter, owner.getVolatile().move.nextOffset))
 	case !m.log.HasRoom():
 		storage.ReclaimImportRoom(now)
 		done(errStorageFull)
@@ -96,23 +96,23 @@ func (m *mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 		done(errImportTooLarge)
 	default:
 		for index := range records {
-			owner.state.move.exportedAt.RaiseTo(protocol.Timestamp{Epoch: findLatestEpoch(&records[index]), UnixMicro: piece.WrittenAt})
+			owner.getVolatile().move.exportedAt.RaiseTo(protocol.Timestamp{Epoch: findLatestEpoch(&records[index]), UnixMicro: piece.WrittenAt})
 			m.adaptRecord(owner, &records[index])
-			m.importRecord(now, owner, &records[index], index == len(records)-1)
+			m.importRecord(now, &records[index], index == len(records)-1)
 		}
-		owner.state.move.nextOffset = piece.Next
+		owner.getVolatile().move.nextOffset = piece.Next
 		m.events.awaitCommit(now, completion{done: done})
 	}
 }
 
 func (a *account) holdsPartialImport() bool {
-	return a.home.Phase == record.PhaseImporting && a.getState().usage.Sum() > 0
+	return a.Home().Phase == record.PhaseImporting && a.Usage().Sum() > 0
 }
 
 // AbortImport deletes the data of an unfinished import. The export stays importable.
 func (m *mover) AbortImport(now clock.Instant, id identity.AccountID) {
-	if owner := m.accounts.byID.Get(id); owner != nil && owner.home.Phase == record.PhaseImporting {
-		m.hosting.discardAccount(now, owner)
+	if owner := m.findAccount(id); owner != nil && owner.Home().Phase == record.PhaseImporting {
+		m.hosting.discardAccount(now, owner, owner.editHome())
 	}
 }
 
@@ -121,98 +121,102 @@ func (m *mover) adaptRecord(owner *account, imported *record.Record) {
 	switch event := &imported.Event; {
 	case imported.Kind == record.KindHome:
 		freed := imported.Freed
-		*imported = *newHomeRecord(owner)
+		*imported = *owner.NewHomeRecord()
 		imported.Freed = freed
 	case imported.Kind == record.KindMoveState:
 		loss := imported.MoveState.Loss
-		owner.state.move.exportEpoch = imported.MoveState.ExportEpoch
-		imported.MoveState = owner.state.moveState
+		owner.getVolatile().move.exportEpoch = imported.MoveState.ExportEpoch
+		imported.MoveState = owner.MoveState()
 		imported.MoveState.Loss = loss
 	case imported.Kind == record.KindToken:
-		imported.Token.VoidGeneration = owner.voidGeneration
+		imported.Token.VoidGeneration = m.state.VoidGeneration()
 	case imported.Kind == record.KindPolicy:
-		imported.Policy.Restriction = cmp.Or(owner.state.getPolicy().Restriction, imported.Policy.Restriction)
+		imported.Policy.Restriction = cmp.Or(owner.Policy().Restriction, imported.Policy.Restriction)
 	case imported.Kind == record.KindGaps:
-		imported.Account, imported.NotifiedGeneration, imported.VoidGeneration = owner.id, 0, 0
-	case imported.Kind == record.KindEvent && !owner.state.move.isLocal:
+		imported.Account, imported.NotifiedGeneration, imported.VoidGeneration = owner.ID(), 0, 0
+	case imported.Kind == record.KindEvent && !owner.getVolatile().move.isLocal:
 		event.BootExpiry = clock.BootTime{} // containers and cloned machines share a boot ID, but not its clock
 	}
 }
 
-func (m *mover) importRecord(now clock.Instant, owner *account, imported *record.Record, urgent bool) {
-	position := m.events.appendRecord(now, imported, urgent)
-	eventCount := len(owner.state.mailbox.Entries())
-	m.replayer.applyRecord(now, imported, position, len(m.buffers.write))
-	for _, entry := range owner.state.mailbox.Entries()[eventCount:] {
-		m.events.chargeEntry(owner, entry, 1)
+func (m *mover) importRecord(now clock.Instant, imported *record.Record, urgent bool) {
+	if _, effect := m.events.appendRecord(now, imported, urgent); effect.Message != nil {
+		m.restoreMessage(now, effect.Message, 0)
 	}
 }
 
 // FinishImport implements message.Mover. The account is served once AddAccount has supplied its key.
 func (m *mover) FinishImport(now clock.Instant, id identity.AccountID, done func(error)) {
 	owner, err := m.findImport(id)
-	if err == nil && owner.state.move.nextOffset != sectionEnd {
-		err = message.Refuse(message.CodeInvalid, "the export of account %s is truncated at offset %#x", id, owner.state.move.nextOffset)
+	if err == nil && owner.getVolatile().move.nextOffset != sectionEnd {
+		err = message.Refuse(message.CodeInvalid, "the export of account %s is truncated at offset %#x", id, owner.getVolatile().move.nextOffset)
 	}
 	if err != nil {
 		done(err)
 		return
 	}
-	if m.mayHaveLostImportedKeys(now, owner.state.move.exportedAt) {
+	if m.mayHaveLostImportedKeys(now, owner.getVolatile().move.exportedAt) {
 		m.outbox.recordLostKeys(now, owner)
 	}
-	if m.MayHaveLostImport(owner.state.move.exportEpoch) {
+	if m.MayHaveLostImport(owner.getVolatile().move.exportEpoch) {
 		m.hosting.settings.voidAccountTokens(now, owner)
 	}
-	m.activateAccount(now, owner, done)
+	m.activateAccount(now, owner, owner.editHome(), done)
 }
 
-func (m *mover) activateAccount(now clock.Instant, owner *account, done func(error)) {
-	m.hosting.setPhase(now, owner, record.PhaseActive)
-	m.accounts.rescanForVoidTokens(owner)
+func (m *mover) activateAccount(now clock.Instant, owner *account, change *homeChange, done func(error)) {
+	m.hosting.setPhase(now, owner, change, record.PhaseActive)
 	m.events.revealStoredEvents(owner)
+	if wakeUps := owner.getVolatile().wakeUps; wakeUps != nil { // none is posted while its account is exported and has no notice
+		clear(wakeUps.latest)
+	}
 	m.events.wakeUps.noteStoredEvents(now, owner)
 	m.outbox.uncommittedSendsUntil = now.Add(m.limits.Retention.Duration)
-	messages := m.outbox.listOwnMessages(owner)
+	messages := m.listOwnMessages(owner)
 	m.outbox.restoreSendBudgets(now, []*account{owner}, messages)
-	m.replayer.resumeMessages(now, messages)
+	m.outbox.resumeMessages(now, messages)
 	m.events.awaitCommit(now, completion{done: done})
 }
 
 // HoldsExport reports whether export is the account's latest from this log, is for destination, and is not discarded.
 func (m *mover) HoldsExport(id identity.AccountID, export message.Export, destination identity.RelayTag) bool {
-	owner := m.accounts.byID.Get(id)
-	return m.isRecovered() && owner != nil && len(owner.keys) > 0 && owner.home.Phase == record.PhaseExported &&
-		owner.home.Destination == destination && export == message.Export{Lineage: owner.home.Lineage, MoveCounter: owner.home.MoveCounter + 1}
+	owner := m.findAccount(id)
+	return m.isPromoted() && owner != nil && len(owner.Keys()) > 0 && owner.Home().Phase == record.PhaseExported &&
+		owner.Home().Destination == destination && export == message.Export{Lineage: owner.Home().Lineage, MoveCounter: owner.Home().MoveCounter + 1}
 }
 
 // CancelExport activates an exported account with its data and settings, under the export's move counter.
 // The export's destination must be this relay.
 func (m *mover) CancelExport(now clock.Instant, id identity.AccountID, done func(error)) {
-	owner := m.accounts.byID.Get(id)
-	if owner == nil || owner.home.Phase != record.PhaseExported {
+	m.cancelExport(now, id, 0, done)
+}
+
+func (m *mover) cancelExport(now clock.Instant, id identity.AccountID, skippedCount uint32, done func(error)) {
+	owner := m.findAccount(id)
+	if owner == nil || owner.Home().Phase != record.PhaseExported {
 		done(message.Refuse(message.CodeConflict, "account %s has not been exported from this relay", id))
 		return
 	}
 	m.hosting.markChanged(now, owner)
-	owner.home.MoveCounter++
-	m.resumeAccount(now, owner, done)
+	resumed := owner.editHome()
+	resumed.MoveCounter += 1 + skippedCount
+	m.resumeAccount(now, owner, resumed, done)
 }
 
 // AbandonExport serves an exported account again. The caller knows that the destination has not imported it. The move
 // counter stays, because a restore may undo this and finish the move, whose stamps must follow any that are issued meanwhile.
 func (m *mover) AbandonExport(now clock.Instant, id identity.AccountID) {
-	if owner := m.accounts.byID.Get(id); owner != nil && owner.home.Phase == record.PhaseExported {
-		if progress := owner.state.move; progress == nil || m.MayHaveLostImport(progress.exportEpoch) {
+	if owner := m.findAccount(id); owner != nil && owner.Home().Phase == record.PhaseExported {
+		if progress := owner.getVolatile().move; progress == nil || m.MayHaveLostImport(progress.exportEpoch) {
 			m.hosting.settings.voidAccountTokens(now, owner)
 		}
-		m.resumeAccount(now, owner, func(error) {})
+		m.resumeAccount(now, owner, owner.editHome(), func(error) {})
 	}
 }
 
 // resumeAccount activates an account with the data that this log holds of it.
-func (m *mover) resumeAccount(now clock.Instant, owner *account, done func(error)) {
-	for _, resumed := range m.outbox.listOwnMessages(owner) {
+func (m *mover) resumeAccount(now clock.Instant, owner *account, change *homeChange, done func(error)) {
+	for _, resumed := range m.listOwnMessages(owner) {
 		resumed.mayHaveArrived = true // another copy of the account may have transmitted it
 	}
 	m.hosting.suspendMessages(owner)    // a late tail may have added some while it had no keys
@@ -221,5 +225,5 @@ func (m *mover) resumeAccount(now clock.Instant, owner *account, done func(error
 			m.outbox.failures.PushBack(failed)
 		}
 	}
-	m.activateAccount(now, owner, done)
+	m.activateAccount(now, owner, change, done)
 }

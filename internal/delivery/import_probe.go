@@ -30,21 +30,21 @@ type importProbe struct {
 
 // isImportConfirmed reports whether the new home of the account's latest export has answered.
 func (a *account) isImportConfirmed() bool {
-	return a.state.moveState.ConfirmedMoveCounter == a.home.MoveCounter+1
+	return a.MoveState().ConfirmedMoveCounter == a.Home().MoveCounter+1
 }
 
 // IsImportConfirmed reports whether an account is exported, and its new home has answered at any time.
 func (h *hosting) IsImportConfirmed(id identity.AccountID) bool {
-	owner := h.accounts.byID.Get(id)
-	return owner != nil && owner.home.Phase == record.PhaseExported && owner.isImportConfirmed()
+	owner := h.findAccount(id)
+	return owner != nil && owner.Home().Phase == record.PhaseExported && owner.isImportConfirmed()
 }
 
 func (a *account) awaitsImport() bool {
-	return a.home.Phase == record.PhaseExported && !a.isImportConfirmed()
+	return a.Home().Phase == record.PhaseExported && !a.isImportConfirmed()
 }
 
 func (h *hosting) setConfirmedMoveCounter(now clock.Instant, owner *account, moveCounter uint32) {
-	if changed := owner.getState().moveState; changed.ConfirmedMoveCounter != moveCounter {
+	if changed := owner.MoveState(); changed.ConfirmedMoveCounter != moveCounter {
 		changed.ConfirmedMoveCounter = moveCounter
 		h.setMoveState(now, owner, changed)
 	}
@@ -72,7 +72,7 @@ func (p *importProber) sendDueProbes(now clock.Instant) {
 	p.probes = slices.DeleteFunc(p.probes, func(probe *importProbe) bool { return !probe.owner.awaitsImport() })
 	for _, probe := range p.probes {
 		if probe.dueAt <= now && sentCount < maxTransfersPerStep {
-			p.forwarder.ProbeNewHome(now, probe.owner.id)
+			p.forwarder.ProbeNewHome(now, probe.owner.ID())
 			probe.dueAt = now.Add(min(max(now.Sub(probe.startedAt)/importProbeDivisor, urgentProbeInterval), maxImportProbeInterval))
 			sentCount++
 		}

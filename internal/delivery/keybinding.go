@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"cmp"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -23,7 +22,7 @@ const minBindingLookahead = 256
 
 // awaitsKeyBinding reports whether the message at index must wait for an answer to an earlier one.
 func (c *conversation) awaitsKeyBinding(index int) bool {
-	return index > 0 && c.queue.At(index).isPending() && c.queue.At(index).needsKeyBinding
+	return index > 0 && c.queue.At(index).IsPending() && c.queue.At(index).needsKeyBinding
 }
 
 // sendsOnlyOldest reports whether an outage or a deferral limits the window to one message.
@@ -31,7 +30,7 @@ func (c *conversation) sendsOnlyOldest() bool { return !c.destination.isOpen() |
 
 // mayLackBinding reports whether lost records or a conflicting home may have bound the message with sequence.
 func (a *account) mayLackBinding(sequence protocol.Sequence) bool {
-	loss := a.state.moveState.Loss
+	loss := a.MoveState().Loss
 	return sequence.Less(loss.Stamp) || loss.HasForcedRedirect && !a.isExclusive(sequence)
 }
 
@@ -57,7 +56,7 @@ func (t *transmitter) requestKeyBinding(now clock.Instant, c *conversation, inde
 	switch {
 	case c.awaitsKeyBinding(index):
 		return sendAwaited
-	case t.scheduler.shutdown != nil:
+	case t.role == Draining:
 		return sendBlocked
 	case !t.hasBindingRoom():
 		c.reason = record.ReasonStorageError
@@ -68,7 +67,7 @@ func (t *transmitter) requestKeyBinding(now clock.Instant, c *conversation, inde
 	}
 	unbound.attempts++
 	unbound.sentAt, unbound.hasPingAnswer = now, false
-	t.buffers.plaintext = protocol.AppendPing(t.buffers.plaintext[:0], unbound.Sequence, unbound.attempts)
+	t.buffers.plaintext = protocol.AppendPing(t.buffers.plaintext[:0], unbound.Sequence(), unbound.attempts)
 	if !t.sendRequest(now, c, pinned, unbound, unbound.attempts > 1) {
 		return sendRejected
 	}
@@ -96,7 +95,7 @@ func (d *dispatcher) applyPingAnswer(now clock.Instant, c *conversation, sequenc
 
 // bindMessages binds the next messages of c to the key of c.channel, whose holder has just answered.
 func (t *transmitter) bindMessages(now clock.Instant, c *conversation) {
-	if t.scheduler.shutdown != nil {
+	if t.role == Draining {
 		return
 	}
 	end := 2*c.sentCount + minBindingLookahead
@@ -108,7 +107,7 @@ func (t *transmitter) bindMessages(now clock.Instant, c *conversation) {
 	arrival, isInWindow := arrivalRestored, false
 	for ; c.boundCount < min(end, c.queue.Len()) && len(binding.IDs) < record.MaxBindingIDs; c.boundCount++ {
 		queued := c.queue.At(c.boundCount)
-		if !queued.isPending() || !queued.isKeyUnbound {
+		if !queued.IsPending() || !queued.isKeyUnbound {
 			continue
 		}
 		binding.Key = c.findRecipientKey(t.epochs.findByTag(c.channel.binding.Epoch))
@@ -116,14 +115,14 @@ func (t *transmitter) bindMessages(now clock.Instant, c *conversation) {
 			break
 		}
 		queued.needsKeyBinding, isInWindow = false, isInWindow || c.boundCount < c.sentCount
-		if c.sender.mayLackBinding(queued.Sequence) {
+		if c.sender.mayLackBinding(queued.Sequence()) {
 			queued.isKeyUnbound = false
 			continue
 		}
-		if !queued.isOverdue && c.boundCount == 0 && queued.class != admission.ClassWaiting {
+		if !queued.IsOverdue() && c.boundCount == 0 && queued.class != admission.ClassWaiting {
 			arrival = arrivalNew
 		}
-		bound, binding.IDs = append(bound, queued), append(binding.IDs, queued.ID)
+		bound, binding.IDs = append(bound, queued), append(binding.IDs, queued.ID())
 	}
 	if isInWindow { // the window holds only committed messages
 		c.rewindWindow()
@@ -134,7 +133,7 @@ func (t *transmitter) bindMessages(now clock.Instant, c *conversation) {
 	}
 	recordEnd := t.appendKeyBinding(now, c, binding) + 1
 	for _, queued := range bound {
-		queued.RecipientKey, queued.savedEnd = binding.Key, recordEnd
+		queued.savedEnd = recordEnd
 	}
 	t.scheduler.uncommitted.PushBack(uncommittedMessage{recordEnd, c.flow.Token(), arrival})
 }
@@ -155,7 +154,7 @@ func (t *transmitter) unbindMessages(now clock.Instant, c *conversation) {
 }
 
 func (m *outgoing) isBoundInAdvance() bool {
-	return m.isPending() && m.isKeyUnbound && !m.needsKeyBinding
+	return m.IsPending() && m.isKeyUnbound && !m.needsKeyBinding
 }
 
 // appendUnbindings unbinds messages of c, of which no copy has arrived or can arrive.
@@ -163,24 +162,13 @@ func (t *transmitter) appendUnbindings(now clock.Instant, c *conversation, messa
 	for batch := range slices.Chunk(messages, record.MaxBindingIDs) {
 		var binding record.KeyBinding
 		for _, unbound := range batch {
-			unbound.needsKeyBinding, unbound.isKeyUnbound, binding.IDs = true, true, append(binding.IDs, unbound.ID)
+			unbound.needsKeyBinding, unbound.isKeyUnbound, binding.IDs = true, true, append(binding.IDs, unbound.ID())
 		}
 		t.appendKeyBinding(now, c, binding)
 	}
 }
 
 func (t *transmitter) appendKeyBinding(now clock.Instant, c *conversation, binding record.KeyBinding) store.Position {
-	return t.events.appendRecord(now, &record.Record{Kind: record.KindKeyBinding, Account: c.sender.id, KeyBinding: binding}, true)
-}
-
-// applyKeyBinding replays binding. If the record of a message was trimmed, a later copy has its state.
-func (o *outbox) applyKeyBinding(sender *account, binding record.KeyBinding) {
-	for _, id := range binding.IDs {
-		stored := o.findMessage(sender, id)
-		if stored == nil {
-			continue
-		}
-		stored.needsKeyBinding, stored.isKeyUnbound = binding.Key == 0, binding.Key == 0
-		stored.RecipientKey = cmp.Or(binding.Key, stored.RecipientKey)
-	}
+	position, _ := t.events.appendRecord(now, &record.Record{Kind: record.KindKeyBinding, Account: c.sender.ID(), KeyBinding: binding}, true)
+	return position
 }

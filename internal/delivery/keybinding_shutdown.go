@@ -14,20 +14,19 @@ type bindingShutdown struct {
 }
 
 func (m *outgoing) isBoundInFlight() bool {
-	return m.HasAutoRetry && !m.isKeyUnbound && m.state != attemptNone && !m.conversation.sendsOnlyOldest()
+	return m.HasAutoRetry() && !m.isKeyUnbound && m.state != attemptNone && !m.conversation.sendsOnlyOldest()
 }
 
-// UnbindForShutdown unbinds every untransmitted message, because a replayed binding counts as a transmission, and binds
-// no more. It reports whether that is committed and the transmitted ones have their answers, and is called until then.
+// UnbindForShutdown makes the Engine Draining, and unbinds every untransmitted message, because a replayed binding counts
+// as a transmission. It reports whether that is committed and the transmitted ones have their answers, and is called until then.
 func (e *Engine) UnbindForShutdown(now clock.Instant) (isFinished bool) {
-	if !e.isRecovered() {
+	if !e.isPromoted() {
 		return true
 	}
-	shutdown := e.scheduler.shutdown
-	if shutdown == nil {
-		shutdown = &bindingShutdown{inFlight: e.outbox.listMessages((*outgoing).isBoundInFlight)}
-		e.scheduler.shutdown = shutdown
-		shutdown.unbindingEnd = e.dispatcher.transmitter.unbindUntransmitted(now, e.outbox.listMessages((*outgoing).isBoundInAdvance))
+	shutdown := &e.shutdown
+	if e.role == Active {
+		e.role, shutdown.inFlight = Draining, e.listMessages((*outgoing).isBoundInFlight)
+		shutdown.unbindingEnd = e.dispatcher.transmitter.unbindUntransmitted(now, e.listMessages((*outgoing).isBoundInAdvance))
 	}
 	if len(shutdown.inFlight) > 0 {
 		e.log.ScheduleCommit(now) // of their receipts

@@ -30,7 +30,7 @@ func deriveArrivalMark(descriptor *protocol.Descriptor) protocol.Sequence {
 // getAttemptOffset returns what requests add to sent.attempts. A recipient takes attempt 1 for the only copy, and the
 // attempts before a restart, a move or a data loss are not counted.
 func (l *eventLog) getAttemptOffset(sent *outgoing) uint32 {
-	if sent.Sequence.Incarnation != l.getIncarnation(sent.sender) || sent.MayRepeatLostSend {
+	if sent.Sequence().Incarnation != l.getIncarnation(sent.sender) || sent.Descriptor().MayRepeatLostSend {
 		return 1
 	}
 	return 0
@@ -41,17 +41,16 @@ func (r *receiver) isFirstAttempt(now clock.Instant, subject *protocol.Descripto
 }
 
 func (r *receiver) markPossibleRepetition(now clock.Instant, from *source, accepted *protocol.Message) {
-	state := from.recipient.state
-	if state.moveState.Loss.Stamp.IsZero() || !r.isInGap(from, &accepted.Descriptor) || r.isFirstAttempt(now, &accepted.Descriptor, accepted.Attempt) {
+	recipient := from.recipient
+	if recipient.MoveState().Loss.Stamp.IsZero() || !r.isInGap(from, &accepted.Descriptor) || r.isFirstAttempt(now, &accepted.Descriptor, accepted.Attempt) {
 		return
 	}
-	markCount, _ := slices.BinarySearchFunc(state.absorbed, protocol.Sequence{Incarnation: 1}, protocol.Sequence.Compare)
-	if mark := deriveArrivalMark(&accepted.Descriptor); markCount < maxArrivalMarks && state.markAbsorbed(mark) {
+	markCount, _ := slices.BinarySearchFunc(recipient.Absorbed(), protocol.Sequence{Incarnation: 1}, protocol.Sequence.Compare)
+	if mark := deriveArrivalMark(&accepted.Descriptor); markCount < maxArrivalMarks && !recipient.IsAbsorbed(mark) {
 		r.events.appendSetting(now, from.recipient, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{mark}}, true)
 	}
 }
 
-func (s *accountState) hasArrivedSinceLoss(descriptor *protocol.Descriptor) bool {
-	_, found := slices.BinarySearchFunc(s.absorbed, deriveArrivalMark(descriptor), protocol.Sequence.Compare)
-	return found
+func (a *account) hasArrivedSinceLoss(descriptor *protocol.Descriptor) bool {
+	return a.IsAbsorbed(deriveArrivalMark(descriptor))
 }

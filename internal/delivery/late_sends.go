@@ -19,20 +19,20 @@ func isCancellation(event *record.Event) bool {
 
 func (l *lossHandler) absorbSent(now clock.Instant, sender *account, late *record.Event) {
 	saved, found, _ := l.outbox.findSaved(sender, late.ID) // after a read error, a second notice is harmless
-	known, hasLaterDeadline := l.outbox.findMessage(sender, late.ID), late.GetAnnouncedDeadline() > saved.Deadline
+	known, hasLaterDeadline := l.findMessage(sender, late.ID), late.GetAnnouncedDeadline() > saved.Deadline
 	switch {
 	case !found:
 		l.failLateSend(now, sender, late)
 	case known == nil && saved.ID == late.ID && saved.Attempts != history.StatusDropped: // delivered
-	case known == nil || known.Lineage != late.Lineage:
+	case known == nil || known.Descriptor().Lineage != late.Lineage:
 		l.appendFinalNotice(now, sender, late)
-	case known.Sequence == late.Sequence:
-	case known.isPending():
-		if hasLaterDeadline && l.outbox.raiseAnnouncedDeadline(now, known, late.GetAnnouncedDeadline()) != nil {
+	case known.Sequence() == late.Sequence:
+	case known.IsPending():
+		known.mayHaveArrived = true
+		if l.outbox.restateMessage(now, known, max(known.AnnouncedDeadline(), late.GetAnnouncedDeadline()), true) != nil {
 			l.appendFinalNotice(now, sender, late)
 		}
-		known.mayHaveArrived, known.MayRepeatLostSend = true, true
-	case hasLaterDeadline || known.Sequence.Less(late.Sequence):
+	case hasLaterDeadline || known.Sequence().Less(late.Sequence):
 		mergeFailedSend(late, known)
 		l.failLateSend(now, sender, late)
 	}
@@ -41,18 +41,17 @@ func (l *lossHandler) absorbSent(now clock.Instant, sender *account, late *recor
 // failLateSend retains late in place of any message with its ID, as unknown and to be settled.
 func (l *lossHandler) failLateSend(now clock.Instant, sender *account, late *record.Event) {
 	late.Roles, late.Outcome, late.Reason = record.RoleState, record.OutcomeUnknown, record.ReasonDataLoss
-	failed := l.outbox.createMessage(sender, late, l.events.appendEvent(now, sender, late, 0, nil))
-	l.outbox.retainMessage(failed)
-	l.outbox.reportFailure(now, l.scheduler.openConversation(sender, late.Peer), failed)
+	_, effect := l.events.appendEvent(now, sender, late, nil)
+	l.outbox.reportFailure(now, l.scheduler.openConversation(sender, late.Peer), initializeMessage(effect.Message), late.Outcome, late.Reason)
 	l.counters.lateRecords.Increment()
 }
 
 // mergeFailedSend makes late stand for known too, as a retry does for the earlier sends.
 func mergeFailedSend(late *record.Event, known *outgoing) {
-	late.Sequence.RaiseTo(known.Sequence)
-	late.SetDeadlines(late.Deadline, max(late.GetAnnouncedDeadline(), known.announcedDeadline))
-	if known.outcome == record.OutcomeUnknown && known.Origin.Less(late.Origin) {
-		late.Origin, late.SavedAt, late.RecipientKey = known.Origin, known.SavedAt, known.RecipientKey
+	late.Sequence.RaiseTo(known.Sequence())
+	late.SetDeadlines(late.Deadline, max(late.GetAnnouncedDeadline(), known.AnnouncedDeadline()))
+	if known.Outcome() == record.OutcomeUnknown && known.Origin().Less(late.Origin) {
+		late.Origin, late.SavedAt, late.RecipientKey = known.Origin(), known.describe().SavedAt, known.Descriptor().RecipientKey
 	}
 }
 
@@ -61,30 +60,29 @@ func (l *lossHandler) appendFinalNotice(now clock.Instant, sender *account, late
 	l.events.appendEvent(now, sender, &record.Event{
 		Roles: record.RoleMailbox, Type: record.TypeFailed, Outcome: record.OutcomeUnknown, Reason: record.ReasonForgotten,
 		Stamp: l.events.allocateSequence(sender), Descriptor: late.Descriptor, Peer: late.Peer, Epoch: late.Epoch, Deadline: late.GetAnnouncedDeadline(),
-	}, 0, nil)
+	}, nil)
 	l.counters.lateRecords.Increment()
 }
 
-// raiseAnnouncedDeadline has the outcome of pending, which is still attempted, name the deadline of a later send.
-func (o *outbox) raiseAnnouncedDeadline(now clock.Instant, pending *outgoing, deadline int64) error {
-	snapshots := snapshotter{environment: o.environment, events: o.events}
+// restateMessage makes pending, which is still attempted, stand for a later send too. Its outcome then names
+// announcedDeadline. If mayRepeatLostSend, its attempts say so from then on.
+func (o *outbox) restateMessage(now clock.Instant, pending *outgoing, announcedDeadline int64, mayRepeatLostSend bool) error {
+	isRaised, snapshots := announcedDeadline > pending.AnnouncedDeadline(), snapshotter{environment: o.environment, events: o.events}
 	err := snapshots.emitMessage(now, pending, func(restated *record.Record) {
-		restated.Event.SetDeadlines(restated.Event.Deadline, deadline)
-		o.relocateMessage(pending, o.events.appendRecord(now, restated, true))
+		restated.Event.SetDeadlines(restated.Event.Deadline, announcedDeadline)
+		restated.Event.MayRepeatLostSend = restated.Event.MayRepeatLostSend || mayRepeatLostSend
+		o.events.appendRecord(now, restated, true)
 	})
-	if err != nil {
-		return err
+	if err == nil && isRaised && pending.IsOverdue() {
+		o.appendOutcome(now, pending.conversation, pending, record.TypeFailed, record.OutcomePending, pending.Reason())
 	}
-	if pending.announcedDeadline = deadline; pending.isOverdue {
-		o.appendOutcome(now, pending.conversation, pending, record.TypeFailed)
-	}
-	return nil
+	return err
 }
 
 func (l *lossHandler) absorbCancellation(now clock.Instant, sender *account, late *record.Event) {
-	known := l.outbox.findMessage(sender, late.ID)
+	known := l.findMessage(sender, late.ID)
 	// Two homes' clocks can differ, so both orders must agree.
-	if known != nil && known.isPending() && !late.Sequence.Less(known.Sequence) && known.announcedDeadline <= late.GetAnnouncedDeadline() {
+	if known != nil && known.IsPending() && !late.Sequence.Less(known.Sequence()) && known.AnnouncedDeadline() <= late.GetAnnouncedDeadline() {
 		l.outbox.cancelMessage(now, known)
 	}
 }

@@ -1,11 +1,11 @@
 package delivery
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -16,7 +16,7 @@ type lateSummary struct {
 	freed    map[protocol.Incarnation]uint64          // the highest counter that every token has acknowledged
 	tokens   map[message.TokenHash]record.TokenStatus // TokenVoid, or how the token has ended
 	lineages map[identity.Lineage]lateLineage
-	latest   map[lateSubject]record.Quarantine // by record.Origin
+	latest   map[state.QuarantineSubject]record.Quarantine // by record.Origin
 
 	isMerged bool // no record was added since mergeSummary
 }
@@ -27,13 +27,10 @@ type lateLineage struct {
 	moveCounter uint32
 }
 
-// lateSubject is a record's kind, followed by what tells it from the account's other records of that kind.
-type lateSubject string
-
 func newLateSummary() *lateSummary {
 	return &lateSummary{
 		freed: map[protocol.Incarnation]uint64{}, tokens: map[message.TokenHash]record.TokenStatus{},
-		lineages: map[identity.Lineage]lateLineage{}, latest: map[lateSubject]record.Quarantine{},
+		lineages: map[identity.Lineage]lateLineage{}, latest: map[state.QuarantineSubject]record.Quarantine{},
 	}
 }
 
@@ -50,7 +47,7 @@ func (s *lateSummary) addRecord(late *record.Record, origin record.Origin, data 
 			s.addRecord(inner, late.Quarantine.Origin, late.Quarantine.Record)
 		}
 	}
-	if subject := findSubject(late, origin); subject != "" {
+	if subject := state.FindQuarantineSubject(late, origin); subject != "" {
 		if known, found := s.latest[subject]; !found || known.Origin.Compare(origin) < 0 {
 			s.latest[subject] = record.Quarantine{Origin: origin, Record: slices.Clone(data)}
 		}
@@ -83,24 +80,6 @@ func (s *lateSummary) addCredentials(home record.Home, credentials *record.Crede
 
 func (s *lateSummary) isAcknowledged(event *record.Event) bool {
 	return event.Type == record.TypeMessage && event.Stamp.Counter <= s.freed[event.Stamp.Incarnation]
-}
-
-// findSubject returns "" unless late belongs in the quarantine.
-func findSubject(late *record.Record, origin record.Origin) lateSubject {
-	subject := []byte{byte(late.Kind)}
-	switch {
-	case late.Kind == record.KindHome && late.Credentials != nil && (len(late.Credentials.Keys) > 0 || late.Home.Phase == record.PhaseDiscarded):
-		return lateSubject(binary.BigEndian.AppendUint32(subject, uint32(late.Home.Lineage)))
-	case late.Kind == record.KindPurge:
-		return lateSubject(binary.BigEndian.AppendUint64(subject, origin.Generation))
-	case late.Kind == record.KindBlock:
-		return lateSubject(append(subject, late.Peer[:]...))
-	case late.Kind == record.KindDevice:
-		return lateSubject(append(subject, late.Device.Hash[:]...))
-	case late.Kind == record.KindPolicy:
-		return lateSubject(subject)
-	}
-	return ""
 }
 
 // uniteKeys returns the keys of both lists. The latest is that of present, unless late has every key of present.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -39,7 +40,7 @@ func (l *lossHandler) getSummary(id identity.AccountID) *lateSummary {
 // and is then settled. Lost shards return. Repeating records is harmless.
 func (e *Engine) HandleLateRecord(now clock.Instant, generation uint64, position store.Position, data []byte) {
 	var late record.Record
-	if err := cmp.Or(e.Recover(now), late.Decode(data)); err != nil {
+	if err := cmp.Or(e.Promote(now), late.Decode(data)); err != nil {
 		e.logger.Error("cannot use a record of a late log tail", "error", err)
 		return
 	}
@@ -48,12 +49,12 @@ func (e *Engine) HandleLateRecord(now clock.Instant, generation uint64, position
 	case late.Kind == record.KindShard:
 		e.absorbShardEntry(now, late.ShardIndex, late.ShardMembership)
 	case late.Account != identity.AccountID{}:
-		e.handleAccountRecord(now, e.accounts.getOrCreate(late.Account), &late, record.Origin{Generation: generation, Position: uint64(position)})
+		e.handleAccountRecord(now, e.internAccount(late.Account), &late, record.Origin{Generation: generation, Position: uint64(position)})
 	}
 }
 
 func (l *lossHandler) handleAccountRecord(now clock.Instant, owner *account, late *record.Record, origin record.Origin) {
-	summary, event := l.getSummary(owner.id), &late.Event
+	summary, event := l.getSummary(owner.ID()), &late.Event
 	l.mergeSummary(now, owner, summary)
 	switch {
 	case late.Kind == record.KindStranded && len(late.Stranded.Record) > 0:
@@ -61,12 +62,12 @@ func (l *lossHandler) handleAccountRecord(now clock.Instant, owner *account, lat
 			l.hosting.stranded.strandRecord(now, owner, stranded)
 		}
 	case late.Kind == record.KindForwardingKey:
-		l.mover.replayer.applySetting(owner, late, l.events.appendSetting(now, owner, late, true))
+		l.events.appendSetting(now, owner, late, true)
 	case late.Kind != record.KindEvent || !isAbsorbable(event) || owner.wasPurgedAfter(origin):
-	case owner.home.Phase == record.PhaseActive:
+	case owner.Home().Phase == record.PhaseActive:
 		l.notifyAccount(now, owner)
 		l.absorbEvent(now, owner, event, absorption{isAcknowledged: summary.isAcknowledged(event), trustsPair: true})
-		if owner.lacksKeys() && !slices.Contains(l.hosting.keyless, owner) {
+		if owner.LacksKeys() && !slices.Contains(l.hosting.keyless, owner) {
 			l.hosting.keyless = append(l.hosting.keyless, owner)
 		}
 	case !summary.isAcknowledged(event) && (owner.isElsewhere() || summary.hasLineageThatRemains(owner)):
@@ -76,13 +77,13 @@ func (l *lossHandler) handleAccountRecord(now clock.Instant, owner *account, lat
 
 // isElsewhere reports whether the account has a home, or is about to, that is not this log.
 func (a *account) isElsewhere() bool {
-	return a.home.Phase != record.PhaseActive && (a.home.Phase != record.PhaseDiscarded || a.findDestination() != 0)
+	return a.Home().Phase != record.PhaseActive && (a.Home().Phase != record.PhaseDiscarded || a.findDestination() != 0)
 }
 
 // hasLineageThatRemains reports whether the tails have a state of owner that no deletion or move in this log follows.
 func (s *lateSummary) hasLineageThatRemains(owner *account) bool {
 	for lineage, late := range s.lineages {
-		if !owner.hasLeft(lineage, late.moveCounter) {
+		if !owner.HasLeft(lineage, late.moveCounter) {
 			return true
 		}
 	}
@@ -97,9 +98,9 @@ func (l *lossHandler) mergeSummary(now clock.Instant, owner *account, late *late
 	late.isMerged = true
 	l.mergeKeys(now, owner, late)
 	hashes := slices.SortedFunc(maps.Keys(late.tokens), func(a, b message.TokenHash) int { return bytes.Compare(a[:], b[:]) })
-	if late.hasLineageThatRemains(owner) || len(late.lineages) == 0 && len(owner.keys) > 0 {
+	if late.hasLineageThatRemains(owner) || len(late.lineages) == 0 && len(owner.Keys()) > 0 {
 		for _, hash := range hashes { // before the revocations, which free events
-			if late.tokens[hash] == record.TokenVoid && !owner.holdsToken(hash) && !owner.getToken(hash).HasEnded() {
+			if late.tokens[hash] == record.TokenVoid && !owner.HoldsToken(hash) && !owner.GetToken(hash).HasEnded() {
 				// The lost cursor may pass events since the loss, so the device starts at the oldest one.
 				l.hosting.settings.appendToken(now, owner, record.Token{Hash: hash, Status: record.TokenVoid}, true)
 			}
@@ -115,27 +116,28 @@ func (l *lossHandler) mergeSummary(now clock.Instant, owner *account, late *late
 
 // mergeKeys adds the lost keys of the lineage that this log has, and raises the move counter to the one that peers have seen.
 func (l *lossHandler) mergeKeys(now clock.Instant, owner *account, summary *lateSummary) {
-	late := summary.lineages[owner.home.Lineage]
-	if len(owner.keys) == 0 {
+	late := summary.lineages[owner.Home().Lineage]
+	if len(owner.Keys()) == 0 {
 		if owner.findDestination() != 0 {
 			l.hosting.stranded.keepForwardingKeys(now, owner, late.keys)
 		}
 		return
 	}
-	isRaised := owner.isServed() && late.moveCounter > owner.home.MoveCounter
-	if !isRaised && len(subtractKeys(late.keys, owner.keys)) == 0 {
+	isRaised := owner.isServed() && late.moveCounter > owner.Home().MoveCounter
+	if !isRaised && len(subtractKeys(late.keys, owner.Keys())) == 0 {
 		return
 	}
-	l.accounts.setKeys(owner, uniteKeys(owner.keys, late.keys))
+	merged := owner.editHome()
+	merged.setKeys(uniteKeys(owner.Keys(), late.keys))
 	if isRaised {
 		l.notifyAccount(now, owner)
-		owner.home.MoveCounter = late.moveCounter
-		raised := owner.state.moveState
-		raised.Loss.ResumedAt = l.events.getIncarnation(owner)
+		merged.MoveCounter = late.moveCounter
+		raised := owner.MoveState()
+		raised.Loss.ResumedAt = protocol.NewIncarnation(late.moveCounter, l.events.generation)
 		l.hosting.setMoveState(now, owner, raised)
 	}
-	l.hosting.logCredentials(now, owner)
-	l.hosting.outdated = append(l.hosting.outdated, owner.id)
+	l.hosting.appendHome(now, owner, merged)
+	l.hosting.outdated = append(l.hosting.outdated, owner.ID())
 }
 
 // endLateToken also records the end of a token that the account lacks, since a shorter copy of the tail would add it.
@@ -143,7 +145,7 @@ func (l *lossHandler) endLateToken(now clock.Instant, owner *account, hash messa
 	if owner.isElsewhere() && status == record.TokenRevoked {
 		l.hosting.stranded.strandRevocation(now, owner, hash)
 	}
-	if known := owner.getToken(hash).Status; known != record.TokenRevoked && known != status {
+	if known := owner.GetToken(hash).Status; known != record.TokenRevoked && known != status {
 		l.hosting.settings.limitRevocations(now, owner)
 		l.hosting.settings.appendToken(now, owner, record.Token{Hash: hash, Status: status}, true)
 		owner.notifyWatchers()

@@ -8,12 +8,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
-// chargeOverhead is added to the size of a message or event wherever bytes are limited, so that a
-// byte limit also bounds the number of small items.
-const chargeOverhead = 512
-
-func computeCharge(size int) int64 { return int64(size) + chargeOverhead }
-
 // Limits bounds an Engine. Memory is allocated on demand, so a high limit costs nothing until it
 // is used. docs/design/delivery.md lists the defaults.
 type Limits struct {

@@ -17,9 +17,9 @@ var lostKeysID = message.ID([]byte("hm-lost-keys-v1\x00"))
 
 // recordLostKeys records that sender may have used idempotency keys that this log lacks.
 func (o *outbox) recordLostKeys(now clock.Instant, sender *account) {
-	entry := history.Entry{ID: lostKeysID, Deadline: o.wall(now).UnixMicro(), Account: sender.index, Attempts: history.StatusDropped}
-	stored := record.Record{Kind: record.KindHistory, History: []record.HistoryEntry{{Sender: sender.id, Entry: entry}}}
-	o.history.Add(now, entry, o.events.appendRecord(now, &stored, true))
+	entry := history.Entry{ID: lostKeysID, Deadline: o.wall(now).UnixMicro(), Account: sender.Index(), Attempts: history.StatusDropped}
+	stored := record.Record{Kind: record.KindHistory, History: []record.HistoryEntry{{Sender: sender.ID(), Entry: entry}}}
+	o.events.appendRecord(now, &stored, true)
 	o.uncommittedSendsUntil = now.Add(o.limits.Retention.Duration)
 }
 
@@ -29,28 +29,28 @@ func (o *outbox) hasLostKeys(now clock.Instant, sender *account) bool {
 	if now >= o.uncommittedSendsUntil {
 		return false
 	}
-	_, isFound, err := o.history.Find(sender.index, lostKeysID)
+	_, isFound, err := o.state.History().Find(sender.Index(), lostKeysID)
 	return isFound || err != nil
 }
 
 // GetLossEnd returns the first epoch that follows all lost records of this log, or 0 if it has lost none.
 func (m *mover) GetLossEnd() uint64 {
-	if m.inbox.pairs.Gaps.IsOpen || m.log.DataLossGeneration() > m.inbox.notifiedGeneration {
+	if m.state.Pairs().Gaps.IsOpen || m.log.DataLossGeneration() > m.state.NotifiedGeneration() {
 		return math.MaxUint64
 	}
-	return m.inbox.pairs.Gaps.CompleteFrom
+	return m.state.Pairs().Gaps.CompleteFrom
 }
 
 // SetRelayLossEnd takes the highest GetLossEnd and GetVoidEnd of the relay's shards, any of which may have lost an import.
 func (m *mover) SetRelayLossEnd(lossEnd, voidEnd uint64) {
-	m.inbox.relayLossEnd, m.inbox.relayVoidEnd = lossEnd, voidEnd
+	m.relayLossEnd, m.relayVoidEnd = lossEnd, voidEnd
 }
 
 // mayHaveLostImportedKeys reports whether lost records may hold the idempotency keys of an earlier import of an export. The export follows the loss
 // if it names a later epoch, or if it was written in this run, and the run has outlasted the lost keys.
 func (m *mover) mayHaveLostImportedKeys(now clock.Instant, exportedAt protocol.Timestamp) bool {
-	uptime := now.Sub(m.recoveredAt)
-	return exportedAt.Epoch < max(m.GetLossEnd(), m.inbox.relayLossEnd) &&
+	uptime := now.Sub(m.promotedAt)
+	return exportedAt.Epoch < max(m.GetLossEnd(), m.relayLossEnd) &&
 		(uptime < m.limits.Retention.Duration || m.wall(now).Sub(time.UnixMicro(exportedAt.UnixMicro)) > uptime)
 }
 

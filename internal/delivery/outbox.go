@@ -2,7 +2,7 @@ package delivery
 
 import (
 	"cmp"
-	"slices"
+	"time"
 
 	"github.com/gammazero/deque"
 
@@ -10,57 +10,44 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
-	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
-	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
-	"mosaiccommons.example/hypermesh/internal/flatmap"
-	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// outgoing is a message that is pending or has failed. Its content stays in the log.
+// outgoing is a state.Message and the volatile state of its attempts, which initializeMessage derives anew after a
+// restart or a move.
 type outgoing struct {
+	state.Message
 	sender       *account
 	conversation *conversation // nil unless the message is pending or unsettled
-	older, newer *outgoing     // in outbox.byAge
-	protocol.Descriptor
-	recipient         identity.AccountID
-	epoch             uint64
+
 	deadline          int64          // Unix microseconds; restated once it is overdue
-	announcedDeadline int64          // see record.Event.GetAnnouncedDeadline
-	position          store.Position // of the record with the content
+	minSavedAt        int64          // Unix microseconds; see passHorizon
+	secondShareCharge int64          // 0 unless it counts in secondShares
 	savedEnd          store.Position // the send and its key binding are committed once Log.Committed reaches it
-	outcomeEnd        store.Position // outcome is committed once Log.Committed reaches it
+	outcomeEnd        store.Position // its outcome is committed once Log.Committed reaches it
 	failureEnd        store.Position // likewise for the failure, which a settlement may follow
 
 	expiresAt           clock.Instant // if pending, when it gets its next failure notice; if failed, when it is forgotten
 	attemptsEndAt       clock.Instant // if pending; see deadline.go
-	storedTimers        storedTimers  // from its replay or import until restoreTimers
 	firstSentAt, sentAt clock.Instant
 	ticket              flow.Ticket // of the latest attempt
 	attempts            uint32
-	size                uint16    // of the record
 	variation           variation // of the latest attempt or cancel request
 	state               attemptState
 	class               admission.Class // while it is pending
-	outcome             record.Outcome
-	reason              record.Reason
-	dueEventCount       uint8 // of its outcome, that are charged in advance
 
-	mayHaveArrived  bool // some copy may have left this relay, in this run or an earlier one
-	wasBlocked      bool // attempt 1 got protocol.VerdictBlocked after a later one had left
-	isKeyUnbound    bool // it has auto-retry and no copy has left, so a binding may replace RecipientKey
-	needsKeyBinding bool // the log may say so too, so no copy may leave: see keybinding.go
-	hasPingAnswer   bool // the next transmission belongs to the same attempt as that ping
-	isOverdue       bool // it has had its failure notice, and is still attempted: see overdue.go
-	isInSecondShare bool // see secondShares
-	isLoaded        bool // the loader has been asked for its record
-	isRetained      bool // it is in outbox.messages
-	isPastRetention bool // it is kept only for its last cancel requests
-
-	followsKeyExpiry bool // see protocol.Message; it is not stored, and a retry does not have it
+	mayHaveArrived   bool // some copy may have left this relay, in this run or an earlier one
+	wasBlocked       bool // attempt 1 got protocol.VerdictBlocked after a later one had left
+	isKeyUnbound     bool // it has auto-retry and no copy has left, so a binding may replace RecipientKey
+	needsKeyBinding  bool // the log may say so too, so no copy may leave: see keybinding.go
+	hasPingAnswer    bool // the next transmission belongs to the same attempt as that ping
+	isLoaded         bool // the loader has been asked for its record
+	isPastRetention  bool // it is kept only for its last cancel requests
+	followsKeyExpiry bool // see protocol.Message; a retry does not have it
 }
 
 // attemptState says what is known about the latest attempt of a pending message.
@@ -73,50 +60,60 @@ const (
 	attemptLost                         // it must be repeated
 )
 
-func (o *outbox) createMessage(sender *account, event *record.Event, entry mailbox.Entry) *outgoing {
-	created := o.spareMessages.get()
-	*created = outgoing{
-		sender: sender, Descriptor: event.Descriptor, recipient: event.Peer, epoch: event.Epoch,
-		deadline: event.Deadline, position: entry.Position, savedEnd: entry.Position + 1, size: entry.Size, attempts: event.Attempts,
-		outcome: event.Outcome, reason: event.Reason, mayHaveArrived: true, isOverdue: event.Roles&record.RoleOverdue != 0,
-		announcedDeadline: event.GetAnnouncedDeadline(),
-		isKeyUnbound:      event.NeedsKeyBinding, needsKeyBinding: event.NeedsKeyBinding,
+// toOutgoing returns the outgoing that embeds durable, which may be nil.
+func toOutgoing(durable *state.Message) *outgoing {
+	if durable == nil {
+		return nil
 	}
-	return created
+	return durable.Container.(*outgoing)
 }
 
-func (m *outgoing) isPending() bool { return m.outcome == record.OutcomePending }
+// initializeMessage gives a message the volatile state that is right whatever earlier runs did with it.
+func initializeMessage(durable *state.Message) *outgoing {
+	m, latest := toOutgoing(durable), durable.LatestRecord()
+	m.sender, m.deadline, m.attempts, m.savedEnd = toAccount(m.Sender()), latest.Deadline, latest.Attempts, m.Position()+1
+	m.mayHaveArrived, m.isKeyUnbound, m.needsKeyBinding = true, m.IsLoggedAsUnbound(), m.IsLoggedAsUnbound()
+	return m
+}
+
+// restoreMessage initializes a replayed or imported message, whose record is at least minRecordAge old.
+func (e *environment) restoreMessage(now clock.Instant, durable *state.Message, minRecordAge time.Duration) {
+	if restored := initializeMessage(durable); restored.IsPending() {
+		e.restoreTimers(now, restored, minRecordAge)
+	}
+}
+
+// describe returns the descriptor that the requests about m carry.
+func (m *outgoing) describe() protocol.Descriptor {
+	descriptor := m.Descriptor()
+	if m.minSavedAt != 0 {
+		descriptor.SavedAt.UnixMicro = max(descriptor.SavedAt.UnixMicro, m.minSavedAt)
+	}
+	return descriptor
+}
 
 // isCommitted reports whether the message may be transmitted. If a crash lost the record of a transmitted
 // message, its repetition would get another epoch and timestamp, and could be settled as "no" wrongly.
 func (m *outgoing) isCommitted(committed store.Position) bool { return m.savedEnd <= committed }
 
-func (m *outgoing) getCharge() int64 { return computeCharge(int(m.size)) }
+func (m *outgoing) getCharge() int64 { return state.ComputeCharge(m.Size()) }
 
-func (m *outgoing) summarize() history.Entry {
-	return history.Entry{ID: m.ID, Epoch: m.epoch, Deadline: m.announcedDeadline, Account: m.sender.index, Attempts: m.attempts}
-}
+func (m *outgoing) summarize() history.Entry { return m.Summarize(m.attempts) }
 
-// outbox indexes the messages of all hosted senders, and records their outcomes.
+// outbox records the outcomes of the messages of all hosted senders, and is the state.Host.
 type outbox struct {
 	*environment
 	events    *eventLog
 	scheduler *scheduler
-	ledger    *quota.Ledger
 
-	messages flatmap.Map[history.Key, *outgoing]
-	byAge    messageList
-	history  *history.History
 	failures deque.Deque[*outgoing] // in order of failure; some are no longer retained
 
-	replacedSends []history.Entry // from the replay until restoreSendBudgets
+	replacedSends []replacedSend // from the replay until restoreSendBudgets
 
 	spareMessages freeList[outgoing]
 	secondShares  secondShares
 
-	failedCount, unsettledCount, overdueCount int
-	dueEventCount                             int // of all messages
-	recordBytes                               int64
+	unsettledCount int
 
 	// uncommittedSendsUntil ends the period in which a client may repeat an idempotency key that
 	// an earlier incarnation forwarded, but that the log lacks: after a data loss, or an upgrade from a
@@ -125,19 +122,16 @@ type outbox struct {
 }
 
 // findMessage returns the pending or failed message with that ID, or nil.
-func (o *outbox) findMessage(sender *account, id message.ID) *outgoing {
-	if found := o.messages.Get(o.history.GetKey(sender.index, id)); found != nil && found.ID == id {
-		return found
-	}
-	return nil
+func (e *environment) findMessage(sender *account, id message.ID) *outgoing {
+	return toOutgoing(e.state.FindMessage(&sender.Account, id))
 }
 
 // findSaved returns the message, in any state, that has the same idempotency key as id.
 func (o *outbox) findSaved(sender *account, id message.ID) (saved history.Entry, found bool, err error) {
-	if retained := o.messages.Get(o.history.GetKey(sender.index, id)); retained != nil {
+	if retained := toOutgoing(o.state.FindMessageByKey(&sender.Account, id)); retained != nil {
 		return retained.summarize(), true, nil
 	}
-	saved, found, err = o.history.Find(sender.index, id)
+	saved, found, err = o.state.History().Find(sender.Index(), id)
 	if err != nil {
 		return saved, false, message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
 	}
@@ -145,65 +139,47 @@ func (o *outbox) findSaved(sender *account, id message.ID) (saved history.Entry,
 }
 
 // listMessages returns the retained messages that satisfy keep, by sender and then by sequence.
-func (o *outbox) listMessages(keep func(*outgoing) bool) (messages []*outgoing) {
-	for retained := o.byAge.oldest; retained != nil; retained = retained.newer {
-		if keep(retained) {
-			messages = append(messages, retained)
-		}
+func (e *environment) listMessages(keep func(*outgoing) bool) []*outgoing {
+	return convertMessages(e.state.ListMessages(func(retained *state.Message) bool { return keep(toOutgoing(retained)) }))
+}
+
+// listOwnMessages returns the pending and failed messages of sender, in order of sequence.
+func (e *environment) listOwnMessages(sender *account) []*outgoing {
+	return convertMessages(e.state.ListOwnMessages(&sender.Account))
+}
+
+func convertMessages(durable []*state.Message) []*outgoing {
+	messages := make([]*outgoing, len(durable))
+	for index := range durable {
+		messages[index] = toOutgoing(durable[index])
 	}
-	slices.SortFunc(messages, func(a, b *outgoing) int {
-		return cmp.Or(cmp.Compare(a.sender.index, b.sender.index), a.Sequence.Compare(b.Sequence))
-	})
 	return messages
 }
 
-// retainMessage indexes added, which replaces any message with the same idempotency key.
-func (o *outbox) retainMessage(added *outgoing) {
-	key := o.history.GetKey(added.sender.index, added.ID)
-	if replaced := o.messages.Get(key); replaced != nil {
-		o.forgetMessage(replaced)
-	}
-	o.messages.Put(key, added)
-	added.isRetained = true
-	o.byAge.pushNewest(added)
-	added.dueEventCount = added.countDueEvents()
-	o.chargeMessage(added, 1)
-	if !added.isPending() {
-		o.failedCount++
-	} else if added.isOverdue {
-		o.overdueCount++
-	}
+// AllocateAccount implements state.Host.
+func (o *outbox) AllocateAccount() *state.Account {
+	created := &account{}
+	created.Container = created
+	return &created.Account
 }
 
-// relocateMessage records that a copy of retained has been appended at position.
-func (o *outbox) relocateMessage(retained *outgoing, position store.Position) {
-	retained.position = position
-	o.byAge.remove(retained)
-	o.byAge.pushNewest(retained)
+// AllocateMessage implements state.Host.
+func (o *outbox) AllocateMessage() *state.Message {
+	created := o.spareMessages.get()
+	*created = outgoing{}
+	created.Container = created
+	return &created.Message
 }
 
-// forgetMessage removes a retained message that is in no conversation's queue.
-func (o *outbox) forgetMessage(removed *outgoing) {
-	o.messages.Delete(o.history.GetKey(removed.sender.index, removed.ID))
-	removed.isRetained = false
-	o.byAge.remove(removed)
-	o.chargeMessage(removed, -1)
-	if !removed.isPending() {
-		o.failedCount--
-		o.stopSettling(removed)
-	} else if removed.isOverdue {
-		o.overdueCount--
+// ReleaseMessage implements state.Host. A command detaches a pending message before a record removes it.
+func (o *outbox) ReleaseMessage(durable *state.Message) {
+	released := toOutgoing(durable)
+	if !o.isPromoted() { // nothing else refers to it
+		o.spareMessages.put(released)
+		return
 	}
-}
-
-func (o *outbox) setOutcome(changed *outgoing, outcome record.Outcome) {
-	if changed.isPending() {
-		o.failedCount++
-	}
-	if changed.isPending() && changed.isOverdue {
-		o.overdueCount--
-	}
-	changed.outcome = outcome
+	o.secondShares.updateCharge(released)
+	o.stopSettling(released)
 }
 
 // expireOutbox forgets old failed and delivered messages. It runs when a message is resolved, so
@@ -211,7 +187,7 @@ func (o *outbox) setOutcome(changed *outgoing, outcome record.Outcome) {
 func (o *outbox) expireOutbox(now clock.Instant) {
 	failures := &o.failures
 	for failures.Len() > o.limits.FailedMessages || failures.Len() > 0 && failures.Front().expiresAt <= now {
-		if expired := failures.PopFront(); expired.isRetained && expired.sender.home.Phase == record.PhaseActive {
+		if expired := failures.PopFront(); expired.IsRetained() && expired.sender.Home().Phase == record.PhaseActive {
 			if expired.conversation != nil && failures.Len() < o.limits.FailedMessages { // see abandonSettlements
 				expired.isPastRetention, expired.expiresAt = true, now.Add(o.limits.Retention.Duration)
 				failures.PushBack(expired)
@@ -221,33 +197,23 @@ func (o *outbox) expireOutbox(now clock.Instant) {
 				o.abandonSettlement(now, expired)
 			}
 			if expired.expiresAt > now { // its idempotency key must stay
-				entry := expired.summarize()
-				entry.Attempts = history.StatusDropped
-				o.history.Add(now, entry, expired.position)
-				o.forgetMessage(expired)
+				o.state.EvictFailure(now, &expired.Message, true)
 			} else {
 				o.expireFailure(now, expired)
 			}
 		}
 	}
-	o.history.ExpireChunk(now)
+	o.state.History().ExpireChunk(now)
 }
 
 // expireFailure forgets a failed message durably, because its client may then use the idempotency key again.
 func (o *outbox) expireFailure(now clock.Instant, expired *outgoing) {
-	if o.log.HasRoom() {
-		event := record.Event{Roles: record.RoleExpired, Type: record.TypeSettled, Outcome: expired.outcome, Descriptor: expired.Descriptor}
-		o.events.appendRecord(now, &record.Record{Kind: record.KindEvent, Account: expired.sender.id, Event: event}, false)
+	if !o.log.HasRoom() {
+		o.state.EvictFailure(now, &expired.Message, false)
+		return
 	}
-	o.forgetMessage(expired)
-}
-
-// listOwnMessages returns the pending and failed messages of sender, in order of sequence.
-func (o *outbox) listOwnMessages(sender *account) []*outgoing {
-	if sender.getState().usage[quota.ClassRetained] == 0 {
-		return nil // without a scan
-	}
-	return o.listMessages(func(retained *outgoing) bool { return retained.sender == sender })
+	event := record.Event{Roles: record.RoleExpired, Type: record.TypeSettled, Outcome: expired.Outcome(), Descriptor: expired.describe()}
+	o.events.appendRecord(now, &record.Record{Kind: record.KindEvent, Account: expired.sender.ID(), Event: event}, false)
 }
 
 func (o *outbox) findOwnMessage(sender *account, id message.ID) (history.Entry, error) {
@@ -267,18 +233,18 @@ func (o *outbox) describeMessage(sender *account, id message.ID) (message.Status
 	switch retained := o.findMessage(sender, id); {
 	case retained == nil:
 		o.describeDelivery(sender, &status)
-	case retained.isPending() && retained.isOverdue:
-		status.State, status.Outcome, status.RetryUntil = message.StateFailed, message.OutcomeUnknown, o.getRetryEnd(retained.deadline, retained.HasAutoRetry)
-		status.Reason = cmp.Or(retained.conversation.getReason(), retained.reason).String()
-	case retained.isPending():
+	case retained.IsPending() && retained.IsOverdue():
+		status.State, status.Outcome, status.RetryUntil = message.StateFailed, message.OutcomeUnknown, o.getRetryEnd(retained.deadline, retained.HasAutoRetry())
+		status.Reason = cmp.Or(retained.conversation.getReason(), retained.Reason()).String()
+	case retained.IsPending():
 		status.Reason = cmp.Or(retained.conversation.getReason().String(), "in_flight")
-		status.AutoRetry = retained.HasAutoRetry
+		status.AutoRetry = retained.HasAutoRetry()
 	default:
-		status.State, status.Reason, status.Outcome = message.StateFailed, retained.reason.String(), message.OutcomeUnknown
+		status.State, status.Reason, status.Outcome = message.StateFailed, retained.Reason().String(), message.OutcomeUnknown
 		if retained.outcomeEnd <= o.log.Committed() {
-			status.Outcome = retained.outcome.Name()
-		} else if (retained.HasAutoRetry || retained.isOverdue) && retained.reason == record.ReasonCancelled && retained.failureEnd > o.log.Committed() {
-			status.RetryUntil = o.getRetryEnd(retained.deadline, retained.HasAutoRetry) // a restart would undo the cancellation
+			status.Outcome = retained.Outcome().Name()
+		} else if (retained.HasAutoRetry() || retained.IsOverdue()) && retained.Reason() == record.ReasonCancelled && retained.failureEnd > o.log.Committed() {
+			status.RetryUntil = o.getRetryEnd(retained.deadline, retained.HasAutoRetry()) // a restart would undo the cancellation
 		}
 	}
 	return status, nil
@@ -291,7 +257,7 @@ func (o *outbox) describeDelivery(sender *account, status *message.Status) {
 		status.State = message.StateDelivered
 		return
 	}
-	o.log.ScheduleCommit(o.recoveredAt) // at once, since a client waits for it
+	o.log.ScheduleCommit(o.promotedAt) // at once, since a client waits for it
 	status.Reason = "in_flight"
 	if receipt.overdueAt != clock.Never {
 		return

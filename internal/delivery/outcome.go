@@ -8,42 +8,37 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 )
 
-// appendOutcome appends the event that reports the current outcome of a message.
-func (o *outbox) appendOutcome(now clock.Instant, c *conversation, resolved *outgoing, eventType record.Type) {
+// appendOutcome gives a message an outcome, by the event that reports it. With record.OutcomePending that is a failure
+// notice after which its attempts go on.
+func (o *outbox) appendOutcome(now clock.Instant, c *conversation, resolved *outgoing, eventType record.Type, outcome record.Outcome, reason record.Reason) {
 	event := record.Event{
-		Roles: record.RoleMailbox | record.RoleState, Type: eventType, Stamp: o.events.allocateSequence(c.sender),
-		Descriptor: resolved.Descriptor, Peer: resolved.recipient, PeerHandle: c.recipientHandle,
-		Epoch: resolved.epoch, Attempts: resolved.attempts,
+		Roles: record.RoleMailbox | record.RoleState, Type: eventType, Stamp: o.events.allocateSequence(c.sender), Reason: reason,
+		Descriptor: resolved.describe(), Peer: resolved.Recipient(), PeerHandle: c.recipientHandle,
+		Epoch: resolved.Epoch(), Attempts: resolved.attempts,
 	}
-	event.SetDeadlines(resolved.deadline, resolved.announcedDeadline)
-	if eventType != record.TypeDelivered {
-		event.Outcome = resolved.outcome
-	}
-	if eventType == record.TypeFailed || resolved.outcome == record.OutcomeUnknown {
-		event.Reason = resolved.reason
-	}
-	if resolved.isPending() {
+	event.SetDeadlines(resolved.deadline, resolved.AnnouncedDeadline())
+	switch {
+	case outcome == record.OutcomePending:
 		event.Roles, event.Outcome = event.Roles|record.RoleOverdue, record.OutcomeUnknown
+	case eventType != record.TypeDelivered:
+		event.Outcome = outcome
 	}
-	position := o.events.appendEvent(now, c.sender, &event, 0, c).Position
+	position, _ := o.events.appendEvent(now, c.sender, &event, c)
 	c.outcomeEnd, resolved.outcomeEnd = position+1, position+1
 	if eventType != record.TypeSettled {
 		resolved.failureEnd = resolved.outcomeEnd
 		o.events.commits.setNoticeDeadline(max(now, resolved.expiresAt).Add(o.limits.getNoticeMargin() / 2))
 	}
-	if resolved.outcome == record.OutcomeYes {
-		o.history.Add(now, resolved.summarize(), position)
-		o.forgetMessage(resolved)
-	}
-	o.releaseDueEvents(resolved)
+	o.secondShares.updateCharge(resolved)
 }
 
 // completeMessage records the delivery of the pending message at index.
 func (o *outbox) completeMessage(now clock.Instant, c *conversation, index int) {
-	delivered := o.dequeueMessage(now, c, index, record.OutcomeYes)
+	delivered := o.endAttempts(now, c, index)
 	c.floor.deliveryCount++
-	if delivered.isOverdue {
-		o.appendOutcome(now, c, delivered, record.TypeSettled)
+	if delivered.IsOverdue() {
+		o.appendOutcome(now, c, delivered, record.TypeSettled, record.OutcomeYes, record.ReasonNone)
+		o.popResolved(now, c)
 		o.counters.deliveredOverdue.Increment()
 		o.expireOutbox(now)
 		return
@@ -53,7 +48,8 @@ func (o *outbox) completeMessage(now clock.Instant, c *conversation, index int) 
 		o.scheduler.admission.RecordSojourn(now, sojourn)
 	}
 	o.counters.receiptLatency.Observe(sojourn)
-	o.appendOutcome(now, c, delivered, record.TypeDelivered)
+	o.appendOutcome(now, c, delivered, record.TypeDelivered, record.OutcomeYes, record.ReasonNone)
+	o.popResolved(now, c)
 	o.scheduler.admission.RecordDelivery(now)
 	o.counters.delivered.Increment()
 	o.expireOutbox(now)
@@ -83,13 +79,12 @@ func (o *outbox) abandonMessage(now clock.Instant, c *conversation, index int, r
 
 // failMessage gives up on the pending message at index.
 func (o *outbox) failMessage(now clock.Instant, c *conversation, index int, outcome record.Outcome, reason record.Reason) {
-	failed := o.dequeueMessage(now, c, index, outcome)
-	failed.reason = reason
-	o.reportFailure(now, c, failed)
+	o.reportFailure(now, c, o.endAttempts(now, c, index), outcome, reason)
 }
 
-func (o *outbox) reportFailure(now clock.Instant, c *conversation, failed *outgoing) {
-	o.appendOutcome(now, c, failed, record.TypeFailed)
+func (o *outbox) reportFailure(now clock.Instant, c *conversation, failed *outgoing, outcome record.Outcome, reason record.Reason) {
+	o.appendOutcome(now, c, failed, record.TypeFailed, outcome, reason)
+	o.popResolved(now, c)
 	o.counters.failed.Increment()
 	o.trackFailure(now, failed)
 	o.expireOutbox(now)
@@ -99,49 +94,51 @@ func (o *outbox) reportFailure(now clock.Instant, c *conversation, failed *outgo
 func (o *outbox) trackFailure(now clock.Instant, failed *outgoing) {
 	failed.expiresAt = now.Add(o.limits.Retention.Duration)
 	o.failures.PushBack(failed)
-	o.releaseDueEvents(failed)
-	if failed.outcome != record.OutcomeUnknown || failed.reason.IsFinal() {
+	if failed.Outcome() != record.OutcomeUnknown || failed.Reason().IsFinal() {
 		return
 	}
-	c := o.scheduler.openConversation(failed.sender, failed.recipient)
+	c := o.scheduler.openConversation(failed.sender, failed.Recipient())
 	if len(c.unsettled) == 0 {
 		c.settlement.dueAt = now
 	}
-	index, _ := c.searchUnsettled(failed.Sequence)
+	index, _ := c.searchUnsettled(failed.Sequence())
 	failed.conversation, c.unsettled = c, slices.Insert(c.unsettled, index, failed)
 	c.floor.addOrigin(failed)
 	o.unsettledCount++
 	o.scheduler.markReady(c)
 }
 
-// dequeueMessage gives the pending message at index its outcome, and removes it from the queue.
-// A delivered message is valid only until the next one is created.
-func (o *outbox) dequeueMessage(now clock.Instant, c *conversation, index int, outcome record.Outcome) *outgoing {
+// endAttempts detaches the pending message at index. The caller then appends the record that resolves it, and calls popResolved.
+func (o *outbox) endAttempts(now clock.Instant, c *conversation, index int) *outgoing {
 	removed := c.queue.At(index)
 	o.scheduler.flow.Release(now, &c.flow, &removed.ticket)
 	o.scheduler.detachMessage(removed)
-	o.setOutcome(removed, outcome)
 	if index < c.sentCount {
 		c.flightBytes -= removed.getCharge()
 	}
-	for c.queue.Len() > 0 && !c.queue.Front().isPending() {
+	return removed
+}
+
+// popResolved removes the messages with an outcome from the front of the queue. A delivered one is then valid only
+// until the next one is created.
+func (o *outbox) popResolved(now clock.Instant, c *conversation) {
+	for c.queue.Len() > 0 && !c.queue.Front().IsPending() {
 		// A message with a reason has failed, and outbox.failures refers to it.
 		resolved := c.queue.PopFront()
-		if resolved.outcome == record.OutcomeYes && resolved.reason == record.ReasonNone {
+		if resolved.Outcome() == record.OutcomeYes && resolved.Reason() == record.ReasonNone {
 			o.spareMessages.put(resolved)
 		}
 		c.sentCount, c.firstLostIndex, c.noticedCount = max(0, c.sentCount-1), max(0, c.firstLostIndex-1), max(0, c.noticedCount-1)
 		c.autoRetryCount, c.boundCount = max(0, c.autoRetryCount-1), max(0, c.boundCount-1)
 	}
 	o.scheduler.restartRetryTimer(now, c)
-	return removed
 }
 
 // suspendMessage detaches a message from its conversation, with no outcome. The caller must do the
 // same for the conversation's other messages.
 func (o *outbox) suspendMessage(suspended *outgoing) {
 	c := suspended.conversation
-	if c == nil || !suspended.isPending() {
+	if c == nil || !suspended.IsPending() {
 		o.stopSettling(suspended)
 		return
 	}

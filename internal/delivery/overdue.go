@@ -14,18 +14,18 @@ import (
 // auto-retry, each of its attempts uses the epoch that is then active; without, it keeps its pinned epoch.
 
 // outlastsNotice reports whether the failure notice of m is still to come, and will not end its attempts.
-func (m *outgoing) outlastsNotice() bool { return !m.isOverdue && m.attemptsEndAt > m.expiresAt }
+func (m *outgoing) outlastsNotice() bool { return !m.IsOverdue() && m.attemptsEndAt > m.expiresAt }
 
 // isRetriedAutomatically reports whether m is in the period of its auto-retry.
-func (m *outgoing) isRetriedAutomatically() bool { return m.isOverdue && m.HasAutoRetry }
+func (m *outgoing) isRetriedAutomatically() bool { return m.IsOverdue() && m.HasAutoRetry() }
 
 // hasProvisionalNotice reports whether m is overdue only because its notice may have been early.
-func (m *outgoing) hasProvisionalNotice() bool { return m.isOverdue && !m.HasAutoRetry }
+func (m *outgoing) hasProvisionalNotice() bool { return m.IsOverdue() && !m.HasAutoRetry() }
 
 // seekNextNotice returns the index of the oldest pending message that has had no failure notice, or the
 // length of the queue.
 func (c *conversation) seekNextNotice() int {
-	for c.noticedCount < c.queue.Len() && (c.queue.At(c.noticedCount).isOverdue || !c.queue.At(c.noticedCount).isPending()) {
+	for c.noticedCount < c.queue.Len() && (c.queue.At(c.noticedCount).IsOverdue() || !c.queue.At(c.noticedCount).IsPending()) {
 		c.noticedCount++
 	}
 	return c.noticedCount
@@ -33,7 +33,7 @@ func (c *conversation) seekNextNotice() int {
 
 // seekWithoutAutoRetry returns the index of the oldest pending message without auto-retry, or the length of the queue.
 func (c *conversation) seekWithoutAutoRetry() int {
-	for c.autoRetryCount < c.queue.Len() && (c.queue.At(c.autoRetryCount).HasAutoRetry || !c.queue.At(c.autoRetryCount).isPending()) {
+	for c.autoRetryCount < c.queue.Len() && (c.queue.At(c.autoRetryCount).HasAutoRetry() || !c.queue.At(c.autoRetryCount).IsPending()) {
 		c.autoRetryCount++
 	}
 	return c.autoRetryCount
@@ -44,7 +44,7 @@ func (c *conversation) seekWithoutAutoRetry() int {
 // else are late, which is safe.
 func (c *conversation) seekNextExpiry() (index int, expiresAt clock.Instant) {
 	expiresAt = c.queue.Front().expiresAt
-	if !c.queue.Front().isOverdue {
+	if !c.queue.Front().IsOverdue() {
 		return 0, expiresAt
 	}
 	for _, candidate := range [...]int{c.seekWithoutAutoRetry(), c.seekNextNotice()} {
@@ -61,7 +61,7 @@ func (c *conversation) countCancellable() int {
 	if c.queue.Len() == 0 {
 		return len(c.unsettled)
 	}
-	count, _ := c.searchUnsettled(c.queue.Front().Sequence)
+	count, _ := c.searchUnsettled(c.queue.Front().Sequence())
 	return count
 }
 
@@ -69,10 +69,8 @@ func (c *conversation) countCancellable() int {
 func (o *outbox) markOverdue(now clock.Instant, c *conversation, index int) {
 	overdue := c.queue.At(index)
 	o.scheduler.admission.Remove(c.getQueues(), overdue.class)
-	overdue.isOverdue, overdue.reason = true, cmp.Or(c.getReason(), record.ReasonNoAnswer)
-	o.overdueCount++
 	overdue.deadline = o.restateDeadline(now, overdue)
-	o.appendOutcome(now, c, overdue, record.TypeFailed)
+	o.appendOutcome(now, c, overdue, record.TypeFailed, record.OutcomePending, cmp.Or(c.getReason(), record.ReasonNoAnswer))
 	o.counters.failed.Increment()
 	overdue.expiresAt = overdue.attemptsEndAt
 }
@@ -87,25 +85,29 @@ func (o *outbox) dropResolved(now clock.Instant, c *conversation) {
 	c.rewindWindow()
 	o.scheduler.flow.ReleaseAll(now, &c.flow)
 	for range c.queue.Len() {
-		if queued := c.queue.PopFront(); queued.isPending() {
+		if queued := c.queue.PopFront(); queued.IsPending() {
 			c.queue.PushBack(queued)
 		}
 	}
 	c.failedInQueueCount, c.noticedCount, c.autoRetryCount, c.boundCount, c.firstLostIndex = 0, 0, 0, 0, 0
 }
 
-// withdrawMessage ends the attempts of overdue without an event. The caller replaces it with a retry in the same step.
-func (o *outbox) withdrawMessage(now clock.Instant, overdue *outgoing) {
+// withdrawMessage ends the attempts of overdue without an event, because the record that saveRetry appends replaces it.
+func (o *outbox) withdrawMessage(now clock.Instant, overdue *outgoing, saveRetry func()) {
 	c := overdue.conversation
-	index := c.findPending(overdue.Sequence)
-	if o.dequeueMessage(now, c, index, record.OutcomeUnknown); index > 0 {
+	index := c.findPending(overdue.Sequence())
+	o.endAttempts(now, c, index)
+	saveRetry()
+	o.popResolved(now, c)
+	if index > 0 {
 		o.dropResolved(now, c)
 	}
+	o.scheduler.expiries.scheduleExpiry(c)
 }
 
 func (o *outbox) cancelMessage(now clock.Instant, pending *outgoing) {
 	c := pending.conversation
-	o.abandonMessage(now, c, c.findPending(pending.Sequence), record.ReasonCancelled)
+	o.abandonMessage(now, c, c.findPending(pending.Sequence()), record.ReasonCancelled)
 	o.scheduler.markReady(c)
 }
 
@@ -119,9 +121,9 @@ func (e *Engine) Cancel(now clock.Instant, session message.Session, id message.I
 		done(err)
 		return
 	}
-	if cancelled := e.outbox.findMessage(sender, id); cancelled != nil && cancelled.isPending() {
+	if cancelled := e.findMessage(sender, id); cancelled != nil && cancelled.IsPending() {
 		e.outbox.cancelMessage(now, cancelled)
-		e.events.commits.noteChange(changeSubject{sender.id, id})
+		e.events.commits.noteChange(changeSubject{sender.ID(), id})
 	} else if receipt, isUncommitted := e.events.commits.findUncommittedReceipt(sender, id); isUncommitted { // so that its status is final
 		e.events.commits.urgentEnd = max(e.events.commits.urgentEnd, receipt.position+1)
 		e.log.ScheduleCommit(now)

@@ -13,79 +13,26 @@ import (
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
-// accountSettings is the state that most accounts do not have.
-type accountSettings struct {
-	policy     record.Policy
-	devices    []*device
-	sendBudget ratelimit.Bucket // of policy.MessagesPerHour; see restoreSendBudgets
-	wakeUp     pendingWakeUp
-}
-
-func (s *accountState) getSettings() *accountSettings {
-	if s.settings == nil {
-		s.settings = &accountSettings{}
-	}
-	return s.settings
-}
-
-func (s *accountState) getPolicy() record.Policy {
-	if s.settings == nil {
-		return record.Policy{}
-	}
-	return s.settings.policy
-}
-
 // getOperatorPolicy returns the part of the policy that stays on this relay while the account is away.
-func (s *accountState) getOperatorPolicy() record.Policy {
-	return record.Policy{Restriction: s.getPolicy().Restriction}
+func (a *account) getOperatorPolicy() record.Policy {
+	return record.Policy{Restriction: a.Policy().Restriction}
 }
 
-func (s *accountState) setPolicy(policy record.Policy) {
-	settings := s.getSettings()
-	if limit := float64(policy.MessagesPerHour); policy.MessagesPerHour != settings.policy.MessagesPerHour {
-		settings.sendBudget = ratelimit.NewBucket(limit/time.Hour.Seconds(), limit)
+// getSendBudget returns the bucket of an account that has a MessagesPerHour. See also restoreSendBudgets.
+func (a *account) getSendBudget() *ratelimit.Bucket {
+	volatile := a.getVolatile()
+	if volatile.sendBudget == nil {
+		limit := float64(a.Policy().MessagesPerHour)
+		volatile.sendBudget = new(ratelimit.NewBucket(limit/time.Hour.Seconds(), limit))
 	}
-	settings.policy = policy
+	return volatile.sendBudget
 }
 
 func (l *eventLog) appendPolicy(now clock.Instant, owner *account, policy record.Policy) {
-	owner.getState().setPolicy(policy)
+	if policy.MessagesPerHour != owner.Policy().MessagesPerHour {
+		owner.getVolatile().sendBudget = nil
+	}
 	l.appendSetting(now, owner, &record.Record{Kind: record.KindPolicy, Policy: policy}, true)
-}
-
-// emitOwnerSettings emits the policy and the devices. A move to another relay omits the operator's
-// restriction, and the push subscriptions, which are bound to this relay's key.
-func emitOwnerSettings(owner *account, leavesRelay bool, emit emitRecord) {
-	settings := owner.state.settings
-	if settings == nil {
-		return
-	}
-	policy := settings.policy
-	if leavesRelay {
-		policy = record.Policy{Preferences: policy.Preferences}
-	}
-	if policy != (record.Policy{}) {
-		emit(&record.Record{Kind: record.KindPolicy, Account: owner.id, Policy: policy})
-	}
-	for _, described := range settings.devices {
-		stored := described.Device
-		if leavesRelay {
-			stored.Push = message.PushSubscription{}
-		}
-		emit(&record.Record{Kind: record.KindDevice, Account: owner.id, Device: &stored})
-	}
-}
-
-// measureOwnerSettings estimates the size of what emitOwnerSettings, emitStranded and emitQuarantine emit.
-func measureOwnerSettings(state *accountState) (size int64) {
-	size = measureStranded(state.stranded) + measureQuarantine(state)
-	if state.settings == nil {
-		return size
-	}
-	for _, described := range state.settings.devices {
-		size += 2*settingSize + int64(len(described.Name)+len(described.Push.Endpoint))
-	}
-	return size + settingSize
 }
 
 // GetPreferences implements message.OwnerService.
@@ -94,7 +41,7 @@ func (s *settings) GetPreferences(session message.Session) (message.Preferences,
 	if err != nil {
 		return message.Preferences{}, err
 	}
-	return owner.state.getPolicy().Preferences, nil
+	return owner.Policy().Preferences, nil
 }
 
 // SetPreferences implements message.OwnerService.
@@ -109,7 +56,7 @@ func (s *settings) SetPreferences(now clock.Instant, session message.Session, pr
 
 // saveFields sets fields of the account's policy to their values in source.
 func (s *settings) saveFields(now clock.Instant, owner *account, source *record.Policy, fields []message.PolicyField, done func(error)) {
-	policy := owner.getState().getPolicy()
+	policy := owner.Policy()
 	for _, field := range fields {
 		policy.SetField(field, source)
 	}
@@ -123,7 +70,7 @@ func (s *settings) GetRestriction(id identity.AccountID) (message.Restriction, e
 	if err != nil {
 		return message.Restriction{}, err
 	}
-	return owner.getState().getPolicy().Restriction, nil
+	return owner.Policy().Restriction, nil
 }
 
 // SetRestriction implements message.OwnerService. Messages that are already saved are still delivered.
@@ -140,22 +87,22 @@ var errSuspended = message.Refuse(message.CodeForbidden, "the relay's operator h
 
 // checkRestriction returns why the operator lets sender send nothing at present, or nil.
 func (s *submitter) checkRestriction(now clock.Instant, sender *account) error {
-	switch policy := sender.state.getPolicy(); {
+	switch policy := sender.Policy(); {
 	case policy.IsSuspended:
 		s.counters.refusedRestricted.Increment()
 		return errSuspended
-	case policy.MessagesPerHour > 0 && sender.state.settings.sendBudget.Available(now) < 1:
+	case policy.MessagesPerHour > 0 && sender.getSendBudget().Available(now) < 1:
 		s.counters.refusedRestricted.Increment()
 		refusal := message.Refuse(message.CodeOverloaded, "the relay's operator limits this account to %d messages an hour", policy.MessagesPerHour)
-		refusal.RetryAfter = sender.state.settings.sendBudget.ReadyAt(1).Sub(now)
+		refusal.RetryAfter = sender.getSendBudget().ReadyAt(1).Sub(now)
 		return refusal
 	}
 	return nil
 }
 
-func (s *accountState) chargeSendBudget(now clock.Instant) {
-	if s.getPolicy().MessagesPerHour > 0 {
-		s.settings.sendBudget.Charge(now, 1)
+func (a *account) chargeSendBudget(now clock.Instant) {
+	if a.Policy().MessagesPerHour > 0 {
+		a.getSendBudget().Charge(now, 1)
 	}
 }
 
@@ -163,7 +110,7 @@ func (s *accountState) chargeSendBudget(now clock.Instant) {
 // request's if that is later: a relay that returns or activates late receives before it has caught up.
 func (e *environment) isStranger(from *source) bool {
 	recipient, sender := from.recipient, from.sender
-	if e.epochs.active == nil || sender == recipient.id {
+	if e.epochs.active == nil || sender == recipient.ID() {
 		return false
 	}
 	snapshot := e.epochs.active.Snapshot
@@ -171,7 +118,7 @@ func (e *environment) isStranger(from *source) bool {
 		snapshot = cmp.Or(e.epochs.findByNumber(from.epochNumber), e.epochs.active).Snapshot
 	}
 	senderIndex, hasSender := snapshot.FindID(sender)
-	recipientIndex, hasRecipient := snapshot.FindID(recipient.id)
+	recipientIndex, hasRecipient := snapshot.FindID(recipient.ID())
 	if !hasSender || !hasRecipient {
 		return true
 	}
@@ -181,24 +128,30 @@ func (e *environment) isStranger(from *source) bool {
 
 // refusesSender reports whether the recipient blocks the sender, or refuses it as a stranger.
 func (e *environment) refusesSender(from *source) bool {
-	return from.recipient.state.isBlocked(from.sender) || from.recipient.state.getPolicy().RefusesStrangers && e.isStranger(from)
+	return from.recipient.IsBlocked(from.sender) || from.recipient.Policy().RefusesStrangers && e.isStranger(from)
 }
 
 // exceedsStrangerQuota reads the follow graph only for a pair that has reached the quota.
 func (e *environment) exceedsStrangerQuota(from *source, pair *dedup.Pair) bool {
-	quota := cmp.Or(int64(from.recipient.state.getPolicy().StrangerQuota), int64(e.limits.StrangerMessages))
+	quota := cmp.Or(int64(from.recipient.Policy().StrangerQuota), int64(e.limits.StrangerMessages))
 	return int64(pair.UnreadCount) >= quota && e.isStranger(from)
 }
 
-// findDestination returns the relay that the account has moved to, or 0.
+// findDestination returns the relay that the account, which may be nil, has moved to, or 0.
 func (a *account) findDestination() identity.RelayTag {
-	switch {
-	case a == nil || a.state == nil:
+	if a == nil {
 		return 0
-	case a.home.HasDestination():
-		return a.home.Destination
-	case a.home.Phase == record.PhaseDiscarded:
-		return a.state.getPolicy().MovedTo
+	}
+	return a.findDestinationOf(a.Home())
+}
+
+// findDestinationOf is findDestination if the account had home.
+func (a *account) findDestinationOf(home record.Home) identity.RelayTag {
+	switch {
+	case home.HasDestination():
+		return home.Destination
+	case home.Phase == record.PhaseDiscarded:
+		return a.Policy().MovedTo
 	}
 	return 0
 }

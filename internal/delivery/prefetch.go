@@ -6,6 +6,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -23,16 +24,15 @@ const minPrefetchCount = 3
 // overlap. Nothing here changes any state, so a wrong or missing hint costs only time.
 type prefetcher struct {
 	*environment
-	accounts  *accountTable
 	scheduler *scheduler
 	outbox    *outbox
 	keyring   *sealing.Keyring
-	pairs     *dedup.Table
 
 	// Scratch space. Element i of locals, remotes and owners belongs to one pair.
 	handles         []string
 	locals, remotes []graph.Index
 	owners          []*account
+	found           []*state.Account // the accounts of owners, before they are loaded
 	conversations   []*conversation
 	keys            []history.Key
 	pairKeys        []dedup.Key
@@ -61,13 +61,13 @@ func (p *prefetcher) PrefetchSubmissions(submissions []message.SubmissionFrom) {
 	p.keys = p.keys[:0]
 	for index, sender := range p.owners {
 		if key := submissions[index].IdempotencyKey; sender != nil && key != "" {
-			p.keys = append(p.keys, p.outbox.history.GetKey(sender.index, p.deriveKeyPrefix(sender, key)))
+			p.keys = append(p.keys, p.state.History().GetKey(sender.Index(), p.deriveKeyPrefix(sender, key)))
 		}
 	}
 	p.prefetchMessageKeys()
 	for _, recipient := range p.remotes {
 		snapshot.PrefetchFindID(snapshot.ID(recipient))
-		p.accounts.byID.Prefetch(snapshot.ID(recipient))
+		p.state.PrefetchAccount(snapshot.ID(recipient))
 		p.scheduler.destinations.Prefetch(snapshot.ID(recipient))
 	}
 	p.outbox.spareMessages.prefetchItems(len(submissions))
@@ -102,14 +102,14 @@ func (p *prefetcher) PrefetchSessions(sessions []*message.Session) {
 	if len(sessions) < minPrefetchCount {
 		return
 	}
-	p.owners = p.owners[:0]
 	for _, session := range sessions {
-		p.accounts.byID.Prefetch(session.Account)
+		p.state.PrefetchAccount(session.Account)
 	}
 	for _, session := range sessions {
-		p.owners = append(p.owners, p.accounts.byID.Get(session.Account))
+		p.found = append(p.found, p.state.FindAccount(session.Account))
 	}
-	p.prefetchOwners(prefetchTokens)
+	p.convertFound()
+	p.prefetchOwners(func(*account) {})
 }
 
 func (p *prefetcher) prefetchRequests(requests []forward.Arrival) {
@@ -129,12 +129,12 @@ func (p *prefetcher) prefetchRequests(requests []forward.Arrival) {
 	p.pairKeys = p.pairKeys[:0]
 	for index, recipient := range p.owners {
 		if recipient != nil {
-			p.pairKeys = append(p.pairKeys, dedup.Key{Sender: snapshot.ID(p.remotes[index]), Recipient: recipient.index})
-			p.pairs.PrefetchKey(p.pairKeys[len(p.pairKeys)-1])
+			p.pairKeys = append(p.pairKeys, dedup.Key{Sender: snapshot.ID(p.remotes[index]), Recipient: recipient.Index()})
+			p.state.Pairs().PrefetchKey(p.pairKeys[len(p.pairKeys)-1])
 		}
 	}
 	for _, key := range p.pairKeys {
-		p.pairs.PrefetchPair(key)
+		p.state.Pairs().PrefetchPair(key)
 	}
 }
 
@@ -142,50 +142,58 @@ func (p *prefetcher) prefetchRequests(requests []forward.Arrival) {
 func (p *prefetcher) prefetchPairs(snapshot *graph.Snapshot) {
 	snapshot.PrefetchIDs(p.locals)
 	snapshot.PrefetchAttributes(p.remotes)
-	p.owners, p.keyPairs = p.owners[:0], p.keyPairs[:0]
+	p.keyPairs = p.keyPairs[:0]
 	for index, local := range p.locals {
-		p.accounts.byID.Prefetch(snapshot.ID(local))
+		p.state.PrefetchAccount(snapshot.ID(local))
 		p.shortcuts.PrefetchHome(snapshot.ID(p.remotes[index]))
 	}
 	for _, local := range p.locals {
-		p.owners = append(p.owners, p.accounts.byID.Get(snapshot.ID(local)))
+		p.found = append(p.found, p.state.FindAccount(snapshot.ID(local)))
 	}
-	p.prefetchOwners(func(owner *account) {
-		prefetchTokens(owner)
-		prefetch.Object(owner.state.location.key)
-	})
+	p.convertFound()
+	p.prefetchOwners(func(owner *account) { prefetch.Object(owner.volatile.location.key) })
 	for index, owner := range p.owners {
-		if owner != nil && owner.state != nil && owner.state.location.key != nil {
-			p.keyPairs = append(p.keyPairs, sealing.Pair{Local: owner.state.location.key, Remote: snapshot.PublicKey(p.remotes[index])})
+		if owner != nil && owner.volatile != nil && owner.volatile.location.key != nil {
+			p.keyPairs = append(p.keyPairs, sealing.Pair{Local: owner.volatile.location.key, Remote: snapshot.PublicKey(p.remotes[index])})
 		}
 	}
 	p.keyring.PrefetchKeys(p.keyPairs)
 }
 
-// prefetchOwners loads the accounts in owners, which may be nil, and calls prefetchMore for those that have state.
+// convertFound moves found to owners. It loads them all first, because the conversion reads each.
+func (p *prefetcher) convertFound() {
+	for _, durable := range p.found {
+		prefetch.Object(durable)
+	}
+	p.owners = p.owners[:0]
+	for _, durable := range p.found {
+		p.owners = append(p.owners, toAccount(durable))
+	}
+	p.found = p.found[:0]
+}
+
+// prefetchOwners loads the accounts in owners, which may be nil, and calls prefetchMore for those that have been used.
 func (p *prefetcher) prefetchOwners(prefetchMore func(*account)) {
 	for _, owner := range p.owners {
 		prefetch.Object(owner)
 	}
 	for _, owner := range p.owners {
 		if owner != nil {
-			prefetch.Object(owner.state)
+			owner.PrefetchData()
+			prefetch.Object(owner.volatile)
 		}
 	}
 	for _, owner := range p.owners {
-		if owner != nil && owner.state != nil {
+		if owner != nil && owner.volatile != nil {
 			prefetchMore(owner)
-			owner.state.mailbox.PrefetchEnd()
+			owner.PrefetchTokensAndEvents()
 		}
 	}
 }
 
-func prefetchTokens(owner *account) { prefetch.Slice(owner.state.tokens) }
-
 func (p *prefetcher) prefetchMessageKeys() {
 	for _, key := range p.keys {
-		p.outbox.history.PrefetchKey(key)
-		p.outbox.messages.Prefetch(key)
+		p.state.PrefetchMessageKey(key)
 	}
 }
 
@@ -207,11 +215,11 @@ func (p *prefetcher) prefetchReplies(replies []queuedReply) {
 			prefetch.Object(c.queue.Front())
 		}
 	}
-	p.prefetchOwners(func(sender *account) { p.outbox.history.PrefetchAccount(sender.index) })
+	p.prefetchOwners(func(sender *account) { p.state.History().PrefetchAccount(sender.Index()) })
 	for _, c := range p.conversations {
 		p.shortcuts.PrefetchHome(c.destination.id)
 		if c.queue.Len() > 0 {
-			p.keys = append(p.keys, p.outbox.history.GetKey(c.sender.index, c.queue.Front().ID))
+			p.keys = append(p.keys, p.state.History().GetKey(c.sender.Index(), c.queue.Front().ID()))
 		}
 	}
 	p.prefetchMessageKeys()

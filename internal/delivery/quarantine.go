@@ -8,6 +8,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -20,13 +21,10 @@ import (
 // account's quota counts them.
 type quarantine struct {
 	*environment
-	accounts      *accountTable
 	events        *eventLog
 	hosting       *hosting
 	mover         *mover
 	notifyAccount func(clock.Instant, *account) // see lossHandler
-
-	pending map[uint32]bool // the indexes of the accounts that may have a pending entry; may be nil
 }
 
 // Quarantined is how the late tails differ from an account's present state.
@@ -54,8 +52,8 @@ func decodeEntry(stored record.Quarantine) (entry quarantineEntry, err error) {
 
 // listEntries returns the account's entries in the order of their origins.
 func (a *account) listEntries() (entries []quarantineEntry) {
-	for _, stored := range a.getState().quarantined {
-		entry, _ := decodeEntry(stored) // setEntry has checked it
+	for stored := range a.QuarantineEntries {
+		entry, _ := decodeEntry(stored) // State.Apply has checked it
 		entries = append(entries, entry)
 	}
 	slices.SortFunc(entries, func(a, b quarantineEntry) int {
@@ -64,40 +62,19 @@ func (a *account) listEntries() (entries []quarantineEntry) {
 	return entries
 }
 
-// setEntry applies a record of KindQuarantine.
-func (q *quarantine) setEntry(owner *account, stored record.Quarantine) {
-	entry, err := decodeEntry(stored)
-	if err != nil {
-		q.logger.Error("cannot decode a quarantined record", "account", owner.id, "error", err)
-		return
-	}
-	state := owner.getState()
-	if state.quarantined == nil {
-		state.quarantined = map[lateSubject]record.Quarantine{}
-	}
-	state.quarantined[findSubject(entry.late, entry.Origin)] = stored
-	if stored.IsPending {
-		if q.pending == nil {
-			q.pending = map[uint32]bool{}
-		}
-		q.pending[owner.index] = true
-	}
-}
-
 func (q *quarantine) appendEntry(now clock.Instant, owner *account, entry quarantineEntry, isPending bool) {
 	if !isPending && entry.late.Kind == record.KindHome { // only its subject is needed, and no key may outlast its account
 		entry.late = &record.Record{Kind: record.KindHome, Home: record.Home{Lineage: entry.late.Home.Lineage, Phase: record.PhaseDiscarded}, Credentials: &record.Credentials{}}
 	}
 	stored := record.Quarantine{Origin: entry.Origin, IsPending: isPending, Record: entry.late.Append(nil)}
 	q.events.appendSetting(now, owner, &record.Record{Kind: record.KindQuarantine, Quarantine: stored}, true)
-	q.setEntry(owner, stored)
 }
 
 // addSummary follows the unions of mergeSummary.
 func (q *quarantine) addSummary(now clock.Instant, owner *account, summary *lateSummary) {
 	for _, subject := range slices.Sorted(maps.Keys(summary.latest)) {
 		entry, _ := decodeEntry(summary.latest[subject]) // PreviewLateRecord has checked it
-		stored, isKnown := owner.getState().quarantined[subject]
+		stored, isKnown := owner.FindQuarantineEntry(subject)
 		isLater := !isKnown || stored.Origin.Compare(entry.Origin) < 0
 		switch late := entry.late; {
 		case late.Kind == record.KindHome && len(late.Credentials.Keys) > 0:
@@ -109,9 +86,9 @@ func (q *quarantine) addSummary(now clock.Instant, owner *account, summary *late
 				}
 			}
 			entry.late.Credentials.Keys = keys[max(0, len(keys)-record.MaxKeys):]
-		case late.Kind == record.KindDevice && isLater && owner.holdsToken(late.Device.Hash):
+		case late.Kind == record.KindDevice && isLater && owner.HoldsToken(late.Device.Hash):
 			// A name grants nothing, and that of a valid token is the later one.
-			if renamed := owner.state.getDevice(late.Device.Hash); renamed.Name != late.Device.Name && owner.isVoid(owner.getToken(renamed.Hash)) {
+			if renamed := owner.GetDevice(late.Device.Hash); renamed.Name != late.Device.Name && owner.IsVoid(owner.GetToken(renamed.Hash)) {
 				renamed.Name = late.Device.Name
 				q.events.appendDevice(now, owner, renamed, true)
 			}
@@ -125,17 +102,17 @@ func (q *quarantine) addSummary(now clock.Instant, owner *account, summary *late
 // wasPurgedAfter reports whether the run that wrote the event at origin then deleted it, or moved it away with its
 // account. A purge in another generation may belong to another branch of the log, and so proves nothing.
 func (a *account) wasPurgedAfter(origin record.Origin) bool {
-	purge, found := a.getState().quarantined[findSubject(&record.Record{Kind: record.KindPurge}, origin)]
+	purge, found := a.FindQuarantineEntry(state.FindQuarantineSubject(&record.Record{Kind: record.KindPurge}, origin))
 	return found && origin.Compare(purge.Origin) < 0
 }
 
 // differsFrom reports whether applying late would change the account.
 func (a *account) differsFrom(late *record.Record) bool {
-	switch state := a.getState(); late.Kind {
+	switch late.Kind {
 	case record.KindBlock:
-		return late.Blocked != state.isBlocked(late.Peer)
+		return late.Blocked != a.IsBlocked(late.Peer)
 	case record.KindPolicy:
-		return late.Policy.Preferences != state.getPolicy().Preferences || late.Policy.Restriction != state.getPolicy().Restriction
+		return late.Policy.Preferences != a.Policy().Preferences || late.Policy.Restriction != a.Policy().Restriction
 	case record.KindHome:
 		return a.canRestore(late) || a.isEndedBy(late.Home)
 	}
@@ -144,22 +121,22 @@ func (a *account) differsFrom(late *record.Record) bool {
 
 // canRestore reports whether late, a record of KindHome, has keys that the account lacks, or takes back its export.
 func (a *account) canRestore(late *record.Record) bool {
-	if len(late.Credentials.Keys) == 0 || a.hasLeft(late.Home.Lineage, late.Home.MoveCounter) {
+	if len(late.Credentials.Keys) == 0 || a.HasLeft(late.Home.Lineage, late.Home.MoveCounter) {
 		return false
 	}
-	return len(subtractKeys(late.Credentials.Keys, a.keys)) > 0 || a.isResumedBy(late.Home)
+	return len(subtractKeys(late.Credentials.Keys, a.Keys())) > 0 || a.isResumedBy(late.Home)
 }
 
 func (a *account) isResumedBy(late record.Home) bool {
-	if late.Lineage != a.home.Lineage || late.Phase != record.PhaseActive {
+	if late.Lineage != a.Home().Lineage || late.Phase != record.PhaseActive {
 		return false
 	}
-	return a.home.HasDestination() && late.MoveCounter > a.home.MoveCounter || a.home.Phase == record.PhaseImporting && late.MoveCounter >= a.home.MoveCounter
+	return a.Home().HasDestination() && late.MoveCounter > a.Home().MoveCounter || a.Home().Phase == record.PhaseImporting && late.MoveCounter >= a.Home().MoveCounter
 }
 
 // isEndedBy reports whether late shows the deletion or the move of the account that is served here.
 func (a *account) isEndedBy(late record.Home) bool {
-	return a.isServed() && late.Lineage == a.home.Lineage && late.MoveCounter >= a.home.MoveCounter && (late.HasDestination() || late.Phase == record.PhaseDiscarded)
+	return a.isServed() && late.Lineage == a.Home().Lineage && late.MoveCounter >= a.Home().MoveCounter && (late.HasDestination() || late.Phase == record.PhaseDiscarded)
 }
 
 // quarantinePlan is an account's pending entries that would still change it.
@@ -174,7 +151,7 @@ func (a *account) planQuarantine() (plan quarantinePlan) {
 	for _, entry := range a.listEntries() {
 		late := entry.late
 		if late.Kind == record.KindPolicy && plan.ending != nil && plan.ending.Phase == record.PhaseDiscarded {
-			plan.ending.Destination, late.Policy.Preferences = late.Policy.MovedTo, a.state.getPolicy().Preferences // a discard keeps only these
+			plan.ending.Destination, late.Policy.Preferences = late.Policy.MovedTo, a.Policy().Preferences // a discard keeps only these
 		}
 		switch isPending := entry.IsPending && a.differsFrom(late); {
 		case late.Kind == record.KindPurge:
@@ -183,14 +160,14 @@ func (a *account) planQuarantine() (plan quarantinePlan) {
 			if plan.ending = nil; isPending && a.canRestore(late) {
 				plan.restored = append(plan.restored, late)
 			}
-			if isPending && (a.isEndedBy(late.Home) || late.Home.HasDestination() && len(a.keys) == 0) {
+			if isPending && (a.isEndedBy(late.Home) || late.Home.HasDestination() && len(a.Keys()) == 0) {
 				plan.ending = &late.Home
 			}
 		case isPending:
 			plan.settings = append(plan.settings, late)
 		}
 	}
-	if len(plan.restored) == 0 && len(a.keys) == 0 && a.home.Phase == record.PhaseDiscarded && a.findDestination() == 0 {
+	if len(plan.restored) == 0 && len(a.Keys()) == 0 && a.Home().Phase == record.PhaseDiscarded && a.findDestination() == 0 {
 		plan.settings = nil // the account is deleted
 	}
 	return plan
@@ -203,9 +180,8 @@ func (p quarantinePlan) isEmpty() bool {
 // ListQuarantine yields the accounts that have quarantined changes. The caller must not use the Engine meanwhile.
 func (q *quarantine) ListQuarantine() iter.Seq[Quarantined] {
 	return func(yield func(Quarantined) bool) {
-		for _, index := range slices.Sorted(maps.Keys(q.pending)) {
-			owner := q.accounts.all[index]
-			if plan := owner.planQuarantine(); q.isRecovered() && !plan.isEmpty() && !yield(q.describePlan(owner, plan)) {
+		for _, owner := range q.listAccounts(state.SubsetQuarantined) {
+			if plan := owner.planQuarantine(); q.isPromoted() && !plan.isEmpty() && !yield(q.describePlan(owner, plan)) {
 				return
 			}
 		}
@@ -213,12 +189,12 @@ func (q *quarantine) ListQuarantine() iter.Seq[Quarantined] {
 }
 
 func (q *quarantine) describePlan(owner *account, plan quarantinePlan) Quarantined {
-	described := Quarantined{Account: owner.id, Name: q.epochs.getName(owner.id), HasKeys: len(plan.restored) > 0}
+	described := Quarantined{Account: owner.ID(), Name: q.epochs.getName(owner.ID()), HasKeys: len(plan.restored) > 0}
 	if plan.ending != nil {
 		described.IsDeleted, described.MovedTo = plan.ending.Destination == 0, plan.ending.Destination
 	}
 	for _, late := range plan.settings {
-		switch present := owner.state.getPolicy(); {
+		switch present := owner.Policy(); {
 		case late.Kind == record.KindBlock && late.Blocked:
 			described.Blocked = append(described.Blocked, q.epochs.getName(late.Peer))
 		case late.Kind == record.KindBlock:
@@ -239,8 +215,8 @@ func (q *quarantine) describePlan(owner *account, plan quarantinePlan) Quarantin
 
 // HasQuarantine reports whether ListQuarantine yields the account.
 func (q *quarantine) HasQuarantine(id identity.AccountID) bool {
-	owner := q.accounts.byID.Get(id)
-	return q.isRecovered() && owner != nil && q.pending[owner.index] && !owner.planQuarantine().isEmpty()
+	owner := q.findAccount(id)
+	return q.isPromoted() && owner != nil && owner.HasPendingQuarantine() && !owner.planQuarantine().isEmpty()
 }
 
 func newNoQuarantineError(id identity.AccountID) error {
@@ -254,7 +230,7 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 		done(newNoQuarantineError(id))
 		return
 	}
-	owner := q.accounts.byID.Get(id)
+	owner := q.findAccount(id)
 	plan := owner.planQuarantine()
 	if len(plan.restored) == 0 && !owner.isServed() {
 		done(message.Refuse(message.CodeConflict, "this relay is not the home of account %s; repeat the listed settings at its home, and then discard them here", id))
@@ -279,27 +255,27 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 
 // restoreHome adds the keys of late, and serves the account unless this log has a state of it that late does not follow.
 func (q *quarantine) restoreHome(now clock.Instant, owner *account, late *record.Record) {
-	owner.handle = cmp.Or(owner.handle, late.Credentials.Handle)
-	keys := uniteKeys(owner.keys, late.Credentials.Keys)
-	if slices.ContainsFunc(late.Credentials.Departures, func(departure record.Departure) bool { return departure.Lineage == owner.home.Lineage }) {
-		keys = uniteKeys(late.Credentials.Keys, owner.keys)
+	keys := uniteKeys(owner.Keys(), late.Credentials.Keys)
+	if slices.ContainsFunc(late.Credentials.Departures, func(departure record.Departure) bool { return departure.Lineage == owner.Home().Lineage }) {
+		keys = uniteKeys(late.Credentials.Keys, owner.Keys())
 	}
-	if len(owner.keys) > 0 && owner.home.Phase != record.PhaseImporting && !owner.isResumedBy(late.Home) {
-		q.accounts.setKeys(owner, keys) // another lineage continues this one, as in mergeListing
-		q.hosting.logCredentials(now, owner)
+	restored := owner.editHome()
+	restored.setKeys(keys)
+	restored.Handle = cmp.Or(restored.Handle, late.Credentials.Handle)
+	if len(owner.Keys()) > 0 && owner.Home().Phase != record.PhaseImporting && !owner.isResumedBy(late.Home) {
+		q.hosting.appendHome(now, owner, restored) // another lineage continues this one, as in mergeListing
 		return
 	}
 	q.hosting.settings.voidAccountTokens(now, owner)
-	if owner.home.Phase == record.PhaseDiscarded {
+	if owner.Home().Phase == record.PhaseDiscarded {
 		q.hosting.clearHistory(now, owner) // its data_loss event was purged
-		q.events.appendPolicy(now, owner, owner.state.getOperatorPolicy())
+		q.events.appendPolicy(now, owner, owner.getOperatorPolicy())
 	}
-	if late.Home.Lineage != owner.home.Lineage {
-		owner.beginLineage(late.Home.Lineage, late.Home.MoveCounter)
+	if late.Home.Lineage != owner.Home().Lineage {
+		restored.beginLineage(late.Home.Lineage, late.Home.MoveCounter)
 	}
-	owner.home.MoveCounter = max(owner.home.MoveCounter, late.Home.MoveCounter)
-	q.accounts.setKeys(owner, keys)
-	q.mover.resumeAccount(now, owner, func(error) {})
+	restored.MoveCounter = max(restored.MoveCounter, late.Home.MoveCounter)
+	q.mover.resumeAccount(now, owner, restored, func(error) {})
 	q.notifyAccount(now, owner)
 }
 
@@ -309,7 +285,7 @@ func (q *quarantine) DiscardQuarantine(now clock.Instant, id identity.AccountID,
 		done(newNoQuarantineError(id))
 		return
 	}
-	q.resolveEntries(now, q.accounts.byID.Get(id), done)
+	q.resolveEntries(now, q.findAccount(id), done)
 }
 
 func (q *quarantine) resolveEntries(now clock.Instant, owner *account, done func(error)) {
@@ -318,23 +294,5 @@ func (q *quarantine) resolveEntries(now clock.Instant, owner *account, done func
 			q.appendEntry(now, owner, entry, false)
 		}
 	}
-	delete(q.pending, owner.index)
 	q.events.awaitCommit(now, completion{done: done})
-}
-
-func emitQuarantine(owner *account, emit emitRecord) {
-	if len(owner.state.quarantined) == 0 {
-		return
-	}
-	for _, subject := range slices.Sorted(maps.Keys(owner.state.quarantined)) {
-		emit(&record.Record{Kind: record.KindQuarantine, Account: owner.id, Quarantine: owner.state.quarantined[subject]})
-	}
-}
-
-// measureQuarantine estimates the size of what emitQuarantine emits.
-func measureQuarantine(state *accountState) (size int64) {
-	for _, stored := range state.quarantined {
-		size += settingSize + int64(len(stored.Record))
-	}
-	return size
 }

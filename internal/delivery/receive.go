@@ -7,6 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -19,9 +20,7 @@ const longQueueBytes = 1 << 20
 // receiver opens requests, and decides on their messages.
 type receiver struct {
 	*environment
-	accounts        *accountTable
 	events          *eventLog
-	inbox           *inbox
 	storage         *storage
 	replier         *replier
 	sealer          *sealing.Sealer
@@ -59,13 +58,13 @@ func (r *receiver) handleRequest(now clock.Instant, arrival forward.Arrival) {
 		r.counters.malformed.Increment()
 		return
 	}
-	recipient := r.accounts.byID.Get(snapshot.ID(arrival.Target))
+	recipient := r.findAccount(snapshot.ID(arrival.Target))
 	pair := sealing.Pair{Remote: snapshot.PublicKey(senderIndex)}
 	if recipient.isServed() {
 		pair.Local = recipient.locate(arrival.Epoch).key
 	}
 	switch {
-	case !r.isRecovered():
+	case !r.isPromoted():
 		r.replier.replyBusy(now, arrival.Return, r.counters.notReady)
 		return
 	case pair.Local == nil:
@@ -81,7 +80,7 @@ func (r *receiver) handleRequest(now clock.Instant, arrival forward.Arrival) {
 		recipient: recipient, sender: snapshot.ID(senderIndex), senderHandle: snapshot.Handle(senderIndex),
 		epochNumber: arrival.Epoch.Number, hops: arrival.Hops, route: replyRoute{binding: binding, key: key, path: arrival.Return},
 	}
-	if !ready && admission.ExceedsShare(recipient.getState().unopenedBytes, r.unopenedBytes, r.limits.UnopenedBytes) {
+	if !ready && admission.ExceedsShare(recipient.getVolatile().unopenedBytes, r.unopenedBytes, r.limits.UnopenedBytes) {
 		r.replier.replyBusy(now, arrival.Return, r.counters.unopenedFull)
 		return
 	}
@@ -97,12 +96,12 @@ func (r *receiver) handleRequest(now clock.Instant, arrival forward.Arrival) {
 
 // queueUnopened keeps a request until a worker has derived its key.
 func (r *receiver) queueUnopened(from source, pair sealing.Pair, sealed sealing.Sealed) {
-	state, charge := from.recipient.getState(), computeCharge(len(sealed))
-	state.unopenedBytes += charge
+	volatile, charge := from.recipient.getVolatile(), state.ComputeCharge(len(sealed))
+	volatile.unopenedBytes += charge
 	r.unopenedBytes += charge
 	copied := slices.Clone(sealed)
 	r.keyring.AwaitKey(pair, func(now clock.Instant, key sealing.Key) {
-		state.unopenedBytes -= charge
+		volatile.unopenedBytes -= charge
 		r.unopenedBytes -= charge
 		from.route.key = key
 		if from.recipient.isServed() {

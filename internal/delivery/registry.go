@@ -86,7 +86,7 @@ func (s *scheduler) openConversation(sender *account, recipient identity.Account
 		conversationKey: conversationKey{sender, target}, retryAt: clock.Never, queue: c.queue,
 		isReady: c.isReady, // it is still in scheduler.ready
 	}
-	s.flow.OpenFlow(&c.flow, s.random.Uint64()<<tokenSlotBits|uint64(r.allocateSlot(c)), &sender.getState().sending.flow, &target.flow)
+	s.flow.OpenFlow(&c.flow, s.random.Uint64()<<tokenSlotBits|uint64(r.allocateSlot(c)), &sender.getVolatile().sending.flow, &target.flow)
 	c.recipientHandle = c.inlineHandle[:0]
 	target.conversationCount++
 	if target.firstConversation == nil {

@@ -11,35 +11,35 @@ import (
 
 // MayHaveImported reports whether this log may have served an account under export or a later one.
 func (h *hosting) MayHaveImported(id identity.AccountID, export message.Export) bool {
-	owner := h.accounts.byID.Get(id)
+	owner := h.findAccount(id)
 	if owner == nil {
 		return false
 	}
-	servedCounter := owner.home.MoveCounter
-	if owner.home.Phase == record.PhaseImporting {
+	servedCounter := owner.Home().MoveCounter
+	if owner.Home().Phase == record.PhaseImporting {
 		servedCounter--
 	}
 	// An account that has lost its keys can continue under another lineage, without a departure.
-	mayBeSameLineage := owner.home.Lineage == export.Lineage || owner.home.Phase == record.PhaseActive
-	return mayBeSameLineage && servedCounter >= export.MoveCounter || owner.hasLeft(export.Lineage, export.MoveCounter)
+	mayBeSameLineage := owner.Home().Lineage == export.Lineage || owner.Home().Phase == record.PhaseActive
+	return mayBeSameLineage && servedCounter >= export.MoveCounter || owner.HasLeft(export.Lineage, export.MoveCounter)
 }
 
 // HasRenounced reports whether RenounceExport has barred the file of export that followed requestCount requests.
 func (h *hosting) HasRenounced(id identity.AccountID, export message.Export, requestCount uint32) bool {
-	owner := h.accounts.byID.Get(id)
-	if owner == nil || owner.state == nil {
+	owner := h.findAccount(id)
+	if owner == nil {
 		return false
 	}
-	renounced := owner.state.moveState.Renounced
+	renounced := owner.MoveState().Renounced
 	return renounced.Lineage == export.Lineage && cmp.Or(cmp.Compare(renounced.MoveCounter, export.MoveCounter), cmp.Compare(renounced.RequestCount, requestCount)) > 0
 }
 
 // RenounceExport records that the relay will never import a file of export that precedes request number requestCount,
-// which is positive. It calls done once that is committed, and must not be called before Recover.
+// which is positive. It calls done once that is committed, and must not be called before Promote.
 func (h *hosting) RenounceExport(now clock.Instant, id identity.AccountID, export message.Export, requestCount uint32, done func(error)) {
 	if !h.HasRenounced(id, export, requestCount-1) {
-		owner := h.accounts.getOrCreate(id)
-		changed := owner.getState().moveState
+		owner := h.internAccount(id)
+		changed := owner.MoveState()
 		changed.Renounced = record.Renunciation{Lineage: export.Lineage, MoveCounter: export.MoveCounter, RequestCount: requestCount}
 		h.setMoveState(now, owner, changed)
 	}
@@ -48,7 +48,7 @@ func (h *hosting) RenounceExport(now clock.Instant, id identity.AccountID, expor
 
 // CountRenunciationRequests returns the number of calls of RecordRenunciationRequest for an account's export.
 func (h *hosting) CountRenunciationRequests(id identity.AccountID, export message.Export) uint32 {
-	if requested := h.accounts.byID.Get(id).getState().moveState.Requested; requested.Lineage == export.Lineage && requested.MoveCounter == export.MoveCounter {
+	if requested := h.findAccount(id).MoveState().Requested; requested.Lineage == export.Lineage && requested.MoveCounter == export.MoveCounter {
 		return requested.RequestCount
 	}
 	return 0
@@ -56,16 +56,15 @@ func (h *hosting) CountRenunciationRequests(id identity.AccountID, export messag
 
 // RecordRenunciationRequest numbers a request for the renunciation of an export from this log, and calls done once that is committed.
 func (h *hosting) RecordRenunciationRequest(now clock.Instant, id identity.AccountID, export message.Export, done func(requestCount uint32, err error)) {
-	owner := h.accounts.byID.Get(id)
-	changed := owner.getState().moveState
+	owner := h.findAccount(id)
+	changed := owner.MoveState()
 	changed.Requested = record.Renunciation{Lineage: export.Lineage, MoveCounter: export.MoveCounter, RequestCount: h.CountRenunciationRequests(id, export) + 1}
 	h.setMoveState(now, owner, changed)
 	h.events.awaitCommit(now, completion{done: func(err error) { done(changed.Requested.RequestCount, err) }})
 }
 
 func (h *hosting) setMoveState(now clock.Instant, owner *account, changed record.MoveState) {
-	if state := owner.getState(); state.moveState != changed {
-		state.moveState = changed
+	if owner.MoveState() != changed {
 		h.events.appendSetting(now, owner, &record.Record{Kind: record.KindMoveState, MoveState: changed}, true)
 	}
 }

@@ -15,7 +15,7 @@ import (
 // it did. id has at least the key's prefix.
 func (s *submitter) answerRepetition(now clock.Instant, sender *account, id message.ID, request *message.Submission, done func(message.Saved, error)) bool {
 	earlier, isSaved, err := s.outbox.findSaved(sender, id)
-	queued := s.submissions.byKey[s.outbox.history.GetKey(sender.index, id)]
+	queued := s.submissions.byKey[s.state.History().GetKey(sender.Index(), id)]
 	if queued != nil {
 		earlier.ID = queued.id
 	}
@@ -35,7 +35,7 @@ func (s *submitter) answerRepetition(now clock.Instant, sender *account, id mess
 			"idempotency_key %q belongs to message %s, which was sent without auto_retry", request.IdempotencyKey, earlier.ID))
 	case isSaved:
 		s.counters.repeated.Increment()
-		if retained := s.outbox.findMessage(sender, earlier.ID); retained != nil && retained.isPending() && retained.HasAutoRetry && !request.AutoRetry {
+		if retained := s.findMessage(sender, earlier.ID); retained != nil && retained.IsPending() && retained.HasAutoRetry() && !request.AutoRetry {
 			done = addSavedDetails(done, "", true)
 		}
 		s.confirmSaved(now, earlier, s.findSavedRecipient(sender, earlier.ID, request), done)
@@ -94,6 +94,6 @@ func (s *submitter) lacksAutoRetry(sender *account, id message.ID, queued *queue
 	if queued != nil {
 		return !queued.hasAutoRetry
 	}
-	retained := s.outbox.findMessage(sender, id)
-	return retained != nil && !retained.HasAutoRetry
+	retained := s.findMessage(sender, id)
+	return retained != nil && !retained.HasAutoRetry()
 }

@@ -1,13 +1,16 @@
 package delivery
 
-import "mosaiccommons.example/hypermesh/internal/message"
+import (
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
 
 // Another process can fill the disk at any time. So the log keeps space allocated for what its records will
 // cause: each event that a message's outcome still needs, and one acknowledgement for each event.
 
 const (
-	noticeSize = recordOverhead + outcomeEventCharge - chargeOverhead
-	ackSize    = recordOverhead + 88
+	noticeSize = state.RecordOverhead + state.OutcomeEventCharge - state.ChargeOverhead
+	ackSize    = state.RecordOverhead + 88
 	// maxReservedAcks bounds the reserve of large mailboxes, whose clients acknowledge many events at once.
 	maxReservedAcks = 1 << 17
 )
@@ -18,12 +21,12 @@ var (
 )
 
 func (s *storage) getDueAckBytes() int64 {
-	return int64(min(s.inbox.eventCount+s.outbox.dueEventCount, maxReservedAcks)) * ackSize
+	return int64(min(s.state.EventCount()+s.state.MessageCounts().DueEvents, maxReservedAcks)) * ackSize
 }
 
 func (s *storage) reserveDueRoom() {
-	if s.isRecovered() {
-		s.log.ReserveDueRoom(int64(s.outbox.dueEventCount)*noticeSize, s.getDueAckBytes())
+	if s.isPromoted() {
+		s.log.ReserveDueRoom(int64(s.state.MessageCounts().DueEvents)*noticeSize, s.getDueAckBytes())
 	}
 }
 
@@ -39,10 +42,10 @@ func (e *environment) checkAckRoom() error {
 
 // CheckSettingRoom refuses a record that clients can cause without limit, if it would use the reserve.
 func (s *storage) CheckSettingRoom() error {
-	if s.isRecovered() && s.log.GetSpareRoom() <= s.getDueAckBytes() {
+	if s.isPromoted() && s.log.GetSpareRoom() <= s.getDueAckBytes() {
 		return errDiskFull
 	}
-	if s.isRecovered() && s.log.IsPrimaryFull() {
+	if s.isPromoted() && s.log.IsPrimaryFull() {
 		return errPrimaryFull
 	}
 	return nil

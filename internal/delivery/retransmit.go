@@ -39,7 +39,7 @@ func (l *lossEvidence) isMissing(sent *outgoing) bool {
 	case sent.attempts >= maxFastAttempts:
 		return false
 	}
-	return sent.Sequence.Less(l.highestDelivered) || isInFlight && sent.Sequence.Less(l.highestHeld) && l.peerWatermark.Less(sent.Sequence)
+	return sent.Sequence().Less(l.highestDelivered) || isInFlight && sent.Sequence().Less(l.highestHeld) && l.peerWatermark.Less(sent.Sequence())
 }
 
 // findOldestRequest returns the request whose timeout runs: the attempt of the oldest message, or else
@@ -90,7 +90,7 @@ func (s *scheduler) detectLosses(now clock.Instant, c *conversation) {
 	reorderingDelay := s.flow.GetRoundTrip(&c.flow) * 5 / 4
 	for index := range c.sentCount {
 		sent := c.queue.At(index)
-		if !sent.isPending() || !c.loss.isMissing(sent) {
+		if !sent.IsPending() || !c.loss.isMissing(sent) {
 			continue
 		}
 		if lostAt := sent.sentAt.Add(reorderingDelay); lostAt > now {
@@ -118,7 +118,7 @@ func (s *scheduler) failRequest(now clock.Instant, c *conversation, subject *out
 	switch {
 	case !target.isOpen():
 		c.rewindWindow()
-	case subject.isPending():
+	case subject.IsPending():
 		if subject.state == attemptHeld { // the recipient has lost its early buffer
 			c.forgetHeld()
 		}

@@ -16,16 +16,16 @@ func (s *submitter) retryMessage(now clock.Instant, sender *account, id message.
 	formerEnd := s.events.commits.urgentEnd
 	saved, err := s.saveRetry(now, sender, id)
 	if s.events.commits.urgentEnd != formerEnd {
-		s.events.commits.noteChange(changeSubject{sender.id, id})
+		s.events.commits.noteChange(changeSubject{sender.ID(), id})
 	}
 	if err != nil {
 		done(message.Saved{}, err)
 		return
 	}
 	var recipient identity.AccountID
-	if retained := s.outbox.findMessage(sender, id); retained != nil {
-		recipient = retained.recipient
-		done = addSavedDetails(done, s.epochs.getName(retained.recipient), retained.HasAutoRetry)
+	if retained := s.findMessage(sender, id); retained != nil {
+		recipient = retained.Recipient()
+		done = addSavedDetails(done, s.epochs.getName(retained.Recipient()), retained.HasAutoRetry())
 	}
 	s.confirmSaved(now, saved, recipient, done)
 }
@@ -45,51 +45,56 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 	if err != nil {
 		return saved, err
 	}
-	failed := s.outbox.findMessage(sender, id)
+	failed := s.findMessage(sender, id)
 	if failed == nil {
 		return saved, nil
 	}
-	if failed.isPending() && !failed.hasProvisionalNotice() {
+	if failed.IsPending() && !failed.hasProvisionalNotice() {
 		err := s.recordPendingRetry(now, failed)
 		return failed.summarize(), err
 	}
-	recipient, err := s.validateRetry(sender, failed.recipient)
-	if err == nil && failed.SavedAt.Epoch > s.epochs.active.Number {
-		err = message.RefuseTemporarily(message.CodeNotReady, "the message is from epoch %d, which is not active again since the restart", failed.SavedAt.Epoch)
+	recipient, err := s.validateRetry(sender, failed.Recipient())
+	if err == nil && failed.describe().SavedAt.Epoch > s.epochs.active.Number {
+		err = message.RefuseTemporarily(message.CodeNotReady, "the message is from epoch %d, which is not active again since the restart", failed.describe().SavedAt.Epoch)
 	}
 	isInSecondShare := false
 	if err == nil {
-		isInSecondShare, err = s.admitMessage(now, sender, failed.recipient, int(failed.size), failed.HasAutoRetry)
+		isInSecondShare, err = s.admitMessage(now, sender, failed.Recipient(), failed.Size(), failed.HasAutoRetry())
 	}
-	if err == nil && sender.state.sending.submissions.mustWait(now, s.log) {
+	if err == nil && sender.getVolatile().sending.submissions.mustWait(now, s.log) {
 		s.counters.refusedLogQueue.Increment()
 		err = errLogQueue
 	}
 	if err != nil {
 		return saved, err
 	}
-	stored, err := s.events.readEvent(failed.position)
+	stored, err := s.events.readEvent(failed.Position())
 	if err != nil {
 		return saved, message.RefuseTemporarily(message.CodeNotReady, "%v", err)
 	}
-	if failed.isPending() { // the retry takes over its attempts, so no second notice follows
-		s.outbox.withdrawMessage(now, failed)
-	}
-	event := record.Event{Roles: record.RoleState, Peer: failed.recipient, Content: stored.Content}
+	event := record.Event{Roles: record.RoleState, Peer: failed.Recipient(), Content: stored.Content}
 	// Clients order a message's sends by deadline, a browser in whole milliseconds, and the clock may have been set back.
-	event.AnnouncedDeadline = failed.announcedDeadline + time.Millisecond.Microseconds()
+	event.AnnouncedDeadline = failed.AnnouncedDeadline() + time.Millisecond.Microseconds()
 	snapshot := s.epochs.active.Snapshot
-	event.ID, event.RecipientKey, event.HasAutoRetry = id, protocol.NewKeyTag(snapshot.PublicKey(recipient)), failed.HasAutoRetry
-	mayHaveArrived := failed.outcome == record.OutcomeUnknown
-	event.NeedsKeyBinding = failed.HasAutoRetry && !mayHaveArrived
+	event.ID, event.RecipientKey, event.HasAutoRetry = id, protocol.NewKeyTag(snapshot.PublicKey(recipient)), failed.HasAutoRetry()
+	mayHaveArrived := failed.Outcome() != record.OutcomeNo
+	event.NeedsKeyBinding = failed.HasAutoRetry() && !mayHaveArrived
 	if mayHaveArrived {
-		event.SavedAt, event.RecipientKey = failed.SavedAt, failed.RecipientKey
+		event.SavedAt, event.RecipientKey = failed.describe().SavedAt, failed.Descriptor().RecipientKey
 	}
-	if mayHaveArrived && failed.reason != record.ReasonLost { // the floor has passed the origin of a lost one
-		event.Origin = failed.Origin
+	if mayHaveArrived && failed.Reason() != record.ReasonLost { // the floor has passed the origin of a lost one
+		event.Origin = failed.Origin()
 	}
-	event.MayRepeatLostSend = failed.MayRepeatLostSend || failed.reason == record.ReasonLost || s.outbox.hasLostKeys(now, sender)
-	retried := s.saveMessage(now, sender, &event, snapshot.Handle(recipient), arrivalNew, isInSecondShare)
+	event.MayRepeatLostSend = failed.Descriptor().MayRepeatLostSend || failed.Reason() == record.ReasonLost || s.outbox.hasLostKeys(now, sender)
+	var retried *outgoing
+	save := func() {
+		retried = s.saveMessage(now, sender, &event, snapshot.Handle(recipient), arrivalNew, isInSecondShare)
+	}
+	if failed.IsPending() { // the retry takes over its attempts, so no second notice follows
+		s.outbox.withdrawMessage(now, failed, save)
+	} else {
+		save()
+	}
 	retried.mayHaveArrived = mayHaveArrived || event.MayRepeatLostSend
 	return retried.summarize(), nil
 }
@@ -97,14 +102,14 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 // recordPendingRetry changes nothing unless another home or a lost record may have cancelled pending.
 // It then gets a later deadline, so that such a cancellation does not end it.
 func (s *submitter) recordPendingRetry(now clock.Instant, pending *outgoing) error {
-	if pending.sender.state.moveState.Loss == (record.Loss{}) || pending.sender.isExclusive(pending.Sequence) {
+	if pending.sender.MoveState().Loss == (record.Loss{}) || pending.sender.isExclusive(pending.Sequence()) {
 		return nil
 	}
-	if _, err := s.checkStorage(now, pending.sender, pending.recipient, int(pending.size), false); err != nil {
+	if _, err := s.checkStorage(now, pending.sender, pending.Recipient(), pending.Size(), false); err != nil {
 		return err
 	}
-	deadline := max(s.wall(now).Add(s.limits.MessageTimeout.Duration).UnixMicro(), pending.announcedDeadline+time.Millisecond.Microseconds())
-	if err := s.outbox.raiseAnnouncedDeadline(now, pending, deadline); err != nil {
+	deadline := max(s.wall(now).Add(s.limits.MessageTimeout.Duration).UnixMicro(), pending.AnnouncedDeadline()+time.Millisecond.Microseconds())
+	if err := s.outbox.restateMessage(now, pending, deadline, false); err != nil {
 		return message.RefuseTemporarily(message.CodeNotReady, "%v", err)
 	}
 	return nil

@@ -27,7 +27,6 @@ const (
 type scheduler struct {
 	*environment
 	registry
-	accounts      *accountTable
 	flow          *flow.Controller
 	admission     *admission.Controller
 	getCongestion func(clock.Instant) ratelimit.Congestion
@@ -36,7 +35,6 @@ type scheduler struct {
 	timers      clock.TimerHeap[*conversation]
 	expiries    expiryQueue
 	uncommitted deque.Deque[uncommittedMessage]
-	shutdown    *bindingShutdown // nil until Engine.UnbindForShutdown
 }
 
 // uncommittedMessage is a queued message that may be transmitted once Log.Committed reaches end.
@@ -46,10 +44,10 @@ type uncommittedMessage struct {
 	arrival arrivalKind
 }
 
-func newScheduler(shared *environment, accounts *accountTable, getCongestion func(clock.Instant) ratelimit.Congestion) *scheduler {
+func newScheduler(shared *environment, getCongestion func(clock.Instant) ratelimit.Congestion) *scheduler {
 	limits := &shared.limits
 	return &scheduler{
-		environment: shared, accounts: accounts, getCongestion: getCongestion,
+		environment: shared, getCongestion: getCongestion,
 		flow: flow.New(flow.Config{
 			MaxWindowBytes: limits.WindowBytes, ProbeInterval: limits.ProbeInterval.Duration, MaxProbeInterval: limits.MaxProbeInterval.Duration,
 			MessageLifetime: limits.getLifetime(), GetCongestion: getCongestion, Random: shared.random,
@@ -104,7 +102,7 @@ const (
 // enqueueMessage appends a pending message whose sequence is the conversation's highest.
 func (s *scheduler) enqueueMessage(now clock.Instant, c *conversation, added *outgoing, arrival arrivalKind) {
 	added.conversation = c
-	if !added.isOverdue {
+	if !added.IsOverdue() {
 		added.class = s.admission.Add(now, c.getQueues(), arrival == arrivalRestored || c.isStalled())
 	}
 	c.floor.addOrigin(added)
@@ -140,7 +138,7 @@ func (s *scheduler) releaseMessage(now clock.Instant, c *conversation, arrival a
 // detachMessage undoes what enqueueMessage has done, except for the position in the queue.
 func (s *scheduler) detachMessage(removed *outgoing) {
 	c := removed.conversation
-	if !removed.isOverdue {
+	if !removed.IsOverdue() {
 		s.admission.Remove(c.getQueues(), removed.class)
 	}
 	c.floor.removeOrigin(removed)
@@ -152,7 +150,7 @@ func (s *scheduler) detachMessage(removed *outgoing) {
 // admission.ClassWaiting.
 func (s *scheduler) markWaiting(c *conversation) {
 	for index := c.queue.Len() - 1; c.pending.CountActive() > 0; index-- {
-		if queued := c.queue.At(index); queued.isPending() && !queued.isOverdue {
+		if queued := c.queue.At(index); queued.IsPending() && !queued.IsOverdue() {
 			s.admission.MarkWaiting(c.getQueues(), &queued.class)
 		}
 	}

@@ -1,6 +1,8 @@
 package delivery
 
-import "mosaiccommons.example/hypermesh/internal/identity"
+import (
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
 
 const (
 	// secondSharePairWeight makes one recipient's part an eighth of what is left of the second share.
@@ -31,6 +33,27 @@ type secondShareUsage struct {
 	fraction float64
 }
 
+// addMessage counts added in its sender's second share.
+func (s *secondShares) addMessage(added *outgoing) {
+	added.secondShareCharge = added.GetQuotaCharge()
+	s.addCharge(added.sender, added.Recipient(), added.secondShareCharge)
+}
+
+// updateCharge must follow each outcome and the removal of a message.
+func (s *secondShares) updateCharge(changed *outgoing) {
+	if changed.secondShareCharge == 0 {
+		return
+	}
+	var charge int64
+	if changed.IsRetained() {
+		charge = changed.GetQuotaCharge()
+	}
+	if charge != changed.secondShareCharge {
+		s.addCharge(changed.sender, changed.Recipient(), charge-changed.secondShareCharge)
+		changed.secondShareCharge = charge
+	}
+}
+
 func (s *secondShares) addCharge(sender *account, recipient identity.AccountID, charge int64) {
 	pairKey := secondShareKey{sender, recipient}
 	pair := s.usages[pairKey]
@@ -56,7 +79,7 @@ func (o *outbox) measureSecondShare(sender *account, recipient identity.AccountI
 	shares := &o.secondShares
 	shares.allowance = allowance
 	total := shares.usages[secondShareKey{sender: sender}]
-	pairBytes := shares.usages[secondShareKey{sender, recipient}].byteCount + sender.state.sending.submissions.estimateQueuedCharge()
+	pairBytes := shares.usages[secondShareKey{sender, recipient}].byteCount + sender.getVolatile().sending.submissions.estimateQueuedCharge()
 	usedBytes := min(total.byteCount, int64(total.fraction/fullSecondShareFraction*float64(allowance))) + secondSharePairWeight*pairBytes
 	if _, _, isStalled := o.scheduler.findPairState(sender, recipient); isStalled {
 		return 2 * usedBytes

@@ -7,6 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // sendIdentity tells a message's first send from its retries, each of which is charged.
@@ -15,10 +16,16 @@ type sendIdentity struct {
 	deadline int64
 }
 
-// recordReplacedSend keeps the send that the replayed event replaces, for restoreSendBudgets.
-func (o *outbox) recordReplacedSend(sender *account, event *record.Event) {
-	if earlier := o.findMessage(sender, event.ID); earlier != nil && earlier.Sequence != event.Sequence {
-		o.replacedSends = append(o.replacedSends, earlier.summarize())
+// replacedSend is a replayed send that a retry has replaced, at position.
+type replacedSend struct {
+	history.Entry
+	position store.Position
+}
+
+// recordReplacedSend keeps the send that the replayed event is about to replace, for restoreSendBudgets.
+func (o *outbox) recordReplacedSend(sender *account, event *record.Event, position store.Position) {
+	if earlier := o.findMessage(sender, event.ID); earlier != nil && earlier.Sequence() != event.Sequence {
+		o.replacedSends = append(o.replacedSends, replacedSend{earlier.Summarize(0), position})
 	}
 }
 
@@ -28,9 +35,9 @@ func (o *outbox) restoreSendBudgets(now clock.Instant, owners []*account, messag
 	// The history has an ID twice if its account has left this log and returned.
 	recentIDs, chunkNumbers := map[uint32]map[sendIdentity]struct{}{}, map[uint64]struct{}{}
 	for _, owner := range owners {
-		if owner.state != nil && owner.state.getPolicy().MessagesPerHour > 0 {
-			recentIDs[owner.index] = map[sendIdentity]struct{}{}
-			for _, number := range o.history.ListChunks(owner.index) {
+		if owner.Policy().MessagesPerHour > 0 {
+			recentIDs[owner.Index()] = map[sendIdentity]struct{}{}
+			for _, number := range o.state.History().ListChunks(owner.Index()) {
 				chunkNumbers[number] = struct{}{}
 			}
 		}
@@ -44,12 +51,12 @@ func (o *outbox) restoreSendBudgets(now clock.Instant, owners []*account, messag
 	for _, retained := range messages {
 		countEntry(retained.summarize())
 	}
-	for _, entry := range o.replacedSends {
-		countEntry(entry)
+	for _, replaced := range o.replacedSends {
+		countEntry(replaced.Entry)
 	}
 	o.replacedSends = nil
 	for number := range chunkNumbers {
-		entries, err := o.history.ReadChunk(o.history.FindChunk(number))
+		entries, err := o.state.History().ReadChunk(o.state.History().FindChunk(number))
 		if err != nil {
 			o.logger.Error("cannot count recent messages for messages_per_hour", "error", err)
 			continue
@@ -59,8 +66,8 @@ func (o *outbox) restoreSendBudgets(now clock.Instant, owners []*account, messag
 		}
 	}
 	for _, owner := range owners {
-		if sentCount := len(recentIDs[owner.index]); sentCount > 0 {
-			budget, remaining := &owner.state.settings.sendBudget, float64(owner.state.getPolicy().MessagesPerHour)-float64(sentCount)
+		if sentCount := len(recentIDs[owner.Index()]); sentCount > 0 {
+			budget, remaining := owner.getSendBudget(), float64(owner.Policy().MessagesPerHour)-float64(sentCount)
 			budget.Charge(now, max(0, budget.Available(now)-max(0, remaining)))
 		}
 	}

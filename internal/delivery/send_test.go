@@ -389,7 +389,7 @@ func TestRecoveringRelayDefersClientsAndArrivals(t *testing.T) {
 	saved := sender.send(recipient, "b")
 	w.runFor(10 * time.Second)
 	expectEqual(t, "reason", sender.getStatus(saved.ID).Reason, "recipient_busy")
-	w.check(recipient.home.engine.Recover(w.now))
+	w.check(recipient.home.engine.Promote(w.now))
 	w.runFor(5 * time.Second)
 	recipient.expectBodies("b")
 }

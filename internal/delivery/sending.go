@@ -2,8 +2,8 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -15,18 +15,16 @@ var errDiskStalled = message.RefuseTemporarily(message.CodeNotReady, "a read of 
 // parts that are built before it.
 func (e *Engine) buildSendingSide(dependencies Dependencies) {
 	shared := e.environment
-	e.scheduler = newScheduler(shared, &e.accounts, dependencies.GetLinkCongestion)
-	e.outbox = &outbox{
-		environment: shared, events: e.events, scheduler: e.scheduler, ledger: &e.inbox.ledger,
-		history: history.New(history.Config{
-			Salt: dependencies.Random.Uint64(), Retention: shared.limits.Retention.Duration, MaxResidentCount: shared.limits.HistoryMessages,
-			ReadRecord: (&historyReader{environment: shared, accounts: &e.accounts}).readRecord,
-		}),
-	}
+	e.scheduler = newScheduler(shared, dependencies.GetLinkCongestion)
+	e.outbox = &outbox{environment: shared, events: e.events, scheduler: e.scheduler}
+	shared.state = state.New(state.Config{
+		Host: e.outbox, Retention: shared.limits.Retention.Duration, HistorySalt: dependencies.Random.Uint64(),
+		MaxResidentHistoryCount: shared.limits.HistoryMessages, ReadHistory: (&historyReader{environment: shared}).readRecord,
+	})
 	e.dispatcher = &dispatcher{
 		environment: shared, events: e.events, scheduler: e.scheduler, outbox: e.outbox,
 		transmitter: &transmitter{
-			environment: shared, events: e.events, scheduler: e.scheduler, accounts: &e.accounts, outbox: e.outbox,
+			environment: shared, events: e.events, scheduler: e.scheduler, outbox: e.outbox,
 			network: dependencies.Sender, sealer: e.sealer, keyring: e.keyring,
 		},
 	}
@@ -53,7 +51,7 @@ func (e *Engine) Retry(now clock.Instant, session message.Session, id message.ID
 		done(message.Saved{}, err)
 		return
 	}
-	if retained := e.outbox.findMessage(sender, id); retained != nil && !e.log.AwaitLoad(retained.position) {
+	if retained := e.findMessage(sender, id); retained != nil && !e.log.AwaitLoad(retained.Position()) {
 		done(message.Saved{}, errDiskStalled)
 		return
 	}

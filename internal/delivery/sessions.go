@@ -10,7 +10,6 @@ import (
 // sessions finds the account of a client's or an operator's request, or the reason to refuse it.
 type sessions struct {
 	*environment
-	accounts *accountTable
 
 	isOnOtherShard func(identity.AccountID) bool
 }
@@ -19,37 +18,37 @@ type sessions struct {
 // so its events stay readable in an outdated epoch.
 func (s *sessions) Authenticate(handle string, token message.TokenHash) (message.Session, error) {
 	switch {
-	case !s.isRecovered():
+	case !s.isPromoted():
 		return message.Session{}, errRecovering
 	case s.epochs.active == nil:
 		return message.Session{}, errNoEpoch
 	}
 	id, found := s.epochs.resolveName(handle)
-	if owner := s.accounts.byID.Get(id); found && owner != nil && owner.acceptsToken(token) {
+	if owner := s.findAccount(id); found && owner != nil && owner.AcceptsToken(token) {
 		session, err := message.Session{Account: id, Token: token}, s.checkServed(owner)
 		if errors.Is(err, errOtherShard) { // a failure notice is readable during a move between shards
 			_, _, err = s.checkReader(session)
 		}
 		return session, err
 	}
-	if owner := s.accounts.byID.Get(id); found && owner != nil && owner.isVoidOrReplaced(token) {
+	if owner := s.findAccount(id); found && owner != nil && owner.isVoidOrReplaced(token) {
 		return message.Session{}, s.refuseAccount(id, errVoidToken)
 	}
-	index, isKnown := s.accounts.tokenOwners[[8]byte(token[:])]
-	opensOtherAccount := isKnown && s.accounts.all[index].acceptsToken(token)
+	tokenOwner := toAccount(s.state.FindTokenOwner(token))
+	opensOtherAccount := tokenOwner != nil && tokenOwner.AcceptsToken(token)
 	_, isID := identity.ParseAccountID(handle)
 	switch isUncertain := !isID && !s.epochs.isHandleCurrent(handle); {
 	case isUncertain && opensOtherAccount:
 		return message.Session{}, message.ErrOutdatedHandle
-	case isUncertain && (s.accounts.byID.Get(id).findDestination() != 0 || s.hasUnsettledShard()):
+	case isUncertain && (s.findAccount(id).findDestination() != 0 || s.hasUnsettledShard()):
 		// The token may have left with its account, or be in the log of a shard that has not started.
 		return message.Session{}, errOutdatedEpoch
 	case isUncertain:
 		return message.Session{}, message.ErrTokenNotOnShard
 	case opensOtherAccount && !found:
-		return message.Session{}, s.refuseUnknownHandle(handle, s.accounts.all[index])
+		return message.Session{}, s.refuseUnknownHandle(handle, tokenOwner)
 	case opensOtherAccount:
-		return message.Session{}, s.refuseOtherToken(handle, s.accounts.all[index])
+		return message.Session{}, s.refuseOtherToken(handle, tokenOwner)
 	}
 	return message.Session{}, s.refuseAccount(id, errUnauthorized)
 }
@@ -66,11 +65,11 @@ func (s *sessions) refuseUnknownHandle(handle string, tokenOwner *account) *mess
 // refuseOtherToken does not claim that name is another account while tokenOwner has no handle, as before its first epoch.
 func (s *sessions) refuseOtherToken(name string, tokenOwner *account) *message.Refusal {
 	_, isID := identity.ParseAccountID(name)
-	if _, isListed := s.epochs.active.Snapshot.FindID(tokenOwner.id); isID || isListed {
+	if _, isListed := s.epochs.active.Snapshot.FindID(tokenOwner.ID()); isID || isListed {
 		return message.RefuseOtherToken(name)
 	}
 	return message.Refuse(message.CodeForbidden, "the token's account is not in epoch %d, so it has no handle and cannot be named %q; "+
-		"name it by its ID, %s, until an epoch lists it", s.epochs.active.Number, name, tokenOwner.id)
+		"name it by its ID, %s, until an epoch lists it", s.epochs.active.Number, name, tokenOwner.ID())
 }
 
 // hasUnsettledShard asks about an ID that no account has, which only a shard with an unread log may host.
@@ -78,22 +77,19 @@ func (s *sessions) hasUnsettledShard() bool {
 	return s.isOnOtherShard != nil && s.isOnOtherShard(identity.AccountID{})
 }
 
-// checkSession returns the session's account, whose state is then allocated.
+// checkSession returns the session's account.
 func (s *sessions) checkSession(session message.Session) (*account, error) {
-	owner := s.accounts.byID.Get(session.Account)
+	owner := s.findAccount(session.Account)
 	switch {
-	case !s.isRecovered():
+	case !s.isPromoted():
 		return nil, errRecovering
 	case owner == nil || session.Token == message.TokenHash{}:
 		return nil, s.refuseAccount(session.Account, errUnauthorized)
-	case owner.getState().checkedToken != session.Token:
-		if owner.isVoidOrReplaced(session.Token) {
-			return nil, s.refuseAccount(session.Account, errVoidToken)
-		}
-		if !owner.acceptsToken(session.Token) {
-			return nil, s.refuseAccount(session.Account, errUnauthorized)
-		}
-		owner.state.checkedToken = session.Token
+	case owner.AcceptsToken(session.Token):
+	case owner.isVoidOrReplaced(session.Token):
+		return nil, s.refuseAccount(session.Account, errVoidToken)
+	default:
+		return nil, s.refuseAccount(session.Account, errUnauthorized)
 	}
 	return owner, s.checkServed(owner)
 }
@@ -102,9 +98,9 @@ func (s *sessions) checkServed(owner *account) error {
 	if owner.isServed() {
 		return nil
 	}
-	refusal := s.refuseAccount(owner.id, message.Refuse(message.CodeForbidden, "this relay is not the home of account %s", owner.id))
-	if refusal.MovedTo != 0 && owner.state.transit != nil {
-		refusal.NoticesFor = owner.id
+	refusal := s.refuseAccount(owner.ID(), message.Refuse(message.CodeForbidden, "this relay is not the home of account %s", owner.ID()))
+	if refusal.MovedTo != 0 && owner.getVolatile().transit != nil {
+		refusal.NoticesFor = owner.ID()
 	}
 	return refusal
 }
@@ -116,7 +112,7 @@ func (s *sessions) refuseAccount(id identity.AccountID, refusal *message.Refusal
 	if s.isOnOtherShard != nil && s.isOnOtherShard(id) {
 		return errOtherShard
 	}
-	if destination := s.accounts.byID.Get(id).findDestination(); destination != 0 {
+	if destination := s.findAccount(id).findDestination(); destination != 0 {
 		return newMovedError(destination)
 	}
 	return refusal
@@ -124,9 +120,9 @@ func (s *sessions) refuseAccount(id identity.AccountID, refusal *message.Refusal
 
 // findServedAccount returns an account for an operator's request.
 func (s *sessions) findServedAccount(id identity.AccountID) (*account, error) {
-	found := s.accounts.byID.Get(id)
+	found := s.findAccount(id)
 	switch {
-	case !s.isRecovered():
+	case !s.isPromoted():
 		return nil, errRecovering
 	case !found.isServed() && s.isOnOtherShard != nil && s.isOnOtherShard(id):
 		return nil, errOtherShard
@@ -138,18 +134,18 @@ func (s *sessions) findServedAccount(id identity.AccountID) (*account, error) {
 
 // IdentifyToken implements message.OwnerService.
 func (s *sessions) IdentifyToken(token message.TokenHash) (session message.Session, handle string, err error) {
-	index, found := s.accounts.tokenOwners[[8]byte(token[:])]
+	tokenOwner := s.state.FindTokenOwner(token)
 	switch {
-	case !s.isRecovered():
+	case !s.isPromoted():
 		return session, "", errRecovering
 	case s.epochs.active == nil:
 		return session, "", errNoEpoch
-	case !found && s.hasUnsettledShard():
+	case tokenOwner == nil && s.hasUnsettledShard():
 		return session, "", errOtherShard
-	case !found:
+	case tokenOwner == nil:
 		return session, "", errUnauthorized
 	}
-	session = message.Session{Account: s.accounts.all[index].id, Token: token}
+	session = message.Session{Account: tokenOwner.ID(), Token: token}
 	_, err = s.checkSession(session)
 	return session, s.epochs.getName(session.Account), err
 }

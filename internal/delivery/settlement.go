@@ -30,7 +30,7 @@ type settlement struct {
 
 func (c *conversation) searchUnsettled(sequence protocol.Sequence) (index int, found bool) {
 	return slices.BinarySearchFunc(c.unsettled, sequence, func(failed *outgoing, target protocol.Sequence) int {
-		return failed.Sequence.Compare(target)
+		return failed.Sequence().Compare(target)
 	})
 }
 
@@ -40,7 +40,7 @@ func (o *outbox) stopSettling(failed *outgoing) {
 	if c == nil {
 		return
 	}
-	if index, _ := c.searchUnsettled(failed.Sequence); index == 0 {
+	if index, _ := c.searchUnsettled(failed.Sequence()); index == 0 {
 		c.unsettled[0], c.unsettled = nil, c.unsettled[1:]
 	} else {
 		c.unsettled = slices.Delete(c.unsettled, index, index+1)
@@ -99,8 +99,7 @@ func (o *outbox) abandonSettlements(now clock.Instant, c *conversation, maxCount
 
 // abandonSettlement reports that the outcome of an unsettled message stays unknown.
 func (o *outbox) abandonSettlement(now clock.Instant, abandoned *outgoing) {
-	abandoned.reason = record.ReasonForgotten
-	o.appendOutcome(now, abandoned.conversation, abandoned, record.TypeSettled)
+	o.appendOutcome(now, abandoned.conversation, abandoned, record.TypeSettled, record.OutcomeUnknown, record.ReasonForgotten)
 	o.counters.abandoned.Increment()
 	o.stopSettling(abandoned)
 }
@@ -108,7 +107,7 @@ func (o *outbox) abandonSettlement(now clock.Instant, abandoned *outgoing) {
 // settleMessage handles an answer for a message that is no longer pending.
 func (o *outbox) settleMessage(now clock.Instant, c *conversation, answer *protocol.Answer) {
 	index, found := c.searchUnsettled(answer.Sequence)
-	if !found || c.unsettled[index].ID != answer.ID || !answer.Verdict.IsFinal() {
+	if !found || c.unsettled[index].ID() != answer.ID || !answer.Verdict.IsFinal() {
 		o.counters.staleAnswers.Increment()
 		return
 	}
@@ -122,19 +121,20 @@ func (o *outbox) settleMessage(now clock.Instant, c *conversation, answer *proto
 	o.scheduler.markResponsive(now, c, &c.settlement.ticket, feedback)
 	c.settlement = settlement{dueAt: now}
 	o.scheduler.restartRetryTimer(now, c)
+	outcome, reason := record.OutcomeUnknown, record.ReasonNone
 	switch answer.Verdict {
 	case protocol.VerdictForgotten:
-		settled.reason = record.ReasonForgotten // so it is final, although it stays unknown
+		reason = record.ReasonForgotten // so it is final, although it stays unknown
 		o.counters.abandoned.Increment()
 	case protocol.VerdictLost:
-		settled.reason = record.ReasonLost
+		reason = record.ReasonLost
 		o.counters.abandoned.Increment()
 	case protocol.VerdictDelivered:
-		settled.outcome = record.OutcomeYes
+		outcome = record.OutcomeYes
 	default:
-		settled.outcome = record.OutcomeNo
+		outcome = record.OutcomeNo
 	}
-	o.appendOutcome(now, c, settled, record.TypeSettled)
-	o.events.commits.setFailureReason(settled.reason)
+	o.appendOutcome(now, c, settled, record.TypeSettled, outcome, reason)
+	o.events.commits.setFailureReason(settled.Reason())
 	o.counters.settled.Increment()
 }

@@ -4,7 +4,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
-	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -27,8 +26,6 @@ var (
 // storage decides how much of the log each account may use.
 type storage struct {
 	*environment
-	accounts  *accountTable
-	inbox     *inbox
 	outbox    *outbox
 	compactor *compactor
 }
@@ -40,13 +37,13 @@ func (s *storage) getTotalLimit() int64 {
 
 // getAllowance returns how much an account may store of received messages, and separately of all else.
 func (s *storage) getAllowance() int64 {
-	return s.inbox.ledger.GetAllowance(quota.Limit{Bytes: s.getTotalLimit(), AccountCount: s.accounts.hostedCount})
+	return s.state.GetAllowance(s.getTotalLimit())
 }
 
 // isOversized reports whether a message of size bytes must wait for space. An account's last message may exceed
 // its allowance, but not once the total is at its limit: many small accounts would then fill the log.
 func (s *storage) isOversized(size int, allowance int64) bool {
-	return int64(size) > max(allowance, smallMessageSize) && s.inbox.ledger.Total().Sum() >= s.getTotalLimit()
+	return int64(size) > max(allowance, smallMessageSize) && s.state.TotalUsage().Sum() >= s.getTotalLimit()
 }
 
 // GetImportRoom returns how many bytes, as GetStoredBytes counts them, imports may add.
@@ -54,7 +51,7 @@ func (s *storage) GetImportRoom() int64 {
 	if !s.log.HasRoom() {
 		return -1
 	}
-	return s.getTotalLimit() - s.inbox.ledger.Total().Sum()
+	return s.getTotalLimit() - s.state.TotalUsage().Sum()
 }
 
 // ReclaimImportRoom must follow a refusal for lack of GetImportRoom. The log then compacts, and looks for larger replicas.
@@ -63,21 +60,21 @@ func (s *storage) ReclaimImportRoom(now clock.Instant) { s.reclaimSpace(now) }
 // fitsImport reports whether an import of owner may go on with a piece of pieceSize bytes. An account of any size
 // fits within the total limit, and beyond that only one that its reserve could hold.
 func (s *storage) fitsImport(owner *account, pieceSize int) bool {
-	return int64(pieceSize) <= max(s.GetImportRoom(), s.getAllowance()-owner.state.usage.Sum())
+	return int64(pieceSize) <= max(s.GetImportRoom(), s.getAllowance()-owner.Usage().Sum())
 }
 
 // checkStorage returns an error if owner cannot store one more message for recipient. Messages with auto-retry
 // can stay for days, so they leave half of a share to the account's others.
 func (s *storage) checkStorage(now clock.Instant, owner *account, recipient identity.AccountID, size int, hasAutoRetry bool) (isInSecondShare bool, err error) {
-	eventBytes, allowance := owner.state.usage[quota.ClassOwn], s.getAllowance()
-	historyBytes := int64(max(0, s.outbox.history.CountEntries(owner.index)-s.getHistoryShare())) * historyEntrySize
+	eventBytes, allowance := owner.Usage()[quota.ClassOwn], s.getAllowance()
+	historyBytes := int64(max(0, s.state.History().CountEntries(owner.Index())-s.getHistoryShare())) * historyEntrySize
 	fitsShare := func(messageBytes int64) bool {
 		return eventBytes < s.limits.MailboxBytes && eventBytes+historyBytes+messageBytes < allowance && (!hasAutoRetry || 2*messageBytes < allowance)
 	}
-	retainedBytes := owner.state.usage[quota.ClassRetained] + owner.state.sending.submissions.estimateQueuedCharge()
+	retainedBytes := owner.Usage()[quota.ClassRetained] + owner.getVolatile().sending.submissions.estimateQueuedCharge()
 	refusal, cause := errOwnShare, s.counters.refusedStorage
 	switch {
-	case !s.log.HasRoom() || s.isOversized(size, allowance) || historyBytes > 0 && s.outbox.history.Len() >= s.limits.MaxHistoryMessages:
+	case !s.log.HasRoom() || s.isOversized(size, allowance) || historyBytes > 0 && s.state.History().Len() >= s.limits.MaxHistoryMessages:
 		refusal = errStorageFull
 	case fitsShare(retainedBytes):
 		return false, nil
@@ -103,31 +100,18 @@ func (s *storage) getMailboxLimit() int64 { return min(s.limits.MailboxBytes, s.
 // isMailboxFull reports whether the sender of pair has used up its share of the recipient's mailbox.
 func (s *storage) isMailboxFull(recipient *account, pair *dedup.Pair, size int) bool {
 	limit := s.getMailboxLimit()
-	isFull := admission.ExceedsShare(pair.UnreadBytes, recipient.state.usage[quota.ClassReceived], limit) || s.isOversized(size, limit)
+	isFull := admission.ExceedsShare(pair.UnreadBytes, recipient.Usage()[quota.ClassReceived], limit) || s.isOversized(size, limit)
 	if isFull {
 		s.log.RequestCapacity()
 	}
 	return isFull
 }
 
-// chargeEntry adds an event to the quotas if sign is 1, and removes it if sign is -1.
-func (l *eventLog) chargeEntry(owner *account, entry mailbox.Entry, sign int) {
-	charge, class := int64(sign)*computeCharge(int(entry.Size)), quota.ClassOwn
-	if entry.Pair != 0 {
-		class = quota.ClassReceived
-		pair := l.inbox.pairs.At(entry.Pair)
-		pair.UnreadBytes += charge
-		pair.UnreadCount += int32(sign)
-	}
-	l.inbox.eventCount += sign
-	l.inbox.ledger.Charge(owner.id, &owner.state.usage, class, charge)
-}
-
 // getHistoryShare returns how many statuses and idempotency keys an account has free of charge. Together
 // those take up to an eighth of the log's capacity.
 func (s *storage) getHistoryShare() int {
 	totalCount := int(min(int64(s.limits.HistoryMessages), s.log.GetCapacity()/8/historyEntrySize))
-	return max(minHistoryShare, totalCount/max(1, s.accounts.countHosted()))
+	return max(minHistoryShare, totalCount/max(1, s.state.HostedCount()))
 }
 
 // StorageUse is what one account stores, with the overhead that byte limits count for each item.
@@ -141,10 +125,10 @@ type StorageUse struct {
 
 // ListLargestAccounts returns up to count of the accounts that store the most, largest first.
 func (s *storage) ListLargestAccounts(count int) (uses []StorageUse) {
-	if !s.isRecovered() {
+	if !s.isPromoted() {
 		return nil
 	}
-	for _, holder := range s.inbox.ledger.ListLargest(count) {
+	for _, holder := range s.state.ListLargestAccounts(count) {
 		received := holder.Usage[quota.ClassReceived]
 		other := holder.Usage.Sum() - received
 		uses = append(uses, StorageUse{s.epochs.getName(holder.Account), received, other, max(2*received, other) >= s.getMailboxLimit()})
@@ -154,8 +138,8 @@ func (s *storage) ListLargestAccounts(count int) (uses []StorageUse) {
 
 // GetStoredBytes returns what an account stores.
 func (s *storage) GetStoredBytes(id identity.AccountID) int64 {
-	if found := s.accounts.byID.Get(id); found != nil && found.state != nil {
-		return found.state.usage.Sum()
+	if found := s.findAccount(id); found != nil {
+		return found.Usage().Sum()
 	}
 	return 0
 }

@@ -57,7 +57,7 @@ func (s *submitter) submitMessage(now clock.Instant, sender *account, request *m
 		done(message.Saved{}, refusal)
 		return
 	}
-	own := &added.sender.state.sending.submissions
+	own := &added.sender.getVolatile().sending.submissions
 	switch added.isInSecondShare, err = s.admitMessage(now, added.sender, added.recipient, len(added.content), added.hasAutoRetry); {
 	case err != nil:
 		done(message.Saved{}, err)
@@ -65,7 +65,7 @@ func (s *submitter) submitMessage(now clock.Instant, sender *account, request *m
 		s.saveSubmission(now, &added, done)
 	case s.submissions.hasRoom(now, own, s.limits.QueuedSubmissionBytes, s.scheduler.admission.IsResuming(now)):
 		s.counters.queuedSubmissions.Increment()
-		key := s.outbox.history.GetKey(added.sender.index, added.id)
+		key := s.state.History().GetKey(added.sender.Index(), added.id)
 		s.submissions.push(own, &queuedSubmission{submission: added, key: key, queuedAt: now, done: done})
 	default:
 		s.counters.refusedLogQueue.Increment()
@@ -116,9 +116,9 @@ func (s *submitter) prepareSubmission(now clock.Instant, sender *account, reques
 // mayLackKeys reports whether sender may have used idempotency keys that the log lacks. The relay cannot know
 // whether a created account had an earlier lineage, or when that ended, so it counts from the first send.
 func (s *submitter) mayLackKeys(now clock.Instant, sender *account) bool {
-	sending := &sender.state.sending
-	if sending.formerKeysLineage != sender.home.Lineage {
-		sending.formerKeysLineage, sending.formerKeysUntil = sender.home.Lineage, now.Add(s.limits.Retention.Duration)
+	sending := &sender.getVolatile().sending
+	if sending.formerKeysLineage != sender.Home().Lineage {
+		sending.formerKeysLineage, sending.formerKeysUntil = sender.Home().Lineage, now.Add(s.limits.Retention.Duration)
 	}
 	return now < max(sending.formerKeysUntil, s.outbox.uncommittedSendsUntil)
 }
@@ -131,7 +131,7 @@ func (s *submitter) saveSubmission(now clock.Instant, added *submission, done fu
 	saved := s.saveMessage(now, added.sender, &event, added.handle, added.arrival, added.isInSecondShare)
 	saved.mayHaveArrived, saved.followsKeyExpiry = added.mayHaveArrived, added.followsKeyExpiry
 	if done != nil {
-		s.confirmSaved(now, saved.summarize(), saved.recipient, done)
+		s.confirmSaved(now, saved.summarize(), saved.Recipient(), done)
 	}
 }
 
@@ -182,7 +182,7 @@ func (s *submitter) checkEnrolment(sender *account, recipient graph.Index) error
 		return s.epochs.refuseUnlisted(message.Refuse(message.CodeNotEnrolled, "recipient %q has no public key in epoch %d", active.Snapshot.Handle(recipient), active.Number))
 	}
 	if sender.locate(active).key == nil {
-		return s.epochs.refuseUnlisted(message.Refuse(message.CodeForbidden, "epoch %d lists no public key of account %s that this relay holds", active.Number, sender.id))
+		return s.epochs.refuseUnlisted(message.Refuse(message.CodeForbidden, "epoch %d lists no public key of account %s that this relay holds", active.Number, sender.ID()))
 	}
 	return nil
 }
@@ -212,7 +212,7 @@ func (s *submitter) encodeSubmission(sender *account, recipient identity.Account
 // deriveKeyPrefix returns an ID with only its first half set. It leaves the input of that hash in buffers.content.
 func (e *environment) deriveKeyPrefix(sender *account, idempotencyKey string) (id message.ID) {
 	var prefix [history.KeyPrefixSize]byte
-	prefix, e.buffers.content = keyprefix.Derive(e.buffers.content, sender.id, idempotencyKey)
+	prefix, e.buffers.content = keyprefix.Derive(e.buffers.content, sender.ID(), idempotencyKey)
 	copy(id[:], prefix[:])
 	return id
 }
@@ -228,15 +228,17 @@ func (s *submitter) saveMessage(now clock.Instant, sender *account, event *recor
 	event.SetDeadlines(deadline, max(deadline, event.AnnouncedDeadline))
 	event.BootExpiry = s.boot.ConvertToBootTime(now.Add(s.limits.getLifetime()))
 	event.Sequence = s.events.allocateSequence(sender)
-	event.Stamp, event.Lineage = event.Sequence, sender.home.Lineage
+	event.Stamp, event.Lineage = event.Sequence, sender.Home().Lineage
 	event.Origin = cmp.Or(event.Origin, event.Sequence)
 	event.SavedAt = cmp.Or(event.SavedAt, protocol.Timestamp{Epoch: event.Epoch, UnixMicro: savedAt})
-	saved := s.outbox.createMessage(sender, event, s.events.appendEvent(now, sender, event, 0, nil))
-	sender.state.sending.submissions.recordAppend(saved.position, s.log.Committed(), int(saved.size))
-	saved.isInSecondShare = isInSecondShare
+	_, effect := s.events.appendEvent(now, sender, event, nil)
+	saved := initializeMessage(effect.Message)
+	sender.getVolatile().sending.submissions.recordAppend(saved.Position(), s.log.Committed(), saved.Size())
+	if isInSecondShare {
+		s.outbox.secondShares.addMessage(saved)
+	}
 	s.setTimers(now, saved, expiryBounds{atLeast: s.limits.getLifetime(), atMost: s.limits.getLifetime()})
 	s.scheduler.enqueueMessage(now, conversation, saved, arrival)
-	s.outbox.retainMessage(saved)
 	s.counters.saved.Increment()
 	return saved
 }

@@ -12,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -106,9 +107,9 @@ func (q *submissionQueue) push(s *senderSubmissions, added *queuedSubmission) {
 		s.last.next = added
 	}
 	s.last = added
-	s.queuedBytes += computeCharge(len(added.content))
+	s.queuedBytes += state.ComputeCharge(len(added.content))
 	s.queuedCount++
-	q.byteCount += computeCharge(len(added.content))
+	q.byteCount += state.ComputeCharge(len(added.content))
 	q.unanswered.PushBack(added)
 	if q.byKey == nil {
 		q.byKey = map[history.Key]*queuedSubmission{}
@@ -127,9 +128,9 @@ func (q *submissionQueue) pop(now clock.Instant) (removed submission, done func(
 	} else {
 		s.last = nil
 	}
-	s.queuedBytes -= computeCharge(len(first.content))
+	s.queuedBytes -= state.ComputeCharge(len(first.content))
 	s.queuedCount--
-	q.byteCount -= computeCharge(len(first.content))
+	q.byteCount -= state.ComputeCharge(len(first.content))
 	delete(q.byKey, first.key)
 	removed, done = first.submission, first.done
 	*first = queuedSubmission{}
@@ -180,10 +181,16 @@ func (q *submissionQueue) expireWaits(now clock.Instant, timeout time.Duration, 
 // flushSubmissions saves the queued submissions of a sender that is about to leave, so that they move with it.
 // A refusal instead would let later sends overtake them at the new home.
 func (s *submitter) flushSubmissions(now clock.Instant, sender *account) {
-	own, queue := &sender.getState().sending.submissions, &s.submissions
+	own, queue := &sender.getVolatile().sending.submissions, &s.submissions
 	for own.first != nil && s.epochs.active != nil {
 		queue.senders.Rotate(queue.senders.Index(func(other *senderSubmissions) bool { return other == own }))
 		next, done := queue.pop(now)
 		s.saveSubmission(now, &next, done)
 	}
+}
+
+// estimateQueuedCharge returns what a sender will be charged for the submissions that wait for the log.
+// Each becomes a sent event and a pending message.
+func (s *senderSubmissions) estimateQueuedCharge() int64 {
+	return 2 * (s.queuedBytes + int64(s.queuedCount)*state.OutcomeEventCharge)
 }

@@ -1,10 +1,9 @@
 package delivery
 
 import (
-	"slices"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
@@ -20,15 +19,15 @@ type LaterHome struct {
 }
 
 // HandleLaterHome stops serving an account whose move counter is lower than that of later. A key that has been
-// rotated here counts only while a data loss may hide a move. It must not be called before Recover.
+// rotated here counts only while a data loss may hide a move. It must not be called before Promote.
 // While the disk stalls it changes nothing, and must be repeated.
 func (m *mover) HandleLaterHome(now clock.Instant, later LaterHome) (isHandled bool) {
-	owner := m.accounts.byID.Get(later.Account)
-	if !owner.isServed() || later.MoveCounter <= owner.home.MoveCounter || owner.findKey(later.Key) == nil {
+	owner := m.findAccount(later.Account)
+	if !owner.isServed() || later.MoveCounter <= owner.Home().MoveCounter || owner.FindKey(later.Key) == nil {
 		return true
 	}
 	mayHaveMoved := m.log.DataLossGeneration() > 0 && !m.hosting.hasChangedSinceLoss(owner)
-	if !mayHaveMoved && later.Key != owner.keys[len(owner.keys)-1].Public() {
+	if !mayHaveMoved && later.Key != owner.Keys()[len(owner.Keys())-1].Public() {
 		return true
 	}
 	scope := handOverUrgent
@@ -38,22 +37,22 @@ func (m *mover) HandleLaterHome(now clock.Instant, later LaterHome) (isHandled b
 	if !m.hosting.awaitHandoverLoads(owner, scope) {
 		return false
 	}
-	m.SupersedeAccount(now, owner.id, later.Relay)
+	m.SupersedeAccount(now, owner.ID(), later.Relay)
 	_ = m.hosting.strandLoadedRecords(now, owner, scope) // after a read error, DiscardExport repeats it
 	return true
 }
 
 // SupersedeAccount stops serving an account that has moved to destination, or was deleted if that is 0.
 func (m *mover) SupersedeAccount(now clock.Instant, id identity.AccountID, destination identity.RelayTag) {
-	owner := m.accounts.byID.Get(id)
+	owner := m.findAccount(id)
 	if !owner.isServed() {
 		return
 	}
 	m.hosting.submitter.flushSubmissions(now, owner)
 	m.hosting.suspendMessages(owner)
-	owner.home.Destination = destination
-	m.hosting.setPhase(now, owner, record.PhaseSuperseded)
-	m.hosting.superseded = append(m.hosting.superseded, owner)
+	superseded := owner.editHome()
+	superseded.Destination = destination
+	m.hosting.setPhase(now, owner, superseded, record.PhaseSuperseded)
 	owner.notifyWatchers()
 }
 
@@ -61,61 +60,61 @@ func (m *mover) SupersedeAccount(now clock.Instant, id identity.AccountID, desti
 // deleted it if that is 0. A copy that is served here stops if the account has moved. A log that has no copy records
 // the same removal if it may get a late tail, or has an earlier destination. It reports whether the log has changed.
 func (m *mover) RecordRemoval(now clock.Instant, id identity.AccountID, destination identity.RelayTag, hasEarlierDestination bool) (isChanged bool) {
-	switch owner := m.accounts.byID.Get(id); {
+	switch owner := m.findAccount(id); {
 	case owner.isServed() && destination != 0:
 		m.SupersedeAccount(now, id, destination)
 		return true
 	case m.log.DataLossGeneration() == 0 && !hasEarlierDestination:
 		return false
-	case owner != nil && (len(owner.keys) > 0 || owner.lacksKeys() || owner.home.Phase == record.PhaseImporting):
+	case owner != nil && (len(owner.Keys()) > 0 || owner.LacksKeys() || owner.Home().Phase == record.PhaseImporting):
 		return false
 	}
-	owner := m.accounts.getOrCreate(id)
+	owner := m.internAccount(id)
 	m.hosting.markChanged(now, owner)
-	owner.home.Phase, owner.home.Destination = record.PhaseExported, destination // for discardAccount
-	m.hosting.discardAccount(now, owner)
+	removed := owner.editHome()
+	removed.Phase, removed.Destination = record.PhaseExported, destination
+	m.hosting.discardAccount(now, owner, removed)
 	return true
 }
 
 // ReclaimAccount serves a superseded account again. The caller has just added a key that no other home has.
 func (m *mover) ReclaimAccount(now clock.Instant, id identity.AccountID) {
 	if m.hosting.IsSuperseded(id) {
-		owner := m.accounts.byID.Get(id)
+		owner := m.findAccount(id)
 		m.recordUnknownHome(now, owner)
-		m.resumeAccount(now, owner, func(error) {})
+		m.resumeAccount(now, owner, owner.editHome(), func(error) {})
 	}
 }
 
 // IsSuperseded reports whether a later state of an account has stopped this log from serving it.
 func (h *hosting) IsSuperseded(id identity.AccountID) bool {
-	owner := h.accounts.byID.Get(id)
-	return h.isRecovered() && owner != nil && owner.home.Phase == record.PhaseSuperseded
+	owner := h.findAccount(id)
+	return h.isPromoted() && owner != nil && owner.Home().Phase == record.PhaseSuperseded
 }
 
 // ListSupersededAccounts returns the accounts for which IsSuperseded is true.
-func (h *hosting) ListSupersededAccounts() (ids []identity.AccountID) {
-	h.superseded = slices.DeleteFunc(h.superseded, func(owner *account) bool { return !h.IsSuperseded(owner.id) })
-	for _, owner := range h.superseded {
-		ids = append(ids, owner.id)
+func (h *hosting) ListSupersededAccounts() []identity.AccountID {
+	if !h.isPromoted() {
+		return nil
 	}
-	return ids
+	return h.listAccountIDs(state.SubsetSuperseded)
 }
 
 // markChanged records that a command has changed the keys or the home of owner since the latest data loss.
 func (h *hosting) markChanged(now clock.Instant, owner *account) {
-	changed := owner.getState().moveState
+	changed := owner.MoveState()
 	changed.ChangedGeneration = h.log.DataLossGeneration()
 	h.setMoveState(now, owner, changed)
 }
 
 func (h *hosting) hasChangedSinceLoss(owner *account) bool {
-	generation := owner.getState().moveState.ChangedGeneration
+	generation := owner.MoveState().ChangedGeneration
 	return generation > 0 && generation >= h.log.DataLossGeneration()
 }
 
 // clearHistory forgets the losses and exports of an earlier stay of owner, whose move counters say nothing about the next.
 func (h *hosting) clearHistory(now clock.Instant, owner *account) {
-	cleared := owner.getState().moveState
+	cleared := owner.MoveState()
 	cleared.Loss, cleared.NotifiedGeneration, cleared.ConfirmedMoveCounter = record.Loss{}, 0, 0
 	h.setMoveState(now, owner, cleared)
 }

@@ -57,20 +57,20 @@ type transitNotifier struct {
 // trackExport starts the timers of an exported account's pending sends, unless they run or its new home has answered.
 func (n *transitNotifier) trackExport(now clock.Instant, owner *account) {
 	n.prober.startProbes(now, owner)
-	if owner.state.transit != nil || owner.isImportConfirmed() {
+	if owner.getVolatile().transit != nil || owner.isImportConfirmed() {
 		return
 	}
 	tracked, notices := &transit{probeAt: now.Add(urgentProbeInterval)}, n.listLatestNotices(owner)
-	for _, retained := range n.outbox.listOwnMessages(owner) {
+	for _, retained := range n.listOwnMessages(owner) {
 		timed := *retained
-		if !timed.isPending() || timed.isOverdue { // its client may have yet to read the notice
+		if !timed.IsPending() || timed.IsOverdue() { // its client may have yet to read the notice
 			tracked.endsAt = max(tracked.endsAt, now.Add(min(time.UnixMicro(timed.deadline).Sub(n.wall(now)), n.limits.MessageTimeout.Duration)+noticeReadMargins*n.limits.getNoticeMargin()))
 			continue
 		}
-		if now == n.recoveredAt { // after a restart
+		if now == n.promotedAt { // after a restart
 			timed.expiresAt = max(timed.expiresAt, now.Add(startProbeDuration))
 		}
-		if notices[timed.Sequence] {
+		if notices[timed.Sequence()] {
 			tracked.endsAt = max(tracked.endsAt, now.Add(min(time.UnixMicro(timed.deadline).Sub(n.wall(now)), 0)+n.limits.Retention.Duration))
 		} else {
 			tracked.due = append(tracked.due, dueNotice{retained, timed.expiresAt})
@@ -83,7 +83,7 @@ func (n *transitNotifier) trackExport(now clock.Instant, owner *account) {
 	if len(tracked.due) == 0 && tracked.latestNotice.IsZero() {
 		return
 	}
-	owner.state.transit, n.dueAt = tracked, 0
+	owner.getVolatile().transit, n.dueAt = tracked, 0
 	if !slices.Contains(n.accounts, owner) {
 		n.accounts = append(n.accounts, owner)
 	}
@@ -91,7 +91,7 @@ func (n *transitNotifier) trackExport(now clock.Instant, owner *account) {
 
 // findLatestFailure returns the stamp of the last failed event in the mailbox, or zero.
 func findLatestFailure(owner *account) protocol.Sequence {
-	for _, entry := range slices.Backward(owner.state.mailbox.Entries()) {
+	for _, entry := range slices.Backward(owner.Entries()) {
 		if entry.Class == mailbox.ClassFailed {
 			return entry.Stamp
 		}
@@ -102,12 +102,12 @@ func findLatestFailure(owner *account) protocol.Sequence {
 // listLatestNotices returns the sequences of the pending sends whose failure notices end the mailbox.
 func (n *transitNotifier) listLatestNotices(owner *account) map[protocol.Sequence]bool {
 	notices := map[protocol.Sequence]bool{}
-	for _, entry := range slices.Backward(owner.state.mailbox.Entries()) {
+	for _, entry := range slices.Backward(owner.Entries()) {
 		if entry.Class != mailbox.ClassFailed {
 			break
 		}
 		event, err := n.events.readEvent(entry.Position)
-		if err != nil || n.outbox.findMessage(owner, event.ID) == nil || !n.outbox.findMessage(owner, event.ID).isPending() {
+		if err != nil || n.findMessage(owner, event.ID) == nil || !n.findMessage(owner, event.ID).IsPending() {
 			break // a second notice is harmless
 		}
 		notices[event.Sequence] = true
@@ -137,16 +137,16 @@ func (n *transitNotifier) giveDueNotices(now clock.Instant) {
 
 // notifyAccount returns when it must be called again.
 func (n *transitNotifier) notifyAccount(now clock.Instant, owner *account) clock.Instant {
-	tracked := owner.state.transit
+	tracked := owner.getVolatile().transit
 	if tracked == nil || len(tracked.due) == 0 && now >= tracked.endsAt {
-		owner.state.transit = nil
+		owner.getVolatile().transit = nil
 		return clock.Never
 	}
 	if now < tracked.probeAt {
 		return tracked.probeAt
 	}
-	if hasAnswered, _ := n.forwarder.ProbeNewHome(now, owner.id); hasAnswered {
-		owner.state.transit = nil
+	if hasAnswered, _ := n.forwarder.ProbeNewHome(now, owner.ID()); hasAnswered {
+		owner.getVolatile().transit = nil
 		return clock.Never
 	}
 	for ; len(tracked.due) > 0 && tracked.due[0].expiresAt <= now; tracked.due = tracked.due[1:] { // within the margin of a notice
@@ -162,14 +162,14 @@ func (n *transitNotifier) notifyAccount(now clock.Instant, owner *account) clock
 func (n *transitNotifier) appendNotice(now clock.Instant, pending *outgoing) protocol.Sequence {
 	event := record.Event{
 		Roles: record.RoleMailbox, Type: record.TypeFailed, Outcome: record.OutcomeUnknown, Reason: record.ReasonNoAnswer,
-		Stamp: n.events.allocateSequence(pending.sender), Descriptor: pending.Descriptor, Peer: pending.recipient,
-		Epoch: pending.epoch, Attempts: pending.attempts,
+		Stamp: n.events.allocateSequence(pending.sender), Descriptor: pending.describe(), Peer: pending.Recipient(),
+		Epoch: pending.Epoch(), Attempts: pending.attempts,
 	}
-	event.SetDeadlines(n.restateDeadline(now, pending), pending.announcedDeadline)
+	event.SetDeadlines(n.restateDeadline(now, pending), pending.AnnouncedDeadline())
 	if pending.outlastsNotice() {
 		event.Roles |= record.RoleOverdue
 	}
-	n.events.appendEvent(now, pending.sender, &event, 0, nil)
+	n.events.appendEvent(now, pending.sender, &event, nil)
 	n.events.commits.setNoticeDeadline(now.Add(n.limits.getNoticeMargin() / 4))
 	return event.Stamp
 }
@@ -177,8 +177,8 @@ func (n *transitNotifier) appendNotice(now clock.Instant, pending *outgoing) pro
 // checkReader is checkSession for a read. An exported account with a notice passes, and refusal is then for the reads that follow it.
 func (s *sessions) checkReader(session message.Session) (owner *account, refusal, err error) {
 	owner, err = s.checkSession(session)
-	if err != nil && owner != nil && owner.state.transit != nil && !owner.state.transit.latestNotice.IsZero() {
-		if moved, isRefusal := errors.AsType[*message.Refusal](err); isRefusal && moved.MovedTo != 0 && len(owner.state.transit.due) == 0 {
+	if err != nil && owner != nil && owner.getVolatile().transit != nil && !owner.getVolatile().transit.latestNotice.IsZero() {
+		if moved, isRefusal := errors.AsType[*message.Refusal](err); isRefusal && moved.MovedTo != 0 && len(owner.getVolatile().transit.due) == 0 {
 			moved.NoticesFor = identity.AccountID{}
 		}
 		return owner, err, nil

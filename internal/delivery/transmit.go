@@ -18,7 +18,6 @@ type transmitter struct {
 	snapshots *snapshotter
 	events    *eventLog
 	scheduler *scheduler
-	accounts  *accountTable
 	network   forward.Sender
 	sealer    *sealing.Sealer
 	keyring   *sealing.Keyring
@@ -70,7 +69,7 @@ func (t *transmitter) openChannel(now clock.Instant, c *conversation, held *epoc
 	}
 	binding := sealing.Binding{Epoch: held.Tag, Sender: own.index, Recipient: recipient}
 	pair := sealing.Pair{Local: own.key, Remote: held.Snapshot.PublicKey(recipient)}
-	if local := t.accounts.byID.Get(c.destination.id); local.isServed() && local.findKey(pair.Remote) != nil {
+	if local := t.findAccount(c.destination.id); local.isServed() && local.FindKey(pair.Remote) != nil {
 		c.channel = channel{binding: binding, local: local}
 		return sendStarted
 	}
@@ -108,13 +107,13 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	if result := t.openChannel(now, c, pinned); result != sendStarted {
 		return result
 	}
-	if sent.needsKeyBinding || sent.isKeyUnbound && sent.RecipientKey != c.findRecipientKey(pinned) {
+	if sent.needsKeyBinding || sent.isKeyUnbound && sent.Descriptor().RecipientKey != c.findRecipientKey(pinned) {
 		return t.requestKeyBinding(now, c, index, pinned)
 	}
 	if t.startLoad(c, sent) {
 		return sendAwaited
 	}
-	stored, err := t.events.readEvent(sent.position)
+	stored, err := t.events.readEvent(sent.Position())
 	if err != nil {
 		c.reason = record.ReasonStorageError
 		return sendBlocked
@@ -125,7 +124,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	sent.hasPingAnswer = false
 	sent.firstSentAt, sent.sentAt = cmp.Or(sent.firstSentAt, now), now
 	t.attempt = protocol.Message{
-		Descriptor: sent.Descriptor, Previous: c.findPrevious(index), Floor: c.computeFloor(t.log.Committed()),
+		Descriptor: sent.describe(), Previous: c.findPrevious(index), Floor: c.computeFloor(t.log.Committed()),
 		Forgery: c.forgery, Attempt: sent.attempts + t.events.getAttemptOffset(sent), Home: t.shortcuts.DescribeHome(false), Content: stored.Content,
 		KeyRetention: min(t.limits.Retention.Duration, protocol.MaxKeyRetention), FollowsKeyExpiry: sent.followsKeyExpiry,
 	}
@@ -134,7 +133,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	}
 	if c.channel.local != nil {
 		t.source = source{
-			recipient: c.channel.local, sender: c.sender.id, senderHandle: pinned.Snapshot.Handle(c.channel.binding.Sender),
+			recipient: c.channel.local, sender: c.sender.ID(), senderHandle: pinned.Snapshot.Handle(c.channel.binding.Sender),
 			epochNumber: pinned.Number, route: replyRoute{local: c},
 		}
 		t.local.receiveMessage(now, &t.source, &t.attempt)
@@ -155,10 +154,10 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 
 // chooseEpoch returns the epoch of a message's next attempt, or nil if the relay does not hold it.
 func (t *transmitter) chooseEpoch(sent *outgoing) *epoch.Epoch {
-	if active := t.epochs.active; sent.isRetriedAutomatically() && active != nil && active.Number >= sent.epoch {
+	if active := t.epochs.active; sent.isRetriedAutomatically() && active != nil && active.Number >= sent.Epoch() {
 		return active
 	}
-	return t.epochs.findByNumber(sent.epoch)
+	return t.epochs.findByNumber(sent.Epoch())
 }
 
 // startLoad makes c wait if the record of sent is not in memory, and reports whether it did.
@@ -167,7 +166,7 @@ func (t *transmitter) startLoad(c *conversation, sent *outgoing) bool {
 		sent.isLoaded = false
 		return false
 	}
-	load := t.log.FindLoad(sent.position)
+	load := t.log.FindLoad(sent.Position())
 	if load == nil {
 		return false
 	}
@@ -246,14 +245,14 @@ func (t *transmitter) transmitCancels(now clock.Instant, c *conversation, kind p
 	cancels := make([]protocol.Descriptor, min(len(unsettled), protocol.MaxCancels))
 	for index := range cancels {
 		// A restart can activate an older epoch for a while, in which the recipient rejects the request.
-		cancels[index] = unsettled[index].Descriptor
+		cancels[index] = unsettled[index].describe()
 		if cancels[index].SavedAt.Epoch > chosen.Number {
 			return sendBlocked
 		}
 	}
 	t.counters.cancels.Increment()
 	if c.channel.local != nil {
-		t.source = source{recipient: c.channel.local, sender: c.sender.id, epochNumber: chosen.Number, route: replyRoute{local: c}}
+		t.source = source{recipient: c.channel.local, sender: c.sender.ID(), epochNumber: chosen.Number, route: replyRoute{local: c}}
 		t.local.receiveCancels(now, &t.source, kind, cancels)
 		return sendStarted
 	}

@@ -14,32 +14,31 @@ import (
 func (m *mover) recordUnknownHome(now clock.Instant, owner *account) {
 	m.hosting.settings.voidAccountTokens(now, owner)
 	m.outbox.recordLostKeys(now, owner)
-	sharedKeys := owner.keys
-	if owner.home.Phase == record.PhaseSuperseded { // see ReclaimAccount
+	sharedKeys := owner.Keys()
+	if owner.Home().Phase == record.PhaseSuperseded { // see ReclaimAccount
 		sharedKeys = sharedKeys[:max(0, len(sharedKeys)-1)]
 	}
-	if len(sharedKeys) > 0 {
-		owner.state.gaps.SharedKey = protocol.NewKeyTag(sharedKeys[len(sharedKeys)-1].Public())
+	gaps := owner.Gaps()
+	if gaps.IsOpen = true; len(sharedKeys) > 0 {
+		gaps.SharedKey = protocol.NewKeyTag(sharedKeys[len(sharedKeys)-1].Public())
 	}
-	owner.state.gaps.IsOpen, m.inbox.mayHaveOpenAccountGaps = true, true
-	m.events.appendSetting(now, owner, &record.Record{Kind: record.KindGaps, Gaps: owner.state.gaps}, true)
+	m.events.appendSetting(now, owner, &record.Record{Kind: record.KindGaps, Gaps: gaps}, true)
 	m.withdrawDenials(now, owner)
 }
 
 // withdrawDenials makes the status of each of owner's messages that did not arrive unknown: a missing record may be its retry.
 func (m *mover) withdrawDenials(now clock.Instant, owner *account) {
-	for _, failed := range m.outbox.listOwnMessages(owner) {
-		if failed.outcome == record.OutcomeNo {
-			failed.outcome, failed.reason = record.OutcomeUnknown, record.ReasonLost
-			event := record.Event{Roles: record.RoleState, Type: record.TypeSettled, Outcome: failed.outcome, Reason: failed.reason, Descriptor: failed.Descriptor}
-			m.events.appendEvent(now, owner, &event, 0, nil)
+	for _, failed := range m.listOwnMessages(owner) {
+		if failed.Outcome() == record.OutcomeNo {
+			event := record.Event{Roles: record.RoleState, Type: record.TypeSettled, Outcome: record.OutcomeUnknown, Reason: record.ReasonLost, Descriptor: failed.describe()}
+			m.events.appendEvent(now, owner, &event, nil)
 		}
 	}
 }
 
 // mayReachUnknownHome reports whether a message was first sent to dedup.Gaps.SharedKey or an earlier key.
 func (r *receiver) mayReachUnknownHome(recipient *account, subject *protocol.Descriptor) bool {
-	sharedKey, usedKey := recipient.state.gaps.SharedKey, subject.RecipientKey
+	sharedKey, usedKey := recipient.Gaps().SharedKey, subject.RecipientKey
 	if sharedKey == 0 {
 		return false
 	}
@@ -48,7 +47,7 @@ func (r *receiver) mayReachUnknownHome(recipient *account, subject *protocol.Des
 			usedKey = protocol.NewKeyTag(key.Public())
 		}
 	}
-	for _, key := range slices.Backward(recipient.keys) {
+	for _, key := range slices.Backward(recipient.Keys()) {
 		if tag := protocol.NewKeyTag(key.Public()); tag == sharedKey || tag == usedKey {
 			return tag == sharedKey
 		}

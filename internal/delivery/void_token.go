@@ -18,19 +18,14 @@ import (
 var errVoidToken = message.Refuse(message.CodeUnauthorized, "the token is void, because the account continued without records that may have revoked it, "+
 	`as after a data loss or a forced move; the relay's operator issues this device's new token with "hypermesh account token reissue"`)
 
-// isVoid takes a token that the account holds.
-func (a *account) isVoid(token record.Token) bool {
-	return token.Status == record.TokenVoid || token.VoidGeneration < a.voidGeneration
-}
-
 // isVoidOrReplaced reports whether errVoidToken is the reason why the token does not open the account.
 func (a *account) isVoidOrReplaced(hash message.TokenHash) bool {
-	token := a.getToken(hash)
-	return token.Status == record.TokenReplaced || a.isHeld(token) && a.isVoid(token)
+	token := a.GetToken(hash)
+	return token.Status == record.TokenReplaced || a.IsHeld(token) && a.IsVoid(token)
 }
 
 func (l *lossHandler) needsVoidRecord() bool {
-	return l.isRecovered() && l.log.VoidGeneration() > l.accounts.voidGeneration
+	return l.isPromoted() && l.log.VoidGeneration() > l.state.VoidGeneration()
 }
 
 // voidAllTokens takes effect before its record is committed. A start that lacks the record repeats it, because
@@ -39,42 +34,31 @@ func (l *lossHandler) voidAllTokens(now clock.Instant) {
 	if !l.needsVoidRecord() {
 		return
 	}
-	l.accounts.raiseVoidGeneration(l.log.VoidGeneration())
-	l.events.appendRecord(now, l.inbox.newGapsRecord(l.accounts), true)
-	l.logger.Warn(`all tokens are void after a data loss; "hypermesh account token reissue --all" issues new ones`, "generation", l.accounts.voidGeneration)
-}
-
-// raiseVoidGeneration also voids the tokens that only the keys directory lists, whenever it does, since they have generation 0.
-func (t *accountTable) raiseVoidGeneration(generation uint64) {
-	if generation <= t.voidGeneration {
-		return
+	voided := l.state.NewGapsRecord()
+	voided.VoidGeneration = l.log.VoidGeneration()
+	l.events.appendRecord(now, voided, true)
+	for owner := range l.allAccounts {
+		owner.notifyWatchers()
 	}
-	t.voidGeneration, t.voidScanIndex = generation, 0
-	for _, owner := range t.all {
-		if owner.voidGeneration = generation; owner.state != nil {
-			owner.state.checkedToken = message.TokenHash{}
-			owner.notifyWatchers()
-		}
-	}
+	l.logger.Warn(`all tokens are void after a data loss; "hypermesh account token reissue --all" issues new ones`, "generation", l.state.VoidGeneration())
 }
 
 // voidAccountTokens must precede the record that lets the account continue, so that no crash separates the two unsafely.
 func (s *settings) voidAccountTokens(now clock.Instant, owner *account) {
-	for _, token := range slices.Collect(owner.getHeldTokens) {
-		if !owner.isVoid(token) {
+	for _, token := range slices.Collect(owner.HeldTokens) {
+		if !owner.IsVoid(token) {
 			token.Status = record.TokenVoid
 			s.appendToken(now, owner, token, true)
 		}
 	}
-	owner.getState()
 	owner.notifyWatchers()
 }
 
-// validateInitialTokens exempts the initial tokens that a command has just added to earlier from the losses so far.
-func (s *settings) validateInitialTokens(now clock.Instant, owner *account, earlier []message.TokenHash) {
-	for _, hash := range owner.initialTokens {
-		if token := owner.getToken(hash); owner.voidGeneration > 0 && token == (record.Token{Hash: hash}) && !slices.Contains(earlier, hash) {
-			token.VoidGeneration = owner.voidGeneration
+// validateInitialTokens exempts those of initialTokens that a command is about to add from the losses so far.
+func (s *settings) validateInitialTokens(now clock.Instant, owner *account, initialTokens []message.TokenHash) {
+	for _, hash := range initialTokens {
+		if token := owner.GetToken(hash); s.state.VoidGeneration() > 0 && token == (record.Token{Hash: hash}) && !slices.Contains(owner.InitialTokens(), hash) {
+			token.VoidGeneration = s.state.VoidGeneration()
 			s.appendToken(now, owner, token, true)
 		}
 	}
@@ -88,48 +72,42 @@ func (s *settings) ReplaceToken(now clock.Instant, id identity.AccountID, tokenI
 		done(err)
 		return
 	}
-	held := slices.Collect(owner.getHeldTokens)
+	held := slices.Collect(owner.HeldTokens)
 	index := slices.IndexFunc(held, func(token record.Token) bool { return token.Hash.FormatID() == tokenID })
 	switch {
-	case index < 0 && owner.acceptsToken(hash):
+	case index < 0 && owner.AcceptsToken(hash):
 		s.events.awaitCommit(now, completion{done: done})
 	case index < 0:
 		done(message.Refuse(message.CodeNotFound, "account %s has no token with ID %.40q", id, tokenID))
-	case !owner.isVoid(held[index]):
+	case !owner.IsVoid(held[index]):
 		done(message.Refuse(message.CodeConflict, "token %s is valid, expected a void one", tokenID))
 	case hash.IsUnrestricted() != held[index].Hash.IsUnrestricted():
 		done(message.Refuse(message.CodeInvalid, "the new token must start with %q if and only if token %s does", bearer.UnrestrictedPrefix, tokenID))
-	case !owner.acceptsToken(hash) && s.checkNewToken(owner, hash) != nil: // a crash can have left both tokens
+	case !owner.AcceptsToken(hash) && s.checkNewToken(owner, hash) != nil: // a crash can have left both tokens
 		done(s.checkNewToken(owner, hash))
 	default:
-		if !owner.acceptsToken(hash) { // first, so that the events stay held throughout
-			s.events.appendDevice(now, owner, record.Device{Hash: hash, Name: owner.getState().getDevice(held[index].Hash).Name}, true)
-			s.appendToken(now, owner, record.Token{Hash: hash, Status: record.TokenAdded, Acknowledged: held[index].Acknowledged, VoidGeneration: owner.voidGeneration}, true)
+		if !owner.AcceptsToken(hash) { // first, so that the events stay held throughout
+			s.events.appendDevice(now, owner, record.Device{Hash: hash, Name: owner.GetDevice(held[index].Hash).Name}, true)
+			s.appendToken(now, owner, record.Token{Hash: hash, Status: record.TokenAdded, Acknowledged: held[index].Acknowledged, VoidGeneration: s.state.VoidGeneration()}, true)
 		}
 		s.limitRevocations(now, owner)
 		s.saveToken(now, owner, record.Token{Hash: held[index].Hash, Status: record.TokenReplaced}, done)
 	}
 }
 
-func (t *accountTable) rescanForVoidTokens(owner *account) {
-	t.voidScanIndex = min(t.voidScanIndex, int(owner.index))
-}
-
 // FindVoidTokenAccount returns a served account that has a void token. It takes amortized constant time.
 func (s *settings) FindVoidTokenAccount() (id identity.AccountID, found bool) {
-	for table := s.accounts; s.isRecovered() && table.voidScanIndex < len(table.all); table.voidScanIndex++ {
-		owner := table.all[table.voidScanIndex]
-		for token := range owner.getHeldTokens {
-			if owner.isServed() && owner.isVoid(token) {
-				return owner.id, true
-			}
-		}
+	if !s.isPromoted() {
+		return id, false
+	}
+	if owner := s.state.FindVoidTokenAccount(); owner != nil {
+		return owner.ID(), true
 	}
 	return id, false
 }
 
 func (m *mover) recordExportEpoch(now clock.Instant, owner *account) {
-	changed := owner.getState().moveState
+	changed := owner.MoveState()
 	if changed.ExportEpoch = 0; m.epochs.active != nil {
 		changed.ExportEpoch = m.epochs.active.Number
 	}
@@ -138,8 +116,8 @@ func (m *mover) recordExportEpoch(now clock.Instant, owner *account) {
 
 // GetExportEpoch returns record.MoveState.ExportEpoch of an account, or 0.
 func (m *mover) GetExportEpoch(id identity.AccountID) uint64 {
-	if owner := m.accounts.byID.Get(id); owner != nil && owner.state != nil {
-		return owner.state.moveState.ExportEpoch
+	if owner := m.findAccount(id); owner != nil {
+		return owner.MoveState().ExportEpoch
 	}
 	return 0
 }
@@ -147,12 +125,12 @@ func (m *mover) GetExportEpoch(id identity.AccountID) uint64 {
 // MayHaveLostImport reports whether the relay's lost records may hold an import of an export whose
 // record.MoveState.ExportEpoch is exportEpoch, and so a revocation of any of its tokens. It relies on no clock.
 func (m *mover) MayHaveLostImport(exportEpoch uint64) bool {
-	return exportEpoch < max(m.GetVoidEnd(), m.inbox.relayVoidEnd)
+	return exportEpoch < max(m.GetVoidEnd(), m.relayVoidEnd)
 }
 
 // GetVoidEnd is GetLossEnd, or 0 if no loss of this log has voided its tokens.
 func (m *mover) GetVoidEnd() uint64 {
-	if m.log.VoidGeneration() == 0 && m.accounts.voidGeneration == 0 {
+	if m.log.VoidGeneration() == 0 && m.state.VoidGeneration() == 0 {
 		return 0
 	}
 	return m.GetLossEnd()

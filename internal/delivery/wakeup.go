@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -22,10 +25,18 @@ const (
 	wakeUpInterval = time.Minute
 )
 
-// pendingWakeUp is an account's state in the wakeUpQueue.
-type pendingWakeUp struct {
+// accountWakeUps is an account's state in the wakeUpQueue.
+type accountWakeUps struct {
 	isQueued    bool
 	latestStamp protocol.Sequence // of the newest event that is worth a wake-up
+	latest      map[message.TokenHash]sentWakeUp
+}
+
+// sentWakeUp is the latest wake-up of one device.
+type sentWakeUp struct {
+	sentAt       clock.Instant
+	acknowledged mailbox.Cursor // by its token at sentAt
+	visible      mailbox.Cursor // at sentAt
 }
 
 type wakeUpCheck struct {
@@ -36,11 +47,15 @@ type wakeUpCheck struct {
 
 // wakeUpQueue holds at most one check for each account, in order of dueAt.
 type wakeUpQueue struct {
-	checks deque.Deque[wakeUpCheck]
-	wake   func(message.WakeUp) // if nil, nothing is queued
+	checks    deque.Deque[wakeUpCheck]
+	wake      func(message.WakeUp) // if nil, nothing is queued
+	unscanned []*state.Account     // see scanStoredEvents
 }
 
 func (q *wakeUpQueue) getDeadline() clock.Instant {
+	if len(q.unscanned) > 0 {
+		return 0
+	}
 	if q.checks.Len() == 0 {
 		return clock.Never
 	}
@@ -49,26 +64,37 @@ func (q *wakeUpQueue) getDeadline() clock.Instant {
 
 // noteEvent arranges a wake-up of owner's subscribed devices, unless they acknowledge stamp in time.
 func (q *wakeUpQueue) noteEvent(now clock.Instant, owner *account, stamp protocol.Sequence) {
-	settings := owner.state.settings
-	if q.wake == nil || settings == nil || !slices.ContainsFunc(settings.devices, (*device).hasSubscription) {
+	if q.wake == nil || !slices.ContainsFunc(owner.Devices(), hasSubscription) {
 		return
 	}
-	settings.wakeUp.latestStamp.RaiseTo(stamp)
-	if !settings.wakeUp.isQueued {
-		settings.wakeUp = pendingWakeUp{isQueued: true, latestStamp: stamp}
+	volatile := owner.getVolatile()
+	if volatile.wakeUps == nil {
+		volatile.wakeUps = &accountWakeUps{latest: map[message.TokenHash]sentWakeUp{}}
+	}
+	wakeUps := volatile.wakeUps
+	wakeUps.latestStamp.RaiseTo(stamp)
+	if !wakeUps.isQueued {
+		wakeUps.isQueued, wakeUps.latestStamp = true, stamp
 		q.checks.PushBack(wakeUpCheck{owner, stamp, now.Add(wakeUpDelay)})
+	}
+}
+
+// scanStoredEvents calls noteStoredEvents for the next of the accounts that a promotion has found.
+func (q *wakeUpQueue) scanStoredEvents(now clock.Instant) {
+	const accountsPerAdvance = 4096
+	batch := q.unscanned[:min(len(q.unscanned), accountsPerAdvance)]
+	q.unscanned = q.unscanned[len(batch):]
+	for _, durable := range batch {
+		q.noteStoredEvents(now, toAccount(durable))
 	}
 }
 
 // noteStoredEvents repeats the wake-up that a restart may have lost.
 func (q *wakeUpQueue) noteStoredEvents(now clock.Instant, owner *account) {
-	if owner.state.settings == nil {
+	if len(owner.Devices()) == 0 {
 		return
 	}
-	for _, target := range owner.state.settings.devices { // a wake-up is not posted while its account is exported and has no notice
-		target.wokenAt, target.wokenThrough, target.wokenNotice = 0, protocol.Sequence{}, protocol.Sequence{}
-	}
-	for _, entry := range slices.Backward(owner.state.mailbox.Entries()) {
+	for _, entry := range slices.Backward(owner.Entries()) {
 		if causesWakeUp(entry) {
 			q.noteEvent(now, owner, entry.Stamp)
 			return
@@ -83,8 +109,8 @@ func causesWakeUp(entry mailbox.Entry) bool {
 
 // findCommittedWakeUpStamp returns the stamp of the newest committed event that causes a wake-up, or zero.
 func (a *account) findCommittedWakeUpStamp() protocol.Sequence {
-	for _, entry := range slices.Backward(a.state.mailbox.Entries()) {
-		if causesWakeUp(entry) && !a.state.mailbox.Visible.Events.Less(entry.Stamp) {
+	for _, entry := range slices.Backward(a.Entries()) {
+		if causesWakeUp(entry) && !a.Mailbox().Visible.Events.Less(entry.Stamp) {
 			return entry.Stamp
 		}
 	}
@@ -97,25 +123,26 @@ func (a *account) hasUnreadWakeUpEvent(cursor mailbox.Cursor, stamp protocol.Seq
 		return cursor.Events.Less(stamp)
 	}
 	// The cursor has passed the notices up to stamp, but no message that they overtook, and no second failed event.
-	return slices.ContainsFunc(a.state.mailbox.Entries(), func(entry mailbox.Entry) bool {
+	return slices.ContainsFunc(a.Entries(), func(entry mailbox.Entry) bool {
 		return (entry.Pair != 0 || entry.RepeatsFailure) && cursor.Events.Less(entry.Stamp) && !stamp.Less(entry.Stamp)
 	})
 }
 
-func (d *device) hasSubscription() bool { return d.Push.Endpoint != "" }
+func hasSubscription(device record.Device) bool { return device.Push.Endpoint != "" }
 
 func (q *wakeUpQueue) runDueChecks(now clock.Instant) {
-	for step := 0; step < stepsPerAdvance && q.getDeadline() <= now; step++ {
+	q.scanStoredEvents(now)
+	for step := 0; step < stepsPerAdvance && q.checks.Len() > 0 && q.checks.Front().dueAt <= now; step++ {
 		check := q.checks.PopFront()
-		settings := check.owner.state.settings
-		if settings == nil { // the account was deleted
+		wakeUps := check.owner.getVolatile().wakeUps
+		if wakeUps == nil { // the account was deleted
 			continue
 		}
-		settings.wakeUp.isQueued = false
-		tracked := check.owner.state.transit
+		wakeUps.isQueued = false
+		tracked := check.owner.getVolatile().transit
 		isReadable := check.owner.isServed() || tracked != nil && !tracked.latestNotice.IsZero() // see checkReader
-		if isReadable && (!q.wakeDevices(now, check) || check.stamp.Less(settings.wakeUp.latestStamp)) {
-			q.noteEvent(now, check.owner, settings.wakeUp.latestStamp)
+		if isReadable && (!q.wakeDevices(now, check) || check.stamp.Less(wakeUps.latestStamp)) {
+			q.noteEvent(now, check.owner, wakeUps.latestStamp)
 		}
 	}
 }
@@ -123,27 +150,27 @@ func (q *wakeUpQueue) runDueChecks(now clock.Instant) {
 // wakeDevices reports whether each device has acknowledged the event, or has now been woken for it.
 // While the event is not committed, it wakes them for earlier events that are, and for any notice that has overtaken the commit.
 func (q *wakeUpQueue) wakeDevices(now clock.Instant, check wakeUpCheck) (isComplete bool) {
-	state := check.owner.state
-	visible := state.mailbox.Visible
+	latest, visible := check.owner.getVolatile().wakeUps.latest, check.owner.Mailbox().Visible
+	maps.DeleteFunc(latest, func(hash message.TokenHash, _ sentWakeUp) bool { return !check.owner.HoldsToken(hash) })
 	isCommitted := !visible.Events.Less(check.stamp)
 	isComplete = isCommitted
 	committedStamp := check.stamp
 	if !isCommitted {
 		committedStamp = check.owner.findCommittedWakeUpStamp()
 	}
-	for _, target := range state.settings.devices {
-		acknowledged := check.owner.getToken(target.Hash).Acknowledged
-		isDue := target.wokenThrough.Less(committedStamp) && check.owner.hasUnreadWakeUpEvent(acknowledged, committedStamp)
+	for _, target := range check.owner.Devices() {
+		acknowledged, sent := check.owner.GetToken(target.Hash).Acknowledged, latest[target.Hash]
+		isDue := sent.visible.Events.Less(committedStamp) && check.owner.hasUnreadWakeUpEvent(acknowledged, committedStamp)
 		if !isCommitted && !isDue {
-			isDue = acknowledged.Events.Less(visible.Notices) && acknowledged.Notices.Less(visible.Notices) && target.wokenNotice.Less(visible.Notices)
+			isDue = acknowledged.Events.Less(visible.Notices) && acknowledged.Notices.Less(visible.Notices) && sent.visible.Notices.Less(visible.Notices)
 		}
 		switch {
-		case !target.hasSubscription() || !isDue || !check.owner.acceptsToken(target.Hash):
-		case target.wokenAt != 0 && acknowledged == target.wokenAfter && now.Sub(target.wokenAt) < wakeUpInterval:
+		case !hasSubscription(target) || !isDue || !check.owner.AcceptsToken(target.Hash):
+		case sent.sentAt != 0 && acknowledged == sent.acknowledged && now.Sub(sent.sentAt) < wakeUpInterval:
 			isComplete = false
 		default:
-			target.wokenAt, target.wokenAfter, target.wokenThrough, target.wokenNotice = now, acknowledged, visible.Events, visible.Notices
-			q.wake(message.WakeUp{Session: message.Session{Account: check.owner.id, Token: target.Hash}, Push: target.Push})
+			latest[target.Hash] = sentWakeUp{now, acknowledged, visible}
+			q.wake(message.WakeUp{Session: message.Session{Account: check.owner.ID(), Token: target.Hash}, Push: target.Push})
 		}
 	}
 	return isComplete
@@ -159,7 +186,7 @@ func (s *settings) SetPushSubscription(now clock.Instant, session message.Sessio
 		done(err)
 		return
 	}
-	stored := owner.state.getDevice(session.Token)
+	stored := owner.GetDevice(session.Token)
 	stored.Push, stored.Push.Endpoint = push, strings.Clone(push.Endpoint)
 	s.events.appendDevice(now, owner, stored, true)
 	s.events.awaitCommit(now, completion{done: done})
@@ -167,7 +194,7 @@ func (s *settings) SetPushSubscription(now clock.Instant, session message.Sessio
 
 // DropPushSubscription removes a subscription that its push service has ended, unless the device has replaced it.
 func (s *settings) DropPushSubscription(now clock.Instant, ended message.WakeUp) {
-	if owner, err := s.sessions.checkSession(ended.Session); err == nil && owner.state.getDevice(ended.Token).Push == ended.Push {
+	if owner, err := s.sessions.checkSession(ended.Session); err == nil && owner.GetDevice(ended.Token).Push == ended.Push {
 		s.SetPushSubscription(now, ended.Session, message.PushSubscription{}, func(error) {})
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // world runs Engines in virtual time over a seeded lossy network. Account uN starts on relay
@@ -71,6 +72,7 @@ type testRelay struct {
 	congestion   ratelimit.Congestion
 	wakeUps      []message.WakeUp
 	homeLink     fakeShortcuts
+	checkedEnd   store.Position // of the log at the last checkReplay
 }
 
 func newWorld(t testing.TB, seed uint64, relayCount, userCount int, adjust func(*delivery.Limits)) *world {
@@ -123,6 +125,9 @@ func (w *world) runFor(duration time.Duration) {
 			w.now, w.tasks = due.at, w.tasks[:last]
 			due.run()
 		} else if w.now = min(next, end); next > end {
+			for _, relay := range w.relays {
+				relay.checkReplay()
+			}
 			return
 		}
 	}
@@ -293,9 +298,25 @@ func (r *testRelay) setBootID(bootID uint32) {
 
 func (r *testRelay) start() {
 	r.startWithoutRecovery()
-	_, err := r.engine.ReplayRecords(r.world.now, 3) // Recover must continue after them
+	_, err := r.engine.ReplayRecords(r.world.now, 3) // Promote must continue after them
 	r.world.check(err)
-	r.world.check(r.engine.Recover(r.world.now))
+	r.world.check(r.engine.Promote(r.world.now))
+}
+
+// checkReplay compares the live state with a replay. The interval grows with the log and the number of checks, so that
+// a long test pays for few.
+func (r *testRelay) checkReplay() {
+	log := &r.log
+	interval := max((log.end-log.start)/4, r.checkedEnd/8)
+	if r.engine == nil || log.end >= r.checkedEnd && log.end-r.checkedEnd <= min(interval, log.end-min(log.end, 4<<10)) {
+		return
+	}
+	r.checkedEnd = log.end
+	coldReadCount := log.coldReadCount
+	if err := r.engine.CheckReplay(r.world.now); err != nil {
+		r.world.t.Errorf("relay %d: %v", r.index, err)
+	}
+	log.coldReadCount = coldReadCount
 }
 
 // crash stops the relay and loses every record that is not committed, as the loss of its disk would.

@@ -75,7 +75,7 @@ func (h *engineHost) advance() clock.Instant {
 		w.checkError(err)
 		return clock.Never
 	case !h.isServing:
-		w.checkError(h.engine.Recover(w.now))
+		w.checkError(h.engine.Promote(w.now))
 		h.isServing = true
 	}
 	if committed := h.log.Committed(); committed > h.committed {

@@ -125,7 +125,7 @@ func (n *Node) reportLogProgress(now clock.Instant) {
 func (n *Node) recoverDelivery(now clock.Instant) {
 	isReplayed, err := n.Delivery.ReplayRecords(now, replayBatchSize)
 	if isReplayed {
-		err = n.Delivery.Recover(now)
+		err = n.Delivery.Promote(now)
 	}
 	if err != nil {
 		n.err = fmt.Errorf("replay the log: %w", err)

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/lab/history"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -270,5 +272,16 @@ func (c *checker) checkCounters(counts map[string]uint64) {
 		if count, isRegistered := counts[key]; count > 0 || !isRegistered {
 			c.addViolation("counter %s is %d (registered: %t), expected 0", key, count, isRegistered)
 		}
+	}
+}
+
+// checkReplay compares the durable state of a running relay with a replay of its log. An injected disk fault can
+// prevent the replay, which the relay's next start then has to handle.
+func (r *relay) checkReplay() {
+	if r.node == nil || r.node.Err() != nil {
+		return
+	}
+	if err := r.node.Delivery.CheckReplay(r.world.network.Now()); errors.Is(err, state.ErrDiverged) || err != nil && !r.isDamaged {
+		r.reportViolation("replay: relay %d: %v", r.Index, err)
 	}
 }

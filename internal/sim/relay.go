@@ -163,6 +163,7 @@ func (r *relay) startProcess() {
 
 // stopProcess kills the process, if there is one.
 func (r *relay) stopProcess() {
+	r.checkReplay()
 	r.Kill()
 	r.keys.Crash()
 	r.data.Crash()

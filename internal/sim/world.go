@@ -167,6 +167,9 @@ func (w *world) runTrace(ctx context.Context) {
 	}
 	w.network.RunFor(time.Second) // for duplicates that are still in flight
 	w.checkMessages()
+	for _, r := range w.relays {
+		r.checkReplay()
+	}
 }
 
 // runUntil evaluates condition every pollInterval, and reports whether it became true in time.

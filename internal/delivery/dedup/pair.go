@@ -105,6 +105,13 @@ func (p *Pair) HasReleased(descriptor *protocol.Descriptor) bool {
 	return descriptor.Origin.Less(p.Floor) || descriptor.SavedAt.Epoch < p.FirstEpoch || descriptor.Lineage != p.Lineage && p.Newest.Epoch > 0
 }
 
+// SetKeyValidUntil sets the KeyValidUntil of the message at sequence, if that is remembered.
+func (p *Pair) SetKeyValidUntil(sequence protocol.Sequence, validUntil clock.Instant) {
+	if index, found := p.searchAccepted(sequence); found {
+		p.Accepted[index].KeyValidUntil = validUntil
+	}
+}
+
 // IsFenced reports whether State.Fence bars attempt.
 func (p *Pair) IsFenced(attempt *protocol.Message) bool {
 	return !p.Fence.IsZero() && p.Fence.Less(attempt.Sequence) && !p.Fence.Less(attempt.Floor) && !p.Fence.Less(attempt.OldestPending)

@@ -256,9 +256,19 @@ func (h *History) indexEntry(entry *Entry) {
 // the chunk if too many entries are in memory.
 func (h *History) RelocateChunk(chunk *Chunk, position store.Position) {
 	chunk.Position = position
-	if h.residentCount > h.config.MaxResidentCount && chunk != h.chunks.Back() {
+	if h.residentCount > h.config.MaxResidentCount && chunk != h.chunks.Back() && len(chunk.entries) == len(chunk.links) {
 		h.residentCount -= len(chunk.entries)
 		chunk.entries = nil
+	}
+}
+
+// DropEvictedBefore empties the evicted chunks whose records precede start, and so can no longer be read. Their
+// entries count until they expire.
+func (h *History) DropEvictedBefore(start store.Position) {
+	for chunk := range h.chunks.Iter() {
+		if chunk.IsEvicted() && chunk.Position < start {
+			chunk.entries = []Entry{}
+		}
 	}
 }
 

@@ -3,7 +3,6 @@
 package mailbox
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -43,6 +42,7 @@ const (
 // Mailbox is the index of one account's events, in order of stamp. The zero value is empty.
 type Mailbox struct {
 	entries       []Entry
+	copies        *[]Entry          // normally nil: a second sorted run, which Sort merges into entries
 	overdue       *overdueReceipts  // normally nil
 	latestFailure protocol.Sequence // the highest stamp of ClassFailed that was added
 
@@ -53,7 +53,7 @@ type Mailbox struct {
 	Visible Cursor
 }
 
-// Entries returns the index. The caller may change an entry's Position.
+// Entries returns the index.
 func (m *Mailbox) Entries() []Entry { return m.entries }
 
 // PrefetchEnd loads the newest entries, and the space for the next, into the processor's cache.
@@ -62,23 +62,62 @@ func (m *Mailbox) PrefetchEnd() {
 	prefetch.Slice(m.entries[max(0, len(m.entries)-count):min(len(m.entries)+1, cap(m.entries))])
 }
 
-// Add appends entry. Unless its stamp is the highest, the caller must then call Sort.
+// Relocate reports whether the event with stamp was added before, and then gives it position unless it was freed.
+func (m *Mailbox) Relocate(stamp protocol.Sequence, position store.Position) (isKnown bool) {
+	return !m.Freed.Less(stamp) || relocateEntry(m.entries, stamp, position) || m.copies != nil && relocateEntry(*m.copies, stamp, position)
+}
+
+func relocateEntry(run []Entry, stamp protocol.Sequence, position store.Position) (found bool) {
+	if canAppend(run, stamp) {
+		return false
+	}
+	index, found := slices.BinarySearchFunc(run, stamp, func(entry Entry, target protocol.Sequence) int { return entry.Stamp.Compare(target) })
+	if found {
+		run[index].Position = position
+	}
+	return found
+}
+
+func canAppend(run []Entry, stamp protocol.Sequence) bool {
+	return len(run) == 0 || run[len(run)-1].Stamp.Less(stamp)
+}
+
+// Add inserts an entry that Relocate does not know. Unless IsSorted is then true, Sort must precede the next read.
+//
+// A replay meets the copies that compaction made of old events after newer events. Each pass copies in order of stamp,
+// so they are collected as one run, and cost one merge instead of an insertion each.
 func (m *Mailbox) Add(entry Entry) {
-	m.entries = append(m.entries, entry)
 	if entry.Class == ClassFailed {
 		m.latestFailure.RaiseTo(entry.Stamp)
 	}
+	if canAppend(m.entries, entry.Stamp) {
+		m.entries = append(m.entries, entry)
+		return
+	}
+	if m.copies == nil || !canAppend(*m.copies, entry.Stamp) {
+		m.Sort()
+		m.copies = new([]Entry)
+	}
+	*m.copies = append(*m.copies, entry)
 }
 
-// Sort restores the order after a log replay, in which compacted events appear late or twice.
-// It keeps the newest copy of each event, and drops the events up to Freed.
+// IsSorted reports whether the mailbox can be read.
+func (m *Mailbox) IsSorted() bool { return m.copies == nil }
+
+// Sort makes the mailbox readable, in linear time.
 func (m *Mailbox) Sort() {
-	live := slices.DeleteFunc(m.entries, func(entry Entry) bool { return !m.Freed.Less(entry.Stamp) })
-	slices.SortFunc(live, func(a, b Entry) int {
-		return cmp.Or(a.Stamp.Compare(b.Stamp), cmp.Compare(b.Position, a.Position))
-	})
-	live = slices.CompactFunc(live, func(a, b Entry) bool { return a.Stamp == b.Stamp })
-	m.entries = append([]Entry(nil), live...)
+	if m.copies == nil {
+		return
+	}
+	copies, count := *m.copies, len(m.entries)
+	m.entries, m.copies = append(m.entries, copies...), nil
+	for target := len(m.entries) - 1; len(copies) > 0; target-- {
+		if last := len(copies) - 1; count == 0 || m.entries[count-1].Stamp.Less(copies[last].Stamp) {
+			m.entries[target], copies = copies[last], copies[:last]
+		} else {
+			m.entries[target], count = m.entries[count-1], count-1
+		}
+	}
 }
 
 // GetEntriesAfter returns the entries whose stamps follow stamp.
@@ -130,11 +169,23 @@ func (m *Mailbox) ListIncarnationEnds() (ends []protocol.Sequence) {
 	return ends
 }
 
-// FreeThrough deletes the events up to stamp, and calls release for each.
+// FindLastStamp returns the stamp of the newest event up to limit, or Freed if there is none.
+func (m *Mailbox) FindLastStamp(limit protocol.Sequence) protocol.Sequence {
+	if count := len(m.entries) - len(m.GetEntriesAfter(limit)); count > 0 {
+		return m.entries[count-1].Stamp
+	}
+	return m.Freed
+}
+
+// FreeThrough deletes the events up to stamp, calls release for each, and raises Freed to stamp.
 func (m *Mailbox) FreeThrough(stamp protocol.Sequence, release func(Entry)) {
+	m.Freed.RaiseTo(stamp)
+	for m.copies != nil && len(*m.copies) > 0 && !stamp.Less((*m.copies)[0].Stamp) {
+		release((*m.copies)[0])
+		*m.copies = (*m.copies)[1:]
+	}
 	remaining := m.GetEntriesAfter(stamp)
 	for _, entry := range m.entries[:len(m.entries)-len(remaining)] {
-		m.Freed = entry.Stamp
 		release(entry)
 	}
 	// While events remain, a later acknowledgement can still free the array.

@@ -29,7 +29,9 @@ func TestGetEntriesAfterFindsEverySuffix(t *testing.T) {
 func TestSortKeepsTheNewestCopyOfEachLiveEvent(t *testing.T) {
 	box := Mailbox{Freed: newStamp(1)}
 	for position, counter := range []int{3, 1, 2, 3} {
-		box.Add(Entry{Stamp: newStamp(counter), Position: store.Position(position)})
+		if !box.Relocate(newStamp(counter), store.Position(position)) {
+			box.Add(Entry{Stamp: newStamp(counter), Position: store.Position(position)})
+		}
 	}
 	box.Sort()
 	if expected := []Entry{{Stamp: newStamp(2), Position: 2}, {Stamp: newStamp(3), Position: 3}}; !slices.Equal(box.Entries(), expected) {

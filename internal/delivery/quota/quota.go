@@ -30,7 +30,7 @@ const (
 type Usage [classCount]int64
 
 // Sum returns the bytes of all classes.
-func (u *Usage) Sum() int64 { return u[ClassReceived] + u[ClassOwn] + u[ClassRetained] }
+func (u Usage) Sum() int64 { return u[ClassReceived] + u[ClassOwn] + u[ClassRetained] }
 
 // Ledger adds up the usage of all accounts.
 type Ledger struct {
@@ -39,7 +39,7 @@ type Ledger struct {
 }
 
 // Total returns the usage of all accounts.
-func (l *Ledger) Total() *Usage { return &l.total }
+func (l *Ledger) Total() Usage { return l.total }
 
 // Charge adds byteCount, which may be negative, to the usage of account.
 func (l *Ledger) Charge(account identity.AccountID, usage *Usage, class Class, byteCount int64) {

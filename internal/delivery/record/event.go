@@ -179,6 +179,11 @@ func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 	return append(buffer, e.Content...)
 }
 
+// MayResumeRetries reports whether a restart that lost this outcome would resume the automatic retries of its message.
+func (e *Event) MayResumeRetries() bool {
+	return e.HasAutoRetry && (e.Type == TypeDelivered || e.Reason == ReasonCancelled)
+}
+
 // HasContent reports whether events of e's type carry Content.
 func (e *Event) HasContent() bool { return e.Type == TypeMessage || e.Type == TypeSent }
 

@@ -1,0 +1,107 @@
+package delivery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// ErrReplayOvertaken means that the log was trimmed beyond the next record of a Standby. Only a new Engine can replay it.
+var ErrReplayOvertaken = errors.New("the log was trimmed beyond the replay")
+
+// replayer feeds the log to the state of a Standby.
+type replayer struct {
+	*environment
+	outbox    *outbox
+	compactor *compactor
+
+	phase   replayPhase
+	next    store.Position
+	trimmed store.Position // the Log.Start that the state reflects
+}
+
+type replayPhase uint8
+
+const (
+	replayNotStarted replayPhase = iota
+	replayCatchingUp             // as in a restart
+	replayFollowing              // it has reached the committed end once, so the log is another machine's
+)
+
+// ReplayRecords applies at most maxCount more committed records to a Standby, and reports whether none is left. A
+// restart calls it so that a large log need not block the driver, and a follower whenever Log.Committed has moved.
+// It does nothing in another role. After an error the Engine must be discarded.
+func (e *Engine) ReplayRecords(now clock.Instant, maxCount int) (isComplete bool, err error) {
+	if e.isPromoted() {
+		return true, nil
+	}
+	return e.replayer.replayRecords(now, min(e.log.Committed(), e.log.End()), maxCount)
+}
+
+func (r *replayer) replayRecords(now clock.Instant, end store.Position, maxCount int) (isComplete bool, err error) {
+	start := r.log.Start()
+	if r.phase == replayNotStarted {
+		r.phase, r.next, r.trimmed = replayCatchingUp, start, start
+	}
+	if r.next < start {
+		return false, fmt.Errorf("%w: it starts at position %d, the next record is at %d", ErrReplayOvertaken, start, r.next)
+	}
+	for replayed := &r.buffers.record; r.next < end && maxCount > 0; maxCount-- {
+		position := r.next
+		r.compactor.offerMark(start, position)
+		data, next, err := r.log.Read(position, r.buffers.read)
+		if err == nil {
+			err = replayed.Decode(data)
+		}
+		if err != nil {
+			return false, fmt.Errorf("replay log position %d: %w", position, err)
+		}
+		r.applyRecord(now, replayed, position, len(data))
+		r.buffers.read, r.next = data, next
+	}
+	if r.next < end {
+		return false, nil
+	}
+	r.phase = replayFollowing
+	r.state.SortMailboxes()
+	r.compactor.limitFingerprints()
+	r.followTrim(start)
+	return true, nil
+}
+
+// applyRecord is state.State.Apply, and the little that an Active Engine does besides it and a Standby needs too.
+func (r *replayer) applyRecord(now clock.Instant, replayed *record.Record, position store.Position, size int) {
+	pairCount := r.state.Pairs().Len()
+	if replayed.Kind == record.KindEvent {
+		owner, event := r.internAccount(replayed.Account), &replayed.Event
+		if event.Type == record.TypeSent && event.Roles&record.RoleState != 0 {
+			r.outbox.recordReplacedSend(owner, event, position)
+		}
+		r.state.ApplyEvent(now, &owner.Account, event, position, size)
+		if event.Roles&record.RoleMailbox != 0 { // it is committed
+			owner.Mailbox().Visible.Events.RaiseTo(event.Stamp)
+		}
+	} else {
+		r.state.Apply(now, replayed, position, size)
+	}
+	// No record says which idle pairs the leader has dropped, so a follower drops its own by the same rule.
+	if r.phase == replayFollowing && r.state.Pairs().Len() > pairCount {
+		r.sweepPairs(now, r.state.GetReplayTime())
+	}
+}
+
+// followTrim forgets what a replay from start would not find. It requires that the replay has reached the committed
+// end, which includes the copies that allowed the trim.
+func (r *replayer) followTrim(start store.Position) {
+	if start == r.trimmed {
+		return
+	}
+	r.trimmed = start
+	r.state.DropBefore(start)
+	r.compactor.dropMarksThrough(start)
+	r.outbox.replacedSends = slices.DeleteFunc(r.outbox.replacedSends, func(replaced replacedSend) bool { return replaced.position < start })
+}

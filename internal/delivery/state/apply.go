@@ -1,0 +1,156 @@
+package state
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// Effect is what an event has created or changed, so that the caller need not look it up again.
+type Effect struct {
+	Pair    *dedup.Pair // of a received message
+	Message *Message    // of a record.TypeSent with record.RoleState
+}
+
+// Apply changes the state as the record says, which has size bytes at position. Records must be applied in the order of
+// the log, from any record on. Apply retains none of the record's slices, except ShardMembership and Quarantine.Record.
+func (s *State) Apply(now clock.Instant, applied *record.Record, position store.Position, size int) Effect {
+	switch applied.Kind {
+	case record.KindEvent:
+		return s.ApplyEvent(now, s.InternAccount(applied.Account), &applied.Event, position, size)
+	case record.KindPair, record.KindAgedPair, record.KindReleased, record.KindRewoundPair:
+		s.applyPairChange(s.uptime.readClock(now), applied, position)
+	case record.KindHistory, record.KindAgedHistory:
+		s.appliedEntries = s.appendHistoryEntries(s.appliedEntries[:0], applied.History)
+		s.history.AddRecord(s.uptime.readClock(now), applied.HistoryAge, s.appliedEntries, position)
+	case record.KindKeyBinding:
+		s.applyKeyBinding(s.InternAccount(applied.Account), &applied.KeyBinding)
+	case record.KindTick:
+		s.applyTick()
+	case record.KindShard:
+		s.shards[applied.ShardIndex] = applied.ShardMembership
+	case record.KindClock: // obsolete
+	case record.KindGaps:
+		if applied.Account == (identity.AccountID{}) {
+			s.pairs.Gaps.ApplyUpdate(applied.Gaps)
+			s.notifiedGeneration = max(s.notifiedGeneration, applied.NotifiedGeneration)
+			s.raiseVoidGeneration(applied.VoidGeneration)
+			break
+		}
+		fallthrough
+	default:
+		s.applySetting(s.InternAccount(applied.Account), applied, position)
+	}
+	return Effect{}
+}
+
+// ApplyEvent is Apply for a record of record.KindEvent. It spares a message's path the lookup of owner and a record.Record.
+func (s *State) ApplyEvent(now clock.Instant, owner *Account, event *record.Event, position store.Position, size int) (effect Effect) {
+	now = s.uptime.readClock(now)
+	changesState := event.Roles&record.RoleState != 0
+	isNewEntry := event.Roles&record.RoleMailbox != 0 && !owner.getData().mailbox.Relocate(event.Stamp, position)
+	if event.Type == record.TypeMessage && (changesState || isNewEntry) {
+		effect.Pair = s.InternPair(now, owner, event.Peer, position)
+	}
+	if isNewEntry {
+		s.addEntry(owner, newMailboxEntry(event, position, size, effect.Pair))
+	}
+	switch {
+	case event.Roles&record.RoleExpired != 0:
+		if expired := s.FindMessage(owner, event.ID); expired != nil && !expired.IsPending() && expired.descriptor.Sequence == event.Sequence {
+			s.removeMessage(expired)
+		}
+	case !changesState:
+	case event.Type == record.TypeMessage:
+		change := DescribeAcceptance(event, new([1]dedup.Accepted))
+		s.pairs.Merge(now, effect.Pair, &change)
+	case event.Type == record.TypeSent:
+		effect.Message = s.applySend(owner, event, position, size)
+	default:
+		s.applyOutcome(now, owner, event, position)
+	}
+	return effect
+}
+
+// DescribeAcceptance returns the change that a received message makes to its pair. storage backs its Accepted, so
+// that it can stay on the caller's stack.
+func DescribeAcceptance(event *record.Event, storage *[1]dedup.Accepted) dedup.State {
+	storage[0] = dedup.NewAccepted(&event.Descriptor)
+	return dedup.State{
+		Lineage: event.Lineage, HasAutoRetry: event.HasAutoRetry, Watermark: event.Sequence, Floor: event.Floor, Newest: event.SavedAt,
+		Accepted: storage[:],
+	}
+}
+
+// InternPair returns a pair, and marks it as used. A new one is empty, and its records start at position.
+func (s *State) InternPair(now clock.Instant, recipient *Account, sender identity.AccountID, position store.Position) *dedup.Pair {
+	key := dedup.Key{Sender: sender, Recipient: recipient.index}
+	if pair := s.pairs.FindPair(now, key); pair != nil {
+		return pair
+	}
+	return s.pairs.CreatePair(now, key, position)
+}
+
+func (s *State) applyPairChange(now clock.Instant, applied *record.Record, position store.Position) {
+	pair := s.InternPair(now, s.InternAccount(applied.Account), applied.Peer, position)
+	switch applied.Kind {
+	case record.KindReleased:
+		s.pairs.RestoreReleased(now, pair, applied.Released.Offset, applied.Released.Released)
+	case record.KindRewoundPair:
+		s.pairs.Rewind(now, pair, &applied.Pair)
+	case record.KindAgedPair:
+		s.pairs.Merge(now, pair, &applied.Pair)
+		s.pairs.RestoreAge(now, pair, applied.PairAge)
+	default:
+		s.pairs.Merge(now, pair, &applied.Pair)
+	}
+}
+
+// applySetting applies the kinds of record that EmitSettings restates, and record.KindPurge.
+func (s *State) applySetting(owner *Account, setting *record.Record, position store.Position) {
+	owner.settingsPosition = min(owner.settingsPosition, position)
+	if setting.Kind == record.KindHome {
+		s.applyHome(owner, setting)
+		s.updateSubsets(owner)
+		return
+	}
+	data := owner.getData()
+	switch setting.Kind {
+	case record.KindToken:
+		s.setToken(owner, setting.Token)
+		s.freeEntries(owner, setting.Freed)
+		return // an acknowledgement changes no Subset
+	case record.KindDevice:
+		data.setDevice(setting.Device)
+	case record.KindPolicy:
+		data.getSettings().policy = setting.Policy
+	case record.KindBlock:
+		s.applyBlock(owner, setting)
+	case record.KindPurge:
+		s.purgeAccount(owner)
+	case record.KindGaps:
+		data.gaps.ApplyUpdate(setting.Gaps)
+	case record.KindMoveState:
+		data.moveState = setting.MoveState
+	case record.KindStranded:
+		data.getStranded().applyRecord(setting.Stranded)
+	case record.KindForwardingKey:
+		data.getStranded().addKey(setting.ForwardingKey)
+	case record.KindQuarantine:
+		data.setQuarantineEntry(setting.Quarantine)
+	case record.KindAbsorbed:
+		data.addAbsorbed(setting.Absorbed)
+	}
+	s.updateSubsets(owner)
+}
+
+func (s *State) appendHistoryEntries(entries []history.Entry, stored []record.HistoryEntry) []history.Entry {
+	for _, entry := range stored {
+		entry.Account = s.InternAccount(entry.Sender).index
+		entries = append(entries, entry.Entry)
+	}
+	return entries
+}

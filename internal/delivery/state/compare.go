@@ -1,0 +1,225 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/quota"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// maxReportedDifferences bounds the error of Compare.
+const maxReportedDifferences = 8
+
+// ErrDiverged is the error of Compare.
+var ErrDiverged = errors.New("the live state differs from a replay of its log")
+
+// Compare returns ErrDiverged unless replayed, which has applied the log of live from any trim on, has the same state.
+// It allows for the changes that need no record, in their safe direction only: replayed may remember what live has
+// evicted. It also checks each state's quotas and indexes against their definitions.
+//
+// It does not compare what expires at a time that differs between a clock and ticks: the history, and the
+// IDs and fingerprints below a pair's floor.
+func Compare(live, replayed *State) error {
+	var c comparison
+	c.checkEqual("the relay", "facts", live.describeRelay(), replayed.describeRelay())
+	for _, owner := range live.accounts {
+		c.compareAccounts(live, replayed, owner.id)
+	}
+	for _, owner := range replayed.accounts {
+		if live.FindAccount(owner.id) == nil {
+			c.compareAccounts(live, replayed, owner.id)
+		}
+	}
+	c.compareMessages(live, replayed)
+	c.comparePairs(live, replayed)
+	c.checkDerivedState("live", live)
+	c.checkDerivedState("replayed", replayed)
+	if len(c.differences) > 0 {
+		return fmt.Errorf("%w: %w", ErrDiverged, errors.Join(c.differences...))
+	}
+	return nil
+}
+
+type comparison struct{ differences []error }
+
+func (c *comparison) addDifference(format string, arguments ...any) {
+	if len(c.differences) < maxReportedDifferences {
+		c.differences = append(c.differences, fmt.Errorf(format, arguments...))
+	}
+}
+
+func (c *comparison) checkEqual(subject any, name string, live, replayed any) {
+	if live != replayed {
+		c.addDifference("%s of %v: live %+v, replayed %+v", name, subject, live, replayed)
+	}
+}
+
+// describeRelay omits the horizons, which rise with the eviction of pairs.
+func (s *State) describeRelay() string {
+	gaps := s.pairs.Gaps
+	return fmt.Sprintf("complete from %d, open %t, notified %d, void %d, shards %x", gaps.CompleteFrom, gaps.IsOpen, s.notifiedGeneration, s.tokens.voidGeneration, s.shards)
+}
+
+// describeSettings is the canonical description of an account's settings: the sorted records that restate them.
+func (s *State) describeSettings(owner *Account) (facts []string) {
+	owner.EmitSettings(func(setting *record.Record) {
+		facts = append(facts, fmt.Sprintf("kind %d: %x", setting.Kind, setting.Append(nil)))
+	})
+	for _, token := range owner.data.tokens {
+		if owner.IsHeld(token) && s.FindTokenOwner(token.Hash) == nil {
+			facts = append(facts, fmt.Sprintf("token %s is not indexed", token.Hash.FormatID()))
+		}
+	}
+	slices.Sort(facts)
+	return facts
+}
+
+func (s *State) findAccountOrEmpty(id identity.AccountID) *Account {
+	if found := s.FindAccount(id); found != nil {
+		return found
+	}
+	return &Account{id: id, data: &noData}
+}
+
+func (c *comparison) compareAccounts(liveState, replayedState *State, id identity.AccountID) {
+	live, replayed := liveState.findAccountOrEmpty(id), replayedState.findAccountOrEmpty(id)
+	c.checkEqual(id, "home", live.home, replayed.home)
+	liveFacts, replayedFacts := liveState.describeSettings(live), replayedState.describeSettings(replayed)
+	if !slices.Equal(liveFacts, replayedFacts) {
+		c.addDifference("settings of %v: only live %q, only replayed %q", id, subtractSorted(liveFacts, replayedFacts), subtractSorted(replayedFacts, liveFacts))
+	}
+	liveEntries, replayedEntries := live.Entries(), replayed.Entries()
+	c.checkEqual(id, "event count", len(liveEntries), len(replayedEntries))
+	for index := range min(len(liveEntries), len(replayedEntries)) {
+		a, b := liveEntries[index], replayedEntries[index]
+		if a.Pair != 0 && b.Pair != 0 && liveState.pairs.At(a.Pair).Sender == replayedState.pairs.At(b.Pair).Sender {
+			b.Pair = a.Pair
+		}
+		if b.Size = a.Size; a != b { // a copy in a later format can have another size
+			c.checkEqual(id, "event", a, b)
+		}
+	}
+}
+
+func subtractSorted(facts, removed []string) []string {
+	return slices.DeleteFunc(slices.Clone(facts), func(fact string) bool {
+		_, found := slices.BinarySearch(removed, fact)
+		return found
+	})
+}
+
+// describe returns m without what differs between replays.
+func (m *Message) describe() Message {
+	described := *m
+	described.Container, described.sender, described.older, described.newer, described.tickCount, described.size = nil, nil, nil, nil, 0, 0
+	described.latest.RemainingTime = 0 // its encoding is rounded
+	described.isOverdue = m.isOverdue && m.IsPending()
+	return described
+}
+
+func (c *comparison) compareMessages(live, replayed *State) {
+	for m := range live.Messages {
+		var other *Message
+		if sender := replayed.FindAccount(m.sender.id); sender != nil {
+			other = replayed.FindMessage(sender, m.ID())
+		}
+		if other == nil {
+			c.addDifference("message %s of %v is only live", m.ID(), m.sender.id)
+		} else if m.describe() != other.describe() {
+			c.checkEqual(m.ID(), "message", m.describe(), other.describe())
+		}
+	}
+	for m := range replayed.Messages {
+		if sender := live.FindAccount(m.sender.id); m.IsPending() && (sender == nil || live.FindMessage(sender, m.ID()) == nil) {
+			c.addDifference("pending message %s of %v is only replayed", m.ID(), m.sender.id)
+		}
+	}
+}
+
+type pairName struct{ sender, recipient identity.AccountID }
+
+func (s *State) listPairs() map[pairName]*dedup.Pair {
+	pairs := make(map[pairName]*dedup.Pair, s.pairs.Len())
+	for slot := dedup.Slot(1); slot < s.pairs.SlotLimit(); slot++ {
+		if pair := s.pairs.At(slot); pair.Slot != 0 {
+			pairs[pairName{pair.Sender, s.accounts[pair.Recipient].id}] = pair
+		}
+	}
+	return pairs
+}
+
+// describePair returns what decides on a message from the pair's floor on. pair may be nil, which is as an empty one.
+func describePair(pair *dedup.Pair) (described dedup.State) {
+	if pair == nil {
+		return described
+	}
+	described = pair.State
+	described.Accepted = slices.Clone(pair.Accepted[len(pair.Accepted)-pair.CountAcceptedFrom(pair.Floor):])
+	for index := range described.Accepted {
+		described.Accepted[index].KeyValidUntil = 0 // volatile
+	}
+	return described
+}
+
+func isSamePair(a, b dedup.State) bool {
+	return a.Lineage == b.Lineage && a.MissingRetentionSeconds == b.MissingRetentionSeconds && a.FirstEpoch == b.FirstEpoch && a.HasAutoRetry == b.HasAutoRetry &&
+		a.Watermark == b.Watermark && a.Floor == b.Floor && a.Newest == b.Newest && a.Fence == b.Fence && slices.Equal(a.Accepted, b.Accepted)
+}
+
+func (c *comparison) comparePairs(live, replayed *State) {
+	livePairs, replayedPairs := live.listPairs(), replayed.listPairs()
+	horizon, replayedHorizon := live.pairs.Gaps.Horizon, replayed.pairs.Gaps.Horizon
+	if horizon.Less(replayedHorizon) {
+		c.checkEqual("the relay", "horizon", horizon, replayedHorizon)
+	}
+	names := maps.Clone(livePairs)
+	maps.Copy(names, replayedPairs)
+	for name := range names {
+		a, b := describePair(livePairs[name]), describePair(replayedPairs[name])
+		// A replay merges the records of an evicted pair, which the horizon covers, with those of its successor.
+		mayBeEvicted := horizon.Epoch > 0 && !b.Newest.Less(a.Newest) && !b.Watermark.Less(a.Watermark) && (a.Newest == b.Newest || !horizon.Less(b.Newest))
+		if !isSamePair(a, b) && !mayBeEvicted {
+			c.addDifference("pair %v: live %+v, replayed %+v", name, a, b)
+		}
+	}
+}
+
+// checkDerivedState recomputes the sums that Apply keeps up to date.
+func (c *comparison) checkDerivedState(name string, s *State) {
+	usages, unreadBytes := make([]quota.Usage, len(s.accounts)), map[dedup.Slot]int64{}
+	var counts MessageCounts
+	for m := range s.Messages {
+		usages[m.sender.index][quota.ClassRetained] += m.GetQuotaCharge()
+		counts.add(m, 1)
+	}
+	var total quota.Usage
+	eventCount := 0
+	for _, owner := range s.accounts {
+		usage := &usages[owner.index]
+		usage[quota.ClassRetained] += int64(len(owner.data.blocked)) * SettingSize
+		for _, entry := range owner.Entries() {
+			usage[classifyEntry(entry)] += ComputeCharge(int(entry.Size))
+			unreadBytes[entry.Pair] += ComputeCharge(int(entry.Size))
+		}
+		if *usage != owner.data.usage {
+			c.addDifference("%s usage of %v is %v, expected %v", name, owner.id, owner.data.usage, *usage)
+		}
+		for class := range total {
+			total[class] += usage[class]
+		}
+		eventCount += len(owner.Entries())
+	}
+	if total != s.TotalUsage() || counts != s.counts || eventCount != s.eventCount {
+		c.addDifference("%s totals are %v, %+v and %d events, expected %v, %+v and %d", name, s.TotalUsage(), s.counts, s.eventCount, total, counts, eventCount)
+	}
+	for slot := dedup.Slot(1); slot < s.pairs.SlotLimit(); slot++ {
+		if pair := s.pairs.At(slot); pair.UnreadBytes != unreadBytes[slot] {
+			c.addDifference("%s pair from %v has %d unread bytes, expected %d", name, pair.Sender, pair.UnreadBytes, unreadBytes[slot])
+		}
+	}
+}

@@ -1,0 +1,16 @@
+// Package state holds the durable state of a delivery engine: accounts, tokens, mailboxes, pairs, outgoing
+// messages, their history, and the quotas that follow from them.
+//
+// The state is a function of the log. [State.Apply] is that function, for a live relay, which calls it on each
+// record that it appends, and for a restart or a follower, which calls it on each record that it reads. Apply does no
+// I/O, cannot fail, and makes no decision: a command has validated the change before it appended the record.
+//
+// Three kinds of change need no record. [Compare] checks that there is no other.
+//
+//   - Eviction. Idle pairs, old history and failed messages are dropped by age or count. A replay may restore
+//     them, which is safe: each only lets the relay recognize a repetition.
+//   - Relocation. Compaction restates settings, pairs and history as they are, and notes their new positions.
+//   - The keys directory has the only copy of some accounts' credentials: see [State.SetListedCredentials].
+//
+// All fields are private. Slices that a method returns are read-only, and valid until the next Apply.
+package state

@@ -1,0 +1,69 @@
+package state
+
+import (
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// Entries returns the index of the account's unacknowledged events, in order of stamp.
+func (a *Account) Entries() []mailbox.Entry { return a.data.mailbox.Entries() }
+
+// GetEntriesAfter returns the Entries whose stamps follow stamp.
+func (a *Account) GetEntriesAfter(stamp protocol.Sequence) []mailbox.Entry {
+	return a.data.mailbox.GetEntriesAfter(stamp)
+}
+
+// Mailbox returns the account's events for reading. The caller decides which are visible, which is volatile, but only
+// Apply adds and frees them.
+func (a *Account) Mailbox() *mailbox.Mailbox { return &a.getData().mailbox }
+
+// Freed returns the stamp up to which the events are deleted.
+func (a *Account) Freed() protocol.Sequence { return a.data.mailbox.Freed }
+
+// EventCount returns the number of events in all mailboxes.
+func (s *State) EventCount() int { return s.eventCount }
+
+// SortMailboxes must precede a read of a mailbox if Apply may have seen an event after a later one. That happens where
+// a replay starts after the first record of an event, and meets its copy. The time depends only on those mailboxes.
+func (s *State) SortMailboxes() {
+	for _, owner := range s.unsorted {
+		owner.data.mailbox.Sort()
+	}
+	s.unsorted = nil
+}
+
+func newMailboxEntry(event *record.Event, position store.Position, size int, pair *dedup.Pair) mailbox.Entry {
+	entry := mailbox.Entry{Stamp: event.Stamp, Position: position, Size: uint16(size)}
+	switch event.Type {
+	case record.TypeMessage:
+		entry.Pair = pair.Slot
+	case record.TypeSent:
+		entry.Class = mailbox.ClassSent
+	case record.TypeDelivered:
+		entry.Class = mailbox.ClassDelivered
+	case record.TypeFailed:
+		entry.Class, entry.RepeatsFailure = mailbox.ClassFailed, event.MayResumeRetries()
+	case record.TypeDataLoss:
+		entry.Class = mailbox.ClassDataLoss
+	}
+	return entry
+}
+
+func (s *State) addEntry(owner *Account, entry mailbox.Entry) {
+	box := &owner.data.mailbox
+	wasSorted := box.IsSorted()
+	if box.Add(entry); wasSorted && !box.IsSorted() {
+		s.unsorted = append(s.unsorted, owner)
+	}
+	s.chargeEntry(owner, entry, 1)
+}
+
+// freeEntries deletes the events up to freed, for good: a later copy of one is ignored.
+func (s *State) freeEntries(owner *Account, freed protocol.Sequence) {
+	if owner.Freed().Less(freed) {
+		owner.Mailbox().FreeThrough(freed, func(entry mailbox.Entry) { s.chargeEntry(owner, entry, -1) })
+	}
+}

@@ -1,0 +1,155 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+)
+
+// This file holds what an account keeps after a data loss or a conflict of homes. All of it outlasts record.KindPurge.
+
+// Absorbed returns the stamps of the messages that a late tail must not add, in order.
+func (a *Account) Absorbed() []protocol.Sequence { return a.data.absorbed }
+
+// IsAbsorbed reports whether stamp is in Absorbed.
+func (a *Account) IsAbsorbed(stamp protocol.Sequence) bool {
+	_, found := slices.BinarySearchFunc(a.data.absorbed, stamp, protocol.Sequence.Compare)
+	return found
+}
+
+func (d *accountData) addAbsorbed(stamps []protocol.Sequence) {
+	for _, stamp := range stamps {
+		if index, found := slices.BinarySearchFunc(d.absorbed, stamp, protocol.Sequence.Compare); !found {
+			d.absorbed = slices.Insert(d.absorbed, index, stamp)
+		}
+	}
+}
+
+// StrandedRecord is an encoded record that the account's present home has yet to commit.
+type StrandedRecord struct {
+	Index   uint64
+	Content string
+}
+
+type strandedRecords struct {
+	records   []StrandedRecord // by Index
+	contents  map[string]bool  // of records
+	byteCount int64
+	nextIndex uint64
+	keys      []record.ForwardingKey
+}
+
+// noStranded is shared, and never written.
+var noStranded strandedRecords
+
+func (d *accountData) getStranded() *strandedRecords {
+	if d.stranded == nil {
+		d.stranded = &strandedRecords{contents: map[string]bool{}}
+	}
+	return d.stranded
+}
+
+func (a *Account) readStranded() *strandedRecords { return cmp.Or(a.data.stranded, &noStranded) }
+
+// StrandedRecords returns the account's stranded records, by Index.
+func (a *Account) StrandedRecords() []StrandedRecord { return a.readStranded().records }
+
+// CountStranded returns the length of StrandedRecords.
+func (a *Account) CountStranded() int { return len(a.StrandedRecords()) }
+
+// IsStranded reports whether one of StrandedRecords has that content.
+func (a *Account) IsStranded(encoded []byte) bool { return a.readStranded().contents[string(encoded)] }
+
+// NextStrandedIndex returns an Index above those of all StrandedRecords.
+func (a *Account) NextStrandedIndex() uint64 { return a.readStranded().nextIndex }
+
+// ForwardingKeys returns the keys that seal StrandedRecords once the account's own are deleted.
+func (a *Account) ForwardingKeys() []record.ForwardingKey { return a.readStranded().keys }
+
+// applyRecord applies a record of record.KindStranded, which compaction may have repeated.
+func (s *strandedRecords) applyRecord(applied record.Stranded) {
+	offset, found := slices.BinarySearchFunc(s.records, applied.Index, func(stored StrandedRecord, index uint64) int { return cmp.Compare(stored.Index, index) })
+	switch {
+	case len(applied.Record) == 0:
+		for _, removed := range s.records[:offset] {
+			delete(s.contents, removed.Content)
+			s.byteCount -= int64(len(removed.Content))
+		}
+		clear(s.records[:offset])
+		s.records, s.nextIndex = s.records[offset:], max(s.nextIndex, applied.Index)
+	case !found:
+		added := StrandedRecord{applied.Index, string(applied.Record)}
+		s.records, s.contents[added.Content] = slices.Insert(s.records, offset, added), true
+		s.nextIndex, s.byteCount = max(s.nextIndex, added.Index+1), s.byteCount+int64(len(added.Content))
+	}
+}
+
+func (s *strandedRecords) addKey(key record.ForwardingKey) {
+	if !slices.Contains(s.keys, key) {
+		s.keys = append(s.keys, key)
+	}
+}
+
+// QuarantineSubject is a record's kind, followed by what tells it from the account's other records of that kind.
+type QuarantineSubject string
+
+// FindQuarantineSubject returns "" unless late belongs in the quarantine.
+func FindQuarantineSubject(late *record.Record, origin record.Origin) QuarantineSubject {
+	subject := []byte{byte(late.Kind)}
+	switch {
+	case late.Kind == record.KindHome && late.Credentials != nil && (len(late.Credentials.Keys) > 0 || late.Home.Phase == record.PhaseDiscarded):
+		return QuarantineSubject(binary.BigEndian.AppendUint32(subject, uint32(late.Home.Lineage)))
+	case late.Kind == record.KindPurge:
+		return QuarantineSubject(binary.BigEndian.AppendUint64(subject, origin.Generation))
+	case late.Kind == record.KindBlock:
+		return QuarantineSubject(append(subject, late.Peer[:]...))
+	case late.Kind == record.KindDevice:
+		return QuarantineSubject(append(subject, late.Device.Hash[:]...))
+	case late.Kind == record.KindPolicy:
+		return QuarantineSubject(subject)
+	}
+	return ""
+}
+
+// FindQuarantineEntry returns the account's entry for subject. Its Record can be decoded.
+func (a *Account) FindQuarantineEntry(subject QuarantineSubject) (entry record.Quarantine, found bool) {
+	entry, found = a.data.quarantined[subject]
+	return entry, found
+}
+
+// QuarantineEntries yields the account's entries in the order of their subjects.
+func (a *Account) QuarantineEntries(yield func(record.Quarantine) bool) {
+	if len(a.data.quarantined) == 0 {
+		return
+	}
+	for _, subject := range slices.Sorted(maps.Keys(a.data.quarantined)) {
+		if !yield(a.data.quarantined[subject]) {
+			return
+		}
+	}
+}
+
+// HasPendingQuarantine reports whether the operator has yet to decide on one of QuarantineEntries.
+func (a *Account) HasPendingQuarantine() bool { return a.data.pendingQuarantineCount > 0 }
+
+// setQuarantineEntry skips an entry that this version cannot decode, and so could not apply.
+func (d *accountData) setQuarantineEntry(entry record.Quarantine) {
+	var late record.Record
+	if late.Decode(entry.Record) != nil {
+		return
+	}
+	if d.quarantined == nil {
+		d.quarantined = map[QuarantineSubject]record.Quarantine{}
+	}
+	subject := FindQuarantineSubject(&late, entry.Origin)
+	if d.quarantined[subject].IsPending {
+		d.pendingQuarantineCount--
+	}
+	if d.quarantined[subject] = entry; entry.IsPending {
+		d.pendingQuarantineCount++
+	}
+}

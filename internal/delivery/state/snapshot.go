@@ -1,0 +1,165 @@
+package state
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// This file is the inverse of Apply: it restates the state as self-contained records. Compaction appends those to the
+// log, and an export sends them to another relay.
+
+// Emit consumes a record that is valid only during the call.
+type Emit func(*record.Record)
+
+// NewGapsRecord restates the relay's gaps and losses.
+func (s *State) NewGapsRecord() *record.Record {
+	return &record.Record{Kind: record.KindGaps, Gaps: s.pairs.Gaps, NotifiedGeneration: s.notifiedGeneration, VoidGeneration: s.tokens.voidGeneration}
+}
+
+// EmitShards restates ListShards.
+func (s *State) EmitShards(emit Emit) {
+	for _, index := range slices.Sorted(maps.Keys(s.shards)) {
+		emit(&record.Record{Kind: record.KindShard, ShardIndex: index, ShardMembership: s.shards[index]})
+	}
+}
+
+// EmitPair restates pair in part, which is scratch space.
+func (s *State) EmitPair(pair *dedup.Pair, part *record.Record, emit Emit) {
+	part.Kind, part.Account, part.Peer, part.Pair = record.KindPair, s.accounts[pair.Recipient].id, pair.Sender, pair.State
+	for remaining, more := pair.Accepted, true; more; more = len(remaining) > 0 {
+		count := min(len(remaining), record.MaxAccepted)
+		part.Pair.Accepted, remaining = remaining[:count], remaining[count:]
+		emit(part)
+	}
+	released := pair.GetReleased()
+	part.Kind, part.Released = record.KindReleased, record.Released{Released: released}
+	for part.Released.Fingerprints = range slices.Chunk(released.Fingerprints, record.MaxFingerprints) {
+		emit(part)
+		part.Released.Offset += record.MaxFingerprints
+	}
+}
+
+// EmitHistory restates in emitted, which is scratch space, the entries of chunk: those of sender, or all if that is nil.
+func (s *State) EmitHistory(now clock.Instant, chunk *history.Chunk, sender *Account, emitted *record.Record, emit Emit) error {
+	entries, err := s.history.ReadChunk(chunk)
+	if err != nil {
+		return err
+	}
+	*emitted = record.Record{Kind: record.KindAgedHistory, HistoryAge: s.history.MeasureAge(now, chunk).Truncate(time.Second), History: emitted.History[:0]}
+	for _, entry := range entries {
+		if sender == nil || entry.Account == sender.index {
+			emitted.History = append(emitted.History, record.HistoryEntry{Sender: s.accounts[entry.Account].id, Entry: entry})
+		}
+	}
+	emit(emitted)
+	return nil
+}
+
+// NewHomeRecord restates the account's home and its logged credentials.
+func (a *Account) NewHomeRecord() *record.Record {
+	home := &record.Record{Kind: record.KindHome, Account: a.id, Home: a.home, Freed: a.data.mailbox.Freed}
+	if a.hasLoggedCredentials {
+		home.Credentials = &record.Credentials{Keys: a.keys, InitialTokens: a.initialTokens, Handle: a.handle, Departures: a.data.departures}
+	}
+	return home
+}
+
+// EmitSettings restates all of the account except its events, messages, pairs and history.
+func (a *Account) EmitSettings(emit Emit) {
+	data := a.data
+	emit(a.NewHomeRecord())
+	if data.gaps != (dedup.Gaps{}) {
+		emit(&record.Record{Kind: record.KindGaps, Account: a.id, Gaps: data.gaps})
+	}
+	if data.moveState != (record.MoveState{}) {
+		emit(&record.Record{Kind: record.KindMoveState, Account: a.id, MoveState: data.moveState})
+	}
+	for _, key := range a.ForwardingKeys() {
+		emit(&record.Record{Kind: record.KindForwardingKey, Account: a.id, ForwardingKey: key})
+	}
+	for _, stored := range a.StrandedRecords() {
+		emit(&record.Record{Kind: record.KindStranded, Account: a.id, Stranded: record.Stranded{Index: stored.Index, Record: []byte(stored.Content)}})
+	}
+	for entry := range a.QuarantineEntries {
+		emit(&record.Record{Kind: record.KindQuarantine, Account: a.id, Quarantine: entry})
+	}
+	a.emitOwnerSettings(false, emit)
+	a.emitClientSettings(data.tokens, data.blockedIn, emit)
+}
+
+// EmitExportedSettings restates the settings that move with the account, in a form that depends on no keys directory
+// and no log. A move that leavesRelay omits the operator's restriction, and the push subscriptions, which are bound to
+// this relay's key.
+func (a *Account) EmitExportedSettings(leavesRelay bool, emit Emit) {
+	var tokens []record.Token
+	for token := range a.HeldTokens {
+		exported := record.Token{Hash: token.Hash, Status: record.TokenAdded, Acknowledged: token.Acknowledged}
+		if a.IsVoid(token) {
+			exported.Status = record.TokenVoid
+		}
+		tokens = append(tokens, exported)
+	}
+	for _, token := range a.data.tokens { // a client can repeat the request that added one, which the new home must refuse too
+		if token.HasEnded() {
+			tokens = append(tokens, record.Token{Hash: token.Hash, Status: record.TokenRevoked})
+		}
+	}
+	a.emitOwnerSettings(leavesRelay, emit)
+	a.emitClientSettings(tokens, nil, emit)
+}
+
+func (a *Account) emitOwnerSettings(leavesRelay bool, emit Emit) {
+	policy := a.Policy()
+	if leavesRelay {
+		policy = record.Policy{Preferences: policy.Preferences}
+	}
+	if policy != (record.Policy{}) {
+		emit(&record.Record{Kind: record.KindPolicy, Account: a.id, Policy: policy})
+	}
+	for _, device := range a.Devices() {
+		if leavesRelay {
+			device.Push = message.PushSubscription{}
+		}
+		emit(&record.Record{Kind: record.KindDevice, Account: a.id, Device: &device})
+	}
+}
+
+func (a *Account) emitClientSettings(tokens []record.Token, blockedIn map[identity.AccountID]protocol.Incarnation, emit Emit) {
+	for _, token := range tokens {
+		emit(&record.Record{Kind: record.KindToken, Account: a.id, Token: token, Freed: a.data.mailbox.Freed})
+	}
+	block := record.Record{Kind: record.KindBlock, Account: a.id, Blocked: true}
+	for _, peer := range a.data.blocked {
+		block.Peer, block.BlockedIn = peer, blockedIn[peer]
+		emit(&block)
+	}
+	for stamps := range slices.Chunk(a.data.absorbed, record.MaxAccepted) {
+		emit(&record.Record{Kind: record.KindAbsorbed, Account: a.id, Absorbed: stamps})
+	}
+}
+
+// EstimateSettingsBytes estimates the size in the log of what EmitSettings emits.
+func (a *Account) EstimateSettingsBytes() int64 {
+	data, stranded := a.data, a.readStranded()
+	recordCount := 2 + len(a.keys) + len(data.tokens) + len(data.blocked) + len(stranded.records) + len(stranded.keys) + len(data.quarantined)
+	size := int64(recordCount)*SettingSize + int64(len(data.absorbed))*AcceptedSize + stranded.byteCount
+	for _, entry := range data.quarantined {
+		size += int64(len(entry.Record))
+	}
+	if data.settings != nil {
+		size += SettingSize
+	}
+	for _, device := range a.Devices() {
+		size += 2*SettingSize + int64(len(device.Name)+len(device.Push.Endpoint))
+	}
+	return size
+}

@@ -1,0 +1,171 @@
+package state
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// tokenID is the prefix of a token's hash that message.TokenHash.FormatID shows.
+type tokenID [8]byte
+
+// tokenIndex is what the relay knows about the tokens of all accounts.
+type tokenIndex struct {
+	// owners maps an ID to the last account that it was given to. A revoked token has no entry, unless it is an initial
+	// one, so that adding and revoking tokens does not grow the map.
+	owners         map[tokenID]uint32
+	voidGeneration uint64
+	voidScanIndex  int // no served account below this Index has a void token
+}
+
+// VoidGeneration returns the latest data loss that has voided all earlier tokens, or 0.
+func (s *State) VoidGeneration() uint64 { return s.tokens.voidGeneration }
+
+// FindTokenOwner returns the last account that was given a token with the ID of hash, or nil.
+func (s *State) FindTokenOwner(hash message.TokenHash) *Account {
+	if index, found := s.tokens.owners[tokenID(hash[:])]; found {
+		return s.accounts[index]
+	}
+	return nil
+}
+
+// IsTokenIDUsed reports whether an account holds a token with the ID of hash.
+func (s *State) IsTokenIDUsed(hash message.TokenHash) bool {
+	if owner := s.FindTokenOwner(hash); owner != nil {
+		for token := range owner.HeldTokens {
+			if tokenID(token.Hash[:]) == tokenID(hash[:]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// FindVoidTokenAccount returns a served account that has a void token, or nil. It takes amortized constant time.
+func (s *State) FindVoidTokenAccount() *Account {
+	for ; s.tokens.voidScanIndex < len(s.accounts); s.tokens.voidScanIndex++ {
+		owner := s.accounts[s.tokens.voidScanIndex]
+		for token := range owner.HeldTokens {
+			if owner.IsServed() && owner.IsVoid(token) {
+				return owner
+			}
+		}
+	}
+	return nil
+}
+
+// InitialTokens returns the tokens that the account was created with. They are valid until a record says otherwise.
+func (a *Account) InitialTokens() []message.TokenHash { return a.initialTokens }
+
+// Tokens returns the tokens of which anything is stored, ended ones too, oldest first.
+func (a *Account) Tokens() []record.Token { return a.data.tokens }
+
+// GetToken returns the state of a token, which has default values if it was never stored.
+func (a *Account) GetToken(hash message.TokenHash) record.Token {
+	for index := range a.data.tokens {
+		if a.data.tokens[index].Hash == hash {
+			return a.data.tokens[index]
+		}
+	}
+	return record.Token{Hash: hash}
+}
+
+// AcceptsToken reports whether the token opens the account.
+func (a *Account) AcceptsToken(hash message.TokenHash) bool {
+	if a.data.checkedToken == hash && hash != (message.TokenHash{}) {
+		return true
+	}
+	token := a.GetToken(hash)
+	isAccepted := a.IsHeld(token) && !a.IsVoid(token)
+	if isAccepted && a.HasData() {
+		a.data.checkedToken = hash
+	}
+	return isAccepted
+}
+
+// HoldsToken reports whether the token is valid or void. Either keeps the events that it has not acknowledged.
+func (a *Account) HoldsToken(hash message.TokenHash) bool { return a.IsHeld(a.GetToken(hash)) }
+
+// IsHeld is HoldsToken for a state of a token.
+func (a *Account) IsHeld(token record.Token) bool {
+	return !token.HasEnded() && (token.Status != record.TokenInitial || slices.Contains(a.initialTokens, token.Hash))
+}
+
+// IsVoid takes a token that the account holds.
+func (a *Account) IsVoid(token record.Token) bool {
+	return token.Status == record.TokenVoid || token.VoidGeneration < a.voidGeneration
+}
+
+// HeldTokens yields each token for which HoldsToken is true.
+func (a *Account) HeldTokens(yield func(record.Token) bool) {
+	for _, hash := range a.initialTokens {
+		if token := a.GetToken(hash); token.Status == record.TokenInitial && !yield(token) {
+			return
+		}
+	}
+	for _, token := range a.data.tokens {
+		if token.Status != record.TokenInitial && !token.HasEnded() && !yield(token) {
+			return
+		}
+	}
+}
+
+func (s *State) setInitialTokens(owner *Account, hashes []message.TokenHash) {
+	owner.initialTokens = append(owner.inlineTokens[:0], hashes...)
+	for _, hash := range hashes {
+		s.tokens.owners[tokenID(hash[:])] = owner.index
+	}
+	if owner.HasData() {
+		owner.data.checkedToken = message.TokenHash{}
+	}
+	s.rescanForVoidTokens(owner)
+}
+
+// setToken stores token. One with default values is deleted.
+func (s *State) setToken(owner *Account, token record.Token) {
+	data := owner.data
+	data.checkedToken = message.TokenHash{}
+	index := slices.IndexFunc(data.tokens, func(stored record.Token) bool { return stored.Hash == token.Hash })
+	isDefault := token == record.Token{Hash: token.Hash}
+	isRemoved := isDefault || token.Status == record.TokenRevoked
+	switch {
+	case index >= 0 && isDefault:
+		data.tokens = slices.Delete(data.tokens, index, index+1)
+	case index >= 0:
+		data.tokens[index] = token
+	case !isDefault:
+		data.tokens = append(data.tokens, token)
+	}
+	if isDefault || token.HasEnded() {
+		data.deleteDevice(token.Hash)
+	}
+	if owner.IsVoid(token) {
+		s.rescanForVoidTokens(owner)
+	}
+	// Clients choose hashes, so a later token can have the ID of a removed one, and must keep its entry.
+	switch {
+	case index >= 0 && !isRemoved, s.IsTokenIDUsed(token.Hash):
+	case !isRemoved:
+		s.tokens.owners[tokenID(token.Hash[:])] = owner.index
+	case s.FindTokenOwner(token.Hash) == owner && !slices.Contains(owner.initialTokens, token.Hash):
+		delete(s.tokens.owners, tokenID(token.Hash[:]))
+	}
+}
+
+func (s *State) rescanForVoidTokens(owner *Account) {
+	s.tokens.voidScanIndex = min(s.tokens.voidScanIndex, int(owner.index))
+}
+
+// raiseVoidGeneration also voids the tokens that only the keys directory lists, whenever it does, since they have generation 0.
+func (s *State) raiseVoidGeneration(generation uint64) {
+	if generation <= s.tokens.voidGeneration {
+		return
+	}
+	s.tokens.voidGeneration, s.tokens.voidScanIndex = generation, 0
+	for _, owner := range s.accounts {
+		if owner.voidGeneration = generation; owner.HasData() {
+			owner.data.checkedToken = message.TokenHash{}
+		}
+	}
+}
