@@ -12,7 +12,7 @@ import (
 
 // admitMessage returns an error if the relay cannot take one more message from sender to recipient.
 func (s *submitter) admitMessage(now clock.Instant, sender *account, recipient identity.AccountID, size int, hasAutoRetry bool) (isInSecondShare bool, err error) {
-	if refusal := s.checkAdmission(now); refusal != nil {
+	if refusal := s.admission.CheckAdmission(now); refusal != nil {
 		s.counters.refusedNotReady.Increment()
 		return false, refusal
 	}

@@ -13,13 +13,13 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/deliverytest"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -98,16 +98,18 @@ func (r *directRelay) Reply(now clock.Instant, path forward.ReturnPath, payload 
 }
 
 func (r *directRelay) start(b *testing.B, active *epoch.Epoch) {
+	r.startStandby(active)
+	expectEqual(b, "error of Promote", r.Promote(1), nil)
+}
+
+func (r *directRelay) startStandby(active *epoch.Epoch) {
 	r.Engine = delivery.New(delivery.Dependencies{
 		Sender: r, Log: &r.log, Random: rand.NewChaCha8([32]byte{}), Counters: &counter.Set{}, Limits: delivery.DefaultLimits(),
-		Wall:              func(now clock.Instant) time.Time { return time.Unix(1_800_000_000, int64(now)) },
-		Offload:           func(work func(), done func(clock.Instant)) { work(); done(1) },
-		GetLinkCongestion: func(clock.Instant) ratelimit.Congestion { return 0 },
-		CheckAccountName:  func(clock.Instant, string) *message.Refusal { return nil },
-		CheckAdmission:    func(clock.Instant) *message.Refusal { return nil },
+		Wall:    func(now clock.Instant) time.Time { return time.Unix(1_800_000_000, int64(now)) },
+		Offload: func(work func(), done func(clock.Instant)) { work(); done(1) },
+		Epochs:  deliverytest.QuietRelay{}, Admission: deliverytest.QuietRelay{},
 	})
 	r.ActivateEpoch(1, active)
-	expectEqual(b, "error of Promote", r.Promote(1), nil)
 }
 
 func (r *directRelay) commitAndAdvance(now clock.Instant) {
@@ -234,4 +236,20 @@ func BenchmarkRecoverBusyShard(b *testing.B) {
 		load.recipient.start(b, load.active)
 	}
 	b.ReportMetric(float64(load.sender.log.end-load.sender.log.start+load.recipient.log.end-load.recipient.log.start)/(1<<20), "log-MiB")
+}
+
+// BenchmarkPromoteBusyShard measures what is left of BenchmarkRecoverBusyShard for a follower.
+func BenchmarkPromoteBusyShard(b *testing.B) {
+	load := newDirectLoad(b, 75_000)
+	load.sendMessages(b, 1_000_000, 2, true)
+	for b.Loop() {
+		for _, relay := range []*directRelay{&load.sender, &load.recipient} {
+			b.StopTimer()
+			relay.startStandby(load.active)
+			_, err := relay.ReplayRecords(1, math.MaxInt)
+			expectEqual(b, "error of ReplayRecords", err, nil)
+			b.StartTimer()
+			expectEqual(b, "error of Promote", relay.Promote(1), nil)
+		}
+	}
 }

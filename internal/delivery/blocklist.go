@@ -23,7 +23,7 @@ func (s *settings) changeBlock(now clock.Instant, owner *account, peer identity.
 func (s *settings) SetBlocked(now clock.Instant, session message.Session, handle string, blocked bool, done func(error)) {
 	owner, err := s.sessions.checkSession(session)
 	peer, found := s.epochs.resolveName(handle)
-	switch refusal := s.epochs.checkName(now, handle); {
+	switch refusal := s.epochs.CheckAccountName(now, handle); {
 	case err != nil:
 		done(err)
 	case refusal != nil:

@@ -48,7 +48,7 @@ func (l *lossHandler) reportDataLoss(now clock.Instant) {
 }
 
 func (l *lossHandler) canCloseGaps() bool {
-	return (l.state.Pairs().Gaps.IsOpen || l.state.CountSubset(state.SubsetOpenGaps) > 0) && l.isPromoted() && l.epochs.active != nil && !l.epochs.mayBeOutdated()
+	return (l.state.Pairs().Gaps.IsOpen || l.state.CountSubset(state.SubsetOpenGaps) > 0) && l.isPromoted() && l.epochs.active != nil && !l.epochs.MayBeOutdated()
 }
 
 // closeGaps ends the open gaps once the relay has caught up: a restored one starts in an earlier epoch than its lost
@@ -57,7 +57,7 @@ func (l *lossHandler) closeGaps(now clock.Instant) {
 	if !l.canCloseGaps() {
 		return
 	}
-	closed := dedup.Gaps{CompleteFrom: max(l.epochs.active.Number, l.epochs.getNewestNumber()) + 1}
+	closed := dedup.Gaps{CompleteFrom: max(l.epochs.active.Number, l.epochs.GetNewestNumber()) + 1}
 	if l.state.Pairs().Gaps.IsOpen {
 		relayGaps := l.state.NewGapsRecord()
 		relayGaps.Gaps.ApplyUpdate(closed)

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
@@ -15,99 +14,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
-	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/ratelimit"
-	"mosaiccommons.example/hypermesh/internal/store"
 )
-
-// Log is the relay's replicated log, which is the Engine's only store.
-type Log interface {
-	// Append copies record to the end of the log and returns its position. An urgent record is
-	// committed at once; any other shares a later commit.
-	Append(now clock.Instant, record []byte, urgent bool) store.Position
-	// ScheduleCommit starts to commit the records appended so far at deadline, or earlier.
-	ScheduleCommit(deadline clock.Instant)
-	// Read appends the record at position to buffer[:0].
-	Read(position store.Position, buffer []byte) (record []byte, next store.Position, err error)
-	// FindLoad returns nil if Read(position) would not wait for the disk, and otherwise a function that
-	// waits in its place, on any goroutine.
-	FindLoad(position store.Position) (load func())
-	// AwaitLoad waits briefly for the disk. It reports whether Read(position) then would not, as it does on a stalled one.
-	AwaitLoad(position store.Position) (isLoaded bool)
-	// Trim discards the records that precede before.
-	Trim(now clock.Instant, before store.Position)
-	// Start returns the position of the first record.
-	Start() store.Position
-	// End returns a position that follows every record's, and does not follow the next one's.
-	End() store.Position
-	// Committed returns the position below which records are on the local disk and on a replica.
-	Committed() store.Position
-	// Generation is 1 on the relay's first start, and rises on every other.
-	Generation() uint64
-	// DataLossGeneration is the latest generation in which a loss of committed records was accepted
-	// or discovered, or 0.
-	DataLossGeneration() uint64
-	// VoidGeneration is the latest generation that had evidence of missing records, or 0. It voids all earlier tokens.
-	VoidGeneration() uint64
-	// HasRoom reports whether new messages may be appended. Append works regardless.
-	HasRoom() bool
-	// GetCopyRoom returns how many bytes may be appended in order to trim the records that precede before.
-	// More might never be committed.
-	GetCopyRoom(before store.Position) int64
-	// ReserveCopyRoom has HasRoom leave byteCount bytes for copies, in place of any earlier reservation.
-	ReserveCopyRoom(byteCount int64)
-	// ReserveDueRoom keeps disk space for future notices and acknowledgements, in place of any earlier reservation.
-	ReserveDueRoom(noticeBytes, ackBytes int64)
-	// GetSpareRoom returns how many bytes the disk can take and still leave room for those notices and for starts.
-	GetSpareRoom() int64
-	// HasAckRoom reports whether the disk, and whether a replica, has room for a client's acknowledgement.
-	HasAckRoom() (onDisk, onReplica bool)
-	// IsPrimaryFull reports whether the primary replica has room only for notices, acknowledgements and starts.
-	IsPrimaryFull() bool
-	// IsAllocating reports whether copies must wait until the log has obtained more of the disk.
-	IsAllocating() bool
-	// GetDueTrim returns a position before which all records should be compacted, however many are live, or 0.
-	GetDueTrim() store.Position
-	// GetCapacity returns the size in bytes to which the log can grow.
-	GetCapacity() int64
-	// RequestCapacity says that GetCapacity has limited an account.
-	RequestCapacity()
-	// IsBacklogged reports whether a record appended now would wait long behind uncommitted ones.
-	IsBacklogged(now clock.Instant) bool
-}
-
-// Dependencies is everything that an Engine uses.
-type Dependencies struct {
-	Sender    forward.Sender
-	Shortcuts Shortcuts // nil learns none
-	Log       Log
-	Random    *rand.ChaCha8
-	Counters  *counter.Set
-	Wall      clock.Wall
-	Logger    *slog.Logger
-	Offload   func(work func(), done func(now clock.Instant))
-	// GetLinkCongestion returns the congestion that the transport measures.
-	GetLinkCongestion func(clock.Instant) ratelimit.Congestion
-	// CheckAdmission returns why the relay accepts no new message at present, or nil.
-	CheckAdmission func(now clock.Instant) *message.Refusal
-	// MayEpochBeOutdated reports whether the network may use a later epoch than the active one.
-	MayEpochBeOutdated func() bool
-	// IsHandleCurrent reports whether the active epoch is known to resolve handle as the network does.
-	IsHandleCurrent func(handle string) bool
-	// MayEpochBeDropped, if set, reports whether other relays may have dropped the epoch with that number.
-	MayEpochBeDropped func(now clock.Instant, number uint64) bool
-	// GetNewestEpochNumber returns the number of the newest published epoch that the relay knows of, or 0.
-	GetNewestEpochNumber func() uint64
-	// CheckAccountName returns a refusal if the active epoch may resolve name to the wrong account.
-	CheckAccountName func(now clock.Instant, name string) *message.Refusal
-	// IsOnOtherShard, if set, reports whether another Engine of the relay hosts an account, or may be about
-	// to. A client that this Engine cannot serve then gets a temporary refusal.
-	IsOnOtherShard func(identity.AccountID) bool
-	// WakeDevice, unless it is nil, sends a push message. It must not block.
-	WakeDevice func(message.WakeUp)
-	Limits     Limits
-}
 
 // environment is what every part of an Engine may use.
 type environment struct {
@@ -188,9 +96,7 @@ func New(dependencies Dependencies) *Engine {
 		log:       dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall,
 		loader: loader{offload: dependencies.Offload}, logger: dependencies.Logger, limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
 	}
-	shared.epochs.isHandleCurrent = dependencies.IsHandleCurrent
-	shared.epochs.mayBeOutdated, shared.epochs.checkName = dependencies.MayEpochBeOutdated, dependencies.CheckAccountName
-	shared.epochs.getNewestNumber, shared.epochs.mayBeDropped = dependencies.GetNewestEpochNumber, dependencies.MayEpochBeDropped
+	shared.epochs.EpochStatus = dependencies.Epochs
 	limits := &shared.limits
 	e := &Engine{
 		environment: shared,

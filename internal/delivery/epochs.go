@@ -14,13 +14,9 @@ const hexIDSize = 2 * len(identity.AccountID{})
 
 // epochSet holds the only pointers to epochs, whose memory is unmapped after RemoveEpoch.
 type epochSet struct {
-	held            []*epoch.Epoch
-	active          *epoch.Epoch
-	mayBeOutdated   func() bool
-	isHandleCurrent func(handle string) bool
-	mayBeDropped    func(now clock.Instant, number uint64) bool // may be nil
-	getNewestNumber func() uint64
-	checkName       func(now clock.Instant, name string) *message.Refusal
+	held   []*epoch.Epoch
+	active *epoch.Epoch
+	EpochStatus
 }
 
 var errOutdatedEpoch = message.RefuseTemporarily(message.CodeNotReady, "the relay's epoch lacks an account or key of this request, and the network may use a later one")
@@ -28,7 +24,7 @@ var errOutdatedEpoch = message.RefuseTemporarily(message.CodeNotReady, "the rela
 // refuseUnlisted returns refusal, which says what the active epoch lacks, unless a later epoch may list it.
 // A client takes refusal as final, and after a restore the active epoch can be older than one that it has seen.
 func (s *epochSet) refuseUnlisted(refusal *message.Refusal) *message.Refusal {
-	if s.mayBeOutdated() {
+	if s.MayBeOutdated() {
 		return errOutdatedEpoch
 	}
 	return refusal

@@ -81,6 +81,7 @@ func (l *fakeLog) scheduleFlush(delay time.Duration) {
 		l.relay.schedule(w.replicaDelay, func() {
 			if !l.isReplicaStalled {
 				l.committed = max(l.committed, end)
+				l.relay.followLog()
 				l.relay.engine.HandleLogProgress(w.now)
 			}
 		})
@@ -124,6 +125,7 @@ func (l *fakeLog) Trim(_ clock.Instant, before store.Position) {
 	if !found && before != l.end || before > l.committed {
 		l.relay.world.t.Fatalf("Trim(%d): not a committed record boundary in [%d, %d]", before, l.start, l.committed)
 	}
+	l.relay.followLog() // a follower trims only what it has applied
 	l.start, l.positions, l.records = before, l.positions[index:], l.records[index:]
 }
 

@@ -25,7 +25,7 @@ func (d *dispatcher) queryFormerKey(now clock.Instant, c *conversation, waiting 
 	}
 	query := protocol.KeyQuery{ID: waiting.ID(), Sequence: waiting.Sequence(), Key: pinned.Snapshot.PublicKey(formerIndex)}
 	isKeyReplaced := query.Key != active.Snapshot.PublicKey(index)
-	mayBeDropped := d.epochs.mayBeDropped != nil && d.epochs.mayBeDropped(now, pinned.Number)
+	mayBeDropped := d.epochs.MayBeDropped(now, pinned.Number)
 	if !isKeyReplaced && !mayBeDropped || t.openChannel(now, c, active) != sendStarted {
 		return
 	}
@@ -110,7 +110,7 @@ func (r *receiver) rewindPair(now clock.Instant, pair *dedup.Pair, attempt *prot
 // expireForDroppedEpoch ends the attempts of blocked if it is overdue and the network has dropped its epoch, as after
 // a night without power. It can never arrive, and would delay the pair's new messages for a whole message_timeout.
 func (d *dispatcher) expireForDroppedEpoch(now clock.Instant, c *conversation, blocked *outgoing) {
-	if blocked.hasProvisionalNotice() && blocked.Epoch() < d.epochs.getOldestNumber() && d.epochs.mayBeDropped != nil && d.epochs.mayBeDropped(now, blocked.Epoch()) {
+	if blocked.hasProvisionalNotice() && blocked.Epoch() < d.epochs.getOldestNumber() && d.epochs.MayBeDropped(now, blocked.Epoch()) {
 		d.expireForLostKey(now, c, blocked, protocol.VerdictEpochDropped)
 	}
 }

@@ -17,7 +17,7 @@ import (
 
 const (
 	maxArrivalMarks = 1 << 14 // for each account
-	// maxFirstAttemptAge tells a new message from one whose sender, of an earlier version, has restarted and counts its attempts anew.
+	// maxFirstAttemptAge tells a new message from a delayed first attempt, which a later one may have overtaken before the loss.
 	maxFirstAttemptAge = 10 * time.Second
 )
 

@@ -97,7 +97,7 @@ func checkModelSeed(t *testing.T, seed uint64) {
 }
 
 // runModel gives stableBootCount relays one boot ID for the whole run. The others reboot at every start.
-func runModel(t *testing.T, seed uint64, stableBootCount uint32) *model {
+func runModel(t *testing.T, seed uint64, stableBootCount uint32, options ...func(*world)) *model {
 	m := &model{byID: map[message.ID]*trackedMessage{}, lastReceived: map[[2]*user]int{}, lastTurn: map[[2]*user]int{}}
 	m.usesAutoRetry = seed >= firstAutoRetrySeed
 	m.world = newWorld(t, seed, 3, 3+int(seed%4), func(limits *delivery.Limits) {
@@ -108,6 +108,9 @@ func runModel(t *testing.T, seed uint64, stableBootCount uint32) *model {
 	})
 	for index := range stableBootCount {
 		m.relays[index].setBootID(index + 1)
+	}
+	for _, applyOption := range options {
+		applyOption(m.world)
 	}
 	m.jitter, m.replicaDelay = 60*time.Millisecond, time.Duration(1+m.random.IntN(150))*time.Millisecond
 	m.lossRate, m.duplicationRate = m.random.Float64()*0.2, m.random.Float64()*0.2

@@ -15,7 +15,10 @@ func (e *Engine) CheckReplay(now clock.Instant) error {
 	if !e.isPromoted() {
 		return nil
 	}
-	replayed := New(Dependencies{Log: e.log, Random: rand.NewChaCha8([32]byte{}), Counters: &counter.Set{}, Wall: e.wall, Logger: e.logger, Limits: e.limits})
+	replayed := New(Dependencies{
+		Log: e.log, Epochs: e.epochs.EpochStatus, Admission: e.submitter.admission,
+		Random: rand.NewChaCha8([32]byte{}), Counters: &counter.Set{}, Wall: e.wall, Logger: e.logger, Limits: e.limits,
+	})
 	if _, err := replayed.replayer.replayRecords(now, e.log.End(), math.MaxInt); err != nil {
 		return err
 	}

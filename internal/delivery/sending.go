@@ -15,7 +15,7 @@ var errDiskStalled = message.RefuseTemporarily(message.CodeNotReady, "a read of 
 // parts that are built before it.
 func (e *Engine) buildSendingSide(dependencies Dependencies) {
 	shared := e.environment
-	e.scheduler = newScheduler(shared, dependencies.GetLinkCongestion)
+	e.scheduler = newScheduler(shared, dependencies.Admission.GetCongestion)
 	e.outbox = &outbox{environment: shared, events: e.events, scheduler: e.scheduler}
 	shared.state = state.New(state.Config{
 		Host: e.outbox, Retention: shared.limits.Retention.Duration, HistorySalt: dependencies.Random.Uint64(),
@@ -30,7 +30,7 @@ func (e *Engine) buildSendingSide(dependencies Dependencies) {
 	}
 	e.submitter = &submitter{
 		environment: shared, events: e.events, scheduler: e.scheduler, outbox: e.outbox,
-		keyring: e.keyring, checkAdmission: dependencies.CheckAdmission,
+		keyring: e.keyring, admission: dependencies.Admission,
 	}
 }
 

@@ -37,7 +37,7 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 	tokenOwner := toAccount(s.state.FindTokenOwner(token))
 	opensOtherAccount := tokenOwner != nil && tokenOwner.AcceptsToken(token)
 	_, isID := identity.ParseAccountID(handle)
-	switch isUncertain := !isID && !s.epochs.isHandleCurrent(handle); {
+	switch isUncertain := !isID && !s.epochs.IsHandleCurrent(handle); {
 	case isUncertain && opensOtherAccount:
 		return message.Session{}, message.ErrOutdatedHandle
 	case isUncertain && (s.findAccount(id).findDestination() != 0 || s.hasUnsettledShard()):

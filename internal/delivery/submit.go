@@ -25,13 +25,13 @@ var (
 // submitter validates, admits and saves the messages of clients.
 type submitter struct {
 	*environment
-	events         *eventLog
-	scheduler      *scheduler
-	outbox         *outbox
-	keyring        *sealing.Keyring
-	checkAdmission func(now clock.Instant) *message.Refusal
-	checkStorage   func(now clock.Instant, owner *account, recipient identity.AccountID, size int, hasAutoRetry bool) (isInSecondShare bool, err error)
-	submissions    submissionQueue
+	events       *eventLog
+	scheduler    *scheduler
+	outbox       *outbox
+	keyring      *sealing.Keyring
+	admission    Admission
+	checkStorage func(now clock.Instant, owner *account, recipient identity.AccountID, size int, hasAutoRetry bool) (isInSecondShare bool, err error)
+	submissions  submissionQueue
 }
 
 func (s *submitter) getDeadline() clock.Instant {
@@ -79,9 +79,9 @@ func (s *submitter) checkRecipient(now clock.Instant, request *message.Submissio
 	if request.ExpectedID == resolved {
 		return nil
 	}
-	if refusal := s.epochs.checkName(now, request.To); refusal != nil {
+	if refusal := s.epochs.CheckAccountName(now, request.To); refusal != nil {
 		s.counters.refusedNotReady.Increment()
-		return cmp.Or(s.checkAdmission(now), refusal)
+		return cmp.Or(s.admission.CheckAdmission(now), refusal)
 	}
 	if request.ExpectedID == (identity.AccountID{}) {
 		return nil

@@ -43,6 +43,7 @@ type world struct {
 	captureRequests               bool
 	areMovesLocal                 bool // as between the shards of one relay
 	requestCount                  int
+	hasFollowers                  bool // see startFollowers
 }
 
 type task struct {
@@ -56,23 +57,25 @@ type capturedRequest struct {
 }
 
 type testRelay struct {
-	world        *world
-	index        int
-	engine       *delivery.Engine // nil while the relay is down
-	log          fakeLog
-	counters     *counter.Set
-	clockSkew    time.Duration
-	bootID       uint32 // 0 makes every start a reboot
-	startedAt    clock.Instant
-	startSkew    time.Duration
-	offloadDelay time.Duration
-	isCutOff     bool
-	isOutdated   bool
-	refusal      *message.Refusal
-	congestion   ratelimit.Congestion
-	wakeUps      []message.WakeUp
-	homeLink     fakeShortcuts
-	checkedEnd   store.Position // of the log at the last checkReplay
+	world          *world
+	index          int
+	engine         *delivery.Engine                  // nil while the relay is down
+	follower       *delivery.Engine                  // nil unless the world hasFollowers
+	engineCounters map[*delivery.Engine]*counter.Set // until the Engine starts
+	log            fakeLog
+	counters       *counter.Set
+	clockSkew      time.Duration
+	bootID         uint32 // 0 makes every start a reboot
+	startedAt      clock.Instant
+	startSkew      time.Duration
+	offloadDelay   time.Duration
+	isCutOff       bool
+	isOutdated     bool
+	refusal        *message.Refusal
+	congestion     ratelimit.Congestion
+	wakeUps        []message.WakeUp
+	homeLink       fakeShortcuts
+	checkedEnd     store.Position // of the log at the last checkReplay
 }
 
 func newWorld(t testing.TB, seed uint64, relayCount, userCount int, adjust func(*delivery.Limits)) *world {
@@ -85,7 +88,7 @@ func newWorld(t testing.TB, seed uint64, relayCount, userCount int, adjust func(
 	}
 	w.check(w.limits.Validate())
 	for index := range relayCount {
-		relay := &testRelay{world: w, index: index, offloadDelay: time.Millisecond}
+		relay := &testRelay{world: w, index: index, offloadDelay: time.Millisecond, engineCounters: map[*delivery.Engine]*counter.Set{}}
 		relay.log.relay = relay
 		w.relays = append(w.relays, relay)
 	}
@@ -160,17 +163,17 @@ func (w *world) changeEpoch(change epochtest.Change) *epoch.Epoch {
 func (w *world) activateEpoch(next *epoch.Epoch) {
 	w.epochs = append(w.epochs, next)
 	for _, relay := range w.relays {
-		if relay.engine != nil {
-			relay.engine.AddEpoch(w.now, next)
-			relay.engine.ActivateEpoch(w.now, next)
+		for _, engine := range relay.listEngines() {
+			engine.AddEpoch(w.now, next)
+			engine.ActivateEpoch(w.now, next)
 		}
 	}
 }
 
 func (w *world) removeOldestEpoch() {
 	for _, relay := range w.relays {
-		if relay.engine != nil {
-			relay.engine.RemoveEpoch(w.now, w.epochs[0])
+		for _, engine := range relay.listEngines() {
+			engine.RemoveEpoch(w.now, w.epochs[0])
 		}
 	}
 	w.epochs = w.epochs[1:]
@@ -256,39 +259,64 @@ func (r *testRelay) readClock(now clock.Instant) time.Time {
 	return time.Unix(1_800_000_000, int64(now)).Add(r.clockSkew)
 }
 
-func (r *testRelay) startWithoutRecovery() {
+func (r *testRelay) MayBeOutdated() bool                                     { return r.isOutdated }
+func (r *testRelay) IsHandleCurrent(string) bool                             { return !r.isOutdated }
+func (r *testRelay) GetNewestNumber() uint64                                 { return 0 }
+func (r *testRelay) CheckAccountName(clock.Instant, string) *message.Refusal { return nil }
+func (r *testRelay) CheckAdmission(clock.Instant) *message.Refusal           { return r.refusal }
+func (r *testRelay) GetCongestion(clock.Instant) ratelimit.Congestion        { return r.congestion }
+
+func (r *testRelay) MayBeDropped(_ clock.Instant, number uint64) bool {
+	return number < r.world.epochs[0].Number
+}
+
+func (r *testRelay) listEngines() []*delivery.Engine {
+	return slices.DeleteFunc([]*delivery.Engine{r.engine, r.follower}, func(engine *delivery.Engine) bool { return engine == nil })
+}
+
+// newEngine returns a Standby on the relay's log, with the world's epochs.
+func (r *testRelay) newEngine() *delivery.Engine {
 	w := r.world
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], w.random.Uint64())
-	r.log.generation++
-	r.startedAt, r.startSkew = w.now, r.clockSkew
-	r.counters = &counter.Set{}
-	r.engine = delivery.New(delivery.Dependencies{
+	counters := &counter.Set{}
+	engine := delivery.New(delivery.Dependencies{
 		Shortcuts: &r.homeLink,
-		Sender:    r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
+		Sender:    r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: counters, Wall: r.readClock,
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
-		WakeDevice:           func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },
-		IsHandleCurrent:      func(string) bool { return !r.isOutdated },
-		MayEpochBeOutdated:   func() bool { return r.isOutdated },
-		GetNewestEpochNumber: func() uint64 { return 0 },
-		MayEpochBeDropped:    func(_ clock.Instant, number uint64) bool { return number < w.epochs[0].Number },
-		CheckAccountName:     func(clock.Instant, string) *message.Refusal { return nil },
-		CheckAdmission:       func(clock.Instant) *message.Refusal { return r.refusal },
-		GetLinkCongestion:    func(clock.Instant) ratelimit.Congestion { return r.congestion },
+		WakeDevice: func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },
+		Epochs:     r, Admission: r,
 		Offload: func(work func(), done func(clock.Instant)) {
 			r.schedule(r.offloadDelay, func() { work(); done(w.now) })
 		},
 	})
+	for _, held := range w.epochs {
+		engine.AddEpoch(w.now, held)
+	}
+	engine.ActivateEpoch(w.now, w.epochs[len(w.epochs)-1])
+	r.engineCounters[engine] = counters
+	return engine
+}
+
+// startWithoutRecovery makes the follower, or else a new Standby, the relay's engine.
+func (r *testRelay) startWithoutRecovery() {
+	w := r.world
+	r.log.generation++
+	r.startedAt, r.startSkew = w.now, r.clockSkew
+	if r.engine, r.follower = r.follower, nil; r.engine == nil {
+		r.engine = r.newEngine()
+	}
+	r.counters = r.engineCounters[r.engine]
+	delete(r.engineCounters, r.engine)
+	if w.hasFollowers {
+		r.follower = r.newEngine()
+	}
 	r.setBootID(r.bootID)
 	for _, u := range w.users {
 		if u.home == r {
 			r.engine.AddAccount(w.now, u.account, []message.TokenHash{message.HashToken("hm_owner_" + u.handle)})
 		}
 	}
-	for _, held := range w.epochs {
-		r.engine.AddEpoch(w.now, held)
-	}
-	r.engine.ActivateEpoch(w.now, w.epochs[len(w.epochs)-1])
 }
 
 func (r *testRelay) setBootID(bootID uint32) {

@@ -14,13 +14,13 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/deliverytest"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -48,13 +48,8 @@ func newEngineHost(m *machine, log *Log, active *epoch.Epoch) *engineHost {
 		Sender: host, Log: log, Random: rand.NewChaCha8([32]byte{byte(w.random.Uint64()), byte(m.id)}), Counters: &counter.Set{},
 		Wall:   func(now clock.Instant) time.Time { return time.Unix(1_800_000_000, int64(now)) },
 		Logger: slog.New(slog.DiscardHandler), Limits: delivery.DefaultLimits(),
-		Offload:              func(work func(), done func(clock.Instant)) { host.schedule(func() { work(); done(w.now) }) },
-		IsHandleCurrent:      func(string) bool { return true },
-		MayEpochBeOutdated:   func() bool { return false },
-		GetNewestEpochNumber: func() uint64 { return 0 },
-		CheckAccountName:     func(clock.Instant, string) *message.Refusal { return nil },
-		CheckAdmission:       func(clock.Instant) *message.Refusal { return nil },
-		GetLinkCongestion:    func(clock.Instant) (none ratelimit.Congestion) { return none },
+		Offload: func(work func(), done func(clock.Instant)) { host.schedule(func() { work(); done(w.now) }) },
+		Epochs:  deliverytest.QuietRelay{}, Admission: deliverytest.QuietRelay{},
 	})
 	for _, handle := range []string{"u0", "u1"} {
 		account, session := getAccount(active, handle)

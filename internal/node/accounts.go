@@ -6,7 +6,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // AddAccount starts to host an account, or adds a key to a hosted one.
@@ -46,11 +45,6 @@ func (n *Node) reconcileAccounts(now clock.Instant) {
 	}
 	n.initialAccounts = nil
 	n.reportOutdatedAccounts(now, n.Delivery.TakeOutdatedAccounts())
-}
-
-func (n *Node) handleLateRecord(now clock.Instant, generation uint64, position store.Position, record []byte) {
-	n.Delivery.HandleLateRecord(now, generation, position, record)
-	n.reportLateAccounts(now)
 }
 
 // ApplyQuarantine is delivery.Engine.ApplyQuarantine, and updates the overlay's claim to the account.

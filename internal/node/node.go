@@ -28,7 +28,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/peerclock"
 	"mosaiccommons.example/hypermesh/internal/replica"
 	"mosaiccommons.example/hypermesh/internal/shortcut"
-	"mosaiccommons.example/hypermesh/internal/store"
 	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
@@ -215,10 +214,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		GetReservedBytes: n.estimateSnapshotSpace, GetOwnStallTime: n.getStallTime,
 		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed, IdentifyRelay: n.Overlay.IdentifyRelay,
 		MeasureClockOffset: func(now clock.Instant) time.Duration { return n.Clock.MeasureOffset(now) },
-		PreviewLateRecord: func(generation uint64, position store.Position, record []byte) {
-			n.Delivery.PreviewLateRecord(generation, position, record)
-		},
-		HandleLateRecord: n.handleLateRecord,
+		LateTails:          deliveryHost{n},
 	})
 	if err != nil {
 		return err
@@ -227,15 +223,9 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	n.Delivery = delivery.New(delivery.Dependencies{
 		Sender: n.Forwarder, Shortcuts: n.Shortcuts, Log: n.Replicator.Log(), Offload: config.Offload, Limits: config.Limits.Delivery,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
-		GetLinkCongestion:    n.Transport.GetCongestion,
-		IsOnOtherShard:       config.IsOnOtherShard,
-		WakeDevice:           config.WakeDevice,
-		IsHandleCurrent:      func(handle string) bool { return n.Epochs.IsHandleCurrent(n.advancedAt, handle) },
-		MayEpochBeOutdated:   func() bool { return n.Epochs.MayBeOutdated() },
-		MayEpochBeDropped:    func(now clock.Instant, number uint64) bool { return n.Epochs.MayBeDropped(now, number) },
-		GetNewestEpochNumber: func() uint64 { return n.Epochs.GetNewestNumber() },
-		CheckAccountName:     n.CheckAccountName,
-		CheckAdmission:       n.checkAdmission,
+		Epochs: deliveryHost{n}, Admission: deliveryHost{n},
+		IsOnOtherShard: config.IsOnOtherShard,
+		WakeDevice:     config.WakeDevice,
 	})
 	n.initialAccounts = make([]identity.AccountID, 0, len(config.Accounts))
 	for _, account := range config.Accounts {

@@ -30,14 +30,8 @@ type Config struct {
 	// MeasureClockOffset, if set, returns how far Wall is ahead of the peers' clocks.
 	MeasureClockOffset func(now clock.Instant) time.Duration
 	// Offload runs work on any goroutine, and then done under the driver's mutex.
-	Offload func(work func(), done func(now clock.Instant))
-	// HandleLateRecord receives, in order and only while the log is ready, the records of a lost
-	// tail that a replica turns out to hold. It may receive a record twice. The tail is kept
-	// until everything that these calls appended is committed.
-	// generation and position are those at which the record was written.
-	HandleLateRecord func(now clock.Instant, generation uint64, position store.Position, record []byte)
-	// PreviewLateRecord, if set, receives all of a tail's records before HandleLateRecord receives any.
-	PreviewLateRecord func(generation uint64, position store.Position, record []byte)
+	Offload   func(work func(), done func(now clock.Instant))
+	LateTails LateTailHandler
 	// IdentifyRelay, if set, is overlay.Overlay.IdentifyRelay.
 	IdentifyRelay func(shard identity.RelayID) (relay identity.RelayID, isKnown bool)
 	// GetOwnStallTime, if set, returns when the own log's write in progress counts as stalled, or clock.Never without one.
@@ -73,3 +67,13 @@ type HeldStatus = holder.HeldStatus
 
 // StampName is the file that identifies a directory. Every directory that has been in use has one.
 const StampName = host.StampName
+
+// LateTailHandler receives the records of a lost tail that a replica turns out to hold. generation and position are
+// those at which a record was written.
+type LateTailHandler interface {
+	// PreviewLateRecord receives all of a tail's records before HandleLateRecord receives any.
+	PreviewLateRecord(generation uint64, position store.Position, record []byte)
+	// HandleLateRecord receives them in order, and only while the log is ready. It may receive a record twice. The
+	// tail is kept until everything that these calls appended is committed.
+	HandleLateRecord(now clock.Instant, generation uint64, position store.Position, record []byte)
+}

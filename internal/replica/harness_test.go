@@ -209,14 +209,7 @@ func (n *node) buildConfig() Config {
 		IsEndpointAllowed: func(endpoint netip.AddrPort) bool { return !endpoint.Addr().IsLoopback() },
 		GetReservedBytes:  func() int64 { return n.reservedBytes },
 		Machine:           n.machine,
-		PreviewLateRecord: func(_ uint64, _ store.Position, record []byte) { previewed[n.decodeRecord(record)] = true },
-		HandleLateRecord: func(_ clock.Instant, _ uint64, _ store.Position, record []byte) {
-			if n.Advance(0); !previewed[n.decodeRecord(record)] {
-				n.failTest("late record %d was not previewed", n.decodeRecord(record))
-			}
-			n.lateRecords[n.decodeRecord(record)]++
-			n.appendRecord(false)
-		},
+		LateTails:         lateTailRecorder{n, previewed},
 	}
 	if n.wrapKeys != nil {
 		config.Keys = n.wrapKeys(config.Keys)
@@ -449,4 +442,22 @@ func (n *node) receiveExtraMembership(index int, kind protocol.FrameKind) {
 	frame := protocol.ConfigureFrame{Version: protocol.Version{Term: 1, Number: 1}, MaxHeldLogs: protocol.FairHeldLogs, SealedMembership: []byte("sealed")}
 	n.replicator.HandleFrame(n.cluster.Now(), firstExtraPeer+link.Peer(index), frame.AppendTo(protocol.BeginFrame(nil, kind, 1)))
 	n.replicator.env.Links = links
+}
+
+// lateTailRecorder is the LateTailHandler of one start of a node.
+type lateTailRecorder struct {
+	*node
+	previewed map[uint64]bool
+}
+
+func (r lateTailRecorder) PreviewLateRecord(_ uint64, _ store.Position, record []byte) {
+	r.previewed[r.decodeRecord(record)] = true
+}
+
+func (r lateTailRecorder) HandleLateRecord(_ clock.Instant, _ uint64, _ store.Position, record []byte) {
+	if r.Advance(0); !r.previewed[r.decodeRecord(record)] {
+		r.failTest("late record %d was not previewed", r.decodeRecord(record))
+	}
+	r.lateRecords[r.decodeRecord(record)]++
+	r.appendRecord(false)
 }

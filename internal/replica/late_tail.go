@@ -26,8 +26,8 @@ const (
 type spool struct {
 	owner      *owner
 	log        *store.Log
-	previewed  store.Position // the first record that Config.PreviewLateRecord has not received
-	next       store.Position // the first record that Config.HandleLateRecord has not received
+	previewed  store.Position // the first record that LateTailHandler.PreviewLateRecord has not received
+	next       store.Position // the first record that LateTailHandler.HandleLateRecord has not received
 	handledEnd store.Position // the end of the relay's own log after the last such call
 	dueAt      clock.Instant  // the end of longerCopyTimeout; 0 until this process has seen the spool's first record
 }
@@ -111,9 +111,7 @@ func (s *spool) drainRecords(now clock.Instant) {
 	for limit := s.previewed + membership.FetchWindow; s.canRead(s.previewed, limit); {
 		previewed, generation := s.readBundle(&s.previewed)
 		for origin, record := range previewed.ListRecords() {
-			if o.config.PreviewLateRecord != nil {
-				o.config.PreviewLateRecord(generation, origin, record)
-			}
+			o.config.LateTails.PreviewLateRecord(generation, origin, record)
 		}
 	}
 	isPreviewed := now >= s.dueAt && s.previewed == s.log.End() && !o.roster.HasRemote((*membership.Remote).IsFetching)
@@ -121,7 +119,7 @@ func (s *spool) drainRecords(now clock.Instant) {
 		handled, generation := s.readBundle(&s.next)
 		for origin, record := range handled.ListRecords() {
 			o.env.Counters.LateRecords.Increment()
-			o.config.HandleLateRecord(now, generation, origin, record)
+			o.config.LateTails.HandleLateRecord(now, generation, origin, record)
 			s.handledEnd = o.pipeline.GetRecords().GetEnd()
 		}
 	}

@@ -220,6 +220,10 @@ func (h *History) AddRecord(now clock.Instant, age time.Duration, entries []Entr
 	switch {
 	case age > h.config.Retention:
 	case len(entries) == ChunkSize && h.residentCount >= h.config.MaxResidentCount:
+		if original := h.findOriginal(entries); original != nil {
+			h.RelocateChunk(original, position)
+			return
+		}
 		h.appendChunk(now.Add(-age), position)
 		for index := range entries {
 			h.PrefetchKey(h.GetKey(entries[index].Account, entries[index].ID))
@@ -232,6 +236,26 @@ func (h *History) AddRecord(now clock.Instant, age time.Duration, entries []Entr
 			h.Add(now.Add(-age), entry, position)
 		}
 	}
+}
+
+// findOriginal returns the chunk of which entries, a whole chunk, is a copy, or nil. A follower sees a copy in each pass
+// of its leader's compaction, and would otherwise count the entries once for each. It reads nothing from the log.
+func (h *History) findOriginal(entries []Entry) *Chunk {
+	listSerials := func(entry *Entry) []uint32 {
+		selected, hash := h.selectIndex(h.GetKey(entry.Account, entry.ID))
+		return selected.appendSerials(nil, hash, h.getLiveSerials())
+	}
+	for _, first := range listSerials(&entries[0]) {
+		chunk := h.chunks.At(h.getChunkOffset(first))
+		isCopy := first%ChunkSize == 0 && len(chunk.links) == ChunkSize && (chunk.IsEvicted() || slices.Equal(chunk.entries, entries))
+		for index := 0; isCopy && index < ChunkSize; index++ {
+			isCopy = chunk.links[index].account == entries[index].Account && slices.Contains(listSerials(&entries[index]), first+uint32(index))
+		}
+		if isCopy {
+			return chunk
+		}
+	}
+	return nil
 }
 
 func (h *History) appendChunk(deliveredAt clock.Instant, position store.Position) *Chunk {
