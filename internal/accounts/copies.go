@@ -48,7 +48,7 @@ func (set *shardSet) readCopy(s *shard, id identity.AccountID) accountCopy {
 	result := accountCopy{shard: s}
 	s.driver.ReadNode(func(n *node.Node) {
 		if n.IsRecovered() {
-			result.HomeState = n.Delivery.GetHomeState(id)
+			result.HomeState = n.Delivery.Accounts.GetHomeState(id)
 		}
 	})
 	switch record := (accountstore.Record{Keys: result.Keys}); {
@@ -101,7 +101,7 @@ func (set *shardSet) supersedeOutdatedCopies(id identity.AccountID) {
 		next := message.Export{Lineage: outdated.Lineage, MoveCounter: outdated.MoveCounter + 1}
 		for _, other := range copies {
 			if other.shard == outdated.shard || !readValue(other.shard, func(n *node.Node) bool {
-				return n.Delivery.HasAccountLeft(id, outdated.Lineage, outdated.MoveCounter) || other.Lineage == outdated.Lineage && n.Delivery.MayHaveImported(id, next)
+				return n.Delivery.Accounts.HasAccountLeft(id, outdated.Lineage, outdated.MoveCounter) || other.Lineage == outdated.Lineage && n.Delivery.Accounts.MayHaveImported(id, next)
 			}) {
 				continue
 			}
@@ -110,7 +110,7 @@ func (set *shardSet) supersedeOutdatedCopies(id identity.AccountID) {
 				laterHome = other.Destination
 			}
 			outdated.shard.runStep(func(now clock.Instant, n *node.Node) {
-				n.Delivery.SupersedeAccount(now, id, laterHome)
+				n.Delivery.Moves.SupersedeAccount(now, id, laterHome)
 				n.WithdrawIfRetired(now, id)
 			})
 		}
@@ -123,8 +123,8 @@ func (set *shardSet) discardSupersededCopies(id identity.AccountID) {
 	for _, outdated := range copies[1:] {
 		if newest := copies[0]; !newest.IsRetired && len(newest.Keys) > 0 && outdated.rank == rankSuperseded {
 			outdated.shard.runStep(func(now clock.Instant, n *node.Node) {
-				if n.Delivery.IsSuperseded(id) {
-					n.Delivery.DiscardExport(now, id, func(error) {}) // the next start repeats it
+				if n.Delivery.Accounts.IsSuperseded(id) {
+					n.Delivery.Moves.DiscardExport(now, id, func(error) {}) // the next start repeats it
 				}
 			})
 		}
@@ -146,7 +146,7 @@ func (set *shardSet) propagateRemoval(t *Task, home *shard, id identity.AccountI
 		hasOtherCopy = hasOtherCopy || len(current.Keys) > 0 && !current.IsRetired
 		hasEarlierDestination := current.IsRetired && current.Destination != destination && set.findIndex(current.Destination) < 0
 		err = cmp.Or(err, other.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) {
-			if !n.Delivery.RecordRemoval(now, id, destination, hasEarlierDestination) {
+			if !n.Delivery.Moves.RecordRemoval(now, id, destination, hasEarlierDestination) {
 				done(nil)
 				return
 			}

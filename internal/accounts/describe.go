@@ -53,9 +53,9 @@ func (set *shardSet) inspectAccount(record accountstore.Record) (account client.
 	var isRecovered, isRetired bool
 	account = describeRecord(record)
 	set.getHome(record).driver.ReadNode(func(n *node.Node) {
-		isRecovered, isRetired, account.StoredBytes = n.IsRecovered(), n.Delivery.IsRetired(record.ID), n.Delivery.GetStoredBytes(record.ID)
-		if _, destination := n.Delivery.FindExport(record.ID); destination != 0 && set.findIndex(destination) < 0 {
-			account.ExportedTo, account.ImportConfirmed = destination.String(), n.Delivery.IsImportConfirmed(record.ID)
+		isRecovered, isRetired, account.StoredBytes = n.IsRecovered(), n.Delivery.Accounts.IsRetired(record.ID), n.Delivery.GetStoredBytes(record.ID)
+		if _, destination := n.Delivery.Accounts.FindExport(record.ID); destination != 0 && set.findIndex(destination) < 0 {
+			account.ExportedTo, account.ImportConfirmed = destination.String(), n.Delivery.Accounts.IsImportConfirmed(record.ID)
 		}
 		if active := n.Epochs.Active(); active != nil {
 			if index, found := active.Snapshot.FindID(record.ID); found {

@@ -110,7 +110,7 @@ func (c *Coordinator) writeExport(t *Task, record accountstore.Record, export me
 	header := exportfile.Header{
 		Network: c.config.Network, ID: record.ID, Handle: c.shards.describeAccount(record).Account, Seeds: exportfile.ListSeeds(record.Keys),
 		Lineage: export.Lineage, MoveCounter: export.MoveCounter, Destination: move.Destination, IsCancellation: move.IsCancellation,
-		CancellationRequestCount: readValue(home, func(n *node.Node) uint32 { return n.Delivery.CountRenunciationRequests(record.ID, export) }),
+		CancellationRequestCount: readValue(home, func(n *node.Node) uint32 { return n.Delivery.Accounts.CountRenunciationRequests(record.ID, export) }),
 	}
 	if err := t.offload(func() error { return exportfile.WriteHeader(output, header) }); err != nil {
 		return err
@@ -135,7 +135,7 @@ func (c *Coordinator) writeExport(t *Task, record accountstore.Record, export me
 // a trace also reaches an outdated home, and that of another lineage.
 func (s *shard) probeNewHome(t *Task, id identity.AccountID) (hasAnswered, canProbe bool) {
 	t.pollUntil(newHomeProbeTimeout, func() bool {
-		s.runStep(func(now clock.Instant, n *node.Node) { hasAnswered, canProbe = n.Delivery.ProbeNewHome(now, id) })
+		s.runStep(func(now clock.Instant, n *node.Node) { hasAnswered, canProbe = n.Delivery.Moves.ProbeNewHome(now, id) })
 		return hasAnswered || !canProbe
 	})
 	return hasAnswered, canProbe

@@ -35,7 +35,7 @@ func (c *Coordinator) ImportAccount(t *Task, export io.Reader) (client.HostedAcc
 	home := c.shards.chooseShard(header.ID)
 	var record accountstore.Record
 	switch holdsExport := readValue(home, func(n *node.Node) bool {
-		return n.Delivery.HoldsExport(header.ID, header.GetExport(), header.Destination)
+		return n.Delivery.Moves.HoldsExport(header.ID, header.GetExport(), header.Destination)
 	}); {
 	case holdsExport && header.IsCancellation:
 		record, err = c.cancelMove(t, home, header.ID, export)
@@ -69,14 +69,14 @@ func (c *Coordinator) checkImportable(t *Task, header exportfile.Header) error {
 	home := c.shards.chooseShard(header.ID) // which makes its own check
 	for _, s := range c.shards.running {
 		if s != home && readValue(s, func(n *node.Node) bool {
-			return n.IsRecovered() && n.Delivery.HasAccountLeft(header.ID, header.Lineage, header.MoveCounter)
+			return n.IsRecovered() && n.Delivery.Accounts.HasAccountLeft(header.ID, header.Lineage, header.MoveCounter)
 		}) {
 			return message.Refuse(message.CodeConflict,
 				"account %s has already reached the export's move counter, %d, on shard %d of this relay", header.ID, header.MoveCounter, s.index)
 		}
 	}
 	if readValue(c.shards.getFirst(), func(n *node.Node) bool {
-		return n.Delivery.HasRenounced(header.ID, header.GetExport(), header.CancellationRequestCount)
+		return n.Delivery.Accounts.HasRenounced(header.ID, header.GetExport(), header.CancellationRequestCount)
 	}) {
 		return message.Refuse(message.CodeConflict, "the old home of account %s has redirected this export, or tried to; export the account there again", header.ID)
 	}
@@ -124,7 +124,7 @@ func (c *Coordinator) checkReplacedKeys(home *shard, header exportfile.Header) e
 // importPieces deletes the pieces again unless it commits all of them.
 func importPieces(t *Task, home *shard, header exportfile.Header, export io.Reader) (err error) {
 	home.runStep(func(now clock.Instant, n *node.Node) {
-		err = n.Delivery.BeginImport(now, header.ID, header.GetExport())
+		err = n.Delivery.Moves.BeginImport(now, header.ID, header.GetExport())
 		n.WithdrawIfRetired(now, header.ID)
 	})
 	if err != nil {
@@ -166,7 +166,7 @@ func (c *Coordinator) cancelMove(t *Task, home *shard, id identity.AccountID, ex
 		return accountstore.Record{}, message.Refuse(message.CodeInvalid, "%v", err)
 	}
 	err := home.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) {
-		n.Delivery.FinishCancellation(now, id, done)
+		n.Delivery.Moves.FinishCancellation(now, id, done)
 		n.AnnounceAccount(now, id)
 	})
 	if err == nil { // after a crash, the next start updates the Store from the log

@@ -136,7 +136,7 @@ func (c *Coordinator) rotateKey(t *Task, id identity.AccountID, name string) (ac
 	defer c.operations.end(id)
 	record, _, err := c.findDevices(t, id.String()) // fails unless this relay is the account's home
 	home := c.shards.getHome(record)
-	if err != nil && !readValue(home, func(n *node.Node) bool { return n.Delivery.IsSuperseded(record.ID) }) {
+	if err != nil && !readValue(home, func(n *node.Node) bool { return n.Delivery.Accounts.IsSuperseded(record.ID) }) {
 		return record, err
 	}
 	if len(record.Keys) >= maxKeysPerAccount {
@@ -147,7 +147,7 @@ func (c *Coordinator) rotateKey(t *Task, id identity.AccountID, name string) (ac
 		return record, err
 	}
 	home.runStep(func(now clock.Instant, n *node.Node) {
-		n.Delivery.ReclaimAccount(now, id)
+		n.Delivery.Moves.ReclaimAccount(now, id)
 		n.AnnounceAccount(now, id)
 	})
 	return record, nil

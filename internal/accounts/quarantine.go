@@ -19,7 +19,7 @@ func (c *Coordinator) ListQuarantine(t *Task) (listed []delivery.Quarantined, er
 		return nil, err
 	}
 	for _, s := range c.shards.running {
-		s.driver.ReadNode(func(n *node.Node) { listed = slices.AppendSeq(listed, n.Delivery.ListQuarantine()) })
+		s.driver.ReadNode(func(n *node.Node) { listed = slices.AppendSeq(listed, n.Delivery.Salvage.ListQuarantine()) })
 	}
 	return listed, nil
 }
@@ -32,7 +32,7 @@ func (c *Coordinator) ApplyQuarantine(t *Task, account string) error {
 // DiscardQuarantine deletes the quarantined changes of account.
 func (c *Coordinator) DiscardQuarantine(t *Task, account string) error {
 	return c.resolveQuarantine(t, account, func(n *node.Node, now clock.Instant, id identity.AccountID, done func(error)) {
-		n.Delivery.DiscardQuarantine(now, id, done)
+		n.Delivery.Salvage.DiscardQuarantine(now, id, done)
 	})
 }
 
@@ -60,7 +60,7 @@ func (c *Coordinator) resolveQuarantine(t *Task, account string, resolve func(*n
 	}
 	var isResolved bool
 	for _, s := range c.shards.running {
-		if !readValue(s, func(n *node.Node) bool { return n.Delivery.HasQuarantine(id) }) {
+		if !readValue(s, func(n *node.Node) bool { return n.Delivery.Salvage.HasQuarantine(id) }) {
 			continue
 		}
 		if err := s.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) { resolve(n, now, id, done) }); err != nil {

@@ -80,7 +80,7 @@ func canImproveBalance(counts []int) bool { return slices.Max(counts)-slices.Min
 
 // findInterruptedMoves records the moves that source had begun when it last ran.
 func (r *rebalancer) findInterruptedMoves(source *shard) {
-	exports := readValue(source, func(n *node.Node) map[identity.AccountID]identity.RelayTag { return n.Delivery.ListExports() })
+	exports := readValue(source, func(n *node.Node) map[identity.AccountID]identity.RelayTag { return n.Delivery.Accounts.ListExports() })
 	for _, id := range slices.SortedFunc(maps.Keys(exports), compareIDs) {
 		if target := r.shards.findIndex(exports[id]); target > 0 && target != source.index {
 			r.placement.addMove(shardMove{id, uint8(source.index), uint8(target)})
@@ -216,7 +216,7 @@ func (r *rebalancer) listMovableAccounts(source *shard) (movable []identity.Acco
 		}
 		source.driver.ReadNode(func(n *node.Node) {
 			switch {
-			case n.Delivery.IsRetired(id):
+			case n.Delivery.Accounts.IsRetired(id):
 			case n.Delivery.GetStoredBytes(id) > r.limits.MaxRebalancedAccountBytes:
 				hasLargeAccount = true
 			default:

@@ -17,6 +17,14 @@ const pendingSendsTimeout = 5 * time.Second
 // removal deletes an account from an Engine, or refuses to.
 type removal func(engine *delivery.Engine, now clock.Instant, id identity.AccountID, done func(error))
 
+func discardExport(engine *delivery.Engine, now clock.Instant, id identity.AccountID, done func(error)) {
+	engine.Moves.DiscardExport(now, id, done)
+}
+
+func deleteAccount(engine *delivery.Engine, now clock.Instant, id identity.AccountID, done func(error)) {
+	engine.Moves.DeleteAccount(now, id, done)
+}
+
 // findRemovableRecord is findRecord once the accounts are reconciled.
 func (c *Coordinator) findRemovableRecord(t *Task, account string) (accountstore.Record, error) {
 	if err := c.waitUntilReconciled(t); err != nil {
@@ -32,7 +40,7 @@ func (c *Coordinator) DiscardAccount(t *Task, account string, isForced bool) err
 		return err
 	}
 	if isForced {
-		return c.removeAccount(t, record.ID, (*delivery.Engine).DiscardExport)
+		return c.removeAccount(t, record.ID, discardExport)
 	}
 	probed, wasRetired := c.shards.getHome(record).getHosting(record.ID)
 	if wasRetired {
@@ -40,7 +48,7 @@ func (c *Coordinator) DiscardAccount(t *Task, account string, isForced bool) err
 			return err
 		}
 	}
-	return c.removeCheckedAccount(t, record.ID, (*delivery.Engine).DiscardExport, func(current accountstore.Record) error {
+	return c.removeCheckedAccount(t, record.ID, discardExport, func(current accountstore.Record) error {
 		if current.MoveCounter != record.MoveCounter {
 			return message.Refuse(message.CodeConflict, "account %.80q has been imported here again", account)
 		}
@@ -71,18 +79,18 @@ func (c *Coordinator) DeleteAccount(t *Task, account string) error {
 	if err != nil {
 		return err
 	}
-	c.shards.getHome(record).waitUntil(t, pendingSendsTimeout, func(n *node.Node) bool { return n.Delivery.CountPendingSends(record.ID) == 0 })
+	c.shards.getHome(record).waitUntil(t, pendingSendsTimeout, func(n *node.Node) bool { return n.Delivery.Accounts.CountPendingSends(record.ID) == 0 })
 	return c.removeAccount(t, record.ID, func(engine *delivery.Engine, now clock.Instant, id identity.AccountID, done func(error)) {
-		if pendingCount := engine.CountPendingSends(id); pendingCount > 0 {
+		if pendingCount := engine.Accounts.CountPendingSends(id); pendingCount > 0 {
 			done(message.Refuse(message.CodeConflict, "account %.80q has %d saved messages that are not delivered yet, and would get no failure notice; "+
 				"suspend it and repeat this once they have an outcome, discard it if it has moved, or use force to drop them", account, pendingCount))
 			return
 		}
-		if transferCount := engine.CountStrandedRecords(id); transferCount > 0 {
+		if transferCount := engine.Accounts.CountStrandedRecords(id); transferCount > 0 {
 			done(message.Refuse(message.CodeConflict, "account %.80q has %d records that its present home has not taken yet; use force to drop them", account, transferCount))
 			return
 		}
-		engine.DeleteAccount(now, id, done)
+		deleteAccount(engine, now, id, done)
 	})
 }
 
@@ -91,19 +99,19 @@ func (c *Coordinator) DeleteAccount(t *Task, account string) error {
 func (c *Coordinator) ForceDeleteAccount(t *Task, account string) error {
 	record, err := c.findRemovableRecord(t, account)
 	if err == nil {
-		err = c.removeAccount(t, record.ID, (*delivery.Engine).DeleteAccount)
+		err = c.removeAccount(t, record.ID, deleteAccount)
 	}
 	id, isID := identity.ParseAccountID(account)
 	if !isID || !message.HasCode(err, message.CodeNotFound) {
 		return err
 	}
 	holder := c.shards.findShard(func(n *node.Node) bool {
-		return n.Delivery.IsRetired(id) && (n.Delivery.CountStrandedRecords(id) > 0 || n.Delivery.GetStoredBytes(id) > 0)
+		return n.Delivery.Accounts.IsRetired(id) && (n.Delivery.Accounts.CountStrandedRecords(id) > 0 || n.Delivery.GetStoredBytes(id) > 0)
 	})
 	if holder == nil {
 		return err
 	}
-	return holder.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) { n.Delivery.DeleteAccount(now, id, done) })
+	return holder.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) { n.Delivery.Moves.DeleteAccount(now, id, done) })
 }
 
 func (c *Coordinator) removeAccount(t *Task, id identity.AccountID, remove removal) error {

@@ -103,7 +103,7 @@ func (s *shard) isReady() bool {
 }
 
 func (s *shard) getHosting(id identity.AccountID) (hosting delivery.Hosting, isRetired bool) {
-	s.driver.ReadNode(func(n *node.Node) { hosting, isRetired = n.Delivery.GetHosting(id), n.Delivery.IsRetired(id) })
+	s.driver.ReadNode(func(n *node.Node) { hosting, isRetired = n.Delivery.Accounts.GetHosting(id), n.Delivery.Accounts.IsRetired(id) })
 	return hosting, isRetired
 }
 
@@ -111,8 +111,8 @@ func (s *shard) getHosting(id identity.AccountID) (hosting delivery.Hosting, isR
 func (s *shard) findExport(id identity.AccountID) (subject importcancel.Subject) {
 	s.driver.ReadNode(func(n *node.Node) {
 		subject.Account = id
-		subject.Export, subject.Destination = n.Delivery.FindExport(id)
-		subject.ExportEpoch = n.Delivery.GetExportEpoch(id)
+		subject.Export, subject.Destination = n.Delivery.Accounts.FindExport(id)
+		subject.ExportEpoch = n.Delivery.Moves.GetExportEpoch(id)
 	})
 	return subject
 }
@@ -120,34 +120,34 @@ func (s *shard) findExport(id identity.AccountID) (subject importcancel.Subject)
 // beginExport retires an account, and returns once that is committed.
 func (s *shard) beginExport(t *Task, id identity.AccountID, move message.Move) (message.Export, error) {
 	return commitResult(t, s, func(now clock.Instant, n *node.Node, done func(message.Export, error)) {
-		n.Delivery.BeginExport(now, id, move, done)
+		n.Delivery.Moves.BeginExport(now, id, move, done)
 		n.WithdrawIfRetired(now, id)
 	})
 }
 
 // readExport is message.Mover.ReadExport, and waits for the disk outside the node.
 func (s *shard) readExport(t *Task, id identity.AccountID, offset uint64) (piece []byte, next uint64, err error) {
-	load := readValue(s, func(n *node.Node) func() { return n.Delivery.FindExportLoad(id, offset) })
+	load := readValue(s, func(n *node.Node) func() { return n.Delivery.Moves.FindExportLoad(id, offset) })
 	_ = t.offload(func() error { load(); return nil }) // ReadExport reports a failed load
-	s.runStep(func(now clock.Instant, n *node.Node) { piece, next, err = n.Delivery.ReadExport(now, id, offset) })
+	s.runStep(func(now clock.Instant, n *node.Node) { piece, next, err = n.Delivery.Moves.ReadExport(now, id, offset) })
 	return piece, next, err
 }
 
 func (s *shard) importPiece(t *Task, id identity.AccountID, piece []byte) error {
-	return s.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) { n.Delivery.ImportPiece(now, id, piece, done) })
+	return s.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) { n.Delivery.Moves.ImportPiece(now, id, piece, done) })
 }
 
 // finishImport activates an account whose pieces and keys are appended, and returns once that is committed.
 func (s *shard) finishImport(t *Task, id identity.AccountID) error {
 	return s.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) {
-		n.Delivery.FinishImport(now, id, done)
+		n.Delivery.Moves.FinishImport(now, id, done)
 		n.AnnounceAccount(now, id)
 	})
 }
 
 // abortImport has no effect once the account is activated.
 func (s *shard) abortImport(id identity.AccountID) {
-	s.runStep(func(now clock.Instant, n *node.Node) { n.Delivery.AbortImport(now, id) })
+	s.runStep(func(now clock.Instant, n *node.Node) { n.Delivery.Moves.AbortImport(now, id) })
 }
 
 // addKeys appends the keys of record that the log lacks.

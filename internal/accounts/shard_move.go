@@ -25,7 +25,7 @@ func (r *rebalancer) moveAccount(t *Task, move shardMove) error {
 		return errors.New("the shard has not started")
 	}
 	source, target := r.shards.running[move.source], r.shards.running[move.target]
-	discardExport := func(now clock.Instant, n *node.Node, done func(error)) { n.Delivery.DiscardExport(now, move.id, done) }
+	discardExport := func(now clock.Instant, n *node.Node, done func(error)) { n.Delivery.Moves.DiscardExport(now, move.id, done) }
 	hosting, isRetired := source.getHosting(move.id)
 	if isRetired && len(hosting.Keys) == 0 { // only the commit of the last step is outstanding
 		return source.commitChange(t, discardExport)
@@ -56,12 +56,12 @@ func (r *rebalancer) moveAccount(t *Task, move shardMove) error {
 
 // abandonMove serves an account from source again, unless target may have activated it.
 func (r *rebalancer) abandonMove(source, target *shard, id identity.AccountID, export message.Export) {
-	if readValue(target, func(n *node.Node) bool { return !n.IsRecovered() || n.Delivery.MayHaveImported(id, export) }) {
+	if readValue(target, func(n *node.Node) bool { return !n.IsRecovered() || n.Delivery.Accounts.MayHaveImported(id, export) }) {
 		return
 	}
 	target.abortImport(id)
 	source.runStep(func(now clock.Instant, n *node.Node) {
-		n.Delivery.AbandonExport(now, id)
+		n.Delivery.Moves.AbandonExport(now, id)
 		n.AnnounceAccount(now, id)
 	})
 	r.placement.removeMove(id)
@@ -70,7 +70,7 @@ func (r *rebalancer) abandonMove(source, target *shard, id identity.AccountID, e
 // copyAccount returns nil once target has committed the import of an account that source has exported.
 func copyAccount(t *Task, source, target *shard, record accountstore.Record) (err error) {
 	target.runStep(func(now clock.Instant, n *node.Node) {
-		err = n.Delivery.BeginLocalImport(now, record.ID, message.Export{Lineage: record.Lineage, MoveCounter: record.MoveCounter})
+		err = n.Delivery.Moves.BeginLocalImport(now, record.ID, message.Export{Lineage: record.Lineage, MoveCounter: record.MoveCounter})
 	})
 	if message.HasCode(err, message.CodeConflict) {
 		hosting, isRetired := target.getHosting(record.ID)
@@ -94,7 +94,7 @@ func copyAccount(t *Task, source, target *shard, record accountstore.Record) (er
 		for _, key := range appendAccountKeys(nil, record) { // in the same step, so that one commit has both
 			n.AddAccount(now, key)
 		}
-		n.Delivery.FinishImport(now, record.ID, done)
+		n.Delivery.Moves.FinishImport(now, record.ID, done)
 		n.AnnounceAccount(now, record.ID)
 	})
 }

@@ -75,7 +75,7 @@ func (set *shardSet) findListedKey(id identity.AccountID) identity.PublicKey {
 
 // mayHaveImported is false only if no shard has served the export. The accounts must be reconciled.
 func (set *shardSet) mayHaveImported(subject importcancel.Subject) bool {
-	return set.findShard(func(n *node.Node) bool { return n.Delivery.MayHaveImported(subject.Account, subject.Export) }) != nil
+	return set.findShard(func(n *node.Node) bool { return n.Delivery.Accounts.MayHaveImported(subject.Account, subject.Export) }) != nil
 }
 
 // shareLossEnd tells each shard of the others' data losses, because an import that was lost leaves no trace of its shard.
@@ -84,12 +84,12 @@ func (set *shardSet) shareLossEnd() {
 	for _, s := range set.running {
 		s.driver.ReadNode(func(n *node.Node) {
 			if n.IsRecovered() {
-				lossEnd, voidEnd = max(lossEnd, n.Delivery.GetLossEnd()), max(voidEnd, n.Delivery.GetVoidEnd())
+				lossEnd, voidEnd = max(lossEnd, n.Delivery.Moves.GetLossEnd()), max(voidEnd, n.Delivery.Moves.GetVoidEnd())
 			}
 		})
 	}
 	for _, s := range set.running {
-		s.runStep(func(_ clock.Instant, n *node.Node) { n.Delivery.SetRelayLossEnd(lossEnd, voidEnd) })
+		s.runStep(func(_ clock.Instant, n *node.Node) { n.Delivery.Moves.SetRelayLossEnd(lossEnd, voidEnd) })
 	}
 }
 

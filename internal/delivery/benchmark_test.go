@@ -154,7 +154,7 @@ func newDirectLoad(b *testing.B, accountsPerRelay int) *directLoad {
 			index := graph.Index(2*number + side)
 			hosted, handle := epochtest.Account(load.active, index), load.active.Snapshot.Handle(index)
 			session := message.Session{Account: hosted.ID, Token: message.HashToken(handle)}
-			relay.AddAccount(1, hosted, []message.TokenHash{session.Token})
+			relay.Accounts.AddAccount(1, hosted, []message.TokenHash{session.Token})
 			relay.sessions, relay.handles = append(relay.sessions, session), append(relay.handles, handle)
 			err := relay.Watch(session, &funcWatcher{func() { relay.unread = append(relay.unread, number) }})
 			expectEqual(b, "error of Watch", err, nil)

@@ -32,7 +32,7 @@ func TestAccountThatIsCreatedAgainShowsOnlyCommittedEvents(t *testing.T) {
 			home.restart()
 		}
 		recipient.account = identity.Account{ID: recipient.account.ID, Key: recipient.changeKey(), Lineage: 1}
-		home.engine.AddAccount(w.now, recipient.account, []message.TokenHash{recipient.session.Token})
+		home.engine.Accounts.AddAccount(w.now, recipient.account, []message.TokenHash{recipient.session.Token})
 		w.runFor(time.Second)
 		home.log.isReplicaStalled = true
 		sender.send(recipient, "a")

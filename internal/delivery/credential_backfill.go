@@ -31,15 +31,15 @@ func (a *account) staysPregenerated(change *homeChange) bool {
 }
 
 // hasBackfillSpace keeps the credentials within half of the live data's share of the log, so that they never displace all messages.
-func (h *hosting) hasBackfillSpace() bool {
+func (h *AccountManager) hasBackfillSpace() bool {
 	return h.log.HasRoom() && int64(h.state.HostedCount())*minSettingsBytes <= h.log.GetCapacity()/4
 }
 
-func (h *hosting) canBackfillCredentials() bool {
+func (h *AccountManager) canBackfillCredentials() bool {
 	return len(h.backfill.queue) > 0 && h.backfill.batchEnd <= h.log.Committed() && h.hasBackfillSpace()
 }
 
-func (h *hosting) backfillCredentials(now clock.Instant) {
+func (h *AccountManager) backfillCredentials(now clock.Instant) {
 	if !h.canBackfillCredentials() {
 		return
 	}
@@ -55,7 +55,7 @@ func (h *hosting) backfillCredentials(now clock.Instant) {
 }
 
 // CountBlockedBackfill returns the number of accounts whose credentials wait for space in the log.
-func (h *hosting) CountBlockedBackfill() int {
+func (h *AccountManager) CountBlockedBackfill() int {
 	if len(h.backfill.queue) == 0 || h.hasBackfillSpace() {
 		return 0
 	}

@@ -12,16 +12,17 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
-// lossHandler reports a loss of committed records, and absorbs those that turn up later.
-type lossHandler struct {
+// Salvager reports a loss of committed records, merges those that turn up later, and lets the operator decide on the
+// quarantined rest.
+type Salvager struct {
 	*environment
-	events     *eventLog
-	outbox     *outbox
-	scheduler  *scheduler
-	receiver   *receiver
-	hosting    *hosting
-	mover      *mover
-	quarantine *quarantine
+	events    *eventLog
+	outbox    *outbox
+	scheduler *scheduler
+	receiver  *receiver
+	accounts  *AccountManager
+	mover     *Mover
+	*quarantine
 
 	summaries map[identity.AccountID]*lateSummary
 }
@@ -29,7 +30,7 @@ type lossHandler struct {
 // reportDataLoss tells every account, once, that the relay started without records that it may have
 // committed. The lost records may have held a message of any epoch so far, so from then on none of
 // those is said not to have arrived. They are still accepted, because most of them never did.
-func (l *lossHandler) reportDataLoss(now clock.Instant) {
+func (l *Salvager) reportDataLoss(now clock.Instant) {
 	l.voidAllTokens(now)
 	if !l.isPromoted() || l.epochs.active == nil || l.log.DataLossGeneration() <= l.state.NotifiedGeneration() {
 		return
@@ -47,13 +48,13 @@ func (l *lossHandler) reportDataLoss(now clock.Instant) {
 	l.closeGaps(now)
 }
 
-func (l *lossHandler) canCloseGaps() bool {
+func (l *Salvager) canCloseGaps() bool {
 	return (l.state.Pairs().Gaps.IsOpen || l.state.CountSubset(state.SubsetOpenGaps) > 0) && l.isPromoted() && l.epochs.active != nil && !l.epochs.MayBeOutdated()
 }
 
 // closeGaps ends the open gaps once the relay has caught up: a restored one starts in an earlier epoch than its lost
 // records. A published epoch counts before its activation here, because a sender can activate it first.
-func (l *lossHandler) closeGaps(now clock.Instant) {
+func (l *Salvager) closeGaps(now clock.Instant) {
 	if !l.canCloseGaps() {
 		return
 	}
@@ -71,7 +72,7 @@ func (l *lossHandler) closeGaps(now clock.Instant) {
 }
 
 // notifyAccount gives owner the data_loss event of the latest loss, unless it has that.
-func (l *lossHandler) notifyAccount(now clock.Instant, owner *account) {
+func (l *Salvager) notifyAccount(now clock.Instant, owner *account) {
 	notified := owner.MoveState()
 	if notified.NotifiedGeneration >= l.log.DataLossGeneration() {
 		return
@@ -79,10 +80,10 @@ func (l *lossHandler) notifyAccount(now clock.Instant, owner *account) {
 	l.markSurvivors(now, owner)
 	l.mover.withdrawDenials(now, owner)
 	notified.NotifiedGeneration, notified.Loss = l.log.DataLossGeneration(), record.Loss{Stamp: l.appendLossEvent(now, owner)}
-	l.hosting.setMoveState(now, owner, notified)
+	l.accounts.setMoveState(now, owner, notified)
 }
 
-func (l *lossHandler) appendLossEvent(now clock.Instant, owner *account) protocol.Sequence {
+func (l *Salvager) appendLossEvent(now clock.Instant, owner *account) protocol.Sequence {
 	l.outbox.recordLostKeys(now, owner)
 	event := record.Event{Roles: record.RoleMailbox, Type: record.TypeDataLoss, Stamp: l.events.allocateSequence(owner)}
 	l.events.appendEvent(now, owner, &event, nil)
@@ -91,7 +92,7 @@ func (l *lossHandler) appendLossEvent(now clock.Instant, owner *account) protoco
 
 // markSurvivors keeps a late tail from adding the messages that are still in the mailbox: the tail
 // can hold copies of them, and turn up after they were acknowledged.
-func (l *lossHandler) markSurvivors(now clock.Instant, owner *account) {
+func (l *Salvager) markSurvivors(now clock.Instant, owner *account) {
 	var stamps []protocol.Sequence
 	for _, entry := range owner.Entries() {
 		if entry.Pair != 0 && !owner.IsAbsorbed(entry.Stamp) {
@@ -110,12 +111,12 @@ func isAbsorbable(event *record.Event) bool {
 }
 
 // absorbStranded takes a record from a former home of owner, which is this log unless isFromOtherLog.
-func (l *lossHandler) absorbStranded(now clock.Instant, owner *account, late *record.Record, isFromOtherLog bool) {
+func (l *Salvager) absorbStranded(now clock.Instant, owner *account, late *record.Record, isFromOtherLog bool) {
 	switch event := &late.Event; {
 	case late.Kind == record.KindToken && owner.HoldsToken(late.Token.Hash):
 		l.endLateToken(now, owner, late.Token.Hash, record.TokenRevoked)
 	case late.Kind == record.KindBlock && late.Blocked && len(owner.Blocked()) < l.limits.BlockedPerAccount:
-		l.hosting.settings.changeBlock(now, owner, late.Peer, true)
+		l.accounts.settings.changeBlock(now, owner, late.Peer, true)
 	case late.Kind != record.KindEvent:
 	case event.Type == record.TypeDataLoss && event.Stamp != owner.MoveState().Loss.Stamp && !owner.IsAbsorbed(event.Stamp):
 		l.appendLossEvent(now, owner)
@@ -134,7 +135,7 @@ type absorption struct {
 	trustsPair     bool // false if this log's pair may remember the message from a mailbox that was purged
 }
 
-func (l *lossHandler) absorbEvent(now clock.Instant, owner *account, event *record.Event, how absorption) {
+func (l *Salvager) absorbEvent(now clock.Instant, owner *account, event *record.Event, how absorption) {
 	switch stamp := event.Stamp; {
 	case isCancellation(event):
 		l.absorbCancellation(now, owner, event)
@@ -152,7 +153,7 @@ func (l *lossHandler) absorbEvent(now clock.Instant, owner *account, event *reco
 	}
 }
 
-func (l *lossHandler) appendAbsorbed(now clock.Instant, owner *account, stamp protocol.Sequence) {
+func (l *Salvager) appendAbsorbed(now clock.Instant, owner *account, stamp protocol.Sequence) {
 	l.events.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{stamp}}, true)
 }
 
@@ -161,7 +162,7 @@ func (a *account) holdsEvent(stamp protocol.Sequence) bool {
 	return found
 }
 
-func (l *lossHandler) absorbReceived(now clock.Instant, recipient *account, event *record.Event, how absorption) {
+func (l *Salvager) absorbReceived(now clock.Instant, recipient *account, event *record.Event, how absorption) {
 	pair := l.state.InternPair(now, &recipient.Account, event.Peer, l.log.End())
 	switch {
 	case how.trustsPair && pair.Classify(now, &event.Descriptor, protocol.Timestamp{}, l.limits.Retention.Duration) == protocol.VerdictDelivered:

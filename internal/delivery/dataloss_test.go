@@ -222,5 +222,5 @@ func TestLateTailOmitsAMessageThatItsSenderHasRepeated(t *testing.T) {
 }
 
 func (r *testRelay) applyQuarantine(id identity.AccountID) error {
-	return r.world.await(func(done func(error)) { r.engine.ApplyQuarantine(r.world.now, id, done) })
+	return r.world.await(func(done func(error)) { r.engine.Salvage.ApplyQuarantine(r.world.now, id, done) })
 }

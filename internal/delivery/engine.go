@@ -39,6 +39,11 @@ type environment struct {
 // Engine is the delivery state machine of one relay. It is not safe for concurrent use.
 // It connects the parts that doc.go lists.
 type Engine struct {
+	// The operator's commands are grouped by subject. Those of clients, peers and the driver are the Engine's own methods.
+	Accounts *AccountManager
+	Moves    *Mover
+	Salvage  *Salvager
+
 	*environment
 	sealer  *sealing.Sealer
 	keyring *sealing.Keyring
@@ -52,7 +57,10 @@ type Engine struct {
 
 	compactor   *compactor
 	replayer    *replayer
+	receiver    *receiver
 	replier     *replier
+	forwarder   *forwarder
+	quarantine  *quarantine
 	transit     *transitNotifier
 	listingScan listingScan
 	shutdown    bindingShutdown
@@ -61,15 +69,9 @@ type Engine struct {
 	*intake
 	*prefetcher
 	*storage
-	*receiver
 	*sessions
 	*settings
 	*eventReader
-	*hosting
-	*mover
-	*lossHandler
-	*quarantine
-	*forwarder
 }
 
 // buffers is scratch space. No content is valid across calls of the Engine.
@@ -84,7 +86,7 @@ type buffers struct {
 
 var (
 	_ message.Service = (*Engine)(nil)
-	_ message.Mover   = (*Engine)(nil)
+	_ message.Mover   = (*Mover)(nil)
 	_ forward.Handler = (*Engine)(nil)
 	_ epoch.Observer  = (*Engine)(nil)
 )
@@ -117,8 +119,8 @@ func (e *Engine) Advance(now clock.Instant) {
 		e.handlePackets(now)
 		return
 	}
-	e.reportDataLoss(now)
-	e.closeGaps(now)
+	e.Salvage.reportDataLoss(now)
+	e.Salvage.closeGaps(now)
 	e.handlePackets(now)
 	e.outbox.expireMessages(now)
 	e.transit.giveDueNotices(now)
@@ -126,11 +128,11 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.submitter.saveQueuedSubmissions(now)
 	e.dispatcher.serveConversations(now)
 	e.dispatcher.sendRequests(now)
-	e.forwardRecords(now)
+	e.forwarder.forwardRecords(now)
 	e.keyring.StartBatches(now)
 	e.expireCommitWaits(now)
 	e.events.wakeUps.runDueChecks(now)
-	e.backfillCredentials(now)
+	e.Accounts.backfillCredentials(now)
 	e.recordListings(now)
 	e.reserveDueRoom()
 	e.compactor.advanceCompaction(now)
@@ -143,11 +145,11 @@ func (e *Engine) Deadline() clock.Instant {
 	if !e.isPromoted() && !e.hasPackets() {
 		return clock.Never
 	}
-	if e.hasPackets() || e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() || e.canCloseGaps() || e.needsVoidRecord() || e.canRecordListings() || e.canBackfillCredentials() {
+	if e.hasPackets() || e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() || e.Salvage.canCloseGaps() || e.Salvage.needsVoidRecord() || e.canRecordListings() || e.Accounts.canBackfillCredentials() {
 		return 0
 	}
 	commitDeadline := e.events.commits.getDeadline(e.scheduler.expiries.getOvertakingLead(&e.limits))
-	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), commitDeadline, e.events.wakeUps.getDeadline(), e.getTransferDeadline(), e.transit.getDeadline(), e.compactor.getDeadline())
+	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), commitDeadline, e.events.wakeUps.getDeadline(), e.forwarder.getTransferDeadline(), e.transit.getDeadline(), e.compactor.getDeadline())
 }
 
 // Status is an operator's view of an Engine.
@@ -193,7 +195,7 @@ func (e *Engine) Status() Status {
 		MailboxBytes:      e.state.GetEventBytes(),
 		Pairs:             e.state.Pairs().Len(),
 		PairKeys:          e.keyring.Len(),
-		EarlyBytes:        e.early.bytes,
+		EarlyBytes:        e.receiver.early.bytes,
 		LiveLogBytes:      e.compactor.estimateLiveBytes(),
 		StoredBytes:       e.state.TotalUsage().Sum(),
 		StorageLimitBytes: storageLimit,
@@ -204,6 +206,6 @@ func (e *Engine) Status() Status {
 // HasMessagesInFlight reports whether stopping now would delay a message or a receipt that is
 // about to complete. Messages that wait for an unreachable destination do not count.
 func (e *Engine) HasMessagesInFlight() bool {
-	return e.hasPackets() || e.scheduler.admission.Total().CountActive() > 0 || e.submitter.submissions.senders.Len() > 0 || e.unopenedBytes > 0 || e.replier.final.Len() > 0 ||
+	return e.hasPackets() || e.scheduler.admission.Total().CountActive() > 0 || e.submitter.submissions.senders.Len() > 0 || e.receiver.unopenedBytes > 0 || e.replier.final.Len() > 0 ||
 		e.events.commits.completions.Len() > 0 || e.events.commits.publications.Len() > 0
 }

@@ -70,7 +70,7 @@ func (e *Engine) AddEpoch(_ clock.Instant, added *epoch.Epoch) {
 func (e *Engine) ActivateEpoch(now clock.Instant, activated *epoch.Epoch) {
 	e.AddEpoch(now, activated)
 	e.epochs.active = activated
-	e.reportDataLoss(now)
+	e.Salvage.reportDataLoss(now)
 }
 
 // RemoveEpoch forgets removed. Messages that are still pinned to it fail at their deadlines.

@@ -29,20 +29,21 @@ const (
 	lostMoveCount = 1000
 )
 
-// mover implements message.Mover. The state of a move is in its account.
-type mover struct {
+// Mover implements message.Mover. The state of a move is in its account.
+type Mover struct {
 	*environment
 	events    *eventLog
 	outbox    *outbox
 	snapshots *snapshotter
 	sessions  *sessions
-	hosting   *hosting
+	accounts  *AccountManager
 
 	// relayLossEnd and relayVoidEnd are the highest GetLossEnd and GetVoidEnd of the relay's shards.
 	relayLossEnd, relayVoidEnd uint64
 
 	trackExport func(clock.Instant, *account) // see transitNotifier
 	transmitter *transmitter
+	forwarder   *forwarder
 }
 
 // moveProgress is the volatile state of an export or import.
@@ -59,7 +60,7 @@ type moveProgress struct {
 }
 
 // BeginExport implements message.Mover.
-func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move message.Move, done func(message.Export, error)) {
+func (m *Mover) BeginExport(now clock.Instant, id identity.AccountID, move message.Move, done func(message.Export, error)) {
 	wasServed := m.findAccount(id).isServed()
 	owner, err := m.retireAccount(now, id, move)
 	if err != nil {
@@ -67,7 +68,7 @@ func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 		return
 	}
 	m.transmitter.unbindUntransmitted(now, m.listOwnMessages(owner)) // also for a repetition after a crash
-	progress := &moveProgress{historyChunks: m.state.History().ListChunks(owner.Index()), messages: m.hosting.suspendMessages(owner)}
+	progress := &moveProgress{historyChunks: m.state.History().ListChunks(owner.Index()), messages: m.accounts.suspendMessages(owner)}
 	encode := func(exported *record.Record) { progress.records = append(progress.records, exported.Append(nil)) }
 	encode(&record.Record{Kind: record.KindHome, Account: id, Freed: owner.Mailbox().Freed})
 	progress.exportEpoch = owner.MoveState().ExportEpoch
@@ -91,11 +92,11 @@ func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 
 // retireAccount binds the account's next move counter to one destination, so that no two relays
 // can become its home with the same counter.
-func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move message.Move) (*account, error) {
+func (m *Mover) retireAccount(now clock.Instant, id identity.AccountID, move message.Move) (*account, error) {
 	owner := m.findAccount(id)
 	var skippedCount uint32 // of move counters
 	switch {
-	case m.hosting.IsSuperseded(id):
+	case m.accounts.IsSuperseded(id):
 		return nil, message.Refuse(message.CodeConflict, "this relay has only an outdated copy of account %s; discard it, or rotate its key to serve it here", id)
 	case owner.isInterruptedImport():
 		return nil, message.Refuse(message.CodeConflict, "this relay has only an unfinished import of account %s; repeat the import, or discard it once another home answers", id)
@@ -103,8 +104,8 @@ func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 		if _, err := m.sessions.findServedAccount(id); err != nil {
 			return nil, err
 		}
-		m.hosting.submitter.flushSubmissions(now, owner)
-		m.hosting.setConfirmedMoveCounter(now, owner, 0)
+		m.accounts.submitter.flushSubmissions(now, owner)
+		m.accounts.setConfirmedMoveCounter(now, owner, 0)
 		skippedCount = m.skipLostMoveCounters(now, owner)
 		m.recordExportEpoch(now, owner)
 	case owner.Home().Destination == move.Destination:
@@ -112,7 +113,7 @@ func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 	case move.Redirect:
 		redirected := owner.MoveState()
 		redirected.Loss.HasForcedRedirect = redirected.Loss.HasForcedRedirect || move.IsForced
-		m.hosting.setMoveState(now, owner, redirected)
+		m.accounts.setMoveState(now, owner, redirected)
 		if move.IsForced {
 			m.recordUnknownHome(now, owner)
 		}
@@ -125,28 +126,28 @@ func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 	}
 	retired := owner.editHome()
 	retired.MoveCounter, retired.Destination = retired.MoveCounter+skippedCount, move.Destination
-	m.hosting.markChanged(now, owner)
-	m.hosting.setPhase(now, owner, retired, record.PhaseExported)
+	m.accounts.markChanged(now, owner)
+	m.accounts.setPhase(now, owner, retired, record.PhaseExported)
 	owner.notifyWatchers()
 	return owner, nil
 }
 
 // skipLostMoveCounters returns how many move counters the first export after a data loss skips, so that it repeats none
 // of the lost records.
-func (m *mover) skipLostMoveCounters(now clock.Instant, owner *account) (skippedCount uint32) {
+func (m *Mover) skipLostMoveCounters(now clock.Instant, owner *account) (skippedCount uint32) {
 	skipped, moveCounter := owner.MoveState(), owner.Home().MoveCounter
 	if stamp := skipped.Loss.Stamp; stamp.IsZero() || stamp.Incarnation.GetMoveCounter() != moveCounter {
 		return 0
 	}
 	skipped.Loss.ResumedAt = protocol.NewIncarnation(moveCounter+lostMoveCount, 0)
-	m.hosting.setMoveState(now, owner, skipped)
+	m.accounts.setMoveState(now, owner, skipped)
 	return lostMoveCount
 }
 
 // drawUnconfirmedMoveCount returns how many counters after moveCounter to skip: those that the earlier destination of a
 // forced redirect can reach by its own moves and a data loss. The count is random in case that home forces a redirect
 // too, and never exhausts the counter.
-func (m *mover) drawUnconfirmedMoveCount(owner *account, moveCounter uint32) uint32 {
+func (m *Mover) drawUnconfirmedMoveCount(owner *account, moveCounter uint32) uint32 {
 	if !owner.MoveState().Loss.HasForcedRedirect {
 		return 0
 	}
@@ -156,7 +157,7 @@ func (m *mover) drawUnconfirmedMoveCount(owner *account, moveCounter uint32) uin
 
 // FinishCancellation is CancelExport after a move with IsCancellation. It skips counters only now, so that
 // until then a later export from the earlier destination can be imported instead.
-func (m *mover) FinishCancellation(now clock.Instant, id identity.AccountID, done func(error)) {
+func (m *Mover) FinishCancellation(now clock.Instant, id identity.AccountID, done func(error)) {
 	var skippedCount uint32
 	if owner := m.findAccount(id); owner != nil && owner.Home().Phase == record.PhaseExported {
 		skippedCount = m.drawUnconfirmedMoveCount(owner, owner.Home().MoveCounter)
@@ -165,7 +166,7 @@ func (m *mover) FinishCancellation(now clock.Instant, id identity.AccountID, don
 }
 
 // suspendMessages stops the attempts of all of sender's messages, and returns them.
-func (h *hosting) suspendMessages(sender *account) []*outgoing {
+func (h *AccountManager) suspendMessages(sender *account) []*outgoing {
 	messages := h.listOwnMessages(sender)
 	for _, retained := range messages {
 		h.outbox.suspendMessage(retained)
@@ -174,7 +175,7 @@ func (h *hosting) suspendMessages(sender *account) []*outgoing {
 }
 
 // ReadExport implements message.Mover.
-func (m *mover) ReadExport(now clock.Instant, id identity.AccountID, offset uint64) (encoded []byte, next uint64, err error) {
+func (m *Mover) ReadExport(now clock.Instant, id identity.AccountID, offset uint64) (encoded []byte, next uint64, err error) {
 	owner := m.findAccount(id)
 	if owner == nil || owner.Home().Phase != record.PhaseExported || owner.getVolatile().move == nil {
 		return nil, 0, message.Refuse(message.CodeConflict, "no export of account %s has begun", id)
@@ -198,7 +199,7 @@ func (m *mover) ReadExport(now clock.Instant, id identity.AccountID, offset uint
 }
 
 // FindExportLoad returns a function that waits for the disk, on any goroutine, so that ReadExport at offset need not.
-func (m *mover) FindExportLoad(id identity.AccountID, offset uint64) (load func()) {
+func (m *Mover) FindExportLoad(id identity.AccountID, offset uint64) (load func()) {
 	owner := m.findAccount(id)
 	return findLoads(m.log, func(yield func(store.Position) bool) {
 		for next := offset; owner != nil && owner.getVolatile().move != nil; next++ {
@@ -210,7 +211,7 @@ func (m *mover) FindExportLoad(id identity.AccountID, offset uint64) (load func(
 }
 
 // findExportRecord returns the position of the item at offset, if exportItem reads it from the log.
-func (m *mover) findExportRecord(owner *account, offset uint64) (position store.Position, isStored bool) {
+func (m *Mover) findExportRecord(owner *account, offset uint64) (position store.Position, isStored bool) {
 	index := offset % (1 << sectionShift)
 	switch chunks, messages, entries := owner.getVolatile().move.historyChunks, owner.getVolatile().move.messages, owner.Entries(); {
 	case offset-index == sectionHistory && index < uint64(len(chunks)):
@@ -226,7 +227,7 @@ func (m *mover) findExportRecord(owner *account, offset uint64) (position store.
 }
 
 // exportItem adds the item at piece.Next to piece, and returns the offset of the following item.
-func (m *mover) exportItem(now clock.Instant, owner *account, piece *record.Piece) (next uint64, err error) {
+func (m *Mover) exportItem(now clock.Instant, owner *account, piece *record.Piece) (next uint64, err error) {
 	emit := func(exported *record.Record) {
 		m.buffers.write = exported.Append(m.buffers.write[:0])
 		piece.AddRecord(m.buffers.write)
@@ -268,7 +269,7 @@ func (a *account) isInterruptedImport() bool {
 }
 
 // DiscardExport implements message.Mover.
-func (m *mover) DiscardExport(now clock.Instant, id identity.AccountID, done func(error)) {
+func (m *Mover) DiscardExport(now clock.Instant, id identity.AccountID, done func(error)) {
 	if owner := m.findAccount(id); m.isPromoted() && (owner == nil || !owner.mayHaveLaterHome()) {
 		done(message.Refuse(message.CodeConflict, "account %s has not been exported from this relay", id))
 		return
@@ -277,12 +278,20 @@ func (m *mover) DiscardExport(now clock.Instant, id identity.AccountID, done fun
 		done(err)
 		return
 	}
-	m.hosting.removeAccount(now, id, done)
+	m.accounts.removeAccount(now, id, done)
 }
 
-func (m *mover) strandIfSuperseded(now clock.Instant, id identity.AccountID) error {
-	if !m.hosting.IsSuperseded(id) {
+func (m *Mover) strandIfSuperseded(now clock.Instant, id identity.AccountID) error {
+	if !m.accounts.IsSuperseded(id) {
 		return nil
 	}
-	return m.hosting.strandRecords(now, m.findAccount(id), handOverAll)
+	return m.accounts.strandRecords(now, m.findAccount(id), handOverAll)
+}
+
+// DeleteAccount implements message.Mover. It also deletes the account's stranded records.
+func (m *Mover) DeleteAccount(now clock.Instant, id identity.AccountID, done func(error)) {
+	if owner := m.findAccount(id); m.isPromoted() && owner != nil && owner.CountStranded() > 0 {
+		m.accounts.stranded.releaseStranded(now, owner, owner.NextStrandedIndex())
+	}
+	m.accounts.removeAccount(now, id, done)
 }

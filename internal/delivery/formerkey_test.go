@@ -127,7 +127,7 @@ func TestMessageForARotatedKeyWaitsUntilItsDeadline(t *testing.T) {
 func (u *user) sendFromFormerHome(former *testRelay, to *user) {
 	forger := *u
 	forger.home, forger.account.MoveCounter = former, protocol.MaxMoveCounter
-	former.engine.AddAccount(u.world.now, forger.account, []message.TokenHash{forger.session.Token})
+	former.engine.Accounts.AddAccount(u.world.now, forger.account, []message.TokenHash{forger.session.Token})
 	forger.deliverEach(to, "forged", "forged again")
 	to.expectBodies("forged", "forged again")
 }

@@ -29,7 +29,7 @@ const (
 type forwarder struct {
 	*environment
 	queue   *strandedQueue
-	losses  *lossHandler
+	losses  *Salvager
 	replier *replier
 	network forward.Sender
 	sealer  *sealing.Sealer
@@ -168,7 +168,7 @@ func (f *forwarder) handleReply(now clock.Instant, token uint64, payload []byte)
 			transfer.confirmed = transfer.home
 		}
 		if transfer.confirmed == owner.Home() && owner.awaitsImport() {
-			f.losses.hosting.setConfirmedMoveCounter(now, owner, owner.Home().MoveCounter+1)
+			f.losses.accounts.setConfirmedMoveCounter(now, owner, owner.Home().MoveCounter+1)
 		}
 		*transfer, f.queue.dueAt = strandedTransfer{confirmed: transfer.confirmed}, 0
 	}
@@ -198,7 +198,11 @@ func (f *forwarder) receiveTransfer(now clock.Instant, from *source, transfer *p
 
 // ProbeNewHome reports whether a home with a higher move counter and the latest key has answered for a retired account,
 // and otherwise asks again. canProbe is false if the active epoch lists none of the account's keys.
-func (f *forwarder) ProbeNewHome(now clock.Instant, id identity.AccountID) (hasAnswered, canProbe bool) {
+func (m *Mover) ProbeNewHome(now clock.Instant, id identity.AccountID) (hasAnswered, canProbe bool) {
+	return m.forwarder.probeNewHome(now, id)
+}
+
+func (f *forwarder) probeNewHome(now clock.Instant, id identity.AccountID) (hasAnswered, canProbe bool) {
 	owner := f.findAccount(id)
 	if !f.isPromoted() || owner == nil || !owner.mayHaveLaterHome() {
 		return false, false

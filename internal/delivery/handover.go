@@ -32,7 +32,7 @@ func (a *account) isExclusive(stamp protocol.Sequence) bool {
 	return loss.Stamp.Less(stamp) && (stamp.Incarnation >= firstIncarnation || wasRaisedHere)
 }
 
-func (h *hosting) listHandoverPositions(owner *account, scope handoverScope) (positions []store.Position) {
+func (h *AccountManager) listHandoverPositions(owner *account, scope handoverScope) (positions []store.Position) {
 	for _, entry := range owner.Entries() {
 		if entry.Pair != 0 && (scope == handOverAll || scope == handOverExclusive && owner.isExclusive(entry.Stamp)) {
 			positions = append(positions, entry.Position)
@@ -45,12 +45,12 @@ func (h *hosting) listHandoverPositions(owner *account, scope handoverScope) (po
 }
 
 // awaitHandoverLoads is Log.AwaitLoad for the reads of listHandoverEvents.
-func (h *hosting) awaitHandoverLoads(owner *account, scope handoverScope) (isLoaded bool) {
+func (h *AccountManager) awaitHandoverLoads(owner *account, scope handoverScope) (isLoaded bool) {
 	return !slices.ContainsFunc(h.listHandoverPositions(owner, scope), func(position store.Position) bool { return !h.log.AwaitLoad(position) })
 }
 
 // listHandoverEvents returns the messages and sends of owner that scope selects, in the form of a late tail.
-func (h *hosting) listHandoverEvents(owner *account, scope handoverScope) (events []record.Event, err error) {
+func (h *AccountManager) listHandoverEvents(owner *account, scope handoverScope) (events []record.Event, err error) {
 	for _, position := range h.listHandoverPositions(owner, scope) {
 		stored, err := h.events.readEvent(position)
 		if err != nil {
@@ -72,7 +72,7 @@ func (h *hosting) listHandoverEvents(owner *account, scope handoverScope) (event
 }
 
 // strandRecords must precede the purge of an account that has lost a conflict of homes.
-func (h *hosting) strandRecords(now clock.Instant, owner *account, scope handoverScope) error {
+func (h *AccountManager) strandRecords(now clock.Instant, owner *account, scope handoverScope) error {
 	if !h.awaitHandoverLoads(owner, scope) {
 		return message.RefuseTemporarily(message.CodeUnavailable, "timeout: the disk has not returned the records of account %s", owner.ID())
 	}
@@ -80,7 +80,7 @@ func (h *hosting) strandRecords(now clock.Instant, owner *account, scope handove
 }
 
 // strandLoadedRecords is strandRecords after awaitHandoverLoads.
-func (h *hosting) strandLoadedRecords(now clock.Instant, owner *account, scope handoverScope) error {
+func (h *AccountManager) strandLoadedRecords(now clock.Instant, owner *account, scope handoverScope) error {
 	for _, token := range owner.Tokens() {
 		if token.Status == record.TokenRevoked {
 			h.stranded.strandRevocation(now, owner, token.Hash)
@@ -96,7 +96,7 @@ func (h *hosting) strandLoadedRecords(now clock.Instant, owner *account, scope h
 }
 
 // strandCancellations keeps the later home from attempting an inherited send that was cancelled here.
-func (h *hosting) strandCancellations(now clock.Instant, owner *account) {
+func (h *AccountManager) strandCancellations(now clock.Instant, owner *account) {
 	for _, retained := range h.listOwnMessages(owner) {
 		if retained.Reason() == record.ReasonCancelled {
 			event := record.Event{Type: record.TypeFailed, Outcome: retained.Outcome(), Reason: retained.Reason(), Descriptor: retained.describe(), Deadline: retained.AnnouncedDeadline()}
@@ -106,7 +106,7 @@ func (h *hosting) strandCancellations(now clock.Instant, owner *account) {
 }
 
 // strandBlocks hands over each exclusive block once. The later home may have lifted an inherited one, or one that it was given earlier.
-func (h *hosting) strandBlocks(now clock.Instant, owner *account) {
+func (h *AccountManager) strandBlocks(now clock.Instant, owner *account) {
 	for _, peer := range owner.Blocked() {
 		if blockedIn := owner.GetBlockedIn(peer); blockedIn != 0 && owner.isExclusive(protocol.Sequence{Incarnation: blockedIn, Counter: math.MaxUint64}) {
 			block := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: true}

@@ -41,7 +41,7 @@ func (c *homeChange) beginLineage(lineage identity.Lineage, moveCounter uint32) 
 }
 
 // appendHome makes change durable.
-func (h *hosting) appendHome(now clock.Instant, owner *account, change *homeChange) store.Position {
+func (h *AccountManager) appendHome(now clock.Instant, owner *account, change *homeChange) store.Position {
 	owner.listedHandle = ""
 	if present := owner.Home(); change.Lineage != present.Lineage && present.Phase != record.PhaseActive {
 		owner.Mailbox().Visible = mailbox.Cursor{} // the new stamps may be lower
@@ -50,7 +50,7 @@ func (h *hosting) appendHome(now clock.Instant, owner *account, change *homeChan
 }
 
 // setPhase is appendHome with phase. It ends any export or import in progress.
-func (h *hosting) setPhase(now clock.Instant, owner *account, change *homeChange, phase record.Phase) {
+func (h *AccountManager) setPhase(now clock.Instant, owner *account, change *homeChange, phase record.Phase) {
 	change.Phase = phase
 	h.appendHome(now, owner, change)
 	volatile := owner.getVolatile()

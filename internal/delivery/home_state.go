@@ -17,20 +17,20 @@ type HomeState struct {
 }
 
 // GetHomeState returns the zero value for an account that the log does not mention.
-func (h *hosting) GetHomeState(id identity.AccountID) HomeState {
+func (h *AccountManager) GetHomeState(id identity.AccountID) HomeState {
 	owner := h.findAccount(id)
 	isImporting := owner != nil && owner.Home().Phase == record.PhaseImporting
 	return HomeState{h.GetHosting(id), h.IsRetired(id), isImporting, owner != nil && owner.LacksKeys(), owner.findDestination()}
 }
 
 // HasAccountLeft reports whether this log discarded an account at or after lineage and moveCounter.
-func (h *hosting) HasAccountLeft(id identity.AccountID, lineage identity.Lineage, moveCounter uint32) bool {
+func (h *AccountManager) HasAccountLeft(id identity.AccountID, lineage identity.Lineage, moveCounter uint32) bool {
 	owner := h.findAccount(id)
 	return owner != nil && owner.HasLeft(lineage, moveCounter)
 }
 
 // ListDiscardedAccounts returns the destination of each discarded account, or 0 for a deleted one.
-func (h *hosting) ListDiscardedAccounts() map[identity.AccountID]identity.RelayTag {
+func (h *AccountManager) ListDiscardedAccounts() map[identity.AccountID]identity.RelayTag {
 	destinations := map[identity.AccountID]identity.RelayTag{}
 	for _, owner := range h.listAccounts(state.SubsetInactive) {
 		if owner.Home().Phase == record.PhaseDiscarded {
@@ -41,7 +41,7 @@ func (h *hosting) ListDiscardedAccounts() map[identity.AccountID]identity.RelayT
 }
 
 // FindExport returns an account's latest export and its destination, or zero values unless it is exported and not discarded.
-func (h *hosting) FindExport(id identity.AccountID) (export message.Export, destination identity.RelayTag) {
+func (h *AccountManager) FindExport(id identity.AccountID) (export message.Export, destination identity.RelayTag) {
 	if owner := h.findAccount(id); owner != nil && owner.Home().Phase == record.PhaseExported {
 		return message.Export{Lineage: owner.Home().Lineage, MoveCounter: owner.Home().MoveCounter + 1}, owner.Home().Destination
 	}
@@ -50,7 +50,7 @@ func (h *hosting) FindExport(id identity.AccountID) (export message.Export, dest
 
 // CountPendingSends returns the number of an account's saved messages that are still to be attempted. Those
 // of an unfinished import do not count, because its old home has them.
-func (h *hosting) CountPendingSends(id identity.AccountID) (pendingCount int) {
+func (h *AccountManager) CountPendingSends(id identity.AccountID) (pendingCount int) {
 	owner := h.findAccount(id)
 	if owner == nil || owner.Home().Phase == record.PhaseImporting {
 		return 0

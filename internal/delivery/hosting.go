@@ -30,8 +30,8 @@ type Hosting struct {
 	Handle      string // see identity.Account
 }
 
-// hosting adds and deletes accounts.
-type hosting struct {
+// AccountManager adds and deletes accounts, and says which the log hosts.
+type AccountManager struct {
 	*environment
 	events    *eventLog
 	outbox    *outbox
@@ -48,7 +48,7 @@ type hosting struct {
 // AddAccount hosts an account that tokens open, as the keys directory lists it. For an account that is
 // already hosted, it adds the key, which takes effect in the epochs that list it. Before Promote, the
 // call takes effect in Promote.
-func (h *hosting) AddAccount(now clock.Instant, added identity.Account, tokens []message.TokenHash) {
+func (h *AccountManager) AddAccount(now clock.Instant, added identity.Account, tokens []message.TokenHash) {
 	if !h.isPromoted() {
 		h.listings = append(h.listings, listing{added, tokens})
 		return
@@ -63,7 +63,7 @@ func (h *hosting) AddAccount(now clock.Instant, added identity.Account, tokens [
 }
 
 // applyListings reconciles the keys directory with the replayed log. Its time depends only on the listed accounts.
-func (h *hosting) applyListings(now clock.Instant) {
+func (h *AccountManager) applyListings(now clock.Instant) {
 	wasUnlogged := map[*account]bool{} // of those that an earlier listing has caused to be logged
 	for _, listed := range h.listings {
 		owner := h.internAccount(listed.ID)
@@ -88,7 +88,7 @@ func (h *hosting) applyListings(now clock.Instant) {
 }
 
 // deletePartialImports runs at a promotion, after which no import resumes. One with keys is complete and listed.
-func (h *hosting) deletePartialImports(now clock.Instant) {
+func (h *AccountManager) deletePartialImports(now clock.Instant) {
 	for _, owner := range h.listAccounts(state.SubsetInactive) {
 		if owner.holdsPartialImport() && len(owner.Keys()) == 0 && !h.mayHaveLostImportEnd(owner) {
 			h.deleteAccountData(now, owner, owner.getOperatorPolicy())
@@ -98,7 +98,7 @@ func (h *hosting) deletePartialImports(now clock.Instant) {
 
 // surveyAccounts finds, once, the accounts that the keys directory lacks or has an earlier state of. It visits all
 // accounts, so it waits for the first caller that has a keys directory.
-func (h *hosting) surveyAccounts() {
+func (h *AccountManager) surveyAccounts() {
 	if h.isSurveyed || !h.isPromoted() {
 		return
 	}
@@ -114,13 +114,13 @@ func (h *hosting) surveyAccounts() {
 }
 
 // mayHaveLostImportEnd reports whether the account's unfinished import precedes a data loss, whose tail can hold its end.
-func (h *hosting) mayHaveLostImportEnd(owner *account) bool {
+func (h *AccountManager) mayHaveLostImportEnd(owner *account) bool {
 	return h.log.DataLossGeneration() > 0 && !h.hasChangedSinceLoss(owner)
 }
 
 // mergeListing ends what listed replaces, and returns the change that it makes to owner. That is nil if the log has
 // the same or a later state. isLogged is owner.HasLoggedCredentials as of before the account's first listing.
-func (h *hosting) mergeListing(now clock.Instant, owner *account, listed listing, isLogged bool) *homeChange {
+func (h *AccountManager) mergeListing(now clock.Instant, owner *account, listed listing, isLogged bool) *homeChange {
 	// An unfinished import has replaced the listed copy. If it may have finished, listed may be the last key.
 	if home := owner.Home(); home.Phase == record.PhaseImporting && listed.Lineage == home.Lineage && listed.MoveCounter < home.MoveCounter && !h.mayHaveLostImportEnd(owner) {
 		return nil
@@ -136,7 +136,7 @@ func (h *hosting) mergeListing(now clock.Instant, owner *account, listed listing
 }
 
 // abortReplacedImport deletes the partial data of an unfinished import if listed was created in its place.
-func (h *hosting) abortReplacedImport(now clock.Instant, owner *account, listed identity.Account) {
+func (h *AccountManager) abortReplacedImport(now clock.Instant, owner *account, listed identity.Account) {
 	if owner.Home().Phase == record.PhaseImporting && listed.Lineage != owner.Home().Lineage && !owner.HasLeft(listed.Lineage, listed.MoveCounter) {
 		aborted := owner.editHome()
 		aborted.MoveCounter-- // the export's counter was never served here, so the file stays importable
@@ -177,7 +177,7 @@ func (a *account) describeListing(listed listing, isLogged bool) *homeChange {
 }
 
 // ListKeylessAccounts returns the accounts that the relay cannot serve because it has lost their keys.
-func (h *hosting) ListKeylessAccounts() (ids []identity.AccountID) {
+func (h *AccountManager) ListKeylessAccounts() (ids []identity.AccountID) {
 	h.surveyAccounts()
 	for _, owner := range h.keyless {
 		if owner.LacksKeys() {
@@ -189,7 +189,7 @@ func (h *hosting) ListKeylessAccounts() (ids []identity.AccountID) {
 
 // TakeOutdatedAccounts returns, once, the accounts for which Promote found that the keys directory
 // differs from GetHosting.
-func (h *hosting) TakeOutdatedAccounts() []identity.AccountID {
+func (h *AccountManager) TakeOutdatedAccounts() []identity.AccountID {
 	h.surveyAccounts()
 	outdated := h.outdated
 	h.outdated = nil
@@ -197,7 +197,7 @@ func (h *hosting) TakeOutdatedAccounts() []identity.AccountID {
 }
 
 // GetHosting describes an account after Promote.
-func (h *hosting) GetHosting(id identity.AccountID) Hosting {
+func (h *AccountManager) GetHosting(id identity.AccountID) Hosting {
 	owner := h.findAccount(id)
 	if owner == nil {
 		return Hosting{}
@@ -206,17 +206,17 @@ func (h *hosting) GetHosting(id identity.AccountID) Hosting {
 }
 
 // HasAccount reports whether the relay hosts an account, or its log says anything about it.
-func (h *hosting) HasAccount(id identity.AccountID) bool { return h.findAccount(id) != nil }
+func (h *AccountManager) HasAccount(id identity.AccountID) bool { return h.findAccount(id) != nil }
 
 // IsRetired reports whether an account was exported or deleted from this relay, or its import is
 // unfinished. The relay must not claim to host it. The result is false before Promote.
-func (h *hosting) IsRetired(id identity.AccountID) bool {
+func (h *AccountManager) IsRetired(id identity.AccountID) bool {
 	found := h.findAccount(id)
 	return h.isPromoted() && found != nil && found.Home().Phase != record.PhaseActive
 }
 
 // ListExports returns the relay that each exported account is for, until it is discarded.
-func (h *hosting) ListExports() map[identity.AccountID]identity.RelayTag {
+func (h *AccountManager) ListExports() map[identity.AccountID]identity.RelayTag {
 	destinations := map[identity.AccountID]identity.RelayTag{}
 	for _, owner := range h.listAccounts(state.SubsetInactive) {
 		if owner.Home().Phase == record.PhaseExported {
@@ -226,15 +226,7 @@ func (h *hosting) ListExports() map[identity.AccountID]identity.RelayTag {
 	return destinations
 }
 
-// DeleteAccount implements message.Mover. It also deletes the account's stranded records.
-func (h *hosting) DeleteAccount(now clock.Instant, id identity.AccountID, done func(error)) {
-	if owner := h.findAccount(id); h.isPromoted() && owner != nil && owner.CountStranded() > 0 {
-		h.stranded.releaseStranded(now, owner, owner.NextStrandedIndex())
-	}
-	h.removeAccount(now, id, done)
-}
-
-func (h *hosting) removeAccount(now clock.Instant, id identity.AccountID, done func(error)) {
+func (h *AccountManager) removeAccount(now clock.Instant, id identity.AccountID, done func(error)) {
 	switch owner := h.findAccount(id); {
 	case !h.isPromoted():
 		done(errRecovering)
@@ -248,7 +240,7 @@ func (h *hosting) removeAccount(now clock.Instant, id identity.AccountID, done f
 }
 
 // discardAccount durably deletes an account's keys and data, and ends its sessions. change has the home to discard.
-func (h *hosting) discardAccount(now clock.Instant, owner *account, change *homeChange) {
+func (h *AccountManager) discardAccount(now clock.Instant, owner *account, change *homeChange) {
 	destination, phase := owner.findDestinationOf(change.Home), record.PhaseDiscarded
 	if change.Phase == record.PhaseImporting { // its move counter was never served here, so the export stays importable
 		phase = record.PhaseImporting
@@ -268,7 +260,7 @@ func (h *hosting) discardAccount(now clock.Instant, owner *account, change *home
 }
 
 // deleteAccountData durably purges an account that is not active. An unfinished import keeps operatorPolicy.
-func (h *hosting) deleteAccountData(now clock.Instant, owner *account, operatorPolicy record.Policy) {
+func (h *AccountManager) deleteAccountData(now clock.Instant, owner *account, operatorPolicy record.Policy) {
 	volatile := owner.getVolatile()
 	volatile.purgePosition = h.events.appendSetting(now, owner, &record.Record{Kind: record.KindPurge}, true)
 	volatile.sendBudget, volatile.wakeUps = nil, nil

@@ -23,22 +23,22 @@ func (u *user) changeKey() *identity.PrivateKey {
 
 func (u *user) rotateKey() {
 	u.account.Key = u.changeKey()
-	u.home.engine.AddAccount(u.world.now, u.account, nil)
+	u.home.engine.Accounts.AddAccount(u.world.now, u.account, nil)
 }
 
 // createAgain gives the account a new key and lineage on home, as after the loss of its key.
 func (u *user) createAgain(home *testRelay) {
 	u.account = identity.Account{ID: u.account.ID, Key: u.changeKey(), Lineage: identity.Lineage(u.world.random.Uint32() | 1)}
 	u.home, u.cursor = home, ""
-	if home.engine.IsRetired(u.account.ID) {
+	if home.engine.Accounts.IsRetired(u.account.ID) {
 		u.deleteAccount()
 	}
-	home.engine.AddAccount(u.world.now, u.account, []message.TokenHash{u.session.Token})
+	home.engine.Accounts.AddAccount(u.world.now, u.account, []message.TokenHash{u.session.Token})
 }
 
 func (u *user) deleteAccount() {
 	w := u.world
-	w.check(w.await(func(done func(error)) { u.home.engine.DeleteAccount(w.now, u.account.ID, done) }))
+	w.check(w.await(func(done func(error)) { u.home.engine.Moves.DeleteAccount(w.now, u.account.ID, done) }))
 }
 
 // accountSteps are the changes that an account must survive in any order.
@@ -52,7 +52,7 @@ var accountSteps = []func(u *user){
 	func(u *user) {
 		w, oldHome := u.world, u.home
 		u.moveTo(w.relays[(oldHome.index+1)%3])
-		w.check(w.await(func(done func(error)) { oldHome.engine.DiscardExport(w.now, u.account.ID, done) }))
+		w.check(w.await(func(done func(error)) { oldHome.engine.Moves.DiscardExport(w.now, u.account.ID, done) }))
 	},
 	func(u *user) { u.world.relays[u.world.random.IntN(3)].restart() },
 }
@@ -148,10 +148,10 @@ func (r *testRelay) restartWithBackup(tokens []message.TokenHash, listed ...iden
 	r.startWithoutRecovery()
 	r.world.users = users
 	for _, account := range listed {
-		r.engine.AddAccount(r.world.now, account, tokens)
+		r.engine.Accounts.AddAccount(r.world.now, account, tokens)
 	}
 	r.world.check(r.engine.Promote(r.world.now))
-	return r.engine.TakeOutdatedAccounts()
+	return r.engine.Accounts.TakeOutdatedAccounts()
 }
 
 func TestLogRestoresWhatAnOldKeysDirectoryLacks(t *testing.T) {
@@ -167,7 +167,7 @@ func TestLogRestoresWhatAnOldKeysDirectoryLacks(t *testing.T) {
 			}
 			peer.deliverEach(changed, "unread")
 			outdated := changed.home.restartWithBackup([]message.TokenHash{changed.session.Token}, backup...)
-			hosting := changed.home.engine.GetHosting(changed.account.ID)
+			hosting := changed.home.engine.Accounts.GetHosting(changed.account.ID)
 			expectEqual(t, "outdated accounts", fmt.Sprint(outdated), fmt.Sprint([]identity.AccountID{changed.account.ID}))
 			expectEqual(t, "latest key", hosting.Keys[len(hosting.Keys)-1].Public(), changed.account.Key.Public())
 			changed.expectBodies("unread")
@@ -187,7 +187,7 @@ func TestOldKeysDirectoryRevivesNoDeletedAccountOrToken(t *testing.T) {
 		_, err := home.engine.Authenticate(deleted.handle, oldSession.Token)
 		expectCode(t, err, message.CodeUnauthorized)
 		expectEqual(t, "outdated accounts", len(outdated), 1)
-		for _, key := range home.engine.GetHosting(backup.ID).Keys {
+		for _, key := range home.engine.Accounts.GetHosting(backup.ID).Keys {
 			expectEqual(t, "presence of the deleted key", key.Public() == backup.Key.Public(), false)
 		}
 		deleted.deleteAccount()
@@ -201,19 +201,19 @@ func TestAccountWithoutKeysIsReportedAndAnImportRestoresIt(t *testing.T) {
 	w, moved, peer := newPair(t, nil)
 	moveCounter, pieces := moved.exportPieces()
 	newHome := w.relays[2]
-	w.check(newHome.engine.BeginImport(w.now, moved.account.ID, message.Export{MoveCounter: moveCounter}))
+	w.check(newHome.engine.Moves.BeginImport(w.now, moved.account.ID, message.Export{MoveCounter: moveCounter}))
 	for _, piece := range pieces {
-		newHome.engine.ImportPiece(w.now, moved.account.ID, piece, w.check)
+		newHome.engine.Moves.ImportPiece(w.now, moved.account.ID, piece, w.check)
 	}
-	w.check(w.await(func(done func(error)) { newHome.engine.FinishImport(w.now, moved.account.ID, done) }))
+	w.check(w.await(func(done func(error)) { newHome.engine.Moves.FinishImport(w.now, moved.account.ID, done) }))
 	newHome.restartWithBackup(nil)
-	expectEqual(t, "accounts without keys", len(newHome.engine.ListKeylessAccounts()), 1)
+	expectEqual(t, "accounts without keys", len(newHome.engine.Accounts.ListKeylessAccounts()), 1)
 	expectEqual(t, "ErrKeysMissing", errors.Is(moved.importPieces(newHome, moveCounter, pieces), message.ErrKeysMissing), true)
 	moved.home, moved.account.MoveCounter = newHome, moveCounter
-	newHome.engine.AddAccount(w.now, moved.account, nil)
+	newHome.engine.Accounts.AddAccount(w.now, moved.account, nil)
 	peer.deliverEach(moved, "a")
 	moved.expectBodies("a")
-	expectEqual(t, "accounts without keys", len(newHome.engine.ListKeylessAccounts()), 0)
+	expectEqual(t, "accounts without keys", len(newHome.engine.Accounts.ListKeylessAccounts()), 0)
 }
 
 func TestDeletionFreesEverythingAndEndsSessions(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 )
 
 // BeginImport implements message.Mover.
-func (m *mover) BeginImport(now clock.Instant, id identity.AccountID, export message.Export) error {
+func (m *Mover) BeginImport(now clock.Instant, id identity.AccountID, export message.Export) error {
 	switch {
 	case !m.isPromoted():
 		return errRecovering
@@ -25,21 +25,21 @@ func (m *mover) BeginImport(now clock.Instant, id identity.AccountID, export mes
 	if err := m.strandIfSuperseded(now, id); err != nil {
 		return err
 	}
-	m.hosting.markChanged(now, owner)
-	m.hosting.clearHistory(now, owner)                     // the export has the account's own
-	m.hosting.discardAccount(now, owner, owner.editHome()) // the export lists every valid token
+	m.accounts.markChanged(now, owner)
+	m.accounts.clearHistory(now, owner)                     // the export has the account's own
+	m.accounts.discardAccount(now, owner, owner.editHome()) // the export lists every valid token
 	importing := owner.editHome()
 	if export.Lineage != importing.Lineage {
 		importing.beginLineage(export.Lineage, export.MoveCounter)
 	}
 	importing.MoveCounter = export.MoveCounter
-	m.hosting.setPhase(now, owner, importing, record.PhaseImporting)
+	m.accounts.setPhase(now, owner, importing, record.PhaseImporting)
 	owner.getVolatile().move = &moveProgress{}
 	return nil
 }
 
 // BeginLocalImport is BeginImport for an export of another shard, whose restriction replaces that of an earlier stay.
-func (m *mover) BeginLocalImport(now clock.Instant, id identity.AccountID, export message.Export) error {
+func (m *Mover) BeginLocalImport(now clock.Instant, id identity.AccountID, export message.Export) error {
 	if err := m.BeginImport(now, id, export); err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (a *account) checkImport(export message.Export) error {
 	return nil
 }
 
-func (m *mover) findImport(id identity.AccountID) (*account, error) {
+func (m *Mover) findImport(id identity.AccountID) (*account, error) {
 	owner := m.findAccount(id)
 	if owner == nil || owner.Home().Phase != record.PhaseImporting || owner.getVolatile().move == nil {
 		return nil, message.Refuse(message.CodeInvalid, "no import of account %s has begun", id)
@@ -74,13 +74,13 @@ func (m *mover) findImport(id identity.AccountID) (*account, error) {
 }
 
 // ImportPiece implements message.Mover.
-func (m *mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []byte, done func(error)) {
+func (m *Mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []byte, done func(error)) {
 	owner, err := m.findImport(id)
 	if err != nil {
 		done(err)
 		return
 	}
-	storage := m.hosting.settings.storage
+	storage := m.accounts.settings.storage
 	piece, records, err := record.DecodePiece(encoded)
 	switch {
 	case err != nil:
@@ -110,14 +110,14 @@ func (a *account) holdsPartialImport() bool {
 }
 
 // AbortImport deletes the data of an unfinished import. The export stays importable.
-func (m *mover) AbortImport(now clock.Instant, id identity.AccountID) {
+func (m *Mover) AbortImport(now clock.Instant, id identity.AccountID) {
 	if owner := m.findAccount(id); owner != nil && owner.Home().Phase == record.PhaseImporting {
-		m.hosting.discardAccount(now, owner, owner.editHome())
+		m.accounts.discardAccount(now, owner, owner.editHome())
 	}
 }
 
 // adaptRecord makes a record of the old home a record of this one.
-func (m *mover) adaptRecord(owner *account, imported *record.Record) {
+func (m *Mover) adaptRecord(owner *account, imported *record.Record) {
 	switch event := &imported.Event; {
 	case imported.Kind == record.KindHome:
 		freed := imported.Freed
@@ -139,14 +139,14 @@ func (m *mover) adaptRecord(owner *account, imported *record.Record) {
 	}
 }
 
-func (m *mover) importRecord(now clock.Instant, imported *record.Record, urgent bool) {
+func (m *Mover) importRecord(now clock.Instant, imported *record.Record, urgent bool) {
 	if _, effect := m.events.appendRecord(now, imported, urgent); effect.Message != nil {
 		m.restoreMessage(now, effect.Message, 0)
 	}
 }
 
 // FinishImport implements message.Mover. The account is served once AddAccount has supplied its key.
-func (m *mover) FinishImport(now clock.Instant, id identity.AccountID, done func(error)) {
+func (m *Mover) FinishImport(now clock.Instant, id identity.AccountID, done func(error)) {
 	owner, err := m.findImport(id)
 	if err == nil && owner.getVolatile().move.nextOffset != sectionEnd {
 		err = message.Refuse(message.CodeInvalid, "the export of account %s is truncated at offset %#x", id, owner.getVolatile().move.nextOffset)
@@ -159,13 +159,13 @@ func (m *mover) FinishImport(now clock.Instant, id identity.AccountID, done func
 		m.outbox.recordLostKeys(now, owner)
 	}
 	if m.MayHaveLostImport(owner.getVolatile().move.exportEpoch) {
-		m.hosting.settings.voidAccountTokens(now, owner)
+		m.accounts.settings.voidAccountTokens(now, owner)
 	}
 	m.activateAccount(now, owner, owner.editHome(), done)
 }
 
-func (m *mover) activateAccount(now clock.Instant, owner *account, change *homeChange, done func(error)) {
-	m.hosting.setPhase(now, owner, change, record.PhaseActive)
+func (m *Mover) activateAccount(now clock.Instant, owner *account, change *homeChange, done func(error)) {
+	m.accounts.setPhase(now, owner, change, record.PhaseActive)
 	m.events.revealStoredEvents(owner)
 	if wakeUps := owner.getVolatile().wakeUps; wakeUps != nil { // none is posted while its account is exported and has no notice
 		clear(wakeUps.latest)
@@ -179,7 +179,7 @@ func (m *mover) activateAccount(now clock.Instant, owner *account, change *homeC
 }
 
 // HoldsExport reports whether export is the account's latest from this log, is for destination, and is not discarded.
-func (m *mover) HoldsExport(id identity.AccountID, export message.Export, destination identity.RelayTag) bool {
+func (m *Mover) HoldsExport(id identity.AccountID, export message.Export, destination identity.RelayTag) bool {
 	owner := m.findAccount(id)
 	return m.isPromoted() && owner != nil && len(owner.Keys()) > 0 && owner.Home().Phase == record.PhaseExported &&
 		owner.Home().Destination == destination && export == message.Export{Lineage: owner.Home().Lineage, MoveCounter: owner.Home().MoveCounter + 1}
@@ -187,17 +187,17 @@ func (m *mover) HoldsExport(id identity.AccountID, export message.Export, destin
 
 // CancelExport activates an exported account with its data and settings, under the export's move counter.
 // The export's destination must be this relay.
-func (m *mover) CancelExport(now clock.Instant, id identity.AccountID, done func(error)) {
+func (m *Mover) CancelExport(now clock.Instant, id identity.AccountID, done func(error)) {
 	m.cancelExport(now, id, 0, done)
 }
 
-func (m *mover) cancelExport(now clock.Instant, id identity.AccountID, skippedCount uint32, done func(error)) {
+func (m *Mover) cancelExport(now clock.Instant, id identity.AccountID, skippedCount uint32, done func(error)) {
 	owner := m.findAccount(id)
 	if owner == nil || owner.Home().Phase != record.PhaseExported {
 		done(message.Refuse(message.CodeConflict, "account %s has not been exported from this relay", id))
 		return
 	}
-	m.hosting.markChanged(now, owner)
+	m.accounts.markChanged(now, owner)
 	resumed := owner.editHome()
 	resumed.MoveCounter += 1 + skippedCount
 	m.resumeAccount(now, owner, resumed, done)
@@ -205,21 +205,21 @@ func (m *mover) cancelExport(now clock.Instant, id identity.AccountID, skippedCo
 
 // AbandonExport serves an exported account again. The caller knows that the destination has not imported it. The move
 // counter stays, because a restore may undo this and finish the move, whose stamps must follow any that are issued meanwhile.
-func (m *mover) AbandonExport(now clock.Instant, id identity.AccountID) {
+func (m *Mover) AbandonExport(now clock.Instant, id identity.AccountID) {
 	if owner := m.findAccount(id); owner != nil && owner.Home().Phase == record.PhaseExported {
 		if progress := owner.getVolatile().move; progress == nil || m.MayHaveLostImport(progress.exportEpoch) {
-			m.hosting.settings.voidAccountTokens(now, owner)
+			m.accounts.settings.voidAccountTokens(now, owner)
 		}
 		m.resumeAccount(now, owner, owner.editHome(), func(error) {})
 	}
 }
 
 // resumeAccount activates an account with the data that this log holds of it.
-func (m *mover) resumeAccount(now clock.Instant, owner *account, change *homeChange, done func(error)) {
+func (m *Mover) resumeAccount(now clock.Instant, owner *account, change *homeChange, done func(error)) {
 	for _, resumed := range m.listOwnMessages(owner) {
 		resumed.mayHaveArrived = true // another copy of the account may have transmitted it
 	}
-	m.hosting.suspendMessages(owner)    // a late tail may have added some while it had no keys
+	m.accounts.suspendMessages(owner)   // a late tail may have added some while it had no keys
 	for range m.outbox.failures.Len() { // activateAccount queues the account's failures again
 		if failed := m.outbox.failures.PopFront(); failed.sender != owner {
 			m.outbox.failures.PushBack(failed)

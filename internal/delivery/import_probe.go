@@ -34,7 +34,7 @@ func (a *account) isImportConfirmed() bool {
 }
 
 // IsImportConfirmed reports whether an account is exported, and its new home has answered at any time.
-func (h *hosting) IsImportConfirmed(id identity.AccountID) bool {
+func (h *AccountManager) IsImportConfirmed(id identity.AccountID) bool {
 	owner := h.findAccount(id)
 	return owner != nil && owner.Home().Phase == record.PhaseExported && owner.isImportConfirmed()
 }
@@ -43,7 +43,7 @@ func (a *account) awaitsImport() bool {
 	return a.Home().Phase == record.PhaseExported && !a.isImportConfirmed()
 }
 
-func (h *hosting) setConfirmedMoveCounter(now clock.Instant, owner *account, moveCounter uint32) {
+func (h *AccountManager) setConfirmedMoveCounter(now clock.Instant, owner *account, moveCounter uint32) {
 	if changed := owner.MoveState(); changed.ConfirmedMoveCounter != moveCounter {
 		changed.ConfirmedMoveCounter = moveCounter
 		h.setMoveState(now, owner, changed)
@@ -72,7 +72,7 @@ func (p *importProber) sendDueProbes(now clock.Instant) {
 	p.probes = slices.DeleteFunc(p.probes, func(probe *importProbe) bool { return !probe.owner.awaitsImport() })
 	for _, probe := range p.probes {
 		if probe.dueAt <= now && sentCount < maxTransfersPerStep {
-			p.forwarder.ProbeNewHome(now, probe.owner.ID())
+			p.forwarder.probeNewHome(now, probe.owner.ID())
 			probe.dueAt = now.Add(min(max(now.Sub(probe.startedAt)/importProbeDivisor, urgentProbeInterval), maxImportProbeInterval))
 			sentCount++
 		}

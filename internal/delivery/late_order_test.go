@@ -107,7 +107,7 @@ func (h *lossHistory) runCommand() {
 	case 5:
 		rotated := h.owner.account
 		rotated.Key = h.generateKey()
-		engine.AddAccount(h.now, rotated, nil)
+		engine.Accounts.AddAccount(h.now, rotated, nil)
 		h.keys = append(h.keys, rotated.Key.Public())
 	case 6:
 		h.bodies = append(h.bodies, strconv.Itoa(len(h.bodies)))
@@ -115,11 +115,11 @@ func (h *lossHistory) runCommand() {
 		h.runFor(20 * time.Second)
 		expectEqual(h.t, "state of the message", h.sender.getStatus(saved.ID).State, message.StateDelivered)
 	case 7:
-		if len(engine.GetHosting(h.other.ID).Keys) > 0 {
-			commit(func(done func(error)) { engine.DeleteAccount(h.now, h.other.ID, done) })
+		if len(engine.Accounts.GetHosting(h.other.ID).Keys) > 0 {
+			commit(func(done func(error)) { engine.Moves.DeleteAccount(h.now, h.other.ID, done) })
 		} else {
 			h.other.Key, h.other.Lineage = h.generateKey(), identity.Lineage(h.random.Uint32()|1)
-			engine.AddAccount(h.now, h.other, nil)
+			engine.Accounts.AddAccount(h.now, h.other, nil)
 		}
 	default:
 		h.home.restart()
@@ -173,7 +173,7 @@ func (h *lossHistory) interruptMerge(tail []lateRecord, random *rand.Rand) {
 func (h *lossHistory) describeSets() string {
 	engine, id := h.home.engine, h.owner.account.ID
 	var lines []string
-	for _, key := range engine.GetHosting(id).Keys {
+	for _, key := range engine.Accounts.GetHosting(id).Keys {
 		lines = append(lines, "key "+key.Public().String())
 	}
 	devices, err := engine.ListAccountDevices(id)
@@ -183,7 +183,7 @@ func (h *lossHistory) describeSets() string {
 			h.t.Fatalf("the revoked token %s is still listed, so it would be reissued", device.Token.FormatID())
 		}
 	}
-	for listed := range engine.ListQuarantine() {
+	for listed := range engine.Salvage.ListQuarantine() {
 		encoded, err := json.Marshal(listed)
 		h.check(err)
 		lines = append(lines, "quarantine "+string(encoded))

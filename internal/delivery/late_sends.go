@@ -17,7 +17,7 @@ func isCancellation(event *record.Event) bool {
 	return event.Type == record.TypeFailed && event.Reason == record.ReasonCancelled
 }
 
-func (l *lossHandler) absorbSent(now clock.Instant, sender *account, late *record.Event) {
+func (l *Salvager) absorbSent(now clock.Instant, sender *account, late *record.Event) {
 	saved, found, _ := l.outbox.findSaved(sender, late.ID) // after a read error, a second notice is harmless
 	known, hasLaterDeadline := l.findMessage(sender, late.ID), late.GetAnnouncedDeadline() > saved.Deadline
 	switch {
@@ -39,7 +39,7 @@ func (l *lossHandler) absorbSent(now clock.Instant, sender *account, late *recor
 }
 
 // failLateSend retains late in place of any message with its ID, as unknown and to be settled.
-func (l *lossHandler) failLateSend(now clock.Instant, sender *account, late *record.Event) {
+func (l *Salvager) failLateSend(now clock.Instant, sender *account, late *record.Event) {
 	late.Roles, late.Outcome, late.Reason = record.RoleState, record.OutcomeUnknown, record.ReasonDataLoss
 	_, effect := l.events.appendEvent(now, sender, late, nil)
 	l.outbox.reportFailure(now, l.scheduler.openConversation(sender, late.Peer), initializeMessage(effect.Message), late.Outcome, late.Reason)
@@ -56,7 +56,7 @@ func mergeFailedSend(late *record.Event, known *outgoing) {
 }
 
 // appendFinalNotice reports a late send that cannot be retained, because its idempotency key is in use.
-func (l *lossHandler) appendFinalNotice(now clock.Instant, sender *account, late *record.Event) {
+func (l *Salvager) appendFinalNotice(now clock.Instant, sender *account, late *record.Event) {
 	l.events.appendEvent(now, sender, &record.Event{
 		Roles: record.RoleMailbox, Type: record.TypeFailed, Outcome: record.OutcomeUnknown, Reason: record.ReasonForgotten,
 		Stamp: l.events.allocateSequence(sender), Descriptor: late.Descriptor, Peer: late.Peer, Epoch: late.Epoch, Deadline: late.GetAnnouncedDeadline(),
@@ -79,7 +79,7 @@ func (o *outbox) restateMessage(now clock.Instant, pending *outgoing, announcedD
 	return err
 }
 
-func (l *lossHandler) absorbCancellation(now clock.Instant, sender *account, late *record.Event) {
+func (l *Salvager) absorbCancellation(now clock.Instant, sender *account, late *record.Event) {
 	known := l.findMessage(sender, late.ID)
 	// Two homes' clocks can differ, so both orders must agree.
 	if known != nil && known.IsPending() && !late.Sequence.Less(known.Sequence()) && known.AnnouncedDeadline() <= late.GetAnnouncedDeadline() {

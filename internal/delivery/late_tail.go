@@ -21,14 +21,14 @@ import (
 
 // PreviewLateRecord should see all records of a late tail before HandleLateRecord does, because a message's
 // acknowledgement or deletion follows it. A message whose acknowledgement was not previewed is repeated.
-func (l *lossHandler) PreviewLateRecord(generation uint64, position store.Position, data []byte) {
+func (e *Engine) PreviewLateRecord(generation uint64, position store.Position, data []byte) {
 	var late record.Record
 	if late.Decode(data) == nil && late.Account != (identity.AccountID{}) { // HandleLateRecord reports an error
-		l.getSummary(late.Account).addRecord(&late, record.Origin{Generation: generation, Position: uint64(position)}, data)
+		e.Salvage.getSummary(late.Account).addRecord(&late, record.Origin{Generation: generation, Position: uint64(position)}, data)
 	}
 }
 
-func (l *lossHandler) getSummary(id identity.AccountID) *lateSummary {
+func (l *Salvager) getSummary(id identity.AccountID) *lateSummary {
 	if l.summaries[id] == nil {
 		l.summaries[id] = newLateSummary()
 	}
@@ -44,22 +44,22 @@ func (e *Engine) HandleLateRecord(now clock.Instant, generation uint64, position
 		e.logger.Error("cannot use a record of a late log tail", "error", err)
 		return
 	}
-	e.reportDataLoss(now)
+	e.Salvage.reportDataLoss(now)
 	switch {
 	case late.Kind == record.KindShard:
 		e.absorbShardEntry(now, late.ShardIndex, late.ShardMembership)
 	case late.Account != identity.AccountID{}:
-		e.handleAccountRecord(now, e.internAccount(late.Account), &late, record.Origin{Generation: generation, Position: uint64(position)})
+		e.Salvage.handleAccountRecord(now, e.internAccount(late.Account), &late, record.Origin{Generation: generation, Position: uint64(position)})
 	}
 }
 
-func (l *lossHandler) handleAccountRecord(now clock.Instant, owner *account, late *record.Record, origin record.Origin) {
+func (l *Salvager) handleAccountRecord(now clock.Instant, owner *account, late *record.Record, origin record.Origin) {
 	summary, event := l.getSummary(owner.ID()), &late.Event
 	l.mergeSummary(now, owner, summary)
 	switch {
 	case late.Kind == record.KindStranded && len(late.Stranded.Record) > 0:
 		if stranded := new(record.Record); stranded.Decode(late.Stranded.Record) == nil {
-			l.hosting.stranded.strandRecord(now, owner, stranded)
+			l.accounts.stranded.strandRecord(now, owner, stranded)
 		}
 	case late.Kind == record.KindForwardingKey:
 		l.events.appendSetting(now, owner, late, true)
@@ -67,11 +67,11 @@ func (l *lossHandler) handleAccountRecord(now clock.Instant, owner *account, lat
 	case owner.Home().Phase == record.PhaseActive:
 		l.notifyAccount(now, owner)
 		l.absorbEvent(now, owner, event, absorption{isAcknowledged: summary.isAcknowledged(event), trustsPair: true})
-		if owner.LacksKeys() && !slices.Contains(l.hosting.keyless, owner) {
-			l.hosting.keyless = append(l.hosting.keyless, owner)
+		if owner.LacksKeys() && !slices.Contains(l.accounts.keyless, owner) {
+			l.accounts.keyless = append(l.accounts.keyless, owner)
 		}
 	case !summary.isAcknowledged(event) && (owner.isElsewhere() || summary.hasLineageThatRemains(owner)):
-		l.hosting.stranded.strandRecord(now, owner, late)
+		l.accounts.stranded.strandRecord(now, owner, late)
 	}
 }
 
@@ -91,7 +91,7 @@ func (s *lateSummary) hasLineageThatRemains(owner *account) bool {
 }
 
 // mergeSummary precedes the account's late events.
-func (l *lossHandler) mergeSummary(now clock.Instant, owner *account, late *lateSummary) {
+func (l *Salvager) mergeSummary(now clock.Instant, owner *account, late *lateSummary) {
 	if late.isMerged {
 		return
 	}
@@ -102,7 +102,7 @@ func (l *lossHandler) mergeSummary(now clock.Instant, owner *account, late *late
 		for _, hash := range hashes { // before the revocations, which free events
 			if late.tokens[hash] == record.TokenVoid && !owner.HoldsToken(hash) && !owner.GetToken(hash).HasEnded() {
 				// The lost cursor may pass events since the loss, so the device starts at the oldest one.
-				l.hosting.settings.appendToken(now, owner, record.Token{Hash: hash, Status: record.TokenVoid}, true)
+				l.accounts.settings.appendToken(now, owner, record.Token{Hash: hash, Status: record.TokenVoid}, true)
 			}
 		}
 	}
@@ -111,15 +111,15 @@ func (l *lossHandler) mergeSummary(now clock.Instant, owner *account, late *late
 			l.endLateToken(now, owner, hash, status)
 		}
 	}
-	l.quarantine.addSummary(now, owner, late)
+	l.addSummary(now, owner, late)
 }
 
 // mergeKeys adds the lost keys of the lineage that this log has, and raises the move counter to the one that peers have seen.
-func (l *lossHandler) mergeKeys(now clock.Instant, owner *account, summary *lateSummary) {
+func (l *Salvager) mergeKeys(now clock.Instant, owner *account, summary *lateSummary) {
 	late := summary.lineages[owner.Home().Lineage]
 	if len(owner.Keys()) == 0 {
 		if owner.findDestination() != 0 {
-			l.hosting.stranded.keepForwardingKeys(now, owner, late.keys)
+			l.accounts.stranded.keepForwardingKeys(now, owner, late.keys)
 		}
 		return
 	}
@@ -134,20 +134,20 @@ func (l *lossHandler) mergeKeys(now clock.Instant, owner *account, summary *late
 		merged.MoveCounter = late.moveCounter
 		raised := owner.MoveState()
 		raised.Loss.ResumedAt = protocol.NewIncarnation(late.moveCounter, l.events.generation)
-		l.hosting.setMoveState(now, owner, raised)
+		l.accounts.setMoveState(now, owner, raised)
 	}
-	l.hosting.appendHome(now, owner, merged)
-	l.hosting.outdated = append(l.hosting.outdated, owner.ID())
+	l.accounts.appendHome(now, owner, merged)
+	l.accounts.outdated = append(l.accounts.outdated, owner.ID())
 }
 
 // endLateToken also records the end of a token that the account lacks, since a shorter copy of the tail would add it.
-func (l *lossHandler) endLateToken(now clock.Instant, owner *account, hash message.TokenHash, status record.TokenStatus) {
+func (l *Salvager) endLateToken(now clock.Instant, owner *account, hash message.TokenHash, status record.TokenStatus) {
 	if owner.isElsewhere() && status == record.TokenRevoked {
-		l.hosting.stranded.strandRevocation(now, owner, hash)
+		l.accounts.stranded.strandRevocation(now, owner, hash)
 	}
 	if known := owner.GetToken(hash).Status; known != record.TokenRevoked && known != status {
-		l.hosting.settings.limitRevocations(now, owner)
-		l.hosting.settings.appendToken(now, owner, record.Token{Hash: hash, Status: status}, true)
+		l.accounts.settings.limitRevocations(now, owner)
+		l.accounts.settings.appendToken(now, owner, record.Token{Hash: hash, Status: status}, true)
 		owner.notifyWatchers()
 	}
 }

@@ -34,7 +34,7 @@ func (o *outbox) hasLostKeys(now clock.Instant, sender *account) bool {
 }
 
 // GetLossEnd returns the first epoch that follows all lost records of this log, or 0 if it has lost none.
-func (m *mover) GetLossEnd() uint64 {
+func (m *Mover) GetLossEnd() uint64 {
 	if m.state.Pairs().Gaps.IsOpen || m.log.DataLossGeneration() > m.state.NotifiedGeneration() {
 		return math.MaxUint64
 	}
@@ -42,13 +42,13 @@ func (m *mover) GetLossEnd() uint64 {
 }
 
 // SetRelayLossEnd takes the highest GetLossEnd and GetVoidEnd of the relay's shards, any of which may have lost an import.
-func (m *mover) SetRelayLossEnd(lossEnd, voidEnd uint64) {
+func (m *Mover) SetRelayLossEnd(lossEnd, voidEnd uint64) {
 	m.relayLossEnd, m.relayVoidEnd = lossEnd, voidEnd
 }
 
 // mayHaveLostImportedKeys reports whether lost records may hold the idempotency keys of an earlier import of an export. The export follows the loss
 // if it names a later epoch, or if it was written in this run, and the run has outlasted the lost keys.
-func (m *mover) mayHaveLostImportedKeys(now clock.Instant, exportedAt protocol.Timestamp) bool {
+func (m *Mover) mayHaveLostImportedKeys(now clock.Instant, exportedAt protocol.Timestamp) bool {
 	uptime := now.Sub(m.promotedAt)
 	return exportedAt.Epoch < max(m.GetLossEnd(), m.relayLossEnd) &&
 		(uptime < m.limits.Retention.Duration || m.wall(now).Sub(time.UnixMicro(exportedAt.UnixMicro)) > uptime)

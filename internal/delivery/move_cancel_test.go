@@ -15,7 +15,7 @@ func TestCancelledExportResumesMailboxAndPendingMessages(t *testing.T) {
 		if restarts {
 			moved.home.restartWithBackup(nil)
 		}
-		w.check(w.await(func(done func(error)) { moved.home.engine.CancelExport(w.now, moved.account.ID, done) }))
+		w.check(w.await(func(done func(error)) { moved.home.engine.Moves.CancelExport(w.now, moved.account.ID, done) }))
 		moved.send(peer, "later")
 		peer.home.isCutOff = false
 		w.runFor(10 * time.Second)

@@ -29,9 +29,9 @@ func TestMoveCarriesEventsCursorsWatermarksAndPendingSends(t *testing.T) {
 	peer.expectBodies("arrived", "pending", "after the move")
 	expectEqual(t, "pending messages of the peer", peer.home.engine.Status().PendingMessages, 0)
 
-	w.check(w.await(func(done func(error)) { oldHome.engine.DiscardExport(w.now, moved.account.ID, done) }))
+	w.check(w.await(func(done func(error)) { oldHome.engine.Moves.DiscardExport(w.now, moved.account.ID, done) }))
 	oldHome.restart()
-	expectEqual(t, "IsRetired", oldHome.engine.IsRetired(moved.account.ID), true)
+	expectEqual(t, "IsRetired", oldHome.engine.Accounts.IsRetired(moved.account.ID), true)
 	expectEqual(t, "events at the old home", oldHome.engine.Status().MailboxEvents, 0)
 }
 
@@ -63,7 +63,7 @@ func TestEachMoveCounterHasOneDestination(t *testing.T) {
 	beginExport := func(move message.Move) error {
 		moved.home.restart()
 		return w.await(func(done func(error)) {
-			moved.home.engine.BeginExport(w.now, moved.account.ID, move, func(export message.Export, err error) { moveCounter = export.MoveCounter; done(err) })
+			moved.home.engine.Moves.BeginExport(w.now, moved.account.ID, move, func(export message.Export, err error) { moveCounter = export.MoveCounter; done(err) })
 		})
 	}
 	w.check(beginExport(message.Move{Destination: 1}))

@@ -22,9 +22,9 @@ import (
 type quarantine struct {
 	*environment
 	events        *eventLog
-	hosting       *hosting
-	mover         *mover
-	notifyAccount func(clock.Instant, *account) // see lossHandler
+	accounts      *AccountManager
+	mover         *Mover
+	notifyAccount func(clock.Instant, *account) // see Salvager
 }
 
 // Quarantined is how the late tails differ from an account's present state.
@@ -241,7 +241,7 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 	}
 	for _, late := range plan.settings {
 		if late.Kind == record.KindBlock {
-			q.hosting.settings.changeBlock(now, owner, late.Peer, late.Blocked)
+			q.accounts.settings.changeBlock(now, owner, late.Peer, late.Blocked)
 		} else {
 			q.events.appendPolicy(now, owner, record.Policy{Preferences: late.Policy.Preferences, Restriction: late.Policy.Restriction})
 		}
@@ -249,7 +249,7 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 	if plan.ending != nil {
 		q.mover.SupersedeAccount(now, id, plan.ending.Destination)
 	}
-	q.hosting.outdated = append(q.hosting.outdated, id)
+	q.accounts.outdated = append(q.accounts.outdated, id)
 	q.resolveEntries(now, owner, done) // last, so that a crash leaves the rest to be repeated
 }
 
@@ -263,12 +263,12 @@ func (q *quarantine) restoreHome(now clock.Instant, owner *account, late *record
 	restored.setKeys(keys)
 	restored.Handle = cmp.Or(restored.Handle, late.Credentials.Handle)
 	if len(owner.Keys()) > 0 && owner.Home().Phase != record.PhaseImporting && !owner.isResumedBy(late.Home) {
-		q.hosting.appendHome(now, owner, restored) // another lineage continues this one, as in mergeListing
+		q.accounts.appendHome(now, owner, restored) // another lineage continues this one, as in mergeListing
 		return
 	}
-	q.hosting.settings.voidAccountTokens(now, owner)
+	q.accounts.settings.voidAccountTokens(now, owner)
 	if owner.Home().Phase == record.PhaseDiscarded {
-		q.hosting.clearHistory(now, owner) // its data_loss event was purged
+		q.accounts.clearHistory(now, owner) // its data_loss event was purged
 		q.events.appendPolicy(now, owner, owner.getOperatorPolicy())
 	}
 	if late.Home.Lineage != owner.Home().Lineage {

@@ -10,7 +10,7 @@ import (
 )
 
 // MayHaveImported reports whether this log may have served an account under export or a later one.
-func (h *hosting) MayHaveImported(id identity.AccountID, export message.Export) bool {
+func (h *AccountManager) MayHaveImported(id identity.AccountID, export message.Export) bool {
 	owner := h.findAccount(id)
 	if owner == nil {
 		return false
@@ -25,7 +25,7 @@ func (h *hosting) MayHaveImported(id identity.AccountID, export message.Export) 
 }
 
 // HasRenounced reports whether RenounceExport has barred the file of export that followed requestCount requests.
-func (h *hosting) HasRenounced(id identity.AccountID, export message.Export, requestCount uint32) bool {
+func (h *AccountManager) HasRenounced(id identity.AccountID, export message.Export, requestCount uint32) bool {
 	owner := h.findAccount(id)
 	if owner == nil {
 		return false
@@ -36,7 +36,7 @@ func (h *hosting) HasRenounced(id identity.AccountID, export message.Export, req
 
 // RenounceExport records that the relay will never import a file of export that precedes request number requestCount,
 // which is positive. It calls done once that is committed, and must not be called before Promote.
-func (h *hosting) RenounceExport(now clock.Instant, id identity.AccountID, export message.Export, requestCount uint32, done func(error)) {
+func (h *AccountManager) RenounceExport(now clock.Instant, id identity.AccountID, export message.Export, requestCount uint32, done func(error)) {
 	if !h.HasRenounced(id, export, requestCount-1) {
 		owner := h.internAccount(id)
 		changed := owner.MoveState()
@@ -47,7 +47,7 @@ func (h *hosting) RenounceExport(now clock.Instant, id identity.AccountID, expor
 }
 
 // CountRenunciationRequests returns the number of calls of RecordRenunciationRequest for an account's export.
-func (h *hosting) CountRenunciationRequests(id identity.AccountID, export message.Export) uint32 {
+func (h *AccountManager) CountRenunciationRequests(id identity.AccountID, export message.Export) uint32 {
 	if requested := h.findAccount(id).MoveState().Requested; requested.Lineage == export.Lineage && requested.MoveCounter == export.MoveCounter {
 		return requested.RequestCount
 	}
@@ -55,7 +55,7 @@ func (h *hosting) CountRenunciationRequests(id identity.AccountID, export messag
 }
 
 // RecordRenunciationRequest numbers a request for the renunciation of an export from this log, and calls done once that is committed.
-func (h *hosting) RecordRenunciationRequest(now clock.Instant, id identity.AccountID, export message.Export, done func(requestCount uint32, err error)) {
+func (h *AccountManager) RecordRenunciationRequest(now clock.Instant, id identity.AccountID, export message.Export, done func(requestCount uint32, err error)) {
 	owner := h.findAccount(id)
 	changed := owner.MoveState()
 	changed.Requested = record.Renunciation{Lineage: export.Lineage, MoveCounter: export.MoveCounter, RequestCount: h.CountRenunciationRequests(id, export) + 1}
@@ -63,7 +63,7 @@ func (h *hosting) RecordRenunciationRequest(now clock.Instant, id identity.Accou
 	h.events.awaitCommit(now, completion{done: func(err error) { done(changed.Requested.RequestCount, err) }})
 }
 
-func (h *hosting) setMoveState(now clock.Instant, owner *account, changed record.MoveState) {
+func (h *AccountManager) setMoveState(now clock.Instant, owner *account, changed record.MoveState) {
 	if owner.MoveState() != changed {
 		h.events.appendSetting(now, owner, &record.Record{Kind: record.KindMoveState, MoveState: changed}, true)
 	}

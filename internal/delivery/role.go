@@ -56,8 +56,8 @@ func (e *Engine) Promote(now clock.Instant) error {
 	for stored := range e.state.Messages { // also of accounts that are not served
 		e.restoreMessage(now, stored, e.state.GetMinAge(stored))
 	}
-	e.applyListings(now)
-	e.deletePartialImports(now)
+	e.Accounts.applyListings(now)
+	e.Accounts.deletePartialImports(now)
 	for _, owner := range e.listAccounts(state.SubsetInactive) {
 		if owner.Home().Phase == record.PhaseExported {
 			e.transit.trackExport(now, owner)
@@ -73,9 +73,9 @@ func (e *Engine) Promote(now clock.Instant) error {
 	e.outbox.restoreSendBudgets(now, e.listAccounts(state.SubsetRateLimited), messages)
 	e.outbox.resumeMessages(now, messages)
 	e.outbox.restoreFailureAges(now)
-	e.reportDataLoss(now)
+	e.Salvage.reportDataLoss(now)
 	e.reserveDueRoom()
-	e.backfillCredentials(now)
+	e.Accounts.backfillCredentials(now)
 	e.compactor.checkCompaction(now)
 	return nil
 }

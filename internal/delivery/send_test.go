@@ -341,7 +341,7 @@ func TestKeyAndHandleChangesTakeEffectPerEpoch(t *testing.T) {
 	senderIndex, _ := w.epochs[0].Snapshot.FindHandle(sender.handle)
 	next := w.changeEpoch(epochtest.Change{Rekey: []graph.Index{senderIndex}, Rename: map[graph.Index]string{senderIndex: "renamed"}})
 	expectCode(t, sender.send(recipient, "new key").err, message.CodeForbidden)
-	sender.home.engine.AddAccount(w.now, epochtest.Account(next, senderIndex), nil)
+	sender.home.engine.Accounts.AddAccount(w.now, epochtest.Account(next, senderIndex), nil)
 	sender.send(recipient, "new key")
 	w.runFor(time.Second)
 	recipient.home.isCutOff = false

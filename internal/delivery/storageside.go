@@ -22,24 +22,25 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	e.settings = &settings{environment: shared, events: events, sessions: e.sessions, storage: e.storage}
 	e.eventReader = &eventReader{environment: shared, events: events, sessions: e.sessions, settings: e.settings}
 	stranded := &strandedQueue{environment: shared, events: events}
-	e.hosting = &hosting{environment: shared, events: events, outbox: outbox, settings: e.settings, submitter: e.submitter, stranded: stranded}
+	e.Accounts = &AccountManager{environment: shared, events: events, outbox: outbox, settings: e.settings, submitter: e.submitter, stranded: stranded}
 	e.replayer = &replayer{environment: shared, outbox: outbox, compactor: e.compactor}
-	e.mover = &mover{
+	e.Moves = &Mover{
 		environment: shared, events: events, outbox: outbox,
-		snapshots: snapshots, sessions: e.sessions, hosting: e.hosting, transmitter: e.dispatcher.transmitter,
+		snapshots: snapshots, sessions: e.sessions, accounts: e.Accounts, transmitter: e.dispatcher.transmitter,
 	}
-	e.quarantine = &quarantine{environment: shared, events: events, hosting: e.hosting, mover: e.mover}
-	e.lossHandler = &lossHandler{
+	e.quarantine = &quarantine{environment: shared, events: events, accounts: e.Accounts, mover: e.Moves}
+	e.Salvage = &Salvager{
 		environment: shared, events: events, outbox: outbox, scheduler: e.scheduler, receiver: e.receiver,
-		hosting: e.hosting, mover: e.mover, quarantine: e.quarantine, summaries: map[identity.AccountID]*lateSummary{},
+		accounts: e.Accounts, mover: e.Moves, quarantine: e.quarantine, summaries: map[identity.AccountID]*lateSummary{},
 	}
-	e.quarantine.notifyAccount = e.lossHandler.notifyAccount
+	e.quarantine.notifyAccount = e.Salvage.notifyAccount
 	e.forwarder = &forwarder{
-		environment: shared, queue: stranded, losses: e.lossHandler, replier: e.replier,
+		environment: shared, queue: stranded, losses: e.Salvage, replier: e.replier,
 		network: dependencies.Sender, sealer: e.sealer, byToken: map[uint64]*account{},
 	}
+	e.Moves.forwarder = e.forwarder
 	e.transit = &transitNotifier{environment: shared, events: events, outbox: outbox, forwarder: e.forwarder, prober: importProber{forwarder: e.forwarder}}
-	e.receiver.receiveTransfer, e.trackExport = e.forwarder.receiveTransfer, e.transit.trackExport
+	e.receiver.receiveTransfer, e.Moves.trackExport = e.forwarder.receiveTransfer, e.transit.trackExport
 
 	// The sending side calls back into three of them.
 	e.submitter.checkStorage = e.checkStorage

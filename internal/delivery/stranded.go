@@ -101,12 +101,12 @@ func deriveForwardingKey(key *identity.PrivateKey) sealing.Key {
 }
 
 // ListStrandedAccounts returns the accounts that have stranded records.
-func (h *hosting) ListStrandedAccounts() []identity.AccountID {
+func (h *AccountManager) ListStrandedAccounts() []identity.AccountID {
 	return h.listAccountIDs(state.SubsetStranded)
 }
 
 // CountStrandedRecords returns the number of an account's records that its present home has yet to commit.
-func (h *hosting) CountStrandedRecords(id identity.AccountID) int {
+func (h *AccountManager) CountStrandedRecords(id identity.AccountID) int {
 	if owner := h.findAccount(id); owner != nil {
 		return owner.CountStranded()
 	}

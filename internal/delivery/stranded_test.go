@@ -12,7 +12,7 @@ import (
 
 func (r *testRelay) discardExport(id identity.AccountID) {
 	r.world.t.Helper()
-	r.world.check(r.world.await(func(done func(error)) { r.engine.DiscardExport(r.world.now, id, done) }))
+	r.world.check(r.world.await(func(done func(error)) { r.engine.Moves.DiscardExport(r.world.now, id, done) }))
 }
 
 func TestStrandedRecordsSurviveCompactionAndArriveOnceInOrder(t *testing.T) {
@@ -41,7 +41,7 @@ func TestStrandedRecordsSurviveCompactionAndArriveOnceInOrder(t *testing.T) {
 	w.runFor(5 * time.Minute)
 	recipient.expectEvents()
 	formerHome.restart()
-	expectEqual(t, "stranded records", formerHome.engine.CountStrandedRecords(recipient.account.ID), 0)
+	expectEqual(t, "stranded records", formerHome.engine.Accounts.CountStrandedRecords(recipient.account.ID), 0)
 }
 
 func TestLateRevocationAndSendFollowAMovedAccount(t *testing.T) {
@@ -64,16 +64,16 @@ func TestLateRevocationAndSendFollowAMovedAccount(t *testing.T) {
 func TestLateDeletionKeepsMessagesThatArrivedSince(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	home, account := recipient.home, recipient.account
-	w.check(w.await(func(done func(error)) { home.engine.DeleteAccount(w.now, account.ID, done) }))
+	w.check(w.await(func(done func(error)) { home.engine.Moves.DeleteAccount(w.now, account.ID, done) }))
 	tail := home.loseTail(0)
 	sender.deliverEach(recipient, "since")
 	home.receiveLateTail(tail)
 	w.check(home.applyQuarantine(account.ID))
 	home.restart()
-	expectEqual(t, "supersession", home.engine.IsSuperseded(account.ID), true)
+	expectEqual(t, "supersession", home.engine.Accounts.IsSuperseded(account.ID), true)
 	expectCode(t, recipient.send(sender, "refused").err, message.CodeForbidden)
 	recipient.rotateKey()
-	home.engine.ReclaimAccount(w.now, account.ID)
+	home.engine.Moves.ReclaimAccount(w.now, account.ID)
 	recipient.reissueToken()
 	home.receiveLateTail(tail)
 	recipient.expectEvents("data_loss", "message since")
@@ -92,7 +92,7 @@ func TestStaleCopyHandsOverOnlyWhatItHasReceivedSinceTheLoss(t *testing.T) {
 	tail := stale.home.loseTail(backupEnd)
 	*recipient = moved
 	w.users[4].deliverEach(&stale, "local")
-	stale.home.engine.HandleLaterHome(w.now, delivery.LaterHome{Account: stale.account.ID, Key: stale.account.Key.Public(), Relay: 2, MoveCounter: 1})
+	stale.home.engine.Moves.HandleLaterHome(w.now, delivery.LaterHome{Account: stale.account.ID, Key: stale.account.Key.Public(), Relay: 2, MoveCounter: 1})
 	stale.home.receiveLateTail(tail)
 	w.users[4].deliverEach(recipient, "later")
 	stale.home.discardExport(stale.account.ID)

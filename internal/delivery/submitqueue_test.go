@@ -75,7 +75,7 @@ func TestQueuedSubmissionsAreBoundedAndEndWithTheirAccount(t *testing.T) {
 	burst := bulk.sendLarge(recipient, 50)
 	expectEqual(t, "completion of a queued submission", burst[30].isDone, false)
 	expectCode(t, burst[49].err, message.CodeOverloaded)
-	bulk.home.engine.DeleteAccount(w.now, bulk.account.ID, func(error) {})
+	bulk.home.engine.Moves.DeleteAccount(w.now, bulk.account.ID, func(error) {})
 	bulk.home.log.resumeReplica()
 	w.runFor(time.Second)
 	expectCode(t, burst[30].err, message.CodeUnauthorized)

@@ -21,12 +21,12 @@ type LaterHome struct {
 // HandleLaterHome stops serving an account whose move counter is lower than that of later. A key that has been
 // rotated here counts only while a data loss may hide a move. It must not be called before Promote.
 // While the disk stalls it changes nothing, and must be repeated.
-func (m *mover) HandleLaterHome(now clock.Instant, later LaterHome) (isHandled bool) {
+func (m *Mover) HandleLaterHome(now clock.Instant, later LaterHome) (isHandled bool) {
 	owner := m.findAccount(later.Account)
 	if !owner.isServed() || later.MoveCounter <= owner.Home().MoveCounter || owner.FindKey(later.Key) == nil {
 		return true
 	}
-	mayHaveMoved := m.log.DataLossGeneration() > 0 && !m.hosting.hasChangedSinceLoss(owner)
+	mayHaveMoved := m.log.DataLossGeneration() > 0 && !m.accounts.hasChangedSinceLoss(owner)
 	if !mayHaveMoved && later.Key != owner.Keys()[len(owner.Keys())-1].Public() {
 		return true
 	}
@@ -34,32 +34,32 @@ func (m *mover) HandleLaterHome(now clock.Instant, later LaterHome) (isHandled b
 	if mayHaveMoved {
 		scope = handOverExclusive
 	}
-	if !m.hosting.awaitHandoverLoads(owner, scope) {
+	if !m.accounts.awaitHandoverLoads(owner, scope) {
 		return false
 	}
 	m.SupersedeAccount(now, owner.ID(), later.Relay)
-	_ = m.hosting.strandLoadedRecords(now, owner, scope) // after a read error, DiscardExport repeats it
+	_ = m.accounts.strandLoadedRecords(now, owner, scope) // after a read error, DiscardExport repeats it
 	return true
 }
 
 // SupersedeAccount stops serving an account that has moved to destination, or was deleted if that is 0.
-func (m *mover) SupersedeAccount(now clock.Instant, id identity.AccountID, destination identity.RelayTag) {
+func (m *Mover) SupersedeAccount(now clock.Instant, id identity.AccountID, destination identity.RelayTag) {
 	owner := m.findAccount(id)
 	if !owner.isServed() {
 		return
 	}
-	m.hosting.submitter.flushSubmissions(now, owner)
-	m.hosting.suspendMessages(owner)
+	m.accounts.submitter.flushSubmissions(now, owner)
+	m.accounts.suspendMessages(owner)
 	superseded := owner.editHome()
 	superseded.Destination = destination
-	m.hosting.setPhase(now, owner, superseded, record.PhaseSuperseded)
+	m.accounts.setPhase(now, owner, superseded, record.PhaseSuperseded)
 	owner.notifyWatchers()
 }
 
 // RecordRemoval tells this log that another shard has discarded an account after its move to destination, or has
 // deleted it if that is 0. A copy that is served here stops if the account has moved. A log that has no copy records
 // the same removal if it may get a late tail, or has an earlier destination. It reports whether the log has changed.
-func (m *mover) RecordRemoval(now clock.Instant, id identity.AccountID, destination identity.RelayTag, hasEarlierDestination bool) (isChanged bool) {
+func (m *Mover) RecordRemoval(now clock.Instant, id identity.AccountID, destination identity.RelayTag, hasEarlierDestination bool) (isChanged bool) {
 	switch owner := m.findAccount(id); {
 	case owner.isServed() && destination != 0:
 		m.SupersedeAccount(now, id, destination)
@@ -70,16 +70,16 @@ func (m *mover) RecordRemoval(now clock.Instant, id identity.AccountID, destinat
 		return false
 	}
 	owner := m.internAccount(id)
-	m.hosting.markChanged(now, owner)
+	m.accounts.markChanged(now, owner)
 	removed := owner.editHome()
 	removed.Phase, removed.Destination = record.PhaseExported, destination
-	m.hosting.discardAccount(now, owner, removed)
+	m.accounts.discardAccount(now, owner, removed)
 	return true
 }
 
 // ReclaimAccount serves a superseded account again. The caller has just added a key that no other home has.
-func (m *mover) ReclaimAccount(now clock.Instant, id identity.AccountID) {
-	if m.hosting.IsSuperseded(id) {
+func (m *Mover) ReclaimAccount(now clock.Instant, id identity.AccountID) {
+	if m.accounts.IsSuperseded(id) {
 		owner := m.findAccount(id)
 		m.recordUnknownHome(now, owner)
 		m.resumeAccount(now, owner, owner.editHome(), func(error) {})
@@ -87,13 +87,13 @@ func (m *mover) ReclaimAccount(now clock.Instant, id identity.AccountID) {
 }
 
 // IsSuperseded reports whether a later state of an account has stopped this log from serving it.
-func (h *hosting) IsSuperseded(id identity.AccountID) bool {
+func (h *AccountManager) IsSuperseded(id identity.AccountID) bool {
 	owner := h.findAccount(id)
 	return h.isPromoted() && owner != nil && owner.Home().Phase == record.PhaseSuperseded
 }
 
 // ListSupersededAccounts returns the accounts for which IsSuperseded is true.
-func (h *hosting) ListSupersededAccounts() []identity.AccountID {
+func (h *AccountManager) ListSupersededAccounts() []identity.AccountID {
 	if !h.isPromoted() {
 		return nil
 	}
@@ -101,19 +101,19 @@ func (h *hosting) ListSupersededAccounts() []identity.AccountID {
 }
 
 // markChanged records that a command has changed the keys or the home of owner since the latest data loss.
-func (h *hosting) markChanged(now clock.Instant, owner *account) {
+func (h *AccountManager) markChanged(now clock.Instant, owner *account) {
 	changed := owner.MoveState()
 	changed.ChangedGeneration = h.log.DataLossGeneration()
 	h.setMoveState(now, owner, changed)
 }
 
-func (h *hosting) hasChangedSinceLoss(owner *account) bool {
+func (h *AccountManager) hasChangedSinceLoss(owner *account) bool {
 	generation := owner.MoveState().ChangedGeneration
 	return generation > 0 && generation >= h.log.DataLossGeneration()
 }
 
 // clearHistory forgets the losses and exports of an earlier stay of owner, whose move counters say nothing about the next.
-func (h *hosting) clearHistory(now clock.Instant, owner *account) {
+func (h *AccountManager) clearHistory(now clock.Instant, owner *account) {
 	cleared := owner.MoveState()
 	cleared.Loss, cleared.NotifiedGeneration, cleared.ConfirmedMoveCounter = record.Loss{}, 0, 0
 	h.setMoveState(now, owner, cleared)

@@ -145,7 +145,7 @@ func (n *transitNotifier) notifyAccount(now clock.Instant, owner *account) clock
 	if now < tracked.probeAt {
 		return tracked.probeAt
 	}
-	if hasAnswered, _ := n.forwarder.ProbeNewHome(now, owner.ID()); hasAnswered {
+	if hasAnswered, _ := n.forwarder.probeNewHome(now, owner.ID()); hasAnswered {
 		owner.getVolatile().transit = nil
 		return clock.Never
 	}

@@ -11,8 +11,8 @@ import (
 // recordUnknownHome records that another relay may have served owner, and that its records are missing here. It may
 // have received any message so far, and have retried any failed one, so none of them is said not to have arrived.
 // It may also have revoked any token.
-func (m *mover) recordUnknownHome(now clock.Instant, owner *account) {
-	m.hosting.settings.voidAccountTokens(now, owner)
+func (m *Mover) recordUnknownHome(now clock.Instant, owner *account) {
+	m.accounts.settings.voidAccountTokens(now, owner)
 	m.outbox.recordLostKeys(now, owner)
 	sharedKeys := owner.Keys()
 	if owner.Home().Phase == record.PhaseSuperseded { // see ReclaimAccount
@@ -27,7 +27,7 @@ func (m *mover) recordUnknownHome(now clock.Instant, owner *account) {
 }
 
 // withdrawDenials makes the status of each of owner's messages that did not arrive unknown: a missing record may be its retry.
-func (m *mover) withdrawDenials(now clock.Instant, owner *account) {
+func (m *Mover) withdrawDenials(now clock.Instant, owner *account) {
 	for _, failed := range m.listOwnMessages(owner) {
 		if failed.Outcome() == record.OutcomeNo {
 			event := record.Event{Roles: record.RoleState, Type: record.TypeSettled, Outcome: record.OutcomeUnknown, Reason: record.ReasonLost, Descriptor: failed.describe()}

@@ -163,11 +163,11 @@ func (u *user) expectBodies(expected ...string) {
 func (u *user) exportPieces() (moveCounter uint32, pieces [][]byte) {
 	w, engine := u.world, u.home.engine
 	w.check(w.await(func(done func(error)) {
-		engine.BeginExport(w.now, u.account.ID, message.Move{Destination: 1}, func(export message.Export, err error) { moveCounter = export.MoveCounter; done(err) })
+		engine.Moves.BeginExport(w.now, u.account.ID, message.Move{Destination: 1}, func(export message.Export, err error) { moveCounter = export.MoveCounter; done(err) })
 	}))
 	for offset := uint64(0); ; {
-		engine.FindExportLoad(u.account.ID, offset)()
-		piece, next, err := engine.ReadExport(w.now, u.account.ID, offset)
+		engine.Moves.FindExportLoad(u.account.ID, offset)()
+		piece, next, err := engine.Moves.ReadExport(w.now, u.account.ID, offset)
 		if w.check(err); len(piece) == 0 {
 			return moveCounter, pieces
 		}
@@ -177,23 +177,23 @@ func (u *user) exportPieces() (moveCounter uint32, pieces [][]byte) {
 
 func (u *user) importPieces(home *testRelay, moveCounter uint32, pieces [][]byte) error {
 	w, id := u.world, u.account.ID
-	beginImport := home.engine.BeginImport
+	beginImport := home.engine.Moves.BeginImport
 	if w.areMovesLocal {
-		beginImport = home.engine.BeginLocalImport
+		beginImport = home.engine.Moves.BeginLocalImport
 	}
 	if err := beginImport(w.now, id, message.Export{Lineage: u.account.Lineage, MoveCounter: moveCounter}); err != nil {
 		return err
 	}
 	for _, piece := range pieces {
-		if err := w.await(func(done func(error)) { home.engine.ImportPiece(w.now, id, piece, done) }); err != nil {
+		if err := w.await(func(done func(error)) { home.engine.Moves.ImportPiece(w.now, id, piece, done) }); err != nil {
 			return err
 		}
 	}
-	if err := w.await(func(done func(error)) { home.engine.FinishImport(w.now, id, done) }); err != nil {
+	if err := w.await(func(done func(error)) { home.engine.Moves.FinishImport(w.now, id, done) }); err != nil {
 		return err
 	}
 	u.home, u.account.MoveCounter = home, moveCounter
-	home.engine.AddAccount(w.now, u.account, nil)
+	home.engine.Accounts.AddAccount(w.now, u.account, nil)
 	u.reissueToken() // after a data loss of home
 	return nil
 }

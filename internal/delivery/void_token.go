@@ -24,13 +24,13 @@ func (a *account) isVoidOrReplaced(hash message.TokenHash) bool {
 	return token.Status == record.TokenReplaced || a.IsHeld(token) && a.IsVoid(token)
 }
 
-func (l *lossHandler) needsVoidRecord() bool {
+func (l *Salvager) needsVoidRecord() bool {
 	return l.isPromoted() && l.log.VoidGeneration() > l.state.VoidGeneration()
 }
 
 // voidAllTokens takes effect before its record is committed. A start that lacks the record repeats it, because
 // Log.VoidGeneration is durable, and it then also lacks every token that was issued after the record.
-func (l *lossHandler) voidAllTokens(now clock.Instant) {
+func (l *Salvager) voidAllTokens(now clock.Instant) {
 	if !l.needsVoidRecord() {
 		return
 	}
@@ -106,16 +106,16 @@ func (s *settings) FindVoidTokenAccount() (id identity.AccountID, found bool) {
 	return id, false
 }
 
-func (m *mover) recordExportEpoch(now clock.Instant, owner *account) {
+func (m *Mover) recordExportEpoch(now clock.Instant, owner *account) {
 	changed := owner.MoveState()
 	if changed.ExportEpoch = 0; m.epochs.active != nil {
 		changed.ExportEpoch = m.epochs.active.Number
 	}
-	m.hosting.setMoveState(now, owner, changed)
+	m.accounts.setMoveState(now, owner, changed)
 }
 
 // GetExportEpoch returns record.MoveState.ExportEpoch of an account, or 0.
-func (m *mover) GetExportEpoch(id identity.AccountID) uint64 {
+func (m *Mover) GetExportEpoch(id identity.AccountID) uint64 {
 	if owner := m.findAccount(id); owner != nil {
 		return owner.MoveState().ExportEpoch
 	}
@@ -124,12 +124,12 @@ func (m *mover) GetExportEpoch(id identity.AccountID) uint64 {
 
 // MayHaveLostImport reports whether the relay's lost records may hold an import of an export whose
 // record.MoveState.ExportEpoch is exportEpoch, and so a revocation of any of its tokens. It relies on no clock.
-func (m *mover) MayHaveLostImport(exportEpoch uint64) bool {
+func (m *Mover) MayHaveLostImport(exportEpoch uint64) bool {
 	return exportEpoch < max(m.GetVoidEnd(), m.relayVoidEnd)
 }
 
 // GetVoidEnd is GetLossEnd, or 0 if no loss of this log has voided its tokens.
-func (m *mover) GetVoidEnd() uint64 {
+func (m *Mover) GetVoidEnd() uint64 {
 	if m.log.VoidGeneration() == 0 && m.state.VoidGeneration() == 0 {
 		return 0
 	}

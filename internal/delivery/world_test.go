@@ -314,7 +314,7 @@ func (r *testRelay) startWithoutRecovery() {
 	r.setBootID(r.bootID)
 	for _, u := range w.users {
 		if u.home == r {
-			r.engine.AddAccount(w.now, u.account, []message.TokenHash{message.HashToken("hm_owner_" + u.handle)})
+			r.engine.Accounts.AddAccount(w.now, u.account, []message.TokenHash{message.HashToken("hm_owner_" + u.handle)})
 		}
 	}
 }

@@ -53,7 +53,7 @@ func newEngineHost(m *machine, log *Log, active *epoch.Epoch) *engineHost {
 	})
 	for _, handle := range []string{"u0", "u1"} {
 		account, session := getAccount(active, handle)
-		host.engine.AddAccount(w.now, account, []message.TokenHash{session.Token})
+		host.engine.Accounts.AddAccount(w.now, account, []message.TokenHash{session.Token})
 	}
 	host.engine.AddEpoch(w.now, active)
 	host.engine.ActivateEpoch(w.now, active)

@@ -10,7 +10,7 @@ import (
 
 // AddAccount starts to host an account, or adds a key to a hosted one.
 func (n *Node) AddAccount(now clock.Instant, account Account) {
-	n.Delivery.AddAccount(now, account.Account, account.Tokens)
+	n.Delivery.Accounts.AddAccount(now, account.Account, account.Tokens)
 	n.Transport.RaiseLimits(n.linkLimits.addAccount())
 	if n.recovered {
 		n.AnnounceAccount(now, account.ID)
@@ -22,10 +22,10 @@ func (n *Node) AddAccount(now clock.Instant, account Account) {
 
 // AnnounceAccount makes the overlay claim an active account under the keys and move counter that the log has for it.
 func (n *Node) AnnounceAccount(now clock.Instant, id identity.AccountID) {
-	if n.Delivery.IsRetired(id) {
+	if n.Delivery.Accounts.IsRetired(id) {
 		return
 	}
-	hosting := n.Delivery.GetHosting(id)
+	hosting := n.Delivery.Accounts.GetHosting(id)
 	for _, key := range hosting.Keys {
 		n.Overlay.AddAccount(now, identity.Account{ID: id, Key: key, Lineage: hosting.Lineage, MoveCounter: hosting.MoveCounter})
 	}
@@ -33,7 +33,7 @@ func (n *Node) AnnounceAccount(now clock.Instant, id identity.AccountID) {
 
 // WithdrawIfRetired stops the overlay from claiming an account that has been exported or deleted.
 func (n *Node) WithdrawIfRetired(now clock.Instant, id identity.AccountID) {
-	if n.Delivery.IsRetired(id) {
+	if n.Delivery.Accounts.IsRetired(id) {
 		n.Overlay.RemoveAccount(now, id)
 	}
 }
@@ -44,12 +44,12 @@ func (n *Node) reconcileAccounts(now clock.Instant) {
 		n.WithdrawIfRetired(now, id)
 	}
 	n.initialAccounts = nil
-	n.reportOutdatedAccounts(now, n.Delivery.TakeOutdatedAccounts())
+	n.reportOutdatedAccounts(now, n.Delivery.Accounts.TakeOutdatedAccounts())
 }
 
 // ApplyQuarantine is delivery.Engine.ApplyQuarantine, and updates the overlay's claim to the account.
 func (n *Node) ApplyQuarantine(now clock.Instant, id identity.AccountID, done func(error)) {
-	n.Delivery.ApplyQuarantine(now, id, done)
+	n.Delivery.Salvage.ApplyQuarantine(now, id, done)
 	n.reportLateAccounts(now)
 }
 
@@ -57,7 +57,7 @@ func (n *Node) reportLateAccounts(now clock.Instant) {
 	if !n.recovered {
 		return
 	}
-	if outdated := n.Delivery.TakeOutdatedAccounts(); len(outdated) > 0 {
+	if outdated := n.Delivery.Accounts.TakeOutdatedAccounts(); len(outdated) > 0 {
 		n.reportOutdatedAccounts(now, outdated)
 	}
 }
@@ -83,13 +83,13 @@ func (n *Node) handleLaterHomes(now clock.Instant) {
 	}
 	var postponed []delivery.LaterHome
 	for _, later := range n.laterHomes {
-		if !n.Delivery.HandleLaterHome(now, later) {
+		if !n.Delivery.Moves.HandleLaterHome(now, later) {
 			postponed, n.laterHomesDueAt = append(postponed, later), now.Add(handoverRetryDelay)
 			continue
 		}
-		hosting := n.Delivery.GetHosting(later.Account)
+		hosting := n.Delivery.Accounts.GetHosting(later.Account)
 		for _, key := range hosting.Keys {
-			if !n.Delivery.IsRetired(later.Account) && (key.Public() != later.Key || hosting.MoveCounter >= later.MoveCounter) {
+			if !n.Delivery.Accounts.IsRetired(later.Account) && (key.Public() != later.Key || hosting.MoveCounter >= later.MoveCounter) {
 				n.Overlay.AddAccount(now, identity.Account{ID: later.Account, Key: key, Lineage: hosting.Lineage, MoveCounter: hosting.MoveCounter})
 			}
 		}

@@ -229,7 +229,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	})
 	n.initialAccounts = make([]identity.AccountID, 0, len(config.Accounts))
 	for _, account := range config.Accounts {
-		n.Delivery.AddAccount(now, account.Account, account.Tokens)
+		n.Delivery.Accounts.AddAccount(now, account.Account, account.Tokens)
 		n.initialAccounts = append(n.initialAccounts, account.ID)
 	}
 	return nil

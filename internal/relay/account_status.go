@@ -26,10 +26,10 @@ func (s *shard) addAccounts(status *client.RelayStatus) (problems []problem.Prob
 		return cmp.Compare(b.ReceivedBytes+b.OtherBytes, a.ReceivedBytes+a.OtherBytes)
 	})
 	status.LargestAccounts = status.LargestAccounts[:min(len(status.LargestAccounts), largestAccountCount)]
-	keyless, stranded := s.node.Delivery.ListKeylessAccounts(), s.node.Delivery.ListStrandedAccounts()
+	keyless, stranded := s.node.Delivery.Accounts.ListKeylessAccounts(), s.node.Delivery.Accounts.ListStrandedAccounts()
 	status.ResidualAccounts += len(keyless) + len(stranded)
 	problems = append(problems, s.addLossRemains(status)...)
-	if superseded := s.node.Delivery.ListSupersededAccounts(); len(superseded) > 0 {
+	if superseded := s.node.Delivery.Accounts.ListSupersededAccounts(); len(superseded) > 0 {
 		problems = append(problems, problem.New(problem.AccountSuperseded, "%d accounts, such as %s, are not served, because another relay proved a later move, or their quarantined move or deletion was applied. "+
 			`"account discard" sends the messages that arrived here to the new home, "account delete" drops them, and "account rotate-key" serves the account here again.`, len(superseded), superseded[0]))
 	}
@@ -41,7 +41,7 @@ func (s *shard) addAccounts(status *client.RelayStatus) (problems []problem.Prob
 		problems = append(problems, problem.New(problem.AccountKeysMissing, "The log has data of %d accounts whose keys are missing, such as %s. "+
 			`Run "quarantine apply" if it lists them, restore a newer backup of the keys directory, repeat their "account import", or give them new keys with "account create".`, len(keyless), keyless[0]))
 	}
-	if blockedCount := s.node.Delivery.CountBlockedBackfill(); blockedCount > 0 {
+	if blockedCount := s.node.Delivery.Accounts.CountBlockedBackfill(); blockedCount > 0 {
 		problems = append(problems, problem.New(problem.AccountsUnreplicated, "The log has no space for the keys or handles of %d accounts, which only the keys directory has. "+
 			"They are served; keep a backup of that directory, and free disk space or raise replica.max_log_bytes.", blockedCount))
 	}

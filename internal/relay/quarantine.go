@@ -19,7 +19,7 @@ func (s *shard) addLossRemains(status *client.RelayStatus) (problems []problem.P
 			`"account token reissue --all" issues a new token for each device.`, id))
 	}
 	var names []string
-	for listed := range s.node.Delivery.ListQuarantine() {
+	for listed := range s.node.Delivery.Salvage.ListQuarantine() {
 		if names = append(names, listed.Name); len(names) == maxListedQuarantine {
 			break
 		}

@@ -92,9 +92,9 @@ func (c *client) exportAccount(move Move) {
 	home, newHome := c.relay, c.relay.world.relays[move.To]
 	moved := &transfer{id: c.connection.session.Account}
 	readPieces := home.requireSuccess("BeginExport", func(now clock.Instant) {
-		moved.keys = home.node.Delivery.GetHosting(moved.id).Keys
+		moved.keys = home.node.Delivery.Accounts.GetHosting(moved.id).Keys
 		for offset := uint64(0); ; {
-			piece, next, err := home.node.Delivery.ReadExport(now, moved.id, offset)
+			piece, next, err := home.node.Delivery.Moves.ReadExport(now, moved.id, offset)
 			if len(piece) == 0 {
 				home.requireSuccess("ReadExport", func(clock.Instant) {
 					newHome.scheduleInput(move.Transit, func(now clock.Instant) { c.importAccount(now, newHome, moved) })
@@ -106,7 +106,7 @@ func (c *client) exportAccount(move Move) {
 	})
 	home.scheduleInput(0, func(now clock.Instant) {
 		c.isMoving = true
-		home.node.Delivery.BeginExport(now, moved.id, message.Move{}, func(export message.Export, err error) {
+		home.node.Delivery.Moves.BeginExport(now, moved.id, message.Move{}, func(export message.Export, err error) {
 			moved.export = export
 			readPieces(err)
 		})
@@ -121,16 +121,16 @@ func (c *client) importAccount(now clock.Instant, home *relay, moved *transfer) 
 		if len(moved.pieces) > 0 {
 			piece := moved.pieces[0]
 			moved.pieces = moved.pieces[1:]
-			engine.ImportPiece(now, moved.id, piece, home.requireSuccess("ImportPiece", importNext))
+			engine.Moves.ImportPiece(now, moved.id, piece, home.requireSuccess("ImportPiece", importNext))
 			return
 		}
 		for _, key := range moved.keys {
 			home.node.AddAccount(now, node.Account{Account: identity.Account{ID: moved.id, Key: key, Lineage: moved.export.Lineage, MoveCounter: moved.export.MoveCounter}})
 		}
-		engine.FinishImport(now, moved.id, home.requireSuccess("FinishImport", func(clock.Instant) { c.changeRelay(home) }))
+		engine.Moves.FinishImport(now, moved.id, home.requireSuccess("FinishImport", func(clock.Instant) { c.changeRelay(home) }))
 		home.node.AnnounceAccount(now, moved.id)
 	}
-	home.requireSuccess("BeginImport", importNext)(engine.BeginImport(now, moved.id, moved.export))
+	home.requireSuccess("BeginImport", importNext)(engine.Moves.BeginImport(now, moved.id, moved.export))
 }
 
 func (c *client) changeRelay(home *relay) {
