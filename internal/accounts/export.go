@@ -110,7 +110,7 @@ func (c *Coordinator) writeExport(t *Task, record accountstore.Record, export me
 	header := exportfile.Header{
 		Network: c.config.Network, ID: record.ID, Handle: c.shards.describeAccount(record).Account, Seeds: exportfile.ListSeeds(record.Keys),
 		Lineage: export.Lineage, MoveCounter: export.MoveCounter, Destination: move.Destination, IsCancellation: move.IsCancellation,
-		CancellationRequestCount: readValue(home, func(n *node.Node) uint32 { return n.Delivery.Accounts.CountRenunciationRequests(record.ID, export) }),
+		CancellationRequestCount: readValue(home, func(n *node.Node) uint32 { return n.Delivery.Accounts.CountCancellationRequests(record.ID, export) }),
 	}
 	if err := t.offload(func() error { return exportfile.WriteHeader(output, header) }); err != nil {
 		return err

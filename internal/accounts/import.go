@@ -76,7 +76,7 @@ func (c *Coordinator) checkImportable(t *Task, header exportfile.Header) error {
 		}
 	}
 	if readValue(c.shards.getFirst(), func(n *node.Node) bool {
-		return n.Delivery.Accounts.HasRenounced(header.ID, header.GetExport(), header.CancellationRequestCount)
+		return n.Delivery.Accounts.HasCancelledImport(header.ID, header.GetExport(), header.CancellationRequestCount)
 	}) {
 		return message.Refuse(message.CodeConflict, "the old home of account %s has redirected this export, or tried to; export the account there again", header.ID)
 	}

@@ -42,7 +42,7 @@ func (c *Coordinator) obtainImportCancellation(t *Task, home *shard, subject imp
 			"because the active epoch lists none of the exported keys. If it did not import the file, add force", subject.Destination, subject.Account)
 	}
 	subject.RequestCount, err = commitResult(t, home, func(now clock.Instant, n *node.Node, done func(uint32, error)) {
-		n.Delivery.Accounts.RecordRenunciationRequest(now, subject.Account, subject.Export, done)
+		n.Delivery.Accounts.RecordCancellationRequest(now, subject.Account, subject.Export, done)
 	})
 	if err != nil {
 		return err
@@ -94,7 +94,7 @@ func (c *Coordinator) cancelImport(t *Task, subject importcancel.Subject) import
 		return importcancel.AnswerDataLoss
 	}
 	if err := first.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) {
-		n.Delivery.Accounts.RenounceExport(now, subject.Account, subject.Export, subject.RequestCount, done)
+		n.Delivery.Accounts.CancelImport(now, subject.Account, subject.Export, subject.RequestCount, done)
 	}); err != nil {
 		return importcancel.AnswerNone
 	}

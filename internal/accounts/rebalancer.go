@@ -182,9 +182,9 @@ func (r *rebalancer) planMoves() (moves []shardMove, err error) {
 			break
 		}
 		storedBytes := readValue(shards[source], func(n *node.Node) int64 { return n.Delivery.GetStoredBytes(id) })
-		if batchBytes+storedBytes > readValue(shards[target], func(n *node.Node) int64 { return n.Delivery.GetImportRoom() }) {
+		if batchBytes+storedBytes > readValue(shards[target], func(n *node.Node) int64 { return n.Delivery.GetImportBudget() }) {
 			err = errNoTargetSpace
-			shards[target].runStep(func(now clock.Instant, n *node.Node) { n.Delivery.ReclaimImportRoom(now) })
+			shards[target].runStep(func(now clock.Instant, n *node.Node) { n.Delivery.ReclaimImportSpace(now) })
 			continue
 		}
 		counts[source]--

@@ -72,7 +72,9 @@ func (r *reconciler) placeRestoredAccounts(t *Task, home *shard, ids []identity.
 // does not name otherwise. It enqueues the accounts that have left the relay from s.
 func (r *reconciler) inspectDiscardedAccounts(s *shard) {
 	var departed []identity.AccountID
-	for id, destination := range readValue(s, func(n *node.Node) map[identity.AccountID]identity.RelayTag { return n.Delivery.Accounts.ListDiscardedAccounts() }) {
+	for id, destination := range readValue(s, func(n *node.Node) map[identity.AccountID]identity.RelayTag {
+		return n.Delivery.Accounts.ListDiscardedAccounts()
+	}) {
 		if target := r.shards.findIndex(destination); target > 0 {
 			r.placement.addKnownShard(target)
 		} else if s.index > 0 {

@@ -86,7 +86,7 @@ func (c *Coordinator) DeleteAccount(t *Task, account string) error {
 				"suspend it and repeat this once they have an outcome, discard it if it has moved, or use force to drop them", account, pendingCount))
 			return
 		}
-		if transferCount := engine.Accounts.CountStrandedRecords(id); transferCount > 0 {
+		if transferCount := engine.Accounts.CountPendingTransfers(id); transferCount > 0 {
 			done(message.Refuse(message.CodeConflict, "account %.80q has %d records that its present home has not taken yet; use force to drop them", account, transferCount))
 			return
 		}
@@ -106,7 +106,7 @@ func (c *Coordinator) ForceDeleteAccount(t *Task, account string) error {
 		return err
 	}
 	holder := c.shards.findShard(func(n *node.Node) bool {
-		return n.Delivery.Accounts.IsRetired(id) && (n.Delivery.Accounts.CountStrandedRecords(id) > 0 || n.Delivery.GetStoredBytes(id) > 0)
+		return n.Delivery.Accounts.IsRetired(id) && (n.Delivery.Accounts.CountPendingTransfers(id) > 0 || n.Delivery.GetStoredBytes(id) > 0)
 	})
 	if holder == nil {
 		return err

@@ -103,7 +103,9 @@ func (s *shard) isReady() bool {
 }
 
 func (s *shard) getHosting(id identity.AccountID) (hosting delivery.Hosting, isRetired bool) {
-	s.driver.ReadNode(func(n *node.Node) { hosting, isRetired = n.Delivery.Accounts.GetHosting(id), n.Delivery.Accounts.IsRetired(id) })
+	s.driver.ReadNode(func(n *node.Node) {
+		hosting, isRetired = n.Delivery.Accounts.GetHosting(id), n.Delivery.Accounts.IsRetired(id)
+	})
 	return hosting, isRetired
 }
 
@@ -134,7 +136,9 @@ func (s *shard) readExport(t *Task, id identity.AccountID, offset uint64) (piece
 }
 
 func (s *shard) importPiece(t *Task, id identity.AccountID, piece []byte) error {
-	return s.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) { n.Delivery.Moves.ImportPiece(now, id, piece, done) })
+	return s.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) {
+		n.Delivery.Moves.ImportPiece(now, id, piece, done)
+	})
 }
 
 // finishImport activates an account whose pieces and keys are appended, and returns once that is committed.

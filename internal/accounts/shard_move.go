@@ -25,7 +25,9 @@ func (r *rebalancer) moveAccount(t *Task, move shardMove) error {
 		return errors.New("the shard has not started")
 	}
 	source, target := r.shards.running[move.source], r.shards.running[move.target]
-	discardExport := func(now clock.Instant, n *node.Node, done func(error)) { n.Delivery.Moves.DiscardExport(now, move.id, done) }
+	discardExport := func(now clock.Instant, n *node.Node, done func(error)) {
+		n.Delivery.Moves.DiscardExport(now, move.id, done)
+	}
 	hosting, isRetired := source.getHosting(move.id)
 	if isRetired && len(hosting.Keys) == 0 { // only the commit of the last step is outstanding
 		return source.commitChange(t, discardExport)

@@ -77,13 +77,13 @@ func (r *receiver) receiveMessage(now clock.Instant, from *source, attempt *prot
 	r.drainEarly(now, pair)
 }
 
-// recordKeyRetention stores the sender's retention if it is the pair's shortest. It returns false if the log has no room.
+// recordKeyRetention stores the sender's retention if it is the pair's shortest. It returns false if the log has no space.
 func (r *receiver) recordKeyRetention(now clock.Instant, pair *dedup.Pair, keyRetention time.Duration) bool {
 	missingSeconds := uint32(protocol.MaxKeyRetention/time.Second - keyRetention/time.Second)
 	if missingSeconds <= pair.MissingRetentionSeconds {
 		return true
 	}
-	if !r.hasRoomInLog(now) {
+	if !r.hasSpaceInLog(now) {
 		return false
 	}
 	change := dedup.State{Lineage: pair.Lineage, MissingRetentionSeconds: missingSeconds}
@@ -185,7 +185,7 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 		return protocol.VerdictFenced
 	case pair.Watermark.Less(attempt.Previous):
 		return r.holdEarly(now, from, pair, attempt)
-	case !r.hasRoomForPair(now, pair, attempt.Floor):
+	case !r.hasSpaceForPair(now, pair, attempt.Floor):
 		return protocol.VerdictBusy
 	case verdict == protocol.VerdictDelivered:
 		// The ID arrived under another sequence. Its successors name this one, so it must count.
@@ -229,7 +229,7 @@ func (r *receiver) findRefusal(from *source, attempt *protocol.Message) (protoco
 // sender has no other message.
 func (r *receiver) refusePossibleRepetition(now clock.Instant, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
 	preceding := protocol.Sequence{Incarnation: attempt.Sequence.Incarnation, Counter: max(attempt.Sequence.Counter, 1) - 1}
-	if pair.Watermark.Less(preceding) && !pair.Watermark.Less(attempt.Previous) && !pair.IsFenced(attempt) && r.log.HasRoom() {
+	if pair.Watermark.Less(preceding) && !pair.Watermark.Less(attempt.Previous) && !pair.IsFenced(attempt) && r.log.HasFreeSpace() {
 		r.changePair(now, pair, &attempt.Descriptor, dedup.State{Watermark: preceding, Floor: attempt.Floor})
 	}
 	r.counters.forgotten.Increment()
@@ -258,17 +258,17 @@ func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descript
 	return verdict
 }
 
-func (r *receiver) hasRoomInLog(now clock.Instant) bool {
-	if r.log.HasRoom() {
+func (r *receiver) hasSpaceInLog(now clock.Instant) bool {
+	if r.log.HasFreeSpace() {
 		return true
 	}
-	r.counters.noRoom.Increment()
+	r.counters.noSpace.Increment()
 	r.storage.reclaimSpace(now)
 	return false
 }
 
-func (r *receiver) hasRoomForPair(now clock.Instant, pair *dedup.Pair, floor protocol.Sequence) bool {
-	if !r.hasRoomInLog(now) {
+func (r *receiver) hasSpaceForPair(now clock.Instant, pair *dedup.Pair, floor protocol.Sequence) bool {
+	if !r.hasSpaceInLog(now) {
 		return false
 	}
 	// The floor releases only the IDs of its own incarnation.
@@ -315,14 +315,14 @@ func (r *receiver) receiveCancels(now clock.Instant, from *source, kind protocol
 			continue
 		}
 		verdict := r.classifyMessage(now, pair, cancelled, false)
-		if verdict == 0 && !r.log.HasRoom() {
-			r.counters.noRoom.Increment()
+		if verdict == 0 && !r.log.HasFreeSpace() {
+			r.counters.noSpace.Increment()
 			break
 		}
 		if verdict == 0 {
 			change := dedup.State{Watermark: cancelled.Sequence}
 			if kind == protocol.KindSelectiveCancel {
-				if len(pair.Accepted) >= maxTombstonesPerPair || !r.hasRoomForPair(now, pair, pair.Floor) {
+				if len(pair.Accepted) >= maxTombstonesPerPair || !r.hasSpaceForPair(now, pair, pair.Floor) {
 					break
 				}
 				change = dedup.State{Accepted: []dedup.Accepted{dedup.NewTombstone(cancelled)}}

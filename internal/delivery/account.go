@@ -35,7 +35,7 @@ type volatileAccount struct {
 	// These are nil for most accounts.
 	sendBudget *ratelimit.Bucket // see getSendBudget
 	wakeUps    *accountWakeUps
-	stranded   *strandedState
+	transfers  *transferState
 	move       *moveProgress
 	transit    *transit // of an exported account
 }

@@ -9,8 +9,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/forward"
 )
 
-func (d *dispatcher) handleFailure(now clock.Instant, token uint64, failure forward.Failure) {
-	switch c := d.scheduler.findByToken(token); {
+func (d *dispatcher) handleFailure(now clock.Instant, correlationID uint64, failure forward.Failure) {
+	switch c := d.scheduler.findByCorrelationID(correlationID); {
 	case c == nil:
 	case failure == forward.FailureOverloaded: // an early retry would add to the load
 		c.reason = record.ReasonNetworkOverloaded
@@ -23,8 +23,8 @@ func (d *dispatcher) handleFailure(now clock.Instant, token uint64, failure forw
 	}
 }
 
-func (d *dispatcher) handleReply(now clock.Instant, token uint64, payload []byte) {
-	switch c := d.scheduler.findByToken(token); {
+func (d *dispatcher) handleReply(now clock.Instant, correlationID uint64, payload []byte) {
+	switch c := d.scheduler.findByCorrelationID(correlationID); {
 	case len(payload) > 0 && !sealing.IsBusyReply(payload):
 		d.applyReply(now, c, payload)
 	case c == nil:

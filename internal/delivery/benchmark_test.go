@@ -25,7 +25,7 @@ import (
 
 // ringLog is a delivery.Log in a circular buffer, which commits on demand and only copies bytes.
 type ringLog struct {
-	data                  []byte // has room for one record past ringSize, so that none is split
+	data                  []byte // has space for one record past ringSize, so that none is split
 	start, end, committed store.Position
 }
 
@@ -39,7 +39,7 @@ func (l *ringLog) DataLossGeneration() uint64 { return 0 }
 
 func (l *ringLog) VoidGeneration() uint64 { return 0 }
 func (l *ringLog) GetCapacity() int64     { return 1 << 40 }
-func (l *ringLog) HasRoom() bool          { return l.end-l.start < ringSize*9/10 }
+func (l *ringLog) HasFreeSpace() bool     { return l.end-l.start < ringSize*9/10 }
 
 func (l *ringLog) Trim(_ clock.Instant, before store.Position) { l.start = before }
 
@@ -52,15 +52,15 @@ func (l *ringLog) Append(_ clock.Instant, data []byte, _ bool) store.Position {
 
 func (l *ringLog) IsBacklogged(clock.Instant) bool { return false }
 
-func (l *ringLog) GetCopyRoom(store.Position) int64 { return 1 << 40 }
-func (l *ringLog) GetDueTrim() store.Position       { return 0 }
-func (l *ringLog) RequestCapacity()                 {}
-func (l *ringLog) ReserveDueRoom(_, _ int64)        {}
-func (l *ringLog) HasAckRoom() (_, _ bool)          { return true, true }
-func (l *ringLog) IsPrimaryFull() bool              { return false }
-func (l *ringLog) GetSpareRoom() int64              { return 1 << 40 }
-func (l *ringLog) ReserveCopyRoom(int64)            {}
-func (l *ringLog) IsAllocating() bool               { return false }
+func (l *ringLog) GetCompactionBudget(store.Position) int64 { return 1 << 40 }
+func (l *ringLog) GetDueTrim() store.Position               { return 0 }
+func (l *ringLog) RequestCapacity()                         {}
+func (l *ringLog) ReserveDueSpace(_, _ int64)               {}
+func (l *ringLog) HasAckSpace() (_, _ bool)                 { return true, true }
+func (l *ringLog) IsPrimaryFull() bool                      { return false }
+func (l *ringLog) GetSpareBytes() int64                     { return 1 << 40 }
+func (l *ringLog) ReserveCompactionSpace(int64)             {}
+func (l *ringLog) IsAllocating() bool                       { return false }
 
 func (l *ringLog) ScheduleCommit(clock.Instant) {}
 

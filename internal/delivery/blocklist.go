@@ -30,8 +30,8 @@ func (s *settings) SetBlocked(now clock.Instant, session message.Session, handle
 		done(refusal)
 	case !found:
 		done(message.Refuse(message.CodeUnknownRecipient, "no account has the handle %q", handle))
-	case s.storage.CheckSettingRoom() != nil:
-		done(s.storage.CheckSettingRoom())
+	case s.storage.CheckSettingSpace() != nil:
+		done(s.storage.CheckSettingSpace())
 	case blocked && owner.Usage()[quota.ClassRetained] >= s.storage.getAllowance():
 		done(errOwnShare)
 	case blocked && len(owner.Blocked()) >= s.limits.BlockedPerAccount && !owner.IsBlocked(peer):

@@ -141,11 +141,11 @@ func (c *compactor) checkCompaction(now clock.Instant) {
 		return
 	}
 	if live := c.estimateLiveBytes(); size < getTargetSize(live, slack) && !c.isTrimDue() {
-		hasRoom := c.log.HasRoom()
-		if hasRoom && size < c.log.GetCapacity()/4*3 || size < live+live/4+slack/256 {
+		hasSpace := c.log.HasFreeSpace()
+		if hasSpace && size < c.log.GetCapacity()/4*3 || size < live+live/4+slack/256 {
 			return
 		}
-		if !hasRoom {
+		if !hasSpace {
 			c.resumeAt = now.Add(fullLogPassInterval)
 		}
 	}
@@ -153,7 +153,7 @@ func (c *compactor) checkCompaction(now clock.Instant) {
 		c.resumeAt = now.Add(fullLogPassInterval)
 		return
 	}
-	c.log.ReserveCopyRoom(c.pendingBytes)
+	c.log.ReserveCompactionSpace(c.pendingBytes)
 	c.phase, c.stepAt, c.index, c.stamp, c.measuredBytes = phaseAccounts, now, 0, protocol.Sequence{}, 0
 	c.credit, c.creditedEnd, c.creditedAt = compactionStepCost, end, now
 }
@@ -188,13 +188,13 @@ func (c *compactor) stepCompaction(now clock.Instant) {
 		c.stepAt = now.Add(compactionBackoff)
 		return
 	}
-	// The room can shrink during a pass, and the estimate can be too low. The next pass is measured again.
-	roomBytes := c.log.GetCopyRoom(c.mark)
-	if roomBytes < max(c.pendingBytes, 1) {
+	// The budget can shrink during a pass, and the estimate can be too low. The next pass is measured again.
+	budgetBytes := c.log.GetCompactionBudget(c.mark)
+	if budgetBytes < max(c.pendingBytes, 1) {
 		c.abortPass(now)
 		return
 	}
-	c.credit = min(c.credit, roomBytes)
+	c.credit = min(c.credit, budgetBytes)
 	emit := func(copied *record.Record) {
 		c.lastPosition = c.events.appendCopy(now, copied)
 		c.budget -= len(c.buffers.write)
@@ -217,13 +217,13 @@ func (c *compactor) stepCompaction(now clock.Instant) {
 		position, _ := c.events.appendRecord(now, c.state.NewGapsRecord(), true)
 		c.end, c.stepAt, c.pendingBytes = position+1, clock.Never, 0
 	}
-	c.log.ReserveCopyRoom(c.pendingBytes)
+	c.log.ReserveCompactionSpace(c.pendingBytes)
 }
 
 // abortPass trims nothing. The copies so far stay valid, so no later pass repeats them.
 func (c *compactor) abortPass(resumeAt clock.Instant) {
 	c.phase, c.stepAt, c.resumeAt = phaseIdle, clock.Never, resumeAt
-	c.log.ReserveCopyRoom(0)
+	c.log.ReserveCompactionSpace(0)
 }
 
 // compactNextItem copies one item if it depends on a record before the mark, or starts the next phase.

@@ -7,10 +7,10 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// planBucketCount is the number of marks among which a log that is short of room chooses.
+// planBucketCount is the number of marks among which a log that is short of space chooses.
 const planBucketCount = 4096
 
-// planPass sets mark and pendingBytes. It returns false if the log has room for no pass.
+// planPass sets mark and pendingBytes. It returns false if the log has space for no pass.
 func (c *compactor) planPass(start, end, span store.Position) bool {
 	c.dropMarksThrough(start)
 	c.mark = end
@@ -21,14 +21,14 @@ func (c *compactor) planPass(start, end, span store.Position) bool {
 	}
 	// The record of a sent message is copied twice: as an event, and as the message.
 	c.pendingBytes = min(c.estimateLiveBytes(), 2*int64(c.mark-start)+c.estimateIndexBytes())
-	if c.log.GetCopyRoom(c.mark) > 2*c.pendingBytes+compactionStepCost {
+	if c.log.GetCompactionBudget(c.mark) > 2*c.pendingBytes+compactionStepCost {
 		return true
 	}
-	c.mark, c.pendingBytes = c.findAffordableMark(start, end, min(int64(span), c.log.GetCopyRoom(end)/2))
+	c.mark, c.pendingBytes = c.findAffordableMark(start, end, min(int64(span), c.log.GetCompactionBudget(end)/2))
 	return c.mark > start
 }
 
-// findAffordableMark returns the highest mark whose copies the log has room for, and their size. It returns
+// findAffordableMark returns the highest mark whose copies the log has space for, and their size. It returns
 // start if there is none. It looks no further once a mark has targetBytes of copies.
 func (c *compactor) findAffordableMark(start, end store.Position, targetBytes int64) (mark store.Position, copyBytes int64) {
 	type bucket struct {
@@ -51,7 +51,7 @@ func (c *compactor) findAffordableMark(start, end store.Position, targetBytes in
 	c.state.EmitShards(func(entry *record.Record) { totalBytes += state.SettingSize + int64(len(entry.ShardMembership)) })
 	mark = start
 	for _, next := range buckets {
-		if next.byteCount > 0 && (mark == start || copyBytes < targetBytes) && totalBytes <= c.log.GetCopyRoom(next.first) {
+		if next.byteCount > 0 && (mark == start || copyBytes < targetBytes) && totalBytes <= c.log.GetCompactionBudget(next.first) {
 			mark, copyBytes = next.first, totalBytes
 		}
 		totalBytes += next.byteCount

@@ -47,7 +47,7 @@ type conversation struct {
 	channel         channel
 	timer           clock.Timer
 	expiryTimer     clock.Timer
-	flow            flow.Flow // see tokenSlotBits for its token
+	flow            flow.Flow // see correlationSlotBits for its correlation ID
 	pending         admission.Queue
 
 	// queue is in order of sequence, and its front is pending. The first sentCount messages have
@@ -91,7 +91,7 @@ const (
 // findNextRequest keeps a pair within windowBytes of unresolved messages, which the recipient may have
 // to hold, and within one message after a deferral. A probe replaces whatever is in flight.
 func (c *conversation) findNextRequest(now clock.Instant, windowBytes int64, committed store.Position) requestKind {
-	hasRoom := c.flightBytes == 0 || c.flightBytes < windowBytes && c.deferralCount == 0
+	hasSpace := c.flightBytes == 0 || c.flightBytes < windowBytes && c.deferralCount == 0
 	isActive := c.queue.Len() > 0 && c.pausedUntil <= now && c.queue.Front().isCommitted(committed)
 	switch {
 	case c.awaitsWorker:
@@ -100,7 +100,7 @@ func (c *conversation) findNextRequest(now clock.Instant, windowBytes int64, com
 		return requestMessage
 	case len(c.unsettled) > 0 && c.settlement.dueAt <= now && c.countCancellable() > 0:
 		return requestCancel
-	case isActive && (c.lostCount > 0 || c.sentCount < c.queue.Len() && hasRoom && c.queue.At(c.sentCount).isCommitted(committed) && !c.awaitsKeyBinding(c.sentCount)):
+	case isActive && (c.lostCount > 0 || c.sentCount < c.queue.Len() && hasSpace && c.queue.At(c.sentCount).isCommitted(committed) && !c.awaitsKeyBinding(c.sentCount)):
 		return requestMessage
 	}
 	return requestNone

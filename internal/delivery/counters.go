@@ -6,24 +6,24 @@ import (
 )
 
 type counters struct {
-	saved, repeated, delivered, failed, settled, abandoned                    *counter.Counter
-	deliveredFirstAttempt, deliveredOverdue                                   *counter.Counter
-	firstAttempts, retransmissions, probes, cancels                           *counter.Counter
-	reportedQueued                                                            *counter.Counter
-	pathsAvoided, pathsRestored                                               *counter.Counter
-	received, held, earlyExpired, rewoundPairs                                *counter.Counter
-	agreements, compactedBytes, readErrors, lateRecords                       *counter.Counter
-	refusedInvalid, refusedNotReady                                           *counter.Counter
-	refusedMailbox, refusedStorage                                            *counter.Counter
-	refusedByQueues                                                           [admission.CauseCount]*counter.Counter
-	queuedSubmissions, refusedLogQueue                                        *counter.Counter
-	receiptLatency                                                            *counter.Histogram
-	refusedRestricted, strangerQuota                                          *counter.Counter
-	belowFloor, failedAsForgotten                                             *counter.Counter
-	commitTimeouts, staleAnswers                                              *counter.Counter
-	malformed, unauthentic, notHosted, notReady, unopenedFull, logStalled     *counter.Counter
-	pairsFull, earlyFull, answersFull, lateReplies                            *counter.Counter
-	duplicate, barred, blocked, unsupported, forgotten, noRoom, mailboxIsFull *counter.Counter
+	saved, repeated, delivered, failed, settled, abandoned                     *counter.Counter
+	deliveredFirstAttempt, deliveredOverdue                                    *counter.Counter
+	firstAttempts, retransmissions, probes, cancels                            *counter.Counter
+	reportedQueued                                                             *counter.Counter
+	pathsAvoided, pathsRestored                                                *counter.Counter
+	received, held, earlyExpired, rewoundPairs                                 *counter.Counter
+	agreements, compactedBytes, readErrors, lateRecords                        *counter.Counter
+	refusedInvalid, refusedNotReady                                            *counter.Counter
+	refusedMailbox, refusedStorage                                             *counter.Counter
+	refusedByQueues                                                            [admission.CauseCount]*counter.Counter
+	queuedSubmissions, refusedLogQueue                                         *counter.Counter
+	receiptLatency                                                             *counter.Histogram
+	refusedRestricted, strangerQuota                                           *counter.Counter
+	belowFloor, failedAsForgotten                                              *counter.Counter
+	commitTimeouts, staleAnswers                                               *counter.Counter
+	malformed, unauthentic, notHosted, notReady, unopenedFull, logStalled      *counter.Counter
+	pairsFull, earlyFull, answersFull, lateReplies                             *counter.Counter
+	duplicate, barred, blocked, unsupported, forgotten, noSpace, mailboxIsFull *counter.Counter
 }
 
 func registerCounters(set *counter.Set) counters {
@@ -90,7 +90,7 @@ func registerCounters(set *counter.Set) counters {
 		blocked:       registerRejection("blocked"),
 		belowFloor:    registerRejection("below_floor"),
 		forgotten:     registerRejection("forgotten"),
-		noRoom:        registerRejection("storage_full"),
+		noSpace:       registerRejection("storage_full"),
 		mailboxIsFull: registerRejection("mailbox_full"),
 	}
 }

@@ -32,7 +32,7 @@ func (a *account) staysPregenerated(change *homeChange) bool {
 
 // hasBackfillSpace keeps the credentials within half of the live data's share of the log, so that they never displace all messages.
 func (h *AccountManager) hasBackfillSpace() bool {
-	return h.log.HasRoom() && int64(h.state.HostedCount())*minSettingsBytes <= h.log.GetCapacity()/4
+	return h.log.HasFreeSpace() && int64(h.state.HostedCount())*minSettingsBytes <= h.log.GetCapacity()/4
 }
 
 func (h *AccountManager) canBackfillCredentials() bool {

@@ -95,66 +95,66 @@ func (l *Salvager) appendLossEvent(now clock.Instant, owner *account) protocol.S
 func (l *Salvager) markSurvivors(now clock.Instant, owner *account) {
 	var stamps []protocol.Sequence
 	for _, entry := range owner.Entries() {
-		if entry.Pair != 0 && !owner.IsAbsorbed(entry.Stamp) {
+		if entry.Pair != 0 && !owner.IsMerged(entry.Stamp) {
 			stamps = append(stamps, entry.Stamp)
 		}
 	}
 	for chunk := range slices.Chunk(stamps, record.MaxAccepted) {
-		l.events.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: chunk}, true)
+		l.events.appendSetting(now, owner, &record.Record{Kind: record.KindMergedStamps, MergedStamps: chunk}, true)
 	}
 }
 
-// isAbsorbable reports whether event is a received message, a pending send, a receipt or a cancellation.
-func isAbsorbable(event *record.Event) bool {
+// isMergeable reports whether event is a received message, a pending send, a receipt or a cancellation.
+func isMergeable(event *record.Event) bool {
 	isPendingSend := event.Type == record.TypeSent && event.Roles&record.RoleState != 0 && event.Outcome == record.OutcomePending
 	return isPendingSend || event.Type == record.TypeMessage || isReceipt(event) || isCancellation(event)
 }
 
-// absorbStranded takes a record from a former home of owner, which is this log unless isFromOtherLog.
-func (l *Salvager) absorbStranded(now clock.Instant, owner *account, late *record.Record, isFromOtherLog bool) {
+// mergeTransferred takes a record from a former home of owner, which is this log unless isFromOtherLog.
+func (l *Salvager) mergeTransferred(now clock.Instant, owner *account, late *record.Record, isFromOtherLog bool) {
 	switch event := &late.Event; {
 	case late.Kind == record.KindToken && owner.HoldsToken(late.Token.Hash):
 		l.endLateToken(now, owner, late.Token.Hash, record.TokenRevoked)
 	case late.Kind == record.KindBlock && late.Blocked && len(owner.Blocked()) < l.limits.BlockedPerAccount:
 		l.accounts.settings.changeBlock(now, owner, late.Peer, true)
 	case late.Kind != record.KindEvent:
-	case event.Type == record.TypeDataLoss && event.Stamp != owner.MoveState().Loss.Stamp && !owner.IsAbsorbed(event.Stamp):
+	case event.Type == record.TypeDataLoss && event.Stamp != owner.MoveState().Loss.Stamp && !owner.IsMerged(event.Stamp):
 		l.appendLossEvent(now, owner)
-		l.appendAbsorbed(now, owner, event.Stamp)
-	case isAbsorbable(event):
+		l.appendMergedStamp(now, owner, event.Stamp)
+	case isMergeable(event):
 		incarnation := event.Stamp.Incarnation
 		followsLoss := incarnation >= protocol.NewIncarnation(incarnation.GetMoveCounter(), l.log.DataLossGeneration())
-		l.absorbEvent(now, owner, event, absorption{trustsPair: isFromOtherLog, isOwnArrival: !isFromOtherLog && followsLoss})
+		l.mergeEvent(now, owner, event, mergeMode{trustsPair: isFromOtherLog, isOwnArrival: !isFromOtherLog && followsLoss})
 	}
 }
 
-// absorption says how to take a late received message.
-type absorption struct {
+// mergeMode says how to take a late received message.
+type mergeMode struct {
 	isAcknowledged bool
 	isOwnArrival   bool // this log accepted it after the loss, so an arrival mark refers to this copy
 	trustsPair     bool // false if this log's pair may remember the message from a mailbox that was purged
 }
 
-func (l *Salvager) absorbEvent(now clock.Instant, owner *account, event *record.Event, how absorption) {
+func (l *Salvager) mergeEvent(now clock.Instant, owner *account, event *record.Event, how mergeMode) {
 	switch stamp := event.Stamp; {
 	case isCancellation(event):
-		l.absorbCancellation(now, owner, event)
+		l.mergeCancellation(now, owner, event)
 	case isReceipt(event):
 		if failed := l.findMessage(owner, event.ID); failed != nil && failed.conversation != nil {
 			l.outbox.settleMessage(now, failed.conversation, &protocol.Answer{ID: event.ID, Sequence: failed.Sequence(), Verdict: protocol.VerdictDelivered})
 		}
-	case !owner.holdsEvent(stamp) && !owner.IsAbsorbed(stamp):
+	case !owner.holdsEvent(stamp) && !owner.IsMerged(stamp):
 		if event.Type == record.TypeSent {
-			l.absorbSent(now, owner, event)
+			l.mergeSent(now, owner, event)
 		} else {
-			l.absorbReceived(now, owner, event, how)
+			l.mergeReceived(now, owner, event, how)
 		}
-		l.appendAbsorbed(now, owner, stamp)
+		l.appendMergedStamp(now, owner, stamp)
 	}
 }
 
-func (l *Salvager) appendAbsorbed(now clock.Instant, owner *account, stamp protocol.Sequence) {
-	l.events.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{stamp}}, true)
+func (l *Salvager) appendMergedStamp(now clock.Instant, owner *account, stamp protocol.Sequence) {
+	l.events.appendSetting(now, owner, &record.Record{Kind: record.KindMergedStamps, MergedStamps: []protocol.Sequence{stamp}}, true)
 }
 
 func (a *account) holdsEvent(stamp protocol.Sequence) bool {
@@ -162,7 +162,7 @@ func (a *account) holdsEvent(stamp protocol.Sequence) bool {
 	return found
 }
 
-func (l *Salvager) absorbReceived(now clock.Instant, recipient *account, event *record.Event, how absorption) {
+func (l *Salvager) mergeReceived(now clock.Instant, recipient *account, event *record.Event, how mergeMode) {
 	pair := l.state.InternPair(now, &recipient.Account, event.Peer, l.log.End())
 	switch {
 	case how.trustsPair && pair.Classify(now, &event.Descriptor, protocol.Timestamp{}, l.limits.Retention.Duration) == protocol.VerdictDelivered:

@@ -90,7 +90,7 @@ func checkDeviceName(name string) error {
 func (s *settings) AddDevice(now clock.Instant, session message.Session, added message.Device, done func(error)) {
 	owner, err := s.sessions.checkSession(session)
 	if err = cmp.Or(err, s.sessions.CheckUnrestricted(session), checkDeviceName(added.Name)); err == nil && !owner.AcceptsToken(added.Token) {
-		err = s.storage.CheckSettingRoom()
+		err = s.storage.CheckSettingSpace()
 	}
 	if err != nil {
 		done(err)
@@ -117,7 +117,7 @@ func (s *settings) findOwnDevice(session message.Session, tokenID string) (found
 // RenameDevice implements message.OwnerService.
 func (s *settings) RenameDevice(now clock.Instant, session message.Session, tokenID, name string, done func(error)) {
 	found, _, err := s.findOwnDevice(session, tokenID)
-	if err = cmp.Or(err, checkDeviceName(name), s.storage.CheckSettingRoom()); err != nil {
+	if err = cmp.Or(err, checkDeviceName(name), s.storage.CheckSettingSpace()); err != nil {
 		done(err)
 		return
 	}

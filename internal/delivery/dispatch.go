@@ -62,7 +62,7 @@ func (d *dispatcher) sendRequests(now clock.Instant) {
 		if !isGranted {
 			continue
 		}
-		c := d.scheduler.findByToken(grant.Flow.Token())
+		c := d.scheduler.findByCorrelationID(grant.Flow.CorrelationID())
 		switch c.findNextRequest(now, d.limits.WindowBytes, d.log.Committed()) {
 		case requestMessage:
 			d.sendMessage(now, c, grant)
@@ -80,7 +80,7 @@ func (d *dispatcher) sendPresenceCheck(now clock.Instant) {
 	if waiting == nil || active == nil {
 		return
 	}
-	if index, isListed := active.Snapshot.FindID(d.scheduler.findByToken(waiting.Token()).destination.id); isListed {
+	if index, isListed := active.Snapshot.FindID(d.scheduler.findByCorrelationID(waiting.CorrelationID()).destination.id); isListed {
 		d.transmitter.network.CheckPresence(now, active, index)
 	}
 }

@@ -55,15 +55,15 @@ type Engine struct {
 	outbox     *outbox
 	scheduler  *scheduler
 
-	compactor   *compactor
-	replayer    *replayer
-	receiver    *receiver
-	replier     *replier
-	forwarder   *forwarder
-	quarantine  *quarantine
-	transit     *transitNotifier
-	listingScan listingScan
-	shutdown    bindingShutdown
+	compactor     *compactor
+	replayer      *replayer
+	receiver      *receiver
+	replier       *replier
+	transferAgent *transferAgent
+	quarantine    *quarantine
+	transit       *transitNotifier
+	listingScan   listingScan
+	shutdown      bindingShutdown
 
 	// These parts contribute exported methods.
 	*intake
@@ -109,7 +109,7 @@ func New(dependencies Dependencies) *Engine {
 	e.buildSendingSide(dependencies)
 	e.buildStorageSide(dependencies)
 	e.prefetcher = &prefetcher{environment: shared, scheduler: e.scheduler, outbox: e.outbox, keyring: e.keyring}
-	e.intake = &intake{receiver: e.receiver, dispatcher: e.dispatcher, prefetcher: e.prefetcher, forwarder: e.forwarder}
+	e.intake = &intake{receiver: e.receiver, dispatcher: e.dispatcher, prefetcher: e.prefetcher, transferAgent: e.transferAgent}
 	return e
 }
 
@@ -128,13 +128,13 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.submitter.saveQueuedSubmissions(now)
 	e.dispatcher.serveConversations(now)
 	e.dispatcher.sendRequests(now)
-	e.forwarder.forwardRecords(now)
+	e.transferAgent.sendDueTransfers(now)
 	e.keyring.StartBatches(now)
 	e.expireCommitWaits(now)
 	e.events.wakeUps.runDueChecks(now)
 	e.Accounts.backfillCredentials(now)
 	e.recordListings(now)
-	e.reserveDueRoom()
+	e.reserveDueSpace()
 	e.compactor.advanceCompaction(now)
 	e.loader.startJob()
 	e.scheduler.expiries.dueAt = e.scheduler.getDeadline()
@@ -149,7 +149,7 @@ func (e *Engine) Deadline() clock.Instant {
 		return 0
 	}
 	commitDeadline := e.events.commits.getDeadline(e.scheduler.expiries.getOvertakingLead(&e.limits))
-	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), commitDeadline, e.events.wakeUps.getDeadline(), e.forwarder.getTransferDeadline(), e.transit.getDeadline(), e.compactor.getDeadline())
+	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), commitDeadline, e.events.wakeUps.getDeadline(), e.transferAgent.getTransferDeadline(), e.transit.getDeadline(), e.compactor.getDeadline())
 }
 
 // Status is an operator's view of an Engine.

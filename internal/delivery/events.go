@@ -231,7 +231,7 @@ func (r *eventReader) AcknowledgeLazily(now clock.Instant, session message.Sessi
 	token := owner.GetToken(session.Token)
 	cursor.RaiseTo(token.Acknowledged)
 	if cursor != token.Acknowledged {
-		if err := r.checkAckRoom(); err != nil {
+		if err := r.checkAckSpace(); err != nil {
 			return err
 		}
 		token.Acknowledged = cursor

@@ -41,9 +41,9 @@ type Mover struct {
 	// relayLossEnd and relayVoidEnd are the highest GetLossEnd and GetVoidEnd of the relay's shards.
 	relayLossEnd, relayVoidEnd uint64
 
-	trackExport func(clock.Instant, *account) // see transitNotifier
-	transmitter *transmitter
-	forwarder   *forwarder
+	trackExport   func(clock.Instant, *account) // see transitNotifier
+	transmitter   *transmitter
+	transferAgent *transferAgent
 }
 
 // moveProgress is the volatile state of an export or import.
@@ -274,24 +274,24 @@ func (m *Mover) DiscardExport(now clock.Instant, id identity.AccountID, done fun
 		done(message.Refuse(message.CodeConflict, "account %s has not been exported from this relay", id))
 		return
 	}
-	if err := m.strandIfSuperseded(now, id); err != nil {
+	if err := m.handOverIfSuperseded(now, id); err != nil {
 		done(err)
 		return
 	}
 	m.accounts.removeAccount(now, id, done)
 }
 
-func (m *Mover) strandIfSuperseded(now clock.Instant, id identity.AccountID) error {
+func (m *Mover) handOverIfSuperseded(now clock.Instant, id identity.AccountID) error {
 	if !m.accounts.IsSuperseded(id) {
 		return nil
 	}
-	return m.accounts.strandRecords(now, m.findAccount(id), handOverAll)
+	return m.accounts.handOverRecords(now, m.findAccount(id), handOverAll)
 }
 
-// DeleteAccount implements message.Mover. It also deletes the account's stranded records.
+// DeleteAccount implements message.Mover. It also deletes the account's pending transfers.
 func (m *Mover) DeleteAccount(now clock.Instant, id identity.AccountID, done func(error)) {
-	if owner := m.findAccount(id); m.isPromoted() && owner != nil && owner.CountStranded() > 0 {
-		m.accounts.stranded.releaseStranded(now, owner, owner.NextStrandedIndex())
+	if owner := m.findAccount(id); m.isPromoted() && owner != nil && owner.CountPendingTransfers() > 0 {
+		m.accounts.transfers.releaseTransfers(now, owner, owner.NextTransferIndex())
 	}
 	m.accounts.removeAccount(now, id, done)
 }

@@ -22,7 +22,7 @@ type fakeLog struct {
 	isFull, isReplicaStalled       bool
 	isDiskStalled                  bool
 	capacity                       int64                   // 0 is unlimited
-	copyRoom                       int64                   // of each pass; 0 is unlimited
+	compactionBudget               int64                   // of each pass; 0 is unlimited
 	loaded                         map[store.Position]bool // nil keeps every record in memory
 	coldReadCount                  int
 	flushAt                        clock.Instant
@@ -33,21 +33,21 @@ func (l *fakeLog) End() store.Position       { return l.end }
 func (l *fakeLog) Committed() store.Position { return l.committed }
 func (l *fakeLog) Generation() uint64        { return l.generation }
 
-func (l *fakeLog) VoidGeneration() uint64     { return l.voidGeneration }
-func (l *fakeLog) DataLossGeneration() uint64 { return l.dataLossGeneration }
-func (l *fakeLog) HasRoom() bool              { return !l.isFull && int64(l.end-l.start) < l.GetCapacity() }
-func (l *fakeLog) GetCapacity() int64         { return cmp.Or(l.capacity, 1<<40) }
-func (l *fakeLog) GetDueTrim() store.Position { return 0 }
-func (l *fakeLog) RequestCapacity()           {}
-func (l *fakeLog) ReserveDueRoom(_, _ int64)  {}
-func (l *fakeLog) HasAckRoom() (_, _ bool)    { return true, true }
-func (l *fakeLog) IsPrimaryFull() bool        { return false }
-func (l *fakeLog) GetSpareRoom() int64        { return 1 << 40 }
-func (l *fakeLog) ReserveCopyRoom(int64)      {}
-func (l *fakeLog) IsAllocating() bool         { return false }
+func (l *fakeLog) VoidGeneration() uint64       { return l.voidGeneration }
+func (l *fakeLog) DataLossGeneration() uint64   { return l.dataLossGeneration }
+func (l *fakeLog) HasFreeSpace() bool           { return !l.isFull && int64(l.end-l.start) < l.GetCapacity() }
+func (l *fakeLog) GetCapacity() int64           { return cmp.Or(l.capacity, 1<<40) }
+func (l *fakeLog) GetDueTrim() store.Position   { return 0 }
+func (l *fakeLog) RequestCapacity()             {}
+func (l *fakeLog) ReserveDueSpace(_, _ int64)   {}
+func (l *fakeLog) HasAckSpace() (_, _ bool)     { return true, true }
+func (l *fakeLog) IsPrimaryFull() bool          { return false }
+func (l *fakeLog) GetSpareBytes() int64         { return 1 << 40 }
+func (l *fakeLog) ReserveCompactionSpace(int64) {}
+func (l *fakeLog) IsAllocating() bool           { return false }
 
-func (l *fakeLog) GetCopyRoom(store.Position) int64 {
-	return cmp.Or(l.copyRoom, 1<<40)
+func (l *fakeLog) GetCompactionBudget(store.Position) int64 {
+	return cmp.Or(l.compactionBudget, 1<<40)
 }
 
 func (l *fakeLog) Append(_ clock.Instant, data []byte, urgent bool) store.Position {

@@ -66,7 +66,7 @@ func (r *receiver) receiveFence(now clock.Instant, from *source, oldest *protoco
 	if pair == nil || r.classifyMessage(now, pair, oldest, false) != 0 || r.isInGap(from, oldest) {
 		return
 	}
-	if pair.Fence.Less(oldest.Sequence) && r.log.HasRoom() {
+	if pair.Fence.Less(oldest.Sequence) && r.log.HasFreeSpace() {
 		r.early.dropQueue(pair.Key)
 		r.changePair(now, pair, oldest, dedup.State{Fence: oldest.Sequence})
 	}
@@ -77,7 +77,7 @@ func (r *receiver) receiveFence(now clock.Instant, from *source, oldest *protoco
 
 // unbindFencedMessages handles the confirmation of a fence at fenced.
 func (t *transmitter) unbindFencedMessages(now clock.Instant, c *conversation, fenced *outgoing) {
-	if fenced == c.queue.Front() && c.sendsOnlyOldest() && c.sentCount <= 1 && t.log.HasRoom() {
+	if fenced == c.queue.Front() && c.sendsOnlyOldest() && c.sentCount <= 1 && t.log.HasFreeSpace() {
 		t.appendUnbindings(now, c, c.listFenceableMessages())
 		t.unbindMessages(now, c)
 		c.getFence().handled = fenced.Sequence()

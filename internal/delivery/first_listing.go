@@ -17,7 +17,7 @@ type listingScan struct {
 
 func (e *Engine) canRecordListings() bool {
 	scan := &e.listingScan
-	return scan.nextIndex < len(e.state.Accounts()) && e.isPromoted() && scan.batchEnd <= e.log.Committed() && e.log.HasRoom()
+	return scan.nextIndex < len(e.state.Accounts()) && e.isPromoted() && scan.batchEnd <= e.log.Committed() && e.log.HasFreeSpace()
 }
 
 func (e *Engine) recordListings(now clock.Instant) {

@@ -96,7 +96,7 @@ func (d *dispatcher) disownWatermark(now clock.Instant, c *conversation, waterma
 // forged. A replay changes nothing: only a message that was saved after SeenAt can reach that watermark again.
 func (r *receiver) rewindPair(now clock.Instant, pair *dedup.Pair, attempt *protocol.Message) {
 	isCurrent := attempt.Lineage == pair.Lineage && attempt.Forgery.Watermark == pair.Watermark && !attempt.Forgery.SeenAt.Less(pair.Newest)
-	if !isCurrent || !attempt.Previous.IsZero() || !attempt.Sequence.Less(pair.Watermark) || !r.log.HasRoom() {
+	if !isCurrent || !attempt.Previous.IsZero() || !attempt.Sequence.Less(pair.Watermark) || !r.log.HasFreeSpace() {
 		return
 	}
 	rewound := dedup.State{Watermark: attempt.Sequence, Floor: attempt.Origin}

@@ -11,7 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// reasonInherited marks a stranded event that an export from before the conflict of homes held too. Only its
+// reasonInherited marks a transferred event that an export from before the conflict of homes held too. Only its
 // receiver can tell whether it descends from that export: it does unless it has a record.Loss.
 const reasonInherited = record.ReasonSuperseded
 
@@ -71,62 +71,62 @@ func (h *AccountManager) listHandoverEvents(owner *account, scope handoverScope)
 	return events, nil
 }
 
-// strandRecords must precede the purge of an account that has lost a conflict of homes.
-func (h *AccountManager) strandRecords(now clock.Instant, owner *account, scope handoverScope) error {
+// handOverRecords must precede the purge of an account that has lost a conflict of homes.
+func (h *AccountManager) handOverRecords(now clock.Instant, owner *account, scope handoverScope) error {
 	if !h.awaitHandoverLoads(owner, scope) {
 		return message.RefuseTemporarily(message.CodeUnavailable, "timeout: the disk has not returned the records of account %s", owner.ID())
 	}
-	return h.strandLoadedRecords(now, owner, scope)
+	return h.handOverLoadedRecords(now, owner, scope)
 }
 
-// strandLoadedRecords is strandRecords after awaitHandoverLoads.
-func (h *AccountManager) strandLoadedRecords(now clock.Instant, owner *account, scope handoverScope) error {
+// handOverLoadedRecords is handOverRecords after awaitHandoverLoads.
+func (h *AccountManager) handOverLoadedRecords(now clock.Instant, owner *account, scope handoverScope) error {
 	for _, token := range owner.Tokens() {
 		if token.Status == record.TokenRevoked {
-			h.stranded.strandRevocation(now, owner, token.Hash)
+			h.transfers.queueRevocation(now, owner, token.Hash)
 		}
 	}
-	h.strandBlocks(now, owner)
+	h.queueBlocks(now, owner)
 	events, err := h.listHandoverEvents(owner, scope)
 	for _, event := range events {
-		h.stranded.strandRecord(now, owner, &record.Record{Kind: record.KindEvent, Event: event})
+		h.transfers.queueRecord(now, owner, &record.Record{Kind: record.KindEvent, Event: event})
 	}
-	h.strandCancellations(now, owner)
+	h.queueCancellations(now, owner)
 	return err
 }
 
-// strandCancellations keeps the later home from attempting an inherited send that was cancelled here.
-func (h *AccountManager) strandCancellations(now clock.Instant, owner *account) {
+// queueCancellations keeps the later home from attempting an inherited send that was cancelled here.
+func (h *AccountManager) queueCancellations(now clock.Instant, owner *account) {
 	for _, retained := range h.listOwnMessages(owner) {
 		if retained.Reason() == record.ReasonCancelled {
 			event := record.Event{Type: record.TypeFailed, Outcome: retained.Outcome(), Reason: retained.Reason(), Descriptor: retained.describe(), Deadline: retained.AnnouncedDeadline()}
-			h.stranded.strandRecord(now, owner, &record.Record{Kind: record.KindEvent, Event: event})
+			h.transfers.queueRecord(now, owner, &record.Record{Kind: record.KindEvent, Event: event})
 		}
 	}
 }
 
-// strandBlocks hands over each exclusive block once. The later home may have lifted an inherited one, or one that it was given earlier.
-func (h *AccountManager) strandBlocks(now clock.Instant, owner *account) {
+// queueBlocks hands over each exclusive block once. The later home may have lifted an inherited one, or one that it was given earlier.
+func (h *AccountManager) queueBlocks(now clock.Instant, owner *account) {
 	for _, peer := range owner.Blocked() {
 		if blockedIn := owner.GetBlockedIn(peer); blockedIn != 0 && owner.isExclusive(protocol.Sequence{Incarnation: blockedIn, Counter: math.MaxUint64}) {
 			block := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: true}
-			h.stranded.strandRecord(now, owner, &block)
+			h.transfers.queueRecord(now, owner, &block)
 			h.events.appendSetting(now, owner, &block, true)
 		}
 	}
 }
 
-func (q *strandedQueue) strandRevocation(now clock.Instant, owner *account, hash message.TokenHash) {
-	q.strandRecord(now, owner, &record.Record{Kind: record.KindToken, Token: record.Token{Hash: hash, Status: record.TokenRevoked}})
+func (q *transferQueue) queueRevocation(now clock.Instant, owner *account, hash message.TokenHash) {
+	q.queueRecord(now, owner, &record.Record{Kind: record.KindToken, Token: record.Token{Hash: hash, Status: record.TokenRevoked}})
 }
 
-// takeStranded absorbs a record from a former home of owner, unless the account has inherited it.
-func (f *forwarder) takeStranded(now clock.Instant, owner *account, late *record.Record, isFromOtherLog bool) {
+// takeTransferred merges a record from a former home of owner, unless the account has inherited it.
+func (f *transferAgent) takeTransferred(now clock.Instant, owner *account, late *record.Record, isFromOtherLog bool) {
 	if late.Event.Reason == reasonInherited {
 		if owner.MoveState().Loss == (record.Loss{}) {
 			return
 		}
 		late.Event.Reason = record.ReasonNone
 	}
-	f.losses.absorbStranded(now, owner, late, isFromOtherLog)
+	f.losses.mergeTransferred(now, owner, late, isFromOtherLog)
 }

@@ -37,7 +37,7 @@ type AccountManager struct {
 	outbox    *outbox
 	settings  *settings
 	submitter *submitter
-	stranded  *strandedQueue
+	transfers *transferQueue
 
 	backfill   credentialBackfill
 	isSurveyed bool                 // see surveyAccounts
@@ -246,7 +246,7 @@ func (h *AccountManager) discardAccount(now clock.Instant, owner *account, chang
 		phase = record.PhaseImporting
 	}
 	if destination != 0 {
-		h.stranded.keepForwardingKeys(now, owner, owner.Keys())
+		h.transfers.keepTransferKeys(now, owner, owner.Keys())
 	}
 	h.suspendMessages(owner)
 	kept := owner.getOperatorPolicy()

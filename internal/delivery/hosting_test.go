@@ -145,7 +145,7 @@ func (r *testRelay) restartWithBackup(tokens []message.TokenHash, listed ...iden
 	users := r.world.users
 	r.crash()
 	r.world.users = nil
-	r.startWithoutRecovery()
+	r.startAsStandby()
 	r.world.users = users
 	for _, account := range listed {
 		r.engine.Accounts.AddAccount(r.world.now, account, tokens)

@@ -22,7 +22,7 @@ func (m *Mover) BeginImport(now clock.Instant, id identity.AccountID, export mes
 	if err := owner.checkImport(export); err != nil {
 		return err
 	}
-	if err := m.strandIfSuperseded(now, id); err != nil {
+	if err := m.handOverIfSuperseded(now, id); err != nil {
 		return err
 	}
 	m.accounts.markChanged(now, owner)
@@ -88,11 +88,11 @@ func (m *Mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 	case piece.Account != id || piece.MoveCounter != owner.Home().MoveCounter || piece.Offset != owner.getVolatile().move.nextOffset:
 		done(message.Refuse(message.CodeInvalid, "export piece has account %s, move counter %d and offset %#x, expected %s, %d and %#x",
 			piece.Account, piece.MoveCounter, piece.Offset, id, owner.Home().MoveCounter, owner.getVolatile().move.nextOffset))
-	case !m.log.HasRoom():
-		storage.ReclaimImportRoom(now)
+	case !m.log.HasFreeSpace():
+		storage.ReclaimImportSpace(now)
 		done(errStorageFull)
 	case !storage.fitsImport(owner, len(encoded)):
-		storage.ReclaimImportRoom(now)
+		storage.ReclaimImportSpace(now)
 		done(errImportTooLarge)
 	default:
 		for index := range records {

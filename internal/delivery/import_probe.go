@@ -18,9 +18,9 @@ const (
 
 // importProber looks for the new homes of exported accounts until they answer.
 type importProber struct {
-	forwarder *forwarder
-	probes    []*importProbe
-	dueAt     clock.Instant
+	transferAgent *transferAgent
+	probes        []*importProbe
+	dueAt         clock.Instant
 }
 
 type importProbe struct {
@@ -72,7 +72,7 @@ func (p *importProber) sendDueProbes(now clock.Instant) {
 	p.probes = slices.DeleteFunc(p.probes, func(probe *importProbe) bool { return !probe.owner.awaitsImport() })
 	for _, probe := range p.probes {
 		if probe.dueAt <= now && sentCount < maxTransfersPerStep {
-			p.forwarder.probeNewHome(now, probe.owner.ID())
+			p.transferAgent.probeNewHome(now, probe.owner.ID())
 			probe.dueAt = now.Add(min(max(now.Sub(probe.startedAt)/importProbeDivisor, urgentProbeInterval), maxImportProbeInterval))
 			sentCount++
 		}

@@ -9,10 +9,10 @@ import (
 // intake collects the packets of one step, so that the prefetcher sees them together. It delays nothing,
 // because the results of a packet leave the relay only in an Advance.
 type intake struct {
-	receiver   *receiver
-	dispatcher *dispatcher
-	prefetcher *prefetcher
-	forwarder  *forwarder
+	receiver      *receiver
+	dispatcher    *dispatcher
+	prefetcher    *prefetcher
+	transferAgent *transferAgent
 
 	requests []forward.Arrival
 	replies  []queuedReply
@@ -20,8 +20,8 @@ type intake struct {
 }
 
 type queuedReply struct {
-	token   uint64
-	payload []byte
+	correlationID uint64
+	payload       []byte
 }
 
 // maxIntakeBytes ends a batch of large packets early, and bounds what an intake retains.
@@ -35,18 +35,18 @@ func (i *intake) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 }
 
 // HandleReply implements forward.Handler.
-func (i *intake) HandleReply(now clock.Instant, token uint64, payload []byte) {
-	if i.forwarder.handleReply(now, token, payload) {
+func (i *intake) HandleReply(now clock.Instant, correlationID uint64, payload []byte) {
+	if i.transferAgent.handleReply(now, correlationID, payload) {
 		return
 	}
-	i.replies = append(i.replies, queuedReply{token, i.copyPayload(payload)})
+	i.replies = append(i.replies, queuedReply{correlationID, i.copyPayload(payload)})
 	i.handleIfFull(now)
 }
 
 // HandleFailure implements forward.Handler.
-func (i *intake) HandleFailure(now clock.Instant, token uint64, failure forward.Failure) {
+func (i *intake) HandleFailure(now clock.Instant, correlationID uint64, failure forward.Failure) {
 	i.handlePackets(now) // an earlier reply must not undo the report
-	i.dispatcher.handleFailure(now, token, failure)
+	i.dispatcher.handleFailure(now, correlationID, failure)
 }
 
 func (i *intake) copyPayload(payload []byte) []byte {
@@ -66,7 +66,7 @@ func (i *intake) handleIfFull(now clock.Instant) {
 func (i *intake) handlePackets(now clock.Instant) {
 	i.prefetcher.prefetchReplies(i.replies)
 	for _, reply := range i.replies {
-		i.dispatcher.handleReply(now, reply.token, reply.payload)
+		i.dispatcher.handleReply(now, reply.correlationID, reply.payload)
 	}
 	i.prefetcher.prefetchRequests(i.requests)
 	for _, arrival := range i.requests {

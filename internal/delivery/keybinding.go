@@ -58,7 +58,7 @@ func (t *transmitter) requestKeyBinding(now clock.Instant, c *conversation, inde
 		return sendAwaited
 	case t.role == Draining:
 		return sendBlocked
-	case !t.hasBindingRoom():
+	case !t.hasBindingSpace():
 		c.reason = record.ReasonStorageError
 		return sendBlocked
 	case c.channel.local != nil:
@@ -74,9 +74,9 @@ func (t *transmitter) requestKeyBinding(now clock.Instant, c *conversation, inde
 	return sendStarted
 }
 
-// hasBindingRoom is true on a full disk too: a delivered message leaves the reserve for one of its notices
+// hasBindingSpace is true on a full disk too: a delivered message leaves the reserve for one of its notices
 // unused, which exceeds its binding.
-func (t *transmitter) hasBindingRoom() bool { return t.log.GetSpareRoom() > 0 }
+func (t *transmitter) hasBindingSpace() bool { return t.log.GetSpareBytes() > 0 }
 
 // applyPingAnswer binds the oldest message if the ping was for its sequence.
 func (d *dispatcher) applyPingAnswer(now clock.Instant, c *conversation, sequence protocol.Sequence, attempt uint32) {
@@ -111,7 +111,7 @@ func (t *transmitter) bindMessages(now clock.Instant, c *conversation) {
 			continue
 		}
 		binding.Key = c.findRecipientKey(t.epochs.findByTag(c.channel.binding.Epoch))
-		if binding.Key == 0 || binding.Key != c.findRecipientKey(t.chooseEpoch(queued)) || !t.hasBindingRoom() {
+		if binding.Key == 0 || binding.Key != c.findRecipientKey(t.chooseEpoch(queued)) || !t.hasBindingSpace() {
 			break
 		}
 		queued.needsKeyBinding, isInWindow = false, isInWindow || c.boundCount < c.sentCount
@@ -135,12 +135,12 @@ func (t *transmitter) bindMessages(now clock.Instant, c *conversation) {
 	for _, queued := range bound {
 		queued.savedEnd = recordEnd
 	}
-	t.scheduler.uncommitted.PushBack(uncommittedMessage{recordEnd, c.flow.Token(), arrival})
+	t.scheduler.uncommitted.PushBack(uncommittedMessage{recordEnd, c.flow.CorrelationID(), arrival})
 }
 
 // unbindMessages undoes the bindings of the untransmitted messages that wait behind a stalled one.
 func (t *transmitter) unbindMessages(now clock.Instant, c *conversation) {
-	if c.boundCount <= 1 || !c.sendsOnlyOldest() || !t.log.HasRoom() {
+	if c.boundCount <= 1 || !c.sendsOnlyOldest() || !t.log.HasFreeSpace() {
 		return
 	}
 	var untransmitted []*outgoing

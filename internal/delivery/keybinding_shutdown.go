@@ -36,10 +36,10 @@ func (e *Engine) UnbindForShutdown(now clock.Instant) (isFinished bool) {
 		!slices.ContainsFunc(shutdown.inFlight, func(sent *outgoing) bool { return sent.isBoundInFlight() || sent.outcomeEnd > committed })
 }
 
-// unbindUntransmitted unbinds those of messages that are bound in advance, while the log has room. It returns the end of its records, or 0.
+// unbindUntransmitted unbinds those of messages that are bound in advance, while the log has space. It returns the end of its records, or 0.
 func (t *transmitter) unbindUntransmitted(now clock.Instant, messages []*outgoing) (end store.Position) {
 	remaining := slices.DeleteFunc(messages, func(queued *outgoing) bool { return queued.conversation == nil || !queued.isBoundInAdvance() })
-	for len(remaining) > 0 && t.log.HasRoom() {
+	for len(remaining) > 0 && t.log.HasFreeSpace() {
 		count := 1
 		for count < len(remaining) && remaining[count].conversation == remaining[0].conversation {
 			count++

@@ -13,7 +13,7 @@ import (
 )
 
 // A sender without a receipt repeats a message that is in the lost records. Its pair forgets that arrival with the
-// next floor, long before the late tail may turn up. So the arrival is marked among the account's absorbed stamps.
+// next floor, long before the late tail may turn up. So the arrival is marked among the account's merged stamps.
 
 const (
 	maxArrivalMarks = 1 << 14 // for each account
@@ -45,12 +45,12 @@ func (r *receiver) markPossibleRepetition(now clock.Instant, from *source, accep
 	if recipient.MoveState().Loss.Stamp.IsZero() || !r.isInGap(from, &accepted.Descriptor) || r.isFirstAttempt(now, &accepted.Descriptor, accepted.Attempt) {
 		return
 	}
-	markCount, _ := slices.BinarySearchFunc(recipient.Absorbed(), protocol.Sequence{Incarnation: 1}, protocol.Sequence.Compare)
-	if mark := deriveArrivalMark(&accepted.Descriptor); markCount < maxArrivalMarks && !recipient.IsAbsorbed(mark) {
-		r.events.appendSetting(now, from.recipient, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{mark}}, true)
+	markCount, _ := slices.BinarySearchFunc(recipient.MergedStamps(), protocol.Sequence{Incarnation: 1}, protocol.Sequence.Compare)
+	if mark := deriveArrivalMark(&accepted.Descriptor); markCount < maxArrivalMarks && !recipient.IsMerged(mark) {
+		r.events.appendSetting(now, from.recipient, &record.Record{Kind: record.KindMergedStamps, MergedStamps: []protocol.Sequence{mark}}, true)
 	}
 }
 
 func (a *account) hasArrivedSinceLoss(descriptor *protocol.Descriptor) bool {
-	return a.IsAbsorbed(deriveArrivalMark(descriptor))
+	return a.IsMerged(deriveArrivalMark(descriptor))
 }

@@ -17,7 +17,7 @@ func isCancellation(event *record.Event) bool {
 	return event.Type == record.TypeFailed && event.Reason == record.ReasonCancelled
 }
 
-func (l *Salvager) absorbSent(now clock.Instant, sender *account, late *record.Event) {
+func (l *Salvager) mergeSent(now clock.Instant, sender *account, late *record.Event) {
 	saved, found, _ := l.outbox.findSaved(sender, late.ID) // after a read error, a second notice is harmless
 	known, hasLaterDeadline := l.findMessage(sender, late.ID), late.GetAnnouncedDeadline() > saved.Deadline
 	switch {
@@ -79,7 +79,7 @@ func (o *outbox) restateMessage(now clock.Instant, pending *outgoing, announcedD
 	return err
 }
 
-func (l *Salvager) absorbCancellation(now clock.Instant, sender *account, late *record.Event) {
+func (l *Salvager) mergeCancellation(now clock.Instant, sender *account, late *record.Event) {
 	known := l.findMessage(sender, late.ID)
 	// Two homes' clocks can differ, so both orders must agree.
 	if known != nil && known.IsPending() && !late.Sequence.Less(known.Sequence()) && known.AnnouncedDeadline() <= late.GetAnnouncedDeadline() {

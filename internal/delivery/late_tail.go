@@ -47,7 +47,7 @@ func (e *Engine) HandleLateRecord(now clock.Instant, generation uint64, position
 	e.Salvage.reportDataLoss(now)
 	switch {
 	case late.Kind == record.KindShard:
-		e.absorbShardEntry(now, late.ShardIndex, late.ShardMembership)
+		e.mergeShardEntry(now, late.ShardIndex, late.ShardMembership)
 	case late.Account != identity.AccountID{}:
 		e.Salvage.handleAccountRecord(now, e.internAccount(late.Account), &late, record.Origin{Generation: generation, Position: uint64(position)})
 	}
@@ -57,21 +57,21 @@ func (l *Salvager) handleAccountRecord(now clock.Instant, owner *account, late *
 	summary, event := l.getSummary(owner.ID()), &late.Event
 	l.mergeSummary(now, owner, summary)
 	switch {
-	case late.Kind == record.KindStranded && len(late.Stranded.Record) > 0:
-		if stranded := new(record.Record); stranded.Decode(late.Stranded.Record) == nil {
-			l.accounts.stranded.strandRecord(now, owner, stranded)
+	case late.Kind == record.KindPendingTransfer && len(late.PendingTransfer.Record) > 0:
+		if transferred := new(record.Record); transferred.Decode(late.PendingTransfer.Record) == nil {
+			l.accounts.transfers.queueRecord(now, owner, transferred)
 		}
-	case late.Kind == record.KindForwardingKey:
+	case late.Kind == record.KindTransferKey:
 		l.events.appendSetting(now, owner, late, true)
-	case late.Kind != record.KindEvent || !isAbsorbable(event) || owner.wasPurgedAfter(origin):
+	case late.Kind != record.KindEvent || !isMergeable(event) || owner.wasPurgedAfter(origin):
 	case owner.Home().Phase == record.PhaseActive:
 		l.notifyAccount(now, owner)
-		l.absorbEvent(now, owner, event, absorption{isAcknowledged: summary.isAcknowledged(event), trustsPair: true})
+		l.mergeEvent(now, owner, event, mergeMode{isAcknowledged: summary.isAcknowledged(event), trustsPair: true})
 		if owner.LacksKeys() && !slices.Contains(l.accounts.keyless, owner) {
 			l.accounts.keyless = append(l.accounts.keyless, owner)
 		}
 	case !summary.isAcknowledged(event) && (owner.isElsewhere() || summary.hasLineageThatRemains(owner)):
-		l.accounts.stranded.strandRecord(now, owner, late)
+		l.accounts.transfers.queueRecord(now, owner, late)
 	}
 }
 
@@ -119,7 +119,7 @@ func (l *Salvager) mergeKeys(now clock.Instant, owner *account, summary *lateSum
 	late := summary.lineages[owner.Home().Lineage]
 	if len(owner.Keys()) == 0 {
 		if owner.findDestination() != 0 {
-			l.accounts.stranded.keepForwardingKeys(now, owner, late.keys)
+			l.accounts.transfers.keepTransferKeys(now, owner, late.keys)
 		}
 		return
 	}
@@ -143,7 +143,7 @@ func (l *Salvager) mergeKeys(now clock.Instant, owner *account, summary *lateSum
 // endLateToken also records the end of a token that the account lacks, since a shorter copy of the tail would add it.
 func (l *Salvager) endLateToken(now clock.Instant, owner *account, hash message.TokenHash, status record.TokenStatus) {
 	if owner.isElsewhere() && status == record.TokenRevoked {
-		l.accounts.stranded.strandRevocation(now, owner, hash)
+		l.accounts.transfers.queueRevocation(now, owner, hash)
 	}
 	if known := owner.GetToken(hash).Status; known != record.TokenRevoked && known != status {
 		l.accounts.settings.limitRevocations(now, owner)

@@ -52,20 +52,20 @@ type Appender interface {
 // SpaceBudget divides the space of a Log, on the disk and on the replicas, among new messages, the records that those
 // will cause, and compaction.
 type SpaceBudget interface {
-	// HasRoom reports whether new messages may be appended. Append works regardless.
-	HasRoom() bool
-	// GetCopyRoom returns how many bytes may be appended in order to trim the records that precede before.
+	// HasFreeSpace reports whether new messages may be appended. Append works regardless.
+	HasFreeSpace() bool
+	// GetCompactionBudget returns how many bytes may be appended in order to trim the records that precede before.
 	// More might never be committed.
-	GetCopyRoom(before store.Position) int64
-	// ReserveCopyRoom has HasRoom leave byteCount bytes for copies, in place of any earlier reservation.
-	ReserveCopyRoom(byteCount int64)
-	// ReserveDueRoom keeps disk space for future notices and acknowledgements, in place of any earlier reservation.
-	ReserveDueRoom(noticeBytes, ackBytes int64)
-	// GetSpareRoom returns how many bytes the disk can take and still leave room for those notices and for starts.
-	GetSpareRoom() int64
-	// HasAckRoom reports whether the disk, and whether a replica, has room for a client's acknowledgement.
-	HasAckRoom() (onDisk, onReplica bool)
-	// IsPrimaryFull reports whether the primary replica has room only for notices, acknowledgements and starts.
+	GetCompactionBudget(before store.Position) int64
+	// ReserveCompactionSpace has HasFreeSpace leave byteCount bytes for copies, in place of any earlier reservation.
+	ReserveCompactionSpace(byteCount int64)
+	// ReserveDueSpace keeps disk space for future notices and acknowledgements, in place of any earlier reservation.
+	ReserveDueSpace(noticeBytes, ackBytes int64)
+	// GetSpareBytes returns how many bytes the disk can take and still leave space for those notices and for starts.
+	GetSpareBytes() int64
+	// HasAckSpace reports whether the disk, and whether a replica, has space for a client's acknowledgement.
+	HasAckSpace() (onDisk, onReplica bool)
+	// IsPrimaryFull reports whether the primary replica has space only for notices, acknowledgements and starts.
 	IsPrimaryFull() bool
 	// IsAllocating reports whether copies must wait until the log has obtained more of the disk.
 	IsAllocating() bool

@@ -208,7 +208,7 @@ func (o *outbox) expireOutbox(now clock.Instant) {
 
 // expireFailure forgets a failed message durably, because its client may then use the idempotency key again.
 func (o *outbox) expireFailure(now clock.Instant, expired *outgoing) {
-	if !o.log.HasRoom() {
+	if !o.log.HasFreeSpace() {
 		o.state.EvictFailure(now, &expired.Message, false)
 		return
 	}

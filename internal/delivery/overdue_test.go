@@ -128,7 +128,7 @@ func TestAutoRetryEndsWhenCancelledOrAfterItsPeriod(t *testing.T) {
 	sender.expectEvents("settled no", "settled yes")
 }
 
-func TestOverdueMessagesLeaveRoomForOthers(t *testing.T) {
+func TestOverdueMessagesLeaveSpaceForOthers(t *testing.T) {
 	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.TotalMailboxBytes, limits.PendingMessages = 8<<20, 400 })
 	recipient.home.crash()
 	savedCount := 0

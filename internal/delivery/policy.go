@@ -47,7 +47,7 @@ func (s *settings) GetPreferences(session message.Session) (message.Preferences,
 // SetPreferences implements message.OwnerService.
 func (s *settings) SetPreferences(now clock.Instant, session message.Session, preferences message.Preferences, fields []message.PolicyField, done func(error)) {
 	owner, err := s.sessions.checkSession(session)
-	if err = cmp.Or(err, s.storage.CheckSettingRoom()); err != nil {
+	if err = cmp.Or(err, s.storage.CheckSettingSpace()); err != nil {
 		done(err)
 		return
 	}

@@ -203,7 +203,7 @@ func (p *prefetcher) prefetchReplies(replies []queuedReply) {
 	}
 	p.conversations, p.owners, p.keys = p.conversations[:0], p.owners[:0], p.keys[:0]
 	for index := range replies {
-		if c := p.scheduler.findBySlot(replies[index].token); c != nil {
+		if c := p.scheduler.findBySlot(replies[index].correlationID); c != nil {
 			prefetch.Object(c)
 			p.conversations = append(p.conversations, c)
 		}

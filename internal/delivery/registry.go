@@ -6,9 +6,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
-// A conversation's token has its slot in the low bits. The others are random, so that only relays
+// A conversation's correlation ID has its slot in the low bits. The others are random, so that only relays
 // on the path can send hints.
-const tokenSlotBits = 28
+const correlationSlotBits = 28
 
 const maxVariedPaths = 1024
 
@@ -33,16 +33,16 @@ type conversationKey struct {
 	destination *destination
 }
 
-func (r *registry) findByToken(token uint64) *conversation {
-	if c := r.findBySlot(token); c != nil && c.flow.Token() == token {
+func (r *registry) findByCorrelationID(correlationID uint64) *conversation {
+	if c := r.findBySlot(correlationID); c != nil && c.flow.CorrelationID() == correlationID {
 		return c
 	}
 	return nil
 }
 
-// findBySlot ignores the random bits of token.
-func (r *registry) findBySlot(token uint64) *conversation {
-	if slot := token % (1 << tokenSlotBits); slot < uint64(len(r.slots)) {
+// findBySlot ignores the random bits of correlationID.
+func (r *registry) findBySlot(correlationID uint64) *conversation {
+	if slot := correlationID % (1 << correlationSlotBits); slot < uint64(len(r.slots)) {
 		return r.slots[slot]
 	}
 	return nil
@@ -86,7 +86,7 @@ func (s *scheduler) openConversation(sender *account, recipient identity.Account
 		conversationKey: conversationKey{sender, target}, retryAt: clock.Never, queue: c.queue,
 		isReady: c.isReady, // it is still in scheduler.ready
 	}
-	s.flow.OpenFlow(&c.flow, s.random.Uint64()<<tokenSlotBits|uint64(r.allocateSlot(c)), &sender.getVolatile().sending.flow, &target.flow)
+	s.flow.OpenFlow(&c.flow, s.random.Uint64()<<correlationSlotBits|uint64(r.allocateSlot(c)), &sender.getVolatile().sending.flow, &target.flow)
 	c.recipientHandle = c.inlineHandle[:0]
 	target.conversationCount++
 	if target.firstConversation == nil {
@@ -102,7 +102,7 @@ func (s *scheduler) closeIfFinished(now clock.Instant, c *conversation) {
 	if c.isClosed || c.queue.Len() > 0 || len(c.unsettled) > 0 || s.log.Committed() < c.outcomeEnd {
 		return
 	}
-	r, target, slot := &s.registry, c.destination, uint32(c.flow.Token()%(1<<tokenSlotBits))
+	r, target, slot := &s.registry, c.destination, uint32(c.flow.CorrelationID()%(1<<correlationSlotBits))
 	c.isClosed, r.slots[slot], r.freeSlots = true, nil, append(r.freeSlots, slot)
 	s.timers.StopTimer(&c.timer)
 	s.expiries.scheduleExpiry(c)

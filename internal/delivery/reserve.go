@@ -24,14 +24,14 @@ func (s *storage) getDueAckBytes() int64 {
 	return int64(min(s.state.EventCount()+s.state.MessageCounts().DueEvents, maxReservedAcks)) * ackSize
 }
 
-func (s *storage) reserveDueRoom() {
+func (s *storage) reserveDueSpace() {
 	if s.isPromoted() {
-		s.log.ReserveDueRoom(int64(s.state.MessageCounts().DueEvents)*noticeSize, s.getDueAckBytes())
+		s.log.ReserveDueSpace(int64(s.state.MessageCounts().DueEvents)*noticeSize, s.getDueAckBytes())
 	}
 }
 
-func (e *environment) checkAckRoom() error {
-	switch onDisk, onReplica := e.log.HasAckRoom(); {
+func (e *environment) checkAckSpace() error {
+	switch onDisk, onReplica := e.log.HasAckSpace(); {
 	case !onDisk:
 		return errDiskFull
 	case !onReplica:
@@ -40,9 +40,9 @@ func (e *environment) checkAckRoom() error {
 	return nil
 }
 
-// CheckSettingRoom refuses a record that clients can cause without limit, if it would use the reserve.
-func (s *storage) CheckSettingRoom() error {
-	if s.isPromoted() && s.log.GetSpareRoom() <= s.getDueAckBytes() {
+// CheckSettingSpace refuses a record that clients can cause without limit, if it would use the reserve.
+func (s *storage) CheckSettingSpace() error {
+	if s.isPromoted() && s.log.GetSpareBytes() <= s.getDueAckBytes() {
 		return errDiskFull
 	}
 	if s.isPromoted() && s.log.IsPrimaryFull() {

@@ -127,7 +127,7 @@ func (s *scheduler) failRequest(now clock.Instant, c *conversation, subject *out
 	if wasOpen && !target.isOpen() {
 		target.path.startOutage()
 		for queued := range target.flow.ListQueuedFlows() {
-			s.markWaiting(s.findByToken(queued.Token()))
+			s.markWaiting(s.findByCorrelationID(queued.CorrelationID()))
 		}
 	}
 }

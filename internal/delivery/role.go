@@ -74,7 +74,7 @@ func (e *Engine) Promote(now clock.Instant) error {
 	e.outbox.resumeMessages(now, messages)
 	e.outbox.restoreFailureAges(now)
 	e.Salvage.reportDataLoss(now)
-	e.reserveDueRoom()
+	e.reserveDueSpace()
 	e.Accounts.backfillCredentials(now)
 	e.compactor.checkCompaction(now)
 	return nil

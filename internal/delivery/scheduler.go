@@ -39,9 +39,9 @@ type scheduler struct {
 
 // uncommittedMessage is a queued message that may be transmitted once Log.Committed reaches end.
 type uncommittedMessage struct {
-	end     store.Position
-	token   uint64 // of its conversation, which may have closed
-	arrival arrivalKind
+	end           store.Position
+	correlationID uint64 // of its conversation, which may have closed
+	arrival       arrivalKind
 }
 
 func newScheduler(shared *environment, getCongestion func(clock.Instant) ratelimit.Congestion) *scheduler {
@@ -109,7 +109,7 @@ func (s *scheduler) enqueueMessage(now clock.Instant, c *conversation, added *ou
 	c.queue.PushBack(added)
 	s.expiries.scheduleExpiry(c)
 	if !added.isCommitted(s.log.Committed()) {
-		s.uncommitted.PushBack(uncommittedMessage{added.savedEnd, c.flow.Token(), arrival})
+		s.uncommitted.PushBack(uncommittedMessage{added.savedEnd, c.flow.CorrelationID(), arrival})
 	}
 	s.markReady(c)
 }
@@ -119,7 +119,7 @@ func (s *scheduler) releaseCommitted(now clock.Instant, committed store.Position
 	retainCapacity(&s.uncommitted)
 	for s.uncommitted.Len() > 0 && s.uncommitted.Front().end <= committed {
 		released := s.uncommitted.PopFront()
-		if c := s.findByToken(released.token); c != nil {
+		if c := s.findByCorrelationID(released.correlationID); c != nil {
 			s.releaseMessage(now, c, released.arrival)
 		}
 	}
@@ -156,7 +156,7 @@ func (s *scheduler) markWaiting(c *conversation) {
 	}
 }
 
-// recordRequest starts the timeout of a request. One that the forwarder has rejected fails like one
+// recordRequest starts the timeout of a request. One that the forward.Sender has rejected fails like one
 // that the next relay rejects.
 func (s *scheduler) recordRequest(now clock.Instant, c *conversation, grant flow.Grant, byteCount int64, result sendResult) flow.Ticket {
 	if !c.destination.isOpen() {

@@ -384,7 +384,7 @@ func TestLateBusyReplyIsNotCountedAsMalformed(t *testing.T) {
 func TestRecoveringRelayDefersClientsAndArrivals(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	recipient.home.crash()
-	recipient.home.startWithoutRecovery()
+	recipient.home.startAsStandby()
 	expectCode(t, recipient.send(sender, "a").err, message.CodeNotReady)
 	saved := sender.send(recipient, "b")
 	w.runFor(10 * time.Second)

@@ -40,7 +40,7 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 	switch isUncertain := !isID && !s.epochs.IsHandleCurrent(handle); {
 	case isUncertain && opensOtherAccount:
 		return message.Session{}, message.ErrOutdatedHandle
-	case isUncertain && (s.findAccount(id).findDestination() != 0 || s.hasUnsettledShard()):
+	case isUncertain && (s.findAccount(id).findDestination() != 0 || s.hasUnreplayedShard()):
 		// The token may have left with its account, or be in the log of a shard that has not started.
 		return message.Session{}, errOutdatedEpoch
 	case isUncertain:
@@ -72,8 +72,8 @@ func (s *sessions) refuseOtherToken(name string, tokenOwner *account) *message.R
 		"name it by its ID, %s, until an epoch lists it", s.epochs.active.Number, name, tokenOwner.ID())
 }
 
-// hasUnsettledShard asks about an ID that no account has, which only a shard with an unread log may host.
-func (s *sessions) hasUnsettledShard() bool {
+// hasUnreplayedShard asks about an ID that no account has, which only a shard with an unread log may host.
+func (s *sessions) hasUnreplayedShard() bool {
 	return s.isOnOtherShard != nil && s.isOnOtherShard(identity.AccountID{})
 }
 
@@ -140,7 +140,7 @@ func (s *sessions) IdentifyToken(token message.TokenHash) (session message.Sessi
 		return session, "", errRecovering
 	case s.epochs.active == nil:
 		return session, "", errNoEpoch
-	case tokenOwner == nil && s.hasUnsettledShard():
+	case tokenOwner == nil && s.hasUnreplayedShard():
 		return session, "", errOtherShard
 	case tokenOwner == nil:
 		return session, "", errUnauthorized

@@ -16,7 +16,7 @@ func (e *Engine) RegisterShard(now clock.Instant, index uint8, membership []byte
 // ListRegisteredShards returns the last membership that RegisterShard was given for each index.
 func (e *Engine) ListRegisteredShards() map[uint8][]byte { return e.state.ListShards() }
 
-func (e *Engine) absorbShardEntry(now clock.Instant, index uint8, membership []byte) {
+func (e *Engine) mergeShardEntry(now clock.Instant, index uint8, membership []byte) {
 	if len(e.state.ListShards()[index]) == 0 {
 		e.RegisterShard(now, index, membership)
 	}

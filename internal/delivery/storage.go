@@ -30,7 +30,7 @@ type storage struct {
 	compactor *compactor
 }
 
-// getTotalLimit gives live data half of the log's capacity, so that compaction has room and copies a byte about once.
+// getTotalLimit gives live data half of the log's capacity, so that compaction has space and copies a byte about once.
 func (s *storage) getTotalLimit() int64 {
 	return min(s.limits.TotalMailboxBytes, s.log.GetCapacity()/2-s.compactor.estimateIndexBytes())
 }
@@ -46,21 +46,21 @@ func (s *storage) isOversized(size int, allowance int64) bool {
 	return int64(size) > max(allowance, smallMessageSize) && s.state.TotalUsage().Sum() >= s.getTotalLimit()
 }
 
-// GetImportRoom returns how many bytes, as GetStoredBytes counts them, imports may add.
-func (s *storage) GetImportRoom() int64 {
-	if !s.log.HasRoom() {
+// GetImportBudget returns how many bytes, as GetStoredBytes counts them, imports may add.
+func (s *storage) GetImportBudget() int64 {
+	if !s.log.HasFreeSpace() {
 		return -1
 	}
 	return s.getTotalLimit() - s.state.TotalUsage().Sum()
 }
 
-// ReclaimImportRoom must follow a refusal for lack of GetImportRoom. The log then compacts, and looks for larger replicas.
-func (s *storage) ReclaimImportRoom(now clock.Instant) { s.reclaimSpace(now) }
+// ReclaimImportSpace must follow a refusal for lack of GetImportBudget. The log then compacts, and looks for larger replicas.
+func (s *storage) ReclaimImportSpace(now clock.Instant) { s.reclaimSpace(now) }
 
 // fitsImport reports whether an import of owner may go on with a piece of pieceSize bytes. An account of any size
 // fits within the total limit, and beyond that only one that its reserve could hold.
 func (s *storage) fitsImport(owner *account, pieceSize int) bool {
-	return int64(pieceSize) <= max(s.GetImportRoom(), s.getAllowance()-owner.Usage().Sum())
+	return int64(pieceSize) <= max(s.GetImportBudget(), s.getAllowance()-owner.Usage().Sum())
 }
 
 // checkStorage returns an error if owner cannot store one more message for recipient. Messages with auto-retry
@@ -74,7 +74,7 @@ func (s *storage) checkStorage(now clock.Instant, owner *account, recipient iden
 	retainedBytes := owner.Usage()[quota.ClassRetained] + owner.getVolatile().sending.submissions.estimateQueuedCharge()
 	refusal, cause := errOwnShare, s.counters.refusedStorage
 	switch {
-	case !s.log.HasRoom() || s.isOversized(size, allowance) || historyBytes > 0 && s.state.History().Len() >= s.limits.MaxHistoryMessages:
+	case !s.log.HasFreeSpace() || s.isOversized(size, allowance) || historyBytes > 0 && s.state.History().Len() >= s.limits.MaxHistoryMessages:
 		refusal = errStorageFull
 	case fitsShare(retainedBytes):
 		return false, nil

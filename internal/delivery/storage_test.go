@@ -126,11 +126,11 @@ func TestIdleLogOfSettingsIsNotCompactedForever(t *testing.T) {
 	expectEqual(t, "bytes copied in an idle second", owner.home.getCount("compacted_bytes")-compactedBytes, 0)
 }
 
-func TestCompactionCopiesNoMoreThanTheLogHasRoomFor(t *testing.T) {
-	const copyRoom = 20 << 10
+func TestCompactionCopiesNoMoreThanTheLogHasSpaceFor(t *testing.T) {
+	const compactionBudget = 20 << 10
 	w, sender, dormant := newPair(t, nil)
 	home, active := dormant.home, w.users[4]
-	home.log.copyRoom = 1
+	home.log.compactionBudget = 1
 	var expected []string
 	for number := range 60 {
 		expected = append(expected, fmt.Sprint(number, strings.Repeat("x", 4000)))
@@ -144,12 +144,12 @@ func TestCompactionCopiesNoMoreThanTheLogHasRoomFor(t *testing.T) {
 	home.log.isFull = true
 	sender.send(active, "finds the log full")
 	w.runFor(10 * time.Second)
-	expectEqual(t, "bytes copied without room", home.getCount("compacted_bytes"), 0)
+	expectEqual(t, "bytes copied without a budget", home.getCount("compacted_bytes"), 0)
 
-	home.log.copyRoom = copyRoom
+	home.log.compactionBudget = compactionBudget
 	for start, end, timeoutAt := home.log.start, home.log.end, w.now.Add(4*time.Minute); end-start > 450<<10; w.runFor(time.Millisecond) {
-		if home.log.end-end > copyRoom || w.now > timeoutAt {
-			t.Fatalf("a pass has appended %d bytes to a log of %d, with room for %d", home.log.end-end, end-start, copyRoom)
+		if home.log.end-end > compactionBudget || w.now > timeoutAt {
+			t.Fatalf("a pass has appended %d bytes to a log of %d, with a budget of %d", home.log.end-end, end-start, compactionBudget)
 		}
 		if home.log.start != start {
 			start, end = home.log.start, home.log.end
@@ -215,7 +215,7 @@ func TestOutcomesAddNothingToWhatASenderIsCharged(t *testing.T) {
 	expectEqual(t, "bytes after the settlements and an acknowledgement", home.engine.GetStoredBytes(sender.account.ID), 0)
 }
 
-func TestLargeMessagesOfManySmallAccountsLeaveRoomForOthers(t *testing.T) {
+func TestLargeMessagesOfManySmallAccountsLeaveSpaceForOthers(t *testing.T) {
 	large := message.Content{Body: []byte(strings.Repeat("x", 16000))}
 	for name, flood := range map[string]func(users []*user, hosted *user){
 		"to a dead recipient": func(users []*user, hosted *user) {

@@ -21,8 +21,8 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	e.sessions = &sessions{environment: shared, isOnOtherShard: dependencies.IsOnOtherShard}
 	e.settings = &settings{environment: shared, events: events, sessions: e.sessions, storage: e.storage}
 	e.eventReader = &eventReader{environment: shared, events: events, sessions: e.sessions, settings: e.settings}
-	stranded := &strandedQueue{environment: shared, events: events}
-	e.Accounts = &AccountManager{environment: shared, events: events, outbox: outbox, settings: e.settings, submitter: e.submitter, stranded: stranded}
+	transfers := &transferQueue{environment: shared, events: events}
+	e.Accounts = &AccountManager{environment: shared, events: events, outbox: outbox, settings: e.settings, submitter: e.submitter, transfers: transfers}
 	e.replayer = &replayer{environment: shared, outbox: outbox, compactor: e.compactor}
 	e.Moves = &Mover{
 		environment: shared, events: events, outbox: outbox,
@@ -34,13 +34,13 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 		accounts: e.Accounts, mover: e.Moves, quarantine: e.quarantine, summaries: map[identity.AccountID]*lateSummary{},
 	}
 	e.quarantine.notifyAccount = e.Salvage.notifyAccount
-	e.forwarder = &forwarder{
-		environment: shared, queue: stranded, losses: e.Salvage, replier: e.replier,
-		network: dependencies.Sender, sealer: e.sealer, byToken: map[uint64]*account{},
+	e.transferAgent = &transferAgent{
+		environment: shared, queue: transfers, losses: e.Salvage, replier: e.replier,
+		network: dependencies.Sender, sealer: e.sealer, byCorrelationID: map[uint64]*account{},
 	}
-	e.Moves.forwarder = e.forwarder
-	e.transit = &transitNotifier{environment: shared, events: events, outbox: outbox, forwarder: e.forwarder, prober: importProber{forwarder: e.forwarder}}
-	e.receiver.receiveTransfer, e.Moves.trackExport = e.forwarder.receiveTransfer, e.transit.trackExport
+	e.Moves.transferAgent = e.transferAgent
+	e.transit = &transitNotifier{environment: shared, events: events, outbox: outbox, transferAgent: e.transferAgent, prober: importProber{transferAgent: e.transferAgent}}
+	e.receiver.receiveTransfer, e.Moves.trackExport = e.transferAgent.receiveTransfer, e.transit.trackExport
 
 	// The sending side calls back into three of them.
 	e.submitter.checkStorage = e.checkStorage

@@ -63,7 +63,7 @@ func (s *submitter) submitMessage(now clock.Instant, sender *account, request *m
 		done(message.Saved{}, err)
 	case !own.mustWait(now, s.log):
 		s.saveSubmission(now, &added, done)
-	case s.submissions.hasRoom(now, own, s.limits.QueuedSubmissionBytes, s.scheduler.admission.IsResuming(now)):
+	case s.submissions.hasSpace(now, own, s.limits.QueuedSubmissionBytes, s.scheduler.admission.IsResuming(now)):
 		s.counters.queuedSubmissions.Increment()
 		key := s.state.History().GetKey(added.sender.Index(), added.id)
 		s.submissions.push(own, &queuedSubmission{submission: added, key: key, queuedAt: now, done: done})

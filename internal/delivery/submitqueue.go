@@ -80,7 +80,7 @@ func (s *senderSubmissions) recordAppend(position, committed store.Position, siz
 	s.appendedBytes += size
 }
 
-// canAppend reports whether the log has room, or the sender has not used its share of it.
+// canAppend reports whether the log has space, or the sender has not used its share of it.
 func (s *senderSubmissions) canAppend(now clock.Instant, log Log) bool {
 	return s.appendedBytes < maxUncommittedBytes || s.appendedFrom < log.Committed() || !log.IsBacklogged(now)
 }
@@ -90,8 +90,8 @@ func (s *senderSubmissions) mustWait(now clock.Instant, log Log) bool {
 	return s.first != nil || !s.canAppend(now, log)
 }
 
-// hasRoom reports whether the queue takes another submission of s. No queue is standing while the relay isResuming.
-func (q *submissionQueue) hasRoom(now clock.Instant, s *senderSubmissions, maxBytes int64, isResuming bool) bool {
+// hasSpace reports whether the queue takes another submission of s. No queue is standing while the relay isResuming.
+func (q *submissionQueue) hasSpace(now clock.Instant, s *senderSubmissions, maxBytes int64, isResuming bool) bool {
 	isStanding := !isResuming && s.first != nil && now.Sub(s.first.queuedAt) > maxSubmissionWait
 	return !isStanding && !admission.ExceedsShare(s.queuedBytes, q.byteCount, maxBytes)
 }

@@ -38,7 +38,7 @@ func (m *Mover) HandleLaterHome(now clock.Instant, later LaterHome) (isHandled b
 		return false
 	}
 	m.SupersedeAccount(now, owner.ID(), later.Relay)
-	_ = m.accounts.strandLoadedRecords(now, owner, scope) // after a read error, DiscardExport repeats it
+	_ = m.accounts.handOverLoadedRecords(now, owner, scope) // after a read error, DiscardExport repeats it
 	return true
 }
 

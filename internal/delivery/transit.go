@@ -45,10 +45,10 @@ type dueNotice struct {
 // transitNotifier gives the failure notices of exported accounts.
 type transitNotifier struct {
 	*environment
-	events    *eventLog
-	outbox    *outbox
-	forwarder *forwarder
-	prober    importProber
+	events        *eventLog
+	outbox        *outbox
+	transferAgent *transferAgent
+	prober        importProber
 
 	accounts []*account // that may have a notice to give
 	dueAt    clock.Instant
@@ -145,7 +145,7 @@ func (n *transitNotifier) notifyAccount(now clock.Instant, owner *account) clock
 	if now < tracked.probeAt {
 		return tracked.probeAt
 	}
-	if hasAnswered, _ := n.forwarder.probeNewHome(now, owner.ID()); hasAnswered {
+	if hasAnswered, _ := n.transferAgent.probeNewHome(now, owner.ID()); hasAnswered {
 		owner.getVolatile().transit = nil
 		return clock.Never
 	}

@@ -47,7 +47,7 @@ type sendResult uint8
 
 const (
 	sendStarted  sendResult = iota
-	sendRejected            // the forwarder has no usable first hop
+	sendRejected            // the forward.Sender has no usable first hop
 	sendAwaited             // the conversation is served again after a key agreement or a commit
 	sendBlocked             // the epoch, a key or the record is unavailable: see conversation.reason
 )
@@ -182,7 +182,7 @@ func (t *transmitter) startLoad(c *conversation, sent *outgoing) bool {
 func (t *transmitter) sendRequest(now clock.Instant, c *conversation, held *epoch.Epoch, subject *outgoing, isRetry bool) bool {
 	home, chosen := t.choosePath(now, c, subject, isRetry)
 	return t.network.Send(now, forward.Request{
-		Service: forward.ServiceDelivery, Epoch: held, Target: c.channel.binding.Recipient, Token: c.flow.Token(),
+		Service: forward.ServiceDelivery, Epoch: held, Target: c.channel.binding.Recipient, Token: c.flow.CorrelationID(),
 		Home:       home,
 		Unreliable: c.destination.flow.IsDeflectionDue(now), // nearly all such probes only confirm an absence
 		Scatter:    chosen != shortestPath && chosen%2 == 0, VaryPath: chosen != shortestPath, Variation: uint16(chosen),

@@ -17,7 +17,7 @@ func (l *eventLog) appendTickIfDue(now clock.Instant) {
 // appendOverdueTick keeps an otherwise idle log ticking while a message is overdue, so that its attempts end although
 // the machine reboots every night. The probes of those attempts cause the calls.
 func (o *outbox) appendOverdueTick(now clock.Instant) {
-	if o.state.MessageCounts().Overdue > 0 && o.log.HasRoom() {
+	if o.state.MessageCounts().Overdue > 0 && o.log.HasFreeSpace() {
 		o.events.appendTickIfDue(now)
 	}
 }

@@ -182,7 +182,7 @@ func (s *settings) SetPushSubscription(now clock.Instant, session message.Sessio
 	if err == nil && len(push.Endpoint) > message.MaxPushEndpointSize {
 		err = message.Refuse(message.CodeInvalid, "endpoint has %d bytes, the limit is %d", len(push.Endpoint), message.MaxPushEndpointSize)
 	}
-	if err = cmp.Or(err, s.storage.CheckSettingRoom()); err != nil {
+	if err = cmp.Or(err, s.storage.CheckSettingSpace()); err != nil {
 		done(err)
 		return
 	}

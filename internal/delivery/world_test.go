@@ -298,8 +298,8 @@ func (r *testRelay) newEngine() *delivery.Engine {
 	return engine
 }
 
-// startWithoutRecovery makes the follower, or else a new Standby, the relay's engine.
-func (r *testRelay) startWithoutRecovery() {
+// startAsStandby makes the follower, or else a new Standby, the relay's engine.
+func (r *testRelay) startAsStandby() {
 	w := r.world
 	r.log.generation++
 	r.startedAt, r.startSkew = w.now, r.clockSkew
@@ -325,7 +325,7 @@ func (r *testRelay) setBootID(bootID uint32) {
 }
 
 func (r *testRelay) start() {
-	r.startWithoutRecovery()
+	r.startAsStandby()
 	_, err := r.engine.ReplayRecords(r.world.now, 3) // Promote must continue after them
 	r.world.check(err)
 	r.world.check(r.engine.Promote(r.world.now))

@@ -59,7 +59,7 @@ type MarkStore interface {
 
 // Limits bounds a log's use of the disk and of memory.
 type Limits struct {
-	// MaxLogBytes and MaxUncommittedBytes are the sizes from which Log.HasRoom is false.
+	// MaxLogBytes and MaxUncommittedBytes are the sizes from which Log.HasFreeSpace is false.
 	MaxLogBytes, MaxUncommittedBytes int64
 	// MinFreeBytes is the disk space that new messages leave free.
 	MinFreeBytes                     int64

@@ -211,8 +211,8 @@ func TestDrainCommitsEveryEarlierRecord(t *testing.T) {
 		leader.getStore().writeKey(1, 100, false)
 		leader.member.SetDraining(true)
 	})
-	if log.HasRoom() {
-		t.Error("HasRoom is true during the transfer")
+	if log.HasFreeSpace() {
+		t.Error("HasFreeSpace is true during the transfer")
 	}
 	w.waitUntil("another leader", func() bool { return w.findLeader() == followers[1] })
 	if !errors.Is(log.Err(), ErrDeposed) || log.Committed() != log.End() {
@@ -340,18 +340,18 @@ func TestFullDisksOfMajorityRefuseMessagesUntilTrim(t *testing.T) {
 	for _, m := range followers {
 		m.disk.Capacity = 1 << 20
 	}
-	for w.runFor(2 * time.Second); leader.log.HasRoom(); w.runFor(100 * time.Millisecond) {
+	for w.runFor(2 * time.Second); leader.log.HasFreeSpace(); w.runFor(100 * time.Millisecond) {
 		w.commitRecords(keyCount, 500)
 	}
-	if size := leader.log.End(); size < 500_000 || leader.log.GetCopyRoom(size) < keyCount*600 {
-		t.Fatalf("HasRoom is false at %d bytes with %d for copies, expected a later refusal that leaves room for them", size, leader.log.GetCopyRoom(size))
+	if size := leader.log.End(); size < 500_000 || leader.log.GetCompactionBudget(size) < keyCount*600 {
+		t.Fatalf("HasFreeSpace is false at %d bytes with %d for copies, expected a later refusal that leaves room for them", size, leader.log.GetCompactionBudget(size))
 	}
 	leader.call(leader.getStore().compactLog)
 	w.waitForConvergence()
 	for _, m := range followers {
 		m.call(m.openLog)
 	}
-	w.waitUntil("room for messages", leader.log.HasRoom)
+	w.waitUntil("room for messages", leader.log.HasFreeSpace)
 }
 
 func TestDiskErrorStopsOnlyItsMember(t *testing.T) {

@@ -22,7 +22,7 @@ type spaceBudget struct {
 // getDiskRoom returns how many more bytes the local disk can take.
 func (m *Member) getDiskRoom() int64 {
 	file := m.storage.file
-	return min(max(file.GetRoom(file.GetFreeBytes()), 0), maxNumber)
+	return min(max(file.GetWritableBytes(file.GetFreeBytes()), 0), maxNumber)
 }
 
 // measureQuorumRoom finds the most room that all members of some responsive quorum have.
@@ -60,32 +60,32 @@ func (l *Log) getRoom() int64 {
 // getBulkRoom returns the part of getRoom that messages and copies may use. A quarter covers the overhead of small entries.
 func (l *Log) getBulkRoom() int64 { return (l.getRoom() - l.space.ackBytes) / 4 * 3 }
 
-// HasRoom reports whether new messages may be appended. It is false during a transfer. Append works regardless.
-func (l *Log) HasRoom() bool {
+// HasFreeSpace reports whether new messages may be appended. It is false during a transfer. Append works regardless.
+func (l *Log) HasFreeSpace() bool {
 	limits, file := &l.member.config.Limits, l.member.storage.file
 	backlogBytes := int64(max(l.end-l.committed, file.End()-file.Synced()))
 	return l.member.state == StateLeader && l.getBulkRoom() > l.space.copyBytes+limits.MinFreeBytes &&
 		int64(l.end-l.start) < limits.MaxLogBytes && backlogBytes < limits.MaxUncommittedBytes
 }
 
-// GetCopyRoom returns how many bytes may be appended in order to trim earlier records.
-func (l *Log) GetCopyRoom(store.Position) int64 { return l.getBulkRoom() }
+// GetCompactionBudget returns how many bytes may be appended in order to trim earlier records.
+func (l *Log) GetCompactionBudget(store.Position) int64 { return l.getBulkRoom() }
 
-// ReserveCopyRoom has HasRoom leave byteCount bytes for copies, in place of any earlier reservation.
-func (l *Log) ReserveCopyRoom(byteCount int64) { l.space.copyBytes = byteCount }
+// ReserveCompactionSpace has HasFreeSpace leave byteCount bytes for copies, in place of any earlier reservation.
+func (l *Log) ReserveCompactionSpace(byteCount int64) { l.space.copyBytes = byteCount }
 
-// ReserveDueRoom keeps room for future notices and acknowledgements, in place of any earlier reservation.
-func (l *Log) ReserveDueRoom(noticeBytes, ackBytes int64) {
+// ReserveDueSpace keeps room for future notices and acknowledgements, in place of any earlier reservation.
+func (l *Log) ReserveDueSpace(noticeBytes, ackBytes int64) {
 	if l.space.noticeBytes, l.space.ackBytes = noticeBytes, ackBytes; l.err == nil {
 		l.member.storage.file.SetReserve(noticeBytes + ackBytes)
 	}
 }
 
-// GetSpareRoom returns how many bytes can be appended and still leave room for those notices and for elections.
-func (l *Log) GetSpareRoom() int64 { return l.getRoom() }
+// GetSpareBytes returns how many bytes can be appended and still leave room for those notices and for elections.
+func (l *Log) GetSpareBytes() int64 { return l.getRoom() }
 
-// HasAckRoom reports whether a client's acknowledgement fits. The local disk and the majority share one figure.
-func (l *Log) HasAckRoom() (onDisk, onReplica bool) { return l.getRoom() > 0, l.getRoom() > 0 }
+// HasAckSpace reports whether a client's acknowledgement fits. The local disk and the majority share one figure.
+func (l *Log) HasAckSpace() (onDisk, onReplica bool) { return l.getRoom() > 0, l.getRoom() > 0 }
 
 // IsPrimaryFull reports whether there is room only for notices, acknowledgements and elections.
 func (l *Log) IsPrimaryFull() bool { return l.getBulkRoom() <= 0 }

@@ -26,7 +26,7 @@ func (s *shard) addAccounts(status *client.RelayStatus) (problems []problem.Prob
 		return cmp.Compare(b.ReceivedBytes+b.OtherBytes, a.ReceivedBytes+a.OtherBytes)
 	})
 	status.LargestAccounts = status.LargestAccounts[:min(len(status.LargestAccounts), largestAccountCount)]
-	keyless, stranded := s.node.Delivery.Accounts.ListKeylessAccounts(), s.node.Delivery.Accounts.ListStrandedAccounts()
+	keyless, stranded := s.node.Delivery.Accounts.ListKeylessAccounts(), s.node.Delivery.Accounts.ListTransferringAccounts()
 	status.ResidualAccounts += len(keyless) + len(stranded)
 	problems = append(problems, s.addLossRemains(status)...)
 	if superseded := s.node.Delivery.Accounts.ListSupersededAccounts(); len(superseded) > 0 {

@@ -66,8 +66,8 @@ func (r *Relay) RenewLease(shardIndex int) error {
 	defer l.renewalMutex.Unlock()
 	if l.renewalCount.CompareAndSwap(earlierCount, earlierCount+1) {
 		l.renewalError = api.AwaitCommit(r.running, s, func(now clock.Instant, _ message.Service, done func(error)) {
-			l.extend(now, now, s.node)                                                           // notes a pause before the record is appended
-			if err := s.node.Delivery.CheckSettingRoom(); err != nil && r.HasLease(shardIndex) { // any client can cause a denial
+			l.extend(now, now, s.node)                                                            // notes a pause before the record is appended
+			if err := s.node.Delivery.CheckSettingSpace(); err != nil && r.HasLease(shardIndex) { // any client can cause a denial
 				done(err)
 				return
 			}
@@ -75,7 +75,7 @@ func (r *Relay) RenewLease(shardIndex int) error {
 		})
 		if l.renewalError != nil {
 			l.renewalError = api.ErrUnconfirmed
-			s.ReadNode(func(n *node.Node) { l.renewalError = cmp.Or(n.Delivery.CheckSettingRoom(), l.renewalError) })
+			s.ReadNode(func(n *node.Node) { l.renewalError = cmp.Or(n.Delivery.CheckSettingSpace(), l.renewalError) })
 		}
 	}
 	return l.renewalError

@@ -276,7 +276,7 @@ func (n *node) writePeriodically() {
 		n.After(time.Second, n.writePeriodically)
 		return
 	}
-	if n.isRecovered && n.getLog().HasRoom() {
+	if n.isRecovered && n.getLog().HasFreeSpace() {
 		n.appendRecord(true)
 	}
 	n.After(time.Duration(n.cluster.Random.Int64N(2*int64(n.writeInterval))), n.writePeriodically)

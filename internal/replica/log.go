@@ -12,7 +12,7 @@ import (
 // MaxRecordSize is the size limit of a record passed to Log.Append, in bytes.
 const MaxRecordSize = bundle.MaxRecordSize
 
-// Log is a relay's own replicated log. Until IsReady, only HasRoom and Committed may be
+// Log is a relay's own replicated log. Until IsReady, only HasFreeSpace and Committed may be
 // called. Positions are not dense: obtain them from Append, Read, Start and End only.
 type Log struct {
 	owner    *owner
@@ -106,31 +106,31 @@ func (l *Log) Trim(_ clock.Instant, before store.Position) {
 // GetDueTrim returns a position before which all records should be compacted, however many are live, or 0.
 func (l *Log) GetDueTrim() store.Position { return l.owner.placer.GetDueTrim() }
 
-// HasRoom reports whether new messages may be accepted: the local disk and a replica have space,
+// HasFreeSpace reports whether new messages may be accepted: the local disk and a replica have space,
 // and the uncommitted backlog is below its limit. Append works regardless.
-func (l *Log) HasRoom() bool { return l.pipeline.HasFreeSpace() }
+func (l *Log) HasFreeSpace() bool { return l.pipeline.HasFreeSpace() }
 
-// GetCopyRoom returns how many bytes may be appended in order to trim the records that precede before.
-func (l *Log) GetCopyRoom(before store.Position) int64 {
+// GetCompactionBudget returns how many bytes may be appended in order to trim the records that precede before.
+func (l *Log) GetCompactionBudget(before store.Position) int64 {
 	return l.pipeline.GetBudget().GetCompactionBudget(l.Start(), before)
 }
 
-// ReserveCopyRoom has HasRoom leave byteCount bytes for copies, in place of any earlier reservation.
-func (l *Log) ReserveCopyRoom(byteCount int64) {
+// ReserveCompactionSpace has HasFreeSpace leave byteCount bytes for copies, in place of any earlier reservation.
+func (l *Log) ReserveCompactionSpace(byteCount int64) {
 	l.pipeline.GetBudget().ReserveCompactionSpace(byteCount)
 }
 
-// ReserveDueRoom keeps disk space allocated for the notices and acknowledgements that the log's records
+// ReserveDueSpace keeps disk space allocated for the notices and acknowledgements that the log's records
 // will cause, in place of any earlier reservation.
-func (l *Log) ReserveDueRoom(noticeBytes, ackBytes int64) {
+func (l *Log) ReserveDueSpace(noticeBytes, ackBytes int64) {
 	l.pipeline.GetBudget().ReserveDueSpace(noticeBytes, ackBytes)
 }
 
-// GetSpareRoom returns how many bytes the local disk can take and still leave space for the due notices and for starts.
-func (l *Log) GetSpareRoom() int64 { return l.pipeline.GetBudget().GetSpareBytes() }
+// GetSpareBytes returns how many bytes the local disk can take and still leave space for the due notices and for starts.
+func (l *Log) GetSpareBytes() int64 { return l.pipeline.GetBudget().GetSpareBytes() }
 
-// HasAckRoom reports whether the local disk, and whether a replica, has space for a client's acknowledgement.
-func (l *Log) HasAckRoom() (onDisk, onReplica bool) { return l.pipeline.GetBudget().HasAckSpace() }
+// HasAckSpace reports whether the local disk, and whether a replica, has space for a client's acknowledgement.
+func (l *Log) HasAckSpace() (onDisk, onReplica bool) { return l.pipeline.GetBudget().HasAckSpace() }
 
 // IsPrimaryFull reports whether the primary has space only for notices, acknowledgements and starts.
 func (l *Log) IsPrimaryFull() bool { return l.pipeline.GetBudget().IsPrimaryFull() }

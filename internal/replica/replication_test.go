@@ -189,7 +189,7 @@ func TestFullDiskRefusesMessagesButKeepsWorking(t *testing.T) {
 			c := startCluster(t, 2)
 			owner, full := c.nodes[0], c.nodes[fullIndex]
 			full.data.Capacity, full.keys.Capacity = full.data.UsedBytes(), full.keys.UsedBytes()
-			for owner.getLog().HasRoom() {
+			for owner.getLog().HasFreeSpace() {
 				owner.commitRecords(1)
 			}
 			owner.commitRecords(3)
@@ -197,7 +197,7 @@ func TestFullDiskRefusesMessagesButKeepsWorking(t *testing.T) {
 			owner.waitUntilRecovered()
 			owner.commitRecords(3)
 			full.data.Capacity = math.MaxInt64
-			c.waitUntil("the log has space", 3*time.Second, owner.getLog().HasRoom)
+			c.waitUntil("the log has space", 3*time.Second, owner.getLog().HasFreeSpace)
 		})
 	}
 }
@@ -208,11 +208,11 @@ func TestHeldBytesAreCapped(t *testing.T) {
 	c.addNodes(2)
 	c.waitUntilStable()
 	owner := c.nodes[0]
-	for owner.getLog().HasRoom() {
+	for owner.getLog().HasFreeSpace() {
 		owner.commitRecords(1)
 	}
 	owner.trimRecords(len(owner.committed) - 1)
-	c.waitUntil("the trim frees space", 3*time.Second, owner.getLog().HasRoom)
+	c.waitUntil("the trim frees space", 3*time.Second, owner.getLog().HasFreeSpace)
 
 	for range 2000 {
 		owner.appendRecord(true)
@@ -231,11 +231,11 @@ func TestUncommittedBacklogIsLimited(t *testing.T) {
 	owner := c.nodes[0]
 	c.nodes[1].stop()
 	owner.writeInterval = 10 * time.Millisecond
-	if c.RunFor(10 * time.Second); owner.getLog().HasRoom() || owner.getLog().Synced() != owner.getLog().End() {
+	if c.RunFor(10 * time.Second); owner.getLog().HasFreeSpace() || owner.getLog().Synced() != owner.getLog().End() {
 		t.Fatalf("status: %+v", owner.replicator.Status())
 	}
 	c.nodes[1].start()
-	c.waitUntil("the log has space", 5*time.Second, owner.getLog().HasRoom)
+	c.waitUntil("the log has space", 5*time.Second, owner.getLog().HasFreeSpace)
 }
 
 func TestSyncErrorStopsTheRelay(t *testing.T) {

@@ -20,7 +20,7 @@ func startSmallSegmentCluster(t *testing.T, nodeCount int) *cluster {
 
 // fillLog commits records until the log has no space, or is size bytes long.
 func (n *node) fillLog(size int64) {
-	for n.maxRecordSize = 20_000; n.getLog().HasRoom() && n.replicator.Status().LogBytes < size; {
+	for n.maxRecordSize = 20_000; n.getLog().HasFreeSpace() && n.replicator.Status().LogBytes < size; {
 		n.commitRecords(1)
 	}
 }
@@ -42,7 +42,7 @@ func TestHeldLogsLeaveSpaceForTheOwnLogAndTheNextSnapshot(t *testing.T) {
 	if freeBytes, _ := volunteer.data.FreeBytes(); freeBytes < volunteer.reservedBytes {
 		t.Fatalf("%d bytes are free, expected at least %d", freeBytes, volunteer.reservedBytes)
 	}
-	if volunteer.fillLog(smallDiskSize / 8); !volunteer.getLog().HasRoom() {
+	if volunteer.fillLog(smallDiskSize / 8); !volunteer.getLog().HasFreeSpace() {
 		t.Fatalf("the volunteer's status is %+v", volunteer.replicator.Status())
 	}
 }
@@ -54,7 +54,7 @@ func TestIdleLogMovesWhenItsReplicaNeedsTheSpace(t *testing.T) {
 	volunteer := owner.listMembers()[0]
 	volunteer.data.Capacity = smallDiskSize
 	volunteer.fillLog(smallDiskSize * 5 / 8)
-	if c.RunFor(10 * time.Second); !volunteer.describeOwner(owner).IsRetired || !volunteer.getLog().HasRoom() || !owner.getLog().HasRoom() {
+	if c.RunFor(10 * time.Second); !volunteer.describeOwner(owner).IsRetired || !volunteer.getLog().HasFreeSpace() || !owner.getLog().HasFreeSpace() {
 		t.Fatalf("the volunteer's status is %+v, and the owner's %+v", volunteer.replicator.Status(), owner.replicator.Status())
 	}
 }
@@ -86,7 +86,7 @@ func TestDiskThatAnotherProcessFillsIsNoticedByTheNextWrite(t *testing.T) {
 	owner := c.nodes[0]
 	c.RunFor(time.Second)
 	owner.data.Capacity = owner.data.UsedBytes() + disk.BlockSize
-	if owner.commitRecords(1); owner.getLog().HasRoom() {
+	if owner.commitRecords(1); owner.getLog().HasFreeSpace() {
 		t.Fatal("the log has space on a full disk")
 	}
 }
@@ -106,10 +106,10 @@ func TestStartCommitsALogThatExceedsMaxHeldBytes(t *testing.T) {
 	}
 	applyToNodes((*node).start, c.nodes)
 	owner.waitUntilRecovered()
-	c.waitUntil("compaction has space", 3*time.Second, func() bool { return owner.getLog().GetCopyRoom(owner.getLog().End()) > 1000 })
+	c.waitUntil("compaction has space", 3*time.Second, func() bool { return owner.getLog().GetCompactionBudget(owner.getLog().End()) > 1000 })
 	owner.commitRecords(1)
 	owner.trimRecords(len(owner.committed) - 1)
-	c.waitUntil("the trim frees space", 3*time.Second, owner.getLog().HasRoom)
+	c.waitUntil("the trim frees space", 3*time.Second, owner.getLog().HasFreeSpace)
 	c.waitUntilStable()
 }
 
@@ -127,11 +127,11 @@ func TestCompactionBudgetCommitsAndLeavesAReserve(t *testing.T) {
 			owner.fillLog(400 << 10)
 			limitSpace(owner, c.nodes[1])
 			log, before := owner.getLog(), owner.getLog().End()/3
-			for owner.maxRecordSize = 200; log.GetCopyRoom(before) > 300; c.RunFor(10 * time.Millisecond) {
+			for owner.maxRecordSize = 200; log.GetCompactionBudget(before) > 300; c.RunFor(10 * time.Millisecond) {
 				owner.commitRecords(1)
 			}
-			if owner.commitRecords(5); log.HasRoom() || log.GetCopyRoom(log.End()) < 300 {
-				t.Fatalf("HasRoom is %t, and a trim of the whole log may copy %d bytes", log.HasRoom(), log.GetCopyRoom(log.End()))
+			if owner.commitRecords(5); log.HasFreeSpace() || log.GetCompactionBudget(log.End()) < 300 {
+				t.Fatalf("HasFreeSpace is %t, and a trim of the whole log may copy %d bytes", log.HasFreeSpace(), log.GetCompactionBudget(log.End()))
 			}
 			owner.trimRecords(len(owner.committed) - 1)
 			owner.commitRecords(1)
@@ -151,7 +151,7 @@ func TestSmallLogWithoutAnotherReplicaIsOvercommitted(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	applyToNodes((*node).stop, members)
 	for range 100 { // several times the overcommitted space passes through the log
-		c.waitUntil("the log has space", 5*time.Second, owner.getLog().HasRoom)
+		c.waitUntil("the log has space", 5*time.Second, owner.getLog().HasFreeSpace)
 		owner.commitRecords(30)
 		owner.trimRecords(len(owner.committed) - 1)
 	}

@@ -81,7 +81,7 @@ func (r *Replicator) Status() Status {
 	case r.log.IsReady():
 		status.State, status.Summary = "ready", o.describeRunning(caughtUpCount)
 		status.Healthy = caughtUpCount > 0 && o.pipeline.HasFreeSpace()
-	case !o.log.HasRoom() && o.log.GetRoom(0) < 0:
+	case !o.log.HasFreeSpace() && o.log.GetWritableBytes(0) < 0:
 		status.State, status.Summary = "replicating", "the disk is full; the start continues once a few megabytes are free"
 	case o.run.Phase == membership.PhaseRestoring && source != nil:
 		status.RestoredBytes, status.RestoreBytes = int64(source.Fetch.Next-source.Fetch.Start), int64(source.Fetch.End-source.Fetch.Start)
@@ -151,7 +151,7 @@ func (o *owner) listWarnings() (warnings []string) {
 
 func (o *owner) describeRunning(caughtUpCount int) string {
 	switch areReplicasFull, _ := o.placer.DescribeSpace(); {
-	case !o.log.HasRoom():
+	case !o.log.HasFreeSpace():
 		return "new messages are refused: the disk is nearly full, or the log has reached max_log_bytes"
 	case areReplicasFull:
 		return "new messages are refused: every replica is nearly out of space"

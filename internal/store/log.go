@@ -29,7 +29,7 @@ type Options struct {
 	Syncs     *counter.Counter // counts durable writes of records
 	// MinSegmentBytes and MaxSegmentBytes bound the size of a segment, which follows the write rate.
 	MinSegmentBytes, MaxSegmentBytes int64
-	// HasRoom is false while the records exceed MaxBytes, the disk has less than MinFreeBytes, or no segment can be created.
+	// HasFreeSpace is false while the records exceed MaxBytes, the disk has less than MinFreeBytes, or no segment can be created.
 	MaxBytes, MinFreeBytes int64
 	// GetSegmentLimit, if set, bounds the next segment. A result below MinSegmentBytes has the effect of a full disk.
 	GetSegmentLimit func(now clock.Instant) int64
@@ -77,8 +77,8 @@ func (l *Log) Health() Health { return l.health }
 // Err returns the write error that stopped the log. Synced never advances after one.
 func (l *Log) Err() error { return l.err }
 
-// HasRoom reports whether space is ample. Append works regardless, from the space in reserve.
-func (l *Log) HasRoom() bool {
+// HasFreeSpace reports whether space is ample. Append works regardless, from the space in reserve.
+func (l *Log) HasFreeSpace() bool {
 	return !l.allocator.isLow && int64(l.end-l.start) < l.options.MaxBytes
 }
 

@@ -220,7 +220,7 @@ func TestFullDiskKeepsAReserveAndRecovers(t *testing.T) {
 	f := newFixture(t, 1)
 	f.appendAndSync(1, 100)
 	f.disk.Capacity = f.disk.UsedBytes()
-	for f.HasRoom() {
+	for f.HasFreeSpace() {
 		f.appendAndSync(1, 100)
 	}
 	f.appendAndSync(20, 100)
@@ -229,27 +229,27 @@ func TestFullDiskKeepsAReserveAndRecovers(t *testing.T) {
 		f.appendRandom(1000)
 	}
 	f.ScheduleSync(0)
-	if f.network.RunFor(time.Minute); f.HasRoom() || f.Err() != nil || f.Synced() == f.End() {
-		t.Fatalf("room %t, error %v, synced %d of %d", f.HasRoom(), f.Err(), f.Synced(), f.End())
+	if f.network.RunFor(time.Minute); f.HasFreeSpace() || f.Err() != nil || f.Synced() == f.End() {
+		t.Fatalf("room %t, error %v, synced %d of %d", f.HasFreeSpace(), f.Err(), f.Synced(), f.End())
 	}
 	f.disk.Capacity = math.MaxInt64
-	if f.network.RunFor(2 * time.Second); !f.HasRoom() || f.Synced() != f.End() {
-		t.Fatalf("room %t, synced %d of %d", f.HasRoom(), f.Synced(), f.End())
+	if f.network.RunFor(2 * time.Second); !f.HasFreeSpace() || f.Synced() != f.End() {
+		t.Fatalf("room %t, synced %d of %d", f.HasFreeSpace(), f.Synced(), f.End())
 	}
 }
 
 func TestLogHasNoRoomWhileNoSegmentCanBeCreated(t *testing.T) {
 	f := newFixture(t, 1)
 	f.appendAndSync(1, 100)
-	for f.disk.IsOutOfInodes = true; f.HasRoom(); {
+	for f.disk.IsOutOfInodes = true; f.HasFreeSpace(); {
 		f.appendAndSync(1, 100)
 	}
-	if f.network.RunUntil(time.Minute, f.HasRoom) {
-		t.Fatal("HasRoom is true although no file can be created")
+	if f.network.RunUntil(time.Minute, f.HasFreeSpace) {
+		t.Fatal("HasFreeSpace is true although no file can be created")
 	}
 	f.disk.IsOutOfInodes = false
-	if !f.network.RunUntil(2*time.Second, f.HasRoom) {
-		t.Fatal("HasRoom is false although files can be created again")
+	if !f.network.RunUntil(2*time.Second, f.HasFreeSpace) {
+		t.Fatal("HasFreeSpace is false although files can be created again")
 	}
 }
 

@@ -72,11 +72,11 @@ func (l *Log) AllocatedBytes() int64 {
 	return int64(l.getAllocatedEnd() - l.segments[0].start)
 }
 
-// GetFreeBytes returns the disk's free space, as measured after the last write or while HasRoom is false.
+// GetFreeBytes returns the disk's free space, as measured after the last write or while HasFreeSpace is false.
 func (l *Log) GetFreeBytes() int64 { return l.allocator.freeBytes }
 
-// GetRoom returns how many more bytes can be written if new segments may take freeBytes of the disk.
-func (l *Log) GetRoom(freeBytes int64) int64 {
+// GetWritableBytes returns how many more bytes can be written if new segments may take freeBytes of the disk.
+func (l *Log) GetWritableBytes(freeBytes int64) int64 {
 	if l.allocator.hasFailed {
 		freeBytes = 0
 	}

@@ -6,7 +6,7 @@
 // A burst is admitted, however long, because a queue that drains is no overload (RFC 8289). Congested
 // links or a slow log drain no burst, so the queue is then standing at once.
 //
-// Three seconds leave room for a stall to end. While refusals go on, it has not, and a shorter queue stands:
+// Three seconds leave space for a stall to end. While refusals go on, it has not, and a shorter queue stands:
 // see isTooLong. journal/overload-admission.md has what each part of the rule gains.
 //
 // Messages for stalled recipients are in no such queue. They wait, and only memory limits them.

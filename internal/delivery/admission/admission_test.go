@@ -12,7 +12,7 @@ func newQueues() Queues { return Queues{new(Queue), new(Queue), new(Queue)} }
 
 func TestEachLimitHasItsOwnCause(t *testing.T) {
 	const start = clock.Instant(time.Hour)
-	roomy := Limits{Pending: 1 << 20, PerDestination: 1 << 20, Active: 1 << 20}
+	spacious := Limits{Pending: 1 << 20, PerDestination: 1 << 20, Active: 1 << 20}
 	for name, test := range map[string]struct {
 		limits            Limits
 		isStalled         bool
@@ -25,9 +25,9 @@ func TestEachLimitHasItsOwnCause(t *testing.T) {
 		"waiting":          {limits: Limits{800, 1000, 1}, isStalled: true, expected: CauseWaitingFull, expectedCount: 300},
 		"pending":          {limits: Limits{50, 1000, 1000}, expected: CausePendingFull, expectedCount: 50},
 		"active":           {limits: Limits{1000, 1000, 40}, hasNewDestination: true, expected: CauseActiveFull, expectedCount: 30},
-		"slow destination": {limits: roomy, expected: CauseSlowDestination, expectedCount: maxQueueSeconds * minWorkCount},
-		"overload":         {limits: roomy, hasNewDestination: true, expected: CauseOverload, expectedCount: maxQueueSeconds * minWorkCount},
-		"congestion":       {limits: roomy, congestion: 20, expected: CauseCongestion},
+		"slow destination": {limits: spacious, expected: CauseSlowDestination, expectedCount: maxQueueSeconds * minWorkCount},
+		"overload":         {limits: spacious, hasNewDestination: true, expected: CauseOverload, expectedCount: maxQueueSeconds * minWorkCount},
+		"congestion":       {limits: spacious, congestion: 20, expected: CauseCongestion},
 	} {
 		c, queues, count, cause := New(test.limits), newQueues(), 0, CauseNone
 		for now := start; count < 1000; now = now.Add(10 * time.Millisecond) {

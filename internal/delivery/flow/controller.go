@@ -70,9 +70,9 @@ func (c *Controller) CloseDestination(d *Destination) {
 	c.outages.setState(d, StateOpen)
 }
 
-// OpenFlow initializes f. token identifies it to the caller.
-func (c *Controller) OpenFlow(f *Flow, token uint64, sender *Sender, d *Destination) {
-	*f = Flow{token: token, sender: sender, destination: d, node: node[Flow]{item: f}}
+// OpenFlow initializes f. correlationID identifies it to the caller.
+func (c *Controller) OpenFlow(f *Flow, correlationID uint64, sender *Sender, d *Destination) {
+	*f = Flow{correlationID: correlationID, sender: sender, destination: d, node: node[Flow]{item: f}}
 }
 
 // CloseFlow forgets f and its requests in flight.
@@ -156,7 +156,7 @@ func (c *Controller) Deadline() clock.Instant {
 	switch {
 	case !c.urgent.isEmpty():
 		return 0
-	case !c.ready.isEmpty() && c.window.hasRoom():
+	case !c.ready.isEmpty() && c.window.hasSpace():
 		return min(c.pausedUntil, timerAt)
 	}
 	return timerAt
@@ -175,7 +175,7 @@ func (c *Controller) Next(now clock.Instant) (grant Grant, isGranted bool) {
 		c.Enqueue(now, f)
 	case c.outages.timers.Deadline() <= now:
 		c.updateDestination(now, c.outages.timers.PopEarliest())
-	case !c.ready.isEmpty() && c.window.hasRoom() && now >= c.pausedUntil:
+	case !c.ready.isEmpty() && c.window.hasSpace() && now >= c.pausedUntil:
 		d := c.ready.popFront()
 		if d.queue.isEmpty() {
 			break

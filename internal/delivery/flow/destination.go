@@ -101,7 +101,7 @@ func (d *Destination) isBusy() bool { return d.queueReport != reportNone }
 // canSend reports whether the destination permits a scheduled request.
 func (d *Destination) canSend(now clock.Instant) bool {
 	if d.state == StateOpen {
-		return d.window.hasRoom()
+		return d.window.hasSpace()
 	}
 	return now >= d.outage.probeAt
 }

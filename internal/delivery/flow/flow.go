@@ -22,10 +22,10 @@ type Sender struct{ urgentBytes int64 }
 
 // Flow is the requests from one Sender to one Destination. It must not be copied after OpenFlow.
 type Flow struct {
-	token       uint64
-	sender      *Sender
-	destination *Destination
-	node        node[Flow] // in Controller.urgent or Destination.queue while it has a request to send
+	correlationID uint64
+	sender        *Sender
+	destination   *Destination
+	node          node[Flow] // in Controller.urgent or Destination.queue while it has a request to send
 
 	urgentBytes, scheduledBytes int64 // in flight
 	urgentUntil                 clock.Instant
@@ -34,8 +34,8 @@ type Flow struct {
 	failureCount                uint8  // since its last answer
 }
 
-// Token returns the value that was passed to OpenFlow.
-func (f *Flow) Token() uint64 { return f.token }
+// CorrelationID returns the value that was passed to OpenFlow.
+func (f *Flow) CorrelationID() uint64 { return f.correlationID }
 
 // IsStalled reports whether the flow's requests keep failing.
 func (f *Flow) IsStalled() bool {

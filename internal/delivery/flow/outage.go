@@ -177,7 +177,7 @@ func (c *Controller) getNewMessageProbeInterval(now clock.Instant, d *Destinatio
 // getMinAbsentInterval is the lower bound of the pause between scheduled probes in StateAbsent, except in an audit.
 func (d *Destination) getMinAbsentInterval() time.Duration {
 	if d.outage.isCrowded {
-		return 3 * crowdedProbeInterval // they may be pairs, and leave room for the probes of new messages
+		return 3 * crowdedProbeInterval // they may be pairs, and leave space for the probes of new messages
 	}
 	return 0
 }
@@ -211,7 +211,7 @@ func (c *Controller) endOutage(now clock.Instant, d *Destination, sentAt clock.I
 	c.outages.setState(d, StateOpen)
 	if duration := now.Sub(d.outage.startedAt); duration > c.config.ProbeInterval {
 		d.window.size, d.roundTrip = minWindowBytes, rtt.Estimator{}
-		if !d.isBusy() || d.queueReportAt < sentAt { // otherwise its relay has no room for more
+		if !d.isBusy() || d.queueReportAt < sentAt { // otherwise its relay has no space for more
 			c.probeOthers(now, duration, d.isBusy())
 		}
 	}

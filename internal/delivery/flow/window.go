@@ -1,11 +1,11 @@
 package flow
 
-// window limits the bytes in flight. It admits a request while any room is left, so one request
-// always fits, whatever its size. The zero value has no room.
+// window limits the bytes in flight. It admits a request while any space is left, so one request
+// always fits, whatever its size. The zero value has no space.
 type window struct{ size, usedBytes int64 }
 
-// hasRoom reports whether another request may start.
-func (w *window) hasRoom() bool { return w.usedBytes < w.size }
+// hasSpace reports whether another request may start.
+func (w *window) hasSpace() bool { return w.usedBytes < w.size }
 
 // grow adds byteCount to the size, up to maxSize.
 func (w *window) grow(byteCount, maxSize int64) { w.size = min(w.size+byteCount, maxSize) }

@@ -20,7 +20,7 @@ const (
 	VerdictForgotten                       // final: it will not be accepted, but it may have been
 	VerdictLost                            // final: barred, but a lost log tail or a former home may have accepted it
 	VerdictHeld                            // it waits in the early buffer for its predecessor
-	VerdictBusy                            // retry later: the relay has no room
+	VerdictBusy                            // retry later: the relay has no space
 	VerdictFull                            // retry later: the sender's share of the mailbox is full
 	VerdictKeyLost                         // the answer to a KeyQuery: no attempt in the message's epoch can arrive here
 	VerdictFenceSet                        // the answer to KindFence, after the commit: no later message has arrived

@@ -8,7 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
-func TestGreedyAccountsLeaveRoomForTheLastOne(t *testing.T) {
+func TestGreedyAccountsLeaveSpaceForTheLastOne(t *testing.T) {
 	const itemSize = 1000
 	limit, random := Limit{Bytes: 64 << 20, AccountCount: 50}, rand.New(rand.NewPCG(1, 2))
 	var ledger Ledger

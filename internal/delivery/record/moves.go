@@ -11,8 +11,8 @@ import (
 
 // MoveState decides between conflicting homes and histories of an account. It outlasts KindPurge.
 type MoveState struct {
-	// Renounced is the latest promise of this relay not to import an export, and Requested the latest that it has asked for.
-	Renounced, Requested Renunciation
+	// CancelledImport is the latest promise of this relay not to import an export, and Requested the latest that it has asked for.
+	CancelledImport, Requested ImportCancellation
 	// NotifiedGeneration is the latest data loss of this log for which the account has a data_loss event.
 	NotifiedGeneration uint64
 	// ChangedGeneration is the latest data loss of this log after which a command has changed the account's keys or home.
@@ -24,23 +24,23 @@ type MoveState struct {
 	Loss        Loss // an export has only this field and ExportEpoch
 }
 
-// Renunciation bars the files of one export that were written before its old home had made RequestCount requests
+// ImportCancellation bars the files of one export that were written before its old home had made RequestCount requests
 // for it. A later file is valid, because that home may not have got the answer. It is zero if there is none.
-type Renunciation struct {
+type ImportCancellation struct {
 	Lineage      identity.Lineage
 	MoveCounter  uint32
 	RequestCount uint32
 }
 
-func (r Renunciation) append(buffer []byte) []byte {
+func (r ImportCancellation) append(buffer []byte) []byte {
 	for _, field := range [...]uint32{uint32(r.Lineage), r.MoveCounter, r.RequestCount} {
 		buffer = binary.LittleEndian.AppendUint32(buffer, field)
 	}
 	return buffer
 }
 
-func readRenunciation(reader *wire.Reader) Renunciation {
-	return Renunciation{identity.Lineage(reader.Uint32()), reader.Uint32(), reader.Uint32()}
+func readImportCancellation(reader *wire.Reader) ImportCancellation {
+	return ImportCancellation{identity.Lineage(reader.Uint32()), reader.Uint32(), reader.Uint32()}
 }
 
 // Loss describes the latest loss of an account's records, at any home. It is zero if there was none.
@@ -53,7 +53,7 @@ type Loss struct {
 }
 
 func (s *MoveState) append(buffer []byte) []byte {
-	buffer = s.Requested.append(s.Renounced.append(buffer))
+	buffer = s.Requested.append(s.CancelledImport.append(buffer))
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, s.NotifiedGeneration), s.ChangedGeneration)
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.ConfirmedMoveCounter)
 	buffer = wire.AppendBool(binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt)), s.Loss.HasForcedRedirect)
@@ -62,7 +62,7 @@ func (s *MoveState) append(buffer []byte) []byte {
 
 func readMoveState(reader *wire.Reader, foundVersion uint8) MoveState {
 	state := MoveState{
-		Renounced: readRenunciation(reader), Requested: readRenunciation(reader),
+		CancelledImport: readImportCancellation(reader), Requested: readImportCancellation(reader),
 		NotifiedGeneration: reader.Uvarint(), ChangedGeneration: reader.Uvarint(), ConfirmedMoveCounter: reader.Uint32(),
 		Loss: Loss{protocol.ReadSequence(reader), protocol.Incarnation(reader.Uvarint()), reader.Bool()},
 	}
@@ -72,18 +72,18 @@ func readMoveState(reader *wire.Reader, foundVersion uint8) MoveState {
 	return state
 }
 
-// Stranded is a record of an account that has left this log, until its present home has committed it.
-type Stranded struct {
+// PendingTransfer is a record of an account that has left this log, until its present home has committed it.
+type PendingTransfer struct {
 	Index  uint64
 	Record []byte // if empty, that home has committed every record below Index
 }
 
-func readStranded(reader *wire.Reader) Stranded {
-	return Stranded{reader.Uvarint(), bytes.Clone(reader.Rest())}
+func readPendingTransfer(reader *wire.Reader) PendingTransfer {
+	return PendingTransfer{reader.Uvarint(), bytes.Clone(reader.Rest())}
 }
 
-// ForwardingKey seals Stranded records once the account's private keys are deleted.
-type ForwardingKey struct {
+// TransferKey seals PendingTransfer records once the account's private keys are deleted.
+type TransferKey struct {
 	PublicKey identity.PublicKey
 	PairKey   [32]byte // of the account with itself, in the epochs that list PublicKey
 }

@@ -83,5 +83,5 @@ func (r *Record) IsExportOf(account identity.AccountID) bool {
 		_, err := protocol.DecodeContent(r.Event.Content)
 		return err == nil && r.Account == account
 	}
-	return !slices.Contains([]Kind{KindPurge, KindTick, KindShard, KindClock, KindStranded, KindForwardingKey, KindQuarantine}, r.Kind) && r.Account == account
+	return !slices.Contains([]Kind{KindPurge, KindTick, KindShard, KindClock, KindPendingTransfer, KindTransferKey, KindQuarantine}, r.Kind) && r.Account == account
 }

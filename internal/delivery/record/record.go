@@ -27,7 +27,7 @@ const version = 3
 // MaxSize is the size limit of a record, in bytes.
 const MaxSize = 32 << 10
 
-// MaxAccepted is the limit on the number of items in one record of KindPair or KindAbsorbed.
+// MaxAccepted is the limit on the number of items in one record of KindPair or KindMergedStamps.
 const MaxAccepted = 512
 
 // Kind selects the fields of a Record.
@@ -35,29 +35,29 @@ type Kind uint8
 
 // The kinds of record.
 const (
-	KindEvent         Kind = iota // Event
-	KindPair                      // Peer, Pair: a change to what the account remembers about sender Peer
-	KindHistory                   // History: delivered messages of any accounts
-	KindGaps                      // Gaps of the account; or without one, Gaps of the relay, NotifiedGeneration and VoidGeneration
-	KindToken                     // Token, Freed
-	KindBlock                     // Peer, Blocked, BlockedIn
-	KindHome                      // Home, Freed, Credentials
-	KindPurge                     // deletes the account's events, outgoing messages, tokens and settings
-	KindAbsorbed                  // Absorbed
-	KindTick                      // a minute of uptime has passed since the previous one
-	KindAgedPair                  // as KindPair, and PairAge
-	KindDevice                    // Device
-	KindPolicy                    // Policy
-	KindRewoundPair               // Peer, Pair: the watermark and floor that replace forged ones
-	KindAgedHistory               // as KindHistory, and HistoryAge
-	KindShard                     // ShardIndex, ShardMembership: an entry of the shard registry
-	KindMoveState                 // MoveState
-	KindStranded                  // Stranded
-	KindForwardingKey             // ForwardingKey
-	KindReleased                  // Peer, Released
-	KindClock                     // obsolete: a reading of the clocks, which is skipped
-	KindKeyBinding                // KeyBinding
-	KindQuarantine                // Quarantine
+	KindEvent           Kind = iota // Event
+	KindPair                        // Peer, Pair: a change to what the account remembers about sender Peer
+	KindHistory                     // History: delivered messages of any accounts
+	KindGaps                        // Gaps of the account; or without one, Gaps of the relay, NotifiedGeneration and VoidGeneration
+	KindToken                       // Token, Freed
+	KindBlock                       // Peer, Blocked, BlockedIn
+	KindHome                        // Home, Freed, Credentials
+	KindPurge                       // deletes the account's events, outgoing messages, tokens and settings
+	KindMergedStamps                // MergedStamps
+	KindTick                        // a minute of uptime has passed since the previous one
+	KindAgedPair                    // as KindPair, and PairAge
+	KindDevice                      // Device
+	KindPolicy                      // Policy
+	KindRewoundPair                 // Peer, Pair: the watermark and floor that replace forged ones
+	KindAgedHistory                 // as KindHistory, and HistoryAge
+	KindShard                       // ShardIndex, ShardMembership: an entry of the shard registry
+	KindMoveState                   // MoveState
+	KindPendingTransfer             // PendingTransfer
+	KindTransferKey                 // TransferKey
+	KindReleased                    // Peer, Released
+	KindClock                       // obsolete: a reading of the clocks, which is skipped
+	KindKeyBinding                  // KeyBinding
+	KindQuarantine                  // Quarantine
 	kindLimit
 )
 
@@ -113,12 +113,12 @@ type Record struct {
 	HistoryAge         time.Duration        // in whole seconds; at least so long ago were the messages delivered
 	NotifiedGeneration uint64               // the latest data loss that the accounts have been told of
 	VoidGeneration     uint64               // the latest data loss that has voided all earlier tokens, or 0
-	Absorbed           []protocol.Sequence  // stamps of messages that a late log tail must not add
+	MergedStamps       []protocol.Sequence  // stamps of messages that a late log tail must not add
 	BlockedIn          protocol.Incarnation // of a block that a later home may lack, or 0
 	MoveState          MoveState
-	Stranded           Stranded
+	PendingTransfer    PendingTransfer
 	Quarantine         Quarantine
-	ForwardingKey      ForwardingKey
+	TransferKey        TransferKey
 	Released           Released
 	KeyBinding         KeyBinding
 	ShardIndex         uint8
@@ -170,20 +170,20 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = r.appendHome(buffer)
 	case KindMoveState:
 		buffer = r.MoveState.append(buffer)
-	case KindStranded:
-		buffer = append(binary.AppendUvarint(buffer, r.Stranded.Index), r.Stranded.Record...)
+	case KindPendingTransfer:
+		buffer = append(binary.AppendUvarint(buffer, r.PendingTransfer.Index), r.PendingTransfer.Record...)
 	case KindQuarantine:
 		buffer = r.Quarantine.append(buffer)
-	case KindForwardingKey:
-		buffer = append(append(buffer, r.ForwardingKey.PublicKey[:]...), r.ForwardingKey.PairKey[:]...)
+	case KindTransferKey:
+		buffer = append(append(buffer, r.TransferKey.PublicKey[:]...), r.TransferKey.PairKey[:]...)
 	case KindReleased:
 		buffer = r.Released.append(append(buffer, r.Peer[:]...))
 	case KindKeyBinding:
 		buffer = r.KeyBinding.append(buffer)
 	case KindShard:
 		buffer = wire.AppendBytes(append(buffer, r.ShardIndex), r.ShardMembership)
-	case KindAbsorbed:
-		for _, stamp := range r.Absorbed {
+	case KindMergedStamps:
+		for _, stamp := range r.MergedStamps {
 			buffer = stamp.Append(buffer)
 		}
 	}
@@ -253,13 +253,13 @@ func (r *Record) Decode(data []byte) error {
 		r.readHome(&reader, found)
 	case KindMoveState:
 		r.MoveState = readMoveState(&reader, found)
-	case KindStranded:
-		r.Stranded = readStranded(&reader)
+	case KindPendingTransfer:
+		r.PendingTransfer = readPendingTransfer(&reader)
 	case KindQuarantine:
 		r.Quarantine = readQuarantine(&reader)
-	case KindForwardingKey:
-		reader.Fill(r.ForwardingKey.PublicKey[:])
-		reader.Fill(r.ForwardingKey.PairKey[:])
+	case KindTransferKey:
+		reader.Fill(r.TransferKey.PublicKey[:])
+		reader.Fill(r.TransferKey.PairKey[:])
 	case KindReleased:
 		reader.Fill(r.Peer[:])
 		r.Released = readReleased(&reader)
@@ -269,9 +269,9 @@ func (r *Record) Decode(data []byte) error {
 		r.KeyBinding = readKeyBinding(&reader)
 	case KindShard:
 		r.ShardIndex, r.ShardMembership = reader.Uint8(), bytes.Clone(reader.Bytes())
-	case KindAbsorbed:
-		for r.Absorbed = nil; reader.Len() > 0; {
-			r.Absorbed = append(r.Absorbed, protocol.ReadSequence(&reader))
+	case KindMergedStamps:
+		for r.MergedStamps = nil; reader.Len() > 0; {
+			r.MergedStamps = append(r.MergedStamps, protocol.ReadSequence(&reader))
 		}
 	}
 	if found < 3 && slices.Contains(kindsWithMergeFields, r.Kind) {

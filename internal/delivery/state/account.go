@@ -53,9 +53,9 @@ type accountData struct {
 
 	// These outlast record.KindPurge.
 	moveState              record.MoveState
-	absorbed               []protocol.Sequence // sorted
+	mergedStamps           []protocol.Sequence // sorted
 	departures             []record.Departure
-	stranded               *strandedRecords                        // may be nil
+	transfers              *pendingTransfers                       // may be nil
 	quarantined            map[QuarantineSubject]record.Quarantine // may be nil
 	pendingQuarantineCount int
 }

@@ -135,14 +135,14 @@ func (s *State) applySetting(owner *Account, setting *record.Record, position st
 		data.gaps.ApplyUpdate(setting.Gaps)
 	case record.KindMoveState:
 		data.moveState = setting.MoveState
-	case record.KindStranded:
-		data.getStranded().applyRecord(setting.Stranded)
-	case record.KindForwardingKey:
-		data.getStranded().addKey(setting.ForwardingKey)
+	case record.KindPendingTransfer:
+		data.getTransfers().applyRecord(setting.PendingTransfer)
+	case record.KindTransferKey:
+		data.getTransfers().addKey(setting.TransferKey)
 	case record.KindQuarantine:
 		data.setQuarantineEntry(setting.Quarantine)
-	case record.KindAbsorbed:
-		data.addAbsorbed(setting.Absorbed)
+	case record.KindMergedStamps:
+		data.addMergedStamps(setting.MergedStamps)
 	}
 	s.updateSubsets(owner)
 }

@@ -12,67 +12,69 @@ import (
 
 // This file holds what an account keeps after a data loss or a conflict of homes. All of it outlasts record.KindPurge.
 
-// Absorbed returns the stamps of the messages that a late tail must not add, in order.
-func (a *Account) Absorbed() []protocol.Sequence { return a.data.absorbed }
+// MergedStamps returns the stamps of the messages that a late tail must not add, in order.
+func (a *Account) MergedStamps() []protocol.Sequence { return a.data.mergedStamps }
 
-// IsAbsorbed reports whether stamp is in Absorbed.
-func (a *Account) IsAbsorbed(stamp protocol.Sequence) bool {
-	_, found := slices.BinarySearchFunc(a.data.absorbed, stamp, protocol.Sequence.Compare)
+// IsMerged reports whether stamp is in MergedStamps.
+func (a *Account) IsMerged(stamp protocol.Sequence) bool {
+	_, found := slices.BinarySearchFunc(a.data.mergedStamps, stamp, protocol.Sequence.Compare)
 	return found
 }
 
-func (d *accountData) addAbsorbed(stamps []protocol.Sequence) {
+func (d *accountData) addMergedStamps(stamps []protocol.Sequence) {
 	for _, stamp := range stamps {
-		if index, found := slices.BinarySearchFunc(d.absorbed, stamp, protocol.Sequence.Compare); !found {
-			d.absorbed = slices.Insert(d.absorbed, index, stamp)
+		if index, found := slices.BinarySearchFunc(d.mergedStamps, stamp, protocol.Sequence.Compare); !found {
+			d.mergedStamps = slices.Insert(d.mergedStamps, index, stamp)
 		}
 	}
 }
 
-// StrandedRecord is an encoded record that the account's present home has yet to commit.
-type StrandedRecord struct {
+// PendingTransfer is an encoded record that the account's present home has yet to commit.
+type PendingTransfer struct {
 	Index   uint64
 	Content string
 }
 
-type strandedRecords struct {
-	records   []StrandedRecord // by Index
-	contents  map[string]bool  // of records
+type pendingTransfers struct {
+	records   []PendingTransfer // by Index
+	contents  map[string]bool   // of records
 	byteCount int64
 	nextIndex uint64
-	keys      []record.ForwardingKey
+	keys      []record.TransferKey
 }
 
-// noStranded is shared, and never written.
-var noStranded strandedRecords
+// noTransfers is shared, and never written.
+var noTransfers pendingTransfers
 
-func (d *accountData) getStranded() *strandedRecords {
-	if d.stranded == nil {
-		d.stranded = &strandedRecords{contents: map[string]bool{}}
+func (d *accountData) getTransfers() *pendingTransfers {
+	if d.transfers == nil {
+		d.transfers = &pendingTransfers{contents: map[string]bool{}}
 	}
-	return d.stranded
+	return d.transfers
 }
 
-func (a *Account) readStranded() *strandedRecords { return cmp.Or(a.data.stranded, &noStranded) }
+func (a *Account) readTransfers() *pendingTransfers { return cmp.Or(a.data.transfers, &noTransfers) }
 
-// StrandedRecords returns the account's stranded records, by Index.
-func (a *Account) StrandedRecords() []StrandedRecord { return a.readStranded().records }
+// PendingTransfers returns the account's pending transfers, by Index.
+func (a *Account) PendingTransfers() []PendingTransfer { return a.readTransfers().records }
 
-// CountStranded returns the length of StrandedRecords.
-func (a *Account) CountStranded() int { return len(a.StrandedRecords()) }
+// CountPendingTransfers returns the length of PendingTransfers.
+func (a *Account) CountPendingTransfers() int { return len(a.PendingTransfers()) }
 
-// IsStranded reports whether one of StrandedRecords has that content.
-func (a *Account) IsStranded(encoded []byte) bool { return a.readStranded().contents[string(encoded)] }
+// HasPendingTransfer reports whether one of PendingTransfers has that content.
+func (a *Account) HasPendingTransfer(encoded []byte) bool {
+	return a.readTransfers().contents[string(encoded)]
+}
 
-// NextStrandedIndex returns an Index above those of all StrandedRecords.
-func (a *Account) NextStrandedIndex() uint64 { return a.readStranded().nextIndex }
+// NextTransferIndex returns an Index above those of all PendingTransfers.
+func (a *Account) NextTransferIndex() uint64 { return a.readTransfers().nextIndex }
 
-// ForwardingKeys returns the keys that seal StrandedRecords once the account's own are deleted.
-func (a *Account) ForwardingKeys() []record.ForwardingKey { return a.readStranded().keys }
+// TransferKeys returns the keys that seal PendingTransfers once the account's own are deleted.
+func (a *Account) TransferKeys() []record.TransferKey { return a.readTransfers().keys }
 
-// applyRecord applies a record of record.KindStranded, which compaction may have repeated.
-func (s *strandedRecords) applyRecord(applied record.Stranded) {
-	offset, found := slices.BinarySearchFunc(s.records, applied.Index, func(stored StrandedRecord, index uint64) int { return cmp.Compare(stored.Index, index) })
+// applyRecord applies a record of record.KindPendingTransfer, which compaction may have repeated.
+func (s *pendingTransfers) applyRecord(applied record.PendingTransfer) {
+	offset, found := slices.BinarySearchFunc(s.records, applied.Index, func(stored PendingTransfer, index uint64) int { return cmp.Compare(stored.Index, index) })
 	switch {
 	case len(applied.Record) == 0:
 		for _, removed := range s.records[:offset] {
@@ -82,13 +84,13 @@ func (s *strandedRecords) applyRecord(applied record.Stranded) {
 		clear(s.records[:offset])
 		s.records, s.nextIndex = s.records[offset:], max(s.nextIndex, applied.Index)
 	case !found:
-		added := StrandedRecord{applied.Index, string(applied.Record)}
+		added := PendingTransfer{applied.Index, string(applied.Record)}
 		s.records, s.contents[added.Content] = slices.Insert(s.records, offset, added), true
 		s.nextIndex, s.byteCount = max(s.nextIndex, added.Index+1), s.byteCount+int64(len(added.Content))
 	}
 }
 
-func (s *strandedRecords) addKey(key record.ForwardingKey) {
+func (s *pendingTransfers) addKey(key record.TransferKey) {
 	if !slices.Contains(s.keys, key) {
 		s.keys = append(s.keys, key)
 	}

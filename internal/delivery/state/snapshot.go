@@ -83,11 +83,11 @@ func (a *Account) EmitSettings(emit Emit) {
 	if data.moveState != (record.MoveState{}) {
 		emit(&record.Record{Kind: record.KindMoveState, Account: a.id, MoveState: data.moveState})
 	}
-	for _, key := range a.ForwardingKeys() {
-		emit(&record.Record{Kind: record.KindForwardingKey, Account: a.id, ForwardingKey: key})
+	for _, key := range a.TransferKeys() {
+		emit(&record.Record{Kind: record.KindTransferKey, Account: a.id, TransferKey: key})
 	}
-	for _, stored := range a.StrandedRecords() {
-		emit(&record.Record{Kind: record.KindStranded, Account: a.id, Stranded: record.Stranded{Index: stored.Index, Record: []byte(stored.Content)}})
+	for _, stored := range a.PendingTransfers() {
+		emit(&record.Record{Kind: record.KindPendingTransfer, Account: a.id, PendingTransfer: record.PendingTransfer{Index: stored.Index, Record: []byte(stored.Content)}})
 	}
 	for entry := range a.QuarantineEntries {
 		emit(&record.Record{Kind: record.KindQuarantine, Account: a.id, Quarantine: entry})
@@ -142,16 +142,16 @@ func (a *Account) emitClientSettings(tokens []record.Token, blockedIn map[identi
 		block.Peer, block.BlockedIn = peer, blockedIn[peer]
 		emit(&block)
 	}
-	for stamps := range slices.Chunk(a.data.absorbed, record.MaxAccepted) {
-		emit(&record.Record{Kind: record.KindAbsorbed, Account: a.id, Absorbed: stamps})
+	for stamps := range slices.Chunk(a.data.mergedStamps, record.MaxAccepted) {
+		emit(&record.Record{Kind: record.KindMergedStamps, Account: a.id, MergedStamps: stamps})
 	}
 }
 
 // EstimateSettingsBytes estimates the size in the log of what EmitSettings emits.
 func (a *Account) EstimateSettingsBytes() int64 {
-	data, stranded := a.data, a.readStranded()
-	recordCount := 2 + len(a.keys) + len(data.tokens) + len(data.blocked) + len(stranded.records) + len(stranded.keys) + len(data.quarantined)
-	size := int64(recordCount)*SettingSize + int64(len(data.absorbed))*AcceptedSize + stranded.byteCount
+	data, transfers := a.data, a.readTransfers()
+	recordCount := 2 + len(a.keys) + len(data.tokens) + len(data.blocked) + len(transfers.records) + len(transfers.keys) + len(data.quarantined)
+	size := int64(recordCount)*SettingSize + int64(len(data.mergedStamps))*AcceptedSize + transfers.byteCount
 	for _, entry := range data.quarantined {
 		size += int64(len(entry.Record))
 	}

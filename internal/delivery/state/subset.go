@@ -13,12 +13,12 @@ type Subset uint8
 
 // The subsets of the accounts.
 const (
-	SubsetInactive    Subset = iota // the phase is not record.PhaseActive
-	SubsetSuperseded                // the phase is record.PhaseSuperseded
-	SubsetRateLimited               // the policy has a MessagesPerHour
-	SubsetOpenGaps                  // dedup.Gaps.IsOpen
-	SubsetStranded                  // it has stranded records
-	SubsetQuarantined               // it has a pending entry in the quarantine
+	SubsetInactive     Subset = iota // the phase is not record.PhaseActive
+	SubsetSuperseded                 // the phase is record.PhaseSuperseded
+	SubsetRateLimited                // the policy has a MessagesPerHour
+	SubsetOpenGaps                   // dedup.Gaps.IsOpen
+	SubsetTransferring               // it has pending transfers
+	SubsetQuarantined                // it has a pending entry in the quarantine
 	subsetCount
 )
 
@@ -38,12 +38,12 @@ func (s *State) ListSubset(subset Subset) []*Account {
 func (s *State) updateSubsets(owner *Account) {
 	data := owner.data
 	for subset, isMember := range [subsetCount]bool{
-		SubsetInactive:    owner.home.Phase != record.PhaseActive,
-		SubsetSuperseded:  owner.home.Phase == record.PhaseSuperseded,
-		SubsetRateLimited: owner.Policy().MessagesPerHour > 0,
-		SubsetOpenGaps:    data.gaps.IsOpen,
-		SubsetStranded:    owner.CountStranded() > 0,
-		SubsetQuarantined: owner.HasPendingQuarantine(),
+		SubsetInactive:     owner.home.Phase != record.PhaseActive,
+		SubsetSuperseded:   owner.home.Phase == record.PhaseSuperseded,
+		SubsetRateLimited:  owner.Policy().MessagesPerHour > 0,
+		SubsetOpenGaps:     data.gaps.IsOpen,
+		SubsetTransferring: owner.CountPendingTransfers() > 0,
+		SubsetQuarantined:  owner.HasPendingQuarantine(),
 	} {
 		switch {
 		case !isMember:

@@ -15,11 +15,11 @@ const (
 
 // rules has one field for each rule of package delivery, so that a test can show that the rule is needed.
 type rules struct {
-	voidsAfterLoss     bool // lossHandler.voidAllTokens
-	ignoresLateTokens  bool // lossHandler.mergeSummary adds them only as void
-	voidsAfterForce    bool // mover.retireAccount
-	voidsAfterReimport bool // mover.FinishImport
-	refusesToRenounce  bool // renunciation.AnswerDataLoss
+	voidsAfterLoss      bool // lossHandler.voidAllTokens
+	ignoresLateTokens   bool // lossHandler.mergeSummary adds them only as void
+	voidsAfterForce     bool // mover.retireAccount
+	voidsAfterReimport  bool // mover.FinishImport
+	refusesCancellation bool // importcancel.AnswerDataLoss
 }
 
 // tokenSet has one bit for each token.
@@ -37,7 +37,7 @@ const (
 type log struct {
 	phase                    phase
 	valid, revoked           tokenSet
-	moveCounter, renounced   uint8
+	moveCounter, cancelled   uint8
 	destination, exportEpoch uint8
 }
 
@@ -156,18 +156,18 @@ func (s state) listMoveSteps(r rules, index int, addStep stepAdder) {
 			own.moveCounter++
 			export(next, own)
 		})
-		if asked := s.relays[own.destination]; asked.moveCounter <= own.moveCounter && (!r.refusesToRenounce || own.exportEpoch >= asked.lossEnd) {
+		if asked := s.relays[own.destination]; asked.moveCounter <= own.moveCounter && (!r.refusesCancellation || own.exportEpoch >= asked.lossEnd) {
 			addStep("redirect", func(next *state, own *relay) {
 				own.moveCounter++
-				next.relays[own.destination].renounced = own.moveCounter
+				next.relays[own.destination].cancelled = own.moveCounter
 				export(next, own)
 			})
 		}
 	}
 	for _, file := range s.files[:s.exportCount] {
-		if int(file.destination) == index && file.moveCounter > max(own.moveCounter, own.renounced) {
+		if int(file.destination) == index && file.moveCounter > max(own.moveCounter, own.cancelled) {
 			addStep("import", func(_ *state, own *relay) {
-				own.log = log{phase: phaseActive, valid: file.valid, moveCounter: file.moveCounter, renounced: own.renounced}
+				own.log = log{phase: phaseActive, valid: file.valid, moveCounter: file.moveCounter, cancelled: own.cancelled}
 				own.voidTokens(r.voidsAfterReimport && file.exportEpoch < own.lossEnd)
 			})
 		}
@@ -213,11 +213,11 @@ func TestNoRevokedTokenIsEverValid(t *testing.T) {
 
 func TestEachRuleIsNeeded(t *testing.T) {
 	for name, disableRule := range map[string]func(*rules){
-		"loss":         func(r *rules) { r.voidsAfterLoss = false },
-		"late tokens":  func(r *rules) { r.ignoresLateTokens = false },
-		"force":        func(r *rules) { r.voidsAfterForce = false },
-		"reimport":     func(r *rules) { r.voidsAfterReimport = false },
-		"renunciation": func(r *rules) { r.refusesToRenounce = false },
+		"loss":                func(r *rules) { r.voidsAfterLoss = false },
+		"late tokens":         func(r *rules) { r.ignoresLateTokens = false },
+		"force":               func(r *rules) { r.voidsAfterForce = false },
+		"reimport":            func(r *rules) { r.voidsAfterReimport = false },
+		"import cancellation": func(r *rules) { r.refusesCancellation = false },
 	} {
 		weakened := allRules
 		disableRule(&weakened)

@@ -76,7 +76,7 @@ func (b *Budget) getPrimaryCompactionBytes() int64 {
 
 // getAvailableBytes returns how many more bytes could be committed, besides the due records, if keptBytes of the local disk stay free.
 func (b *Budget) getAvailableBytes(keptBytes int64) int64 {
-	limit := int64(b.log.End()) + b.log.GetRoom(b.log.GetFreeBytes()) - keptBytes - b.ackBytes
+	limit := int64(b.log.End()) + b.log.GetWritableBytes(b.log.GetFreeBytes()) - keptBytes - b.ackBytes
 	return min(limit-int64(b.records.GetEnd())-b.noticeBytes, b.getPrimaryCompactionBytes())
 }
 
@@ -87,7 +87,7 @@ func (b *Budget) subtractReserve(availableBytes int64) int64 {
 
 // FitsMessages reports whether the disk and the replicas can take new messages.
 func (b *Budget) FitsMessages() bool {
-	return b.log.HasRoom() && !b.plan.AreReplicasFull &&
+	return b.log.HasFreeSpace() && !b.plan.AreReplicasFull &&
 		b.subtractReserve(min(b.getAvailableBytes(0), b.getPrimaryBytes()-b.ackBytes)) > b.compactionBytes+b.compactionBytes/8
 }
 
@@ -107,10 +107,10 @@ func (b *Budget) GetCompactionBudget(start, before store.Position) int64 {
 
 // getLocalBytes returns how many more bytes the local disk can take.
 func (b *Budget) getLocalBytes() int64 {
-	if b.log.HasRoom() {
+	if b.log.HasFreeSpace() {
 		return int64(store.MaxPosition)
 	}
-	return b.log.GetRoom(b.log.GetFreeBytes()) - int64(b.records.GetEnd()-b.log.End())
+	return b.log.GetWritableBytes(b.log.GetFreeBytes()) - int64(b.records.GetEnd()-b.log.End())
 }
 
 // GetSpareBytes returns how many bytes the local disk can take and still leave space for the due notices and for starts.
@@ -145,6 +145,6 @@ func (b *Budget) updateWriteLimit() store.Position {
 		}
 	}
 	b.replicaLimit = cmp.Or(end, b.replicaLimit)
-	limit := min(int64(b.log.End())+b.log.GetRoom(0), int64(cmp.Or(b.replicaLimit, store.MaxPosition)))
+	limit := min(int64(b.log.End())+b.log.GetWritableBytes(0), int64(cmp.Or(b.replicaLimit, store.MaxPosition)))
 	return b.log.FindEntryStart(store.Position(max(0, limit-b.getMarkerBytes())))
 }

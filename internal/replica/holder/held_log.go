@@ -210,7 +210,7 @@ func (h *heldLog) sendToOwner(now clock.Instant, frame []byte) bool {
 // sendReports describes durable state only. Outside a stream it first syncs the records that were
 // received lazily, unless the disk is full.
 func (h *heldLog) sendReports(now clock.Instant) {
-	isSyncing := h.streamID == 0 && h.log.Synced() < h.log.End() && h.log.HasRoom()
+	isSyncing := h.streamID == 0 && h.log.Synced() < h.log.End() && h.log.HasFreeSpace()
 	if !h.isReportDue && !h.hasEndedTransfers || !h.log.IsManifestSaved() || isSyncing {
 		return
 	}
@@ -249,7 +249,7 @@ func (h *heldLog) isSpaceLimitOutdated(current protocol.SpaceLimitFrame) bool {
 		return min(availableBytes, current.Capacity) < ampleCapacityFactor*h.getSize()+ampleCapacity
 	}
 	endChange, capacityChange := int64(current.End)-int64(h.spaceLimit.End), current.Capacity-h.spaceLimit.Capacity
-	if endChange < 0 && !h.log.HasRoom() { // the owner's write limit needs the exact end
+	if endChange < 0 && !h.log.HasFreeSpace() { // the owner's write limit needs the exact end
 		return true
 	}
 	return max(endChange, -endChange) > availableBytes/8 || max(capacityChange, -capacityChange) > current.Capacity/8

@@ -122,7 +122,7 @@ func (s *Service) getSizeLimit(h *heldLog, maxBytes int64) int64 {
 
 // getRoom returns by how much h can grow.
 func (s *Service) getAvailableBytes(h *heldLog) int64 {
-	diskBytes := h.log.GetRoom(max(s.computeShare(h, s.getUnallocatedBytes()), s.getOvercommitBytes(h.getSize())))
+	diskBytes := h.log.GetWritableBytes(max(s.computeShare(h, s.getUnallocatedBytes()), s.getOvercommitBytes(h.getSize())))
 	return max(0, min(s.getSizeLimit(h, s.getRecordLimit(h))-h.getSize(), diskBytes))
 }
 
@@ -169,7 +169,7 @@ func (s *Service) getSpaceLevel(h *heldLog) protocol.SpaceLevel {
 	switch {
 	case s.exceedsShare(h, capacity):
 		return protocol.SpaceExceeded
-	case s.exceedsShare(h, capacity/8*7) || !h.log.HasRoom() || s.getAvailableBytes(h) < 2*s.GetReserveBytes():
+	case s.exceedsShare(h, capacity/8*7) || !h.log.HasFreeSpace() || s.getAvailableBytes(h) < 2*s.GetReserveBytes():
 		return protocol.SpaceLow
 	}
 	return protocol.SpaceAmple

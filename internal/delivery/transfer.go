@@ -24,21 +24,21 @@ const (
 	maxTransferInterval = 16 * time.Second
 )
 
-// forwarder sends stranded records to their account's present home, as requests of the account to itself, and
+// transferAgent sends pending transfers to their account's present home, as requests of the account to itself, and
 // takes those of its former homes. Each account has one request in flight, and repeating one is harmless.
-type forwarder struct {
+type transferAgent struct {
 	*environment
-	queue   *strandedQueue
+	queue   *transferQueue
 	losses  *Salvager
 	replier *replier
 	network forward.Sender
 	sealer  *sealing.Sealer
 
-	byToken map[uint64]*account // of the requests in flight
+	byCorrelationID map[uint64]*account // of the requests in flight
 }
 
-// strandedTransfer is the volatile state of an account's requests.
-type strandedTransfer struct {
+// transferRequest is the volatile state of an account's requests.
+type transferRequest struct {
 	id           message.ID // of the request in flight, or zero
 	endIndex     uint64     // follows its records
 	home         record.Home
@@ -48,23 +48,23 @@ type strandedTransfer struct {
 	confirmed record.Home
 }
 
-func (t *strandedTransfer) getToken() uint64 { return binary.LittleEndian.Uint64(t.id[:]) }
+func (t *transferRequest) getCorrelationID() uint64 { return binary.LittleEndian.Uint64(t.id[:]) }
 
-func (f *forwarder) getTransferDeadline() clock.Instant {
-	if f.state.CountSubset(state.SubsetStranded) == 0 {
+func (f *transferAgent) getTransferDeadline() clock.Instant {
+	if f.state.CountSubset(state.SubsetTransferring) == 0 {
 		return clock.Never
 	}
 	return f.queue.dueAt
 }
 
-func (f *forwarder) forwardRecords(now clock.Instant) {
+func (f *transferAgent) sendDueTransfers(now clock.Instant) {
 	if f.getTransferDeadline() > now {
 		return
 	}
 	queue, transferCount := f.queue, 0
 	queue.dueAt = clock.Never
-	for _, owner := range f.listAccounts(state.SubsetStranded) {
-		transfer := &owner.getStranded().transfer
+	for _, owner := range f.listAccounts(state.SubsetTransferring) {
+		transfer := &owner.getTransfers().transfer
 		if transfer.retryAt <= now && transferCount < maxTransfersPerStep {
 			f.transferRecords(now, owner)
 			transferCount++
@@ -76,7 +76,7 @@ func (f *forwarder) forwardRecords(now clock.Instant) {
 // listNextRecords returns the records of one request, and the index that follows them.
 func (a *account) listNextRecords() (records [][]byte, endIndex uint64) {
 	byteCount := 0
-	for _, stored := range a.StrandedRecords() {
+	for _, stored := range a.PendingTransfers() {
 		if byteCount += len(stored.Content) + binary.MaxVarintLen16; byteCount > maxTransferBytes && len(records) > 0 {
 			break
 		}
@@ -85,23 +85,23 @@ func (a *account) listNextRecords() (records [][]byte, endIndex uint64) {
 	return records, endIndex
 }
 
-func (f *forwarder) transferRecords(now clock.Instant, owner *account) {
+func (f *transferAgent) transferRecords(now clock.Instant, owner *account) {
 	records, endIndex := owner.listNextRecords()
-	if owner.isServed() && f.log.HasRoom() { // the account has returned
+	if owner.isServed() && f.log.HasFreeSpace() { // the account has returned
 		for _, encoded := range records {
 			var late record.Record
 			if late.Decode(encoded) == nil {
-				f.takeStranded(now, owner, &late, false)
+				f.takeTransferred(now, owner, &late, false)
 			}
 		}
-		f.queue.releaseStranded(now, owner, endIndex)
+		f.queue.releaseTransfers(now, owner, endIndex)
 		return
 	}
 	f.sendTransfer(now, owner, records, endIndex)
 }
 
-// findForwardingKey returns the key and binding of the account's requests to itself in held, or a zero key.
-func findForwardingKey(owner *account, held *epoch.Epoch) (key sealing.Key, binding sealing.Binding) {
+// findTransferKey returns the key and binding of the account's requests to itself in held, or a zero key.
+func findTransferKey(owner *account, held *epoch.Epoch) (key sealing.Key, binding sealing.Binding) {
 	if held == nil {
 		return key, binding
 	}
@@ -111,9 +111,9 @@ func findForwardingKey(owner *account, held *epoch.Epoch) (key sealing.Key, bind
 	}
 	listed := held.Snapshot.PublicKey(index)
 	if private := owner.FindKey(listed); private != nil {
-		key = deriveForwardingKey(private)
+		key = deriveTransferKey(private)
 	}
-	for _, kept := range owner.ForwardingKeys() {
+	for _, kept := range owner.TransferKeys() {
 		if kept.PublicKey == listed {
 			key = kept.PairKey
 		}
@@ -122,17 +122,17 @@ func findForwardingKey(owner *account, held *epoch.Epoch) (key sealing.Key, bind
 }
 
 // sendTransfer makes one attempt, if the active epoch lists a key that can seal it.
-func (f *forwarder) sendTransfer(now clock.Instant, owner *account, records [][]byte, endIndex uint64) {
-	transfer := &owner.getStranded().transfer
+func (f *transferAgent) sendTransfer(now clock.Instant, owner *account, records [][]byte, endIndex uint64) {
+	transfer := &owner.getTransfers().transfer
 	if transfer.id.IsZero() || transfer.endIndex != endIndex || transfer.home != owner.Home() {
-		delete(f.byToken, transfer.getToken())
+		delete(f.byCorrelationID, transfer.getCorrelationID())
 		binary.LittleEndian.PutUint64(transfer.id[:], f.random.Uint64())
 		binary.LittleEndian.PutUint64(transfer.id[8:], f.random.Uint64())
-		transfer.endIndex, transfer.home, transfer.attemptCount, f.byToken[transfer.getToken()] = endIndex, owner.Home(), 0, owner
+		transfer.endIndex, transfer.home, transfer.attemptCount, f.byCorrelationID[transfer.getCorrelationID()] = endIndex, owner.Home(), 0, owner
 	}
 	transfer.retryAt = now.Add(min(minTransferInterval<<min(transfer.attemptCount, 8), maxTransferInterval))
 	transfer.attemptCount++
-	key, binding := findForwardingKey(owner, f.epochs.active)
+	key, binding := findTransferKey(owner, f.epochs.active)
 	if key.IsZero() {
 		return
 	}
@@ -141,42 +141,42 @@ func (f *forwarder) sendTransfer(now clock.Instant, owner *account, records [][]
 		request.LatestKey = owner.Keys()[len(owner.Keys())-1].Public()
 	}
 	f.network.Send(now, forward.Request{
-		Service: forward.ServiceDelivery, Epoch: f.epochs.active, Target: binding.Recipient, Token: transfer.getToken(),
+		Service: forward.ServiceDelivery, Epoch: f.epochs.active, Target: binding.Recipient, Token: transfer.getCorrelationID(),
 		VaryPath: transfer.attemptCount > 1, Variation: uint16(transfer.attemptCount), Payload: f.sealer.SealRequest(key, binding, request.Append(nil)),
 	})
 }
 
-// handleReply reports whether token is that of a transfer.
-func (f *forwarder) handleReply(now clock.Instant, token uint64, payload []byte) (isTransfer bool) {
-	if len(f.byToken) == 0 || f.byToken[token] == nil {
+// handleReply reports whether correlationID is that of a transfer.
+func (f *transferAgent) handleReply(now clock.Instant, correlationID uint64, payload []byte) (isTransfer bool) {
+	if len(f.byCorrelationID) == 0 || f.byCorrelationID[correlationID] == nil {
 		return false
 	}
-	owner := f.byToken[token]
+	owner := f.byCorrelationID[correlationID]
 	tag, sealed, err := sealing.ParseReply(payload)
 	if err != nil { // such as a busy reply
 		return true
 	}
-	key, binding := findForwardingKey(owner, f.epochs.findByTag(tag))
+	key, binding := findTransferKey(owner, f.epochs.findByTag(tag))
 	plaintext, err := f.sealer.OpenReply(key, binding, sealed)
-	transfer, reply := &owner.getStranded().transfer, &f.buffers.reply
+	transfer, reply := &owner.getTransfers().transfer, &f.buffers.reply
 	if key.IsZero() || err != nil || reply.Decode(plaintext) != nil {
 		f.counters.unauthentic.Increment()
 	} else if slices.Contains(reply.Answers, protocol.Answer{ID: transfer.id, Verdict: protocol.VerdictDelivered}) {
-		delete(f.byToken, token)
-		f.queue.releaseStranded(now, owner, transfer.endIndex)
+		delete(f.byCorrelationID, correlationID)
+		f.queue.releaseTransfers(now, owner, transfer.endIndex)
 		if transfer.endIndex == 0 {
 			transfer.confirmed = transfer.home
 		}
 		if transfer.confirmed == owner.Home() && owner.awaitsImport() {
 			f.losses.accounts.setConfirmedMoveCounter(now, owner, owner.Home().MoveCounter+1)
 		}
-		*transfer, f.queue.dueAt = strandedTransfer{confirmed: transfer.confirmed}, 0
+		*transfer, f.queue.dueAt = transferRequest{confirmed: transfer.confirmed}, 0
 	}
 	return true
 }
 
 // receiveTransfer answers only a former home of the recipient, and only once the records are committed.
-func (f *forwarder) receiveTransfer(now clock.Instant, from *source, transfer *protocol.Transfer) {
+func (f *transferAgent) receiveTransfer(now clock.Instant, from *source, transfer *protocol.Transfer) {
 	owner, records := from.recipient, make([]record.Record, len(transfer.Records))
 	for index, encoded := range transfer.Records {
 		if late := &records[index]; late.Decode(encoded) != nil || !late.IsExportOf(owner.ID()) {
@@ -184,14 +184,14 @@ func (f *forwarder) receiveTransfer(now clock.Instant, from *source, transfer *p
 			return
 		}
 	}
-	if from.sender != owner.ID() || owner.Home().MoveCounter <= transfer.FormerMoveCounter || len(records) > 0 && !f.log.HasRoom() {
+	if from.sender != owner.ID() || owner.Home().MoveCounter <= transfer.FormerMoveCounter || len(records) > 0 && !f.log.HasFreeSpace() {
 		return
 	}
 	if len(records) == 0 && transfer.LatestKey != (identity.PublicKey{}) && owner.FindKey(transfer.LatestKey) == nil {
 		return
 	}
 	for index := range records {
-		f.takeStranded(now, owner, &records[index], true)
+		f.takeTransferred(now, owner, &records[index], true)
 	}
 	f.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: transfer.ID, Verdict: protocol.VerdictDelivered})
 }
@@ -199,16 +199,16 @@ func (f *forwarder) receiveTransfer(now clock.Instant, from *source, transfer *p
 // ProbeNewHome reports whether a home with a higher move counter and the latest key has answered for a retired account,
 // and otherwise asks again. canProbe is false if the active epoch lists none of the account's keys.
 func (m *Mover) ProbeNewHome(now clock.Instant, id identity.AccountID) (hasAnswered, canProbe bool) {
-	return m.forwarder.probeNewHome(now, id)
+	return m.transferAgent.probeNewHome(now, id)
 }
 
-func (f *forwarder) probeNewHome(now clock.Instant, id identity.AccountID) (hasAnswered, canProbe bool) {
+func (f *transferAgent) probeNewHome(now clock.Instant, id identity.AccountID) (hasAnswered, canProbe bool) {
 	owner := f.findAccount(id)
 	if !f.isPromoted() || owner == nil || !owner.mayHaveLaterHome() {
 		return false, false
 	}
-	transfer := &owner.getStranded().transfer
-	if key, _ := findForwardingKey(owner, f.epochs.active); key.IsZero() {
+	transfer := &owner.getTransfers().transfer
+	if key, _ := findTransferKey(owner, f.epochs.active); key.IsZero() {
 		return false, false
 	}
 	if transfer.confirmed != owner.Home() {

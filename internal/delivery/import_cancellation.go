@@ -24,41 +24,41 @@ func (h *AccountManager) MayHaveImported(id identity.AccountID, export message.E
 	return mayBeSameLineage && servedCounter >= export.MoveCounter || owner.HasLeft(export.Lineage, export.MoveCounter)
 }
 
-// HasRenounced reports whether RenounceExport has barred the file of export that followed requestCount requests.
-func (h *AccountManager) HasRenounced(id identity.AccountID, export message.Export, requestCount uint32) bool {
+// HasCancelledImport reports whether CancelImport has barred the file of export that followed requestCount requests.
+func (h *AccountManager) HasCancelledImport(id identity.AccountID, export message.Export, requestCount uint32) bool {
 	owner := h.findAccount(id)
 	if owner == nil {
 		return false
 	}
-	renounced := owner.MoveState().Renounced
-	return renounced.Lineage == export.Lineage && cmp.Or(cmp.Compare(renounced.MoveCounter, export.MoveCounter), cmp.Compare(renounced.RequestCount, requestCount)) > 0
+	cancelled := owner.MoveState().CancelledImport
+	return cancelled.Lineage == export.Lineage && cmp.Or(cmp.Compare(cancelled.MoveCounter, export.MoveCounter), cmp.Compare(cancelled.RequestCount, requestCount)) > 0
 }
 
-// RenounceExport records that the relay will never import a file of export that precedes request number requestCount,
+// CancelImport records that the relay will never import a file of export that precedes request number requestCount,
 // which is positive. It calls done once that is committed, and must not be called before Promote.
-func (h *AccountManager) RenounceExport(now clock.Instant, id identity.AccountID, export message.Export, requestCount uint32, done func(error)) {
-	if !h.HasRenounced(id, export, requestCount-1) {
+func (h *AccountManager) CancelImport(now clock.Instant, id identity.AccountID, export message.Export, requestCount uint32, done func(error)) {
+	if !h.HasCancelledImport(id, export, requestCount-1) {
 		owner := h.internAccount(id)
 		changed := owner.MoveState()
-		changed.Renounced = record.Renunciation{Lineage: export.Lineage, MoveCounter: export.MoveCounter, RequestCount: requestCount}
+		changed.CancelledImport = record.ImportCancellation{Lineage: export.Lineage, MoveCounter: export.MoveCounter, RequestCount: requestCount}
 		h.setMoveState(now, owner, changed)
 	}
 	h.events.awaitCommit(now, completion{done: done})
 }
 
-// CountRenunciationRequests returns the number of calls of RecordRenunciationRequest for an account's export.
-func (h *AccountManager) CountRenunciationRequests(id identity.AccountID, export message.Export) uint32 {
+// CountCancellationRequests returns the number of calls of RecordCancellationRequest for an account's export.
+func (h *AccountManager) CountCancellationRequests(id identity.AccountID, export message.Export) uint32 {
 	if requested := h.findAccount(id).MoveState().Requested; requested.Lineage == export.Lineage && requested.MoveCounter == export.MoveCounter {
 		return requested.RequestCount
 	}
 	return 0
 }
 
-// RecordRenunciationRequest numbers a request for the renunciation of an export from this log, and calls done once that is committed.
-func (h *AccountManager) RecordRenunciationRequest(now clock.Instant, id identity.AccountID, export message.Export, done func(requestCount uint32, err error)) {
+// RecordCancellationRequest numbers a request to cancel the import of an export from this log, and calls done once that is committed.
+func (h *AccountManager) RecordCancellationRequest(now clock.Instant, id identity.AccountID, export message.Export, done func(requestCount uint32, err error)) {
 	owner := h.findAccount(id)
 	changed := owner.MoveState()
-	changed.Requested = record.Renunciation{Lineage: export.Lineage, MoveCounter: export.MoveCounter, RequestCount: h.CountRenunciationRequests(id, export) + 1}
+	changed.Requested = record.ImportCancellation{Lineage: export.Lineage, MoveCounter: export.MoveCounter, RequestCount: h.CountCancellationRequests(id, export) + 1}
 	h.setMoveState(now, owner, changed)
 	h.events.awaitCommit(now, completion{done: func(err error) { done(changed.Requested.RequestCount, err) }})
 }

@@ -15,7 +15,7 @@ func (r *testRelay) discardExport(id identity.AccountID) {
 	r.world.check(r.world.await(func(done func(error)) { r.engine.Moves.DiscardExport(r.world.now, id, done) }))
 }
 
-func TestStrandedRecordsSurviveCompactionAndArriveOnceInOrder(t *testing.T) {
+func TestPendingTransfersSurviveCompactionAndArriveOnceInOrder(t *testing.T) {
 	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 256 })
 	formerHome, neighbour := recipient.home, w.users[4]
 	sender.sendLarge(recipient, 20)
@@ -41,7 +41,7 @@ func TestStrandedRecordsSurviveCompactionAndArriveOnceInOrder(t *testing.T) {
 	w.runFor(5 * time.Minute)
 	recipient.expectEvents()
 	formerHome.restart()
-	expectEqual(t, "stranded records", formerHome.engine.Accounts.CountStrandedRecords(recipient.account.ID), 0)
+	expectEqual(t, "pending transfers", formerHome.engine.Accounts.CountPendingTransfers(recipient.account.ID), 0)
 }
 
 func TestLateRevocationAndSendFollowAMovedAccount(t *testing.T) {
