@@ -55,3 +55,6 @@ Nothing broke the rules.
 | Both relays of a new network lose power, at 30 moments of their first 2.5 s | 20 restarted unattended. In 10 both asked for `confirm-first-start`, which is the stated bound. All then enrolled accounts and delivered. |
 
 One outage showed in the set-up of another test. In a network of nine, a clean reboot in the first seconds after its launch waited for one absent witness. Two minutes later it did not.
+
+A relay's status also named an epoch as soon as its first shard had activated it, so a new account on another shard could still get 403 for its handle. That failed 2 of 40 runs of
+`TestAccountThatLeavesAfterAnAbandonedRebalanceIsRedirected`. The status now names the earliest epoch that any shard uses, and 160 runs passed.

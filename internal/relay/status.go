@@ -134,7 +134,8 @@ func (s *shard) addTotals(status *client.RelayStatus, isSpare bool) (problems []
 	return problems
 }
 
-// addEpochs lists the epochs of the first shard, with the route entries of all.
+// addEpochs lists the epochs of the first shard, with the route entries of all. Shards activate an epoch at slightly
+// different times, so the active one is the earliest that any uses: a later one does not yet resolve every request.
 func (r *Relay) addEpochs(s *shard, status *client.RelayStatus) (problems []problem.Problem) {
 	epochs, overlay := s.node.Epochs.Status(s.readClock()), s.node.Overlay.Status()
 	if s == r.primary {
@@ -151,8 +152,13 @@ func (r *Relay) addEpochs(s *shard, status *client.RelayStatus) (problems []prob
 			}
 		}
 	}
+	isEarlier := epochs.Active < status.Epoch &&
+		slices.ContainsFunc(status.HeldEpochs, func(held client.HeldEpoch) bool { return held.Number == epochs.Active })
 	for index := range status.HeldEpochs {
 		held := &status.HeldEpochs[index]
+		if isEarlier {
+			held.Active = held.Number == epochs.Active
+		}
 		for _, table := range overlay.Epochs {
 			if table.Number == held.Number {
 				held.RouteEntries += table.RouteEntries
