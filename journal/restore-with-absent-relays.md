@@ -58,3 +58,20 @@ A failover takes one more round trip: the slowest commit of `TestBusyLogSurvives
 
 A lost machine is far more common than an even partition, and its cost was a sign-out of every user, while that of a partition ends with it. So 2 is the default.
 `max_absent_relays` 0 keeps the other design.
+
+## The independent check
+
+Someone who wrote none of this restored a relay of three shards among 14 whole relays, in virtual time. Its backup preceded its added shards and a change of primary, and its address changed.
+
+| Attempt | Result |
+|---|---|
+| Two second replicas or two witnesses lose power with the machine | **Blocked in 13 of 24 runs, and fixed:** 0 of 24 since, with no `data_loss` and no void token. |
+| A primary is absent | It waits. The primary's return ends the wait without a loss; after the override, exactly the accounts with `data_loss` have void tokens. |
+| Of the three relays that know of a failover, two are absent and one has lost its disk (package `replica`) | It waits, and is complete once they return. |
+
+The rule was right, but its premise did not hold. Witnesses are chosen among existing links, and an added shard has only its four anchors until it has accounts. Such shards named
+four to six relays, so their tolerance was 0, and one absent witness of an empty shard blocked the whole relay. The tests of package `replica` link every relay to every other, and could not show that.
+Each shard of a relay that has several now holds ten anchors, which is little beside a large relay's links. Dialling further peers from package `replica` would have needed a second way to discover them.
+
+Two bounds remain. A relay of one shard and one account can have under eight peers in a network of about twenty, and then has the lower tolerance of the table in the manual; it waits, which is safe.
+And a failover that `accept-data-loss` has forced is stored by fewer than three relays, so a restore of an earlier backup can miss it. That follows from the rule and was not run. The command now says to replace the backups.

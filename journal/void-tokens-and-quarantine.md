@@ -85,7 +85,6 @@ The change deletes the versions, barriers, provenance, lost runs and their answe
 - An account that is created on a stopped relay after a loss has a void token, because it looks like one from a restored backup.
 - A lost suspension, block or deletion is not in force until the operator applies it. `apply` replaces a value that was set since.
 - A tail waits 20 s for other copies, where the last primary's was merged at once.
-- The messages of an account that was deleted and created again in the lost records can reappear in the new mailbox.
 - The tail of a loss that an earlier version accepted voids the tokens when it turns up. The upgrade itself voids none.
 - The simulator still accepts no loss, since its checker takes any `data_loss` or reordering for a violation. Whole relays in virtual time cover it.
 
@@ -96,3 +95,37 @@ The change deletes the versions, barriers, provenance, lost runs and their answe
 | A late message is out of order or repeated | Replicas that are gone and replicas that are off look the same. Holding later messages back would undo the override. | Wait. After the override, `data_loss` precedes it and it is marked `recovered`. |
 | An old disk image is overridden without `declare-restore` | It equals an intact relay whose peers have left. | `data_loss`; tokens become void once a tail turns up. |
 | The first destination of a forced redirect accepts its tokens until it sees the later home | It is cut off from every record that could tell it. | It is superseded at the first contact. |
+
+## The independent check
+
+Someone who wrote none of this tried to break it once, with whole relays in virtual time.
+
+| Attempt | Result |
+|---|---|
+| An account is deleted and created again, and both are lost | **Leak, fixed.** An ID outlives its owner where the network reuses handles. The two mailboxes were merged, and a token that was reissued for the first read the second's messages. |
+| It is deleted and created again after the loss, and then the tail returns | **Leak, fixed.** The deleted account's late messages entered the new mailbox. |
+| The operator deletes a revived account again, and its lost successor returns | Held. It is the counterexample to "a deletion covers every earlier message", which was the first idea for the fix. |
+| A block and a suspension are lifted, and compaction trims those records | **Loss, fixed.** Neither was listed, so both stayed in force. |
+| `retire --to`, or an export, with a pending quarantine | **Loss, fixed.** `retire` looked only after its exports. A deleted account left with its key and dropped off the list, and blocks stayed behind. |
+| A suspension and a move are lost, and the new home has superseded the copy | **Loss, fixed.** `apply` refused, and a restriction cannot be repeated elsewhere, since it belongs to this relay. |
+| 10,825 blocks in a trimmed tail, with a log of 8 MiB | No send was refused while they waited, but see below. |
+| A recreation and two losses | Holds with the fixes: every message since the first loss stays. |
+| Forced redirects, repeated imports and a restart after each override | Read against the model and the existing tests, with no new run. Nothing found. |
+| Each command of the operator's path | The refusals name the cause and the next command. `accept-data-loss` claimed missing data after every wait, and only the log said to replace the backups; both are corrected. |
+
+The fixes are three rules.
+
+**No message passes from one creation of an account to the next.** A deletion records its origin (`MoveState.DeletedAt`, a maximum), and covers the late events before it,
+unless the tails have a lineage that it did not end. If a tail shows that the served lineage was replaced, the events from before that loss are freed, and the tokens are void once more.
+Writing the deletion as acknowledgements would have needed no field, but stamps of two lineages can coincide, and it does not cover a deletion after the loss.
+Until a tail returns, a backup's messages are readable with a reissued token. No record shows the deletion then, so the operator must know whose account it is.
+
+**Compaction restates a return to the default:** a reset policy, and an account's latest 256 unblockings. Inferring them from a snapshot's gaps would need a marker for every account in every pass,
+and would take the blocks of another loss's tail for lifted. An older unblocking still leaves its block in force, which refuses messages and exposes none.
+
+**An account with quarantined changes does not move,** also not between shards, and `retire` refuses before its first export. The restriction of an account that has already left is applied here.
+
+**The quarantine takes capacity, and keeps it.** A decided entry stays, so that another copy of its tail changes nothing. In that run the entries took about 145 bytes each, against 104 for a block.
+The storage limit was 3.05 MB before the loss and 2.63 MB with the quarantine. After `apply` both the blocks and their entries count, and a 15 kB send got 429.
+That needs lost settings of about a seventh of the log's capacity, the refusal is explicit and loses nothing, and raising `replica.max_log_bytes` ends it. So it remains.
+A bound would replace an account's decided entries by one origin for each generation.

@@ -84,6 +84,13 @@ func retireRelay(ctx context.Context, admin *client.Admin, options retireOptions
 	if err := checkReadiness(status); err != nil {
 		return retirement{}, err
 	}
+	quarantined, err := admin.ListQuarantine(ctx)
+	if err != nil {
+		return retirement{}, err
+	}
+	if len(quarantined) > 0 { // before any account goes offline
+		return retirement{}, fmt.Errorf(`accounts such as %q have quarantined changes; see "quarantine list", and run "quarantine apply" or "quarantine discard" first`, quarantined[0].Account)
+	}
 	accounts, err := admin.ListAccounts(ctx)
 	if err != nil || len(accounts) == 0 {
 		return retirement{}, err

@@ -100,6 +100,8 @@ func (m *Mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 		return nil, message.Refuse(message.CodeConflict, "this relay has only an outdated copy of account %s; discard it, or rotate its key to serve it here", id)
 	case owner.isInterruptedImport():
 		return nil, message.Refuse(message.CodeConflict, "this relay has only an unfinished import of account %s; repeat the import, or discard it once another home answers", id)
+	case owner.isServed() && owner.hasQuarantinedChanges(): // an export would leave them behind, and undo a deletion
+		return nil, message.Refuse(message.CodeConflict, `account %s has changes in the quarantine; the relay's operator must first run "quarantine apply" or "quarantine discard"`, id)
 	case owner == nil || owner.Home().Phase != record.PhaseExported:
 		if _, err := m.sessions.findServedAccount(id); err != nil {
 			return nil, err

@@ -233,8 +233,12 @@ func (h *AccountManager) removeAccount(now clock.Instant, id identity.AccountID,
 	case owner == nil:
 		done(message.Refuse(message.CodeNotFound, "account %s is not hosted on this relay", id))
 	default:
+		start := record.Origin{Generation: h.log.Generation(), Position: uint64(h.log.End())}
 		h.markChanged(now, owner)
 		h.discardAccount(now, owner, owner.editHome())
+		if owner.Home().Phase == record.PhaseDiscarded && owner.findDestination() == 0 {
+			h.raiseDeletedAt(now, owner, start)
+		}
 		h.events.awaitCommit(now, completion{done: done})
 	}
 }

@@ -13,10 +13,11 @@ import (
 // lateSummary is what the late tails say about one account, apart from its events. Each field is a union or a
 // maximum, so neither the order of the records nor their repetition changes it.
 type lateSummary struct {
-	freed    map[protocol.Incarnation]uint64          // the highest counter that every token has acknowledged
-	tokens   map[message.TokenHash]record.TokenStatus // TokenVoid, or how the token has ended
-	lineages map[identity.Lineage]lateLineage
-	latest   map[state.QuarantineSubject]record.Quarantine // by record.Origin
+	freed     map[protocol.Incarnation]uint64          // the highest counter that every token has acknowledged
+	tokens    map[message.TokenHash]record.TokenStatus // TokenVoid, or how the token has ended
+	lineages  map[identity.Lineage]lateLineage
+	latest    map[state.QuarantineSubject]record.Quarantine // by record.Origin
+	deletedAt record.Origin                                 // see record.MoveState
 
 	isMerged bool // no record was added since mergeSummary
 }
@@ -42,6 +43,8 @@ func (s *lateSummary) addRecord(late *record.Record, origin record.Origin, data 
 		s.addToken(late.Token)
 	case late.Kind == record.KindHome && late.Credentials != nil && len(late.Credentials.Keys) > 0:
 		s.addCredentials(late.Home, late.Credentials)
+	case late.Kind == record.KindMoveState && s.deletedAt.Compare(late.MoveState.DeletedAt) < 0:
+		s.deletedAt = late.MoveState.DeletedAt
 	case late.Kind == record.KindQuarantine: // of an earlier loss
 		if inner := new(record.Record); inner.Decode(late.Quarantine.Record) == nil && late.Quarantine.IsPending {
 			s.addRecord(inner, late.Quarantine.Origin, late.Quarantine.Record)

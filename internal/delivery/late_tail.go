@@ -63,7 +63,7 @@ func (l *Salvager) handleAccountRecord(now clock.Instant, owner *account, late *
 		}
 	case late.Kind == record.KindTransferKey:
 		l.events.appendSetting(now, owner, late, true)
-	case late.Kind != record.KindEvent || !isMergeable(event) || owner.wasPurgedAfter(origin):
+	case late.Kind != record.KindEvent || !isMergeable(event) || owner.wasPurgedAfter(origin) || summary.wasDeletedAfter(owner, origin):
 	case owner.Home().Phase == record.PhaseActive:
 		l.notifyAccount(now, owner)
 		l.mergeEvent(now, owner, event, mergeMode{isAcknowledged: summary.isAcknowledged(event), trustsPair: true})
@@ -96,6 +96,7 @@ func (l *Salvager) mergeSummary(now clock.Instant, owner *account, late *lateSum
 		return
 	}
 	late.isMerged = true
+	l.accounts.raiseDeletedAt(now, owner, late.deletedAt)
 	l.mergeKeys(now, owner, late)
 	hashes := slices.SortedFunc(maps.Keys(late.tokens), func(a, b message.TokenHash) int { return bytes.Compare(a[:], b[:]) })
 	if late.hasLineageThatRemains(owner) || len(late.lineages) == 0 && len(owner.Keys()) > 0 {

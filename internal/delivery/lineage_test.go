@@ -57,6 +57,7 @@ func TestSenderWhoseRecreationIsLostAndRegainedReachesItsPeer(t *testing.T) {
 	tail := sender.loseRecreation(recipient)
 	sender.deliverEach(recipient, "lost", "before")
 	sender.home.receiveLateTail(tail)
+	sender.reissueToken() // the recreation has voided it
 	sender.deliverEach(recipient, "regained", "lost")
 	recipient.expectBodies("before", "lost", "regained")
 }

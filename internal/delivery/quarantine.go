@@ -62,9 +62,13 @@ func (a *account) listEntries() (entries []quarantineEntry) {
 	return entries
 }
 
+func newDiscardedHome(lineage identity.Lineage) *record.Record {
+	return &record.Record{Kind: record.KindHome, Home: record.Home{Lineage: lineage, Phase: record.PhaseDiscarded}, Credentials: &record.Credentials{}}
+}
+
 func (q *quarantine) appendEntry(now clock.Instant, owner *account, entry quarantineEntry, isPending bool) {
 	if !isPending && entry.late.Kind == record.KindHome { // only its subject is needed, and no key may outlast its account
-		entry.late = &record.Record{Kind: record.KindHome, Home: record.Home{Lineage: entry.late.Home.Lineage, Phase: record.PhaseDiscarded}, Credentials: &record.Credentials{}}
+		entry.late = newDiscardedHome(entry.late.Home.Lineage)
 	}
 	stored := record.Quarantine{Origin: entry.Origin, IsPending: isPending, Record: entry.late.Append(nil)}
 	q.events.appendSetting(now, owner, &record.Record{Kind: record.KindQuarantine, Quarantine: stored}, true)
@@ -78,6 +82,9 @@ func (q *quarantine) addSummary(now clock.Instant, owner *account, summary *late
 		isLater := !isKnown || stored.Origin.Compare(entry.Origin) < 0
 		switch late := entry.late; {
 		case late.Kind == record.KindHome && len(late.Credentials.Keys) > 0:
+			if !isKnown && owner.isReplacedBy(late.Credentials) {
+				q.endReplacedLineage(now, owner, entry.Origin)
+			}
 			// The tails of two losses can each have a key that the other lacks.
 			keys := summary.lineages[late.Home.Lineage].keys
 			if known, _ := decodeEntry(stored); stored.IsPending && len(known.late.Credentials.Keys) > 0 {
@@ -216,7 +223,11 @@ func (q *quarantine) describePlan(owner *account, plan quarantinePlan) Quarantin
 // HasQuarantine reports whether ListQuarantine yields the account.
 func (q *quarantine) HasQuarantine(id identity.AccountID) bool {
 	owner := q.findAccount(id)
-	return q.isPromoted() && owner != nil && owner.HasPendingQuarantine() && !owner.planQuarantine().isEmpty()
+	return q.isPromoted() && owner != nil && owner.hasQuarantinedChanges()
+}
+
+func (a *account) hasQuarantinedChanges() bool {
+	return a.HasPendingQuarantine() && !a.planQuarantine().isEmpty()
 }
 
 func newNoQuarantineError(id identity.AccountID) error {
@@ -233,7 +244,7 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 	owner := q.findAccount(id)
 	plan := owner.planQuarantine()
 	if len(plan.restored) == 0 && !owner.isServed() {
-		done(message.Refuse(message.CodeConflict, "this relay is not the home of account %s; repeat the listed settings at its home, and then discard them here", id))
+		q.applyRestriction(now, owner, plan, done)
 		return
 	}
 	for _, late := range plan.restored {
@@ -251,6 +262,21 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 	}
 	q.accounts.outdated = append(q.accounts.outdated, id)
 	q.resolveEntries(now, owner, done) // last, so that a crash leaves the rest to be repeated
+}
+
+// applyRestriction is ApplyQuarantine for an account that has left. Only the restriction stays on this relay, for its return.
+func (q *quarantine) applyRestriction(now clock.Instant, owner *account, plan quarantinePlan, done func(error)) {
+	for _, late := range plan.settings {
+		if policy := owner.Policy(); late.Kind == record.KindPolicy && policy.Restriction != late.Policy.Restriction {
+			policy.Restriction = late.Policy.Restriction
+			q.events.appendPolicy(now, owner, policy)
+		}
+	}
+	if !owner.hasQuarantinedChanges() {
+		q.resolveEntries(now, owner, done)
+		return
+	}
+	done(message.Refuse(message.CodeConflict, "this relay is not the home of account %s; repeat the listed settings at its home, and then discard them here", owner.ID()))
 }
 
 // restoreHome adds the keys of late, and serves the account unless this log has a state of it that late does not follow.

@@ -194,7 +194,9 @@ func (u *user) importPieces(home *testRelay, moveCounter uint32, pieces [][]byte
 	}
 	u.home, u.account.MoveCounter = home, moveCounter
 	home.engine.Accounts.AddAccount(w.now, u.account, nil)
-	u.reissueToken() // after a data loss of home
+	if home.log.voidGeneration > 0 { // any other import must keep the token valid
+		u.reissueToken()
+	}
 	return nil
 }
 

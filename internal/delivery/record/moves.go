@@ -21,7 +21,9 @@ type MoveState struct {
 	ConfirmedMoveCounter uint32
 	// ExportEpoch is the epoch that was active when the latest export retired the account, or 0. No import precedes that epoch.
 	ExportEpoch uint64
-	Loss        Loss // an export has only this field and ExportEpoch
+	// DeletedAt is where the latest deletion of the account begins, in this log or in a late tail, or zero.
+	DeletedAt Origin
+	Loss      Loss // an export has only this field and ExportEpoch
 }
 
 // ImportCancellation bars the files of one export that were written before its old home had made RequestCount requests
@@ -57,7 +59,7 @@ func (s *MoveState) append(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, s.NotifiedGeneration), s.ChangedGeneration)
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.ConfirmedMoveCounter)
 	buffer = wire.AppendBool(binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt)), s.Loss.HasForcedRedirect)
-	return binary.AppendUvarint(buffer, s.ExportEpoch)
+	return s.DeletedAt.append(binary.AppendUvarint(buffer, s.ExportEpoch))
 }
 
 func readMoveState(reader *wire.Reader, foundVersion uint8) MoveState {
@@ -67,7 +69,7 @@ func readMoveState(reader *wire.Reader, foundVersion uint8) MoveState {
 		Loss: Loss{protocol.ReadSequence(reader), protocol.Incarnation(reader.Uvarint()), reader.Bool()},
 	}
 	if foundVersion > 2 {
-		state.ExportEpoch = reader.Uvarint()
+		state.ExportEpoch, state.DeletedAt = reader.Uvarint(), readOrigin(reader)
 	}
 	return state
 }

@@ -18,6 +18,12 @@ func (o Origin) Compare(other Origin) int {
 	return cmp.Or(cmp.Compare(o.Generation, other.Generation), cmp.Compare(o.Position, other.Position))
 }
 
+func (o Origin) append(buffer []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, o.Generation), o.Position)
+}
+
+func readOrigin(reader *wire.Reader) Origin { return Origin{reader.Uvarint(), reader.Uvarint()} }
+
 // Quarantine is the latest record that the late tails have about one setting or one lineage of an account.
 type Quarantine struct {
 	Origin    Origin
@@ -26,10 +32,9 @@ type Quarantine struct {
 }
 
 func (q *Quarantine) append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, q.Origin.Generation), q.Origin.Position)
-	return append(wire.AppendBool(buffer, q.IsPending), q.Record...)
+	return append(wire.AppendBool(q.Origin.append(buffer), q.IsPending), q.Record...)
 }
 
 func readQuarantine(reader *wire.Reader) Quarantine {
-	return Quarantine{Origin{reader.Uvarint(), reader.Uvarint()}, reader.Bool(), bytes.Clone(reader.Rest())}
+	return Quarantine{readOrigin(reader), reader.Bool(), bytes.Clone(reader.Rest())}
 }

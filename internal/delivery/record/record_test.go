@@ -58,7 +58,7 @@ func listTestRecords() []Record {
 		{Kind: KindToken, Account: account, Token: Token{Acknowledged: mailbox.Cursor{BeforeLoss: sequence}}},
 		{Kind: KindTick},
 		{Kind: KindKeyBinding, Account: account, KeyBinding: KeyBinding{Key: 5, IDs: []message.ID{{7}, {8}}}},
-		{Kind: KindMoveState, Account: account, MoveState: MoveState{ImportCancellation{5, 6, 7}, ImportCancellation{8, 9, 10}, 2, 1, 4, 3, Loss{sequence, 9, true}}},
+		{Kind: KindMoveState, Account: account, MoveState: MoveState{ImportCancellation{5, 6, 7}, ImportCancellation{8, 9, 10}, 2, 1, 4, 3, Origin{11, 12}, Loss{sequence, 9, true}}},
 		{Kind: KindGaps, NotifiedGeneration: 7, VoidGeneration: 5},
 		{Kind: KindToken, Account: account, Token: Token{Status: TokenReplaced, VoidGeneration: 5}},
 		{Kind: KindQuarantine, Account: account, Quarantine: Quarantine{Origin{2, 3}, true, []byte("record")}},

@@ -126,7 +126,8 @@ func (s *State) applySetting(owner *Account, setting *record.Record, position st
 	case record.KindDevice:
 		data.setDevice(setting.Device)
 	case record.KindPolicy:
-		data.getSettings().policy = setting.Policy
+		settings := data.getSettings()
+		settings.policy, settings.hasPolicyRecord = setting.Policy, true
 	case record.KindBlock:
 		s.applyBlock(owner, setting)
 	case record.KindPurge:

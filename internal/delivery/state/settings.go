@@ -11,10 +11,16 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
+const maxUnblockedCount = 256
+
 // accountSettings is the data that most accounts do not have.
 type accountSettings struct {
 	policy  record.Policy
 	devices []record.Device
+
+	// Compaction restates these returns to a default, because a late tail that it has trimmed must still show them.
+	hasPolicyRecord bool
+	unblocked       []identity.AccountID // the latest maxUnblockedCount, oldest first
 }
 
 func (d *accountData) getSettings() *accountSettings {
@@ -92,6 +98,13 @@ func (s *State) applyBlock(owner *Account, applied *record.Record) {
 			data.blockedIn = map[identity.AccountID]protocol.Incarnation{}
 		}
 		data.blockedIn[applied.Peer] = applied.BlockedIn
+	}
+	if data.settings != nil {
+		data.settings.unblocked = slices.DeleteFunc(data.settings.unblocked, func(peer identity.AccountID) bool { return peer == applied.Peer })
+	}
+	if !applied.Blocked {
+		settings := data.getSettings()
+		settings.unblocked = append(settings.unblocked[max(0, len(settings.unblocked)+1-maxUnblockedCount):], applied.Peer)
 	}
 	switch index, found := data.searchBlocked(applied.Peer); {
 	case applied.Blocked && !found:

@@ -94,6 +94,20 @@ func (a *Account) EmitSettings(emit Emit) {
 	}
 	a.emitOwnerSettings(false, emit)
 	a.emitClientSettings(data.tokens, data.blockedIn, emit)
+	a.emitResets(emit)
+}
+
+func (a *Account) emitResets(emit Emit) {
+	settings := a.data.settings
+	if settings == nil {
+		return
+	}
+	if settings.hasPolicyRecord && settings.policy == (record.Policy{}) {
+		emit(&record.Record{Kind: record.KindPolicy, Account: a.id})
+	}
+	for _, peer := range slices.Clone(settings.unblocked) { // emit may apply the record, which reorders the list
+		emit(&record.Record{Kind: record.KindBlock, Account: a.id, Peer: peer})
+	}
 }
 
 // EmitExportedSettings restates the settings that move with the account, in a form that depends on no keys directory
@@ -156,7 +170,7 @@ func (a *Account) EstimateSettingsBytes() int64 {
 		size += int64(len(entry.Record))
 	}
 	if data.settings != nil {
-		size += SettingSize
+		size += int64(1+len(data.settings.unblocked)) * SettingSize
 	}
 	for _, device := range a.Devices() {
 		size += 2*SettingSize + int64(len(device.Name)+len(device.Push.Endpoint))

@@ -1,0 +1,85 @@
+package meshtest
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+func TestCompactedTailKeepsUnblockingsAndResets(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8, "delivery.compaction_slack_bytes=65536", "replica.max_segment_bytes=1048576")
+		ctx, home, owner := t.Context(), relays[1], users[1]
+		relaytest.Check(owner.API().SetBlocked(ctx, "user6", true))
+		relaytest.Must(home.Admin.UpdateRestriction(ctx, owner.Handle, client.RestrictionUpdate{Suspended: new(true)}))
+		loss := prepareLogLoss(mesh, home)
+		relaytest.Check(owner.API().SetBlocked(ctx, "user6", false))
+		relaytest.Check(owner.API().SetBlocked(ctx, "user5", true))
+		relaytest.Must(home.Admin.UpdateRestriction(ctx, owner.Handle, client.RestrictionUpdate{Suspended: new(false)}))
+		for index := range 400 {
+			if users[0].Deliver(owner, strings.Repeat("x", 15000)); index == 200 {
+				home.Restart()
+			}
+			owner.AcknowledgeEvents()
+		}
+		loss.returnTail(loss.acceptLoss())
+		expectQuarantine(ctx, home, client.QuarantinedAccount{Account: "user1", Blocked: []string{"user5"}, Unblocked: []string{"user6"}, Restriction: &client.Restriction{}})
+		relaytest.Must(home.RunCommand("quarantine", "apply", "user1"))
+		owner.ReissueToken()
+		if blocked := relaytest.Must(owner.API().ListBlocked(ctx)); !slices.Equal(blocked, []string{"user5"}) {
+			t.Errorf("the block list is %q, expected only user5", blocked)
+		}
+		owner.Deliver(users[0], "the suspension is lifted")
+	})
+}
+
+// The restriction stays on the relay while the account is away.
+func TestLostMoveKeepsItsRestrictionForTheReturn(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"suspended": true, "lifted": false}, func(t *testing.T, mesh *relaytest.Mesh, isSuspended bool) {
+		relays, users := mesh.Start(8)
+		home, owner := relays[1], users[1]
+		relaytest.Must(home.Admin.UpdateRestriction(t.Context(), owner.Handle, client.RestrictionUpdate{Suspended: new(!isSuspended)}))
+		loss := prepareLogLoss(mesh, home)
+		relaytest.Must(home.Admin.UpdateRestriction(t.Context(), owner.Handle, client.RestrictionUpdate{Suspended: &isSuspended}))
+		owner.Move(mesh.FindNonReplica(home))
+		loss.returnTail(loss.acceptLoss())
+		relaytest.Must(home.RunCommand("quarantine", "apply", owner.Handle))
+		relaytest.Retry(func() error { return relaytest.GetError(home.RunCommand("account", "discard", owner.Handle)) })
+		mesh.PublishNewcomer()
+		owner.Move(home)
+		if restriction := relaytest.Must(home.Admin.GetRestriction(t.Context(), owner.Handle)); restriction.Suspended != isSuspended {
+			t.Errorf("after the return, suspended is %t, expected %t", restriction.Suspended, isSuspended)
+		}
+	})
+}
+
+func TestAccountWithQuarantinedChangesDoesNotMove(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		home, destination, owner := relays[1], relays[2], users[1]
+		deleted, unchanged := home.CreateAccount("deleted"), home.CreateAccount("unchanged")
+		mesh.PublishEpoch()
+		loss := prepareLogLoss(mesh, home)
+		relaytest.Check(owner.API().SetBlocked(t.Context(), "user3", true))
+		relaytest.Check(home.Admin.DeleteAccount(t.Context(), deleted.Handle))
+		loss.returnTail(loss.acceptLoss())
+
+		_, err := home.RunCommand("retire", "--to", destination.GetID(), "--out", mesh.GetPath("exports"), "--timeout", "10s")
+		expectErrorText(t, err, "quarantine list")
+		if state := home.ListAccounts()[unchanged.Handle].State; state != client.AccountActive {
+			t.Errorf("after the refused retire, the state of %s is %s, expected active", unchanged, state)
+		}
+		for _, account := range []*relaytest.Account{owner, deleted} {
+			expectErrorText(t, relaytest.GetError(account.TryExport(client.Move{To: destination.GetID()})), "quarantine apply")
+		}
+		relaytest.Must(home.RunCommand("quarantine", "apply", owner.Handle))
+		owner.Move(destination)
+		owner.ReissueToken()
+		if blocked := relaytest.Must(owner.API().ListBlocked(t.Context())); !slices.Equal(blocked, []string{"user3"}) {
+			t.Errorf("at the new home the block list is %q, expected user3", blocked)
+		}
+	})
+}
