@@ -195,6 +195,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Fifth independent check](fifth-check.md)
 - [Sixth independent check](sixth-check.md)
 - [Review of the changes since 2d12b00](sixth-review.md)
+- [The tests that the new rules replaced](replaced-tests-of-the-new-rules.md)
 
 <!-- The rest is generated by: go test ./internal/manual -update -->
 
