@@ -196,10 +196,6 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Sixth independent check](sixth-check.md)
 - [Review of the changes since 2d12b00](sixth-review.md)
 - [The tests that the new rules replaced](replaced-tests-of-the-new-rules.md)
+- [The replaced tests of data loss and restores](replaced-tests-of-data-loss.md)
 
 <!-- The rest is generated by: go test ./internal/manual -update -->
-
-## Other decisions
-
-- [The replaced tests of data loss and restores](replaced-tests-of-data-loss.md)
-- [The tests that the new rules replaced](replaced-tests-of-the-new-rules.md)
