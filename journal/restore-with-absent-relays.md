@@ -37,13 +37,27 @@ The membership has an absence tolerance t. A change of primary is confirmed by t
   blocked for good: partitions had removed all but two established relays, and those that came back were newcomers. The former rule had hidden this by making do with fewer.
 - **A primary that has left a statement is bound by it, even if it answers later.** The model's larger scopes found this in the first version. Discovery ended on the primary's
   statement, because the second replica had the stated records. The primary then answered the new term with a retired copy, the second replica left, and the start went on without the records.
+- **No relay may be absent beside a term that the membership does not know.** The larger scopes found this too. A restart after a crash needs no write quorum, so a restore can miss its term and
+  choose a lower one. If that restart had changed the primary without a confirmation, a second restore followed it, as the higher term, and went on without the first restore's primary.
+  It needs two restores and a calendar that went back. The read quorum always shows the other term, so the start now waits for all in that case.
 
-The model has both rules with t of 0 and 1. Six mutations each give a counterexample. A seventh, "only the last former primary is required", gave none
+The model has both rules with t of 0 and 1. The default scopes, of up to 720,000 states each, have no counterexample. After the two corrections above, the larger ones ran for over 15 minutes
+without a counterexample, but were stopped before they finished, and the mutations of those two rules, which need them, have not been run. `TestDecide` has a case for each.
+Six other mutations each give a counterexample. A further one, "only the last former primary is required", gave none
 within 100 s, and needs t = 2 by argument: with t = 1 two later primaries already store a later membership. `TestRandomRestoresWithAbsentRelays` runs the real code with t = 2.
 
 ## Gain and cost
 
-All from simulation, with 400 relays.
+All from simulation, with 400 relays. The first table is `BenchmarkStartWithRelaysOffline` with `-benchtime 4x`; the others leave two minutes into the outage.
+
+| Starts that wait for a relay that has left | t = 0 | t = 2 |
+|---|---|---|
+| Power loss of 40% at once, and 10% leave, of 640 | 50 | 14 |
+| The same, and 30% leave | 177 | 123 |
+| Power loss of a tenth, and 10% or 30% leave, of 160 | 2, 21 | 2, 21 |
+| Crash, and 30% leave, of 160 | 3 | 6 |
+
+The third row does not change, because statements had covered it, and those starts lack the read quorum.
 
 | Relays that refuse sends a minute into a partition | t = 0 | t = 2 |
 |---|---|---|
@@ -55,6 +69,8 @@ The halves match the calculation: the primary is on the other side with probabil
 A partition that follows the topology costs nothing more, because the primary is a near peer.
 
 A failover takes one more round trip: the slowest commit of `TestBusyLogSurvivesItsReplicasQuickly` rose from 591 to 675 ms, and from 1,043 to 1,109 ms without both replicas.
+`TestSaturatedMachineRecovers/delay` recovered after 22.7 s on average over 24 seeds, against 21.9 s with t = 0, with a standard deviation of 3 s. Five seeds exceeded its limit of 25 s
+under either rule, but not the same five.
 
 A lost machine is far more common than an even partition, and its cost was a sign-out of every user, while that of a partition ends with it. So 2 is the default.
 `max_absent_relays` 0 keeps the other design.
@@ -72,6 +88,7 @@ Someone who wrote none of this restored a relay of three shards among 14 whole r
 The rule was right, but its premise did not hold. Witnesses are chosen among existing links, and an added shard has only its four anchors until it has accounts. Such shards named
 four to six relays, so their tolerance was 0, and one absent witness of an empty shard blocked the whole relay. The tests of package `replica` link every relay to every other, and could not show that.
 Each shard of a relay that has several now holds ten anchors, which is little beside a large relay's links. Dialling further peers from package `replica` would have needed a second way to discover them.
+That was built too, as a frame by which named relays refer such an owner to their peers (branch `restore-referrals`). It passed 30 of 30 runs with two shards, and also covers a relay of one shard, but was not kept.
 
 Two bounds remain. A relay of one shard and one account can have under eight peers in a network of about twenty, and then has the lower tolerance of the table in the manual; it waits, which is safe.
 And a failover that `accept-data-loss` has forced is stored by fewer than three relays, so a restore of an earlier backup can miss it. That follows from the rule and was not run. The command now says to replace the backups.

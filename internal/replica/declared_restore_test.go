@@ -15,14 +15,15 @@ func TestDeclaredImageWaitsBesideALostSolePrimary(t *testing.T) {
 			if isShutDown {
 				owner.shutDown()
 			}
-			restore := owner.takeImage()
+			restore, witnessKeys := owner.takeImage(), witnesses[0].keys.TakeBackup()
 			if applyToNodes((*node).stop, owner.listMembers(), witnesses[1:]); isShutDown {
 				owner.start()
 				owner.waitUntilRecovered()
 			}
 			owner.commitRecords(5)
 			applyToNodes((*node).stop, c.nodes)
-			witnesses[0].restoreKeysOnNewDisk()
+			witnesses[0].keys.RestoreFiles(witnessKeys)
+			witnesses[0].data.Erase()
 			restore()
 			owner.declareRestore()
 			applyToNodes((*node).start, c.nodes)

@@ -232,7 +232,7 @@ func (s *Service) expireAbandonedLog() bool {
 	if time.Duration(h.metadata.absentHours)*time.Hour < s.Limits.AbandonTimeout.Duration || h.peer != link.NoPeer || !h.log.IsIdle() {
 		return false
 	}
-	s.Logger.Info("deleting an abandoned log to make room", "owner", h.ownerID, "absent_hours", h.metadata.absentHours)
+	s.Logger.Info("deleting an abandoned log to free space", "owner", h.ownerID, "absent_hours", h.metadata.absentHours)
 	s.Counters.ExpiredLogs.Increment()
 	s.evictHeldLog(h)
 	return true

@@ -120,7 +120,7 @@ func (s *Service) getSizeLimit(h *heldLog, maxBytes int64) int64 {
 	return max(h.getSize()+s.computeShare(h, maxBytes-heldBytes), maxBytes/int64(max(1, logCount)))
 }
 
-// getRoom returns by how much h can grow.
+// getAvailableBytes returns by how much h can grow.
 func (s *Service) getAvailableBytes(h *heldLog) int64 {
 	diskBytes := h.log.GetWritableBytes(max(s.computeShare(h, s.getUnallocatedBytes()), s.getOvercommitBytes(h.getSize())))
 	return max(0, min(s.getSizeLimit(h, s.getRecordLimit(h))-h.getSize(), diskBytes))
