@@ -103,8 +103,10 @@ func (r *directRelay) start(b *testing.B, active *epoch.Epoch) {
 }
 
 func (r *directRelay) startStandby(active *epoch.Epoch) {
+	limits := delivery.DefaultLimits()
+	limits.StrangerMessages = math.MaxInt32 // nobody follows the senders, and a recipient can have millions of unread messages
 	r.Engine = delivery.New(delivery.Dependencies{
-		Sender: r, Log: &r.log, Random: rand.NewChaCha8([32]byte{}), Counters: &counter.Set{}, Limits: delivery.DefaultLimits(),
+		Sender: r, Log: &r.log, Random: rand.NewChaCha8([32]byte{}), Counters: &counter.Set{}, Limits: limits,
 		Wall:    func(now clock.Instant) time.Time { return time.Unix(1_800_000_000, int64(now)) },
 		Offload: func(work func(), done func(clock.Instant)) { work(); done(1) },
 		Epochs:  deliverytest.QuietRelay{}, Admission: deliverytest.QuietRelay{},
