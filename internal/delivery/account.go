@@ -29,7 +29,6 @@ type volatileAccount struct {
 	location          location
 	purgePosition     store.Position // of the latest purge in this run; the events before it are deleted
 	sending           senderState
-	unopenedBytes     int64
 	needsNotification bool
 
 	// These are nil for most accounts.

@@ -177,7 +177,7 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 	queues.dropCommittedChanges(committed)
 	e.scheduler.releaseCommitted(now, committed)
 	queues.notifyAccounts()
-	e.replier.committed = committed
+	e.receiver.SetCommitted(committed)
 	e.compactor.checkCompaction(now)
 }
 

@@ -6,24 +6,22 @@ import (
 )
 
 type counters struct {
-	saved, repeated, delivered, failed, settled, abandoned                     *counter.Counter
-	deliveredFirstAttempt, deliveredOverdue                                    *counter.Counter
-	firstAttempts, retransmissions, probes, cancels                            *counter.Counter
-	reportedQueued                                                             *counter.Counter
-	pathsAvoided, pathsRestored                                                *counter.Counter
-	received, held, earlyExpired, rewoundPairs                                 *counter.Counter
-	agreements, compactedBytes, readErrors, lateRecords                        *counter.Counter
-	refusedInvalid, refusedNotReady                                            *counter.Counter
-	refusedMailbox, refusedStorage                                             *counter.Counter
-	refusedByQueues                                                            [admission.CauseCount]*counter.Counter
-	queuedSubmissions, refusedLogQueue                                         *counter.Counter
-	receiptLatency                                                             *counter.Histogram
-	refusedRestricted, strangerQuota                                           *counter.Counter
-	belowFloor, failedAsForgotten                                              *counter.Counter
-	commitTimeouts, staleAnswers                                               *counter.Counter
-	malformed, unauthentic, notHosted, notReady, unopenedFull, logStalled      *counter.Counter
-	pairsFull, earlyFull, answersFull, lateReplies                             *counter.Counter
-	duplicate, barred, blocked, unsupported, forgotten, noSpace, mailboxIsFull *counter.Counter
+	saved, repeated, delivered, failed, settled, abandoned *counter.Counter
+	deliveredFirstAttempt, deliveredOverdue                *counter.Counter
+	firstAttempts, retransmissions, probes, cancels        *counter.Counter
+	reportedQueued                                         *counter.Counter
+	pathsAvoided, pathsRestored                            *counter.Counter
+	agreements, compactedBytes, readErrors, lateRecords    *counter.Counter
+	refusedInvalid, refusedNotReady                        *counter.Counter
+	refusedMailbox, refusedStorage                         *counter.Counter
+	refusedByQueues                                        [admission.CauseCount]*counter.Counter
+	queuedSubmissions, refusedLogQueue                     *counter.Counter
+	receiptLatency                                         *counter.Histogram
+	refusedRestricted                                      *counter.Counter
+	failedAsForgotten                                      *counter.Counter
+	commitTimeouts, staleAnswers                           *counter.Counter
+	malformed, unauthentic                                 *counter.Counter
+	lateReplies                                            *counter.Counter
 }
 
 func registerCounters(set *counter.Set) counters {
@@ -46,10 +44,6 @@ func registerCounters(set *counter.Set) counters {
 		failedAsForgotten:     set.Register("delivery_messages_forgotten"),
 		settled:               set.Register("delivery_messages_settled"),
 		abandoned:             set.Register("delivery_settlements_abandoned"),
-		received:              set.Register("delivery_messages_received"),
-		held:                  set.Register("delivery_early_messages_held"),
-		earlyExpired:          set.Register("delivery_early_messages_expired"),
-		rewoundPairs:          set.Register("delivery_pairs_rewound"),
 		probes:                set.Register("delivery_probes"),
 		cancels:               set.Register("delivery_cancel_requests"),
 		agreements:            set.Register("delivery_key_agreements"),
@@ -72,25 +66,9 @@ func registerCounters(set *counter.Set) counters {
 		refusedMailbox:    registerRefusal("unacknowledged_events"),
 		refusedStorage:    registerRefusal("storage"),
 
-		strangerQuota: registerRejection("stranger_quota"),
-		malformed:     registerRejection("malformed"),
-		unauthentic:   registerRejection("unauthentic"),
-		notHosted:     registerRejection("not_hosted"),
-		notReady:      registerRejection("not_ready"),
-		logStalled:    registerRejection("log_stalled"),
-		unopenedFull:  registerRejection("agreement_queue_full"),
-		pairsFull:     registerRejection("pair_table_full"),
-		earlyFull:     registerRejection("early_buffer_full"),
-		answersFull:   registerRejection("answer_queue_full"),
-		lateReplies:   registerRejection("unexpected_reply"),
-		staleAnswers:  registerRejection("stale_answer"),
-		duplicate:     registerRejection("duplicate"),
-		barred:        registerRejection("barred"),
-		unsupported:   registerRejection("unsupported"),
-		blocked:       registerRejection("blocked"),
-		belowFloor:    registerRejection("below_floor"),
-		forgotten:     registerRejection("forgotten"),
-		noSpace:       registerRejection("storage_full"),
-		mailboxIsFull: registerRejection("mailbox_full"),
+		malformed:    registerRejection("malformed"),
+		unauthentic:  registerRejection("unauthentic"),
+		lateReplies:  registerRejection("unexpected_reply"),
+		staleAnswers: registerRejection("stale_answer"),
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -19,7 +20,7 @@ type Salvager struct {
 	events    *eventLog
 	outbox    *outbox
 	scheduler *scheduler
-	receiver  *receiver
+	receiver  *receive.Receiver
 	accounts  *AccountManager
 	mover     *Mover
 	*quarantine
@@ -166,9 +167,9 @@ func (l *Salvager) mergeReceived(now clock.Instant, recipient *account, event *r
 	pair := l.state.InternPair(now, &recipient.Account, event.Peer, l.log.End())
 	switch {
 	case how.trustsPair && pair.Classify(now, &event.Descriptor, protocol.Timestamp{}, l.limits.Retention.Duration) == protocol.VerdictDelivered:
-	case !how.isOwnArrival && recipient.hasArrivedSinceLoss(&event.Descriptor):
+	case !how.isOwnArrival && receive.HasArrivedSinceLoss(&recipient.Account, &event.Descriptor):
 	case how.isAcknowledged:
-		l.receiver.changePair(now, pair, &event.Descriptor, state.DescribeAcceptance(event, new([1]dedup.Accepted)))
+		l.receiver.ChangePair(now, pair, &event.Descriptor, state.DescribeAcceptance(event, new([1]dedup.Accepted)))
 	default:
 		event.Roles, event.LostStamp = record.RoleLate, event.Stamp
 		// A purged message can return behind a data_loss event of the same incarnation. A cursor then
@@ -176,7 +177,7 @@ func (l *Salvager) mergeReceived(now clock.Instant, recipient *account, event *r
 		if recipient.MoveState().Loss.Stamp.Covers(event.Stamp) {
 			event.LostStamp.Counter = math.MaxUint64
 		}
-		l.receiver.acceptMessage(now, recipient, event, 0)
+		l.receiver.AcceptMessage(now, &recipient.Account, event, 0)
 		l.counters.lateRecords.Increment()
 	}
 }

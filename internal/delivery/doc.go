@@ -18,9 +18,9 @@
 //	  | append and Apply "sent"; commit; 202
 //	scheduler, package flow
 //	  | grant
-//	dispatcher, transmitter, package sealing  --------> intake, receiver, package dedup
+//	dispatcher, transmitter, package sealing  --------> intake, packages receive and dedup
 //	                                                      | append and Apply "message"; commit
-//	dispatcher  <-------------------------------------- replier          eventReader: ReadEvents
+//	dispatcher  <-------------------------------------- answer           eventReader: ReadEvents
 //	  | outbox: append and Apply "delivered"; commit                       | Acknowledge: append and Apply
 //	eventReader: ReadEvents                                              compactor trims the records
 //
@@ -37,8 +37,7 @@
 // Receiving:
 //
 //	intake       batches packets for the prefetcher               intake.go, prefetch.go
-//	receiver     opens requests and decides on their messages     receive.go, accept.go, early.go
-//	replier      sends answers once they are committed            reply.go
+//	receiverHost connects package receive, which decides and answers  receiving.go
 //
 // Clients:
 //

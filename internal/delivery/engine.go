@@ -8,12 +8,12 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
-	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -57,8 +57,7 @@ type Engine struct {
 
 	compactor     *compactor
 	replayer      *replayer
-	receiver      *receiver
-	replier       *replier
+	receiver      *receive.Receiver
 	transferAgent *transferAgent
 	quarantine    *quarantine
 	transit       *transitNotifier
@@ -78,9 +77,7 @@ type Engine struct {
 type buffers struct {
 	content, plaintext, read, write []byte
 	record, emitted                 record.Record
-	request                         protocol.Request
 	reply                           protocol.Reply
-	rows                            graph.RowReader
 	strings                         stringArena
 }
 
@@ -124,7 +121,7 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.handlePackets(now)
 	e.outbox.expireMessages(now)
 	e.transit.giveDueNotices(now)
-	e.replier.flushAnswers(now)
+	e.receiver.FlushAnswers(now)
 	e.submitter.saveQueuedSubmissions(now)
 	e.dispatcher.serveConversations(now)
 	e.dispatcher.sendRequests(now)
@@ -145,7 +142,7 @@ func (e *Engine) Deadline() clock.Instant {
 	if !e.isPromoted() && !e.hasPackets() {
 		return clock.Never
 	}
-	if e.hasPackets() || e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() || e.Salvage.canCloseGaps() || e.Salvage.needsVoidRecord() || e.canRecordListings() || e.Accounts.canBackfillCredentials() {
+	if e.hasPackets() || e.receiver.HasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() || e.Salvage.canCloseGaps() || e.Salvage.needsVoidRecord() || e.canRecordListings() || e.Accounts.canBackfillCredentials() {
 		return 0
 	}
 	commitDeadline := e.events.commits.getDeadline(e.scheduler.expiries.getOvertakingLead(&e.limits))
@@ -195,7 +192,7 @@ func (e *Engine) Status() Status {
 		MailboxBytes:      e.state.GetEventBytes(),
 		Pairs:             e.state.Pairs().Len(),
 		PairKeys:          e.keyring.Len(),
-		EarlyBytes:        e.receiver.early.bytes,
+		EarlyBytes:        e.receiver.EarlyBytes(),
 		LiveLogBytes:      e.compactor.estimateLiveBytes(),
 		StoredBytes:       e.state.TotalUsage().Sum(),
 		StorageLimitBytes: storageLimit,
@@ -206,6 +203,6 @@ func (e *Engine) Status() Status {
 // HasMessagesInFlight reports whether stopping now would delay a message or a receipt that is
 // about to complete. Messages that wait for an unreachable destination do not count.
 func (e *Engine) HasMessagesInFlight() bool {
-	return e.hasPackets() || e.scheduler.admission.Total().CountActive() > 0 || e.submitter.submissions.senders.Len() > 0 || e.receiver.unopenedBytes > 0 || e.replier.final.Len() > 0 ||
+	return e.hasPackets() || e.scheduler.admission.Total().CountActive() > 0 || e.submitter.submissions.senders.Len() > 0 || e.receiver.HasUnansweredRequests() ||
 		e.events.commits.completions.Len() > 0 || e.events.commits.publications.Len() > 0
 }

@@ -30,7 +30,11 @@ func (s *epochSet) refuseUnlisted(refusal *message.Refusal) *message.Refusal {
 	return refusal
 }
 
-func (s *epochSet) findByNumber(number uint64) *epoch.Epoch {
+// GetActive implements receive.Epochs.
+func (s *epochSet) GetActive() *epoch.Epoch { return s.active }
+
+// FindByNumber returns nil for an epoch that is not held.
+func (s *epochSet) FindByNumber(number uint64) *epoch.Epoch {
 	for _, held := range slices.Backward(s.held) {
 		if held.Number == number {
 			return held
@@ -48,8 +52,8 @@ func (s *epochSet) findByTag(tag epoch.Tag) *epoch.Epoch {
 	return nil
 }
 
-// getOldestNumber returns the number of the oldest held epoch, or 0 if there is none.
-func (s *epochSet) getOldestNumber() (oldest uint64) {
+// GetOldestNumber returns the number of the oldest held epoch, or 0 if there is none.
+func (s *epochSet) GetOldestNumber() (oldest uint64) {
 	for index, held := range s.held {
 		if index == 0 || held.Number < oldest {
 			oldest = held.Number

@@ -2,8 +2,8 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 )
 
@@ -52,26 +52,11 @@ func (t *transmitter) requestFence(now clock.Instant, c *conversation) {
 		c.fence.handled = oldest.Sequence()
 	case t.openChannel(now, c, pinned) != sendStarted:
 	case c.channel.local != nil:
-		t.source = source{recipient: c.channel.local, sender: c.sender.ID(), epochNumber: pinned.Number, route: replyRoute{local: c}}
-		t.local.receiveFence(now, &t.source, new(oldest.describe()))
+		t.source = receive.NewLocalSource(&c.channel.local.Account, c.sender.ID(), "", pinned.Number, c)
+		t.local.ReceiveFence(now, &t.source, new(oldest.describe()))
 	default:
 		t.buffers.plaintext = protocol.AppendCancels(t.buffers.plaintext[:0], protocol.KindFence, []protocol.Descriptor{oldest.describe()})
 		t.sendRequest(now, c, pinned, oldest, false)
-	}
-}
-
-// receiveFence answers only if it is certain that no message after oldest has arrived.
-func (r *receiver) receiveFence(now clock.Instant, from *source, oldest *protocol.Descriptor) {
-	pair := r.openPair(now, from)
-	if pair == nil || r.classifyMessage(now, pair, oldest, false) != 0 || r.isInGap(from, oldest) {
-		return
-	}
-	if pair.Fence.Less(oldest.Sequence) && r.log.HasFreeSpace() {
-		r.early.dropQueue(pair.Key)
-		r.changePair(now, pair, oldest, dedup.State{Fence: oldest.Sequence})
-	}
-	if pair.Fence == oldest.Sequence {
-		r.sendVerdict(now, from, pair, oldest, 0, protocol.VerdictFenceSet)
 	}
 }
 

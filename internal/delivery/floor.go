@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // maxDeliveriesAboveOrigin is the number of a pair's deliveries after which its floor passes the origin of a
-// retry. Otherwise a retry behind a long queue would hold the recipient at maxAcceptedPerPair, where it takes
+// retry. Otherwise a retry behind a long queue would hold the recipient at receive.MaxAcceptedPerPair, where it takes
 // no message. That retry then fails as forgotten.
-const maxDeliveriesAboveOrigin = maxAcceptedPerPair / 2
+const maxDeliveriesAboveOrigin = receive.MaxAcceptedPerPair / 2
 
 // floorTracker computes protocol.Message.Floor. The floor may pass a message only after its outcome
 // is known and committed: until then, a restarted sender could ask the recipient about it again.

@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 )
@@ -42,20 +41,6 @@ func (d *dispatcher) queryFormerKey(now clock.Instant, c *conversation, waiting 
 	t.sendRequest(now, c, active, waiting, true)
 }
 
-// answerKeyQuery says nothing if the key and the epoch are held, because the message then arrives in its own epoch.
-func (r *receiver) answerKeyQuery(now clock.Instant, from *source, query *protocol.KeyQuery) {
-	answer := protocol.Answer{ID: query.ID, Sequence: query.Sequence}
-	switch {
-	case from.recipient.FindKey(query.Key) == nil:
-		answer.Verdict = protocol.VerdictKeyLost
-	case query.Epoch != 0 && query.Epoch < r.epochs.getOldestNumber():
-		answer.Verdict = protocol.VerdictEpochDropped
-	default:
-		return
-	}
-	r.replier.queueAnswer(now, from, protocol.Sequence{}, answer)
-}
-
 // expireForLostKey brings the deadline forward for the messages of c that are pinned to the epoch of subject.
 // Those with auto-retry thereby move to the active epoch.
 func (d *dispatcher) expireForLostKey(now clock.Instant, c *conversation, subject *outgoing, verdict protocol.Verdict) {
@@ -92,25 +77,10 @@ func (d *dispatcher) disownWatermark(now clock.Instant, c *conversation, waterma
 	c.forgery = &protocol.Forgery{Watermark: watermark, SeenAt: seenAt}
 }
 
-// rewindPair lowers the watermark to just below the sender's oldest pending message, if attempt names it as
-// forged. A replay changes nothing: only a message that was saved after SeenAt can reach that watermark again.
-func (r *receiver) rewindPair(now clock.Instant, pair *dedup.Pair, attempt *protocol.Message) {
-	isCurrent := attempt.Lineage == pair.Lineage && attempt.Forgery.Watermark == pair.Watermark && !attempt.Forgery.SeenAt.Less(pair.Newest)
-	if !isCurrent || !attempt.Previous.IsZero() || !attempt.Sequence.Less(pair.Watermark) || !r.log.HasFreeSpace() {
-		return
-	}
-	rewound := dedup.State{Watermark: attempt.Sequence, Floor: attempt.Origin}
-	rewound.Watermark.Counter--
-	r.appendPairChange(now, record.KindRewoundPair, pair, &rewound)
-	r.state.Pairs().Rewind(now, pair, &rewound)
-	r.early.dropQueue(pair.Key)
-	r.counters.rewoundPairs.Increment()
-}
-
 // expireForDroppedEpoch ends the attempts of blocked if it is overdue and the network has dropped its epoch, as after
 // a night without power. It can never arrive, and would delay the pair's new messages for a whole message_timeout.
 func (d *dispatcher) expireForDroppedEpoch(now clock.Instant, c *conversation, blocked *outgoing) {
-	if blocked.hasProvisionalNotice() && blocked.Epoch() < d.epochs.getOldestNumber() && d.epochs.MayBeDropped(now, blocked.Epoch()) {
+	if blocked.hasProvisionalNotice() && blocked.Epoch() < d.epochs.GetOldestNumber() && d.epochs.MayBeDropped(now, blocked.Epoch()) {
 		d.expireForLostKey(now, c, blocked, protocol.VerdictEpochDropped)
 	}
 }

@@ -2,14 +2,17 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/receive"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // intake collects the packets of one step, so that the prefetcher sees them together. It delays nothing,
 // because the results of a packet leave the relay only in an Advance.
 type intake struct {
-	receiver      *receiver
+	receiver      *receive.Receiver
 	dispatcher    *dispatcher
 	prefetcher    *prefetcher
 	transferAgent *transferAgent
@@ -70,8 +73,14 @@ func (i *intake) handlePackets(now clock.Instant) {
 	}
 	i.prefetcher.prefetchRequests(i.requests)
 	for _, arrival := range i.requests {
-		i.receiver.handleRequest(now, arrival)
+		i.receiver.HandleRequest(now, arrival)
 	}
 	clear(i.requests)
 	i.requests, i.replies, i.payloads = i.requests[:0], i.replies[:0], i.payloads[:0]
+}
+
+// ParseSender is forward.Config.ParseSender.
+func ParseSender(payload []byte) (graph.Index, error) {
+	sender, _, err := sealing.ParseRequest(payload)
+	return sender, err
 }

@@ -2,11 +2,9 @@ package delivery
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -104,37 +102,6 @@ func (a *account) chargeSendBudget(now clock.Instant) {
 	if a.Policy().MessagesPerHour > 0 {
 		a.getSendBudget().Charge(now, 1)
 	}
-}
-
-// isStranger reports whether the recipient does not follow the sender in the active epoch, or in the
-// request's if that is later: a relay that returns or activates late receives before it has caught up.
-func (e *environment) isStranger(from *source) bool {
-	recipient, sender := from.recipient, from.sender
-	if e.epochs.active == nil || sender == recipient.ID() {
-		return false
-	}
-	snapshot := e.epochs.active.Snapshot
-	if from.epochNumber > e.epochs.active.Number {
-		snapshot = cmp.Or(e.epochs.findByNumber(from.epochNumber), e.epochs.active).Snapshot
-	}
-	senderIndex, hasSender := snapshot.FindID(sender)
-	recipientIndex, hasRecipient := snapshot.FindID(recipient.ID())
-	if !hasSender || !hasRecipient {
-		return true
-	}
-	_, isFollowed := slices.BinarySearch(e.buffers.rows.ReadFollows(snapshot, recipientIndex), senderIndex)
-	return !isFollowed
-}
-
-// refusesSender reports whether the recipient blocks the sender, or refuses it as a stranger.
-func (e *environment) refusesSender(from *source) bool {
-	return from.recipient.IsBlocked(from.sender) || from.recipient.Policy().RefusesStrangers && e.isStranger(from)
-}
-
-// exceedsStrangerQuota reads the follow graph only for a pair that has reached the quota.
-func (e *environment) exceedsStrangerQuota(from *source, pair *dedup.Pair) bool {
-	quota := cmp.Or(int64(from.recipient.Policy().StrangerQuota), int64(e.limits.StrangerMessages))
-	return int64(pair.UnreadCount) >= quota && e.isStranger(from)
 }
 
 // findDestination returns the relay that the account, which may be nil, has moved to, or 0.

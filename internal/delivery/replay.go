@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -18,6 +19,7 @@ type replayer struct {
 	*environment
 	outbox    *outbox
 	compactor *compactor
+	receiver  *receive.Receiver
 
 	phase   replayPhase
 	next    store.Position
@@ -90,7 +92,7 @@ func (r *replayer) applyRecord(now clock.Instant, replayed *record.Record, posit
 	}
 	// No record says which idle pairs the leader has dropped, so a follower drops its own by the same rule.
 	if r.phase == replayFollowing && r.state.Pairs().Len() > pairCount {
-		r.sweepPairs(now, r.state.GetReplayTime())
+		r.receiver.SweepPairs(now, r.state.GetReplayTime())
 	}
 }
 

@@ -52,7 +52,8 @@ func (e *Engine) Promote(now clock.Instant) error {
 	}
 	e.state.StartClock(now)
 	e.role, e.promotedAt, e.events.tickedAt, e.scheduler.expiries.advancedAt = Active, now, now, now
-	e.replier.committed = e.log.Committed()
+	e.receiver.SetCommitted(e.log.Committed())
+	e.receiver.Start()
 	for stored := range e.state.Messages { // also of accounts that are not served
 		e.restoreMessage(now, stored, e.state.GetMinAge(stored))
 	}

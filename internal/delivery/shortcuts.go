@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/shortcut"
@@ -52,11 +51,4 @@ func (t *transmitter) isQueueReportSuspect(now clock.Instant, c *conversation) b
 	const minBacklogCount = 8
 	return c.sentCount >= minBacklogCount && c.destination.flow.IsReportedQueued() &&
 		now.Sub(max(c.queue.Front().sentAt, c.loss.progressAt)) >= t.scheduler.flow.GetFirstTimeout(now, &c.flow)
-}
-
-// learnSenderHome takes an authenticated message. A retry would count as a later message of its conversation.
-func (r *receiver) learnSenderHome(now clock.Instant, from *source, received *protocol.Message) {
-	if received.Attempt == 1 {
-		from.route.isOfferingLink = r.shortcuts.RecordMessage(now, from.sender, received.Home, from.hops)
-	}
 }

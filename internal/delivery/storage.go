@@ -5,6 +5,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/quota"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -98,7 +99,7 @@ func (s *storage) reclaimSpace(now clock.Instant) {
 func (s *storage) getMailboxLimit() int64 { return min(s.limits.MailboxBytes, s.getAllowance()) }
 
 // isMailboxFull reports whether the sender of pair has used up its share of the recipient's mailbox.
-func (s *storage) isMailboxFull(recipient *account, pair *dedup.Pair, size int) bool {
+func (s *storage) isMailboxFull(recipient *state.Account, pair *dedup.Pair, size int) bool {
 	limit := s.getMailboxLimit()
 	isFull := admission.ExceedsShare(pair.UnreadBytes, recipient.Usage()[quota.ClassReceived], limit) || s.isOversized(size, limit)
 	if isFull {

@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
@@ -13,17 +12,13 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	snapshots := &snapshotter{environment: shared, events: events}
 	e.compactor = &compactor{environment: shared, events: events, outbox: outbox, snapshots: snapshots, stepAt: clock.Never}
 	e.storage = &storage{environment: shared, outbox: outbox, compactor: e.compactor}
-	e.replier = &replier{environment: shared, events: events, dispatcher: e.dispatcher, network: dependencies.Sender, sealer: e.sealer}
-	e.receiver = &receiver{
-		environment: shared, events: events, storage: e.storage, replier: e.replier,
-		sealer: e.sealer, keyring: e.keyring, early: earlyBuffer{queues: map[dedup.Key]*earlyQueue{}},
-	}
+	e.receiver = e.newReceiver(dependencies)
 	e.sessions = &sessions{environment: shared, isOnOtherShard: dependencies.IsOnOtherShard}
 	e.settings = &settings{environment: shared, events: events, sessions: e.sessions, storage: e.storage}
 	e.eventReader = &eventReader{environment: shared, events: events, sessions: e.sessions, settings: e.settings}
 	transfers := &transferQueue{environment: shared, events: events}
 	e.Accounts = &AccountManager{environment: shared, events: events, outbox: outbox, settings: e.settings, submitter: e.submitter, transfers: transfers}
-	e.replayer = &replayer{environment: shared, outbox: outbox, compactor: e.compactor}
+	e.replayer = &replayer{environment: shared, outbox: outbox, compactor: e.compactor, receiver: e.receiver}
 	e.Moves = &Mover{
 		environment: shared, events: events, outbox: outbox,
 		snapshots: snapshots, sessions: e.sessions, accounts: e.Accounts, transmitter: e.dispatcher.transmitter,
@@ -35,12 +30,12 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	}
 	e.quarantine.notifyAccount = e.Salvage.notifyAccount
 	e.transferAgent = &transferAgent{
-		environment: shared, queue: transfers, losses: e.Salvage, replier: e.replier,
+		environment: shared, queue: transfers, losses: e.Salvage, receiver: e.receiver,
 		network: dependencies.Sender, sealer: e.sealer, byCorrelationID: map[uint64]*account{},
 	}
 	e.Moves.transferAgent = e.transferAgent
 	e.transit = &transitNotifier{environment: shared, events: events, outbox: outbox, transferAgent: e.transferAgent, prober: importProber{transferAgent: e.transferAgent}}
-	e.receiver.receiveTransfer, e.Moves.trackExport = e.transferAgent.receiveTransfer, e.transit.trackExport
+	e.Moves.trackExport = e.transit.trackExport
 
 	// The sending side calls back into three of them.
 	e.submitter.checkStorage = e.checkStorage

@@ -7,6 +7,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
@@ -28,11 +29,11 @@ const (
 // takes those of its former homes. Each account has one request in flight, and repeating one is harmless.
 type transferAgent struct {
 	*environment
-	queue   *transferQueue
-	losses  *Salvager
-	replier *replier
-	network forward.Sender
-	sealer  *sealing.Sealer
+	queue    *transferQueue
+	losses   *Salvager
+	receiver *receive.Receiver
+	network  forward.Sender
+	sealer   *sealing.Sealer
 
 	byCorrelationID map[uint64]*account // of the requests in flight
 }
@@ -176,15 +177,15 @@ func (f *transferAgent) handleReply(now clock.Instant, correlationID uint64, pay
 }
 
 // receiveTransfer answers only a former home of the recipient, and only once the records are committed.
-func (f *transferAgent) receiveTransfer(now clock.Instant, from *source, transfer *protocol.Transfer) {
-	owner, records := from.recipient, make([]record.Record, len(transfer.Records))
+func (f *transferAgent) receiveTransfer(now clock.Instant, from *receive.Source, transfer *protocol.Transfer) {
+	owner, records := toAccount(from.Recipient()), make([]record.Record, len(transfer.Records))
 	for index, encoded := range transfer.Records {
 		if late := &records[index]; late.Decode(encoded) != nil || !late.IsExportOf(owner.ID()) {
 			f.counters.malformed.Increment()
 			return
 		}
 	}
-	if from.sender != owner.ID() || owner.Home().MoveCounter <= transfer.FormerMoveCounter || len(records) > 0 && !f.log.HasFreeSpace() {
+	if from.Sender() != owner.ID() || owner.Home().MoveCounter <= transfer.FormerMoveCounter || len(records) > 0 && !f.log.HasFreeSpace() {
 		return
 	}
 	if len(records) == 0 && transfer.LatestKey != (identity.PublicKey{}) && owner.FindKey(transfer.LatestKey) == nil {
@@ -193,7 +194,7 @@ func (f *transferAgent) receiveTransfer(now clock.Instant, from *source, transfe
 	for index := range records {
 		f.takeTransferred(now, owner, &records[index], true)
 	}
-	f.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: transfer.ID, Verdict: protocol.VerdictDelivered})
+	f.receiver.ConfirmTransfer(now, from, transfer.ID)
 }
 
 // ProbeNewHome reports whether a home with a higher move counter and the latest key has answered for a retired account,

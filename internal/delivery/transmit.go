@@ -5,6 +5,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/epoch"
@@ -21,18 +22,11 @@ type transmitter struct {
 	network   forward.Sender
 	sealer    *sealing.Sealer
 	keyring   *sealing.Keyring
-	local     localReceiver
+	local     *receive.Receiver // of this log
 
-	// The arguments of local are kept here, because an interface would move them to the heap.
-	source  source
+	// The arguments of local are kept here, so that they are not allocated.
+	source  receive.Source
 	attempt protocol.Message
-}
-
-// localReceiver is the receiving side of the same relay.
-type localReceiver interface {
-	receiveMessage(now clock.Instant, from *source, attempt *protocol.Message)
-	receiveCancels(now clock.Instant, from *source, kind protocol.Kind, cancels []protocol.Descriptor)
-	receiveFence(now clock.Instant, from *source, oldest *protocol.Descriptor)
 }
 
 // channel is how a conversation reaches its recipient in one epoch.
@@ -132,11 +126,8 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 		t.attempt.OldestPending = c.fence.oldestPending
 	}
 	if c.channel.local != nil {
-		t.source = source{
-			recipient: c.channel.local, sender: c.sender.ID(), senderHandle: pinned.Snapshot.Handle(c.channel.binding.Sender),
-			epochNumber: pinned.Number, route: replyRoute{local: c},
-		}
-		t.local.receiveMessage(now, &t.source, &t.attempt)
+		t.source = receive.NewLocalSource(&c.channel.local.Account, c.sender.ID(), pinned.Snapshot.Handle(c.channel.binding.Sender), pinned.Number, c)
+		t.local.ReceiveMessage(now, &t.source, &t.attempt)
 	} else {
 		t.buffers.plaintext = t.attempt.Append(t.buffers.plaintext[:0])
 		if !t.sendRequest(now, c, pinned, sent, sent.attempts > 1) {
@@ -157,7 +148,7 @@ func (t *transmitter) chooseEpoch(sent *outgoing) *epoch.Epoch {
 	if active := t.epochs.active; sent.isRetriedAutomatically() && active != nil && active.Number >= sent.Epoch() {
 		return active
 	}
-	return t.epochs.findByNumber(sent.Epoch())
+	return t.epochs.FindByNumber(sent.Epoch())
 }
 
 // startLoad makes c wait if the record of sent is not in memory, and reports whether it did.
@@ -252,8 +243,8 @@ func (t *transmitter) transmitCancels(now clock.Instant, c *conversation, kind p
 	}
 	t.counters.cancels.Increment()
 	if c.channel.local != nil {
-		t.source = source{recipient: c.channel.local, sender: c.sender.ID(), epochNumber: chosen.Number, route: replyRoute{local: c}}
-		t.local.receiveCancels(now, &t.source, kind, cancels)
+		t.source = receive.NewLocalSource(&c.channel.local.Account, c.sender.ID(), "", chosen.Number, c)
+		t.local.ReceiveCancels(now, &t.source, kind, cancels)
 		return sendStarted
 	}
 	t.buffers.plaintext = protocol.AppendCancels(t.buffers.plaintext[:0], kind, cancels)
@@ -261,4 +252,13 @@ func (t *transmitter) transmitCancels(now clock.Instant, c *conversation, kind p
 		return sendRejected
 	}
 	return sendStarted
+}
+
+// getAttemptOffset returns what requests add to sent.attempts. A recipient takes attempt 1 for the only copy, and the
+// attempts before a restart, a move or a data loss are not counted.
+func (l *eventLog) getAttemptOffset(sent *outgoing) uint32 {
+	if sent.Sequence().Incarnation != l.getIncarnation(sent.sender) || sent.Descriptor().MayRepeatLostSend {
+		return 1
+	}
+	return 0
 }

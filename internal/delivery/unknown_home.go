@@ -1,8 +1,6 @@
 package delivery
 
 import (
-	"slices"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
@@ -34,23 +32,4 @@ func (m *Mover) withdrawDenials(now clock.Instant, owner *account) {
 			m.events.appendEvent(now, owner, &event, nil)
 		}
 	}
-}
-
-// mayReachUnknownHome reports whether a message was first sent to dedup.Gaps.SharedKey or an earlier key.
-func (r *receiver) mayReachUnknownHome(recipient *account, subject *protocol.Descriptor) bool {
-	sharedKey, usedKey := recipient.Gaps().SharedKey, subject.RecipientKey
-	if sharedKey == 0 {
-		return false
-	}
-	if saved := r.epochs.findByNumber(subject.SavedAt.Epoch); usedKey == 0 && saved != nil { // an earlier version's message
-		if key := recipient.locate(saved).key; key != nil {
-			usedKey = protocol.NewKeyTag(key.Public())
-		}
-	}
-	for _, key := range slices.Backward(recipient.Keys()) {
-		if tag := protocol.NewKeyTag(key.Public()); tag == sharedKey || tag == usedKey {
-			return tag == sharedKey
-		}
-	}
-	return true
 }

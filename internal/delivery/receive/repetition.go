@@ -1,4 +1,4 @@
-package delivery
+package receive
 
 import (
 	"encoding/binary"
@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 )
 
 // A sender without a receipt repeats a message that is in the lost records. Its pair forgets that arrival with the
@@ -27,30 +28,22 @@ func deriveArrivalMark(descriptor *protocol.Descriptor) protocol.Sequence {
 	return protocol.Sequence{Counter: binary.LittleEndian.Uint64(digest[:])}
 }
 
-// getAttemptOffset returns what requests add to sent.attempts. A recipient takes attempt 1 for the only copy, and the
-// attempts before a restart, a move or a data loss are not counted.
-func (l *eventLog) getAttemptOffset(sent *outgoing) uint32 {
-	if sent.Sequence().Incarnation != l.getIncarnation(sent.sender) || sent.Descriptor().MayRepeatLostSend {
-		return 1
-	}
-	return 0
-}
-
-func (r *receiver) isFirstAttempt(now clock.Instant, subject *protocol.Descriptor, attempt uint32) bool {
+func (r *Receiver) isFirstAttempt(now clock.Instant, subject *protocol.Descriptor, attempt uint32) bool {
 	return attempt == 1 && !subject.IsRetry() && r.wall(now).Sub(time.UnixMicro(subject.SavedAt.UnixMicro)) < maxFirstAttemptAge
 }
 
-func (r *receiver) markPossibleRepetition(now clock.Instant, from *source, accepted *protocol.Message) {
+func (r *Receiver) markPossibleRepetition(now clock.Instant, from *Source, accepted *protocol.Message) {
 	recipient := from.recipient
 	if recipient.MoveState().Loss.Stamp.IsZero() || !r.isInGap(from, &accepted.Descriptor) || r.isFirstAttempt(now, &accepted.Descriptor, accepted.Attempt) {
 		return
 	}
 	markCount, _ := slices.BinarySearchFunc(recipient.MergedStamps(), protocol.Sequence{Incarnation: 1}, protocol.Sequence.Compare)
 	if mark := deriveArrivalMark(&accepted.Descriptor); markCount < maxArrivalMarks && !recipient.IsMerged(mark) {
-		r.events.appendSetting(now, from.recipient, &record.Record{Kind: record.KindMergedStamps, MergedStamps: []protocol.Sequence{mark}}, true)
+		r.host.AppendRecord(now, &record.Record{Kind: record.KindMergedStamps, Account: recipient.ID(), MergedStamps: []protocol.Sequence{mark}})
 	}
 }
 
-func (a *account) hasArrivedSinceLoss(descriptor *protocol.Descriptor) bool {
-	return a.IsMerged(deriveArrivalMark(descriptor))
+// HasArrivedSinceLoss reports whether recipient has accepted a possible repetition of a message since its latest data loss.
+func HasArrivedSinceLoss(recipient *state.Account, descriptor *protocol.Descriptor) bool {
+	return recipient.IsMerged(deriveArrivalMark(descriptor))
 }

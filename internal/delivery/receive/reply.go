@@ -1,4 +1,4 @@
-package delivery
+package receive
 
 import (
 	"time"
@@ -21,6 +21,8 @@ const (
 	// maxQueuedAnswers bounds the answers that wait for a stalled log. The sender repeats a message
 	// whose answer was dropped.
 	maxQueuedAnswers = 1 << 17
+	// retainedAnswerCount keeps a queue that is drained after every batch from shrinking and growing again.
+	retainedAnswerCount = 1024
 	// The log is stalled once stalledAnswerCount answers wait for it, the oldest for stalledAnswerWait.
 	stalledAnswerCount = 1 << 12
 	stalledAnswerWait  = 2 * time.Second
@@ -28,7 +30,7 @@ const (
 
 // replyRoute leads back to a sender: a conversation on this relay, or a path and a key.
 type replyRoute struct {
-	local   *conversation
+	local   any // see NewLocalSource
 	binding sealing.Binding
 	key     sealing.Key
 	path    forward.ReturnPath
@@ -47,10 +49,6 @@ type queuedAnswer struct {
 // replier sends the answers to requests, once what they say is committed.
 type replier struct {
 	*environment
-	events     *eventLog
-	dispatcher *dispatcher
-	network    forward.Sender
-	sealer     *sealing.Sealer
 
 	final     deque.Deque[queuedAnswer]
 	interim   deque.Deque[queuedAnswer]
@@ -76,7 +74,7 @@ func (r *replier) reportQueued(now clock.Instant, path forward.ReturnPath) {
 
 // queueAnswer sends a verdict in a later Advance. A final one waits until the pair's state is
 // committed, even if this request did not change it: the first copy may have just arrived.
-func (r *replier) queueAnswer(now clock.Instant, from *source, watermark protocol.Sequence, answer protocol.Answer) {
+func (r *replier) queueAnswer(now clock.Instant, from *Source, watermark protocol.Sequence, answer protocol.Answer) {
 	queue := &r.interim
 	if answer.Verdict.IsFinal() || answer.Verdict == protocol.VerdictFenceSet {
 		queue = &r.final
@@ -85,7 +83,7 @@ func (r *replier) queueAnswer(now clock.Instant, from *source, watermark protoco
 		r.counters.answersFull.Increment()
 		return
 	}
-	queue.PushBack(queuedAnswer{from.route, answer, watermark, r.events.commits.urgentEnd, now})
+	queue.PushBack(queuedAnswer{from.route, answer, watermark, r.host.GetUrgentEnd(), now})
 }
 
 // isStalled reports whether the answers are a standing queue. Further requests would then only add to the
@@ -107,7 +105,7 @@ func (r *replier) flushAnswers(now clock.Instant) {
 	if !r.hasAnswersToFlush() {
 		return
 	}
-	retainCapacity(&r.final)
+	r.final.SetBaseCap(min(r.final.Cap(), retainedAnswerCount))
 	for r.hasCommittedAnswer() {
 		queued := r.final.PopFront()
 		r.addToReply(now, &queued)
@@ -124,7 +122,7 @@ func (r *replier) flushAnswers(now clock.Instant) {
 func (r *replier) addToReply(now clock.Instant, queued *queuedAnswer) {
 	route := &queued.route
 	if route.local != nil {
-		r.dispatcher.applyAnswer(now, route.local, queued.watermark, &queued.answer)
+		r.host.HandleLocalAnswer(now, route.local, queued.watermark, queued.answer)
 		return
 	}
 	reply := &r.open[(route.binding.Sender*7+route.binding.Recipient)%openReplyCount]

@@ -1,4 +1,4 @@
-package delivery
+package receive
 
 import (
 	"slices"
@@ -32,12 +32,12 @@ type earlyQueue struct {
 }
 
 type earlyMessage struct {
-	from    source
+	from    Source
 	attempt protocol.Message
 }
 
 // holdEarly keeps a copy of attempt, or replaces the copy of an earlier attempt.
-func (r *receiver) holdEarly(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
+func (r *Receiver) holdEarly(now clock.Instant, from *Source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
 	box := &r.early
 	queue := box.queues[pair.Key]
 	if queue == nil {
@@ -88,7 +88,7 @@ func (b *earlyBuffer) dropQueue(pair dedup.Key) {
 
 // drainEarly decides on the pair's early messages whose predecessors the watermark has passed, and
 // drops the expired queues of all pairs.
-func (r *receiver) drainEarly(now clock.Instant, pair *dedup.Pair) {
+func (r *Receiver) drainEarly(now clock.Instant, pair *dedup.Pair) {
 	box := &r.early
 	if box.order.Len() == 0 {
 		return

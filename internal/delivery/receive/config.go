@@ -1,0 +1,101 @@
+package receive
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/shortcut"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// Config is what a Receiver uses.
+type Config struct {
+	State     *state.State
+	Log       Log
+	Host      Host
+	Epochs    Epochs
+	Shortcuts Shortcuts
+	Network   forward.Sender
+	Sealer    *sealing.Sealer
+	Keyring   *sealing.Keyring
+	Wall      clock.Wall
+	Counters  *counter.Set
+	Limits    Limits
+	// Malformed and Unauthentic count rejected packets. The caller registers them, because replies count too.
+	Malformed, Unauthentic *counter.Counter
+}
+
+// Limits has the fields of delivery.Limits that concern a Receiver.
+type Limits struct {
+	MessageTimeout, Retention, AutoRetryPeriod time.Duration
+	Pairs, StrangerMessages                    int
+	EarlyBytes, UnopenedBytes                  int64
+}
+
+// Log is the part of delivery.Log that a Receiver reads. It appends through its Host.
+type Log interface {
+	End() store.Position
+	HasFreeSpace() bool
+	IsBacklogged(now clock.Instant) bool
+	DataLossGeneration() uint64
+}
+
+// Host is the rest of the delivery engine. It retains no pointer that it is given, except to accounts.
+type Host interface {
+	// AppendRecord appends and applies an urgent record.
+	AppendRecord(now clock.Instant, appended *record.Record)
+	// AppendMessage gives the event of a received message its stamp, appends and applies it, and returns its pair.
+	AppendMessage(now clock.Instant, recipient *state.Account, event *record.Event) *dedup.Pair
+	// GetUrgentEnd returns the position at which all urgent records so far are committed.
+	GetUrgentEnd() store.Position
+	// IsMailboxFull reports whether the sender of pair has used up its share of the recipient's mailbox.
+	IsMailboxFull(recipient *state.Account, pair *dedup.Pair, size int) bool
+	// ReclaimSpace follows a refusal for lack of space in the log.
+	ReclaimSpace(now clock.Instant)
+	// FindListedKey returns the key of recipient that held lists, or nil if the relay does not have it.
+	FindListedKey(recipient *state.Account, held *epoch.Epoch) *identity.PrivateKey
+	// HandleLocalAnswer takes the answer to a request of NewLocalSource.
+	HandleLocalAnswer(now clock.Instant, conversation any, watermark protocol.Sequence, answer protocol.Answer)
+	// ReceiveTransfer takes the records of a former home, and may call Receiver.ConfirmTransfer.
+	ReceiveTransfer(now clock.Instant, from *Source, transfer *protocol.Transfer)
+}
+
+// Epochs is the epochs that the relay holds.
+type Epochs interface {
+	// GetActive returns nil if there is no active epoch.
+	GetActive() *epoch.Epoch
+	// FindByNumber returns nil for an epoch that is not held.
+	FindByNumber(number uint64) *epoch.Epoch
+	// GetOldestNumber returns 0 if no epoch is held.
+	GetOldestNumber() uint64
+}
+
+// Shortcuts is the part of delivery.Shortcuts that learns from messages.
+type Shortcuts interface {
+	DescribeHome(isOffering bool) shortcut.Home
+	RecordMessage(now clock.Instant, sender identity.AccountID, home shortcut.Home, hopCount int) (isOffering bool)
+}
+
+// environment is what a Receiver shares with its replier.
+type environment struct {
+	state     *state.State
+	log       Log
+	host      Host
+	epochs    Epochs
+	shortcuts Shortcuts
+	network   forward.Sender
+	sealer    *sealing.Sealer
+	keyring   *sealing.Keyring
+	wall      clock.Wall
+	limits    Limits
+	counters  counters
+}
