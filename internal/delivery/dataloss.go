@@ -9,6 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
@@ -25,7 +26,7 @@ type Salvager struct {
 	mover     *Mover
 	*quarantine
 
-	summaries map[identity.AccountID]*lateSummary
+	summaries map[identity.AccountID]*salvage.Summary
 }
 
 // reportDataLoss tells every account, once, that the relay started without records that it may have

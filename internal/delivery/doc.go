@@ -51,7 +51,7 @@
 //	Mover            exports, imports and supersedes them         export.go, import.go, supersession.go
 //	transitNotifier  gives the notices of exported accounts       transit.go
 //	transferAgent    sends records to an account's next home      transfer.go, transfer_queue.go, handover.go
-//	Salvager         reports a data loss, and merges late tails   dataloss.go, late_tail.go, quarantine.go
+//	Salvager         reports a data loss, and merges late tails   dataloss.go, late_tail.go, quarantine.go, package salvage
 //
 // The log:
 //

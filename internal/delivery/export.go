@@ -7,6 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -100,7 +101,7 @@ func (m *Mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 		return nil, message.Refuse(message.CodeConflict, "this relay has only an outdated copy of account %s; discard it, or rotate its key to serve it here", id)
 	case owner.isInterruptedImport():
 		return nil, message.Refuse(message.CodeConflict, "this relay has only an unfinished import of account %s; repeat the import, or discard it once another home answers", id)
-	case owner.isServed() && owner.hasQuarantinedChanges(): // an export would leave them behind, and undo a deletion
+	case owner.isServed() && salvage.HasChanges(&owner.Account): // an export would leave them behind, and undo a deletion
 		return nil, message.Refuse(message.CodeConflict, `account %s has changes in the quarantine; the relay's operator must first run "quarantine apply" or "quarantine discard"`, id)
 	case owner == nil || owner.Home().Phase != record.PhaseExported:
 		if _, err := m.sessions.findServedAccount(id); err != nil {

@@ -245,7 +245,7 @@ func (h *AccountManager) removeAccount(now clock.Instant, id identity.AccountID,
 
 // discardAccount durably deletes an account's keys and data, and ends its sessions. change has the home to discard.
 func (h *AccountManager) discardAccount(now clock.Instant, owner *account, change *homeChange) {
-	destination, phase := owner.findDestinationOf(change.Home), record.PhaseDiscarded
+	destination, phase := owner.FindDestinationOf(change.Home), record.PhaseDiscarded
 	if change.Phase == record.PhaseImporting { // its move counter was never served here, so the export stays importable
 		phase = record.PhaseImporting
 	}

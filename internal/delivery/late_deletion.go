@@ -1,11 +1,8 @@
 package delivery
 
 import (
-	"slices"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
-	"mosaiccommons.example/hypermesh/internal/delivery/state"
 )
 
 // An account that is created again keeps its ID, but may have another owner. So no message passes from one lineage into
@@ -17,29 +14,6 @@ func (h *AccountManager) raiseDeletedAt(now clock.Instant, owner *account, delet
 		raised.DeletedAt = deletedAt
 		h.setMoveState(now, owner, raised)
 	}
-}
-
-// wasDeletedAfter reports whether a deletion of owner covers the late event at origin. It covers none if the tails have
-// a lineage that it did not end, as when an operator deletes a revived account whose next creation is lost.
-func (s *lateSummary) wasDeletedAfter(owner *account, origin record.Origin) bool {
-	deletedAt := owner.MoveState().DeletedAt
-	if origin.Compare(deletedAt) >= 0 {
-		return false
-	}
-	for lineage, late := range s.lineages {
-		last, _ := owner.FindQuarantineEntry(state.FindQuarantineSubject(newDiscardedHome(lineage), origin))
-		if last.Origin.Compare(deletedAt) < 0 && !owner.HasLeft(lineage, late.moveCounter) {
-			return false
-		}
-	}
-	return true
-}
-
-// isReplacedBy reports whether late belongs to a lineage that began after the end of the one that is served here.
-func (a *account) isReplacedBy(late *record.Credentials) bool {
-	return a.isServed() && slices.ContainsFunc(late.Departures, func(departure record.Departure) bool {
-		return departure.Lineage == a.Home().Lineage && departure.MoveCounter >= a.Home().MoveCounter
-	})
 }
 
 // endReplacedLineage prepares the mailbox that a backup has revived for the events of the lineage at origin. It frees the

@@ -9,6 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -24,13 +25,13 @@ import (
 func (e *Engine) PreviewLateRecord(generation uint64, position store.Position, data []byte) {
 	var late record.Record
 	if late.Decode(data) == nil && late.Account != (identity.AccountID{}) { // HandleLateRecord reports an error
-		e.Salvage.getSummary(late.Account).addRecord(&late, record.Origin{Generation: generation, Position: uint64(position)}, data)
+		e.Salvage.getSummary(late.Account).AddRecord(&late, record.Origin{Generation: generation, Position: uint64(position)}, data)
 	}
 }
 
-func (l *Salvager) getSummary(id identity.AccountID) *lateSummary {
+func (l *Salvager) getSummary(id identity.AccountID) *salvage.Summary {
 	if l.summaries[id] == nil {
-		l.summaries[id] = newLateSummary()
+		l.summaries[id] = salvage.NewSummary()
 	}
 	return l.summaries[id]
 }
@@ -63,14 +64,14 @@ func (l *Salvager) handleAccountRecord(now clock.Instant, owner *account, late *
 		}
 	case late.Kind == record.KindTransferKey:
 		l.events.appendSetting(now, owner, late, true)
-	case late.Kind != record.KindEvent || !isMergeable(event) || owner.wasPurgedAfter(origin) || summary.wasDeletedAfter(owner, origin):
+	case late.Kind != record.KindEvent || !isMergeable(event) || salvage.WasPurgedAfter(&owner.Account, origin) || summary.WasDeletedAfter(&owner.Account, origin):
 	case owner.Home().Phase == record.PhaseActive:
 		l.notifyAccount(now, owner)
-		l.mergeEvent(now, owner, event, mergeMode{isAcknowledged: summary.isAcknowledged(event), trustsPair: true})
+		l.mergeEvent(now, owner, event, mergeMode{isAcknowledged: summary.IsAcknowledged(event), trustsPair: true})
 		if owner.LacksKeys() && !slices.Contains(l.accounts.keyless, owner) {
 			l.accounts.keyless = append(l.accounts.keyless, owner)
 		}
-	case !summary.isAcknowledged(event) && (owner.isElsewhere() || summary.hasLineageThatRemains(owner)):
+	case !summary.IsAcknowledged(event) && (owner.isElsewhere() || summary.HasLineageThatRemains(&owner.Account)):
 		l.accounts.transfers.queueRecord(now, owner, late)
 	}
 }
@@ -80,35 +81,25 @@ func (a *account) isElsewhere() bool {
 	return a.Home().Phase != record.PhaseActive && (a.Home().Phase != record.PhaseDiscarded || a.findDestination() != 0)
 }
 
-// hasLineageThatRemains reports whether the tails have a state of owner that no deletion or move in this log follows.
-func (s *lateSummary) hasLineageThatRemains(owner *account) bool {
-	for lineage, late := range s.lineages {
-		if !owner.HasLeft(lineage, late.moveCounter) {
-			return true
-		}
-	}
-	return false
-}
-
 // mergeSummary precedes the account's late events.
-func (l *Salvager) mergeSummary(now clock.Instant, owner *account, late *lateSummary) {
-	if late.isMerged {
+func (l *Salvager) mergeSummary(now clock.Instant, owner *account, late *salvage.Summary) {
+	if late.IsMerged {
 		return
 	}
-	late.isMerged = true
-	l.accounts.raiseDeletedAt(now, owner, late.deletedAt)
+	late.IsMerged = true
+	l.accounts.raiseDeletedAt(now, owner, late.DeletedAt)
 	l.mergeKeys(now, owner, late)
-	hashes := slices.SortedFunc(maps.Keys(late.tokens), func(a, b message.TokenHash) int { return bytes.Compare(a[:], b[:]) })
-	if late.hasLineageThatRemains(owner) || len(late.lineages) == 0 && len(owner.Keys()) > 0 {
+	hashes := slices.SortedFunc(maps.Keys(late.Tokens), func(a, b message.TokenHash) int { return bytes.Compare(a[:], b[:]) })
+	if late.HasLineageThatRemains(&owner.Account) || len(late.Lineages) == 0 && len(owner.Keys()) > 0 {
 		for _, hash := range hashes { // before the revocations, which free events
-			if late.tokens[hash] == record.TokenVoid && !owner.HoldsToken(hash) && !owner.GetToken(hash).HasEnded() {
+			if late.Tokens[hash] == record.TokenVoid && !owner.HoldsToken(hash) && !owner.GetToken(hash).HasEnded() {
 				// The lost cursor may pass events since the loss, so the device starts at the oldest one.
 				l.accounts.settings.appendToken(now, owner, record.Token{Hash: hash, Status: record.TokenVoid}, true)
 			}
 		}
 	}
 	for _, hash := range hashes {
-		if status := late.tokens[hash]; status != record.TokenVoid {
+		if status := late.Tokens[hash]; status != record.TokenVoid {
 			l.endLateToken(now, owner, hash, status)
 		}
 	}
@@ -116,25 +107,25 @@ func (l *Salvager) mergeSummary(now clock.Instant, owner *account, late *lateSum
 }
 
 // mergeKeys adds the lost keys of the lineage that this log has, and raises the move counter to the one that peers have seen.
-func (l *Salvager) mergeKeys(now clock.Instant, owner *account, summary *lateSummary) {
-	late := summary.lineages[owner.Home().Lineage]
+func (l *Salvager) mergeKeys(now clock.Instant, owner *account, summary *salvage.Summary) {
+	late := summary.Lineages[owner.Home().Lineage]
 	if len(owner.Keys()) == 0 {
 		if owner.findDestination() != 0 {
-			l.accounts.transfers.keepTransferKeys(now, owner, late.keys)
+			l.accounts.transfers.keepTransferKeys(now, owner, late.Keys)
 		}
 		return
 	}
-	isRaised := owner.isServed() && late.moveCounter > owner.Home().MoveCounter
-	if !isRaised && len(subtractKeys(late.keys, owner.Keys())) == 0 {
+	isRaised := owner.isServed() && late.MoveCounter > owner.Home().MoveCounter
+	if !isRaised && len(salvage.SubtractKeys(late.Keys, owner.Keys())) == 0 {
 		return
 	}
 	merged := owner.editHome()
-	merged.setKeys(uniteKeys(owner.Keys(), late.keys))
+	merged.setKeys(salvage.UniteKeys(owner.Keys(), late.Keys))
 	if isRaised {
 		l.notifyAccount(now, owner)
-		merged.MoveCounter = late.moveCounter
+		merged.MoveCounter = late.MoveCounter
 		raised := owner.MoveState()
-		raised.Loss.ResumedAt = protocol.NewIncarnation(late.moveCounter, l.events.generation)
+		raised.Loss.ResumedAt = protocol.NewIncarnation(late.MoveCounter, l.events.generation)
 		l.accounts.setMoveState(now, owner, raised)
 	}
 	l.accounts.appendHome(now, owner, merged)

@@ -109,18 +109,7 @@ func (a *account) findDestination() identity.RelayTag {
 	if a == nil {
 		return 0
 	}
-	return a.findDestinationOf(a.Home())
-}
-
-// findDestinationOf is findDestination if the account had home.
-func (a *account) findDestinationOf(home record.Home) identity.RelayTag {
-	switch {
-	case home.HasDestination():
-		return home.Destination
-	case home.Phase == record.PhaseDiscarded:
-		return a.Policy().MovedTo
-	}
-	return 0
+	return a.FindDestinationOf(a.Home())
 }
 
 func newMovedError(destination identity.RelayTag) *message.Refusal {

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
@@ -26,7 +27,7 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	e.quarantine = &quarantine{environment: shared, events: events, accounts: e.Accounts, mover: e.Moves}
 	e.Salvage = &Salvager{
 		environment: shared, events: events, outbox: outbox, scheduler: e.scheduler, receiver: e.receiver,
-		accounts: e.Accounts, mover: e.Moves, quarantine: e.quarantine, summaries: map[identity.AccountID]*lateSummary{},
+		accounts: e.Accounts, mover: e.Moves, quarantine: e.quarantine, summaries: map[identity.AccountID]*salvage.Summary{},
 	}
 	e.quarantine.notifyAccount = e.Salvage.notifyAccount
 	e.transferAgent = &transferAgent{

@@ -147,6 +147,17 @@ func (a *Account) HasLeft(lineage identity.Lineage, moveCounter uint32) bool {
 	})
 }
 
+// FindDestinationOf returns the relay that the account has moved to if it has home, or 0.
+func (a *Account) FindDestinationOf(home record.Home) identity.RelayTag {
+	switch {
+	case home.HasDestination():
+		return home.Destination
+	case home.Phase == record.PhaseDiscarded:
+		return a.Policy().MovedTo
+	}
+	return 0
+}
+
 // applyHome allocates no data for an idle account, because each account has such a record.
 func (s *State) applyHome(owner *Account, applied *record.Record) {
 	previous := owner.home

@@ -1,0 +1,51 @@
+package salvage
+
+import (
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
+)
+
+// Plan is an account's pending entries that would still change it.
+type Plan struct {
+	Restored []*record.Record // of KindHome, oldest first
+	Settings []*record.Record
+	// Ending is the latest home if that is a deletion or a move, and the account is served once Restored is applied.
+	Ending *record.Home
+}
+
+// MakePlan returns what applying the account's quarantine would do.
+func MakePlan(a *state.Account) (plan Plan) {
+	for _, entry := range ListEntries(a) {
+		late := entry.Late
+		if late.Kind == record.KindPolicy && plan.Ending != nil && plan.Ending.Phase == record.PhaseDiscarded {
+			plan.Ending.Destination, late.Policy.Preferences = late.Policy.MovedTo, a.Policy().Preferences // a discard keeps only these
+		}
+		switch isPending := entry.IsPending && DiffersFrom(a, late); {
+		case late.Kind == record.KindPurge:
+			plan.Settings = nil
+		case late.Kind == record.KindHome:
+			if plan.Ending = nil; isPending && canRestore(a, late) {
+				plan.Restored = append(plan.Restored, late)
+			}
+			if isPending && (isEndedBy(a, late.Home) || late.Home.HasDestination() && len(a.Keys()) == 0) {
+				plan.Ending = &late.Home
+			}
+		case isPending:
+			plan.Settings = append(plan.Settings, late)
+		}
+	}
+	if len(plan.Restored) == 0 && len(a.Keys()) == 0 && a.Home().Phase == record.PhaseDiscarded && a.FindDestinationOf(a.Home()) == 0 {
+		plan.Settings = nil // the account is deleted
+	}
+	return plan
+}
+
+// IsEmpty reports whether the plan changes nothing.
+func (p Plan) IsEmpty() bool {
+	return len(p.Restored) == 0 && len(p.Settings) == 0 && p.Ending == nil
+}
+
+// HasChanges reports whether the account's quarantine would change it.
+func HasChanges(a *state.Account) bool {
+	return a.HasPendingQuarantine() && !MakePlan(a).IsEmpty()
+}

@@ -1,0 +1,87 @@
+package salvage
+
+import (
+	"cmp"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// Entry is a record.Quarantine with its decoded record.
+type Entry struct {
+	record.Quarantine
+	Late *record.Record
+}
+
+// DecodeEntry decodes the record of stored.
+func DecodeEntry(stored record.Quarantine) (entry Entry, err error) {
+	entry = Entry{stored, new(record.Record)}
+	return entry, entry.Late.Decode(stored.Record)
+}
+
+// ListEntries returns the account's entries in the order of their origins.
+func ListEntries(a *state.Account) (entries []Entry) {
+	for stored := range a.QuarantineEntries {
+		entry, _ := DecodeEntry(stored) // State.Apply has checked it
+		entries = append(entries, entry)
+	}
+	slices.SortFunc(entries, func(a, b Entry) int {
+		return cmp.Or(a.Origin.Compare(b.Origin), slices.Compare(a.Record, b.Record))
+	})
+	return entries
+}
+
+// NewDiscardedHome returns a record that has the subject of lineage, and no key.
+func NewDiscardedHome(lineage identity.Lineage) *record.Record {
+	return &record.Record{Kind: record.KindHome, Home: record.Home{Lineage: lineage, Phase: record.PhaseDiscarded}, Credentials: &record.Credentials{}}
+}
+
+// WasPurgedAfter reports whether the run that wrote the event at origin then deleted it, or moved it away with its
+// account. A purge in another generation may belong to another branch of the log, and so proves nothing.
+func WasPurgedAfter(a *state.Account, origin record.Origin) bool {
+	purge, found := a.FindQuarantineEntry(state.FindQuarantineSubject(&record.Record{Kind: record.KindPurge}, origin))
+	return found && origin.Compare(purge.Origin) < 0
+}
+
+// DiffersFrom reports whether applying late would change the account.
+func DiffersFrom(a *state.Account, late *record.Record) bool {
+	switch late.Kind {
+	case record.KindBlock:
+		return late.Blocked != a.IsBlocked(late.Peer)
+	case record.KindPolicy:
+		return late.Policy.Preferences != a.Policy().Preferences || late.Policy.Restriction != a.Policy().Restriction
+	case record.KindHome:
+		return canRestore(a, late) || isEndedBy(a, late.Home)
+	}
+	return false
+}
+
+// canRestore reports whether late, a record of KindHome, has keys that the account lacks, or takes back its export.
+func canRestore(a *state.Account, late *record.Record) bool {
+	if len(late.Credentials.Keys) == 0 || a.HasLeft(late.Home.Lineage, late.Home.MoveCounter) {
+		return false
+	}
+	return len(SubtractKeys(late.Credentials.Keys, a.Keys())) > 0 || IsResumedBy(a, late.Home)
+}
+
+// IsResumedBy reports whether late takes back the export, or finishes the import, that the account has here.
+func IsResumedBy(a *state.Account, late record.Home) bool {
+	if late.Lineage != a.Home().Lineage || late.Phase != record.PhaseActive {
+		return false
+	}
+	return a.Home().HasDestination() && late.MoveCounter > a.Home().MoveCounter || a.Home().Phase == record.PhaseImporting && late.MoveCounter >= a.Home().MoveCounter
+}
+
+// isEndedBy reports whether late shows the deletion or the move of the account that is served here.
+func isEndedBy(a *state.Account, late record.Home) bool {
+	return a.IsServed() && late.Lineage == a.Home().Lineage && late.MoveCounter >= a.Home().MoveCounter && (late.HasDestination() || late.Phase == record.PhaseDiscarded)
+}
+
+// IsReplacedBy reports whether late belongs to a lineage that began after the end of the one that is served here.
+func IsReplacedBy(a *state.Account, late *record.Credentials) bool {
+	return a.IsServed() && slices.ContainsFunc(late.Departures, func(departure record.Departure) bool {
+		return departure.Lineage == a.Home().Lineage && departure.MoveCounter >= a.Home().MoveCounter
+	})
+}

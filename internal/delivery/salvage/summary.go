@@ -1,0 +1,129 @@
+package salvage
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// Summary is what the late tails say about one account, apart from its events. Each field is a union or a
+// maximum, so neither the order of the records nor their repetition changes it.
+type Summary struct {
+	freed     map[protocol.Incarnation]uint64          // the highest counter that every token has acknowledged
+	Tokens    map[message.TokenHash]record.TokenStatus // TokenVoid, or how the token has ended
+	Lineages  map[identity.Lineage]Lineage
+	Latest    map[state.QuarantineSubject]record.Quarantine // by record.Origin
+	DeletedAt record.Origin                                 // see record.MoveState
+
+	IsMerged bool // no record was added since the caller has set it
+}
+
+// Lineage is every key that a lineage had in the late tails, and its highest move counter.
+type Lineage struct {
+	Keys        []*identity.PrivateKey
+	MoveCounter uint32
+}
+
+// NewSummary returns the summary of no record.
+func NewSummary() *Summary {
+	return &Summary{
+		freed: map[protocol.Incarnation]uint64{}, Tokens: map[message.TokenHash]record.TokenStatus{},
+		Lineages: map[identity.Lineage]Lineage{}, Latest: map[state.QuarantineSubject]record.Quarantine{},
+	}
+}
+
+// AddRecord takes late, which was decoded from data.
+func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []byte) {
+	s.freed[late.Freed.Incarnation] = max(s.freed[late.Freed.Incarnation], late.Freed.Counter)
+	switch {
+	case late.Kind == record.KindToken:
+		s.addToken(late.Token)
+	case late.Kind == record.KindHome && late.Credentials != nil && len(late.Credentials.Keys) > 0:
+		s.addCredentials(late.Home, late.Credentials)
+	case late.Kind == record.KindMoveState && s.DeletedAt.Compare(late.MoveState.DeletedAt) < 0:
+		s.DeletedAt = late.MoveState.DeletedAt
+	case late.Kind == record.KindQuarantine: // of an earlier loss
+		if inner := new(record.Record); inner.Decode(late.Quarantine.Record) == nil && late.Quarantine.IsPending {
+			s.AddRecord(inner, late.Quarantine.Origin, late.Quarantine.Record)
+		}
+	}
+	if subject := state.FindQuarantineSubject(late, origin); subject != "" {
+		if known, found := s.Latest[subject]; !found || known.Origin.Compare(origin) < 0 {
+			s.Latest[subject] = record.Quarantine{Origin: origin, Record: slices.Clone(data)}
+		}
+	}
+	s.IsMerged = false
+}
+
+func (s *Summary) addToken(token record.Token) {
+	switch known := s.Tokens[token.Hash]; {
+	case token == record.Token{Hash: token.Hash}, token.Status == record.TokenRevoked: // the former is a forgotten revocation
+		s.Tokens[token.Hash] = record.TokenRevoked
+	case token.Status == record.TokenReplaced && known != record.TokenRevoked:
+		s.Tokens[token.Hash] = record.TokenReplaced
+	case known == record.TokenInitial:
+		s.Tokens[token.Hash] = record.TokenVoid
+	}
+}
+
+func (s *Summary) addCredentials(home record.Home, credentials *record.Credentials) {
+	for _, hash := range credentials.InitialTokens {
+		s.addToken(record.Token{Hash: hash, Status: record.TokenAdded})
+	}
+	lineage := s.Lineages[home.Lineage]
+	lineage.Keys = UniteKeys(lineage.Keys, credentials.Keys)
+	if home.Phase != record.PhaseImporting { // whose move counter was never served
+		lineage.MoveCounter = max(lineage.MoveCounter, home.MoveCounter)
+	}
+	s.Lineages[home.Lineage] = lineage
+}
+
+// IsAcknowledged reports whether event is a message that every token had acknowledged.
+func (s *Summary) IsAcknowledged(event *record.Event) bool {
+	return event.Type == record.TypeMessage && event.Stamp.Counter <= s.freed[event.Stamp.Incarnation]
+}
+
+// UniteKeys returns the keys of both lists. The latest is that of present, unless late has every key of present.
+func UniteKeys(present, late []*identity.PrivateKey) []*identity.PrivateKey {
+	if len(SubtractKeys(present, late)) == 0 {
+		return slices.Clone(late)
+	}
+	return append(SubtractKeys(late, present), present...)
+}
+
+// SubtractKeys returns those of keys that removed lacks.
+func SubtractKeys(keys, removed []*identity.PrivateKey) []*identity.PrivateKey {
+	return slices.DeleteFunc(slices.Clone(keys), func(key *identity.PrivateKey) bool {
+		return slices.ContainsFunc(removed, func(other *identity.PrivateKey) bool { return other.Public() == key.Public() })
+	})
+}
+
+// HasLineageThatRemains reports whether the tails have a state of owner that no deletion or move in this log follows.
+func (s *Summary) HasLineageThatRemains(owner *state.Account) bool {
+	for lineage, late := range s.Lineages {
+		if !owner.HasLeft(lineage, late.MoveCounter) {
+			return true
+		}
+	}
+	return false
+}
+
+// WasDeletedAfter reports whether a deletion of owner covers the late event at origin. It covers none if the tails have
+// a lineage that it did not end, as when an operator deletes a revived account whose next creation is lost.
+func (s *Summary) WasDeletedAfter(owner *state.Account, origin record.Origin) bool {
+	deletedAt := owner.MoveState().DeletedAt
+	if origin.Compare(deletedAt) >= 0 {
+		return false
+	}
+	for lineage, late := range s.Lineages {
+		last, _ := owner.FindQuarantineEntry(state.FindQuarantineSubject(NewDiscardedHome(lineage), origin))
+		if last.Origin.Compare(deletedAt) < 0 && !owner.HasLeft(lineage, late.MoveCounter) {
+			return false
+		}
+	}
+	return true
+}
