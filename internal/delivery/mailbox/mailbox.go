@@ -44,6 +44,7 @@ type Mailbox struct {
 	entries       []Entry
 	copies        *[]Entry          // normally nil: a second sorted run, which Sort merges into entries
 	overdue       *overdueReceipts  // normally nil
+	highest       protocol.Sequence // of all added stamps, so that adding a newer one does not wait for a load of the last entry
 	latestFailure protocol.Sequence // the highest stamp of ClassFailed that was added
 
 	// Freed is the stamp of the newest event that was deleted.
@@ -64,7 +65,10 @@ func (m *Mailbox) PrefetchEnd() {
 
 // Relocate reports whether the event with stamp was added before, and then gives it position unless it was freed.
 func (m *Mailbox) Relocate(stamp protocol.Sequence, position store.Position) (isKnown bool) {
-	return !m.Freed.Less(stamp) || relocateEntry(m.entries, stamp, position) || m.copies != nil && relocateEntry(*m.copies, stamp, position)
+	if !m.Freed.Less(stamp) {
+		return true
+	}
+	return !m.highest.Less(stamp) && (relocateEntry(m.entries, stamp, position) || m.copies != nil && relocateEntry(*m.copies, stamp, position))
 }
 
 func relocateEntry(run []Entry, stamp protocol.Sequence, position store.Position) (found bool) {
@@ -90,7 +94,8 @@ func (m *Mailbox) Add(entry Entry) {
 	if entry.Class == ClassFailed {
 		m.latestFailure.RaiseTo(entry.Stamp)
 	}
-	if canAppend(m.entries, entry.Stamp) {
+	if m.highest.Less(entry.Stamp) || canAppend(m.entries, entry.Stamp) {
+		m.highest.RaiseTo(entry.Stamp)
 		m.entries = append(m.entries, entry)
 		return
 	}
