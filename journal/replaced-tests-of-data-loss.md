@@ -14,6 +14,9 @@ No limit, timing, workload or seed of a random fault test was eased. Five checks
 | Every import in the engine's tests | Their helper replaced any void token, so a wrongly voided one passed. | It does so only after a loss. |
 | Three tests of lost disks that hide a failover | They run with `max_absent_relays` 0, and no test had a lost disk under the default. | `TestLostDiskAndTwoAbsentRelaysThatHideAFailoverBlockARestore` |
 
+`late-registry-entry-ignored` had been changed to require its account in the quarantine, and failed in 7 of 7 runs: the added shard restores its whole log there, which is right.
+It again requires only the message, within its former 120 s, and applies the quarantine if that lists the account.
+
 Four wrappers of deleted scripts were in no list, and could not start. Their ports are in `meshtest/late_tail_order_test.go`, which also has the failover inside a lost run that the successors lacked.
 
 ## As strict under the new rules
