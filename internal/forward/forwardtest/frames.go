@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
 const (
@@ -43,7 +44,9 @@ type Request struct {
 // ParseRequest requires a valid frame.
 func ParseRequest(frame []byte) Request {
 	_, rest := splitTagList(frame[excludedOffset:])
-	path, payload := splitTagList(rest)
+	path, rest := splitTagList(rest)
+	reader := wire.NewReader(rest)
+	_, payload := reader.Extensions(), reader.Rest()
 	target := graph.Index(binary.LittleEndian.Uint32(frame[targetOffset:]))
 	return Request{binary.LittleEndian.Uint64(frame[boundOffset:]) == 0, target, frame[attemptOffset:tokenOffset], frame[tokenOffset:excludedOffset], path, payload}
 }
