@@ -158,9 +158,13 @@ func (f *transferAgent) handleReply(now clock.Instant, correlationID uint64, pay
 		return true
 	}
 	key, binding := findTransferKey(owner, f.epochs.findByTag(tag))
+	if key.IsZero() { // the account was discarded, or the epoch dropped, after the request
+		f.counters.lateReplies.Increment()
+		return true
+	}
 	plaintext, err := f.sealer.OpenReply(key, binding, sealed)
 	transfer, reply := &owner.getTransfers().transfer, &f.buffers.reply
-	if key.IsZero() || err != nil || reply.Decode(plaintext) != nil {
+	if err != nil || reply.Decode(plaintext) != nil {
 		f.counters.unauthentic.Increment()
 	} else if slices.Contains(reply.Answers, protocol.Answer{ID: transfer.id, Verdict: protocol.VerdictDelivered}) {
 		delete(f.byCorrelationID, correlationID)
