@@ -247,7 +247,12 @@ func (f *Forwarder) checkTarget(now clock.Instant, watched *watchedTarget) {
 		return
 	}
 	angle := held.Addresses.Address(watched.target).Angle
-	if near, _, found := f.findNeighbours(held, angle); !found || geometry.AngularGap(angle, near.Address.Angle) >= watched.gap {
+	near, _, found := f.findNeighbours(held, angle)
+	gap := geometry.AngularGap(angle, near.Address.Angle)
+	// Once the account at which deliveries ended has left this relay, it would not learn of the target's
+	// return. A hint then makes each origin register with the target's present neighbour.
+	hasNeighbourLeft := !watched.isBackup() && (!found || gap > watched.gap)
+	if hasReturned := found && gap < watched.gap; !hasReturned && !hasNeighbourLeft {
 		watched.notifyAt = 0
 		return
 	}

@@ -53,6 +53,13 @@ func TestOriginGetsOneHintDespiteAnySingleFault(t *testing.T) {
 	}
 }
 
+func TestOriginGetsAHintWhenTheWatchersAccountLeaves(t *testing.T) {
+	mesh, _ := newWatchedMesh(t)
+	mesh.relays[4].table.Delete(mesh.epoch.Addresses.Address(4))
+	mesh.RunFor(time.Minute)
+	assertEqual(t, "hints", mesh.relays[0].hints, 5)
+}
+
 func TestCongestionLimitsHintsToOneInEachRoundTrip(t *testing.T) {
 	mesh, _ := newWatchedMesh(t)
 	watcher, congestion := mesh.relays[4].forwarder, ratelimit.Congestion(40)
