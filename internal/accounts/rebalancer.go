@@ -216,7 +216,7 @@ func (r *rebalancer) listMovableAccounts(source *shard) (movable []identity.Acco
 		}
 		source.driver.ReadNode(func(n *node.Node) {
 			switch {
-			case n.Delivery.Accounts.IsRetired(id):
+			case n.Delivery.Accounts.IsRetired(id), n.Delivery.Salvage.HasQuarantine(id): // which no export takes
 			case n.Delivery.GetStoredBytes(id) > r.limits.MaxRebalancedAccountBytes:
 				hasLargeAccount = true
 			default:

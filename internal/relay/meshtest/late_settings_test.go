@@ -56,6 +56,25 @@ func TestLostMoveKeepsItsRestrictionForTheReturn(t *testing.T) {
 	})
 }
 
+func TestRebalanceEndsWithoutTheAccountsThatHaveQuarantinedChanges(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		home := relays[1]
+		owners := append(addResidents(mesh, home, 1), users[1])
+		loss := prepareLogLoss(mesh, home)
+		for _, owner := range owners {
+			relaytest.Check(owner.API().SetBlocked(t.Context(), "user3", true))
+		}
+		loss.returnTail(loss.acceptLoss())
+		home.AddShards(2)
+		home.Rebalance()
+		expectShardSizes(home, 2, 0)
+		relaytest.Check(home.Admin.ApplyQuarantine(t.Context(), owners[0].Handle))
+		home.Rebalance()
+		expectShardSizes(home, 1, 1)
+	})
+}
+
 func TestAccountWithQuarantinedChangesDoesNotMove(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(8)
