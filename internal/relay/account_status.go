@@ -26,16 +26,16 @@ func (s *shard) addAccounts(status *client.RelayStatus) (problems []problem.Prob
 		return cmp.Compare(b.ReceivedBytes+b.OtherBytes, a.ReceivedBytes+a.OtherBytes)
 	})
 	status.LargestAccounts = status.LargestAccounts[:min(len(status.LargestAccounts), largestAccountCount)]
-	keyless, stranded := s.node.Delivery.Accounts.ListKeylessAccounts(), s.node.Delivery.Accounts.ListTransferringAccounts()
-	status.ResidualAccounts += len(keyless) + len(stranded)
+	keyless, transferring := s.node.Delivery.Accounts.ListKeylessAccounts(), s.node.Delivery.Accounts.ListTransferringAccounts()
+	status.ResidualAccounts += len(keyless) + len(transferring)
 	problems = append(problems, s.addLossRemains(status)...)
 	if superseded := s.node.Delivery.Accounts.ListSupersededAccounts(); len(superseded) > 0 {
 		problems = append(problems, problem.New(problem.AccountSuperseded, "%d accounts, such as %s, are not served, because another relay proved a later move, or their quarantined move or deletion was applied. "+
 			`"account discard" sends the messages that arrived here to the new home, "account delete" drops them, and "account rotate-key" serves the account here again.`, len(superseded), superseded[0]))
 	}
-	if len(stranded) > 0 {
+	if len(transferring) > 0 {
 		problems = append(problems, problem.New(problem.AccountStranded, "The log has messages of %d accounts that have left, such as %s, and sends them once the new home is ready and has the same key. "+
-			`"account delete ID --force" drops them.`, len(stranded), stranded[0]))
+			`"account delete ID --force" drops them.`, len(transferring), transferring[0]))
 	}
 	if len(keyless) > 0 {
 		problems = append(problems, problem.New(problem.AccountKeysMissing, "The log has data of %d accounts whose keys are missing, such as %s. "+

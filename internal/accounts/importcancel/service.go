@@ -63,7 +63,7 @@ type Subject struct {
 	Account identity.AccountID
 	message.Export
 	Destination  identity.RelayTag
-	RequestCount uint32 // see record.Renunciation
+	RequestCount uint32 // see record.ImportCancellation
 	ExportEpoch  uint64 // see record.MoveState
 }
 
