@@ -1,23 +1,28 @@
 package sim
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/clock"
+	sdk "mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/accounts"
+	"mosaiccommons.example/hypermesh/internal/bearer"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/problem"
 )
 
-// Move exports an account that has a client, and imports it on another relay. Neither may be down
-// from then on, because the history knows only the account's first home.
+// Move exports an account that has a client, and imports it on another relay. Neither may be down when
+// a notice of the account is due, because the history knows only the account's first home.
 type Move struct {
 	Offset, Transit time.Duration // of the export; from then to the import
 	Account         workload.Account
 	To              int
+	IsDiscarded     bool // at the old home, after the import
 }
 
 // Replacement creates an account again, as after the loss of its key. The last of Plan.Epochs lists the
@@ -34,17 +39,31 @@ type ClockStep struct {
 	Relay        int
 }
 
+// Rebalance starts a rebalance on a relay with several shards.
+type Rebalance struct {
+	Offset time.Duration
+	Relay  int
+}
+
+// Creation creates an account that no epoch lists.
+type Creation struct {
+	Offset time.Duration
+	Relay  int
+}
+
 // assignReplacedKeys moves the key of each Replacement from the first home to the new one.
 func (w *world) assignReplacedKeys() {
 	content := w.plan.Epochs[len(w.plan.Epochs)-1]
 	for _, replacement := range w.plan.Replacements {
 		handle := w.plan.Workload.Handles[replacement.Account]
 		index, _ := content.Snapshot.FindHandle(handle)
-		created := node.Account{Account: epochtest.Account(content, index), Tokens: []message.TokenHash{message.HashToken(handle)}}
+		created := epochtest.Account(content, index)
 		created.Lineage = 1
-		oldHome, newHome := w.relays[w.plan.Workload.Homes[replacement.Account]], w.relays[replacement.NewHome]
-		oldHome.accounts = slices.DeleteFunc(oldHome.accounts, func(held node.Account) bool { return held.Key.Public() == created.Key.Public() })
-		newHome.accounts = append(newHome.accounts, created)
+		oldStore := w.relays[w.plan.Workload.Homes[replacement.Account]].keyFiles.accounts
+		former := oldStore[created.ID]
+		former.Keys = slices.DeleteFunc(former.Keys, func(key *identity.PrivateKey) bool { return key.Public() == created.Key.Public() })
+		oldStore[created.ID] = former
+		w.relays[replacement.NewHome].keyFiles.accounts.addKey(handle, created)
 	}
 }
 
@@ -53,10 +72,19 @@ func (w *world) scheduleAccountChanges() {
 		w.network.After(step.Offset, func() { w.relays[step.Relay].ClockSkew = step.Skew })
 	}
 	for _, move := range w.plan.Moves {
-		w.network.After(move.Offset, func() { w.clients[move.Account].exportAccount(move) })
+		w.scheduleExport(move)
 	}
 	for _, replacement := range w.plan.Replacements {
 		w.network.After(replacement.Offset, func() { w.replaceClient(replacement) })
+	}
+	for _, rebalance := range w.plan.Rebalances {
+		w.scheduleRebalance(rebalance)
+	}
+	for index, creation := range w.plan.Creations {
+		w.scheduleCreation(fmt.Sprint("created", index), creation)
+	}
+	for index, change := range w.plan.TokenChanges {
+		w.scheduleTokenChange(message.HashToken(fmt.Sprint("token", index)), change)
 	}
 }
 
@@ -69,72 +97,132 @@ func (w *world) replaceClient(replacement Replacement) {
 	home.scheduleInput(0, w.startClient(replacement.Account, home).openSession)
 }
 
-// transfer is the content of an export file.
-type transfer struct {
-	id     identity.AccountID
-	keys   []*identity.PrivateKey
-	export message.Export
-	pieces [][]byte
-}
-
-// requireSuccess returns a callback that continues with next in the relay's process, or reports the error.
-func (r *relay) requireSuccess(request string, next func(clock.Instant)) func(error) {
-	return func(err error) {
-		if err != nil {
-			r.reportViolation("%s on relay %d: %v", request, r.Index, err)
-			return
-		}
-		r.scheduleInput(0, next)
-	}
-}
-
-func (c *client) exportAccount(move Move) {
-	home, newHome := c.relay, c.relay.world.relays[move.To]
-	moved := &transfer{id: c.connection.session.Account}
-	readPieces := home.requireSuccess("BeginExport", func(now clock.Instant) {
-		moved.keys = home.node.Delivery.Accounts.GetHosting(moved.id).Keys
-		for offset := uint64(0); ; {
-			piece, next, err := home.node.Delivery.Moves.ReadExport(now, moved.id, offset)
-			if len(piece) == 0 {
-				home.requireSuccess("ReadExport", func(clock.Instant) {
-					newHome.scheduleInput(move.Transit, func(now clock.Instant) { c.importAccount(now, newHome, moved) })
-				})(err)
-				return
+func (w *world) scheduleRebalance(rebalance Rebalance) {
+	r := w.relays[rebalance.Relay]
+	w.scheduleCommand(rebalance.Offset, &command{
+		name: "rebalance", getRelay: func() *relay { return r },
+		run: func(coordinator *accounts.Coordinator, _ *accounts.Task) error {
+			if coordinator.StartRebalance() != nil { // the second shard has not started
+				return errRepeat
 			}
-			moved.pieces, offset = append(moved.pieces, piece), next
-		}
-	})
-	home.scheduleInput(0, func(now clock.Instant) {
-		c.isMoving = true
-		home.node.Delivery.Moves.BeginExport(now, moved.id, message.Move{}, func(export message.Export, err error) {
-			moved.export = export
-			readPieces(err)
-		})
-		home.node.WithdrawIfRetired(now, moved.id)
+			return nil
+		},
 	})
 }
 
-func (c *client) importAccount(now clock.Instant, home *relay, moved *transfer) {
-	engine := home.node.Delivery
-	var importNext func(clock.Instant)
-	importNext = func(now clock.Instant) {
-		if len(moved.pieces) > 0 {
-			piece := moved.pieces[0]
-			moved.pieces = moved.pieces[1:]
-			engine.Moves.ImportPiece(now, moved.id, piece, home.requireSuccess("ImportPiece", importNext))
-			return
-		}
-		for _, key := range moved.keys {
-			home.node.AddAccount(now, node.Account{Account: identity.Account{ID: moved.id, Key: key, Lineage: moved.export.Lineage, MoveCounter: moved.export.MoveCounter}})
-		}
-		engine.Moves.FinishImport(now, moved.id, home.requireSuccess("FinishImport", func(clock.Instant) { c.changeRelay(home) }))
-		home.node.AnnounceAccount(now, moved.id)
-	}
-	home.requireSuccess("BeginImport", importNext)(engine.Moves.BeginImport(now, moved.id, moved.export))
+func (w *world) scheduleCreation(handle string, creation Creation) {
+	r, token := w.relays[creation.Relay], sdk.HashToken(bearer.UnrestrictedPrefix+handle)
+	var created sdk.Enrolment
+	w.scheduleCommand(creation.Offset, &command{
+		name: "create " + handle, getRelay: func() *relay { return r },
+		run: func(coordinator *accounts.Coordinator, t *accounts.Task) (err error) {
+			created, err = coordinator.CreateAccount(t, sdk.NewAccount{Account: handle, TokenSHA256: token.SHA256})
+			return err
+		},
+		onSuccess: func() { r.created = append(r.created, created.HostedAccount) },
+	})
+}
+
+func (w *world) scheduleExport(move Move) {
+	c, newHome := w.clients[move.Account], w.relays[move.To]
+	var export bytes.Buffer
+	w.scheduleCommand(move.Offset, &command{
+		name: "export " + c.handle, getRelay: func() *relay { return c.relay },
+		run: func(coordinator *accounts.Coordinator, t *accounts.Task) error {
+			c.isMoving = true
+			export.Reset()
+			return coordinator.ExportAccount(t, c.id.String(), sdk.Move{To: newHome.shardIDs[0].String()}, &export)
+		},
+		onSuccess: func() { w.scheduleImport(move, export.Bytes()) },
+	})
+}
+
+func (w *world) scheduleImport(move Move, export []byte) {
+	c, newHome := w.clients[move.Account], w.relays[move.To]
+	oldHome, attemptCount := c.relay, 0
+	w.scheduleCommand(move.Transit, &command{
+		name: "import " + c.handle, getRelay: func() *relay { return newHome },
+		run: func(coordinator *accounts.Coordinator, t *accounts.Task) error {
+			attemptCount++
+			_, err := coordinator.ImportAccount(t, bytes.NewReader(export))
+			if attemptCount > 1 && message.HasCode(err, message.CodeConflict) { // an earlier attempt has succeeded if the account is served
+				_, err = coordinator.ListTokens(t, c.id.String())
+			}
+			return err
+		},
+		onSuccess: func() {
+			if c.changeRelay(newHome); move.IsDiscarded {
+				w.scheduleDiscard(oldHome, c)
+			}
+		},
+	})
+}
+
+func (w *world) scheduleDiscard(oldHome *relay, c *client) {
+	attemptCount := 0
+	w.scheduleCommand(0, &command{
+		name: "discard " + c.handle, getRelay: func() *relay { return oldHome },
+		run: func(coordinator *accounts.Coordinator, t *accounts.Task) error {
+			attemptCount++
+			switch err := coordinator.DiscardAccount(t, c.id.String(), false); {
+			case message.HasCode(err, message.CodeConflict): // the new home has not answered yet
+				return errRepeat
+			case message.HasCode(err, message.CodeNotFound) && attemptCount > 1:
+				return nil
+			default:
+				return err
+			}
+		},
+	})
 }
 
 func (c *client) changeRelay(home *relay) {
 	c.relay.clients = slices.DeleteFunc(c.relay.clients, func(other *client) bool { return other == c })
 	c.relay, c.isMoving, home.clients = home, false, append(home.clients, c)
 	home.scheduleInput(0, c.openSession)
+}
+
+// checkAccounts runs at the end. The logs, the placement and the account store of each relay must agree, exactly
+// one shard must serve each account of its clients, and every confirmed creation must have its key.
+func (r *relay) checkAccounts() {
+	if r.coordinator == nil {
+		return // checkRelaysReady has reported it
+	}
+	for _, listed := range r.coordinator.ListProblems() {
+		if listed.Code == problem.AccountConflict || listed.Code == problem.RebalanceRunning {
+			r.reportViolation("accounts: relay %d has the problem %q", r.Index, listed.Message)
+		}
+	}
+	for _, c := range r.clients {
+		r.checkAccount(c.id)
+	}
+	for _, created := range r.created {
+		id, _ := identity.ParseAccountID(created.ID)
+		if record := r.keyFiles.accounts[id]; len(record.Keys) != 1 || record.GetLatestKey().Public().String() != created.PublicKey {
+			r.reportViolation("P7: relay %d has %d keys of account %s, expected the one that it confirmed", r.Index, len(record.Keys), created.Account)
+		}
+		r.checkAccount(id)
+	}
+}
+
+func (r *relay) checkAccount(id identity.AccountID) {
+	record, isStored := r.keyFiles.accounts[id]
+	placedIndex, isPlaced := r.coordinator.GetPlacement().FindByID(id)
+	if !isStored || !isPlaced || placedIndex != record.Shard {
+		r.reportViolation("accounts: relay %d has %s on shard %d in its store (%t), and on shard %d in its placement (%t)", r.Index, id, record.Shard, isStored, placedIndex, isPlaced)
+		return
+	}
+	if record.Shard > 0 && record.MoveCounter > 0 {
+		r.pastCounts["sim_accounts_moved_to_added_shards"]++
+	}
+	for _, s := range r.running {
+		hosting, expectedCount := s.node.Delivery.Accounts.GetHosting(id), 0
+		if s.index == int(record.Shard) {
+			expectedCount = len(record.Keys)
+		}
+		if len(hosting.Keys) != expectedCount || expectedCount > 0 && (hosting.MoveCounter != record.MoveCounter || hosting.Handle != record.Handle) {
+			r.reportViolation("accounts: shard %d of relay %d has %d keys of %q at move counter %d, expected %d of %q at %d",
+				s.index, r.Index, len(hosting.Keys), hosting.Handle, hosting.MoveCounter, expectedCount, record.Handle, record.MoveCounter)
+		}
+	}
 }

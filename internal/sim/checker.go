@@ -31,6 +31,7 @@ type checker struct {
 	messages   map[message.ID]*messageState
 	saved      []*messageState // in order of their replies
 	retried    []*messageState
+	tokens     []*issuedToken
 	violations []string
 	// autoRetrySends holds the sends that their relay may repeat in a later epoch.
 	autoRetrySends map[history.Number]*autoRetrySend
@@ -211,7 +212,7 @@ func (w *world) hasRetryEnded(m *messageState) bool {
 	if len(c.retries) > 0 || !c.connection.isOpen || c.connection.isReadScheduled {
 		return false
 	}
-	status, err := c.relay.node.Delivery.GetStatus(c.connection.session, m.id)
+	status, err := c.getEngine().GetStatus(c.connection.session, m.id)
 	if err == nil && status.State == message.StateFailed {
 		return status.Outcome == m.outcome && (m.outcome != message.OutcomeUnknown || !m.isRecipientHosted)
 	}
@@ -250,9 +251,12 @@ func (w *world) checkRelaysReady() {
 	for _, r := range w.relays {
 		if r.node == nil {
 			w.checker.addViolation("liveness: relay %d is down", r.Index)
-		} else if err := r.node.CheckReady(w.network.Now()); err != nil {
-			w.checker.addViolation("liveness: relay %d is not ready at %v: %v; replication: %s",
-				r.Index, w.getOffset(w.network.Now()), err, r.node.Replicator.Status().Summary)
+		} else if err := r.checkReady(w.network.Now()); err != nil {
+			var summaries []string
+			for _, s := range r.running {
+				summaries = append(summaries, s.node.Replicator.Status().Summary)
+			}
+			w.checker.addViolation("liveness: relay %d is not ready at %v: %v; replication: %q", r.Index, w.getOffset(w.network.Now()), err, summaries)
 		}
 	}
 }
@@ -275,13 +279,15 @@ func (c *checker) checkCounters(counts map[string]uint64) {
 	}
 }
 
-// checkReplay compares the durable state of a running relay with a replay of its log. An injected disk fault can
+// checkReplay compares the durable state of each running shard with a replay of its log. An injected disk fault can
 // prevent the replay, which the relay's next start then has to handle.
 func (r *relay) checkReplay() {
-	if r.node == nil || r.node.Err() != nil {
-		return
-	}
-	if err := r.node.Delivery.CheckReplay(r.world.network.Now()); errors.Is(err, state.ErrDiverged) || err != nil && !r.isDamaged {
-		r.reportViolation("replay: relay %d: %v", r.Index, err)
+	for _, s := range r.running {
+		if s.node.Err() != nil {
+			continue
+		}
+		if err := s.node.Delivery.CheckReplay(r.world.network.Now()); errors.Is(err, state.ErrDiverged) || err != nil && !r.isDamaged {
+			r.reportViolation("replay: shard %d of relay %d: %v", s.index, r.Index, err)
+		}
 	}
 }

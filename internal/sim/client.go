@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/lab/history"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -23,6 +25,8 @@ const (
 type client struct {
 	relay     *relay
 	account   workload.Account
+	handle    string
+	id        identity.AccountID
 	profile   ClientProfile
 	cursor    message.Cursor
 	sends     []*send             // without a definite reply, in trace order
@@ -39,6 +43,7 @@ type client struct {
 // connection is the state that a client loses with its relay's process.
 type connection struct {
 	session                message.Session
+	watched                *delivery.Engine // of the shard that notifies the client of events
 	isOpen                 bool
 	isReadScheduled        bool
 	isAcknowledgeScheduled bool
@@ -57,7 +62,12 @@ func (w *world) addClient(account workload.Account) {
 }
 
 func (w *world) startClient(account workload.Account, home *relay) *client {
-	c := &client{relay: home, account: account, profile: getProfile(w.plan.Clients, int(account))}
+	c := &client{relay: home, account: account, handle: w.plan.Workload.Handles[account], profile: getProfile(w.plan.Clients, int(account))}
+	for _, content := range w.plan.Epochs {
+		if index, found := content.Snapshot.FindHandle(c.handle); found {
+			c.id = content.Snapshot.ID(index)
+		}
+	}
 	if c.profile.ReadDelay > 0 {
 		c.noticeDueAt = map[message.ID]clock.Instant{}
 	}
@@ -74,18 +84,35 @@ func (c *client) scheduleInput(delay time.Duration, action func(now clock.Instan
 	home.scheduleInput(delay, func(now clock.Instant) {
 		if c.relay == home {
 			action(now)
-		} else {
+		} else if c.connection.isOpen { // otherwise the new home has stopped, and openSession resumes all work
 			c.scheduleInput(0, action)
 		}
 	})
+}
+
+// getEngine returns that of the shard which has the account at present.
+func (c *client) getEngine() *delivery.Engine { return c.relay.findNode(c.handle).Delivery }
+
+// followAccount watches the account's present shard, as a stream of the API does after a rebalance.
+func (c *client) followAccount() error {
+	engine := c.getEngine()
+	if engine == c.connection.watched || !c.connection.isOpen {
+		return nil
+	}
+	if err := engine.Watch(c.connection.session, c); err != nil {
+		return err
+	}
+	c.connection.watched.Unwatch(c.connection.session, c)
+	c.connection.watched = engine
+	return nil
 }
 
 // NotifyOfEvents implements message.Watcher.
 func (c *client) NotifyOfEvents() { c.scheduleRead() }
 
 func (c *client) openSession(now clock.Instant) {
-	service, handle := c.relay.node.Delivery, c.relay.world.plan.Workload.Handles[c.account]
-	session, err := service.Authenticate(handle, message.HashToken(handle))
+	service := c.getEngine()
+	session, err := service.Authenticate(c.handle, message.HashToken(c.handle))
 	if err == nil {
 		err = service.Watch(session, c)
 	}
@@ -93,7 +120,7 @@ func (c *client) openSession(now clock.Instant) {
 		c.scheduleInput(pollInterval, c.openSession)
 		return
 	}
-	c.connection = connection{session: session, isOpen: true}
+	c.connection = connection{session: session, watched: service, isOpen: true}
 	c.scheduleRead()
 	c.submitSends(now)
 	for _, id := range c.retries {
@@ -148,7 +175,7 @@ func (c *client) submitSend(now clock.Instant, s *send) {
 	}
 	s.attemptCount++
 	s.isWaiting = true
-	c.relay.node.Delivery.Submit(now, c.connection.session, &submission, func(saved message.Saved, err error) { c.handleReply(s, saved, err) })
+	c.getEngine().Submit(now, c.connection.session, &submission, func(saved message.Saved, err error) { c.handleReply(s, saved, err) })
 	if since := c.relay.isolatedSince; since != 0 && now.Sub(since) > isolationTimeout && s.attemptCount == 1 && slices.Contains(c.sends, s) {
 		c.relay.reportViolation("P5: relay %d accepted message %d after %v without a peer", c.relay.Index, s.number, now.Sub(since))
 	}
@@ -206,9 +233,13 @@ func (c *client) scheduleRead() {
 // readEvents continues from the client's cursor, which must stay valid through every fault.
 func (c *client) readEvents(clock.Instant) {
 	c.connection.isReadScheduled = false
+	if err := c.followAccount(); err != nil {
+		c.repeatOrReport("Watch", err, c.readEvents)
+		return
+	}
 	for eventCount := pageSize; eventCount == pageSize; {
 		var page message.Page
-		cursor, err := c.relay.node.Delivery.ReadEvents(c.connection.session, c.cursor, pageSize, &page)
+		cursor, err := c.getEngine().ReadEvents(c.connection.session, c.cursor, pageSize, &page)
 		if err != nil {
 			c.repeatOrReport("ReadEvents", err, c.readEvents)
 			return
@@ -247,7 +278,7 @@ func (c *client) handleEvent(event *message.Event) {
 
 func (c *client) acknowledgeEvents(now clock.Instant) {
 	c.connection.isAcknowledgeScheduled = false
-	c.relay.node.Delivery.Acknowledge(now, c.connection.session, c.cursor, func(err error) {
+	c.getEngine().Acknowledge(now, c.connection.session, c.cursor, func(err error) {
 		c.repeatOrReport("Acknowledge", err, c.acknowledgeEvents)
 	})
 }
@@ -256,7 +287,7 @@ func (c *client) acknowledgeEvents(now clock.Instant) {
 func (c *client) scheduleRetry(id message.ID) {
 	c.scheduleInput(time.Duration(id[0])*50*time.Millisecond, func(now clock.Instant) {
 		c.relay.RunShared(func() { c.relay.world.checker.getMessage(id).isRetrySubmitted = true })
-		c.relay.node.Delivery.Retry(now, c.connection.session, id, func(_ message.Saved, err error) {
+		c.getEngine().Retry(now, c.connection.session, id, func(_ message.Saved, err error) {
 			c.relay.logger.Debug("retry", "id", id, "error", err)
 			if err == nil {
 				c.retries = slices.DeleteFunc(c.retries, func(other message.ID) bool { return other == id })
@@ -270,7 +301,7 @@ func (c *client) scheduleRetry(id message.ID) {
 func (c *client) scheduleCancel(id message.ID) {
 	c.scheduleInput(time.Duration(id[0])*time.Second, func(now clock.Instant) {
 		c.relay.RunShared(func() { c.relay.world.checker.getMessage(id).isCancelled = true })
-		c.relay.node.Delivery.Cancel(now, c.connection.session, id, func(err error) { c.relay.logger.Debug("cancel", "id", id, "error", err) })
+		c.getEngine().Cancel(now, c.connection.session, id, func(err error) { c.relay.logger.Debug("cancel", "id", id, "error", err) })
 	})
 }
 

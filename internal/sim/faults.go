@@ -45,7 +45,8 @@ const republishInterval = 5 * time.Second
 var errInjectedWrite = errors.New("injected write error")
 
 type backup struct {
-	keys, data disk.Backup
+	keys, data []disk.Backup // by shard
+	keyFiles   keyFiles
 	files      driverFiles
 }
 
@@ -131,7 +132,9 @@ func (r *relay) injectFault(action workload.Action) {
 	case ShutDown:
 		r.shutDown()
 	case KillReplicas, KillPrimary:
-		r.killReplicas(action == KillPrimary)
+		for _, s := range r.running {
+			s.killReplicas(action == KillPrimary)
+		}
 	case RestartReplicas:
 		for _, other := range r.killedReplicas {
 			other.injectFault(workload.Restart)
@@ -141,13 +144,12 @@ func (r *relay) injectFault(action workload.Action) {
 		if r.node != nil {
 			r.files.remembered = r.node.Overlay.ListRememberedEndpoints()
 		}
-		r.backup = backup{r.keys.TakeBackup(), r.data.TakeBackup(), r.files}
-	case FillDisk:
-		r.data.Capacity = r.data.UsedBytes()
-	case FailWrites:
-		r.data.WriteError = errInjectedWrite
-	case RepairDisk:
-		r.data.Capacity, r.data.WriteError = math.MaxInt64, nil
+		r.backup = backup{keyFiles: r.keyFiles.cloneFiles(), files: r.files}
+		for _, s := range r.shards {
+			r.backup.keys, r.backup.data = append(r.backup.keys, s.keys.TakeBackup()), append(r.backup.data, s.data.TakeBackup())
+		}
+	case FillDisk, FailWrites, RepairDisk:
+		r.changeDisks(action)
 	case ChangeAddress:
 		r.ChangeEndpoint()
 	default:
@@ -158,7 +160,11 @@ func (r *relay) injectFault(action workload.Action) {
 
 func (r *relay) shutDown() {
 	r.scheduleInput(time.Millisecond, func(clock.Instant) {
-		if r.node == nil || r.node.Replicator.Shutdown() {
+		isFinished := true
+		for _, s := range r.running {
+			isFinished = s.node.Replicator.Shutdown() && isFinished
+		}
+		if isFinished {
 			r.stopProcess()
 		} else {
 			r.shutDown()
@@ -166,11 +172,9 @@ func (r *relay) shutDown() {
 	})
 }
 
-func (r *relay) killReplicas(isPrimaryOnly bool) {
-	if r.node == nil {
-		return
-	}
-	for _, member := range r.node.Replicator.Status().Replicas {
+func (s *shard) killReplicas(isPrimaryOnly bool) {
+	r := s.relay
+	for _, member := range s.node.Replicator.Status().Replicas {
 		if host := r.world.network.FindHost(member.Endpoint); host != nil && (member.Primary || !isPrimaryOnly) {
 			other := r.world.relays[host.Index]
 			other.logger.Info("killed as a replica", "owner", r.Index, "primary", member.Primary)
@@ -181,28 +185,46 @@ func (r *relay) killReplicas(isPrimaryOnly bool) {
 }
 
 func (r *relay) changeDisks(action workload.Action) {
+	for _, s := range r.shards {
+		s.changeDisks(action)
+	}
 	switch action {
-	case LosePower:
-		r.keys.LosePower()
-		r.data.LosePower()
 	case workload.Wipe:
-		r.data.Erase()
 		r.loader.EraseSnapshots()
 		r.files = driverFiles{}
-	case RestoreData:
-		r.data.RestoreFiles(r.backup.data)
+	case RestoreData, RestoreImage:
 		r.files = r.backup.files
-	case RestoreImage:
-		r.data.RestoreImage(r.backup.data)
-		r.files = r.backup.files
-	case RestoreKeys:
-		r.keys.RestoreFiles(r.backup.keys)
-	case RestoreKeysImage:
-		r.keys.RestoreImage(r.backup.keys)
+	case RestoreKeys, RestoreKeysImage:
+		r.keyFiles = r.backup.keyFiles.cloneFiles()
 	case FlipBits:
 		r.isDamaged = true
-		for range 1 + r.world.network.Random.IntN(8) {
-			r.data.FlipRandomBit()
+	}
+}
+
+func (s *shard) changeDisks(action workload.Action) {
+	switch backup := &s.relay.backup; action {
+	case FillDisk:
+		s.data.Capacity = s.data.UsedBytes()
+	case FailWrites:
+		s.data.WriteError = errInjectedWrite
+	case RepairDisk:
+		s.data.Capacity, s.data.WriteError = math.MaxInt64, nil
+	case LosePower:
+		s.keys.LosePower()
+		s.data.LosePower()
+	case workload.Wipe:
+		s.data.Erase()
+	case RestoreData:
+		s.data.RestoreFiles(backup.data[s.index])
+	case RestoreImage:
+		s.data.RestoreImage(backup.data[s.index])
+	case RestoreKeys:
+		s.keys.RestoreFiles(backup.keys[s.index])
+	case RestoreKeysImage:
+		s.keys.RestoreImage(backup.keys[s.index])
+	case FlipBits:
+		for range 1 + s.relay.world.network.Random.IntN(8) {
+			s.data.FlipRandomBit()
 		}
 	}
 }

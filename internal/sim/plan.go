@@ -1,4 +1,4 @@
-// Package sim runs whole relays (node.Node) and their clients under a virtual clock, network and
+// Package sim runs whole relays (their node.Nodes and accounts.Coordinator) and their clients under a virtual clock, network and
 // disk, and checks the delivery promises. A run is a pure function of its Plan.
 package sim
 
@@ -50,6 +50,9 @@ type Plan struct {
 	Moves        []Move
 	Replacements []Replacement
 	ClockSteps   []ClockStep
+	Rebalances   []Rebalance
+	Creations    []Creation
+	TokenChanges []TokenChange
 
 	// QuietAt, if positive, is the offset by which every fault has ended and every relay has had
 	// time to embed the last epoch. It enables the liveness checks.
@@ -64,6 +67,7 @@ type RelayProfile struct {
 	Latency     time.Duration // added to the paths from and to the relay
 	Uplink      simnet.Uplink
 	Access      simnet.Access
+	ShardCount  int // that the relay grows to, with one account for each at least; 0 selects 1
 }
 
 // ClientProfile describes how an account's client behaves. The zero value submits each message

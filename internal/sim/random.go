@@ -39,11 +39,16 @@ func NewRandomPlan(seed uint64) *Plan {
 	if seed >= FirstAccountSeed { // a relay then still has two peers with right clocks
 		g.load.RelayCount = max(g.load.RelayCount, 6)
 	}
+	if seed >= FirstShardSeed { // each shard links to the other relays
+		g.load.RelayCount = min(g.load.RelayCount, 10)
+	}
 	g.plan = NewPlan(seed, g.load, epochtest.New(8+g.load.RelayCount*choose(g, 1, 1, 3), seed))
 	g.placeAccounts()
 	g.drawEnvironment()
 	g.scaleLimits()
 	switch {
+	case seed >= FirstShardSeed:
+		g.addShardFaults()
 	case seed >= FirstAutoRetrySeed:
 		g.addAutoRetryFaults()
 	case seed >= FirstAccountSeed:

@@ -1,25 +1,24 @@
 package sim
 
 import (
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"log/slog"
+	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
 
+	sdk "mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/accounts"
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/counter"
-	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/lab/history"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/link"
-	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/replica"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
@@ -34,20 +33,26 @@ type relay struct {
 	*simnet.Host
 	world    *world
 	logger   *slog.Logger
-	key      *identity.PrivateKey
-	accounts []node.Account
+	shards   []*shard // all that it can run
+	shardIDs []identity.RelayID
 	clients  []*client
+	created  []sdk.HostedAccount // by confirmed commands
 
-	keys, data *disk.Memory
-	loader     epochtest.Loader
-	files      driverFiles
-	backup     backup
-	isDamaged  bool          // bits were flipped, so the process may exit with store.ErrDamaged
-	bootID     uint64        // at the latest start
-	bootedAt   time.Duration // offset of the first start after the latest reboot; 0 without one
+	keyFiles  keyFiles
+	loader    epochtest.Loader
+	files     driverFiles
+	backup    backup
+	isDamaged bool          // bits were flipped, so the process may exit with store.ErrDamaged
+	bootID    uint64        // at the latest start
+	bootedAt  time.Duration // offset of the first start after the latest reboot; 0 without one
 
-	node         *node.Node // nil while the process is down
-	counters     *counter.Set
+	// These are nil while the process is down.
+	running     []*shard   // a prefix of shards
+	node        *node.Node // of the first shard
+	coordinator *accounts.Coordinator
+	hosting     *node.HostingIndex
+	commands    []*command // that it has not answered
+
 	pastCounts   map[string]uint64 // of earlier processes
 	hasInput     bool              // a driver calls Advance after every batch of inputs
 	isServing    bool              // the clients have been told to connect
@@ -59,31 +64,36 @@ type relay struct {
 	fingerprint    uint32 // of every datagram received, and its time
 }
 
-// driverFiles is what a real driver stores in the data directory, beside the log.
+// keyFiles is what a real driver stores in the keys directory, beside each shard's replication state.
+type keyFiles struct {
+	accounts   accountStore
+	shardCount int // that have a directory
+}
+
+func (f keyFiles) cloneFiles() keyFiles { return keyFiles{maps.Clone(f.accounts), f.shardCount} }
+
+// driverFiles is what a real driver stores in the data directory, beside the logs.
 type driverFiles struct {
 	epochState []byte
 	remembered []netip.AddrPort
+	shardCount int // that have a directory
 }
 
 func newRelay(w *world) *relay {
-	r := &relay{Host: w.network.AddHost(), world: w, counters: new(counter.Set), pastCounts: map[string]uint64{}}
+	r := &relay{Host: w.network.AddHost(), world: w, keyFiles: keyFiles{accountStore{}, 1}, pastCounts: map[string]uint64{}}
 	r.logger = w.newLogger(r.Now).With("relay", r.Index)
-	var seed identity.Seed
-	binary.LittleEndian.PutUint64(seed[:], w.network.Random.Uint64())
 	profile := getProfile(w.plan.Relays, r.Index)
-	r.key, r.ClockSkew = identity.NewPrivateKey(seed), profile.ClockSkew
-	r.Uplink = profile.Uplink
+	r.ClockSkew, r.Uplink = profile.ClockSkew, profile.Uplink
 	r.SetAccess(profile.Access)
-	for _, directory := range []**disk.Memory{&r.keys, &r.data} {
-		*directory = disk.NewMemory(w.network.Random.Uint64(), r.scheduleInput)
-		(*directory).Latency = cmp.Or(profile.DiskLatency, time.Millisecond)
+	for index := range max(1, profile.ShardCount) {
+		added := newShard(r, index)
+		r.shards, r.shardIDs = append(r.shards, added), append(r.shardIDs, identity.RelayID(added.key.Public()))
 	}
 	r.loader = epochtest.Loader{Publisher: w.publisher, Schedule: r.scheduleInput, IsReachable: r.canDownloadFrom, FetchDelay: 500 * time.Millisecond}
 	return r
 }
 
-// deriveAccounts gives the relay every key that its accounts have in any epoch. An account's
-// token is its handle.
+// deriveAccounts gives the relay every key that its accounts have in any epoch.
 func (r *relay) deriveAccounts(hosted []workload.Account) {
 	for _, account := range hosted {
 		handle := r.world.plan.Workload.Handles[account]
@@ -91,7 +101,7 @@ func (r *relay) deriveAccounts(hosted []workload.Account) {
 		for _, content := range r.world.plan.Epochs {
 			if index, found := content.Snapshot.FindHandle(handle); found && content.Snapshot.PublicKey(index) != previous {
 				previous = content.Snapshot.PublicKey(index)
-				r.accounts = append(r.accounts, node.Account{Account: epochtest.Account(content, index), Tokens: []message.TokenHash{message.HashToken(handle)}})
+				r.keyFiles.accounts.addKey(handle, epochtest.Account(content, index))
 			}
 		}
 	}
@@ -99,8 +109,10 @@ func (r *relay) deriveAccounts(hosted []workload.Account) {
 
 func (r *relay) canDownloadFrom(source epoch.Source) bool {
 	if !source.Endpoint.IsValid() {
-		peer := r.node.Transport.FindByTag(source.Relay.Tag())
-		return peer != link.NoPeer && !r.node.Transport.Info(peer).Silent
+		return slices.ContainsFunc(r.running, func(s *shard) bool {
+			peer := s.node.Transport.FindByTag(source.Relay.Tag())
+			return peer != link.NoPeer && !s.node.Transport.Info(peer).Silent
+		})
 	}
 	return r.CanDial(source.Endpoint) && r.canExchangeWith(r.world.network.FindHost(source.Endpoint))
 }
@@ -114,15 +126,15 @@ func (r *relay) canExchangeWith(host *simnet.Host) bool {
 func (r *relay) scheduleInput(delay time.Duration, action func(now clock.Instant)) {
 	r.After(delay, func() {
 		r.hasInput = true
-		if r.node != nil {
-			r.node.DetectResume(r.Now()) // as package relay does before it serves clients
+		for _, s := range r.running {
+			s.node.DetectResume(r.Now()) // as package relay does before it serves clients
 		}
 		action(r.Now())
 	})
 }
 
 func (r *relay) initializeAndStart() {
-	replica.InitializeKeys(r.keys, func(_ clock.Instant, err error) {
+	replica.InitializeKeys(r.shards[0].keys, func(_ clock.Instant, err error) {
 		if err != nil {
 			r.handleExit(err)
 			return
@@ -133,45 +145,60 @@ func (r *relay) initializeAndStart() {
 
 func (r *relay) startProcess() {
 	w := r.world
-	r.counters = new(counter.Set)
-	config := node.Config{
-		Key: r.key, Network: w.publisher.Network, Accounts: r.accounts, Limits: w.plan.Limits, Remembered: r.files.remembered,
-		Bootstrap: slices.DeleteFunc(slices.Clone(w.bootstrap), func(endpoint netip.AddrPort) bool { return w.network.FindHost(endpoint) == r.Host }),
-		Output:    r.Host, Keys: r.keys, Data: r.data, Loader: &r.loader, ListRenamed: r.loader.ListRenamed, Offload: r.Offload,
-		LocalEndpoints: r.ListLocalEndpoints(), Streams: r.Streams(),
-		EpochState: r.files.epochState, SaveEpochState: func(state []byte) { r.files.epochState = state },
-		Wall: r.Wall, Random: r.NewRandom(), Counters: r.counters, Logger: r.logger,
-	}
-	if len(w.relays) >= largeRelayCount {
-		config.KeyAgreement = simnet.NewConstantAgreement()
-	}
-	var err error
-	if r.node, err = node.New(r.Now(), config); err != nil {
-		r.handleExit(err)
-		return
-	}
-	if bootID := r.data.BootID(); bootID != r.bootID {
+	if bootID := r.shards[0].data.BootID(); bootID != r.bootID {
 		if r.bootID != 0 {
 			r.bootedAt = w.getOffset(r.Now())
 		}
 		r.bootID = bootID
 	}
-	r.node.SetBoot(clock.Boot{ID: uint32(r.data.BootID()<<16) | uint32(r.Index)})
+	r.hosting, r.coordinator = new(node.HostingIndex), accounts.New(accounts.Config{
+		Network: w.publisher.Network.ID(), RelayIDs: r.shardIDs, Store: r.keyFiles.accounts, Process: r,
+		Limits:  accounts.Limits{AccountsPerShard: 1, MaxShards: len(r.shards), MaxRebalancedAccountBytes: math.MaxInt64},
+		Post:    func(input func()) { r.After(0, func() { r.hasInput = true; input() }) },
+		Offload: func(work func(), done func()) { r.Offload(work, func(clock.Instant) { r.hasInput = true; done() }) },
+		Random:  r.NewRandom(), Wall: r.Wall, Logger: r.logger,
+	})
+	hosted, err := r.coordinator.PlaceRecords(r.keyFiles.accounts.listRecords(), max(r.keyFiles.shardCount, r.files.shardCount))
+	if err == nil {
+		err = r.startShards(hosted)
+	}
+	if err != nil {
+		r.handleExit(err)
+		return
+	}
+	r.node = r.running[0].node
 	r.hasInput = true
 	r.Start(r)
+}
+
+// readCounters returns the sums over the running shards.
+func (r *relay) readCounters() map[string]uint64 {
+	counts := map[string]uint64{}
+	for _, s := range r.running {
+		history.AddCounts(counts, s.counters.Values())
+	}
+	return counts
 }
 
 // stopProcess kills the process, if there is one.
 func (r *relay) stopProcess() {
 	r.checkReplay()
+	if r.coordinator != nil {
+		r.coordinator.Close()
+	}
 	r.Kill()
-	r.keys.Crash()
-	r.data.Crash()
-	if r.node == nil {
+	history.AddCounts(r.pastCounts, r.readCounters())
+	for _, s := range r.shards {
+		s.keys.Crash()
+		s.data.Crash()
+		s.node = nil
+	}
+	wasRunning := r.node != nil
+	r.running, r.node, r.coordinator, r.hosting, r.isServing, r.hasBeenReady = nil, nil, nil, nil, false, false
+	if !wasRunning {
 		return
 	}
-	history.AddCounts(r.pastCounts, r.counters.Values())
-	r.node, r.counters, r.isServing, r.hasBeenReady = nil, new(counter.Set), false, false
+	r.repeatCommands()
 	r.recordAvailability()
 	for _, c := range r.clients {
 		c.handleDisconnect()
@@ -193,12 +220,16 @@ func (r *relay) handleExit(err error) {
 func (r *relay) HandleDatagram(now clock.Instant, from netip.AddrPort, datagram []byte) {
 	r.hasInput = true
 	r.fingerprint = crc32.Update(r.fingerprint^uint32(now), fingerprintTable, datagram)
-	r.node.HandleDatagram(now, from, datagram)
+	for _, s := range r.selectShards(datagram) {
+		s.node.HandleDatagram(now, from, datagram)
+	}
 }
 
 func (r *relay) HandleStreamDatagram(now clock.Instant, from netip.AddrPort, datagram []byte) {
 	r.hasInput = true
-	r.node.Transport.HandleStreamDatagram(now, from, datagram)
+	for _, s := range r.selectShards(datagram) {
+		s.node.Transport.HandleStreamDatagram(now, from, datagram)
+	}
 }
 
 var fingerprintTable = crc32.MakeTable(crc32.Castagnoli)
@@ -207,15 +238,22 @@ func (r *relay) Deadline() clock.Instant {
 	if r.hasInput {
 		return 0
 	}
-	return r.node.Deadline()
+	deadline := r.coordinator.Deadline()
+	for _, s := range r.running {
+		deadline = min(deadline, s.node.Deadline())
+	}
+	return deadline
 }
 
 func (r *relay) Advance(now clock.Instant) {
+	r.coordinator.Advance(now)
 	r.hasInput = false
-	r.node.Advance(now)
-	if err := r.node.Err(); err != nil {
-		r.handleExit(err)
-		return
+	for _, s := range r.running {
+		s.node.Advance(now)
+		if err := s.node.Err(); err != nil {
+			r.handleExit(err)
+			return
+		}
 	}
 	if !r.isServing && r.node.IsRecovered() {
 		r.isServing = true
@@ -223,11 +261,25 @@ func (r *relay) Advance(now clock.Instant) {
 			r.scheduleInput(0, c.openSession)
 		}
 	}
-	if !r.hasBeenReady && r.node.CheckReady(now) == nil {
+	if !r.hasBeenReady && r.checkReady(now) == nil {
 		r.logger.Info("ready")
 		r.hasBeenReady = true
 		r.recordAvailability()
 	}
+}
+
+// checkReady is the readiness of package relay.
+func (r *relay) checkReady(now clock.Instant) error {
+	placement := r.coordinator.GetPlacement()
+	for _, s := range r.running {
+		if placement.IsSpare(s.index) {
+			continue
+		}
+		if err := s.node.CheckReady(now); err != nil {
+			return err
+		}
+	}
+	return placement.CheckServable()
 }
 
 func (r *relay) recordAvailability() {

@@ -70,7 +70,7 @@ func (w *world) measureWarmup(ctx context.Context) {
 	w.runUntil(ctx, w.plan.Warmup*3/4, isFinished)
 	type traffic struct{ datagrams, bytes uint64 }
 	readTraffic := func(r *relay) traffic {
-		values := r.counters.Values()
+		values := r.readCounters()
 		return traffic{values["link_datagrams_sent"], values["link_bytes_sent"]}
 	}
 	start, count := w.network.Now(), len(w.relays)
@@ -98,7 +98,7 @@ func (w *world) buildResult() (*Result, error) {
 	var fingerprint uint64
 	for _, r := range w.relays {
 		history.AddCounts(result.Counters, r.pastCounts)
-		history.AddCounts(result.Counters, r.counters.Values())
+		history.AddCounts(result.Counters, r.readCounters())
 		fingerprint = fixed.Hash(fingerprint ^ uint64(r.fingerprint))
 	}
 	result.Fingerprint = fmt.Sprintf("%016x", fingerprint)

@@ -105,7 +105,7 @@ func (s *saturation) runFault(t *testing.T, fault saturationFault) {
 		s.network.After(offset, func() {
 			sample := map[string]uint64{}
 			for _, member := range s.members {
-				history.AddCounts(sample, member.counters.Values())
+				history.AddCounts(sample, member.readCounters())
 			}
 			s.samples = append(s.samples, sample)
 		})

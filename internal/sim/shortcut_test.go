@@ -66,7 +66,7 @@ type falseHome struct {
 func (h falseHome) HandleFrame(now clock.Instant, source link.Peer, frame []byte) {
 	if forwardtest.IsMessage(frame) {
 		request, active := forwardtest.ParseRequest(frame), h.relay.node.Epochs.Active()
-		isHosted := slices.ContainsFunc(h.relay.accounts, func(hosted node.Account) bool { return hosted.ID == active.Snapshot.ID(request.Target) })
+		_, isHosted := h.relay.keyFiles.accounts[active.Snapshot.ID(request.Target)]
 		if request.IsLastHop && !isHosted {
 			return
 		}

@@ -29,7 +29,10 @@ func TestRandomScenariosKeepEveryPromise(t *testing.T) {
 	if err := sweep.Err(); err != nil {
 		t.Fatal(err)
 	}
-	for _, key := range []string{"forward_detours", "forward_transits.delivery", "replica_failovers", "link_closed.replaced", "delivery_overdue_messages_delivered"} {
+	for _, key := range []string{
+		"forward_detours", "forward_transits.delivery", "replica_failovers", "link_closed.replaced", "delivery_overdue_messages_delivered",
+		"sim_accounts_moved_to_added_shards", "sim_commands_interrupted",
+	} {
 		if sweep.Counters[key] == 0 {
 			t.Errorf("counter %s is 0: the scenarios do not exercise it", key)
 		}
@@ -100,7 +103,7 @@ func TestSendsThatWaitedThroughSuspendAreNotSavedInDroppedEpoch(t *testing.T) {
 
 // Each of these scenarios once failed in a sweep. See journal/bugs/tests/failing-simulator-seeds.md.
 func TestRegressionSeedsKeepEveryPromise(t *testing.T) {
-	for _, seed := range []uint64{70183, 70908, 71372, 201969, 622557, 4294985159, 4295017495} {
+	for _, seed := range []uint64{70183, 70908, 71372, 201969, 622557, 4294985159, 4295017495, 12884901912, 12884902069} {
 		if _, err := CheckSeed(t.Context(), seed); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

@@ -49,11 +49,12 @@ type world struct {
 	publisher *epochtest.Publisher
 	manifest  *epoch.SignedManifest // the latest
 
-	traceStart clock.Instant // 0 until then
-	isDegraded bool
-	recorder   *history.Recorder
-	checker    checker
-	result     Result
+	traceStart      clock.Instant // 0 until then
+	isDegraded      bool
+	pendingCommands []*command
+	recorder        *history.Recorder
+	checker         checker
+	result          Result
 }
 
 // Run executes plan. A broken promise is reported by Result.Err, not as an error.
@@ -62,6 +63,7 @@ func Run(ctx context.Context, plan *Plan, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer w.closeCoordinators()
 	if w.runStartup(ctx) {
 		w.runTrace(ctx)
 	}
@@ -69,6 +71,15 @@ func Run(ctx context.Context, plan *Plan, options Options) (*Result, error) {
 		return nil, err
 	}
 	return w.buildResult()
+}
+
+// closeCoordinators releases the coroutines of their tasks, which would keep the world in memory.
+func (w *world) closeCoordinators() {
+	for _, r := range w.relays {
+		if r.coordinator != nil {
+			r.coordinator.Close()
+		}
+	}
 }
 
 func newWorld(plan *Plan, options Options) (*world, error) {
@@ -159,16 +170,22 @@ func (w *world) runTrace(ctx context.Context) {
 	}
 	isDrained := w.runUntil(ctx, end+drainTimeout, func() bool {
 		w.scheduleSends()
-		return w.getOffset(w.network.Now()) > end && w.countPendingMessages() == 0 && w.countReadyRelays() == len(w.relays)
+		w.checkTokens(false)
+		return w.getOffset(w.network.Now()) > end && w.countPendingMessages() == 0 && len(w.pendingCommands) == 0 && w.countReadyRelays() == len(w.relays)
 	})
 	if !isDrained {
 		w.checkRelaysReady()
 		w.checker.addViolation("P1: %d messages have no final outcome %v after the trace", w.countPendingMessages(), drainTimeout)
+		for _, pending := range w.pendingCommands {
+			w.checker.addViolation("liveness: the command %q has not succeeded", pending.name)
+		}
 	}
 	w.network.RunFor(time.Second) // for duplicates that are still in flight
 	w.checkMessages()
+	w.checkTokens(true)
 	for _, r := range w.relays {
 		r.checkReplay()
+		r.checkAccounts()
 	}
 }
 

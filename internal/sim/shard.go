@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"cmp"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/accounts"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/replica"
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+	"mosaiccommons.example/hypermesh/internal/transport"
+)
+
+// siblingLatency is how long a datagram takes between two shards of one relay.
+const siblingLatency = 20 * time.Microsecond
+
+// shard is one node that a relay can run, with its parts of the keys and data directories.
+type shard struct {
+	relay      *relay
+	index      int
+	key        *identity.PrivateKey
+	keys, data *disk.Memory
+
+	node     *node.Node // nil unless the shard runs
+	counters *counter.Set
+}
+
+func newShard(r *relay, index int) *shard {
+	random := r.world.network.Random
+	var seed identity.Seed
+	binary.LittleEndian.PutUint64(seed[:], random.Uint64())
+	s := &shard{relay: r, index: index, key: identity.NewPrivateKey(seed)}
+	for _, directory := range []**disk.Memory{&s.keys, &s.data} {
+		*directory = disk.NewMemory(random.Uint64(), r.scheduleInput)
+		(*directory).Latency = cmp.Or(getProfile(r.world.plan.Relays, r.Index).DiskLatency, time.Millisecond)
+	}
+	return s
+}
+
+func (s *shard) openNode(hosted []node.Account) (err error) {
+	r, w := s.relay, s.relay.world
+	s.counters = new(counter.Set)
+	config := node.Config{
+		Key: s.key, Network: w.publisher.Network, Accounts: hosted, Limits: w.plan.Limits, Remembered: r.files.remembered,
+		Bootstrap: slices.DeleteFunc(slices.Clone(w.bootstrap), func(endpoint netip.AddrPort) bool { return w.network.FindHost(endpoint) == r.Host }),
+		Output:    r, Keys: s.keys, Data: s.data, Loader: &r.loader, ListRenamed: r.loader.ListRenamed, Offload: r.Offload,
+		LocalEndpoints: r.ListLocalEndpoints(), Streams: r.Streams(), EpochState: r.files.epochState,
+		Wall: r.Wall, Random: r.NewRandom(), Counters: s.counters, Logger: r.logger,
+	}
+	r.coordinator.ConnectNode(s.index, &config)
+	if len(r.shards) > 1 {
+		config.Instance, config.Hosting = transport.Instance{Index: s.index, Relays: r.shardIDs}, r.hosting
+	}
+	if s.index == 0 {
+		config.SaveEpochState = func(state []byte) { r.files.epochState = state }
+	} else {
+		config.Logger, config.MayHaveRunElsewhere = r.logger.With("shard", s.index), !r.coordinator.GetPlacement().WasAddedEmpty(s.index)
+	}
+	if len(w.relays) >= largeRelayCount {
+		config.KeyAgreement = simnet.NewConstantAgreement()
+	}
+	if s.node, err = node.New(r.Now(), config); err != nil {
+		return err
+	}
+	s.node.SetBoot(clock.Boot{ID: uint32(r.bootID<<16) | uint32(r.Index)})
+	return nil
+}
+
+// RunStep implements accounts.Shard.
+func (s *shard) RunStep(input func(now clock.Instant, n *node.Node)) {
+	s.relay.hasInput = true
+	input(s.relay.Now(), s.node)
+}
+
+// ReadNode implements accounts.Shard.
+func (s *shard) ReadNode(read func(n *node.Node)) { read(s.node) }
+
+// startShards adds one shard for each list of accounts, and creates its directories.
+func (r *relay) startShards(hosted [][]node.Account) error {
+	firstIndex := len(r.running)
+	var added []accounts.Shard
+	for offset, s := range r.shards[firstIndex : firstIndex+len(hosted)] {
+		if s.index >= r.keyFiles.shardCount {
+			s.keys.Erase() // an interrupted InitializeShard leaves no trace
+		}
+		if err := s.openNode(hosted[offset]); err != nil {
+			return err
+		}
+		r.running, added = append(r.running, s), append(added, s)
+	}
+	r.keyFiles.shardCount, r.files.shardCount = max(r.keyFiles.shardCount, len(r.running)), max(r.files.shardCount, len(r.running))
+	r.coordinator.AddShards(firstIndex, added...)
+	for _, s := range r.running {
+		if len(r.running) > 1 {
+			s.node.SetShardCount(r.Now(), len(r.running))
+		}
+	}
+	return nil
+}
+
+// CountStoredShards implements accounts.Process.
+func (r *relay) CountStoredShards() (int, error) { return r.keyFiles.shardCount, nil }
+
+// InitializeShard implements accounts.Process.
+func (r *relay) InitializeShard(index int, done func(error)) {
+	r.shards[index].keys.Erase()
+	replica.InitializeKeys(r.shards[index].keys, func(_ clock.Instant, err error) {
+		if err == nil {
+			r.keyFiles.shardCount = index + 1
+		}
+		done(err)
+	})
+}
+
+// StartShards implements accounts.Process.
+func (r *relay) StartShards(shardCount int, done func(error)) {
+	r.scheduleInput(0, func(clock.Instant) { done(r.startShards(make([][]node.Account, shardCount-len(r.running)))) })
+}
+
+// CompleteRegistry implements accounts.Process. No simulated log is older than the registry.
+func (r *relay) CompleteRegistry(done func(error)) { done(nil) }
+
+// Fail implements accounts.Process.
+func (r *relay) Fail(cause error) { r.scheduleInput(0, func(clock.Instant) { r.handleExit(cause) }) }
+
+// Commit implements transport.Output, and keeps the datagrams between shards off the network.
+func (r *relay) Commit(to netip.AddrPort, size int) {
+	if to != link.SiblingEndpoint {
+		r.Host.Commit(to, size)
+		return
+	}
+	datagram := slices.Clone(r.Reserve()[:size])
+	r.After(siblingLatency, func() { r.HandleDatagram(r.Now(), link.SiblingEndpoint, datagram) })
+}
+
+// selectShards returns the shards that datagram is for, as package relay does.
+func (r *relay) selectShards(datagram []byte) []*shard {
+	switch index := transport.SelectInstance(datagram, r.shardIDs); {
+	case index == transport.AllInstances:
+		return r.running
+	case index < len(r.running):
+		return r.running[index : index+1]
+	case transport.IsInitiation(datagram):
+		r.coordinator.ReportUsedShard(index)
+		return nil
+	}
+	return r.running[:1]
+}
+
+// findNode returns the shard to which the API gives the requests for the account with handle.
+func (r *relay) findNode(handle string) *node.Node {
+	var indexes [1]int
+	if len(r.running) > 1 {
+		r.coordinator.GetPlacement().FindByNames([]string{handle}, indexes[:])
+	}
+	return r.running[indexes[0]].node
+}
