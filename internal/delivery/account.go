@@ -91,10 +91,17 @@ func (a *account) getHandle() string { return cmp.Or(a.Handle(), a.listedHandle)
 
 func (a *account) getVolatile() *volatileAccount {
 	if a.volatile == nil {
-		a.volatile = &volatileAccount{}
-		a.volatile.watchers = a.volatile.inlineWatchers[:0]
+		a.allocateVolatile()
 	}
 	return a.volatile
+}
+
+// allocateVolatile is not inlined, so that the callers of getVolatile stay small.
+//
+//go:noinline
+func (a *account) allocateVolatile() {
+	a.volatile = &volatileAccount{}
+	a.volatile.watchers = a.volatile.inlineWatchers[:0]
 }
 
 // Refusals are immutable, so the frequent ones are shared.

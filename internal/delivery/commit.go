@@ -197,8 +197,8 @@ func (e *Engine) expireCommitWaits(now clock.Instant) {
 }
 
 func (q *commitQueues) markUnnotified(owner *account) {
-	if !owner.getVolatile().needsNotification && len(owner.getVolatile().watchers) > 0 {
-		owner.getVolatile().needsNotification = true
+	if volatile := owner.volatile; volatile != nil && !volatile.needsNotification && len(volatile.watchers) > 0 {
+		volatile.needsNotification = true
 		q.unnotified = append(q.unnotified, owner)
 	}
 }

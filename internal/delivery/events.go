@@ -46,9 +46,10 @@ func (r *eventReader) Unwatch(session message.Session, watcher message.Watcher) 
 
 // parseCursor returns the cursor for text, which must not be ahead of the visible events.
 func (r *eventReader) parseCursor(owner *account, token message.TokenHash, text message.Cursor) (mailbox.Cursor, error) {
+	box := owner.Mailbox()
 	if text == "" {
 		cursor := owner.GetToken(token).Acknowledged
-		cursor.Events.RaiseTo(owner.Mailbox().Freed)
+		cursor.Events.RaiseTo(box.Freed)
 		return cursor, nil
 	}
 	cursor, lineage, err := mailbox.ParseCursor(text.MakeAbsolute(), owner.ID())
@@ -60,7 +61,7 @@ func (r *eventReader) parseCursor(owner *account, token message.TokenHash, text 
 	}
 	incarnationStart := protocol.Sequence{Incarnation: r.events.getIncarnation(owner)}
 	limit := mailbox.Cursor{Events: incarnationStart, Notices: incarnationStart}
-	limit.RaiseTo(owner.Mailbox().Visible)
+	limit.RaiseTo(box.Visible)
 	isAhead := limit.Events.Less(cursor.Events) || limit.Notices.Less(cursor.Notices)
 	// A cursor under a move counter that was lost would pass the data_loss event, and what follows it.
 	if loss, incarnation := owner.MoveState().Loss, cursor.Events.Incarnation; !loss.Stamp.IsZero() &&
@@ -70,7 +71,7 @@ func (r *eventReader) parseCursor(owner *account, token message.TokenHash, text 
 	if isAhead {
 		return cursor, message.Refuse(message.CodeCursorExpired, "cursor %q is ahead of this relay's events; read again without a cursor", text)
 	}
-	if text.IsRelative() && cursor.Events.Less(owner.Mailbox().Freed) {
+	if text.IsRelative() && cursor.Events.Less(box.Freed) {
 		cursor.RaiseTo(owner.GetToken(token).Acknowledged) // that of a dormant token stays expired
 	}
 	return cursor, nil

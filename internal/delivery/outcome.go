@@ -23,6 +23,7 @@ func (o *outbox) appendOutcome(now clock.Instant, c *conversation, resolved *out
 	case eventType != record.TypeDelivered:
 		event.Outcome = outcome
 	}
+	o.state.ExpectOutcome(&resolved.Message)
 	position, _ := o.events.appendEvent(now, c.sender, &event, c)
 	c.outcomeEnd, resolved.outcomeEnd = position+1, position+1
 	if eventType != record.TypeSettled {

@@ -31,6 +31,7 @@ type Table struct {
 	slotLimit     Slot
 	freeSlots     []Slot
 	sweepSlot     Slot
+	latest        *Pair // that was found or created: a request is decided on, and then its record is applied
 	acceptedCount int
 
 	releasedCount, maxReleasedCount int
@@ -76,11 +77,15 @@ func (t *Table) RestoreAge(now clock.Instant, pair *Pair, age Age) {
 
 // FindPair returns the pair for key and marks it as used at now, or returns nil.
 func (t *Table) FindPair(now clock.Instant, key Key) *Pair {
-	slot := t.slots.Get(key)
-	if slot == 0 {
-		return nil
+	pair := t.latest
+	if pair == nil || pair.Slot == 0 || pair.Key != key {
+		slot := t.slots.Get(key)
+		if slot == 0 {
+			return nil
+		}
+		pair = t.At(slot)
+		t.latest = pair
 	}
-	pair := t.At(slot)
 	pair.usedAt = now.Add(t.addedAge)
 	t.expireReleased(pair.usedAt, pair)
 	return pair
@@ -107,6 +112,7 @@ func (t *Table) CreatePair(now clock.Instant, key Key, position store.Position) 
 	*pair = Pair{Key: key, Slot: slot, Position: position, usedAt: now.Add(t.addedAge)}
 	pair.Accepted = pair.inlineAccepted[:0]
 	t.linkPair(pair)
+	t.latest = pair
 	return pair
 }
 

@@ -44,7 +44,7 @@ type Mailbox struct {
 	entries       []Entry
 	copies        *[]Entry          // normally nil: a second sorted run, which Sort merges into entries
 	overdue       *overdueReceipts  // normally nil
-	highest       protocol.Sequence // of all added stamps, so that adding a newer one does not wait for a load of the last entry
+	highest       protocol.Sequence // of all added and freed stamps, so that adding a newer one does not wait for a load of the last entry
 	latestFailure protocol.Sequence // the highest stamp of ClassFailed that was added
 
 	// Freed is the stamp of the newest event that was deleted.
@@ -65,10 +65,11 @@ func (m *Mailbox) PrefetchEnd() {
 
 // Relocate reports whether the event with stamp was added before, and then gives it position unless it was freed.
 func (m *Mailbox) Relocate(stamp protocol.Sequence, position store.Position) (isKnown bool) {
-	if !m.Freed.Less(stamp) {
-		return true
-	}
-	return !m.highest.Less(stamp) && (relocateEntry(m.entries, stamp, position) || m.copies != nil && relocateEntry(*m.copies, stamp, position))
+	return !m.highest.Less(stamp) && m.relocateEarlier(stamp, position)
+}
+
+func (m *Mailbox) relocateEarlier(stamp protocol.Sequence, position store.Position) (isKnown bool) {
+	return !m.Freed.Less(stamp) || relocateEntry(m.entries, stamp, position) || m.copies != nil && relocateEntry(*m.copies, stamp, position)
 }
 
 func relocateEntry(run []Entry, stamp protocol.Sequence, position store.Position) (found bool) {
@@ -185,6 +186,7 @@ func (m *Mailbox) FindLastStamp(limit protocol.Sequence) protocol.Sequence {
 // FreeThrough deletes the events up to stamp, calls release for each, and raises Freed to stamp.
 func (m *Mailbox) FreeThrough(stamp protocol.Sequence, release func(Entry)) {
 	m.Freed.RaiseTo(stamp)
+	m.highest.RaiseTo(stamp)
 	for m.copies != nil && len(*m.copies) > 0 && !stamp.Less((*m.copies)[0].Stamp) {
 		release((*m.copies)[0])
 		*m.copies = (*m.copies)[1:]

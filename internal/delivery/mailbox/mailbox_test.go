@@ -27,7 +27,8 @@ func TestGetEntriesAfterFindsEverySuffix(t *testing.T) {
 }
 
 func TestSortKeepsTheNewestCopyOfEachLiveEvent(t *testing.T) {
-	box := Mailbox{Freed: newStamp(1)}
+	var box Mailbox
+	box.FreeThrough(newStamp(1), nil)
 	for position, counter := range []int{3, 1, 2, 3} {
 		if !box.Relocate(newStamp(counter), store.Position(position)) {
 			box.Add(Entry{Stamp: newStamp(counter), Position: store.Position(position)})

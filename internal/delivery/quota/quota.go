@@ -43,10 +43,11 @@ func (l *Ledger) Total() Usage { return l.total }
 
 // Charge adds byteCount, which may be negative, to the usage of account.
 func (l *Ledger) Charge(account identity.AccountID, usage *Usage, class Class, byteCount int64) {
-	wasListed := usage.Sum() >= minListedBytes
+	formerSum := usage[ClassReceived] + usage[ClassOwn] + usage[ClassRetained]
+	wasListed := formerSum >= minListedBytes
 	usage[class] += byteCount
 	l.total[class] += byteCount
-	switch isListed := usage.Sum() >= minListedBytes; {
+	switch isListed := formerSum+byteCount >= minListedBytes; {
 	case isListed == wasListed:
 	case wasListed:
 		delete(l.listed, usage)

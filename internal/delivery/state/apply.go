@@ -56,7 +56,7 @@ func (s *State) ApplyEvent(now clock.Instant, owner *Account, event *record.Even
 		effect.Pair = s.InternPair(now, owner, event.Peer, position)
 	}
 	if isNewEntry {
-		s.addEntry(owner, newMailboxEntry(event, position, size, effect.Pair))
+		s.addEvent(owner, event, position, size, effect.Pair)
 	}
 	switch {
 	case event.Roles&record.RoleExpired != 0:

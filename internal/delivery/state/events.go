@@ -35,7 +35,8 @@ func (s *State) SortMailboxes() {
 	s.unsorted = nil
 }
 
-func newMailboxEntry(event *record.Event, position store.Position, size int, pair *dedup.Pair) mailbox.Entry {
+// addEvent indexes a new event, and charges it to pair if it is a received message.
+func (s *State) addEvent(owner *Account, event *record.Event, position store.Position, size int, pair *dedup.Pair) {
 	entry := mailbox.Entry{Stamp: event.Stamp, Position: position, Size: uint16(size)}
 	switch event.Type {
 	case record.TypeMessage:
@@ -49,10 +50,6 @@ func newMailboxEntry(event *record.Event, position store.Position, size int, pai
 	case record.TypeDataLoss:
 		entry.Class = mailbox.ClassDataLoss
 	}
-	return entry
-}
-
-func (s *State) addEntry(owner *Account, entry mailbox.Entry) {
 	box := &owner.data.mailbox
 	wasSorted := box.IsSorted()
 	if box.Add(entry); wasSorted && !box.IsSorted() {

@@ -103,6 +103,7 @@ func (s *State) applySend(sender *Account, event *record.Event, position store.P
 		if sent != nil {
 			s.removeMessage(sent)
 		}
+		sender.getData()
 		sent = s.host.AllocateMessage()
 		sent.sender, sent.size, sent.isRetained = sender, uint16(size), true
 		s.messages.Put(key, sent)
@@ -117,10 +118,16 @@ func (s *State) applySend(sender *Account, event *record.Event, position store.P
 	return sent
 }
 
+// ExpectOutcome spares Apply the lookup of resolved if the next outcome is about it. It changes no result.
+func (s *State) ExpectOutcome(resolved *Message) { s.expected = resolved }
+
 // applyOutcome applies a receipt, a failure notice or a settlement. If the message's record was trimmed, then it was
 // delivered or forgotten, or a later copy of the record includes this outcome.
 func (s *State) applyOutcome(now clock.Instant, sender *Account, event *record.Event, position store.Position) {
-	resolved := s.FindMessage(sender, event.ID)
+	resolved := s.expected
+	if resolved == nil || !resolved.isRetained || resolved.sender != sender || resolved.descriptor.ID != event.ID {
+		resolved = s.FindMessage(sender, event.ID)
+	}
 	switch {
 	case event.Type == record.TypeDelivered || event.Outcome == record.OutcomeYes:
 		s.history.Add(now, history.Entry{ID: event.ID, Epoch: event.Epoch, Deadline: event.GetAnnouncedDeadline(), Account: sender.index, Attempts: event.Attempts}, position)

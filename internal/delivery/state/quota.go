@@ -41,8 +41,9 @@ func (s *State) GetAllowance(totalBytes int64) int64 {
 // ListLargestAccounts returns up to count of the accounts that store the most, largest first.
 func (s *State) ListLargestAccounts(count int) []quota.Holder { return s.ledger.ListLargest(count) }
 
+// charge requires that owner has its own data.
 func (s *State) charge(owner *Account, class quota.Class, byteCount int64) {
-	s.ledger.Charge(owner.id, &owner.getData().usage, class, byteCount)
+	s.ledger.Charge(owner.id, &owner.data.usage, class, byteCount)
 }
 
 // chargeEntry adds an event to the quotas if sign is 1, and removes it if sign is -1.

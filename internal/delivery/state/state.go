@@ -56,6 +56,7 @@ type State struct {
 	messages       flatmap.Map[history.Key, *Message]
 	byPosition     messageList
 	counts         MessageCounts
+	expected       *Message // see ExpectOutcome
 	history        *history.History
 	appliedEntries []history.Entry // scratch space
 
