@@ -115,6 +115,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [What replication costs a message](second-replica.md)
 - [Two copies on two machines, and what counts as a restore](two-machines.md)
 - [Failovers wait for a confirmation, without a timeout](confirmed-failovers.md)
+- [Splitting the owner of a log](replica-packages.md)
 - [A shard's log on Raft, with disks that can be rolled back](group-log.md)
 
 ## Starts and restores

@@ -964,7 +964,7 @@ components:
         reason: {type: string, description: "Why the message is waiting, or why it failed."}
         auto_retry: {type: boolean, description: "The message is pending, and the relay will go on trying after its deadline."}
         delivery: {type: string, enum: ['no', unknown, 'yes']}
-        retry_until: {type: string, format: date-time, description: "The message has failed, and the relay goes on trying until then."}
+        retry_until: {type: string, format: date-time, description: "The message has failed, and the relay goes on trying until about then, or longer after a reboot or a move."}
         epoch: {type: integer, format: int64}
         deadline: {type: string, format: date-time}
     SendRequest:
@@ -1020,7 +1020,7 @@ components:
         deadline: {type: string, format: date-time, description: "In sent, delivered, failed and settled: the deadline of the send or retry that the event is about."}
         recovered: {type: boolean, description: "In message: it turned up after a data loss, and so may be out of order or repeated."}
         auto_retry: {type: boolean, description: "In sent: the message has auto_retry."}
-        retry_until: {type: string, format: date-time, description: "The message has failed, and the relay goes on trying until then."}
+        retry_until: {type: string, format: date-time, description: "The message has failed, and the relay goes on trying until about then, or longer after a reboot or a move."}
         error: {$ref: '#/components/schemas/Error'}
     EventPage:
       type: object

@@ -9,7 +9,7 @@ import (
 )
 
 // Limits bounds an Engine. Memory is allocated on demand, so a high limit costs nothing until it
-// is used. docs/design/delivery.md lists the defaults.
+// is used. docs/reference/settings.md lists the defaults.
 type Limits struct {
 	// MessageTimeout is the time from saving a message to its delivery or failure notice.
 	MessageTimeout clock.Duration `json:"message_timeout"`

@@ -1,5 +1,5 @@
 // Package protocol defines what a sender's relay and a recipient's relay exchange inside sealed
-// packets: messages, cancel requests and answers. docs/design/delivery.md specifies the encodings.
+// packets: messages, cancel requests and answers. docs/reference/wire.md specifies the encodings.
 package protocol
 
 import (

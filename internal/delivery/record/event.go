@@ -78,7 +78,7 @@ func (o Outcome) Name() message.Outcome { return outcomes[o] }
 // Reason says why a message is waiting, or why it failed.
 type Reason uint8
 
-// The reasons. docs/design/delivery.md explains each.
+// The reasons. docs/reference/api.md explains each.
 const (
 	ReasonNone Reason = iota
 	ReasonNoAnswer
