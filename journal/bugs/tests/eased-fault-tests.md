@@ -53,7 +53,7 @@ Three testers checked these as they landed, and a developer who wrote none of th
 | Test | Had been eased | Now |
 |---|---|---|
 | `TestMoveToANewShardKeepsADeadline…`, `TestDeadlineSurvivesAMoveAndARestart…` | Only messages with `auto_retry`, a timeout of 40 s, no check of `pending`, and only the last clock offset | Plain messages run too, with the default timeout, `pending` and the same 2 s, at each offset. An export shows the converted deadline. All three fail if an import is 3 s off. |
-| `scenarios/slow-clock-lowers-generation` | It tolerated the restart that a fast clock needs, which also recovers from this bug. | A restart fails it. It fails again without its fix. |
+| `meshtest.TestDataLossWithoutAWitnessLowersNoGeneration` | It tolerated the restart that a fast clock needs, which also recovers from this bug. | A restart fails it. It fails again without its fix. |
 | `TestDeadlineSurvivesAnyClockUntilAReboot` | 10 s instead of 2 | 1 s |
 | The delivery tests of an unknown clock offset, and the model | One peer with a right clock always answered. | Each also runs with no answer. |
 | `scenarios/disk-image-and-lost-primary-serve-old-log` | A stronger fault replaced the case that had been fixed. | The former script runs unchanged as `meshtest.TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed`. |
