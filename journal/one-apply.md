@@ -75,7 +75,7 @@ was not measured. The busy shards' new logs also hold a home record for each of 
 
 ## The rest of the split
 
-`Engine` had 120 exported methods, and has 68. The operator's are on `Accounts` (23), `Moves` (24) and `Salvage` (4). Package `receive` reaches the engine
+`Engine` had 119 exported methods just before this step, and has 68. The operator's are on `Accounts` (23), `Moves` (24) and `Salvage` (4). Package `receive` reaches the engine
 through eight methods, and package `salvage` only reads the state. Sending and moving stay in `delivery`: the sending files use 126 names of the shared
 parts, and moves use 21 of theirs, among them the fields of `outgoing`. A package boundary there would export all that. It should wait until `outgoing` is
 split into a message, a delivery and an attempt.
