@@ -33,6 +33,7 @@ type rules struct {
 	hasTolerance          bool // the absence tolerance can be 1
 	mutation              mutation
 	evidenceBuffers
+	discoveries []start // those already expanded, of the state that is being expanded
 	// visit receives each successor of the state that is being expanded.
 	visit func(next *state, event string, peer int)
 }

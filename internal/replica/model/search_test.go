@@ -84,7 +84,7 @@ func (s *search) addSuccessor(next *state, event string, peer int) {
 // searchScope returns the text of a counterexample, or "".
 func searchScope(t *testing.T, bounds scope, weakened mutation) string {
 	s := &search{seed: maphash.MakeSeed(), visited: map[uint64]struct{}{}}
-	s.rules = rules{bounds.peerCount, bounds.readQuorum, bounds.absenceTolerance > 0, weakened, evidenceBuffers{extents: map[log]*protocol.Extent{}}, s.addSuccessor}
+	s.rules = rules{bounds.peerCount, bounds.readQuorum, bounds.absenceTolerance > 0, weakened, evidenceBuffers{extents: map[log]*protocol.Extent{}}, nil, s.addSuccessor}
 	var text strings.Builder
 	for _, found := range s.findCounterexample(step{"begin", noPeer, bounds.buildInitialState()}) {
 		fmt.Fprintf(&text, "\n%s, peer %d: disk %v, process %v", found.event, found.peer, found.next.disk, found.next.process)

@@ -1,6 +1,8 @@
 package model
 
 import (
+	"slices"
+
 	"mosaiccommons.example/hypermesh/internal/replica/protocol"
 	"mosaiccommons.example/hypermesh/internal/replica/recovery"
 )
@@ -20,11 +22,17 @@ type start struct {
 
 func (r *rules) startOwner(s state) {
 	s.budget.starts--
+	r.discoveries = r.discoveries[:0]
 	start{rules: r, disk: s.disk}.discoverMemberships(&s)
 }
 
 // discoverMemberships ends discovery after the answers so far, and after further ones in each order.
+// Most orders of the same answers have the same result, which is expanded once.
 func (a start) discoverMemberships(s *state) {
+	if slices.Contains(a.discoveries, a) {
+		return
+	}
+	a.discoveries = append(a.discoveries, a)
 	if a.answered != 0 {
 		a.beginTerm(s)
 	}
