@@ -180,3 +180,24 @@ func TestLostDiskAndTwoAbsentRelaysThatHideAFailoverBlockARestore(t *testing.T) 
 		})
 	}
 }
+
+// Only established relays confirm a failover, so one that joins within a burst must not wait for a lazy announcement.
+func TestFailoverCountsRelaysThatJoinedJustBeforeAPartition(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, seed)
+			c.addNodes(9)
+			c.waitUntilStable()
+			owner := c.nodes[0]
+			c.waitUntil("the tolerance is 2", time.Minute, func() bool { return owner.getMembership().AbsenceTolerance == 2 })
+			c.addNodes(2)
+			c.waitUntil("the added relays are linked", time.Minute, func() bool { return len(owner.getMembership().ListDistinctRelays()) == 10 })
+			c.RunFor(500 * time.Millisecond)
+
+			reachable := append(slices.Clone(c.nodes[9:]), owner.listMembers()[1])
+			applyToNodes((*node).stop, slices.DeleteFunc(slices.Clone(c.nodes[1:]), func(n *node) bool { return slices.Contains(reachable, n) }))
+			owner.commitRecords(1)
+		})
+	}
+}

@@ -38,6 +38,7 @@ func (p *Placer) chooseWitnesses(now clock.Instant, next *Membership, isSaving b
 	if canConfirm && len(next.newcomers) == 0 && !p.env.IsLocal(primary.Member) {
 		p.replaceLocalWitness(next)
 	}
+	isSaving = isSaving || len(next.Witnesses) < len(current.Witnesses)
 	if len(next.Witnesses) < protocol.WitnessCount && (isSaving || now >= p.witnessSelectionAt) {
 		p.witnessSelectionAt = now.Add(witnessSelectionInterval)
 		p.addWitnesses(next)
