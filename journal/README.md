@@ -100,6 +100,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Only a command revokes a token](token-issue.md)
 - [Merging the settings of late tails](late-settings.md) (*superseded*)
 - [Void tokens and the quarantine](void-tokens-and-quarantine.md)
+- [One Apply for a live relay, a restart and a follower](one-apply.md)
 
 ## Storage and replication
 
@@ -185,6 +186,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 ## Testing
 
 - [Simulator](simulator.md)
+- [Whole relays in virtual time](virtual-time-relays.md)
 - [Judging a run from what its clients saw](history-checker.md)
 - [The launcher and the load generator](load-generator.md)
 - [A benchmark on 250 machines without a control channel](sharded-benchmark.md)
