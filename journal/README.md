@@ -101,6 +101,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Merging the settings of late tails](late-settings.md) (*superseded*)
 - [Void tokens and the quarantine](void-tokens-and-quarantine.md)
 - [One Apply for a live relay, a restart and a follower](one-apply.md)
+- [The log is the authority for accounts, in a state machine](account-coordinator.md)
 
 ## Storage and replication
 
