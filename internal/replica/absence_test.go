@@ -191,12 +191,13 @@ func TestFailoverCountsRelaysThatJoinedJustBeforeAPartition(t *testing.T) {
 			c.waitUntilStable()
 			owner := c.nodes[0]
 			c.waitUntil("the tolerance is 2", time.Minute, func() bool { return owner.getMembership().AbsenceTolerance == 2 })
+			firstRelays := owner.listOtherRelays()
 			c.addNodes(2)
 			c.waitUntil("the added relays are linked", time.Minute, func() bool { return len(owner.getMembership().ListDistinctRelays()) == 10 })
 			c.RunFor(500 * time.Millisecond)
 
-			reachable := append(slices.Clone(c.nodes[9:]), owner.listMembers()[1])
-			applyToNodes((*node).stop, slices.DeleteFunc(slices.Clone(c.nodes[1:]), func(n *node) bool { return slices.Contains(reachable, n) }))
+			// The primary and five of the first witnesses leave, so the failover needs an added relay.
+			applyToNodes((*node).stop, slices.Concat(owner.listMembers()[:1], firstRelays[1:6]))
 			owner.commitRecords(1)
 		})
 	}

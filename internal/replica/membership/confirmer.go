@@ -40,8 +40,8 @@ type confirmation struct {
 func NewConfirmer(s *Roster) *Confirmer { return &Confirmer{roster: s} }
 
 // chooseAnnouncement asks the witnesses for a confirmation only if the members may not suffice, and at once only if
-// a start or a commit may be waiting, or if a slot has no established relay: newcomers cannot confirm a failover, so
-// until they are established, a partition is more likely to leave the owner too few that can.
+// a start or a commit may be waiting, or if more than one slot lacks an established relay. Newcomers cannot confirm
+// a failover, so each makes it likelier that a partition leaves too few that can. One is the routine replacement of a witness.
 func (c *Confirmer) chooseAnnouncement() (kind protocol.FrameKind, isUrgent bool) {
 	s, m, healthyCount := c.roster, &c.roster.current, 0
 	for _, r := range s.remotes {
@@ -52,7 +52,7 @@ func (c *Confirmer) chooseAnnouncement() (kind protocol.FrameKind, isUrgent bool
 	needsConfirmation := m.needsConfirmation()
 	needsWitnesses := needsConfirmation && healthyCount < m.getConfirmationCount()
 	isUrgent = s.Run.Phase == PhaseFencing || needsConfirmation && s.isConfirmationAwaited || !s.areFormerPrimariesResponsive() ||
-		needsWitnesses && (healthyCount == 0 || len(m.ListEstablished()) < protocol.ReplicaCount+protocol.WitnessCount)
+		needsWitnesses && (healthyCount == 0 || len(m.ListEstablished()) < protocol.ReplicaCount+protocol.WitnessCount-1)
 	if isUrgent || needsWitnesses {
 		return protocol.KindAnnounce, isUrgent
 	}
