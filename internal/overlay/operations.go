@@ -121,7 +121,9 @@ func (r *taskRunner) sendLinkRequest(running *task, peer *peerState) bool {
 	}
 	r.holder.subscribeTo(peer) // now, so that the advertisement shares a datagram with the reply
 	r.counters.linkRequests.Increment()
-	r.beginOperation(running, operationLink, r.computeTimeout(linkTimeout, linkRoundTrips))
+	// One overloaded peer does not show in the relay's means. The link delivers the request, so a repetition only lengthens that peer's queue.
+	slowLinkTimeout := slowLinkRoundTrips * r.links.Info(peer.handle).RoundTrip
+	r.beginOperation(running, operationLink, max(r.computeTimeout(linkTimeout, linkRoundTrips), slowLinkTimeout))
 	return true
 }
 

@@ -17,6 +17,8 @@ const (
 	lookupRoundTrips = 16
 	linkTimeout      = 2 * time.Second
 	linkRoundTrips   = 4
+	// slowLinkRoundTrips counts those of the request's own link, whose estimate follows a growing queue late, and only to 2 s.
+	slowLinkRoundTrips = 8
 
 	// Each epoch may run one task on nearest slots for every accountsPerTask hosted accounts, within
 	// these limits. Far and follow entries get backgroundWindow tasks.

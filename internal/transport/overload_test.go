@@ -52,6 +52,33 @@ func TestCongestionEndsWithoutTraffic(t *testing.T) {
 	}
 }
 
+// The receiver's datagrams wait in a queue, so its peer probes although the frame and its acknowledgement are not lost.
+func TestCongestedRelayCombinesAcknowledgementsOfDuplicates(t *testing.T) {
+	const latency = time.Millisecond
+	network, sender, receiver := newLinkedPair(t, 1, 2*latency)
+	other := addRelay(network)
+	other.ConnectTo(receiver.Relay)
+	expectExchange(t, network, receiver, other)
+	network.PathConditions = func(from, _ *simnet.Host) simnet.Conditions {
+		if from == receiver.Host {
+			return simnet.Conditions{Latency: time.Second}
+		}
+		return simnet.Conditions{Latency: latency}
+	}
+	for number := range 64 {
+		receiver.sendTo(other, makeFrame(number, 100))
+		network.RunFor(time.Second / 2)
+	}
+	ackCount := sender.getCount("datagrams_received")
+	sender.sendTo(receiver, makeFrame(0, 100))
+	network.RunFor(10 * time.Second)
+	ackCount = sender.getCount("datagrams_received") - ackCount
+	if probeCount := sender.getCount("probes_sent"); probeCount < 3 || ackCount > 2 {
+		t.Errorf("%d acknowledgements answered a frame and %d probes, expected at most 2 and at least 3", ackCount, probeCount)
+	}
+	sender.expectCount(t, "silences", 1)
+}
+
 func TestResumedRelayAnswersOnlyCurrentInitiations(t *testing.T) {
 	network, paused, peer := newLinkedPair(t, 1, 80*time.Millisecond)
 	paused.Transport.Hold(paused.Now(), paused.FindPeer(peer.Relay), link.ProtocolForward, time.Second)

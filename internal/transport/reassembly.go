@@ -17,12 +17,10 @@ type reassembly struct {
 	progressAt clock.Instant // when the buffer was acquired or last yielded a frame
 }
 
-// handleSegment takes stream bytes and delivers the frames that they complete.
+// handleSegment takes stream bytes that end after st.receivedOffset, and delivers the frames that they complete.
 func (t *Transport) handleSegment(now clock.Instant, s *session, st *stream, offset uint64, data []byte) {
 	r, end := &st.reassembly, offset+uint64(len(data))
 	switch {
-	case end <= st.receivedOffset:
-		return
 	case offset > st.receivedOffset:
 		// Bytes after a gap may use half of the budget. The sender retransmits what is dropped.
 		needsMemory := int(end-r.offset) > cap(r.queue.buffer)

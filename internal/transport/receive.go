@@ -59,10 +59,11 @@ func (t *Transport) handlePacket(stamp packetStamp, s *session, flags packetFlag
 		}
 		t.handleAcknowledgement(now, s, ack)
 	}
-	if flags&flagPing != 0 {
+	if isDuplicate := t.handleRecords(stamp, s, flags, reader); isDuplicate {
+		s.scheduleAck(stamp, t.monitor.GetDuplicateAckDelay())
+	} else if flags&flagPing != 0 {
 		s.scheduleAck(stamp, 0)
 	}
-	t.handleRecords(stamp, s, flags, reader)
 	switch {
 	case reader.Err() != nil:
 		t.closeLink(s, t.counters.closedViolation)
@@ -79,7 +80,9 @@ func (t *Transport) handlePacket(stamp packetStamp, s *session, flags packetFlag
 	}
 }
 
-func (t *Transport) handleRecords(stamp packetStamp, s *session, flags packetFlags, reader *wire.Reader) {
+// handleRecords reports whether the packet has stream records, and all of them had already arrived.
+func (t *Transport) handleRecords(stamp packetStamp, s *session, flags packetFlags, reader *wire.Reader) (isDuplicate bool) {
+	segmentCount, duplicateCount := 0, 0
 	for reader.Len() > 0 && s.state == stateOpen {
 		switch record := reader.Uint8(); record {
 		case recordPadding:
@@ -87,23 +90,30 @@ func (t *Transport) handleRecords(stamp packetStamp, s *session, flags packetFla
 		case recordUnreliable:
 			t.deliverFrame(stamp.at, s, reader.Bytes())
 		case recordStream + byte(streamControl), recordStream + byte(streamBulk):
-			t.handleStreamRecord(stamp, s, &s.streams[record-recordStream], flags, reader)
+			if segmentCount++; t.handleStreamRecord(stamp, s, &s.streams[record-recordStream], flags, reader) {
+				duplicateCount++
+			}
 		default:
 			reader.Fail()
 		}
 	}
+	return segmentCount > 0 && duplicateCount == segmentCount
 }
 
-func (t *Transport) handleStreamRecord(stamp packetStamp, s *session, st *stream, flags packetFlags, reader *wire.Reader) {
+// handleStreamRecord schedules the acknowledgement of a segment, unless all of its bytes have already been delivered.
+func (t *Transport) handleStreamRecord(stamp packetStamp, s *session, st *stream, flags packetFlags, reader *wire.Reader) (isDuplicate bool) {
 	offset := reader.Uvarint()
 	data := reader.Next(int(reader.Uint16()))
 	if len(data) == 0 || offset > st.receivedOffset+maxStreamWindow {
 		reader.Fail()
-		return
+		return false
 	}
 	s.bytesSinceAck += len(data)
 	if flags&flagAwaitsReply == 0 {
 		s.replies.recordArrival(stamp.at)
+	}
+	if offset+uint64(len(data)) <= st.receivedOffset {
+		return true
 	}
 	var ackDelay time.Duration
 	switch {
@@ -115,6 +125,7 @@ func (t *Transport) handleStreamRecord(stamp packetStamp, s *session, st *stream
 	}
 	s.scheduleAck(stamp, ackDelay)
 	t.handleSegment(stamp.at, s, st, offset, data)
+	return false
 }
 
 // scheduleAck records that the packet with stamp must be acknowledged within maxDelay.
@@ -151,8 +162,10 @@ func (t *Transport) handleAcknowledgement(now clock.Instant, s *session, ack ack
 	if !isNewPacket && outcome.ackedBytes == 0 {
 		return
 	}
+	// Probes only ask for an acknowledgement, so none is awaited after this one. A congested peer delays theirs.
+	awaitsPacket := s.ackedNumber < s.lastEliciter.number && s.probeCount == 0
 	s.waitingSince, s.probeCount = 0, 0
-	if s.ackedNumber < s.lastEliciter.number || s.sender != nil && s.sender.getFlightBytes() > 0 {
+	if awaitsPacket || s.sender != nil && s.sender.getFlightBytes() > 0 {
 		t.startWaiting(now, s)
 	}
 	if s.isSilent {

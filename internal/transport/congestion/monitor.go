@@ -97,3 +97,13 @@ func (m *Monitor) IsLossHeavy() bool { return m.probeShare >= congestedProbeShar
 
 // GetTimeoutMargin returns the time to add to every link's timeout.
 func (m *Monitor) GetTimeoutMargin() time.Duration { return 4 * m.queueDelay }
+
+// GetDuplicateAckDelay returns how long the acknowledgement of a retransmitted segment that had already arrived may wait.
+// Behind a long queue the first acknowledgement is probably still queued, and one for each probe of each peer would
+// keep that queue full. The bound leaves a peer whose acknowledgement was lost the time to keep its link.
+func (m *Monitor) GetDuplicateAckDelay() time.Duration {
+	if m.queueDelay < ratelimit.CongestedDelay {
+		return 0
+	}
+	return min(m.GetTimeoutMargin(), maxQueueDelay)
+}
