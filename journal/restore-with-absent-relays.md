@@ -92,3 +92,14 @@ That was built too, as a frame by which named relays refer such an owner to thei
 
 Two bounds remain. A relay of one shard and one account can have under eight peers in a network of about twenty, and then has the lower tolerance of the table in the manual; it waits, which is safe.
 And a failover that `accept-data-loss` has forced is stored by fewer than three relays, so a restore of an earlier backup can miss it. That follows from the rule and was not run. The command now says to replace the backups.
+
+## A partition just after a join
+
+`TestPartitionSidesKeepWorkingAndMerge` then failed in 3 of 15 runs. It cuts 12 relays in halves, so an owner with ten named relays keeps at least four. But every blocked owner listed only eight established ones.
+
+Eight raise the tolerance to 2, and the two replicas then no longer confirm a membership by themselves. The witnesses were told at once only while fewer than eight relays were established, and otherwise up to 4 s later.
+So the ninth and tenth stayed newcomers, which cannot confirm a failover. That was no necessary cost of the rule: the witnesses are now told at once while fewer than nine are established. The save that drops a witness also fills its slot now.
+The test passed 24 of 24 runs, and `TestFailoverCountsRelaysThatJoinedJustBeforeAPartition` fails without the new threshold. A partition within the round trips and syncs of that confirmation can still block an owner until it heals.
+
+A threshold of ten also passed 24 of 24, but makes each routine replacement of one witness urgent. Its different timing also made `TestLaterMessagesTakeOneHopThroughAnEpochChange` meet an unrelated refusal, which prompted the choice of nine and remains possible:
+a relay that learns in one gossip round that half of its peers hold a new epoch [refuses bare handles](recipient-ids.md) until they have reported its renames, one round trip later.

@@ -41,3 +41,47 @@ A later attempt aimed at the repeated requests, of which a saturated relay gets 
 | 5 and 6, and a congested relay sends receipts reliably and delays acknowledgements by 150 ms | 60 | 59 | 60 | 14 |
 
 The test runs in virtual time, so the machine's speed does not matter: its fingerprints were equal with `GOMAXPROCS` at 2 and 32.
+
+## The margin of the delay case
+
+At 2.5 times, 4 of 24 seeds of the delay case still exceeded 25 s. The queue drains only by the spare capacity, so each needless datagram lengthens the recovery. Temporary counters for each kind of frame showed what a
+saturated relay handles in the 36 s from the fault's start, in seed 2: 6,600 datagrams, against 2,900 when steady.
+
+| Beyond the steady load | Count | Cause |
+|---|---|---|
+| Retransmitted segments that had already arrived | 760, each acknowledged | The first acknowledgement was still in the queue. |
+| Link requests | 300, each answered | Their timeout follows the requester's mean round trip, in which one slow peer does not show. |
+| Lookups | 170 | Repairs around the suspected relay |
+| Duplicate messages | 145 | The senders' retries |
+| Epoch inventories | 140 | One follows each end of a silence. |
+
+Three changes were kept:
+
+1. With a mean queueing delay of 100 ms or more, the acknowledgement of a duplicate waits four times that delay, at most 4 s, and so answers several probes.
+2. Any new acknowledgement ends the wait for a link's probes. With the first change alone, the peer waited for the delayed one, and reported a second silence.
+3. A link request waits at least eight round trips of its own link.
+
+| Variant, with seeds 1 to 4 | Recovery in seconds, ascending |
+|---|---|
+| No link request to a suspected peer | 19.0, 21.7, 23.6, 24.1 |
+| No inventory after a silence, on a link of over 500 ms | 18.5, 21.3, 23.2, 23.4 |
+| Change 1, with one queueing delay instead of four | 16.3, 19.6, 21.0, 21.3 |
+| The same, and no far link request to a slow peer | 16.3, 19.7, 21.0, 21.3 |
+| Change 1, without its bound | 15.7, 18.8, 20.5, 20.6 |
+| That, and change 2 | 15.7, 18.3, 20.0, 20.2 |
+| Change 2, and no acknowledgement at all for a duplicate soon after another | 15.3, 18.3, 19.9, 20.5 |
+| Change 1, and a flapping peer is suspected after 10 s instead of 3 s | 15.7, 18.2, 19.9, 19.9 |
+| Change 1, and eight of the link's round trips added to a link request's timeout | 15.0, 17.4, 18.8, 19.2 |
+| Change 1, and no link request to a suspected peer, or behind a backlog on a slow link | 14.5, 16.4, 17.9, 18.5. Rejected: a busy satellite link could never be used in a repair. |
+
+| Variant, with 24 seeds | Mean recovery | Slowest three | Datagrams sent during the fault, over the steady rate |
+|---|---|---|---|
+| Before | 21.9 s | 26.2, 26.3, 28.2 s | 1.98 |
+| **The three changes** | 17.5 s | 20.0, 21.3, 23.5 s | 1.40 |
+| Those, and the first two rows above | 17.0 s | 19.5, 20.6, 22.2 s | 1.38 |
+
+The last variant was not worth two more rules. Two earlier sweeps of nearly the same code had a slowest seed of 21.5 and 21.0 s, so any commit moves that figure by about 2 s.
+The four cases at 1.5 times still miss their limits.
+
+**Cost.** If a congested relay's acknowledgement really is lost, and nothing else is sent on that link, its peer learns of the arrival up to 4 s later and may report a silence meanwhile. A link request to a slow peer that has just
+failed waits until the link is down. `TestCongestedRelayCombinesAcknowledgementsOfDuplicates` covers the first two changes. The third has only these measurements.
