@@ -41,10 +41,29 @@ The membership has an absence tolerance t. A change of primary is confirmed by t
   choose a lower one. If that restart had changed the primary without a confirmation, a second restore followed it, as the higher term, and went on without the first restore's primary.
   It needs two restores and a calendar that went back. The read quorum always shows the other term, so the start now waits for all in that case.
 
-The model has both rules with t of 0 and 1. The default scopes, of up to 720,000 states each, have no counterexample. After the two corrections above, the larger ones ran for over 15 minutes
-without a counterexample, but were stopped before they finished, and the mutations of those two rules, which need them, have not been run. `TestDecide` has a case for each.
+The model has both rules with t of 0 and 1. The default scopes, of up to 720,000 states each, have no counterexample. The mutations of the two corrections above need `-large`,
+and give a counterexample after 479,112 states (the unknown term) and 9,068,813 (the late statement). `TestDecide` has a case for each.
 Six other mutations each give a counterexample. A further one, "only the last former primary is required", gave none
 within 100 s, and needs t = 2 by argument: with t = 1 two later primaries already store a later membership. `TestRandomRestoresWithAbsentRelays` runs the real code with t = 2.
+
+These larger scopes with t = 1 were searched after the corrections. Each has a read quorum of two, and none gave a counterexample.
+
+| Peers (named) | Starts | Changes | Fences | Appends | Images | States |
+|---|---|---|---|---|---|---|
+| 3 (3) | 1 | 1 | 2 | 1 | 1 | 723,936 |
+| 3 (3) | 2 | 1 | 1 | 1 | 1 | 40,133,079 |
+| 3 (3) | 3 | 1 | 0 | 0 | 2 | 26,596,974; the scope of the mutation with the unknown term |
+| 3 (3) | 1 | 3 | 1 | 1 | 1 | **Unfinished** after 20 minutes; the scope of the mutation with the late statement |
+| 3 (3) | 1 | 2 | 1 | 1 | 1 | 6,236,506 |
+| 3 (3) | 1 | 3 | 0 | 1 | 1 | 8,122,746 |
+| 4 (4) | 1 | 2 | 1 | 1 | 1 | **Unfinished** after 20 minutes |
+| 4 (4) | 1 | 1 | 1 | 1 | 1 | 580,436 |
+| 4 (4) | 1 | 2 | 0 | 1 | 1 | 3,847,609 |
+| 4 (3) | 1 | 3 | 0 | 1 | 1 | **Unfinished** after 20 minutes |
+| 4 (3) | 1 | 2 | 0 | 1 | 1 | 4,937,746 |
+
+The rows below an unfinished one are that scope with one event fewer; `-large` lists only the whole one. So the correction for the late statement is not yet checked exhaustively in the scope that showed the loss.
+The five large scopes with t = 0 were not run again. The search now expands each result of discovery once instead of once for each order of the answers, which leaves the state counts as they were.
 
 ## Gain and cost
 
