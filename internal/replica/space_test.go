@@ -57,6 +57,9 @@ func TestIdleLogMovesWhenItsReplicaNeedsTheSpace(t *testing.T) {
 	if c.RunFor(10 * time.Second); !volunteer.describeOwner(owner).IsRetired || !volunteer.getLog().HasFreeSpace() || !owner.getLog().HasFreeSpace() {
 		t.Fatalf("the volunteer's status is %+v, and the owner's %+v", volunteer.replicator.Status(), owner.replicator.Status())
 	}
+	if held := volunteer.findCopy(owner); held.End() != held.Start() {
+		t.Errorf("the retired copy has the positions %d to %d, expected an empty log", held.Start(), held.End())
+	}
 }
 
 func TestLogIsNotSentToPeersWithoutSpaceForIt(t *testing.T) {

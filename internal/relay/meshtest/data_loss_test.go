@@ -77,6 +77,8 @@ func TestStoredCursorGetsDataLossAndThenOnlyUnreadLateMessages(t *testing.T) {
 		}
 		account.ReissueToken()
 		expectEvents(account, cursor, "data_loss", "unread")
+		time.Sleep(5 * time.Second) // a duplicate could follow the expected events
+		expectEvents(account, cursor, "data_loss", "unread")
 	})
 }
 

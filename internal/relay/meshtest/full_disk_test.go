@@ -114,7 +114,9 @@ func TestSettingsAndDenialsLeaveSpaceForAcknowledgementsAndAStart(t *testing.T) 
 		}
 		acknowledgeEachEvent(t, sender)
 		acknowledgeEachEvent(t, recipient)
-		home.Restart()
+		home.Stop()
+		home.Start()
+		relaytest.WaitWithin(time.Minute, "the restarted relay is ready", home.IsReady)
 	})
 }
 

@@ -135,7 +135,8 @@ func TestRollbackWithoutARebootWaitsForTheReplicas(t *testing.T) {
 		for _, replica := range replicas {
 			replica.Start()
 		}
-		account.WaitForBodies("confirmed")
+		relaytest.WaitWithin(90*time.Second, "the account is served", func() bool { return relaytest.GetError(account.ReadEvents("")) == nil })
+		account.ExpectBodies("confirmed")
 		if losses := account.ListEvents(client.EventDataLoss); len(losses) > 0 {
 			t.Errorf("the account has %+v, expected no data loss", losses)
 		}

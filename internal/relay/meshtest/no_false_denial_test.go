@@ -218,7 +218,7 @@ func TestSendDoesNotArriveBeforeItsCommit(t *testing.T) {
 func TestOldHomeDoesNotDenyWhatItsSuccessorSent(t *testing.T) {
 	relaytest.RunTable(t, map[string][]string{
 		"cancelled": nil, "expired": {shortMessageTimeout, "delivery.auto_retry_period=30s"},
-	}, func(_ *testing.T, mesh *relaytest.Mesh, expiryLimits []string) {
+	}, func(t *testing.T, mesh *relaytest.Mesh, expiryLimits []string) {
 		relays, users := mesh.Start(6, expiryLimits...)
 		sender, recipient := users[1], users[2]
 		sender.Deliver(recipient, "probe")
@@ -235,7 +235,11 @@ func TestOldHomeDoesNotDenyWhatItsSuccessorSent(t *testing.T) {
 			sender.CancelMessage(id)
 		}
 		time.Sleep(90 * time.Second)
-		expectNoDenial(sender.WaitForOutcome(id))
+		outcomes := sender.WaitForOutcome(id)
+		if expiryLimits != nil && len(outcomes) < 2 {
+			t.Errorf("the outcomes are %v, expected a second one at the end of auto_retry_period", outcomes)
+		}
+		expectNoDenial(outcomes)
 	})
 }
 
