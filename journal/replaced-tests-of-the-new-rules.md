@@ -52,3 +52,31 @@ the window and the limit are those of `TestThreeTimesTheSustainableLoad`, every 
 
 These figures treat starts as independent, but the starts of one run share their machine. None was measured on an idle one, where the limit may always hold. The test would then
 fail every time, after 27 minutes, and the known issue would be one of loaded machines only.
+
+## The package splits, the account coordinator and the ports
+
+A second reviewer, who wrote none of them, compared the tests that changed with [one Apply](one-apply.md), [the coordinator](account-coordinator.md) and
+[the split of replica](replica-packages.md), and 15 of the 152 [ported scripts](virtual-time-relays.md#the-ports-and-their-mutations), drawn at random.
+No limit, workload or seed of a random fault test was eased. Four of the 15 ports had lost a check or a time limit, so others of the remaining 137 probably have too.
+
+| Test | Loss | Now |
+|---|---|---|
+| `TestOldHomeDoesNotDenyWhatItsSuccessorSent` | Its row "expired" could pass on the provisional notice alone. | It requires the second outcome. |
+| `TestStoredCursorGetsDataLossAndThenOnlyUnreadLateMessages` | It stopped reading at the expected count. | It reads again after the script's 5 s. |
+| `TestSettingsAndDenialsLeaveSpaceForAcknowledgementsAndAStart`, `TestRollbackWithoutARebootWaitsForTheReplicas` | The default timeout of 2 minutes had replaced 60 s and 90 s. | They have the scripts' limits. |
+| `TestIdleLogMovesWhenItsReplicaNeedsTheSpace` | It required a retired copy instead of an empty one. | It requires both. |
+| `TestMailboxWithoutItsKeyIsAResidualAccount` | No test requires `residual_accounts` to count an account without keys; only the engine's list is tested. `upgrade-retire-omits-keyless-account` does not replace it: from all three releases the count is 0 there, and `retire` refuses because the account is hosted. | **Not restored** |
+| `TestFilesOfTheLastReleaseOpenWhole` | It no longer checks the term in a held log's metadata, which package `holder` does not expose. | **Not restored** |
+| The model of a start | One new scope with a tolerance has one fence instead of two. The larger form needs `-large`, which CI does not pass. | **Not restored** |
+
+| Tests | Verdict |
+|---|---|
+| The other 11 ports | The same trigger and assertion, or a stricter one, with two exceptions. Waits of a set-up have the default timeout, and `retry-repeats-in-recreated-account` now has a short `message_timeout`. `slightly-slow-clock-without-manifests-uses-old-epoch`, an expected failure, [accepts the earlier epoch](recipient-ids.md) on purpose. |
+| `TestRefusedEndOfStallIsSentAgain` | It observes the frame instead of the owner's state. An owner that ignores the frame still fails `TestStalledWitnessIsReplacedAndLaterEligibleAgain`, as a mutation showed. |
+| The other tests of `replica` that used private fields | The same faults and assertions. `TestWitnessTableIsBounded` is stricter. |
+| The engine's worlds, model and mailbox; the two tests of keys in the log | The same seeds and limits, with a replay check added. The benchmarks raise only the quota of strangers. |
+| The simulator | It adds checks and a quarter as many seeds. Existing plans are unchanged, but their timing is not, so a regression seed may no longer reach its bug. A command is now repeated after a temporary refusal, which was a violation, and must succeed by the end. |
+| The two scripts of an unspread epoch, and `forwardtest.ParseRequest` | A read-only cache replaces the firewall. Both still require that no relay has activated the epoch before the restart. |
+| `late-registry-entry-ignored` | Its set-up is stricter: two ready shards within 60 s are required, where it only waited 90 s. The final assertion and its 120 s are unchanged. |
+| `.ci/run` | It keeps every stage and adds the alert rules. It goes on after a failure, and then exits with 1; its trap also catches a failed subshell. The longer timeout is for the twenty attempts. |
+| `TestOverloadStartsBelowHalfOfTheCapacity` | Stricter as an expected failure: a low share in the first 2 s no longer satisfies it. |
