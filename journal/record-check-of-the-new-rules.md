@@ -66,12 +66,12 @@ Account creation needed no change, because the client repeats a 503, and it does
 | 5 | b820e055 | 30 s | Moves, restarts, 33 epochs | 157 | 49,732 | 48,498 | 7, in its first row |
 | 6 | 2df972cd | 40 s | Seven accounts created again | 118 | 34,642 | 33,507 | 0 |
 | 7 | bf5ceb2d | 40 s | None created again, the strictest check | 74 | 20,180 | 19,815 | 480, from the script's bug |
-RERUN
+| 7 again | bf5ceb2d | 40 s | With the corrected script. A seed does not fix the timing, so the faults differ. | 79 | 24,237 | 24,018 | 0 |
 
 A saved message that was not seen has a `failed` event, unless its sender or recipient was deleted. Each violation was traced in its timeline and the code before the checker
 got a narrow, named exception for it. The load script allows one failed disk in 70 s, so a run has at most three.
 
-In run 7, one `token reissue` failed, and the script could not parse the error. That account kept its void tokens, so its mailbox was never read again, and
+In run 7, a relay was killed just before a `token reissue`, and the script could not parse the error. That account kept its void tokens, so its mailbox was never read again, and
 175 `delivered` events looked false. Every violation of the run concerns that account. The script now repeats the command.
 
 Three further observations:
