@@ -203,3 +203,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [The replaced tests of data loss and restores](replaced-tests-of-data-loss.md)
 
 <!-- The rest is generated by: go test ./internal/manual -update -->
+
+## Other decisions
+
+- [A recorded check of the new rules](record-check-of-the-new-rules.md)
