@@ -39,3 +39,13 @@ an inventory, and no new exchange while nothing is wrong.
 
 Retention now starts at the real activation, which with no lead time is some seconds after `activates_at`.
 `TestRestartReloadsRetainedEpochs` therefore counts its 15 minutes and one second from the peer's activation instead of the publication.
+
+## A restart after peers have superseded the saved epoch
+
+`meshlab simulate --seed 309` found a relay that refused sends for 34 s after a restart. The publisher's clock was fast, so relays activated
+epochs ahead of their calendars. The relay had activated epoch 3, and its peers activated epoch 4 while it was down. The catch-up waited
+for every epoch up to the peers' with evidence of a slow clock, here 3. But the relay cancelled the delay only of the peers' own epoch,
+for which it had no such evidence. So it waited for its calendar.
+
+Both now use one range: the relay joins the newest epoch with such evidence that most peers have reached. Joining the peers' epoch instead
+would let fast peers move a right clock into an epoch that it had never used. `TestRestartResumesAnEpochThatPeersHaveSuperseded` fails without the rule.

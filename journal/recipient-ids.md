@@ -45,6 +45,14 @@ handle is as current as the epoch that its 202 names.
 is no wrong answer: the 202 names the epoch, the peers hold it for 15 minutes after the adoption, the message arrives in it (P4), and the handles that
 differ are refused. The two scripts now assert the arrival in that epoch, and that the relay then joins the later one.
 
+**A healthy relay can refuse all bare handles for a round trip at an epoch change.** If one gossip round shows that half of its peers hold a
+snapshot that it lacks, it requests their reports only then. At 26dbc74d, `TestLaterMessagesTakeOneHopThroughAnEpochChange` has 1 of 6,000 sends refused
+that way, and any change of timing can expose it again. The 503 is safe: nothing is saved, and a retry succeeds. Two fixes were considered, and neither was built:
+
+- Ignoring the holders until their reports arrive needs a timeout, during which the relay resolves handles that it knows may have passed.
+- Sending the report before the inventory removes the interval. But a relay that has loaded an epoch does not compare it until a peer asks. It would have to
+  compare before it lists the epoch as held, for each snapshot that a peer may have active, and peers would have to accept unrequested reports.
+
 ## Independent check
 
 | Attempt | Result |

@@ -42,17 +42,28 @@ func (m *Manager) updateCaughtUp(now clock.Instant) {
 	})
 }
 
-// followActivation joins the epoch that most peers have activated, although it is not adopted yet.
+// followActivation joins an epoch that most peers have reached, although it is not adopted yet.
 // Their calendar clocks may be fast, so it requires other evidence that this relay's is slow.
 func (m *Manager) followActivation(now clock.Instant) {
-	r := m.findRecord(m.survey.activeNumber)
-	if r == nil || !r.isCalendarSuspect() || m.awaitsSurvey(now, r) {
+	r := m.findNewestSuspect(m.survey.activeNumber)
+	if r == nil || m.awaitsSurvey(now, r) {
 		return
 	}
 	// A starting relay may have used r already. A running one can wait, so two fast peers do not move it.
 	if !m.hasCaughtUp || 2*m.survey.countActivations(r.manifest.Number) > surveySize {
 		m.cancelDelays(now, r)
 	}
+}
+
+// findNewestSuspect returns the newest record up to maxNumber for which isCalendarSuspect is true, or nil.
+// updateCaughtUp waits for every such record, also if peers have activated a later epoch since.
+func (m *Manager) findNewestSuspect(maxNumber uint64) *record {
+	for _, r := range slices.Backward(m.records) {
+		if r.manifest.Number <= maxNumber && r.isCalendarSuspect() {
+			return r
+		}
+	}
+	return nil
 }
 
 // hasLeftLaterEpoch reports whether the relay had activated a later epoch than the active one before its start.

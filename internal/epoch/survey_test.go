@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 )
 
 func newActiveMesh(t *testing.T, relayCount int) *mesh {
@@ -280,4 +281,24 @@ func TestSlowClockAwaitsMoreThanTheFirstAnswer(t *testing.T) {
 	if !m.RunUntil(20*time.Second, r.manager.HasCaughtUp) || r.active != 2 {
 		t.Errorf("epoch %d is active, expected the relay to catch up in 2", r.active)
 	}
+}
+
+// The saved state is evidence of a slow clock for epoch 2 only, and the peers have activated epoch 3 before adopting either.
+func TestRestartResumesAnEpochThatPeersHaveSuperseded(t *testing.T) {
+	m := newActiveMesh(t, 4)
+	r := m.relays[3]
+	m.publishLate()
+	m.waitForActive(2*time.Minute, 2)
+	r.Kill()
+	manifest := m.publisher.SignNext(epochtest.New(4, 99), m.getTrueTime().Add(-4*time.Minute), 5*time.Minute)
+	m.relays[0].loader.StoreSnapshot(manifest.Snapshot)
+	if err := m.relays[0].manager.Publish(m.Now(), manifest); err != nil {
+		t.Fatal(err)
+	}
+	m.waitForActive(2*time.Minute, 3)
+	r.ClockSkew = -3 * time.Minute
+	if active := m.restartAndCatchUp(r, m.relays[:3]...); active != 2 {
+		t.Errorf("the relay admits sends in epoch %d, expected 2", active)
+	}
+	m.waitForActive(5*time.Minute, 3)
 }
