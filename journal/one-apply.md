@@ -91,3 +91,12 @@ split into a message, a delivery and an attempt.
   which has no keys directory, should not call it. Wake-ups are rescanned in the background.
 - A follower that falls behind a trim gets `ErrReplayOvertaken`, and a new one must replay the log.
 - No relay runs a follower yet. Tests do: `standby_test.go`, including the random model with a failover at every start, and `group`'s engine test.
+
+## Whole relays, after all the changes since 6b503134
+
+[Three alternating runs](../docs/performance.md#the-unreleased-version) of bf5ceb2d show the same latency, but more CPU for each message: by the medians, 14% on
+40 Zipf relays, 16% on quiet ones and 7% on busy ones, where the ranges overlap. The redesign was meant to stay within noise, and has not.
+
+The engine's 5% cannot explain it, because the engine is a small part of a quiet relay's time, which goes to wake-ups. Candidates, none of them tested, are the
+driver's `Platform` timer, the free-space reading that no longer makes a raw system call, the coordinator's work in each step, and the check of the volatile marks.
+Two attempts to profile failed: `perf record` around `meshlab bench` showed only samples under the name `meshlab`, almost none of them with a relay's symbols. Bisect the quiet workload next.

@@ -52,3 +52,8 @@ A source without the earlier base cannot continue a delta from it; the download 
 |---|---|
 | A later epoch is published while a base is partly downloaded, which is the normal case at one epoch in 10 minutes | **The download started again:** 510 kB more, with 492 of 509 kB stored. The new transfer began with the new revision, and replaced the partial base when it got there. A base that needs longer than the interval between epochs would never have arrived. A transfer now ends before any part of which bytes are stored, and the next request resumes there. See `TestLaterEpochKeepsWhatHasArrivedOfEarlierParts`. |
 | By reading: a kill after the last byte, a partial file that is too long or has a hole, a base that was collected meanwhile, two sources that choose different deltas | Each costs at most that part once. |
+
+## Tests that relied on the fault
+
+Five scenarios kept an epoch from spreading by rejecting TCP. Two then failed in their set-up, one did so only now and then, and two passed without their trigger.
+They now make the peers' caches read-only, with the same assertions.
