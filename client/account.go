@@ -49,6 +49,12 @@ func (a *Account) SendOnce(ctx context.Context, message Message) (Saved, error) 
 	return saved, err
 }
 
+// FetchRelayTime is Client.EstimateRelayTime after a request that measures the offset. If that fails, an earlier offset applies.
+func (a *Account) FetchRelayTime(ctx context.Context) time.Time {
+	_, _ = a.client.Identify(ctx, a.credential.Token)
+	return a.client.EstimateRelayTime()
+}
+
 func (a *Account) saveMessage(ctx context.Context, subpath string, input any, message *Message) (Saved, error) {
 	saved, err := callAccount[Saved](ctx, a, http.MethodPost, subpath, input)
 	if err == nil {

@@ -183,6 +183,12 @@ func (c *Client) sendRequest(ctx context.Context, r request) (io.ReadCloser, err
 	return nil, c.decodeRefusal(r, response)
 }
 
+// EstimateRelayTime returns the present time on the relay's clock, from its offset in the latest response.
+// Before the first response it returns the local time.
+func (c *Client) EstimateRelayTime() time.Time {
+	return time.Now().Add(time.Duration(c.clockOffset.Load()))
+}
+
 func (c *Client) recordClockOffset(response *http.Response) {
 	if relayTime, err := time.Parse(time.RFC3339, response.Header.Get(TimeHeader)); err == nil {
 		c.hasRelayTime.Store(true)

@@ -21,6 +21,7 @@ const (
 	CodeConflict           Code = "conflict"            // 409
 	CodeRecipientChanged   Code = "recipient_changed"   // 409; see Message.ToID
 	CodeCursorExpired      Code = "cursor_expired"      // 410
+	CodeSendExpired        Code = "send_expired"        // 410; see Message.AcceptBy
 	CodeTooLarge           Code = "too_large"           // 413
 	CodeUpgradeRequired    Code = "upgrade_required"    // 426; a proxy does not forward WebSockets
 	CodeOverloaded         Code = "overloaded"          // 429

@@ -35,6 +35,9 @@ type Message struct {
 	IdempotencyKey string `json:"idempotency_key,omitempty"`
 	// AutoRetry makes the relay go on trying for up to 7 days after a failed event at the deadline.
 	AutoRetry bool `json:"auto_retry,omitempty"`
+	// AcceptBy, if set, is the time on the relay's clock after which it refuses this send with CodeSendExpired;
+	// see Client.EstimateRelayTime. It does not limit the delivery of a message that the relay has accepted.
+	AcceptBy *time.Time `json:"accept_by,omitempty"`
 }
 
 // validate rejects text that JSON encoding would alter, and sizes that would end a stream.

@@ -76,7 +76,7 @@ func (e *SendError) recordAttempt(cause error) {
 }
 
 // Send submits a message and retries it under one idempotency key until the relay has saved it,
-// refuses it permanently, ctx ends or Options.SendTimeout passes. Its error is a *SendError.
+// refuses it permanently, ctx ends, or Options.SendTimeout or Message.AcceptBy passes. Its error is a *SendError.
 // Consecutive calls keep their order; to pipeline messages, use a Sender.
 func (a *Account) Send(ctx context.Context, message Message) (Saved, error) {
 	failure := prepareMessage(&message)
@@ -91,7 +91,7 @@ func (a *Account) Send(ctx context.Context, message Message) (Saved, error) {
 			return saved, nil
 		}
 		failure.recordAttempt(err)
-		if isPermanent(err) || !retries.waitForRetry(ctx, err) || a.client.readClocks().hasReached(expiresAt) {
+		if isPermanent(err) || !retries.waitForRetry(ctx, err) || a.client.readClocks().hasReached(expiresAt) || a.client.isPastAcceptBy(&message) {
 			return Saved{}, &failure
 		}
 	}

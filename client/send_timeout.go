@@ -22,6 +22,11 @@ func (c *Client) computeSendExpiry() dualTime {
 	return dualTime{now.monotonic.Add(c.sendTimeout), now.wall.Add(c.sendTimeout)}
 }
 
+// isPastAcceptBy reports whether the relay would refuse another attempt of message.
+func (c *Client) isPastAcceptBy(message *Message) bool {
+	return message.AcceptBy != nil && c.EstimateRelayTime().After(*message.AcceptBy)
+}
+
 // hasReached reports whether either clock is at or past expiry.
 func (t dualTime) hasReached(expiry dualTime) bool {
 	return !t.monotonic.Before(expiry.monotonic) || !t.wall.Before(expiry.wall)

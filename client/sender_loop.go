@@ -165,7 +165,7 @@ func (l *sendLoop) sweepQueues(now dualTime) {
 		l.completeMessage(expired)
 	}
 	for queue := range l.queues {
-		for l.trimQueue(queue); queue.messages.Len() > 0 && (isRejected || now.hasReached(queue.messages.Front().expiresAt)); l.trimQueue(queue) {
+		for l.trimQueue(queue); queue.messages.Len() > 0 && (isRejected || l.hasFrontExpired(queue, now)); l.trimQueue(queue) {
 			l.failMessage(queue.messages.Front())
 		}
 		if !queue.isSuspended || !l.hasSocket() || queue.unansweredCount > 0 || now.monotonic.Before(queue.retryAt) {
@@ -178,6 +178,12 @@ func (l *sendLoop) sweepQueues(now dualTime) {
 			}
 		}
 	}
+}
+
+// hasFrontExpired reports whether the oldest message of queue has expired. An unanswered line may have been accepted in time.
+func (l *sendLoop) hasFrontExpired(queue *pairQueue, now dualTime) bool {
+	oldest := queue.messages.Front()
+	return now.hasReached(oldest.expiresAt) || queue.unansweredCount == 0 && l.opener.client.isPastAcceptBy(&oldest.request.Message)
 }
 
 func (l *sendLoop) failMessage(pending *PendingMessage) {

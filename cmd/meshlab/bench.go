@@ -55,6 +55,7 @@ func newBenchCommand() *cobra.Command {
 	flags.Float64Var(&options.Phones.SleepingShare, "sleeping-phones", 0, "share of accounts with a second device that stops reading for 30 s at a time")
 	flags.BoolVar(&options.SentEvents, "sent-events", false, "also read each account's own messages back")
 	flags.DurationVar(&options.SendTimeout, "send-timeout", options.SendTimeout, "count a send as refused if it cannot be written to its stream in this time; 0 waits without limit")
+	flags.DurationVar(&options.AcceptWithin, "accept-within", 0, "have a relay refuse a send that it reads this long after its scheduled time; 0 sets no accept_by")
 	flags.DurationVar(&options.AcknowledgeInterval, "ack-interval", options.AcknowledgeInterval, "time between acknowledgements of events")
 	flags.DurationVar(&options.EpochLead, "epoch-lead", options.EpochLead, "time from an epoch's publication to its activation")
 	flags.DurationVar(&options.ClockSkew, "clock-skew", 0, "spread the relays' calendar clocks over this range")

@@ -64,6 +64,9 @@ func describeJSONError(text []byte, value any, fastError error) error {
 	if _, ok := errors.AsType[base64.CorruptInputError](err); ok {
 		return message.Refuse(message.CodeInvalid, "body_base64 is not padded standard base64: %v", err)
 	}
+	if _, ok := errors.AsType[*time.ParseError](err); ok || err != nil && strings.HasPrefix(err.Error(), "Time.UnmarshalJSON") {
+		return message.Refuse(message.CodeInvalid, `a time must be a string in RFC 3339 with a zone, such as "2030-01-02T15:04:05.5Z"`)
+	}
 	if fastError != nil {
 		if name, found := strings.CutPrefix(fastError.Error(), "json: unknown field "); found {
 			return message.Refuse(message.CodeInvalid, "unknown field %.80s", name)
@@ -175,6 +178,19 @@ func convertMessage(decoded *client.Message, submission *message.Submission) err
 		if err := submission.ReplyTo.UnmarshalText([]byte(decoded.ReplyTo)); err != nil {
 			return message.Refuse(message.CodeInvalid, "reply_to: %v", err)
 		}
+	}
+	return nil
+}
+
+// checkAcceptBy refuses a send whose client has stopped waiting for it. The sends of a relay's pause would otherwise
+// all precede the new ones. It calls readClock only for a send with that field.
+func checkAcceptBy(decoded *client.Message, readClock func() time.Time) error {
+	if decoded.AcceptBy == nil {
+		return nil
+	}
+	if now := readClock(); now.After(*decoded.AcceptBy) {
+		return message.Refuse(codeSendExpired, "the relay read this send %v after its accept_by, at %s on its clock",
+			now.Sub(*decoded.AcceptBy).Round(time.Millisecond), now.UTC().Format(time.RFC3339))
 	}
 	return nil
 }

@@ -181,7 +181,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// setTimeHeader must directly precede a response that can contain a deadline.
+// setTimeHeader must directly precede a response that can contain a deadline, or from which a client derives an accept_by.
 func (h *Handler) setTimeHeader(w http.ResponseWriter) {
 	w.Header().Set(client.TimeHeader, h.config.ReadClock().UTC().Format(time.RFC3339Nano))
 }

@@ -34,6 +34,9 @@ func (h *Handler) sendMessage(w http.ResponseWriter, r *http.Request, account ca
 	if err := decodeSubmission(body, &request, &request, &submission); err != nil {
 		return err
 	}
+	if err := checkAcceptBy(&request, h.config.ReadClock); err != nil {
+		return err
+	}
 	return h.writeSaved(w, r, account, func(now clock.Instant, service message.Service, done func(message.Saved, error)) {
 		service.Submit(now, account.session, &submission, done)
 	})

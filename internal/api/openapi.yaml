@@ -863,7 +863,7 @@ components:
       description: After a 4xx status, nothing was or will be sent.
       required: [code, message, status]
       properties:
-        code: {type: string, enum: [invalid_request, unauthorized, forbidden, unknown_recipient, not_enrolled, not_found, method_not_allowed, conflict, recipient_changed, cursor_expired, too_large, upgrade_required, overloaded, predecessor_refused, internal, not_ready, unavailable]}
+        code: {type: string, enum: [invalid_request, unauthorized, forbidden, unknown_recipient, not_enrolled, not_found, method_not_allowed, conflict, recipient_changed, cursor_expired, send_expired, too_large, upgrade_required, overloaded, predecessor_refused, internal, not_ready, unavailable]}
         message: {type: string}
         status: {type: integer, format: int64}
         retry_after_ms: {type: integer, format: int64}
@@ -944,6 +944,7 @@ components:
         reply_to: {type: string, description: "The id of an earlier message."}
         idempotency_key: {type: string, description: "At most 128 bytes."}
         auto_retry: {type: boolean, description: "After a failed event at the deadline, the relay goes on trying for up to 7 days."}
+        accept_by: {type: string, format: date-time, description: "A time on the relay's clock. If the relay reads the request later, it answers 410 send_expired, also for a repeated idempotency key."}
     Saved:
       type: object
       required: [id, epoch, deadline]
@@ -982,6 +983,7 @@ components:
         reply_to: {type: string}
         idempotency_key: {type: string}
         auto_retry: {type: boolean}
+        accept_by: {type: string, format: date-time}
         resume: {type: boolean, description: "Accept this line although the pair's previous line got a temporary refusal."}
     SendResult:
       type: object

@@ -49,6 +49,7 @@ func (h *Handler) identifyToken(w http.ResponseWriter, r *http.Request) error {
 	for index := range h.backend.ShardCount() {
 		owner, shardError := h.findTokenOwner(index, token)
 		if shardError == nil {
+			h.setTimeHeader(w)
 			return writeJSON(w, http.StatusOK, client.Identity{Account: owner.handle, ID: owner.session.Account.String(), TokenID: token.FormatID()})
 		}
 		if err == nil || message.HasCode(err, message.CodeUnauthorized) {

@@ -18,6 +18,7 @@ import (
 const (
 	codeMethodNotAllowed   = message.Code(client.CodeMethodNotAllowed)
 	codePredecessorRefused = message.Code(client.CodePredecessorRefused)
+	codeSendExpired        = message.Code(client.CodeSendExpired)
 	codeUpgradeRequired    = message.Code(client.CodeUpgradeRequired)
 	codeInternal           = message.Code(client.CodeInternal)
 )
@@ -35,6 +36,7 @@ var statusByCode = map[message.Code]int{
 	message.CodeConflict:         http.StatusConflict,
 	message.CodeRecipientChanged: http.StatusConflict,
 	message.CodeCursorExpired:    http.StatusGone,
+	codeSendExpired:              http.StatusGone,
 	message.CodeTooLarge:         http.StatusRequestEntityTooLarge,
 	codeUpgradeRequired:          http.StatusUpgradeRequired,
 	message.CodeOverloaded:       http.StatusTooManyRequests,

@@ -132,6 +132,9 @@ func (b *lineBatch) decodeLines(texts [][]byte) (resultCount int) {
 		line := &b.lines[index]
 		line.decode(remaining[:len(text)], opener, b.owner.stream.format == socketLines)
 		remaining = remaining[len(text):]
+		if line.resultIndex == 0 && line.err == nil {
+			line.err = checkAcceptBy(&line.request.Message, b.owner.handler.config.ReadClock)
+		}
 		if line.resultIndex == 0 {
 			line.resultIndex = resultCount
 			resultCount++

@@ -30,6 +30,8 @@ type sendOptions struct {
 	isBinary   bool
 	wait       bool
 	timeout    time.Duration
+
+	acceptWithin time.Duration
 }
 
 func newSendCommand() *cobra.Command {
@@ -59,6 +61,7 @@ func newSendCommand() *cobra.Command {
 	flags.BoolVar(&options.message.AutoRetry, "auto-retry", false, "if the recipient stays unreachable, have the relay go on trying for up to 7 days")
 	flags.BoolVar(&options.wait, "wait", false, "wait until the message is delivered; exit with status 1 if it fails")
 	flags.DurationVar(&options.timeout, "timeout", 15*time.Second, "how long to retry while the relay is down or busy")
+	flags.DurationVar(&options.acceptWithin, "accept-within", 0, "have the relay refuse the send if it reads it later than this, as after a pause")
 	cli.RequireFlags(command, "to")
 	return command
 }
@@ -100,6 +103,10 @@ func (o *sendOptions) sendMessage(command *cobra.Command, words []string) error 
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
 	defer cancel()
+	if o.acceptWithin != 0 {
+		acceptBy := time.Now().Add(o.acceptWithin)
+		o.message.AcceptBy = new(account.FetchRelayTime(ctx).Add(time.Until(acceptBy)))
+	}
 	status := client.MessageStatus{State: client.StatePending}
 	status.Saved, err = account.Send(ctx, o.message)
 	recipientID := status.ToID // which a status lacks

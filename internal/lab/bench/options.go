@@ -36,6 +36,8 @@ type Options struct {
 	// SendTimeout is how long a row may wait to be written to a send stream that the relay does not read.
 	// It then counts as refused. With 0 it waits without limit.
 	SendTimeout time.Duration
+	// AcceptWithin, unless it is 0, gives each send an accept_by that long after its scheduled time.
+	AcceptWithin time.Duration
 
 	EpochLead      time.Duration // from an epoch's publication to its activation
 	ClockSkew      time.Duration // between the slowest and the fastest relay's calendar time
@@ -65,7 +67,7 @@ func DefaultOptions() Options {
 
 func (o *Options) validate() error {
 	switch {
-	case min(o.Warmup, o.Drain, o.RestartAllowance, o.SendTimeout, o.EpochLead, o.ClockSkew, o.LateEpochDelay) < 0:
+	case min(o.Warmup, o.Drain, o.RestartAllowance, o.SendTimeout, o.AcceptWithin, o.EpochLead, o.ClockSkew, o.LateEpochDelay) < 0:
 		return errors.New("a duration is negative")
 	case min(o.ReadyTimeout, o.AcknowledgeInterval) <= 0:
 		return errors.New("the ready timeout and the acknowledgement interval must be positive")

@@ -79,7 +79,7 @@ func (p *phone) submit(number history.Number) {
 }
 
 func (p *phone) writeRowLocked(number history.Number) {
-	request := p.relay.run.buildRequest(number, new([]byte))
+	request := p.relay.buildRequest(number, new([]byte))
 	request.From, request.Token = "", ""
 	_ = p.socket.Send(request) // readEvents accounts for the row if the socket has ended
 }

@@ -75,15 +75,20 @@ func (c *relayClient) recordRefusals(cause string, numbers []history.Number) {
 }
 
 // buildRequest returns the request of a trace row. body is scratch space.
-func (r *run) buildRequest(number history.Number, body *[]byte) client.SendRequest {
+func (c *relayClient) buildRequest(number history.Number, body *[]byte) client.SendRequest {
+	r := c.run
 	send, row := r.load.Trace[number], r.load.GetRow(int(number))
 	content := history.BuildContent(*body, row, int(send.BodySize))
 	*body = content.Body
+	var acceptBy *time.Time
+	if r.options.AcceptWithin > 0 {
+		acceptBy = new(c.Client.EstimateRelayTime().Add(send.Offset() + r.options.AcceptWithin - r.getOffset()).UTC())
+	}
 	return client.SendRequest{
 		From: r.load.Handles[send.Sender], Token: r.tokens[send.Sender],
 		Message: client.Message{
 			To: r.load.Handles[send.Recipient], Body: string(content.Body), ContentType: content.ContentType,
-			IdempotencyKey: strconv.FormatUint(uint64(row), 36),
+			IdempotencyKey: strconv.FormatUint(uint64(row), 36), AcceptBy: acceptBy,
 		},
 		Resume: true, // an open-loop client never repeats a refused send
 	}

@@ -55,7 +55,7 @@ func (s *singleSubmitter) submit(ctx context.Context, number history.Number) {
 func (s *singleSubmitter) sendRows(ctx context.Context, number history.Number) {
 	var body []byte
 	for ; number != history.NoNumber; number = s.takeNext(number) {
-		request := s.relay.run.buildRequest(number, &body)
+		request := s.relay.buildRequest(number, &body)
 		saved, err := s.relay.Client.Account(request.From, request.Token).SendOnce(ctx, request.Message)
 		s.relay.recordReply(number, &saved, err)
 	}

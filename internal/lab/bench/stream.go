@@ -95,7 +95,7 @@ func (s *streamSubmitter) writeRequests(ctx context.Context) {
 		}
 		requests = requests[:0]
 		for _, number := range batch {
-			requests = append(requests, s.relay.run.buildRequest(number, &body))
+			requests = append(requests, s.relay.buildRequest(number, &body))
 		}
 		if connection.stream.Send(requests...) != nil {
 			connection = nil // readResults accounts for the batch when the stream ends
