@@ -36,7 +36,7 @@ type Config struct {
 
 // Limits tune the number of shards and the moves between them.
 type Limits struct {
-	// AccountsPerShard is the number of accounts for which the relay adds a shard.
+	// AccountsPerShard is the number of accounts for which the relay adds a shard, even if its load needs none yet.
 	AccountsPerShard int `json:"accounts_per_shard"`
 	// MaxShards is the number of shards beyond which none is added. Lowering it removes no shard.
 	MaxShards int `json:"max_shards"`
@@ -60,6 +60,8 @@ type Process interface {
 	StartShards(shardCount int, done func(error))
 	// CompleteRegistry finds the shards that a log from before the shard registry does not name. An error means that the relay stops.
 	CompleteRegistry(done func(error))
+	// MeasureUsage returns the time used so far.
+	MeasureUsage() Usage
 	// Fail stops the relay.
 	Fail(cause error)
 }
@@ -72,6 +74,7 @@ type Coordinator struct {
 	shards     *shardSet
 	index      *accountIndex
 	operations operationTable
+	load       loadMonitor
 
 	reconciler *reconciler
 	registry   *registry
@@ -99,9 +102,9 @@ func New(config Config) *Coordinator {
 		requestMaintenance: c.requestMaintenance, conflicts: map[identity.AccountID]string{},
 	}
 	c.registry = &registry{
-		shards: c.shards, placement: c.placement, process: config.Process, limits: config.Limits, logger: config.Logger, requestMaintenance: c.requestMaintenance,
+		shards: c.shards, placement: c.placement, process: config.Process, load: &c.load, limits: config.Limits, logger: config.Logger, requestMaintenance: c.requestMaintenance,
 	}
-	c.rebalancer = &rebalancer{shards: c.shards, placement: c.placement, index: c.index, operations: c.operations, limits: config.Limits, logger: config.Logger}
+	c.rebalancer = &rebalancer{shards: c.shards, placement: c.placement, index: c.index, operations: c.operations, load: &c.load, limits: config.Limits, logger: config.Logger}
 	c.StartTask(c.runMaintenance)
 	return c
 }

@@ -21,6 +21,7 @@ func (c *Coordinator) runMaintenance(t *Task) {
 	t.waitUntil(noTimeout, func() bool { return len(c.shards.running) > 0 })
 	for {
 		c.isMaintenanceDue = false
+		c.load.recordUsage(c.now, c.config.Process.MeasureUsage())
 		c.registry.applyEntries()
 		storeError := c.reconciler.reconcileOutdatedAccounts(t)
 		hasAllShards, growthError := c.registry.addMissingShards(t)

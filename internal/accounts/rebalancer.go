@@ -35,6 +35,7 @@ type rebalancer struct {
 	placement  *Placement
 	index      *accountIndex
 	operations operationTable
+	load       *loadMonitor
 	limits     Limits
 	logger     *slog.Logger
 
@@ -64,12 +65,14 @@ func (c *Coordinator) StartRebalance() error {
 // describeBalance returns nothing unless a rebalance runs or has failed, or one shard has far more than its share.
 func (r *rebalancer) describeBalance() []problem.Problem {
 	counts := r.placement.listAccountCounts(max(1, len(r.shards.running)))
-	switch largest, total := slices.Max(counts), r.placement.countAccounts(); {
+	largest, total := slices.Max(counts), r.placement.countAccounts()
+	isLoaded := largest > 2*r.limits.AccountsPerShard || r.load.isHighlyUtilized(slices.Index(counts, largest))
+	switch {
 	case r.running != nil:
 		return []problem.Problem{problem.New(problem.RebalanceRunning, "Accounts are being moved between shards.")}
 	case r.failure != nil:
 		return []problem.Problem{problem.New(problem.RebalanceFailed, "The rebalance has stopped: %v. Then run \"hypermesh rebalance\" again.", r.failure)}
-	case largest > 2*r.limits.AccountsPerShard && 2*largest*len(counts) > 3*total && canImproveBalance(counts):
+	case isLoaded && 2*largest*len(counts) > 3*total && canImproveBalance(counts):
 		return []problem.Problem{problem.New(problem.ShardsUnbalanced, "Shard %d has %d of %d accounts, and uses one core at most; run \"hypermesh rebalance\".", slices.Index(counts, largest), largest, total)}
 	}
 	return nil

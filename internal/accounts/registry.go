@@ -24,6 +24,7 @@ type registry struct {
 	shards             *shardSet
 	placement          *Placement
 	process            Process
+	load               *loadMonitor
 	limits             Limits
 	logger             *slog.Logger
 	requestMaintenance func()
@@ -129,7 +130,7 @@ func (r *registry) offerMembership(s *shard, membership []byte, isLate bool) {
 	}
 }
 
-// addMissingShards starts the shards that have run before, and then creates those that the accounts need.
+// addMissingShards starts the shards that have run before, and then creates those that the accounts or their load need.
 //
 // A shard that has run must never be created again, because it would start with an empty log. So
 // nothing is created before all logs are read, or before the shard registry has committed the new index.
@@ -138,7 +139,7 @@ func (r *registry) addMissingShards(t *Task) (isFinished bool, err error) {
 	if err := t.offload(func() (err error) { storedCount, err = r.process.CountStoredShards(); return err }); err != nil {
 		return false, err
 	}
-	count, neededCount := max(storedCount, r.placement.CountKnownShards()), r.limits.ChooseShardCount(r.placement.countAccounts())
+	count, neededCount := max(storedCount, r.placement.CountKnownShards()), r.chooseShardCount()
 	if count <= runningCount && neededCount > runningCount && r.placement.isReconciled() && r.placement.isRegistered(runningCount-1) {
 		if err := r.createShard(t, runningCount); err != nil {
 			return false, err
@@ -153,6 +154,12 @@ func (r *registry) addMissingShards(t *Task) (isFinished bool, err error) {
 	}
 	r.logger.Info("added shards", "shard_count", count)
 	return false, nil
+}
+
+// chooseShardCount adds no shard for load that a single account causes, since no rebalance could divide it.
+func (r *registry) chooseShardCount() int {
+	accountCount := r.placement.countAccounts()
+	return max(r.limits.ChooseShardCount(accountCount), min(r.load.chooseShardCount(), accountCount, r.limits.MaxShards))
 }
 
 func (r *registry) createShard(t *Task, index int) error {

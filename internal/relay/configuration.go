@@ -22,9 +22,9 @@ const (
 	// batchIntervalLimit keeps the delay of two batching relays below a link's first probe timeout.
 	batchIntervalLimit = 32 * time.Millisecond
 
-	// At the network's peak of 0.15 messages a second for each account, a shard of defaultAccountsPerShard accounts
-	// uses an eighth of a fast core. After a mass failure, repairs, transit and retries need the rest of a slow one.
-	defaultAccountsPerShard = 8192
+	// defaultAccountsPerShard divides accounts that arrive before their load, as in an import. At the network's peak
+	// of 0.15 messages a second for each account, that many use about half of a core.
+	defaultAccountsPerShard = 50000
 	// defaultMaxShards carries the largest relay of the design. Each shard has its own links to the peers.
 	defaultMaxShards = 8
 	// defaultMaxRebalancedAccountBytes adds 8 commits to a move, which then takes about a second at a round trip of 80 ms.

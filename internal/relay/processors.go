@@ -47,11 +47,10 @@ func newProcessorScaler() processorScaler {
 // adjustCount is called whenever the relay is awake anyway, and so needs no timer.
 func (s *processorScaler) adjustCount(now clock.Instant, isBatching bool) {
 	elapsed := now.Sub(s.sampledAt)
-	var usage syscall.Rusage
-	if elapsed < usageSampleInterval || syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
+	if elapsed < usageSampleInterval {
 		return
 	}
-	cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	cpuTime := readCPUTime()
 	cores := (cpuTime - s.cpuTime).Seconds() / elapsed.Seconds()
 	s.sampledAt, s.cpuTime = now, cpuTime
 	if s.collector.updatePercent(now, cores, isBatching) {
@@ -65,6 +64,13 @@ func (s *processorScaler) adjustCount(now clock.Instant, isBatching bool) {
 	} else if share < lowUsageShare && now >= s.heldUntil {
 		s.setCount(s.count / 2)
 	}
+}
+
+// readCPUTime returns the CPU time of the process since its start.
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // addJob reacts to a backlog of key agreements. CPU usage does not reveal one on a saturated

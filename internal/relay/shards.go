@@ -133,4 +133,12 @@ func (p shardProcess) CompleteRegistry(done func(error)) {
 	})
 }
 
+func (p shardProcess) MeasureUsage() accounts.Usage {
+	usage := accounts.Usage{CPUTime: readCPUTime()}
+	for _, s := range p.relay.listShards() {
+		s.ReadNode(func(*node.Node) { usage.BusyTimes = append(usage.BusyTimes, s.busyTime) })
+	}
+	return usage
+}
+
 func (p shardProcess) Fail(cause error) { p.relay.fail(cause) }

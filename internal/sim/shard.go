@@ -128,6 +128,9 @@ func (r *relay) StartShards(shardCount int, done func(error)) {
 // CompleteRegistry implements accounts.Process. No simulated log is older than the registry.
 func (r *relay) CompleteRegistry(done func(error)) { done(nil) }
 
+// MeasureUsage implements accounts.Process. A simulated step takes no time.
+func (r *relay) MeasureUsage() accounts.Usage { return accounts.Usage{} }
+
 // Fail implements accounts.Process.
 func (r *relay) Fail(cause error) { r.scheduleInput(0, func(clock.Instant) { r.handleExit(cause) }) }
 
