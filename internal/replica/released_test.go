@@ -77,7 +77,7 @@ func TestFilesOfTheLastReleaseOpenWhole(t *testing.T) {
 		if stored.Log == nil {
 			continue
 		}
-		if heldCount++; stored.Log.End() == stored.Log.Start() || !stored.Endpoint.IsValid() {
+		if heldCount++; stored.Log.End() == stored.Log.Start() || stored.Term == 0 || !stored.Endpoint.IsValid() {
 			t.Errorf("the log of %v is held as %+v", relay, stored)
 		}
 	}

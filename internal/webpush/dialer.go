@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sync/semaphore"
+
+	"mosaiccommons.example/hypermesh/internal/dial"
 )
 
 const (
@@ -20,19 +22,18 @@ const (
 // dialer opens a bounded number of connections, and only to addresses that the settings allow.
 // http.Transport alone keeps an idle HTTP/2 connection to every host that it has seen.
 type dialer struct {
-	net.Dialer
+	connect   dial.Func
 	slots     *semaphore.Weighted
 	closeIdle func()
 }
 
-func newDialer(settings Settings, closeIdle func()) *dialer {
-	d := &dialer{slots: semaphore.NewWeighted(maxConnections), closeIdle: closeIdle}
+func newDialer(ctx context.Context, settings Settings, closeIdle func()) *dialer {
 	// The check runs on the address that is dialled, so no DNS answer can evade it.
-	d.Control = func(_, address string, _ syscall.RawConn) error {
+	checkAddress := func(_, address string, _ syscall.RawConn) error {
 		endpoint, err := netip.ParseAddrPort(address)
 		return errors.Join(err, settings.checkAddress(endpoint.Addr()))
 	}
-	return d
+	return &dialer{dial.Select(ctx, &net.Dialer{Control: checkAddress}), semaphore.NewWeighted(maxConnections), closeIdle}
 }
 
 func (d *dialer) openConnection(ctx context.Context, network, address string) (net.Conn, error) {
@@ -45,7 +46,7 @@ func (d *dialer) openConnection(ctx context.Context, network, address string) (n
 		}
 	}
 	releaseSlot := sync.OnceFunc(func() { d.slots.Release(1) })
-	connection, err := d.DialContext(ctx, network, address)
+	connection, err := d.connect(ctx, network, address)
 	if err != nil {
 		releaseSlot()
 		return nil, err

@@ -19,7 +19,7 @@ func TestDialAtTheConnectionLimitClosesIdleConnections(t *testing.T) {
 		idle = nil
 	}
 	defer closeIdle()
-	limited := newDialer(Settings{AllowPrivateAddresses: true}, closeIdle)
+	limited := newDialer(t.Context(), Settings{AllowPrivateAddresses: true}, closeIdle)
 	for range maxConnections + 3 {
 		connection, err := limited.openConnection(t.Context(), "tcp", listener.Addr().String())
 		if err != nil {

@@ -81,7 +81,7 @@ func New(ctx context.Context, settings Settings, secret []byte, logger *slog.Log
 		// A request timeout resets only its stream, so a connection that was dropped silently needs a ping.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: requestTimeout / 2, PingTimeout: requestTimeout / 2},
 	}
-	transport.DialContext = newDialer(settings, transport.CloseIdleConnections).openConnection
+	transport.DialContext = newDialer(ctx, settings, transport.CloseIdleConnections).openConnection
 	stopRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &Pusher{
 		settings: settings, key: key, running: ctx, isCurrent: isCurrent, handleGone: handleGone,

@@ -38,7 +38,7 @@ func TestUntransmittedMessagesReachARecreatedRecipientAfterRestartsAndAMove(t *t
 		sender.Home.Kill()
 		sender.Home.Restart()
 		sender.Import(relays[0], sender.Export(relays[0]))
-		recreateAccount(mesh, users[2], relays[3]).WaitForBodies(bodies...)
+		recreateAccount(mesh, users[2], relays[3]).WaitForBodiesWithin(time.Minute, bodies...)
 	})
 }
 

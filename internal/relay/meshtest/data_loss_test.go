@@ -14,6 +14,7 @@ import (
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/problem"
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
@@ -45,6 +46,16 @@ func moveAwayAndBack(account *relaytest.Account, other *relaytest.Relay) {
 	home := account.Home
 	account.Move(other)
 	account.Move(home)
+}
+
+// cancelMove takes back the account's export, which its destination has not imported.
+func cancelMove(account *relaytest.Account) {
+	account.Import(account.Home, relaytest.Must(account.TryExport(client.Move{To: account.Home.GetID(), Redirect: true})))
+}
+
+func exportAndCancel(account *relaytest.Account, other *relaytest.Relay) {
+	account.Export(other)
+	cancelMove(account)
 }
 
 func TestStoredCursorGetsDataLossAndThenOnlyUnreadLateMessages(t *testing.T) {
@@ -131,7 +142,7 @@ func TestKeyThatExpiredBeforeADataLossArrivesOrFailsWithANotice(t *testing.T) {
 			messages = append(messages, client.Message{To: recipient.Handle, Body: key, IdempotencyKey: key})
 		}
 		results := sender.SendAll(messages...)
-		sender.WaitForState(results[2].ID, client.StateDelivered)
+		relaytest.FinishWithin(time.Minute, func() { sender.WaitForState(results[2].ID, client.StateDelivered) })
 		if sender.WaitForOutcome(id)[0].Type == client.EventFailed {
 			recipient.ExpectBodies("heartbeat", "probe", "x", "y")
 		} else {
@@ -145,8 +156,7 @@ func TestAccountWhoseMovesWereLostKeepsItsCursorAndCorrespondents(t *testing.T) 
 		account, correspondent, loss := startBeforeLoss(mesh)
 		home := account.Home
 		if isCancelled {
-			account.Export(mesh.Relays[0])
-			account.Import(home, relaytest.Must(account.TryExport(client.Move{To: home.GetID(), Redirect: true})))
+			exportAndCancel(account, mesh.Relays[0])
 		} else {
 			moveAwayAndBack(account, mesh.Relays[0])
 		}
@@ -155,10 +165,11 @@ func TestAccountWhoseMovesWereLostKeepsItsCursorAndCorrespondents(t *testing.T) 
 		loss.acceptLoss()
 		account.ReissueToken()
 		expectEvents(account, cursor, "data_loss")
-		account.Deliver(correspondent, "after the loss")
+		time.Sleep(3 * time.Second)
+		account.DeliverAtOnce(correspondent, "after the loss")
 		mesh.PublishNewcomer()
 		home.Restart()
-		account.Deliver(correspondent, "after an epoch and a restart")
+		account.DeliverAtOnce(correspondent, "after an epoch and a restart")
 	})
 }
 
@@ -175,7 +186,7 @@ func TestEachDataLossHasItsOwnStableEventID(t *testing.T) {
 		}
 		account.Home.Kill()
 		account.Home.Restart()
-		if ids[0] == ids[1] || getLatestID() != ids[1] {
+		if ids[0] == "" || ids[1] == "" || ids[0] == ids[1] || getLatestID() != ids[1] {
 			t.Errorf("the IDs are %q, and after a restart %q, expected two different ones and the second again", ids, getLatestID())
 		}
 	})
@@ -239,7 +250,7 @@ func TestRestoredFormerHomeTakesNoMessageForAMovedAccount(t *testing.T) {
 		moved.Move(mesh.FindNonReplica(home))
 		loss.returnTail(loss.acceptLoss())
 		users[1].ReissueToken()
-		users[1].Deliver(moved, "after")
+		users[1].DeliverAtOnce(moved, "after")
 		moved.ExpectBodies("before", "after")
 	})
 }
@@ -267,6 +278,18 @@ func TestDataLossInAnOutdatedEpochDeniesNothingOfTheNetworksEpoch(t *testing.T) 
 				t.Errorf("in epoch %d the outcomes are %v, expected the delivery %q", number, outcomes, expected)
 			}
 			number = mesh.PublishNewcomer()
+		}
+	})
+}
+
+func TestMailboxWithoutItsKeyIsAResidualAccount(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		former, sender, loss := startBeforeLoss(mesh)
+		home := former.Home
+		sender.Deliver(addResidents(mesh, home, 1)[0], "unread")
+		loss.returnTail(loss.acceptLoss())
+		if status := home.GetStatus(); status.ResidualAccounts != 2 || !home.HasProblem(problem.AccountKeysMissing) {
+			t.Errorf("the status has %d residual accounts and the problems %q, expected one in the quarantine and one without keys", status.ResidualAccounts, status.Problems)
 		}
 	})
 }

@@ -21,9 +21,10 @@ func expectListed(home *relaytest.Relay, handle string) {
 
 // expectRetirementToWait retires home to destination, which imports nothing.
 func expectRetirementToWait(mesh *relaytest.Mesh, home, destination *relaytest.Relay, handle string) {
+	listed := home.ListAccounts()
 	output, err := home.RunCommand("retire", "--to", destination.GetID(), "--out", mesh.GetPath("exports"), "--timeout", "20s")
-	if exports, _ := os.ReadDir(mesh.GetPath("exports")); err == nil || len(exports) == 0 {
-		relaytest.Failf("retire wrote %d exports and ended with %q and the error %v, expected it to export and time out", len(exports), output, err)
+	if exports, _ := os.ReadDir(mesh.GetPath("exports")); err == nil || len(exports) != len(listed) {
+		relaytest.Failf("retire wrote %d exports and ended with %q and the error %v, expected it to write %d and time out", len(exports), output, err, len(listed))
 	}
 	expectListed(home, handle)
 }

@@ -55,7 +55,7 @@ func TestPublisherRecoversFromALossOfTheBootstrapRelaysCache(t *testing.T) {
 		}
 		number := relaytest.Must(publishRevision())
 		for _, relay := range relays {
-			relay.WaitForEpoch(number)
+			relaytest.FinishWithin(time.Second, func() { relay.WaitForEpoch(number) })
 		}
 	})
 }
@@ -66,7 +66,7 @@ func TestRelayWithAnErasedCacheLoadsAnEpochWithTheSameSnapshot(t *testing.T) {
 		eraseCache(relays[2])
 		mesh.SignEpoch("--activate-in", "1s", "--number", "2")
 		mesh.UploadEpoch(relays[0])
-		relays[2].WaitForEpoch(2)
-		users[1].Deliver(users[2], "in epoch 2")
+		relaytest.FinishWithin(90*time.Second, func() { relays[2].WaitForEpoch(2) })
+		users[1].DeliverAtOnce(users[2], "in epoch 2")
 	})
 }

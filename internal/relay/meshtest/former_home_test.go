@@ -19,12 +19,7 @@ const mediumMessageTimeout = "delivery.message_timeout=40s"
 
 // expectMovedTo checks that a read is refused with the ID of destination.
 func expectMovedTo(account *relaytest.Account, destination *relaytest.Relay) {
-	var err error
-	relaytest.Poll(relaytest.DefaultTimeout, func() bool { // a relay that has just started may resolve no handle yet
-		_, err = account.ReadEvents("")
-		return relaytest.GetRefusal(err).Code != client.CodeNotReady
-	})
-	refusal := relaytest.ExpectRefusal(err, client.CodeForbidden)
+	refusal := relaytest.ExpectRefusal(relaytest.GetError(account.ReadEvents("")), client.CodeForbidden)
 	if refusal.MovedTo == "" || !strings.HasPrefix(destination.GetID(), refusal.MovedTo) {
 		relaytest.Failf("the refusal for %s has moved_to %q, expected the ID of %s, %s", account, refusal.MovedTo, destination, destination.GetID())
 	}
@@ -72,7 +67,9 @@ func TestRestartOfAFormerHomeDoesNotReopenTheMailbox(t *testing.T) {
 		account.WaitForState(id, client.StateDelivered)
 		account.AcknowledgeEvents()
 		relaytest.Check(relays[3].Admin.RevokeToken(t.Context(), account.Handle, device.ID))
+		relaytest.ExpectRefusal(relaytest.GetError(account.WithToken(device.Token).ReadEvents("")), client.CodeUnauthorized)
 		time.Sleep(45 * time.Second)
+		expectMovedTo(account.At(formerHome).WithToken(device.Token), relays[3])
 		formerHome.Restart()
 		time.Sleep(20 * time.Second)
 		page, err := account.At(formerHome).WithToken(device.Token).API().ReadEvents(t.Context(), client.EventQuery{})
@@ -86,10 +83,7 @@ func TestLongPollEndsWithTheRefusalOfAnExportOrARevocation(t *testing.T) {
 	relaytest.RunTable(t, map[string]bool{"export": true, "revocation": false}, func(t *testing.T, mesh *relaytest.Mesh, isExported bool) {
 		relays, users := mesh.Start(3)
 		device := relaytest.Must(users[1].API().CreateDevice(t.Context(), client.NewDevice{Name: "laptop"}))
-		result := make(chan error, 1)
-		go func() {
-			result <- relaytest.GetError(mesh.RunCommand("inbox", "user1", "--wait", "5m", "--token", device.Token, "--url", relays[1].GetURL()))
-		}()
+		inbox := relays[1].StartCommand("inbox", "user1", "--wait", "5m", "--token", device.Token)
 		time.Sleep(47 * time.Second)
 		expected := client.CodeUnauthorized
 		if isExported {
@@ -98,8 +92,8 @@ func TestLongPollEndsWithTheRefusalOfAnExportOrARevocation(t *testing.T) {
 		} else {
 			relaytest.Check(users[1].API().RevokeDevice(t.Context(), device.ID))
 		}
-		relaytest.WaitWithin(30*time.Second, "the command ends", func() bool { return len(result) > 0 })
-		relaytest.ExpectRefusal(<-result, expected)
+		relaytest.WaitWithin(30*time.Second, "the command ends", inbox.HasExited)
+		relaytest.ExpectRefusal(relaytest.GetError(inbox.Wait()), expected)
 	})
 }
 
@@ -149,6 +143,11 @@ func TestSupersededHomeHandsOverARetry(t *testing.T) {
 	})
 }
 
+// startInbox runs "inbox --follow" with further flags.
+func startInbox(device *relaytest.Device, account *relaytest.Account, flags ...string) *relaytest.Command {
+	return device.StartCommand(append([]string{"inbox", account.Handle, "--follow", "--url", account.Home.GetURL(), "--token", account.Token}, flags...)...)
+}
+
 func TestFollowerGetsTheNoticeOfAnAccountInTransit(t *testing.T) {
 	relaytest.RunTable(t, map[string]time.Duration{"no outage": 0, "outage of the former home": 25 * time.Second}, func(t *testing.T, mesh *relaytest.Mesh, outage time.Duration) {
 		relays, users := mesh.Start(6, "delivery.message_timeout=60s")
@@ -156,6 +155,7 @@ func TestFollowerGetsTheNoticeOfAnAccountInTransit(t *testing.T) {
 		relays[2].Stop()
 		follower := account.API().Follow(client.FollowOptions{})
 		defer follower.Close()
+		inbox := startInbox(mesh.AddDevice(), account, "--all", "--json-lines")
 		ctx, cancel := context.WithTimeout(t.Context(), 75*time.Second)
 		defer cancel()
 		account.Save(client.Message{To: "user2", Body: "pending", IdempotencyKey: "key"})
@@ -174,6 +174,7 @@ func TestFollowerGetsTheNoticeOfAnAccountInTransit(t *testing.T) {
 			account.Home.Restart()
 		}
 		reads.Wait()
+		inbox.WaitForOutput(10*time.Second, `"type":"failed"`)
 	})
 }
 

@@ -84,8 +84,11 @@ func TestNoticesOfAdmittedMessagesFitOnAFullDisk(t *testing.T) {
 		fillDisks(mesh.Relays[fullIndex])
 		time.Sleep(45 * time.Second)
 		expectNoticeCount(senders, savedCount)
+		if fullIndex == 0 {
+			waitUntilSendsAreRefused(t, senders[0])
+		}
 		relaytest.Check(acknowledgeOneEvent(t, senders[0]))
-		home.Restart()
+		relaytest.FinishWithin(30*time.Second, home.Restart)
 		expectNoticeCount(senders, savedCount)
 	})
 }
@@ -100,7 +103,11 @@ func TestSettingsAndDenialsLeaveSpaceForAcknowledgementsAndAStart(t *testing.T) 
 		fillDisks(mesh.Relays[fullIndex])
 		var err error
 		for index := 0; index < maxChangeCount && err == nil; index++ {
-			_, err = recipient.API().UpdatePreferences(t.Context(), client.PreferencesUpdate{StrangerQuota: new(uint32(10 + index%2))})
+			if fullIndex == 0 {
+				err = recipient.API().SetBlocked(t.Context(), sender.Handle, index%2 == 0)
+			} else {
+				_, err = recipient.API().UpdatePreferences(t.Context(), client.PreferencesUpdate{StrangerQuota: new(uint32(10 + index%2))})
+			}
 		}
 		if relaytest.GetRefusal(err).Status != http.StatusServiceUnavailable {
 			t.Fatalf("the changes of a setting ended with %v, expected 503", err)
@@ -141,7 +148,7 @@ func TestEachEventCanBeAcknowledgedSinglyOnAFullDisk(t *testing.T) {
 			relaytest.Go(t, &clients, func() { acknowledgeEachEvent(t, account) })
 		}
 		clients.Wait()
-		home.Restart()
+		relaytest.FinishWithin(25*time.Second, home.Restart)
 		accounts[0].ExpectBodies()
 	})
 }
@@ -200,7 +207,7 @@ func TestCompactionLeavesSpaceForAnAcknowledgementAndAStart(t *testing.T) {
 		waitUntilSendsAreRefused(t, account)
 		time.Sleep(3 * time.Second)
 		relaytest.Check(acknowledgeOneEvent(t, account))
-		home.Restart()
+		relaytest.FinishWithin(30*time.Second, home.Restart)
 		expectCopyCount(account, largeBody[:15000], 159)
 	})
 }

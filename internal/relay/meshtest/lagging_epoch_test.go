@@ -171,8 +171,12 @@ func TestLaggingRelayGivesNoAnswerOfItsOldEpoch(t *testing.T) {
 		}
 		runStep(current.afterActivation)
 
+		activatedAt := time.Now()
 		saved := sender.Save(client.Message{To: bystander.ID, Body: "by ID"})
 		sender.Save(client.Message{To: bystander.Handle, Body: "unchanged handle"})
+		if delay := time.Since(activatedAt); current.afterActivation == nil && delay > 5*time.Second {
+			t.Errorf("a relay that has not restarted since the activation refused an ID or an unchanged handle for %v, expected at most 5s", delay)
+		}
 		if current.mustCatchUp && saved.Epoch != 2 {
 			t.Errorf("the first message is saved in epoch %d, expected 2", saved.Epoch)
 		}
@@ -180,7 +184,7 @@ func TestLaggingRelayGivesNoAnswerOfItsOldEpoch(t *testing.T) {
 			_, _ = sender.API().SendOnce(t.Context(), client.Message{To: "user2", Body: "private"}) // it may be refused
 			for _, name := range []string{newcomer.Handle, newcomer.ID} {
 				err := relaytest.GetError(sender.API().SendOnce(t.Context(), client.Message{To: name, Body: "welcome"}))
-				if hasSurveyed := round >= 15 && !current.missesActivation || current.afterActivation != nil; hasSurveyed && err != nil && relaytest.GetRefusal(err).Status != http.StatusServiceUnavailable {
+				if hasSurveyed := time.Since(activatedAt) >= 15*time.Second && !current.missesActivation || current.afterActivation != nil; hasSurveyed && err != nil && relaytest.GetRefusal(err).Status != http.StatusServiceUnavailable {
 					t.Fatalf("after %d s, a send to the new account ended with %v, expected 202 or 503", round, err)
 				}
 			}
@@ -192,7 +196,7 @@ func TestLaggingRelayGivesNoAnswerOfItsOldEpoch(t *testing.T) {
 		}
 		formerHolder.ExpectBodies()
 		if conditions := relaytest.Must(config.Directory(relays[1].Keys.Path).ReadConditions()); conditions.EpochDelay.Duration != neverLoaded {
-			relays[1].WaitForEpoch(2)
+			relaytest.FinishWithin(time.Until(activatedAt.Add(90*time.Second)), func() { relays[1].WaitForEpoch(2) })
 		}
 	})
 }
@@ -241,17 +245,15 @@ func TestLateRelayRefusesOnlyRequestsThatDependOnAPassedHandle(t *testing.T) {
 			return relaytest.GetError(account.ReadEvents(t.Context(), client.EventQuery{}))
 		}
 		lookUp := func(name string) error { return relaytest.GetError(late.Client.GetAddress(t.Context(), name)) }
-		relaytest.Retry(func() error {
-			return errors.Join(send("user3"), send(users[2].ID), read(api), read(byID.API()), api.SetBlocked(t.Context(), "user4", true), lookUp("user3"))
-		})
+		relaytest.Check(errors.Join(send("user3"), send(users[2].ID), read(api), read(byID.API()), api.SetBlocked(t.Context(), "user4", true), lookUp("user3")))
 		for name, err := range map[string]error{
 			"send": send("user2"), "read": read(byNewHandle), "lookup": lookUp("user2"),
 			"block": api.SetBlocked(t.Context(), "user2", true), "block of an unlisted handle": api.SetBlocked(t.Context(), "newcomer", true),
 			"creation": relaytest.GetError(late.RunCommand("account", "create", "user2")),
 			"deletion": relaytest.GetError(late.RunCommand("account", "delete", "user1", "--yes", "--force")),
 		} {
-			if relaytest.GetRefusal(err).Status != http.StatusServiceUnavailable {
-				t.Errorf("the %s ended with %v, expected 503", name, err)
+			if relaytest.GetRefusal(err).Status != http.StatusServiceUnavailable || !strings.Contains(err.Error(), "later epoch") {
+				t.Errorf("the %s ended with %v, expected 503 with the later epoch as its cause", name, err)
 			}
 		}
 	})

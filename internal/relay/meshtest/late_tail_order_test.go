@@ -108,6 +108,7 @@ func TestLateAcknowledgementCoversNoMessageSinceTheLoss(t *testing.T) {
 		loss.returnTail(replicas)
 
 		owner.ExpectBodies("new", "unread")
+		owner.WithToken(relaytest.Must(home.Admin.CreateToken(t.Context(), owner.ID)).Token).ExpectBodies("new", "unread")
 		owner.AcknowledgeEvents()
 		second.ReissueToken()
 		second.ExpectBodies("new", "unread")
@@ -115,13 +116,13 @@ func TestLateAcknowledgementCoversNoMessageSinceTheLoss(t *testing.T) {
 }
 
 func TestLateTailFollowsAnAccountThatHasMovedSinceTheLoss(t *testing.T) {
-	relaytest.RunTable(t, map[string]bool{"no lost move": false, "lost moves": true}, func(t *testing.T, mesh *relaytest.Mesh, hasLostMoves bool) {
+	relaytest.RunTable(t, map[string]func(*relaytest.Account, *relaytest.Relay){
+		"no lost move": func(*relaytest.Account, *relaytest.Relay) {}, "lost moves": moveAwayAndBack, "lost cancellation": exportAndCancel,
+	}, func(t *testing.T, mesh *relaytest.Mesh, loseMoves func(*relaytest.Account, *relaytest.Relay)) {
 		relays, users := mesh.Start(7)
 		home, owner := relays[1], users[1]
 		loss := prepareLogLoss(mesh, home)
-		if hasLostMoves {
-			moveAwayAndBack(owner, relays[2])
-		}
+		loseMoves(owner, relays[2])
 		users[0].Deliver(owner, "only in the tail")
 		replicas := loss.acceptLoss()
 		owner.ReissueToken()

@@ -32,6 +32,7 @@ func TestExportOfAnEarlierLineageIsRefusedAndCanBeCancelled(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		users, former, current := startWithTwoLineages(mesh)
 		blocked := users[3]
+		former.ExpectBodies("unread")
 		relaytest.Check(current.API().SetBlocked(t.Context(), blocked.Handle, true))
 		current.AcknowledgeEvents() // an account without events is not replaced either
 		relaytest.ExpectRefusal(current.Home.TryImport(former.Export(current.Home)), client.CodeConflict)
@@ -52,8 +53,9 @@ func TestOutdatedHomeDoesNotPreventACancellation(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		account := exportBesideOutdatedHome(mesh)
 		relaytest.Retry(func() error { return relaytest.GetError(account.Home.RunCommand("trace", account.Handle)) })
-		account.ForceRedirect(account.Home, account.Home)
-		account.WaitForBodies("confirmed")
+		account.Import(account.Home, relaytest.Must(account.TryExport(client.Move{To: account.Home.GetID(), Redirect: true, Force: true})))
+		account.ReissueToken()
+		account.WaitForBodiesWithin(30*time.Second, "confirmed")
 	})
 }
 

@@ -45,7 +45,7 @@ func expectNoOldLogAfterAcceptedLoss(mesh *relaytest.Mesh, home *relaytest.Relay
 			_, _ = relay.RunCommand("accept-data-loss", "--yes") // refused if it waits for something else
 		}
 	}
-	home.WaitUntilReady()
+	relaytest.WaitWithin(90*time.Second, "the home is ready", home.IsReady)
 	if relaytest.GetRefusal(relaytest.GetError(account.ReadEvents(""))).Code == client.CodeUnauthorized {
 		account.ReissueToken()
 	}
@@ -168,7 +168,7 @@ func TestStartDoesNotWaitForTheFormerDisksOfWitnesses(t *testing.T) {
 			home.Data.Wipe()
 		}
 		home.Start()
-		account.WaitForBodies("confirmed")
+		account.WaitForBodiesWithin(90*time.Second, "confirmed")
 		if events := account.ListEvents(); len(events) != 1 {
 			t.Errorf("the events are %+v, expected only the message", events)
 		}
@@ -218,8 +218,9 @@ func TestTwoRelaysChangeMachinesAtOnceWithoutAnOperator(t *testing.T) {
 		for _, index := range moved {
 			relays[index].Start()
 		}
-		for _, index := range [2]int(moved) {
-			relays[index].WaitUntilReady()
+		relaytest.WaitWithin(90*time.Second, "both relays are ready", func() bool { return relays[moved[0]].IsReady() && relays[moved[1]].IsReady() })
+		time.Sleep(8 * time.Second) // a data_loss event could follow
+		for _, index := range moved {
 			if events := users[index].ListEvents(); len(events) != 1 || events[0].Body != "confirmed" {
 				t.Errorf("the events are %+v, expected only the message", events)
 			}

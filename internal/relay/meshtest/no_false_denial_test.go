@@ -187,16 +187,19 @@ func TestRecreatedSenderIsNotDeniedARepeatedKey(t *testing.T) {
 }
 
 func TestSendDoesNotArriveBeforeItsCommit(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.RunTable(t, map[string]bool{"on no disk": true, "on its own disk": false}, func(t *testing.T, mesh *relaytest.Mesh, stallsWrites bool) {
 		_, users := mesh.Start(7, "delivery.message_timeout=10s", "delivery.retention=20s", "epoch.retention=20s", "epoch.message_lifetime=10s")
 		sender := users[1]
 		recipient := users[mesh.FindNonReplica(sender.Home).Index]
 		sender.Deliver(recipient, "probe")
 		payment := client.Message{To: recipient.Handle, Body: "payment", IdempotencyKey: "key"}
-		for _, replica := range sender.Home.ListReplicas() {
-			mesh.Block(sender.Home, replica)
+		for _, peer := range mesh.ListRunningRelays(sender.Home, recipient.Home) {
+			mesh.Block(sender.Home, peer)
 		}
-		sender.Home.Data.StallWrites()
+		mesh.Block(recipient.Home, sender.Home) // so that it becomes no replica
+		if stallsWrites {
+			sender.Home.Data.StallWrites()
+		}
 		go func() { _, _ = sender.API().SendOnce(t.Context(), payment) }() // the kill ends it
 		time.Sleep(400 * time.Millisecond)
 		sender.Home.Kill()

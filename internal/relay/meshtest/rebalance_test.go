@@ -3,7 +3,6 @@ package meshtest
 // Invariant: a rebalance costs its accounts only time. They keep their messages, cursors and notices, whatever interrupts it.
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -201,7 +200,7 @@ func TestRebalanceWithoutReplicasShowsNoticesOnPollsAndStreams(t *testing.T) {
 			if !hasNotice(resident) {
 				t.Errorf("a poll of %s shows no notice 15 s after the deadline", resident)
 			}
-			resident.OpenStream().WaitForEvent(12*time.Second, "a notice", isFailure)
+			relaytest.FinishWithin(12*time.Second, func() { resident.OpenStream().WaitForEvent(12*time.Second, "a notice", isFailure) })
 		}
 	})
 }
@@ -273,21 +272,27 @@ func TestRebalancedAccountGetsDefiniteAnswersAndFollowsItsNoticeAfterAnExport(t 
 		}
 		home.Rebalance()
 		expectShardSizes(home, 2, 2)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
+		phone := mesh.AddDevice()
+		var inboxes []*relaytest.Command
+		for _, resident := range residents {
+			inbox := startInbox(phone, resident)
+			users[0].Deliver(resident, "probe")
+			inbox.WaitForOutput(30*time.Second, "probe")
+			inboxes = append(inboxes, inbox)
+		}
+		phone.GoOffline()
 		for index, resident := range residents {
-			relaytest.Check(resident.API().RevokeDevice(ctx, devices[index].ID))
-			relaytest.ExpectRefusal(relaytest.GetError(home.Client.Identify(ctx, devices[index].Token)), client.CodeUnauthorized)
+			relaytest.Check(resident.API().RevokeDevice(t.Context(), devices[index].ID))
+			relaytest.ExpectRefusal(relaytest.GetError(home.Client.Identify(t.Context(), devices[index].Token)), client.CodeUnauthorized)
 			resident.Send(users[1], "pending")
 			resident.Export(relays[1])
 		}
-		for _, resident := range residents {
-			follower := resident.API().Follow(client.FollowOptions{Types: []client.EventType{client.EventFailed}})
-			if event := relaytest.Must(follower.Next(ctx)); !isFailure(event) {
-				t.Errorf("the follower of %s has read %+v, expected a notice", resident, event)
+		phone.GoOnline()
+		relaytest.FinishWithin(time.Minute, func() {
+			for _, inbox := range inboxes {
+				inbox.WaitForOutput(time.Minute, "failed to user1")
 			}
-			_ = follower.Close() // it may have seen the move since
-		}
+		})
 	})
 }
 

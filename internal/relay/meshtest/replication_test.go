@@ -3,6 +3,7 @@ package meshtest
 // Invariant: a relay that has any peer ends up with a whole, bounded copy of its log there.
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +18,11 @@ func TestOnlyPeerWithASuffixGetsTheWholeLog(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(5)
 		owner, account := relays[0], users[0]
-		fillMailbox(users[1], account, 200)
+		var bodies []string
+		for index := range 200 {
+			bodies = append(bodies, fmt.Sprint(index, largeBody[:15000]))
+			users[1].Deliver(account, bodies[index])
+		}
 		time.Sleep(8 * time.Second)
 		owner.WaitForReplicas(2)
 		for _, replica := range owner.ListReplicas() {
@@ -34,7 +39,7 @@ func TestOnlyPeerWithASuffixGetsTheWholeLog(t *testing.T) {
 			relaytest.Check(os.Remove(segment))
 		}
 		owner.Start()
-		account.WaitForBodies(slices.Repeat([]string{largeBody}, 200)...)
+		account.WaitForBodiesWithin(45*time.Second, bodies...)
 	})
 }
 

@@ -18,12 +18,20 @@ import (
 
 const mistypedRelayID = "0123456789abcdef"
 
-// runRetirement writes the exports to an empty directory, and returns their paths.
-func runRetirement(mesh *relaytest.Mesh, home *relaytest.Relay, destinationID, timeout string, flags ...string) (exportPaths []string, err error) {
+// startRetirement writes the exports to an empty directory.
+func startRetirement(mesh *relaytest.Mesh, home *relaytest.Relay, destinationID, timeout string, flags ...string) *relaytest.Command {
 	directory := mesh.GetPath("exports")
 	relaytest.Check(os.RemoveAll(directory))
-	_, err = home.RunCommand(append([]string{"retire", "--to", destinationID, "--out", directory, "--timeout", timeout, "--abandon-logs"}, flags...)...)
-	return relaytest.Must(filepath.Glob(filepath.Join(directory, "*.export"))), err
+	return home.StartCommand(append([]string{"retire", "--to", destinationID, "--out", directory, "--timeout", timeout, "--abandon-logs"}, flags...)...)
+}
+
+func listExports(mesh *relaytest.Mesh) (paths []string) {
+	return relaytest.Must(filepath.Glob(mesh.GetPath("exports/*.export")))
+}
+
+func runRetirement(mesh *relaytest.Mesh, home *relaytest.Relay, destinationID, timeout string, flags ...string) (exportPaths []string, err error) {
+	_, err = startRetirement(mesh, home, destinationID, timeout, flags...).Wait()
+	return listExports(mesh), err
 }
 
 // leaveAsOwner exports the account with its own token.
@@ -69,15 +77,16 @@ func TestForcedRetirementSkipsAnAccountWhoseImportIsConfirmed(t *testing.T) {
 		users[0].Deliver(owner, "at the new home")
 		newHome.Stop()
 		_, _ = runRetirement(mesh, oldHome, mistypedRelayID, "1s") // it times out
-		paths, _ := runRetirement(mesh, oldHome, successor.GetID(), "1s", "--redirect", "--force")
-		for _, path := range paths {
+		corrected := startRetirement(mesh, oldHome, successor.GetID(), "150s", "--redirect", "--force")
+		relaytest.WaitUntil("the exports are written", func() bool { return strings.Contains(corrected.ReadDiagnostics(), "Waiting") })
+		for _, path := range listExports(mesh) {
 			relaytest.Must(successor.RunCommand("account", "import", path))
 		}
 		if hosted := successor.ListAccounts(); hosted[owner.Handle].ID != "" || hosted[staying.Handle].ID == "" {
 			t.Fatalf("the successor hosts %v, expected %s and not %s", slices.Sorted(maps.Keys(hosted)), staying.Handle, owner.Handle)
 		}
 		newHome.Restart()
-		relaytest.Must(runRetirement(mesh, oldHome, successor.GetID(), "150s"))
+		relaytest.Must(corrected.Wait())
 		owner.ExpectBodies("before", "at the new home")
 	})
 }

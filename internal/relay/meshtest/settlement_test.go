@@ -257,7 +257,7 @@ func TestEvictedDenialKeepsItsIdempotencyKey(t *testing.T) {
 		for range maxFailedCount + 4 {
 			neighbour.WaitForState(neighbour.Send(recipient, "blocked").ID, client.StateFailed)
 		}
-		if repeated := sender.Save(payment); !repeated.Deadline.Equal(saved.Deadline) {
+		if repeated := sender.Save(payment); repeated != saved {
 			t.Errorf("the repetition is saved as %+v, expected %+v", repeated, saved)
 		}
 		time.Sleep(3 * time.Second)

@@ -51,6 +51,6 @@ func TestStalledSecondReplicaIsReplacedAndDelaysNoStart(t *testing.T) {
 		relaytest.WaitUntil("the stalled replica is replaced", func() bool { return !slices.Contains(owner.ListReplicas(), stalled) })
 		owner.WaitForReplicas(2)
 		owner.LosePower()
-		owner.Restart()
+		relaytest.FinishWithin(90*time.Second, owner.Restart)
 	})
 }

@@ -75,6 +75,8 @@ func TestOutcomeEventsOfFullSharesLeaveOtherAccountsTheirStorage(t *testing.T) {
 		for _, sender := range senders {
 			sendUntilRefused(sender, slices.Repeat(batch, 100), func() {})
 		}
+		deliverAtOnce(users[0], users[1], "outbound before the failures")
+		deliverAtOnce(users[1], users[0], "inbound before the failures")
 		waitUntilAllHaveFailed(home)
 		relays[2].Start()
 		time.Sleep(20 * time.Second) // for the settlements

@@ -14,13 +14,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
-// startCommand runs a command in the background, and returns the channel of its error.
-func startCommand(run func(...string) (string, error), arguments ...string) chan error {
-	result := make(chan error, 1)
-	go func() { result <- relaytest.GetError(run(arguments...)) }()
-	return result
-}
-
 func TestSlowImportFinishesAndBlocksNoOtherAccount(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(4)
@@ -31,12 +24,12 @@ func TestSlowImportFinishesAndBlocksNoOtherAccount(t *testing.T) {
 			relay.SetRoundTrip(400 * time.Millisecond)
 		}
 		start, formerBytes := time.Now(), destination.GetStatus().LogBytes
-		imported := startCommand(destination.RunCommand, "account", "import", path)
+		imported := destination.StartCommand("account", "import", path)
 		relaytest.WaitUntil("the import has begun", func() bool { return destination.GetStatus().LogBytes > formerBytes+1<<20 })
-		if destination.CreateAccount("other"); len(imported) > 0 {
+		if destination.CreateAccount("other"); imported.HasExited() {
 			t.Error("the creation of another account waited for the import")
 		}
-		relaytest.Check(<-imported)
+		relaytest.Must(imported.Wait())
 		if state := destination.ListAccounts()[account.Handle].State; state != client.AccountActive || time.Since(start) <= 30*time.Second {
 			t.Errorf("the account is %q after %v, expected it to be active after more than the request timeout of 30s", state, time.Since(start))
 		}
@@ -53,9 +46,9 @@ func TestTransferWithAPausedRelayTimesOut(t *testing.T) {
 			arguments = []string{"account", "import", path}
 		}
 		paused.Pause()
-		result := startCommand(paused.RunCommand, arguments...)
-		relaytest.WaitWithin(100*time.Second, "the command ends", func() bool { return len(result) > 0 })
-		if err := <-result; !errors.Is(err, context.DeadlineExceeded) {
+		result := paused.StartCommand(arguments...)
+		relaytest.WaitWithin(100*time.Second, "the command ends", result.HasExited)
+		if _, err := result.Wait(); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("the command ended with %v, expected a timeout", err)
 		}
 	})

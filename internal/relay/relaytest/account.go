@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 )
@@ -69,11 +70,18 @@ func (a *Account) SendMessage(message client.Message) client.Saved {
 	return Must(a.API().SendOnce(a.getContext(), message))
 }
 
-// Deliver sends a message, with the client's retries, and waits until it is delivered.
-func (a *Account) Deliver(recipient *Account, body string) client.Saved {
-	saved := Must(a.API().Send(a.getContext(), client.Message{To: recipient.Handle, Body: body}))
-	a.WaitForState(saved.ID, client.StateDelivered)
+// Deliver sends a message, with the client's retries, and waits for up to a minute until it is delivered.
+func (a *Account) Deliver(recipient *Account, body string) (saved client.Saved) {
+	FinishWithin(time.Minute, func() {
+		saved = Must(a.API().Send(a.getContext(), client.Message{To: recipient.Handle, Body: body}))
+		a.WaitForState(saved.ID, client.StateDelivered)
+	})
 	return saved
+}
+
+// DeliverAtOnce is Deliver for a message that must not be refused, and must be delivered within 15 s.
+func (a *Account) DeliverAtOnce(recipient *Account, body string) {
+	FinishWithin(15*time.Second, func() { a.WaitForState(a.Send(recipient, body).ID, client.StateDelivered) })
 }
 
 // GetMessageStatus returns the status of a message that the account has sent.
@@ -129,7 +137,12 @@ func (a *Account) ExpectBodies(expected ...string) {
 
 // WaitForBodies is ExpectBodies once the relay serves at least as many messages.
 func (a *Account) WaitForBodies(expected ...string) {
-	Poll(DefaultTimeout, func() bool {
+	a.WaitForBodiesWithin(DefaultTimeout, expected...)
+}
+
+// WaitForBodiesWithin is WaitForBodies with another timeout.
+func (a *Account) WaitForBodiesWithin(timeout time.Duration, expected ...string) {
+	Poll(timeout, func() bool {
 		return GetError(a.ReadEvents("")) == nil && len(a.ListBodies()) >= len(expected)
 	})
 	a.ExpectBodies(expected...)

@@ -105,6 +105,14 @@ func WaitWithin(timeout time.Duration, description string, condition func() bool
 	}
 }
 
+// FinishWithin calls task, and ends the test if that took longer than limit. It tightens the timeouts of the waits in task.
+func FinishWithin(limit time.Duration, task func()) {
+	start := time.Now()
+	if task(); time.Since(start) > limit {
+		Failf("the step took %v, expected at most %v", time.Since(start), limit)
+	}
+}
+
 // Retry repeats call until it succeeds, and ends the test with its last error after DefaultTimeout.
 func Retry(call func() error) {
 	var err error

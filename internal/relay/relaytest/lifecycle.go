@@ -28,14 +28,7 @@ type run struct {
 	isErrorExpected bool
 }
 
-func (r *run) hasExited() bool {
-	select {
-	case <-r.exited:
-		return true
-	default:
-		return false
-	}
-}
+func (r *run) hasExited() bool { return isClosed(r.exited) }
 
 func (r *run) hasUnexpectedError() bool { return r.hasExited() && r.err != nil && !r.isErrorExpected }
 

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/command"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/dial"
 )
@@ -26,14 +24,16 @@ type Mesh struct {
 	t         *testing.T
 	directory string
 	network   *network
-	clients   *process
+	clients   *Device
+	devices   []*Device
 	startedAt time.Time
 	log       logBuffer
 }
 
 func newMesh(t *testing.T, directory string) *Mesh {
-	network := newNetwork()
-	return &Mesh{t: t, directory: directory, network: network, clients: newMachine(network).newProcess(), startedAt: time.Now()}
+	m := &Mesh{t: t, directory: directory, network: newNetwork(), startedAt: time.Now()}
+	m.clients = m.AddDevice()
+	return m
 }
 
 // Start returns relayCount ready relays with two replicas each, and their accounts: relay N hosts userN. It uses the
@@ -109,23 +109,7 @@ func (m *Mesh) Logf(format string, arguments ...any) {
 // RunCommand runs "hypermesh ARGUMENTS" on the clients' machine, and returns its standard output.
 // Paths must be absolute; see GetPath.
 func (m *Mesh) RunCommand(arguments ...string) (output string, err error) {
-	return m.runCommand(m.clients, arguments)
-}
-
-func (m *Mesh) runCommand(shell *process, arguments []string) (string, error) {
-	var output, diagnostics logBuffer
-	root := command.NewRoot()
-	root.SetArgs(arguments)
-	root.SetIn(strings.NewReader(""))
-	root.SetOut(&output)
-	root.SetErr(&diagnostics)
-	err := root.ExecuteContext(shell.newContext())
-	line := strings.ReplaceAll(strings.Join(arguments, " "), m.directory+"/", "")
-	m.Logf("hypermesh %s: error=%v %s", line, err, strings.TrimSpace(diagnostics.String()))
-	if err != nil {
-		err = fmt.Errorf("hypermesh %s: %w", line, err)
-	}
-	return output.String(), err
+	return m.clients.StartCommand(arguments...).Wait()
 }
 
 // newContext returns a context that ends with the process, and whose connections start on its machine.
@@ -149,9 +133,10 @@ func (m *Mesh) close() {
 		}
 		m.t.Logf("log of the mesh:\n%s", &m.log)
 	}
-	m.clients.kill()
+	for _, d := range m.devices {
+		d.process.kill()
+	}
 	for _, r := range m.Relays {
-		r.shell.kill()
 		if r.run != nil {
 			r.run.process.kill()
 		}

@@ -34,8 +34,8 @@ type Relay struct {
 
 	mesh    *Mesh
 	machine *machine
-	shell   *process // runs the operator's commands
-	run     *run     // the latest; nil before the first start
+	shell   *Device // runs the operator's commands
+	run     *run    // the latest; nil before the first start
 	log     logBuffer
 }
 
@@ -44,7 +44,7 @@ func (m *Mesh) AddRelay(limits ...string) *Relay {
 	r := &Relay{Index: len(m.Relays), mesh: m, machine: newMachine(m.network)}
 	root := m.GetPath(r.String())
 	r.Keys, r.Data, r.Memory = newDisk(filepath.Join(root, "keys")), newDisk(filepath.Join(root, "data")), newDisk(filepath.Join(root, "memory"))
-	r.shell = r.machine.newProcess()
+	r.shell = m.addDevice(r.machine)
 	m.Relays = append(m.Relays, r)
 	if r.Index == 0 {
 		Must(m.RunCommand("network", "init", "--name", "test", "--test", "--bootstrap", r.GetEndpoint(), "--key", m.GetPath("publisher.key"), "--out", m.getNetworkPath()))
@@ -57,14 +57,16 @@ func (m *Mesh) AddRelay(limits ...string) *Relay {
 func (r *Relay) Initialize(limits ...string) {
 	Must(r.RunCommand("init", "--network", r.mesh.getNetworkPath(), "--data-dir", r.Data.Path,
 		"--listen", fmt.Sprint(":", peerPort), "--api-listen", fmt.Sprint(":", apiPort)))
-	r.UpdateSettings(func(settings *config.Settings) { settings.DisablePortMapping = true })
+	r.UpdateSettings(func(settings *config.Settings) {
+		settings.DisablePortMapping, settings.API.Push.AllowPrivateAddresses = true, true
+	})
 	r.SetLimits("snapshots.embed_workers=1", "process.max_shards=1") // idle workers spin, and the default depends on the cores
 	r.SetLimits(limits...)
 	r.connectClients()
 }
 
 func (r *Relay) connectClients() {
-	r.Client = Must(client.New(r.GetURL(), client.Options{Dial: r.mesh.clients.dial}))
+	r.Client = Must(client.New(r.GetURL(), client.Options{Dial: r.mesh.clients.Dial}))
 	r.Admin = r.Client.Admin(Must(r.getDirectory().ReadAdminToken()))
 }
 
@@ -145,16 +147,28 @@ func (r *Relay) StepClock(step time.Duration) {
 	r.machine.calendarOffset += step
 }
 
+// RewindUptime sets the uptime of a stopped relay's machine back without a new boot ID, as the restore of a saved virtual machine does.
+func (r *Relay) RewindUptime(duration time.Duration) {
+	r.machine.mutex.Lock()
+	defer r.machine.mutex.Unlock()
+	r.machine.bootedAt = r.machine.bootedAt.Add(duration)
+}
+
 // RunCommand runs "hypermesh ARGUMENTS --dir KEYS" on the relay's machine, and returns its standard output.
 func (r *Relay) RunCommand(arguments ...string) (output string, err error) {
-	return r.mesh.runCommand(r.shell, append(slices.Clone(arguments), "--dir", r.Keys.Path))
+	return r.StartCommand(arguments...).Wait()
+}
+
+// StartCommand is RunCommand in the background.
+func (r *Relay) StartCommand(arguments ...string) *Command {
+	return r.shell.StartCommand(append(slices.Clone(arguments), "--dir", r.Keys.Path)...)
 }
 
 // SendRequest makes a request that the Go client has no method for. The caller closes the response's body.
 func (r *Relay) SendRequest(ctx context.Context, method, path string, header http.Header, body string) *http.Response {
 	request := Must(http.NewRequestWithContext(ctx, method, r.GetURL()+path, strings.NewReader(body)))
 	maps.Copy(request.Header, header)
-	transport := &http.Transport{DialContext: r.mesh.clients.dial, DisableKeepAlives: true}
+	transport := &http.Transport{DialContext: r.mesh.clients.Dial, DisableKeepAlives: true}
 	return Must(transport.RoundTrip(request)) //nolint:bodyclose // it is returned
 }
 

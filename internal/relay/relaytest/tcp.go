@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -124,6 +126,18 @@ func (p *process) openConnection(endpoint netip.AddrPort, hasChanged *sync.Cond)
 	c.forgetKill = context.AfterFunc(p.lifetime, func() { c.Close() })
 	p.network.connections[c] = true
 	return c
+}
+
+// closeConnections closes every end that the process has open.
+func (p *process) closeConnections() {
+	p.network.mutex.Lock()
+	open := slices.Collect(maps.Keys(p.network.connections))
+	p.network.mutex.Unlock()
+	for _, c := range open {
+		if c.process == p {
+			c.Close()
+		}
+	}
 }
 
 // waitFor blocks until isReady returns true, or else returns the reason why it stopped waiting.

@@ -41,6 +41,7 @@ type OwnerState struct {
 
 	// The remaining fields describe the copy of the owner's log. log is nil without one.
 	Log       *sealedlog.Log
+	Term      protocol.Term
 	IsRetired bool
 	StreamID  protocol.RequestID
 	Endpoint  netip.AddrPort
@@ -52,6 +53,7 @@ func (s *Service) DescribeOwner(ownerID identity.RelayID) OwnerState {
 	state := OwnerState{IsNamed: t.findOwner(ownerID) != nil}
 	if _, h := s.findStoredVersion(ownerID); h != nil {
 		state.SealedMembership, state.IsSynced = h.metadata.sealedMembership, h.log.IsManifestSaved()
+		state.Term = h.metadata.version.Term
 		state.Log, state.IsRetired, state.StreamID, state.Endpoint = h.log, h.metadata.isRetired, h.streamID, h.metadata.ownerEndpoint
 	} else {
 		state.SealedMembership, state.IsSynced = t.entries.findEntry(ownerID).sealedMembership, t.synced.findEntry(ownerID).sealedMembership != nil
