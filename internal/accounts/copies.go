@@ -7,7 +7,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
@@ -31,7 +31,7 @@ const (
 
 // accountCopy is the state of an account in the log of one shard.
 type accountCopy struct {
-	delivery.HomeState
+	hosting.HomeState
 	shard *shard
 	rank  copyRank
 }

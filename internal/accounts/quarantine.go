@@ -6,7 +6,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -14,7 +14,7 @@ import (
 )
 
 // ListQuarantine returns the quarantined changes of all shards.
-func (c *Coordinator) ListQuarantine(t *Task) (listed []delivery.Quarantined, err error) {
+func (c *Coordinator) ListQuarantine(t *Task) (listed []hosting.Quarantined, err error) {
 	if err := c.waitUntilReconciled(t); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
@@ -102,7 +103,7 @@ func (s *shard) isReady() bool {
 	return readValue(s, func(n *node.Node) bool { return n.CheckReady(s.scheduler.now) == nil })
 }
 
-func (s *shard) getHosting(id identity.AccountID) (hosting delivery.Hosting, isRetired bool) {
+func (s *shard) getHosting(id identity.AccountID) (hosting hosting.Hosting, isRetired bool) {
 	s.driver.ReadNode(func(n *node.Node) {
 		hosting, isRetired = n.Delivery.Accounts.GetHosting(id), n.Delivery.Accounts.IsRetired(id)
 	})

@@ -6,9 +6,9 @@ import (
 
 // ResolveAccountName implements message.Service.
 func (s *sessions) ResolveAccountName(name string) (id identity.AccountID, shownName string, found bool) {
-	id, found = s.epochs.resolveName(name)
+	id, found = s.Epochs.ResolveName(name)
 	if found {
-		shownName = s.epochs.getName(id)
+		shownName = s.Epochs.GetName(id)
 	}
 	return id, shownName, found
 }

@@ -4,26 +4,16 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/quota"
-	"mosaiccommons.example/hypermesh/internal/delivery/record"
-	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
-
-// changeBlock sets BlockedIn only where a later home may exist: after a move or a data loss.
-func (s *settings) changeBlock(now clock.Instant, owner *account, peer identity.AccountID, blocked bool) {
-	change := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked}
-	if blocked && (owner.Home().MoveCounter > 0 || s.log.DataLossGeneration() > 0) {
-		change.BlockedIn = s.events.getIncarnation(owner)
-	}
-	s.events.appendSetting(now, owner, &change, true)
-}
 
 // SetBlocked implements message.Service. A blocked sender's messages fail with reason "blocked".
 func (s *settings) SetBlocked(now clock.Instant, session message.Session, handle string, blocked bool, done func(error)) {
 	owner, err := s.sessions.checkSession(session)
-	peer, found := s.epochs.resolveName(handle)
-	switch refusal := s.epochs.CheckAccountName(now, handle); {
+	peer, found := s.Epochs.ResolveName(handle)
+	switch refusal := s.Epochs.CheckAccountName(now, handle); {
 	case err != nil:
 		done(err)
 	case refusal != nil:
@@ -34,11 +24,11 @@ func (s *settings) SetBlocked(now clock.Instant, session message.Session, handle
 		done(s.storage.CheckSettingSpace())
 	case blocked && owner.Usage()[quota.ClassRetained] >= s.storage.getAllowance():
 		done(errOwnShare)
-	case blocked && len(owner.Blocked()) >= s.limits.BlockedPerAccount && !owner.IsBlocked(peer):
-		done(message.Refuse(message.CodeConflict, "the block list already has the limit of %d accounts", s.limits.BlockedPerAccount))
+	case blocked && len(owner.Blocked()) >= s.Limits.BlockedPerAccount && !owner.IsBlocked(peer):
+		done(message.Refuse(message.CodeConflict, "the block list already has the limit of %d accounts", s.Limits.BlockedPerAccount))
 	default:
-		s.changeBlock(now, owner, peer, blocked)
-		s.events.awaitCommit(now, completion{done: done})
+		s.events.ChangeBlock(now, owner, peer, blocked)
+		s.events.AwaitCommit(now, core.Completion{Done: done})
 	}
 }
 
@@ -50,7 +40,7 @@ func (s *settings) ListBlocked(session message.Session) ([]string, error) {
 	}
 	handles := make([]string, len(owner.Blocked()))
 	for index, id := range owner.Blocked() {
-		handles[index] = s.epochs.getName(id)
+		handles[index] = s.Epochs.GetName(id)
 	}
 	slices.Sort(handles)
 	return handles, nil

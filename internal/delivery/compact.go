@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/send"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -42,10 +44,9 @@ const (
 // appends a fresh record for everything that depends on a record before the mark, and trims to the
 // mark once those are committed. Dead records are never read.
 type compactor struct {
-	*environment
-	events    *eventLog
-	outbox    *outbox
-	snapshots *snapshotter
+	*core.Environment
+	events *core.EventLog
+	sender *send.Sender
 
 	phase    compactionPhase
 	stepAt   clock.Instant
@@ -83,19 +84,19 @@ const (
 )
 
 func (c *compactor) estimateLiveBytes() int64 {
-	return c.state.GetEventBytes() + int64(c.state.EventCount())*(state.RecordOverhead-state.ChargeOverhead) +
-		c.state.MessageCounts().RecordBytes + int64(c.state.MessageCount())*state.RecordOverhead + c.estimateIndexBytes()
+	return c.State.GetEventBytes() + int64(c.State.EventCount())*(state.RecordOverhead-state.ChargeOverhead) +
+		c.State.MessageCounts().RecordBytes + int64(c.State.MessageCount())*state.RecordOverhead + c.estimateIndexBytes()
 }
 
 // estimateIndexBytes returns the size in the log of the live data that is no message or event.
 func (c *compactor) estimateIndexBytes() int64 {
-	pairs := c.state.Pairs()
+	pairs := c.State.Pairs()
 	return int64(pairs.Len())*pairSize + int64(pairs.AcceptedCount())*state.AcceptedSize + int64(pairs.ReleasedCount())*fingerprintSize +
-		int64(c.state.History().Len())*historyEntrySize + c.settingsBytes
+		int64(c.State.History().Len())*historyEntrySize + c.settingsBytes
 }
 
 func (c *compactor) getCompactionSlack() int64 {
-	return min(c.limits.CompactionSlackBytes, c.log.GetCapacity()/8)
+	return min(c.Limits.CompactionSlackBytes, c.Log.GetCapacity()/8)
 }
 
 // getTargetSize returns the size of the log from which a pass is due. Each appended byte causes about
@@ -105,8 +106,8 @@ func getTargetSize(live, slack int64) int64 { return 2*live + slack + 2*min(live
 
 // isTrimDue reports whether the log asks for a pass, whatever its size.
 func (c *compactor) isTrimDue() bool {
-	due := c.log.GetDueTrim()
-	return due > c.trimmed && c.isPromoted() && due > c.log.Start()
+	due := c.Log.GetDueTrim()
+	return due > c.trimmed && c.IsPromoted() && due > c.Log.Start()
 }
 
 func (c *compactor) getDeadline() clock.Instant {
@@ -130,19 +131,19 @@ func (c *compactor) advanceCompaction(now clock.Instant) {
 // target size. When the log is nearly full, a smaller gain is worth a pass.
 func (c *compactor) checkCompaction(now clock.Instant) {
 	c.limitFingerprints()
-	if c.phase == phaseCommit && c.log.Committed() >= c.end {
-		c.log.Trim(now, c.mark)
+	if c.phase == phaseCommit && c.Log.Committed() >= c.end {
+		c.Log.Trim(now, c.mark)
 		c.phase, c.trimmed = phaseIdle, c.mark
 	}
-	start, end := max(c.log.Start(), c.trimmed), c.log.End()
+	start, end := max(c.Log.Start(), c.trimmed), c.Log.End()
 	size, slack := int64(end-start), c.getCompactionSlack()
 	span := c.offerMark(start, end)
 	if c.phase != phaseIdle || now < c.resumeAt {
 		return
 	}
 	if live := c.estimateLiveBytes(); size < getTargetSize(live, slack) && !c.isTrimDue() {
-		hasSpace := c.log.HasFreeSpace()
-		if hasSpace && size < c.log.GetCapacity()/4*3 || size < live+live/4+slack/256 {
+		hasSpace := c.Log.HasFreeSpace()
+		if hasSpace && size < c.Log.GetCapacity()/4*3 || size < live+live/4+slack/256 {
 			return
 		}
 		if !hasSpace {
@@ -153,7 +154,7 @@ func (c *compactor) checkCompaction(now clock.Instant) {
 		c.resumeAt = now.Add(fullLogPassInterval)
 		return
 	}
-	c.log.ReserveCompactionSpace(c.pendingBytes)
+	c.Log.ReserveCompactionSpace(c.pendingBytes)
 	c.phase, c.stepAt, c.index, c.stamp, c.measuredBytes = phaseAccounts, now, 0, protocol.Sequence{}, 0
 	c.credit, c.creditedEnd, c.creditedAt = compactionStepCost, end, now
 }
@@ -174,9 +175,9 @@ func (c *compactor) offerMark(start, boundary store.Position) (span store.Positi
 
 // addCompactionCredit sets no rate once space is short.
 func (c *compactor) addCompactionCredit(now clock.Instant) {
-	end := c.log.End()
+	end := c.Log.End()
 	c.credit += int64(end-c.creditedEnd) + int64(now.Sub(c.creditedAt).Seconds()*minCompactionRate)
-	if c.credit > compactionStepCost || int64(end-c.log.Start()) > c.log.GetCapacity()/2 {
+	if c.credit > compactionStepCost || int64(end-c.Log.Start()) > c.Log.GetCapacity()/2 {
 		c.credit = compactionStepCost
 	}
 	c.creditedEnd, c.creditedAt = end, now
@@ -184,69 +185,69 @@ func (c *compactor) addCompactionCredit(now clock.Instant) {
 
 func (c *compactor) stepCompaction(now clock.Instant) {
 	c.addCompactionCredit(now)
-	if c.log.IsBacklogged(now) || c.log.IsAllocating() || c.credit <= 0 {
+	if c.Log.IsBacklogged(now) || c.Log.IsAllocating() || c.credit <= 0 {
 		c.stepAt = now.Add(compactionBackoff)
 		return
 	}
 	// The budget can shrink during a pass, and the estimate can be too low. The next pass is measured again.
-	budgetBytes := c.log.GetCompactionBudget(c.mark)
+	budgetBytes := c.Log.GetCompactionBudget(c.mark)
 	if budgetBytes < max(c.pendingBytes, 1) {
 		c.abortPass(now)
 		return
 	}
 	c.credit = min(c.credit, budgetBytes)
 	emit := func(copied *record.Record) {
-		c.lastPosition = c.events.appendCopy(now, copied)
-		c.budget -= len(c.buffers.write)
-		c.pendingBytes = max(0, c.pendingBytes-int64(len(c.buffers.write)+state.RecordOverhead))
-		c.credit, c.creditedEnd = c.credit-int64(len(c.buffers.write)), c.log.End()
-		c.counters.compactedBytes.Add(len(c.buffers.write))
+		c.lastPosition = c.events.AppendCopy(now, copied)
+		c.budget -= len(c.Buffers.Write)
+		c.pendingBytes = max(0, c.pendingBytes-int64(len(c.Buffers.Write)+state.RecordOverhead))
+		c.credit, c.creditedEnd = c.credit-int64(len(c.Buffers.Write)), c.Log.End()
+		c.Counters.CompactedBytes.Add(len(c.Buffers.Write))
 	}
 	c.stepAt = now.Add(compactionStepInterval)
 	for c.budget = compactionStepCost; c.budget > 0 && c.credit > 0 && c.phase != phaseCommit; c.budget -= examineCost {
 		if err := c.compactNextItem(now, emit); err != nil {
-			c.logger.Error("log compaction failed", "error", err)
+			c.Logger.Error("log compaction failed", "error", err)
 			c.abortPass(now.Add(compactionErrorPause))
 			return
 		}
 	}
 	if c.phase == phaseCommit {
 		c.settingsBytes = c.measuredBytes
-		c.state.EmitShards(emit)
+		c.State.EmitShards(emit)
 		// The horizon stands in for the dropped pairs, whose records the trim removes.
-		position, _ := c.events.appendRecord(now, c.state.NewGapsRecord(), true)
+		position, _ := c.events.AppendRecord(now, c.State.NewGapsRecord(), true)
 		c.end, c.stepAt, c.pendingBytes = position+1, clock.Never, 0
 	}
-	c.log.ReserveCompactionSpace(c.pendingBytes)
+	c.Log.ReserveCompactionSpace(c.pendingBytes)
 }
 
 // abortPass trims nothing. The copies so far stay valid, so no later pass repeats them.
 func (c *compactor) abortPass(resumeAt clock.Instant) {
 	c.phase, c.stepAt, c.resumeAt = phaseIdle, clock.Never, resumeAt
-	c.log.ReserveCompactionSpace(0)
+	c.Log.ReserveCompactionSpace(0)
 }
 
 // compactNextItem copies one item if it depends on a record before the mark, or starts the next phase.
 func (c *compactor) compactNextItem(now clock.Instant, emit state.Emit) error {
-	firstChunk, endChunk := c.state.History().GetChunkRange()
+	firstChunk, endChunk := c.State.History().GetChunkRange()
 	switch {
-	case c.phase == phaseAccounts && c.index < uint64(len(c.state.Accounts())):
-		return c.compactAccount(c.getAccount(int(c.index)), emit)
-	case c.phase == phasePairs && c.index+1 < uint64(c.state.Pairs().SlotLimit()):
-		if pair := c.state.Pairs().At(dedup.Slot(c.index + 1)); pair.Slot != 0 && pair.Position < c.mark {
-			pair.Position = c.log.End()
-			c.state.EmitPair(pair, &c.buffers.emitted, func(copied *record.Record) {
+	case c.phase == phaseAccounts && c.index < uint64(len(c.State.Accounts())):
+		return c.compactAccount(c.GetAccount(int(c.index)), emit)
+	case c.phase == phasePairs && c.index+1 < uint64(c.State.Pairs().SlotLimit()):
+		if pair := c.State.Pairs().At(dedup.Slot(c.index + 1)); pair.Slot != 0 && pair.Position < c.mark {
+			pair.Position = c.Log.End()
+			c.State.EmitPair(pair, &c.Buffers.Emitted, func(copied *record.Record) {
 				if copied.Kind == record.KindPair {
-					copied.Kind, copied.PairAge = record.KindAgedPair, c.state.Pairs().MeasureAge(now, pair)
+					copied.Kind, copied.PairAge = record.KindAgedPair, c.State.Pairs().MeasureAge(now, pair)
 				}
 				emit(copied)
 			})
 		}
-	case c.phase == phaseMessages && c.state.OldestMessage() != nil && c.state.OldestMessage().Position() < c.mark:
-		return c.compactMessage(now, toOutgoing(c.state.OldestMessage()), emit)
+	case c.phase == phaseMessages && c.State.OldestMessage() != nil && c.State.OldestMessage().Position() < c.mark:
+		return c.compactMessage(now, c.State.OldestMessage(), emit)
 	case c.phase == phaseHistory && max(c.index, firstChunk) < endChunk:
 		c.index = max(c.index, firstChunk)
-		if chunk := c.state.History().FindChunk(c.index); chunk.Position < c.mark {
+		if chunk := c.State.History().FindChunk(c.index); chunk.Position < c.mark {
 			return c.compactChunk(now, chunk, emit)
 		}
 	default:
@@ -257,11 +258,11 @@ func (c *compactor) compactNextItem(now clock.Instant, emit state.Emit) error {
 	return nil
 }
 
-func (c *compactor) compactMessage(now clock.Instant, retained *outgoing, emit state.Emit) error {
+func (c *compactor) compactMessage(now clock.Instant, retained *state.Message, emit state.Emit) error {
 	if c.startLoad(retained.Position(), c.listUpcomingMessages) {
 		return nil
 	}
-	if err := c.snapshots.emitMessage(now, retained, emit); err != nil {
+	if err := c.sender.EmitMessage(now, retained, emit); err != nil {
 		return err
 	}
 	c.budget -= readCost
@@ -272,10 +273,10 @@ func (c *compactor) compactChunk(now clock.Instant, chunk *history.Chunk, emit s
 	if chunk.IsEvicted() && c.startLoad(chunk.Position, c.listUpcomingChunks) {
 		return nil
 	}
-	if err := c.state.EmitHistory(now, chunk, nil, &c.buffers.emitted, emit); err != nil {
+	if err := c.State.EmitHistory(now, chunk, nil, &c.Buffers.Emitted, emit); err != nil {
 		return err
 	}
-	c.state.History().RelocateChunk(chunk, c.lastPosition)
+	c.State.History().RelocateChunk(chunk, c.lastPosition)
 	c.index++
 	return nil
 }
@@ -287,18 +288,18 @@ func (c *compactor) startLoad(position store.Position, upcoming iter.Seq[store.P
 		c.isLoaded = false
 		return false
 	}
-	load := c.log.FindLoad(position)
+	load := c.Log.FindLoad(position)
 	if load == nil {
 		return false
 	}
 	c.isLoaded, c.budget, c.stepAt = true, 0, clock.Never
-	c.loader.requestLoad(load, nil)
-	c.loader.requestLoad(findLoads(c.log, upcoming), func(now clock.Instant) { c.stepAt = now })
+	c.Loader.RequestLoad(load, nil)
+	c.Loader.RequestLoad(core.FindLoads(c.Log, upcoming), func(now clock.Instant) { c.stepAt = now })
 	return true
 }
 
 func (c *compactor) listUpcomingMessages(yield func(store.Position) bool) {
-	for retained := range c.state.Messages {
+	for retained := range c.State.Messages {
 		if retained.Position() >= c.mark || !yield(retained.Position()) {
 			return
 		}
@@ -307,7 +308,7 @@ func (c *compactor) listUpcomingMessages(yield func(store.Position) bool) {
 
 func (c *compactor) listUpcomingChunks(yield func(store.Position) bool) {
 	for number := c.index; number < c.index+maxExaminedCount; number++ {
-		chunk := c.state.History().FindChunk(number)
+		chunk := c.State.History().FindChunk(number)
 		if chunk == nil || chunk.IsEvicted() && chunk.Position < c.mark && !yield(chunk.Position) {
 			return
 		}
@@ -316,7 +317,7 @@ func (c *compactor) listUpcomingChunks(yield func(store.Position) bool) {
 
 func (c *compactor) listUpcomingEvents(yield func(store.Position) bool) {
 	stamp, examinedCount := c.stamp, 0
-	for _, owner := range c.state.Accounts()[c.index:] {
+	for _, owner := range c.State.Accounts()[c.index:] {
 		entries := owner.GetEntriesAfter(stamp)
 		for _, entry := range entries[:min(len(entries), maxExaminedCount)] {
 			if entry.Position < c.mark && !yield(entry.Position) {
@@ -331,7 +332,7 @@ func (c *compactor) listUpcomingEvents(yield func(store.Position) bool) {
 }
 
 // compactAccount copies an account's events as far as the budget allows, and then its settings.
-func (c *compactor) compactAccount(owner *account, emit state.Emit) error {
+func (c *compactor) compactAccount(owner *core.Account, emit state.Emit) error {
 	entries := owner.GetEntriesAfter(c.stamp)
 	for index := range entries {
 		c.budget -= examineCost / 4
@@ -343,7 +344,7 @@ func (c *compactor) compactAccount(owner *account, emit state.Emit) error {
 			if c.startLoad(entry.Position, c.listUpcomingEvents) {
 				return nil
 			}
-			if err := c.snapshots.emitEvent(entry, emit); err != nil {
+			if err := c.events.EmitEvent(entry, emit); err != nil {
 				return err
 			}
 			c.budget -= readCost
@@ -351,7 +352,7 @@ func (c *compactor) compactAccount(owner *account, emit state.Emit) error {
 		c.stamp = entry.Stamp
 	}
 	if owner.SettingsPosition() < c.mark {
-		owner.RelocateSettings(c.log.End())
+		owner.RelocateSettings(c.Log.End())
 		owner.EmitSettings(emit)
 	}
 	if owner.SettingsPosition() != state.NoPosition {
@@ -362,7 +363,7 @@ func (c *compactor) compactAccount(owner *account, emit state.Emit) error {
 }
 
 func (c *compactor) limitFingerprints() {
-	c.state.Pairs().SetMaxReleasedCount(int(min(int64(c.limits.MaxHistoryMessages), c.log.GetCapacity()/releasedCapacityDivisor/fingerprintSize)))
+	c.State.Pairs().SetMaxReleasedCount(int(min(int64(c.Limits.MaxHistoryMessages), c.Log.GetCapacity()/releasedCapacityDivisor/fingerprintSize)))
 }
 
 // dropMarksThrough forgets the candidate marks that a trim to start has passed.

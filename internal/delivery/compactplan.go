@@ -21,10 +21,10 @@ func (c *compactor) planPass(start, end, span store.Position) bool {
 	}
 	// The record of a sent message is copied twice: as an event, and as the message.
 	c.pendingBytes = min(c.estimateLiveBytes(), 2*int64(c.mark-start)+c.estimateIndexBytes())
-	if c.log.GetCompactionBudget(c.mark) > 2*c.pendingBytes+compactionStepCost {
+	if c.Log.GetCompactionBudget(c.mark) > 2*c.pendingBytes+compactionStepCost {
 		return true
 	}
-	c.mark, c.pendingBytes = c.findAffordableMark(start, end, min(int64(span), c.log.GetCompactionBudget(end)/2))
+	c.mark, c.pendingBytes = c.findAffordableMark(start, end, min(int64(span), c.Log.GetCompactionBudget(end)/2))
 	return c.mark > start
 }
 
@@ -48,10 +48,10 @@ func (c *compactor) findAffordableMark(start, end store.Position, targetBytes in
 	buckets[planBucketCount] = bucket{end, 1}
 
 	totalBytes := int64(state.SettingSize) // of the record that ends a pass
-	c.state.EmitShards(func(entry *record.Record) { totalBytes += state.SettingSize + int64(len(entry.ShardMembership)) })
+	c.State.EmitShards(func(entry *record.Record) { totalBytes += state.SettingSize + int64(len(entry.ShardMembership)) })
 	mark = start
 	for _, next := range buckets {
-		if next.byteCount > 0 && (mark == start || copyBytes < targetBytes) && totalBytes <= c.log.GetCompactionBudget(next.first) {
+		if next.byteCount > 0 && (mark == start || copyBytes < targetBytes) && totalBytes <= c.Log.GetCompactionBudget(next.first) {
 			mark, copyBytes = next.first, totalBytes
 		}
 		totalBytes += next.byteCount
@@ -61,22 +61,22 @@ func (c *compactor) findAffordableMark(start, end store.Position, targetBytes in
 
 // visitLiveItems calls visit for all that a pass could copy, with the first position that it depends on.
 func (c *compactor) visitLiveItems(visit func(position store.Position, byteCount int64)) {
-	for _, owner := range c.state.Accounts() {
+	for _, owner := range c.State.Accounts() {
 		for _, entry := range owner.Entries() {
 			visit(entry.Position, state.RecordOverhead+int64(entry.Size))
 		}
 		visit(owner.SettingsPosition(), owner.EstimateSettingsBytes())
 	}
-	for slot := dedup.Slot(1); slot < c.state.Pairs().SlotLimit(); slot++ {
-		if pair := c.state.Pairs().At(slot); pair.Slot != 0 {
+	for slot := dedup.Slot(1); slot < c.State.Pairs().SlotLimit(); slot++ {
+		if pair := c.State.Pairs().At(slot); pair.Slot != 0 {
 			visit(pair.Position, pairSize+int64(len(pair.Accepted))*state.AcceptedSize)
 		}
 	}
-	for retained := range c.state.Messages {
+	for retained := range c.State.Messages {
 		visit(retained.Position(), state.RecordOverhead+int64(retained.Size()))
 	}
-	for number, endNumber := c.state.History().GetChunkRange(); number < endNumber; number++ {
-		chunk := c.state.History().FindChunk(number)
+	for number, endNumber := c.State.History().GetChunkRange(); number < endNumber; number++ {
+		chunk := c.State.History().FindChunk(number)
 		visit(chunk.Position, state.RecordOverhead+int64(chunk.Len())*historyEntrySize)
 	}
 }

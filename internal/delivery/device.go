@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -19,34 +19,6 @@ var errRestricted = message.Refuse(message.CodeForbidden,
 func (s *settings) HasPushSubscription(wakeUp message.WakeUp) bool {
 	owner, _, err := s.sessions.checkReader(wakeUp.Session)
 	return err == nil && owner.GetDevice(wakeUp.Token).Push == wakeUp.Push
-}
-
-func (l *eventLog) appendDevice(now clock.Instant, owner *account, stored record.Device, urgent bool) {
-	l.appendSetting(now, owner, &record.Record{Kind: record.KindDevice, Device: &stored}, urgent)
-}
-
-// countMissedDays is called when acknowledged has advanced. It counts changes of the date, not their
-// size, so a wrong calendar clock makes no token dormant early.
-func (l *eventLog) countMissedDays(now clock.Instant, owner *account, acknowledged record.Token) {
-	if own := owner.GetDevice(acknowledged.Hash); own.MissedDayCount > 0 {
-		own.MissedDayCount = 0
-		l.appendDevice(now, owner, own, false)
-	}
-	for token := range owner.HeldTokens {
-		if token.Hash == acknowledged.Hash || !token.Acknowledged.Events.Less(acknowledged.Acknowledged.Events) {
-			continue
-		}
-		other, day := owner.GetDevice(token.Hash), uint32(l.wall(now).Unix()/int64(24*time.Hour/time.Second))
-		if other.MissedDay != day && !l.isDormant(owner, token.Hash) {
-			other.MissedDay, other.MissedDayCount = day, other.MissedDayCount+1
-			l.appendDevice(now, owner, other, false)
-		}
-	}
-}
-
-// isDormant reports whether events are deleted without the acknowledgement of this token.
-func (e *environment) isDormant(owner *account, hash message.TokenHash) bool {
-	return len(owner.Devices()) > 0 && int64(owner.GetDevice(hash).MissedDayCount) > int64(e.limits.DormantTokenDays)
 }
 
 // ListDevices implements message.OwnerService.
@@ -69,11 +41,11 @@ func (s *settings) ListAccountDevices(id identity.AccountID) ([]message.Device, 
 	return s.describeDevices(owner), nil
 }
 
-func (s *settings) describeDevices(owner *account) (devices []message.Device) {
+func (s *settings) describeDevices(owner *core.Account) (devices []message.Device) {
 	for token := range owner.HeldTokens {
 		stored := owner.GetDevice(token.Hash)
 		devices = append(devices, message.Device{
-			Token: token.Hash, Name: stored.Name, IsDormant: s.isDormant(owner, token.Hash), IsVoid: owner.IsVoid(token), Push: stored.Push,
+			Token: token.Hash, Name: stored.Name, IsDormant: s.IsDormant(owner, token.Hash), IsVoid: owner.IsVoid(token), Push: stored.Push,
 		})
 	}
 	return devices
@@ -99,7 +71,7 @@ func (s *settings) AddDevice(now clock.Instant, session message.Session, added m
 	if !s.admitToken(now, owner, added.Token, done) {
 		return
 	}
-	s.events.appendDevice(now, owner, record.Device{Hash: added.Token, Name: strings.Clone(added.Name)}, true)
+	s.events.AppendDevice(now, owner, record.Device{Hash: added.Token, Name: strings.Clone(added.Name)}, true)
 	s.AddToken(now, session.Account, added.Token, done)
 }
 
@@ -121,11 +93,11 @@ func (s *settings) RenameDevice(now clock.Instant, session message.Session, toke
 		done(err)
 		return
 	}
-	owner := s.findAccount(session.Account)
+	owner := s.FindAccount(session.Account)
 	stored := owner.GetDevice(found.Token)
 	stored.Name = strings.Clone(name)
-	s.events.appendDevice(now, owner, stored, true)
-	s.events.awaitCommit(now, completion{done: done})
+	s.events.AppendDevice(now, owner, stored, true)
+	s.events.AwaitCommit(now, core.Completion{Done: done})
 }
 
 // RemoveDevice implements message.OwnerService.
@@ -141,5 +113,28 @@ func (s *settings) RemoveDevice(now clock.Instant, session message.Session, toke
 		done(message.Refuse(message.CodeConflict, "token %s is the account's last unrestricted one; create another first", tokenID))
 	default:
 		s.RevokeToken(now, session.Account, found.Token, done)
+	}
+}
+
+// SetPushSubscription implements message.OwnerService.
+func (s *settings) SetPushSubscription(now clock.Instant, session message.Session, push message.PushSubscription, done func(error)) {
+	owner, err := s.sessions.checkSession(session)
+	if err == nil && len(push.Endpoint) > message.MaxPushEndpointSize {
+		err = message.Refuse(message.CodeInvalid, "endpoint has %d bytes, the limit is %d", len(push.Endpoint), message.MaxPushEndpointSize)
+	}
+	if err = cmp.Or(err, s.storage.CheckSettingSpace()); err != nil {
+		done(err)
+		return
+	}
+	stored := owner.GetDevice(session.Token)
+	stored.Push, stored.Push.Endpoint = push, strings.Clone(push.Endpoint)
+	s.events.AppendDevice(now, owner, stored, true)
+	s.events.AwaitCommit(now, core.Completion{Done: done})
+}
+
+// DropPushSubscription removes a subscription that its push service has ended, unless the device has replaced it.
+func (s *settings) DropPushSubscription(now clock.Instant, ended message.WakeUp) {
+	if owner, err := s.sessions.checkSession(ended.Session); err == nil && owner.GetDevice(ended.Token).Push == ended.Push {
+		s.SetPushSubscription(now, ended.Session, message.PushSubscription{}, func(error) {})
 	}
 }

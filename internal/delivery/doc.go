@@ -4,7 +4,7 @@
 // Engine is a state machine without I/O. Three invariants hold throughout it:
 //
 //  1. Durable state is in package state, and is a function of the log. A command validates, and then gives a record to
-//     eventLog, which appends it and calls state.State.Apply in one step. A restart and a follower call the same Apply
+//     EventLog, which appends it and calls state.State.Apply in one step. A restart and a follower call the same Apply
 //     on the records that they read. Engine.CheckReplay tests this.
 //  2. All else is volatile: conversations, attempts, timers, flow control, early messages and watchers. Engine.Promote
 //     derives it from the durable state, and assumes the worst of earlier runs: any pending message may have arrived.
@@ -14,49 +14,34 @@
 // # The path of a message
 //
 //	SENDER'S RELAY                                      RECIPIENT'S RELAY
-//	Submit: sessions, submitter, package admission
+//	Submit: sessions, packages send and admission
 //	  | append and Apply "sent"; commit; 202
-//	scheduler, package flow
+//	packages send and flow
 //	  | grant
-//	dispatcher, transmitter, package sealing  --------> intake, packages receive and dedup
+//	packages send and sealing  -----------------------> intake, packages receive and dedup
 //	                                                      | append and Apply "message"; commit
-//	dispatcher  <-------------------------------------- answer           eventReader: ReadEvents
-//	  | outbox: append and Apply "delivered"; commit                       | Acknowledge: append and Apply
+//	package send  <------------------------------------ answer           eventReader: ReadEvents
+//	  | append and Apply "delivered"; commit                               | Acknowledge: append and Apply
 //	eventReader: ReadEvents                                              compactor trims the records
 //
-// # Parts
+// # Packages
 //
-// Each part owns its volatile state. Sending:
+// Each uses only those below it, and owns its volatile state.
 //
-//	submitter    validates, admits and saves a client's message   submit.go, submitqueue.go, repetition.go, retry.go
-//	dispatcher   acts on timers, grants and answers               dispatch.go, answer.go, formerkey.go
-//	transmitter  seals requests and opens replies                 transmit.go, keybinding.go, path.go
-//	outbox       records outcomes                                 outbox.go, outcome.go, deadline.go, settlement.go
-//	scheduler    owns the conversations, and detects loss         scheduler.go, conversation.go, retransmit.go
+//	delivery  clients' calls, roles, replay, storage and compaction
+//	hosting   adds, deletes, moves and salvages accounts
+//	send      takes a message from its client to its outcome
+//	receive   decides on arrivals and answers them
+//	core      the environment that all share, and the log's only writer
+//	state     all durable state
 //
-// Receiving:
-//
-//	intake       batches packets for the prefetcher               intake.go, prefetch.go
-//	receiverHost connects package receive, which decides and answers  receiving.go
-//
-// Clients:
+// # Parts of this package
 //
 //	sessions     authenticates requests                           sessions.go
 //	eventReader  serves reads and acknowledgements                events.go
 //	settings     changes tokens, devices, block lists and policy  token.go, device.go, blocklist.go, policy.go
-//
-// Accounts, moves and salvage:
-//
-//	AccountManager   adds and deletes accounts                    hosting.go, home.go, credential_backfill.go
-//	Mover            exports, imports and supersedes them         export.go, import.go, supersession.go
-//	transitNotifier  gives the notices of exported accounts       transit.go
-//	transferAgent    sends records to an account's next home      transfer.go, transfer_queue.go, handover.go
-//	Salvager         reports a data loss, and merges late tails   dataloss.go, late_tail.go, quarantine.go, package salvage
-//
-// The log:
-//
-//	eventLog     is its only writer, and tracks commits           eventlog.go, commit.go
-//	replayer     feeds it to a Standby                            replay.go, role.go
-//	storage      divides it among the accounts                    storage.go, reserve.go
-//	compactor    reclaims its start                               compact.go, snapshot.go
+//	intake       batches packets for prefetching                  intake.go
+//	replayer     feeds the log to a Standby                       replay.go, role.go
+//	storage      divides the log among the accounts               storage.go, reserve.go
+//	compactor    reclaims its start                               compact.go
 package delivery

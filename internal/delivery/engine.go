@@ -1,152 +1,110 @@
 package delivery
 
 import (
-	"cmp"
-	"log/slog"
-	"math/rand/v2"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/flow"
-	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/delivery/receive"
-	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
-	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/delivery/send"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// environment is what every part of an Engine may use.
-type environment struct {
-	shortcuts  Shortcuts
-	log        Log
-	random     *rand.Rand
-	wall       clock.Wall
-	boot       clock.Boot
-	logger     *slog.Logger
-	role       Role
-	promotedAt clock.Instant
-	state      *state.State
-	listings   []listing // from AddAccount until Promote
-	limits     Limits
-	counters   counters
-	epochs     epochSet
-	loader     loader
-	buffers    buffers
-}
-
 // Engine is the delivery state machine of one relay. It is not safe for concurrent use.
 // It connects the parts that doc.go lists.
 type Engine struct {
 	// The operator's commands are grouped by subject. Those of clients, peers and the driver are the Engine's own methods.
-	Accounts *AccountManager
-	Moves    *Mover
-	Salvage  *Salvager
+	hosting.Parts
 
-	*environment
+	*core.Environment
 	sealer  *sealing.Sealer
 	keyring *sealing.Keyring
 
-	events *eventLog
-
-	submitter  *submitter
-	dispatcher *dispatcher
-	outbox     *outbox
-	scheduler  *scheduler
-
-	compactor     *compactor
-	replayer      *replayer
-	receiver      *receive.Receiver
-	transferAgent *transferAgent
-	quarantine    *quarantine
-	transit       *transitNotifier
-	listingScan   listingScan
-	shutdown      bindingShutdown
+	events      *core.EventLog
+	sender      *send.Sender
+	receiver    *receive.Receiver
+	compactor   *compactor
+	replayer    *replayer
+	admission   core.Admission
+	listingScan listingScan
 
 	// These parts contribute exported methods.
 	*intake
-	*prefetcher
 	*storage
 	*sessions
 	*settings
 	*eventReader
 }
 
-// buffers is scratch space. No content is valid across calls of the Engine.
-type buffers struct {
-	content, plaintext, read, write []byte
-	record, emitted                 record.Record
-	reply                           protocol.Reply
-	strings                         stringArena
-}
-
 var (
 	_ message.Service = (*Engine)(nil)
-	_ message.Mover   = (*Mover)(nil)
+	_ message.Mover   = (*hosting.Mover)(nil)
 	_ forward.Handler = (*Engine)(nil)
 	_ epoch.Observer  = (*Engine)(nil)
 )
 
 // New returns an Engine that refuses clients and defers arrivals until Promote.
-func New(dependencies Dependencies) *Engine {
-	shared := &environment{
-		shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}),
-		log:       dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall,
-		loader: loader{offload: dependencies.Offload}, logger: dependencies.Logger, limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
-	}
-	shared.epochs.EpochStatus = dependencies.Epochs
-	limits := &shared.limits
+func New(dependencies core.Dependencies) *Engine {
+	shared := core.NewEnvironment(dependencies)
+	events := core.NewEventLog(shared, dependencies.WakeDevice)
 	e := &Engine{
-		environment: shared,
-		sealer:      sealing.NewSealer(dependencies.Random),
-		keyring:     sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, shared.counters.agreements),
+		Environment: shared, events: events, admission: dependencies.Admission,
+		sealer:  sealing.NewSealer(dependencies.Random),
+		keyring: sealing.NewKeyring(shared.Limits.PairKeys, shared.Limits.AgreementWorkers, dependencies.Offload, shared.Counters.Agreements),
 	}
-	e.events = &eventLog{environment: shared, commits: commitQueues{overdueAt: clock.Never}, wakeUps: wakeUpQueue{wake: dependencies.WakeDevice}}
-	e.buildSendingSide(dependencies)
-	e.buildStorageSide(dependencies)
-	e.prefetcher = &prefetcher{environment: shared, scheduler: e.scheduler, outbox: e.outbox, keyring: e.keyring}
-	e.intake = &intake{receiver: e.receiver, dispatcher: e.dispatcher, prefetcher: e.prefetcher, transferAgent: e.transferAgent}
+	e.sender = send.New(send.Config{
+		Environment: shared, Events: events, Network: dependencies.Sender, Sealer: e.sealer, Keyring: e.keyring, Admission: dependencies.Admission,
+	})
+	shared.CreateState(e.sender.GetStateHost(), dependencies.Random.Uint64())
+	e.receiver = e.newReceiver(dependencies)
+	e.Parts = hosting.New(hosting.Config{
+		Environment: shared, Events: events, Sender: e.sender, Receiver: e.receiver, Network: dependencies.Sender, Sealer: e.sealer, Host: moveHost{e},
+	})
+	e.compactor = &compactor{Environment: shared, events: events, sender: e.sender, stepAt: clock.Never}
+	e.storage = &storage{Environment: shared, sender: e.sender, compactor: e.compactor}
+	e.replayer = &replayer{Environment: shared, sender: e.sender, compactor: e.compactor, receiver: e.receiver}
+	e.sessions = &sessions{Environment: shared, isOnOtherShard: dependencies.IsOnOtherShard}
+	e.settings = &settings{Environment: shared, events: events, sessions: e.sessions, storage: e.storage}
+	e.eventReader = &eventReader{Environment: shared, events: events, sessions: e.sessions, settings: e.settings}
+	e.intake = &intake{receiver: e.receiver, sender: e.sender, mover: e.Moves}
+	e.sender.Connect(e.receiver, e.storage)
 	return e
 }
 
 // Advance sends what is queued and runs the timers that are due.
 func (e *Engine) Advance(now clock.Instant) {
-	if !e.isPromoted() {
+	if !e.IsPromoted() {
 		e.handlePackets(now)
 		return
 	}
-	e.Salvage.reportDataLoss(now)
-	e.Salvage.closeGaps(now)
+	e.Parts.Advance(now) // first, since a data loss changes the answers to packets
 	e.handlePackets(now)
-	e.outbox.expireMessages(now)
-	e.transit.giveDueNotices(now)
+	e.sender.ExpireMessages(now)
 	e.receiver.FlushAnswers(now)
-	e.submitter.saveQueuedSubmissions(now)
-	e.dispatcher.serveConversations(now)
-	e.dispatcher.sendRequests(now)
-	e.transferAgent.sendDueTransfers(now)
+	e.sender.SendMessages(now)
 	e.keyring.StartBatches(now)
-	e.expireCommitWaits(now)
-	e.events.wakeUps.runDueChecks(now)
-	e.Accounts.backfillCredentials(now)
+	e.events.ExpireCommitWaits(now, e.sender.GetOvertakingLead())
+	e.events.WakeUps.RunDueChecks(now)
 	e.recordListings(now)
 	e.reserveDueSpace()
 	e.compactor.advanceCompaction(now)
-	e.loader.startJob()
-	e.scheduler.expiries.dueAt = e.scheduler.getDeadline()
+	e.Loader.StartJob()
+	e.sender.FinishAdvance()
 }
 
 // Deadline returns when Advance is next needed.
 func (e *Engine) Deadline() clock.Instant {
-	if !e.isPromoted() && !e.hasPackets() {
+	if !e.IsPromoted() && !e.hasPackets() {
 		return clock.Never
 	}
-	if e.hasPackets() || e.receiver.HasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() || e.Salvage.canCloseGaps() || e.Salvage.needsVoidRecord() || e.canRecordListings() || e.Accounts.canBackfillCredentials() {
+	if e.hasPackets() || e.receiver.HasAnswersToFlush() || e.keyring.CanStartBatch() || e.Loader.CanStartJob() || e.canRecordListings() {
 		return 0
 	}
-	commitDeadline := e.events.commits.getDeadline(e.scheduler.expiries.getOvertakingLead(&e.limits))
-	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), commitDeadline, e.events.wakeUps.getDeadline(), e.transferAgent.getTransferDeadline(), e.transit.getDeadline(), e.compactor.getDeadline())
+	commitDeadline := e.events.Commits.GetDeadline(e.sender.GetOvertakingLead())
+	return min(e.sender.Deadline(), commitDeadline, e.events.WakeUps.GetDeadline(), e.Parts.Deadline(), e.compactor.getDeadline())
 }
 
 // Status is an operator's view of an Engine.
@@ -175,34 +133,37 @@ type Status struct {
 // Status describes the Engine in constant time.
 func (e *Engine) Status() Status {
 	var storageLimit int64
-	if e.isPromoted() {
+	if e.IsPromoted() {
 		storageLimit = max(0, e.getTotalLimit())
 	}
+	sending := e.sender.Status()
 	return Status{
-		Ready:             e.isPromoted(),
-		Accounts:          max(e.state.HostedCount(), len(e.listings)), // an estimate until Promote
-		PendingMessages:   e.scheduler.admission.Total().Len(),
-		WaitingMessages:   e.scheduler.admission.Total().CountWaiting(),
-		OverdueMessages:   e.state.MessageCounts().Overdue,
-		FailedMessages:    e.state.MessageCounts().Failed,
-		UnsettledMessages: e.outbox.unsettledCount,
-		HistoryMessages:   e.state.History().Len(),
-		Destinations:      e.scheduler.destinations.Len(),
-		MailboxEvents:     e.state.EventCount(),
-		MailboxBytes:      e.state.GetEventBytes(),
-		Pairs:             e.state.Pairs().Len(),
+		Ready:             e.IsPromoted(),
+		Accounts:          max(e.State.HostedCount(), e.Accounts.CountListings()), // an estimate until Promote
+		PendingMessages:   sending.PendingMessages,
+		WaitingMessages:   sending.WaitingMessages,
+		OverdueMessages:   e.State.MessageCounts().Overdue,
+		FailedMessages:    e.State.MessageCounts().Failed,
+		UnsettledMessages: sending.UnsettledMessages,
+		HistoryMessages:   e.State.History().Len(),
+		Destinations:      sending.Destinations,
+		MailboxEvents:     e.State.EventCount(),
+		MailboxBytes:      e.State.GetEventBytes(),
+		Pairs:             e.State.Pairs().Len(),
 		PairKeys:          e.keyring.Len(),
 		EarlyBytes:        e.receiver.EarlyBytes(),
 		LiveLogBytes:      e.compactor.estimateLiveBytes(),
-		StoredBytes:       e.state.TotalUsage().Sum(),
+		StoredBytes:       e.State.TotalUsage().Sum(),
 		StorageLimitBytes: storageLimit,
-		Status:            e.scheduler.flow.Status(),
+		Status:            sending.Flow,
 	}
 }
 
 // HasMessagesInFlight reports whether stopping now would delay a message or a receipt that is
 // about to complete. Messages that wait for an unreachable destination do not count.
 func (e *Engine) HasMessagesInFlight() bool {
-	return e.hasPackets() || e.scheduler.admission.Total().CountActive() > 0 || e.submitter.submissions.senders.Len() > 0 || e.receiver.HasUnansweredRequests() ||
-		e.events.commits.completions.Len() > 0 || e.events.commits.publications.Len() > 0
+	return e.hasPackets() || e.sender.HasMessagesInFlight() || e.receiver.HasUnansweredRequests() || !e.events.Commits.IsEmpty()
 }
+
+// SetBoot lets expiries outlast a restart of the process exactly. It must precede ReplayRecords.
+func (e *Engine) SetBoot(boot clock.Boot) { e.Boot = boot }

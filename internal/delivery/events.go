@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
@@ -14,38 +15,31 @@ import (
 
 // eventReader serves the clients' reads and acknowledgements.
 type eventReader struct {
-	*environment
-	events   *eventLog
+	*core.Environment
+	events   *core.EventLog
 	sessions *sessions
 	settings *settings
-}
-
-func (a *account) notifyWatchers() {
-	if a.volatile != nil {
-		for _, watcher := range a.volatile.watchers {
-			watcher.NotifyOfEvents()
-		}
-	}
+	strings  stringArena
 }
 
 // Watch implements message.Service.
 func (r *eventReader) Watch(session message.Session, watcher message.Watcher) error {
 	owner, _, err := r.sessions.checkReader(session)
 	if err == nil {
-		owner.getVolatile().watchers = append(owner.getVolatile().watchers, watcher)
+		owner.GetVolatile().Watchers = append(owner.GetVolatile().Watchers, watcher)
 	}
 	return err
 }
 
 // Unwatch implements message.Service.
 func (r *eventReader) Unwatch(session message.Session, watcher message.Watcher) {
-	if owner := r.findAccount(session.Account); owner != nil {
-		owner.getVolatile().watchers = slices.DeleteFunc(owner.getVolatile().watchers, func(other message.Watcher) bool { return other == watcher })
+	if owner := r.FindAccount(session.Account); owner != nil {
+		owner.GetVolatile().Watchers = slices.DeleteFunc(owner.GetVolatile().Watchers, func(other message.Watcher) bool { return other == watcher })
 	}
 }
 
 // parseCursor returns the cursor for text, which must not be ahead of the visible events.
-func (r *eventReader) parseCursor(owner *account, token message.TokenHash, text message.Cursor) (mailbox.Cursor, error) {
+func (r *eventReader) parseCursor(owner *core.Account, token message.TokenHash, text message.Cursor) (mailbox.Cursor, error) {
 	box := owner.Mailbox()
 	if text == "" {
 		cursor := owner.GetToken(token).Acknowledged
@@ -56,10 +50,10 @@ func (r *eventReader) parseCursor(owner *account, token message.TokenHash, text 
 	if err != nil {
 		return cursor, message.Refuse(message.CodeInvalid, "cursor %.80q is not a cursor of this account", text)
 	}
-	if !owner.isOwnCursor(cursor, lineage) {
+	if !isOwnCursor(owner, cursor, lineage) {
 		return cursor, message.Refuse(message.CodeCursorExpired, "cursor %q is from before this account was created again; read again without a cursor", text)
 	}
-	incarnationStart := protocol.Sequence{Incarnation: r.events.getIncarnation(owner)}
+	incarnationStart := protocol.Sequence{Incarnation: r.events.GetIncarnation(owner)}
 	limit := mailbox.Cursor{Events: incarnationStart, Notices: incarnationStart}
 	limit.RaiseTo(box.Visible)
 	isAhead := limit.Events.Less(cursor.Events) || limit.Notices.Less(cursor.Notices)
@@ -84,7 +78,7 @@ func (r *eventReader) ReadEvents(session message.Session, after message.Cursor, 
 		return "", err
 	}
 	cursor, err := r.parseCursor(owner, session.Token, after)
-	if refusal != nil && (err != nil || !cursor.Events.Less(owner.getVolatile().transit.latestNotice)) {
+	if refusal != nil && (err != nil || !cursor.Events.Less(owner.GetTransitNotice())) {
 		return "", refusal
 	} else if err != nil {
 		return "", err
@@ -98,7 +92,7 @@ func (r *eventReader) ReadEvents(session message.Session, after message.Cursor, 
 			break
 		}
 		if page.StopsAtDisk && !isOmitted(page, &item) {
-			page.Load = r.log.FindLoad(item.Position)
+			page.Load = r.Log.FindLoad(item.Position)
 		}
 		if page.Load != nil {
 			break
@@ -128,7 +122,7 @@ func (r *eventReader) HasFailureAfter(session message.Session, after message.Cur
 // IsTokenDormant implements message.Service.
 func (r *eventReader) IsTokenDormant(session message.Session) bool {
 	owner, err := r.sessions.checkSession(session)
-	return err == nil && r.isDormant(owner, session.Token)
+	return err == nil && r.IsDormant(owner, session.Token)
 }
 
 func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, cursor message.Cursor) error {
@@ -136,7 +130,7 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 		page.Events = append(page.Events, message.Event{Cursor: cursor, Type: message.EventSent})
 		return nil
 	}
-	stored, err := r.events.readEvent(item.Position)
+	stored, err := r.events.ReadEvent(item.Position)
 	if err != nil {
 		return err
 	}
@@ -169,7 +163,7 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 		page.Events[len(page.Events)-1].Deadline = time.UnixMicro(stored.GetAnnouncedDeadline()).UTC()
 	}
 	if stored.Roles&record.RoleOverdue != 0 || item.IsProvisional && mayResume {
-		page.Events[len(page.Events)-1].RetryUntil = r.getRetryEnd(stored.Deadline, stored.HasAutoRetry)
+		page.Events[len(page.Events)-1].RetryUntil = r.GetRetryEnd(stored.Deadline, stored.HasAutoRetry)
 	}
 	if stored.HasContent() {
 		event, start := &page.Events[len(page.Events)-1], len(page.Buffer)
@@ -181,17 +175,17 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 }
 
 func (r *eventReader) getPeerName(stored *record.Event) string {
-	switch active := r.epochs.active; {
+	switch active := r.Epochs.Active; {
 	case stored.Type == record.TypeDataLoss:
 		return ""
 	case active != nil && active.Number == stored.Epoch && len(stored.PeerHandle) > 0:
-		return r.buffers.strings.copyString(stored.PeerHandle)
+		return r.strings.copyString(stored.PeerHandle)
 	}
-	return r.epochs.getName(stored.Peer)
+	return r.Epochs.GetName(stored.Peer)
 }
 
-func (r *eventReader) formatCursor(owner *account, cursor mailbox.Cursor) message.Cursor {
-	return message.Cursor(r.buffers.strings.copyString(cursor.AppendFormatted(make([]byte, 0, 64), owner.ID(), owner.Home().Lineage)))
+func (r *eventReader) formatCursor(owner *core.Account, cursor mailbox.Cursor) message.Cursor {
+	return message.Cursor(r.strings.copyString(cursor.AppendFormatted(make([]byte, 0, 64), owner.ID(), owner.Home().Lineage)))
 }
 
 // stringArena makes many short immutable strings with one allocation.
@@ -214,9 +208,9 @@ func (r *eventReader) Acknowledge(now clock.Instant, session message.Session, te
 		done(err)
 		return
 	}
-	r.events.commits.urgentEnd = max(r.events.commits.urgentEnd, r.events.commits.acknowledgedEnd)
-	r.log.ScheduleCommit(now)
-	r.events.awaitCommit(now, completion{done: done})
+	r.events.Commits.UrgentEnd = max(r.events.Commits.UrgentEnd, r.events.Commits.AcknowledgedEnd)
+	r.Log.ScheduleCommit(now)
+	r.events.AwaitCommit(now, core.Completion{Done: done})
 }
 
 // AcknowledgeLazily implements message.Service.
@@ -232,12 +226,12 @@ func (r *eventReader) AcknowledgeLazily(now clock.Instant, session message.Sessi
 	token := owner.GetToken(session.Token)
 	cursor.RaiseTo(token.Acknowledged)
 	if cursor != token.Acknowledged {
-		if err := r.checkAckSpace(); err != nil {
+		if err := checkAckSpace(r.Log); err != nil {
 			return err
 		}
 		token.Acknowledged = cursor
-		r.events.countMissedDays(now, owner, token)
-		r.events.commits.acknowledgedEnd = r.settings.appendToken(now, owner, token, false) + 1
+		r.events.CountMissedDays(now, owner, token)
+		r.events.Commits.AcknowledgedEnd = r.events.AppendToken(now, owner, token, false) + 1
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -17,7 +18,7 @@ type listingScan struct {
 
 func (e *Engine) canRecordListings() bool {
 	scan := &e.listingScan
-	return scan.nextIndex < len(e.state.Accounts()) && e.isPromoted() && scan.batchEnd <= e.log.Committed() && e.log.HasFreeSpace()
+	return scan.nextIndex < len(e.State.Accounts()) && e.IsPromoted() && scan.batchEnd <= e.Log.Committed() && e.Log.HasFreeSpace()
 }
 
 func (e *Engine) recordListings(now clock.Instant) {
@@ -25,22 +26,22 @@ func (e *Engine) recordListings(now clock.Instant) {
 		return
 	}
 	scan := &e.listingScan
-	batch := e.state.Accounts()[scan.nextIndex:min(scan.nextIndex+listingsPerAdvance, len(e.state.Accounts()))]
+	batch := e.State.Accounts()[scan.nextIndex:min(scan.nextIndex+listingsPerAdvance, len(e.State.Accounts()))]
 	scan.nextIndex += len(batch)
 	for _, durable := range batch {
-		owner := toAccount(durable)
-		if !owner.isServed() || owner.Home().Lineage == 0 || owner.Gaps().ListedFrom != 0 {
+		owner := core.ToAccount(durable)
+		if !owner.IsServed() || owner.Home().Lineage == 0 || owner.Gaps().ListedFrom != 0 {
 			continue
 		}
 		gaps := owner.Gaps()
-		for _, held := range e.epochs.held {
-			if (gaps.ListedFrom == 0 || held.Number < gaps.ListedFrom) && owner.locate(held).key != nil {
+		for _, held := range e.Epochs.Held {
+			if (gaps.ListedFrom == 0 || held.Number < gaps.ListedFrom) && owner.Locate(held).Key != nil {
 				gaps.ListedFrom = held.Number
 			}
 		}
 		if gaps.ListedFrom != 0 {
-			scan.batchEnd = e.events.appendSetting(now, owner, &record.Record{Kind: record.KindGaps, Gaps: gaps}, false) + 1
-			e.log.ScheduleCommit(now)
+			scan.batchEnd = e.events.AppendSetting(now, owner, &record.Record{Kind: record.KindGaps, Gaps: gaps}, false) + 1
+			e.Log.ScheduleCommit(now)
 		}
 	}
 }

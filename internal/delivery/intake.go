@@ -2,29 +2,25 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/delivery/send"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// intake collects the packets of one step, so that the prefetcher sees them together. It delays nothing,
+// intake collects the packets of one step, so that their state is prefetched together. It delays nothing,
 // because the results of a packet leave the relay only in an Advance.
 type intake struct {
-	receiver      *receive.Receiver
-	dispatcher    *dispatcher
-	prefetcher    *prefetcher
-	transferAgent *transferAgent
+	receiver *receive.Receiver
+	sender   *send.Sender
+	mover    *hosting.Mover
 
 	requests []forward.Arrival
-	replies  []queuedReply
+	replies  []send.Reply
 	payloads []byte // backs those of requests and replies
-}
-
-type queuedReply struct {
-	correlationID uint64
-	payload       []byte
 }
 
 // maxIntakeBytes ends a batch of large packets early, and bounds what an intake retains.
@@ -39,17 +35,17 @@ func (i *intake) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 
 // HandleReply implements forward.Handler.
 func (i *intake) HandleReply(now clock.Instant, correlationID uint64, payload []byte) {
-	if i.transferAgent.handleReply(now, correlationID, payload) {
+	if i.mover.HandleReply(now, correlationID, payload) {
 		return
 	}
-	i.replies = append(i.replies, queuedReply{correlationID, i.copyPayload(payload)})
+	i.replies = append(i.replies, send.Reply{CorrelationID: correlationID, Payload: i.copyPayload(payload)})
 	i.handleIfFull(now)
 }
 
 // HandleFailure implements forward.Handler.
 func (i *intake) HandleFailure(now clock.Instant, correlationID uint64, failure forward.Failure) {
 	i.handlePackets(now) // an earlier reply must not undo the report
-	i.dispatcher.handleFailure(now, correlationID, failure)
+	i.sender.HandleFailure(now, correlationID, failure)
 }
 
 func (i *intake) copyPayload(payload []byte) []byte {
@@ -67,11 +63,11 @@ func (i *intake) handleIfFull(now clock.Instant) {
 
 // handlePackets empties the intake.
 func (i *intake) handlePackets(now clock.Instant) {
-	i.prefetcher.prefetchReplies(i.replies)
+	i.sender.PrefetchReplies(i.replies)
 	for _, reply := range i.replies {
-		i.dispatcher.handleReply(now, reply.correlationID, reply.payload)
+		i.sender.HandleReply(now, reply)
 	}
-	i.prefetcher.prefetchRequests(i.requests)
+	i.sender.PrefetchRequests(i.requests)
 	for _, arrival := range i.requests {
 		i.receiver.HandleRequest(now, arrival)
 	}

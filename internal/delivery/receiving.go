@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/receive"
@@ -12,12 +13,12 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-func (e *Engine) newReceiver(dependencies Dependencies) *receive.Receiver {
-	limits := &e.limits
+func (e *Engine) newReceiver(dependencies core.Dependencies) *receive.Receiver {
+	limits := &e.Limits
 	return receive.New(receive.Config{
-		State: e.state, Log: e.log, Host: receiverHost{e}, Epochs: &e.epochs, Shortcuts: e.shortcuts, Network: dependencies.Sender,
-		Sealer: e.sealer, Keyring: e.keyring, Wall: e.wall, Counters: dependencies.Counters,
-		Malformed: e.counters.malformed, Unauthentic: e.counters.unauthentic,
+		State: e.State, Log: e.Log, Host: receiverHost{e}, Epochs: &e.Epochs, Shortcuts: e.Shortcuts, Network: dependencies.Sender,
+		Sealer: e.sealer, Keyring: e.keyring, Wall: e.Wall, Counters: dependencies.Counters,
+		Malformed: e.Counters.Malformed, Unauthentic: e.Counters.Unauthentic,
 		Limits: receive.Limits{
 			MessageTimeout: limits.MessageTimeout.Duration, Retention: limits.Retention.Duration, AutoRetryPeriod: limits.AutoRetryPeriod.Duration,
 			Pairs: limits.Pairs, StrangerMessages: limits.StrangerMessages, EarlyBytes: limits.EarlyBytes, UnopenedBytes: limits.UnopenedBytes,
@@ -29,17 +30,17 @@ func (e *Engine) newReceiver(dependencies Dependencies) *receive.Receiver {
 type receiverHost struct{ engine *Engine }
 
 func (h receiverHost) AppendRecord(now clock.Instant, appended *record.Record) {
-	h.engine.events.appendRecord(now, appended, true)
+	h.engine.events.AppendRecord(now, appended, true)
 }
 
 func (h receiverHost) AppendMessage(now clock.Instant, recipient *state.Account, event *record.Event) *dedup.Pair {
-	owner := toAccount(recipient)
-	event.Stamp = h.engine.events.allocateSequence(owner)
-	_, effect := h.engine.events.appendEvent(now, owner, event, nil)
+	owner := core.ToAccount(recipient)
+	event.Stamp = h.engine.events.AllocateSequence(owner)
+	_, effect := h.engine.events.AppendEvent(now, owner, event, 0)
 	return effect.Pair
 }
 
-func (h receiverHost) GetUrgentEnd() store.Position { return h.engine.events.commits.urgentEnd }
+func (h receiverHost) GetUrgentEnd() store.Position { return h.engine.events.Commits.UrgentEnd }
 
 func (h receiverHost) IsMailboxFull(recipient *state.Account, pair *dedup.Pair, size int) bool {
 	return h.engine.isMailboxFull(recipient, pair, size)
@@ -48,13 +49,31 @@ func (h receiverHost) IsMailboxFull(recipient *state.Account, pair *dedup.Pair, 
 func (h receiverHost) ReclaimSpace(now clock.Instant) { h.engine.reclaimSpace(now) }
 
 func (h receiverHost) FindListedKey(recipient *state.Account, held *epoch.Epoch) *identity.PrivateKey {
-	return toAccount(recipient).locate(held).key
+	return core.ToAccount(recipient).Locate(held).Key
 }
 
 func (h receiverHost) HandleLocalAnswer(now clock.Instant, local any, watermark protocol.Sequence, answer protocol.Answer) {
-	h.engine.dispatcher.applyAnswer(now, local.(*conversation), watermark, &answer)
+	h.engine.sender.HandleLocalAnswer(now, local, watermark, answer)
 }
 
 func (h receiverHost) ReceiveTransfer(now clock.Instant, from *receive.Source, transfer *protocol.Transfer) {
-	h.engine.transferAgent.receiveTransfer(now, from, transfer)
+	h.engine.Moves.ReceiveTransfer(now, from, transfer)
+}
+
+// moveHost implements hosting.Host.
+type moveHost struct{ engine *Engine }
+
+func (h moveHost) FindServedAccount(id identity.AccountID) (*core.Account, error) {
+	return h.engine.findServedAccount(id)
+}
+
+func (h moveHost) CheckImportSpace(now clock.Instant, owner *core.Account, pieceSize int) error {
+	refusal := errImportTooLarge
+	if !h.engine.Log.HasFreeSpace() {
+		refusal = errStorageFull
+	} else if h.engine.fitsImport(owner, pieceSize) {
+		return nil
+	}
+	h.engine.reclaimSpace(now)
+	return refusal
 }

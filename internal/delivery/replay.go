@@ -3,11 +3,12 @@ package delivery
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/send"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -16,8 +17,8 @@ var ErrReplayOvertaken = errors.New("the log was trimmed beyond the replay")
 
 // replayer feeds the log to the state of a Standby.
 type replayer struct {
-	*environment
-	outbox    *outbox
+	*core.Environment
+	sender    *send.Sender
 	compactor *compactor
 	receiver  *receive.Receiver
 
@@ -38,24 +39,24 @@ const (
 // restart calls it so that a large log need not block the driver, and a follower whenever Log.Committed has moved.
 // It does nothing in another role. After an error the Engine must be discarded.
 func (e *Engine) ReplayRecords(now clock.Instant, maxCount int) (isComplete bool, err error) {
-	if e.isPromoted() {
+	if e.IsPromoted() {
 		return true, nil
 	}
-	return e.replayer.replayRecords(now, min(e.log.Committed(), e.log.End()), maxCount)
+	return e.replayer.replayRecords(now, min(e.Log.Committed(), e.Log.End()), maxCount)
 }
 
 func (r *replayer) replayRecords(now clock.Instant, end store.Position, maxCount int) (isComplete bool, err error) {
-	start := r.log.Start()
+	start := r.Log.Start()
 	if r.phase == replayNotStarted {
 		r.phase, r.next, r.trimmed = replayCatchingUp, start, start
 	}
 	if r.next < start {
 		return false, fmt.Errorf("%w: it starts at position %d, the next record is at %d", ErrReplayOvertaken, start, r.next)
 	}
-	for replayed := &r.buffers.record; r.next < end && maxCount > 0; maxCount-- {
+	for replayed := &r.Buffers.Record; r.next < end && maxCount > 0; maxCount-- {
 		position := r.next
 		r.compactor.offerMark(start, position)
-		data, next, err := r.log.Read(position, r.buffers.read)
+		data, next, err := r.Log.Read(position, r.Buffers.Read)
 		if err == nil {
 			err = replayed.Decode(data)
 		}
@@ -63,13 +64,13 @@ func (r *replayer) replayRecords(now clock.Instant, end store.Position, maxCount
 			return false, fmt.Errorf("replay log position %d: %w", position, err)
 		}
 		r.applyRecord(now, replayed, position, len(data))
-		r.buffers.read, r.next = data, next
+		r.Buffers.Read, r.next = data, next
 	}
 	if r.next < end {
 		return false, nil
 	}
 	r.phase = replayFollowing
-	r.state.SortMailboxes()
+	r.State.SortMailboxes()
 	r.compactor.limitFingerprints()
 	r.followTrim(start)
 	return true, nil
@@ -77,22 +78,22 @@ func (r *replayer) replayRecords(now clock.Instant, end store.Position, maxCount
 
 // applyRecord is state.State.Apply, and the little that an Active Engine does besides it and a Standby needs too.
 func (r *replayer) applyRecord(now clock.Instant, replayed *record.Record, position store.Position, size int) {
-	pairCount := r.state.Pairs().Len()
+	pairCount := r.State.Pairs().Len()
 	if replayed.Kind == record.KindEvent {
-		owner, event := r.internAccount(replayed.Account), &replayed.Event
+		owner, event := r.InternAccount(replayed.Account), &replayed.Event
 		if event.Type == record.TypeSent && event.Roles&record.RoleState != 0 {
-			r.outbox.recordReplacedSend(owner, event, position)
+			r.sender.RecordReplacedSend(owner, event, position)
 		}
-		r.state.ApplyEvent(now, &owner.Account, event, position, size)
+		r.State.ApplyEvent(now, &owner.Account, event, position, size)
 		if event.Roles&record.RoleMailbox != 0 { // it is committed
 			owner.Mailbox().Visible.Events.RaiseTo(event.Stamp)
 		}
 	} else {
-		r.state.Apply(now, replayed, position, size)
+		r.State.Apply(now, replayed, position, size)
 	}
 	// No record says which idle pairs the leader has dropped, so a follower drops its own by the same rule.
-	if r.phase == replayFollowing && r.state.Pairs().Len() > pairCount {
-		r.receiver.SweepPairs(now, r.state.GetReplayTime())
+	if r.phase == replayFollowing && r.State.Pairs().Len() > pairCount {
+		r.receiver.SweepPairs(now, r.State.GetReplayTime())
 	}
 }
 
@@ -103,7 +104,7 @@ func (r *replayer) followTrim(start store.Position) {
 		return
 	}
 	r.trimmed = start
-	r.state.DropBefore(start)
+	r.State.DropBefore(start)
 	r.compactor.dropMarksThrough(start)
-	r.outbox.replacedSends = slices.DeleteFunc(r.outbox.replacedSends, func(replaced replacedSend) bool { return replaced.position < start })
+	r.sender.DropReplacedSends(start)
 }

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -21,17 +22,17 @@ var (
 )
 
 func (s *storage) getDueAckBytes() int64 {
-	return int64(min(s.state.EventCount()+s.state.MessageCounts().DueEvents, maxReservedAcks)) * ackSize
+	return int64(min(s.State.EventCount()+s.State.MessageCounts().DueEvents, maxReservedAcks)) * ackSize
 }
 
 func (s *storage) reserveDueSpace() {
-	if s.isPromoted() {
-		s.log.ReserveDueSpace(int64(s.state.MessageCounts().DueEvents)*noticeSize, s.getDueAckBytes())
+	if s.IsPromoted() {
+		s.Log.ReserveDueSpace(int64(s.State.MessageCounts().DueEvents)*noticeSize, s.getDueAckBytes())
 	}
 }
 
-func (e *environment) checkAckSpace() error {
-	switch onDisk, onReplica := e.log.HasAckSpace(); {
+func checkAckSpace(log core.SpaceBudget) error {
+	switch onDisk, onReplica := log.HasAckSpace(); {
 	case !onDisk:
 		return errDiskFull
 	case !onReplica:
@@ -42,10 +43,10 @@ func (e *environment) checkAckSpace() error {
 
 // CheckSettingSpace refuses a record that clients can cause without limit, if it would use the reserve.
 func (s *storage) CheckSettingSpace() error {
-	if s.isPromoted() && s.log.GetSpareBytes() <= s.getDueAckBytes() {
+	if s.IsPromoted() && s.Log.GetSpareBytes() <= s.getDueAckBytes() {
 		return errDiskFull
 	}
-	if s.isPromoted() && s.log.IsPrimaryFull() {
+	if s.IsPromoted() && s.Log.IsPrimaryFull() {
 		return errPrimaryFull
 	}
 	return nil

@@ -3,13 +3,15 @@ package delivery
 import (
 	"errors"
 
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // sessions finds the account of a client's or an operator's request, or the reason to refuse it.
 type sessions struct {
-	*environment
+	*core.Environment
 
 	isOnOtherShard func(identity.AccountID) bool
 }
@@ -18,31 +20,31 @@ type sessions struct {
 // so its events stay readable in an outdated epoch.
 func (s *sessions) Authenticate(handle string, token message.TokenHash) (message.Session, error) {
 	switch {
-	case !s.isPromoted():
-		return message.Session{}, errRecovering
-	case s.epochs.active == nil:
-		return message.Session{}, errNoEpoch
+	case !s.IsPromoted():
+		return message.Session{}, core.ErrRecovering
+	case s.Epochs.Active == nil:
+		return message.Session{}, core.ErrNoEpoch
 	}
-	id, found := s.epochs.resolveName(handle)
-	if owner := s.findAccount(id); found && owner != nil && owner.AcceptsToken(token) {
+	id, found := s.Epochs.ResolveName(handle)
+	if owner := s.FindAccount(id); found && owner != nil && owner.AcceptsToken(token) {
 		session, err := message.Session{Account: id, Token: token}, s.checkServed(owner)
 		if errors.Is(err, errOtherShard) { // a failure notice is readable during a move between shards
 			_, _, err = s.checkReader(session)
 		}
 		return session, err
 	}
-	if owner := s.findAccount(id); found && owner != nil && owner.isVoidOrReplaced(token) {
+	if owner := s.FindAccount(id); found && owner != nil && isVoidOrReplaced(owner, token) {
 		return message.Session{}, s.refuseAccount(id, errVoidToken)
 	}
-	tokenOwner := toAccount(s.state.FindTokenOwner(token))
+	tokenOwner := core.ToAccount(s.State.FindTokenOwner(token))
 	opensOtherAccount := tokenOwner != nil && tokenOwner.AcceptsToken(token)
 	_, isID := identity.ParseAccountID(handle)
-	switch isUncertain := !isID && !s.epochs.IsHandleCurrent(handle); {
+	switch isUncertain := !isID && !s.Epochs.IsHandleCurrent(handle); {
 	case isUncertain && opensOtherAccount:
 		return message.Session{}, message.ErrOutdatedHandle
-	case isUncertain && (s.findAccount(id).findDestination() != 0 || s.hasUnreplayedShard()):
+	case isUncertain && (s.FindAccount(id).FindDestination() != 0 || s.hasUnreplayedShard()):
 		// The token may have left with its account, or be in the log of a shard that has not started.
-		return message.Session{}, errOutdatedEpoch
+		return message.Session{}, core.ErrOutdatedEpoch
 	case isUncertain:
 		return message.Session{}, message.ErrTokenNotOnShard
 	case opensOtherAccount && !found:
@@ -50,11 +52,11 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 	case opensOtherAccount:
 		return message.Session{}, s.refuseOtherToken(handle, tokenOwner)
 	}
-	return message.Session{}, s.refuseAccount(id, errUnauthorized)
+	return message.Session{}, s.refuseAccount(id, core.ErrUnauthorized)
 }
 
 // refuseUnknownHandle names the new home of tokenOwner if it has moved, since handle may be its former one.
-func (s *sessions) refuseUnknownHandle(handle string, tokenOwner *account) *message.Refusal {
+func (s *sessions) refuseUnknownHandle(handle string, tokenOwner *core.Account) *message.Refusal {
 	if moved, isRefusal := errors.AsType[*message.Refusal](s.checkServed(tokenOwner)); isRefusal && moved.MovedTo != 0 {
 		moved.IsForToken = true
 		return moved
@@ -63,13 +65,13 @@ func (s *sessions) refuseUnknownHandle(handle string, tokenOwner *account) *mess
 }
 
 // refuseOtherToken does not claim that name is another account while tokenOwner has no handle, as before its first epoch.
-func (s *sessions) refuseOtherToken(name string, tokenOwner *account) *message.Refusal {
+func (s *sessions) refuseOtherToken(name string, tokenOwner *core.Account) *message.Refusal {
 	_, isID := identity.ParseAccountID(name)
-	if _, isListed := s.epochs.active.Snapshot.FindID(tokenOwner.ID()); isID || isListed {
+	if _, isListed := s.Epochs.Active.Snapshot.FindID(tokenOwner.ID()); isID || isListed {
 		return message.RefuseOtherToken(name)
 	}
 	return message.Refuse(message.CodeForbidden, "the token's account is not in epoch %d, so it has no handle and cannot be named %q; "+
-		"name it by its ID, %s, until an epoch lists it", s.epochs.active.Number, name, tokenOwner.ID())
+		"name it by its ID, %s, until an epoch lists it", s.Epochs.Active.Number, name, tokenOwner.ID())
 }
 
 // hasUnreplayedShard asks about an ID that no account has, which only a shard with an unread log may host.
@@ -78,28 +80,28 @@ func (s *sessions) hasUnreplayedShard() bool {
 }
 
 // checkSession returns the session's account.
-func (s *sessions) checkSession(session message.Session) (*account, error) {
-	owner := s.findAccount(session.Account)
+func (s *sessions) checkSession(session message.Session) (*core.Account, error) {
+	owner := s.FindAccount(session.Account)
 	switch {
-	case !s.isPromoted():
-		return nil, errRecovering
+	case !s.IsPromoted():
+		return nil, core.ErrRecovering
 	case owner == nil || session.Token == message.TokenHash{}:
-		return nil, s.refuseAccount(session.Account, errUnauthorized)
+		return nil, s.refuseAccount(session.Account, core.ErrUnauthorized)
 	case owner.AcceptsToken(session.Token):
-	case owner.isVoidOrReplaced(session.Token):
+	case isVoidOrReplaced(owner, session.Token):
 		return nil, s.refuseAccount(session.Account, errVoidToken)
 	default:
-		return nil, s.refuseAccount(session.Account, errUnauthorized)
+		return nil, s.refuseAccount(session.Account, core.ErrUnauthorized)
 	}
 	return owner, s.checkServed(owner)
 }
 
-func (s *sessions) checkServed(owner *account) error {
-	if owner.isServed() {
+func (s *sessions) checkServed(owner *core.Account) error {
+	if owner.IsServed() {
 		return nil
 	}
 	refusal := s.refuseAccount(owner.ID(), message.Refuse(message.CodeForbidden, "this relay is not the home of account %s", owner.ID()))
-	if refusal.MovedTo != 0 && owner.getVolatile().transit != nil {
+	if refusal.MovedTo != 0 && hosting.IsInTransit(owner) {
 		refusal.NoticesFor = owner.ID()
 	}
 	return refusal
@@ -112,21 +114,21 @@ func (s *sessions) refuseAccount(id identity.AccountID, refusal *message.Refusal
 	if s.isOnOtherShard != nil && s.isOnOtherShard(id) {
 		return errOtherShard
 	}
-	if destination := s.findAccount(id).findDestination(); destination != 0 {
+	if destination := s.FindAccount(id).FindDestination(); destination != 0 {
 		return newMovedError(destination)
 	}
 	return refusal
 }
 
 // findServedAccount returns an account for an operator's request.
-func (s *sessions) findServedAccount(id identity.AccountID) (*account, error) {
-	found := s.findAccount(id)
+func (s *sessions) findServedAccount(id identity.AccountID) (*core.Account, error) {
+	found := s.FindAccount(id)
 	switch {
-	case !s.isPromoted():
-		return nil, errRecovering
-	case !found.isServed() && s.isOnOtherShard != nil && s.isOnOtherShard(id):
+	case !s.IsPromoted():
+		return nil, core.ErrRecovering
+	case !found.IsServed() && s.isOnOtherShard != nil && s.isOnOtherShard(id):
 		return nil, errOtherShard
-	case !found.isServed():
+	case !found.IsServed():
 		return nil, message.Refuse(message.CodeNotFound, "account %s is not hosted on this relay", id)
 	}
 	return found, nil
@@ -134,30 +136,48 @@ func (s *sessions) findServedAccount(id identity.AccountID) (*account, error) {
 
 // IdentifyToken implements message.OwnerService.
 func (s *sessions) IdentifyToken(token message.TokenHash) (session message.Session, handle string, err error) {
-	tokenOwner := s.state.FindTokenOwner(token)
+	tokenOwner := s.State.FindTokenOwner(token)
 	switch {
-	case !s.isPromoted():
-		return session, "", errRecovering
-	case s.epochs.active == nil:
-		return session, "", errNoEpoch
+	case !s.IsPromoted():
+		return session, "", core.ErrRecovering
+	case s.Epochs.Active == nil:
+		return session, "", core.ErrNoEpoch
 	case tokenOwner == nil && s.hasUnreplayedShard():
 		return session, "", errOtherShard
 	case tokenOwner == nil:
-		return session, "", errUnauthorized
+		return session, "", core.ErrUnauthorized
 	}
 	session = message.Session{Account: tokenOwner.ID(), Token: token}
 	_, err = s.checkSession(session)
-	return session, s.epochs.getName(session.Account), err
+	return session, s.Epochs.GetName(session.Account), err
 }
 
 // CheckUnrestricted implements message.OwnerService.
 func (s *sessions) CheckUnrestricted(session message.Session) error {
 	owner, err := s.checkSession(session)
 	switch {
-	case err != nil && (owner == nil || !owner.awaitsImport()): // the new home may have revoked the token
+	case err != nil && (owner == nil || !hosting.AwaitsImport(owner)): // the new home may have revoked the token
 		return err
 	case !session.Token.IsUnrestricted():
 		return errRestricted
 	}
 	return nil
+}
+
+func newMovedError(destination identity.RelayTag) *message.Refusal {
+	refusal := message.Refuse(message.CodeForbidden, "this relay is not the home of the account any more: it has moved to relay %s", destination)
+	refusal.MovedTo = destination
+	return refusal
+}
+
+// checkReader is checkSession for a read. An exported account with a notice passes, and refusal is then for the reads that follow it.
+func (s *sessions) checkReader(session message.Session) (owner *core.Account, refusal, err error) {
+	owner, err = s.checkSession(session)
+	if err != nil && owner != nil && !owner.GetTransitNotice().IsZero() {
+		if moved, isRefusal := errors.AsType[*message.Refusal](err); isRefusal && moved.MovedTo != 0 && !hosting.HasDueTransitNotices(owner) {
+			moved.NoticesFor = identity.AccountID{}
+		}
+		return owner, err, nil
+	}
+	return owner, nil, err
 }

@@ -10,14 +10,14 @@ const LateShardFlag = 0x80
 
 // RegisterShard appends an entry of the shard registry, and retains membership. It must not be called before Promote.
 func (e *Engine) RegisterShard(now clock.Instant, index uint8, membership []byte) {
-	e.events.appendRecord(now, &record.Record{Kind: record.KindShard, ShardIndex: index, ShardMembership: membership}, true)
+	e.events.AppendRecord(now, &record.Record{Kind: record.KindShard, ShardIndex: index, ShardMembership: membership}, true)
 }
 
 // ListRegisteredShards returns the last membership that RegisterShard was given for each index.
-func (e *Engine) ListRegisteredShards() map[uint8][]byte { return e.state.ListShards() }
+func (e *Engine) ListRegisteredShards() map[uint8][]byte { return e.State.ListShards() }
 
 func (e *Engine) mergeShardEntry(now clock.Instant, index uint8, membership []byte) {
-	if len(e.state.ListShards()[index]) == 0 {
+	if len(e.State.ListShards()[index]) == 0 {
 		e.RegisterShard(now, index, membership)
 	}
 	if len(membership) > 0 {

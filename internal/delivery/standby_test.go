@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -80,7 +81,7 @@ func TestFollowerFreesEventsAndKeepsQuotasCurrent(t *testing.T) {
 		expectEqual(t, "stored bytes of the follower", follower.StoredBytes, leader.StoredBytes)
 	}
 	expectEqual(t, "events of the follower", home.follower.Status().MailboxEvents, 0)
-	expectEqual(t, "role of the follower", home.follower.Role(), delivery.Standby)
+	expectEqual(t, "role of the follower", home.follower.GetRole(), core.Standby)
 	_, err := home.follower.Authenticate(recipient.handle, recipient.session.Token)
 	expectCode(t, err, message.CodeNotReady)
 }

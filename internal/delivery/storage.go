@@ -3,8 +3,10 @@ package delivery
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/quota"
+	"mosaiccommons.example/hypermesh/internal/delivery/send"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -26,33 +28,33 @@ var (
 
 // storage decides how much of the log each account may use.
 type storage struct {
-	*environment
-	outbox    *outbox
+	*core.Environment
+	sender    *send.Sender
 	compactor *compactor
 }
 
 // getTotalLimit gives live data half of the log's capacity, so that compaction has space and copies a byte about once.
 func (s *storage) getTotalLimit() int64 {
-	return min(s.limits.TotalMailboxBytes, s.log.GetCapacity()/2-s.compactor.estimateIndexBytes())
+	return min(s.Limits.TotalMailboxBytes, s.Log.GetCapacity()/2-s.compactor.estimateIndexBytes())
 }
 
 // getAllowance returns how much an account may store of received messages, and separately of all else.
 func (s *storage) getAllowance() int64 {
-	return s.state.GetAllowance(s.getTotalLimit())
+	return s.State.GetAllowance(s.getTotalLimit())
 }
 
 // isOversized reports whether a message of size bytes must wait for space. An account's last message may exceed
 // its allowance, but not once the total is at its limit: many small accounts would then fill the log.
 func (s *storage) isOversized(size int, allowance int64) bool {
-	return int64(size) > max(allowance, smallMessageSize) && s.state.TotalUsage().Sum() >= s.getTotalLimit()
+	return int64(size) > max(allowance, smallMessageSize) && s.State.TotalUsage().Sum() >= s.getTotalLimit()
 }
 
 // GetImportBudget returns how many bytes, as GetStoredBytes counts them, imports may add.
 func (s *storage) GetImportBudget() int64 {
-	if !s.log.HasFreeSpace() {
+	if !s.Log.HasFreeSpace() {
 		return -1
 	}
-	return s.getTotalLimit() - s.state.TotalUsage().Sum()
+	return s.getTotalLimit() - s.State.TotalUsage().Sum()
 }
 
 // ReclaimImportSpace must follow a refusal for lack of GetImportBudget. The log then compacts, and looks for larger replicas.
@@ -60,29 +62,29 @@ func (s *storage) ReclaimImportSpace(now clock.Instant) { s.reclaimSpace(now) }
 
 // fitsImport reports whether an import of owner may go on with a piece of pieceSize bytes. An account of any size
 // fits within the total limit, and beyond that only one that its reserve could hold.
-func (s *storage) fitsImport(owner *account, pieceSize int) bool {
+func (s *storage) fitsImport(owner *core.Account, pieceSize int) bool {
 	return int64(pieceSize) <= max(s.GetImportBudget(), s.getAllowance()-owner.Usage().Sum())
 }
 
-// checkStorage returns an error if owner cannot store one more message for recipient. Messages with auto-retry
+// CheckStorage returns an error if owner cannot store one more message for recipient. Messages with auto-retry
 // can stay for days, so they leave half of a share to the account's others.
-func (s *storage) checkStorage(now clock.Instant, owner *account, recipient identity.AccountID, size int, hasAutoRetry bool) (isInSecondShare bool, err error) {
+func (s *storage) CheckStorage(now clock.Instant, owner *core.Account, recipient identity.AccountID, size int, hasAutoRetry bool) (isInSecondShare bool, err error) {
 	eventBytes, allowance := owner.Usage()[quota.ClassOwn], s.getAllowance()
-	historyBytes := int64(max(0, s.state.History().CountEntries(owner.Index())-s.getHistoryShare())) * historyEntrySize
+	historyBytes := int64(max(0, s.State.History().CountEntries(owner.Index())-s.getHistoryShare())) * historyEntrySize
 	fitsShare := func(messageBytes int64) bool {
-		return eventBytes < s.limits.MailboxBytes && eventBytes+historyBytes+messageBytes < allowance && (!hasAutoRetry || 2*messageBytes < allowance)
+		return eventBytes < s.Limits.MailboxBytes && eventBytes+historyBytes+messageBytes < allowance && (!hasAutoRetry || 2*messageBytes < allowance)
 	}
-	retainedBytes := owner.Usage()[quota.ClassRetained] + owner.getVolatile().sending.submissions.estimateQueuedCharge()
-	refusal, cause := errOwnShare, s.counters.refusedStorage
+	retainedBytes := owner.Usage()[quota.ClassRetained] + send.EstimateQueuedCharge(owner)
+	refusal, cause := errOwnShare, s.Counters.RefusedStorage
 	switch {
-	case !s.log.HasFreeSpace() || s.isOversized(size, allowance) || historyBytes > 0 && s.state.History().Len() >= s.limits.MaxHistoryMessages:
+	case !s.Log.HasFreeSpace() || s.isOversized(size, allowance) || historyBytes > 0 && s.State.History().Len() >= s.Limits.MaxHistoryMessages:
 		refusal = errStorageFull
 	case fitsShare(retainedBytes):
 		return false, nil
-	case fitsShare(s.outbox.measureSecondShare(owner, recipient, allowance)):
+	case fitsShare(s.sender.MeasureSecondShare(owner, recipient, allowance)):
 		return true, nil
-	case eventBytes >= min(retainedBytes+historyBytes, s.limits.MailboxBytes, allowance):
-		refusal, cause = errOwnEvents, s.counters.refusedMailbox
+	case eventBytes >= min(retainedBytes+historyBytes, s.Limits.MailboxBytes, allowance):
+		refusal, cause = errOwnEvents, s.Counters.RefusedMailbox
 	}
 	cause.Increment()
 	s.reclaimSpace(now)
@@ -91,19 +93,19 @@ func (s *storage) checkStorage(now clock.Instant, owner *account, recipient iden
 
 // reclaimSpace follows a refusal. No timer would, because nothing is appended to a full log.
 func (s *storage) reclaimSpace(now clock.Instant) {
-	s.log.RequestCapacity()
-	s.outbox.expireOutbox(now)
+	s.Log.RequestCapacity()
+	s.sender.ExpireOutcomes(now)
 	s.compactor.checkCompaction(now)
 }
 
-func (s *storage) getMailboxLimit() int64 { return min(s.limits.MailboxBytes, s.getAllowance()) }
+func (s *storage) getMailboxLimit() int64 { return min(s.Limits.MailboxBytes, s.getAllowance()) }
 
 // isMailboxFull reports whether the sender of pair has used up its share of the recipient's mailbox.
 func (s *storage) isMailboxFull(recipient *state.Account, pair *dedup.Pair, size int) bool {
 	limit := s.getMailboxLimit()
 	isFull := admission.ExceedsShare(pair.UnreadBytes, recipient.Usage()[quota.ClassReceived], limit) || s.isOversized(size, limit)
 	if isFull {
-		s.log.RequestCapacity()
+		s.Log.RequestCapacity()
 	}
 	return isFull
 }
@@ -111,13 +113,13 @@ func (s *storage) isMailboxFull(recipient *state.Account, pair *dedup.Pair, size
 // getHistoryShare returns how many statuses and idempotency keys an account has free of charge. Together
 // those take up to an eighth of the log's capacity.
 func (s *storage) getHistoryShare() int {
-	totalCount := int(min(int64(s.limits.HistoryMessages), s.log.GetCapacity()/8/historyEntrySize))
-	return max(minHistoryShare, totalCount/max(1, s.state.HostedCount()))
+	totalCount := int(min(int64(s.Limits.HistoryMessages), s.Log.GetCapacity()/8/historyEntrySize))
+	return max(minHistoryShare, totalCount/max(1, s.State.HostedCount()))
 }
 
 // StorageUse is what one account stores, with the overhead that byte limits count for each item.
 type StorageUse struct {
-	Account string // see epochSet.getName
+	Account string // see EpochSet.GetName
 	// ReceivedBytes is for unacknowledged messages, and OtherBytes for all else.
 	ReceivedBytes, OtherBytes int64
 	// IsFull says that the relay refuses at least the account's busiest sender, or the account itself.
@@ -126,20 +128,20 @@ type StorageUse struct {
 
 // ListLargestAccounts returns up to count of the accounts that store the most, largest first.
 func (s *storage) ListLargestAccounts(count int) (uses []StorageUse) {
-	if !s.isPromoted() {
+	if !s.IsPromoted() {
 		return nil
 	}
-	for _, holder := range s.state.ListLargestAccounts(count) {
+	for _, holder := range s.State.ListLargestAccounts(count) {
 		received := holder.Usage[quota.ClassReceived]
 		other := holder.Usage.Sum() - received
-		uses = append(uses, StorageUse{s.epochs.getName(holder.Account), received, other, max(2*received, other) >= s.getMailboxLimit()})
+		uses = append(uses, StorageUse{s.Epochs.GetName(holder.Account), received, other, max(2*received, other) >= s.getMailboxLimit()})
 	}
 	return uses
 }
 
 // GetStoredBytes returns what an account stores.
 func (s *storage) GetStoredBytes(id identity.AccountID) int64 {
-	if found := s.findAccount(id); found != nil {
+	if found := s.FindAccount(id); found != nil {
 		return found.Usage().Sum()
 	}
 	return 0

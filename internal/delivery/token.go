@@ -4,52 +4,24 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // settings changes an account's tokens, devices, block list and policy.
 type settings struct {
-	*environment
-	events   *eventLog
+	*core.Environment
+	events   *core.EventLog
 	sessions *sessions
 	storage  *storage
 }
 
-// saveToken is appendToken, and calls done once the change is committed.
-func (s *settings) saveToken(now clock.Instant, owner *account, token record.Token, done func(error)) {
-	s.appendToken(now, owner, token, true)
-	s.events.awaitCommit(now, completion{done: done})
-}
-
-// appendToken changes a token, and frees the events that all tokens have acknowledged.
-func (s *settings) appendToken(now clock.Instant, owner *account, token record.Token, urgent bool) store.Position {
-	freed := owner.Mailbox().FindLastStamp(s.findLowestAcknowledged(owner, token))
-	for _, end := range owner.Mailbox().ListIncarnationEnds() { // in a late tail, Freed counts only for its own incarnation
-		if end.Less(freed) {
-			s.events.appendSetting(now, owner, &record.Record{Kind: record.KindToken, Token: token, Freed: end}, false)
-		}
-	}
-	return s.events.appendSetting(now, owner, &record.Record{Kind: record.KindToken, Token: token, Freed: freed}, urgent)
-}
-
-// findLowestAcknowledged returns how far every token of owner has acknowledged once changed is stored, except the
-// dormant ones. It is zero without such a token, so that the account keeps its events.
-func (s *settings) findLowestAcknowledged(owner *account, changed record.Token) (lowest protocol.Sequence) {
-	isDefault := changed == record.Token{Hash: changed.Hash} // that also deletes its device, and so ends its dormancy
-	isFound := owner.IsHeld(changed) && (isDefault || !s.isDormant(owner, changed.Hash))
-	if isFound {
-		lowest = changed.Acknowledged.Events
-	}
-	for token := range owner.HeldTokens {
-		if token.Hash != changed.Hash && (!isFound || token.Acknowledged.Events.Less(lowest)) && !s.isDormant(owner, token.Hash) {
-			lowest, isFound = token.Acknowledged.Events, true
-		}
-	}
-	return lowest
+// saveToken is AppendToken, and calls done once the change is committed.
+func (s *settings) saveToken(now clock.Instant, owner *core.Account, token record.Token, done func(error)) {
+	s.events.AppendToken(now, owner, token, true)
+	s.events.AwaitCommit(now, core.Completion{Done: done})
 }
 
 // AddToken implements message.Service. A new token sees every event that has not been freed.
@@ -62,19 +34,19 @@ func (s *settings) AddToken(now clock.Instant, id identity.AccountID, hash messa
 	if !s.admitToken(now, owner, hash, done) {
 		return
 	}
-	s.saveToken(now, owner, record.Token{Hash: hash, Status: record.TokenAdded, VoidGeneration: s.state.VoidGeneration()}, done)
+	s.saveToken(now, owner, record.Token{Hash: hash, Status: record.TokenAdded, VoidGeneration: s.State.VoidGeneration()}, done)
 }
 
 // admitToken reports whether hash can be added to owner. If not, it calls done: with a refusal, or with the commit of
 // the earlier request that this one repeats. Clients choose hash, so it can be any value.
-func (s *settings) admitToken(now clock.Instant, owner *account, hash message.TokenHash, done func(error)) bool {
+func (s *settings) admitToken(now clock.Instant, owner *core.Account, hash message.TokenHash, done func(error)) bool {
 	switch err := s.checkNewToken(owner, hash); {
 	case owner.AcceptsToken(hash):
-		s.events.awaitCommit(now, completion{done: done})
+		s.events.AwaitCommit(now, core.Completion{Done: done})
 	case err != nil:
 		done(err)
-	case len(slices.Collect(owner.HeldTokens)) >= s.limits.TokensPerAccount:
-		done(newTokenLimitError(owner.ID(), s.limits.TokensPerAccount))
+	case len(slices.Collect(owner.HeldTokens)) >= s.Limits.TokensPerAccount:
+		done(newTokenLimitError(owner.ID(), s.Limits.TokensPerAccount))
 	default:
 		return true
 	}
@@ -82,11 +54,11 @@ func (s *settings) admitToken(now clock.Instant, owner *account, hash message.To
 }
 
 // checkNewToken refuses a hash that owner has or had, or whose ID is in use.
-func (s *settings) checkNewToken(owner *account, hash message.TokenHash) error {
+func (s *settings) checkNewToken(owner *core.Account, hash message.TokenHash) error {
 	switch {
 	case owner.GetToken(hash).Status != record.TokenInitial || slices.Contains(owner.InitialTokens(), hash):
 		return message.Refuse(message.CodeConflict, "token %s is no longer valid, and cannot be added again; generate another", hash.FormatID())
-	case s.state.IsTokenIDUsed(hash):
+	case s.State.IsTokenIDUsed(hash):
 		return message.Refuse(message.CodeConflict, "token ID %s is in use; generate another token", hash.FormatID())
 	}
 	return nil
@@ -108,20 +80,9 @@ func (s *settings) RevokeToken(now clock.Instant, id identity.AccountID, hash me
 	}
 	// The revocation is kept, because a late tail or a home that supersedes this one may have the token too.
 	token := record.Token{Hash: hash, Status: record.TokenRevoked}
-	s.limitRevocations(now, owner)
+	s.events.LimitRevocations(now, owner)
 	s.saveToken(now, owner, token, done)
-	owner.notifyWatchers()
-}
-
-// limitRevocations forgets the newest revoked token once an account has over Limits.TokensPerAccount of them. The
-// oldest came with its import, and so are the ones that another home may have.
-func (s *settings) limitRevocations(now clock.Instant, owner *account) {
-	revoked := slices.DeleteFunc(slices.Clone(owner.Tokens()), func(token record.Token) bool {
-		return !token.HasEnded() || slices.Contains(owner.InitialTokens(), token.Hash)
-	})
-	if len(revoked) > s.limits.TokensPerAccount {
-		s.appendToken(now, owner, record.Token{Hash: revoked[len(revoked)-1].Hash}, true)
-	}
+	owner.NotifyWatchers()
 }
 
 // ListTokens implements message.Service.

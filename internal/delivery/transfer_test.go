@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -92,7 +93,7 @@ func TestStaleCopyHandsOverOnlyWhatItHasReceivedSinceTheLoss(t *testing.T) {
 	tail := stale.home.loseTail(backupEnd)
 	*recipient = moved
 	w.users[4].deliverEach(&stale, "local")
-	stale.home.engine.Moves.HandleLaterHome(w.now, delivery.LaterHome{Account: stale.account.ID, Key: stale.account.Key.Public(), Relay: 2, MoveCounter: 1})
+	stale.home.engine.Moves.HandleLaterHome(w.now, hosting.LaterHome{Account: stale.account.ID, Key: stale.account.Key.Public(), Relay: 2, MoveCounter: 1})
 	stale.home.receiveLateTail(tail)
 	w.users[4].deliverEach(recipient, "later")
 	stale.home.discardExport(stale.account.ID)

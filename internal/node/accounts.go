@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
@@ -81,7 +81,7 @@ func (n *Node) handleLaterHomes(now clock.Instant) {
 	if !n.recovered || now < n.laterHomesDueAt {
 		return
 	}
-	var postponed []delivery.LaterHome
+	var postponed []hosting.LaterHome
 	for _, later := range n.laterHomes {
 		if !n.Delivery.Moves.HandleLaterHome(now, later) {
 			postponed, n.laterHomesDueAt = append(postponed, later), now.Add(handoverRetryDelay)

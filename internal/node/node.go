@@ -17,6 +17,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
@@ -95,7 +96,7 @@ type Node struct {
 	siblings               siblings
 	linkLimits             linkLimits
 	initialAccounts        []identity.AccountID // until recovery
-	laterHomes             []delivery.LaterHome // see handleLaterHomes
+	laterHomes             []hosting.LaterHome  // see handleLaterHomes
 	laterHomesDueAt        clock.Instant
 	progress               logProgress
 	refusal                *message.Refusal // why sends are refused, as of the last Advance
@@ -195,7 +196,7 @@ func (n *Node) buildMesh(config Config) {
 		IsConnectAnswered: n.Transport.IsConnectAnswered,
 		GetActivationTime: func(now clock.Instant, held *epoch.Epoch) clock.Instant { return n.Epochs.GetActivationTime(now, held) },
 		HandleAccountMoved: func(_ clock.Instant, account identity.AccountID, key identity.PublicKey, home identity.RelayID, moveCounter uint32) {
-			n.laterHomes = append(n.laterHomes, delivery.LaterHome{Account: account, Key: key, Relay: home.Tag(), MoveCounter: moveCounter})
+			n.laterHomes = append(n.laterHomes, hosting.LaterHome{Account: account, Key: key, Relay: home.Tag(), MoveCounter: moveCounter})
 			logger.Warn("another relay proved that it hosts an account", "account", account, "move_counter", moveCounter)
 		},
 	})

@@ -6,7 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/accounts"
-	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -123,7 +123,7 @@ func (a administration) ForceDeleteAccount(ctx context.Context, account string) 
 }
 
 func (a administration) ListQuarantine(ctx context.Context) (converted []client.QuarantinedAccount, err error) {
-	var listed []delivery.Quarantined
+	var listed []hosting.Quarantined
 	listed, err = runQuery(ctx, a.accountDriver, a.coordinator.ListQuarantine)
 	for _, quarantined := range listed {
 		converted = append(converted, convertQuarantined(quarantined))

@@ -5,7 +5,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api"
-	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/problem"
 )
 
@@ -31,7 +31,7 @@ func (s *shard) addLossRemains(status *client.RelayStatus) (problems []problem.P
 	return problems
 }
 
-func convertQuarantined(listed delivery.Quarantined) client.QuarantinedAccount {
+func convertQuarantined(listed hosting.Quarantined) client.QuarantinedAccount {
 	converted := client.QuarantinedAccount{
 		Account: listed.Name, ID: listed.Account.String(), Keys: listed.HasKeys, Deleted: listed.IsDeleted, Blocked: listed.Blocked, Unblocked: listed.Unblocked,
 	}

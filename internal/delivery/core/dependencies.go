@@ -1,0 +1,76 @@
+package core
+
+import (
+	"log/slog"
+	"math/rand/v2"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
+	"mosaiccommons.example/hypermesh/internal/shortcut"
+)
+
+// Dependencies is everything that an Engine uses.
+type Dependencies struct {
+	Sender    forward.Sender
+	Shortcuts Shortcuts // nil learns none
+	Log       Log
+	Random    *rand.ChaCha8
+	Counters  *counter.Set
+	Wall      clock.Wall
+	Logger    *slog.Logger
+	Offload   func(work func(), done func(now clock.Instant))
+	Epochs    EpochStatus
+	Admission Admission
+	// IsOnOtherShard, if set, reports whether another Engine of the relay hosts an account, or may be about
+	// to. A client that this Engine cannot serve then gets a temporary refusal.
+	IsOnOtherShard func(identity.AccountID) bool
+	// WakeDevice, unless it is nil, sends a push message. It must not block.
+	WakeDevice func(message.WakeUp)
+	Limits     Limits
+}
+
+// EpochStatus says how the Engine's epochs relate to those of the network.
+type EpochStatus interface {
+	// MayBeOutdated reports whether the network may use a later epoch than the active one.
+	MayBeOutdated() bool
+	// MayBeDropped reports whether other relays may have dropped the epoch with that number.
+	MayBeDropped(now clock.Instant, number uint64) bool
+	// GetNewestNumber returns the number of the newest published epoch that the relay knows of, or 0.
+	GetNewestNumber() uint64
+	// IsHandleCurrent reports whether the active epoch is known to resolve handle as the network does.
+	IsHandleCurrent(handle string) bool
+	// CheckAccountName returns a refusal if the active epoch may resolve name to the wrong account.
+	CheckAccountName(now clock.Instant, name string) *message.Refusal
+}
+
+// Admission says whether the rest of the relay can take more messages.
+type Admission interface {
+	// CheckAdmission returns why the relay accepts no new message at present, or nil.
+	CheckAdmission(now clock.Instant) *message.Refusal
+	// GetCongestion returns the congestion that the transport measures.
+	GetCongestion(now clock.Instant) ratelimit.Congestion
+}
+
+// Shortcuts learns where correspondents live from their sealed packets. See shortcut.Table.
+type Shortcuts interface {
+	FindPeer(account identity.AccountID) link.Peer
+	PrefetchHome(account identity.AccountID)
+	DescribeHome(isOffering bool) shortcut.Home
+	RecordMessage(now clock.Instant, sender identity.AccountID, home shortcut.Home, hopCount int) (isOffering bool)
+	RecordReceipt(now clock.Instant, recipient identity.AccountID, home shortcut.Home)
+}
+
+type noShortcuts struct{}
+
+func (noShortcuts) FindPeer(identity.AccountID) link.Peer { return link.NoPeer }
+func (noShortcuts) PrefetchHome(identity.AccountID)       {}
+func (noShortcuts) DescribeHome(bool) shortcut.Home       { return shortcut.Home{} }
+func (noShortcuts) RecordMessage(clock.Instant, identity.AccountID, shortcut.Home, int) bool {
+	return false
+}
+func (noShortcuts) RecordReceipt(clock.Instant, identity.AccountID, shortcut.Home) {}

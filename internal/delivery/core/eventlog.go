@@ -1,0 +1,162 @@
+package core
+
+import (
+	"fmt"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// EventLog is the only writer of the log. It appends each record, applies it to the state in the same step, and tracks
+// what waits for its commit. So the state always corresponds to the log's end.
+type EventLog struct {
+	*Environment
+	Commits    CommitQueues
+	WakeUps    WakeUpQueue
+	Generation uint64
+	TickedAt   clock.Instant // see AppendTickIfDue
+}
+
+func (l *EventLog) appendEncoded(now clock.Instant, encoded []byte, urgent bool) store.Position {
+	position := l.Log.Append(now, encoded, urgent)
+	if urgent {
+		l.Commits.UrgentEnd = position + 1
+	}
+	return position
+}
+
+// AppendRecord appends and applies a record. Its encoding stays in buffers.write.
+func (l *EventLog) AppendRecord(now clock.Instant, appended *record.Record, urgent bool) (store.Position, state.Effect) {
+	l.Buffers.Write = appended.Append(l.Buffers.Write[:0])
+	position := l.appendEncoded(now, l.Buffers.Write, urgent)
+	effect := l.State.Apply(now, appended, position, len(l.Buffers.Write))
+	l.State.SortMailboxes()
+	return position, effect
+}
+
+// AppendCopy appends a record of compaction. That of a message or an event is applied, which relocates it. Any other
+// restates what memory has, and applying it would only make a pair or its fingerprints younger.
+func (l *EventLog) AppendCopy(now clock.Instant, copied *record.Record) store.Position {
+	if copied.Kind == record.KindEvent {
+		position, _ := l.AppendRecord(now, copied, false)
+		return position
+	}
+	l.Buffers.Write = copied.Append(l.Buffers.Write[:0])
+	return l.appendEncoded(now, l.Buffers.Write, false)
+}
+
+// AppendSetting appends a record about owner's tokens, block list or home.
+func (l *EventLog) AppendSetting(now clock.Instant, owner *Account, setting *record.Record, urgent bool) store.Position {
+	setting.Account = owner.ID()
+	position, _ := l.AppendRecord(now, setting, urgent)
+	if kind := setting.Kind; urgent && (kind == record.KindToken || kind == record.KindDevice || kind == record.KindBlock || kind == record.KindPolicy) {
+		l.Commits.NoteChange(ChangeSubject{Account: owner.ID()})
+	}
+	return position
+}
+
+// AppendEvent appends and applies an event of owner. One with the mailbox role becomes visible with its commit.
+// CorrelationID is that of an outcome's conversation, and otherwise 0.
+func (l *EventLog) AppendEvent(now clock.Instant, owner *Account, event *record.Event, correlationID uint64) (store.Position, state.Effect) {
+	l.AppendTickIfDue(now)
+	l.Buffers.Write = event.Append(l.Buffers.Write[:0], owner.ID())
+	position := l.appendEncoded(now, l.Buffers.Write, event.Type != record.TypeDelivered)
+	effect := l.State.ApplyEvent(now, &owner.Account, event, position, len(l.Buffers.Write))
+	l.State.SortMailboxes()
+	if event.Roles&record.RoleMailbox == 0 {
+		return position, effect
+	}
+	if event.Type == record.TypeMessage || event.Type == record.TypeFailed {
+		l.WakeUps.noteEvent(now, owner, event.Stamp)
+	}
+	published := Publication{Position: position, Owner: owner, stamp: event.Stamp, CorrelationID: correlationID, OverdueAt: clock.Never}
+	if event.Type == record.TypeDelivered || event.Outcome == record.OutcomeYes {
+		published.receiptID = event.ID
+	}
+	l.Commits.Publications.PushBack(published)
+	return position, effect
+}
+
+// ReadEvent reads the event at position. The result is valid until the next read.
+func (l *EventLog) ReadEvent(position store.Position) (*record.Event, error) {
+	data, _, err := l.Log.Read(position, l.Buffers.Read)
+	if err == nil {
+		l.Buffers.Read = data
+		err = l.Buffers.Record.Decode(data)
+	}
+	if err == nil && l.Buffers.Record.Kind != record.KindEvent {
+		err = fmt.Errorf("record has kind %d, expected an event", l.Buffers.Record.Kind)
+	}
+	if err != nil {
+		l.Counters.readErrors.Increment()
+		return nil, fmt.Errorf("read log position %d: %w", position, err)
+	}
+	return &l.Buffers.Record.Event, nil
+}
+
+// AwaitCommit finishes waiter once every urgent record appended so far is committed.
+func (l *EventLog) AwaitCommit(now clock.Instant, waiter Completion) {
+	if l.Commits.Completions.Len() == 0 && l.Log.Committed() >= l.Commits.UrgentEnd {
+		waiter.finish(nil)
+		return
+	}
+	waiter.end, waiter.ExpiresAt = l.Commits.UrgentEnd, now.Add(l.Limits.CommitTimeout.Duration)
+	l.Commits.Completions.PushBack(waiter)
+}
+
+// GetIncarnation returns the incarnation of the sequence numbers that this run gives owner.
+func (l *EventLog) GetIncarnation(owner *Account) protocol.Incarnation {
+	return protocol.NewIncarnation(owner.Home().MoveCounter, l.Generation)
+}
+
+// AllocateSequence returns the next number for a message or an event of owner.
+func (l *EventLog) AllocateSequence(owner *Account) protocol.Sequence {
+	volatile := owner.GetVolatile()
+	if owner.Home().Lineage != 0 {
+		volatile.Counter = max(volatile.Counter, LineageCounterBase)
+	}
+	volatile.Counter++
+	return protocol.Sequence{Incarnation: l.GetIncarnation(owner), Counter: volatile.Counter}
+}
+
+// RevealStoredEvents makes the events of earlier incarnations visible.
+func (l *EventLog) RevealStoredEvents(owner *Account) {
+	owner.Mailbox().Visible.Events.RaiseTo(protocol.Sequence{Incarnation: l.GetIncarnation(owner)})
+}
+
+// LineageCounterBase is below the counter of every stamp whose cursor names its lineage, and above the
+// counters of the versions whose cursors did not.
+const LineageCounterBase = 1 << 34
+
+// AppendDevice replaces what is stored about one token's device.
+func (l *EventLog) AppendDevice(now clock.Instant, owner *Account, stored record.Device, urgent bool) {
+	l.AppendSetting(now, owner, &record.Record{Kind: record.KindDevice, Device: &stored}, urgent)
+}
+
+// AppendTickIfDue precedes another append, so ticks cost no timer and no sync of their own. See state.TickInterval.
+func (l *EventLog) AppendTickIfDue(now clock.Instant) {
+	if now.Sub(l.TickedAt) >= state.TickInterval {
+		l.TickedAt = now
+		l.AppendRecord(now, &record.Record{Kind: record.KindTick}, false)
+	}
+}
+
+// NewEventLog returns the writer of shared.Log. wakeDevice is Dependencies.WakeDevice.
+func NewEventLog(shared *Environment, wakeDevice func(message.WakeUp)) *EventLog {
+	return &EventLog{Environment: shared, Commits: CommitQueues{overdueAt: clock.Never}, WakeUps: WakeUpQueue{wake: wakeDevice}}
+}
+
+// EmitEvent restates an event of a mailbox, for compaction or an export.
+func (l *EventLog) EmitEvent(entry *mailbox.Entry, emit state.Emit) error {
+	event, err := l.ReadEvent(entry.Position)
+	if err == nil {
+		event.Roles &^= record.RoleState
+		emit(&l.Buffers.Record)
+	}
+	return err
+}

@@ -1,0 +1,105 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// AppendToken changes a token, and frees the events that all tokens have acknowledged.
+func (l *EventLog) AppendToken(now clock.Instant, owner *Account, token record.Token, urgent bool) store.Position {
+	freed := owner.Mailbox().FindLastStamp(l.findLowestAcknowledged(owner, token))
+	for _, end := range owner.Mailbox().ListIncarnationEnds() { // in a late tail, Freed counts only for its own incarnation
+		if end.Less(freed) {
+			l.AppendSetting(now, owner, &record.Record{Kind: record.KindToken, Token: token, Freed: end}, false)
+		}
+	}
+	return l.AppendSetting(now, owner, &record.Record{Kind: record.KindToken, Token: token, Freed: freed}, urgent)
+}
+
+// findLowestAcknowledged returns how far every token of owner has acknowledged once changed is stored, except the
+// dormant ones. It is zero without such a token, so that the account keeps its events.
+func (l *EventLog) findLowestAcknowledged(owner *Account, changed record.Token) (lowest protocol.Sequence) {
+	isDefault := changed == record.Token{Hash: changed.Hash} // that also deletes its device, and so ends its dormancy
+	isFound := owner.IsHeld(changed) && (isDefault || !l.IsDormant(owner, changed.Hash))
+	if isFound {
+		lowest = changed.Acknowledged.Events
+	}
+	for token := range owner.HeldTokens {
+		if token.Hash != changed.Hash && (!isFound || token.Acknowledged.Events.Less(lowest)) && !l.IsDormant(owner, token.Hash) {
+			lowest, isFound = token.Acknowledged.Events, true
+		}
+	}
+	return lowest
+}
+
+// LimitRevocations forgets the newest revoked token once an account has over Limits.TokensPerAccount of them. The
+// oldest came with its import, and so are the ones that another home may have.
+func (l *EventLog) LimitRevocations(now clock.Instant, owner *Account) {
+	revoked := slices.DeleteFunc(slices.Clone(owner.Tokens()), func(token record.Token) bool {
+		return !token.HasEnded() || slices.Contains(owner.InitialTokens(), token.Hash)
+	})
+	if len(revoked) > l.Limits.TokensPerAccount {
+		l.AppendToken(now, owner, record.Token{Hash: revoked[len(revoked)-1].Hash}, true)
+	}
+}
+
+// VoidAccountTokens must precede the record that lets the account continue, so that no crash separates the two unsafely.
+func (l *EventLog) VoidAccountTokens(now clock.Instant, owner *Account) {
+	for _, token := range slices.Collect(owner.HeldTokens) {
+		if !owner.IsVoid(token) {
+			token.Status = record.TokenVoid
+			l.AppendToken(now, owner, token, true)
+		}
+	}
+	owner.NotifyWatchers()
+}
+
+// ValidateInitialTokens exempts those of initialTokens that a command is about to add from the losses so far.
+func (l *EventLog) ValidateInitialTokens(now clock.Instant, owner *Account, initialTokens []message.TokenHash) {
+	for _, hash := range initialTokens {
+		if token := owner.GetToken(hash); l.State.VoidGeneration() > 0 && token == (record.Token{Hash: hash}) && !slices.Contains(owner.InitialTokens(), hash) {
+			token.VoidGeneration = l.State.VoidGeneration()
+			l.AppendToken(now, owner, token, true)
+		}
+	}
+}
+
+// ChangeBlock sets BlockedIn only where a later home may exist: after a move or a data loss.
+func (l *EventLog) ChangeBlock(now clock.Instant, owner *Account, peer identity.AccountID, blocked bool) {
+	change := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked}
+	if blocked && (owner.Home().MoveCounter > 0 || l.Log.DataLossGeneration() > 0) {
+		change.BlockedIn = l.GetIncarnation(owner)
+	}
+	l.AppendSetting(now, owner, &change, true)
+}
+
+// IsDormant reports whether events are deleted without the acknowledgement of this token.
+func (e *Environment) IsDormant(owner *Account, hash message.TokenHash) bool {
+	return len(owner.Devices()) > 0 && int64(owner.GetDevice(hash).MissedDayCount) > int64(e.Limits.DormantTokenDays)
+}
+
+// CountMissedDays is called when acknowledged has advanced. It counts changes of the date, not their
+// size, so a wrong calendar clock makes no token dormant early.
+func (l *EventLog) CountMissedDays(now clock.Instant, owner *Account, acknowledged record.Token) {
+	if own := owner.GetDevice(acknowledged.Hash); own.MissedDayCount > 0 {
+		own.MissedDayCount = 0
+		l.AppendDevice(now, owner, own, false)
+	}
+	for token := range owner.HeldTokens {
+		if token.Hash == acknowledged.Hash || !token.Acknowledged.Events.Less(acknowledged.Acknowledged.Events) {
+			continue
+		}
+		other, day := owner.GetDevice(token.Hash), uint32(l.Wall(now).Unix()/int64(24*time.Hour/time.Second))
+		if other.MissedDay != day && !l.IsDormant(owner, token.Hash) {
+			other.MissedDay, other.MissedDayCount = day, other.MissedDayCount+1
+			l.AppendDevice(now, owner, other, false)
+		}
+	}
+}

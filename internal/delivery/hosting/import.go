@@ -1,0 +1,218 @@
+package hosting
+
+import (
+	"cmp"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// BeginImport implements message.Mover.
+func (m *Mover) BeginImport(now clock.Instant, id identity.AccountID, export message.Export) error {
+	switch {
+	case !m.IsPromoted():
+		return core.ErrRecovering
+	case export.MoveCounter == 0 || export.MoveCounter >= protocol.MaxMoveCounter:
+		return message.Refuse(message.CodeInvalid, "move counter is %d, expected 1 to %d", export.MoveCounter, protocol.MaxMoveCounter-1)
+	}
+	owner := m.InternAccount(id)
+	if err := checkImport(owner, export); err != nil {
+		return err
+	}
+	if err := m.handOverIfSuperseded(now, id); err != nil {
+		return err
+	}
+	m.accounts.markChanged(now, owner)
+	m.accounts.clearHistory(now, owner)                    // the export has the account's own
+	m.accounts.discardAccount(now, owner, editHome(owner)) // the export lists every valid token
+	importing := editHome(owner)
+	if export.Lineage != importing.Lineage {
+		importing.beginLineage(export.Lineage, export.MoveCounter)
+	}
+	importing.MoveCounter = export.MoveCounter
+	m.accounts.setPhase(now, owner, importing, record.PhaseImporting)
+	getMoveState(owner).progress = &moveProgress{}
+	return nil
+}
+
+// BeginLocalImport is BeginImport for an export of another shard, whose restriction replaces that of an earlier stay.
+func (m *Mover) BeginLocalImport(now clock.Instant, id identity.AccountID, export message.Export) error {
+	if err := m.BeginImport(now, id, export); err != nil {
+		return err
+	}
+	owner := m.FindAccount(id)
+	getMoveState(owner).progress.isLocal = true
+	if owner.GetOperatorPolicy() != (record.Policy{}) {
+		m.events.AppendPolicy(now, owner, record.Policy{})
+	}
+	return nil
+}
+
+func checkImport(a *core.Account, export message.Export) error {
+	home, isSameLineage := a.Home(), export.Lineage == a.Home().Lineage
+	switch {
+	case isSameLineage && export.MoveCounter == home.MoveCounter && a.LacksKeys():
+		return message.ErrKeysMissing
+	case a.HasLeft(export.Lineage, export.MoveCounter),
+		isSameLineage && (export.MoveCounter < home.MoveCounter || export.MoveCounter == home.MoveCounter && home.Phase != record.PhaseImporting):
+		return message.Refuse(message.CodeConflict, "account %s has already reached the export's move counter, %d, on this relay", a.ID(), export.MoveCounter)
+	case home.Phase == record.PhaseActive && (len(a.Entries()) > 0 || a.HasMessages()):
+		return message.Refuse(message.CodeForbidden, "account %s has events or pending messages on this relay, which an import would delete; delete the account first", a.ID())
+	}
+	return nil
+}
+
+func (m *Mover) findImport(id identity.AccountID) (*core.Account, error) {
+	owner := m.FindAccount(id)
+	if owner == nil || owner.Home().Phase != record.PhaseImporting || getMoveState(owner).progress == nil {
+		return nil, message.Refuse(message.CodeInvalid, "no import of account %s has begun", id)
+	}
+	return owner, nil
+}
+
+// ImportPiece implements message.Mover.
+func (m *Mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []byte, done func(error)) {
+	owner, err := m.findImport(id)
+	if err != nil {
+		done(err)
+		return
+	}
+	piece, records, err := record.DecodePiece(encoded)
+	progress := getMoveState(owner).progress
+	switch {
+	case err != nil:
+		err = message.Refuse(message.CodeInvalid, "export piece is damaged: %v", err)
+	case piece.Account != id || piece.MoveCounter != owner.Home().MoveCounter || piece.Offset != progress.nextOffset:
+		err = message.Refuse(message.CodeInvalid, "export piece has account %s, move counter %d and offset %#x, expected %s, %d and %#x",
+			piece.Account, piece.MoveCounter, piece.Offset, id, owner.Home().MoveCounter, progress.nextOffset)
+	default:
+		err = m.host.CheckImportSpace(now, owner, len(encoded))
+	}
+	if err != nil {
+		done(err)
+		return
+	}
+	for index := range records {
+		progress.exportedAt.RaiseTo(protocol.Timestamp{Epoch: findLatestEpoch(&records[index]), UnixMicro: piece.WrittenAt})
+		m.adaptRecord(owner, &records[index])
+		m.importRecord(now, &records[index], index == len(records)-1)
+	}
+	progress.nextOffset = piece.Next
+	m.events.AwaitCommit(now, core.Completion{Done: done})
+}
+
+func holdsPartialImport(a *core.Account) bool {
+	return a.Home().Phase == record.PhaseImporting && a.Usage().Sum() > 0
+}
+
+// AbortImport deletes the data of an unfinished import. The export stays importable.
+func (m *Mover) AbortImport(now clock.Instant, id identity.AccountID) {
+	if owner := m.FindAccount(id); owner != nil && owner.Home().Phase == record.PhaseImporting {
+		m.accounts.discardAccount(now, owner, editHome(owner))
+	}
+}
+
+// adaptRecord makes a record of the old home a record of this one.
+func (m *Mover) adaptRecord(owner *core.Account, imported *record.Record) {
+	switch event := &imported.Event; {
+	case imported.Kind == record.KindHome:
+		freed := imported.Freed
+		*imported = *owner.NewHomeRecord()
+		imported.Freed = freed
+	case imported.Kind == record.KindMoveState:
+		loss := imported.MoveState.Loss
+		getMoveState(owner).progress.exportEpoch = imported.MoveState.ExportEpoch
+		imported.MoveState = owner.MoveState()
+		imported.MoveState.Loss = loss
+	case imported.Kind == record.KindToken:
+		imported.Token.VoidGeneration = m.State.VoidGeneration()
+	case imported.Kind == record.KindPolicy:
+		imported.Policy.Restriction = cmp.Or(owner.Policy().Restriction, imported.Policy.Restriction)
+	case imported.Kind == record.KindGaps:
+		imported.Account, imported.NotifiedGeneration, imported.VoidGeneration = owner.ID(), 0, 0
+	case imported.Kind == record.KindEvent && !getMoveState(owner).progress.isLocal:
+		event.BootExpiry = clock.BootTime{} // containers and cloned machines share a boot ID, but not its clock
+	}
+}
+
+func (m *Mover) importRecord(now clock.Instant, imported *record.Record, urgent bool) {
+	if _, effect := m.events.AppendRecord(now, imported, urgent); effect.Message != nil {
+		m.sender.RestoreImported(now, effect.Message)
+	}
+}
+
+// FinishImport implements message.Mover. The account is served once AddAccount has supplied its key.
+func (m *Mover) FinishImport(now clock.Instant, id identity.AccountID, done func(error)) {
+	owner, err := m.findImport(id)
+	if err == nil && getMoveState(owner).progress.nextOffset != sectionEnd {
+		err = message.Refuse(message.CodeInvalid, "the export of account %s is truncated at offset %#x", id, getMoveState(owner).progress.nextOffset)
+	}
+	if err != nil {
+		done(err)
+		return
+	}
+	if m.mayHaveLostImportedKeys(now, getMoveState(owner).progress.exportedAt) {
+		m.sender.RecordLostKeys(now, owner)
+	}
+	if m.MayHaveLostImport(getMoveState(owner).progress.exportEpoch) {
+		m.events.VoidAccountTokens(now, owner)
+	}
+	m.activateAccount(now, owner, editHome(owner), done)
+}
+
+func (m *Mover) activateAccount(now clock.Instant, owner *core.Account, change *homeChange, done func(error)) {
+	m.accounts.setPhase(now, owner, change, record.PhaseActive)
+	m.events.RevealStoredEvents(owner)
+	if wakeUps := owner.GetVolatile().WakeUps; wakeUps != nil { // none is posted while its account is exported and has no notice
+		clear(wakeUps.Latest)
+	}
+	m.events.WakeUps.NoteStoredEvents(now, owner)
+	m.sender.ResumeAccount(now, owner)
+	m.events.AwaitCommit(now, core.Completion{Done: done})
+}
+
+// HoldsExport reports whether export is the account's latest from this log, is for destination, and is not discarded.
+func (m *Mover) HoldsExport(id identity.AccountID, export message.Export, destination identity.RelayTag) bool {
+	owner := m.FindAccount(id)
+	return m.IsPromoted() && owner != nil && len(owner.Keys()) > 0 && owner.Home().Phase == record.PhaseExported &&
+		owner.Home().Destination == destination && export == message.Export{Lineage: owner.Home().Lineage, MoveCounter: owner.Home().MoveCounter + 1}
+}
+
+// CancelExport activates an exported account with its data and settings, under the export's move counter.
+// The export's destination must be this relay.
+func (m *Mover) CancelExport(now clock.Instant, id identity.AccountID, done func(error)) {
+	m.cancelExport(now, id, 0, done)
+}
+
+func (m *Mover) cancelExport(now clock.Instant, id identity.AccountID, skippedCount uint32, done func(error)) {
+	owner := m.FindAccount(id)
+	if owner == nil || owner.Home().Phase != record.PhaseExported {
+		done(message.Refuse(message.CodeConflict, "account %s has not been exported from this relay", id))
+		return
+	}
+	m.accounts.markChanged(now, owner)
+	resumed := editHome(owner)
+	resumed.MoveCounter += 1 + skippedCount
+	m.resumeAccount(now, owner, resumed, done)
+}
+
+// AbandonExport serves an exported account again. The caller knows that the destination has not imported it. The move
+// counter stays, because a restore may undo this and finish the move, whose stamps must follow any that are issued meanwhile.
+func (m *Mover) AbandonExport(now clock.Instant, id identity.AccountID) {
+	if owner := m.FindAccount(id); owner != nil && owner.Home().Phase == record.PhaseExported {
+		if progress := getMoveState(owner).progress; progress == nil || m.MayHaveLostImport(progress.exportEpoch) {
+			m.events.VoidAccountTokens(now, owner)
+		}
+		m.resumeAccount(now, owner, editHome(owner), func(error) {})
+	}
+}
+
+// resumeAccount activates an account with the data that this log holds of it.
+func (m *Mover) resumeAccount(now clock.Instant, owner *core.Account, change *homeChange, done func(error)) {
+	m.sender.ResetAccount(owner)
+	m.activateAccount(now, owner, change, done)
+}

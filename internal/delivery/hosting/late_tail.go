@@ -1,0 +1,124 @@
+package hosting
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// A late tail is committed records that turn up after the relay has continued without them. The relay cannot know
+// whether it has the whole tail, or whether another is still missing. So a tail contributes only what is right
+// whatever followed it: unions of messages, outcomes, revocations, void tokens, and the keys of a hosted lineage.
+// It makes no token valid. Whatever a later record could have undone goes to the quarantine.
+
+func (l *Salvager) getSummary(id identity.AccountID) *salvage.Summary {
+	if l.summaries[id] == nil {
+		l.summaries[id] = salvage.NewSummary()
+	}
+	return l.summaries[id]
+}
+
+// PreviewRecord notes a late record of an account, whose encoding is data.
+func (l *Salvager) PreviewRecord(late *record.Record, origin record.Origin, data []byte) {
+	l.getSummary(late.Account).AddRecord(late, origin, data)
+}
+
+// HandleRecord merges or quarantines a previewed record.
+func (l *Salvager) HandleRecord(now clock.Instant, late *record.Record, origin record.Origin) {
+	owner := l.InternAccount(late.Account)
+	summary, event := l.getSummary(owner.ID()), &late.Event
+	l.mergeSummary(now, owner, summary)
+	switch {
+	case late.Kind == record.KindPendingTransfer && len(late.PendingTransfer.Record) > 0:
+		if transferred := new(record.Record); transferred.Decode(late.PendingTransfer.Record) == nil {
+			l.accounts.transfers.queueRecord(now, owner, transferred)
+		}
+	case late.Kind == record.KindTransferKey:
+		l.events.AppendSetting(now, owner, late, true)
+	case late.Kind != record.KindEvent || !isMergeable(event) || salvage.WasPurgedAfter(&owner.Account, origin) || summary.WasDeletedAfter(&owner.Account, origin):
+	case owner.Home().Phase == record.PhaseActive:
+		l.notifyAccount(now, owner)
+		l.mergeEvent(now, owner, event, mergeMode{isAcknowledged: summary.IsAcknowledged(event), trustsPair: true})
+		if owner.LacksKeys() && !slices.Contains(l.accounts.keyless, owner) {
+			l.accounts.keyless = append(l.accounts.keyless, owner)
+		}
+	case !summary.IsAcknowledged(event) && (isElsewhere(owner) || summary.HasLineageThatRemains(&owner.Account)):
+		l.accounts.transfers.queueRecord(now, owner, late)
+	}
+}
+
+// isElsewhere reports whether the account has a home, or is about to, that is not this log.
+func isElsewhere(a *core.Account) bool {
+	return a.Home().Phase != record.PhaseActive && (a.Home().Phase != record.PhaseDiscarded || a.FindDestination() != 0)
+}
+
+// mergeSummary precedes the account's late events.
+func (l *Salvager) mergeSummary(now clock.Instant, owner *core.Account, late *salvage.Summary) {
+	if late.IsMerged {
+		return
+	}
+	late.IsMerged = true
+	l.accounts.raiseDeletedAt(now, owner, late.DeletedAt)
+	l.mergeKeys(now, owner, late)
+	hashes := slices.SortedFunc(maps.Keys(late.Tokens), func(a, b message.TokenHash) int { return bytes.Compare(a[:], b[:]) })
+	if late.HasLineageThatRemains(&owner.Account) || len(late.Lineages) == 0 && len(owner.Keys()) > 0 {
+		for _, hash := range hashes { // before the revocations, which free events
+			if late.Tokens[hash] == record.TokenVoid && !owner.HoldsToken(hash) && !owner.GetToken(hash).HasEnded() {
+				// The lost cursor may pass events since the loss, so the device starts at the oldest one.
+				l.events.AppendToken(now, owner, record.Token{Hash: hash, Status: record.TokenVoid}, true)
+			}
+		}
+	}
+	for _, hash := range hashes {
+		if status := late.Tokens[hash]; status != record.TokenVoid {
+			l.endLateToken(now, owner, hash, status)
+		}
+	}
+	l.addSummary(now, owner, late)
+}
+
+// mergeKeys adds the lost keys of the lineage that this log has, and raises the move counter to the one that peers have seen.
+func (l *Salvager) mergeKeys(now clock.Instant, owner *core.Account, summary *salvage.Summary) {
+	late := summary.Lineages[owner.Home().Lineage]
+	if len(owner.Keys()) == 0 {
+		if owner.FindDestination() != 0 {
+			l.accounts.transfers.keepTransferKeys(now, owner, late.Keys)
+		}
+		return
+	}
+	isRaised := owner.IsServed() && late.MoveCounter > owner.Home().MoveCounter
+	if !isRaised && len(salvage.SubtractKeys(late.Keys, owner.Keys())) == 0 {
+		return
+	}
+	merged := editHome(owner)
+	merged.setKeys(salvage.UniteKeys(owner.Keys(), late.Keys))
+	if isRaised {
+		l.notifyAccount(now, owner)
+		merged.MoveCounter = late.MoveCounter
+		raised := owner.MoveState()
+		raised.Loss.ResumedAt = protocol.NewIncarnation(late.MoveCounter, l.events.Generation)
+		l.accounts.setMoveState(now, owner, raised)
+	}
+	l.accounts.appendHome(now, owner, merged)
+	l.accounts.outdated = append(l.accounts.outdated, owner.ID())
+}
+
+// endLateToken also records the end of a token that the account lacks, since a shorter copy of the tail would add it.
+func (l *Salvager) endLateToken(now clock.Instant, owner *core.Account, hash message.TokenHash, status record.TokenStatus) {
+	if isElsewhere(owner) && status == record.TokenRevoked {
+		l.accounts.transfers.queueRevocation(now, owner, hash)
+	}
+	if known := owner.GetToken(hash).Status; known != record.TokenRevoked && known != status {
+		l.events.LimitRevocations(now, owner)
+		l.events.AppendToken(now, owner, record.Token{Hash: hash, Status: status}, true)
+		owner.NotifyWatchers()
+	}
+}

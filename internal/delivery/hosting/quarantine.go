@@ -1,0 +1,217 @@
+package hosting
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// quarantine keeps the confirmed changes of late tails that a later record may have undone: creations, deletions and
+// moves of accounts, blocks, preferences and restrictions. Only the operator applies or discards them.
+//
+// An account has one entry for each subject, the one with the latest origin. An entry stays after the operator's
+// decision, so that another copy of its tail changes nothing. Entries are log records, and so are replicated, but no
+// account's quota counts them.
+type quarantine struct {
+	*core.Environment
+	events        *core.EventLog
+	accounts      *AccountManager
+	mover         *Mover
+	notifyAccount func(clock.Instant, *core.Account) // see Salvager
+}
+
+// Quarantined is how the late tails differ from an account's present state.
+type Quarantined struct {
+	Account            identity.AccountID
+	Name               string            // its handle in the active epoch, or its ID
+	HasKeys            bool              // it was created, imported or taken back
+	IsDeleted          bool              // as its last change
+	MovedTo            identity.RelayTag // as its last change, or 0
+	Blocked, Unblocked []string
+	Preferences        *message.Preferences
+	Restriction        *message.Restriction
+}
+
+func (q *quarantine) appendEntry(now clock.Instant, owner *core.Account, entry salvage.Entry, isPending bool) {
+	if !isPending && entry.Late.Kind == record.KindHome { // only its subject is needed, and no key may outlast its account
+		entry.Late = salvage.NewDiscardedHome(entry.Late.Home.Lineage)
+	}
+	stored := record.Quarantine{Origin: entry.Origin, IsPending: isPending, Record: entry.Late.Append(nil)}
+	q.events.AppendSetting(now, owner, &record.Record{Kind: record.KindQuarantine, Quarantine: stored}, true)
+}
+
+// addSummary follows the unions of mergeSummary.
+func (q *quarantine) addSummary(now clock.Instant, owner *core.Account, summary *salvage.Summary) {
+	for _, subject := range slices.Sorted(maps.Keys(summary.Latest)) {
+		entry, _ := salvage.DecodeEntry(summary.Latest[subject]) // PreviewLateRecord has checked it
+		stored, isKnown := owner.FindQuarantineEntry(subject)
+		isLater := !isKnown || stored.Origin.Compare(entry.Origin) < 0
+		switch late := entry.Late; {
+		case late.Kind == record.KindHome && len(late.Credentials.Keys) > 0:
+			if !isKnown && salvage.IsReplacedBy(&owner.Account, late.Credentials) {
+				q.endReplacedLineage(now, owner, entry.Origin)
+			}
+			// The tails of two losses can each have a key that the other lacks.
+			keys := summary.Lineages[late.Home.Lineage].Keys
+			if known, _ := salvage.DecodeEntry(stored); stored.IsPending && len(known.Late.Credentials.Keys) > 0 {
+				if keys = salvage.UniteKeys(known.Late.Credentials.Keys, keys); !isLater && len(keys) > len(known.Late.Credentials.Keys) {
+					entry, isLater = known, true
+				}
+			}
+			entry.Late.Credentials.Keys = keys[max(0, len(keys)-record.MaxKeys):]
+		case late.Kind == record.KindDevice && isLater && owner.HoldsToken(late.Device.Hash):
+			// A name grants nothing, and that of a valid token is the later one.
+			if renamed := owner.GetDevice(late.Device.Hash); renamed.Name != late.Device.Name && owner.IsVoid(owner.GetToken(renamed.Hash)) {
+				renamed.Name = late.Device.Name
+				q.events.AppendDevice(now, owner, renamed, true)
+			}
+		}
+		if isLater {
+			q.appendEntry(now, owner, entry, salvage.DiffersFrom(&owner.Account, entry.Late))
+		}
+	}
+}
+
+// ListQuarantine yields the accounts that have quarantined changes. The caller must not use the Engine meanwhile.
+func (q *quarantine) ListQuarantine() iter.Seq[Quarantined] {
+	return func(yield func(Quarantined) bool) {
+		for _, owner := range q.ListAccounts(state.SubsetQuarantined) {
+			if plan := salvage.MakePlan(&owner.Account); q.IsPromoted() && !plan.IsEmpty() && !yield(q.describePlan(owner, plan)) {
+				return
+			}
+		}
+	}
+}
+
+func (q *quarantine) describePlan(owner *core.Account, plan salvage.Plan) Quarantined {
+	described := Quarantined{Account: owner.ID(), Name: q.Epochs.GetName(owner.ID()), HasKeys: len(plan.Restored) > 0}
+	if plan.Ending != nil {
+		described.IsDeleted, described.MovedTo = plan.Ending.Destination == 0, plan.Ending.Destination
+	}
+	for _, late := range plan.Settings {
+		switch present := owner.Policy(); {
+		case late.Kind == record.KindBlock && late.Blocked:
+			described.Blocked = append(described.Blocked, q.Epochs.GetName(late.Peer))
+		case late.Kind == record.KindBlock:
+			described.Unblocked = append(described.Unblocked, q.Epochs.GetName(late.Peer))
+		default:
+			if late.Policy.Preferences != present.Preferences {
+				described.Preferences = &late.Policy.Preferences
+			}
+			if late.Policy.Restriction != present.Restriction {
+				described.Restriction = &late.Policy.Restriction
+			}
+		}
+	}
+	slices.Sort(described.Blocked)
+	slices.Sort(described.Unblocked)
+	return described
+}
+
+// HasQuarantine reports whether ListQuarantine yields the account.
+func (q *quarantine) HasQuarantine(id identity.AccountID) bool {
+	owner := q.FindAccount(id)
+	return q.IsPromoted() && owner != nil && salvage.HasChanges(&owner.Account)
+}
+
+func newNoQuarantineError(id identity.AccountID) error {
+	return message.Refuse(message.CodeNotFound, "the quarantine has no change of account %s", id)
+}
+
+// ApplyQuarantine applies an account's quarantined changes, and calls done once that is committed. It deletes no data
+// and makes no token valid: a restored account has void tokens, and a deleted or moved one is only superseded.
+func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, done func(error)) {
+	if !q.HasQuarantine(id) {
+		done(newNoQuarantineError(id))
+		return
+	}
+	owner := q.FindAccount(id)
+	plan := salvage.MakePlan(&owner.Account)
+	if len(plan.Restored) == 0 && !owner.IsServed() {
+		q.applyRestriction(now, owner, plan, done)
+		return
+	}
+	for _, late := range plan.Restored {
+		q.restoreHome(now, owner, late)
+	}
+	for _, late := range plan.Settings {
+		if late.Kind == record.KindBlock {
+			q.events.ChangeBlock(now, owner, late.Peer, late.Blocked)
+		} else {
+			q.events.AppendPolicy(now, owner, record.Policy{Preferences: late.Policy.Preferences, Restriction: late.Policy.Restriction})
+		}
+	}
+	if plan.Ending != nil {
+		q.mover.SupersedeAccount(now, id, plan.Ending.Destination)
+	}
+	q.accounts.outdated = append(q.accounts.outdated, id)
+	q.resolveEntries(now, owner, done) // last, so that a crash leaves the rest to be repeated
+}
+
+// applyRestriction is ApplyQuarantine for an account that has left. Only the restriction stays on this relay, for its return.
+func (q *quarantine) applyRestriction(now clock.Instant, owner *core.Account, plan salvage.Plan, done func(error)) {
+	for _, late := range plan.Settings {
+		if policy := owner.Policy(); late.Kind == record.KindPolicy && policy.Restriction != late.Policy.Restriction {
+			policy.Restriction = late.Policy.Restriction
+			q.events.AppendPolicy(now, owner, policy)
+		}
+	}
+	if !salvage.HasChanges(&owner.Account) {
+		q.resolveEntries(now, owner, done)
+		return
+	}
+	done(message.Refuse(message.CodeConflict, "this relay is not the home of account %s; repeat the listed settings at its home, and then discard them here", owner.ID()))
+}
+
+// restoreHome adds the keys of late, and serves the account unless this log has a state of it that late does not follow.
+func (q *quarantine) restoreHome(now clock.Instant, owner *core.Account, late *record.Record) {
+	keys := salvage.UniteKeys(owner.Keys(), late.Credentials.Keys)
+	if slices.ContainsFunc(late.Credentials.Departures, func(departure record.Departure) bool { return departure.Lineage == owner.Home().Lineage }) {
+		keys = salvage.UniteKeys(late.Credentials.Keys, owner.Keys())
+	}
+	restored := editHome(owner)
+	restored.setKeys(keys)
+	restored.Handle = cmp.Or(restored.Handle, late.Credentials.Handle)
+	if len(owner.Keys()) > 0 && owner.Home().Phase != record.PhaseImporting && !salvage.IsResumedBy(&owner.Account, late.Home) {
+		q.accounts.appendHome(now, owner, restored) // another lineage continues this one, as in mergeListing
+		return
+	}
+	q.events.VoidAccountTokens(now, owner)
+	if owner.Home().Phase == record.PhaseDiscarded {
+		q.accounts.clearHistory(now, owner) // its data_loss event was purged
+		q.events.AppendPolicy(now, owner, owner.GetOperatorPolicy())
+	}
+	if late.Home.Lineage != owner.Home().Lineage {
+		restored.beginLineage(late.Home.Lineage, late.Home.MoveCounter)
+	}
+	restored.MoveCounter = max(restored.MoveCounter, late.Home.MoveCounter)
+	q.mover.resumeAccount(now, owner, restored, func(error) {})
+	q.notifyAccount(now, owner)
+}
+
+// DiscardQuarantine deletes an account's quarantined changes and keys, and calls done once that is committed.
+func (q *quarantine) DiscardQuarantine(now clock.Instant, id identity.AccountID, done func(error)) {
+	if !q.HasQuarantine(id) {
+		done(newNoQuarantineError(id))
+		return
+	}
+	q.resolveEntries(now, q.FindAccount(id), done)
+}
+
+func (q *quarantine) resolveEntries(now clock.Instant, owner *core.Account, done func(error)) {
+	for _, entry := range salvage.ListEntries(&owner.Account) {
+		if entry.IsPending {
+			q.appendEntry(now, owner, entry, false)
+		}
+	}
+	q.events.AwaitCommit(now, core.Completion{Done: done})
+}

@@ -1,0 +1,37 @@
+package delivery
+
+import (
+	"cmp"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// PreviewLateRecord should see all records of a late tail before HandleLateRecord does, because a message's
+// acknowledgement or deletion follows it. A message whose acknowledgement was not previewed is repeated.
+func (e *Engine) PreviewLateRecord(generation uint64, position store.Position, data []byte) {
+	var late record.Record
+	if late.Decode(data) == nil && late.Account != (identity.AccountID{}) { // HandleLateRecord reports an error
+		e.Salvage.PreviewRecord(&late, record.Origin{Generation: generation, Position: uint64(position)}, data)
+	}
+}
+
+// HandleLateRecord takes a previewed record of a late tail, which was written at position in generation.
+// An unacknowledged message is added to the end of the mailbox, wherever that is now. A sent one fails as unknown
+// and is then settled. Lost shards return. Repeating records is harmless.
+func (e *Engine) HandleLateRecord(now clock.Instant, generation uint64, position store.Position, data []byte) {
+	var late record.Record
+	if err := cmp.Or(e.Promote(now), late.Decode(data)); err != nil {
+		e.Logger.Error("cannot use a record of a late log tail", "error", err)
+		return
+	}
+	e.Salvage.ReportDataLoss(now)
+	switch {
+	case late.Kind == record.KindShard:
+		e.mergeShardEntry(now, late.ShardIndex, late.ShardMembership)
+	case late.Account != identity.AccountID{}:
+		e.Salvage.HandleRecord(now, &late, record.Origin{Generation: generation, Position: uint64(position)})
+	}
+}

@@ -1,0 +1,299 @@
+package send
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/admission"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/flow"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// outgoing is a state.Message and the volatile state of its attempts, which initializeMessage derives anew after a
+// restart or a move.
+type outgoing struct {
+	state.Message
+	sender       *core.Account
+	conversation *conversation // nil unless the message is pending or unsettled
+
+	deadline          int64          // Unix microseconds; restated once it is overdue
+	minSavedAt        int64          // Unix microseconds; see passHorizon
+	secondShareCharge int64          // 0 unless it counts in secondShares
+	savedEnd          store.Position // the send and its key binding are committed once Log.Committed reaches it
+	outcomeEnd        store.Position // its outcome is committed once Log.Committed reaches it
+	failureEnd        store.Position // likewise for the failure, which a settlement may follow
+
+	expiresAt           clock.Instant // if pending, when it gets its next failure notice; if failed, when it is forgotten
+	attemptsEndAt       clock.Instant // if pending; see deadline.go
+	firstSentAt, sentAt clock.Instant
+	ticket              flow.Ticket // of the latest attempt
+	attempts            uint32
+	variation           variation // of the latest attempt or cancel request
+	state               attemptState
+	class               admission.Class // while it is pending
+
+	mayHaveArrived   bool // some copy may have left this relay, in this run or an earlier one
+	wasBlocked       bool // attempt 1 got protocol.VerdictBlocked after a later one had left
+	isKeyUnbound     bool // it has auto-retry and no copy has left, so a binding may replace RecipientKey
+	needsKeyBinding  bool // the log may say so too, so no copy may leave: see keybinding.go
+	hasPingAnswer    bool // the next transmission belongs to the same attempt as that ping
+	isLoaded         bool // the loader has been asked for its record
+	isPastRetention  bool // it is kept only for its last cancel requests
+	followsKeyExpiry bool // see protocol.Message; a retry does not have it
+}
+
+// attemptState says what is known about the latest attempt of a pending message.
+type attemptState uint8
+
+const (
+	attemptNone     attemptState = iota // the message is not in its conversation's window
+	attemptInFlight                     // it has no answer yet
+	attemptHeld                         // the recipient has it in the early buffer
+	attemptLost                         // it must be repeated
+)
+
+// toOutgoing returns the outgoing that embeds durable, which may be nil.
+func toOutgoing(durable *state.Message) *outgoing {
+	if durable == nil {
+		return nil
+	}
+	return durable.Container.(*outgoing)
+}
+
+// initializeMessage gives a message the volatile state that is right whatever earlier runs did with it.
+func initializeMessage(durable *state.Message) *outgoing {
+	m, latest := toOutgoing(durable), durable.LatestRecord()
+	m.sender, m.deadline, m.attempts, m.savedEnd = core.ToAccount(m.Sender()), latest.Deadline, latest.Attempts, m.Position()+1
+	m.mayHaveArrived, m.isKeyUnbound, m.needsKeyBinding = true, m.IsLoggedAsUnbound(), m.IsLoggedAsUnbound()
+	return m
+}
+
+// restoreMessage initializes a replayed or imported message, whose record is at least minRecordAge old.
+func (o *outbox) restoreMessage(now clock.Instant, durable *state.Message, minRecordAge time.Duration) {
+	if restored := initializeMessage(durable); restored.IsPending() {
+		o.restoreTimers(now, restored, minRecordAge)
+	}
+}
+
+// describe returns the descriptor that the requests about m carry.
+func (m *outgoing) describe() protocol.Descriptor {
+	descriptor := m.Descriptor()
+	if m.minSavedAt != 0 {
+		descriptor.SavedAt.UnixMicro = max(descriptor.SavedAt.UnixMicro, m.minSavedAt)
+	}
+	return descriptor
+}
+
+// isCommitted reports whether the message may be transmitted. If a crash lost the record of a transmitted
+// message, its repetition would get another epoch and timestamp, and could be settled as "no" wrongly.
+func (m *outgoing) isCommitted(committed store.Position) bool { return m.savedEnd <= committed }
+
+func (m *outgoing) getCharge() int64 { return state.ComputeCharge(m.Size()) }
+
+func (m *outgoing) summarize() history.Entry { return m.Summarize(m.attempts) }
+
+// outbox records the outcomes of the messages of all hosted senders, and is the state.Host.
+type outbox struct {
+	*core.Environment
+	events    *core.EventLog
+	scheduler *scheduler
+
+	failures deque.Deque[*outgoing] // in order of failure; some are no longer retained
+
+	replacedSends []replacedSend // from the replay until restoreSendBudgets
+
+	spareMessages freeList[outgoing]
+	secondShares  secondShares
+
+	unsettledCount int
+
+	// uncommittedSendsUntil ends the period in which a client may repeat an idempotency key that
+	// an earlier incarnation forwarded, but that the log lacks: after a data loss, or an upgrade from a
+	// version that forwarded before the commit.
+	uncommittedSendsUntil clock.Instant
+}
+
+// findMessage returns the pending or failed message with that ID, or nil.
+func (o *outbox) findMessage(sender *core.Account, id message.ID) *outgoing {
+	return toOutgoing(o.State.FindMessage(&sender.Account, id))
+}
+
+// findSaved returns the message, in any state, that has the same idempotency key as id.
+func (o *outbox) findSaved(sender *core.Account, id message.ID) (saved history.Entry, found bool, err error) {
+	if retained := toOutgoing(o.State.FindMessageByKey(&sender.Account, id)); retained != nil {
+		return retained.summarize(), true, nil
+	}
+	saved, found, err = o.State.History().Find(sender.Index(), id)
+	if err != nil {
+		return saved, false, message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
+	}
+	return saved, found, nil
+}
+
+// listMessages returns the retained messages that satisfy keep, by sender and then by sequence.
+func (o *outbox) listMessages(keep func(*outgoing) bool) []*outgoing {
+	return convertMessages(o.State.ListMessages(func(retained *state.Message) bool { return keep(toOutgoing(retained)) }))
+}
+
+// listOwnMessages returns the pending and failed messages of sender, in order of sequence.
+func (o *outbox) listOwnMessages(sender *core.Account) []*outgoing {
+	return convertMessages(o.State.ListOwnMessages(&sender.Account))
+}
+
+func convertMessages(durable []*state.Message) []*outgoing {
+	messages := make([]*outgoing, len(durable))
+	for index := range durable {
+		messages[index] = toOutgoing(durable[index])
+	}
+	return messages
+}
+
+// AllocateAccount implements state.Host.
+func (o *outbox) AllocateAccount() *state.Account {
+	created := &core.Account{}
+	created.Container = created
+	return &created.Account
+}
+
+// AllocateMessage implements state.Host.
+func (o *outbox) AllocateMessage() *state.Message {
+	created := o.spareMessages.get()
+	*created = outgoing{}
+	created.Container = created
+	return &created.Message
+}
+
+// ReleaseMessage implements state.Host. A command detaches a pending message before a record removes it.
+func (o *outbox) ReleaseMessage(durable *state.Message) {
+	released := toOutgoing(durable)
+	if !o.IsPromoted() { // nothing else refers to it
+		o.spareMessages.put(released)
+		return
+	}
+	o.secondShares.updateCharge(released)
+	o.stopSettling(released)
+}
+
+// expireOutbox forgets old failed and delivered messages. It runs when a message is resolved, so
+// an idle relay needs no timer for it.
+func (o *outbox) expireOutbox(now clock.Instant) {
+	failures := &o.failures
+	for failures.Len() > o.Limits.FailedMessages || failures.Len() > 0 && failures.Front().expiresAt <= now {
+		if expired := failures.PopFront(); expired.IsRetained() && expired.sender.Home().Phase == record.PhaseActive {
+			if expired.conversation != nil && failures.Len() < o.Limits.FailedMessages { // see abandonSettlements
+				expired.isPastRetention, expired.expiresAt = true, now.Add(o.Limits.Retention.Duration)
+				failures.PushBack(expired)
+				continue
+			}
+			if expired.conversation != nil {
+				o.abandonSettlement(now, expired)
+			}
+			if expired.expiresAt > now { // its idempotency key must stay
+				o.State.EvictFailure(now, &expired.Message, true)
+			} else {
+				o.expireFailure(now, expired)
+			}
+		}
+	}
+	o.State.History().ExpireChunk(now)
+}
+
+// expireFailure forgets a failed message durably, because its client may then use the idempotency key again.
+func (o *outbox) expireFailure(now clock.Instant, expired *outgoing) {
+	if !o.Log.HasFreeSpace() {
+		o.State.EvictFailure(now, &expired.Message, false)
+		return
+	}
+	event := record.Event{Roles: record.RoleExpired, Type: record.TypeSettled, Outcome: expired.Outcome(), Descriptor: expired.describe()}
+	o.events.AppendRecord(now, &record.Record{Kind: record.KindEvent, Account: expired.sender.ID(), Event: event}, false)
+}
+
+func (o *outbox) findOwnMessage(sender *core.Account, id message.ID) (history.Entry, error) {
+	saved, found, err := o.findSaved(sender, id)
+	if err == nil && (!found || saved.ID != id || saved.Attempts == history.StatusDropped) {
+		return saved, message.Refuse(message.CodeNotFound, "this account sent no message %s, or its status is no longer retained", id)
+	}
+	return saved, err
+}
+
+func (o *outbox) describeMessage(sender *core.Account, id message.ID) (message.Status, error) {
+	saved, err := o.findOwnMessage(sender, id)
+	if err != nil {
+		return message.Status{}, err
+	}
+	status := message.Status{State: message.StatePending, Attempts: int(saved.Attempts), Saved: core.DescribeSaved(&saved)}
+	switch retained := o.findMessage(sender, id); {
+	case retained == nil:
+		o.describeDelivery(sender, &status)
+	case retained.IsPending() && retained.IsOverdue():
+		status.State, status.Outcome, status.RetryUntil = message.StateFailed, message.OutcomeUnknown, o.GetRetryEnd(retained.deadline, retained.HasAutoRetry())
+		status.Reason = cmp.Or(retained.conversation.getReason(), retained.Reason()).String()
+	case retained.IsPending():
+		status.Reason = cmp.Or(retained.conversation.getReason().String(), "in_flight")
+		status.AutoRetry = retained.HasAutoRetry()
+	default:
+		status.State, status.Reason, status.Outcome = message.StateFailed, retained.Reason().String(), message.OutcomeUnknown
+		if retained.outcomeEnd <= o.Log.Committed() {
+			status.Outcome = retained.Outcome().Name()
+		} else if (retained.HasAutoRetry() || retained.IsOverdue()) && retained.Reason() == record.ReasonCancelled && retained.failureEnd > o.Log.Committed() {
+			status.RetryUntil = o.GetRetryEnd(retained.deadline, retained.HasAutoRetry()) // a restart would undo the cancellation
+		}
+	}
+	return status, nil
+}
+
+// describeDelivery reports a message as delivered only once no restart can make it pending again.
+func (o *outbox) describeDelivery(sender *core.Account, status *message.Status) {
+	receipt, isUncommitted := o.events.Commits.FindUncommittedReceipt(sender, status.ID)
+	if !isUncommitted || receipt.Position < o.Log.Committed() { // HandleLogProgress may not have run yet
+		status.State = message.StateDelivered
+		return
+	}
+	o.Log.ScheduleCommit(o.PromotedAt) // at once, since a client waits for it
+	status.Reason = "in_flight"
+	if receipt.OverdueAt != clock.Never {
+		return
+	}
+	// It has had a failure notice.
+	status.State, status.Outcome, status.Reason = message.StateFailed, message.OutcomeUnknown, record.ReasonStorageError.String()
+	if receipt.FailureReason != record.ReasonNone {
+		status.Reason = receipt.FailureReason.String()
+		return
+	}
+	stored, err := o.events.ReadEvent(receipt.Position)
+	if err != nil {
+		return
+	}
+	if stored.Type == record.TypeSettled {
+		status.Reason = record.ReasonNoAnswer.String()
+	}
+	if stored.HasAutoRetry || stored.Type == record.TypeSettled { // a restart would resume the attempts
+		status.RetryUntil = o.GetRetryEnd(stored.Deadline, stored.HasAutoRetry)
+	}
+}
+
+// emitMessage restates a pending or failed message, whose content it reads from the log.
+func (o *outbox) emitMessage(now clock.Instant, retained *outgoing, emit state.Emit) error {
+	event, err := o.events.ReadEvent(retained.Position())
+	if err == nil {
+		event.Roles, event.Outcome, event.Reason, event.Attempts = record.RoleState, retained.Outcome(), retained.Reason(), retained.attempts
+		event.RecipientKey, event.NeedsKeyBinding = retained.Descriptor().RecipientKey, retained.needsKeyBinding
+		if retained.IsPending() {
+			storeTimers(now, retained, event)
+		}
+		if retained.IsPending() && retained.IsOverdue() {
+			event.Roles |= record.RoleOverdue
+		}
+		emit(&o.Buffers.Record)
+	}
+	return err
+}
