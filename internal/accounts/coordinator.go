@@ -21,7 +21,7 @@ type Config struct {
 	// RelayIDs has the ID of every shard that the relay can have, by index. The first is the relay's own.
 	RelayIDs     []identity.RelayID
 	Limits       Limits
-	Store        Store
+	Store        Store // nil in a group, which has only its logs
 	Process      Process
 	Destinations Destinations // only a redirect and CheckNotImported use it
 
@@ -96,13 +96,17 @@ func New(config Config) *Coordinator {
 		pendingTokens: map[message.TokenHash]bool{}, writingExports: map[identity.AccountID]bool{}, unfinishedExports: map[identity.AccountID]importcancel.Subject{},
 	}
 	c.shards = &shardSet{relayIDs: config.RelayIDs, placement: c.placement}
-	c.index = &accountIndex{store: config.Store, shards: c.shards, placement: c.placement}
+	if config.Store == nil {
+		c.config.Store = logStore{c.shards}
+	}
+	c.index = &accountIndex{store: c.config.Store, shards: c.shards, placement: c.placement}
 	c.reconciler = &reconciler{
 		shards: c.shards, placement: c.placement, index: c.index, operations: c.operations, logger: config.Logger,
 		requestMaintenance: c.requestMaintenance, conflicts: map[identity.AccountID]string{},
 	}
 	c.registry = &registry{
 		shards: c.shards, placement: c.placement, process: config.Process, load: &c.load, limits: config.Limits, logger: config.Logger, requestMaintenance: c.requestMaintenance,
+		isUnused: config.Store == nil,
 	}
 	c.rebalancer = &rebalancer{shards: c.shards, placement: c.placement, index: c.index, operations: c.operations, load: &c.load, limits: config.Limits, logger: config.Logger}
 	c.StartTask(c.runMaintenance)

@@ -41,6 +41,10 @@ func (c *Coordinator) runMaintenance(t *Task) {
 
 // handleOutdatedAccounts is node.Config.HandleOutdatedAccounts, whose first call says that the log of s is replayed.
 func (c *Coordinator) handleOutdatedAccounts(s *shard, ids []identity.AccountID) {
+	if _, isLog := c.config.Store.(logStore); isLog {
+		c.placeLoggedAccounts(s, ids)
+		return
+	}
 	c.reconciler.enqueueAccounts(s, ids...)
 	if s.isReplayed {
 		return

@@ -80,7 +80,7 @@ func (c *Coordinator) waitUntilReconciled(t *Task) error {
 	if t.waitUntil(readinessTimeout, c.placement.isReconciled) {
 		return nil
 	}
-	if readValue(c.shards.getFirst(), func(n *node.Node) bool { return !n.Replicator.IsVerifying() && !n.Replicator.HasHistory() }) {
+	if readValue(c.shards.getFirst(), func(n *node.Node) bool { return !n.Replication.IsVerifying() && !n.Replication.HasHistory() }) {
 		return message.RefuseTemporarily(message.CodeNotReady, "the relay has no replica yet, so a key would be on one disk only; "+
 			`it needs a link to another relay, and a new network needs two relays; "hypermesh status" says what it waits for`)
 	}

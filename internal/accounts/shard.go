@@ -93,7 +93,7 @@ func (s *shard) waitUntil(t *Task, timeout time.Duration, condition func(*node.N
 
 // waitUntilVerified waits for the check of the local log, before which a shard does not know what else it waits for.
 func (s *shard) waitUntilVerified(t *Task) error {
-	if !s.waitUntil(t, noTimeout, func(n *node.Node) bool { return !n.Replicator.IsVerifying() }) {
+	if !s.waitUntil(t, noTimeout, func(n *node.Node) bool { return !n.Replication.IsVerifying() }) {
 		return errCancelled
 	}
 	return nil

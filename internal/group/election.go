@@ -46,7 +46,7 @@ func (m *Member) followLeader(now clock.Instant, leader MemberID) {
 // postponeCampaign gives each voter other than the last leader its own slot. A draining one comes last.
 func (m *Member) postponeCampaign(now clock.Instant) {
 	slot := 0
-	for _, id := range m.active.Voters {
+	for _, id := range m.active.listVoters() {
 		if id != m.election.leader && (id < m.config.ID || m.transfer.isDraining) {
 			slot++
 		}
@@ -96,6 +96,7 @@ func (m *Member) changeRole(now clock.Instant, role raft.StateType) {
 	switch {
 	case role == raft.StateLeader && !m.state.isLeading():
 		m.setState(StateElected)
+		m.ensureClock(now)
 		m.election.leader, m.election.leaderHeardAt = m.config.ID, now
 	case role == raft.StateFollower:
 		if m.state == StateTransferring {

@@ -3,10 +3,13 @@ package group
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -21,10 +24,13 @@ const (
 	maxEntryOverhead = 12
 )
 
-// frameKind 0 is a report, and each other one is the Raft message with that index in messageTypes.
+// frameKind is a report, a clockMessage, or the Raft message with that index in messageTypes.
 type frameKind uint8
 
-const kindReport frameKind = 0
+const (
+	kindReport frameKind = 0
+	kindClock  frameKind = 11
+)
 
 var messageTypes = [...]raftpb.MessageType{
 	1: raftpb.MsgApp, 2: raftpb.MsgAppResp, 3: raftpb.MsgHeartbeat, 4: raftpb.MsgHeartbeatResp, 5: raftpb.MsgSnap,
@@ -51,21 +57,27 @@ type report struct {
 	isRejoining   bool
 }
 
-// frame has either a message or a report, or neither if its kind is from a later release.
+// frame has one of its bodies, or none if its kind is from a later release.
 type frame struct {
 	frameHeader
 	message *raftpb.Message
 	report  *report
+	clock   *clockMessage
 }
 
 func appendFrame(buffer []byte, f frame) []byte {
 	kind := kindReport
 	if f.message != nil {
 		kind = frameKind(slices.Index(messageTypes[:], f.message.GetType()))
+	} else if f.clock != nil {
+		kind = kindClock
 	}
 	buffer = wire.AppendBool(appendUvarints(append(buffer, frameVersion, byte(kind)), f.lineage, uint64(f.roomBytes)), f.canLead)
-	if kind == kindReport {
+	switch kind {
+	case kindReport:
 		return appendReport(buffer, f.report)
+	case kindClock:
+		return appendUvarints(buffer, f.clock.query, uint64(f.clock.reading.BootID), f.clock.reading.Milliseconds)
 	}
 	return appendMessage(buffer, f.message)
 }
@@ -81,6 +93,8 @@ func decodeFrame(data []byte) (f frame, err error) {
 	switch {
 	case len(data) > MaxFrameSize:
 		reader.Fail()
+	case kind == kindClock:
+		f.clock = readClockMessage(&reader)
 	case int(kind) >= len(messageTypes):
 		reader.Rest()
 	case kind == kindReport:
@@ -101,6 +115,15 @@ func readReport(reader *wire.Reader) *report {
 		query: reader.Uvarint(), answer: reader.Uvarint(), term: readNumber(reader), last: readEntryID(reader),
 		newest: readConfiguration(reader), pendingVoters: readAscendingList(reader, maxMemberID), isRejoining: reader.Bool(),
 	}
+}
+
+func readClockMessage(reader *wire.Reader) *clockMessage {
+	const maxMilliseconds = maxNumber / uint64(time.Millisecond)
+	query, id, milliseconds := reader.Uvarint(), reader.Uvarint(), reader.Uvarint()
+	if id > math.MaxUint32 || milliseconds > maxMilliseconds {
+		reader.Fail()
+	}
+	return &clockMessage{query, clock.BootTime{BootID: uint32(id), Milliseconds: milliseconds}}
 }
 
 func appendMessage(buffer []byte, m *raftpb.Message) []byte {

@@ -40,7 +40,7 @@ var (
 //   - Leading (IsLeading): the log has all earlier commits. The engine replays the rest, and may then append.
 //   - Ended (Err): nothing changes, reads fail, and appended records are discarded.
 //
-// So an engine serves in at most one term. The member keeps all records from Start on, even after the leader has trimmed them.
+// So an engine serves in at most one term. The member keeps all records from Start on, until FollowTrim.
 type Log struct {
 	member *Member
 	err    error
@@ -115,10 +115,17 @@ func (l *Log) End() store.Position { return l.end }
 // Committed returns the position before which records are on the disks of a majority, which need not include this one.
 func (l *Log) Committed() store.Position { return l.committed }
 
-// GetRetainedBytes returns the size of the trimmed records that the member keeps only for this Log. A follower's
-// driver opens a new Log and replays it when that is worth the space.
-func (l *Log) GetRetainedBytes() int64 {
-	return int64(max(l.member.storage.getCommittedTrim(), l.start) - l.start)
+// GetCommittedTrim returns the position before which the leader has declared all records dead. Their copies precede Committed.
+func (l *Log) GetCommittedTrim() store.Position {
+	return max(l.member.storage.getCommittedTrim(), l.start)
+}
+
+// FollowTrim lets the member free the records before position before, an earlier result of GetCommittedTrim. The Log's
+// user calls it once it has replayed up to the Committed of that time.
+func (l *Log) FollowTrim(before store.Position) {
+	if l.err == nil {
+		l.start = max(l.start, min(before, l.GetCommittedTrim()))
+	}
 }
 
 // Generation is higher than that of every earlier leading Log of the group, and 1 for the first term. It is 0 while following.

@@ -65,6 +65,7 @@ type Member struct {
 	rejoin   rejoin
 	transfer transfer
 	barriers barriers
+	clock    groupClock
 	log      *Log // nil until OpenLog
 }
 
@@ -187,6 +188,7 @@ func (m *Member) Advance(now clock.Instant) {
 	if now >= m.tickAt {
 		m.tickAt = now.Add(heartbeatInterval)
 		m.sendQueries(now)
+		m.tickClock(now)
 		m.tickLeader(now)
 	}
 	m.campaignIfDue(now)
@@ -208,7 +210,7 @@ func (m *Member) Receive(now clock.Instant, from MemberID, data []byte) error {
 		return fmt.Errorf("sender is member %d, expected another one from 1 to %d", from, maxMemberID)
 	}
 	received, err := decodeFrame(data)
-	if err != nil || m.state == StateStopped || received.message == nil && received.report == nil {
+	if err != nil || m.state == StateStopped || received.message == nil && received.report == nil && received.clock == nil {
 		return err
 	}
 	if received.report != nil {
@@ -229,6 +231,8 @@ func (m *Member) Receive(now clock.Instant, from MemberID, data []byte) error {
 		sender.frameHeader, sender.heardAt = received.frameHeader, now
 		if received.report != nil {
 			m.handleReport(now, sender, received.report)
+		} else if received.clock != nil {
+			m.handleClockMessage(now, from, received.clock)
 		} else if m.node != nil {
 			m.handleMessage(now, sender, received.message)
 		}

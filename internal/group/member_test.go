@@ -280,8 +280,8 @@ func TestReaderRetainsTrimmedRecordsUntilItIsReopened(t *testing.T) {
 	leader.call(leader.getStore().compactLog)
 	w.waitForConvergence()
 	log, usedBytes := follower.log, follower.disk.UsedBytes()
-	if _, _, err := log.Read(log.Start(), nil); err != nil || log.Start() != 1 || log.GetRetainedBytes() < 900_000 {
-		t.Fatalf("the follower's log starts at %d, retains %d bytes and reads with the error %v, expected all records", log.Start(), log.GetRetainedBytes(), err)
+	if _, _, err := log.Read(log.Start(), nil); err != nil || log.Start() != 1 || log.GetCommittedTrim() < 900_001 {
+		t.Fatalf("the follower's log starts at %d, is trimmed at %d and reads with the error %v, expected all records", log.Start(), log.GetCommittedTrim(), err)
 	}
 	follower.call(follower.openLog)
 	w.runFor(time.Second)

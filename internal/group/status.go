@@ -36,6 +36,7 @@ type FollowerStatus struct {
 	IsVoter      bool
 	IsResponsive bool
 	IsCaughtUp   bool
+	CanLead      bool // it would accept a transfer of the leadership now
 	// LagBytes is the size of the committed, untrimmed records that it has not acknowledged.
 	LagBytes int64
 }
@@ -105,9 +106,10 @@ func (m *Member) GetStatus(now clock.Instant) Status {
 	isHealthy := func(id MemberID) bool { return m.isResponsive(now, id) && m.isCaughtUp(id) }
 	status.SpareVoters = max(0, m.active.countSpareVoters(isHealthy))
 	status.HasLostRedundancy = len(slices.DeleteFunc(m.active.listVoters(), isHealthy)) > 0
+	successors := m.listSuccessors(now)
 	for _, id := range subtractIDs(m.active.listMembers(), []MemberID{m.config.ID}) {
 		status.Followers = append(status.Followers, FollowerStatus{
-			ID: id, IsVoter: m.active.isVoter(id), IsResponsive: m.isResponsive(now, id), IsCaughtUp: m.isCaughtUp(id),
+			ID: id, IsVoter: m.active.isVoter(id), IsResponsive: m.isResponsive(now, id), IsCaughtUp: m.isCaughtUp(id), CanLead: slices.Contains(successors, id),
 			LagBytes: int64(status.Committed - min(s.getEndAt(m.getMatchIndex(id)), status.Committed)),
 		})
 	}

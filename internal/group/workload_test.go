@@ -149,7 +149,7 @@ func (w *world) startLoad(interval time.Duration) {
 func (s *keyValueStore) runRandomOperation() {
 	random := s.machine.world.random
 	if !s.log.IsLeading() {
-		if s.log.Err() == nil && s.log.GetRetainedBytes() > 16<<10 && random.IntN(8) == 0 {
+		if s.log.Err() == nil && s.log.GetCommittedTrim()-s.log.Start() > 16<<10 && random.IntN(8) == 0 {
 			s.machine.application = nil // not counted as a replacement
 			s.machine.openLog()
 		}

@@ -115,4 +115,4 @@ func (n *Node) FindListedKey(id identity.AccountID) identity.PublicKey {
 }
 
 // HasLostData reports whether a loss of committed records of this log was ever accepted or discovered. The node must have recovered.
-func (n *Node) HasLostData() bool { return n.Replicator.Log().DataLossGeneration() > 0 }
+func (n *Node) HasLostData() bool { return n.Log.DataLossGeneration() > 0 }

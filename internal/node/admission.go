@@ -78,7 +78,7 @@ func (n *Node) CheckAccountName(now clock.Instant, name string) *message.Refusal
 
 func (n *Node) hasResponsivePeer() bool {
 	for peer := range n.Transport.Peers() {
-		if info := n.Transport.Info(peer); !info.Silent && !info.Sibling {
+		if info := n.Transport.Info(peer); !info.Silent && !info.Sibling && (n.isOwnMachine == nil || !n.isOwnMachine(info.Relay)) {
 			return true
 		}
 	}
@@ -108,7 +108,7 @@ func (n *Node) awaitsSecondRelay(now clock.Instant) bool {
 	if n.secondRelayDeadline == 0 {
 		n.secondRelayDeadline = now.Add(secondRelayTimeout)
 	}
-	if now < n.secondRelayDeadline && !n.Replicator.IsEstablishingSecondRelay() {
+	if now < n.secondRelayDeadline && !n.Replication.IsEstablishingSecondRelay() {
 		n.secondRelayDeadline = now
 	}
 	return now < n.secondRelayDeadline
@@ -122,7 +122,7 @@ func (n *Node) StartDraining() { n.draining, n.refusal = true, refusalDraining }
 
 // CommitBarrier is that of delivery.Engine, but fails at once if the log cannot commit.
 func (n *Node) CommitBarrier(now clock.Instant, done func(error)) {
-	if n.recovered && n.refusal != refusalIsolated && n.refusal != refusalNoReplica {
+	if n.recovered && (n.Replicator == nil || n.refusal != refusalIsolated && n.refusal != refusalNoReplica) { // a group commits without peers
 		n.Delivery.CommitBarrier(now, done)
 	} else {
 		done(refusalNoReplica)

@@ -51,7 +51,7 @@ func (n *Node) Advance(now clock.Instant) {
 	n.handleLaterHomes(now)
 	for range maxRounds {
 		n.reportLogProgress(now)
-		if !advanceDue(now, n.Forwarder, n.Delivery, n.Replicator) {
+		if !advanceDue(now, n.Forwarder, n.Delivery, n.Replication) {
 			break
 		}
 	}
@@ -68,7 +68,7 @@ func (n *Node) trackDiskWait(now clock.Instant) {
 	if !n.recovered {
 		return
 	}
-	if position := n.Replicator.Log().GetDiskWaitPosition(); position != n.progress.diskWaitPosition {
+	if position := n.Log.GetDiskWaitPosition(); position != n.progress.diskWaitPosition {
 		n.progress.diskWaitPosition, n.progress.diskWaitingSince = position, now
 	}
 }
@@ -87,7 +87,7 @@ func (n *Node) Deadline() clock.Instant {
 		return 0
 	}
 	return min(n.siblings.Deadline(), n.Clock.Deadline(), n.Epochs.Deadline(), n.Overlay.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),
-		n.Shortcuts.Deadline(), n.Delivery.Deadline(), n.getLaterHomesDeadline(), n.Replicator.Deadline(), n.Transport.Deadline())
+		n.Shortcuts.Deadline(), n.Delivery.Deadline(), n.getLaterHomesDeadline(), n.Replication.Deadline(), n.Transport.Deadline())
 }
 
 // logProgress is the state of the log as last reported to the delivery engine.
@@ -100,7 +100,7 @@ type logProgress struct {
 }
 
 func (n *Node) hasLogProgress() bool {
-	log := n.Replicator.Log()
+	log := n.Log
 	return n.err == nil && log.IsReady() &&
 		(!n.recovered || log.Synced() != n.progress.synced || log.Committed() != n.progress.committed)
 }
@@ -109,7 +109,7 @@ func (n *Node) reportLogProgress(now clock.Instant) {
 	if !n.hasLogProgress() {
 		return
 	}
-	log := n.Replicator.Log()
+	log := n.Log
 	if log.Committed() != n.progress.committed || n.progress.committed >= n.progress.synced {
 		n.progress.waitingSince = now
 	}

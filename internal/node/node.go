@@ -17,6 +17,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/epoch"
@@ -59,6 +60,9 @@ type Config struct {
 	EpochObserver  epoch.Observer
 	IsOnOtherShard func(identity.AccountID) bool // see delivery.Dependencies
 
+	// IsOwnMachine, if set, reports whether a peer is a machine of this node's group. Those do not show that it reaches the mesh.
+	IsOwnMachine func(identity.RelayID) bool
+
 	LocalEndpoints []netip.AddrPort // see transport.Config
 	Output         transport.Output
 	Streams        transport.StreamOutput
@@ -82,17 +86,20 @@ type Config struct {
 
 // Node is the protocol state of one relay.
 type Node struct {
-	Transport  *transport.Transport
-	Forwarder  *forward.Forwarder
-	Tracer     *forward.Tracer
-	Shortcuts  *shortcut.Table
-	Overlay    *overlay.Overlay
-	Delivery   *delivery.Engine
-	Replicator *replica.Replicator
-	Epochs     *epoch.Manager
-	Clock      *peerclock.Clock
+	Transport   *transport.Transport
+	Forwarder   *forward.Forwarder
+	Tracer      *forward.Tracer
+	Shortcuts   *shortcut.Table
+	Overlay     *overlay.Overlay
+	Delivery    *delivery.Engine
+	Log         Log
+	Replication Replication
+	Replicator  *replica.Replicator // the same as Replication, or nil in a group
+	Epochs      *epoch.Manager
+	Clock       *peerclock.Clock
 
 	handleOutdatedAccounts func([]identity.AccountID)
+	isOwnMachine           func(identity.RelayID) bool
 	siblings               siblings
 	linkLimits             linkLimits
 	initialAccounts        []identity.AccountID // until recovery
@@ -114,11 +121,21 @@ func New(now clock.Instant, config Config) (*Node, error) {
 	if err := config.Limits.Validate(); err != nil {
 		return nil, err
 	}
-	n := &Node{refusal: refusalRecovering, handleOutdatedAccounts: config.HandleOutdatedAccounts}
-	n.buildMesh(config)
-	if err := n.buildDelivery(now, config); err != nil {
+	n := newNode(config)
+	n.buildMesh(config, len(config.Accounts))
+	if err := n.buildReplicator(config); err != nil {
 		return nil, err
 	}
+	n.buildDelivery(now, config, n.Forwarder, n.Shortcuts)
+	return n, n.connectProtocols(now, config)
+}
+
+func newNode(config Config) *Node {
+	return &Node{refusal: refusalRecovering, handleOutdatedAccounts: config.HandleOutdatedAccounts, isOwnMachine: config.IsOwnMachine}
+}
+
+// connectProtocols builds the epoch manager, which needs the other parts, and registers all of them.
+func (n *Node) connectProtocols(now clock.Instant, config Config) error {
 	observers := []epoch.Observer{&n.siblings, n.Forwarder, n.Overlay, n.Delivery}
 	if config.EpochObserver != nil {
 		observers = append(observers, config.EpochObserver)
@@ -131,22 +148,21 @@ func New(now clock.Instant, config Config) (*Node, error) {
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	n.Transport.Register(link.ProtocolForward, n.Forwarder)
 	n.Transport.Register(link.ProtocolOverlay, n.Overlay)
-	n.Transport.Register(link.ProtocolReplica, externalHandler{n.Replicator, n.Transport})
-	n.Transport.Register(link.ProtocolEpoch, externalHandler{n.Epochs, n.Transport})
+	n.Transport.Register(link.ProtocolEpoch, externalHandler{n.Epochs, externalLinks{n.Transport, 0}})
 	n.Transport.Register(link.ProtocolShortcut, n.Shortcuts)
 	n.Transport.Register(link.ProtocolClock, n.Clock)
 	n.Forwarder.Register(forward.ServiceLookup, n.Overlay)
 	n.Forwarder.Register(forward.ServiceDelivery, n.Delivery)
-	return n, nil
+	return nil
 }
 
-func (n *Node) buildMesh(config Config) {
+func (n *Node) buildMesh(config Config, accountCount int) {
 	self := identity.RelayID(config.Key.Public())
-	n.linkLimits = linkLimits{config.Limits.Transport, len(config.Accounts)}
+	n.linkLimits = linkLimits{config.Limits.Transport, accountCount}
 	n.Transport = transport.New(transport.Config{
 		Key: config.Key, NetworkID: config.Network.ID(), Instance: config.Instance, Advertise: config.Advertise, Logger: config.Logger,
 		LocalEndpoints: config.LocalEndpoints, Streams: config.Streams,
@@ -169,9 +185,10 @@ func (n *Node) buildMesh(config Config) {
 			}
 		},
 	})
+	n.Clock = peerclock.New(n.Transport, config.Wall)
 	n.Tracer = forward.NewTracer(n.Forwarder)
 	n.Shortcuts = shortcut.New(shortcut.Config{
-		Self: self, Links: n.Transport, Limits: scaleShortcutLimits(config.Limits.Shortcut, len(config.Accounts)), Counters: config.Counters,
+		Self: self, Links: n.Transport, Limits: scaleShortcutLimits(config.Limits.Shortcut, accountCount), Counters: config.Counters,
 	})
 	logger := config.Logger // a closure over config would keep its accounts in memory
 	accounts := make([]identity.Account, len(config.Accounts))
@@ -179,7 +196,7 @@ func (n *Node) buildMesh(config Config) {
 		accounts[index] = account.Account
 	}
 	var relayID identity.RelayID
-	if len(config.Instance.Relays) > 0 {
+	if len(config.Instance.Relays) > 0 && !config.Instance.IsIndependent {
 		relayID = config.Instance.Relays[0]
 	}
 	statement := overlay.SignShardStatement(config.Key, cmp.Or(relayID, identity.RelayID(config.Key.Public())))
@@ -207,9 +224,10 @@ func (n *Node) buildMesh(config Config) {
 	}
 }
 
-func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
+func (n *Node) buildReplicator(config Config) (err error) {
+	links := externalLinks{n.Transport, link.FeatureReplication}
 	n.Replicator, err = replica.New(replica.Config{
-		Key: config.Key, Links: n.ExternalLinks(), Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica, Offload: config.Offload,
+		Key: config.Key, Links: links, Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica, Offload: config.Offload,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		Machine: config.Machine, MayHaveRunElsewhere: config.MayHaveRunElsewhere, SaveNewKey: config.SaveNewKey,
 		GetReservedBytes: n.estimateSnapshotSpace, GetOwnStallTime: n.getStallTime,
@@ -220,9 +238,14 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	n.Clock = peerclock.New(n.Transport, config.Wall)
+	n.Replication, n.Log = n.Replicator, n.Replicator.Log()
+	n.Transport.Register(link.ProtocolReplica, externalHandler{n.Replicator, links})
+	return nil
+}
+
+func (n *Node) buildDelivery(now clock.Instant, config Config, sender forward.Sender, shortcuts core.Shortcuts) {
 	n.Delivery = delivery.New(delivery.Dependencies{
-		Sender: n.Forwarder, Shortcuts: n.Shortcuts, Log: n.Replicator.Log(), Offload: config.Offload, Limits: config.Limits.Delivery,
+		Sender: sender, Shortcuts: shortcuts, Log: n.Log, Offload: config.Offload, Limits: config.Limits.Delivery,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		Epochs: deliveryHost{n}, Admission: deliveryHost{n},
 		IsOnOtherShard: config.IsOnOtherShard,
@@ -233,7 +256,6 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		n.Delivery.Accounts.AddAccount(now, account.Account, account.Tokens)
 		n.initialAccounts = append(n.initialAccounts, account.ID)
 	}
-	return nil
 }
 
 // SetBoot describes the machine's monotonic clock. It must precede the first call of Advance.
@@ -248,7 +270,7 @@ func (n *Node) HandleDatagram(now clock.Instant, source netip.AddrPort, datagram
 
 // Err returns the reason why the relay must stop, or nil.
 func (n *Node) Err() error {
-	if err := n.Replicator.Err(); err != nil {
+	if err := n.Replication.Err(); err != nil {
 		return err
 	}
 	return n.err

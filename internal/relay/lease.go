@@ -38,7 +38,7 @@ func (l *lease) extend(now, deadline clock.Instant, n *node.Node) {
 		l.expiresAt.Store(int64(clock.Never))
 		return
 	}
-	log := n.Replicator.Log()
+	log := n.Log
 	if l.pauseAt != 0 && now > l.pauseAt {
 		l.pauseEnd = log.End()
 	}
@@ -85,7 +85,7 @@ func (r *Relay) RenewLease(shardIndex int) error {
 func (r *Relay) AwaitReadBarrier(ctx context.Context, shardIndex int) (isConfirmed bool, err error) {
 	s := r.listShards()[shardIndex]
 	err = api.AwaitCommit(ctx, s, func(now clock.Instant, _ message.Service, done func(error)) {
-		s.node.Replicator.AwaitReadBarrier(now, done)
+		s.node.Replication.AwaitReadBarrier(now, done)
 	})
 	if errors.Is(err, replica.ErrStaleState) {
 		return false, api.ErrUnconfirmed

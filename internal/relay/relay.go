@@ -114,7 +114,7 @@ func runGeneration(ctx context.Context, platform Platform, directory config.Dire
 		CheckNotImported: admin.checkNotImported,
 		AdminToken:       loaded.adminToken, TicketSecret: seed[:], Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})
-	relay.pollUntil(running, func(_ clock.Instant, n *node.Node) bool { return n.Replicator.Shutdown() })
+	relay.pollUntil(running, func(_ clock.Instant, n *node.Node) bool { return n.Replication.Shutdown() })
 	return errors.Join(context.Cause(running), err)
 }
 

@@ -157,7 +157,7 @@ func (s *shard) close() {
 		s.output.isClosing = true
 		s.node.Transport.CloseAll(s.beginStep())
 		s.output.flush()
-		s.node.Replicator.Close()
+		s.node.Replication.Close()
 	}
 	s.mutex.Unlock()
 	for _, cleanup := range slices.Backward(s.cleanups) {

@@ -5,19 +5,25 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 // Instance places a Transport among those that share one UDP socket. The zero value is the only one.
 type Instance struct {
 	Index  int
 	Relays []identity.RelayID // of all instances, by Index; at most 256
+	// IsIndependent means that the instances are separate relays, as a machine and its group are. Otherwise they are siblings.
+	IsIndependent    bool
+	WithheldFeatures link.Features
 }
 
 // AllInstances is the result of SelectInstance for a datagram that every instance must be given.
 // HandleDatagram does not overwrite such a datagram.
 const AllInstances = -1
 
-func (i Instance) isSibling(relay identity.RelayID) bool { return slices.Contains(i.Relays, relay) }
+func (i Instance) isSibling(relay identity.RelayID) bool {
+	return !i.IsIndependent && slices.Contains(i.Relays, relay)
+}
 
 // ownsIndex reports whether datagrams that name index are for this instance.
 func (i Instance) ownsIndex(index sessionIndex) bool {

@@ -1,0 +1,54 @@
+package accounts
+
+import (
+	"cmp"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/accountstore"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// logStore is the Store of a group, whose machines have no file of accounts. It reads the shards' logs, so it is never
+// outdated. It ignores writes, because the command that makes one also appends the change.
+type logStore struct{ shards *shardSet }
+
+func (s logStore) Get(id identity.AccountID) (accountstore.Record, error) {
+	index, _ := s.shards.placement.FindByID(id)
+	hosting, _ := s.shards.running[index].getHosting(id)
+	if len(hosting.Keys) == 0 {
+		return accountstore.Record{}, accountstore.ErrNotFound
+	}
+	return accountstore.Record{
+		ID: id, Handle: cmp.Or(hosting.Handle, id.String()), Keys: hosting.Keys, Lineage: hosting.Lineage,
+		MoveCounter: hosting.MoveCounter, Shard: index, Tokens: hosting.Tokens,
+	}, nil
+}
+
+func (s logStore) List() (records []accountstore.Record, err error) {
+	for _, home := range s.shards.running {
+		for _, id := range s.shards.placement.listAccounts(uint8(home.index)) {
+			if record, err := s.Get(id); err == nil {
+				records = append(records, record)
+			}
+		}
+	}
+	return records, nil
+}
+
+func (s logStore) FindHandle(handle string) ([]accountstore.Record, error) {
+	records, err := s.List()
+	return slices.DeleteFunc(records, func(record accountstore.Record) bool { return record.Handle != handle }), err
+}
+
+func (logStore) Put(accountstore.Record) error { return nil }
+
+func (logStore) Delete(identity.AccountID) error { return nil }
+
+// placeLoggedAccounts is handleOutdatedAccounts for a logStore, which needs no reconciliation.
+func (c *Coordinator) placeLoggedAccounts(s *shard, ids []identity.AccountID) {
+	for _, id := range ids {
+		c.placement.setShard(id, uint8(s.index))
+	}
+	s.isReplayed = true
+	c.registry.markRegistered(s)
+}
