@@ -25,7 +25,15 @@ func (l *Log) StartBarrier() BarrierID {
 
 // HasPassed reports whether the barrier has passed. That is never so for a Log that is not leading.
 func (l *Log) HasPassed(barrier BarrierID) bool {
-	return l.IsLeading() && barrier <= l.member.barriers.passed
+	return barrier <= l.GetPassedBarrier()
+}
+
+// GetPassedBarrier returns the latest barrier that has passed, or 0 for a Log that is not leading.
+func (l *Log) GetPassedBarrier() BarrierID {
+	if !l.IsLeading() {
+		return 0
+	}
+	return l.member.barriers.passed
 }
 
 func (b *barriers) getDeadline() clock.Instant {

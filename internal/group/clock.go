@@ -38,14 +38,14 @@ func (m *Member) GetClock() clock.Boot { return m.clock.Boot }
 
 // tickClock starts the clock, or asks for a reading if one is due.
 func (m *Member) tickClock(now clock.Instant) {
-	c, leader := &m.clock, m.getLeader(now)
+	c, leader := &m.clock, m.GetLeader(now)
 	var sources []MemberID
 	switch {
 	case leader == m.config.ID || m.state == StateRemoved:
 	case leader != 0 && (leader != c.source || !isRecent(now, c.readAt, clockQueryInterval)):
 		sources = []MemberID{leader}
 	case c.ID == 0:
-		sources = subtractIDs(m.storage.newest.listMembers(), []MemberID{m.config.ID})
+		sources = subtractIDs(m.storage.newest.ListMembers(), []MemberID{m.config.ID})
 	}
 	if len(sources) > 0 && !isRecent(now, c.queriedAt, maxClockRoundTrip) {
 		c.query, c.queriedAt = m.config.Random.Uint64(), now
@@ -67,7 +67,7 @@ func (m *Member) handleClockMessage(now clock.Instant, sender MemberID, received
 	case received.reading.BootID == 0 && c.ID != 0:
 		m.sendFrame(now, sender, frame{clock: &clockMessage{received.query, c.ConvertToBootTime(now)}})
 	case received.reading.BootID == 0 || received.query != c.query || !isRecent(now, c.queriedAt, maxClockRoundTrip):
-	case c.ID == 0 || sender == m.getLeader(now):
+	case c.ID == 0 || sender == m.GetLeader(now):
 		elapsed := time.Duration(received.reading.Milliseconds)*time.Millisecond + now.Sub(c.queriedAt)/2
 		*c = groupClock{Boot: clock.Boot{ID: received.reading.BootID, StartedAt: now.Add(-elapsed)}, source: sender, readAt: now}
 	}

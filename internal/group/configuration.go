@@ -49,19 +49,22 @@ func (c *Configuration) isNewerThan(other *Configuration) bool {
 
 func (c *Configuration) isJoint() bool { return len(c.OutgoingVoters) > 0 }
 
-func (c *Configuration) isVoter(id MemberID) bool {
+// IsVoter includes the outgoing voters.
+func (c *Configuration) IsVoter(id MemberID) bool {
 	return slices.Contains(c.Voters, id) || slices.Contains(c.OutgoingVoters, id)
 }
 
 func (c *Configuration) isMember(id MemberID) bool {
-	return c.isVoter(id) || slices.Contains(c.TargetVoters, id)
+	return c.IsVoter(id) || slices.Contains(c.TargetVoters, id)
 }
 
-func (c *Configuration) isRemoved(id MemberID) bool { return id <= c.LastID && !c.isMember(id) }
+// IsRemoved reports whether id has left the group, and is false for a member that the configuration predates.
+func (c *Configuration) IsRemoved(id MemberID) bool { return id <= c.LastID && !c.isMember(id) }
 
 func (c *Configuration) listVoters() []MemberID { return mergeIDs(c.Voters, c.OutgoingVoters) }
 
-func (c *Configuration) listMembers() []MemberID {
+// ListMembers returns the voters and the learners.
+func (c *Configuration) ListMembers() []MemberID {
 	return mergeIDs(c.Voters, c.OutgoingVoters, c.TargetVoters)
 }
 

@@ -17,8 +17,8 @@ type election struct {
 	campaignAt    clock.Instant
 }
 
-// getLeader returns the leader, or 0 if none has been heard within leaderTimeout.
-func (m *Member) getLeader(now clock.Instant) MemberID {
+// GetLeader returns the leader, or 0 if none has been heard within leaderTimeout.
+func (m *Member) GetLeader(now clock.Instant) MemberID {
 	switch e := &m.election; {
 	case m.state.isLeading():
 		return m.config.ID
@@ -57,7 +57,7 @@ func (m *Member) postponeCampaign(now clock.Instant) {
 // canCampaign excludes a member that is still replaying older configurations. Their quorums, such as a sole voter's,
 // may be ones that no rejoining member asks.
 func (m *Member) canCampaign() bool {
-	return m.node != nil && m.active.isVoter(m.config.ID) && !m.storage.newest.isNewerThan(&m.active) && m.hasReachedFloor()
+	return m.node != nil && m.active.IsVoter(m.config.ID) && !m.storage.newest.isNewerThan(&m.active) && m.hasReachedFloor()
 }
 
 func (m *Member) campaignIfDue(now clock.Instant) {
@@ -87,7 +87,7 @@ func (m *Member) canSupportCandidate(now clock.Instant, candidate MemberID, requ
 	if (entryID{request.GetLogTerm(), request.GetIndex()}).isBehind(m.rejoin.floor) {
 		return false
 	}
-	leader := m.getLeader(now)
+	leader := m.GetLeader(now)
 	return request.GetType() == raftpb.MsgVote || leader == 0 || leader == candidate ||
 		leader != m.config.ID && !isRecent(now, m.election.leaderHeardAt, leaderTimeout-heartbeatInterval)
 }

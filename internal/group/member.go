@@ -100,7 +100,7 @@ func Open(now clock.Instant, config Config) (*Member, error) {
 		config.Logger.Warn("the log is damaged, and continues from its last readable record")
 	}
 	switch {
-	case opened.newest.isRemoved(config.ID):
+	case opened.newest.IsRemoved(config.ID):
 		m.state = StateRemoved
 	case m.isDiskMarked():
 		m.startRound()
@@ -220,7 +220,7 @@ func (m *Member) Receive(now clock.Instant, from MemberID, data []byte) error {
 	switch {
 	case received.lineage > newest.getLineage() && m.state != StateRemoved:
 		m.sendReport(from, m.rejoin.query, 0) // the answer has the configuration of that lineage
-	case received.lineage < newest.getLineage() || newest.isRemoved(from) || m.state == StateRemoved:
+	case received.lineage < newest.getLineage() || newest.IsRemoved(from) || m.state == StateRemoved:
 		// One of the two has left the group, so only the newest configuration passes between them. In particular, a
 		// removed candidate gets no further votes, which rejoin.go relies on.
 		if received.report == nil || received.report.query != 0 {

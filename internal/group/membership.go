@@ -75,7 +75,7 @@ func (m *Member) SetVoters(now clock.Instant, target []MemberID) error {
 	if count := len(next.TargetVoters); count > MaxVoters || count < 2 && !slices.Equal(next.TargetVoters, next.Voters) {
 		return fmt.Errorf("target has %d voters, expected 2 to %d", count, MaxVoters)
 	}
-	for _, id := range subtractIDs(next.TargetVoters, m.active.listMembers()) {
+	for _, id := range subtractIDs(next.TargetVoters, m.active.ListMembers()) {
 		if id <= m.active.LastID || id > maxMemberID {
 			return fmt.Errorf("new member has ID %d, expected an unused one from %d to %d", id, m.active.LastID+1, maxMemberID)
 		}

@@ -87,7 +87,7 @@ func (f *faultInjector) pickMachine() *machine {
 	if leader == nil || f.random.IntN(6) == 0 {
 		return f.machines[f.random.IntN(len(f.machines))]
 	}
-	if members := leader.member.active.listMembers(); f.random.IntN(4) > 0 {
+	if members := leader.member.active.ListMembers(); f.random.IntN(4) > 0 {
 		return f.getMachine(members[f.random.IntN(len(members))])
 	}
 	return leader
@@ -206,7 +206,7 @@ func (f *faultInjector) endFaults() {
 	f.lossRate, f.replayRate, f.jitter = 0, 0, 0
 	for _, m := range f.machines {
 		knowsRemoval := func(other *machine) bool {
-			return other.member != nil && other.member.state != StateRemoved && other.member.storage.newest.isRemoved(m.id)
+			return other.member != nil && other.member.state != StateRemoved && other.member.storage.newest.IsRemoved(m.id)
 		}
 		if slices.ContainsFunc(f.machines, knowsRemoval) && f.random.IntN(2) == 0 {
 			f.tracef("member %d is destroyed", m.id)

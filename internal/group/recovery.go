@@ -51,7 +51,7 @@ func (m *Member) ForceRecovery(now clock.Instant) (Recovery, error) {
 	})
 	target := mergeIDs([]MemberID{m.config.ID}, others[:min(len(others), MaxVoters-1)])
 	result := Recovery{
-		BarredMembers:         subtractIDs(mergeIDs(s.newest.listMembers(), s.getLastConfiguration().listMembers()), target),
+		BarredMembers:         subtractIDs(mergeIDs(s.newest.ListMembers(), s.getLastConfiguration().ListMembers()), target),
 		KeptEnd:               s.getEndAt(s.commit),
 		LacksCompactedRecords: s.getLastIndex() < s.snapshot.completeIndex,
 	}

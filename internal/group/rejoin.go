@@ -88,11 +88,11 @@ func (m *Member) checkFloor() {
 // sendQueries asks for reports. A member without a leader does so too: that is how it learns of its removal or of
 // a forced recovery, and whom it can reach.
 func (m *Member) sendQueries(now clock.Instant) {
-	if m.state == StateRemoved || m.getLeader(now) != 0 && m.hasReachedFloor() {
+	if m.state == StateRemoved || m.GetLeader(now) != 0 && m.hasReachedFloor() {
 		return
 	}
 	// An empty disk knows no member, and an old one may know only removed ones. So ask everyone who has made contact.
-	contacts := mergeIDs(m.storage.newest.listMembers(), m.listRequiredVoters())
+	contacts := mergeIDs(m.storage.newest.ListMembers(), m.listRequiredVoters())
 	for _, p := range m.peers {
 		if isRecent(now, p.heardAt, leaderTimeout) {
 			contacts = mergeIDs(contacts, []MemberID{p.id})
@@ -145,11 +145,11 @@ func (m *Member) adoptConfiguration(committed *Configuration) bool {
 	}
 	isOtherLineage := committed.getLineage() != s.newest.getLineage()
 	s.newest = *committed
-	m.peers = slices.DeleteFunc(m.peers, func(p *peer) bool { return committed.isRemoved(p.id) })
+	m.peers = slices.DeleteFunc(m.peers, func(p *peer) bool { return committed.IsRemoved(p.id) })
 	m.config.Logger.Info("the group's configuration has changed",
 		"voters", committed.Voters, "outgoing", committed.OutgoingVoters, "learners", committed.listLearners())
 	switch {
-	case committed.isRemoved(m.config.ID):
+	case committed.IsRemoved(m.config.ID):
 		s.saveCheckpoint()
 		m.closeLog(ErrRemoved)
 		m.leaveRaft(StateRemoved)
@@ -194,7 +194,7 @@ func (m *Member) completeRound(now clock.Instant) {
 	var term uint64
 	var floor entryID
 	for id, answer := range r.answers {
-		if term = max(term, answer.term); s.newest.isVoter(id) && floor.isBehind(answer.last) {
+		if term = max(term, answer.term); s.newest.IsVoter(id) && floor.isBehind(answer.last) {
 			floor = answer.last
 		}
 	}

@@ -94,7 +94,7 @@ func (o *Outage) Error() string {
 func (m *Member) GetStatus(now clock.Instant) Status {
 	s := m.storage
 	status := Status{
-		State: m.state, Term: s.term, Leader: m.getLeader(now), Configuration: s.newest,
+		State: m.state, Term: s.term, Leader: m.GetLeader(now), Configuration: s.newest,
 		Start: s.snapshot.end, Committed: s.getEndAt(s.commit), IsDiskStalled: s.isStalled(now),
 	}
 	if status.Leader == 0 {
@@ -107,9 +107,9 @@ func (m *Member) GetStatus(now clock.Instant) Status {
 	status.SpareVoters = max(0, m.active.countSpareVoters(isHealthy))
 	status.HasLostRedundancy = len(slices.DeleteFunc(m.active.listVoters(), isHealthy)) > 0
 	successors := m.listSuccessors(now)
-	for _, id := range subtractIDs(m.active.listMembers(), []MemberID{m.config.ID}) {
+	for _, id := range subtractIDs(m.active.ListMembers(), []MemberID{m.config.ID}) {
 		status.Followers = append(status.Followers, FollowerStatus{
-			ID: id, IsVoter: m.active.isVoter(id), IsResponsive: m.isResponsive(now, id), IsCaughtUp: m.isCaughtUp(id), CanLead: slices.Contains(successors, id),
+			ID: id, IsVoter: m.active.IsVoter(id), IsResponsive: m.isResponsive(now, id), IsCaughtUp: m.isCaughtUp(id), CanLead: slices.Contains(successors, id),
 			LagBytes: int64(status.Committed - min(s.getEndAt(m.getMatchIndex(id)), status.Committed)),
 		})
 	}

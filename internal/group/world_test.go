@@ -236,7 +236,7 @@ func (w *world) waitForVoters(expected ...MemberID) {
 	w.t.Helper()
 	w.waitUntil(fmt.Sprint("the voters ", expected), func() bool {
 		leader := w.findLeader()
-		return leader != nil && slices.Equal(leader.member.active.listMembers(), expected) && slices.Equal(leader.member.active.Voters, expected) &&
+		return leader != nil && slices.Equal(leader.member.active.ListMembers(), expected) && slices.Equal(leader.member.active.Voters, expected) &&
 			!leader.member.active.isJoint() && leader.member.storage.getLastConfiguration().Index == leader.member.active.Index
 	})
 }

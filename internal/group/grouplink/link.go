@@ -1,0 +1,183 @@
+package grouplink
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/dial"
+)
+
+const (
+	// maxQueuedBytes is several times what a leader has in flight to one follower.
+	maxQueuedBytes = 32 << 20
+	// Forwarding keeps up to maxIdleConnections for idleTimeout, which is less than the API's.
+	maxIdleConnections = 256
+	idleTimeout        = 45 * time.Second
+)
+
+var errBlocked = errors.New("the test network's conditions block the address")
+
+// peer is another machine.
+type peer struct {
+	network      *Network
+	machine      atomic.Pointer[Machine]
+	link         atomic.Pointer[Link] // nil while it is down
+	inboundCount atomic.Int32         // of its connections to this machine
+}
+
+// Link is one connection to another machine, from its handshake until it fails or falls silent.
+type Link struct {
+	lifetime  context.Context
+	transport *http.Transport
+
+	mutex     sync.Mutex
+	queue     []byte        // frames
+	hasFrames chan struct{} // has room for one signal
+}
+
+// GetLifetime returns a context that ends with the link.
+func (l *Link) GetLifetime() context.Context { return l.lifetime }
+
+// RoundTrip implements http.RoundTripper with the API of the other machine, whatever host the request names.
+func (l *Link) RoundTrip(request *http.Request) (*http.Response, error) {
+	return l.transport.RoundTrip(request)
+}
+
+func (l *Link) queueFrame(frame []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.queue) < maxQueuedBytes {
+		l.queue = appendFrame(l.queue, frame)
+	}
+	select {
+	case l.hasFrames <- struct{}{}:
+	default:
+	}
+}
+
+func (l *Link) writeFrames(output io.Writer) error {
+	for batch := []byte(nil); ; {
+		select {
+		case <-l.hasFrames:
+		case <-l.lifetime.Done():
+			return nil
+		}
+		l.mutex.Lock()
+		batch, l.queue = l.queue, batch[:0]
+		l.mutex.Unlock()
+		if _, err := output.Write(batch); err != nil {
+			return err
+		}
+	}
+}
+
+// maintainLink dials the machine until the Network stops.
+func (p *peer) maintainLink() {
+	n, wasUp := p.network, true
+	for isRunning := true; isRunning; isRunning = clock.Sleep(n.running, redialInterval) {
+		machine := *p.machine.Load()
+		if n.config.IsRemoved(machine.ID) && p.inboundCount.Load() == 0 {
+			continue
+		}
+		connection, reader, err := p.openConnection(machine)
+		if err == nil {
+			n.config.Logger.Info("linked to a machine of the group", "machine", machine.Name)
+			wasUp, err = true, p.runLink(machine, connection, reader)
+		}
+		if wasUp && n.running.Err() == nil {
+			n.config.Logger.Warn("a machine of the group is unreachable", "machine", machine.Name, "address", machine.Address, "error", err)
+		}
+		wasUp = false
+	}
+}
+
+func dialTLS(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
+	// A new attempt comes sooner than the kernel's second retransmission of a lost SYN.
+	dialled, err := dial.Select(ctx, &net.Dialer{Timeout: silenceTimeout * 3 / 2})(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	connection := tls.Client(dialled, config)
+	if err := cmp.Or(connection.SetDeadline(time.Now().Add(handshakeTimeout)), connection.HandshakeContext(ctx)); err != nil {
+		dialled.Close()
+		return nil, err
+	}
+	return connection, nil
+}
+
+// dialMachine returns a connection whose deadline is that of the handshake.
+func (n *Network) dialMachine(ctx context.Context, address, protocol string) (*tls.Conn, error) {
+	if _, isBlocked := n.config.GetConditions(address); isBlocked {
+		return nil, errBlocked
+	}
+	return dialTLS(ctx, address, newClientConfig(protocol, n.credentials.publicKey, n.credentials.certificate))
+}
+
+func (p *peer) openConnection(expected Machine) (*tls.Conn, frameReader, error) {
+	n := p.network
+	connection, err := n.dialMachine(n.running, expected.Address, protocolFrames)
+	if err != nil {
+		return nil, frameReader{}, err
+	}
+	defer context.AfterFunc(n.running, func() { connection.NetConn().Close() })()
+	reader, answering := newFrameReader(connection), Machine{}
+	if err = writeJSON(connection, n.config.Self); err == nil {
+		err = cmp.Or(reader.readJSON(&answering), connection.SetDeadline(time.Time{}))
+	}
+	if err == nil && answering.ID != expected.ID {
+		err = fmt.Errorf("machine %d answers, expected machine %d", answering.ID, expected.ID)
+	}
+	if err != nil {
+		connection.NetConn().Close()
+	}
+	return connection, reader, err
+}
+
+// runLink returns why the link has ended.
+func (p *peer) runLink(machine Machine, connection *tls.Conn, reader frameReader) error {
+	n := p.network
+	lifetime, end := context.WithCancelCause(n.running)
+	context.AfterFunc(lifetime, func() { connection.NetConn().Close() })
+	link := &Link{lifetime: lifetime, hasFrames: make(chan struct{}, 1), transport: &http.Transport{
+		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true,
+		DialContext: func(context.Context, string, string) (net.Conn, error) {
+			dialled, err := n.dialMachine(lifetime, machine.Address, protocolAPI)
+			if err != nil {
+				return nil, err
+			}
+			return dialled, dialled.SetDeadline(time.Time{})
+		},
+	}}
+	defer link.transport.CloseIdleConnections()
+	output := &delayingWriter{lifetime: lifetime, output: connection, getDelay: func() time.Duration {
+		delay, _ := n.config.GetConditions(machine.Address)
+		return delay
+	}}
+	n.goroutines.Go(func() { end(link.writeFrames(output)) })
+	p.setLink(link)
+	defer p.setLink(nil)
+	for lifetime.Err() == nil {
+		_ = connection.SetReadDeadline(time.Now().Add(silenceTimeout)) // a failure shows in the read
+		if _, err := reader.readFrame(); err != nil {
+			end(err)
+		} else if _, isBlocked := n.config.GetConditions(machine.Address); isBlocked {
+			end(errBlocked)
+		}
+	}
+	return context.Cause(lifetime)
+}
+
+func (p *peer) setLink(link *Link) {
+	p.link.Store(link)
+	p.network.config.HandleLinkChange()
+}

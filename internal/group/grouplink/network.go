@@ -1,0 +1,262 @@
+// Package grouplink connects the machines of a group, over TLS 1.3 on one TCP port of each. Both ends prove that they
+// have the group's key, except a new machine, which presents an invitation to get it. The port carries three protocols:
+//
+//   - Frames. Each machine dials every other, names itself, and sends its frames on that connection. The other end
+//     only returns keepalives, so a sender knows within silenceTimeout that its link is down.
+//   - The HTTP API, for the requests that a machine forwards.
+//   - Joining.
+package grouplink
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/group"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+const (
+	keepaliveInterval = 200 * time.Millisecond
+	silenceTimeout    = time.Second
+	handshakeTimeout  = 3 * time.Second
+	redialInterval    = 100 * time.Millisecond
+)
+
+// Machine is what a machine says about itself.
+type Machine struct {
+	ID      group.MemberID `json:"id"`
+	Name    string         `json:"name"`
+	Address string         `json:"address"` // the host and port at which the others reach it
+	URL     string         `json:"url"`     // of its API, for clients
+	// RelayID is that of the machine's own node, in hexadecimal.
+	RelayID string `json:"relay_id"`
+}
+
+// Config is what a Network needs. Its functions may be called on any goroutine.
+type Config struct {
+	Seed     identity.Seed // of the group's key
+	Self     Machine
+	Others   []Machine // as of the last run
+	Listener net.Listener
+	Logger   *slog.Logger
+
+	// HandleFrame takes a frame that another machine has passed to Send. It must not retain it.
+	HandleFrame func(from group.MemberID, frame []byte)
+	// HandleJoin decides on a machine with a valid invitation.
+	HandleJoin func(ctx context.Context, joining Machine) (Admission, error)
+	// HandleLinkChange is called when a result of FindLink has changed. It must not block.
+	HandleLinkChange func()
+	// SaveMachines is called, one call at a time, with Config.Others of the next run.
+	SaveMachines func(others []Machine) error
+	// IsRemoved reports whether a machine has left the group. It is then dialled only while it is connected itself.
+	IsRemoved func(group.MemberID) bool
+	// GetConditions returns the faults of a test network for the frames to address.
+	GetConditions func(address string) (delay time.Duration, isBlocked bool)
+	ReadCalendar  func() time.Time
+}
+
+// Network is one machine's links. It is safe for concurrent use.
+type Network struct {
+	config      Config
+	credentials credentials
+	running     context.Context
+	stop        context.CancelFunc
+	goroutines  sync.WaitGroup
+	forwarded   chan net.Conn
+
+	savingMutex sync.Mutex // precedes mutex
+	mutex       sync.Mutex
+	peers       map[group.MemberID]*peer
+}
+
+// New returns a Network that drops all frames until Start. Its connections use the dialler of ctx; see package dial.
+func New(ctx context.Context, config Config) (*Network, error) {
+	derived, err := deriveCredentials(config.Seed)
+	n := &Network{config: config, credentials: derived, forwarded: make(chan net.Conn), peers: map[group.MemberID]*peer{}}
+	n.running, n.stop = context.WithCancel(ctx)
+	return n, err
+}
+
+// Start dials the other machines, and accepts their connections.
+func (n *Network) Start() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, other := range n.config.Others {
+		n.setMachineLocked(other)
+	}
+	n.goroutines.Go(n.acceptConnections)
+}
+
+// Close ends all links, and closes the listener.
+func (n *Network) Close() {
+	n.stop()
+	n.config.Listener.Close()
+	n.goroutines.Wait()
+}
+
+func (n *Network) findPeer(id group.MemberID) *peer {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.peers[id]
+}
+
+// ListMachines returns this machine and all that it has ever known, by ID.
+func (n *Network) ListMachines() []Machine {
+	return slices.SortedFunc(slices.Values(append(n.listOthers(), n.config.Self)), func(a, b Machine) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+func (n *Network) listOthers() (others []Machine) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
+		others = append(others, *n.peers[id].machine.Load())
+	}
+	return others
+}
+
+// AddMachine durably records another machine, or its new description, and dials it.
+func (n *Network) AddMachine(added Machine) error {
+	n.savingMutex.Lock()
+	defer n.savingMutex.Unlock()
+	n.mutex.Lock()
+	hasChanged := n.setMachineLocked(added)
+	n.mutex.Unlock()
+	if !hasChanged {
+		return nil
+	}
+	return n.config.SaveMachines(n.listOthers())
+}
+
+func (n *Network) setMachineLocked(machine Machine) (hasChanged bool) {
+	if existing := n.peers[machine.ID]; existing != nil {
+		return *existing.machine.Swap(&machine) != machine
+	}
+	added := &peer{network: n}
+	added.machine.Store(&machine)
+	n.peers[machine.ID] = added
+	n.goroutines.Go(added.maintainLink)
+	return true
+}
+
+// Send queues a frame of 1 to 65,535 bytes for a machine, or drops it. It does not block.
+func (n *Network) Send(to group.MemberID, frame []byte) {
+	if link := n.FindLink(to); link != nil {
+		link.queueFrame(frame)
+	}
+}
+
+// FindLink returns the link to a machine, or nil if it is down.
+func (n *Network) FindLink(id group.MemberID) *Link {
+	if found := n.findPeer(id); found != nil {
+		return found.link.Load()
+	}
+	return nil
+}
+
+func (n *Network) acceptConnections() {
+	serverConfig := n.credentials.newServerConfig()
+	for {
+		accepted, err := n.config.Listener.Accept()
+		if err == nil {
+			n.goroutines.Go(func() { n.serveConnection(tls.Server(accepted, serverConfig)) })
+		} else if errors.Is(err, net.ErrClosed) || !clock.Sleep(n.running, redialInterval) { // other errors mean a lack of descriptors
+			return
+		}
+	}
+}
+
+func (n *Network) serveConnection(connection *tls.Conn) {
+	closeConnection := func() { connection.NetConn().Close() } // without an alert, whose write could block
+	defer context.AfterFunc(n.running, closeConnection)()
+	err := cmp.Or(connection.SetDeadline(time.Now().Add(handshakeTimeout)), connection.Handshake())
+	switch protocol := connection.ConnectionState().NegotiatedProtocol; {
+	case err != nil:
+	case protocol == protocolFrames:
+		err = n.receiveFrames(connection)
+	case protocol == protocolJoin:
+		err = n.answerJoin(connection)
+	case protocol == protocolAPI && connection.SetDeadline(time.Time{}) == nil:
+		select {
+		case n.forwarded <- connection:
+			return
+		case <-n.running.Done():
+		}
+	}
+	closeConnection()
+	n.config.Logger.Debug("a connection to the group's port has ended", "source", connection.RemoteAddr(), "error", err)
+}
+
+func (n *Network) receiveFrames(connection *tls.Conn) error {
+	reader, sender := newFrameReader(connection), Machine{}
+	if err := reader.readJSON(&sender); err != nil {
+		return err
+	}
+	if sender.ID == n.config.Self.ID {
+		n.config.Logger.Error("another machine of the group has this one's ID; stop one of them", "address", sender.Address)
+		return nil
+	}
+	if err := cmp.Or(writeJSON(connection, n.config.Self), connection.SetDeadline(time.Time{})); err != nil {
+		return err
+	}
+	if err := n.AddMachine(sender); err != nil {
+		n.config.Logger.Warn("the address of a machine of the group was not saved", "machine", sender.Name, "error", err)
+	}
+	source := n.findPeer(sender.ID)
+	source.inboundCount.Add(1)
+	defer source.inboundCount.Add(-1)
+	n.goroutines.Go(func() { n.sendKeepalives(connection) })
+	for {
+		frame, err := reader.readFrame()
+		if err != nil {
+			return err
+		} else if len(frame) > 0 {
+			n.config.HandleFrame(sender.ID, frame)
+		}
+	}
+}
+
+// sendKeepalives also ends the connection of a machine that has vanished, once the kernel gives up on them.
+func (n *Network) sendKeepalives(connection *tls.Conn) {
+	for keepalive := appendFrame(nil, nil); clock.Sleep(n.running, keepaliveInterval); {
+		if _, err := connection.Write(keepalive); err != nil {
+			return
+		}
+	}
+}
+
+// NewAPIListener returns the listener for the connections of other machines' Link.RoundTrip.
+func (n *Network) NewAPIListener() net.Listener {
+	lifetime, cancel := context.WithCancel(n.running)
+	return apiListener{n, lifetime, cancel}
+}
+
+type apiListener struct {
+	network  *Network
+	lifetime context.Context
+	cancel   context.CancelFunc
+}
+
+func (l apiListener) Accept() (net.Conn, error) {
+	select {
+	case accepted := <-l.network.forwarded:
+		return accepted, nil
+	case <-l.lifetime.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l apiListener) Close() error {
+	l.cancel()
+	return nil
+}
+
+func (l apiListener) Addr() net.Addr { return l.network.config.Listener.Addr() }
