@@ -23,7 +23,7 @@ type Admin struct {
 func (c *Client) Admin(token string) *Admin { return &Admin{c, token} }
 
 func (a *Admin) newRequest(method, path string) request {
-	return request{method: method, path: path, token: a.token, maxResponseSize: maxAdminResponseSize}
+	return request{machineURL: a.client.baseURL, method: method, path: path, token: a.token, maxResponseSize: maxAdminResponseSize}
 }
 
 // GetStatus returns the relay's status and counters.

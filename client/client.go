@@ -3,6 +3,9 @@
 // Applications use [Account.Send] or a [Sender] to send, and a [Follower] to receive. These
 // reconnect, retry idempotently and keep order. [Account.SendOnce], [Socket], [SendStream] and
 // [EventStream] are the same requests without retry. Operators use [Admin].
+//
+// If the relay is a group of machines, the client learns their URLs and leaves one that fails.
+// Only [Admin] and the health checks always use the URL that was given.
 package client
 
 import (
@@ -52,11 +55,18 @@ type Options struct {
 	// abandoned. The relay may still save an abandoned send, even after later ones, so a caller that
 	// does not repeat such sends needs this to keep their order.
 	MinResponseTimeout time.Duration
+	// OtherURLs names further machines of a relay that is a group. The client learns them from any machine that
+	// answers, so this matters only if the first has failed before that.
+	OtherURLs []string
+	// ProbeInterval is how long a group's machine may be silent during a request or stream before the client probes
+	// it. A frozen machine is replaced after 2.5 intervals. The default suits a server; a phone should raise it.
+	ProbeInterval time.Duration
 }
 
 // Client is a connection pool to one relay. It is safe for concurrent use.
 type Client struct {
 	baseURL      string
+	machines     *machineSet
 	http         *http.Client
 	sendTimeout  time.Duration
 	minTimeout   time.Duration // Options.MinResponseTimeout
@@ -71,9 +81,15 @@ type Client struct {
 
 // New returns a client of the relay at baseURL, such as "http://127.0.0.1:7401". It does not connect.
 func New(baseURL string, options Options) (*Client, error) {
-	parsed, err := url.Parse(baseURL)
-	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
-		return nil, fmt.Errorf("relay URL %q must have the form http://HOST:PORT or https://HOST:PORT", baseURL)
+	urls := append([]string{baseURL}, options.OtherURLs...)
+	for index := range urls {
+		var err error
+		if urls[index], err = normalizeURL(urls[index]); err != nil {
+			return nil, err
+		}
+	}
+	if options.ProbeInterval < 0 {
+		return nil, fmt.Errorf("probe interval is %s, expected a positive duration or 0", options.ProbeInterval)
 	}
 	if options.SendTimeout < 0 || options.SendTimeout > DefaultSendTimeout {
 		return nil, fmt.Errorf("send timeout is %s, expected at most %s", options.SendTimeout, DefaultSendTimeout)
@@ -92,14 +108,24 @@ func New(baseURL string, options Options) (*Client, error) {
 	}
 	// Request bodies can contain tokens, so redirects are not followed.
 	stopRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Client{
-		baseURL:     strings.TrimRight(baseURL, "/"),
+	c := &Client{
+		baseURL:     urls[0],
 		http:        &http.Client{Transport: transport, CheckRedirect: stopRedirect},
 		sendTimeout: cmp.Or(options.SendTimeout, DefaultSendTimeout),
 		minTimeout:  options.MinResponseTimeout,
 
 		readWallClock: time.Now,
-	}, nil
+	}
+	c.machines = newMachineSet(urls, cmp.Or(options.ProbeInterval, DefaultProbeInterval), c.fetchHome)
+	return c, nil
+}
+
+func normalizeURL(relayURL string) (string, error) {
+	parsed, err := url.Parse(relayURL)
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
+		return "", fmt.Errorf("relay URL %q must have the form http://HOST:PORT or https://HOST:PORT", relayURL)
+	}
+	return parsed.Scheme + strings.TrimRight(relayURL[len(parsed.Scheme):], "/"), nil
 }
 
 func (o Options) dialRelay(ctx context.Context, network, address string) (net.Conn, error) {
@@ -116,14 +142,14 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // CheckHealth returns nil if the relay's process answers.
 func (c *Client) CheckHealth(ctx context.Context) error {
-	_, err := callJSON[struct{}](ctx, c, request{method: http.MethodGet, path: "/healthz"}, nil)
+	_, err := callJSON[struct{}](ctx, c, request{method: http.MethodGet, path: "/healthz", machineURL: c.baseURL}, nil)
 	return err
 }
 
 // CheckReady returns nil if the relay serves its accounts and can receive. It does not predict a send:
 // a ready relay with a full queue or disk refuses it, and one that is late for an epoch still takes it.
 func (c *Client) CheckReady(ctx context.Context) error {
-	_, err := callJSON[struct{}](ctx, c, request{method: http.MethodGet, path: "/readyz"}, nil)
+	_, err := callJSON[struct{}](ctx, c, request{method: http.MethodGet, path: "/readyz", machineURL: c.baseURL}, nil)
 	return err
 }
 
@@ -134,6 +160,7 @@ func (c *Client) GetAddress(ctx context.Context, account string) (Address, error
 
 // request describes one HTTP request.
 type request struct {
+	machineURL      string // if it is empty, any machine of the relay may answer
 	method          string
 	path            string // already escaped
 	query           url.Values
@@ -150,18 +177,28 @@ func escapeSegment(segment string) string {
 	return strings.ReplaceAll(url.PathEscape(segment), ".", "%2E")
 }
 
-func (c *Client) formatURL(r request) string {
+func (r request) formatURL(machineURL string) string {
 	if len(r.query) == 0 {
-		return c.baseURL + r.path
+		return machineURL + r.path
 	}
-	return c.baseURL + r.path + "?" + r.query.Encode()
+	return machineURL + r.path + "?" + r.query.Encode()
 }
 
 // sendRequest returns the body of a 2xx response. Any other status becomes an *Error.
 func (c *Client) sendRequest(ctx context.Context, r request) (io.ReadCloser, error) {
-	httpRequest, err := http.NewRequestWithContext(ctx, r.method, c.formatURL(r), r.body)
+	if r.machineURL != "" {
+		body, _, err := c.sendRequestTo(ctx, r.machineURL, r)
+		return body, err
+	}
+	return c.machines.openRequest(ctx, func(ctx context.Context, machineURL string) (io.ReadCloser, http.Header, error) {
+		return c.sendRequestTo(ctx, machineURL, r)
+	})
+}
+
+func (c *Client) sendRequestTo(ctx context.Context, machineURL string, r request) (io.ReadCloser, http.Header, error) {
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, r.formatURL(machineURL), r.body)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	httpRequest.ContentLength = cmp.Or(r.contentLength, httpRequest.ContentLength)
 	if r.token != "" {
@@ -172,15 +209,15 @@ func (c *Client) sendRequest(ctx context.Context, r request) (io.ReadCloser, err
 	}
 	response, err := c.exchangeRequest(httpRequest)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if response.StatusCode/100 == 2 {
 		c.recordClockOffset(response)
 		c.hasSucceeded.Store(true)
-		return response.Body, nil
+		return response.Body, response.Header, nil
 	}
 	defer response.Body.Close()
-	return nil, c.decodeRefusal(r, response)
+	return nil, response.Header, c.decodeRefusal(r, response)
 }
 
 // EstimateRelayTime returns the present time on the relay's clock, from its offset in the latest response.

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
@@ -27,4 +28,9 @@ func (c *Client) exchangeRequest(request *http.Request) (*http.Response, error) 
 		err = fmt.Errorf("%w: %w", errNotConnected, err)
 	}
 	return response, err
+}
+
+func isDialFailure(err error) bool {
+	failure, isOperation := errors.AsType[*net.OpError](err)
+	return isOperation && failure.Op == "dial" || errors.Is(err, errNotConnected)
 }

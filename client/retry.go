@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -70,7 +69,7 @@ func (e *SendError) recordAttempt(cause error) {
 	if refusal, ok := errors.AsType[*Error](cause); ok && (refusal.Status < http.StatusInternalServerError || refusal.Code == CodeNotReady) {
 		return
 	}
-	if failure, ok := errors.AsType[*net.OpError](cause); (!ok || failure.Op != "dial") && !isHandshakeFailure(cause) && !errors.Is(cause, errNotConnected) {
+	if !isDialFailure(cause) && !isHandshakeFailure(cause) {
 		e.Delivery = DeliveryUnknown
 	}
 }

@@ -54,7 +54,9 @@ func (a *Account) OpenSocket(ctx context.Context, options SocketOptions) (*Socke
 	r.query = url.Values{"after": {options.After}, "send_only": {strconv.FormatBool(options.SendOnly)}}
 	setTypeFilter(r.query, options.Types)
 	connection, err := a.client.openLines(ctx, ndjson.NewSmallReader, func(ctx context.Context, requests *lineQueue, _ *time.Timer) (io.ReadCloser, error) {
-		return a.client.dialSocket(ctx, r, requests)
+		return a.client.machines.openRequest(ctx, func(ctx context.Context, machineURL string) (io.ReadCloser, http.Header, error) {
+			return a.client.dialSocket(ctx, machineURL, r, requests)
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -63,21 +65,21 @@ func (a *Account) OpenSocket(ctx context.Context, options SocketOptions) (*Socke
 }
 
 // dialSocket returns the lines that the relay sends, and makes requests write to the WebSocket.
-func (c *Client) dialSocket(ctx context.Context, r request, requests *lineQueue) (io.ReadCloser, error) {
-	connection, response, err := websocket.Dial(ctx, c.formatURL(r), &websocket.DialOptions{
+func (c *Client) dialSocket(ctx context.Context, machineURL string, r request, requests *lineQueue) (io.ReadCloser, http.Header, error) {
+	connection, response, err := websocket.Dial(ctx, r.formatURL(machineURL), &websocket.DialOptions{
 		HTTPClient: c.http, Subprotocols: []string{SocketSubprotocol}, HTTPHeader: http.Header{"Authorization": {"Bearer " + r.token}},
 	})
 	if err != nil && response != nil && response.StatusCode >= http.StatusMultipleChoices {
 		defer response.Body.Close()
-		return nil, c.decodeRefusal(r, response)
+		return nil, response.Header, c.decodeRefusal(r, response)
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	c.recordClockOffset(response)
 	c.hasSucceeded.Store(true)
 	connection.SetReadLimit(-1) // ndjson.Reader limits each line
 	requests.startWriter = func() { go writeSocketMessages(connection, requests) }
-	return &socketReader{connection: connection}, nil
+	return &socketReader{connection: connection}, response.Header, nil
 }
 
 var socketBufferPool = sync.Pool{New: func() any { return new([ndjson.MaxLineSize]byte) }}

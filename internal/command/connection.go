@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -42,7 +43,7 @@ type connectionFlags struct {
 
 func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	connection, flags := &connectionFlags{command: command}, command.PersistentFlags()
-	flags.StringVar(&connection.url, "url", "", "the relay's API `URL` (environment: "+urlVariable+")")
+	flags.StringVar(&connection.url, "url", "", "the relay's API `URL`; for a group, any number of its machines' with spaces between them (environment: "+urlVariable+")")
 	flags.StringVar(&connection.token, "token", "", "bearer `token` (environment: "+tokenVariable+" for an account, "+adminTokenVariable+" for the operator)")
 	flags.StringVar(&connection.directory, "dir", "", "a relay's keys `directory` or a test cluster's (default: "+cluster.DefaultDirectory+" if it exists, else that of \"relay\")")
 	flags.IntVar(&connection.relayIndex, "relay", 0, "`index` of a test cluster's relay (default: the account's first home, else the first relay)")
@@ -54,6 +55,7 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 // relayLocation is what is known about a relay before connecting to it.
 type relayLocation struct {
 	url          string
+	otherURLs    []string // of a group
 	tls          *tls.Config
 	directory    config.Directory // empty for a remote relay
 	adminToken   string
@@ -74,8 +76,9 @@ func (c *connectionFlags) locateRelay(account string) (relayLocation, error) {
 	case c.command.PersistentFlags().Changed("relay"):
 		return relayLocation{}, errors.New("--relay needs the directory of a test cluster")
 	case url != "":
+		first, others, _ := strings.Cut(strings.TrimSpace(url), " ")
 		trust, err := loadRootCertificates(c.caFile)
-		return relayLocation{url: url, tls: trust}, err
+		return relayLocation{url: first, otherURLs: strings.Fields(others), tls: trust}, err
 	case !containsFile(directory, config.SettingsFile):
 		return relayLocation{}, fmt.Errorf("%s holds no relay and no test cluster: pass --url or --dir, or run \"hypermesh cluster up\"", directory)
 	}
@@ -133,7 +136,7 @@ func (c *connectionFlags) connectRelay(account string) (*client.Client, relayLoc
 	if err != nil {
 		return nil, location, err
 	}
-	relay, err := client.New(location.url, client.Options{TLS: location.tls, Dial: dial.Select(c.command.Root().Context(), &net.Dialer{})})
+	relay, err := client.New(location.url, client.Options{OtherURLs: location.otherURLs, TLS: location.tls, Dial: dial.Select(c.command.Root().Context(), &net.Dialer{})})
 	return relay, location, err
 }
 
