@@ -48,6 +48,7 @@ type Config struct {
 	Bootstrap      []netip.AddrPort
 	Remembered     []netip.AddrPort // see overlay.Config
 	RememberedIPv6 []netip.AddrPort // likewise
+	FormerPeers    overlay.PeerList // likewise
 	Limits         Limits
 	Machine        replica.Machine
 
@@ -206,7 +207,7 @@ func (n *Node) buildMesh(config Config, accountCount int) {
 	n.Overlay = overlay.New(overlay.Config{
 		Relay: relayID, ShardStatement: statement,
 		Self: self, Accounts: accounts, Advertise: config.Advertise, Bootstrap: config.Bootstrap, Remembered: config.Remembered, RememberedIPv6: config.RememberedIPv6,
-		Links: n.Transport, Sender: n.Forwarder, Limits: config.Limits.Overlay,
+		FormerPeers: config.FormerPeers, Links: n.Transport, Sender: n.Forwarder, Limits: config.Limits.Overlay,
 		Random: config.Random, Counters: config.Counters, Logger: config.Logger,
 		Offload: config.Offload, ReportHosting: n.siblings.reportHosting,
 		GetQueueDelay:     n.Transport.GetQueueDelay,

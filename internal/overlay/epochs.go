@@ -293,6 +293,7 @@ func (s *viewSet) handleBuilt(v *view) {
 	s.auditIfRebuilt(v)
 	if !s.holder.isJoined {
 		s.holder.isJoined = true
+		s.formerPeers.finish()
 		s.holder.scheduleRebalancing()
 		s.follows.start()
 		s.logger.Info("joined the mesh", "epoch", v.epoch.Number, "accounts", v.members.countMembers(), "peers", s.peers.count)

@@ -93,7 +93,7 @@ func (x *exchanger) isWorthwhile(peer *peerState) bool {
 	liveCount := float64(x.countRanks()) * spacingUnit / float64(x.selector.spacing)
 	entryCount := missingShare * 2 * float64(levelCount) * float64(ownCount) * float64(peer.host.accountCount) / liveCount
 	datagramCount := datagramsPerExchange + min(ownCount, peer.host.accountCount)/ranksPerDatagram
-	return entryCount > float64(datagramCount) || peer.isSibling && entryCount > 0
+	return entryCount > float64(datagramCount) || peer.isSibling && entryCount > 0 || x.members.isBulk() && x.formerPeers.isAwaited(peer)
 }
 
 func (x *exchanger) hasExchanged(peer *peerState) bool {
@@ -164,6 +164,7 @@ func (x *exchanger) finishExchange(finished *exchange) {
 	x.cancelExchange(finished.peer)
 	*dense.Locate(&x.exchanged, finished.peer.host.id) = finished.peer.host
 	x.counters.exchanges.Increment()
+	x.formerPeers.recordExchange(finished.peer)
 }
 
 func (x *exchanger) startWaiting(current *exchange, rankCount int) {
@@ -171,6 +172,7 @@ func (x *exchanger) startWaiting(current *exchange, rankCount int) {
 	current.awaitedRanks, current.deadline = rankCount, x.now.Add(x.computeTimeout(exchangeTimeout, exchangeRoundTrips))
 	x.awaitedRanks += rankCount
 	x.awaited.PushBack(current)
+	x.formerPeers.recordProgress(current.peer)
 	x.progressAt = x.now
 }
 

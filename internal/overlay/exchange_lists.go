@@ -6,6 +6,7 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
@@ -179,6 +180,7 @@ func (m *listMatcher) offerRank(peer *peerState, rank int) {
 	}
 	m.spendBudget(2 * entryCost)
 	account := m.epoch.Addresses.AccountAtRank(rank)
+	wasNeighbour := flags&route.Nearest != 0 && m.wasNeighbourBeforeRestart(peer, account)
 	entry, isAdmitted := m.admitEntry(peer, account, flags, false)
 	if flags&route.Nearest == 0 {
 		return
@@ -194,6 +196,8 @@ func (m *listMatcher) offerRank(peer *peerState, rank int) {
 		case !m.table.isLive(entry) || m.slots.hasAgreed(id, entry):
 		case ownRank+1 == rank && id.getSide() == clockwise, ownRank-1 == rank && id.getSide() == counterclockwise:
 			m.nearest.settleSilently(id, entry)
+		case wasNeighbour && m.measureGap(m.slots.getOwner(id), account, id.getSide()) <= maxRejoinedGap:
+			m.nearest.settleSilently(id, entry)
 		case m.slots.isPassive(id):
 		case peer.isJoined:
 			m.slots.scheduleRepair(id, 0)
@@ -201,4 +205,11 @@ func (m *listMatcher) offerRank(peer *peerState, rank int) {
 			m.repairer.scheduleRecheck(m.now.Add(joinerGracePeriod))
 		}
 	}
+}
+
+// wasNeighbourBeforeRestart reports whether account has a dormant nearest entry from an earlier run of peer; see rejoiner.
+func (m *listMatcher) wasNeighbourBeforeRestart(peer *peerState, account graph.Index) bool {
+	former, exists := m.table.getStoredEntry(account)
+	return exists && former.Peer == route.Unbound && getEntryKind(former) == entryNearest && !peer.isJoined &&
+		m.table.getHost(former).address.relay == peer.host.address.relay
 }

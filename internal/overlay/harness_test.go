@@ -55,6 +55,7 @@ type testRelay struct {
 	accounts    []identity.Account
 	bootstrap   []netip.AddrPort
 	remembered  []netip.AddrPort
+	formerPeers PeerList
 	movedAway   []identity.AccountID
 	overlay     *Overlay
 	forwarder   *forward.Forwarder
@@ -125,7 +126,7 @@ func (r *testRelay) boot(host *simnet.Relay) {
 		ReportEpochMismatch: func(now clock.Instant, peer link.Peer) { r.overlay.ReportEpochMismatch(now, peer) },
 	})
 	r.overlay = New(Config{
-		Self: host.ID, Accounts: r.accounts, Advertise: host.Advertise, Bootstrap: r.bootstrap, Remembered: r.remembered,
+		Self: host.ID, Accounts: r.accounts, Advertise: host.Advertise, Bootstrap: r.bootstrap, Remembered: r.remembered, FormerPeers: r.formerPeers,
 		Links: host.Transport, Sender: r.forwarder, Limits: r.mesh.limits,
 		Offload:           host.Offload,
 		IsConnectAnswered: host.Transport.IsConnectAnswered,

@@ -15,6 +15,9 @@ func (o *Overlay) HandlePeerUp(now clock.Instant, handle link.Peer) {
 	info := o.links.Info(handle)
 	peer, remembered := o.peers.addPeer(handle, info), o.hosts.departed[info.Relay]
 	peer.wasLost = o.dialer.markReachable(info) || remembered != nil && remembered.hasTimedOut
+	if remembered != nil && remembered.isBulk() { // if it has restarted, its exchange replaces the entries
+		remembered.graceDeadline = now.Add(joinerGracePeriod)
+	}
 	o.announcer.greetPeer(peer)
 	o.discovery.continueVisit(peer, info)
 	o.tasks.resumeTasks(info.Relay)

@@ -98,6 +98,10 @@ func (j *joiner) advance() (isFinished bool) {
 		return false
 	}
 	for j.startedCount < min(j.roundLimit, len(j.members.accounts)) {
+		if j.isRejoined(makeSlotID(j.startedCount, clockwise)) && j.isRejoined(makeSlotID(j.startedCount, counterclockwise)) {
+			j.startedCount++
+			continue
+		}
 		j.repairer.startRepairs()
 		if j.slots.queue.Len() > 0 || !j.tasks.hasCapacity(&j.group, j.tasks.getWindow()-j.repairer.group.runningCount) {
 			return false
@@ -107,6 +111,11 @@ func (j *joiner) advance() (isFinished bool) {
 		j.tasks.startTask(&j.group, state.runStep)
 	}
 	return j.group.runningCount == 0 && j.finishRound()
+}
+
+// isRejoined reports whether a slot is settled, and the exchanges with former peers vouch for that.
+func (j *joiner) isRejoined(id slotID) bool {
+	return j.slots.slots[id].account != noAccount && j.formerPeers.haveMostExchanged()
 }
 
 // finishRound reports whether the last round has ended.
@@ -170,8 +179,9 @@ func (j *joinTask) needsLookup() bool {
 		return false // no first hop
 	}
 	for direction := range sideCount {
-		candidate, gap, exists := j.slots.findCandidate(makeSlotID(j.member, direction))
-		if !exists || gap > 1 && (candidate.Host == route.Self || !j.selector.isGapWalkable(gap)) {
+		id := makeSlotID(j.member, direction)
+		candidate, gap, exists := j.slots.findCandidate(id)
+		if !exists || gap > 1 && !j.isRejoined(id) && (candidate.Host == route.Self || !j.selector.isGapWalkable(gap)) {
 			return true
 		}
 	}

@@ -9,10 +9,10 @@
 //
 //	Overlay                      passes each input to its part, and divides the work budget
 //	viewSet and frame handlers   greeter, advertiser, linkResponder, claimArbiter
-//	view, one for each epoch     joiner, relinker, exchanger, repairer, nearestLinker, farLinker, prober
-//	                             and sweeper, on the epochState with its entryTable and memberSet
-//	services                     peerSet, hostSet, announcer, dialer, discovery, failureDetector,
-//	                             linkHolder, taskRunner, claimChecker and signatureWorker
+//	view, one for each epoch     joiner, rejoiner, relinker, exchanger, repairer, nearestLinker, farLinker,
+//	                             prober and sweeper, on the epochState with its entryTable and memberSet
+//	services                     peerSet, hostSet, announcer, dialer, discovery, formerPeers,
+//	                             failureDetector, linkHolder, taskRunner, claimChecker and signatureWorker
 package overlay
 
 import (
@@ -41,6 +41,7 @@ type Config struct {
 	Remembered []netip.AddrPort   // an earlier run's ListRememberedEndpoints
 	// RememberedIPv6 are other endpoints of the peers in Remembered. They are dialled once those have not answered.
 	RememberedIPv6 []netip.AddrPort
+	FormerPeers    PeerList // an earlier run's ListPeers
 	Links          link.Links
 	Sender         forward.Sender
 	Limits         Limits // must pass Validate
@@ -126,6 +127,7 @@ func (o *Overlay) Advance(now clock.Instant) {
 	o.claims.advance()
 	o.worker.advance()
 	o.discovery.advance()
+	o.formerPeers.advance()
 	o.announcer.advance()
 	o.tasks.advance()
 	o.views.advanceRings()

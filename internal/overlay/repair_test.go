@@ -237,6 +237,9 @@ func (m *mesh) activateNewestEpoch() {
 }
 
 func (m *mesh) applyRandomFault() {
+	for _, relay := range m.listRunning() {
+		relay.formerPeers = relay.overlay.ListPeers()
+	}
 	relay, other := m.relays[m.Random.IntN(len(m.relays))], m.relays[m.Random.IntN(len(m.relays))]
 	switch choice := m.Random.IntN(10); {
 	case choice == 0 || !relay.IsRunning():

@@ -2,12 +2,15 @@ package overlay
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"runtime/pprof"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +32,9 @@ var (
 	largestShareFlag = flag.Float64("largest-share", 0.3, "share of the accounts on the largest relay with zipf placement")
 	movedShareFlag   = flag.Float64("moved-share", 0.1, "share of the accounts that get a new angle in an ordinary epoch")
 	latencyFlag      = flag.Duration("latency", 40*time.Millisecond, "one-way latency")
+	shardCountFlag   = flag.Int("shards", 2, "number of relays that share -largest-share in BenchmarkRestart")
+	absentShareFlag  = flag.Float64("absent-share", 0.1, "share of the accounts that are hosted nowhere in BenchmarkRestart")
+	downtimeFlag     = flag.Duration("downtime", 2*time.Second, "time from the kill to the start in BenchmarkRestart")
 	phasesFlag       = flag.Int("phases", len(lifecyclePhases), "number of phases to run")
 )
 
@@ -75,6 +81,7 @@ var lifecyclePhases = []struct {
 		defer m.RunFor(30 * time.Second)
 		relay := m.relays[len(m.relays)-1]
 		relay.remembered = relay.overlay.ListRememberedEndpoints()
+		relay.formerPeers = relay.overlay.ListPeers()
 		relay.Kill()
 		m.generateTraffic()
 		m.RunFor(12 * time.Second)
@@ -280,4 +287,50 @@ func measureHeap() int {
 	runtime.GC()
 	runtime.ReadMemStats(&statistics)
 	return int(statistics.HeapAlloc)
+}
+
+// BenchmarkRestart prints what the restart of the last relays costs, as of the shards of one large relay.
+func BenchmarkRestart(b *testing.B) {
+	options := parseMeshFlags(b)
+	options.isLarge = true
+	chooseOther := makeZipfChooser(*relayCountFlag-*shardCountFlag, 0.1)
+	options.chooseHome = func(m *mesh) int {
+		switch share := m.Random.Float64(); {
+		case share < *largestShareFlag:
+			return *relayCountFlag - 1 - m.Random.IntN(*shardCountFlag)
+		case share < *largestShareFlag+*absentShareFlag:
+			return -1
+		}
+		return chooseOther(m)
+	}
+	m := newMesh(b, options)
+	m.waitForRing(m.active, 3*time.Minute)
+	m.RunFor(30 * time.Second)
+	shards := m.relays[len(m.relays)-*shardCountFlag:]
+	for _, hasPeerList := range []bool{false, true} {
+		for _, shard := range shards {
+			shard.remembered, shard.formerPeers = shard.overlay.ListRememberedEndpoints(), nil
+			if hasPeerList {
+				shard.formerPeers = shard.overlay.ListPeers()
+			}
+			shard.Kill()
+		}
+		m.generateTraffic()
+		m.RunFor(*downtimeFlag)
+		pprof.Do(b.Context(), pprof.Labels("has_peer_list", strconv.FormatBool(hasPeerList)), func(context.Context) {
+			for _, shard := range shards {
+				shard.Restart()
+			}
+			m.resetBaselines()
+			m.RunUntil(time.Minute, func() bool {
+				return !slices.ContainsFunc(shards, func(shard *testRelay) bool { return !shard.overlay.IsJoined() })
+			})
+			fmt.Printf("peer list: %t; %s\n    shards: %s\n    all: %s\n", hasPeerList, formatJoins(shards, m.baselineAt), formatCosts(shards, 1), formatCosts(m.relays, 1))
+		})
+		fmt.Printf("    %s\n", m.formatRoutes())
+		m.waitForRing(m.active, time.Minute)
+		fmt.Printf("    ring exact after at most %v\n", m.Now().Sub(m.baselineAt))
+		m.RunFor(m.baselineAt.Add(40 * time.Second).Sub(m.Now()))
+		fmt.Printf("    in 40 s: shards: %s\n    all: %s\n", formatCosts(shards, 1), formatCosts(m.relays, 1))
+	}
 }

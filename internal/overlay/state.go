@@ -10,17 +10,18 @@ import (
 // services are the parts of the overlay that know no epoch.
 type services struct {
 	*environment
-	accounts  *accountSet
-	peers     *peerSet
-	hosts     *hostSet
-	announcer *announcer
-	dialer    *dialer
-	discovery *discovery
-	detector  *failureDetector
-	holder    *linkHolder
-	tasks     *taskRunner
-	claims    *claimChecker
-	worker    *signatureWorker
+	accounts    *accountSet
+	peers       *peerSet
+	hosts       *hostSet
+	announcer   *announcer
+	dialer      *dialer
+	discovery   *discovery
+	formerPeers *formerPeers
+	detector    *failureDetector
+	holder      *linkHolder
+	tasks       *taskRunner
+	claims      *claimChecker
+	worker      *signatureWorker
 
 	reportHosting func(held *epoch.Epoch, account graph.Index, isHosted bool)
 	ringRevision  uint64 // see forward.Topology

@@ -35,6 +35,7 @@ type view struct {
 	nearest   *nearestLinker
 	repairer  *repairer
 	joiner    *joiner
+	rejoiner  *rejoiner
 	relinker  *relinker
 	exchanger *exchanger
 	sweeper   *sweeper
@@ -74,6 +75,7 @@ func newView(shared *services, listener viewListener, held *epoch.Epoch) *view {
 		epochState: state, selector: v.selector, outbox: outbox, missingShare: 1, listedCount: -1,
 		matcher: &listMatcher{epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, repairer: v.repairer, outbox: outbox},
 	}
+	v.rejoiner = &rejoiner{epochState: state, slots: v.slots, nearest: v.nearest, exchanger: v.exchanger}
 	v.follows = &followSelection{epochState: state}
 	v.sweeper = &sweeper{epochState: state, selector: v.selector, slots: v.slots, follows: v.follows, handleLoss: v.replaceFarEntries, startAt: clock.Never}
 	v.far = &farLinker{
@@ -136,6 +138,12 @@ func (v *view) prepareAnnouncement(getLeadTime func() time.Duration) {
 	v.selector.updateBands(0)
 	base := v.listener.findBase(v)
 	switch {
+	case base == nil && v.members.isBulk() && v.formerPeers.totalCount > 0:
+		if !v.rejoiner.publishMembers() {
+			return
+		}
+		v.relinker.memberCount, v.rejoiner.isActive = 0, true
+		v.joiner.publishFirstMember()
 	case base == nil:
 		v.relinker.memberCount = 0
 		v.joiner.publishFirstMember()
@@ -160,7 +168,7 @@ func (v *view) advanceRing() {
 	v.exchanger.advance()
 	isExchanging := v.exchanger.pollBusy()
 	v.repairer.advance(isExchanging)
-	if !isExchanging && v.relinker.startScans() && v.joiner.advance() {
+	if !isExchanging && v.relinker.startScans() && v.rejoiner.settleSlots() && v.joiner.advance() {
 		v.finishBuild()
 	}
 	v.prober.advance()

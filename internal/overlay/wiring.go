@@ -77,6 +77,8 @@ func newServices(env *environment, config Config) *services {
 		environment: env, sender: config.Sender, accounts: s.accounts, peers: s.peers,
 		announcer: s.announcer, dialer: s.dialer, discovery: s.discovery, holder: s.holder,
 	}
+	s.formerPeers = &formerPeers{environment: env, peers: s.peers, tasks: s.tasks}
+	s.formerPeers.setList(config.FormerPeers)
 	s.worker = &signatureWorker{environment: env, offload: config.Offload}
 	s.claims = &claimChecker{
 		environment: env, peers: s.peers, announcer: s.announcer, worker: s.worker,

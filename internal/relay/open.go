@@ -22,6 +22,7 @@ const (
 	defaultCacheDirectory = "cache"
 	manifestsFile         = "manifests"
 	endpointsFile         = "endpoints.json"
+	peerListFile          = "peers" // of each shard
 )
 
 // open acquires the relay's resources and starts its shards.

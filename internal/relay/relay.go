@@ -96,6 +96,7 @@ func runGeneration(ctx context.Context, platform Platform, directory config.Dire
 	relay.notifyStarted()
 	relay.background.Go(func() { fail(relay.socket.Receive(relay.handleDatagrams)) })
 	relay.background.Go(func() { relay.maintainEndpoints(running) })
+	relay.maintenance.Go(func() { relay.maintainPeerLists(running) })
 	relay.background.Go(func() { relay.followNames(running) })
 
 	serving, stopServing := context.WithCancel(running)

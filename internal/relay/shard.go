@@ -75,7 +75,8 @@ func (r *Relay) openShard(s *shard, hosted []node.Account, endpoints knownEndpoi
 	config := node.Config{
 		Key: r.shardKeys[s.index], Network: r.network, Accounts: hosted, Limits: r.limits.Limits,
 		Advertise: endpoints.advertised, Bootstrap: endpoints.bootstrap, Remembered: endpoints.remembered.Endpoints, RememberedIPv6: endpoints.remembered.IPv6Endpoints,
-		Instance: transport.Instance{Index: s.index, Relays: r.shardIDs}, Hosting: &r.hosting,
+		FormerPeers: r.readPeerList(s.index),
+		Instance:    transport.Instance{Index: s.index, Relays: r.shardIDs}, Hosting: &r.hosting,
 		LocalEndpoints: r.listLocalEndpoints(), Streams: conditionedStreams{s.streams, &r.conditions},
 		Output: s.output, Keys: keys, Data: data, Machine: r.identifyMachine(data), Offload: s.offload,
 		Loader: r.epochs.newLoader(s.postCompletion), ListRenamed: r.distribution.NewRenameLister(s.postCompletion), EpochState: r.distribution.State(),

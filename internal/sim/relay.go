@@ -20,6 +20,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/overlay"
 	"mosaiccommons.example/hypermesh/internal/replica"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -76,7 +77,8 @@ func (f keyFiles) cloneFiles() keyFiles { return keyFiles{maps.Clone(f.accounts)
 type driverFiles struct {
 	epochState []byte
 	remembered []netip.AddrPort
-	shardCount int // that have a directory
+	peerLists  map[int]overlay.PeerList // by shard index; replaced and never modified, because backups share it
+	shardCount int                      // that have a directory
 }
 
 func newRelay(w *world) *relay {
@@ -183,6 +185,7 @@ func (r *relay) readCounters() map[string]uint64 {
 // stopProcess kills the process, if there is one.
 func (r *relay) stopProcess() {
 	r.checkReplay()
+	r.savePeerLists()
 	if r.coordinator != nil {
 		r.coordinator.Close()
 	}
@@ -203,6 +206,17 @@ func (r *relay) stopProcess() {
 	for _, c := range r.clients {
 		c.handleDisconnect()
 	}
+}
+
+func (r *relay) savePeerLists() {
+	lists := map[int]overlay.PeerList{}
+	maps.Copy(lists, r.files.peerLists)
+	for _, s := range r.running {
+		if list := s.node.Overlay.ListPeers(); len(list) > 0 {
+			lists[s.index] = list
+		}
+	}
+	r.files.peerLists = lists
 }
 
 // handleExit restarts a process that stopped itself, which only a disk fault justifies.

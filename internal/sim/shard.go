@@ -49,7 +49,7 @@ func (s *shard) openNode(hosted []node.Account) (err error) {
 	r, w := s.relay, s.relay.world
 	s.counters = new(counter.Set)
 	config := node.Config{
-		Key: s.key, Network: w.publisher.Network, Accounts: hosted, Limits: w.plan.Limits, Remembered: r.files.remembered,
+		Key: s.key, Network: w.publisher.Network, Accounts: hosted, Limits: w.plan.Limits, Remembered: r.files.remembered, FormerPeers: r.files.peerLists[s.index],
 		Bootstrap: slices.DeleteFunc(slices.Clone(w.bootstrap), func(endpoint netip.AddrPort) bool { return w.network.FindHost(endpoint) == r.Host }),
 		Output:    r, Keys: s.keys, Data: s.data, Loader: &r.loader, ListRenamed: r.loader.ListRenamed, Offload: r.Offload,
 		LocalEndpoints: r.ListLocalEndpoints(), Streams: r.Streams(), EpochState: r.files.epochState,
