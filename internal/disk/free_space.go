@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
 const (
@@ -82,10 +84,39 @@ func (m *spaceMeter) startMeasurement() <-chan struct{} {
 	return done
 }
 
-func measureFreeBytes(path string) (int64, error) {
+// spaceSource is the implementation of Directory.FreeBytes.
+type spaceSource interface {
+	getFreeBytes() (int64, error)
+	// updateResult makes getFreeBytes reflect what has been allocated so far. It may block.
+	updateResult()
+}
+
+func newSpaceSource(path string) spaceSource {
 	var status unix.Statfs_t
-	if err := unix.Statfs(path, &status); err != nil {
-		return 0, &os.PathError{Op: "statfs", Path: path, Err: err}
+	if unix.Statfs(path, &status) == nil && isLocalFileSystem(&status) {
+		return localSpace{rawio.NewPath(path)}
 	}
-	return countAvailableBytes(&status), nil
+	return newSpaceMeter(func() (int64, error) {
+		var status unix.Statfs_t
+		err := unix.Statfs(path, &status)
+		return countAvailableBytes(&status), wrapStatfsError(path, err)
+	})
+}
+
+// localSpace asks a file system that answers from memory. That wakes no thread, whereas a spaceMeter wakes three.
+type localSpace struct{ path rawio.Path }
+
+func (s localSpace) getFreeBytes() (int64, error) {
+	var status unix.Statfs_t
+	err := rawio.ReadFileSystemStatus(s.path, &status)
+	return countAvailableBytes(&status), wrapStatfsError(s.path.String(), err)
+}
+
+func (localSpace) updateResult() {}
+
+func wrapStatfsError(path string, err error) error {
+	if err != nil {
+		return &os.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	return nil
 }

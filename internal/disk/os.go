@@ -30,7 +30,7 @@ type OS struct {
 	queue       writeQueue
 	names       nameTable
 	descriptors *descriptorCache
-	space       *spaceMeter
+	space       spaceSource
 	isLoading   atomic.Bool // for File.AwaitLoad
 }
 
@@ -39,8 +39,7 @@ func OpenOS(path string, post Post) (*OS, error) {
 	if err := atomicfile.CreateDirectory(path, 0o700); err != nil {
 		return nil, err
 	}
-	d := &OS{path: path, post: post, descriptors: newDescriptorCache()}
-	d.space = newSpaceMeter(func() (int64, error) { return measureFreeBytes(path) })
+	d := &OS{path: path, post: post, descriptors: newDescriptorCache(), space: newSpaceSource(path)}
 	if err := d.names.loadNames(path); err != nil {
 		return nil, err
 	}

@@ -22,6 +22,8 @@ func readInfo(file *os.File) (Info, error) {
 	}, os.NewSyscallError("fstat", err)
 }
 
+func isLocalFileSystem(*unix.Statfs_t) bool { return false }
+
 func readBootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }
 
 func (*OS) openDirect(string) *cachedFile { return nil }

@@ -88,6 +88,15 @@ func countAvailableBytes(status *unix.Statfs_t) int64 {
 	return int64(status.Bavail * uint64(cmp.Or(status.Frsize, status.Bsize)))
 }
 
+// isLocalFileSystem reports whether the file system is known to answer statfs from memory.
+func isLocalFileSystem(status *unix.Statfs_t) bool {
+	switch uint32(status.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
+		return true
+	}
+	return false
+}
+
 const bootIDPath = "/proc/sys/kernel/random/boot_id"
 
 func readBootID() (string, error) {
