@@ -14,6 +14,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/rawio"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -29,39 +30,46 @@ const (
 // The files can vanish at any time: logind deletes a user's at logout (RemoveIPC). Anyone can then create
 // the directory, so each access checks its owner.
 type volatileMarks struct {
-	directory string
+	directory rawio.Path
+	userID    int
 
-	mutex     sync.Mutex
-	positions map[identity.RelayID]store.Position // that this process has set, except 0
+	mutex sync.Mutex
+	marks map[identity.RelayID]*volatileMark // that this process has set, except to 0
+}
+
+type volatileMark struct {
+	path     rawio.Path
+	position store.Position
 }
 
 func newVolatileMarks(parent string) *volatileMarks {
 	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) {
 		parent = os.TempDir()
 	}
-	return &volatileMarks{directory: filepath.Join(parent, fmt.Sprint("hypermesh-", os.Geteuid())), positions: map[identity.RelayID]store.Position{}}
+	directory := filepath.Join(parent, fmt.Sprint("hypermesh-", os.Geteuid()))
+	return &volatileMarks{directory: rawio.NewPath(directory), userID: os.Geteuid(), marks: map[identity.RelayID]*volatileMark{}}
 }
 
 // ensureDirectory returns nil if the directory exists afterwards, and belongs to this user.
 func (m *volatileMarks) ensureDirectory() error {
-	info, err := os.Lstat(m.directory)
+	owner, mode, err := rawio.ReadOwner(m.directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err := os.Mkdir(m.directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := os.Mkdir(m.directory.String(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		info, err = os.Lstat(m.directory)
+		owner, mode, err = rawio.ReadOwner(m.directory)
 	}
 	if err != nil {
-		return err
+		return &os.PathError{Op: "lstat", Path: m.directory.String(), Err: err}
 	}
-	if status, _ := info.Sys().(*syscall.Stat_t); !info.IsDir() || status == nil || int(status.Uid) != os.Geteuid() {
-		return fmt.Errorf("%s is not a directory of user %d", m.directory, os.Geteuid())
+	if mode&syscall.S_IFMT != syscall.S_IFDIR || owner != m.userID {
+		return fmt.Errorf("%s is not a directory of user %d", m.directory, m.userID)
 	}
 	return nil
 }
 
 func (m *volatileMarks) getPath(relay identity.RelayID) string {
-	return filepath.Join(m.directory, relay.String())
+	return filepath.Join(m.directory.String(), relay.String())
 }
 
 // GetPosition implements replica.VolatileMarks.
@@ -80,23 +88,27 @@ func (m *volatileMarks) GetPosition(relay identity.RelayID) store.Position {
 func (m *volatileMarks) SetPosition(relay identity.RelayID, position store.Position) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.positions[relay] = position; position == 0 {
-		delete(m.positions, relay)
+	mark := m.marks[relay]
+	if mark == nil {
+		mark = &volatileMark{path: rawio.NewPath(m.getPath(relay))}
+		m.marks[relay] = mark
 	}
-	m.writeMarkLocked(relay, position)
+	if mark.position = position; position == 0 {
+		delete(m.marks, relay)
+	}
+	m.writeMarkLocked(mark)
 }
 
-func (m *volatileMarks) writeMarkLocked(relay identity.RelayID, position store.Position) {
+func (m *volatileMarks) writeMarkLocked(mark *volatileMark) {
 	if m.ensureDirectory() != nil {
 		return
 	}
-	path := m.getPath(relay)
-	err := os.Truncate(path, int64(position))
-	if errors.Is(err, fs.ErrNotExist) && position > 0 {
-		err = cmp.Or(os.WriteFile(path, nil, 0o600), os.Truncate(path, int64(position)))
+	err := rawio.TruncateFile(mark.path, int64(mark.position))
+	if errors.Is(err, fs.ErrNotExist) && mark.position > 0 {
+		err = cmp.Or(os.WriteFile(mark.path.String(), nil, 0o600), rawio.TruncateFile(mark.path, int64(mark.position)))
 	}
-	if err != nil || position == 0 {
-		_ = os.Remove(path) // an outdated mark would hide a rollback
+	if err != nil || mark.position == 0 {
+		_ = os.Remove(mark.path.String()) // an outdated mark would hide a rollback
 	}
 }
 
@@ -104,9 +116,9 @@ func (m *volatileMarks) writeMarkLocked(relay identity.RelayID, position store.P
 func (m *volatileMarks) repairMarks(ctx context.Context) {
 	for clock.Sleep(ctx, markRepairInterval) {
 		m.mutex.Lock()
-		for relay, position := range m.positions {
-			if _, err := os.Lstat(m.getPath(relay)); err != nil {
-				m.writeMarkLocked(relay, position)
+		for _, mark := range m.marks {
+			if _, _, err := rawio.ReadOwner(mark.path); err != nil {
+				m.writeMarkLocked(mark)
 			}
 		}
 		m.mutex.Unlock()

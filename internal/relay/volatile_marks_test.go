@@ -27,7 +27,7 @@ func TestDeletedVolatileMarksReturn(t *testing.T) {
 			marks.SetPosition(relay, 10)
 		}
 		marks.SetPosition(cleared, 0)
-		if err := os.RemoveAll(marks.directory); err != nil {
+		if err := os.RemoveAll(marks.directory.String()); err != nil {
 			t.Fatal(err)
 		}
 		marks.SetPosition(busy, 20)
@@ -36,7 +36,7 @@ func TestDeletedVolatileMarksReturn(t *testing.T) {
 		expectPositions("after the repair", [3]store.Position{20, 10, 0})
 
 		other := t.TempDir()
-		if err := errors.Join(os.RemoveAll(marks.directory), os.Symlink(other, marks.directory)); err != nil {
+		if err := errors.Join(os.RemoveAll(marks.directory.String()), os.Symlink(other, marks.directory.String())); err != nil {
 			t.Fatal(err)
 		}
 		marks.SetPosition(busy, 30)
