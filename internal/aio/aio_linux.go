@@ -43,7 +43,7 @@ func NewContext(slotCount int) (context Context, err error) {
 	return context, nil
 }
 
-// Submit reports whether the kernel has taken request. A write can block on a stalled disk, even with RWF_NOWAIT.
+// Submit reports whether the kernel has taken request. A write can block on a stalled disk, even with RWF_NOWAIT; see Submitter.
 func (c Context) Submit(request *Request) bool {
 	count, _, _ := unix.Syscall(unix.SYS_IO_SUBMIT, uintptr(c), 1, uintptr(unsafe.Pointer(&request)))
 	return count == 1

@@ -3,7 +3,7 @@ package disk
 import (
 	"os"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -24,17 +24,16 @@ const (
 )
 
 // writeQueue submits direct, synchronized writes through Linux AIO, and learns of their completion
-// from an eventfd in Go's poller. So no thread waits for a working disk (journal/durable-writes.md).
-// A submission blocks on a stalled one, and therefore runs on its own goroutine.
+// from an eventfd in Go's poller. So no goroutine waits for the disk (journal/durable-writes.md).
 type writeQueue struct {
-	hasStarted bool
-	context    aio.Context
-	eventFile  *os.File
-	slots      [aioSlotCount]pendingWrite // keeps each buffer alive until its write completes
-	request    aio.Request
-	vectors    [aioSlotCount][MaxWriteParts]unix.Iovec
-	// submissions delays closing the context and the eventfd, whose numbers the kernel reuses.
-	submissions sync.WaitGroup
+	hasStarted, isSynchronous bool
+	submitter                 *aio.Submitter // nil if the kernel has refused the queue, or it is closed
+	eventFile                 *os.File
+	slots                     [aioSlotCount]pendingWrite // keeps each buffer alive until its write completes
+	requests                  [aioSlotCount]aio.Request
+	vectors                   [aioSlotCount][MaxWriteParts]unix.Iovec
+	// acquired keeps the descriptor of each request open, because the kernel reuses their numbers.
+	acquired [aioSlotCount]atomic.Pointer[cachedFile]
 }
 
 // openDirect returns a descriptor for writes that bypass the page cache, or nil if the file
@@ -55,12 +54,26 @@ func (q *writeQueue) start(post Post) {
 		return
 	}
 	q.eventFile = os.NewFile(uintptr(descriptor), "eventfd")
-	if q.context, err = aio.NewContext(aioSlotCount); err != nil {
+	context, err := aio.NewContext(aioSlotCount)
+	if err != nil {
 		q.eventFile.Close()
 		return
 	}
-	q.request = aio.Request{Command: aio.CommandWriteVector, Flags: aio.FlagEventFD, EventDescriptor: uint32(descriptor)}
-	go q.collectEvents(q.context, post)
+	for index := range q.requests {
+		q.requests[index] = aio.Request{
+			Tag: uint64(index), Command: aio.CommandWriteVector, Flags: aio.FlagEventFD, EventDescriptor: uint32(descriptor),
+			Address: uint64(uintptr(unsafe.Pointer(&q.vectors[index]))), Size: MaxWriteParts,
+		}
+	}
+	q.submitter, err = aio.StartSubmitter(context, q.requests[:], func(index int, errno unix.Errno) {
+		post(func(now clock.Instant) { q.completeRefusal(now, index, errno) })
+	})
+	if err != nil {
+		context.Close()
+		q.eventFile.Close()
+		return
+	}
+	go q.collectEvents(context, q.submitter, post)
 }
 
 // submit reports whether the queue has taken write.
@@ -72,34 +85,29 @@ func (q *writeQueue) submit(write pendingWrite) bool {
 		q.start(write.file.directory.post)
 	}
 	index := slices.IndexFunc(q.slots[:], func(slot pendingWrite) bool { return slot.done == nil })
-	if q.context == 0 || index < 0 {
+	if q.submitter == nil || q.isSynchronous || index < 0 {
 		return false
 	}
-	request, vectors, context := q.request, &q.vectors[index], q.context
+	direct, _ := write.file.direct.acquireCached() // the portable path opens the file, or reports the error
+	if direct == nil {
+		return false
+	}
+	q.acquired[index].Store(write.file.direct)
+	request, vectors := &q.requests[index], &q.vectors[index]
 	for index, part := range write.data {
 		vectors[index].Base = unsafe.SliceData(part)
 		vectors[index].SetLen(len(part))
 	}
-	request.Tag, request.Offset, request.WriteFlags = uint64(index), write.offset, write.chooseFlags()
-	request.Address, request.Size = uint64(uintptr(unsafe.Pointer(vectors))), MaxWriteParts
+	request.Descriptor, request.Offset, request.WriteFlags = uint32(direct.Fd()), write.offset, write.chooseFlags()
 	q.slots[index] = write
-	q.submissions.Go(func() {
-		if !write.file.submitRequest(context, &request) {
-			refusal := aio.Event{Tag: request.Tag, Result: -int64(unix.EAGAIN)}
-			write.file.directory.post(func(now clock.Instant) { q.completeWrite(now, refusal) })
-		}
-	})
+	q.submitter.Submit(index)
 	return true
 }
 
-// submitRequest reports whether the kernel has taken request. The kernel then holds the file until the write completes.
-func (f *osFile) submitRequest(context aio.Context, request *aio.Request) (isSubmitted bool) {
-	_ = f.direct.modifyFile(func(direct *os.File) error { // the blocking path reports an error
-		request.Descriptor = uint32(direct.Fd())
-		isSubmitted = context.Submit(request)
-		return nil
-	})
-	return isSubmitted
+func (q *writeQueue) releaseDescriptor(index int) {
+	if file := q.acquired[index].Swap(nil); file != nil {
+		file.release()
+	}
 }
 
 // chooseFlags omits RWF_NOWAIT from a write that spans written and unwritten blocks, which ext4 of
@@ -112,7 +120,7 @@ func (w pendingWrite) chooseFlags() uint32 {
 }
 
 // collectEvents never reads the eventfd: the poller is edge-triggered, and every completion is an edge.
-func (q *writeQueue) collectEvents(context aio.Context, post Post) {
+func (q *writeQueue) collectEvents(context aio.Context, submitter *aio.Submitter, post Post) {
 	events := make([]aio.Event, aioSlotCount)
 	complete := func(now clock.Instant) {
 		for _, event := range events {
@@ -127,12 +135,25 @@ func (q *writeQueue) collectEvents(context aio.Context, post Post) {
 		}
 		return false
 	})
-	q.submissions.Wait()
+	submitter.Close()
+	for index := range q.acquired {
+		q.releaseDescriptor(index)
+	}
 	context.Close()
 	q.eventFile.Close()
 }
 
+// completeRefusal gives up the queue on a file system that lacks RWF_NOWAIT. It writes inside io_submit, so
+// the submitter would make each log wait for the others' syncs.
+func (q *writeQueue) completeRefusal(now clock.Instant, index int, errno unix.Errno) {
+	if errno == unix.EOPNOTSUPP {
+		q.isSynchronous = true
+	}
+	q.completeWrite(now, aio.Event{Tag: uint64(index), Result: -int64(unix.EAGAIN)})
+}
+
 func (q *writeQueue) completeWrite(now clock.Instant, event aio.Event) {
+	q.releaseDescriptor(int(event.Tag))
 	write := q.slots[event.Tag]
 	q.slots[event.Tag] = pendingWrite{}
 	clear(q.vectors[event.Tag][:])
@@ -148,8 +169,8 @@ func (q *writeQueue) completeWrite(now clock.Instant, event aio.Event) {
 }
 
 func (q *writeQueue) close() {
-	if q.context != 0 {
+	if q.submitter != nil {
 		_ = q.eventFile.SetReadDeadline(time.Unix(1, 0)) // an eventfd supports deadlines
 	}
-	q.context, q.hasStarted = 0, true
+	q.submitter, q.hasStarted = nil, true
 }
