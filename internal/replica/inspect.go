@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
+	"mosaiccommons.example/hypermesh/internal/replica/commit"
 	"mosaiccommons.example/hypermesh/internal/replica/host"
 	"mosaiccommons.example/hypermesh/internal/replica/membership"
 	"mosaiccommons.example/hypermesh/internal/replica/protocol"
@@ -38,7 +40,7 @@ func (o *owner) inspectDirectories(encodedState []byte) (saved membership.Member
 func (o *owner) assessState(state savedState, saved *membership.Membership) recovery.Directories {
 	keysMark := o.pipeline.ReadCommitMark(saved.Lineage.GetLastTerm())
 	volatileMark, isSameBoot := o.readVolatileMark(state.bootID)
-	areKeysRolledBack := volatileMark > max(state.synced, keysMark, 1)
+	areKeysRolledBack := o.findExpectedKeysMark(volatileMark) > max(state.synced, keysMark, 1)
 	state.synced = max(state.synced, keysMark, volatileMark)
 	d := recovery.Directories{
 		DataProblem: o.findDataProblem(state, saved.Lineage), BootID: state.bootID, ClosedTerm: state.closedTerm, BranchStart: state.branchStart,
@@ -108,7 +110,15 @@ func (o *owner) readVolatileMark(savedBootID uint64) (committed store.Position, 
 	return committed, isUnmarked || committed > 0
 }
 
+// findExpectedKeysMark returns the position that the keys directory has reached in this boot. Without
+// a record of that, as after 6b503134, it is the committed position.
+func (o *owner) findExpectedKeysMark(committed store.Position) store.Position {
+	return min(cmp.Or(o.env.GetVolatileMark(o.env.DeriveBootMarkID(commit.MarkFileName)), committed), committed)
+}
+
 // resetVolatileMark precedes saving the result of getBootID. The log may be shorter after a data loss.
 func (o *owner) resetVolatileMark() {
-	o.env.SetVolatileMark(o.env.ID, max(1, min(o.directories.CommittedEnd, o.pipeline.GetRecoveredEnd())))
+	committed := max(1, min(o.directories.CommittedEnd, o.pipeline.GetRecoveredEnd()))
+	o.env.SetVolatileMark(o.env.DeriveBootMarkID(commit.MarkFileName), o.findExpectedKeysMark(committed))
+	o.env.SetVolatileMark(o.env.ID, committed)
 }

@@ -47,7 +47,7 @@ func (l *Log) End() store.Position { return l.pipeline.GetRecords().GetEnd() }
 // Synced returns the position before which records are on the local disk.
 func (l *Log) Synced() store.Position { return l.owner.log.Synced() }
 
-// Committed returns the position before which records are on the primary replica's disk as well, and which the commit marks hold.
+// Committed returns the position before which records are on the primary replica's disk as well, and which a commit mark holds.
 func (l *Log) Committed() store.Position { return l.pipeline.GetPublishedEnd() }
 
 // Append copies record, of at most MaxRecordSize bytes, to the log and returns its position.

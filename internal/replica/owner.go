@@ -216,6 +216,7 @@ func (o *owner) writeRegister() {
 			o.env.Fail(fmt.Errorf("write %s: %w", stateName, err))
 		default:
 			o.saving = nil
+			o.pipeline.RequireMark()
 			o.roster.FinishSave(now, saving.state.sealedMembership)
 			o.updatePlan()
 		}

@@ -93,6 +93,28 @@ func TestSnapshotRollbackOfOwnerAndPrimaryBlocks(t *testing.T) {
 	owner.expectRecoveryWithin(3 * time.Second)
 }
 
+func TestRollbackOfOnlyTheKeysIsDetected(t *testing.T) {
+	for name, passTime := range map[string]func(*node){
+		"across a change of membership": func(owner *node) { owner.replaceMembers() },
+		"by 5 s of commits":             func(owner *node) { owner.cluster.RunFor(5 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, owner := startOwnerWithMarks(t, 14)
+			owner.commitRecords(1)
+			keys := owner.keys.TakeBackup()
+			passTime(owner)
+			owner.commitRecords(1)
+			applyToNodes((*node).stop, c.nodes)
+			owner.keys.RestoreImageWithoutReboot(keys)
+			owner.start()
+			c.RunFor(time.Second)
+			if state := owner.replicator.owner.directories.Keys; state != recovery.KeysStale {
+				t.Errorf("the state of the keys is %d, expected KeysStale", state)
+			}
+		})
+	}
+}
+
 // A kill at any instant leaves no evidence of a rollback, and counts as no reboot.
 func TestRandomCrashesLeaveVolatileMarksConsistent(t *testing.T) {
 	runSeeds(t, func(f *faultInjector) {

@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/replica/commit"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // stalledFile delays each WriteUnsynced, once isStalled, until the test calls finishWrite.
@@ -36,24 +37,31 @@ func (d markInterceptor) Open(name string) (file disk.File, err error) {
 	return d.mark, nil
 }
 
-func TestCommitIsReportedOnlyAfterItsMarkIsWritten(t *testing.T) {
-	c := startCluster(t, 4)
-	owner := c.nodes[0]
-	file := &stalledFile{}
+// startOwnerWithStalledMark returns an owner that has committed some records, after which writes of its mark stall.
+func startOwnerWithStalledMark(t *testing.T, hasVolatileMarks bool) (*node, *stalledFile) {
+	owner, file := startCluster(t, 4).nodes[0], &stalledFile{}
 	owner.wrapKeys = func(keys disk.Directory) disk.Directory { return markInterceptor{keys, file} }
-	owner.replaceMarks()
+	if hasVolatileMarks {
+		owner.replaceMarks()
+	}
 	owner.start()
 	owner.waitUntilRecovered()
+	owner.cluster.RunFor(time.Minute)
 	owner.commitRecords(5)
-	log := owner.getLog()
 	file.isStalled = true
+	return owner, file
+}
+
+func TestCommitWaitsForItsMarkWithoutVolatileMarks(t *testing.T) {
+	owner, file := startOwnerWithStalledMark(t, false)
+	log := owner.getLog()
 	expected := log.Committed()
 	for range 2 {
 		owner.appendRecord(true)
-		c.RunFor(time.Second)
+		owner.cluster.RunFor(time.Second)
 	}
-	if volatileMark := owner.machine.VolatileMarks.GetPosition(owner.ID); log.Committed() != expected || volatileMark > expected {
-		t.Fatalf("Committed is %d and the volatile mark is %d during the stall, expected %d", log.Committed(), volatileMark, expected)
+	if log.Committed() != expected {
+		t.Fatalf("Committed is %d during the stall, expected %d", log.Committed(), expected)
 	}
 	if file.finishWrite(); log.Committed() <= expected || log.Committed() >= log.End() {
 		t.Fatalf("Committed is %d after the first write, expected a position between %d and %d", log.Committed(), expected, log.End())
@@ -61,6 +69,32 @@ func TestCommitIsReportedOnlyAfterItsMarkIsWritten(t *testing.T) {
 	if file.finishWrite(); log.Committed() != log.End() {
 		t.Fatalf("Committed is %d after the second write, expected %d", log.Committed(), log.End())
 	}
+}
+
+func TestOnlyTheFirstCommitOfAMembershipWaitsForItsMark(t *testing.T) {
+	owner, file := startOwnerWithStalledMark(t, true)
+	log := owner.getLog()
+	expectPublished := func(description string, expected store.Position) {
+		t.Helper()
+		if volatileMark := owner.machine.VolatileMarks.GetPosition(owner.ID); log.Committed() != expected || volatileMark != expected {
+			t.Fatalf("%s: Committed is %d and the volatile mark is %d, expected %d", description, log.Committed(), volatileMark, expected)
+		}
+	}
+	for range 10 {
+		owner.appendRecord(true)
+		owner.cluster.RunFor(time.Second)
+		expectPublished("under the same membership", log.End())
+	}
+	owner.listMembers()[0].stop()
+	owner.cluster.RunFor(5 * time.Minute)
+	beforeChange := log.End()
+	owner.appendRecord(true)
+	owner.cluster.RunFor(time.Second)
+	expectPublished("after a change of membership", beforeChange)
+	file.finishWrite()
+	expectPublished("after the write of an earlier position", beforeChange)
+	file.finishWrite()
+	expectPublished("after the write of its own position", log.End())
 }
 
 func TestCopiesLoadTheirBatchesInTheBackground(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
@@ -18,16 +19,23 @@ const (
 	MarkFileName      = "replication.committed"
 	commitMarkVersion = 1
 	commitMarkSize    = 1 + 8 + 8 + crc32.Size
+	// markInterval is the least time between two writes of the mark for which no commit waits.
+	markInterval = 5 * time.Second
 )
 
-// commitMark is the committed position, kept in the keys directory so that a start detects a data
-// directory that was rolled back by even one commit. It is never synced: a power loss leaves an earlier
+// commitMark is a committed position in the keys directory. It is never synced: a power loss leaves an earlier
 // value, and the start after one waits for the primary anyway.
+//
+// The volatile mark has every commit, and reveals a data directory that was rolled back by even one. So a commit
+// waits for this mark only if there are no volatile marks, or if it is the first under a newly saved membership.
+// A second volatile mark repeats this one, and thereby reveals a keys directory that was rolled back across that commit.
 type commitMark struct {
-	file       disk.File // nil until the file exists
-	encoded    [commitMarkSize]byte
-	writtenEnd store.Position // of the last write of this run that has finished
-	isWriting  bool
+	file           disk.File // nil until the file exists
+	encoded        [commitMarkSize]byte
+	writtenEnd     store.Position // of the last write of this run that has finished
+	requiredBeyond store.Position // commits wait for their marks until writtenEnd exceeds it
+	dueAt          clock.Instant
+	isWriting      bool
 }
 
 func (m *commitMark) openFile(keys disk.Directory) error {

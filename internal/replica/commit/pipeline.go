@@ -39,7 +39,7 @@ type Config struct {
 //	dueEnd             sealed, because its commit is due
 //	flushed            written locally and sent to the required followers, because both have space
 //	committed          synced on all of those
-//	mark.writtenEnd    stored in the commit marks, and reported
+//	published          stored in the volatile mark, and reported
 type Pipeline struct {
 	env *host.Environment
 	Config
@@ -50,9 +50,9 @@ type Pipeline struct {
 	mark    commitMark
 
 	// recoveredEnd follows this term's marker. Nothing counts as committed before all of that does.
-	recoveredEnd, dueEnd, flushed, committed store.Position
-	requestedTrim                            store.Position
-	stagedTrim                               store.Position // the requestedTrim that is applied next
+	recoveredEnd, dueEnd, flushed, committed, published store.Position
+	requestedTrim                                       store.Position
+	stagedTrim                                          store.Position // the requestedTrim that is applied next
 
 	throughput        throughputMeter
 	nextCommitAt      clock.Instant // see Limits.MinCommitInterval
@@ -103,10 +103,10 @@ func (p *Pipeline) AppendMarker(now clock.Instant) {
 func (p *Pipeline) SetPlan(plan Plan) { p.plan = plan }
 
 // IsReady reports whether all that the run has recovered is committed.
-func (p *Pipeline) IsReady() bool { return p.mark.writtenEnd > 0 }
+func (p *Pipeline) IsReady() bool { return p.published > 0 }
 
-// GetPublishedEnd returns the position before which records are committed, as both commit marks show.
-func (p *Pipeline) GetPublishedEnd() store.Position { return p.mark.writtenEnd }
+// GetPublishedEnd returns the position before which records are committed, as a commit mark shows.
+func (p *Pipeline) GetPublishedEnd() store.Position { return p.published }
 
 // GetCommitted returns the position before which the required followers and the local disk have synced the log.
 func (p *Pipeline) GetCommitted() store.Position { return p.committed }
@@ -167,16 +167,16 @@ func (p *Pipeline) HasFreeSpace() bool {
 	// A trim of the whole log frees its space only once another record follows.
 	end := p.records.GetEnd()
 	awaitsRecord := p.requestedTrim == end && int64(p.log.End()-p.log.Start()) >= p.env.Limits.MinSegmentBytes
-	return (p.budget.FitsMessages() || awaitsRecord) && int64(end-p.mark.writtenEnd) < p.env.Limits.MaxUncommittedBytes
+	return (p.budget.FitsMessages() || awaitsRecord) && int64(end-p.published) < p.env.Limits.MaxUncommittedBytes
 }
 
 // IsBacklogged reports whether a record appended now would wait for more than the log has lately committed in BacklogDelay.
 func (p *Pipeline) IsBacklogged(now clock.Instant) bool {
-	return p.records.GetEnd()-p.mark.writtenEnd > p.throughput.getBacklogLimit(now)
+	return p.records.GetEnd()-p.published > p.throughput.getBacklogLimit(now)
 }
 
 // IsWritingMark reports whether a commit waits for its mark in the keys directory.
-func (p *Pipeline) IsWritingMark() bool { return p.mark.isWriting }
+func (p *Pipeline) IsWritingMark() bool { return p.mark.isWriting && p.published < p.committed }
 
 // IsSyncing reports whether a commit waits for the local log.
 func (p *Pipeline) IsSyncing() bool { return p.log.Synced() < p.flushed }
@@ -246,26 +246,38 @@ func (p *Pipeline) advanceCommit(now clock.Instant) {
 		p.throughput.addBytes(now, end-p.GetRequiredEnd())
 		p.committed = end
 		p.mark.setPosition(p.records.header.Term, end)
-		p.writeCommitMarks()
+		p.writeCommitMarks(now)
 	}
 }
 
-// writeCommitMarks sets the keys directory's mark before the volatile one, so that only a rollback leaves the former behind.
-func (p *Pipeline) writeCommitMarks() {
-	switch mark, end := &p.mark, p.committed; {
-	case mark.isWriting || mark.writtenEnd == end:
-	case mark.file == nil:
+// RequireMark makes the next commit wait for its mark in the keys directory, which has changed.
+func (p *Pipeline) RequireMark() { p.mark.requiredBeyond = p.committed }
+
+// writeCommitMarks publishes what it may, and brings the keys directory's mark up to date if that is required or due.
+func (p *Pipeline) writeCommitMarks(now clock.Instant) {
+	mark, end := &p.mark, p.committed
+	if mark.file == nil {
 		p.env.SetVolatileMark(p.env.ID, 0)
 		p.publishCommit(end)
-	default:
-		mark.isWriting = true
-		mark.file.WriteUnsynced(slices.Clone(mark.encoded[:]), func() {
-			mark.isWriting = false
-			p.env.SetVolatileMark(p.env.ID, end)
-			p.publishCommit(end)
-			p.writeCommitMarks()
-		})
+		return
 	}
+	markedEnd := mark.writtenEnd
+	if p.env.VolatileMarks != nil && mark.writtenEnd > mark.requiredBeyond {
+		markedEnd = end
+	}
+	if markedEnd > p.published {
+		p.env.SetVolatileMark(p.env.ID, markedEnd)
+		p.publishCommit(markedEnd)
+	}
+	if mark.isWriting || p.published == end && now < mark.dueAt {
+		return
+	}
+	mark.isWriting, mark.dueAt = true, now.Add(markInterval)
+	mark.file.WriteUnsynced(slices.Clone(mark.encoded[:]), func() {
+		mark.isWriting, mark.writtenEnd = false, end
+		p.env.SetVolatileMark(p.env.DeriveBootMarkID(MarkFileName), end)
+		p.writeCommitMarks(now)
+	})
 }
 
 func (p *Pipeline) publishCommit(end store.Position) {
@@ -273,7 +285,7 @@ func (p *Pipeline) publishCommit(end store.Position) {
 		p.env.Logger.Info("the log is ready", "generation", p.records.header.Term.GetGeneration(), "bytes", end-p.log.Start())
 		p.Timer.RequestRun()
 	}
-	p.mark.writtenEnd = end
+	p.published = end
 }
 
 // applyTrim always leaves a committed record, by whose term copies can be compared.
