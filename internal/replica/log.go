@@ -66,8 +66,8 @@ func (l *Log) IsBacklogged(now clock.Instant) bool { return l.pipeline.IsBacklog
 // GetDiskWaitPosition returns a position that stays the same until the local write in progress has finished, or 0 without one.
 func (l *Log) GetDiskWaitPosition() store.Position {
 	switch saving := l.owner.saving; {
-	case l.pipeline.IsWritingMark():
-		return l.Committed()
+	case l.pipeline.GetPendingMark() != 0:
+		return l.pipeline.GetPendingMark()
 	case saving != nil && saving.retryAt == clock.Never:
 		return saving.state.synced
 	case l.pipeline.IsSyncing():

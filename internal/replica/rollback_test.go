@@ -96,7 +96,7 @@ func TestSnapshotRollbackOfOwnerAndPrimaryBlocks(t *testing.T) {
 func TestRollbackOfOnlyTheKeysIsDetected(t *testing.T) {
 	for name, passTime := range map[string]func(*node){
 		"across a change of membership": func(owner *node) { owner.replaceMembers() },
-		"by 5 s of commits":             func(owner *node) { owner.cluster.RunFor(5 * time.Second) },
+		"across a write of the mark":    func(owner *node) { owner.commitRecords(1); owner.cluster.RunFor(5 * time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, owner := startOwnerWithMarks(t, 14)

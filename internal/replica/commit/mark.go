@@ -19,7 +19,7 @@ const (
 	MarkFileName      = "replication.committed"
 	commitMarkVersion = 1
 	commitMarkSize    = 1 + 8 + 8 + crc32.Size
-	// markInterval is the least time between two writes of the mark for which no commit waits.
+	// markInterval is the time within which the mark follows a commit that does not wait for it.
 	markInterval = 5 * time.Second
 )
 
@@ -33,9 +33,9 @@ type commitMark struct {
 	file           disk.File // nil until the file exists
 	encoded        [commitMarkSize]byte
 	writtenEnd     store.Position // of the last write of this run that has finished
+	pendingEnd     store.Position // of the write in progress, or 0
 	requiredBeyond store.Position // commits wait for their marks until writtenEnd exceeds it
 	dueAt          clock.Instant
-	isWriting      bool
 }
 
 func (m *commitMark) openFile(keys disk.Directory) error {

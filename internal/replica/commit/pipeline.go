@@ -54,14 +54,14 @@ type Pipeline struct {
 	requestedTrim                                       store.Position
 	stagedTrim                                          store.Position // the requestedTrim that is applied next
 
-	throughput        throughputMeter
-	nextCommitAt      clock.Instant // see Limits.MinCommitInterval
-	flushAt, streamAt clock.Instant
+	throughput                throughputMeter
+	nextCommitAt              clock.Instant // see Limits.MinCommitInterval
+	flushAt, streamAt, markAt clock.Instant
 }
 
 // NewPipeline returns a pipeline of which only isReady, HasFreeSpace and GetPublishedEnd may be called until AttachLog.
 func NewPipeline(env *host.Environment, config Config) *Pipeline {
-	p := &Pipeline{env: env, Config: config, records: Records{keyring: config.Keyring}, flushAt: clock.Never, streamAt: clock.Never}
+	p := &Pipeline{env: env, Config: config, records: Records{keyring: config.Keyring}, flushAt: clock.Never, streamAt: clock.Never, markAt: clock.Never}
 	p.budget = Budget{env: env, records: &p.records, plan: &p.plan}
 	return p
 }
@@ -175,17 +175,21 @@ func (p *Pipeline) IsBacklogged(now clock.Instant) bool {
 	return p.records.GetEnd()-p.published > p.throughput.getBacklogLimit(now)
 }
 
-// IsWritingMark reports whether a commit waits for its mark in the keys directory.
-func (p *Pipeline) IsWritingMark() bool { return p.mark.isWriting && p.published < p.committed }
+// GetPendingMark returns the position that is being written to the keys directory, or 0.
+func (p *Pipeline) GetPendingMark() store.Position { return p.mark.pendingEnd }
 
 // IsSyncing reports whether a commit waits for the local log.
 func (p *Pipeline) IsSyncing() bool { return p.log.Synced() < p.flushed }
 
 // GetDeadline returns when advance is next needed.
-func (p *Pipeline) GetDeadline() clock.Instant { return min(p.getFlushDeadline(), p.streamAt) }
+func (p *Pipeline) GetDeadline() clock.Instant {
+	return min(p.getFlushDeadline(), p.streamAt, p.markAt)
+}
 
 // CancelTimers replaces advance while the run does not commit.
-func (p *Pipeline) CancelTimers() { p.flushAt, p.streamAt = clock.Never, clock.Never }
+func (p *Pipeline) CancelTimers() {
+	p.flushAt, p.streamAt, p.markAt = clock.Never, clock.Never, clock.Never
+}
 
 // getFlushDeadline is the rule for when a commit starts. The primary syncs when the owner does, so
 // the records that arrive during one write share the next on both disks.
@@ -206,6 +210,9 @@ func (p *Pipeline) Advance(now clock.Instant) {
 	}
 	p.flushRecords(now)
 	p.advanceCommit(now)
+	if now >= p.markAt {
+		p.writeCommitMarks(now)
+	}
 	p.applyTrim()
 	primary := p.plan.Primary
 	if primary != nil && primary.IsStreaming() {
@@ -269,12 +276,16 @@ func (p *Pipeline) writeCommitMarks(now clock.Instant) {
 		p.env.SetVolatileMark(p.env.ID, markedEnd)
 		p.publishCommit(markedEnd)
 	}
-	if mark.isWriting || p.published == end && now < mark.dueAt {
+	if p.markAt = clock.Never; mark.pendingEnd != 0 || mark.writtenEnd == end {
 		return
 	}
-	mark.isWriting, mark.dueAt = true, now.Add(markInterval)
+	if p.published == end && now < mark.dueAt {
+		p.markAt = mark.dueAt
+		return
+	}
+	mark.pendingEnd, mark.dueAt = end, now.Add(markInterval)
 	mark.file.WriteUnsynced(slices.Clone(mark.encoded[:]), func() {
-		mark.isWriting, mark.writtenEnd = false, end
+		mark.pendingEnd, mark.writtenEnd = 0, end
 		p.env.SetVolatileMark(p.env.DeriveBootMarkID(MarkFileName), end)
 		p.writeCommitMarks(now)
 	})
