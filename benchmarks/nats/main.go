@@ -18,7 +18,7 @@ type options struct {
 	rate, bodySize, streamCount int
 	ackInterval                 int
 	serverProcessors, basePort  int
-	serverCPUs                  string
+	serverCPUs, leaderFault     string
 	duration, publishInterval   time.Duration
 }
 
@@ -32,6 +32,7 @@ func main() {
 	flag.IntVar(&settings.ackInterval, "ack-interval", 1000, "messages per cumulative acknowledgement; 1 acknowledges each one")
 	flag.IntVar(&settings.serverProcessors, "server-gomaxprocs", 0, "GOMAXPROCS of each server; 0 keeps Go's default")
 	flag.StringVar(&settings.serverCPUs, "server-cpus", "", "confine the servers to this taskset list, such as 0-3")
+	flag.StringVar(&settings.leaderFault, "leader-fault", "", "measure a failover instead of a load: kill or pause a stream's leader")
 	flag.IntVar(&settings.basePort, "base-port", 4222, "first of six loopback ports")
 	serverConfig := flag.String("serve", "", "run one server with this configuration file (internal)")
 	flag.Parse()
@@ -61,7 +62,12 @@ func runBenchmark(settings options) error {
 	if err != nil {
 		return err
 	}
-	measured, err := measureLoad(ctx, servers, settings)
+	var measured any
+	if settings.leaderFault != "" {
+		measured, err = measureFailover(ctx, servers, settings)
+	} else {
+		measured, err = measureLoad(ctx, servers, settings)
+	}
 	if err != nil {
 		return err
 	}

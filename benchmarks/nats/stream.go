@@ -13,9 +13,10 @@ const maxInFlight = 100000
 
 // streamClients are connected to the leader of their stream, which saves the servers a hop.
 type streamClients struct {
-	subject   string
-	publisher jetstream.JetStream
-	consumer  jetstream.Consumer
+	subject     string
+	leaderIndex int
+	publisher   jetstream.JetStream
+	consumer    jetstream.Consumer
 }
 
 func connectToServer(port int) (jetstream.JetStream, error) {
@@ -53,7 +54,7 @@ func createStream(ctx context.Context, name string, settings options) (clients s
 	if _, err := fmt.Sscanf(stream.CachedInfo().Cluster.Leader, "server%d", &leaderIndex); err != nil {
 		return clients, fmt.Errorf("stream %s has no leader: %w", name, err)
 	}
-	clients.subject = name
+	clients.subject, clients.leaderIndex = name, leaderIndex
 	if clients.publisher, err = connectToServer(settings.basePort + leaderIndex); err != nil {
 		return clients, err
 	}
