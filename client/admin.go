@@ -72,12 +72,6 @@ func (a *Admin) newAccountRequest(method, account, subpath string) request {
 	return a.newRequest(method, "/v1/admin/accounts/"+escapeSegment(account)+subpath)
 }
 
-// ListAccounts returns the accounts whose keys the relay holds.
-func (a *Admin) ListAccounts(ctx context.Context) ([]HostedAccount, error) {
-	list, err := callJSON[AccountList](ctx, a.client, a.newRequest(http.MethodGet, "/v1/admin/accounts"), nil)
-	return list.Accounts, err
-}
-
 // SignEnrolment returns a new enrolment record for an account's latest key.
 func (a *Admin) SignEnrolment(ctx context.Context, account string) (Enrolment, error) {
 	return callWhileHealthy[Enrolment](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/enrolment"), nil)

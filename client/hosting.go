@@ -36,6 +36,8 @@ type StorageUse struct {
 // AccountList is the response body that lists a relay's accounts.
 type AccountList struct {
 	Accounts []HostedAccount `json:"accounts"`
+	// Next is the after of the following page. It is empty if there is none.
+	Next string `json:"next,omitzero"`
 }
 
 // NewAccount is the request body that creates an account.

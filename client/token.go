@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -102,18 +103,36 @@ func (a *Admin) CreateAccount(ctx context.Context, account NewAccount) (Enrolmen
 // storeToken calls the idempotent request put with the hash of token. Once an attempt may have stored it, the request is repeated,
 // because a token that no client holds never acknowledges, and so retains its account's events.
 func storeToken[Result any](ctx context.Context, token string, put func(TokenHash) (Result, error)) (Result, error) {
+	var result Result
+	err := repeatWhileUnknown(ctx, func() (err error) {
+		result, err = put(HashToken(token))
+		return err
+	})
+	if errors.As(err, new(unknownOutcomeError)) {
+		err = fmt.Errorf("%w; if the relay lists a token with ID %.16s later, revoke it", err, HashToken(token).SHA256)
+	}
+	return result, err
+}
+
+// unknownOutcomeError is the last error of a request that may have taken effect.
+type unknownOutcomeError struct{ error }
+
+func (e unknownOutcomeError) Unwrap() error { return e.error }
+
+// repeatWhileUnknown calls attempt until it succeeds, for at most tokenRetryTimeout, unless its first failure had no effect.
+func repeatWhileUnknown(ctx context.Context, attempt func() error) error {
 	var retries backoff
 	outcome := SendError{Delivery: DeliveryNo}
 	for start := time.Now(); ; {
-		result, err := put(HashToken(token))
+		err := attempt()
 		if err == nil {
-			return result, nil
+			return nil
 		}
 		if outcome.recordAttempt(err); outcome.Delivery == DeliveryNo {
-			return result, err
+			return err
 		}
 		if isPermanent(err) || time.Since(start) > tokenRetryTimeout || !retries.waitForRetry(ctx, err) {
-			return result, fmt.Errorf("%w; if the relay lists a token with ID %.16s later, revoke it", err, HashToken(token).SHA256)
+			return unknownOutcomeError{err}
 		}
 	}
 }

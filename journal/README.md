@@ -101,6 +101,8 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Merging the settings of late tails](late-settings.md) (*superseded*)
 - [Void tokens and the quarantine](void-tokens-and-quarantine.md)
 - [One Apply for a live relay, a restart and a follower](one-apply.md)
+- [Splitting the delivery engine into packages](delivery-packages.md)
+- [Creating accounts in batches, and listing them in pages](account-batches.md)
 - [The log is the authority for accounts, in a state machine](account-coordinator.md)
 
 ## Storage and replication
@@ -119,6 +121,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Failovers wait for a confirmation, without a timeout](confirmed-failovers.md)
 - [Splitting the owner of a log](replica-packages.md)
 - [A shard's log on Raft, with disks that can be rolled back](group-log.md)
+- [How a client leaves a group's failed machine](client-failover.md)
 
 ## Starts and restores
 

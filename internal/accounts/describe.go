@@ -1,12 +1,15 @@
 package accounts
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
 )
 
@@ -19,6 +22,56 @@ func (c *Coordinator) ListAccounts(t *Task) (accounts []client.HostedAccount, er
 	shards := *c.shards // a copy, because 600,000 descriptions would delay every other task by a second
 	err = t.offload(func() error { accounts = describeRecords(records, shards.describeAccount); return nil })
 	return accounts, err
+}
+
+// ListAccountPage returns up to limit accounts, those with the lowest IDs above after, which is empty for the first page.
+func (c *Coordinator) ListAccountPage(t *Task, after string, limit int) (page client.AccountList, err error) {
+	afterID, isID := identity.ParseAccountID(after)
+	if !isID && after != "" {
+		return page, message.Refuse(message.CodeInvalid, "after is %.80q, expected the next of an earlier page", after)
+	}
+	shards := *c.shards // as in ListAccounts
+	err = t.offload(func() error {
+		ids := selectLowestIDs(c.config.Store.ListIDs(), afterID, limit)
+		if len(ids) == limit {
+			page.Next = ids[limit-1].String()
+		}
+		records, err := getRecords(c.config.Store, ids)
+		for _, record := range records {
+			page.Accounts = append(page.Accounts, shards.describeAccount(record))
+		}
+		return err
+	})
+	return page, err
+}
+
+// selectLowestIDs returns, in order, the count lowest of ids that are above after. It sorts only candidates for that.
+func selectLowestIDs(ids []identity.AccountID, after identity.AccountID, count int) (lowest []identity.AccountID) {
+	compareIDs := func(a, b identity.AccountID) int { return bytes.Compare(a[:], b[:]) }
+	isFull := false // lowest starts with count sorted IDs
+	for _, id := range ids {
+		if compareIDs(id, after) > 0 && (!isFull || compareIDs(id, lowest[count-1]) < 0) {
+			lowest = append(lowest, id)
+		}
+		if len(lowest) == 2*count {
+			slices.SortFunc(lowest, compareIDs)
+			lowest, isFull = lowest[:count], true
+		}
+	}
+	slices.SortFunc(lowest, compareIDs)
+	return lowest[:min(count, len(lowest))]
+}
+
+// getRecords omits the accounts that have been deleted since ids were listed.
+func getRecords(store Store, ids []identity.AccountID) (records []accountstore.Record, err error) {
+	for _, id := range ids {
+		if record, err := store.Get(id); err == nil {
+			records = append(records, record)
+		} else if !errors.Is(err, accountstore.ErrNotFound) {
+			return nil, err
+		}
+	}
+	return records, nil
 }
 
 // DescribeRecords is Coordinator.ListAccounts for a stopped relay, whose accounts have no state.

@@ -18,6 +18,7 @@ import (
 type Store interface {
 	Get(id identity.AccountID) (accountstore.Record, error)
 	List() ([]accountstore.Record, error)
+	ListIDs() []identity.AccountID // in no order
 	FindHandle(handle string) ([]accountstore.Record, error)
 	Put(record accountstore.Record) error
 	Delete(id identity.AccountID) error

@@ -24,16 +24,14 @@ func (s logStore) Get(id identity.AccountID) (accountstore.Record, error) {
 	}, nil
 }
 
-func (s logStore) List() (records []accountstore.Record, err error) {
+func (s logStore) ListIDs() (ids []identity.AccountID) {
 	for _, home := range s.shards.running {
-		for _, id := range s.shards.placement.listAccounts(uint8(home.index)) {
-			if record, err := s.Get(id); err == nil {
-				records = append(records, record)
-			}
-		}
+		ids = append(ids, s.shards.placement.listAccounts(uint8(home.index))...)
 	}
-	return records, nil
+	return ids
 }
+
+func (s logStore) List() ([]accountstore.Record, error) { return getRecords(s, s.ListIDs()) }
 
 func (s logStore) FindHandle(handle string) ([]accountstore.Record, error) {
 	records, err := s.List()

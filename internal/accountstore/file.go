@@ -20,7 +20,7 @@ func Write(directory config.Directory, records []Record) error {
 		var payload []byte
 		for index := range records {
 			payload = records[index].appendPayload(payload[:0])
-			_, _ = writer.Write(appendFrame(writer.AvailableBuffer(), records[index].ID, payload))
+			_, _ = writer.Write(appendFrame(writer.AvailableBuffer(), records[index].ID, payload, false))
 		}
 		return writer.Flush()
 	})

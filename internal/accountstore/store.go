@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"os"
+	"slices"
 	"sync"
 
 	"mosaiccommons.example/hypermesh/internal/aio"
@@ -20,9 +22,14 @@ var ErrNotFound = errors.New("the account is not in the store")
 
 // Store changes the accounts of a keys directory. It is safe for concurrent use.
 type Store struct {
-	mutex sync.Mutex
-	file  *os.File
-	index index
+	file *os.File
+
+	writeMutex      sync.Mutex // held across a write and its sync; precedes mutex
+	hasCurrentMagic bool
+
+	mutex  sync.Mutex
+	index  index // changes under both mutexes
+	queued []*change
 }
 
 // Open returns the store of directory and all of its accounts. The caller holds the directory's lock.
@@ -78,6 +85,13 @@ func (s *Store) List() ([]Record, error) {
 	return read.records, nil
 }
 
+// ListIDs returns those of all accounts, in no order.
+func (s *Store) ListIDs() []identity.AccountID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.AppendSeq(make([]identity.AccountID, 0, len(s.index.latest)), maps.Keys(s.index.latest))
+}
+
 // FindHandle returns the records whose Handle is handle. It scans 16 bytes for each account.
 func (s *Store) FindHandle(handle string) (records []Record, err error) {
 	s.mutex.Lock()
@@ -111,25 +125,23 @@ func (s *Store) readRecord(number int32) (Record, error) {
 	return decodePayload(parsed.id, data[headerSize:])
 }
 
-// Put durably adds or replaces a record.
+// Put durably adds or replaces a record. Concurrent calls share a sync.
 func (s *Store) Put(record Record) error {
 	payload := record.appendPayload(nil)
 	if len(record.Keys) == 0 || len(payload) > maxPayloadSize {
 		return fmt.Errorf("account %s has %d keys in %d bytes, expected at least 1 key and at most %d bytes", record.ID, len(record.Keys), len(payload), maxPayloadSize)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return describeWriteError(s.writeFrame(record.ID, payload, hashHandle(record.Handle)))
+	return describeWriteError(s.commitChange(&change{id: record.ID, payload: payload, handleHash: hashHandle(record.Handle)}))
 }
 
 // Delete durably removes an account if it exists, and overwrites its keys in the file.
 func (s *Store) Delete(id identity.AccountID) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
 	if _, found := s.index.latest[id]; !found {
 		return nil
 	}
-	if err := s.writeFrame(id, nil, 0); err != nil {
+	if err := s.writeBatch([]*change{{id: id}}); err != nil {
 		return describeWriteError(err)
 	}
 	return describeWriteError(s.erasePayloads([]int32{int32(len(s.index.frames) - 1)}))
@@ -141,23 +153,6 @@ func describeWriteError(err error) error {
 		return nil
 	}
 	return message.Refuse(message.CodeUnavailable, "cannot update the keys directory: %v; correct that and repeat the command", err)
-}
-
-// writeFrame appends and syncs one frame, so a crash tears at most the last one.
-func (s *Store) writeFrame(id identity.AccountID, payload []byte, handleHash uint32) error {
-	encoded := appendFrame(nil, id, payload)
-	if err := s.file.Truncate(s.index.end); err != nil { // removes what a failed append left
-		return err
-	}
-	if _, err := s.file.WriteAt(encoded, s.index.end); err != nil {
-		return err
-	}
-	if err := aio.SyncData(s.file); err != nil {
-		return err
-	}
-	s.index.addFrame(id, s.index.end, handleHash)
-	s.index.end += int64(len(encoded))
-	return nil
 }
 
 // erasePayloads overwrites the earlier frames of the accounts that the frames numbered deletions removed.

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -149,7 +151,7 @@ func TestDamageBeforeTheLastFrameIsAnError(t *testing.T) {
 func TestOpenFinishesAnInterruptedDeletion(t *testing.T) {
 	directory, deleted := config.Directory(t.TempDir()), newRecord("alice")
 	requireNoError(t, Write(directory, []Record{deleted, newRecord("bob"), newRecord("carol")}))
-	directory = createDirectory(t, config.AccountsFile, appendFrame(readBytes(t, directory), deleted.ID, nil))
+	directory = createDirectory(t, config.AccountsFile, appendFrame(readBytes(t, directory), deleted.ID, nil, false))
 	_, actual := openStore(t, directory)
 	if seed := deleted.Keys[0].Seed(); len(actual) != 2 || bytes.Contains(readBytes(t, directory), seed[:]) {
 		t.Errorf("the store has %d accounts, expected 2 and no trace of the deleted seed", len(actual))
@@ -195,9 +197,9 @@ func TestLargeJSONFileIsMigrated(t *testing.T) {
 
 func FuzzReadContents(f *testing.F) {
 	record := newRecord("alice")
-	f.Add(appendFrame(appendFrame([]byte(magic), record.ID, record.appendPayload(nil)), record.ID, nil), record.appendPayload(nil))
+	f.Add(appendFrame(appendFrame([]byte(magic), record.ID, record.appendPayload(nil), false), record.ID, nil, false), record.appendPayload(nil))
 	f.Fuzz(func(t *testing.T, file, payload []byte) {
-		read, _ := readContents(bytes.NewReader(appendFrame(file, record.ID, payload)), 0)
+		read, _ := readContents(bytes.NewReader(appendFrame(file, record.ID, payload, false)), 0)
 		for _, record := range read.records {
 			if len(record.Keys) == 0 {
 				t.Error("accepted a record without keys")
@@ -227,5 +229,63 @@ func BenchmarkStore(b *testing.B) {
 				requireNoError(b, operation())
 			}
 		})
+	}
+}
+
+func TestPowerLossLeavesAnyPartsOfTheLastBatchOnly(t *testing.T) {
+	const batchSize, sectorSize = 12, 256
+	directory := createDirectory(t, config.AccountsFile, []byte(magicVersion1))
+	store, _ := openStore(t, directory)
+	writeBatch := func(prefix string) []byte {
+		var batch []*change
+		for index := range batchSize {
+			record := newRecord(fmt.Sprint(prefix, index))
+			batch = append(batch, &change{id: record.ID, payload: record.appendPayload(nil), handleHash: hashHandle(record.Handle)})
+		}
+		requireNoError(t, store.writeBatch(batch))
+		return readBytes(t, directory)
+	}
+	first, both := writeBatch("first"), writeBatch("second")
+	if !bytes.HasPrefix(first, []byte(magic)) {
+		t.Errorf("the file starts with %.21q, expected %q", first, magic)
+	}
+	sectorCount := (len(both) - len(first) + sectorSize - 1) / sectorSize
+	for lostSectors := range 1 << sectorCount {
+		torn := bytes.Clone(both)
+		for sector := range sectorCount {
+			if start := len(first) + sector*sectorSize; lostSectors>>sector&1 != 0 {
+				clear(torn[start:min(start+sectorSize, len(torn))])
+			}
+		}
+		if read, err := readContents(bytes.NewReader(torn), 0); err != nil || len(read.records) < batchSize || lostSectors == 0 && len(read.records) != 2*batchSize {
+			t.Fatalf("with lost sectors %b, read %d records with error %v, expected the first batch at least", lostSectors, len(read.records), err)
+		}
+	}
+	for offset := range first {
+		damaged := bytes.Clone(both)
+		damaged[offset] ^= 0x10
+		if read, err := readContents(bytes.NewReader(damaged), 0); err == nil {
+			t.Fatalf("with a flipped bit at offset %d of the first batch, read %d records and no error", offset, len(read.records))
+		}
+	}
+}
+
+func TestConcurrentChangesAreAllStored(t *testing.T) {
+	const recordCount = 1000 // over maxBatchSize
+	directory := config.Directory(t.TempDir())
+	store, _ := openStore(t, directory)
+	var writers errgroup.Group
+	for index := range recordCount {
+		writers.Go(func() error {
+			record := newRecord(fmt.Sprint("account", index))
+			if err := store.Put(record); err != nil || index%100 != 0 {
+				return err
+			}
+			return store.Delete(record.ID)
+		})
+	}
+	requireNoError(t, writers.Wait())
+	if _, reopened := openStore(t, directory); len(reopened) != recordCount*99/100 || len(store.ListIDs()) != len(reopened) {
+		t.Errorf("the file has %d accounts and the index %d, expected %d", len(reopened), len(store.ListIDs()), recordCount*99/100)
 	}
 }

@@ -17,6 +17,7 @@ type Administration interface {
 	AcceptDataLoss(ctx context.Context) error
 	Rebalance(ctx context.Context) error
 	ListAccounts(ctx context.Context) ([]client.HostedAccount, error)
+	ListAccountPage(ctx context.Context, after string, limit int) (client.AccountList, error)
 	CreateAccount(ctx context.Context, account client.NewAccount) (client.Enrolment, error)
 	SignEnrolment(ctx context.Context, account string) (client.Enrolment, error)
 	RotateKey(ctx context.Context, account string) (client.Enrolment, error)
@@ -51,6 +52,7 @@ func (h *Handler) listAdminRoutes() []route {
 		{http.MethodPost, "/v1/admin/rebalance", serveOverride(admin.Rebalance)},
 		{http.MethodGet, "/v1/admin/accounts", h.listAccounts},
 		{http.MethodPost, "/v1/admin/accounts", allowVerification(h.createAccount)},
+		{http.MethodPost, "/v1/admin/account-batches", allowVerification(h.createAccounts)},
 		{http.MethodDelete, accountPath, h.discardAccount},
 		{http.MethodPost, accountPath + "/delete", h.deleteAccount},
 		{http.MethodPost, accountPath + "/enrolment", allowVerification(serveAccountCall(admin.SignEnrolment))},
@@ -102,11 +104,6 @@ func (h *Handler) confirmShardCount(w http.ResponseWriter, r *http.Request) erro
 		return err
 	}
 	return writeResult(w, struct{}{}, h.config.Administration.ConfirmShardCount(r.Context(), request.ShardCount))
-}
-
-func (h *Handler) listAccounts(w http.ResponseWriter, r *http.Request) error {
-	accounts, err := h.config.Administration.ListAccounts(r.Context())
-	return writeResult(w, client.AccountList{Accounts: replaceNil(accounts)}, err)
 }
 
 func (h *Handler) discardAccount(w http.ResponseWriter, r *http.Request) error {

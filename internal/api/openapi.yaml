@@ -486,7 +486,11 @@ paths:
       operationId: listAccounts
       tags: [operator]
       summary: List the hosted accounts
+      description: With limit or after, one page by ascending ID. Without either, all accounts by handle.
       security: [{adminToken: []}]
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: "A page has at most 10,000."}
+        - {name: after, in: query, allowEmptyValue: true, schema: {type: string}, description: "The next of the previous page."}
       responses:
         '200':
           description: The accounts.
@@ -507,6 +511,22 @@ paths:
           description: The enrolment record and the token.
           content:
             application/json: {schema: {$ref: '#/components/schemas/Enrolment'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/account-batches:
+    post:
+      operationId: createAccounts
+      tags: [operator]
+      summary: Create up to 1,000 accounts, each of which succeeds or fails by itself
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/AccountBatch'}}
+      responses:
+        '200':
+          description: One result for each account, in order.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/CreationResults'}}
         default: {$ref: '#/components/responses/Error'}
   /v1/admin/accounts/{account}:
     parameters: [{$ref: '#/components/parameters/Account'}]
@@ -1264,6 +1284,22 @@ components:
       required: [accounts]
       properties:
         accounts: {type: array, items: {$ref: '#/components/schemas/HostedAccount'}}
+        next: {type: string, description: "The after of the following page. The last page has none."}
+    AccountBatch:
+      type: object
+      required: [accounts]
+      properties:
+        accounts: {type: array, maxItems: 1000, items: {$ref: '#/components/schemas/NewAccount'}}
+    CreationResults:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: '#/components/schemas/CreationResult'}}
+    CreationResult:
+      type: object
+      properties:
+        created: {$ref: '#/components/schemas/Enrolment'}
+        error: {$ref: '#/components/schemas/Error'}
     NewAccount:
       type: object
       required: [account]

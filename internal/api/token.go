@@ -74,18 +74,3 @@ func (h *Handler) putToken(w http.ResponseWriter, r *http.Request) error {
 	created, err := h.config.Administration.PutToken(r.Context(), r.PathValue("account"), hash)
 	return writeResult(w, created, err)
 }
-
-func (h *Handler) createAccount(w http.ResponseWriter, r *http.Request) error {
-	request, err := decodeRequest[client.NewAccount](w, r, maxRequestSize)
-	if err != nil {
-		return err
-	}
-	var token string
-	if request.TokenSHA256 == "" {
-		token = message.GenerateAccountToken(true)
-		request.TokenSHA256 = client.HashToken(token).SHA256
-	}
-	enrolment, err := h.config.Administration.CreateAccount(r.Context(), request)
-	enrolment.Token = token
-	return writeResult(w, enrolment, err)
-}

@@ -36,20 +36,36 @@ func (c *connectionFlags) findStoppedRelay(account string) (config.Directory, bo
 func newAccountCreateCommand(connection *connectionFlags) *cobra.Command {
 	var account client.NewAccount
 	command := &cobra.Command{
-		Use:   "create HANDLE",
+		Use:   "create (HANDLE | --from FILE)",
 		Short: "Generate an account's key and first token",
 		Long: `Generate an account's key and first token, and commit them on the relay and its replica. The account
-can send and receive once the publishers have put its enrolment record into an epoch.`,
+can send and receive once the publishers have put its enrolment record into an epoch.
+
+--from takes a CSV file with the columns account and, optionally, id, as "graph import --accounts" does.
+It prints a CSV row for each new account, or with --json one object a line. The rows hold tokens, so keep
+them secret. An account that is refused, for example because it exists, is named and stops no other.`,
 		Example: `  hypermesh account create carol
-  hypermesh account create carol --id 1048576   # where the publishing network has its own identifiers`,
-		Args: cobra.ExactArgs(1),
+  hypermesh account create carol --id 1048576   # where the publishing network has its own identifiers
+  (umask 077; hypermesh account create --from accounts.csv > created.csv)`,
+	}
+	path := command.Flags().String("from", "", "create the accounts of a CSV `FILE`, or of standard input if it is -")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if *path != "" {
+			return cobra.NoArgs(command, arguments)
+		}
+		return cobra.ExactArgs(1)(command, arguments)
 	}
 	command.Flags().StringVar(&account.ExternalID, "id", "", "the publishing network's immutable `identifier` (default: from the running relay's epoch, else the handle)")
 	force := command.Flags().Bool("force", false, "create it on a stopped relay, although the key is then on one disk until the relay has a replica")
+	command.MarkFlagsMutuallyExclusive("from", "id")
+	command.MarkFlagsMutuallyExclusive("from", "force")
 	createOnline := runAdminCall(connection, func(ctx context.Context, admin *client.Admin, _ []string) (client.Enrolment, error) {
 		return admin.CreateAccount(ctx, account)
 	}, writeEnrolment)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *path != "" {
+			return createFromFile(command, connection, *path)
+		}
 		account.Account = arguments[0]
 		if directory, isStopped := connection.findStoppedRelay(account.Account); isStopped {
 			if !*force {

@@ -43,6 +43,12 @@ func (a administration) ListAccounts(ctx context.Context) ([]client.HostedAccoun
 	return runQuery(ctx, a.accountDriver, a.coordinator.ListAccounts)
 }
 
+func (a administration) ListAccountPage(ctx context.Context, after string, limit int) (client.AccountList, error) {
+	return runQuery(ctx, a.accountDriver, func(t *accounts.Task) (client.AccountList, error) {
+		return a.coordinator.ListAccountPage(t, after, limit)
+	})
+}
+
 func (a administration) CreateAccount(ctx context.Context, account client.NewAccount) (client.Enrolment, error) {
 	return runQueryWith(ctx, a.accountDriver, a.coordinator.CreateAccount, account)
 }

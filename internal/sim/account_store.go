@@ -28,6 +28,8 @@ func (s accountStore) listRecords() []accountstore.Record {
 
 func (s accountStore) List() ([]accountstore.Record, error) { return s.listRecords(), nil }
 
+func (s accountStore) ListIDs() []identity.AccountID { return slices.Collect(maps.Keys(s)) }
+
 func (s accountStore) FindHandle(handle string) ([]accountstore.Record, error) {
 	return slices.DeleteFunc(s.listRecords(), func(record accountstore.Record) bool { return record.Handle != handle }), nil
 }

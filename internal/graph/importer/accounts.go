@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"math"
 	"regexp"
 	"strconv"
@@ -36,6 +37,16 @@ var accountSchema = schema{
 
 // groupedInteger matches digit grouping that cannot be read as a decimal fraction.
 var groupedInteger = regexp.MustCompile(`^\d{1,3}((,\d{3}){2,}|(\.\d{3}){2,}|([ '_\x{a0}\x{202f}]\d{3})+)$`)
+
+// ReadAccounts calls visit for each account of a file that Import would take as Options.AccountsPath. id may be empty.
+// After an error, the accounts so far may have been misread.
+func ReadAccounts(ctx context.Context, path string, standardInput io.Reader, log io.Writer, visit func(handle, id string)) error {
+	m := &importer{
+		options:  Options{AccountsPath: path, StandardInput: standardInput, Log: log},
+		ordinals: map[string]int32{}, commentedWords: map[string]string{}, visitAccount: visit,
+	}
+	return m.readAccounts(ctx)
+}
 
 func (m *importer) readAccounts(ctx context.Context) error {
 	if m.options.AccountsPath == "" {
@@ -70,6 +81,9 @@ func (m *importer) readAccounts(ctx context.Context) error {
 		}
 		lineNumbers[account.ID] = row.lineNumber
 		m.addAccount(account)
+		if m.visitAccount != nil {
+			m.visitAccount(account.Handle, string(row.values[idColumn]))
+		}
 		return nil
 	})
 }

@@ -50,6 +50,7 @@ type importer struct {
 	unlistedStake uint64
 	// commentedWords maps the words of tableReader.commentedWords to their locations.
 	commentedWords map[string]string
+	visitAccount   func(handle, id string) // see ReadAccounts
 }
 
 // Import reads the input files and returns their snapshot, which the caller must close.
