@@ -87,12 +87,12 @@ func (f *Forwarder) chooseNextHop(now clock.Instant, held *epoch.Epoch, packet *
 	return entry, progress, found
 }
 
-// canQueue reports whether packet may wait on the link to the silent host of its target. Behind a long queue and
-// a long silence it fails instead, so that the senders of a popular account wait for a hint and do not retry.
+// canQueue reports whether packet may wait on the link to the silent host of its target. On a dormant link, or behind
+// a long queue, it fails instead, so that the senders of a popular account wait for a hint and do not retry.
 func (f *Forwarder) canQueue(now clock.Instant, host link.Peer, packet *requestPacket) bool {
 	const maxQueuedBytes, maxSilence = 64 << 10, 2 * time.Second
 	info := f.links.Info(host)
-	isStuck := f.links.Backlog(host) > maxQueuedBytes && now.Sub(info.LastHeard) > maxSilence
+	isStuck := info.Dormant || f.links.Backlog(host) > maxQueuedBytes && now.Sub(info.LastHeard) > maxSilence
 	return !isStuck && !f.getPeerState(host).isClosing && !packet.excludesPeer(info)
 }
 

@@ -71,12 +71,13 @@ type Info struct {
 	HasGateway bool // Advertised is its gateway's endpoint
 	Inbound    bool // the peer started the handshake
 	Silent     bool // a frame or keepalive is overdue for acknowledgement
+	Dormant    bool // it has been silent for so long that the peer is probably down or paused
 	Held       bool // by a protocol at either end
 }
 
 // Links is the service that the transport offers to protocols.
 type Links interface {
-	// Connect starts a handshake, unless one is running or the link exists. A zero expected
+	// Connect starts a handshake, unless one is running or the link exists and is not dormant at another endpoint. A zero expected
 	// accepts any relay, as bootstrap endpoints require. Success is reported by HandlePeerUp.
 	// Failure is not reported: the handshake is abandoned after a few seconds.
 	// A sibling is dialled at SiblingEndpoint, whatever endpoint is.

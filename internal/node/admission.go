@@ -37,7 +37,7 @@ func (n *Node) findRefusal(now clock.Instant) *message.Refusal {
 	switch {
 	case n.draining:
 		return refusalDraining
-	case !n.hasResponsivePeer():
+	case !n.hasResponsivePeer() && !n.isRelinking(now):
 		return refusalIsolated
 	case !n.recovered:
 		return refusalRecovering
@@ -83,6 +83,12 @@ func (n *Node) hasResponsivePeer() bool {
 		}
 	}
 	return false
+}
+
+// isRelinking reports whether the relay had a peer before a pause that has just ended. Its links may have ended meanwhile,
+// which does not show that it is cut off.
+func (n *Node) isRelinking(now clock.Instant) bool {
+	return n.refusal != refusalIsolated && n.Transport.DetectResume(now) && !n.Transport.IsStarved()
 }
 
 // CheckReady returns nil if the relay accepts sends and its accounts can be reached, and

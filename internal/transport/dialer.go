@@ -125,7 +125,9 @@ func (t *Transport) needsHandshake(now clock.Instant, target dialTarget) bool {
 	if target.relay == (identity.RelayID{}) {
 		return t.byEndpoint[target.endpoint] == nil
 	}
-	return t.findLink(target.relay) == nil && t.admitLink(now, target.relay, false)
+	existing := t.findLink(target.relay)
+	hasMoved := existing != nil && existing.isDormant && target.endpoint != existing.endpoint && target.endpoint != existing.advertised
+	return (existing == nil || hasMoved) && t.admitLink(now, target.relay, false)
 }
 
 func (t *Transport) getDialDeadline() clock.Instant {

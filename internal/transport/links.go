@@ -165,7 +165,7 @@ func (t *Transport) Info(peer link.Peer) link.Info {
 		Relay: s.relay, Endpoint: s.endpoint, Advertised: s.advertised, Alternative: t.findAlternative(s), Server: t.findServer(s),
 		RoundTrip: s.roundTrip.Smoothed(), Indirect: s.gatewayCounts.received > 0 && !s.hasFreshDirectPath(s.lastHeard),
 		HasGateway: s.advertisement.kind == advertisesGateway, Features: s.features &^ t.instance.WithheldFeatures,
-		LastHeard: s.lastHeard, Sibling: s.isSibling, Inbound: s.isInbound, Silent: s.isSilent, Held: s.holders != 0 || s.isHeldByPeer,
+		LastHeard: s.lastHeard, Sibling: s.isSibling, Inbound: s.isInbound, Silent: s.isSilent, Dormant: s.isDormant, Held: s.holders != 0 || s.isHeldByPeer,
 	}
 }
 

@@ -10,14 +10,15 @@ import (
 )
 
 const (
-	// A link ends after downTimeout without an acknowledgement, but not before minProbeCount
-	// probes: a relay that was itself paused must not drop its peers on resuming.
-	downTimeout      = 10 * time.Second
+	// A link is dormant after dormantTimeout without an acknowledgement, and ends after downTimeout. Neither
+	// happens before minProbeCount probes: a relay that was itself paused must not drop its peers on resuming.
+	// A dormant link keeps its keys and streams, so a pause or a partition costs no handshake and no protocol its state.
+	dormantTimeout   = 10 * time.Second
+	downTimeout      = 2 * time.Minute
 	minProbeCount    = 4
 	maxProbeInterval = 1500 * time.Millisecond
-	// These apply during congestion. Replacing a link costs far more packets than keeping it.
-	congestedDownTimeout   = time.Minute
-	congestedProbeInterval = 4 * time.Second
+	// rareProbeInterval replaces maxProbeInterval during congestion, and on a dormant link.
+	rareProbeInterval = 4 * time.Second
 
 	// An end that does not hold a link offers to close it after idleTimeout. If the peer holds the
 	// link, the offer only detects a dead peer, and waits for heldIdleTimeout.
@@ -40,10 +41,33 @@ func (t *Transport) detectPause(now clock.Instant) {
 	if t.timers.Deadline() >= now.Add(-minPause) {
 		return
 	}
-	if t.resumingUntil == 0 || now.Sub(t.resumingUntil) > downTimeout { // lateness that recurs is overload, which must not shut peers out
+	if t.resumingUntil == 0 || now.Sub(t.resumingUntil) > dormantTimeout { // lateness that recurs is overload, which must not shut peers out
 		t.redialingUntil = now.Add(redialDuration)
+		t.resumeLinks(now.Sub(t.timers.Deadline()))
 	}
 	t.resumingUntil = now.Add(resumeDuration)
+}
+
+// resumeLinks follows a pause of this relay, which says nothing about its paths. It pings the peers that still have
+// their links, because most of their probes have overflowed the socket, and the next may be seconds away.
+func (t *Transport) resumeLinks(pause time.Duration) {
+	for peer := range t.Peers() {
+		s := t.peers[peer]
+		s.congestion.DiscountPause(pause)
+		if pause < downTimeout {
+			s.pendingFlags |= flagPing
+			t.queueFlush(s)
+		}
+	}
+}
+
+// handlePeerActivity follows an authenticated packet. If that ends a silence of the peer, a probe need not wait for its timer.
+func (t *Transport) handlePeerActivity(now clock.Instant, s *session) {
+	if s.isSilent && now.Sub(s.lastHeard) >= maxProbeInterval {
+		t.queueProbe(now, s)
+		t.queueFlush(s)
+	}
+	s.lastHeard = now
 }
 
 // IsStarved reports whether the latest pause followed another. Such pauses are waits for a processor, which count as queueing delay.
@@ -96,14 +120,19 @@ func (t *Transport) runLinkTimers(now clock.Instant, s *session) {
 // probeLink handles a retransmission timeout. It resends one segment only: the acknowledgement
 // of the probe shows which others were lost.
 func (t *Transport) probeLink(now clock.Instant, s *session) {
-	maxWait, maxInterval := downTimeout, maxProbeInterval
-	if t.GetCongestion(now).IsPresent() {
-		maxWait, maxInterval = congestedDownTimeout, congestedProbeInterval
-	}
-	if s.probeCount >= minProbeCount && now.Sub(s.waitingSince) >= maxWait {
+	isCongested := t.GetCongestion(now).IsPresent()
+	switch wait := now.Sub(s.waitingSince); {
+	case s.probeCount < minProbeCount:
+	case wait >= downTimeout:
 		t.timedOut.Put(s.localIndex, hintBackoff{}, maxTimedOutSessions)
 		t.closeLink(s, t.counters.closedTimeout)
 		return
+	case wait >= dormantTimeout && !isCongested:
+		s.isDormant = true
+	}
+	maxInterval := maxProbeInterval
+	if isCongested || s.isDormant {
+		maxInterval = rareProbeInterval
 	}
 	// The gateway's link carries all others, so its failure looks like a stall.
 	if s.role != roleGateway && !s.isSibling && !t.monitor.AdmitProbe(now, s.waitingSince, s.isSilent) {
@@ -112,7 +141,6 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 		s.probeAt = now.Add(congestion.ProbeDeferral / 2).RoundUp(congestion.ProbeDeferral)
 		return
 	}
-	t.counters.probesSent.Increment()
 	timeout := t.getProbeTimeout(s)
 	if s.probeCount == 0 {
 		s.waitingSince = now.Add(-timeout) // a late timer is this relay's delay, not the peer's
@@ -127,6 +155,11 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 		t.handlePathTimeout(now, s.endpoint)
 	}
 	s.probeAt = now.Add(max(timeout, min(timeout<<min(s.probeCount, 8), maxInterval)))
+	t.queueProbe(now, s)
+}
+
+func (t *Transport) queueProbe(now clock.Instant, s *session) {
+	t.counters.probesSent.Increment()
 	s.pendingFlags |= flagPing
 	if s.sender != nil {
 		s.sender.queueProbe()

@@ -37,7 +37,7 @@ func (t *Transport) handleData(now clock.Instant, from path, index sessionIndex,
 	}
 	reader := wire.NewReader(packet)
 	flags := packetFlags(reader.Uint8())
-	s.lastHeard = now
+	t.handlePeerActivity(now, s)
 	if number == s.replay.highest {
 		s.isHeldByPeer, s.wasPinged = flags&flagHeld != 0, flags&flagPing != 0
 		t.followPath(now, s, from)
@@ -145,6 +145,9 @@ func (t *Transport) handleAcknowledgement(now clock.Instant, s *session, ack ack
 	feedback := congestion.Feedback{
 		AckedNumber: ack.packetNumber, SentNumber: s.sentNumber, LostNumber: outcome.lostNumber,
 		AckedBytes: outcome.ackedBytes, LostBytes: outcome.lostBytes,
+	}
+	if s.isDormant && (isNewPacket || outcome.ackedBytes > 0) {
+		s.isDormant, s.revivedAt = false, now
 	}
 	if isNewPacket {
 		s.ackedNumber = ack.packetNumber

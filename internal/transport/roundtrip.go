@@ -34,7 +34,7 @@ func (t *Transport) sampleDelay(now clock.Instant, s *session, sentAt clock.Inst
 		t.monitor.RecordDelivery(sentAt)
 	}
 	isResuming := t.DetectResume(now)
-	if isResuming && !t.IsStarved() {
+	if isResuming && !t.IsStarved() || s.revivedAt != 0 && sentAt < s.revivedAt { // the wait was a pause of either end
 		return 0
 	}
 	if !s.wasStalled {

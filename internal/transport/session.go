@@ -53,6 +53,7 @@ type session struct {
 	hasRefusedTunnel   bool
 	isInbound          bool
 	isSilent           bool
+	isDormant          bool // silent for dormantTimeout
 	wasStalled         bool // a stall has deferred a probe since the last acknowledgement, so probeCount does not measure loss
 	isHeldByPeer       bool
 	wasPinged          bool // the latest packet from the peer was a ping
@@ -80,6 +81,7 @@ type session struct {
 	nextHintAt   clock.Instant // unknown-session hints are ignored until then
 	ackAt        clock.Instant // when the delayed acknowledgement is due; 0 if none is owed
 	waitingSince clock.Instant // start of the wait for an acknowledgement; 0 if none is awaited
+	revivedAt    clock.Instant // when the link last stopped being dormant
 	probeAt      clock.Instant // valid while waitingSince is set
 	keepalives   [link.ProtocolLimit]time.Duration
 

@@ -72,9 +72,16 @@ func (c *Controller) Restart() {
 	*c = Controller{window: initialWindow, slowStartLimit: maxWindow, recoveryNumber: c.recoveryNumber}
 }
 
-// InheritWindow follows Restart on a link that replaces previous on the same path (RFC 9040). After a pause
+// InheritWindow follows Restart on a link that replaces previous on the same path (RFC 9040). After a long pause
 // every link is replaced, and slow start would keep a busy relay's log from its replica for seconds.
 func (c *Controller) InheritWindow(previous *Controller) { c.window = max(c.window, previous.window) }
+
+// DiscountPause keeps a pause of this relay from counting as idle time.
+func (c *Controller) DiscountPause(pause time.Duration) {
+	if c.lastAckAt != 0 {
+		c.lastAckAt = c.lastAckAt.Add(pause)
+	}
+}
 
 // RestartIfIdle is called while nothing is in flight. The idle time runs from the last acknowledgement
 // and not the last send, because between saturated relays a round trip alone can be that long.
