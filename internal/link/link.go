@@ -71,7 +71,7 @@ type Info struct {
 	HasGateway bool // Advertised is its gateway's endpoint
 	Inbound    bool // the peer started the handshake
 	Silent     bool // a frame or keepalive is overdue for acknowledgement
-	Dormant    bool // it has been silent for so long that the peer is probably down or paused
+	Dormant    bool // it has been silent for the time after which other links end
 	Held       bool // by a protocol at either end
 }
 

@@ -12,6 +12,10 @@ import (
 // cut off. Most links are idle and never probed, so their state alone cannot show that.
 const isolationTimeout = 5 * time.Second
 
+// relinkTimeout is how long a relay goes on accepting sends after its last responsive link has gone. All links can
+// end in a pause of its own, or be silent while it is busy, and neither shows that it is cut off.
+const relinkTimeout = 2 * time.Second
+
 // diskStallTimeout is how long a local write may take before the relay is not ready. Clients wait as long for a commit.
 const diskStallTimeout = 10 * time.Second
 
@@ -37,7 +41,7 @@ func (n *Node) findRefusal(now clock.Instant) *message.Refusal {
 	switch {
 	case n.draining:
 		return refusalDraining
-	case !n.hasResponsivePeer() && !n.isRelinking(now):
+	case now >= n.isolatedAt:
 		return refusalIsolated
 	case !n.recovered:
 		return refusalRecovering
@@ -85,10 +89,20 @@ func (n *Node) hasResponsivePeer() bool {
 	return false
 }
 
-// isRelinking reports whether the relay had a peer before a pause that has just ended. Its links may have ended meanwhile,
-// which does not show that it is cut off.
-func (n *Node) isRelinking(now clock.Instant) bool {
-	return n.refusal != refusalIsolated && n.Transport.DetectResume(now) && !n.Transport.IsStarved()
+// trackIsolation sets isolatedAt. Before the first peer it stays zero.
+func (n *Node) trackIsolation(now clock.Instant) {
+	if n.hasResponsivePeer() {
+		n.isolatedAt = clock.Never
+	} else {
+		n.isolatedAt = min(n.isolatedAt, now.Add(relinkTimeout))
+	}
+}
+
+func (n *Node) getIsolationDeadline() clock.Instant {
+	if n.isolatedAt <= n.advancedAt {
+		return clock.Never
+	}
+	return n.isolatedAt
 }
 
 // CheckReady returns nil if the relay accepts sends and its accounts can be reached, and

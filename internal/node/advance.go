@@ -60,6 +60,7 @@ func (n *Node) Advance(now clock.Instant) {
 		n.Overlay.AnnounceShardStatement(now, n.deferredStatement)
 		n.deferredStatement = nil
 	}
+	n.trackIsolation(now)
 	n.refusal = n.findRefusal(now)
 	n.trackDiskWait(now)
 }
@@ -87,7 +88,7 @@ func (n *Node) Deadline() clock.Instant {
 		return 0
 	}
 	return min(n.siblings.Deadline(), n.Clock.Deadline(), n.Epochs.Deadline(), n.Overlay.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),
-		n.Shortcuts.Deadline(), n.Delivery.Deadline(), n.getLaterHomesDeadline(), n.Replication.Deadline(), n.Transport.Deadline())
+		n.Shortcuts.Deadline(), n.Delivery.Deadline(), n.getLaterHomesDeadline(), n.getIsolationDeadline(), n.Replication.Deadline(), n.Transport.Deadline())
 }
 
 // logProgress is the state of the log as last reported to the delivery engine.

@@ -108,6 +108,7 @@ type Node struct {
 	laterHomesDueAt        clock.Instant
 	progress               logProgress
 	refusal                *message.Refusal // why sends are refused, as of the last Advance
+	isolatedAt             clock.Instant    // from then on it counts as cut off
 	secondRelayDeadline    clock.Instant    // zero until all else is ready
 	advancedAt             clock.Instant    // the time for calls that carry none
 	recovered              bool
@@ -211,6 +212,7 @@ func (n *Node) buildMesh(config Config, accountCount int) {
 		Random: config.Random, Counters: config.Counters, Logger: config.Logger,
 		Offload: config.Offload, ReportHosting: n.siblings.reportHosting,
 		GetQueueDelay:     n.Transport.GetQueueDelay,
+		AllowDormancy:     n.Transport.AllowDormancy,
 		IsConnectAnswered: n.Transport.IsConnectAnswered,
 		GetActivationTime: func(now clock.Instant, held *epoch.Epoch) clock.Instant { return n.Epochs.GetActivationTime(now, held) },
 		HandleAccountMoved: func(_ clock.Instant, account identity.AccountID, key identity.PublicKey, home identity.RelayID, moveCounter uint32) {

@@ -30,23 +30,26 @@ type meshOptions struct {
 	chooseHome func(m *mesh) int
 	// isLarge runs the relays in parallel, without key agreements and with the transport's queueing delay.
 	isLarge bool
+	// forbidsDormancy lets every link end in an outage, as one does that a replica uses.
+	forbidsDormancy bool
 }
 
 // mesh runs overlays with the real transport and forwarder on a simulated network.
 type mesh struct {
 	*simnet.Network
-	tb            testing.TB
-	limits        Limits
-	isLarge       bool
-	relays        []*testRelay
-	epochs        []*epoch.Epoch // held by every relay that starts
-	active        *epoch.Epoch
-	queueDelay    time.Duration  // reported to every overlay
-	hasRevisions  bool           // applyRandomFault also adds epochs in which few accounts move
-	leadTime      time.Duration  // from the addition of an epoch to its expected activation
-	batchInterval time.Duration  // the least time between calls of an overlay's Advance
-	baselineAt    clock.Instant  // see testRelay.baseline
-	arrived       map[uint64]int // hops by request number
+	tb              testing.TB
+	limits          Limits
+	isLarge         bool
+	forbidsDormancy bool
+	relays          []*testRelay
+	epochs          []*epoch.Epoch // held by every relay that starts
+	active          *epoch.Epoch
+	queueDelay      time.Duration  // reported to every overlay
+	hasRevisions    bool           // applyRandomFault also adds epochs in which few accounts move
+	leadTime        time.Duration  // from the addition of an epoch to its expected activation
+	batchInterval   time.Duration  // the least time between calls of an overlay's Advance
+	baselineAt      clock.Instant  // see testRelay.baseline
+	arrived         map[uint64]int // hops by request number
 }
 
 type testRelay struct {
@@ -73,6 +76,7 @@ type advanceStatistics struct {
 
 func newMesh(tb testing.TB, options meshOptions) *mesh {
 	m := &mesh{Network: simnet.New(options.seed), tb: tb, limits: DefaultLimits(), active: options.firstEpoch, isLarge: options.isLarge}
+	m.forbidsDormancy = options.forbidsDormancy
 	if m.isLarge {
 		m.Network = simnet.NewParallel(options.seed, options.latency, 0)
 		m.KeyAgreement = simnet.NewConstantAgreement()
@@ -129,6 +133,7 @@ func (r *testRelay) boot(host *simnet.Relay) {
 		Self: host.ID, Accounts: r.accounts, Advertise: host.Advertise, Bootstrap: r.bootstrap, Remembered: r.remembered, FormerPeers: r.formerPeers,
 		Links: host.Transport, Sender: r.forwarder, Limits: r.mesh.limits,
 		Offload:           host.Offload,
+		AllowDormancy:     r.allowDormancy,
 		IsConnectAnswered: host.Transport.IsConnectAnswered,
 		GetActivationTime: func(now clock.Instant, _ *epoch.Epoch) clock.Instant { return now.Add(r.mesh.leadTime) },
 		GetQueueDelay:     r.getQueueDelay,
@@ -152,6 +157,12 @@ func (r *testRelay) boot(host *simnet.Relay) {
 		r.addEpoch(held)
 	}
 	r.overlay.ActivateEpoch(host.Now(), r.mesh.active)
+}
+
+func (r *testRelay) allowDormancy(peer link.Peer) {
+	if !r.mesh.forbidsDormancy {
+		r.Transport.AllowDormancy(peer)
+	}
 }
 
 func (r *testRelay) countFrame(_ link.Peer, data []byte) (isConsumed bool) {

@@ -3,12 +3,15 @@ package overlay
 import (
 	"math"
 	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 // greeter writes and reads hellos, by which two relays learn which epochs they share.
 type greeter struct {
 	*services
-	views *viewSet
+	views         *viewSet
+	allowDormancy func(link.Peer)
 }
 
 func (g *greeter) makeHello(peer *peerState) helloFrame {
@@ -38,6 +41,9 @@ func (g *greeter) handleHello(peer *peerState, hello helloFrame) {
 	peer.host.accountsDigest = hello.accountsDigest
 	g.peers.setJoined(peer, hello.isJoined)
 	peer.host.accountCount = int(min(hello.accountCount, math.MaxInt32))
+	if max(peer.host.accountCount, g.accounts.countAccounts()) >= minBulkAccountCount {
+		g.allowDormancy(peer.handle)
+	}
 	g.compareEpochs(peer, hello)
 	if isFirst {
 		g.claims.restoreRecord(peer, func(ring *epochRing) bool { return g.views.findSharedView(peer, ring.epoch.Tag) != nil })

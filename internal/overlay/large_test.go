@@ -9,12 +9,16 @@ import (
 // newZipfMesh returns a converged mesh at 80 ms whose last relay hosts 3,000 accounts. Its peers
 // advertise so few accounts that routes depend on the ring.
 func newZipfMesh(t *testing.T) (*mesh, *testRelay) {
+	m := newConvergedMesh(t, makeZipfOptions())
+	return m, m.relays[len(m.relays)-1]
+}
+
+func makeZipfOptions() meshOptions {
 	const relayCount = 24
-	m := newConvergedMesh(t, meshOptions{
+	return meshOptions{
 		relayCount: relayCount, accountCount: 10_000, chooseHome: makeZipfChooser(relayCount, 0.3),
 		limits: getSmallLimits(), latency: 40 * time.Millisecond,
-	})
-	return m, m.relays[relayCount-1]
+	}
 }
 
 func (r *testRelay) countRequests() int {
@@ -65,14 +69,19 @@ func TestFailureOfALargeRelayIsMostlyRepairedWithoutRequests(t *testing.T) {
 	m.requireDelivery(m.active, m.listRunning())
 }
 
+var largeRelayFaults = map[string]struct{ begin, end func(*mesh, *testRelay) }{
+	"pause":     {func(_ *mesh, r *testRelay) { r.Pause() }, func(_ *mesh, r *testRelay) { r.Resume() }},
+	"partition": {func(m *mesh, r *testRelay) { m.Partition(r.Host) }, func(m *mesh, _ *testRelay) { m.Heal() }},
+}
+
 func TestLargeRelayResumesWithItsEntries(t *testing.T) {
-	for name, fault := range map[string]struct{ begin, end func(*mesh, *testRelay) }{
-		"pause":     {func(_ *mesh, r *testRelay) { r.Pause() }, func(_ *mesh, r *testRelay) { r.Resume() }},
-		"partition": {func(m *mesh, r *testRelay) { m.Partition(r.Host) }, func(m *mesh, _ *testRelay) { m.Heal() }},
-	} {
+	for name, fault := range largeRelayFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m, large := newZipfMesh(t)
+			options := makeZipfOptions()
+			options.forbidsDormancy = true
+			m := newConvergedMesh(t, options)
+			large := m.relays[len(m.relays)-1]
 			fault.begin(m, large)
 			m.generateTraffic()
 			m.RunFor(90 * time.Second) // every link times out
@@ -85,6 +94,25 @@ func TestLargeRelayResumesWithItsEntries(t *testing.T) {
 			}
 			if count, limit := large.countRequests()-requestCount, len(large.accounts); count > limit {
 				t.Errorf("the relay made %d lookups and link requests, expected at most %d", count, limit)
+			}
+		})
+	}
+}
+
+func TestLargeRelayKeepsItsLinksThroughAnOutage(t *testing.T) {
+	for name, fault := range largeRelayFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, large := newZipfMesh(t)
+			fault.begin(m, large)
+			m.generateTraffic()
+			m.RunFor(90 * time.Second)
+			fault.end(m, large)
+			m.waitForRing(m.active, 4*time.Second)
+			m.requireDelivery(m.active, m.relays)
+			// A relay that is cut off asks some peers for a tunnel, and those links end.
+			if count, limit := int(large.Counters.Values()["link_opened"])-(len(m.relays)-1), map[string]int{"partition": len(m.relays) / 2}[name]; count > limit {
+				t.Errorf("%d links were opened again, expected at most %d", count, limit)
 			}
 		})
 	}

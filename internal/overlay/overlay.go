@@ -61,6 +61,8 @@ type Config struct {
 	GetQueueDelay func(clock.Instant) time.Duration
 	// IsConnectAnswered reports whether the relay at an endpoint has answered a handshake that is still running.
 	IsConnectAnswered func(netip.AddrPort) bool
+	// AllowDormancy keeps a link open through a long silence. It is called for each link with a bulk relay at one end.
+	AllowDormancy func(link.Peer)
 	// HandleAccountMoved reports that another relay proved, with key, a higher move counter for a hosted
 	// account. The Overlay has removed the account.
 	HandleAccountMoved func(now clock.Instant, account identity.AccountID, key identity.PublicKey, home identity.RelayID, moveCounter uint32)

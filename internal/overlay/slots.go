@@ -194,7 +194,9 @@ func (t *slotTable) considerContact(candidate contact) (isNearer bool) {
 		if t.isPassive(id) || t.members.isMember(candidate.account) || !t.dialer.isReachable(candidate.relayAddress) {
 			continue
 		}
-		if entry, exists := t.table.getEntry(candidate.account); !exists || !t.table.isLive(entry) || !t.hasAgreed(id, entry) {
+		// A known account does not end a back-off, or each redirect would cause the requests of the slots around it.
+		entry, exists := t.table.getEntry(candidate.account)
+		if isKnown := exists && t.table.isLive(entry); !isKnown || !t.hasAgreed(id, entry) && t.slots[id].flags&slotDeferred == 0 {
 			isNearer = t.addHint(id, candidate) && t.slots[id].failureCount == 0 || isNearer
 		}
 	}

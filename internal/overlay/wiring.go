@@ -9,6 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
@@ -29,7 +30,7 @@ func New(config Config) *Overlay {
 	}
 	o := &Overlay{
 		services: shared, views: views,
-		greeter:    &greeter{services: shared, views: views},
+		greeter:    &greeter{services: shared, views: views, allowDormancy: config.AllowDormancy},
 		advertiser: &advertiser{services: shared, views: views},
 		responder:  &linkResponder{services: shared, views: views},
 		arbiter:    &claimArbiter{services: shared, views: views},
@@ -50,6 +51,9 @@ func (c *Config) setDefaultCallbacks(env *environment) {
 	}
 	if c.IsConnectAnswered == nil {
 		c.IsConnectAnswered = func(netip.AddrPort) bool { return false }
+	}
+	if c.AllowDormancy == nil {
+		c.AllowDormancy = func(link.Peer) {}
 	}
 	if c.HandleAccountMoved == nil {
 		c.HandleAccountMoved = func(clock.Instant, identity.AccountID, identity.PublicKey, identity.RelayID, uint32) {}

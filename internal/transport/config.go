@@ -120,8 +120,8 @@ func (l Limits) Validate() error {
 			return fmt.Errorf("%s is %d, expected at least %d", limit.name, limit.value, limit.minimum)
 		}
 	}
-	if l.MinSilence.Duration < 0 || l.MinSilence.Duration >= dormantTimeout {
-		return fmt.Errorf("min_silence is %v, expected at least 0s and less than %v", l.MinSilence, dormantTimeout)
+	if l.MinSilence.Duration < 0 || l.MinSilence.Duration >= downTimeout {
+		return fmt.Errorf("min_silence is %v, expected at least 0s and less than %v", l.MinSilence, downTimeout)
 	}
 	return nil
 }

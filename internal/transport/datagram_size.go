@@ -13,9 +13,9 @@ import (
 const (
 	sizeTestInterval        = 30 * time.Second
 	failedSizeTestInterval  = 400 * time.Millisecond
-	maxTestedTimeoutMargin  = 400 * time.Millisecond              // at the mean delay that counts as congestion
-	minSuspectedSegmentSize = 512                                 // a shorter one fits IPv4's minimum of 576 bytes
-	minSuspectedStall       = dormantTimeout - 2*maxProbeInterval // as late as possible, since overload stalls segments too
+	maxTestedTimeoutMargin  = 400 * time.Millisecond           // at the mean delay that counts as congestion
+	minSuspectedSegmentSize = 512                              // a shorter one fits IPv4's minimum of 576 bytes
+	minSuspectedStall       = downTimeout - 2*maxProbeInterval // as late as possible, since overload stalls segments too
 	// A test with only a short echo adds failedTestScore, unless the last such was with the same peer. Any other failure subtracts 1.
 	// Of the tests that random loss of any rate leaves an echo, at most half lack the full-size one.
 	failedTestScore = 4

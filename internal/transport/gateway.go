@@ -23,7 +23,7 @@ const (
 
 // tunnelDrainDuration is how long a released tunnel still carries packets to its client. A peer may not get the
 // client's new advertisement otherwise: if its handshake is unconfirmed, or if it has left its own gateway too.
-const tunnelDrainDuration = dormantTimeout
+const tunnelDrainDuration = downTimeout
 
 func (s *session) endRole(now clock.Instant) {
 	s.role, s.formerRole, s.drainUntil = roleNone, s.role, now.Add(tunnelDrainDuration)

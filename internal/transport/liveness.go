@@ -10,14 +10,16 @@ import (
 )
 
 const (
-	// A link is dormant after dormantTimeout without an acknowledgement, and ends after downTimeout. Neither
-	// happens before minProbeCount probes: a relay that was itself paused must not drop its peers on resuming.
-	// A dormant link keeps its keys and streams, so a pause or a partition costs no handshake and no protocol its state.
-	dormantTimeout   = 10 * time.Second
-	downTimeout      = 2 * time.Minute
+	// A link ends after downTimeout without an acknowledgement, but not before minProbeCount
+	// probes: a relay that was itself paused must not drop its peers on resuming.
+	downTimeout      = 10 * time.Second
 	minProbeCount    = 4
 	maxProbeInterval = 1500 * time.Millisecond
-	// rareProbeInterval replaces maxProbeInterval during congestion, and on a dormant link.
+	// congestedDownTimeout applies during congestion. Replacing a link costs far more packets than keeping it.
+	congestedDownTimeout = time.Minute
+	// dormantDownTimeout applies to a link that becomes dormant instead of ending; see AllowDormancy.
+	dormantDownTimeout = 2 * time.Minute
+	// rareProbeInterval replaces maxProbeInterval in both cases.
 	rareProbeInterval = 4 * time.Second
 
 	// An end that does not hold a link offers to close it after idleTimeout. If the peer holds the
@@ -41,29 +43,43 @@ func (t *Transport) detectPause(now clock.Instant) {
 	if t.timers.Deadline() >= now.Add(-minPause) {
 		return
 	}
-	if t.resumingUntil == 0 || now.Sub(t.resumingUntil) > dormantTimeout { // lateness that recurs is overload, which must not shut peers out
+	if t.resumingUntil == 0 || now.Sub(t.resumingUntil) > downTimeout { // lateness that recurs is overload, which must not shut peers out
 		t.redialingUntil = now.Add(redialDuration)
 		t.resumeLinks(now.Sub(t.timers.Deadline()))
 	}
 	t.resumingUntil = now.Add(resumeDuration)
 }
 
-// resumeLinks follows a pause of this relay, which says nothing about its paths. It pings the peers that still have
-// their links, because most of their probes have overflowed the socket, and the next may be seconds away.
+// resumeLinks follows a pause of this relay, which says nothing about its paths. It pings the peers whose links
+// may be dormant, because most of their probes have overflowed the socket, and the next may be seconds away.
 func (t *Transport) resumeLinks(pause time.Duration) {
 	for peer := range t.Peers() {
 		s := t.peers[peer]
 		s.congestion.DiscountPause(pause)
-		if pause < downTimeout {
+		if s.allowsDormancy && pause < dormantDownTimeout {
 			s.pendingFlags |= flagPing
 			t.queueFlush(s)
 		}
 	}
 }
 
-// handlePeerActivity follows an authenticated packet. If that ends a silence of the peer, a probe need not wait for its timer.
+// AllowDormancy lets a link outlast downTimeout as a dormant one, with its keys and streams. A relay with thousands
+// of links then needs no handshake after a pause or a partition.
+func (t *Transport) AllowDormancy(peer link.Peer) {
+	if s := t.getOpenLink(peer); s != nil {
+		s.allowsDormancy = true
+	}
+}
+
+// canBeDormant is false if the link serves anything but routes. A replica must redial a restored owner within its discovery timeout.
+func (s *session) canBeDormant() bool {
+	const routeHolders = 1<<link.ProtocolOverlay | 1<<link.ProtocolShortcut
+	return s.allowsDormancy && s.holders&^routeHolders == 0 && s.role == roleNone
+}
+
+// handlePeerActivity follows an authenticated packet. If it is the first on a dormant link, a probe need not wait for its timer.
 func (t *Transport) handlePeerActivity(now clock.Instant, s *session) {
-	if s.isSilent && now.Sub(s.lastHeard) >= maxProbeInterval {
+	if s.isDormant && now.Sub(s.lastHeard) >= rareProbeInterval {
 		t.queueProbe(now, s)
 		t.queueFlush(s)
 	}
@@ -120,19 +136,17 @@ func (t *Transport) runLinkTimers(now clock.Instant, s *session) {
 // probeLink handles a retransmission timeout. It resends one segment only: the acknowledgement
 // of the probe shows which others were lost.
 func (t *Transport) probeLink(now clock.Instant, s *session) {
-	isCongested := t.GetCongestion(now).IsPresent()
-	switch wait := now.Sub(s.waitingSince); {
-	case s.probeCount < minProbeCount:
-	case wait >= downTimeout:
-		t.timedOut.Put(s.localIndex, hintBackoff{}, maxTimedOutSessions)
-		t.closeLink(s, t.counters.closedTimeout)
-		return
-	case wait >= dormantTimeout && !isCongested:
-		s.isDormant = true
+	maxWait, maxInterval := downTimeout, maxProbeInterval
+	if t.GetCongestion(now).IsPresent() {
+		maxWait, maxInterval = congestedDownTimeout, rareProbeInterval
 	}
-	maxInterval := maxProbeInterval
-	if isCongested || s.isDormant {
-		maxInterval = rareProbeInterval
+	if wait := now.Sub(s.waitingSince); s.probeCount >= minProbeCount && wait >= maxWait {
+		if !s.canBeDormant() || wait >= dormantDownTimeout {
+			t.timedOut.Put(s.localIndex, hintBackoff{}, maxTimedOutSessions)
+			t.closeLink(s, t.counters.closedTimeout)
+			return
+		}
+		s.isDormant, maxInterval = true, rareProbeInterval
 	}
 	// The gateway's link carries all others, so its failure looks like a stall.
 	if s.role != roleGateway && !s.isSibling && !t.monitor.AdmitProbe(now, s.waitingSince, s.isSilent) {
@@ -161,7 +175,7 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 func (t *Transport) queueProbe(now clock.Instant, s *session) {
 	t.counters.probesSent.Increment()
 	s.pendingFlags |= flagPing
-	if s.sender != nil {
+	if s.sender != nil && !s.isDormant { // a paused peer's socket holds ten times as many empty probes
 		s.sender.queueProbe()
 		t.suspectDatagramSize(now, s)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 )
 
 func TestOneWayCutIsSilenceAndThenDown(t *testing.T) {
@@ -107,4 +108,66 @@ func TestCloseAllTellsPeersAndCallsNoHandler(t *testing.T) {
 	network.RunFor(time.Millisecond)
 	a.expectEvents(t, "up")
 	b.expectEvents(t, "up", "down")
+}
+
+// newDormantPair returns two relays whose link is dormant at a, because b has been paused for 30 s. The probes of a are lost.
+func newDormantPair(t *testing.T) (network *simnet.Network, a, b *testRelay) {
+	network, a, b = newLinkedPair(t, 1, 80*time.Millisecond)
+	a.Transport.AllowDormancy(a.FindPeer(b.Relay))
+	b.Transport.AllowDormancy(b.FindPeer(a.Relay))
+	b.Transport.Hold(b.Now(), b.FindPeer(a.Relay), link.ProtocolOverlay, 20*time.Second)
+	other := addRelay(network) // without it, a concludes that UDP has failed, and asks b for a tunnel
+	other.ConnectTo(a.Relay)
+	network.RunFor(time.Second)
+	other.Transport.Hold(other.Now(), other.FindPeer(a.Relay), link.ProtocolOverlay, time.Second)
+	a.events = a.events[:1]
+	b.Pause()
+	network.Cut(a.Host, b.Host)
+	a.sendTo(b, makeFrame(0, 100))
+	network.RunFor(30 * time.Second)
+	if !a.Transport.Info(a.FindPeer(b.Relay)).Dormant {
+		t.Fatal("the link is not dormant")
+	}
+	return network, a, b
+}
+
+func TestDormantLinkResumesWithoutAHandshakeOrASample(t *testing.T) {
+	network, a, b := newDormantPair(t)
+	network.Heal()
+	b.Resume()
+	network.RunFor(300 * time.Millisecond)
+	a.expectEvents(t, "up", "silent", "resumed")
+	b.expectEvents(t, "up")
+	b.expectCount(t, "frames_received", 1)
+	if info, delay := a.Transport.Info(a.FindPeer(b.Relay)), a.Transport.GetQueueDelay(a.Now()); info.Dormant || info.RoundTrip > 100*time.Millisecond || delay > 0 {
+		t.Errorf("the link is %+v and the queueing delay %v, expected neither to show the pause", info, delay)
+	}
+}
+
+func TestDormantLinkEnds(t *testing.T) {
+	network, a, _ := newDormantPair(t)
+	network.RunFor(89 * time.Second)
+	a.expectEvents(t, "up", "silent")
+	network.RunFor(6 * time.Second)
+	a.expectEvents(t, "up", "silent", "down")
+}
+
+func TestLinkOfAReplicaIsNotDormant(t *testing.T) {
+	network, a, b := newLinkedPair(t, 1, time.Millisecond)
+	a.Transport.AllowDormancy(a.FindPeer(b.Relay))
+	a.Transport.Hold(a.Now(), a.FindPeer(b.Relay), link.ProtocolReplica, time.Second)
+	b.Pause()
+	network.RunFor(14 * time.Second)
+	a.expectEvents(t, "up", "silent", "down")
+}
+
+func TestDormantPeerIsDialledAtANewEndpoint(t *testing.T) {
+	network, a, b := newDormantPair(t)
+	b.Kill()
+	b.ChangeEndpoint()
+	network.Heal()
+	b.Restart()
+	a.ConnectTo(b.Relay)
+	network.RunFor(time.Second)
+	a.expectEvents(t, "up", "silent", "down", "up")
 }

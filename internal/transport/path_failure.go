@@ -12,7 +12,7 @@ import (
 
 // pathFailureTimeout is how long no peer must have answered on a kind of path before one peer's
 // timeout counts against that path.
-const pathFailureTimeout = dormantTimeout
+const pathFailureTimeout = downTimeout
 
 // handlePathTimeout follows a handshake, or minProbeCount probes, to endpoint without an answer.
 func (t *Transport) handlePathTimeout(now clock.Instant, endpoint netip.AddrPort) {

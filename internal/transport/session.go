@@ -53,7 +53,8 @@ type session struct {
 	hasRefusedTunnel   bool
 	isInbound          bool
 	isSilent           bool
-	isDormant          bool // silent for dormantTimeout
+	isDormant          bool // silent for downTimeout
+	allowsDormancy     bool
 	wasStalled         bool // a stall has deferred a probe since the last acknowledgement, so probeCount does not measure loss
 	isHeldByPeer       bool
 	wasPinged          bool // the latest packet from the peer was a ping
