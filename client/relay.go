@@ -49,6 +49,9 @@ type RelayStatus struct {
 	// Shards has one element for each core that the relay can use for messages. The other fields are their totals.
 	Shards     []Shard              `json:"shards,omitzero"`
 	Histograms map[string]Histogram `json:"histograms,omitzero"`
+
+	// Group is set at a machine of a group, and is its own view. Only the leader has the accounts' figures.
+	Group *GroupStatus `json:"group,omitzero"`
 }
 
 // Problem is a condition that needs the operator's attention.

@@ -45,11 +45,14 @@ type Backend interface {
 
 // Config holds the dependencies and settings of the API.
 type Config struct {
-	Backend        Backend
-	Administration Administration // if nil, the paths below /v1/admin do not exist
-	AdminToken     string         // if empty, no request is an operator's
-	PushKey        string         // see webpush.Pusher.PublicKey
-	TicketSecret   []byte         // yields the key of tickets; if empty, they are valid only for this handler
+	Backend             Backend
+	Administration      Administration      // if nil, the paths below /v1/admin do not exist
+	GroupAdministration GroupAdministration // if nil, those below /v1/admin/group do not
+	Group               Group               // nil unless the relay is a machine of a group
+	GetHome             func() client.Home  // if nil, the result is empty
+	AdminToken          string              // if empty, no request is an operator's
+	PushKey             string              // see webpush.Pusher.PublicKey
+	TicketSecret        []byte              // yields the key of tickets; if empty, they are valid only for this handler
 	// ReadClock returns the time on the clock that deadlines refer to. The default is time.Now.
 	ReadClock func() time.Time
 	// ExchangeCount, unless it is nil, counts the exchanges with clients that no batch can merge: each

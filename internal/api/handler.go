@@ -34,9 +34,10 @@ type Handler struct {
 	serverLog    *serverLog
 	socketCount  atomic.Int64 // of the open WebSockets, which http.Server does not track
 
-	running     context.Context // ends when the streams must end
-	stopStreams context.CancelCauseFunc
-	draining    context.Context // ends shutdownTimeout later
+	running      context.Context // ends when the streams must end
+	stopStreams  context.CancelCauseFunc
+	draining     context.Context // ends shutdownTimeout later
+	stopDraining context.CancelFunc
 }
 
 // handlerFunc returns an error only if it has written no response.
@@ -50,7 +51,7 @@ type route struct {
 // listRoutes returns the operations that the OpenAPI file describes.
 func (h *Handler) listRoutes() []route {
 	const get, post, put, remove = http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete
-	return slices.Concat(h.listAdminRoutes(), h.listOwnerRoutes(), []route{
+	return slices.Concat(h.listAdminRoutes(), h.listGroupRoutes(), h.listOwnerRoutes(), []route{
 		{post, "/v1/accounts/{account}/messages", h.requireAccount(h.sendMessage)},
 		{get, "/v1/accounts/{account}/messages/{id}", h.requireAccount(h.getMessageStatus)},
 		{post, "/v1/accounts/{account}/messages/{id}/retry", h.requireAccount(h.retryMessage)},
@@ -75,6 +76,7 @@ func (h *Handler) listRoutes() []route {
 		{get, "/v1/peers", h.requireAdmin(h.listPeers)},
 		{get, "/v1/routes", h.requireAdmin(h.listRouteEntries)},
 
+		{get, "/v1/home", h.getHome},
 		{get, "/healthz", checkHealth},
 		{get, "/readyz", h.checkReady},
 		{get, "/metrics", h.requireAdmin(h.newMetricsHandler())},
@@ -91,6 +93,9 @@ func NewHandler(config Config) (*Handler, error) {
 	}
 	if config.ReadClock == nil {
 		config.ReadClock = time.Now
+	}
+	if config.GetHome == nil {
+		config.GetHome = func() client.Home { return client.Home{} }
 	}
 	config.ExchangeCount = cmp.Or(config.ExchangeCount, new(atomic.Int64))
 	if config.CountReservedDescriptors == nil {
@@ -111,10 +116,9 @@ func NewHandler(config Config) (*Handler, error) {
 	}
 	h.leases, _ = config.Backend.(Leases)
 	h.running, h.stopStreams = context.WithCancelCause(context.Background())
-	draining, stopDraining := context.WithCancel(context.Background())
+	h.draining, h.stopDraining = context.WithCancel(context.Background())
 	h.pumps.handoff, h.pumps.closing = make(chan *pump), h.running.Done()
-	context.AfterFunc(h.running, func() { time.AfterFunc(shutdownTimeout, stopDraining) })
-	h.draining = draining
+	context.AfterFunc(h.running, func() { time.AfterFunc(shutdownTimeout, h.stopDraining) })
 	h.connections.getCapacity = func() connectionCapacity {
 		return computeCapacity(limits, config.CountReservedDescriptors(h.backend.ShardCount()), config.MaxConnections)
 	}
@@ -164,21 +168,33 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.ProtoMajor == 2 {
 		defer trackStream(w, r)()
 	}
-	w.Header().Set("Cache-Control", "no-store")
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	err := h.checkHost(r)
-	if err == nil {
-		err = cmp.Or(h.checkOrigin(w.Header(), r), checkQuery(r.URL.RawQuery))
-	}
-	switch {
+	switch err := h.checkRequest(w.Header(), r); {
 	case err != nil:
 		w.Header().Set("Connection", "close") // otherwise net/http first waits for the end of a streamed body
 		h.writeError(w, err)
 	case isPreflight(r):
 		answerPreflight(w)
+	case h.config.Group != nil && isForLeader(r.URL.Path):
+		h.serveAtLeader(w, r)
 	default:
 		h.mux.ServeHTTP(w, padSlashSegments(r))
 	}
+}
+
+// checkRequest also sets the headers of every response. The machine that has forwarded a request has done both.
+func (h *Handler) checkRequest(response http.Header, r *http.Request) error {
+	if isForwarded(r) {
+		return nil
+	}
+	response.Set("Cache-Control", "no-store")
+	response.Set("X-Content-Type-Options", "nosniff")
+	if h.config.Group != nil {
+		response.Set(client.GroupHeader, "true")
+	}
+	if err := h.checkHost(r); err != nil {
+		return err
+	}
+	return cmp.Or(h.checkOrigin(response, r), checkQuery(r.URL.RawQuery))
 }
 
 // setTimeHeader must directly precede a response that can contain a deadline, or from which a client derives an accept_by.

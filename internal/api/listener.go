@@ -26,6 +26,8 @@ type clientConnection struct {
 	// heldHandshakeSlot is the queue of the slot that the connection's TLS handshake holds, or nil.
 	heldHandshakeSlot atomic.Pointer[handshakeQueue]
 
+	isFromMachine bool // another machine of the group forwards requests on it
+
 	table *connectionTable
 	state connectionState
 }
@@ -75,7 +77,8 @@ func (c *clientConnection) Close() error {
 // clientListener accepts every connection at once, so that no client waits in the listen queue.
 type clientListener struct {
 	net.Listener
-	table *connectionTable
+	table         *connectionTable
+	isForMachines bool
 }
 
 func (l clientListener) Accept() (net.Conn, error) {
@@ -84,13 +87,16 @@ func (l clientListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	setSocketOptions(accepted)
-	connection := &clientConnection{Conn: accepted, table: l.table}
+	connection := &clientConnection{Conn: accepted, table: l.table, isFromMachine: l.isForMachines}
 	l.table.addConnection(connection)
 	return connection, nil
 }
 
 // setSocketOptions ignores errors: without an option, the kernel's larger default applies.
 func setSocketOptions(connection net.Conn) {
+	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
+		connection = encrypted.NetConn()
+	}
 	socket, isSocket := connection.(syscall.Conn)
 	if !isSocket {
 		return

@@ -20,6 +20,8 @@ var metricHelp = map[string]string{
 	"bulk_requests_rejected":    "Requests of peers and publishers for epoch files that were not served.",
 	"bulk_snapshots_downloaded": "Snapshots that were fetched from peers.",
 
+	"group_log_syncs": "Durable writes of the log of a group on this machine.",
+
 	"delivery_attempts":                   "Transmissions of outgoing messages. A rising share of retransmissions means loss or unreachable recipients.",
 	"delivery_attempts_deferred":          "Attempts that were postponed because the destination reported the message as queued.",
 	"delivery_cancel_requests":            "Requests that asked a recipient's relay to settle a failed message.",

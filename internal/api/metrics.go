@@ -40,11 +40,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge := func(name, help string, value float64) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.GaugeValue, value)
 	}
-	var ready float64
-	if status.Ready {
-		ready = 1
-	}
-	sendGauge("ready", "1 if the relay serves its accounts and can receive.", ready)
+	sendGauge("ready", "1 if the relay serves its accounts and can receive.", convertFlag(status.Ready))
 	sendGauge("problems", "Conditions that need the operator's attention.", float64(len(status.Problems)))
 	sendGauge("epoch", "Number of the active epoch.", float64(status.Epoch))
 	sendGauge("held_epochs", "Epochs in which the relay can route.", float64(len(status.HeldEpochs)))
@@ -73,6 +69,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	collectReplicas(metrics, status.Replicas)
 	collectShards(metrics, status.Shards)
 	collectHistograms(metrics, status.Histograms)
+	if status.Group != nil {
+		collectGroup(metrics, status.Group)
+	}
 	for key, value := range status.Counters {
 		name, cause, _ := strings.Cut(key, ".")
 		description := prometheus.NewDesc(metricPrefix+name+"_total", getMetricHelp(name), []string{"cause"}, nil)
@@ -122,6 +121,33 @@ func collectShards(metrics chan<- prometheus.Metric, shards []client.Shard) {
 		sendValue("shard_storage_limit_bytes", "What the settings, the disk and the replicas let the shard store; 0 until its log is recovered.", prometheus.GaugeValue, float64(shard.StorageLimitBytes))
 		sendValue("shard_pending_messages", "The shard's saved messages that are neither delivered nor failed.", prometheus.GaugeValue, float64(shard.PendingMessages))
 	}
+}
+
+// collectGroup has the figures that only a leader knows only at the leader.
+func collectGroup(metrics chan<- prometheus.Metric, group *client.GroupStatus) {
+	for index, shard := range group.Shards {
+		sendValue := func(name, help string, value float64, labels prometheus.Labels) {
+			description := prometheus.NewDesc(metricPrefix+"group_"+name, help, []string{"shard"}, labels)
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, strconv.Itoa(index))
+		}
+		sendValue("leader", "1 if this machine serves the shard.", convertFlag(shard.Serving), nil)
+		sendValue("term", "The shard's Raft term. It rises with each change of leader.", float64(shard.Term), nil)
+		if shard.Leader != group.Machine {
+			continue
+		}
+		sendValue("spare_voters", "Machines that the shard can still lose without an outage.", float64(shard.SpareVoters), nil)
+		sendValue("lost_redundancy", "1 if a voter is unresponsive or lags, or there are fewer than three.", convertFlag(shard.LostRedundancy), nil)
+		for _, follower := range shard.Followers {
+			sendValue("follower_lag_bytes", "Committed bytes that the machine has not confirmed.", float64(follower.LagBytes), prometheus.Labels{"machine": follower.Machine})
+		}
+	}
+}
+
+func convertFlag(flag bool) float64 {
+	if flag {
+		return 1
+	}
+	return 0
 }
 
 func collectHistograms(metrics chan<- prometheus.Metric, histograms map[string]client.Histogram) {

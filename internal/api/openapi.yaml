@@ -810,6 +810,112 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Empty'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/admin/group:
+    get:
+      operationId: getGroupStatus
+      tags: [operator]
+      summary: Describe the group
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The leader's view if there is one, and otherwise this machine's.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/GroupStatus'}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: createGroup
+      tags: [operator]
+      summary: Make a relay without accounts the first machine of a group
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/GroupMachineSettings'}}
+      responses:
+        '200':
+          description: The relay restarts.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/GroupMembership'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/group/invitations:
+    post:
+      operationId: createGroupInvitation
+      tags: [operator]
+      summary: Issue the secret with which machines join
+      security: [{adminToken: []}]
+      parameters: [{name: lifetime, in: query, schema: {type: string, default: 1h}, description: At most 168h.}]
+      responses:
+        '200':
+          description: It admits any number of machines until it expires.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/GroupInvitation'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/group/join:
+    post:
+      operationId: joinGroup
+      tags: [operator]
+      summary: Make a relay without accounts a further machine of a group
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {allOf: [{$ref: '#/components/schemas/GroupMachineSettings'}, {type: object, required: [invitation], properties: {invitation: {type: string}}}]}}
+      responses:
+        '200':
+          description: The relay restarts with the group's admin token, and copies the log.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/GroupMembership'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/group/machines/{machine}:
+    parameters: [{name: machine, in: path, required: true, schema: {type: string}}]
+    delete:
+      operationId: removeMachine
+      tags: [operator]
+      summary: Start to remove a machine, which need not be running
+      security: [{adminToken: []}]
+      parameters: [{name: with, in: query, schema: {type: string}, description: A machine that must have joined.}]
+      responses:
+        '200':
+          description: The status lists it as leaving until all learners have copied the log.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/group/machines/{machine}/drain:
+    parameters: [{name: machine, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: drainMachine
+      tags: [operator]
+      summary: Make a machine avoid leading, until its process ends
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: Another machine leads.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: undrainMachine
+      tags: [operator]
+      summary: Let a machine lead again
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: It is no longer draining.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/home:
+    get:
+      operationId: getHome
+      tags: [monitoring]
+      summary: List the URLs at which the relay serves its accounts
+      security: []
+      responses:
+        '200':
+          description: Each machine of a group answers by itself, also without a leader.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Home'}}
+        default: {$ref: '#/components/responses/Error'}
   /healthz:
     get:
       operationId: checkHealth
@@ -1224,6 +1330,72 @@ components:
         counters: {type: object, additionalProperties: {type: integer, format: int64}}
         shards: {type: array, items: {$ref: '#/components/schemas/Shard'}}
         histograms: {type: object, additionalProperties: {$ref: '#/components/schemas/Histogram'}}
+        group: {$ref: '#/components/schemas/GroupStatus'}
+    Home:
+      type: object
+      required: [relay_id, urls]
+      properties:
+        relay_id: {type: string}
+        urls: {type: array, items: {type: string}, description: One for each machine of a group. It is empty for a relay on one machine.}
+        leader_url: {type: string, description: The one that need not forward requests.}
+    GroupMachineSettings:
+      type: object
+      required: [address]
+      properties:
+        address: {type: string, description: The host and TCP port at which the other machines reach this one.}
+        listen: {type: string, description: The default is the port of address on all interfaces.}
+        name: {type: string}
+        url: {type: string, description: Where clients reach this machine's API.}
+    GroupMembership:
+      type: object
+      required: [relay_id, machine]
+      properties:
+        relay_id: {type: string}
+        machine: {type: string}
+        admin_token: {type: string}
+    GroupInvitation:
+      type: object
+      required: [invitation, expires_at]
+      properties:
+        invitation: {type: string}
+        expires_at: {type: string, format: date-time}
+    GroupStatus:
+      type: object
+      required: [relay_id, machine, machines, shards]
+      properties:
+        relay_id: {type: string}
+        machine: {type: string, description: The one that has answered.}
+        draining: {type: boolean, description: Of that machine.}
+        machines: {type: array, items: {$ref: '#/components/schemas/GroupMachine'}}
+        shards: {type: array, items: {$ref: '#/components/schemas/GroupShard'}}
+    GroupMachine:
+      type: object
+      properties:
+        id: {type: integer, format: int64}
+        name: {type: string}
+        address: {type: string}
+        url: {type: string}
+        role: {type: string, enum: [voter, learner, leaving]}
+        reachable: {type: boolean}
+    GroupShard:
+      type: object
+      description: Only the leader knows the members from serving on.
+      properties:
+        leader: {type: string}
+        term: {type: integer, format: int64}
+        outage: {type: string, description: Why no machine serves the shard.}
+        serving: {type: boolean}
+        spare_voters: {type: integer, format: int64}
+        lost_redundancy: {type: boolean}
+        followers: {type: array, items: {$ref: '#/components/schemas/GroupFollower'}}
+    GroupFollower:
+      type: object
+      properties:
+        machine: {type: string}
+        responsive: {type: boolean}
+        caught_up: {type: boolean}
+        can_lead: {type: boolean}
+        lag_bytes: {type: integer, format: int64}
     Problem:
       type: object
       description: A condition that needs the operator's attention.

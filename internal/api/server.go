@@ -31,14 +31,19 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if err != nil {
 		return err
 	}
-	defer handler.Close()
+	return handler.Serve(ctx, listener)
+}
+
+// Serve is the function of that name for a Handler that exists.
+func (h *Handler) Serve(ctx context.Context, listener net.Listener) (err error) {
+	defer h.Close()
 	var tlsConfig *tls.Config
-	if config.HasTLS() {
-		if tlsConfig, err = handler.startTLS(handler.running); err != nil {
+	if h.config.HasTLS() {
+		if tlsConfig, err = h.startTLS(h.running); err != nil {
 			return err
 		}
 	}
-	stopMetrics, err := handler.startMetricsListener()
+	stopMetrics, err := h.startMetricsListener()
 	if err != nil {
 		return err
 	}
@@ -48,29 +53,35 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	defer endRequests()
 	server := &http.Server{
 		BaseContext: func(net.Listener) context.Context { return requests },
-		Handler:     handler, MaxHeaderBytes: maxHeaderSize, ConnContext: attachConnection,
+		Handler:     h, MaxHeaderBytes: maxHeaderSize, ConnContext: attachConnection,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: idleTimeout,
 		HTTP2:    &http.HTTP2Config{MaxReadFrameSize: maxFrameSize},
-		ErrorLog: handler.serverLog.newErrorLog(), TLSConfig: tlsConfig,
+		ErrorLog: h.serverLog.newErrorLog(), TLSConfig: tlsConfig,
+	}
+	if tlsConfig != nil { // or HTTP/2 would depend on which listener starts first
+		tlsConfig.NextProtos = append([]string{"h2"}, tlsConfig.NextProtos...)
 	}
 	defer server.Close()
-	listener = clientListener{rawio.WrapListener(listener), &handler.connections}
+	listener = clientListener{rawio.WrapListener(listener), &h.connections, false}
 	serve := func() error { return server.Serve(listener) }
 	if tlsConfig != nil {
 		serve = func() error { return server.ServeTLS(listener, "", "") }
 	}
-	failed := make(chan error, 1)
+	failed := make(chan error, 2)
 	go func() { failed <- serve() }()
+	if group := h.config.Group; group != nil {
+		go func() { failed <- server.Serve(clientListener{group.ListenForMachines(), &h.connections, true}) }()
+	}
 	select {
 	case err := <-failed:
 		return err
 	case <-ctx.Done():
 	}
-	handler.Close()
+	h.Close()
 	shutdown, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
 	_ = server.Shutdown(shutdown) // on timeout, the deferred Close aborts the remaining connections
-	for handler.socketCount.Load() > 0 && shutdown.Err() == nil {
+	for h.socketCount.Load() > 0 && shutdown.Err() == nil {
 		clock.Sleep(shutdown, shutdownPollInterval)
 	}
 	return nil

@@ -22,7 +22,10 @@ the relay waited only to have a start or a change of replicas recorded.
 
 If a directory was lost or restored, a missing record may have revoked any token, so all tokens become
 void. "account token reissue --all" then issues a new one for each device. If the missing records turn
-up later, their messages are delivered, and "quarantine list" shows their other changes.`,
+up later, their messages are delivered, and "quarantine list" shows their other changes.
+
+At a machine of a group that has lost its majority, it continues from that machine's log, and bars the
+machines that it cannot reach. Stop those first. All tokens become void, and nothing turns up later.`,
 		Example: "  hypermesh accept-data-loss --dir /var/lib/hypermesh/keys --yes",
 		Args:    cobra.NoArgs,
 	}

@@ -16,7 +16,7 @@ func NewRoot() *cobra.Command {
 		newWhoamiCommand(), newDeviceCommand(), newPreferencesCommand(), newLeaveCommand())
 	addRoleCommands(root, "a relay's operator",
 		append(relay.NewCommands(), newInitCommand(), newAccountCommand(), newStatusCommand(), newPeersCommand(),
-			newBackupCommand(), newRebalanceCommand(), newRetireCommand(), newConfirmFirstStartCommand(), newConfirmShardCountCommand(), newDeclareRestoreCommand(), newAcceptDataLossCommand(), newQuarantineCommand())...)
+			newGroupCommand(), newBackupCommand(), newRebalanceCommand(), newRetireCommand(), newConfirmFirstStartCommand(), newConfirmShardCountCommand(), newDeclareRestoreCommand(), newAcceptDataLossCommand(), newQuarantineCommand())...)
 	addRoleCommands(root, "the graph's publishers", newNetworkCommand(), newGraphCommand(), newEpochCommand(), newEmbedCommand())
 	addRoleCommands(root, "developers", newClusterCommand())
 	return root

@@ -53,6 +53,9 @@ func writeRelayStatus(output io.Writer, status client.RelayStatus) {
 	defer table.Flush()
 	table.AddRow()
 	table.AddRow("relay", fmt.Sprintf("%s at %s", abbreviateID(status.RelayID), status.Endpoint))
+	if group := status.Group; group != nil {
+		table.AddRow("group", fmt.Sprintf("machine %s of %d; the leader, which has the accounts, is %s", group.Machine, len(group.Machines), cmp.Or(group.Shards[0].Leader, "unknown")))
+	}
 	table.AddRow("reached", status.Reached)
 	table.AddRow("version", fmt.Sprintf("%s, up %s", status.Version, time.Duration(status.UptimeSeconds)*time.Second))
 	for _, held := range status.HeldEpochs {

@@ -16,11 +16,12 @@ const ConditionsSignal = syscall.SIGUSR1
 // Conditions are faults that a relay injects into itself, so that one machine can stand in for
 // a wide-area network. Only a relay of a test network reads them.
 type Conditions struct {
-	RoundTrip   clock.Duration   `json:"round_trip,omitzero"`   // half of it delays each outgoing datagram
-	Loss        float64          `json:"loss,omitzero"`         // share of outgoing datagrams dropped
-	Blocked     []netip.AddrPort `json:"blocked,omitzero"`      // nothing is sent to these endpoints
-	ClockOffset clock.Duration   `json:"clock_offset,omitzero"` // added to calendar time
-	EpochDelay  clock.Duration   `json:"epoch_delay,omitzero"`  // added to the loading of each epoch
+	RoundTrip      clock.Duration   `json:"round_trip,omitzero"`       // half of it delays each outgoing datagram
+	GroupRoundTrip clock.Duration   `json:"group_round_trip,omitzero"` // likewise for the frames to the machines of its group
+	Loss           float64          `json:"loss,omitzero"`             // share of outgoing datagrams dropped
+	Blocked        []netip.AddrPort `json:"blocked,omitzero"`          // nothing is sent to these endpoints
+	ClockOffset    clock.Duration   `json:"clock_offset,omitzero"`     // added to calendar time
+	EpochDelay     clock.Duration   `json:"epoch_delay,omitzero"`      // added to the loading of each epoch
 }
 
 type conditionsFile struct {

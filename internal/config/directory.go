@@ -30,6 +30,7 @@ const (
 	KeyFile        = "relay.key"
 	AdminTokenFile = "admin.token"
 	AccountsFile   = "accounts.db" // see package accountstore
+	GroupFile      = "group.json"
 	ConditionsFile = "conditions.json"
 	LockFile       = "lock"
 	// AccountsJSONFile is where version 0.1 kept the accounts. Package accountstore migrates it.
@@ -82,7 +83,7 @@ func (d Directory) Create(settings Settings, network []byte) error {
 	}
 	if err := errors.Join(
 		atomicfile.WriteBytes(d.Resolve(NetworkFile), network, privateMode),
-		atomicfile.WriteBytes(d.Resolve(AdminTokenFile), []byte(message.GenerateToken()+"\n"), privateMode),
+		d.WriteAdminToken(message.GenerateToken()),
 	); err != nil {
 		return err
 	}

@@ -43,11 +43,14 @@ func (m *Member) followLeader(now clock.Instant, leader MemberID) {
 	m.postponeCampaign(now)
 }
 
-// postponeCampaign gives each voter other than the last leader its own slot. A draining one comes last.
+// postponeCampaign gives each voter other than the last leader its own slot. Draining ones come after all others.
 func (m *Member) postponeCampaign(now clock.Instant) {
 	slot := 0
 	for _, id := range m.active.listVoters() {
-		if id != m.election.leader && (id < m.config.ID || m.transfer.isDraining) {
+		if id != m.election.leader && id < m.config.ID {
+			slot++
+		}
+		if id != m.election.leader && m.transfer.isDraining {
 			slot++
 		}
 	}

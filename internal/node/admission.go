@@ -69,6 +69,15 @@ func (n *Node) checkAdmission(now clock.Instant) *message.Refusal {
 	return nil
 }
 
+// IsAdmitting reports whether the relay takes sends at present.
+func (n *Node) IsAdmitting(now clock.Instant) bool { return n.checkAdmission(now) == nil }
+
+// IsCurrent reports whether the node reaches the mesh and holds the epoch that its peers use, whatever the state of its log.
+func (n *Node) IsCurrent(now clock.Instant) bool {
+	epochs := n.Epochs
+	return n.hasResponsivePeer() && epochs.IsConfirmed(now) && (!epochs.HasManifest() || epochs.HasCaughtUp() && !epochs.IsBehind(now))
+}
+
 // CheckAccountName returns a refusal if name is a handle, and the active epoch may no longer say whose it is.
 func (n *Node) CheckAccountName(now clock.Instant, name string) *message.Refusal {
 	if n.Epochs.IsHandleCurrent(now, name) {

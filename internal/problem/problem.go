@@ -30,6 +30,8 @@ const (
 	ReplicationWarning   Code = "replication_warning"
 	MachineUnidentified  Code = "machine_unidentified"
 
+	GroupDegraded Code = "group_degraded"
+
 	EpochUnknown    Code = "epoch_unknown"
 	EpochLate       Code = "epoch_late"
 	EpochBehind     Code = "epoch_behind"

@@ -110,6 +110,7 @@ type configuration struct {
 	network    epoch.Network
 	key        *identity.PrivateKey // nil until the directory is locked
 	adminToken string
+	group      *config.Group // nil unless the relay is a machine of one
 }
 
 func loadConfiguration(directory config.Directory) (loaded configuration, err error) {
@@ -121,6 +122,9 @@ func loadConfiguration(directory config.Directory) (loaded configuration, err er
 		return loaded, fmt.Errorf("%s: %w", directory.Resolve(config.SettingsFile), err)
 	}
 	if loaded.network, err = ReadNetwork(directory.Resolve(config.NetworkFile)); err != nil {
+		return loaded, err
+	}
+	if loaded.group, err = directory.ReadGroup(); err != nil {
 		return loaded, err
 	}
 	loaded.adminToken, err = directory.ReadAdminToken()

@@ -14,7 +14,7 @@ import (
 // goroutine. Otherwise each datagram is copied to an inbox, so that no shard delays another.
 func (r *Relay) handleDatagrams(batch []udp.Datagram, hasMore bool) {
 	batch = slices.DeleteFunc(batch, func(datagram udp.Datagram) bool {
-		return r.distribution.HandleDatagram(datagram.Payload) || datagram.Endpoint == link.SiblingEndpoint
+		return r.distribution.HandleDatagram(datagram.Payload) || datagram.Endpoint == link.SiblingEndpoint || r.machine.takeDatagram(datagram)
 	})
 	shards := r.listShards()
 	for _, datagram := range batch {
@@ -33,6 +33,21 @@ func (r *Relay) handleDatagrams(batch []udp.Datagram, hasMore bool) {
 			}
 		})
 	}
+}
+
+// groupInstance is the transport.Instance.Index of a group's node. Its host has 0.
+const groupInstance = 1
+
+// takeDatagram reports whether datagram is not for the host. m may be nil.
+func (m *groupMachine) takeDatagram(datagram udp.Datagram) bool {
+	if m == nil {
+		return false
+	}
+	index, leading := transport.SelectInstance(datagram.Payload, m.host.shardIDs), m.leading.Load()
+	if leading != nil && index != 0 {
+		leading.primary.inbox.push(datagram.Endpoint, datagram.Payload)
+	}
+	return index == groupInstance && (leading != nil || transport.IsInitiation(datagram.Payload)) // the host reports a session as unknown
 }
 
 // sendToSibling passes a datagram from one shard to another in memory.

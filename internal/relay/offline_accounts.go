@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"time"
 
@@ -27,6 +28,9 @@ func CreateAccountOffline(directory config.Directory, account client.NewAccount)
 		return client.Enrolment{}, err
 	}
 	defer lock.Close()
+	if group, err := directory.ReadGroup(); group != nil || err != nil {
+		return client.Enrolment{}, cmp.Or(err, errors.New("a group keeps its accounts in its log, so it must run to create one"))
+	}
 	if err := ensureSavedKey(directory); err != nil {
 		return client.Enrolment{}, err
 	}

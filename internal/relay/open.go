@@ -48,7 +48,13 @@ func (r *Relay) open(ctx context.Context) error {
 	if err := r.openKey(); err != nil {
 		return err
 	}
-	r.shardKeys = deriveShardKeys(r.key)
+	if r.shardKeys = deriveShardKeys(r.key); r.group != nil {
+		r.machine = newGroupMachine(r, *r.group)
+		r.shardKeys, r.limits.Process.MaxShards = []*identity.PrivateKey{r.key, groupInstance: r.machine.key}, 1
+		if err := r.machine.openLinks(); err != nil {
+			return err
+		}
+	}
 	for _, key := range r.shardKeys {
 		r.shardIDs = append(r.shardIDs, identity.RelayID(key.Public()))
 	}

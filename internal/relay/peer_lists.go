@@ -25,8 +25,8 @@ func (r *Relay) getPeerListPath(shardIndex int) string {
 }
 
 // readPeerList ignores a missing or damaged file, because the list only makes a start faster.
-func (r *Relay) readPeerList(shardIndex int) (list overlay.PeerList) {
-	if data, err := smallfile.ReadAtMost(r.getPeerListPath(shardIndex), maxPeerListFileSize); err == nil {
+func readPeerList(path string) (list overlay.PeerList) {
+	if data, err := smallfile.ReadAtMost(path, maxPeerListFileSize); err == nil {
 		_ = list.UnmarshalBinary(data)
 	}
 	return list
@@ -40,9 +40,7 @@ func (r *Relay) maintainPeerLists(ctx context.Context) {
 		for _, s := range r.listShards() {
 			var list overlay.PeerList
 			s.ReadNode(func(n *node.Node) { list, areAllJoined = n.Overlay.ListPeers(), areAllJoined && n.Overlay.IsJoined() })
-			if len(list) > 0 && !list.HasSamePeers(r.readPeerList(s.index)) {
-				r.writePeerList(s.index, list)
-			}
+			r.savePeerList(r.getPeerListPath(s.index), list)
 		}
 		if areAllJoined {
 			interval = min(2*interval, maxPeerListInterval)
@@ -50,13 +48,17 @@ func (r *Relay) maintainPeerLists(ctx context.Context) {
 	}
 }
 
-func (r *Relay) writePeerList(shardIndex int, list overlay.PeerList) {
-	err := atomicfile.Write(r.getPeerListPath(shardIndex), 0o600, func(file *os.File) error {
+// savePeerList keeps the saved list if list is empty or has the same peers.
+func (r *Relay) savePeerList(path string, list overlay.PeerList) {
+	if len(list) == 0 || list.HasSamePeers(readPeerList(path)) {
+		return
+	}
+	err := atomicfile.Write(path, 0o600, func(file *os.File) error {
 		data, _ := list.MarshalBinary() // never fails
 		_, err := file.Write(data)
 		return err
 	})
 	if err != nil {
-		r.logger.Warn("the peer list was not saved", "shard", shardIndex, "error", err)
+		r.logger.Warn("the peer list was not saved", "path", path, "error", err)
 	}
 }

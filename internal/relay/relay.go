@@ -30,39 +30,56 @@ const (
 	drainPollInterval = 20 * time.Millisecond
 )
 
-// Relay is a running relay: one or more shards behind one socket and one API.
-type Relay struct {
-	configuration
+// process is what a relay shares with the terms of its group.
+type process struct {
 	platform     Platform
 	systemClock  *systemClock
-	running      context.Context         // ends when the relay stops
-	fail         context.CancelCauseFunc // stops the relay
 	logger       *slog.Logger
 	names        *nameTable
 	socket       Socket
 	conditions   atomic.Pointer[conditions]
-	accounts     *accountDriver
-	destinations *destinations
 	distribution *distribution.Service
 	epochs       *sharedEpochs
-	pusher       *webpush.Pusher
 	linkListener *linkconn.Listener
+
+	exchangeCount    atomic.Int64 // see api.Config
+	hasSocketBacklog atomic.Bool  // see driver
+}
+
+func newProcess(platform Platform, logger *slog.Logger) *process {
+	p := &process{platform: platform, systemClock: newSystemClock(platform.Clock), logger: logger, linkListener: linkconn.NewListener()}
+	p.conditions.Store(&conditions{})
+	return p
+}
+
+// Relay is a running relay: one or more shards behind one socket and one API.
+type Relay struct {
+	configuration
+	*process
+	running      context.Context         // ends when the relay stops
+	fail         context.CancelCauseFunc // stops the relay
+	accounts     *accountDriver
+	destinations *destinations
+	pusher       *webpush.Pusher
 	apiListener  net.Listener
 	background   sync.WaitGroup
 	cleanups     []func() // run in reverse order
 
-	primary          *shard // the first shard, which has the relay's own key
-	shards           atomic.Pointer[[]*shard]
-	shardKeys        []*identity.PrivateKey // of api.MaxShards shards, running or not
-	saveNewKey       func() error           // nil unless this process has generated the key; see openKey
-	shardIDs         []identity.RelayID     // likewise
-	placement        *accounts.Placement
-	search           *shardSearch
-	hosting          node.HostingIndex
-	sharedKeys       *sealing.SharedKeys // nil while there is one shard
-	maintenance      sync.WaitGroup      // of the goroutines that may start or use shards
-	exchangeCount    atomic.Int64        // see api.Config
-	hasSocketBacklog atomic.Bool         // see driver
+	machine      *groupMachine           // nil unless the relay is the host of one
+	stopServing  context.CancelCauseFunc // ends the API, and then the relay
+	entryMutex   commitMutex             // held while the relay creates or joins a group
+	isRestarting bool                    // it has done so; guarded by entryMutex
+
+	primary     *shard // the first shard, which has the relay's own key
+	shards      atomic.Pointer[[]*shard]
+	shardKeys   []*identity.PrivateKey // of api.MaxShards shards, running or not
+	saveNewKey  func() error           // nil unless this process has generated the key; see openKey
+	shardIDs    []identity.RelayID     // likewise
+	placement   *accounts.Placement
+	search      *shardSearch
+	hosting     node.HostingIndex
+	sharedKeys  *sealing.SharedKeys // nil while there is one shard
+	maintenance sync.WaitGroup      // of the goroutines that may start or use shards
 
 	reachability reachabilityReport // guarded by the mutex of primary
 }
@@ -70,25 +87,29 @@ type Relay struct {
 // Run runs the relay whose keys are in directory. When ctx ends it drains the relay and returns
 // nil. It returns early with an error if the relay cannot continue safely.
 func Run(ctx context.Context, platform Platform, directory config.Directory, logger *slog.Logger) error {
-	for {
-		err := runGeneration(ctx, platform, directory, logger)
-		if !errors.Is(err, replica.ErrGenerationTooLow) || ctx.Err() != nil {
+	for err := error(nil); ; {
+		err = runGeneration(ctx, platform, directory, logger, errors.Is(err, errGroupCreated))
+		if !errors.Is(err, replica.ErrGenerationTooLow) && !errors.Is(err, errGroupCreated) && !errors.Is(err, errGroupJoined) || ctx.Err() != nil {
 			return err
 		}
 		logger.Warn("relay is restarting", "reason", err)
 	}
 }
 
-// runGeneration is Run, but also returns if the relay needs a higher generation.
-func runGeneration(ctx context.Context, platform Platform, directory config.Directory, logger *slog.Logger) error {
+// runGeneration is Run, but also returns if the relay needs a higher generation, or has entered a group.
+func runGeneration(ctx context.Context, platform Platform, directory config.Directory, logger *slog.Logger, createsGroup bool) error {
 	loaded, err := loadConfiguration(directory)
 	if err != nil {
 		return err
 	}
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
-	relay := newRelay(running, fail, platform, loaded, logger)
+	relay := newRelay(running, fail, loaded, newProcess(platform, logger))
 	defer relay.close()
 	if err := relay.open(running); err != nil {
+		return err
+	}
+	handler, err := relay.openAPI(createsGroup)
+	if err != nil {
 		return err
 	}
 	logger.Info("relay started", "id", relay.key.Public(), "listen", loaded.settings.Listen, "api", loaded.settings.APIListen,
@@ -99,33 +120,56 @@ func runGeneration(ctx context.Context, platform Platform, directory config.Dire
 	relay.maintenance.Go(func() { relay.maintainPeerLists(running) })
 	relay.background.Go(func() { relay.followNames(running) })
 
-	serving, stopServing := context.WithCancel(running)
-	defer stopServing()
+	serving, stopServing := context.WithCancelCause(running)
+	relay.stopServing = stopServing
+	defer stopServing(nil)
 	defer context.AfterFunc(ctx, func() {
 		relay.drain(running)
-		stopServing()
+		stopServing(nil)
 	})()
-	seed, admin := relay.key.Seed(), administration{relay.accounts, relay}
-	err = api.Serve(serving, relay.apiListener, api.Config{
-		Backend: relay, Administration: admin, PushKey: relay.pusher.PublicKey(),
-		ReadClock: func() time.Time {
-			return relay.systemClock.readCalendar().Add(relay.conditions.Load().ClockOffset.Duration)
-		},
-		ExchangeCount: &relay.exchangeCount, CountReservedDescriptors: countReservedDescriptors,
-		CheckNotImported: admin.checkNotImported,
-		AdminToken:       loaded.adminToken, TicketSecret: seed[:], Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
-	})
+	err = handler.Serve(serving, relay.apiListener)
 	relay.pollUntil(running, func(_ clock.Instant, n *node.Node) bool { return n.Replication.Shutdown() })
+	if cause := context.Cause(serving); !errors.Is(cause, context.Canceled) {
+		return errors.Join(cause, err)
+	}
 	return errors.Join(context.Cause(running), err)
 }
 
-func newRelay(running context.Context, fail context.CancelCauseFunc, platform Platform, loaded configuration, logger *slog.Logger) *Relay {
-	r := &Relay{
-		configuration: loaded, platform: platform, systemClock: newSystemClock(platform.Clock), running: running, fail: fail, logger: logger,
-		linkListener: linkconn.NewListener(),
+// openAPI also starts the relay's part in its group, whose terms share the API's handler.
+func (r *Relay) openAPI(createsGroup bool) (*api.Handler, error) {
+	m := r.machine
+	if m == nil {
+		return api.NewHandler(r.configureAPI(r.key))
 	}
+	configured := r.configureAPI(m.key)
+	configured.Group, configured.Backend, configured.Administration = m, machineBackend{r, m}, machineAdministration{administration{r.accounts, r}, m}
+	handler, err := api.NewHandler(configured)
+	if err == nil {
+		err = m.open(createsGroup)
+	}
+	if err == nil {
+		r.maintenance.Go(func() { m.runTerms(handler) })
+	}
+	return handler, err
+}
+
+// configureAPI takes the key from which tickets are derived.
+func (r *Relay) configureAPI(key *identity.PrivateKey) api.Config {
+	seed, admin := key.Seed(), administration{r.accounts, r}
+	return api.Config{
+		Backend: r, Administration: admin, GroupAdministration: groupAdministration{r}, GetHome: r.getHome, PushKey: r.pusher.PublicKey(),
+		ReadClock: func() time.Time {
+			return r.systemClock.readCalendar().Add(r.conditions.Load().ClockOffset.Duration)
+		},
+		ExchangeCount: &r.exchangeCount, CountReservedDescriptors: countReservedDescriptors,
+		CheckNotImported: admin.checkNotImported,
+		AdminToken:       r.adminToken, TicketSecret: seed[:], Logger: r.logger, Settings: r.settings.API.ResolvePaths(r.directory.Resolve),
+	}
+}
+
+func newRelay(running context.Context, fail context.CancelCauseFunc, loaded configuration, shared *process) *Relay {
+	r := &Relay{configuration: loaded, process: shared, running: running, fail: fail}
 	r.destinations, r.search = newDestinations(r), &shardSearch{relay: r}
-	r.conditions.Store(&conditions{})
 	r.shards.Store(new([]*shard))
 	r.primary = r.newShard(0)
 	return r
@@ -135,7 +179,13 @@ func newRelay(running context.Context, fail context.CancelCauseFunc, platform Pl
 // in the log, and resume on the next start.
 func (r *Relay) drain(ctx context.Context) {
 	r.logger.Info("relay is draining")
-	r.notifyStopping()
+	if r.notifyStopping(); r.machine != nil {
+		r.machine.drain(ctx)
+	}
+	r.drainShards(ctx)
+}
+
+func (r *Relay) drainShards(ctx context.Context) {
 	r.pollUntil(ctx, func(_ clock.Instant, n *node.Node) bool {
 		n.StartDraining()
 		return !n.Delivery.HasMessagesInFlight()

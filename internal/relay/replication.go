@@ -35,6 +35,11 @@ func (r *Relay) checkMachineIdentity() []problem.Problem {
 }
 
 func (s *shard) addReplication(status *client.RelayStatus) (problems []problem.Problem) {
+	if s.node.Replicator == nil {
+		status.Shards[s.index].LogBytes = uint64(s.node.Log.End() - s.node.Log.Start())
+		status.LogBytes += status.Shards[s.index].LogBytes
+		return nil
+	}
 	replication := s.node.Replicator.Status()
 	status.Shards[s.index].LogBytes = uint64(replication.LogBytes)
 	status.LogBytes += uint64(replication.LogBytes)

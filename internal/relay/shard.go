@@ -57,48 +57,68 @@ func (r *Relay) newShard(index int) *shard {
 
 // openShard builds the node of a shard whose mutex is held.
 func (r *Relay) openShard(s *shard, hosted []node.Account, endpoints knownEndpoints) error {
+	keys, keysError := s.openDirectory(r.platform.OpenDirectory, getShardPath(string(r.directory), s.index))
+	data, dataError := s.openDirectory(r.platform.OpenDirectory, getShardPath(r.getDataDirectory(), s.index))
+	if err := errors.Join(keysError, dataError, r.openDriver(s)); err != nil {
+		return err
+	}
+	config := r.configureNode(s, hosted, endpoints)
+	config.Keys, config.Data, config.Machine, config.MayHaveRunElsewhere = keys, data, r.identifyMachine(data), r.mayHaveRunElsewhere(s.index)
+	config.FormerPeers = readPeerList(r.getPeerListPath(s.index))
+	config.Loader, config.EpochState = r.epochs.newLoader(s.postCompletion), r.distribution.State()
+	if r.machine != nil {
+		config.IsOwnMachine = r.machine.isOwnMachine
+	}
+	if s.index == 0 {
+		config.SaveEpochState, config.SaveNewKey = r.distribution.SaveState, r.saveNewKey
+	} else {
+		config.Logger = r.logger.With("shard", s.index)
+	}
+	opened, err := node.New(s.beginStep(), config)
+	if err != nil {
+		return err
+	}
+	opened.SetBoot(r.systemClock.describeBoot(data.BootID()))
+	r.connectNode(s, opened)
+	return nil
+}
+
+// openDriver gives a shard its output and its timer.
+func (r *Relay) openDriver(s *shard) error {
 	s.relayID = r.shardIDs[s.index]
 	sender, err := r.socket.NewSender(&s.counters)
 	if err != nil {
 		return err
 	}
 	s.output = &conditionedOutput{Sender: sender, conditions: &r.conditions, sendToSibling: r.sendToSibling}
-	keys, keysError := s.openDirectory(r.platform.OpenDirectory, getShardPath(string(r.directory), s.index))
-	data, dataError := s.openDirectory(r.platform.OpenDirectory, getShardPath(r.getDataDirectory(), s.index))
-	if err := errors.Join(keysError, dataError); err != nil {
-		return err
+	if s.timer, err = r.platform.Clock.NewTimer(s.handleTimer); err == nil {
+		s.cleanups = append(s.cleanups, s.timer.Close)
 	}
-	if s.timer, err = r.platform.Clock.NewTimer(s.handleTimer); err != nil {
-		return err
-	}
-	s.cleanups = append(s.cleanups, s.timer.Close)
+	return err
+}
+
+// configureNode returns what a node needs besides its log and its epochs.
+func (r *Relay) configureNode(s *shard, hosted []node.Account, endpoints knownEndpoints) node.Config {
 	config := node.Config{
 		Key: r.shardKeys[s.index], Network: r.network, Accounts: hosted, Limits: r.limits.Limits,
 		Advertise: endpoints.advertised, Bootstrap: endpoints.bootstrap, Remembered: endpoints.remembered.Endpoints, RememberedIPv6: endpoints.remembered.IPv6Endpoints,
-		FormerPeers: r.readPeerList(s.index),
-		Instance:    transport.Instance{Index: s.index, Relays: r.shardIDs}, Hosting: &r.hosting,
+		Instance: transport.Instance{Index: s.index, Relays: r.shardIDs, IsIndependent: r.group != nil}, Hosting: &r.hosting,
 		LocalEndpoints: r.listLocalEndpoints(), Streams: conditionedStreams{s.streams, &r.conditions},
-		Output: s.output, Keys: keys, Data: data, Machine: r.identifyMachine(data), Offload: s.offload,
-		Loader: r.epochs.newLoader(s.postCompletion), ListRenamed: r.distribution.NewRenameLister(s.postCompletion), EpochState: r.distribution.State(),
-		MayHaveRunElsewhere: r.mayHaveRunElsewhere(s.index),
-		WakeDevice:          r.pusher.Wake, Wall: s.readWallClock, Random: &s.random, Counters: &s.counters, Logger: r.logger,
+		Output: s.output, Offload: s.offload, ListRenamed: r.distribution.NewRenameLister(s.postCompletion),
+		WakeDevice: r.pusher.Wake, Wall: s.readWallClock, Random: &s.random, Counters: &s.counters, Logger: r.logger,
 	}
 	r.accounts.coordinator.ConnectNode(s.index, &config)
-	if s.index == 0 {
-		config.SaveEpochState, config.SaveNewKey = r.distribution.SaveState, r.saveNewKey
-	} else {
-		config.Logger = r.logger.With("shard", s.index)
-	}
 	// Each worker that has no processor of its own delays every step of a commit by a time slice.
 	config.Limits.Delivery.AgreementWorkers = min(config.Limits.Delivery.AgreementWorkers, runtime.NumCPU())
-	if s.node, err = node.New(s.beginStep(), config); err != nil {
-		return err
-	}
-	s.node.SetBoot(r.systemClock.describeBoot(data.BootID()))
-	s.connections = linkconn.New(r.running, s.node.Transport, s.postCompletion, r.linkListener)
-	s.node.Transport.Register(link.ProtocolConnection, s.connections)
+	return config
+}
+
+// connectNode adds the protocols that need the process, and schedules the node's first step.
+func (r *Relay) connectNode(s *shard, opened *node.Node) {
+	s.node, s.connections = opened, linkconn.New(r.running, opened.Transport, s.postCompletion, r.linkListener)
+	opened.Transport.Register(link.ProtocolConnection, s.connections)
+	opened.Transport.Register(link.ProtocolImportCancellation, r.destinations.service.NewHandler(s.relayID, opened.ExternalLinks(), opened.Overlay.IsEndpointAllowed))
 	s.timer.Reset(0)
-	return nil
 }
 
 // dialOverLink uses the first shard that has a link to relay.

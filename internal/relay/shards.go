@@ -3,6 +3,7 @@ package relay
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -10,8 +11,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/accounts"
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
-	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/node"
 )
 
@@ -33,11 +34,12 @@ func (r *Relay) openAccounts() error {
 		return err
 	}
 	reserveHugeHeap(len(records))
-	r.accounts = newAccountDriver(accounts.Config{
-		Network: r.network.ID(), RelayIDs: r.shardIDs, Limits: r.limits.Process.Limits, Store: store, Process: shardProcess{r}, Destinations: r.destinations,
-		Random: rand.Reader, Wall: func(clock.Instant) time.Time { return time.Now() }, Logger: r.logger,
-	})
-	r.cleanups, r.placement = append(r.cleanups, r.accounts.coordinator.Close), r.accounts.coordinator.GetPlacement()
+	if r.machine != nil && len(records) > 0 && !r.network.Test {
+		return fmt.Errorf("%s has both %s and accounts, such as %q, expected only one of them", r.directory, config.GroupFile, records[0].Handle)
+	} else if r.machine != nil {
+		r.machine.initialAccounts, records = records, nil
+	}
+	r.createCoordinator(store)
 	hosted, err := r.accounts.coordinator.PlaceRecords(records, storedCount)
 	if err != nil {
 		return err
@@ -52,11 +54,20 @@ func (r *Relay) openAccounts() error {
 	return nil
 }
 
+// createCoordinator takes nil for the store of a group.
+func (r *Relay) createCoordinator(store accounts.Store) {
+	r.accounts = newAccountDriver(accounts.Config{
+		Network: r.network.ID(), RelayIDs: r.shardIDs, Limits: r.limits.Process.Limits, Store: store, Process: shardProcess{r}, Destinations: r.destinations,
+		Random: rand.Reader, Wall: func(clock.Instant) time.Time { return time.Now() }, Logger: r.logger,
+	})
+	r.cleanups, r.placement = append(r.cleanups, r.accounts.coordinator.Close), r.accounts.coordinator.GetPlacement()
+}
+
 // startShards adds one shard for each list of accounts. The caller excludes other calls, and close.
 func (r *Relay) startShards(hosted [][]node.Account) error {
 	endpoints := r.getKnownEndpoints()
 	existing, added := r.listShards(), make([]*shard, len(hosted))
-	if len(existing)+len(added) > 1 {
+	if len(existing)+len(added) > 1 || r.machine != nil {
 		r.primary.ReadNode(func(*node.Node) { r.primary.processors.useAll() })
 	}
 	for offset := range added {
@@ -71,9 +82,7 @@ func (r *Relay) startShards(hosted [][]node.Account) error {
 	for offset, s := range added {
 		drivers[offset] = s
 		openers.Go(func() {
-			if failures[offset] = r.openShard(s, hosted[offset], endpoints); failures[offset] == nil {
-				s.node.Transport.Register(link.ProtocolImportCancellation, r.destinations.service.NewHandler(s.relayID, s.node.ExternalLinks(), s.node.Overlay.IsEndpointAllowed))
-			}
+			failures[offset] = r.openShard(s, hosted[offset], endpoints)
 		})
 	}
 	openers.Wait()

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
@@ -67,11 +68,12 @@ type Service struct {
 	startMutex sync.Mutex // orders starting a goroutine before Close waits for it
 	goroutines sync.WaitGroup
 
-	lastSource    epoch.Source       // that made progress in a failed download; belongs to the one outstanding fetch
-	deltaMutex    sync.Mutex         // anonymous requests may keep at most one worker busy
-	unsavedState  chan pendingState  // holds the latest state only
-	flushRequests chan chan struct{} // each is closed once the latest state is written
-	checkMutex    sync.Mutex         // held during a reachability check, which alone reads nonces
+	lastSource    epoch.Source           // that made progress in a failed download; belongs to the one outstanding fetch
+	deltaMutex    sync.Mutex             // anonymous requests may keep at most one worker busy
+	latestState   atomic.Pointer[[]byte] // of this run, for the nodes that start later
+	unsavedState  chan pendingState      // holds the latest state only
+	flushRequests chan chan struct{}     // each is closed once the latest state is written
+	checkMutex    sync.Mutex             // held during a reachability check, which alone reads nonces
 	nonces        chan bulk.Nonce
 
 	// The driver's mutex guards the remaining fields.

@@ -28,6 +28,9 @@ type pendingState struct {
 
 // State returns the value for epoch.Config.State.
 func (s *Service) State() []byte {
+	if latest := s.latestState.Load(); latest != nil {
+		return *latest
+	}
 	state, err := smallfile.ReadAtMost(s.config.StatePath, maxStateSize)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.config.Logger.Warn("cannot read saved manifests; requesting them from peers", "error", err)
@@ -37,6 +40,7 @@ func (s *Service) State() []byte {
 
 // SaveState is the value for epoch.Config.SaveState. It does not block.
 func (s *Service) SaveState(state []byte) {
+	s.latestState.Store(&state)
 	select {
 	case <-s.unsavedState:
 	default:

@@ -18,6 +18,22 @@ func appendFrame(buffer, frame []byte) []byte {
 	return append(binary.LittleEndian.AppendUint16(buffer, uint16(len(frame))), frame...)
 }
 
+// After the two machines have named themselves, a sender's frames start with a frameKind. Unknown ones are skipped.
+type frameKind uint8
+
+const (
+	kindMemberFrame  frameKind = iota
+	kindDocumentPart           // further parts follow
+	kindDocumentEnd
+)
+
+// maxDocumentSize is the limit of Link.SendDocument, in bytes.
+const maxDocumentSize = 16 << 20
+
+func appendKindFrame(buffer []byte, kind frameKind, body []byte) []byte {
+	return append(append(binary.LittleEndian.AppendUint16(buffer, uint16(1+len(body))), byte(kind)), body...)
+}
+
 // frameReader reads frames without copying them.
 type frameReader struct{ input *bufio.Reader }
 

@@ -35,6 +35,12 @@ type peer struct {
 	inboundCount atomic.Int32         // of its connections to this machine
 }
 
+func newPeer(network *Network, machine Machine) *peer {
+	p := &peer{network: network}
+	p.machine.Store(&machine)
+	return p
+}
+
 // Link is one connection to another machine, from its handshake until it fails or falls silent.
 type Link struct {
 	lifetime  context.Context
@@ -53,12 +59,25 @@ func (l *Link) RoundTrip(request *http.Request) (*http.Response, error) {
 	return l.transport.RoundTrip(request)
 }
 
-func (l *Link) queueFrame(frame []byte) {
+// SendDocument queues up to 16 MiB for the other machine's Config.HandleDocument, or drops them. It does not block.
+func (l *Link) SendDocument(document []byte) {
+	if len(document) <= maxDocumentSize {
+		l.queueFrames(kindDocumentEnd, document)
+	}
+}
+
+// queueFrames splits body if it exceeds one frame. The last part has kind.
+func (l *Link) queueFrames(kind frameKind, body []byte) {
+	const maxBodySize = maxFrameSize - 1
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.queue) < maxQueuedBytes {
-		l.queue = appendFrame(l.queue, frame)
+	if len(l.queue) >= maxQueuedBytes {
+		return
 	}
+	for ; len(body) > maxBodySize; body = body[maxBodySize:] {
+		l.queue = appendKindFrame(l.queue, kindDocumentPart, body[:maxBodySize])
+	}
+	l.queue = appendKindFrame(l.queue, kind, body)
 	select {
 	case l.hasFrames <- struct{}{}:
 	default:

@@ -12,6 +12,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -51,6 +52,8 @@ type Config struct {
 
 	// HandleFrame takes a frame that another machine has passed to Send. It must not retain it.
 	HandleFrame func(from group.MemberID, frame []byte)
+	// HandleDocument takes an argument of Link.SendDocument. It must not block.
+	HandleDocument func(document []byte)
 	// HandleJoin decides on a machine with a valid invitation.
 	HandleJoin func(ctx context.Context, joining Machine) (Admission, error)
 	// HandleLinkChange is called when a result of FindLink has changed. It must not block.
@@ -83,6 +86,9 @@ func New(ctx context.Context, config Config) (*Network, error) {
 	derived, err := deriveCredentials(config.Seed)
 	n := &Network{config: config, credentials: derived, forwarded: make(chan net.Conn), peers: map[group.MemberID]*peer{}}
 	n.running, n.stop = context.WithCancel(ctx)
+	for _, other := range config.Others {
+		n.peers[other.ID] = newPeer(n, other)
+	}
 	return n, err
 }
 
@@ -90,8 +96,8 @@ func New(ctx context.Context, config Config) (*Network, error) {
 func (n *Network) Start() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for _, other := range n.config.Others {
-		n.setMachineLocked(other)
+	for _, other := range n.peers {
+		n.goroutines.Go(other.maintainLink)
 	}
 	n.goroutines.Go(n.acceptConnections)
 }
@@ -140,17 +146,16 @@ func (n *Network) setMachineLocked(machine Machine) (hasChanged bool) {
 	if existing := n.peers[machine.ID]; existing != nil {
 		return *existing.machine.Swap(&machine) != machine
 	}
-	added := &peer{network: n}
-	added.machine.Store(&machine)
+	added := newPeer(n, machine)
 	n.peers[machine.ID] = added
 	n.goroutines.Go(added.maintainLink)
 	return true
 }
 
-// Send queues a frame of 1 to 65,535 bytes for a machine, or drops it. It does not block.
+// Send queues a frame of at most group.MaxFrameSize bytes for a machine, or drops it. It does not block.
 func (n *Network) Send(to group.MemberID, frame []byte) {
 	if link := n.FindLink(to); link != nil {
-		link.queueFrame(frame)
+		link.queueFrames(kindMemberFrame, frame)
 	}
 }
 
@@ -214,12 +219,20 @@ func (n *Network) receiveFrames(connection *tls.Conn) error {
 	source.inboundCount.Add(1)
 	defer source.inboundCount.Add(-1)
 	n.goroutines.Go(func() { n.sendKeepalives(connection) })
-	for {
-		frame, err := reader.readFrame()
-		if err != nil {
+	for document := []byte(nil); ; {
+		switch frame, err := reader.readFrame(); {
+		case err != nil:
 			return err
-		} else if len(frame) > 0 {
-			n.config.HandleFrame(sender.ID, frame)
+		case len(frame) == 0:
+		case len(document) > maxDocumentSize:
+			return io.ErrShortBuffer
+		case frameKind(frame[0]) == kindMemberFrame:
+			n.config.HandleFrame(sender.ID, frame[1:])
+		case frameKind(frame[0]) == kindDocumentPart:
+			document = append(document, frame[1:]...)
+		case frameKind(frame[0]) == kindDocumentEnd:
+			n.config.HandleDocument(append(document, frame[1:]...))
+			document = nil
 		}
 	}
 }

@@ -1,0 +1,200 @@
+package command
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/cli"
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+func newGroupCommand() *cobra.Command {
+	command := newCommandGroup("group", "Run one relay on several machines, so that it survives the loss of any")
+	connection := addConnectionFlags(command)
+	command.AddCommand(newGroupCreateCommand(connection), newGroupInviteCommand(connection), newGroupJoinCommand(connection),
+		newGroupStatusCommand(connection), newGroupDrainCommand(connection), newGroupReplaceCommand(connection), newGroupRemoveCommand(connection))
+	return command
+}
+
+// runGroupCall is runAdminCall for a command whose argument is no account.
+func runGroupCall[T any](connection *connectionFlags, call func(context.Context, *client.Admin, []string) (T, error), writeText func(io.Writer, T)) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		admin, err := connection.connectAdmin("")
+		if err != nil {
+			return err
+		}
+		result, err := call(command.Context(), admin, arguments)
+		return printOutcome(command, result, err, writeText)
+	}
+}
+
+func newGroupStatusCommand(connection *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "status",
+		Short:   "Show a group's machines, its leader, and how many more machines it can lose",
+		Example: "  hypermesh group status",
+		Args:    cobra.NoArgs,
+		RunE: runGroupCall(connection, func(ctx context.Context, admin *client.Admin, _ []string) (client.GroupStatus, error) {
+			return admin.GetGroupStatus(ctx)
+		}, writeGroupStatus),
+	}
+}
+
+func writeGroupStatus(output io.Writer, status client.GroupStatus) {
+	for _, shard := range status.Shards {
+		if shard.Outage != "" {
+			fmt.Fprintf(output, "! Group %s is not served, as far as %s knows: %s.\n\n", abbreviateID(status.RelayID), status.Machine, cli.EscapeText(shard.Outage))
+		} else {
+			fmt.Fprintf(output, "Group %s is led by %s in term %d, and can lose %d more of its machines.\n\n", abbreviateID(status.RelayID), shard.Leader, shard.Term, shard.SpareVoters)
+		}
+		table := cli.NewTable(output)
+		table.AddRow("ID", "NAME", "ADDRESS", "URL", "ROLE", "STATE")
+		for _, machine := range status.Machines {
+			table.AddRow(machine.ID, machine.Name, machine.Address, machine.URL, machine.Role, describeMachineState(machine, shard))
+		}
+		table.Flush()
+	}
+}
+
+func describeMachineState(machine client.GroupMachine, shard client.GroupShard) string {
+	index := slices.IndexFunc(shard.Followers, func(follower client.GroupFollower) bool { return follower.Machine == machine.Name })
+	switch {
+	case machine.Name == shard.Leader:
+		return "leader"
+	case !machine.Reachable:
+		return "unreachable"
+	case index < 0:
+		return "reachable"
+	}
+	switch follower := shard.Followers[index]; {
+	case !follower.Responsive:
+		return "rejoining or unresponsive"
+	case !follower.CaughtUp:
+		return fmt.Sprintf("copying, %.1f MiB behind", float64(follower.LagBytes)/(1<<20))
+	case !follower.CanLead:
+		return "following; draining or replaying"
+	}
+	return "following"
+}
+
+func newGroupDrainCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain [NAME]",
+		Short: "Make a machine hand the group over, and fail its readiness check",
+		Long: `The machine still stores the log, votes and forwards requests, and leads only if no other can.
+That lasts until its process ends. Without NAME, it is the machine that the command talks to.
+A relay does the same by itself on SIGTERM.`,
+		Example: "  hypermesh group drain b\n  hypermesh group drain b --undo",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	isUndone := command.Flags().Bool("undo", false, "let the machine lead again")
+	command.RunE = runGroupCall(connection, func(ctx context.Context, admin *client.Admin, arguments []string) (client.GroupStatus, error) {
+		if len(arguments) == 0 {
+			status, err := admin.GetStatus(ctx)
+			if err != nil || status.Group == nil {
+				return admin.GetGroupStatus(ctx) // which has the refusal
+			}
+			arguments = []string{status.Group.Machine}
+		}
+		if err := admin.SetDraining(ctx, arguments[0], !*isUndone); err != nil {
+			return client.GroupStatus{}, err
+		}
+		return waitForGroup(ctx, command.ErrOrStderr(), admin, describeOutage)
+	}, writeGroupStatus)
+	return command
+}
+
+func describeOutage(status client.GroupStatus) string {
+	var outages []string
+	for _, shard := range status.Shards {
+		if shard.Outage != "" {
+			outages = append(outages, shard.Outage)
+		}
+	}
+	return strings.Join(outages, "; ")
+}
+
+func newGroupReplaceCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replace OLD --with NEW",
+		Short: "Exchange a machine, which may be dead, for one that has joined",
+		Long: `First let the new machine join. This command waits until it has copied the log, and then removes the old one.
+The group goes on meanwhile. An interrupted command does not stop the change.`,
+		Example: "  hypermesh group join invitation --name d --address 10.0.0.4:7402   # on the new machine\n  hypermesh group replace b --with d",
+		Args:    cobra.ExactArgs(1),
+	}
+	successor := command.Flags().String("with", "", "the `name` of the new machine")
+	cli.RequireFlags(command, "with")
+	command.RunE = runRemoval(command, connection, successor)
+	return command
+}
+
+func newGroupRemoveCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "remove NAME",
+		Short:   "Remove a machine, which may be dead, without a replacement",
+		Long:    "A group keeps at least two voters, and needs three to survive the loss of one.\nThe removed machine still has all keys: erase its disks.",
+		Example: "  hypermesh group remove d",
+		Args:    cobra.ExactArgs(1),
+	}
+	command.RunE = runRemoval(command, connection, new(string))
+	return command
+}
+
+func runRemoval(command *cobra.Command, connection *connectionFlags, successor *string) func(*cobra.Command, []string) error {
+	return runGroupCall(connection, func(ctx context.Context, admin *client.Admin, arguments []string) (client.GroupStatus, error) {
+		if err := admin.RemoveMachine(ctx, arguments[0], *successor); err != nil {
+			return client.GroupStatus{}, err
+		}
+		return waitForGroup(ctx, command.ErrOrStderr(), admin, func(status client.GroupStatus) string {
+			if slices.ContainsFunc(status.Machines, func(machine client.GroupMachine) bool { return machine.Name == arguments[0] }) {
+				return describePendingChange(status)
+			}
+			return ""
+		})
+	}, writeGroupStatus)
+}
+
+// describePendingChange returns what a change of the voters waits for.
+func describePendingChange(status client.GroupStatus) string {
+	if outage := describeOutage(status); outage != "" {
+		return outage
+	}
+	states := []string{"the voters are changing"}
+	for _, machine := range status.Machines {
+		if machine.Role == client.RoleLearner {
+			states = append(states, fmt.Sprintf("%s is %s", machine.Name, describeMachineState(machine, status.Shards[0])))
+		}
+	}
+	return strings.Join(states, "; ")
+}
+
+// waitForGroup returns the first status for which describeWait returns "". It tolerates the restart of the relay.
+func waitForGroup(ctx context.Context, progress io.Writer, admin *client.Admin, describeWait func(client.GroupStatus) string) (client.GroupStatus, error) {
+	const pollInterval, progressInterval, restartTimeout = 50 * time.Millisecond, 3 * time.Second, 20 * time.Second
+	for answeredAt, reportedAt := time.Now(), time.Now(); ; {
+		status, err := admin.GetGroupStatus(ctx)
+		if err == nil {
+			answeredAt = time.Now()
+			wait := describeWait(status)
+			if wait == "" {
+				return status, nil
+			} else if time.Since(reportedAt) >= progressInterval {
+				reportedAt = time.Now()
+				fmt.Fprintf(progress, "Waiting: %s.\n", cli.EscapeText(wait))
+			}
+		}
+		if time.Since(answeredAt) > restartTimeout {
+			return status, fmt.Errorf("the relay has not answered for %v; see its log: %w", restartTimeout, err)
+		} else if !clock.Sleep(ctx, pollInterval) {
+			return status, ctx.Err()
+		}
+	}
+}
