@@ -3,8 +3,6 @@ package api
 import (
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	"github.com/gammazero/deque"
 
@@ -19,14 +17,6 @@ const (
 	maxPageBytes = 96 << 10
 	// maxLoadsPerBatch bounds the disk reads that precede the write of a batch.
 	maxLoadsPerBatch = 64
-	// A feed with manySubscriptions reads largeBatchFactor times more in one batch, for the reason
-	// of maxCallsPerStep. Its memory is then still small beside that of the subscriptions.
-	manySubscriptions = 1024
-	largeBatchFactor  = 8
-	// So does a feed with as few as largeBatchFactor after it has waited starvedTurn for the mutex. Its failure notices
-	// would otherwise need more turns than their deadline leaves. Turns vary widely, so that lasts for several batches.
-	starvedTurn             = 500 * time.Millisecond
-	batchesAfterStarvedTurn = 16
 )
 
 var eventTypes = []message.EventType{
@@ -88,18 +78,11 @@ type pendingLoad struct {
 
 // eventBatch holds the events of one read, and their encoded form. A client has one only during a write.
 type eventBatch struct {
-	page    message.Page
-	runs    []eventRun
-	loads   []pendingLoad // empty outside readBatch
-	output  []byte        // empty while the batch is in the pool
-	isLarge bool
+	page   message.Page
+	runs   []eventRun
+	loads  []pendingLoad // empty outside readBatch
+	output []byte        // empty while the batch is in the pool
 }
-
-// The pools are separate, so that a slow client of one account never holds a large batch.
-var (
-	eventBatchPool      = sync.Pool{New: func() any { return new(eventBatch) }}
-	largeEventBatchPool = sync.Pool{New: func() any { return &eventBatch{isLarge: true} }}
-)
 
 // feed reads the events of one shard's accounts round-robin. It stores cursors, never a backlog:
 // unread events stay in the mailboxes, so a slow client costs constant memory.
@@ -126,11 +109,10 @@ type feed struct {
 	upcomingSessions []*message.Session
 
 	// Owned by the goroutine that calls readBatch.
-	batch             *eventBatch
-	limit, byteLimit  int
-	starvedBatchCount int
-	subscriptionCount int                   // as of the last batch
-	fillBatch         func(message.Service) // f.fillBatchLocked, bound once
+	batch            *eventBatch
+	limit, byteLimit int
+	turns            turnSizer
+	fillBatch        func(message.Service) // f.fillBatchLocked, bound once
 }
 
 func newFeed(shard Shard, filter typeFilter, notify func()) *feed {
@@ -190,26 +172,13 @@ func (f *feed) readBatch(batch *eventBatch, limit int) {
 	batch.page.OmitsSentDetails = !f.filter.acceptsType(message.EventSent)
 	batch.page.StopsAtDisk = true
 	batch.runs = batch.runs[:0]
-	factor := 1
-	if batch.isLarge {
-		factor = largeBatchFactor
-	}
-	f.batch, f.limit, f.byteLimit = batch, min(limit, factor*maxBatchSize), factor*maxPageBytes
-	start := time.Now()
+	f.batch, f.limit = batch, limit
+	f.turns.startWait()
 	f.shard.Query(f.fillBatch)
+	f.turns.endTurn(batch)
 	f.batch = nil
-	if time.Since(start) > starvedTurn {
-		f.starvedBatchCount = batchesAfterStarvedTurn
-	} else {
-		f.starvedBatchCount = max(0, f.starvedBatchCount-1)
-	}
 	f.runLoads(batch.loads) // for the next batch, which fillBatchLocked has announced
 	batch.loads = nil
-}
-
-// needsLargeBatch reports whether the next batch should come from largeEventBatchPool.
-func (f *feed) needsLargeBatch() bool {
-	return f.subscriptionCount >= manySubscriptions || f.starvedBatchCount > 0 && f.subscriptionCount >= largeBatchFactor
 }
 
 // countFreeEvents returns the number of events that the batch can take even if each has the largest body.
@@ -222,7 +191,8 @@ func (f *feed) countFreeEvents() int {
 }
 
 func (f *feed) fillBatchLocked(service message.Service) {
-	f.subscriptionCount = len(f.subscriptions)
+	unitCount := f.turns.startTurn(len(f.subscriptions))
+	f.limit, f.byteLimit = min(f.limit, unitCount*maxBatchSize), unitCount*maxPageBytes
 	f.queue.SetBaseCap(min(f.queue.Cap(), maxBatchSize)) // or it would shrink and grow in every batch
 	for count := range max(f.limit, maxBatchSize) {
 		if f.queue.Len() == 0 || f.countFreeEvents() <= 0 {

@@ -4,8 +4,6 @@ import (
 	"math"
 	"strconv"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -15,13 +13,9 @@ type diskShard struct {
 	Shard
 	message.Service
 	isOnDisk []bool
-	turn     time.Duration
 }
 
-func (s *diskShard) Query(work func(message.Service)) {
-	time.Sleep(s.turn)
-	work(s)
-}
+func (s *diskShard) Query(work func(message.Service)) { work(s) }
 
 func (*diskShard) PrefetchSessions([]*message.Session) {}
 
@@ -58,26 +52,4 @@ func TestAccountsWithEventsOnDiskShareOneBatchAndDelayNoOther(t *testing.T) {
 			t.Errorf("batch %d has %d events, expected %d", batchIndex, len(batch.page.Events), expectedCount)
 		}
 	}
-}
-
-func TestFeedOfSeveralAccountsTakesLargeBatchesWhileItsShardIsStarved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for accountCount, expectedCount := range map[int]int{1: 0, largeBatchFactor: batchesAfterStarvedTurn} {
-			shard := &diskShard{isOnDisk: make([]bool, 1), turn: time.Second}
-			events, largeCount := newFeed(shard, nil, func() {}), 0
-			for index := range accountCount {
-				events.subscribe(caller{handle: strconv.Itoa(index)}, "")
-			}
-			for range 2 * batchesAfterStarvedTurn {
-				events.readBatch(&eventBatch{}, math.MaxInt)
-				shard.turn = 0
-				if events.needsLargeBatch() {
-					largeCount++
-				}
-			}
-			if largeCount != expectedCount {
-				t.Errorf("with %d accounts, %d large batches followed one slow turn, expected %d", accountCount, largeCount, expectedCount)
-			}
-		}
-	})
 }

@@ -82,11 +82,11 @@ func (p *pageWriter) isFull() bool {
 // writeAvailable writes the whole page if the feed has an event for it, and otherwise nothing.
 // A failure after the first event ends the page, and the next request reports it.
 func (p *pageWriter) writeAvailable() (err error) {
-	batch := eventBatchPool.Get().(*eventBatch)
+	batch := allocateEventBatch(false)
 	batch.output = append(batch.output, pageStart...)
 	defer func() {
 		batch.output = batch.output[:0]
-		eventBatchPool.Put(batch)
+		releaseEventBatch(batch)
 	}()
 	for hasMore := true; hasMore && err == nil && !p.isFull(); {
 		p.events.readBatch(batch, p.limit-p.eventCount)

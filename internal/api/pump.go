@@ -42,15 +42,11 @@ func (p *pump) attachFeed(shard Shard, filter typeFilter) {
 
 func (p *pump) run() {
 	for count := p.notificationCount.Load(); count > 0; count = p.notificationCount.Add(-count) {
-		pool := &eventBatchPool
-		if p.events != nil && p.events.needsLargeBatch() {
-			pool = &largeEventBatchPool
-		}
-		batch := pool.Get().(*eventBatch)
+		batch := allocateEventBatch(p.events != nil && p.events.turns.wasLarge())
 		p.writeMutex.Lock()
 		p.writeAvailable(batch)
 		p.writeMutex.Unlock()
-		pool.Put(batch)
+		releaseEventBatch(batch)
 	}
 }
 
