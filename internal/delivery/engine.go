@@ -5,6 +5,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
+	"mosaiccommons.example/hypermesh/internal/delivery/load"
 	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/delivery/send"
@@ -55,6 +56,7 @@ func New(dependencies core.Dependencies) *Engine {
 		sealer:  sealing.NewSealer(dependencies.Random),
 		keyring: sealing.NewKeyring(shared.Limits.PairKeys, shared.Limits.AgreementWorkers, dependencies.Offload, shared.Counters.Agreements),
 	}
+	shared.Load = load.NewMeter(e.keyring.GetQueueDelay, dependencies.Admission.GetCongestion)
 	e.sender = send.New(send.Config{
 		Environment: shared, Events: events, Network: dependencies.Sender, Sealer: e.sealer, Keyring: e.keyring, Admission: dependencies.Admission,
 	})

@@ -31,6 +31,7 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 		return
 	}
 	queues, committed := &e.events.Commits, e.Log.Committed()
+	e.Load.RecordCommit(now, committed)
 	for count := 0; queues.HasPublicationBefore(committed); count++ {
 		if count%message.PrefetchCount == 0 {
 			e.sender.PrefetchPublications(committed)

@@ -17,7 +17,7 @@ func (e *Engine) newReceiver(dependencies core.Dependencies) *receive.Receiver {
 	limits := &e.Limits
 	return receive.New(receive.Config{
 		State: e.State, Log: e.Log, Host: receiverHost{e}, Epochs: &e.Epochs, Shortcuts: e.Shortcuts, Network: dependencies.Sender,
-		Sealer: e.sealer, Keyring: e.keyring, Wall: e.Wall, Counters: dependencies.Counters,
+		Sealer: e.sealer, Keyring: e.keyring, Load: e.Load, Wall: e.Wall, Counters: dependencies.Counters,
 		Malformed: e.Counters.Malformed, Unauthentic: e.Counters.Unauthentic,
 		Limits: receive.Limits{
 			MessageTimeout: limits.MessageTimeout.Duration, Retention: limits.Retention.Duration, AutoRetryPeriod: limits.AutoRetryPeriod.Duration,

@@ -68,6 +68,9 @@ const (
 	ClassIsolated
 	// ClassWaiting has or had a stalled recipient.
 	ClassWaiting
+	// ClassFollowing is behind its pair's messages of ClassWaiting, so its delay shows the outage and no overload.
+	// It counts as waiting, but does not pass that on: a pair that sends faster than it delivers is refused in the end.
+	ClassFollowing
 	classCount
 )
 
@@ -80,11 +83,11 @@ type Queue struct {
 // Len returns the number of pending messages.
 func (q *Queue) Len() int { return q.CountActive() + q.CountWaiting() }
 
-// CountActive returns the number of messages that are not of ClassWaiting.
+// CountActive returns the number of messages that are not waiting.
 func (q *Queue) CountActive() int { return int(q.counts[ClassShared] + q.counts[ClassIsolated]) }
 
-// CountWaiting returns the number of messages of ClassWaiting.
-func (q *Queue) CountWaiting() int { return int(q.counts[ClassWaiting]) }
+// CountWaiting returns the number of messages of ClassWaiting and ClassFollowing.
+func (q *Queue) CountWaiting() int { return int(q.counts[ClassWaiting] + q.counts[ClassFollowing]) }
 
 // Queues holds the queues that one message is in, beside the relay's.
 type Queues struct{ Sender, Destination, Pair *Queue }
@@ -96,7 +99,7 @@ type Request struct {
 	// NeedsAgreement reports whether the relay lacks the pair's key. It is called only in overload.
 	NeedsAgreement func() bool
 	Congestion     ratelimit.Congestion
-	CommitWait     time.Duration // of the oldest write that a client awaits
+	CommitWait     time.Duration // see load.Meter.GetCommitWait
 }
 
 // Controller is the admission control of one relay.
@@ -155,15 +158,16 @@ func (c *Controller) hasLongQueue(destination *Queue) bool {
 // Check returns why the message of request must be refused, or CauseNone.
 func (c *Controller) Check(now clock.Instant, request *Request) Cause {
 	sender, destination, pair, total := request.Sender, request.Destination, request.Pair, &c.total
+	mustWait := request.IsStalled || pair.counts[ClassWaiting] > 0
 	switch {
 	case ExceedsShare(pair.Len(), destination.Len(), c.limits.PerDestination):
 		return CauseDestinationFull
 	case request.Congestion.IsSevere():
 		return CauseCongestion
 	// A sender's share of a limit is larger than a destination's, so that one destination cannot fill it.
-	case request.IsStalled && ExceedsShare(max(sender.Len()/3, destination.Len()), total.Len(), c.limits.Pending/4*3):
+	case mustWait && ExceedsShare(max(sender.Len()/3, destination.Len()), total.Len(), c.limits.Pending/4*3):
 		return CauseWaitingFull
-	case request.IsStalled:
+	case mustWait:
 		return CauseNone
 	case total.Len() >= c.limits.Pending:
 		return CausePendingFull
@@ -204,7 +208,9 @@ func (c *Controller) Add(now clock.Instant, queues Queues, isStalled bool) Class
 	switch {
 	case isStalled:
 		class = ClassWaiting
-	case c.hasLongQueue(queues.Destination):
+	case queues.Pair.counts[ClassWaiting] > 0:
+		class = ClassFollowing
+	case c.hasLongQueue(queues.Destination) || queues.Destination.CountWaiting() > 0:
 		class = ClassIsolated
 	default:
 		queues.Destination.shortAt = now

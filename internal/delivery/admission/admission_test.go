@@ -75,3 +75,24 @@ func TestThroughputIsNotInflatedByBurstsOfReceipts(t *testing.T) {
 		t.Errorf("rate is %d, expected about 100", rate)
 	}
 }
+
+func TestOnlyMessagesBehindStalledOnesWait(t *testing.T) {
+	c, now, queues := New(Limits{1 << 20, 1 << 20, 1 << 20}), clock.Instant(time.Hour), newQueues()
+	addUntilRefused := func() (count int, cause Cause) {
+		for ; count < 1000; count++ {
+			if cause = c.Check(now, &Request{Queues: queues, Congestion: 2}); cause != CauseNone {
+				break
+			}
+			c.Add(now, queues, false)
+		}
+		return count, cause
+	}
+	stalled := c.Add(now, queues, true)
+	if count, cause := addUntilRefused(); cause != CauseNone {
+		t.Errorf("behind a stalled message, the cause is %d after %d messages, expected none", cause, count)
+	}
+	c.Remove(queues, stalled)
+	if count, cause := addUntilRefused(); cause != CauseSlowDestination || count != maxQueueSeconds*minWorkCount {
+		t.Errorf("after its delivery, the cause is %d after %d messages, expected CauseSlowDestination after %d", cause, count, maxQueueSeconds*minWorkCount)
+	}
+}

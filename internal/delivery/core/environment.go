@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/load"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
@@ -27,6 +28,7 @@ type Environment struct {
 	Counters   Counters
 	Epochs     EpochSet
 	Loader     Loader
+	Load       *load.Meter
 	Buffers    Buffers
 }
 

@@ -26,6 +26,7 @@ func (l *EventLog) appendEncoded(now clock.Instant, encoded []byte, urgent bool)
 	position := l.Log.Append(now, encoded, urgent)
 	if urgent {
 		l.Commits.UrgentEnd = position + 1
+		l.Load.RecordAppend(now, position+1)
 	}
 	return position
 }

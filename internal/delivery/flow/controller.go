@@ -37,7 +37,9 @@ type Config struct {
 	MessageLifetime time.Duration
 	// GetCongestion returns the congestion of the relay's links.
 	GetCongestion func(clock.Instant) ratelimit.Congestion
-	Random        *rand.Rand
+	// HasSpareCapacity reports whether neither the links nor another queue of the relay is congested.
+	HasSpareCapacity func(clock.Instant) bool
+	Random           *rand.Rand
 }
 
 // Controller is the flow control of one relay. It is a state machine without I/O.
@@ -46,6 +48,7 @@ type Controller struct {
 
 	urgent      list[Flow]
 	urgentBytes int64 // in flight
+	awaited     list[Flow]
 	ready       list[Destination]
 	window      window
 	pausedUntil clock.Instant // of scheduled requests; see congestedInterval
@@ -84,7 +87,7 @@ func (c *Controller) CloseFlow(now clock.Instant, f *Flow) {
 // RecordNewMessage makes the next requests of f urgent. The caller then calls Enqueue.
 func (c *Controller) RecordNewMessage(now clock.Instant, f *Flow) {
 	if now >= f.urgentUntil {
-		f.urgentCredit = 0
+		f.urgentCredit, f.awaitedBytes = 0, 0
 	}
 	f.urgentCredit, f.urgentUntil = max(f.urgentCredit+urgentRequestsPerMessage, minUrgentRequests), now.Add(urgentDuration)
 	if d := f.destination; d.state != StateOpen {
@@ -105,10 +108,16 @@ func (c *Controller) Enqueue(now clock.Instant, f *Flow) {
 	case isUrgent && d.state == StateOpen:
 		f.node.unlink()
 		c.urgent.pushBack(&f.node)
+	case c.isAwaited(now, f):
+		if f.node.list != &c.awaited {
+			f.node.unlink()
+			c.awaited.pushBack(&f.node)
+		}
 	case isUrgent && f != d.outage.hintedFlow: // it makes the best probe, because its latency still matters
 		f.node.unlink()
 		d.queue.pushFront(&f.node)
-	case f.node.list == nil:
+	case f.node.list != &d.queue:
+		f.node.unlink()
 		d.queue.pushBack(&f.node)
 	}
 	c.updateDestination(now, d)
@@ -124,15 +133,13 @@ func (c *Controller) Dequeue(now clock.Instant, f *Flow) {
 
 // updateDestination queues d if it can send, and otherwise has it wait for an answer or its probe.
 func (c *Controller) updateDestination(now clock.Instant, d *Destination) {
-	probeAt := clock.Never
+	sendAt := clock.Never
 	switch {
 	case d.queue.isEmpty():
 		d.node.unlink()
 	case !d.canSend(now):
 		d.node.unlink()
-		if d.state != StateOpen {
-			probeAt = d.outage.probeAt
-		}
+		sendAt = d.getSendTime()
 	case d.state != StateOpen && d.queue.front.item.isUrgent(now):
 		c.urgent.pushBack(&d.queue.popFront().node)
 		fallthrough
@@ -141,20 +148,22 @@ func (c *Controller) updateDestination(now clock.Instant, d *Destination) {
 			c.ready.pushBack(&d.node)
 		}
 	}
-	c.outages.timers.SetTimer(&d.outage.timer, d, probeAt)
+	c.outages.timers.SetTimer(&d.timer, d, sendAt)
 }
 
 // Grant permits one request.
 type Grant struct {
 	Flow     *Flow
 	isUrgent bool
+	// IsDeferrable says that no new message waits for the request, so a congested recipient may refuse it.
+	IsDeferrable bool
 }
 
 // Deadline returns when Next or TakePresenceCheck has a result or other work to do.
 func (c *Controller) Deadline() clock.Instant {
 	timerAt := min(c.outages.timers.Deadline(), c.outages.presence.getDeadline())
 	switch {
-	case !c.urgent.isEmpty():
+	case !c.urgent.isEmpty() || c.canSendAwaited():
 		return 0
 	case !c.ready.isEmpty() && c.window.hasSpace():
 		return min(c.pausedUntil, timerAt)
@@ -170,7 +179,13 @@ func (c *Controller) Next(now clock.Instant) (grant Grant, isGranted bool) {
 	case !c.urgent.isEmpty():
 		f := c.urgent.popFront()
 		if d := f.destination; f.isUrgent(now) && (d.state == StateOpen || d.canSend(now)) {
-			return Grant{f, true}, true
+			return Grant{Flow: f, isUrgent: true}, true
+		}
+		c.Enqueue(now, f)
+	case c.canSendAwaited():
+		f := c.awaited.front.item // it stays in front until its backlog has left
+		if c.isAwaited(now, f) {
+			return Grant{Flow: f}, true
 		}
 		c.Enqueue(now, f)
 	case c.outages.timers.Deadline() <= now:
@@ -180,7 +195,7 @@ func (c *Controller) Next(now clock.Instant) (grant Grant, isGranted bool) {
 		if d.queue.isEmpty() {
 			break
 		}
-		grant.Flow = d.queue.popFront()
+		grant = Grant{Flow: d.queue.popFront(), IsDeferrable: true}
 		if !d.queue.isEmpty() {
 			c.ready.pushBack(&d.node)
 		}
@@ -211,6 +226,7 @@ func (f *Flow) getBytes(ticket Ticket) (urgentBytes, scheduledBytes int64) {
 func (c *Controller) RecordSend(now clock.Instant, grant Grant, byteCount int64) Ticket {
 	f, d := grant.Flow, grant.Flow.destination
 	f.urgentCredit = max(f.urgentCredit-1, 0)
+	f.awaitedBytes = max(f.awaitedBytes-int32(byteCount), 0)
 	if grant.isUrgent {
 		c.addBytes(f, byteCount, 0)
 	} else {

@@ -34,6 +34,11 @@ type Destination struct {
 	queue list[Flow]        // flows with a scheduled request or a probe to send
 	node  node[Destination] // in Controller.ready while the front of queue needs only the relay's window
 
+	timer clock.Timer // runs until the next probe or the end of a deferral, while queue is not empty
+
+	deferredUntil clock.Instant // see RecordDeferral
+	deferralCount uint8         // since the last answer
+
 	window         window
 	roundTrip      rtt.Estimator
 	answeredSentAt clock.Instant // when the latest request that has been answered was sent
@@ -65,7 +70,6 @@ type outage struct {
 	probeCount        int
 	deflection        deflectionSchedule
 	hintedFlow        *Flow       // has used the return hint, and the next probe is for another flow
-	timer             clock.Timer // runs until probeAt while Destination.queue is not empty
 	presenceTimer     clock.Timer // runs in StateAbsent; see presenceSchedule
 	index             int         // in outageSet.destinations
 }
@@ -100,10 +104,18 @@ func (d *Destination) isBusy() bool { return d.queueReport != reportNone }
 
 // canSend reports whether the destination permits a scheduled request.
 func (d *Destination) canSend(now clock.Instant) bool {
-	if d.state == StateOpen {
-		return d.window.hasSpace()
+	return now >= d.getSendTime()
+}
+
+// getSendTime returns when canSend becomes true without an answer.
+func (d *Destination) getSendTime() clock.Instant {
+	switch {
+	case d.state != StateOpen:
+		return d.outage.probeAt
+	case d.window.hasSpace():
+		return d.deferredUntil
 	}
-	return now >= d.outage.probeAt
+	return clock.Never
 }
 
 const (

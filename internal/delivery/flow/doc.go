@@ -13,6 +13,8 @@
 // All other requests are scheduled: backlogs, bulk senders, late probes and cancel requests. When many
 // relays return at once, those are minutes of the whole network's traffic.
 //
+// Of those, the backlog that a new message waits behind goes first, and a congested recipient may defer the rest: see backlog.go.
+//
 // A destination that is not StateOpen has no window and no urgent route. It sends one request, a
 // probe, whenever its backoff has passed.
 //

@@ -21,7 +21,7 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 	if d.state != StateOpen {
 		c.endOutage(now, d, answer.SentAt)
 	}
-	d.queueReport = reportNone
+	d.queueReport, d.deferralCount = reportNone, 0
 	if answer.IsSample {
 		c.addSample(now, d, roundTrip, answer.IsLocal)
 	}
@@ -46,7 +46,7 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 func (c *Controller) adjustRelayWindow(now clock.Instant, urgentBytes, scheduledBytes int64) {
 	provenBytes := max(initialWindowBytes, c.urgentBytes)
 	switch {
-	case c.config.GetCongestion(now).IsPresent():
+	case !c.config.HasSpareCapacity(now):
 		c.window.shrink(scheduledBytes/4, minWindowBytes)
 	case c.window.size < provenBytes:
 		c.window.grow(urgentBytes+scheduledBytes/2, provenBytes)

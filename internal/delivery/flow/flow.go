@@ -25,11 +25,12 @@ type Flow struct {
 	correlationID uint64
 	sender        *Sender
 	destination   *Destination
-	node          node[Flow] // in Controller.urgent or Destination.queue while it has a request to send
+	node          node[Flow] // in Controller.urgent, Controller.awaited or Destination.queue while it has a request to send
 
 	urgentBytes, scheduledBytes int64 // in flight
 	urgentUntil                 clock.Instant
 	urgentCredit                int32  // requests
+	awaitedBytes                int32  // see RecordAwaitedBacklog
 	ticketSerial                uint16 // see ReleaseAll
 	failureCount                uint8  // since its last answer
 }

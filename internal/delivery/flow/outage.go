@@ -62,7 +62,7 @@ func (s *outageSet) setState(d *Destination, state State) {
 		s.destinations[moved.outage.index] = moved
 		s.destinations[lastIndex] = nil
 		s.destinations = s.destinations[:lastIndex]
-		s.timers.StopTimer(&d.outage.timer)
+		s.timers.StopTimer(&d.timer)
 	}
 	s.presence.timers.StopTimer(&d.outage.presenceTimer)
 	s.counts[d.state]--
@@ -218,7 +218,7 @@ func (c *Controller) endOutage(now clock.Instant, d *Destination, sentAt clock.I
 	for current := d.queue.front; current != nil; {
 		f := current.item
 		current = current.next
-		if f.isUrgent(now) {
+		if f.isUrgent(now) || c.isAwaited(now, f) {
 			c.Enqueue(now, f)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/load"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
@@ -27,6 +28,7 @@ type Config struct {
 	Network   forward.Sender
 	Sealer    *sealing.Sealer
 	Keyring   *sealing.Keyring
+	Load      *load.Meter
 	Wall      clock.Wall
 	Counters  *counter.Set
 	Limits    Limits
@@ -95,6 +97,7 @@ type environment struct {
 	network   forward.Sender
 	sealer    *sealing.Sealer
 	keyring   *sealing.Keyring
+	load      *load.Meter
 	wall      clock.Wall
 	limits    Limits
 	counters  counters

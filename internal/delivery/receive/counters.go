@@ -9,7 +9,7 @@ type counters struct {
 
 	// The causes of rejections.
 	malformed, unauthentic, unsupported, notHosted, notReady                        *counter.Counter
-	unopenedFull, logStalled, pairsFull, earlyFull, answersFull, noSpace            *counter.Counter
+	deferred, unopenedFull, logStalled, pairsFull, earlyFull, answersFull, noSpace  *counter.Counter
 	duplicate, barred, blocked, forgotten, belowFloor, strangerQuota, mailboxIsFull *counter.Counter
 }
 
@@ -26,6 +26,7 @@ func registerCounters(config *Config) counters {
 		notHosted:     registerRejection("not_hosted"),
 		notReady:      registerRejection("not_ready"),
 		unopenedFull:  registerRejection("agreement_queue_full"),
+		deferred:      registerRejection("deferred"),
 		logStalled:    registerRejection("log_stalled"),
 		pairsFull:     registerRejection("pair_table_full"),
 		earlyFull:     registerRejection("early_buffer_full"),

@@ -27,6 +27,7 @@ type Receiver struct {
 	replier replier
 
 	isStarted           bool
+	deferrals           deferralGate
 	early               earlyBuffer
 	unopenedBytes       int64
 	unopenedByRecipient map[*state.Account]int64
@@ -42,7 +43,7 @@ type Receiver struct {
 func New(config Config) *Receiver {
 	shared := &environment{
 		state: config.State, log: config.Log, host: config.Host, epochs: config.Epochs, shortcuts: config.Shortcuts, network: config.Network,
-		sealer: config.Sealer, keyring: config.Keyring, wall: config.Wall, limits: config.Limits, counters: registerCounters(&config),
+		sealer: config.Sealer, keyring: config.Keyring, load: config.Load, wall: config.Wall, limits: config.Limits, counters: registerCounters(&config),
 	}
 	return &Receiver{
 		environment: shared, replier: replier{environment: shared},
@@ -123,6 +124,11 @@ func (r *Receiver) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 		return
 	case pair.Remote.IsZero():
 		r.counters.unauthentic.Increment()
+		return
+	}
+	if !r.deferrals.admitRequest(now, sealing.IsDeferrable(arrival.Payload), r.load.GetLocalCongestion(now).IsPresent()) {
+		r.counters.deferred.Increment()
+		r.network.Reply(now, arrival.Return, sealing.NewDeferralReply())
 		return
 	}
 	key, ready := r.keyring.GetKey(now, pair)

@@ -136,6 +136,11 @@ func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
 	return key, true
 }
 
+// GetQueueDelay estimates how long a further agreement would wait.
+func (k *Keyring) GetQueueDelay() time.Duration {
+	return time.Duration(len(k.jobs)) * turnaroundPerAgreement
+}
+
 // HasKey reports whether the pair's key is cached.
 func (k *Keyring) HasKey(pair Pair) bool {
 	_, isCached := k.keys.Find(pair.getName())

@@ -4,6 +4,8 @@
 //	request:      version | sender index (4) | nonce (24) | ciphertext
 //	sealed reply: version | epoch tag (8)    | nonce (24) | ciphertext
 //	busy reply:   version
+//
+// The version of a deferrable request, and of the busy reply that defers it, has its highest bit set.
 package sealing
 
 import (
@@ -21,6 +23,7 @@ import (
 
 const (
 	version       = 1 // also covers the plaintext encodings of package protocol
+	deferralBit   = 0x80
 	nonceSize     = chacha20poly1305.NonceSizeX
 	minSealedSize = nonceSize + chacha20poly1305.Overhead
 )
@@ -78,7 +81,7 @@ type Sealed []byte
 // ParseRequest returns the unauthenticated sender of a request and its sealed part.
 func ParseRequest(packet []byte) (graph.Index, Sealed, error) {
 	const headerSize = 1 + 4
-	if len(packet) < headerSize+minSealedSize || packet[0] != version {
+	if len(packet) < headerSize+minSealedSize || packet[0]&^deferralBit != version {
 		return 0, nil, wire.ErrMalformed
 	}
 	return graph.Index(binary.LittleEndian.Uint32(packet[1:])), packet[headerSize:], nil
@@ -98,6 +101,18 @@ func NewBusyReply() []byte { return []byte{version} }
 
 // IsBusyReply reports whether packet is the result of NewBusyReply.
 func IsBusyReply(packet []byte) bool { return len(packet) == 1 && packet[0] == version }
+
+// MarkDeferrable lets a congested recipient refuse a result of SealRequest. The mark is not authenticated.
+func MarkDeferrable(request []byte) { request[0] |= deferralBit }
+
+// IsDeferrable reports whether a request that ParseRequest accepts has the mark of MarkDeferrable.
+func IsDeferrable(request []byte) bool { return request[0]&deferralBit != 0 }
+
+// NewDeferralReply returns the unauthenticated refusal of a deferrable request.
+func NewDeferralReply() []byte { return []byte{version | deferralBit} }
+
+// IsDeferralReply reports whether packet is the result of NewDeferralReply.
+func IsDeferralReply(packet []byte) bool { return len(packet) == 1 && packet[0] == version|deferralBit }
 
 // OpenRequest authenticates and decrypts the result of ParseRequest.
 func (s *Sealer) OpenRequest(key Key, binding Binding, sealed Sealed) ([]byte, error) {

@@ -1,8 +1,6 @@
 package send
 
 import (
-	"time"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
@@ -62,7 +60,7 @@ func (s *submitter) checkQueues(now clock.Instant, sender *core.Account, recipie
 	request := admission.Request{
 		Queues:         admission.Queues{Sender: &getSenderState(sender).pending, Destination: &empty, Pair: &empty},
 		NeedsAgreement: func() bool { return s.needsAgreement(sender, recipient) },
-		Congestion:     s.scheduler.getCongestion(now), CommitWait: s.measureCommitWait(now),
+		Congestion:     s.Load.GetLinkCongestion(now), CommitWait: s.Load.GetCommitWait(now),
 	}
 	if target, c, isStalled := s.scheduler.findPairState(sender, recipient); target != nil {
 		request.Destination, request.IsStalled = &target.pending, isStalled
@@ -90,15 +88,6 @@ func (s *submitter) needsAgreement(sender *core.Account, recipient identity.Acco
 	}
 	pair := sealing.Pair{Local: sender.Locate(active).Key, Remote: active.Snapshot.PublicKey(index)}
 	return pair.Local != nil && !s.keyring.HasKey(pair)
-}
-
-// measureCommitWait returns how long the oldest client has waited for its write to be committed.
-func (s *submitter) measureCommitWait(now clock.Instant) time.Duration {
-	completions := &s.events.Commits.Completions
-	if completions.Len() == 0 {
-		return 0
-	}
-	return s.Limits.CommitTimeout.Duration - completions.Front().ExpiresAt.Sub(now)
 }
 
 var errSuspended = message.Refuse(message.CodeForbidden, "the relay's operator has suspended this account: it can read and export, but not send")

@@ -25,10 +25,12 @@ func (d *dispatcher) handleFailure(now clock.Instant, correlationID uint64, fail
 
 func (d *dispatcher) handleReply(now clock.Instant, correlationID uint64, payload []byte) {
 	switch c := d.scheduler.findByCorrelationID(correlationID); {
-	case len(payload) > 0 && !sealing.IsBusyReply(payload):
+	case len(payload) > 0 && !sealing.IsBusyReply(payload) && !sealing.IsDeferralReply(payload):
 		d.applyReply(now, c, payload)
 	case c == nil:
 		d.Counters.LateReplies.Increment()
+	case sealing.IsDeferralReply(payload):
+		d.scheduler.applyDeferralReport(now, c)
 	case len(payload) == 0:
 		d.Counters.ReportedQueued.Increment()
 		d.scheduler.applyQueueReport(now, c, flow.ReportQueued)

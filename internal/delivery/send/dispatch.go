@@ -95,7 +95,7 @@ func (d *dispatcher) sendMessage(now clock.Instant, c *conversation, grant flow.
 	}
 	next := c.queue.At(index)
 	isPathWorking := index > 0 && index == c.sentCount
-	switch result := d.transmitter.transmitMessage(now, c, index); {
+	switch result := d.transmitter.transmitMessage(now, c, index, grant.IsDeferrable); {
 	case result == sendAwaited:
 	case result == sendBlocked:
 		d.scheduler.deferConversation(now, c)

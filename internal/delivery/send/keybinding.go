@@ -114,7 +114,7 @@ func (t *transmitter) bindMessages(now clock.Instant, c *conversation) {
 			queued.isKeyUnbound = false
 			continue
 		}
-		if !queued.IsOverdue() && c.boundCount == 0 && queued.class != admission.ClassWaiting {
+		if !queued.IsOverdue() && c.boundCount == 0 && queued.class < admission.ClassWaiting {
 			arrival = arrivalNew
 		}
 		bound, binding.IDs = append(bound, queued), append(binding.IDs, queued.ID())

@@ -72,6 +72,16 @@ func (s *scheduler) applyQueueReport(now clock.Instant, c *conversation, report 
 	}
 }
 
+// applyDeferralReport has c start over once flow control permits. A false report leads to a varied path, as a loss does.
+func (s *scheduler) applyDeferralReport(now clock.Instant, c *conversation) {
+	if subject, _ := c.findOldestRequest(); subject != nil && c.sentCount > 0 && s.flow.RecordDeferral(now, &c.flow) {
+		c.reason = record.ReasonRecipientBusy
+		c.destination.path.recordLoss(subject.variation)
+		c.rewindWindow()
+		s.markReady(c)
+	}
+}
+
 // detectLosses runs at c.retryAt, and sets it again. As in QUIC (RFC 9002), a timeout repeats only the
 // oldest request, whose answer then shows which others are missing.
 func (s *scheduler) detectLosses(now clock.Instant, c *conversation) {

@@ -12,7 +12,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
-	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -28,9 +27,8 @@ const (
 type scheduler struct {
 	*core.Environment
 	registry
-	flow          *flow.Controller
-	admission     *admission.Controller
-	getCongestion func(clock.Instant) ratelimit.Congestion
+	flow      *flow.Controller
+	admission *admission.Controller
 
 	ready       deque.Deque[*conversation]
 	timers      clock.TimerHeap[*conversation]
@@ -45,13 +43,14 @@ type uncommittedMessage struct {
 	arrival       arrivalKind
 }
 
-func newScheduler(shared *core.Environment, getCongestion func(clock.Instant) ratelimit.Congestion) *scheduler {
+func newScheduler(shared *core.Environment) *scheduler {
 	limits := &shared.Limits
 	return &scheduler{
-		Environment: shared, getCongestion: getCongestion,
+		Environment: shared,
 		flow: flow.New(flow.Config{
 			MaxWindowBytes: limits.WindowBytes, ProbeInterval: limits.ProbeInterval.Duration, MaxProbeInterval: limits.MaxProbeInterval.Duration,
-			MessageLifetime: limits.GetLifetime(), GetCongestion: getCongestion, Random: shared.Random,
+			MessageLifetime: limits.GetLifetime(), Random: shared.Random,
+			GetCongestion: shared.Load.GetLinkCongestion, HasSpareCapacity: shared.Load.HasSpareCapacity,
 		}),
 		admission: admission.New(admission.Limits{Pending: limits.PendingMessages, PerDestination: limits.PendingPerDestination, Active: limits.ActiveMessages}),
 	}
@@ -129,6 +128,7 @@ func (s *scheduler) releaseCommitted(now clock.Instant, committed store.Position
 func (s *scheduler) releaseMessage(now clock.Instant, c *conversation, arrival arrivalKind) {
 	if arrival == arrivalNew {
 		s.flow.RecordNewMessage(now, &c.flow)
+		s.flow.RecordAwaitedBacklog(&c.flow, c.pending.CountWaiting())
 		if c.destination.flow.NeedsReturnHint(now) && s.Shortcuts.FindPeer(c.destination.id) != link.NoPeer { // its home answers again
 			s.applyReturnHint(now, c.destination.id)
 		}

@@ -46,7 +46,7 @@ type Sender struct {
 // New returns a Sender that needs Connect before its first message. Each part uses only those that are built before it.
 func New(config Config) *Sender {
 	shared, events := config.Environment, config.Events
-	scheduler := newScheduler(shared, config.Admission.GetCongestion)
+	scheduler := newScheduler(shared)
 	outbox := &outbox{Environment: shared, events: events, scheduler: scheduler}
 	transmitter := &transmitter{
 		Environment: shared, events: events, scheduler: scheduler, outbox: outbox,

@@ -92,7 +92,7 @@ func (t *transmitter) awaitChannel(c *conversation, binding sealing.Binding, pai
 }
 
 // transmitMessage makes one attempt to deliver the pending message at index.
-func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index int) sendResult {
+func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index int, isDeferrable bool) sendResult {
 	sent := c.queue.At(index)
 	if !sent.isCommitted(t.Log.Committed()) {
 		return sendAwaited
@@ -130,7 +130,11 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 		t.local.ReceiveMessage(now, &t.source, &t.attempt)
 	} else {
 		t.Buffers.Plaintext = t.attempt.Append(t.Buffers.Plaintext[:0])
-		if !t.sendRequest(now, c, pinned, sent, sent.attempts > 1) {
+		packet := t.sealRequest(c)
+		if isDeferrable {
+			sealing.MarkDeferrable(packet)
+		}
+		if !t.sendPacket(now, c, pinned, sent, sent.attempts > 1, packet) {
 			return sendRejected
 		}
 	}
@@ -171,13 +175,21 @@ func (t *transmitter) startLoad(c *conversation, sent *outgoing) bool {
 
 // sendRequest seals and sends buffers.plaintext, which is about subject.
 func (t *transmitter) sendRequest(now clock.Instant, c *conversation, held *epoch.Epoch, subject *outgoing, isRetry bool) bool {
+	return t.sendPacket(now, c, held, subject, isRetry, t.sealRequest(c))
+}
+
+func (t *transmitter) sealRequest(c *conversation) []byte {
+	return t.sealer.SealRequest(c.channel.key, c.channel.binding, t.Buffers.Plaintext)
+}
+
+func (t *transmitter) sendPacket(now clock.Instant, c *conversation, held *epoch.Epoch, subject *outgoing, isRetry bool, packet []byte) bool {
 	home, chosen := t.choosePath(now, c, subject, isRetry)
 	return t.network.Send(now, forward.Request{
 		Service: forward.ServiceDelivery, Epoch: held, Target: c.channel.binding.Recipient, Token: c.flow.CorrelationID(),
 		Home:       home,
 		Unreliable: c.destination.flow.IsDeflectionDue(now), // nearly all such probes only confirm an absence
 		Scatter:    chosen != shortestPath && chosen%2 == 0, VaryPath: chosen != shortestPath, Variation: uint16(chosen),
-		Payload: t.sealer.SealRequest(c.channel.key, c.channel.binding, t.Buffers.Plaintext),
+		Payload: packet,
 	})
 }
 
