@@ -138,7 +138,7 @@ func (p *Pipeline) FindCommittedEntry(limit store.Position) store.Position {
 
 // AppendRecord copies record to the log. An urgent one is committed at once, with all earlier ones; any other within about a second.
 func (p *Pipeline) AppendRecord(now clock.Instant, record []byte, isUrgent bool) store.Position {
-	position := p.records.appendRecord(now, record, p.committed)
+	position := p.records.AppendRecord(now, record, p.committed)
 	if isUrgent || p.records.GetEnd()-p.flushed >= LazyBatchSize {
 		p.flushAt = 0
 	} else if p.flushAt == clock.Never {
@@ -204,7 +204,7 @@ func (p *Pipeline) getFlushDeadline() clock.Instant {
 func (p *Pipeline) Advance(now clock.Instant) {
 	p.streamAt = clock.Never
 	if now >= p.getFlushDeadline() {
-		p.records.sealBundle(now, p.committed)
+		p.records.SealBundle(now, p.committed)
 		p.nextCommitAt = now.Add(p.env.Limits.MinCommitInterval.Duration)
 		p.dueEnd, p.flushAt = p.log.End(), clock.Never
 	}

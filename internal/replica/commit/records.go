@@ -32,6 +32,11 @@ type Records struct {
 	loaded   Bundle              // the last other entry that was read
 }
 
+// NewRecords returns the view of a log without a Pipeline. header is that of the entries that it appends.
+func NewRecords(log *sealedlog.Log, keyring *sealedlog.Keyring, header sealedlog.Header) *Records {
+	return &Records{log: log, keyring: keyring, header: header}
+}
+
 // GetEnd returns a position that follows every record's, and does not follow the next one's.
 func (l *Records) GetEnd() store.Position { return max(l.log.End(), l.unsealed.end) }
 
@@ -41,9 +46,10 @@ func (l *Records) appendEntry(commitLag uint32, plaintext []byte) {
 	l.log.Append(l.scratch)
 }
 
-func (l *Records) appendRecord(now clock.Instant, record []byte, committed store.Position) store.Position {
+// AppendRecord adds record to the unsealed bundle. If that is full, it is sealed first, with committed in its header.
+func (l *Records) AppendRecord(now clock.Instant, record []byte, committed store.Position) store.Position {
 	if !bundle.CanAppend(l.unsealed.plaintext, record) {
-		l.sealBundle(now, committed)
+		l.SealBundle(now, committed)
 	}
 	if l.unsealed.isEmpty() {
 		l.unsealed = Bundle{start: l.log.End(), end: l.log.End(), plaintext: bundle.New(l.unsealed.plaintext)}
@@ -51,8 +57,8 @@ func (l *Records) appendRecord(now clock.Instant, record []byte, committed store
 	return l.unsealed.appendRecord(record)
 }
 
-// sealBundle appends the unsealed records, if any, to the log. The entry's header states committed.
-func (l *Records) sealBundle(now clock.Instant, committed store.Position) {
+// SealBundle appends the unsealed records, if any, to the log. The entry's header states committed.
+func (l *Records) SealBundle(now clock.Instant, committed store.Position) {
 	if l.unsealed.isEmpty() {
 		return
 	}

@@ -18,12 +18,12 @@ func TestPlaintextOfOldBundlesExpires(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	records := Records{log: log, keyring: sealedlog.NewKeyring(identity.NewPrivateKey(identity.Seed{1})), header: sealedlog.Header{Term: 1}}
+	records := NewRecords(log, sealedlog.NewKeyring(identity.NewPrivateKey(identity.Seed{1})), sealedlog.Header{Term: 1})
 	var positions []store.Position
 	for index, offset := range []time.Duration{0, 0, 0, 2 * time.Second} {
 		now := clock.Instant(1).Add(offset)
-		positions = append(positions, records.appendRecord(now, []byte{byte(index)}, 0))
-		records.sealBundle(now, 0)
+		positions = append(positions, records.AppendRecord(now, []byte{byte(index)}, 0))
+		records.SealBundle(now, 0)
 	}
 	if records.recent.Len() != 1 {
 		t.Errorf("%d bundles are in memory, expected 1", records.recent.Len())

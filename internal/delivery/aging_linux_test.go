@@ -1,0 +1,220 @@
+package delivery_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/pprof"
+	"strconv"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/deliverytest"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/lab/graphgen"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+var (
+	agingDuration     = flag.Duration("aging-duration", 70*time.Minute, "virtual time of BenchmarkAgedShard")
+	agingAccountCount = flag.Int("aging-accounts", 75_000, "accounts of that shard")
+	agingRate         = flag.Float64("aging-rate", 5625, "its sends, and as many arrivals, a second")
+	agingSeed         = flag.Uint64("aging-seed", 1, "seed of its graph and trace")
+	agingHeapProfile  = flag.String("aging-heap-profile", "", "file for a heap profile at the end of its load")
+)
+
+const (
+	agingStepInterval   = 10 * time.Millisecond
+	agingAckInterval    = 2 * time.Second
+	agingReportInterval = 10 * time.Minute
+)
+
+// agedShard is an Engine on an encrypted log in real files. Its accounts send to each other, so it needs no peer.
+type agedShard struct {
+	*delivery.Engine
+	b        *testing.B
+	log      *fileLog
+	counters *counter.Set
+	active   *epoch.Epoch
+	accounts []identity.Account
+	sessions []message.Session
+	cursors  []message.Cursor
+	now      clock.Instant
+
+	unread, unacknowledged []int // indexes of sessions
+	isUnacknowledged       []bool
+	page                   message.Page
+}
+
+func (s *agedShard) check(err error) {
+	if err != nil {
+		s.b.Fatal(err)
+	}
+}
+
+// start opens the log, replays it and promotes the Engine, and returns the duration of each.
+func (s *agedShard) start(path string) (opening, replay, promotion time.Duration) {
+	startedAt := time.Now()
+	s.log, s.counters = openFileLog(s.b, path), &counter.Set{}
+	opening = time.Since(startedAt)
+	s.Engine = delivery.New(delivery.Dependencies{
+		Log: s.log, Random: rand.NewChaCha8([32]byte{}), Counters: s.counters, Limits: delivery.DefaultLimits(),
+		Wall:    func(now clock.Instant) time.Time { return time.Unix(1_800_000_000, int64(now)) },
+		Offload: func(work func(), done func(clock.Instant)) { work(); done(s.now) },
+		Epochs:  deliverytest.QuietRelay{}, Admission: deliverytest.QuietRelay{},
+	})
+	s.ActivateEpoch(s.now, s.active)
+	for index, hosted := range s.accounts {
+		s.Accounts.AddAccount(s.now, hosted, []message.TokenHash{s.sessions[index].Token})
+	}
+	for isReplayed, err := false, error(nil); !isReplayed; s.check(err) {
+		isReplayed, err = s.ReplayRecords(s.now, 4096)
+	}
+	replay = time.Since(startedAt) - opening
+	s.check(s.Promote(s.now))
+	promotion = time.Since(startedAt) - opening - replay
+	for index, session := range s.sessions {
+		s.check(s.Watch(session, &funcWatcher{func() { s.unread = append(s.unread, index) }}))
+	}
+	return opening, replay, promotion
+}
+
+// runStep commits, lets the Engine and the clients work, and advances the clock.
+func (s *agedShard) runStep() {
+	s.log.commit(s.now)
+	for s.HandleLogProgress(s.now); s.Deadline() <= s.now; {
+		s.Advance(s.now)
+	}
+	for _, index := range s.unread {
+		s.page.Reset()
+		var err error
+		s.cursors[index], err = s.ReadEvents(s.sessions[index], s.cursors[index], 1<<20, &s.page)
+		s.check(err)
+		if !s.isUnacknowledged[index] {
+			s.isUnacknowledged[index], s.unacknowledged = true, append(s.unacknowledged, index)
+		}
+	}
+	s.unread, s.now = s.unread[:0], s.now.Add(agingStepInterval)
+	if s.now.Sub(0)%agingAckInterval < agingStepInterval {
+		for _, index := range s.unacknowledged {
+			s.check(s.AcknowledgeLazily(s.now, s.sessions[index], s.cursors[index]))
+			s.isUnacknowledged[index] = false
+		}
+		s.unacknowledged = s.unacknowledged[:0]
+	}
+}
+
+// submit sends a row of trace, with its number as the idempotency key.
+func (s *agedShard) submit(trace []workload.Send, row int, body []byte) {
+	send := trace[row]
+	s.Submit(s.now, s.sessions[send.Sender], &message.Submission{
+		To: s.active.Snapshot.Handle(graph.Index(send.Recipient)), IdempotencyKey: strconv.Itoa(row), Content: message.Content{Body: body[:send.BodySize]},
+	}, func(_ message.Saved, err error) { s.check(err) })
+}
+
+func measureLiveHeap() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc) / (1 << 20)
+}
+
+func measureProcessTime() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// dropFromPageCache makes the next start read the device.
+func dropFromPageCache(b *testing.B, path string) {
+	names, _ := filepath.Glob(filepath.Join(path, "*")) // the pattern is valid
+	for _, name := range names {
+		file, err := os.Open(name)
+		expectEqual(b, "error of Open", err, nil)
+		expectEqual(b, "error of Fadvise", unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), nil)
+		file.Close()
+	}
+}
+
+// BenchmarkAgedShard runs one of the 8 shards of a relay with 600,000 accounts at its peak, in virtual time, and restarts
+// it with a cold page cache. After that, it repeats a sample of the last 55 minutes' idempotency keys. The trace is that of
+// "meshlab generate --conversation-share 0.8 --hot-share 0". There is no replica, overlay, sealing or API.
+//
+//	go test ./internal/delivery -run '^$' -bench AgedShard -benchtime 1x -timeout 1h
+func BenchmarkAgedShard(b *testing.B) {
+	follows, err := graphgen.Generate(graphgen.Config{AccountCount: *agingAccountCount, FollowsPerAccount: 30, Seed: *agingSeed})
+	expectEqual(b, "error of Generate", err, nil)
+	snapshot, err := follows.BuildSnapshot(true)
+	expectEqual(b, "error of BuildSnapshot", err, nil)
+	scenario := workload.NewScenario(*agingSeed, 1, workload.Phase{Rate: *agingRate, Duration: *agingDuration})
+	scenario.ConversationShare, scenario.HotShare = 0.8, 0
+	load, err := scenario.Generate(snapshot, workload.Shard{Count: 1})
+	expectEqual(b, "error of Generate", err, nil)
+
+	shard := &agedShard{
+		b: b, active: epochtest.FromSnapshot(1, snapshot), now: 1,
+		cursors: make([]message.Cursor, *agingAccountCount), isUnacknowledged: make([]bool, *agingAccountCount),
+	}
+	for index := range graph.Index(*agingAccountCount) {
+		hosted := epochtest.Account(shard.active, index)
+		shard.accounts = append(shard.accounts, hosted)
+		shard.sessions = append(shard.sessions, message.Session{Account: hosted.ID, Token: message.HashToken(snapshot.Handle(index))})
+	}
+	path, body, baseHeap := b.TempDir(), bytes.Repeat([]byte("x"), workload.MaxBodySize), measureLiveHeap()
+	shard.start(path)
+
+	fmt.Println("minutes  heap MiB  log MiB  appended bytes/message  CPU µs/message     pairs   history")
+	reportedRow, reportedEnd, reportedTime := 0, shard.log.End(), measureProcessTime()
+	for row, send := range load.Trace {
+		for shard.now.Sub(0) < time.Duration(send.OffsetMS)*time.Millisecond {
+			shard.runStep()
+		}
+		shard.submit(load.Trace, row, body)
+		if count := row + 1 - reportedRow; count >= int(*agingRate*agingReportInterval.Seconds()) || row == len(load.Trace)-1 {
+			status, processTime := shard.Status(), measureProcessTime()-reportedTime
+			fmt.Printf("%7.0f %9.0f %8d %23d %15.1f %9d %9d\n", shard.now.Sub(0).Minutes(), measureLiveHeap()-baseHeap, (shard.log.End()-shard.log.Start())>>20,
+				int(shard.log.End()-reportedEnd)/count, float64(processTime.Microseconds())/float64(count), status.Pairs, status.HistoryMessages)
+			reportedRow, reportedEnd, reportedTime = row+1, shard.log.End(), measureProcessTime()
+		}
+	}
+	shard.runStep()
+	b.ReportMetric(measureLiveHeap()-baseHeap, "heap-MiB")
+	if *agingHeapProfile != "" {
+		file, err := os.Create(*agingHeapProfile)
+		shard.check(err)
+		shard.check(pprof.WriteHeapProfile(file))
+		shard.check(file.Close())
+	}
+
+	for range 3 {
+		shard.log.close(shard.now)
+		shard.Engine, shard.log = nil, nil
+		dropFromPageCache(b, path)
+		measureLiveHeap()
+		opening, replay, promotion := shard.start(path)
+		fmt.Printf("restart: opening %.2f s, replay %.2f s, promotion %.2f s, heap %.0f MiB\n", opening.Seconds(), replay.Seconds(), promotion.Seconds(), measureLiveHeap()-baseHeap)
+		b.ReportMetric((opening + replay + promotion).Seconds(), "restart-s")
+	}
+
+	const repetitionCount = 1000
+	recentCount := min(len(load.Trace), int(*agingRate*55*60))
+	for range repetitionCount {
+		shard.submit(load.Trace, len(load.Trace)-1-rand.IntN(recentCount), body)
+		shard.runStep()
+	}
+	expectEqual(b, "repeated submissions", shard.counters.Values()["delivery_submissions_repeated"], repetitionCount)
+	shard.log.close(shard.now)
+}
