@@ -40,6 +40,7 @@ func openFileLog(b *testing.B, path string) *fileLog {
 	l.file, err = sealedlog.Open(sealedlog.OwnLogName, store.Options{
 		Directory: l.directory, Syncs: &counter.Counter{}, MaxBytes: limits.MaxLogBytes,
 		MinSegmentBytes: limits.MinSegmentBytes, MaxSegmentBytes: limits.MaxSegmentBytes, MinRecentBytes: limits.MinSegmentBytes,
+		Offload: func(func(), func(clock.Instant)) {}, // which suspends the verification in the background
 	})
 	expectEqual(b, "error of Open", err, nil)
 	l.records = commit.NewRecords(l.file, sealedlog.NewKeyring(identity.NewPrivateKey(identity.Seed{1})), sealedlog.Header{Term: 1})

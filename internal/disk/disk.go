@@ -59,6 +59,8 @@ type File interface {
 	// FindLoad returns nil if reading size bytes at offset would not wait for the device. Otherwise it
 	// returns a function that does that waiting, and that may run on any goroutine, even after Close.
 	FindLoad(offset int64, size int) (load func())
+	// StartLoad begins in the background what the result of FindLoad would wait for. It is only a hint.
+	StartLoad(offset int64, size int)
 	// AwaitLoad runs the result of FindLoad, and reports whether that has finished within a second. While an
 	// earlier one of the directory has not, it fails at once. So a stalled device blocks its caller only once.
 	AwaitLoad(offset int64, size int) (isLoaded bool)

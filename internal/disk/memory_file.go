@@ -32,6 +32,8 @@ func (f *memoryFile) Close() {}
 
 func (f *memoryFile) FindLoad(int64, int) (load func()) { return f.directory.Load }
 
+func (f *memoryFile) StartLoad(int64, int) {}
+
 func (f *memoryFile) AwaitLoad(int64, int) (isLoaded bool) { return true }
 
 func (f *memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {

@@ -157,6 +157,16 @@ func (f *osFile) FindLoad(offset int64, size int) (load func()) {
 	return load
 }
 
+// StartLoad uses a goroutine, because even advice blocks while the device's request queue is full.
+func (f *osFile) StartLoad(offset int64, size int) {
+	go func() {
+		_ = f.file.use(func(file *os.File) error { // the real read reports an error
+			adviseRead(file, offset, size)
+			return nil
+		})
+	}()
+}
+
 func (f *osFile) AwaitLoad(offset int64, size int) (isLoaded bool) {
 	load := f.FindLoad(offset, size)
 	if load == nil || !f.directory.isLoading.CompareAndSwap(false, true) {

@@ -35,6 +35,9 @@ func (writeQueue) submit(pendingWrite) bool { return false }
 
 func (writeQueue) close() {}
 
+// adviseRead does nothing, because the kernel's read-ahead is on.
+func adviseRead(*os.File, int64, int) {}
+
 // isInPageCache returns true, because macOS cannot tell.
 func isInPageCache(*os.File, int64, int) bool { return true }
 

@@ -53,6 +53,14 @@ func disableAccessTime(file *os.File) {
 // disableReadAhead keeps a read of cached pages from starting I/O, which blocks while the device's request queue is full.
 func disableReadAhead(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) }
 
+// adviseRead queues the reads that fill the page cache. The kernel cuts each request to the device's read_ahead_kb.
+func adviseRead(file *os.File, offset int64, size int) {
+	const requestSize = 128 << 10
+	for end := offset + int64(size); offset < end; offset += requestSize {
+		_ = unix.Fadvise(int(file.Fd()), offset, min(requestSize, end-offset), unix.FADV_WILLNEED)
+	}
+}
+
 func allocateSpace(file *os.File, size int64) error {
 	if size == 0 {
 		return nil

@@ -74,6 +74,7 @@ func (o *owner) openFiles() (err error) {
 	options := o.env.BuildStoreOptions(limits.MaxLogBytes, o.env.Counters.OwnSyncs)
 	options.MinFreeBytes = max(limits.MinFreeBytes, limits.MinSegmentBytes)
 	options.MinRecentBytes = min(2*commit.LazyBatchSize, limits.MinSegmentBytes) // followers are served from memory
+	options.HandleDamage = func(_ store.Position, err error) { o.env.Fail(err) }
 	if o.log, err = sealedlog.Open(sealedlog.OwnLogName, options); err != nil {
 		return err
 	}

@@ -145,6 +145,7 @@ func (g *generator) scaleLimits() {
 	}
 	if g.IntN(2) == 0 {
 		limits.Delivery.CompactionSlackBytes, limits.Replica.MinSegmentBytes = 16<<10, 16<<10
+		limits.Replica.MaxSegmentBytes = 32 << 10 // so a start also uses a summary of its log
 	}
 	if g.IntN(4) == 0 {
 		limits.Delivery.EarlyBytes, limits.Delivery.WindowBytes, limits.Delivery.PairKeys = 4<<10, choose[int64](g, 4<<10, 64<<10), 4

@@ -35,6 +35,12 @@ type Options struct {
 	GetSegmentLimit func(now clock.Instant) int64
 	// MinRecentBytes of synced records stay in memory for Read; more at a high write rate. Zero keeps none.
 	MinRecentBytes int64
+
+	// Summarizer, if set, lets Open skip all but the last records of a large log. Those are then verified in the
+	// background, with Offload for the loads. HandleDamage receives the first one that is damaged.
+	Summarizer   Summarizer
+	Offload      func(work func(), done func(now clock.Instant))
+	HandleDamage func(position Position, err error)
 }
 
 // Log is an append-only sequence of records. Start() <= Synced() <= End() always holds.
@@ -50,6 +56,9 @@ type Log struct {
 	cache              window        // the last range that was read from the disk
 	lastLoad           atomic.Uint64 // one more than the position of the load that ran last; see FindLoad
 
+	readAhead readAhead
+	scrubber  scrubber
+	summary   summaryState
 	writer    writer
 	allocator allocator
 	manifest  manifestState
@@ -136,13 +145,15 @@ func (l *Log) Truncate(end Position) error {
 	if end < l.tail.start {
 		tail := newTail(end)
 		if block := tail.getSpan(tail.start, end); end > l.start && l.readSegments(block, tail.start) < len(block) {
-			return l.describeDamage(tail.start)
+			return l.reportDamage(tail.start)
 		}
 		l.tail = tail
 	}
 	l.end, l.synced, l.cache = end, min(l.synced, end), window{}
 	l.replaceTail(l.getRequiredTailStart(), 0) // the next records must not overwrite a write in progress
 	l.writer.written, l.writer.issued = min(l.writer.written, end), min(l.writer.issued, end)
+	l.scrubber.end = min(l.scrubber.end, end)
+	l.summary.handleTruncation(end)
 	l.scheduleErasure()
 	l.requestAdvance()
 	return nil
@@ -154,14 +165,18 @@ func (l *Log) Reset(start Position) {
 	l.start, l.synced, l.end = start, start, start
 	l.tail, l.cache = newTail(start), window{}
 	l.writer.resetPositions(start)
-	l.manifest.truncation = noTruncation
+	l.manifest.truncation, l.scrubber.end = noTruncation, 0
+	l.summary.handleTruncation(0)
 	l.allocator.isEnabled, l.allocator.isLow, l.allocator.hasFailed = false, false, false
 }
 
 // Advance starts the disk operations that are due.
 func (l *Log) Advance(now clock.Instant) {
 	l.hasWork = false
-	if l.err != nil || !l.isActive {
+	if l.err != nil {
+		return
+	}
+	if l.advanceScrubber(now); !l.isActive {
 		return
 	}
 	if now >= l.retryAt {
@@ -171,6 +186,7 @@ func (l *Log) Advance(now clock.Instant) {
 	}
 	l.advanceWriter(now)
 	l.advanceMaintenance(now)
+	l.advanceSummary()
 }
 
 // Deadline returns when Advance is next needed.
@@ -181,14 +197,17 @@ func (l *Log) Deadline() clock.Instant {
 	case l.err != nil:
 		return clock.Never
 	case l.canWriteRecords():
-		return min(l.retryAt, l.writer.shrinkAt, l.writer.syncAt)
+		return min(l.retryAt, l.writer.shrinkAt, l.scrubber.dueAt, l.writer.syncAt)
 	}
-	return min(l.retryAt, l.writer.shrinkAt)
+	return min(l.retryAt, l.writer.shrinkAt, l.scrubber.dueAt)
 }
 
 // Close closes the log's files without writing anything.
 func (l *Log) Close() {
 	l.manifest.register.Close()
+	if l.scrubber.end = 0; l.summary.register != nil {
+		l.summary.register.Close()
+	}
 	for _, segment := range append(l.manifest.discarded, l.segments...) {
 		segment.closeFile()
 	}

@@ -26,19 +26,23 @@ const (
 	Damaged
 )
 
-// Open opens the log called name, verifies it, and calls visit for each record in order.
+// Open opens the log called name, and verifies and visits each record in order, except those that options.Summarizer replaces.
 // It writes nothing until the first mutation, which also discards a torn or damaged tail.
 func Open(name string, options Options, visit func(position Position, record []byte)) (*Log, error) {
 	register, encoded, err := OpenRegister(options.Directory, name+manifestSuffix)
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{options: options, name: name, health: Missing, retryAt: clock.Never}
+	l := &Log{options: options, name: name, health: Missing, retryAt: clock.Never, scrubber: scrubber{dueAt: clock.Never}}
 	l.manifest = manifestState{register: register, truncation: noTruncation, savedTruncation: noTruncation, isDirty: register.isDegraded}
 	l.writer = writer{lastBlock: disk.NewBuffer(disk.BlockSize), complete: l.completeWrite, syncAt: clock.Never, shrinkAt: clock.Never}
 	l.allocator.segmentSize = options.MinSegmentBytes
-	if encoded != nil {
-		err = l.load(encoded, visit)
+	var encodedSummary []byte
+	if options.Summarizer != nil {
+		l.summary.register, encodedSummary, err = OpenRegister(options.Directory, name+summarySuffix)
+	}
+	if err == nil && encoded != nil {
+		err = l.load(encoded, encodedSummary, visit)
 	}
 	if err == nil {
 		err = l.removeUnlistedSegments()
@@ -64,7 +68,7 @@ func ListLogs(directory disk.Directory) ([]string, error) {
 }
 
 // IsIdle reports whether no disk operation is in progress.
-func (l *Log) IsIdle() bool { return !l.writer.isBusy && !l.manifest.isBusy }
+func (l *Log) IsIdle() bool { return !l.writer.isBusy && !l.manifest.isBusy && !l.summary.isSaving }
 
 // Delete closes a log that IsIdle and removes its files.
 func (l *Log) Delete() error {
@@ -90,7 +94,7 @@ func (l *Log) removeFiles(shouldRemove func(name string) bool) error {
 	return err
 }
 
-func (l *Log) load(encoded []byte, visit func(Position, []byte)) error {
+func (l *Log) load(encoded, encodedSummary []byte, visit func(Position, []byte)) error {
 	saved, err := decodeManifest(encoded)
 	if err != nil {
 		return err
@@ -105,8 +109,11 @@ func (l *Log) load(encoded []byte, visit func(Position, []byte)) error {
 	// While the log is scanned, it extends over all of its segments and has no tail in memory.
 	l.end = max(l.start, min(saved.truncation, l.getAllocatedEnd()))
 	l.tail.start = noTruncation
-	end := l.start
-	for record, err := l.Read(end); err == nil; record, err = l.Read(end) {
+	end := l.restoreSummary(encodedSummary)
+	if end > l.start {
+		l.scrubber = scrubber{next: l.start, end: end}
+	}
+	for record, isValid := l.readEntry(end); isValid; record, isValid = l.readEntry(end) {
 		visit(end, record)
 		end = end.Next(record)
 	}
@@ -150,9 +157,9 @@ type remainder struct {
 
 func (l *Log) scanRemainder(from Position) remainder {
 	result, end := remainder{dirtyEnd: from}, l.getAllocatedEnd()
-	buffer := make([]byte, readAheadSize)
-	for position := from; position < end; position += readAheadSize {
-		chunk := buffer[:min(readAheadSize, end-position)]
+	buffer := make([]byte, windowSize)
+	for position := from; position < end; position += windowSize {
+		chunk := buffer[:min(windowSize, end-position)]
 		if l.readSegments(chunk, position) < len(chunk) {
 			return remainder{dirtyEnd: end, isUnreadable: true}
 		}
@@ -172,7 +179,7 @@ func (l *Log) containsEntryAfterSync(chunk []byte, start Position) bool {
 			return false
 		}
 		offset += distance
-		if _, err := l.Read(start + Position(offset)); err == nil {
+		if _, isValid := l.readEntry(start + Position(offset)); isValid {
 			return true
 		}
 	}

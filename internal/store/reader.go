@@ -10,9 +10,10 @@ import (
 	"mosaiccommons.example/hypermesh/internal/disk"
 )
 
-// readAheadSize is how much a sequential read fetches from the disk.
 const (
-	readAheadSize = 64 << 10
+	// A read from the disk fetches at least minReadSize, and windowSize if it is sequential and need not wait for that.
+	minReadSize   = 2 * disk.BlockSize
+	windowSize    = 64 << 10
 	batchLoadSize = 1 << 20
 )
 
@@ -44,29 +45,75 @@ func (l *Log) Read(position Position) ([]byte, error) {
 	if err := l.checkRange(position); err != nil {
 		return nil, err
 	}
-	data := l.loadBytes(position, headerSize)
-	if size := getEntrySize(data, position); size > len(data) {
-		data = l.loadBytes(position, size)
-	}
-	record, isValid := decodeEntry(data, position)
+	record, isValid := l.readEntry(position)
 	if !isValid {
-		return nil, l.describeDamage(position)
+		return nil, l.reportDamage(position)
 	}
 	return record, nil
 }
 
-// FindLoad is disk.File.FindLoad for Read(position). It returns nil once for the position whose load ran last, so
-// that a caller makes progress even if the load fails.
+// readEntry is Read for a position at which no entry need start.
+func (l *Log) readEntry(position Position) (record []byte, isValid bool) {
+	if position >= l.end {
+		return nil, false
+	}
+	data := l.loadBytes(position, headerSize)
+	if size := getEntrySize(data, position); size > len(data) {
+		data = l.loadBytes(position, size)
+	}
+	return decodeEntry(data, position)
+}
+
+// SearchEntryStart returns the start of the entry that contains position, or position if there is no valid one. It
+// reads backwards from position, in steps of stepSize bytes.
+func (l *Log) SearchEntryStart(position Position, stepSize int) Position {
+	if _, isValid := l.readEntry(position); isValid {
+		return position
+	}
+	limit := max(l.start, position-min(position, MaxEntrySize))
+	for end := position; end > limit; {
+		from := max(limit, end-min(end, Position(stepSize)))
+		data := l.loadBytes(from, int(end-from)+headerSize)
+		for offset := min(int(end-from), len(data)) - 1; offset >= 0; offset-- {
+			start := from + Position(offset)
+			if data[offset] != kindPlain && data[offset] != kindAfterSync || start+Position(getEntrySize(data[offset:], start)) <= position {
+				continue
+			}
+			if _, isValid := l.readEntry(start); isValid {
+				return start
+			}
+			data = l.loadBytes(from, offset+headerSize) // that read may have replaced it
+			offset = min(offset, len(data))
+		}
+		end = from
+	}
+	return position
+}
+
+// FindLoad is disk.File.FindLoad for Read(position).
 func (l *Log) FindLoad(position Position) (load func()) {
-	if position >= l.tail.start || l.lastLoad.CompareAndSwap(uint64(position)+1, 0) {
+	return l.FindEntryLoad(position, position+MaxEntrySize)
+}
+
+// FindEntryLoad is FindLoad for an entry that lies within [from, to). It returns nil once for the range whose load ran
+// last, so that a caller makes progress even if the load fails.
+func (l *Log) FindEntryLoad(from, to Position) (load func()) {
+	if from >= l.tail.start || l.lastLoad.CompareAndSwap(uint64(from)+1, 0) {
 		return nil
 	}
-	cached := l.cache.getBytesFrom(position)
-	if size := getEntrySize(cached, position); size > 0 && size <= len(cached) {
+	cached := l.cache.getBytesFrom(from)
+	if size := getEntrySize(cached, from); size > 0 && size <= len(cached) || Position(len(cached)) >= to-from {
 		return nil
 	}
+	if load = l.findRangeLoad(from, max(to, from+minReadSize)); load == nil {
+		return nil
+	}
+	return joinLoads([]func(){load, func() { l.lastLoad.Store(uint64(from) + 1) }})
+}
+
+func (l *Log) findRangeLoad(from, to Position) (load func()) {
 	var loads []func()
-	for part := range l.iterateFileRanges(position, position+readAheadSize) {
+	for part := range l.iterateFileRanges(from, to) {
 		if loadPart := part.file.FindLoad(part.offset, part.size); loadPart != nil {
 			loads = append(loads, loadPart)
 		}
@@ -74,7 +121,7 @@ func (l *Log) FindLoad(position Position) (load func()) {
 	if loads == nil {
 		return nil
 	}
-	return joinLoads(append(loads, func() { l.lastLoad.Store(uint64(position) + 1) }))
+	return joinLoads(loads)
 }
 
 type fileRange struct {
@@ -99,25 +146,10 @@ func (l *Log) iterateFileRanges(from, to Position) iter.Seq[fileRange] {
 
 // FindBatchLoad is disk.File.FindLoad for ReadBatch at position from. The load includes the following batches.
 func (l *Log) FindBatchLoad(from Position) (load func()) {
-	var loads []func()
-	for position, end := from, min(from+MaxEntrySize, l.tail.start); position < end; {
-		segment := l.findSegment(position)
-		if segment == nil || segment.file == nil {
-			break
-		}
-		offset := int64(position - segment.start)
-		if loadBatch := segment.file.FindLoad(offset, int(min(end, segment.getEnd())-position)); loadBatch != nil {
-			loads = append(loads, loadBatch)
-			if loadAhead := segment.file.FindLoad(offset, int(min(from+batchLoadSize, l.tail.start, segment.getEnd())-position)); loadAhead != nil {
-				loads = append(loads, loadAhead)
-			}
-		}
-		position = segment.getEnd()
-	}
-	if loads == nil {
+	if l.findRangeLoad(from, from+MaxEntrySize) == nil {
 		return nil
 	}
-	return joinLoads(loads)
+	return l.findRangeLoad(from, from+batchLoadSize)
 }
 
 // AwaitLoad is disk.File.AwaitLoad for Read, ReadFingerprint and Truncate at position.
@@ -125,8 +157,12 @@ func (l *Log) AwaitLoad(position Position) (isLoaded bool) {
 	if position < l.start || position > l.end {
 		return true
 	}
-	from := disk.AlignDown(max(position, l.start+fingerprintSpan) - fingerprintSpan)
-	for part := range l.iterateFileRanges(from, position+readAheadSize) {
+	return l.AwaitEntryLoad(disk.AlignDown(max(position, l.start+fingerprintSpan)-fingerprintSpan), position+MaxEntrySize)
+}
+
+// AwaitEntryLoad is disk.File.AwaitLoad for the Read of an entry that lies within [from, to).
+func (l *Log) AwaitEntryLoad(from, to Position) (isLoaded bool) {
+	for part := range l.iterateFileRanges(from, max(to, from+minReadSize)) {
 		if !part.file.AwaitLoad(part.offset, part.size) {
 			return false
 		}
@@ -165,7 +201,7 @@ func (l *Log) ReadBatch(buffer []byte, from, to Position) (extended []byte, next
 		next += Position(entrySize)
 	}
 	if next == from {
-		return buffer, from, l.describeDamage(from)
+		return buffer, from, l.reportDamage(from)
 	}
 	return buffer[:len(buffer)+int(next-from)], next, nil
 }
@@ -187,7 +223,8 @@ func (l *Log) checkRange(position Position) error {
 	return nil
 }
 
-func (l *Log) describeDamage(position Position) error {
+func (l *Log) reportDamage(position Position) error {
+	l.noteDamage(position)
 	return fmt.Errorf("%s: position %d: %w", l.name, position, ErrDamaged)
 }
 
@@ -199,9 +236,9 @@ func (l *Log) loadBytes(position Position, size int) []byte {
 	if data := l.cache.getBytesFrom(position); len(data) >= size {
 		return data
 	}
-	size = max(size, disk.BlockSize)
-	if position > l.cache.start && position <= l.cache.getEnd()+disk.BlockSize {
-		size = readAheadSize
+	size = max(size, minReadSize)
+	if position > l.cache.start && position <= l.cache.getEnd()+disk.BlockSize && l.findRangeLoad(position, position+windowSize) == nil {
+		size = max(size, windowSize)
 	}
 	size = int(min(Position(size), l.end-position))
 	data := slices.Grow(l.cache.data[:0], size)[:size]
@@ -227,6 +264,7 @@ func (l *Log) copyBytes(destination []byte, position Position) int {
 // readSegments fills destination from the disk, and returns how many bytes were readable.
 // An I/O error is damage like any other, so callers need only the count.
 func (l *Log) readSegments(destination []byte, position Position) int {
+	l.noteRead(position, position+Position(len(destination)))
 	total := 0
 	for total < len(destination) {
 		segment := l.findSegment(position)

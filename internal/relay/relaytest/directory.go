@@ -134,6 +134,8 @@ func (f *file) FindLoad(int64, int) (load func()) {
 	return f.directory.waitUntilResumed
 }
 
+func (f *file) StartLoad(int64, int) {}
+
 // AwaitLoad fails at once, because its caller holds a sync.Mutex.
 func (f *file) AwaitLoad(offset int64, size int) (isLoaded bool) {
 	return f.FindLoad(offset, size) == nil

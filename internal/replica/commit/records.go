@@ -114,12 +114,12 @@ func (l *Records) FindLoad(position store.Position) (load func()) {
 	if l.isInMemory(position) {
 		return nil
 	}
-	return l.log.FindLoad(l.log.FindEntryStart(position))
+	return l.log.FindEntryLoad(l.log.BoundEntry(position))
 }
 
 // AwaitLoad is disk.File.AwaitLoad for ReadRecord(position).
 func (l *Records) AwaitLoad(position store.Position) (isLoaded bool) {
-	return l.isInMemory(position) || l.log.AwaitLoad(l.log.FindEntryStart(position))
+	return l.isInMemory(position) || l.log.AwaitEntryLoad(l.log.BoundEntry(position))
 }
 
 func (l *Records) isInMemory(position store.Position) bool {

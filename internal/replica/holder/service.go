@@ -53,6 +53,10 @@ func (s *Service) openHeldLog(ownerID identity.RelayID) (*heldLog, error) {
 	h := &heldLog{Environment: s.Environment, versionMarks: s.versionMarks, ownerID: ownerID, markID: s.DeriveBootMarkID(name)}
 	options := s.BuildStoreOptions(s.Limits.MaxHeldBytes, s.Counters.HeldSyncs)
 	options.GetSegmentLimit = func(now clock.Instant) int64 { return s.getSegmentLimit(now, h) }
+	options.HandleDamage = func(position store.Position, _ error) {
+		h.discardDamagedRecords(position)
+		h.endTransfers()
+	}
 	log, err := sealedlog.Open(name, options)
 	if err != nil {
 		return nil, err

@@ -50,7 +50,7 @@ func (e *Environment) Fail(err error) {
 // BuildStoreOptions returns the options of a log in the data directory, whose syncs it counts in syncs.
 func (e *Environment) BuildStoreOptions(maxBytes int64, syncs *counter.Counter) store.Options {
 	return store.Options{
-		Directory: e.Data, Syncs: syncs, MaxBytes: maxBytes,
+		Directory: e.Data, Syncs: syncs, MaxBytes: maxBytes, Offload: e.Offload,
 		MinSegmentBytes: e.Limits.MinSegmentBytes, MaxSegmentBytes: e.Limits.MaxSegmentBytes,
 	}
 }

@@ -3,6 +3,7 @@ package sealedlog
 import (
 	"slices"
 
+	"mosaiccommons.example/hypermesh/internal/bundle"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/replica/protocol"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -15,9 +16,10 @@ type Log struct {
 	History   protocol.History
 	markers   []store.Position // ascending
 	Committed store.Position   // see extent
-	// The owner's log lists the position of every entry, in order to find the bundle of a record.
-	isOwn   bool
-	entries []store.Position
+	// The owner's log lists the position of every entry from indexStart on, in order to find the bundle of a record.
+	isOwn      bool
+	entries    []store.Position
+	indexStart store.Position // the end of the summary that Open has used, or 0
 
 	isLoading bool
 	loadedEnd store.Position // one more than the position of the batch that was loaded last
@@ -26,10 +28,14 @@ type Log struct {
 // OwnLogName is the name of a relay's own log in its data directory.
 const OwnLogName = "log"
 
-// Open opens or creates the log, and reads the header of every record.
+// maxSharedEntrySize is the size of the largest entry that holds several records.
+const maxSharedEntrySize = store.EntryOverhead + HeaderSize + bundle.MaxSize + tagSize
+
+// Open opens or creates the log, and reads the header of every record that its summary does not cover.
 func Open(name string, options store.Options) (*Log, error) {
 	var err error
 	l := &Log{isOwn: name == OwnLogName}
+	options.Summarizer = (*summarizer)(l)
 	l.Log, err = store.Open(name, options, l.indexRecord)
 	return l, err
 }
@@ -69,12 +75,28 @@ func (l *Log) SkipMarkers(position store.Position) store.Position {
 	}
 }
 
-// FindEntryStart returns the start of the entry that contains position, or End if position follows all.
+// FindEntryStart returns the start of the entry that contains position, or End if position follows all. It reads the
+// disk if Open has skipped that entry.
 func (l *Log) FindEntryStart(position store.Position) store.Position {
+	if position >= l.Start() && position < l.indexStart {
+		return l.SearchEntryStart(position, maxSharedEntrySize)
+	}
 	if count := countPositionsBefore(l.entries, position+1); count > 0 && position < l.End() {
 		return l.entries[count-1]
 	}
 	return min(position, l.End())
+}
+
+// BoundEntry returns a range that contains the entry of the record at position. It does not read the disk.
+func (l *Log) BoundEntry(position store.Position) (from, to store.Position) {
+	count := countPositionsBefore(l.entries, position+1)
+	switch {
+	case count == 0:
+		return max(l.Start(), position-min(position, maxSharedEntrySize)), position + store.MaxEntrySize
+	case count == len(l.entries):
+		return l.entries[count-1], l.End()
+	}
+	return l.entries[count-1], l.entries[count]
 }
 
 func countPositionsBefore(ascending []store.Position, position store.Position) int {
@@ -99,6 +121,10 @@ func (l *Log) AppendBatch(batch store.Batch) {
 // Trim is store.Log.Trim, and updates the index.
 func (l *Log) Trim(before store.Position) {
 	l.Log.Trim(before)
+	l.trimIndex(before)
+}
+
+func (l *Log) trimIndex(before store.Position) {
 	l.History = l.History[max(0, l.History.CountSpansBefore(before+1)-1):]
 	l.markers, l.entries = l.markers[countPositionsBefore(l.markers, before):], l.entries[countPositionsBefore(l.entries, before):]
 }
@@ -110,13 +136,14 @@ func (l *Log) Truncate(end store.Position) error {
 	}
 	l.markers, l.entries = l.markers[:countPositionsBefore(l.markers, end)], l.entries[:countPositionsBefore(l.entries, end)]
 	l.History, l.Committed = l.History[:l.History.CountSpansBefore(end)], min(l.Committed, end)
+	l.indexStart = min(l.indexStart, end)
 	return nil
 }
 
 // Reset is store.Log.Reset, and updates the index.
 func (l *Log) Reset(start store.Position) {
 	l.Log.Reset(start)
-	l.History, l.markers, l.entries, l.Committed = nil, nil, nil, 0
+	l.History, l.markers, l.entries, l.Committed, l.indexStart = nil, nil, nil, 0, 0
 }
 
 // PrepareBatch reports whether ReadBatch at position from will not wait for the disk. Otherwise a load is in
