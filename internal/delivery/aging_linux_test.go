@@ -80,8 +80,10 @@ func (s *agedShard) start(path string) (opening, replay, promotion time.Duration
 	for index, hosted := range s.accounts {
 		s.Accounts.AddAccount(s.now, hosted, []message.TokenHash{s.sessions[index].Token})
 	}
-	for isReplayed, err := false, error(nil); !isReplayed; s.check(err) {
+	for isReplayed := false; !isReplayed; {
+		var err error
 		isReplayed, err = s.ReplayRecords(s.now, 4096)
+		s.check(err)
 	}
 	replay = time.Since(startedAt) - opening
 	s.check(s.Promote(s.now))

@@ -66,6 +66,14 @@ func (l *ringLog) ScheduleCommit(clock.Instant) {}
 
 func (l *ringLog) FindLoad(store.Position) func() { return nil }
 
+func (l *ringLog) FindRecord(position store.Position) store.Position {
+	found := l.start
+	for found < position {
+		found += store.Position(2 + binary.LittleEndian.Uint16(l.data[found%ringSize:]))
+	}
+	return found
+}
+
 func (l *ringLog) AwaitLoad(store.Position) bool { return true }
 
 func (l *ringLog) Read(position store.Position, buffer []byte) ([]byte, store.Position, error) {

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"mosaiccommons.example/hypermesh/internal/delivery/archive"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
@@ -10,22 +11,21 @@ import (
 // planBucketCount is the number of marks among which a log that is short of space chooses.
 const planBucketCount = 4096
 
-// planPass sets mark and pendingBytes. It returns false if the log has space for no pass.
-func (c *compactor) planPass(start, end, span store.Position) bool {
+// planTrim returns the mark of the next trim, and the size of its copies. It returns start if the log has space for none.
+func (c *compactor) planTrim(start, end, span store.Position) (mark store.Position, copyBytes int64) {
 	c.dropMarksThrough(start)
-	c.mark = end
-	for index, mark := range c.marks {
-		if index == 0 || mark <= start+span {
-			c.mark = mark
+	mark = end
+	for index, candidate := range c.marks {
+		if index == 0 || candidate <= start+span {
+			mark = candidate
 		}
 	}
-	// The record of a sent message is copied twice: as an event, and as the message.
-	c.pendingBytes = min(c.estimateLiveBytes(), 2*int64(c.mark-start)+c.estimateIndexBytes())
-	if c.Log.GetCompactionBudget(c.mark) > 2*c.pendingBytes+compactionStepCost {
-		return true
+	// The record of a sent message is copied twice: as an event, and as the message. A run can extend beyond the mark.
+	copyBytes = min(c.estimateLiveBytes(), 2*int64(mark-start)+c.estimateResidentBytes()+c.settingsBytes+min(c.State.Archive().ByteCount(), archive.MaxRunBytes))
+	if c.Log.GetCompactionBudget(mark) > 2*copyBytes+compactionStepCost {
+		return mark, copyBytes
 	}
-	c.mark, c.pendingBytes = c.findAffordableMark(start, end, min(int64(span), c.Log.GetCompactionBudget(end)/2))
-	return c.mark > start
+	return c.findAffordableMark(start, end, min(int64(span), c.Log.GetCompactionBudget(end)/2))
 }
 
 // findAffordableMark returns the highest mark whose copies the log has space for, and their size. It returns
@@ -76,7 +76,10 @@ func (c *compactor) visitLiveItems(visit func(position store.Position, byteCount
 		visit(retained.Position(), state.RecordOverhead+int64(retained.Size()))
 	}
 	for number, endNumber := c.State.History().GetChunkRange(); number < endNumber; number++ {
-		chunk := c.State.History().FindChunk(number)
-		visit(chunk.Position, state.RecordOverhead+int64(chunk.Len())*historyEntrySize)
+		position, entryCount := c.State.History().DescribeChunk(number)
+		visit(position, state.RecordOverhead+int64(entryCount)*historyEntrySize)
+	}
+	for _, run := range c.State.Archive().Runs {
+		visit(run.Pages()[0], run.ByteCount()+state.SettingSize+4*int64(len(run.Pages())))
 	}
 }

@@ -43,5 +43,5 @@
 //	intake       batches packets for prefetching                  intake.go
 //	replayer     feeds the log to a Standby                       replay.go, role.go
 //	storage      divides the log among the accounts               storage.go, reserve.go
-//	compactor    reclaims its start                               compact.go
+//	compactor    bounds the log, the replay and the memory        compact.go
 package delivery

@@ -7,6 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/delivery/load"
 	"mosaiccommons.example/hypermesh/internal/delivery/receive"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/delivery/send"
 	"mosaiccommons.example/hypermesh/internal/epoch"
@@ -65,7 +66,7 @@ func New(dependencies core.Dependencies) *Engine {
 	e.Parts = hosting.New(hosting.Config{
 		Environment: shared, Events: events, Sender: e.sender, Receiver: e.receiver, Network: dependencies.Sender, Sealer: e.sealer, Host: moveHost{e},
 	})
-	e.compactor = &compactor{Environment: shared, events: events, sender: e.sender, stepAt: clock.Never}
+	e.compactor = &compactor{pacer: pacer{Environment: shared, events: events, stepAt: clock.Never}, sender: e.sender}
 	e.storage = &storage{Environment: shared, sender: e.sender, compactor: e.compactor}
 	e.replayer = &replayer{Environment: shared, sender: e.sender, compactor: e.compactor, receiver: e.receiver}
 	e.sessions = &sessions{Environment: shared, isOnOtherShard: dependencies.IsOnOtherShard}
@@ -123,9 +124,11 @@ type Status struct {
 	MailboxEvents     int   `json:"mailbox_events"`
 	MailboxBytes      int64 `json:"mailbox_bytes"`
 	Pairs             int   `json:"pairs"`
+	ArchivedPairs     int   `json:"archived_pairs"` // idle, and only in the log
 	PairKeys          int   `json:"pair_keys"`
 	EarlyBytes        int64 `json:"early_bytes"`
 	LiveLogBytes      int64 `json:"live_log_bytes"`
+	ReplayBytes       int64 `json:"replay_bytes"`        // of the log, since its latest checkpoint
 	StoredBytes       int64 `json:"stored_bytes"`        // of all accounts, as their shares count it
 	StorageLimitBytes int64 `json:"storage_limit_bytes"` // 0 until the log is recovered
 
@@ -134,9 +137,9 @@ type Status struct {
 
 // Status describes the Engine in constant time.
 func (e *Engine) Status() Status {
-	var storageLimit int64
+	var storageLimit, replayBytes int64
 	if e.IsPromoted() {
-		storageLimit = max(0, e.getTotalLimit())
+		storageLimit, replayBytes = max(0, e.getTotalLimit()), e.compactor.measureReplay()
 	}
 	sending := e.sender.Status()
 	return Status{
@@ -152,6 +155,8 @@ func (e *Engine) Status() Status {
 		MailboxEvents:     e.State.EventCount(),
 		MailboxBytes:      e.State.GetEventBytes(),
 		Pairs:             e.State.Pairs().Len(),
+		ArchivedPairs:     e.State.Archive().CountItems(record.TablePairs),
+		ReplayBytes:       replayBytes,
 		PairKeys:          e.keyring.Len(),
 		EarlyBytes:        e.receiver.EarlyBytes(),
 		LiveLogBytes:      e.compactor.estimateLiveBytes(),

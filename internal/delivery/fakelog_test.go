@@ -24,7 +24,7 @@ type fakeLog struct {
 	capacity                       int64                   // 0 is unlimited
 	compactionBudget               int64                   // of each pass; 0 is unlimited
 	loaded                         map[store.Position]bool // nil keeps every record in memory
-	coldReadCount                  int
+	readCount, coldReadCount       int
 	flushAt                        clock.Instant
 }
 
@@ -101,6 +101,13 @@ func (l *fakeLog) FindLoad(position store.Position) func() {
 	return func() { l.loaded[position] = true }
 }
 
+func (l *fakeLog) FindRecord(position store.Position) store.Position {
+	if index, _ := slices.BinarySearch(l.positions, position); index < len(l.positions) {
+		return l.positions[index]
+	}
+	return l.end
+}
+
 func (l *fakeLog) AwaitLoad(store.Position) bool { return true }
 
 func (l *fakeLog) isCold(position store.Position) bool {
@@ -113,7 +120,7 @@ func (l *fakeLog) Read(position store.Position, buffer []byte) ([]byte, store.Po
 	if !found {
 		l.relay.world.t.Fatalf("Read(%d): no record there; the log spans [%d, %d)", position, l.start, l.end)
 	}
-	if l.isCold(position) {
+	if l.readCount++; l.isCold(position) {
 		l.coldReadCount++
 	}
 	data := l.records[index].data

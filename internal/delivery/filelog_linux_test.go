@@ -57,6 +57,10 @@ func (l *fileLog) HasFreeSpace() bool    { return true }
 func (l *fileLog) FindLoad(position store.Position) func() { return l.records.FindLoad(position) }
 func (l *fileLog) AwaitLoad(position store.Position) bool  { return l.records.AwaitLoad(position) }
 
+func (l *fileLog) FindRecord(position store.Position) store.Position {
+	return l.file.FindEntryStart(position)
+}
+
 func (l *fileLog) Read(position store.Position, buffer []byte) ([]byte, store.Position, error) {
 	return l.records.ReadRecord(position, buffer)
 }

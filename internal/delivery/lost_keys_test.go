@@ -17,13 +17,20 @@ var homeChanges = map[string]func(u *user){
 	"move":    func(u *user) { u.moveTo(u.world.relays[(u.home.index+1)%len(u.world.relays)]) },
 }
 
+// storageLimits decide in which form a restart or an export finds the state.
+var storageLimits = map[string]func(*delivery.Limits){
+	"original":  func(limits *delivery.Limits) { limits.CompactionSlackBytes = 1 << 30 },
+	"compacted": func(limits *delivery.Limits) { limits.CompactionSlackBytes = 256 },
+	"archived":  func(limits *delivery.Limits) { setAgedLimits(limits); limits.HistoryMessages = 64 },
+}
+
 // runHomeChanges runs test with each combination of a change of the sender's home and one of the recipient's.
 func runHomeChanges(t *testing.T, test func(t *testing.T, sender, recipient *user, changeHomes func())) {
 	for senderName, changeSender := range homeChanges {
 		for recipientName, changeRecipient := range homeChanges {
-			for _, compactionSlack := range []int64{256, 1 << 30} {
-				t.Run(fmt.Sprint(senderName, ",", recipientName, ",", compactionSlack), func(t *testing.T) {
-					_, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = compactionSlack })
+			for limitsName, adjustLimits := range storageLimits {
+				t.Run(fmt.Sprint(senderName, ",", recipientName, ",", limitsName), func(t *testing.T) {
+					_, sender, recipient := newPair(t, adjustLimits)
 					test(t, sender, recipient, func() {
 						changeSender(sender)
 						changeRecipient(recipient)

@@ -40,6 +40,14 @@ func (h receiverHost) AppendMessage(now clock.Instant, recipient *state.Account,
 	return effect.Pair
 }
 
+func (h receiverHost) RestorePair(now clock.Instant, recipient *state.Account, sender identity.AccountID) error {
+	return h.engine.events.RestorePair(now, recipient, sender, h.engine.TryReadPage)
+}
+
+func (h receiverHost) RequestLoad(load func(), done func(now clock.Instant)) {
+	h.engine.Loader.RequestLoad(load, done)
+}
+
 func (h receiverHost) GetUrgentEnd() store.Position { return h.engine.events.Commits.UrgentEnd }
 
 func (h receiverHost) IsMailboxFull(recipient *state.Account, pair *dedup.Pair, size int) bool {

@@ -15,6 +15,9 @@ import (
 // ErrReplayOvertaken means that the log was trimmed beyond the next record of a Standby. Only a new Engine can replay it.
 var ErrReplayOvertaken = errors.New("the log was trimmed beyond the replay")
 
+// recordsPerIndexPage is the number of records that take as long to replay as a page of a run's index takes to load.
+const recordsPerIndexPage = 16
+
 // replayer feeds the log to the state of a Standby.
 type replayer struct {
 	*core.Environment
@@ -24,6 +27,7 @@ type replayer struct {
 
 	phase   replayPhase
 	next    store.Position
+	offerAt store.Position // of the next candidate mark
 	trimmed store.Position // the Log.Start that the state reflects
 }
 
@@ -48,14 +52,20 @@ func (e *Engine) ReplayRecords(now clock.Instant, maxCount int) (isComplete bool
 func (r *replayer) replayRecords(now clock.Instant, end store.Position, maxCount int) (isComplete bool, err error) {
 	start := r.Log.Start()
 	if r.phase == replayNotStarted {
-		r.phase, r.next, r.trimmed = replayCatchingUp, start, start
+		r.phase = replayCatchingUp
+		r.followTrim(start)
+		if r.next, err = r.compactor.findReplayStart(start, end); err != nil {
+			return false, err
+		}
 	}
 	if r.next < start {
 		return false, fmt.Errorf("%w: it starts at position %d, the next record is at %d", ErrReplayOvertaken, start, r.next)
 	}
 	for replayed := &r.Buffers.Record; r.next < end && maxCount > 0; maxCount-- {
 		position := r.next
-		r.compactor.offerMark(start, position)
+		if position >= r.offerAt {
+			r.offerAt = position + r.compactor.offerMark(start, position)/8
+		}
 		data, next, err := r.Log.Read(position, r.Buffers.Read)
 		if err == nil {
 			err = replayed.Decode(data)
@@ -69,11 +79,13 @@ func (r *replayer) replayRecords(now clock.Instant, end store.Position, maxCount
 	if r.next < end {
 		return false, nil
 	}
-	r.phase = replayFollowing
 	r.State.SortMailboxes()
 	r.compactor.limitFingerprints()
 	r.followTrim(start)
-	return true, nil
+	if isComplete, err = r.State.Archive().LoadIndexes(r.ReadPage, maxCount/recordsPerIndexPage+1); isComplete {
+		r.phase = replayFollowing
+	}
+	return isComplete, err
 }
 
 // applyRecord is state.State.Apply, and the little that an Active Engine does besides it and a Standby needs too.
@@ -90,6 +102,12 @@ func (r *replayer) applyRecord(now clock.Instant, replayed *record.Record, posit
 		}
 	} else {
 		r.State.Apply(now, replayed, position, size)
+	}
+	switch references := replayed.EventReferences; {
+	case replayed.Kind == record.KindCheckpoint:
+		r.compactor.checkpoints = checkpointState{replayed.ReplayStart, position}
+	case replayed.Kind == record.KindEventReferences && len(references) > 0:
+		r.InternAccount(replayed.Account).Mailbox().Visible.Events.RaiseTo(references[len(references)-1].Stamp)
 	}
 	// No record says which idle pairs the leader has dropped, so a follower drops its own by the same rule.
 	if r.phase == replayFollowing && r.State.Pairs().Len() > pairCount {

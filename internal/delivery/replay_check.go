@@ -10,7 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 )
 
-// CheckReplay returns an error unless a replay of the whole log, committed or not, yields the durable state of e, as
+// CheckReplay returns an error unless a replay of the log from its latest checkpoint, committed or not, yields the durable state of e, as
 // state.Compare defines that. It takes as long as a restart, so it is for tests and the simulator.
 func (e *Engine) CheckReplay(now clock.Instant) error {
 	if !e.IsPromoted() {
@@ -23,5 +23,5 @@ func (e *Engine) CheckReplay(now clock.Instant) error {
 	if _, err := replayed.replayer.replayRecords(now, e.Log.End(), math.MaxInt); err != nil {
 		return err
 	}
-	return state.Compare(e.State, replayed.State)
+	return state.Compare(e.State, replayed.State, e.ReadPage)
 }

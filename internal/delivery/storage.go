@@ -70,7 +70,7 @@ func (s *storage) fitsImport(owner *core.Account, pieceSize int) bool {
 // can stay for days, so they leave half of a share to the account's others.
 func (s *storage) CheckStorage(now clock.Instant, owner *core.Account, recipient identity.AccountID, size int, hasAutoRetry bool) (isInSecondShare bool, err error) {
 	eventBytes, allowance := owner.Usage()[quota.ClassOwn], s.getAllowance()
-	historyBytes := int64(max(0, s.State.History().CountEntries(owner.Index())-s.getHistoryShare())) * historyEntrySize
+	historyBytes := int64(max(0, s.State.History().CountEntries(&owner.Account)-s.getHistoryShare())) * historyEntrySize
 	fitsShare := func(messageBytes int64) bool {
 		return eventBytes < s.Limits.MailboxBytes && eventBytes+historyBytes+messageBytes < allowance && (!hasAutoRetry || 2*messageBytes < allowance)
 	}

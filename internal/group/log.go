@@ -225,6 +225,15 @@ func (l *Log) findBundle(position store.Position) (start store.Position, data []
 	return s.getEndAt(index - 1), entry.GetData(), err
 }
 
+// FindRecord returns the position of the first record of the entry that contains position, which is from Start to End.
+func (l *Log) FindRecord(position store.Position) store.Position {
+	s := l.member.storage
+	if position >= s.end {
+		return max(l.start, s.end)
+	}
+	return max(l.start, s.getEndAt(s.findEntry(position)-1))
+}
+
 // findFileOffset returns where in the file Read(position) would read, if it would.
 func (l *Log) findFileOffset(position store.Position) (offset store.Position, readsFile bool) {
 	s := l.member.storage

@@ -86,6 +86,11 @@ func (l *Log) Read(position store.Position, buffer []byte) (record []byte, next 
 	return record, next, err
 }
 
+// FindRecord returns the position of the first record of the entry that contains position, or of the next entry if that is a marker.
+func (l *Log) FindRecord(position store.Position) store.Position {
+	return l.owner.log.SkipMarkers(l.owner.log.FindEntryStart(position))
+}
+
 // FindLoad is disk.File.FindLoad for Read(position).
 func (l *Log) FindLoad(position store.Position) (load func()) {
 	return l.pipeline.GetRecords().FindLoad(position)

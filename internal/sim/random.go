@@ -147,6 +147,9 @@ func (g *generator) scaleLimits() {
 		limits.Delivery.CompactionSlackBytes, limits.Replica.MinSegmentBytes = 16<<10, 16<<10
 		limits.Replica.MaxSegmentBytes = 32 << 10 // so a start also uses a summary of its log
 	}
+	if g.plan.Seed%2 == 1 { // as on a busy relay, starts use checkpoints, and old keys and idle pairs are only in the log
+		limits.Delivery.CheckpointBytes, limits.Delivery.HistoryMessages, limits.Delivery.ResidentPairs = 2<<10, 4, 1
+	}
 	if g.IntN(4) == 0 {
 		limits.Delivery.EarlyBytes, limits.Delivery.WindowBytes, limits.Delivery.PairKeys = 4<<10, choose[int64](g, 4<<10, 64<<10), 4
 	}

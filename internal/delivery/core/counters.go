@@ -22,6 +22,7 @@ type Counters struct {
 	FailedAsForgotten                                      *counter.Counter
 	CommitTimeouts, StaleAnswers                           *counter.Counter
 	Malformed, Unauthentic                                 *counter.Counter
+	Checkpoints, ArchivedRuns, restoredPairs               *counter.Counter
 	LateReplies                                            *counter.Counter
 }
 
@@ -49,6 +50,9 @@ func registerCounters(set *counter.Set) Counters {
 		Cancels:               set.Register("delivery_cancel_requests"),
 		Agreements:            set.Register("delivery_key_agreements"),
 		CompactedBytes:        set.Register("delivery_compacted_bytes"),
+		Checkpoints:           set.Register("delivery_checkpoints"),
+		ArchivedRuns:          set.Register("delivery_archived_runs"),
+		restoredPairs:         set.Register("delivery_restored_pairs"),
 		readErrors:            set.Register("delivery_log_read_errors"),
 		LateRecords:           set.Register("delivery_late_messages"),
 		CommitTimeouts:        set.Register("delivery_commit_timeouts"),

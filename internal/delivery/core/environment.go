@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/load"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
@@ -29,7 +30,10 @@ type Environment struct {
 	Epochs     EpochSet
 	Loader     Loader
 	Load       *load.Meter
+	Offload    func(work func(), done func(now clock.Instant))
 	Buffers    Buffers
+
+	archiveBuffers *archiveBuffers // nil until it is needed
 }
 
 // Buffers is scratch space. No content is valid across calls of the Engine.
@@ -68,7 +72,7 @@ func NewEnvironment(dependencies Dependencies) *Environment {
 	return &Environment{
 		Shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}),
 		Log:       dependencies.Log, Random: rand.New(dependencies.Random), Wall: dependencies.Wall,
-		Loader: Loader{offload: dependencies.Offload}, Logger: dependencies.Logger, Limits: dependencies.Limits, Counters: registerCounters(dependencies.Counters),
+		Offload: dependencies.Offload, Loader: Loader{offload: dependencies.Offload}, Logger: dependencies.Logger, Limits: dependencies.Limits, Counters: registerCounters(dependencies.Counters),
 		Epochs: EpochSet{EpochStatus: dependencies.Epochs},
 	}
 }
@@ -77,7 +81,7 @@ func NewEnvironment(dependencies Dependencies) *Environment {
 func (e *Environment) CreateState(host state.Host, historySalt uint64) {
 	e.State = state.New(state.Config{
 		Host: host, Retention: e.Limits.Retention.Duration, HistorySalt: historySalt,
-		MaxResidentHistoryCount: e.Limits.HistoryMessages, ReadHistory: (&historyReader{Environment: e}).readRecord,
+		HistoryChunkLength: min(history.ChunkSize, max(1, e.Limits.HistoryMessages/4)),
 	})
 }
 

@@ -33,6 +33,13 @@ func (l *EventLog) appendEncoded(now clock.Instant, encoded []byte, urgent bool)
 
 // AppendRecord appends and applies a record. Its encoding stays in buffers.write.
 func (l *EventLog) AppendRecord(now clock.Instant, appended *record.Record, urgent bool) (store.Position, state.Effect) {
+	if sender, concernsPair := appended.GetPairSender(); concernsPair {
+		l.RequirePair(now, l.State.InternAccount(appended.Account), sender)
+	}
+	return l.appendAndApply(now, appended, urgent)
+}
+
+func (l *EventLog) appendAndApply(now clock.Instant, appended *record.Record, urgent bool) (store.Position, state.Effect) {
 	l.Buffers.Write = appended.Append(l.Buffers.Write[:0])
 	position := l.appendEncoded(now, l.Buffers.Write, urgent)
 	effect := l.State.Apply(now, appended, position, len(l.Buffers.Write))
@@ -40,11 +47,11 @@ func (l *EventLog) AppendRecord(now clock.Instant, appended *record.Record, urge
 	return position, effect
 }
 
-// AppendCopy appends a record of compaction. That of a message or an event is applied, which relocates it. Any other
-// restates what memory has, and applying it would only make a pair or its fingerprints younger.
+// AppendCopy appends a record of compaction. That of a message, an event or a run is applied, which relocates it, and so is
+// an eviction. Any other restates what memory has, and applying it would only make a pair or its fingerprints younger.
 func (l *EventLog) AppendCopy(now clock.Instant, copied *record.Record) store.Position {
-	if copied.Kind == record.KindEvent {
-		position, _ := l.AppendRecord(now, copied, false)
+	if copied.Kind == record.KindEvent || copied.Kind == record.KindRun || copied.Kind == record.KindEvictedPairs {
+		position, _ := l.appendAndApply(now, copied, false)
 		return position
 	}
 	l.Buffers.Write = copied.Append(l.Buffers.Write[:0])
@@ -65,6 +72,9 @@ func (l *EventLog) AppendSetting(now clock.Instant, owner *Account, setting *rec
 // CorrelationID is that of an outcome's conversation, and otherwise 0.
 func (l *EventLog) AppendEvent(now clock.Instant, owner *Account, event *record.Event, correlationID uint64) (store.Position, state.Effect) {
 	l.AppendTickIfDue(now)
+	if event.Type == record.TypeMessage {
+		l.RequirePair(now, &owner.Account, event.Peer)
+	}
 	l.Buffers.Write = event.Append(l.Buffers.Write[:0], owner.ID())
 	position := l.appendEncoded(now, l.Buffers.Write, event.Type != record.TypeDelivered)
 	effect := l.State.ApplyEvent(now, &owner.Account, event, position, len(l.Buffers.Write))

@@ -39,7 +39,7 @@ type Limits struct {
 	// FailedMessages limits the failed messages that are kept for settlement and retry.
 	FailedMessages int `json:"failed_messages"`
 	// HistoryMessages is the number of delivered messages above which statuses and idempotency keys
-	// are evicted to the log, and charged to the storage of the busiest senders.
+	// are charged to the storage of the busiest senders. At most so many stay in memory.
 	HistoryMessages int `json:"history_messages"`
 	// MaxHistoryMessages is the number of delivered messages above which the busiest senders are refused.
 	MaxHistoryMessages int `json:"max_history_messages"`
@@ -51,6 +51,8 @@ type Limits struct {
 	TotalMailboxBytes int64 `json:"total_mailbox_bytes"`
 	// Pairs limits the remembered (sender, hosted recipient) pairs.
 	Pairs int `json:"pairs"`
+	// ResidentPairs is the number of pairs above which idle ones are only in the log.
+	ResidentPairs int `json:"resident_pairs"`
 	// EarlyBytes limits the messages that wait for their predecessors.
 	EarlyBytes int64 `json:"early_bytes"`
 	// UnopenedBytes limits the requests that wait for a key agreement.
@@ -72,6 +74,8 @@ type Limits struct {
 	BlockedPerAccount int `json:"blocked_per_account"`
 	// CompactionSlackBytes is how far the log may exceed twice its live size.
 	CompactionSlackBytes int64 `json:"compaction_slack_bytes"`
+	// CheckpointBytes is the size of a restart's replay from which a checkpoint is due, unless that would be large itself.
+	CheckpointBytes int64 `json:"checkpoint_bytes"`
 }
 
 // DefaultLimits returns limits that suit a relay of any size up to 100,000 messages a second.
@@ -94,6 +98,7 @@ func DefaultLimits() Limits {
 		MailboxBytes:          4 << 30,
 		TotalMailboxBytes:     16 << 30,
 		Pairs:                 1 << 23,
+		ResidentPairs:         3 << 16,
 		EarlyBytes:            32 << 20,
 		UnopenedBytes:         32 << 20,
 		PairKeys:              1 << 20,
@@ -103,6 +108,7 @@ func DefaultLimits() Limits {
 		StrangerMessages:      5000,
 		BlockedPerAccount:     10000,
 		CompactionSlackBytes:  32 << 20,
+		CheckpointBytes:       192 << 20,
 	}
 }
 

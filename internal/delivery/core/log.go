@@ -21,6 +21,8 @@ type Reader interface {
 	FindLoad(position store.Position) (load func())
 	// AwaitLoad waits briefly for the disk. It reports whether Read(position) then would not, as it does on a stalled one.
 	AwaitLoad(position store.Position) (isLoaded bool)
+	// FindRecord returns the position of a record that is at or shortly before position, or the first after it. That is from Start to End.
+	FindRecord(position store.Position) store.Position
 	// Start returns the position of the first record.
 	Start() store.Position
 	// End returns a position that follows every record's, and does not follow the next one's.

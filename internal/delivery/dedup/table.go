@@ -64,9 +64,15 @@ func (t *Table) AddAge(age time.Duration) { t.addedAge += age }
 
 // MeasureAge returns the age of pair at now, rounded down.
 func (t *Table) MeasureAge(now clock.Instant, pair *Pair) Age {
-	countSecondsSince := func(start clock.Instant) uint32 { return uint32(max(0, now.Add(t.addedAge).Sub(start)) / time.Second) }
-	return Age{countSecondsSince(pair.usedAt), countSecondsSince(pair.incarnatedAt), pair.incarnation}
+	return Age{t.countSecondsSince(now, pair.usedAt), t.countSecondsSince(now, pair.incarnatedAt), pair.incarnation}
 }
+
+func (t *Table) countSecondsSince(now, start clock.Instant) uint32 {
+	return uint32(max(0, now.Add(t.addedAge).Sub(start)) / time.Second)
+}
+
+// GetLastUse returns when pair was last found or created.
+func (t *Table) GetLastUse(pair *Pair) clock.Instant { return pair.usedAt.Add(-t.addedAge) }
 
 // RestoreAge gives pair that age at now.
 func (t *Table) RestoreAge(now clock.Instant, pair *Pair, age Age) {
@@ -75,19 +81,25 @@ func (t *Table) RestoreAge(now clock.Instant, pair *Pair, age Age) {
 	pair.incarnation = age.Incarnation
 }
 
-// FindPair returns the pair for key and marks it as used at now, or returns nil.
-func (t *Table) FindPair(now clock.Instant, key Key) *Pair {
-	pair := t.latest
-	if pair == nil || pair.Slot == 0 || pair.Key != key {
+// PeekPair returns the pair for key, or nil.
+func (t *Table) PeekPair(key Key) *Pair {
+	if pair := t.latest; pair == nil || pair.Slot == 0 || pair.Key != key {
 		slot := t.slots.Get(key)
 		if slot == 0 {
 			return nil
 		}
-		pair = t.At(slot)
-		t.latest = pair
+		t.latest = t.At(slot)
 	}
-	pair.usedAt = now.Add(t.addedAge)
-	t.expireReleased(pair.usedAt, pair)
+	return t.latest
+}
+
+// FindPair is PeekPair, and marks the pair as used at now.
+func (t *Table) FindPair(now clock.Instant, key Key) *Pair {
+	pair := t.PeekPair(key)
+	if pair != nil {
+		pair.usedAt = now.Add(t.addedAge)
+		t.expireReleased(pair.usedAt, pair)
+	}
 	return pair
 }
 
@@ -254,11 +266,16 @@ func (t *Table) Sweep(slotCount int, idleSince clock.Instant, autoRetryPeriod ti
 			t.Gaps.AutoRetryHorizon.RaiseTo(pair.Newest)
 		}
 		t.Gaps.Horizon.RaiseTo(pair.Newest)
-		t.acceptedCount -= len(pair.Accepted)
-		t.releasedCount -= len(pair.GetReleased().Fingerprints)
-		t.freeSlots = append(t.freeSlots, pair.Slot)
-		t.slots.Delete(pair.Key)
-		t.unlinkPair(pair)
-		*pair = Pair{}
+		t.RemovePair(pair)
 	}
+}
+
+// RemovePair frees the slot of a pair without unread messages. It raises no horizon, so its state must be kept elsewhere.
+func (t *Table) RemovePair(pair *Pair) {
+	t.acceptedCount -= len(pair.Accepted)
+	t.releasedCount -= len(pair.GetReleased().Fingerprints)
+	t.freeSlots = append(t.freeSlots, pair.Slot)
+	t.slots.Delete(pair.Key)
+	t.unlinkPair(pair)
+	*pair = Pair{}
 }

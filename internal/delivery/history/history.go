@@ -1,13 +1,11 @@
 // Package history remembers the messages that a relay's accounts have recently had delivered, to
 // answer status requests and to recognise repeated idempotency keys.
 //
-// An entry takes 40 bytes, and its index about 21. Once a log record holds a chunk of entries, the
-// chunk can be evicted. Only the index then stays in memory, and a lookup that matches it reads the record.
+// It holds the newest of them, at 61 bytes each. A busy relay moves the older ones to package archive.
 package history
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -22,7 +20,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// ChunkSize is the number of entries that are expired, compacted and evicted together.
+// ChunkSize is the most entries that are expired, restated and archived together.
 const ChunkSize = 256
 
 // KeyPrefixSize is the size of the part of a message ID that depends only on the sender and the
@@ -44,27 +42,19 @@ type Entry struct {
 // StatusDropped is the Entry.Attempts of a failed message of which only the idempotency key is kept.
 const StatusDropped = math.MaxUint32
 
-// link puts an entry in the list of its account.
-type link struct {
-	account  uint32
-	previous uint32 // serial of the account's preceding entry
-}
-
 // Chunk is a run of consecutive entries.
 type Chunk struct {
-	// Position is that of the record with the entries if the chunk is evicted. Otherwise they can be
-	// rebuilt from the records from there on.
+	// Position is the one from which the records rebuild the entries.
 	Position store.Position
-	entries  []Entry // nil if the chunk is evicted
-	links    []link
+	entries  []Entry
+	previous []uint32      // for each entry, the serial of its account's preceding one
 	addedAt  clock.Instant // History.getUptime when the newest entry was delivered
+	// The first and the last entry were added by the records at these positions, or just after those.
+	firstAdded, lastAdded store.Position
 }
 
-// IsEvicted reports whether the chunk's entries are only in the log.
-func (c *Chunk) IsEvicted() bool { return c.entries == nil }
-
-// Len returns the number of entries.
-func (c *Chunk) Len() int { return len(c.links) }
+// Entries returns the entries, which are read-only.
+func (c *Chunk) Entries() []Entry { return c.entries }
 
 // accountList is the list of one account's entries, from the newest to the oldest.
 type accountList struct{ newest, count uint32 }
@@ -73,23 +63,20 @@ type accountList struct{ newest, count uint32 }
 type Config struct {
 	Salt      uint64 // a secret, which keeps accounts from causing collisions of Keys
 	Retention time.Duration
-	// Above MaxResidentCount entries in memory, chunks are evicted.
-	MaxResidentCount int
-	// ReadRecord returns the entries of the record at position. They are valid until the next call.
-	ReadRecord func(position store.Position) ([]Entry, error)
+	// ChunkLength is the number of entries in a full chunk, from 1 to ChunkSize.
+	ChunkLength int
 }
 
 // History is a FIFO of entries with an index by Key. Chunks are numbered from 0 as they are created.
 type History struct {
 	config Config
-	// A serial is the low half of chunk number * ChunkSize + index in the chunk. With many indexes, rebuilding
-	// one takes little time, and a new key matches one of 20 million others once in 27,000 lookups.
-	indexes                   [256]index
-	accounts                  []accountList
-	entryCount, residentCount int
-	chunks                    deque.Deque[*Chunk]
-	firstChunk                uint64
-	addedAge                  time.Duration
+	// A serial is the low half of chunk number * ChunkSize + index in the chunk. With many indexes, rebuilding one takes little time.
+	indexes    [256]index
+	accounts   []accountList
+	entryCount int
+	chunks     deque.Deque[*Chunk]
+	firstChunk uint64
+	addedAge   time.Duration
 }
 
 // New returns an empty history.
@@ -135,58 +122,36 @@ func (h *History) getChunkOffset(serial uint32) int {
 }
 
 // Find returns the newest entry of account whose ID has the Key of id.
-func (h *History) Find(account uint32, id message.ID) (found Entry, exists bool, err error) {
-	return h.findEntry(account, id, h.ReadChunk)
-}
-
-func (h *History) findEntry(account uint32, id message.ID, readChunk func(*Chunk) ([]Entry, error)) (found Entry, exists bool, err error) {
+func (h *History) Find(account uint32, id message.ID) (found Entry, exists bool) {
 	selected, hash := h.selectIndex(h.GetKey(account, id))
 	live, newestOffset := h.getLiveSerials(), uint32(0)
 	for _, serial := range selected.appendSerials(make([]uint32, 0, 4), hash, live) {
-		chunk, index := h.chunks.At(h.getChunkOffset(serial)), int(serial%ChunkSize)
-		if chunk.links[index].account != account || serial-live.first < newestOffset {
-			continue
-		}
-		entries, err := readChunk(chunk)
-		if err != nil {
-			return Entry{}, false, err
-		}
-		if index < len(entries) && [KeyPrefixSize]byte(entries[index].ID[:]) == [KeyPrefixSize]byte(id[:]) {
-			found, exists, newestOffset = entries[index], true, serial-live.first
+		entry := &h.chunks.At(h.getChunkOffset(serial)).entries[serial%ChunkSize]
+		if entry.Account == account && serial-live.first >= newestOffset && [KeyPrefixSize]byte(entry.ID[:]) == [KeyPrefixSize]byte(id[:]) {
+			found, exists, newestOffset = *entry, true, serial-live.first
 		}
 	}
-	return found, exists, nil
+	return found, exists
 }
 
-// ReadChunk returns the entries of chunk. They are valid until the next call.
-func (h *History) ReadChunk(chunk *Chunk) ([]Entry, error) {
-	if !chunk.IsEvicted() {
-		return chunk.entries, nil
-	}
-	entries, err := h.config.ReadRecord(chunk.Position)
-	if err == nil && len(entries) != len(chunk.links) {
-		err = fmt.Errorf("the record at log position %d has %d history entries, expected %d", chunk.Position, len(entries), len(chunk.links))
-	}
-	return entries, err
+// AgedEntry is an entry, and the age of the newest one of its chunk.
+type AgedEntry struct {
+	Entry
+	Age time.Duration
 }
 
-func getResidentEntries(chunk *Chunk) ([]Entry, error) { return chunk.entries, nil }
-
-// ListChunks returns the ascending numbers of the chunks that have entries of account.
-func (h *History) ListChunks(account uint32) (numbers []uint64) {
-	if h.CountEntries(account) == 0 {
+// ListEntries returns the entries of account, oldest first.
+func (h *History) ListEntries(now clock.Instant, account uint32) []AgedEntry {
+	entries := make([]AgedEntry, h.CountEntries(account))
+	if len(entries) == 0 {
 		return nil
 	}
 	serial := h.accounts[account].newest
-	for range h.accounts[account].count {
-		offset := h.getChunkOffset(serial)
-		if number := h.firstChunk + uint64(offset); len(numbers) == 0 || numbers[len(numbers)-1] != number {
-			numbers = append(numbers, number)
-		}
-		serial = h.chunks.At(offset).links[serial%ChunkSize].previous
+	for index := range slices.Backward(entries) {
+		chunk := h.chunks.At(h.getChunkOffset(serial))
+		entries[index], serial = AgedEntry{chunk.entries[serial%ChunkSize], h.MeasureAge(now, chunk)}, chunk.previous[serial%ChunkSize]
 	}
-	slices.Reverse(numbers)
-	return numbers
+	return entries
 }
 
 // getUptime returns now on a clock that AddAge advances.
@@ -200,99 +165,57 @@ func (h *History) MeasureAge(now clock.Instant, chunk *Chunk) time.Duration {
 	return max(0, h.getUptime(now).Sub(chunk.addedAt))
 }
 
-// Add inserts entry, whose log record is at position, unless it is in memory already.
-func (h *History) Add(deliveredAt clock.Instant, entry Entry, position store.Position) {
-	if existing, _, _ := h.findEntry(entry.Account, entry.ID, getResidentEntries); existing == entry {
+// Add inserts entry unless it is present. The records from position on rebuild it, and the latest record that the
+// caller has applied is at applied.
+func (h *History) Add(deliveredAt clock.Instant, entry Entry, position, applied store.Position) {
+	if existing, _ := h.Find(entry.Account, entry.ID); existing == entry {
 		return
 	}
-	if h.chunks.Len() == 0 || len(h.chunks.Back().links) == ChunkSize {
-		h.appendChunk(deliveredAt, position).entries = make([]Entry, 0, ChunkSize)
+	if length := h.config.ChunkLength; h.chunks.Len() == 0 || len(h.chunks.Back().entries) == length {
+		h.chunks.PushBack(&Chunk{
+			Position: position, entries: make([]Entry, 0, length), previous: make([]uint32, 0, length), addedAt: h.getUptime(deliveredAt), firstAdded: applied,
+		})
 	}
-	chunk := h.chunks.Back()
-	chunk.entries, chunk.Position = append(chunk.entries, entry), min(chunk.Position, position)
-	chunk.addedAt = max(chunk.addedAt, h.getUptime(deliveredAt))
-	h.residentCount++
-	h.indexEntry(&entry)
-}
-
-// AddRecord inserts the entries of the record at position, which were delivered at least age before now.
-func (h *History) AddRecord(now clock.Instant, age time.Duration, entries []Entry, position store.Position) {
-	switch {
-	case age > h.config.Retention:
-	case len(entries) == ChunkSize && h.residentCount >= h.config.MaxResidentCount:
-		if original := h.findOriginal(entries); original != nil {
-			h.RelocateChunk(original, position)
-			return
-		}
-		h.appendChunk(now.Add(-age), position)
-		for index := range entries {
-			h.PrefetchKey(h.GetKey(entries[index].Account, entries[index].ID))
-		}
-		for index := range entries {
-			h.indexEntry(&entries[index])
-		}
-	default:
-		for _, entry := range entries {
-			h.Add(now.Add(-age), entry, position)
-		}
-	}
-}
-
-// findOriginal returns the chunk of which entries, a whole chunk, is a copy, or nil. A follower sees a copy in each pass
-// of its leader's compaction, and would otherwise count the entries once for each. It reads nothing from the log.
-func (h *History) findOriginal(entries []Entry) *Chunk {
-	listSerials := func(entry *Entry) []uint32 {
-		selected, hash := h.selectIndex(h.GetKey(entry.Account, entry.ID))
-		return selected.appendSerials(nil, hash, h.getLiveSerials())
-	}
-	for _, first := range listSerials(&entries[0]) {
-		chunk := h.chunks.At(h.getChunkOffset(first))
-		isCopy := first%ChunkSize == 0 && len(chunk.links) == ChunkSize && (chunk.IsEvicted() || slices.Equal(chunk.entries, entries))
-		for index := 0; isCopy && index < ChunkSize; index++ {
-			isCopy = chunk.links[index].account == entries[index].Account && slices.Contains(listSerials(&entries[index]), first+uint32(index))
-		}
-		if isCopy {
-			return chunk
-		}
-	}
-	return nil
-}
-
-func (h *History) appendChunk(deliveredAt clock.Instant, position store.Position) *Chunk {
-	h.chunks.PushBack(&Chunk{Position: position, links: make([]link, 0, ChunkSize), addedAt: h.getUptime(deliveredAt)})
-	return h.chunks.Back()
-}
-
-// indexEntry makes entry the next one of the newest chunk.
-func (h *History) indexEntry(entry *Entry) {
 	chunk, live := h.chunks.Back(), h.getLiveSerials()
-	serial := live.first + live.count - ChunkSize + uint32(len(chunk.links))
+	serial := live.first + live.count - ChunkSize + uint32(len(chunk.entries))
 	selected, hash := h.selectIndex(h.GetKey(entry.Account, entry.ID))
 	selected.insertSlot(slot{hash, serial}, live)
 	list := dense.Locate(&h.accounts, entry.Account)
-	chunk.links = append(chunk.links, link{entry.Account, list.newest})
+	chunk.entries, chunk.previous = append(chunk.entries, entry), append(chunk.previous, list.newest)
+	chunk.Position, chunk.lastAdded, chunk.addedAt = min(chunk.Position, position), applied, max(chunk.addedAt, h.getUptime(deliveredAt))
 	list.newest = serial
 	list.count++
 	h.entryCount++
 }
 
-// RelocateChunk records that the record at position now holds exactly the entries of chunk, and evicts
-// the chunk if too many entries are in memory.
-func (h *History) RelocateChunk(chunk *Chunk, position store.Position) {
-	chunk.Position = position
-	if h.residentCount > h.config.MaxResidentCount && chunk != h.chunks.Back() && len(chunk.entries) == len(chunk.links) {
-		h.residentCount -= len(chunk.entries)
-		chunk.entries = nil
+// AddRecord inserts the entries of the record at position, which were delivered at least age before now.
+func (h *History) AddRecord(now clock.Instant, age time.Duration, entries []Entry, position store.Position) {
+	if age > h.config.Retention {
+		return
+	}
+	for index := range entries {
+		h.PrefetchKey(h.GetKey(entries[index].Account, entries[index].ID))
+	}
+	for _, entry := range entries {
+		h.Add(now.Add(-age), entry, position, position)
 	}
 }
 
-// DropEvictedBefore empties the evicted chunks whose records precede start, and so can no longer be read. Their
-// entries count until they expire.
-func (h *History) DropEvictedBefore(start store.Position) {
-	for chunk := range h.chunks.Iter() {
-		if chunk.IsEvicted() && chunk.Position < start {
-			chunk.entries = []Entry{}
-		}
+// PlanRemoval selects the oldest chunks, up to the number end, with at most maxCount entries. They have every entry that a record
+// before position has added. Once they are stored elsewhere, RemoveBefore(position) is safe, also in a History whose
+// chunks are aligned differently. position is 0 if that would remove nothing.
+func (h *History) PlanRemoval(maxCount int) (end uint64, position store.Position) {
+	count := min(maxCount/h.config.ChunkLength, h.chunks.Len()-1)
+	if count <= 0 || h.chunks.Front().lastAdded >= h.chunks.At(count).firstAdded {
+		return h.firstChunk, 0
+	}
+	return h.firstChunk + uint64(count), h.chunks.At(count).firstAdded
+}
+
+// RemoveBefore drops the chunks whose entries were all added by records before position.
+func (h *History) RemoveBefore(position store.Position) {
+	for h.chunks.Len() > 0 && h.chunks.Front().lastAdded < position {
+		h.removeOldestChunk()
 	}
 }
 
@@ -314,12 +237,15 @@ func (h *History) ExpireChunk(now clock.Instant) (hasExpired bool) {
 	if h.chunks.Len() == 0 || h.MeasureAge(now, h.chunks.Front()) <= h.config.Retention {
 		return false
 	}
+	h.removeOldestChunk()
+	return true
+}
+
+func (h *History) removeOldestChunk() {
 	oldest := h.chunks.PopFront()
 	h.firstChunk++
-	h.entryCount -= len(oldest.links)
-	h.residentCount -= len(oldest.entries)
-	for _, dropped := range oldest.links {
-		h.accounts[dropped.account].count--
+	h.entryCount -= len(oldest.entries)
+	for index := range oldest.entries {
+		h.accounts[oldest.entries[index].Account].count--
 	}
-	return true
 }

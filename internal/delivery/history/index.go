@@ -1,7 +1,7 @@
 package history
 
 // index is a hash table with linear probing. A slot is never deleted: it expires with its chunk, and is
-// dropped when the table is next rebuilt. So expiry needs no key, and reads nothing from the log.
+// dropped when the table is next rebuilt.
 type index struct {
 	slots []slot // a half to three quarters are used
 	count int

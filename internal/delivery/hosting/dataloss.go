@@ -163,6 +163,7 @@ func holdsEvent(a *core.Account, stamp protocol.Sequence) bool {
 }
 
 func (l *Salvager) mergeReceived(now clock.Instant, recipient *core.Account, event *record.Event, how mergeMode) {
+	l.events.RequirePair(now, &recipient.Account, event.Peer)
 	pair := l.State.InternPair(now, &recipient.Account, event.Peer, l.Log.End())
 	switch {
 	case how.trustsPair && pair.Classify(now, &event.Descriptor, protocol.Timestamp{}, l.Limits.Retention.Duration) == protocol.VerdictDelivered:

@@ -4,8 +4,10 @@ import (
 	"math"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/archive"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
@@ -51,14 +53,16 @@ type Mover struct {
 // moveProgress is the volatile state of an export or import.
 type moveProgress struct {
 	// records holds the encoded settings and the pairs that need more than one record.
-	records       [][]byte
-	pairs         []dedup.Slot
-	historyChunks []uint64
-	messages      []*state.Message
-	isLocal       bool               // the import is from another shard of this relay
-	exportEpoch   uint64             // see MayHaveLostImport
-	nextOffset    uint64             // of the piece that an import expects
-	exportedAt    protocol.Timestamp // the latest epoch in an import's records, and the calendar time of their piece
+	records [][]byte
+	// sectionPairs has pairPages and then pairs, and sectionHistory has historyPages and then history.
+	pairPages, historyPages []archive.PageID
+	pairs                   []dedup.Slot
+	history                 []history.AgedEntry // a copy, because an archival may move the entries meanwhile
+	messages                []*state.Message
+	isLocal                 bool               // the import is from another shard of this relay
+	exportEpoch             uint64             // see MayHaveLostImport
+	nextOffset              uint64             // of the piece that an import expects
+	exportedAt              protocol.Timestamp // the latest epoch in an import's records, and the calendar time of their piece
 }
 
 // Promote resumes the notices and probes of the exported accounts.
@@ -80,7 +84,10 @@ func (m *Mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 	}
 	m.sender.UnbindAccount(now, owner) // also for a repetition after a crash
 	m.sender.SuspendAccount(owner)
-	progress := &moveProgress{historyChunks: m.State.History().ListChunks(owner.Index()), messages: m.State.ListOwnMessages(&owner.Account)}
+	progress := &moveProgress{
+		pairPages: m.State.Archive().ListPages(record.TablePairs, id), historyPages: m.State.Archive().ListPages(record.TableHistory, id),
+		history: m.State.History().ListResident(now, &owner.Account), messages: m.State.ListOwnMessages(&owner.Account),
+	}
 	encode := func(exported *record.Record) { progress.records = append(progress.records, exported.Append(nil)) }
 	encode(&record.Record{Kind: record.KindHome, Account: id, Freed: owner.Mailbox().Freed})
 	progress.exportEpoch = owner.MoveState().ExportEpoch
@@ -218,11 +225,12 @@ func (m *Mover) FindExportLoad(id identity.AccountID, offset uint64) (load func(
 // findExportRecord returns the position of the item at offset, if exportItem reads it from the log.
 func (m *Mover) findExportRecord(owner *core.Account, offset uint64) (position store.Position, isStored bool) {
 	index := offset % (1 << sectionShift)
-	switch chunks, messages, entries := getMoveState(owner).progress.historyChunks, getMoveState(owner).progress.messages, owner.Entries(); {
-	case offset-index == sectionHistory && index < uint64(len(chunks)):
-		if chunk := m.State.History().FindChunk(chunks[index]); chunk != nil && chunk.IsEvicted() {
-			return chunk.Position, true
-		}
+	progress := getMoveState(owner).progress
+	switch messages, entries := progress.messages, owner.Entries(); {
+	case offset-index == sectionPairs && index < uint64(len(progress.pairPages)):
+		return m.State.Archive().LocatePage(record.TablePairs, progress.pairPages[index])
+	case offset-index == sectionHistory && index < uint64(len(progress.historyPages)):
+		return m.State.Archive().LocatePage(record.TableHistory, progress.historyPages[index])
 	case offset-index == sectionMessages && index < uint64(len(messages)):
 		return messages[index].Position(), true
 	case offset-index == sectionEvents && index < uint64(len(entries)):
@@ -239,17 +247,23 @@ func (m *Mover) exportItem(now clock.Instant, owner *core.Account, piece *record
 	}
 	index := piece.Next % (1 << sectionShift)
 	progress, entries := getMoveState(owner).progress, owner.Entries()
+	pairPageCount, historyPageCount := uint64(len(progress.pairPages)), uint64(len(progress.historyPages))
 	switch section := piece.Next - index; {
 	case section == sectionSettings && index < uint64(len(progress.records)):
 		piece.AddRecord(progress.records[index])
-	case section == sectionPairs && index < uint64(len(progress.pairs)):
-		if pair := m.State.Pairs().At(progress.pairs[index]); pair.Slot != 0 && pair.Recipient == owner.Index() {
+	case section == sectionPairs && index < pairPageCount:
+		err = m.State.EmitArchivedPairs(now, &owner.Account, progress.pairPages[index], m.TryReadPage, &m.Buffers.Emitted, emit)
+	case section == sectionPairs && index-pairPageCount < uint64(len(progress.pairs)):
+		if pair := m.State.Pairs().At(progress.pairs[index-pairPageCount]); pair.Slot != 0 && pair.Recipient == owner.Index() {
 			m.State.EmitPair(pair, &m.Buffers.Emitted, emit)
 		}
-	case section == sectionHistory && index < uint64(len(progress.historyChunks)):
-		if chunk := m.State.History().FindChunk(progress.historyChunks[index]); chunk != nil {
-			err = m.State.EmitHistory(now, chunk, &owner.Account, &m.Buffers.Emitted, emit)
-		}
+	case section == sectionHistory && index < historyPageCount:
+		var archived []history.AgedEntry
+		archived, err = m.State.History().ListArchived(now, &owner.Account, progress.historyPages[index], m.TryReadPage)
+		m.State.History().EmitEntries(archived, &m.Buffers.Emitted, emit)
+	case section == sectionHistory && (index-historyPageCount)*history.ChunkSize < uint64(len(progress.history)):
+		remaining := progress.history[(index-historyPageCount)*history.ChunkSize:]
+		m.State.History().EmitEntries(remaining[:min(len(remaining), history.ChunkSize)], &m.Buffers.Emitted, emit)
 	case section == sectionMessages && index < uint64(len(progress.messages)):
 		err = m.sender.EmitMessage(now, progress.messages[index], emit)
 	case section == sectionEvents && index < uint64(len(entries)):

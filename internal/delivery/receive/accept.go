@@ -22,19 +22,26 @@ const (
 	// sweepSlotsPerPair is the work done for each new pair. At most 1/8 of the table is expired.
 	sweepSlotsPerPair  = 8
 	sweepSlotsWhenFull = 64
+	// An archived pair counts less towards Limits.Pairs, because it takes only space in the log, and may be there several times.
+	archivedPairsPerPair = 4
 	// A table above smallTableSize, about an hour's pairs of a typical relay, does not wait for its
 	// epoch to end. Senders whose clocks are over maxClockLag behind then need a second attempt.
 	smallTableSize = 1 << 14
 	maxClockLag    = time.Hour
 )
 
-// openPair returns the pair of an authenticated request, or nil if the table is full.
+// openPair returns the pair of an authenticated request, or nil if the table is full or the disk has stalled.
 func (r *Receiver) openPair(now clock.Instant, from *Source) *dedup.Pair {
 	key := dedup.Key{Sender: from.sender, Recipient: from.recipient.Index()}
 	if pair := r.state.Pairs().FindPair(now, key); pair != nil {
 		return pair
 	}
-	r.SweepPairs(now, now)
+	if r.SweepPairs(now, now); r.host.RestorePair(now, from.recipient, from.sender) != nil {
+		return nil
+	}
+	if pair := r.state.Pairs().FindPair(now, key); pair != nil {
+		return pair
+	}
 	if r.state.Pairs().Len() >= r.limits.Pairs {
 		r.counters.pairsFull.Increment()
 		return nil
@@ -47,18 +54,18 @@ func (r *Receiver) openPair(now clock.Instant, from *Source) *dedup.Pair {
 // absent, so a larger table also drops pairs by calendar time, and a nearly full one does so sooner.
 // pairTime is now on the clock of the pairs, which differs in a Standby.
 func (r *Receiver) SweepPairs(now, pairTime clock.Instant) {
-	retention := r.limits.Retention
-	if r.state.Pairs().Len() < r.limits.Pairs/8*7 || r.epochs.GetActive() == nil {
+	retention, archivedCount := r.limits.Retention, r.state.Archive().CountItems(record.TablePairs)
+	if r.state.Pairs().Len()+archivedCount/archivedPairsPerPair < r.limits.Pairs/8*7 || r.epochs.GetActive() == nil {
 		cutoff := protocol.Timestamp{Epoch: r.epochs.GetOldestNumber(), UnixMicro: math.MinInt64}
-		if r.state.Pairs().Len() > smallTableSize {
+		if r.state.Pairs().Len()+archivedCount > smallTableSize {
 			cutoff.UnixMicro = r.wall(now).Add(-max(retention, maxClockLag)).UnixMicro()
 		}
-		r.state.Pairs().Sweep(sweepSlotsPerPair, pairTime.Add(-retention), r.limits.AutoRetryPeriod, cutoff)
+		r.state.SweepPairs(pairTime, sweepSlotsPerPair, retention, r.limits.AutoRetryPeriod, cutoff)
 		return
 	}
 	retention = max(retention/4, 2*r.limits.MessageTimeout)
 	cutoff := protocol.Timestamp{Epoch: r.epochs.GetActive().Number, UnixMicro: r.wall(now).Add(-retention).UnixMicro()}
-	r.state.Pairs().Sweep(sweepSlotsWhenFull, pairTime.Add(-retention), 0, cutoff)
+	r.state.SweepPairs(pairTime, sweepSlotsWhenFull, retention, 0, cutoff)
 }
 
 // ReceiveMessage decides on one authenticated attempt.
@@ -270,7 +277,6 @@ func (r *Receiver) rewindPair(now clock.Instant, pair *dedup.Pair, attempt *prot
 	rewound := dedup.State{Watermark: attempt.Sequence, Floor: attempt.Origin}
 	rewound.Watermark.Counter--
 	r.appendPairChange(now, record.KindRewoundPair, pair, &rewound)
-	r.state.Pairs().Rewind(now, pair, &rewound)
 	r.early.dropQueue(pair.Key)
 	r.counters.rewoundPairs.Increment()
 }

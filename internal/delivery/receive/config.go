@@ -46,6 +46,7 @@ type Limits struct {
 // Log is the part of delivery.Log that a Receiver reads. It appends through its Host.
 type Log interface {
 	End() store.Position
+	FindLoad(position store.Position) (load func())
 	HasFreeSpace() bool
 	IsBacklogged(now clock.Instant) bool
 	DataLossGeneration() uint64
@@ -57,6 +58,10 @@ type Host interface {
 	AppendRecord(now clock.Instant, appended *record.Record)
 	// AppendMessage gives the event of a received message its stamp, appends and applies it, and returns its pair.
 	AppendMessage(now clock.Instant, recipient *state.Account, event *record.Event) *dedup.Pair
+	// RestorePair brings a pair back into memory if it is only in the archive. It waits briefly for the disk.
+	RestorePair(now clock.Instant, recipient *state.Account, sender identity.AccountID) error
+	// RequestLoad runs a result of Log.FindLoad on another goroutine, and then done as an input.
+	RequestLoad(load func(), done func(now clock.Instant))
 	// GetUrgentEnd returns the position at which all urgent records so far are committed.
 	GetUrgentEnd() store.Position
 	// IsMailboxFull reports whether the sender of pair has used up its share of the recipient's mailbox.

@@ -145,7 +145,7 @@ func (r *Receiver) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 		r.replier.reportQueued(now, arrival.Return) // see flow.Controller.RecordQueueReport
 	}
 	if ready {
-		r.openRequest(now, &from, sealed)
+		r.loadAndOpen(now, &from, sealed)
 	} else {
 		r.queueUnopened(from, pair, sealed)
 	}
@@ -164,7 +164,7 @@ func (r *Receiver) queueUnopened(from Source, pair sealing.Pair, sealed sealing.
 		r.unopenedBytes -= charge
 		from.route.key = key
 		if from.recipient.IsServed() {
-			r.openRequest(now, &from, copied)
+			r.loadAndOpen(now, &from, copied)
 		}
 	})
 }

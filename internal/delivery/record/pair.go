@@ -36,47 +36,47 @@ func encodeAcceptedKind(accepted dedup.Accepted) uint8 {
 	return acceptedIsSaved
 }
 
-func (r *Record) appendPair(buffer []byte) []byte {
-	buffer = r.Pair.Newest.Append(r.Pair.Floor.Append(r.Pair.Watermark.Append(append(buffer, r.Peer[:]...))))
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(r.Pair.Lineage)), r.Pair.FirstEpoch)
+func appendPair(buffer []byte, sender identity.AccountID, pair *dedup.State) []byte {
+	buffer = pair.Newest.Append(pair.Floor.Append(pair.Watermark.Append(append(buffer, sender[:]...))))
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(pair.Lineage)), pair.FirstEpoch)
 	flags := pairHasSaveTimes
-	if r.Pair.HasAutoRetry {
+	if pair.HasAutoRetry {
 		flags |= pairHasAutoRetry
 	}
-	if r.Pair.MissingRetentionSeconds > 0 {
+	if pair.MissingRetentionSeconds > 0 {
 		flags |= pairHasShortRetention
 	}
-	if r.Pair.Fence.IsZero() {
+	if pair.Fence.IsZero() {
 		buffer = append(buffer, flags)
 	} else {
-		buffer = r.Pair.Fence.Append(append(buffer, flags|pairHasFence))
+		buffer = pair.Fence.Append(append(buffer, flags|pairHasFence))
 	}
 	if flags&pairHasShortRetention != 0 {
-		buffer = binary.LittleEndian.AppendUint32(buffer, r.Pair.MissingRetentionSeconds)
+		buffer = binary.LittleEndian.AppendUint32(buffer, pair.MissingRetentionSeconds)
 	}
-	for _, accepted := range r.Pair.Accepted {
+	for _, accepted := range pair.Accepted {
 		buffer = append(accepted.Sequence.Append(buffer), accepted.ID[:]...)
 		buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(accepted.SavedAt)), encodeAcceptedKind(accepted))
 	}
 	return buffer
 }
 
-func (r *Record) readPair(reader *wire.Reader, foundVersion uint8) {
-	reader.Fill(r.Peer[:])
-	r.Pair = dedup.State{
+func readPair(reader *wire.Reader, pair *dedup.State, foundVersion uint8) (sender identity.AccountID) {
+	reader.Fill(sender[:])
+	*pair = dedup.State{
 		Watermark: protocol.ReadSequence(reader), Floor: protocol.ReadSequence(reader),
-		Newest: protocol.ReadTimestamp(reader), Accepted: r.Pair.Accepted[:0],
+		Newest: protocol.ReadTimestamp(reader), Accepted: pair.Accepted[:0],
 	}
 	var flags uint8
 	if foundVersion > 1 {
-		r.Pair.Lineage, r.Pair.FirstEpoch, flags = identity.Lineage(reader.Uvarint()), reader.Uvarint(), readEnum(reader, pairFlagsLimit)
+		pair.Lineage, pair.FirstEpoch, flags = identity.Lineage(reader.Uvarint()), reader.Uvarint(), readEnum(reader, pairFlagsLimit)
 	}
-	r.Pair.HasAutoRetry = flags&pairHasAutoRetry != 0
+	pair.HasAutoRetry = flags&pairHasAutoRetry != 0
 	if flags&pairHasFence != 0 {
-		r.Pair.Fence = protocol.ReadSequence(reader)
+		pair.Fence = protocol.ReadSequence(reader)
 	}
 	if flags&pairHasShortRetention != 0 {
-		r.Pair.MissingRetentionSeconds = reader.Uint32()
+		pair.MissingRetentionSeconds = reader.Uint32()
 	}
 	for reader.Len() > 0 {
 		accepted := dedup.Accepted{Sequence: protocol.ReadSequence(reader)}
@@ -85,9 +85,10 @@ func (r *Record) readPair(reader *wire.Reader, foundVersion uint8) {
 		if flags&pairHasSaveTimes != 0 {
 			accepted.SavedAt, kind = dedup.SaveTime(reader.Uint32()), readEnum(reader, acceptedKindLimit)
 		} else {
-			accepted.SavedAt = dedup.NewSaveTime(r.Pair.Newest)
+			accepted.SavedAt = dedup.NewSaveTime(pair.Newest)
 		}
 		accepted.MayBeLost, accepted.IsFromEarlierVersion = kind != acceptedIsSaved, kind == acceptedIsFromEarlierVersion
-		r.Pair.Accepted = append(r.Pair.Accepted, accepted)
+		pair.Accepted = append(pair.Accepted, accepted)
 	}
+	return sender
 }

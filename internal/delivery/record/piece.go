@@ -83,5 +83,11 @@ func (r *Record) IsExportOf(account identity.AccountID) bool {
 		_, err := protocol.DecodeContent(r.Event.Content)
 		return err == nil && r.Account == account
 	}
-	return !slices.Contains([]Kind{KindPurge, KindTick, KindShard, KindClock, KindPendingTransfer, KindTransferKey, KindQuarantine}, r.Kind) && r.Account == account
+	return !slices.Contains(localKinds, r.Kind) && r.Account == account
+}
+
+// localKinds are the kinds that never leave their log.
+var localKinds = []Kind{
+	KindPurge, KindTick, KindShard, KindClock, KindPendingTransfer, KindTransferKey, KindQuarantine,
+	KindPage, KindRun, KindEvictedPairs, KindEventReferences, KindCheckpoint,
 }

@@ -18,6 +18,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -58,6 +59,11 @@ const (
 	KindClock                       // obsolete: a reading of the clocks, which is skipped
 	KindKeyBinding                  // KeyBinding
 	KindQuarantine                  // Quarantine
+	KindPage                        // Page: a page of an archive.Run, which has no effect until a record of KindRun names it
+	KindRun                         // Run
+	KindEvictedPairs                // EvictedPairs: from now on these are only in TablePairs
+	KindEventReferences             // EventReferences
+	KindCheckpoint                  // ReplayStart
 	kindLimit
 )
 
@@ -95,7 +101,7 @@ type HistoryEntry struct {
 // Record is a decoded record. Only the fields of its Kind are meaningful.
 type Record struct {
 	Kind    Kind
-	Account identity.AccountID // zero in the kinds of history, KindTick, KindShard and KindClock
+	Account identity.AccountID // zero in the kinds that concern no single account
 	Event   Event
 	Peer    identity.AccountID
 	Pair    dedup.State
@@ -123,6 +129,24 @@ type Record struct {
 	KeyBinding         KeyBinding
 	ShardIndex         uint8
 	ShardMembership    []byte // sealed; empty until the shard may hold an account
+
+	// These name positions, so they mean nothing in an export or a late tail.
+	Page            []byte
+	Run             Run
+	EvictedPairs    []PairName
+	EventReferences []EventReference
+	ReplayStart     store.Position // a replay of the records from there up to this one, or any later one, yields the whole state
+}
+
+// GetPairSender returns the sender of the pair of r.Account that r concerns, if there is one.
+func (r *Record) GetPairSender() (sender identity.AccountID, concernsPair bool) {
+	switch r.Kind {
+	case KindEvent:
+		return r.Event.Peer, r.Event.Type == TypeMessage
+	case KindPair, KindAgedPair, KindRewoundPair, KindReleased:
+		return r.Peer, true
+	}
+	return sender, false
 }
 
 // Append appends the encoding of r.
@@ -138,7 +162,7 @@ func (r *Record) Append(buffer []byte) []byte {
 		}
 		fallthrough
 	case KindPair, KindRewoundPair:
-		buffer = r.appendPair(buffer)
+		buffer = appendPair(buffer, r.Peer, &r.Pair)
 	case KindAgedHistory:
 		buffer = binary.AppendUvarint(buffer, uint64(r.HistoryAge/time.Second))
 		fallthrough
@@ -182,6 +206,18 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = r.KeyBinding.append(buffer)
 	case KindShard:
 		buffer = wire.AppendBytes(append(buffer, r.ShardIndex), r.ShardMembership)
+	case KindPage:
+		buffer = append(buffer, r.Page...)
+	case KindRun:
+		buffer = r.Run.append(buffer)
+	case KindEvictedPairs:
+		for _, name := range r.EvictedPairs {
+			buffer = append(append(buffer, name.Recipient[:]...), name.Sender[:]...)
+		}
+	case KindEventReferences:
+		buffer = appendEventReferences(buffer, r.EventReferences)
+	case KindCheckpoint:
+		buffer = binary.AppendUvarint(buffer, uint64(r.ReplayStart))
 	case KindMergedStamps:
 		for _, stamp := range r.MergedStamps {
 			buffer = stamp.Append(buffer)
@@ -190,7 +226,7 @@ func (r *Record) Append(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode decodes data into r, reusing r's slices. The byte slices of Event alias data.
+// Decode decodes data into r, reusing r's slices. Page and the byte slices of Event alias data.
 func (r *Record) Decode(data []byte) error {
 	if len(data) > MaxSize {
 		return fmt.Errorf("record has %d bytes, the limit is %d", len(data), MaxSize)
@@ -210,7 +246,7 @@ func (r *Record) Decode(data []byte) error {
 		r.PairAge.Incarnation = protocol.Incarnation(reader.Uvarint())
 		fallthrough
 	case KindPair, KindRewoundPair:
-		r.readPair(&reader, found)
+		r.Peer = readPair(&reader, &r.Pair, found)
 	case KindHistory, KindAgedHistory:
 		r.readHistory(&reader)
 	case KindGaps:
@@ -269,6 +305,21 @@ func (r *Record) Decode(data []byte) error {
 		r.KeyBinding = readKeyBinding(&reader)
 	case KindShard:
 		r.ShardIndex, r.ShardMembership = reader.Uint8(), bytes.Clone(reader.Bytes())
+	case KindPage:
+		r.Page = reader.Rest()
+	case KindRun:
+		r.Run.read(&reader)
+	case KindEvictedPairs:
+		for r.EvictedPairs = r.EvictedPairs[:0]; reader.Len() > 0; {
+			var name PairName
+			reader.Fill(name.Recipient[:])
+			reader.Fill(name.Sender[:])
+			r.EvictedPairs = append(r.EvictedPairs, name)
+		}
+	case KindEventReferences:
+		r.EventReferences = readEventReferences(&reader, r.EventReferences[:0])
+	case KindCheckpoint:
+		r.ReplayStart = store.Position(reader.Uvarint())
 	case KindMergedStamps:
 		for r.MergedStamps = nil; reader.Len() > 0; {
 			r.MergedStamps = append(r.MergedStamps, protocol.ReadSequence(&reader))

@@ -10,12 +10,14 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/archive"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 func listTestRecords() []Record {
@@ -69,7 +71,34 @@ func listTestRecords() []Record {
 		{Kind: KindPurge, Account: account},
 		{Kind: KindEvent, Account: account, Event: Event{Roles: RoleState, Descriptor: flagged, PeerHandle: []byte("peer"), Content: []byte{0, 0}}},
 		{Kind: KindPair, Account: account, Peer: peer, Pair: dedup.State{MissingRetentionSeconds: 3300, Fence: sequence}},
+		{Kind: KindPage, Page: []byte("page")},
+		{Kind: KindRun, Run: Run{TablePairs, archive.Descriptor{ID: 1, Age: time.Minute, Newest: timestamp, ItemCount: 2, ByteCount: 3, DataPageCount: 1, Pages: []store.Position{4, 5}}, 6}},
+		{Kind: KindEvictedPairs, EvictedPairs: []PairName{{account, peer}}},
+		{Kind: KindEventReferences, Account: account, EventReferences: []EventReference{
+			{mailbox.Entry{Stamp: sequence, Position: 1, Size: 2}, peer}, {mailbox.Entry{Class: mailbox.ClassFailed, RepeatsFailure: true}, identity.AccountID{}}, {Sender: peer},
+		}},
+		{Kind: KindCheckpoint, ReplayStart: 7},
 	}
+}
+
+func FuzzArchivedPair(f *testing.F) {
+	sequence := protocol.Sequence{Incarnation: 3, Counter: 400}
+	expected := ArchivedPair{Sender: identity.AccountID{2}, Generation: 3, Snapshot: dedup.Snapshot{
+		State:    dedup.State{Lineage: 8, Watermark: sequence, Accepted: []dedup.Accepted{{Sequence: sequence, KeyValidUntil: clock.Instant(time.Hour)}}},
+		Age:      dedup.Age{IdleSeconds: 1, IncarnationSeconds: 2, Incarnation: 3},
+		Released: dedup.Released{Fingerprints: []dedup.Fingerprint{{Hash: [8]byte{7}, SavedAt: 9}}, FormerCount: 1}, RotationSeconds: 4, ExpiringCount: 1,
+	}}
+	var decoded ArchivedPair
+	if err := decoded.Decode(expected.Append(nil)); err != nil || !reflect.DeepEqual(decoded, expected) {
+		f.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, expected)
+	}
+	f.Add(expected.Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second ArchivedPair
+		if first.Decode(data) == nil && (second.Decode(first.Append(nil)) != nil || second.Sender != first.Sender) {
+			t.Fatalf("the encoding of %+v does not decode to it", first)
+		}
+	})
 }
 
 func checkRoundTrip(t *testing.T, expected *Record) {

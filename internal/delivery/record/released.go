@@ -10,6 +10,8 @@ import (
 // MaxFingerprints is the limit on the number of fingerprints in one record of KindReleased.
 const MaxFingerprints = 2048
 
+const fingerprintSize = 12
+
 // flagFingerprintTimes shares the field of FormerCount. Earlier versions stored no Fingerprint.SavedAt.
 const flagFingerprintTimes = 1 << 31
 

@@ -26,6 +26,6 @@ func (o *outbox) hasLostKeys(now clock.Instant, sender *core.Account) bool {
 	if now >= o.uncommittedSendsUntil {
 		return false
 	}
-	_, isFound, err := o.State.History().Find(sender.Index(), lostKeysID)
+	_, isFound, err := o.State.History().Find(&sender.Account, lostKeysID, o.TryReadPage)
 	return isFound || err != nil
 }

@@ -132,7 +132,7 @@ func (o *outbox) findSaved(sender *core.Account, id message.ID) (saved history.E
 	if retained := toOutgoing(o.State.FindMessageByKey(&sender.Account, id)); retained != nil {
 		return retained.summarize(), true, nil
 	}
-	saved, found, err = o.State.History().Find(sender.Index(), id)
+	saved, found, err = o.State.History().Find(&sender.Account, id, o.TryReadPage)
 	if err != nil {
 		return saved, false, message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
 	}
@@ -204,7 +204,7 @@ func (o *outbox) expireOutbox(now clock.Instant) {
 			}
 		}
 	}
-	o.State.History().ExpireChunk(now)
+	o.State.History().ExpireOldest(now)
 }
 
 // expireFailure forgets a failed message durably, because its client may then use the idempotency key again.

@@ -40,13 +40,10 @@ func (s *Sender) DropReplacedSends(start store.Position) {
 // because no record stores a budget. messages must include their pending and failed ones.
 func (o *outbox) restoreSendBudgets(now clock.Instant, owners []*core.Account, messages []*outgoing) {
 	// The history has an ID twice if its account has left this log and returned.
-	recentIDs, chunkNumbers := map[uint32]map[sendIdentity]struct{}{}, map[uint64]struct{}{}
+	recentIDs := map[uint32]map[sendIdentity]struct{}{}
 	for _, owner := range owners {
 		if owner.Policy().MessagesPerHour > 0 {
 			recentIDs[owner.Index()] = map[sendIdentity]struct{}{}
-			for _, number := range o.State.History().ListChunks(owner.Index()) {
-				chunkNumbers[number] = struct{}{}
-			}
 		}
 	}
 	minDeadline := o.Wall(now).Add(o.Limits.MessageTimeout.Duration - time.Hour).UnixMicro()
@@ -62,20 +59,26 @@ func (o *outbox) restoreSendBudgets(now clock.Instant, owners []*core.Account, m
 		countEntry(replaced.Entry)
 	}
 	o.replacedSends = nil
-	for number := range chunkNumbers {
-		entries, err := o.State.History().ReadChunk(o.State.History().FindChunk(number))
-		if err != nil {
-			o.Logger.Error("cannot count recent messages for messages_per_hour", "error", err)
-			continue
-		}
-		for _, entry := range entries {
-			countEntry(entry)
-		}
-	}
 	for _, owner := range owners {
+		if recentIDs[owner.Index()] != nil {
+			o.visitHistory(now, owner, countEntry)
+		}
 		if sentCount := len(recentIDs[owner.Index()]); sentCount > 0 {
 			budget, remaining := owner.GetSendBudget(), float64(owner.Policy().MessagesPerHour)-float64(sentCount)
 			budget.Charge(now, max(0, budget.Available(now)-max(0, remaining)))
 		}
+	}
+}
+
+func (o *outbox) visitHistory(now clock.Instant, sender *core.Account, visit func(history.Entry)) {
+	entries := o.State.History().ListResident(now, &sender.Account)
+	for _, page := range o.State.Archive().ListPages(record.TableHistory, sender.ID()) {
+		archived, err := o.State.History().ListArchived(now, &sender.Account, page, o.ReadPage)
+		if entries = append(entries, archived...); err != nil {
+			o.Logger.Error("cannot count recent messages for messages_per_hour", "error", err)
+		}
+	}
+	for _, entry := range entries {
+		visit(entry.Entry)
 	}
 }

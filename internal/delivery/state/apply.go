@@ -18,23 +18,29 @@ type Effect struct {
 // Apply changes the state as the record says, which has size bytes at position. Records must be applied in the order of
 // the log, from any record on. Apply retains none of the record's slices, except ShardMembership and Quarantine.Record.
 func (s *State) Apply(now clock.Instant, applied *record.Record, position store.Position, size int) Effect {
-	switch applied.Kind {
+	switch s.applied = position; applied.Kind {
 	case record.KindEvent:
 		return s.ApplyEvent(now, s.InternAccount(applied.Account), &applied.Event, position, size)
 	case record.KindPair, record.KindAgedPair, record.KindReleased, record.KindRewoundPair:
 		s.applyPairChange(s.uptime.readClock(now), applied, position)
 	case record.KindHistory, record.KindAgedHistory:
 		s.appliedEntries = s.appendHistoryEntries(s.appliedEntries[:0], applied.History)
-		s.history.AddRecord(s.uptime.readClock(now), applied.HistoryAge, s.appliedEntries, position)
+		s.history.resident.AddRecord(s.uptime.readClock(now), applied.HistoryAge, s.appliedEntries, position)
+	case record.KindRun:
+		s.applyRun(s.uptime.readClock(now), &applied.Run)
+	case record.KindEvictedPairs:
+		s.applyEviction(applied.EvictedPairs)
+	case record.KindEventReferences:
+		s.applyEventReferences(s.uptime.readClock(now), s.InternAccount(applied.Account), applied.EventReferences, position)
 	case record.KindKeyBinding:
 		s.applyKeyBinding(s.InternAccount(applied.Account), &applied.KeyBinding)
 	case record.KindTick:
 		s.applyTick()
 	case record.KindShard:
 		s.shards[applied.ShardIndex] = applied.ShardMembership
-	case record.KindClock: // obsolete
+	case record.KindClock, record.KindPage, record.KindCheckpoint: // obsolete, or read only where another record or a replay looks for it
 	case record.KindGaps:
-		if applied.Account == (identity.AccountID{}) {
+		if applied.Account == NoAccount {
 			s.pairs.Gaps.ApplyUpdate(applied.Gaps)
 			s.notifiedGeneration = max(s.notifiedGeneration, applied.NotifiedGeneration)
 			s.raiseVoidGeneration(applied.VoidGeneration)
@@ -49,7 +55,7 @@ func (s *State) Apply(now clock.Instant, applied *record.Record, position store.
 
 // ApplyEvent is Apply for a record of record.KindEvent. It spares a message's path the lookup of owner and a record.Record.
 func (s *State) ApplyEvent(now clock.Instant, owner *Account, event *record.Event, position store.Position, size int) (effect Effect) {
-	now = s.uptime.readClock(now)
+	now, s.applied = s.uptime.readClock(now), position
 	changesState := event.Roles&record.RoleState != 0
 	isNewEntry := event.Roles&record.RoleMailbox != 0 && !owner.getData().mailbox.Relocate(event.Stamp, position)
 	if event.Type == record.TypeMessage && (changesState || isNewEntry) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -22,10 +23,10 @@ var ErrDiverged = errors.New("the live state differs from a replay of its log")
 // It allows for the changes that need no record, in their safe direction only: replayed may remember what live has
 // evicted. It also checks each state's quotas and indexes against their definitions.
 //
-// It does not compare what expires at a time that differs between a clock and ticks: the history, and the
-// IDs and fingerprints below a pair's floor.
-func Compare(live, replayed *State) error {
-	var c comparison
+// It does not compare what expires at a time that differs between a clock and ticks: the IDs and fingerprints below a
+// pair's floor, and the history once the replay has expired any. read reads the pages of both.
+func Compare(live, replayed *State, read PageReader) error {
+	c := comparison{read: read}
 	c.checkEqual("the relay", "facts", live.describeRelay(), replayed.describeRelay())
 	for _, owner := range live.accounts {
 		c.compareAccounts(live, replayed, owner.id)
@@ -37,6 +38,8 @@ func Compare(live, replayed *State) error {
 	}
 	c.compareMessages(live, replayed)
 	c.comparePairs(live, replayed)
+	c.compareRuns(live, replayed)
+	c.compareHistories(live, replayed)
 	c.checkDerivedState("live", live)
 	c.checkDerivedState("replayed", replayed)
 	if len(c.differences) > 0 {
@@ -45,7 +48,10 @@ func Compare(live, replayed *State) error {
 	return nil
 }
 
-type comparison struct{ differences []error }
+type comparison struct {
+	read        PageReader
+	differences []error
+}
 
 func (c *comparison) addDifference(format string, arguments ...any) {
 	if len(c.differences) < maxReportedDifferences {
@@ -141,22 +147,52 @@ func (c *comparison) compareMessages(live, replayed *State) {
 	}
 }
 
-type pairName struct{ sender, recipient identity.AccountID }
+// compareRuns allows for the runs that live has dropped, and for those of the history that the replay has.
+func (c *comparison) compareRuns(live, replayed *State) {
+	for table, run := range live.archive.Runs {
+		switch other := replayed.archive.tables[table].FindRun(run.ID()); {
+		case other == nil && (table != record.TableHistory || replayed.history.expiredCount == 0):
+			c.addDifference("run %d of table %d is only live", run.ID(), table)
+		case other != nil && !slices.Equal(run.Pages(), other.Pages()):
+			c.addDifference("pages of run %d: live %v, replayed %v", run.ID(), run.Pages(), other.Pages())
+		}
+	}
+}
 
-func (s *State) listPairs() map[pairName]*dedup.Pair {
-	pairs := make(map[pairName]*dedup.Pair, s.pairs.Len())
+// compareHistories looks for the key of each entry that live has in memory. A replay can have the evicted failure instead.
+func (c *comparison) compareHistories(live, replayed *State) {
+	if replayed.history.expiredCount > 0 {
+		return
+	}
+	for _, sender := range live.accounts {
+		other := replayed.findAccountOrEmpty(sender.id)
+		for _, entry := range live.history.ListResident(0, sender) {
+			if _, exists, err := replayed.history.Find(other, entry.ID, c.read); !exists && entry.Attempts != history.StatusDropped {
+				c.addDifference("history entry %s of %v is only live; read error: %v", entry.ID, sender.id, err)
+			}
+		}
+	}
+}
+
+func (s *State) listPairs() map[record.PairName]*dedup.Pair {
+	pairs := make(map[record.PairName]*dedup.Pair, s.pairs.Len())
 	for slot := dedup.Slot(1); slot < s.pairs.SlotLimit(); slot++ {
 		if pair := s.pairs.At(slot); pair.Slot != 0 {
-			pairs[pairName{pair.Sender, s.accounts[pair.Recipient].id}] = pair
+			pairs[s.GetPairName(pair)] = pair
 		}
 	}
 	return pairs
 }
 
-// describePair returns what decides on a message from the pair's floor on. pair may be nil, which is as an empty one.
-func describePair(pair *dedup.Pair) (described dedup.State) {
+// describePair returns what decides on a message from the pair's floor on. pair is nil if it is not in memory.
+func (c *comparison) describePair(s *State, name record.PairName, pair *dedup.Pair) (described dedup.State) {
 	if pair == nil {
-		return described
+		var archived record.ArchivedPair
+		if exists, err := s.FindArchivedPair(0, name, c.read, &archived); !exists {
+			c.checkEqual(name, "error of the archive", err, nil)
+			return described
+		}
+		pair = &dedup.Pair{State: archived.State}
 	}
 	described = pair.State
 	described.Accepted = slices.Clone(pair.Accepted[len(pair.Accepted)-pair.CountAcceptedFrom(pair.Floor):])
@@ -180,7 +216,7 @@ func (c *comparison) comparePairs(live, replayed *State) {
 	names := maps.Clone(livePairs)
 	maps.Copy(names, replayedPairs)
 	for name := range names {
-		a, b := describePair(livePairs[name]), describePair(replayedPairs[name])
+		a, b := c.describePair(live, name, livePairs[name]), c.describePair(replayed, name, replayedPairs[name])
 		// A replay merges the records of an evicted pair, which the horizon covers, with those of its successor.
 		mayBeEvicted := horizon.Epoch > 0 && !b.Newest.Less(a.Newest) && !b.Watermark.Less(a.Watermark) && (a.Newest == b.Newest || !horizon.Less(b.Newest))
 		if !isSamePair(a, b) && !mayBeEvicted {

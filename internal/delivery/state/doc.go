@@ -12,5 +12,8 @@
 //   - Relocation. Compaction restates settings, pairs and history as they are, and notes their new positions.
 //   - The keys directory has the only copy of some accounts' credentials: see [State.SetListedCredentials].
 //
+// A busy relay keeps most of its history and pairs only in the log: see [Archive]. Records move them there and back, so a
+// follower does the same. Apply cannot read, so a replay ends with [Archive.LoadIndexes].
+//
 // All fields are private. Slices that a method returns are read-only, and valid until the next Apply.
 package state

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
@@ -50,12 +51,38 @@ func (s *State) addEvent(owner *Account, event *record.Event, position store.Pos
 	case record.TypeDataLoss:
 		entry.Class = mailbox.ClassDataLoss
 	}
+	s.addEntry(owner, entry)
+}
+
+func (s *State) addEntry(owner *Account, entry mailbox.Entry) {
 	box := &owner.data.mailbox
 	wasSorted := box.IsSorted()
 	if box.Add(entry); wasSorted && !box.IsSorted() {
 		s.unsorted = append(s.unsorted, owner)
 	}
 	s.chargeEntry(owner, entry, 1)
+}
+
+// applyEventReferences skips an event that was trimmed. It has since been freed or copied.
+func (s *State) applyEventReferences(now clock.Instant, owner *Account, references []record.EventReference, position store.Position) {
+	for _, reference := range references {
+		if reference.Position < s.logStart || owner.getData().mailbox.Relocate(reference.Stamp, reference.Position) {
+			continue
+		}
+		if reference.Sender != NoAccount {
+			reference.Pair = s.InternPair(now, owner, reference.Sender, position).Slot
+		}
+		s.addEntry(owner, reference.Entry)
+	}
+}
+
+// NewEventReference restates an entry of a mailbox without its record.
+func (s *State) NewEventReference(entry mailbox.Entry) record.EventReference {
+	reference := record.EventReference{Entry: entry}
+	if entry.Pair != 0 {
+		reference.Pair, reference.Sender = 0, s.pairs.At(entry.Pair).Sender
+	}
+	return reference
 }
 
 // freeEntries deletes the events up to freed, for good: a later copy of one is ignored.

@@ -30,7 +30,7 @@ func (s *State) FindMessage(sender *Account, id message.ID) *Message {
 
 // PrefetchMessageKey loads what a lookup of key in the messages and the history reads into the processor's cache.
 func (s *State) PrefetchMessageKey(key history.Key) {
-	s.history.PrefetchKey(key)
+	s.history.resident.PrefetchKey(key)
 	s.messages.Prefetch(key)
 }
 
@@ -74,7 +74,7 @@ func (a *Account) HasMessages() bool {
 // stays in the history.
 func (s *State) EvictFailure(now clock.Instant, failed *Message, keepsKey bool) {
 	if keepsKey {
-		s.history.Add(now, failed.Summarize(history.StatusDropped), failed.position)
+		s.history.resident.Add(now, failed.Summarize(history.StatusDropped), failed.position, s.applied)
 	}
 	s.removeMessage(failed)
 }
@@ -130,7 +130,8 @@ func (s *State) applyOutcome(now clock.Instant, sender *Account, event *record.E
 	}
 	switch {
 	case event.Type == record.TypeDelivered || event.Outcome == record.OutcomeYes:
-		s.history.Add(now, history.Entry{ID: event.ID, Epoch: event.Epoch, Deadline: event.GetAnnouncedDeadline(), Account: sender.index, Attempts: event.Attempts}, position)
+		entry := history.Entry{ID: event.ID, Epoch: event.Epoch, Deadline: event.GetAnnouncedDeadline(), Account: sender.index, Attempts: event.Attempts}
+		s.history.resident.Add(now, entry, position, position)
 		if resolved != nil {
 			s.removeMessageWithOutcome(resolved, record.OutcomeYes)
 		}

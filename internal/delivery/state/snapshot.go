@@ -3,15 +3,14 @@ package state
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
-	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // This file is the inverse of Apply: it restates the state as self-contained records. Compaction appends those to the
@@ -32,36 +31,30 @@ func (s *State) EmitShards(emit Emit) {
 	}
 }
 
-// EmitPair restates pair in part, which is scratch space.
+// EmitPair restates pair for an export, in part, which is scratch space.
 func (s *State) EmitPair(pair *dedup.Pair, part *record.Record, emit Emit) {
-	part.Kind, part.Account, part.Peer, part.Pair = record.KindPair, s.accounts[pair.Recipient].id, pair.Sender, pair.State
+	emitPair(record.KindPair, s.GetPairName(pair), &dedup.Snapshot{State: pair.State, Released: pair.GetReleased()}, part, emit)
+}
+
+// RelocatePair is EmitPair with the pair's ages. emit appends the records from position on.
+func (s *State) RelocatePair(now clock.Instant, pair *dedup.Pair, position store.Position, part *record.Record, emit Emit) {
+	pair.Position = position
+	emitPair(record.KindAgedPair, s.GetPairName(pair), new(s.pairs.TakeSnapshot(now, pair)), part, emit)
+}
+
+// emitPair takes record.KindPair or record.KindAgedPair.
+func emitPair(kind record.Kind, name record.PairName, pair *dedup.Snapshot, part *record.Record, emit Emit) {
+	part.Kind, part.Account, part.Peer, part.Pair, part.PairAge = kind, name.Recipient, name.Sender, pair.State, pair.Age
 	for remaining, more := pair.Accepted, true; more; more = len(remaining) > 0 {
 		count := min(len(remaining), record.MaxAccepted)
 		part.Pair.Accepted, remaining = remaining[:count], remaining[count:]
 		emit(part)
 	}
-	released := pair.GetReleased()
-	part.Kind, part.Released = record.KindReleased, record.Released{Released: released}
-	for part.Released.Fingerprints = range slices.Chunk(released.Fingerprints, record.MaxFingerprints) {
+	part.Kind, part.Released = record.KindReleased, record.Released{Released: pair.Released}
+	for part.Released.Fingerprints = range slices.Chunk(pair.Released.Fingerprints, record.MaxFingerprints) {
 		emit(part)
 		part.Released.Offset += record.MaxFingerprints
 	}
-}
-
-// EmitHistory restates in emitted, which is scratch space, the entries of chunk: those of sender, or all if that is nil.
-func (s *State) EmitHistory(now clock.Instant, chunk *history.Chunk, sender *Account, emitted *record.Record, emit Emit) error {
-	entries, err := s.history.ReadChunk(chunk)
-	if err != nil {
-		return err
-	}
-	*emitted = record.Record{Kind: record.KindAgedHistory, HistoryAge: s.history.MeasureAge(now, chunk).Truncate(time.Second), History: emitted.History[:0]}
-	for _, entry := range entries {
-		if sender == nil || entry.Account == sender.index {
-			emitted.History = append(emitted.History, record.HistoryEntry{Sender: s.accounts[entry.Account].id, Entry: entry})
-		}
-	}
-	emit(emitted)
-	return nil
 }
 
 // NewHomeRecord restates the account's home and its logged credentials.

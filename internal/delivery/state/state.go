@@ -29,17 +29,21 @@ type Config struct {
 	Host Host
 	// Retention is how long idempotency keys and the IDs of a sender's earlier incarnation are kept.
 	Retention time.Duration
-	// HistorySalt and MaxResidentHistoryCount are the Salt and MaxResidentCount of history.Config.
-	HistorySalt             uint64
-	MaxResidentHistoryCount int
-	// ReadHistory returns the entries of the record at position. They are valid until the next call.
-	ReadHistory func(position store.Position) ([]record.HistoryEntry, error)
+	// HistorySalt and HistoryChunkLength are the Salt and ChunkLength of history.Config.
+	HistorySalt        uint64
+	HistoryChunkLength int
 }
+
+// NoAccount is the record.Record.Account of a record that concerns no single one.
+var NoAccount identity.AccountID
 
 // State is the durable state of one log. It is not safe for concurrent use.
 type State struct {
 	host   Host
 	uptime uptime
+	// logStart is the latest argument of DropBefore, and applied the position of the latest record.
+	logStart, applied store.Position
+	archive           Archive
 
 	accountsByID flatmap.Map[identity.AccountID, *Account]
 	accounts     []*Account // by Account.index; none is ever removed
@@ -57,7 +61,7 @@ type State struct {
 	byPosition     messageList
 	counts         MessageCounts
 	expected       *Message // see ExpectOutcome
-	history        *history.History
+	history        History
 	appliedEntries []history.Entry // scratch space
 
 	shards map[uint8][]byte
@@ -69,15 +73,10 @@ func New(config Config) *State {
 		host: config.Host, pairs: dedup.NewTable(config.Retention + TickInterval),
 		tokens: tokenIndex{owners: map[tokenID]uint32{}}, shards: map[uint8][]byte{},
 	}
-	var readEntries []history.Entry // separate from appliedEntries, so that a lookup invalidates neither
-	s.history = history.New(history.Config{
-		Salt: config.HistorySalt, Retention: config.Retention, MaxResidentCount: config.MaxResidentHistoryCount,
-		ReadRecord: func(position store.Position) ([]history.Entry, error) {
-			stored, err := config.ReadHistory(position)
-			readEntries = s.appendHistoryEntries(readEntries[:0], stored)
-			return readEntries, err
-		},
-	})
+	s.history = History{
+		state: s, archived: &s.archive.tables[record.TableHistory], retention: config.Retention,
+		resident: history.New(history.Config{Salt: config.HistorySalt, Retention: config.Retention, ChunkLength: config.HistoryChunkLength}),
+	}
 	return s
 }
 
@@ -110,9 +109,6 @@ func (s *State) HostedCount() int { return s.hostedCount }
 // sweep idle ones, but only Apply changes a dedup.State.
 func (s *State) Pairs() *dedup.Table { return s.pairs }
 
-// History returns the delivered messages. The caller may read, relocate and expire chunks, but only Apply adds entries.
-func (s *State) History() *history.History { return s.history }
-
 // NotifiedGeneration returns the latest data loss that the accounts have been told of.
 func (s *State) NotifiedGeneration() uint64 { return s.notifiedGeneration }
 
@@ -136,9 +132,13 @@ func (s *State) ListShards() map[uint8][]byte { return maps.Clone(s.shards) }
 
 // DropBefore follows a trim of the log to start by another relay, and must not precede the records that caused it.
 // That relay has restated whatever is live, so what still refers to an earlier record is what it had evicted.
+// A replay begins with this call, so that Apply ignores references to records that the log no longer has.
 func (s *State) DropBefore(start store.Position) {
 	for oldest := s.byPosition.oldest; oldest != nil && oldest.position < start; oldest = s.byPosition.oldest {
 		s.removeMessage(oldest)
 	}
-	s.history.DropEvictedBefore(start)
+	for table := range s.archive.tables {
+		s.archive.tables[table].DropBefore(start)
+	}
+	s.logStart = start
 }

@@ -26,7 +26,7 @@ func (plainHost) ReleaseMessage(*state.Message)   {}
 
 // replayRecords applies the records from index start on. Each has its index as its position.
 func replayRecords(records []record.Record, start int) *state.State {
-	replayed := state.New(state.Config{Host: plainHost{}, Retention: time.Hour, MaxResidentHistoryCount: 1 << 20})
+	replayed := state.New(state.Config{Host: plainHost{}, Retention: time.Hour, HistoryChunkLength: 4})
 	for index := start; index < len(records); index++ {
 		replayed.Apply(0, &records[index], store.Position(index), 100)
 	}
@@ -65,13 +65,13 @@ func TestCompareNoticesEachMissingRecord(t *testing.T) {
 		{Kind: record.KindShard, ShardIndex: 1, ShardMembership: []byte{1}},
 	}
 	complete := replayRecords(records, 0)
-	if err := state.Compare(complete, replayRecords(records, 0)); err != nil {
+	if err := state.Compare(complete, replayRecords(records, 0), nil); err != nil {
 		t.Fatal(err)
 	}
 	for index := range records {
 		incomplete := append([]record.Record(nil), records...)
 		incomplete[index] = record.Record{Kind: record.KindClock}
-		if err := state.Compare(complete, replayRecords(incomplete, 0)); !errors.Is(err, state.ErrDiverged) {
+		if err := state.Compare(complete, replayRecords(incomplete, 0), nil); !errors.Is(err, state.ErrDiverged) {
 			t.Errorf("without record %d of kind %d, Compare returned %v, expected %v", index, records[index].Kind, err, state.ErrDiverged)
 		}
 	}
@@ -98,7 +98,7 @@ func TestReplayFromAnyTrimYieldsTheFollowersMailbox(t *testing.T) {
 			records = append(records, record.Record{Kind: record.KindHome, Account: ownerID, Freed: newStamp(freedCounter)})
 		}
 		follower := replayRecords(records, 0)
-		if err := state.Compare(follower, replayRecords(records, start)); err != nil {
+		if err := state.Compare(follower, replayRecords(records, start), nil); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 		if expected := len(positions) - 1 - freedCounter; follower.EventCount() != expected {
@@ -122,7 +122,7 @@ func TestAgesCountTicksBeforeStartClockAndTheClockAfterIt(t *testing.T) {
 	follower.StartClock(now)
 	applyTicks()
 	// The first replayed tick proves no age.
-	if age, expected := follower.History().MeasureAge(now, follower.History().FindChunk(0)), (2*tickCount-1)*state.TickInterval; age != expected {
+	if age, expected := follower.History().ListResident(now, follower.FindAccount(ownerID))[0].Age, (2*tickCount-1)*state.TickInterval; age != expected {
 		t.Fatalf("the age of the history is %v, expected %v", age, expected)
 	}
 }

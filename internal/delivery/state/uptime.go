@@ -41,13 +41,16 @@ func (s *State) applyTick() {
 	s.uptime.tickCount++
 	s.addAge(TickInterval)
 	for hasExpired := true; hasExpired; {
-		hasExpired = s.history.ExpireChunk(s.GetReplayTime())
+		hasExpired = s.history.ExpireOldest(s.GetReplayTime())
 	}
 }
 
 func (s *State) addAge(age time.Duration) {
 	s.pairs.AddAge(age)
-	s.history.AddAge(age)
+	s.history.resident.AddAge(age)
+	for table := range s.archive.tables {
+		s.archive.tables[table].AddAge(age)
+	}
 }
 
 // StartClock ends the replay. At now, everything has the age that the ticks prove, however long the replay took.

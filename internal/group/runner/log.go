@@ -148,6 +148,14 @@ func (l *Log) Read(position store.Position, buffer []byte) (record []byte, next 
 	return l.shared.Read(position, buffer)
 }
 
+func (l *Log) FindRecord(position store.Position) store.Position {
+	defer l.lock().unlock()
+	if l.shared.Err() != nil {
+		return l.start // the next Read reports it
+	}
+	return max(l.start, l.shared.FindRecord(position))
+}
+
 func (l *Log) FindLoad(position store.Position) (load func()) {
 	defer l.lock().unlock()
 	return l.shared.FindLoad(position)

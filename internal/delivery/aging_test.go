@@ -1,0 +1,140 @@
+package delivery_test
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// setAgedLimits makes a few messages do what takes millions on a busy relay: checkpoints, and runs of history and pairs.
+func setAgedLimits(limits *delivery.Limits) {
+	limits.CheckpointBytes, limits.HistoryMessages, limits.ResidentPairs = 2<<10, 4, 1
+}
+
+// readAndAcknowledge discards the new events of users.
+func readAndAcknowledge(users ...*user) {
+	for _, reader := range users {
+		reader.readNewEvents()
+		reader.events = nil
+		reader.acknowledge()
+	}
+}
+
+func TestPromisesHoldWithCheckpointsAndArchives(t *testing.T) {
+	for seed := range uint64(*seedCount) / 2 {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			runModel(t, seed+seed/2%2*firstAutoRetrySeed, 0, func(w *world) {
+				setAgedLimits(&w.limits)
+				w.limits.CompactionSlackBytes = []int64{4 << 10, 64 << 10, 1 << 30}[seed%3]
+				w.hasFollowers = seed%2 == 1
+				for _, relay := range w.relays {
+					relay.restart()
+				}
+			})
+		})
+	}
+}
+
+func TestRestartReplaysABoundedTail(t *testing.T) {
+	const roundCount, messagesPerRound = 40, 50
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) {
+		limits.CheckpointBytes, limits.HistoryMessages, limits.CompactionSlackBytes = 32<<10, 64, 1<<30
+	})
+	offline, padding := w.users[4], strings.Repeat("x", 100) // it shares the recipient's relay
+	unread := w.users[2].sendNumbered(offline, padding, 30)
+	for round := range roundCount {
+		sender.sendNumbered(recipient, fmt.Sprint(round, padding), messagesPerRound)
+		w.runFor(2 * time.Second)
+		readAndAcknowledge(sender, recipient)
+	}
+	for _, home := range []*testRelay{sender.home, recipient.home} {
+		recordCount := len(home.log.records)
+		home.log.readCount = 0
+		home.restart()
+		expectBetween(t, "records that the restart has read", home.log.readCount, 1, recordCount/2)
+		expectBetween(t, "bytes of a replay", home.engine.Status().ReplayBytes, 1, int64(home.log.end)/2)
+	}
+	offline.expectBodies(unread...)
+	for round := range roundCount {
+		sender.sendNumbered(recipient, fmt.Sprint(round, padding), messagesPerRound)
+	}
+	expectEqual(t, "repeated submissions", sender.home.getCount("submissions_repeated"), roundCount*messagesPerRound)
+	expectEqual(t, "history size", sender.home.engine.Status().HistoryMessages, roundCount*messagesPerRound)
+}
+
+// archivePair has other senders write to the home of recipient until its idle pairs have left memory.
+func archivePair(t *testing.T, recipient *user, otherSenders ...*user) {
+	readAndAcknowledge(recipient)
+	recipient.world.runFor(5 * time.Second)
+	for _, other := range otherSenders {
+		other.deliverEach(recipient, fmt.Sprint("at ", recipient.world.now))
+		readAndAcknowledge(recipient)
+	}
+	expectBetween(t, "archived pairs", recipient.home.engine.Status().ArchivedPairs, 1, 100)
+}
+
+func TestArchivedPairRecognizesARepeatedMessage(t *testing.T) {
+	for name, changeHome := range homeChanges {
+		t.Run(name, func(t *testing.T) {
+			w, sender, recipient := newPair(t, setAgedLimits)
+			w.dropReplies = true
+			saved := sender.send(recipient, "once")
+			w.runFor(time.Second)
+			recipient.expectBodies("once")
+			sender.home.isCutOff, w.dropReplies = true, false
+			archivePair(t, recipient, w.users[2], w.users[5])
+			changeHome(recipient)
+			home := recipient.home
+			home.log.loaded, home.log.coldReadCount = map[store.Position]bool{}, 0
+			for range 20 { // which makes the archive cold
+				w.users[2].deliverEach(recipient, fmt.Sprint("at ", w.now))
+				readAndAcknowledge(recipient)
+			}
+			restoredCount, coldReadCount := home.getCount("restored_pairs"), home.log.coldReadCount
+			sender.home.isCutOff = false
+			w.runFor(time.Minute)
+			recipient.expectBodies()
+			expectEqual(t, "state", sender.getStatus(saved.ID).State, message.StateDelivered)
+			expectEqual(t, "restored pairs", home.getCount("restored_pairs"), restoredCount+1)
+			expectEqual(t, "reads of the disk in a step", home.log.coldReadCount, coldReadCount)
+		})
+	}
+}
+
+// runPairsOnce delivers one message in each of count new pairs, 30 s apart, through epoch changes.
+func (w *world) runPairsOnce(count int) {
+	for number := range count {
+		sender, recipient := w.users[number%len(w.users)], w.users[(number+1+number/len(w.users))%len(w.users)]
+		sender.deliverEach(recipient, strconv.Itoa(number))
+		readAndAcknowledge(sender, recipient)
+		if w.runFor(28 * time.Second); number%20 == 19 {
+			w.changeEpoch(epochtest.Change{})
+			w.removeOldestEpoch()
+		}
+	}
+}
+
+func TestLeaderAndFollowerArchiveAndExpireAlike(t *testing.T) {
+	w := newWorld(t, 1, 1, 40, func(limits *delivery.Limits) {
+		limits.CheckpointBytes, limits.CompactionSlackBytes, limits.HistoryMessages, limits.ResidentPairs = 2<<10, 16<<10, 16, 16
+	})
+	w.startFollowers()
+	w.runPairsOnce(3 * 120)
+	relay := w.relays[0]
+	for name, status := range map[string]delivery.Status{"leader": relay.engine.Status(), "follower": relay.follower.Status()} {
+		expectBetween(t, "pairs in memory of the "+name, status.Pairs, 1, 20)
+		expectBetween(t, "archived pairs of the "+name, status.ArchivedPairs, 100, 150)
+		expectBetween(t, "history size of the "+name, status.HistoryMessages, 115, 150)
+	}
+	if relay.log.start == 0 {
+		t.Error("the log was never trimmed")
+	}
+}

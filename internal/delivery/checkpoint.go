@@ -1,0 +1,108 @@
+package delivery
+
+import (
+	"fmt"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// A checkpoint is a pass whose mark is the log's end, followed by a record of KindCheckpoint that names the mark. It is in
+// the log, so it is replicated and encrypted, and is lost only together with every record after it. No file points to it:
+// the record is repeated now and then, and a start looks for one near the log's end. Any of them is valid, and without
+// one the replay begins at the log's start. See journal/aging.md.
+
+const (
+	// checkpointIntervalFactor makes the checkpoints of a large state take at most a sixth of the log.
+	checkpointIntervalFactor = 6
+	// The record is repeated this many times in each Limits.CheckpointBytes, but no more often than minRepetitionBytes.
+	checkpointRepetitionCount = 128
+	minRepetitionBytes        = 2 << 10
+	// maxSearchedRepetitions bounds the search, which a log without a checkpoint pays for in vain.
+	maxSearchedRepetitions = 32
+)
+
+type checkpointState struct {
+	replayStart store.Position // of the latest complete checkpoint, or 0
+	repeatedAt  store.Position // of the latest record of KindCheckpoint
+}
+
+// estimateCheckpointBytes counts the settings of each account before a pass has measured them.
+func (c *compactor) estimateCheckpointBytes() int64 {
+	return c.estimateResidentBytes() + c.estimateMessageBytes() + int64(c.State.EventCount())*eventReferenceSize +
+		max(c.settingsBytes, int64(c.State.HostedCount())*2*state.SettingSize)
+}
+
+// getCheckpointInterval returns the size of a replay from which a checkpoint is due.
+func (c *compactor) getCheckpointInterval() int64 {
+	return max(c.Limits.CheckpointBytes, checkpointIntervalFactor*c.estimateCheckpointBytes())
+}
+
+// measureReplay returns how many bytes of the log a restart would replay.
+func (c *compactor) measureReplay() int64 {
+	return int64(c.Log.End() - max(c.Log.Start(), c.checkpoints.replayStart))
+}
+
+func (c *compactor) beginCheckpoint(now clock.Instant, start store.Position) (hasBegun bool) {
+	if c.measureReplay() < c.getCheckpointInterval() || !c.hasSpaceFor(start, c.estimateCheckpointBytes()) {
+		return false
+	}
+	mark := c.appendCheckpointRecord(now) // Log.End need not be the position of a record
+	c.job = c.newPass(mark, true, func(now clock.Instant, _ store.Position) {
+		c.checkpoints.replayStart = mark
+		c.appendCheckpointRecord(now)
+		c.Counters.Checkpoints.Increment()
+	})
+	c.beginJob(now, c.estimateCheckpointBytes())
+	return true
+}
+
+func (c *compactor) appendCheckpointRecord(now clock.Instant) store.Position {
+	c.checkpoints.repeatedAt, _ = c.events.AppendRecord(now, &record.Record{Kind: record.KindCheckpoint, ReplayStart: c.checkpoints.replayStart}, false)
+	return c.checkpoints.repeatedAt
+}
+
+func (c *compactor) getRepetitionInterval() store.Position {
+	return store.Position(max(minRepetitionBytes, c.Limits.CheckpointBytes/checkpointRepetitionCount))
+}
+
+func (c *compactor) repeatCheckpointRecord(now clock.Instant, start store.Position) {
+	if c.checkpoints.replayStart > start && c.Log.End()-c.checkpoints.repeatedAt >= c.getRepetitionInterval() && c.Log.HasFreeSpace() {
+		c.appendCheckpointRecord(now)
+	}
+}
+
+// findReplayStart returns the position from which a replay up to end yields the whole state. It takes the candidate
+// marks of the part that the replay skips.
+func (c *compactor) findReplayStart(start, end store.Position) (replayStart store.Position, err error) {
+	if int64(end-start) <= c.Limits.CheckpointBytes {
+		return start, nil
+	}
+	for count, searched := store.Position(2), end; count <= maxSearchedRepetitions && searched > start && replayStart == 0 && err == nil; count *= 4 {
+		from := c.Log.FindRecord(end - min(end-start, count*c.getRepetitionInterval()))
+		replayStart, err = c.searchCheckpointRecords(from, searched)
+		searched = from
+	}
+	for position := start + c.getTrimSpan(end-start); position < replayStart; position += c.getTrimSpan(end - start) {
+		c.offerMark(start, c.Log.FindRecord(position))
+	}
+	return max(start, replayStart), err
+}
+
+// searchCheckpointRecords returns the highest ReplayStart in [from, to), or 0.
+func (c *compactor) searchCheckpointRecords(from, to store.Position) (replayStart store.Position, err error) {
+	for position, found := from, &c.Buffers.Record; position < to; {
+		data, next, err := c.Log.Read(position, c.Buffers.Read)
+		if err == nil && record.PeekKind(data) == record.KindCheckpoint {
+			err = found.Decode(data)
+			replayStart = max(replayStart, found.ReplayStart)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("read log position %d: %w", position, err)
+		}
+		c.Buffers.Read, position = data, next
+	}
+	return replayStart, nil
+}

@@ -1,0 +1,77 @@
+package core
+
+import (
+	"fmt"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// ErrDiskStalled refuses a request that needs a record which the disk has not returned in time.
+var ErrDiskStalled = message.RefuseTemporarily(message.CodeNotReady, "a read of the relay's disk has timed out")
+
+// archiveBuffers is separate from Buffers, because a lookup can happen while those are in use.
+type archiveBuffers struct {
+	data           []byte
+	page, restated record.Record
+	pair           record.ArchivedPair
+}
+
+// ReadPage is a state.PageReader that waits for the disk, however long that takes.
+func (e *Environment) ReadPage(position store.Position) ([]byte, error) {
+	buffers := e.getArchiveBuffers()
+	data, _, err := e.Log.Read(position, buffers.data)
+	if err == nil {
+		buffers.data = data
+		err = buffers.page.Decode(data)
+	}
+	if err == nil && buffers.page.Kind != record.KindPage {
+		err = fmt.Errorf("record has kind %d, expected a page", buffers.page.Kind)
+	}
+	if err != nil {
+		e.Counters.readErrors.Increment()
+		return nil, fmt.Errorf("read log position %d: %w", position, err)
+	}
+	return buffers.page.Page, nil
+}
+
+// TryReadPage is ReadPage, but returns ErrDiskStalled instead of waiting long.
+func (e *Environment) TryReadPage(position store.Position) ([]byte, error) {
+	if !e.Log.AwaitLoad(position) {
+		return nil, ErrDiskStalled
+	}
+	return e.ReadPage(position)
+}
+
+func (e *Environment) getArchiveBuffers() *archiveBuffers {
+	if e.archiveBuffers == nil {
+		e.archiveBuffers = &archiveBuffers{}
+	}
+	return e.archiveBuffers
+}
+
+// RestorePair brings a pair back into memory if it is only in the archive.
+func (l *EventLog) RestorePair(now clock.Instant, recipient *state.Account, sender identity.AccountID, read state.PageReader) error {
+	if !l.State.MayHaveArchivedPair(recipient, sender) {
+		return nil
+	}
+	buffers := l.getArchiveBuffers()
+	exists, err := l.State.FindArchivedPair(now, record.PairName{Recipient: recipient.ID(), Sender: sender}, read, &buffers.pair)
+	if exists {
+		l.Counters.restoredPairs.Increment()
+		l.State.RestorePair(now, recipient, &buffers.pair, l.Generation, &buffers.restated, func(restated *record.Record) { l.appendAndApply(now, restated, false) })
+	}
+	return err
+}
+
+// RequirePair is RestorePair for a caller that cannot refuse. It precedes every record about a pair, which would otherwise
+// hide the archived state. A failed read has already stopped the relay.
+func (l *EventLog) RequirePair(now clock.Instant, recipient *state.Account, sender identity.AccountID) {
+	if err := l.RestorePair(now, recipient, sender, l.ReadPage); err != nil {
+		l.Logger.Error("cannot restore an archived pair", "recipient", recipient.ID(), "sender", sender, "error", err)
+	}
+}
