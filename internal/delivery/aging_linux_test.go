@@ -2,6 +2,7 @@ package delivery_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -33,13 +34,14 @@ var (
 	agingAccountCount = flag.Int("aging-accounts", 75_000, "accounts of that shard")
 	agingRate         = flag.Float64("aging-rate", 5625, "its sends, and as many arrivals, a second")
 	agingSeed         = flag.Uint64("aging-seed", 1, "seed of its graph and trace")
+	agingLimits       = flag.String("aging-limits", "{}", "its delivery limits that differ from the defaults, in JSON")
 	agingHeapProfile  = flag.String("aging-heap-profile", "", "file for a heap profile at the end of its load")
 )
 
 const (
-	agingStepInterval   = 10 * time.Millisecond
-	agingAckInterval    = 2 * time.Second
-	agingReportInterval = 10 * time.Minute
+	agingStepInterval = 10 * time.Millisecond
+	agingAckInterval  = 2 * time.Second
+	agingReportCount  = 7
 )
 
 // agedShard is an Engine on an encrypted log in real files. Its accounts send to each other, so it needs no peer.
@@ -47,6 +49,7 @@ type agedShard struct {
 	*delivery.Engine
 	b        *testing.B
 	log      *fileLog
+	limits   delivery.Limits
 	counters *counter.Set
 	active   *epoch.Epoch
 	accounts []identity.Account
@@ -71,7 +74,7 @@ func (s *agedShard) start(path string) (opening, replay, promotion time.Duration
 	s.log, s.counters = openFileLog(s.b, path), &counter.Set{}
 	opening = time.Since(startedAt)
 	s.Engine = delivery.New(delivery.Dependencies{
-		Log: s.log, Random: rand.NewChaCha8([32]byte{}), Counters: s.counters, Limits: delivery.DefaultLimits(),
+		Log: s.log, Random: rand.NewChaCha8([32]byte{}), Counters: s.counters, Limits: s.limits,
 		Wall:    func(now clock.Instant) time.Time { return time.Unix(1_800_000_000, int64(now)) },
 		Offload: func(work func(), done func(clock.Instant)) { work(); done(s.now) },
 		Epochs:  deliverytest.QuietRelay{}, Admission: deliverytest.QuietRelay{},
@@ -152,7 +155,7 @@ func dropFromPageCache(b *testing.B, path string) {
 }
 
 // BenchmarkAgedShard runs one of the 8 shards of a relay with 600,000 accounts at its peak, in virtual time, and restarts
-// it with a cold page cache. After that, it repeats a sample of the last 55 minutes' idempotency keys. The trace is that of
+// it with a cold page cache. After that, it repeats a sample of the idempotency keys within the retention. The trace is that of
 // "meshlab generate --conversation-share 0.8 --hot-share 0". There is no replica, overlay, sealing or API.
 //
 //	go test ./internal/delivery -run '^$' -bench AgedShard -benchtime 1x -timeout 1h
@@ -167,9 +170,11 @@ func BenchmarkAgedShard(b *testing.B) {
 	expectEqual(b, "error of Generate", err, nil)
 
 	shard := &agedShard{
-		b: b, active: epochtest.FromSnapshot(1, snapshot), now: 1,
+		b: b, active: epochtest.FromSnapshot(1, snapshot), now: 1, limits: delivery.DefaultLimits(),
 		cursors: make([]message.Cursor, *agingAccountCount), isUnacknowledged: make([]bool, *agingAccountCount),
 	}
+	shard.check(json.Unmarshal([]byte(*agingLimits), &shard.limits))
+	shard.check(shard.limits.Validate())
 	for index := range graph.Index(*agingAccountCount) {
 		hosted := epochtest.Account(shard.active, index)
 		shard.accounts = append(shard.accounts, hosted)
@@ -178,17 +183,19 @@ func BenchmarkAgedShard(b *testing.B) {
 	path, body, baseHeap := b.TempDir(), bytes.Repeat([]byte("x"), workload.MaxBodySize), measureLiveHeap()
 	shard.start(path)
 
-	fmt.Println("minutes  heap MiB  log MiB  appended bytes/message  CPU µs/message     pairs   history")
-	reportedRow, reportedEnd, reportedTime := 0, shard.log.End(), measureProcessTime()
+	fmt.Println("minutes  heap MiB  log MiB  appended bytes/message  CPU µs/message     pairs   history  restored pairs")
+	reportedRow, reportedRestoredCount, reportedEnd, reportedTime := 0, uint64(0), shard.log.End(), measureProcessTime()
 	for row, send := range load.Trace {
 		for shard.now.Sub(0) < time.Duration(send.OffsetMS)*time.Millisecond {
 			shard.runStep()
 		}
 		shard.submit(load.Trace, row, body)
-		if count := row + 1 - reportedRow; count >= int(*agingRate*agingReportInterval.Seconds()) || row == len(load.Trace)-1 {
-			status, processTime := shard.Status(), measureProcessTime()-reportedTime
-			fmt.Printf("%7.0f %9.0f %8d %23d %15.1f %9d %9d\n", shard.now.Sub(0).Minutes(), measureLiveHeap()-baseHeap, (shard.log.End()-shard.log.Start())>>20,
-				int(shard.log.End()-reportedEnd)/count, float64(processTime.Microseconds())/float64(count), status.Pairs, status.HistoryMessages)
+		if count := row + 1 - reportedRow; count > len(load.Trace)/agingReportCount || row == len(load.Trace)-1 {
+			status, processTime, restoredCount := shard.Status(), measureProcessTime()-reportedTime, shard.counters.Values()["delivery_restored_pairs"]
+			fmt.Printf("%7.0f %9.0f %8d %23d %15.1f %9d %9d %14.1f%%\n", shard.now.Sub(0).Minutes(), measureLiveHeap()-baseHeap, (shard.log.End()-shard.log.Start())>>20,
+				int(shard.log.End()-reportedEnd)/count, float64(processTime.Microseconds())/float64(count), status.Pairs+status.ArchivedPairs, status.HistoryMessages,
+				100*float64(restoredCount-reportedRestoredCount)/float64(count))
+			reportedRestoredCount = restoredCount
 			reportedRow, reportedEnd, reportedTime = row+1, shard.log.End(), measureProcessTime()
 		}
 	}
@@ -207,12 +214,13 @@ func BenchmarkAgedShard(b *testing.B) {
 		dropFromPageCache(b, path)
 		measureLiveHeap()
 		opening, replay, promotion := shard.start(path)
-		fmt.Printf("restart: opening %.2f s, replay %.2f s, promotion %.2f s, heap %.0f MiB\n", opening.Seconds(), replay.Seconds(), promotion.Seconds(), measureLiveHeap()-baseHeap)
+		fmt.Printf("restart: opening %.2f s, replay %.2f s, promotion %.2f s, %d MiB replayed, heap %.0f MiB\n",
+			opening.Seconds(), replay.Seconds(), promotion.Seconds(), shard.Status().ReplayBytes>>20, measureLiveHeap()-baseHeap)
 		b.ReportMetric((opening + replay + promotion).Seconds(), "restart-s")
 	}
 
 	const repetitionCount = 1000
-	recentCount := min(len(load.Trace), int(*agingRate*55*60))
+	recentCount := min(len(load.Trace), int(*agingRate*shard.limits.Retention.Seconds()*0.9))
 	for range repetitionCount {
 		shard.submit(load.Trace, len(load.Trace)-1-rand.IntN(recentCount), body)
 		shard.runStep()
