@@ -32,7 +32,7 @@ const (
 
 // Cluster is a test network that this process launched.
 type Cluster struct {
-	Processes []*Process // by ascending index; a shard has only its own
+	Processes []*Process // by ascending index, one for each machine; a shard has only its own
 
 	options    Options
 	descriptor *Descriptor
@@ -72,11 +72,18 @@ func (c *Cluster) open(ctx context.Context, snapshot *graph.Snapshot, placement 
 		return err
 	}
 	for index := range c.descriptor.Relays {
-		process := &Process{Relay: &c.descriptor.Relays[index], cluster: c}
-		if process.Client, err = client.New(process.APIURL, client.Options{MinResponseTimeout: responseTimeout}); err != nil {
+		relay := &c.descriptor.Relays[index]
+		shared, err := client.New(relay.APIURL, client.Options{MinResponseTimeout: responseTimeout, OtherURLs: relay.ListOtherURLs()})
+		if err != nil {
 			return err
 		}
-		c.Processes = append(c.Processes, process)
+		for _, machine := range relay.ListMachines() {
+			process := &Process{Relay: relay, Machine: machine, Client: shared, cluster: c}
+			if process.ownClient, err = client.New(machine.APIURL, client.Options{}); err != nil {
+				return err
+			}
+			c.Processes = append(c.Processes, process)
+		}
 	}
 	// Children inherit this, so the signal cannot kill a relay that has not installed its handler yet.
 	signal.Ignore(config.ConditionsSignal)
@@ -115,10 +122,16 @@ func (c *Cluster) Start(processes []*Process) error {
 	if err := ForEach(processes, (*Process).Start); err != nil {
 		return err
 	}
-	current := Descriptor{Version: descriptorVersion, Relays: make([]Relay, len(c.Processes))}
-	for index, process := range c.Processes {
+	current := Descriptor{Version: descriptorVersion}
+	for _, process := range c.Processes {
+		if count := len(current.Relays); count == 0 || current.Relays[count-1].Index != process.Index {
+			current.Relays = append(current.Relays, Relay{Index: process.Index, Accounts: process.Accounts})
+		}
+		relay := &current.Relays[len(current.Relays)-1]
 		process.mutex.Lock()
-		current.Relays[index] = *process.Relay
+		if relay.Machine = *process.Machine; process.IsInGroup() {
+			relay.Machines = append(relay.Machines, relay.Machine)
+		}
 		process.mutex.Unlock()
 	}
 	return current.write(c.options.Directory)
@@ -154,7 +167,7 @@ func (c *Cluster) WaitReplicated(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
 	defer cancel()
 	for _, process := range c.Processes {
-		for process.countReplicasPerShard(ctx) < replicaCount {
+		for !process.IsInGroup() && process.countReplicasPerShard(ctx) < replicaCount {
 			if !clock.Sleep(ctx, pollInterval) {
 				return
 			}
@@ -187,6 +200,7 @@ func (c *Cluster) Release() {
 	c.ports.Release()
 	for _, process := range c.Processes {
 		process.Client.Close()
+		process.ownClient.Close()
 	}
 	if c.lock != nil {
 		c.lock.Close()

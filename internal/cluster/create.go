@@ -24,9 +24,9 @@ const (
 	minRelayCount  = 2 // a relay accepts sends only while a peer stores a replica of its log
 )
 
-// relayPlan is what the launcher writes to one relay's keys directory.
+// relayPlan is what the launcher writes to one relay's keys directories.
 type relayPlan struct {
-	settings config.Settings
+	settings []config.Settings // by machine
 	accounts []accountstore.Record
 }
 
@@ -50,12 +50,12 @@ func (c *Cluster) create(ctx context.Context, snapshot *graph.Snapshot, placemen
 	if err := errors.Join(os.Mkdir(c.getPath(logsDirectory), 0o700), os.Mkdir(c.getPath(scratchDirectory), 0o700)); err != nil {
 		return err
 	}
-	network, err := c.createNetwork(ctx, snapshot, plans[0].settings.Bootstrap)
+	network, err := c.createNetwork(ctx, snapshot, plans[0].settings[0].Bootstrap)
 	if err != nil {
 		return err
 	}
 	err = runParallel(len(plans), func(index int) error {
-		return plans[index].write(&c.descriptor.Relays[index], network, c.options.Conditions)
+		return plans[index].write(&c.descriptor.Relays[index], network, c.options.getConditions())
 	})
 	if err != nil {
 		return err
@@ -70,8 +70,9 @@ func (c *Cluster) installCommands() error {
 		return fmt.Errorf("install the relays' executable: %w", err)
 	}
 	for index := range c.descriptor.Relays {
-		relay := &c.descriptor.Relays[index]
-		relay.Command = []string{executable, "relay", "--dir", string(relay.KeysDirectory)}
+		for _, machine := range c.descriptor.Relays[index].ListMachines() {
+			machine.Command = []string{executable, "relay", "--dir", string(machine.KeysDirectory)}
+		}
 	}
 	return nil
 }
@@ -79,14 +80,14 @@ func (c *Cluster) installCommands() error {
 func (c *Cluster) planRelays(snapshot *graph.Snapshot, placement *workload.Placement) ([]relayPlan, error) {
 	c.descriptor = &Descriptor{Version: descriptorVersion}
 	var plans []relayPlan
+	groups := c.options.SelectGroups(placement)
 	for index, hosted := range placement.GroupByRelay() {
 		if !c.options.Shard.Contains(index) {
 			continue
 		}
-		name := strconv.Itoa(index)
-		relay := Relay{
-			Index: index, KeysDirectory: config.Directory(c.getPath(keysDirectory, name)), DataDirectory: c.getPath(dataDirectory, name),
-			LogFile: c.getPath(logsDirectory, name+".log"), Accounts: make(map[string]string, len(hosted)),
+		relay := Relay{Index: index, Machine: c.planMachine(strconv.Itoa(index)), Accounts: make(map[string]string, len(hosted))}
+		if groups[index] {
+			relay.Machines = c.planGroup(index)
 		}
 		plan := relayPlan{accounts: make([]accountstore.Record, len(hosted))}
 		for offset, account := range hosted {
@@ -102,6 +103,13 @@ func (c *Cluster) planRelays(snapshot *graph.Snapshot, placement *workload.Place
 		return nil, err
 	}
 	return plans, c.planSettings(plans, placement)
+}
+
+func (c *Cluster) planMachine(directoryName string) Machine {
+	return Machine{
+		KeysDirectory: config.Directory(c.getPath(keysDirectory, directoryName)), DataDirectory: c.getPath(dataDirectory, directoryName),
+		LogFile: c.getPath(logsDirectory, directoryName+".log"),
+	}
 }
 
 // reportUnlistedAccounts warns of what is either a typing error or an account of a later epoch.
@@ -148,7 +156,7 @@ func (c *Cluster) planSettings(plans []relayPlan, placement *workload.Placement)
 	if err != nil {
 		return err
 	}
-	ports, err := c.choosePorts(portsPerRelay * len(plans))
+	ports, err := c.choosePorts(portsPerRelay*len(plans) + c.descriptor.countGroupPorts())
 	if err != nil {
 		return err
 	}
@@ -160,18 +168,28 @@ func (c *Cluster) planSettings(plans []relayPlan, placement *workload.Placement)
 	for index := 0; len(c.options.Bootstrap) == 0 && index < min(bootstrapCount, len(plans)); index++ {
 		bootstrap = append(bootstrap, joinHostPort(host, ports[portsPerRelay*index]))
 	}
+	groupPorts := ports[portsPerRelay*len(plans):]
 	for index := range plans {
-		relay, peerPort, apiPort := &c.descriptor.Relays[index], ports[portsPerRelay*index], ports[portsPerRelay*index+1]
-		relay.Endpoint, relay.APIURL = joinHostPort(host, peerPort), "http://"+joinHostPort(loopbackHost, apiPort)
-		plans[index].settings = config.Settings{
-			Listen: joinHostPort(listenHost, peerPort), Advertise: relay.Endpoint, APIListen: joinHostPort(loopbackHost, apiPort),
-			Bootstrap: bootstrap, DataDirectory: relay.DataDirectory, CacheDirectory: c.getPath(cacheDirectory), Limits: limits,
-		}
-		if c.options.PrivateCache && index == len(plans)-1 {
-			plans[index].settings.CacheDirectory = c.getPath(privateCacheDirectory)
-		}
-		if err := plans[index].settings.Validate(); err != nil {
-			return err
+		for machineIndex, machine := range c.descriptor.Relays[index].ListMachines() {
+			own := ports[portsPerRelay*index:]
+			if machineIndex > 0 {
+				own, groupPorts = groupPorts, groupPorts[portsPerRelay:]
+			}
+			if machine.IsInGroup() {
+				machine.GroupAddress, groupPorts = joinHostPort(loopbackHost, groupPorts[0]), groupPorts[1:]
+			}
+			machine.Endpoint, machine.APIURL = joinHostPort(host, own[0]), "http://"+joinHostPort(loopbackHost, own[1])
+			settings := config.Settings{
+				Listen: joinHostPort(listenHost, own[0]), Advertise: machine.Endpoint, APIListen: joinHostPort(loopbackHost, own[1]),
+				Bootstrap: bootstrap, DataDirectory: machine.DataDirectory, CacheDirectory: c.getPath(cacheDirectory), Limits: limits,
+			}
+			if c.options.PrivateCache && index == len(plans)-1 {
+				settings.CacheDirectory = c.getPath(privateCacheDirectory)
+			}
+			if err := settings.Validate(); err != nil {
+				return err
+			}
+			plans[index].settings = append(plans[index].settings, settings)
 		}
 	}
 	return nil
@@ -189,12 +207,23 @@ func (c *Cluster) choosePorts(count int) ([]int, error) {
 }
 
 func (p *relayPlan) write(written *Relay, network []byte, conditions config.Conditions) (err error) {
-	keys := written.KeysDirectory
-	if err := keys.Create(p.settings, network); err != nil {
-		return err
+	machines := written.ListMachines()
+	for index, machine := range machines {
+		if err := machine.KeysDirectory.Create(p.settings[index], network); err != nil {
+			return err
+		}
 	}
-	written.AdminToken, err = keys.ReadAdminToken()
-	return errors.Join(err, relay.InitializeAccounts(keys, p.accounts), keys.WriteConditions(conditions))
+	if written.Machines == nil {
+		err = relay.InitializeAccounts(written.KeysDirectory, p.accounts)
+	} else {
+		err = initializeGroup(written.Machines, p.accounts)
+	}
+	for _, machine := range machines {
+		var readError error
+		machine.AdminToken, readError = machine.KeysDirectory.ReadAdminToken()
+		err = errors.Join(err, readError, machine.KeysDirectory.WriteConditions(conditions))
+	}
+	return err
 }
 
 func (c *Cluster) getPath(elements ...string) string {

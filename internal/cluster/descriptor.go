@@ -32,16 +32,44 @@ type Descriptor struct {
 
 // Relay describes one relay of a cluster.
 type Relay struct {
-	Index         int               `json:"index"`
-	PID           int               `json:"pid"`     // of the process that the launcher started
-	Command       []string          `json:"command"` // starts the relay again, from any directory
-	KeysDirectory config.Directory  `json:"keys_dir"`
-	DataDirectory string            `json:"data_dir"`
-	LogFile       string            `json:"log_file"`
-	Endpoint      string            `json:"endpoint"` // for peers
-	APIURL        string            `json:"api_url"`
-	AdminToken    string            `json:"admin_token"`
-	Accounts      map[string]string `json:"accounts"` // tokens by handle
+	Index    int               `json:"index"`
+	Machine                    // of a group, its first
+	Accounts map[string]string `json:"accounts"`           // tokens by handle
+	Machines []Machine         `json:"machines,omitempty"` // only of a group
+}
+
+// Machine describes one process of a relay.
+type Machine struct {
+	PID           int              `json:"pid"`     // of the process that the launcher started
+	Command       []string         `json:"command"` // starts it again, from any directory
+	KeysDirectory config.Directory `json:"keys_dir"`
+	DataDirectory string           `json:"data_dir"`
+	LogFile       string           `json:"log_file"`
+	Endpoint      string           `json:"endpoint"` // for peers
+	APIURL        string           `json:"api_url"`
+	AdminToken    string           `json:"admin_token"`
+	Name          string           `json:"name,omitempty"`          // in its group
+	GroupAddress  string           `json:"group_address,omitempty"` // for the group's other machines
+}
+
+// ListMachines returns those of a group, or the only one.
+func (r *Relay) ListMachines() []*Machine {
+	if len(r.Machines) == 0 {
+		return []*Machine{&r.Machine}
+	}
+	machines := make([]*Machine, len(r.Machines))
+	for index := range machines {
+		machines[index] = &r.Machines[index]
+	}
+	return machines
+}
+
+// ListOtherURLs returns client.Options.OtherURLs for a client of APIURL.
+func (r *Relay) ListOtherURLs() (urls []string) {
+	for _, machine := range r.ListMachines()[1:] {
+		urls = append(urls, machine.APIURL)
+	}
+	return urls
 }
 
 // Load reads the descriptor of the cluster in directory. If there is none, the error matches
@@ -75,5 +103,8 @@ func (d *Descriptor) FindHome(handle string) *Relay {
 }
 
 func (d *Descriptor) write(directory string) error {
+	for index := range d.Relays {
+		d.Relays[index].Machine = *d.Relays[index].ListMachines()[0]
+	}
 	return atomicfile.WriteJSON(filepath.Join(directory, DescriptorFile), d, 0o600)
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kballard/go-shellquote"
@@ -23,13 +24,14 @@ type exampleAccount struct {
 // selectExamples returns the first account, in alphabetical order, of each of the first two relays
 // that have any.
 func (c *Cluster) selectExamples() (examples []exampleAccount) {
-	for _, relay := range c.Processes {
+	for index := range c.descriptor.Relays {
+		relay := &c.descriptor.Relays[index]
 		if len(relay.Accounts) > 0 && len(examples) < 2 {
 			handle := demoHandles[len(examples)]
 			if relay.Accounts[handle] == "" {
 				handle = slices.Min(slices.Collect(maps.Keys(relay.Accounts)))
 			}
-			examples = append(examples, exampleAccount{handle, relay.Relay})
+			examples = append(examples, exampleAccount{handle, relay})
 		}
 	}
 	return examples
@@ -76,6 +78,9 @@ func (c *Cluster) WriteGuide(output io.Writer) {
 			c.formatCommand("trace", "--from", from.handle, "--to", to.handle))
 		writeSection("The same with curl", from.formatCurl("messages", "-d", string(body)), to.formatCurl("events", "-G", "-d", "wait=10s"))
 		writeSection("Web console (sign in with the handle and token above)", from.home.APIURL+"/console/")
+	}
+	if index := slices.IndexFunc(c.Processes, (*Process).IsInGroup); index >= 0 {
+		writeSection("See a group's leader and followers", c.formatCommand("group", "status", "--relay", strconv.Itoa(c.Processes[index].Index)))
 	}
 	title := "See the relays, and stop them"
 	if !c.options.Detached {

@@ -65,7 +65,8 @@ const (
 // RelayState is one row of a cluster's status.
 type RelayState struct {
 	Index        int      `json:"index"`
-	PID          int      `json:"pid"` // 0 if the relay is down
+	Machine      string   `json:"machine,omitempty"` // its name, if the relay is a group
+	PID          int      `json:"pid"`               // 0 if the relay is down
 	State        State    `json:"state"`
 	APIURL       string   `json:"api_url"`
 	Accounts     int      `json:"accounts"`
@@ -78,20 +79,27 @@ type RelayState struct {
 
 // QueryStates asks every relay for its status.
 func (d *Descriptor) QueryStates(ctx context.Context) []RelayState {
-	states := make([]RelayState, len(d.Relays))
+	var states []RelayState
+	var machines []*Machine
+	for index := range d.Relays {
+		relay := &d.Relays[index]
+		for _, machine := range relay.ListMachines() {
+			machines = append(machines, machine)
+			states = append(states, RelayState{Index: relay.Index, Machine: machine.Name, APIURL: machine.APIURL, Accounts: len(relay.Accounts)})
+		}
+	}
 	_ = runParallel(len(states), func(index int) error {
-		states[index] = d.Relays[index].queryState(ctx)
+		machines[index].queryState(ctx, &states[index])
 		return nil
 	})
 	return states
 }
 
-func (r *Relay) queryState(ctx context.Context) RelayState {
-	state := RelayState{Index: r.Index, PID: r.KeysDirectory.FindLockHolder(), State: StateDown, APIURL: r.APIURL, Accounts: len(r.Accounts)}
-	if state.PID == 0 {
-		return state
+func (m *Machine) queryState(ctx context.Context, state *RelayState) {
+	if state.PID, state.State = m.KeysDirectory.FindLockHolder(), StateDown; state.PID == 0 {
+		return
 	}
-	status, err := r.QueryStatus(ctx)
+	status, err := m.QueryStatus(ctx)
 	switch {
 	case err != nil:
 		state.State, status.Problems = StateUnresponsive, []string{err.Error()}
@@ -101,17 +109,16 @@ func (r *Relay) queryState(ctx context.Context) RelayState {
 		state.State = StateNotReady
 	}
 	state.Epoch, state.Digest, state.Peers, state.RouteEntries, state.Problems = status.Epoch, status.Digest, status.Peers, status.RouteEntries, status.Problems
-	return state
 }
 
-// QueryStatus returns the relay's own status. It leaves no connection open.
-func (r *Relay) QueryStatus(ctx context.Context) (client.RelayStatus, error) {
-	connection, err := client.New(r.APIURL, client.Options{})
+// QueryStatus returns the machine's own status. It leaves no connection open.
+func (m *Machine) QueryStatus(ctx context.Context) (client.RelayStatus, error) {
+	connection, err := client.New(m.APIURL, client.Options{})
 	if err != nil {
 		return client.RelayStatus{}, err
 	}
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return connection.Admin(r.AdminToken).GetStatus(ctx)
+	return connection.Admin(m.AdminToken).GetStatus(ctx)
 }

@@ -25,8 +25,11 @@ type Options struct {
 	// published epoch itself.
 	PrivateCache bool
 
+	// The GroupCount relays with the most accounts are groups of GroupSize machines.
+	GroupCount, GroupSize int
+
 	// A shard is one machine's part of a larger cluster. Its relay number n, counted from 0, uses the
-	// peer port BasePort+2n and the API port after it.
+	// peer port BasePort+2n and the API port after it. The further ports of groups follow those of all relays.
 	Shard     workload.Shard
 	Host      string   // at which other machines reach this one; the default is loopback
 	BasePort  int      // if 0, free ports are chosen
@@ -40,6 +43,9 @@ type Options struct {
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.Conditions.RoundTrip.Duration, "rtt", 0, "round-trip time to add between any two relays")
 	flags.Float64Var(&o.Conditions.Loss, "loss", 0, "share of datagrams that each relay drops")
+	flags.IntVar(&o.GroupCount, "groups", 0, "run this many relays, those with the most accounts, as groups of machines")
+	flags.IntVar(&o.GroupSize, "group-size", defaultGroupSize, "machines in each group")
+	flags.DurationVar(&o.Conditions.GroupRoundTrip.Duration, "group-rtt", 0, "round-trip time to add within a group (default: 2ms with --rtt)")
 	o.AddLimitFlags(flags)
 	o.AddExecutableFlag(flags)
 	flags.BoolVar(&o.Resume, "resume", false, "start again from the keys and data in --dir")
@@ -65,6 +71,12 @@ func (o *Options) Validate() error {
 	switch {
 	case o.Conditions.RoundTrip.Duration < 0:
 		return fmt.Errorf("round-trip time %v is negative", o.Conditions.RoundTrip)
+	case o.Conditions.GroupRoundTrip.Duration < 0:
+		return fmt.Errorf("round-trip time %v within a group is negative", o.Conditions.GroupRoundTrip)
+	case o.GroupCount < 0:
+		return fmt.Errorf("group count %d is negative", o.GroupCount)
+	case o.GroupCount > 0 && (o.getGroupSize() < defaultGroupSize || o.getGroupSize() > maxGroupSize):
+		return fmt.Errorf("group size is %d, expected %d to %d", o.GroupSize, defaultGroupSize, maxGroupSize)
 	case !workload.IsShare(o.Conditions.Loss):
 		return fmt.Errorf("loss %v is not a fraction from 0 to 1", o.Conditions.Loss)
 	case o.Shard.Count > 1 && (o.BasePort == 0 || len(o.Bootstrap) == 0):

@@ -21,14 +21,16 @@ const (
 	logTailSize  = 2000
 )
 
-// Process controls the successive processes of one relay. It is safe for concurrent use.
+// Process controls the successive processes of one relay, or of one machine of a group. It is safe for concurrent use.
 type Process struct {
 	*Relay
-	Client   *client.Client
-	CPUs     string // if not empty, Start confines the relay to this taskset list
-	Niceness int    // Start adds it to the launcher's own
+	*Machine
+	Client   *client.Client // of the relay; the machines of a group share one
+	CPUs     string         // if not empty, Start confines the relay to this taskset list
+	Niceness int            // Start adds it to the launcher's own
 
-	cluster *Cluster
+	cluster   *Cluster
+	ownClient *client.Client // of this machine
 
 	mutex      sync.Mutex
 	current    *incarnation // nil before the first start
@@ -170,7 +172,7 @@ func (p *Process) WaitReady(ctx context.Context) error {
 		case <-time.After(interval):
 		}
 		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
-		err := p.Client.CheckReady(probeContext)
+		err := p.ownClient.CheckReady(probeContext)
 		cancel()
 		if err == nil {
 			return nil
@@ -182,13 +184,13 @@ func (p *Process) WaitReady(ctx context.Context) error {
 
 // UpdateConditions changes the faults that the relay injects into itself. They take effect at its
 // next start, or after Signal(config.ConditionsSignal).
-func (r *Relay) UpdateConditions(change func(*config.Conditions)) error {
-	conditions, err := r.KeysDirectory.ReadConditions()
+func (m *Machine) UpdateConditions(change func(*config.Conditions)) error {
+	conditions, err := m.KeysDirectory.ReadConditions()
 	if err != nil {
 		return err
 	}
 	change(&conditions)
-	return r.KeysDirectory.WriteConditions(conditions)
+	return m.KeysDirectory.WriteConditions(conditions)
 }
 
 // countReplicasPerShard counts those that are caught up. It returns 0 if the relay does not answer.

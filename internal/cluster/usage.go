@@ -53,10 +53,10 @@ func (p *Process) MeasureUsage() Usage {
 }
 
 // MeasureDisk returns the bytes allocated to the relay's data directory.
-func (r *Relay) MeasureDisk() int64 {
+func (m *Machine) MeasureDisk() int64 {
 	const blockSize = 512
 	var total int64
-	_ = filepath.Walk(r.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
+	_ = filepath.Walk(m.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil { // the relay deletes files during the walk
 			total += info.Sys().(*syscall.Stat_t).Blocks * blockSize
 		}

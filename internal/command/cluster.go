@@ -67,7 +67,7 @@ func (s *clusterStatus) writeText(output io.Writer) {
 	table := cli.NewTable(output)
 	table.AddRow("RELAY", "STATE", "PID", "API", "ACCOUNTS", "EPOCH", "DIGEST", "PEERS", "ROUTES", "PROBLEMS")
 	for _, relay := range s.Relays {
-		table.AddRow(relay.Index, relay.State, relay.PID, relay.APIURL, relay.Accounts, relay.Epoch,
+		table.AddRow(fmt.Sprint(relay.Index)+relay.Machine, relay.State, relay.PID, relay.APIURL, relay.Accounts, relay.Epoch,
 			abbreviateID(relay.Digest), relay.Peers, relay.RouteEntries, strings.Join(relay.Problems, " "))
 	}
 	table.Flush()

@@ -137,10 +137,12 @@ func (o *clusterUpOptions) start(command *cobra.Command, launched *cluster.Clust
 	launched.WaitReplicated(ctx)
 	result := clusterUpResult{
 		Ready: true, Directory: o.Directory, Descriptor: filepath.Join(o.Directory, cluster.DescriptorFile),
-		Relays: len(launched.Processes), Seconds: time.Since(began).Seconds(),
+		Seconds: time.Since(began).Seconds(),
 	}
-	for _, relay := range launched.Processes {
-		result.Accounts += len(relay.Accounts)
+	for _, process := range launched.Processes {
+		if process.Machine == process.ListMachines()[0] {
+			result.Relays, result.Accounts = result.Relays+1, result.Accounts+len(process.Accounts)
+		}
 	}
 	return cli.PrintResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "%d relays with %d accounts are ready after %.1f s. Their URLs and tokens are in %s.\n",

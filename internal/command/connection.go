@@ -106,7 +106,9 @@ func (c *connectionFlags) locateClusterRelay(directory, account string) (locatio
 		}
 		home = &descriptor.Relays[index]
 	}
-	location.url, location.adminToken, location.directory = home.APIURL, home.AdminToken, home.KeysDirectory
+	machine := home.FindRunningMachine()
+	location.url, location.adminToken, location.directory = machine.APIURL, machine.AdminToken, machine.KeysDirectory
+	location.otherURLs = home.ListOtherURLs()
 	return location, nil
 }
 

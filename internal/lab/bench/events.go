@@ -58,7 +58,7 @@ func startEventReader(ctx context.Context, relay *relayClient, accounts []worklo
 	})
 	r.workers.Go(func() {
 		for {
-			if relay.IsRunning() {
+			if relay.group != nil || relay.IsRunning() {
 				reader.followStream(ctx)
 			}
 			if !clock.Sleep(ctx, reconnectDelay) {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
@@ -41,7 +44,9 @@ func (r *run) injectFaults(ctx context.Context, resumedAt time.Duration) {
 
 func (r *run) selectProcesses(relays []int) (processes []*cluster.Process) {
 	for _, index := range relays {
-		if relay := r.relays[index]; relay != nil {
+		if relay := r.relays[index]; relay != nil && relay.group != nil {
+			processes = append(processes, relay.group.machines...)
+		} else if relay != nil {
 			processes = append(processes, relay.Process)
 		}
 	}
@@ -54,11 +59,17 @@ func (r *run) applyFault(ctx context.Context, fault workload.Fault) error {
 	} else if !fault.Action.ChangesProcess() {
 		return nil
 	}
-	processes := r.selectProcesses(fault.Relays)
+	var groups errgroup.Group
+	for _, index := range fault.Relays {
+		if relay := r.relays[index]; relay != nil && relay.group != nil {
+			groups.Go(func() error { return relay.group.applyFault(ctx, fault.Action) })
+		}
+	}
+	processes := slices.DeleteFunc(r.selectProcesses(fault.Relays), (*cluster.Process).IsInGroup)
 	for _, process := range processes { // signals first, so that the relays fail together
 		r.relays[process.Index].signalFault(ctx, fault.Action)
 	}
-	return cluster.ForEach(processes, func(process *cluster.Process) error {
+	err := cluster.ForEach(processes, func(process *cluster.Process) error {
 		switch fault.Action {
 		case workload.Wipe:
 			process.WaitExit()
@@ -70,6 +81,7 @@ func (r *run) applyFault(ctx context.Context, fault workload.Fault) error {
 			return nil
 		}
 	})
+	return errors.Join(err, groups.Wait())
 }
 
 func (c *relayClient) signalFault(ctx context.Context, action workload.Action) {

@@ -25,14 +25,15 @@ const crashRestartDelay = time.Second
 
 // relayClient is the client of all the accounts of one relay.
 type relayClient struct {
-	*cluster.Process
-	run          *run
-	accounts     []workload.Account
-	single       *singleSubmitter
-	stream       *streamSubmitter            // nil with Options.SingleSends
-	phones       map[workload.Account]*phone // nil without Options.Phones
-	observations observations
-	opener       atomic.Uint32 // selects the account whose token opens streams
+	*cluster.Process              // of a group, its first
+	group            *groupClient // nil for a single relay
+	run              *run
+	accounts         []workload.Account
+	single           *singleSubmitter
+	stream           *streamSubmitter            // nil with Options.SingleSends
+	phones           map[workload.Account]*phone // nil without Options.Phones
+	observations     observations
+	opener           atomic.Uint32 // selects the account whose token opens streams
 
 	isReadingSuspended atomic.Bool // by a Script
 
@@ -46,9 +47,16 @@ func (r *run) createClients() {
 	r.relays, r.tokens = make([]*relayClient, r.load.RelayCount), make([]string, len(r.load.Handles))
 	hosted := r.load.GroupByRelay()
 	for _, process := range r.cluster.Processes {
+		if known := r.relays[process.Index]; known != nil {
+			known.group.machines = append(known.group.machines, process)
+			continue
+		}
 		r.relays[process.Index] = &relayClient{
 			Process: process, run: r, accounts: r.removeReserved(hosted[process.Index]),
 			observations: observations{current: history.NewBatch(r.load), spare: history.NewBatch(r.load)},
+		}
+		if process.IsInGroup() {
+			r.relays[process.Index].group = newGroupClient(r.relays[process.Index])
 		}
 		for _, account := range r.relays[process.Index].accounts {
 			r.tokens[account] = process.Accounts[r.load.Handles[account]]
@@ -67,7 +75,11 @@ func (c *relayClient) connect(ctx context.Context) {
 		return
 	}
 	startEventReaders(ctx, c)
-	if !c.run.options.SingleSends {
+	switch {
+	case c.run.options.SingleSends:
+	case c.group != nil:
+		c.group.startSenders(ctx)
+	default:
 		c.stream = startStreamSubmitter(ctx, c)
 	}
 }
@@ -76,6 +88,8 @@ func (c *relayClient) connect(ctx context.Context) {
 // oversized row gets its own request, because a relay may end the stream after refusing it.
 func (c *relayClient) submit(ctx context.Context, number history.Number) {
 	switch send := c.run.load.Trace[number]; {
+	case send.BodySize <= message.MaxBodySize && c.group != nil && c.group.senders != nil:
+		c.group.submit(number)
 	case send.BodySize > message.MaxBodySize || c.stream == nil && c.phones[send.Sender] == nil:
 		c.single.submit(ctx, number)
 	case c.stream == nil:
@@ -116,7 +130,7 @@ func (r *run) pinRelays() {
 	hot := r.findHotRelay()
 	for _, process := range r.cluster.Processes {
 		process.CPUs, process.Niceness = r.options.RelayCPUs, r.options.RelayNiceness
-		if process == hot && (r.options.ExemptHotRelay || r.options.HotRelayCPUs != "") {
+		if process.Index == hot.Index && (r.options.ExemptHotRelay || r.options.HotRelayCPUs != "") {
 			process.CPUs, process.Niceness = cmp.Or(r.options.HotRelayCPUs, process.CPUs), 0
 		}
 	}
@@ -206,7 +220,7 @@ func (r *run) handleCrash(ctx context.Context, process *cluster.Process, exit er
 	relay := r.relays[process.Index]
 	relay.mutex.Lock()
 	defer relay.mutex.Unlock()
-	if !relay.isKilled {
+	if !relay.isKilled && !relay.group.isFailed(process) {
 		r.handleError(process.Start())
 	}
 }
@@ -229,6 +243,6 @@ func (r *run) listResponsiveRelays() []*cluster.Process {
 		relay := r.relays[process.Index]
 		relay.mutex.Lock()
 		defer relay.mutex.Unlock()
-		return relay.isKilled || relay.isPaused
+		return relay.isKilled || relay.isPaused || relay.group.isFailed(process)
 	})
 }

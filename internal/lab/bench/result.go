@@ -35,12 +35,14 @@ type Result struct {
 	DeliveredPerCPUSecond *float64 `json:"delivered_per_cpu_second"`
 	*history.Report
 
-	Relays          int     `json:"relays"`
-	Shards          int     `json:"shards"`
-	ResumedShards   int     `json:"resumed_shards"`
-	StartupSeconds  float64 `json:"startup_seconds"` // from starting the processes until all were ready
-	RestartSeconds  Spread  `json:"restart_seconds"`
-	MeasuredSeconds float64 `json:"measured_seconds"`
+	Relays         int     `json:"relays"`
+	Shards         int     `json:"shards"`
+	ResumedShards  int     `json:"resumed_shards"`
+	StartupSeconds float64 `json:"startup_seconds"` // from starting the processes until all were ready
+	RestartSeconds Spread  `json:"restart_seconds"`
+	// FailoverSeconds has, for each fault of a group, the time until a send that was scheduled after it was saved.
+	FailoverSeconds []float64 `json:"failover_seconds"`
+	MeasuredSeconds float64   `json:"measured_seconds"`
 
 	RelayCPUSeconds      float64 `json:"relay_cpu_seconds"`
 	RelaySystemSeconds   float64 `json:"relay_system_seconds"` // the kernel's part of that
@@ -122,7 +124,7 @@ func Merge(summaries []*ShardSummary) (*Result, error) {
 	}
 	result := &Result{
 		Report: report, Shards: len(summaries), Digests: map[uint64][]string{}, FinalEpochs: map[uint64]int{}, HeldSeconds: map[uint64]float64{},
-		StreamErrors: map[string]int{}, Counters: map[string]uint64{}, Faults: []FaultSummary{}, Resources: mergeResources(summaries),
+		StreamErrors: map[string]int{}, Counters: map[string]uint64{}, Faults: []FaultSummary{}, FailoverSeconds: []float64{}, Resources: mergeResources(summaries),
 	}
 	var restartSeconds []float64
 	for _, summary := range summaries {
@@ -153,6 +155,7 @@ func (r *Result) addShard(summary *ShardSummary) {
 	r.BenchCPUSeconds += summary.BenchCPU.Seconds()
 	r.EpochChanges = append(r.EpochChanges, summary.EpochChanges...)
 	r.Machine = append(r.Machine, summary.Machine...)
+	r.FailoverSeconds = append(r.FailoverSeconds, summary.FailoverSeconds...)
 	r.Faults = append(r.Faults, summary.Faults...)
 	r.ProblemCount += summary.ProblemCount
 	r.Problems = append(r.Problems, summary.Problems[:min(len(summary.Problems), maxProblems-len(r.Problems))]...)
@@ -241,6 +244,9 @@ func (r *Result) WriteText(output io.Writer) {
 	r.writeMachineText(output)
 	if r.RestartSeconds.Max > 0 {
 		fmt.Fprintf(output, "restarts    ready in a median of %.2f s, at most %.2f s\n", r.RestartSeconds.Median, r.RestartSeconds.Max)
+	}
+	if len(r.FailoverSeconds) > 0 {
+		fmt.Fprintf(output, "failovers   sends were saved again after %.2f s\n", r.FailoverSeconds)
 	}
 	for _, epoch := range slices.Sorted(maps.Keys(r.Digests)) {
 		fmt.Fprintf(output, "epoch %-5d digests %.12q, held by %.0f s, active on %d relays at the end\n", epoch, r.Digests[epoch], r.HeldSeconds[epoch], r.FinalEpochs[epoch])

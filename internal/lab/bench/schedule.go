@@ -27,13 +27,16 @@ func (s *scheduledState) trackFault(action workload.Action) {
 // recordSchedule records the availability that the fault schedule implies. A shard cannot observe
 // the relays of the others, and all shards must judge eligibility alike.
 func (r *run) recordSchedule(recorder *history.Recorder, _ time.Duration) {
-	states := make([]scheduledState, r.load.RelayCount)
+	states, groups := make([]scheduledState, r.load.RelayCount), r.options.Cluster.SelectGroups(&r.load.Placement)
 	for _, fault := range r.load.ListFaultsWithRecovery() {
 		if fault.Action.ChangesPartition() {
 			recorder.RecordPartition(fault.Offset, fault.Relays)
 			continue
 		}
 		for _, relay := range fault.Relays {
+			if groups[relay] && fault.Action.ChangesProcess() { // of one machine
+				continue
+			}
 			states[relay].trackFault(fault.Action)
 			switch {
 			case !states[relay].isUp():
@@ -52,7 +55,7 @@ func (r *run) recordSchedule(recorder *history.Recorder, _ time.Duration) {
 func (r *run) listScheduledRelays(offset time.Duration) []*cluster.Process {
 	for _, fault := range r.load.ListFaultsWithRecovery() {
 		for _, process := range r.selectProcesses(fault.Relays) {
-			if fault.Offset < offset {
+			if fault.Offset < offset && !process.IsInGroup() {
 				r.relays[process.Index].trackFault(fault.Action)
 			}
 		}

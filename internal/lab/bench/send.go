@@ -99,6 +99,7 @@ func (c *relayClient) recordReply(number history.Number, saved *client.Saved, er
 	var id message.ID
 	if err == nil {
 		err = id.UnmarshalText([]byte(saved.ID))
+		c.group.recordSave(number)
 	}
 	c.observe(func(batch *history.Batch, now time.Duration) {
 		if err == nil {
@@ -113,6 +114,10 @@ func (c *relayClient) recordReply(number history.Number, saved *client.Saved, er
 
 // classifyError names the cause of a failed request, and says whether it certainly had no effect.
 func classifyError(err error) (cause string, isUnsent bool) {
+	if failure, ok := errors.AsType[*client.SendError](err); ok {
+		cause, _ = classifyError(failure.Cause)
+		return cause, failure.Delivery == client.DeliveryNo
+	}
 	if refusal, ok := errors.AsType[*client.Error](err); ok {
 		return string(refusal.Code), refusal.Status < http.StatusInternalServerError || refusal.Code == client.CodeNotReady
 	}

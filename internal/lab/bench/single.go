@@ -56,7 +56,12 @@ func (s *singleSubmitter) sendRows(ctx context.Context, number history.Number) {
 	var body []byte
 	for ; number != history.NoNumber; number = s.takeNext(number) {
 		request := s.relay.buildRequest(number, &body)
-		saved, err := s.relay.Client.Account(request.From, request.Token).SendOnce(ctx, request.Message)
+		sender := s.relay.Client.Account(request.From, request.Token)
+		send := sender.SendOnce
+		if s.relay.group != nil {
+			send = sender.Send
+		}
+		saved, err := send(ctx, request.Message)
 		s.relay.recordReply(number, &saved, err)
 	}
 }

@@ -19,45 +19,13 @@ const maxBatchSize = 256
 // streamSubmitter sends all of a relay's rows on one stream, as an application server does.
 type streamSubmitter struct {
 	relay *relayClient
-	wake  chan struct{}
-
-	mutex  sync.Mutex
-	queued deque.Deque[history.Number]
+	*rowQueue
 }
 
 func startStreamSubmitter(ctx context.Context, relay *relayClient) *streamSubmitter {
-	s := &streamSubmitter{relay: relay, wake: make(chan struct{}, 1)}
+	s := &streamSubmitter{relay: relay, rowQueue: newRowQueue()}
 	relay.run.workers.Go(func() { s.writeRequests(ctx) })
 	return s
-}
-
-func (s *streamSubmitter) submit(number history.Number) {
-	s.mutex.Lock()
-	s.queued.PushBack(number)
-	s.mutex.Unlock()
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
-
-// takeBatch waits for queued rows. It returns none once ctx has ended.
-func (s *streamSubmitter) takeBatch(ctx context.Context, batch []history.Number) []history.Number {
-	for batch = batch[:0]; ; {
-		s.mutex.Lock()
-		for s.queued.Len() > 0 && len(batch) < maxBatchSize {
-			batch = append(batch, s.queued.PopFront())
-		}
-		s.mutex.Unlock()
-		if len(batch) > 0 {
-			return batch
-		}
-		select {
-		case <-s.wake:
-		case <-ctx.Done():
-			return nil
-		}
-	}
 }
 
 // dropExpiredRows refuses the rows that could not be written within Options.SendTimeout, and returns the others.

@@ -14,6 +14,9 @@ type Latency struct {
 	Max               Milliseconds `json:"max_ms"`
 	WorstWindowP99    Milliseconds `json:"worst_window_p99_ms"`
 	WorstWindowStart  int          `json:"worst_window_start_s"`
+	// These are shares of all scheduled sends, eligible or not.
+	Within1sShare  float64 `json:"within_1s_share"`
+	Within15sShare float64 `json:"within_15s_share"`
 }
 
 // TimelinePoint describes the messages that were scheduled in one second of the trace.
@@ -51,6 +54,11 @@ func describeLatency(seconds []Second, start, end int) Latency {
 			latency.WorstWindowP99, latency.WorstWindowStart = p99, first
 		}
 	}
+	var all Second
+	for _, second := range seconds[min(start, end):end] {
+		all.Sent, all.Within1s, all.Within15s = all.Sent+second.Sent, all.Within1s+second.Within1s, all.Within15s+second.Within15s
+	}
+	latency.Within1sShare, latency.Within15sShare = float64(all.Within1s)/float64(max(1, all.Sent)), float64(all.Within15s)/float64(max(1, all.Sent))
 	return latency
 }
 
@@ -63,6 +71,8 @@ func mergeSeconds(summaries []*Summary) (merged []Second) {
 			total, part := &merged[index], &summary.Seconds[index]
 			total.Sent += part.Sent
 			total.Received += part.Received
+			total.Within1s += part.Within1s
+			total.Within15s += part.Within15s
 			total.Latency.merge(&part.Latency)
 		}
 	}

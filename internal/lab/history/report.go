@@ -229,6 +229,7 @@ func (r *Report) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "promises    %d lost, %d duplicates, %d reordered, %d loops\n", r.Lost, r.Duplicates, r.Reordered, r.Loops)
 	fmt.Fprintf(output, "latency     p50 %v, p99 %v, p99.9 %v over %d eligible messages; worst %d s window p99 %v from %d s\n",
 		r.P50, r.P99, r.P999, r.Eligible, windowSeconds, r.WorstWindowP99, r.WorstWindowStart)
+	fmt.Fprintf(output, "all sends   %.2f%% within 1 s, %.2f%% within 15 s\n", 100*r.Within1sShare, 100*r.Within15sShare)
 	fmt.Fprintf(output, "save        p50 %v, p99 %v\n", r.SaveP50, r.SaveP99)
 	fmt.Fprintf(output, "hops        mean %.2f %v; strangers %.2f %v\n", r.MeanHops, r.Hops, r.StrangerMeanHops, r.StrangerHops)
 	if c := r.Continuations; c.Count > 0 {

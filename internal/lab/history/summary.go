@@ -26,6 +26,9 @@ type Second struct {
 	Sent     int       `json:"sent"`
 	Received int       `json:"received"`
 	Latency  Histogram `json:"latency"` // of the eligible messages
+	// These count all messages, eligible or not.
+	Within1s  int `json:"within_1s"`
+	Within15s int `json:"within_15s"`
 }
 
 // Summary is the part of a report that one shard can compute. Each message's latency and hops
@@ -141,6 +144,11 @@ func (l *ledger) measure(summary *Summary, e *entry, hot workload.Account) {
 	second.Sent++
 	if e.has(flagReceived) {
 		second.Received++
+		if delay := e.receiveDelay.getDuration(); delay <= 15*time.Second {
+			if second.Within15s++; delay <= time.Second {
+				second.Within1s++
+			}
+		}
 		summary.Epochs[e.epoch]++
 		summary.Hops.add(int(e.hops), 1)
 		if e.has(flagStranger) {
