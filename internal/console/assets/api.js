@@ -1,5 +1,7 @@
 // Requests to the relay that serves this page.
 
+import { fetchFromRelay } from "./machines.js";
+
 const requestTimeoutMillis = 15000;
 const pollTimeoutMillis = 40000;
 // A browser has six HTTP/1.1 connections to a relay for all its tabs, so no read of events may keep one for long.
@@ -28,7 +30,7 @@ function createRefusalError({ code, message, status, retry_after_ms, notices_for
 
 // Returns a successful response. A refusal is thrown as an Error with the relay's code and status.
 async function fetchResponse(path, options) {
-  const response = await fetch(`..${path}`, options).catch((cause) => Promise.reject(createUnreachableError(cause)));
+  const response = await fetchFromRelay(path, options).catch((cause) => Promise.reject(createUnreachableError(cause)));
   if (response.headers.has("Hypermesh-Time")) clockOffsetMillis = Date.parse(response.headers.get("Hypermesh-Time")) - Date.now();
   if (response.ok) return response;
   const { error } = await response.json().catch(() => ({}));
