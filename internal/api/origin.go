@@ -30,13 +30,27 @@ func (h *Handler) checkOrigin(response http.Header, r *http.Request) error {
 	if origin == "" || origin == "http://"+r.Host || origin == "https://"+r.Host {
 		return nil
 	}
-	if !containsFold(h.config.AllowedOrigins, origin) && !slices.Contains(h.config.AllowedOrigins, anyOrigin) {
+	if !containsFold(h.config.AllowedOrigins, origin) && !slices.Contains(h.config.AllowedOrigins, anyOrigin) && !containsFold(h.listMachineOrigins(), origin) {
 		return message.Refuse(message.CodeForbidden, "origin %.100q is not in the relay's api.allowed_origins setting", origin)
 	}
 	response.Set("Access-Control-Allow-Origin", origin)
-	response.Set("Access-Control-Expose-Headers", "Retry-After, "+client.TimeHeader)
+	response.Set("Access-Control-Expose-Headers", "Retry-After, "+client.TimeHeader+", "+client.GroupHeader)
 	response.Set("Vary", "Origin")
 	return nil
+}
+
+// listMachineOrigins returns those of the group's machines. A console that one of them has served may use all.
+func (h *Handler) listMachineOrigins() (origins []string) {
+	if h.config.Group == nil {
+		return nil
+	}
+	for _, machineURL := range h.config.GetHome().URLs {
+		if parsed, err := url.Parse(machineURL); err == nil {
+			defaultPort := map[string]string{"http": ":80", "https": ":443"}[parsed.Scheme] // which an Origin header omits
+			origins = append(origins, parsed.Scheme+"://"+strings.TrimSuffix(parsed.Host, defaultPort))
+		}
+	}
+	return origins
 }
 
 func containsFold(names []string, name string) bool {
