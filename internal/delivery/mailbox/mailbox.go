@@ -37,6 +37,7 @@ const (
 	ClassDelivered
 	ClassFailed
 	ClassDataLoss
+	ClassTentative // a received message that is neither confirmed nor discarded
 )
 
 // Mailbox is the index of one account's events, in order of stamp. The zero value is empty.
@@ -128,12 +129,16 @@ func (m *Mailbox) Sort() {
 
 // GetEntriesAfter returns the entries whose stamps follow stamp.
 func (m *Mailbox) GetEntriesAfter(stamp protocol.Sequence) []Entry {
+	return getEntriesAfter(m.entries, stamp)
+}
+
+func getEntriesAfter(run []Entry, stamp protocol.Sequence) []Entry {
 	// Readers are usually near the end, so search a suffix that doubles until it holds stamp.
 	length := 2
-	for length < len(m.entries) && stamp.Less(m.entries[len(m.entries)-length].Stamp) {
+	for length < len(run) && stamp.Less(run[len(run)-length].Stamp) {
 		length *= 2
 	}
-	suffix := m.entries[max(0, len(m.entries)-length):]
+	suffix := run[max(0, len(run)-length):]
 	return suffix[sort.Search(len(suffix), func(index int) bool { return stamp.Less(suffix[index].Stamp) }):]
 }
 

@@ -28,7 +28,7 @@ const (
 
 // These flags share the byte of the Roles, and mark the presence of the Event's field of that name.
 const (
-	flagNeedsKeyBinding   = 0x20
+	flagNeedsKeyBinding   = 0x20 // or IsTentative, which no event of the same type has
 	flagAnnouncedDeadline = 0x40
 	flagBootExpiry        = 0x80
 )
@@ -129,6 +129,7 @@ type Event struct {
 	RemainingTime     time.Duration     // a pending TypeSent: its attempts last at most so long after this record; 0 for their full length
 	BootExpiry        clock.BootTime    // TypeSent: its expiry on the monotonic clock of the machine that saved it
 	NeedsKeyBinding   bool              // TypeSent: no copy has left, and none does before a record of KindKeyBinding is committed
+	IsTentative       bool              // TypeMessage: it has only RoleMailbox, and is hidden until a record of KindConfirmation
 	Attempts          uint32            // other types
 	Content           []byte            // TypeMessage and TypeSent: encoded by protocol.AppendContent
 }
@@ -147,7 +148,7 @@ func (e *Event) SetDeadlines(deadline, announced int64) {
 // Append appends the record of an event of account.
 func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 	flags := byte(e.Roles)
-	if e.NeedsKeyBinding {
+	if e.NeedsKeyBinding || e.IsTentative {
 		flags |= flagNeedsKeyBinding
 	}
 	if e.AnnouncedDeadline != 0 {
@@ -196,7 +197,10 @@ func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
 	*e = Event{
 		Roles: roles, Type: readEnum(reader, typeLimit),
 		Outcome: readEnum(reader, outcomeLimit), Reason: readEnum(reader, reasonLimit),
-		Stamp: protocol.ReadSequence(reader), NeedsKeyBinding: flags&flagNeedsKeyBinding != 0,
+		Stamp: protocol.ReadSequence(reader),
+	}
+	if flags&flagNeedsKeyBinding != 0 {
+		e.NeedsKeyBinding, e.IsTentative = e.Type != TypeMessage, e.Type == TypeMessage
 	}
 	if foundVersion > 1 {
 		e.Read(reader)

@@ -64,6 +64,8 @@ const (
 	KindEvictedPairs                // EvictedPairs: from now on these are only in TablePairs
 	KindEventReferences             // EventReferences
 	KindCheckpoint                  // ReplayStart
+	KindConfirmation                // Stamp, Peer, Pair: the tentative message at Stamp is accepted, and makes that change to its pair
+	KindDiscard                     // Stamp: the tentative message at Stamp is removed
 	kindLimit
 )
 
@@ -106,6 +108,7 @@ type Record struct {
 	Peer    identity.AccountID
 	Pair    dedup.State
 	PairAge dedup.Age
+	Stamp   protocol.Sequence
 	History []HistoryEntry
 	Gaps    dedup.Gaps
 	Token   Token
@@ -143,7 +146,7 @@ func (r *Record) GetPairSender() (sender identity.AccountID, concernsPair bool) 
 	switch r.Kind {
 	case KindEvent:
 		return r.Event.Peer, r.Event.Type == TypeMessage
-	case KindPair, KindAgedPair, KindRewoundPair, KindReleased:
+	case KindPair, KindAgedPair, KindRewoundPair, KindReleased, KindConfirmation:
 		return r.Peer, true
 	}
 	return sender, false
@@ -163,6 +166,10 @@ func (r *Record) Append(buffer []byte) []byte {
 		fallthrough
 	case KindPair, KindRewoundPair:
 		buffer = appendPair(buffer, r.Peer, &r.Pair)
+	case KindConfirmation:
+		buffer = appendPair(r.Stamp.Append(buffer), r.Peer, &r.Pair)
+	case KindDiscard:
+		buffer = r.Stamp.Append(buffer)
 	case KindAgedHistory:
 		buffer = binary.AppendUvarint(buffer, uint64(r.HistoryAge/time.Second))
 		fallthrough
@@ -247,6 +254,11 @@ func (r *Record) Decode(data []byte) error {
 		fallthrough
 	case KindPair, KindRewoundPair:
 		r.Peer = readPair(&reader, &r.Pair, found)
+	case KindConfirmation:
+		r.Stamp = protocol.ReadSequence(&reader)
+		r.Peer = readPair(&reader, &r.Pair, found)
+	case KindDiscard:
+		r.Stamp = protocol.ReadSequence(&reader)
 	case KindHistory, KindAgedHistory:
 		r.readHistory(&reader)
 	case KindGaps:

@@ -14,6 +14,7 @@ import (
 // maximum, so neither the order of the records nor their repetition changes it.
 type Summary struct {
 	freed     map[protocol.Incarnation]uint64          // the highest counter that every token has acknowledged
+	discarded map[protocol.Sequence]bool               // the stamps of tentative messages
 	Tokens    map[message.TokenHash]record.TokenStatus // TokenVoid, or how the token has ended
 	Lineages  map[identity.Lineage]Lineage
 	Latest    map[state.QuarantineSubject]record.Quarantine // by record.Origin
@@ -31,7 +32,7 @@ type Lineage struct {
 // NewSummary returns the summary of no record.
 func NewSummary() *Summary {
 	return &Summary{
-		freed: map[protocol.Incarnation]uint64{}, Tokens: map[message.TokenHash]record.TokenStatus{},
+		freed: map[protocol.Incarnation]uint64{}, discarded: map[protocol.Sequence]bool{}, Tokens: map[message.TokenHash]record.TokenStatus{},
 		Lineages: map[identity.Lineage]Lineage{}, Latest: map[state.QuarantineSubject]record.Quarantine{},
 	}
 }
@@ -46,6 +47,8 @@ func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []by
 		s.addCredentials(late.Home, late.Credentials)
 	case late.Kind == record.KindMoveState && s.DeletedAt.Compare(late.MoveState.DeletedAt) < 0:
 		s.DeletedAt = late.MoveState.DeletedAt
+	case late.Kind == record.KindDiscard:
+		s.discarded[late.Stamp] = true
 	case late.Kind == record.KindQuarantine: // of an earlier loss
 		if inner := new(record.Record); inner.Decode(late.Quarantine.Record) == nil && late.Quarantine.IsPending {
 			s.AddRecord(inner, late.Quarantine.Origin, late.Quarantine.Record)
@@ -85,6 +88,11 @@ func (s *Summary) addCredentials(home record.Home, credentials *record.Credentia
 // IsAcknowledged reports whether event is a message that every token had acknowledged.
 func (s *Summary) IsAcknowledged(event *record.Event) bool {
 	return event.Type == record.TypeMessage && event.Stamp.Counter <= s.freed[event.Stamp.Incarnation]
+}
+
+// IsDiscarded reports whether event is a tentative message that was never shown.
+func (s *Summary) IsDiscarded(event *record.Event) bool {
+	return event.IsTentative && s.discarded[event.Stamp]
 }
 
 // UniteKeys returns the keys of both lists. The latest is that of present, unless late has every key of present.

@@ -23,6 +23,11 @@ func (s *State) Apply(now clock.Instant, applied *record.Record, position store.
 		return s.ApplyEvent(now, s.InternAccount(applied.Account), &applied.Event, position, size)
 	case record.KindPair, record.KindAgedPair, record.KindReleased, record.KindRewoundPair:
 		s.applyPairChange(s.uptime.readClock(now), applied, position)
+	case record.KindConfirmation:
+		s.applyPairChange(s.uptime.readClock(now), applied, position)
+		s.resolveTentative(applied)
+	case record.KindDiscard:
+		s.resolveTentative(applied)
 	case record.KindHistory, record.KindAgedHistory:
 		s.appliedEntries = s.appendHistoryEntries(s.appliedEntries[:0], applied.History)
 		s.history.resident.AddRecord(s.uptime.readClock(now), applied.HistoryAge, s.appliedEntries, position)

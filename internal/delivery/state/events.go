@@ -41,7 +41,9 @@ func (s *State) addEvent(owner *Account, event *record.Event, position store.Pos
 	entry := mailbox.Entry{Stamp: event.Stamp, Position: position, Size: uint16(size)}
 	switch event.Type {
 	case record.TypeMessage:
-		entry.Pair = pair.Slot
+		if entry.Pair = pair.Slot; event.IsTentative {
+			entry.Class = mailbox.ClassTentative
+		}
 	case record.TypeSent:
 		entry.Class = mailbox.ClassSent
 	case record.TypeDelivered:
@@ -60,7 +62,9 @@ func (s *State) addEntry(owner *Account, entry mailbox.Entry) {
 	if box.Add(entry); wasSorted && !box.IsSorted() {
 		s.unsorted = append(s.unsorted, owner)
 	}
-	s.chargeEntry(owner, entry, 1)
+	if s.chargeEntry(owner, entry, 1); entry.Class == mailbox.ClassTentative {
+		s.tentative[TentativeMessage{owner, entry.Stamp}] = struct{}{}
+	}
 }
 
 // applyEventReferences skips an event that was trimmed. It has since been freed or copied.
@@ -88,6 +92,10 @@ func (s *State) NewEventReference(entry mailbox.Entry) record.EventReference {
 // freeEntries deletes the events up to freed, for good: a later copy of one is ignored.
 func (s *State) freeEntries(owner *Account, freed protocol.Sequence) {
 	if owner.Freed().Less(freed) {
-		owner.Mailbox().FreeThrough(freed, func(entry mailbox.Entry) { s.chargeEntry(owner, entry, -1) })
+		owner.Mailbox().FreeThrough(freed, func(entry mailbox.Entry) {
+			if s.chargeEntry(owner, entry, -1); entry.Class == mailbox.ClassTentative {
+				delete(s.tentative, TentativeMessage{owner, entry.Stamp})
+			}
+		})
 	}
 }

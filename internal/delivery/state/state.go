@@ -55,6 +55,7 @@ type State struct {
 	notifiedGeneration uint64
 	eventCount         int
 	unsorted           []*Account // see SortMailboxes
+	tentative          map[TentativeMessage]struct{}
 	ledger             quota.Ledger
 
 	messages       flatmap.Map[history.Key, *Message]
@@ -71,7 +72,7 @@ type State struct {
 func New(config Config) *State {
 	s := &State{
 		host: config.Host, pairs: dedup.NewTable(config.Retention + TickInterval),
-		tokens: tokenIndex{owners: map[tokenID]uint32{}}, shards: map[uint8][]byte{},
+		tokens: tokenIndex{owners: map[tokenID]uint32{}}, shards: map[uint8][]byte{}, tentative: map[TentativeMessage]struct{}{},
 	}
 	s.history = History{
 		state: s, archived: &s.archive.tables[record.TableHistory], retention: config.Retention,
