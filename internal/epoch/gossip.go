@@ -197,6 +197,7 @@ func (m *Manager) handleInventory(now clock.Instant, peer link.Peer, theirs inve
 		}
 	}
 	if needsReply {
+		m.offerRenames(now, peer, theirs)
 		m.config.Links.Send(now, peer, m.encodeInventory(now, frameInventoryReply))
 	}
 }

@@ -12,8 +12,12 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-// requestsPerSecondOfDelay slows the requests to peers that never report.
-const requestsPerSecondOfDelay = 10
+const (
+	// requestsPerSecondOfDelay slows the requests to peers that never report.
+	requestsPerSecondOfDelay = 10
+	// maxOfferedBytes limits a report that was not requested, because each exchange repeats it.
+	maxOfferedBytes = 1024
+)
 
 // renameReports is what peers say of a snapshot that this relay lacks. It trusts them as the survey does:
 // a handle counts as kept only if most of the asked peers have reported, and none lists its account.
@@ -32,6 +36,16 @@ type renameReport struct {
 
 func (r *renameReports) findPeer(peer link.Peer) int {
 	return slices.IndexFunc(r.asked, func(report renameReport) bool { return report.peer == peer })
+}
+
+// addPeer expects a report of peer about since, unless enough others are expected.
+func (r *renameReports) addPeer(since graph.Hash, peer link.Peer) {
+	if r.since != since {
+		*r = renameReports{since: since}
+	}
+	if len(r.asked) < surveySize && r.findPeer(peer) < 0 {
+		r.asked = append(r.asked, renameReport{peer: peer})
+	}
 }
 
 func (r *renameReports) removePeer(peer link.Peer) {
@@ -58,15 +72,9 @@ func (r *renameReports) compareAccount(since graph.Hash, account graph.Index, an
 // requestRenames asks the surveyed peers that have the snapshot of later to compare it with the active one.
 func (m *Manager) requestRenames(now clock.Instant, later *record) {
 	reports, pair := &later.reports, snapshotPair{m.active.manifest.Snapshot, later.manifest.Snapshot}
-	if reports.since != pair.earlier {
-		*reports = renameReports{since: pair.earlier}
-	}
 	for _, answer := range m.survey.answers {
-		hasSnapshot := slices.ContainsFunc(answer.entries, func(entry inventoryEntry) bool {
-			return entry.tag == later.hash.Tag() && entry.stage >= stageSnapshot
-		})
-		if hasSnapshot && len(reports.asked) < surveySize && reports.findPeer(answer.peer) < 0 {
-			reports.asked = append(reports.asked, renameReport{peer: answer.peer})
+		if answer.hasSnapshot(later) {
+			reports.addPeer(pair.earlier, answer.peer)
 		}
 	}
 	isPending := slices.ContainsFunc(reports.asked, func(report renameReport) bool { return !report.isReceived })
@@ -92,12 +100,36 @@ func (m *Manager) handleRenamesRequest(now clock.Instant, peer link.Peer, pair s
 	if !isCompared {
 		m.compareSnapshots(now, pair.earlier, later)
 	}
-	if !isCompared || len(accounts) > link.MaxFrameSize {
+	if isCompared {
+		m.sendRenames(now, peer, pair, accounts, link.MaxFrameSize)
+	}
+}
+
+// offerRenames precedes an inventory reply. Otherwise a peer that learns from it that half of its peers hold an epoch
+// would refuse every handle until its request is answered.
+func (m *Manager) offerRenames(now clock.Instant, peer link.Peer, theirs inventory) {
+	earlier := m.findRecord(surveyAnswer{inventory: theirs}.getActiveNumber())
+	if earlier == nil {
 		return
 	}
-	if frame := appendAccounts(pair.appendEncoding(newFrame(frameRenamesReply)), accounts); len(frame) <= link.MaxFrameSize {
+	for _, later := range m.records {
+		if accounts, isCompared := later.renames[earlier.manifest.Snapshot]; isCompared && !theirs.hasSnapshot(later) {
+			m.sendRenames(now, peer, snapshotPair{earlier.manifest.Snapshot, later.manifest.Snapshot}, accounts, maxOfferedBytes)
+		}
+	}
+}
+
+func (m *Manager) sendRenames(now clock.Instant, peer link.Peer, pair snapshotPair, accounts []graph.Index, maxBytes int) {
+	if len(accounts) > maxBytes {
+		return
+	}
+	if frame := appendAccounts(pair.appendEncoding(newFrame(frameRenamesReply)), accounts); len(frame) <= maxBytes {
 		m.config.Links.Send(now, peer, frame)
 	}
+}
+
+func (i inventory) hasSnapshot(r *record) bool {
+	return slices.ContainsFunc(i.entries, func(entry inventoryEntry) bool { return entry.tag == r.hash.Tag() && entry.stage >= stageSnapshot })
 }
 
 func (m *Manager) findSnapshotRecord(snapshot graph.Hash) *record {
@@ -110,7 +142,11 @@ func (m *Manager) findSnapshotRecord(snapshot graph.Hash) *record {
 }
 
 func (m *Manager) handleRenamesReply(peer link.Peer, pair snapshotPair, accounts []graph.Index) {
+	_, isSurveyed := m.survey.requestedAt[peer]
 	for _, r := range m.records {
+		if isSurveyed && m.active != nil && pair == (snapshotPair{m.active.manifest.Snapshot, r.manifest.Snapshot}) { // see offerRenames
+			r.reports.addPeer(pair.earlier, peer)
+		}
 		if index := r.reports.findPeer(peer); index >= 0 && pair == (snapshotPair{r.reports.since, r.manifest.Snapshot}) {
 			r.reports.asked[index] = renameReport{peer, true, accounts}
 		}

@@ -115,3 +115,25 @@ func TestUnchangedHandleIsNeverRefusedDuringAPublication(t *testing.T) {
 		})
 	}
 }
+
+// The late relay misses the publication, so each answer that it then gets shows the epoch as held.
+func TestUnchangedHandleIsNotRefusedForARoundTrip(t *testing.T) {
+	trial := newRenameTrial(t, 0)
+	late := trial.relays[2]
+	for _, relay := range trial.relays {
+		if relay != late {
+			trial.connectRelays(late, relay)
+		}
+	}
+	late.loader.FetchDelay = time.Hour
+	trial.RunFor(2 * time.Minute) // which fills its survey
+	late.ignoresFrames = true
+	trial.publishSwap(3*time.Minute, 0, 0)
+	trial.RunFor(time.Minute)
+	late.ignoresFrames = false
+	for step := range 6000 {
+		if trial.RunFor(10 * time.Millisecond); !late.manager.IsHandleCurrent(trial.Now(), "u2") {
+			t.Fatalf("u2 is refused %d ms after the relay has resumed its gossip", 10*step)
+		}
+	}
+}
