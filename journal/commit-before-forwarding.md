@@ -1,6 +1,6 @@
 # Forwarding before the sender's commit
 
-**Superseded:** a message now leaves only after its sender's commit, because [an unsaved send could arrive](bugs/deduplication/unsaved-send-arrives.md).
+**Superseded:** [an unsaved send could arrive](bugs/deduplication/unsaved-send-arrives.md). A message is now [forwarded tentatively](tentative-forwarding.md).
 
 ## Problem
 

@@ -47,7 +47,7 @@ differ are refused. The two scripts now assert the arrival in that epoch, and th
 
 **A healthy relay can refuse all bare handles for a round trip at an epoch change.** If one gossip round shows that half of its peers hold a
 snapshot that it lacks, it requests their reports only then. At 26dbc74d, `TestLaterMessagesTakeOneHopThroughAnEpochChange` has 1 of 6,000 sends refused
-that way, and any change of timing can expose it again. The 503 is safe: nothing is saved, and a retry succeeds. Two fixes were considered, and neither was built:
+that way, and any change of timing can expose it again. The 503 is safe: nothing is saved, and a retry succeeds. Two fixes were considered, and the second was built when [tentative forwarding](tentative-forwarding.md) exposed it again:
 
 - Ignoring the holders until their reports arrive needs a timeout, during which the relay resolves handles that it knows may have passed.
 - Sending the report before the inventory removes the interval. But a relay that has loaded an epoch does not compare it until a peer asks. It would have to

@@ -86,6 +86,7 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.Parts.Advance(now) // first, since a data loss changes the answers to packets
 	e.handlePackets(now)
 	e.sender.ExpireMessages(now)
+	e.receiver.ExpireTentativeMessages(now)
 	e.receiver.FlushAnswers(now)
 	e.sender.SendMessages(now)
 	e.keyring.StartBatches(now)
@@ -107,7 +108,7 @@ func (e *Engine) Deadline() clock.Instant {
 		return 0
 	}
 	commitDeadline := e.events.Commits.GetDeadline(e.sender.GetOvertakingLead())
-	return min(e.sender.Deadline(), commitDeadline, e.events.WakeUps.GetDeadline(), e.Parts.Deadline(), e.compactor.getDeadline())
+	return min(e.sender.Deadline(), e.receiver.GetDeadline(), commitDeadline, e.events.WakeUps.GetDeadline(), e.Parts.Deadline(), e.compactor.getDeadline())
 }
 
 // Status is an operator's view of an Engine.

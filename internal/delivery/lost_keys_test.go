@@ -53,6 +53,15 @@ func (u *user) expireKeys() {
 		u.submit(&message.Submission{To: u.handle})
 		u.world.runFor(time.Minute)
 	}
+	// A replay expires history in log order, so it would keep a copy of the keys that follows younger records.
+	for log, expiredEnd := &u.home.log, u.home.log.end; log.start > 0 && log.start < expiredEnd; {
+		for range history.ChunkSize {
+			u.submit(&message.Submission{To: u.handle})
+		}
+		u.world.runFor(time.Second)
+		u.readNewEvents()
+		u.acknowledge()
+	}
 }
 
 func TestExpiredKeyGivesANewMessageDespiteAClockStep(t *testing.T) {

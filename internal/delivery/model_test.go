@@ -47,7 +47,7 @@ type trackedMessage struct {
 
 	isRetrying, isReceived, hasOutcome bool
 	outcome                            message.Outcome // the latest that the sender saw
-	retryCount, noCount                int
+	retryCount, noCount, lostCount     int
 }
 
 // model drives random clients and faults, and checks the promises from what the clients see.
@@ -71,6 +71,20 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 			if seed%2 == 0 {
 				checkModelSeed(t, firstAutoRetrySeed+seed/2)
 			}
+		})
+	}
+}
+
+func TestPromisesHoldUnderRandomFaultsWithTentativeMessages(t *testing.T) {
+	for seed := range uint64(*seedCount / 2) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			runModel(t, seed, 1, func(w *world) {
+				if w.relays[2].isGroup = seed%4 == 1; seed%2 == 0 {
+					w.hasFollowers = true
+				}
+				w.enableTentativeMessages()
+			})
 		})
 	}
 }
@@ -138,6 +152,9 @@ func (m *model) injectFault() {
 		}
 	case choice < 10:
 		// Any prefix that includes the committed records can survive.
+		if m.hasLocalLogs && relay.index > 0 && !relay.isGroup { // only the first relay's disk fails
+			relay.log.committed = max(relay.log.committed, relay.log.synced)
+		}
 		relay.log.committed += store.Position(m.random.Uint64N(uint64(relay.log.end-relay.log.committed) + 1))
 		m.inspectLostRecords(relay)
 		relay.crash()
@@ -177,10 +194,22 @@ func (m *model) inspectLostRecords(relay *testRelay) {
 		m.check(err)
 		number, err := strconv.Atoi(string(content.Body))
 		m.check(err)
-		if tracked := m.messages[number]; tracked.savedAt == 0 {
+		tracked := m.messages[number]
+		if event := &stored.Event; event.Roles&record.RoleState != 0 && event.Outcome == record.OutcomePending && event.RemainingTime == 0 { // it is no copy
+			tracked.lostCount++
+			tracked.takenSkews = tracked.takenSkews[:len(tracked.takenSkews)-1] // a repetition confirms an earlier send
+			m.checkSaved(tracked)
+		}
+		if tracked.savedAt == 0 {
 			status, _ := relay.engine.GetStatus(tracked.from.session, stored.Event.ID)
 			tracked.isReordered = tracked.isReordered || status.State == message.StateFailed
 		}
+	}
+}
+
+func (m *model) checkSaved(tracked *trackedMessage) {
+	if tracked.isReceived && tracked.lostCount >= len(tracked.turns) {
+		m.t.Fatalf("message %s was received, although its sender has lost all %d sends of it", tracked.body, len(tracked.turns))
 	}
 }
 
@@ -287,6 +316,7 @@ func (m *model) checkReceived(reader *user, tracked *trackedMessage, event *mess
 		m.t.Fatalf("%s received message %+v again, or from the wrong sender %s", reader.handle, tracked, event.Peer)
 	}
 	tracked.isReceived = true
+	m.checkSaved(tracked)
 	pair := [2]*user{tracked.from, reader}
 	index, _ := slices.BinarySearch(tracked.turns, m.lastTurn[pair])
 	if index == len(tracked.turns) {

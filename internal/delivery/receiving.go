@@ -16,7 +16,7 @@ import (
 func (e *Engine) newReceiver(dependencies core.Dependencies) *receive.Receiver {
 	limits := &e.Limits
 	return receive.New(receive.Config{
-		State: e.State, Log: e.Log, Host: receiverHost{e}, Epochs: &e.Epochs, Shortcuts: e.Shortcuts, Network: dependencies.Sender,
+		State: e.State, Log: e.Log, LocalLog: e.LocalLog, Host: receiverHost{e}, Epochs: &e.Epochs, Shortcuts: e.Shortcuts, Network: dependencies.Sender,
 		Sealer: e.sealer, Keyring: e.keyring, Load: e.Load, Wall: e.Wall, Counters: dependencies.Counters,
 		Malformed: e.Counters.Malformed, Unauthentic: e.Counters.Unauthentic,
 		Limits: receive.Limits{
@@ -38,6 +38,10 @@ func (h receiverHost) AppendMessage(now clock.Instant, recipient *state.Account,
 	event.Stamp = h.engine.events.AllocateSequence(owner)
 	_, effect := h.engine.events.AppendEvent(now, owner, event, 0)
 	return effect.Pair
+}
+
+func (h receiverHost) AppendConfirmation(now clock.Instant, recipient *state.Account, confirmation *record.Record) store.Position {
+	return h.engine.events.AppendConfirmation(now, core.ToAccount(recipient), confirmation)
 }
 
 func (h receiverHost) RestorePair(now clock.Instant, recipient *state.Account, sender identity.AccountID) error {

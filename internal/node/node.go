@@ -247,8 +247,12 @@ func (n *Node) buildReplicator(config Config) (err error) {
 }
 
 func (n *Node) buildDelivery(now clock.Instant, config Config, sender forward.Sender, shortcuts core.Shortcuts) {
+	var localLog delivery.LocalLog
+	if n.Replicator != nil {
+		localLog = n.Replicator.Log()
+	}
 	n.Delivery = delivery.New(delivery.Dependencies{
-		Sender: sender, Shortcuts: shortcuts, Log: n.Log, Offload: config.Offload, Limits: config.Limits.Delivery,
+		Sender: sender, Shortcuts: shortcuts, Log: n.Log, LocalLog: localLog, Offload: config.Offload, Limits: config.Limits.Delivery,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		Epochs: deliveryHost{n}, Admission: deliveryHost{n},
 		IsOnOtherShard: config.IsOnOtherShard,

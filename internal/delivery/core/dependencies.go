@@ -19,6 +19,7 @@ type Dependencies struct {
 	Sender    forward.Sender
 	Shortcuts Shortcuts // nil learns none
 	Log       Log
+	LocalLog  LocalLog // nil if a restart can lose any uncommitted record, as in a group
 	Random    *rand.ChaCha8
 	Counters  *counter.Set
 	Wall      clock.Wall

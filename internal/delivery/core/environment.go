@@ -18,6 +18,7 @@ import (
 type Environment struct {
 	Shortcuts  Shortcuts
 	Log        Log
+	LocalLog   LocalLog
 	Random     *rand.Rand
 	Wall       clock.Wall
 	Boot       clock.Boot
@@ -70,8 +71,8 @@ const StepsPerAdvance = 256
 // NewEnvironment returns the Environment of a Standby. It needs CreateState.
 func NewEnvironment(dependencies Dependencies) *Environment {
 	return &Environment{
-		Shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}),
-		Log:       dependencies.Log, Random: rand.New(dependencies.Random), Wall: dependencies.Wall,
+		Shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}), LocalLog: cmp.Or[LocalLog](dependencies.LocalLog, noLocalLog{}),
+		Log: dependencies.Log, Random: rand.New(dependencies.Random), Wall: dependencies.Wall,
 		Offload: dependencies.Offload, Loader: Loader{offload: dependencies.Offload}, Logger: dependencies.Logger, Limits: dependencies.Limits, Counters: registerCounters(dependencies.Counters),
 		Epochs: EpochSet{EpochStatus: dependencies.Epochs},
 	}

@@ -82,15 +82,18 @@ func (l *EventLog) AppendEvent(now clock.Instant, owner *Account, event *record.
 	if event.Roles&record.RoleMailbox == 0 {
 		return position, effect
 	}
-	if event.Type == record.TypeMessage || event.Type == record.TypeFailed {
+	if event.Type == record.TypeMessage && !event.IsTentative || event.Type == record.TypeFailed {
 		l.WakeUps.noteEvent(now, owner, event.Stamp)
 	}
-	published := Publication{Position: position, Owner: owner, stamp: event.Stamp, CorrelationID: correlationID, OverdueAt: clock.Never}
-	if event.Type == record.TypeDelivered || event.Outcome == record.OutcomeYes {
-		published.receiptID = event.ID
-	}
-	l.Commits.Publications.PushBack(published)
+	l.Commits.Publications.PushBack(newPublication(owner, event, position, correlationID))
 	return position, effect
+}
+
+// AppendConfirmation appends and applies a record of record.KindConfirmation. Its commit is not urgent.
+func (l *EventLog) AppendConfirmation(now clock.Instant, owner *Account, confirmation *record.Record) store.Position {
+	position, _ := l.AppendRecord(now, confirmation, false)
+	l.WakeUps.noteEvent(now, owner, confirmation.Stamp)
+	return position
 }
 
 // ReadEvent reads the event at position. The result is valid until the next read.
@@ -166,7 +169,7 @@ func NewEventLog(shared *Environment, wakeDevice func(message.WakeUp)) *EventLog
 func (l *EventLog) EmitEvent(entry *mailbox.Entry, emit state.Emit) error {
 	event, err := l.ReadEvent(entry.Position)
 	if err == nil {
-		event.Roles &^= record.RoleState
+		event.Roles, event.IsTentative = event.Roles&^record.RoleState, entry.Class == mailbox.ClassTentative
 		emit(&l.Buffers.Record)
 	}
 	return err

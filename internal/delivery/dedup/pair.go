@@ -65,6 +65,7 @@ type Key struct {
 // Pair is the state of one sender's messages to one hosted account.
 type Pair struct {
 	Key
+	HasTimedOut bool // a tentative message, since the last accepted one; it is not stored
 	State
 	inlineAccepted [1]Accepted    // backs Accepted while that is enough, which saves an allocation
 	Slot           Slot           // 0 while the slot is free

@@ -169,7 +169,7 @@ func (l *Salvager) mergeReceived(now clock.Instant, recipient *core.Account, eve
 	case how.trustsPair && pair.Classify(now, &event.Descriptor, protocol.Timestamp{}, l.Limits.Retention.Duration) == protocol.VerdictDelivered:
 	case !how.isOwnArrival && receive.HasArrivedSinceLoss(&recipient.Account, &event.Descriptor):
 	case how.isAcknowledged:
-		l.receiver.ChangePair(now, pair, &event.Descriptor, state.DescribeAcceptance(event, new([1]dedup.Accepted)))
+		l.receiver.ChangePair(now, pair, &event.Descriptor, state.DescribeAcceptance(&event.Descriptor, event.Floor, new([1]dedup.Accepted)))
 	default:
 		event.Roles, event.LostStamp = record.RoleLate, event.Stamp
 		// A purged message can return behind a data_loss event of the same incarnation. A cursor then

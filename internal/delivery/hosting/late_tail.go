@@ -43,7 +43,8 @@ func (l *Salvager) HandleRecord(now clock.Instant, late *record.Record, origin r
 		}
 	case late.Kind == record.KindTransferKey:
 		l.events.AppendSetting(now, owner, late, true)
-	case late.Kind != record.KindEvent || !isMergeable(event) || salvage.WasPurgedAfter(&owner.Account, origin) || summary.WasDeletedAfter(&owner.Account, origin):
+	case late.Kind != record.KindEvent || !isMergeable(event) || summary.IsDiscarded(event):
+	case salvage.WasPurgedAfter(&owner.Account, origin) || summary.WasDeletedAfter(&owner.Account, origin):
 	case owner.Home().Phase == record.PhaseActive:
 		l.notifyAccount(now, owner)
 		l.mergeEvent(now, owner, event, mergeMode{isAcknowledged: summary.IsAcknowledged(event), trustsPair: true})

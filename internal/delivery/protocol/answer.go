@@ -27,6 +27,7 @@ const (
 	VerdictFenced                          // retry later, with Message.OldestPending
 	VerdictEpochDropped                    // the answer to a KeyQuery with an Epoch that the recipient's relay has dropped
 	VerdictUnknownKind                     // the answer to KindUnknown, which has changed nothing
+	VerdictDiscarded                       // retry once the message is committed: the tentative attempt has left no trace
 	verdictLimit
 )
 

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/shortcut"
@@ -34,6 +35,10 @@ type Message struct {
 	FollowsKeyExpiry bool
 	// OldestPending passes a fence that Floor does not. No earlier message of the pair can become pending again. Normally zero.
 	OldestPending Sequence
+	// Token is 0 unless the attempt is tentative: its sender has synced the message, and reveals Token once it is committed.
+	Token Token
+	// Lead is, with a Token, about how long that takes.
+	Lead time.Duration
 	// IsUnsupported is set by Request.Decode if the attempt or its content has a required field that this
 	// program does not know. Such a message must not be shown, since its meaning would be lost.
 	IsUnsupported bool
@@ -47,7 +52,13 @@ type Forgery struct {
 
 // Append appends a request that carries m.
 func (m *Message) Append(buffer []byte) []byte {
-	buffer = m.Floor.Append(m.Previous.Append(m.Descriptor.Append(append(buffer, byte(KindMessage)))))
+	if m.Token == 0 {
+		buffer = append(buffer, byte(KindMessage))
+	} else {
+		buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(KindTentative)), uint64(m.Token))
+		buffer = append(buffer, byte(min(m.Lead.Milliseconds(), math.MaxUint8)))
+	}
+	buffer = m.Floor.Append(m.Previous.Append(m.Descriptor.Append(buffer)))
 	buffer = wire.AppendBool(binary.AppendUvarint(buffer, uint64(m.Attempt)), m.FollowsKeyExpiry)
 	return append(wire.AppendBytes(m.Home.Append(buffer), m.encodeExtensions()), m.Content...)
 }
@@ -65,7 +76,12 @@ func (m *Message) encodeExtensions() (extensions wire.Extensions) {
 	return extensions
 }
 
-func (m *Message) read(reader *wire.Reader, epochNumber uint64) {
+func (m *Message) read(reader *wire.Reader, kind Kind, epochNumber uint64) {
+	if m.Token, m.Lead = 0, 0; kind == KindTentative {
+		if m.Token, m.Lead = Token(reader.Uint64()), time.Duration(reader.Uint8())*time.Millisecond; m.Token == 0 {
+			reader.Fail()
+		}
+	}
 	m.Descriptor = readValidDescriptor(reader, epochNumber)
 	m.Previous, m.Floor = ReadSequence(reader), ReadSequence(reader)
 	m.Attempt, m.FollowsKeyExpiry, m.Home = uint32(reader.Uvarint()), reader.Bool(), shortcut.ReadHome(reader)

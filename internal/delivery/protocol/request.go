@@ -22,6 +22,7 @@ const (
 	KindTransfer
 	KindSelectiveCancel // unlike KindCancel, it bars no earlier message of the pair
 	KindFence           // one descriptor, encoded like a cancel; see dedup.State.Fence
+	KindTentative       // a Message with a Token
 	// KindUnknown stands for any kind that a later release has added. Each starts with an ID and a Sequence,
 	// which Request.KeyQuery receives, so that it can get VerdictUnknownKind.
 	KindUnknown
@@ -112,8 +113,8 @@ func (r *Request) Decode(data []byte, epochNumber uint64) error {
 	reader := wire.NewReader(data)
 	r.Kind, r.Cancels = Kind(reader.Uint8()), r.Cancels[:0]
 	switch r.Kind {
-	case KindMessage:
-		r.Message.read(&reader, epochNumber)
+	case KindMessage, KindTentative:
+		r.Message.read(&reader, r.Kind, epochNumber)
 	case KindTransfer:
 		r.Transfer.read(&reader)
 	case KindKeyQuery:

@@ -121,6 +121,7 @@ func (r *Receiver) sendVerdict(now clock.Instant, from *Source, pair *dedup.Pair
 	r.replier.queueAnswer(now, from, watermark, answer)
 }
 
+// decideMessage applies the first rule that matches. A new rule also belongs in isPlainArrival.
 func (r *Receiver) decideMessage(now clock.Instant, from *Source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
 	if pair.IsReplacedBy(&attempt.Descriptor) && !attempt.Previous.IsZero() {
 		return protocol.VerdictBusy // the replacement would make an earlier message of a unified lineage forgotten
@@ -167,15 +168,21 @@ func (r *Receiver) decideMessage(now clock.Instant, from *Source, pair *dedup.Pa
 		r.counters.mailboxIsFull.Increment()
 		return protocol.VerdictFull
 	default:
-		r.senderHandle = append(r.senderHandle[:0], from.senderHandle...)
-		r.AcceptMessage(now, from.recipient, &record.Event{
-			Descriptor: attempt.Descriptor, Peer: from.sender, PeerHandle: r.senderHandle,
-			Epoch: from.epochNumber, Floor: attempt.Floor, Hops: uint32(from.hops), Content: attempt.Content,
-		}, attempt.KeyRetention)
+		r.AcceptMessage(now, from.recipient, r.describeArrival(from, attempt), attempt.KeyRetention)
 		r.markPossibleRepetition(now, from, attempt)
 		return protocol.VerdictDelivered
 	}
 	return verdict
+}
+
+// describeArrival returns the event of a message, without its roles. It is valid until the next call.
+func (r *Receiver) describeArrival(from *Source, attempt *protocol.Message) *record.Event {
+	r.senderHandle = append(r.senderHandle[:0], from.senderHandle...)
+	r.record.Event = record.Event{
+		Type: record.TypeMessage, Descriptor: attempt.Descriptor, Peer: from.sender, PeerHandle: r.senderHandle,
+		Epoch: from.epochNumber, Floor: attempt.Floor, Hops: uint32(from.hops), Content: attempt.Content,
+	}
+	return &r.record.Event
 }
 
 // findRefusal returns the verdict that keeps a new message out of the mailbox for good, or 0.
@@ -249,10 +256,17 @@ func (r *Receiver) hasSpaceForPair(now clock.Instant, pair *dedup.Pair, floor pr
 // AcceptMessage puts a message in the mailbox and advances the watermark, in one record. keyRetention is how long its
 // sender keeps the idempotency key at least.
 func (r *Receiver) AcceptMessage(now clock.Instant, recipient *state.Account, accepted *record.Event, keyRetention time.Duration) {
+	r.discardLogged(now, dedup.Key{Sender: accepted.Peer, Recipient: recipient.Index()})
 	event := &r.record.Event
 	*event = *accepted
-	event.Roles, event.Type = event.Roles|record.RoleMailbox|record.RoleState, record.TypeMessage
-	r.host.AppendMessage(now, recipient, event).SetKeyValidUntil(event.Sequence, now.Add(keyRetention))
+	event.Roles, event.Type, event.IsTentative = event.Roles|record.RoleMailbox|record.RoleState, record.TypeMessage, false
+	r.recordAcceptance(now, r.host.AppendMessage(now, recipient, event), event.Sequence, keyRetention)
+}
+
+// recordAcceptance updates the volatile state of a pair that has accepted the message at sequence.
+func (r *Receiver) recordAcceptance(now clock.Instant, pair *dedup.Pair, sequence protocol.Sequence, keyRetention time.Duration) {
+	pair.SetKeyValidUntil(sequence, now.Add(keyRetention))
+	pair.HasTimedOut = false
 	r.counters.received.Increment()
 }
 
@@ -263,6 +277,7 @@ func (r *Receiver) ChangePair(now clock.Instant, pair *dedup.Pair, cause *protoc
 }
 
 func (r *Receiver) appendPairChange(now clock.Instant, kind record.Kind, pair *dedup.Pair, change *dedup.State) {
+	r.discardLogged(now, pair.Key)
 	r.record.Kind, r.record.Account, r.record.Peer, r.record.Pair = kind, r.state.Accounts()[pair.Recipient].ID(), pair.Sender, *change
 	r.host.AppendRecord(now, &r.record)
 }

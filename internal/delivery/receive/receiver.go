@@ -35,6 +35,7 @@ type Receiver struct {
 	// Scratch space. The arguments of Host are kept here, because an interface would move them to the heap.
 	request      protocol.Request
 	record       record.Record
+	accepted     [1]dedup.Accepted
 	senderHandle []byte
 	rows         graph.RowReader
 }
@@ -42,8 +43,9 @@ type Receiver struct {
 // New returns a Receiver that tells all senders to try again until Start.
 func New(config Config) *Receiver {
 	shared := &environment{
-		state: config.State, log: config.Log, host: config.Host, epochs: config.Epochs, shortcuts: config.Shortcuts, network: config.Network,
+		state: config.State, log: config.Log, localLog: config.LocalLog, host: config.Host, epochs: config.Epochs, shortcuts: config.Shortcuts, network: config.Network,
 		sealer: config.Sealer, keyring: config.Keyring, load: config.Load, wall: config.Wall, limits: config.Limits, counters: registerCounters(&config),
+		tentatives: newTentativeSet(),
 	}
 	return &Receiver{
 		environment: shared, replier: replier{environment: shared},
@@ -54,8 +56,11 @@ func New(config Config) *Receiver {
 // Start lets the Receiver append. The state must reflect the whole log.
 func (r *Receiver) Start() { r.isStarted = true }
 
-// SetCommitted releases the final answers whose records precede committed, for FlushAnswers.
-func (r *Receiver) SetCommitted(committed store.Position) { r.replier.committed = committed }
+// HandleLogProgress releases the final answers whose records precede committed, for FlushAnswers, and updates IsHidden.
+func (r *Receiver) HandleLogProgress(now clock.Instant, committed store.Position) {
+	r.replier.committed = committed
+	r.endTentativeMessages(now, max(r.localLog.Synced(), committed), committed)
+}
 
 // HasAnswersToFlush reports whether FlushAnswers would send anything.
 func (r *Receiver) HasAnswersToFlush() bool { return r.replier.hasAnswersToFlush() }
@@ -68,9 +73,9 @@ func (r *Receiver) ConfirmTransfer(now clock.Instant, from *Source, id message.I
 	r.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: id, Verdict: protocol.VerdictDelivered})
 }
 
-// HasUnansweredRequests reports whether a request waits for a key agreement, or its answer for a commit.
+// HasUnansweredRequests reports whether a request waits for a key agreement or a confirmation, or its answer for a commit.
 func (r *Receiver) HasUnansweredRequests() bool {
-	return r.unopenedBytes > 0 || r.replier.final.Len() > 0
+	return r.unopenedBytes > 0 || r.replier.final.Len()+len(r.tentatives.byToken)+len(r.tentatives.resolved) > 0
 }
 
 // EarlyBytes returns the charges of the messages that wait for their predecessors.
@@ -98,8 +103,14 @@ func (s *Source) Recipient() *state.Account { return s.recipient }
 // Sender returns the authenticated sender.
 func (s *Source) Sender() identity.AccountID { return s.sender }
 
-// HandleRequest takes a sealed request from the mesh.
+// HandleRequest takes a sealed request or a confirmation from the mesh.
 func (r *Receiver) HandleRequest(now clock.Instant, arrival forward.Arrival) {
+	if protocol.IsConfirmation(arrival.Payload) {
+		for token := range protocol.ReadTokens(arrival.Payload) {
+			r.receiveConfirmation(now, token)
+		}
+		return
+	}
 	if r.replier.isStalled(now) {
 		r.replier.replyBusy(now, arrival.Return, r.counters.logStalled)
 		return
@@ -191,6 +202,9 @@ func (r *Receiver) openRequest(now clock.Instant, from *Source, sealed sealing.S
 		r.ReceiveFence(now, from, &request.Cancels[0])
 	case request.Kind == protocol.KindCancel || request.Kind == protocol.KindSelectiveCancel:
 		r.ReceiveCancels(now, from, request.Kind, request.Cancels)
+	case request.Kind == protocol.KindTentative:
+		r.learnSenderHome(now, from, &request.Message)
+		r.receiveTentative(now, from, &request.Message)
 	default:
 		r.learnSenderHome(now, from, &request.Message)
 		r.ReceiveMessage(now, from, &request.Message)

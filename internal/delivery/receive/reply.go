@@ -44,6 +44,7 @@ type queuedAnswer struct {
 	watermark protocol.Sequence
 	end       store.Position // the answer may be sent once Log.Committed reaches it
 	queuedAt  clock.Instant
+	hiddenBy  *tentative // if it is a receipt, the mailbox's latest at queuedAt, or nil
 }
 
 // replier sends the answers to requests, once what they say is committed.
@@ -53,7 +54,9 @@ type replier struct {
 	final     deque.Deque[queuedAnswer]
 	interim   deque.Deque[queuedAnswer]
 	committed store.Position
-	open      [openReplyCount]openReply // indexed by a hash of the pair; empty between calls
+	// confirmationEnd follows the latest record of record.KindConfirmation, which a final answer reflects but is not urgent.
+	confirmationEnd store.Position
+	open            [openReplyCount]openReply // indexed by a hash of the pair; empty between calls
 }
 
 type openReply struct {
@@ -79,11 +82,19 @@ func (r *replier) queueAnswer(now clock.Instant, from *Source, watermark protoco
 	if answer.Verdict.IsFinal() || answer.Verdict == protocol.VerdictFenceSet {
 		queue = &r.final
 	}
+	queued := queuedAnswer{route: from.route, answer: answer, watermark: watermark, end: max(r.host.GetUrgentEnd(), r.confirmationEnd), queuedAt: now}
+	if answer.Verdict == protocol.VerdictDelivered {
+		queued.hiddenBy = r.tentatives.byMailbox[from.recipient].last
+	}
+	r.pushAnswer(queue, queued)
+}
+
+func (r *replier) pushAnswer(queue *deque.Deque[queuedAnswer], queued queuedAnswer) {
 	if queue.Len() >= maxQueuedAnswers {
 		r.counters.answersFull.Increment()
 		return
 	}
-	queue.PushBack(queuedAnswer{from.route, answer, watermark, r.host.GetUrgentEnd(), now})
+	queue.PushBack(queued)
 }
 
 // isStalled reports whether the answers are a standing queue. Further requests would then only add to the
@@ -107,8 +118,11 @@ func (r *replier) flushAnswers(now clock.Instant) {
 	}
 	r.final.SetBaseCap(min(r.final.Cap(), retainedAnswerCount))
 	for r.hasCommittedAnswer() {
-		queued := r.final.PopFront()
-		r.addToReply(now, &queued)
+		if queued := r.final.PopFront(); queued.hiddenBy != nil && queued.hiddenBy.stage != stageEnded {
+			queued.hiddenBy.hiddenReceipts = append(queued.hiddenBy.hiddenReceipts, queued)
+		} else {
+			r.addToReply(now, &queued)
+		}
 	}
 	for r.interim.Len() > 0 {
 		queued := r.interim.PopFront()

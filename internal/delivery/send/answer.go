@@ -156,6 +156,10 @@ func (d *dispatcher) applyVerdict(now clock.Instant, c *conversation, index int,
 			c.setState(answered, attemptHeld)
 			c.loss.highestHeld.RaiseTo(answer.Sequence)
 		}
+	case protocol.VerdictDiscarded:
+		if index < c.sentCount {
+			c.markLost(index)
+		}
 	case protocol.VerdictBusy:
 		d.scheduler.applyDeferral(now, c, record.ReasonRecipientBusy)
 	case protocol.VerdictFull:

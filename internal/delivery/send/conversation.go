@@ -100,15 +100,18 @@ const (
 // to hold, and within one message after a deferral. A probe replaces whatever is in flight.
 func (c *conversation) findNextRequest(now clock.Instant, windowBytes int64, committed store.Position) requestKind {
 	hasSpace := c.flightBytes == 0 || c.flightBytes < windowBytes && c.deferralCount == 0
-	isActive := c.queue.Len() > 0 && c.pausedUntil <= now && c.queue.Front().isCommitted(committed)
+	isActive := c.queue.Len() > 0 && c.pausedUntil <= now && (c.queue.Front().isCommitted(committed) || c.queue.Front().release != releaseNone)
 	switch {
 	case c.awaitsWorker:
 		return requestNone
-	case isActive && !c.destination.isOpen():
+	case isActive && !c.destination.isOpen() && c.queue.Front().mayLeave(committed):
 		return requestMessage
 	case len(c.unsettled) > 0 && c.settlement.dueAt <= now && c.countCancellable() > 0:
 		return requestCancel
-	case isActive && (c.lostCount > 0 || c.sentCount < c.queue.Len() && hasSpace && c.queue.At(c.sentCount).isCommitted(committed) && !c.awaitsKeyBinding(c.sentCount)):
+	case !isActive || !c.destination.isOpen():
+	case c.lostCount > 0 && c.queue.At(c.seekNextMessage()).mayLeave(committed):
+		return requestMessage
+	case c.lostCount == 0 && c.sentCount < c.queue.Len() && hasSpace && c.queue.At(c.sentCount).mayLeave(committed) && !c.awaitsKeyBinding(c.sentCount):
 		return requestMessage
 	}
 	return requestNone

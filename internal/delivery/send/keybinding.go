@@ -130,7 +130,7 @@ func (t *transmitter) bindMessages(now clock.Instant, c *conversation) {
 	for _, queued := range bound {
 		queued.savedEnd = recordEnd
 	}
-	t.scheduler.uncommitted.PushBack(uncommittedMessage{recordEnd, c.flow.CorrelationID(), arrival})
+	t.scheduler.uncommitted.PushBack(uncommittedMessage{end: recordEnd, correlationID: c.flow.CorrelationID(), arrival: arrival})
 }
 
 // unbindMessages undoes the bindings of the untransmitted messages that wait behind a stalled one.

@@ -14,6 +14,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -35,10 +36,13 @@ type outgoing struct {
 	expiresAt           clock.Instant // if pending, when it gets its next failure notice; if failed, when it is forgotten
 	attemptsEndAt       clock.Instant // if pending; see deadline.go
 	firstSentAt, sentAt clock.Instant
-	ticket              flow.Ticket // of the latest attempt
+	ticket              flow.Ticket    // of the latest attempt
+	token               protocol.Token // of its tentative attempt, or 0
+	home                link.Peer      // to which its latest attempt or cancel request has taken a shortcut
 	attempts            uint32
 	variation           variation // of the latest attempt or cancel request
 	state               attemptState
+	release             earlyRelease
 	class               admission.Class // while it is pending
 
 	mayHaveArrived   bool // some copy may have left this relay, in this run or an earlier one
@@ -93,7 +97,7 @@ func (m *outgoing) describe() protocol.Descriptor {
 	return descriptor
 }
 
-// isCommitted reports whether the message may be transmitted. If a crash lost the record of a transmitted
+// isCommitted reports whether a recipient may show the message. If a crash lost the record of a shown
 // message, its repetition would get another epoch and timestamp, and could be settled as "no" wrongly.
 func (m *outgoing) isCommitted(committed store.Position) bool { return m.savedEnd <= committed }
 

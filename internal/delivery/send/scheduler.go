@@ -12,7 +12,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
-	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 const (
@@ -33,14 +32,7 @@ type scheduler struct {
 	ready       deque.Deque[*conversation]
 	timers      clock.TimerHeap[*conversation]
 	expiries    expiryQueue
-	uncommitted deque.Deque[uncommittedMessage]
-}
-
-// uncommittedMessage is a queued message that may be transmitted once Log.Committed reaches end.
-type uncommittedMessage struct {
-	end           store.Position
-	correlationID uint64 // of its conversation, which may have closed
-	arrival       arrivalKind
+	uncommitted uncommittedQueue
 }
 
 func newScheduler(shared *core.Environment) *scheduler {
@@ -72,7 +64,7 @@ func (s *scheduler) getDeadline() clock.Instant {
 }
 
 func (s *scheduler) getTimerDeadline() clock.Instant {
-	return min(s.timers.Deadline(), s.expiries.getDeadline(), s.flow.Deadline())
+	return min(s.timers.Deadline(), s.uncommitted.getDeadline(), s.expiries.getDeadline(), s.flow.Deadline())
 }
 
 // scheduleConversation tells flow control whether c has a request to send, and sets its timers.
@@ -109,20 +101,9 @@ func (s *scheduler) enqueueMessage(now clock.Instant, c *conversation, added *ou
 	c.queue.PushBack(added)
 	s.expiries.scheduleExpiry(c)
 	if !added.isCommitted(s.Log.Committed()) {
-		s.uncommitted.PushBack(uncommittedMessage{added.savedEnd, c.flow.CorrelationID(), arrival})
+		s.awaitCommit(now, c, added, arrival)
 	}
 	s.markReady(c)
-}
-
-// releaseCommitted schedules the messages whose records precede committed.
-func (s *scheduler) releaseCommitted(now clock.Instant, committed store.Position) {
-	core.RetainCapacity(&s.uncommitted)
-	for s.uncommitted.Len() > 0 && s.uncommitted.Front().end <= committed {
-		released := s.uncommitted.PopFront()
-		if c := s.findByCorrelationID(released.correlationID); c != nil {
-			s.releaseMessage(now, c, released.arrival)
-		}
-	}
 }
 
 func (s *scheduler) releaseMessage(now clock.Instant, c *conversation, arrival arrivalKind) {

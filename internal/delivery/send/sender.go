@@ -12,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -51,6 +52,7 @@ func New(config Config) *Sender {
 	transmitter := &transmitter{
 		Environment: shared, events: events, scheduler: scheduler, outbox: outbox,
 		network: config.Network, sealer: config.Sealer, keyring: config.Keyring,
+		confirmations: confirmationBatch{indexByHome: map[link.Peer]int{}},
 	}
 	return &Sender{
 		Environment: shared, events: events, scheduler: scheduler, outbox: outbox,
@@ -117,9 +119,10 @@ func (s *Sender) HandlePublication(now clock.Instant, correlationID uint64) {
 	}
 }
 
-// ReleaseCommitted schedules the messages whose records precede committed.
-func (s *Sender) ReleaseCommitted(now clock.Instant, committed store.Position) {
-	s.scheduler.releaseCommitted(now, committed)
+// HandleLogProgress schedules the messages that are now synced or committed, and confirms those that have left before.
+func (s *Sender) HandleLogProgress(now clock.Instant, committed store.Position) {
+	s.dispatcher.transmitter.releaseCommitted(now, committed)
+	s.scheduler.releaseSynced(now)
 }
 
 // ExpireMessages gives the failure notices that are due. It precedes SendMessages.
@@ -128,6 +131,9 @@ func (s *Sender) ExpireMessages(now clock.Instant) { s.outbox.expireMessages(now
 // SendMessages saves the queued submissions, and sends the requests that flow control allows.
 func (s *Sender) SendMessages(now clock.Instant) {
 	s.submitter.saveQueuedSubmissions(now)
+	if s.scheduler.uncommitted.getDeadline() <= now {
+		s.scheduler.releaseSynced(now)
+	}
 	s.dispatcher.serveConversations(now)
 	s.dispatcher.sendRequests(now)
 }

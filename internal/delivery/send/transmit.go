@@ -24,6 +24,8 @@ type transmitter struct {
 	keyring   *sealing.Keyring
 	local     *receive.Receiver // of this log
 
+	confirmations confirmationBatch
+
 	// The arguments of local are kept here, so that they are not allocated.
 	source  receive.Source
 	attempt protocol.Message
@@ -94,12 +96,17 @@ func (t *transmitter) awaitChannel(c *conversation, binding sealing.Binding, pai
 // transmitMessage makes one attempt to deliver the pending message at index.
 func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index int, isDeferrable bool) sendResult {
 	sent := c.queue.At(index)
-	if !sent.isCommitted(t.Log.Committed()) {
+	if !sent.mayLeave(t.Log.Committed()) {
 		return sendAwaited
 	}
 	pinned := t.chooseEpoch(sent)
 	if result := t.openChannel(now, c, pinned); result != sendStarted {
 		return result
+	}
+	isTentative := c.channel.local == nil && !sent.isCommitted(t.Log.Committed())
+	if isTentative && sent.release != releaseTentative { // its recipient has just left this log
+		sent.release = releaseNone
+		return sendAwaited
 	}
 	if sent.needsKeyBinding || sent.isKeyUnbound && sent.Descriptor().RecipientKey != c.findRecipientKey(pinned) {
 		return t.requestKeyBinding(now, c, index, pinned)
@@ -125,6 +132,10 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	if c.fence != nil && t.attempt.Floor.Less(c.fence.oldestPending) {
 		t.attempt.OldestPending = c.fence.oldestPending
 	}
+	if isTentative {
+		sent.token = protocol.Token(t.Random.Uint64() | 1)
+		t.attempt.Token, t.attempt.Lead = sent.token, min(t.LocalLog.GetPrimaryRoundTrip(), maxLead)
+	}
 	if c.channel.local != nil {
 		t.source = receive.NewLocalSource(&c.channel.local.Account, c.sender.ID(), pinned.Snapshot.Handle(c.channel.binding.Sender), pinned.Number, c)
 		t.local.ReceiveMessage(now, &t.source, &t.attempt)
@@ -135,6 +146,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 			sealing.MarkDeferrable(packet)
 		}
 		if !t.sendPacket(now, c, pinned, sent, sent.attempts > 1, packet) {
+			sent.token = 0
 			return sendRejected
 		}
 	}
@@ -183,14 +195,11 @@ func (t *transmitter) sealRequest(c *conversation) []byte {
 }
 
 func (t *transmitter) sendPacket(now clock.Instant, c *conversation, held *epoch.Epoch, subject *outgoing, isRetry bool, packet []byte) bool {
-	home, chosen := t.choosePath(now, c, subject, isRetry)
-	return t.network.Send(now, forward.Request{
-		Service: forward.ServiceDelivery, Epoch: held, Target: c.channel.binding.Recipient, Token: c.flow.CorrelationID(),
-		Home:       home,
-		Unreliable: c.destination.flow.IsDeflectionDue(now), // nearly all such probes only confirm an absence
-		Scatter:    chosen != shortestPath && chosen%2 == 0, VaryPath: chosen != shortestPath, Variation: uint16(chosen),
-		Payload: packet,
-	})
+	t.choosePath(now, c, subject, isRetry)
+	request := newRequest(held, c.channel.binding.Recipient, subject.home, subject.variation)
+	request.Token, request.Payload = c.flow.CorrelationID(), packet
+	request.Unreliable = c.destination.flow.IsDeflectionDue(now) // nearly all such probes only confirm an absence
+	return t.network.Send(now, request)
 }
 
 // openReply returns the content of a sealed reply for c, which may be nil, or nil if it is not authentic.

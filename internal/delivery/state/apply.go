@@ -4,6 +4,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -76,7 +77,7 @@ func (s *State) ApplyEvent(now clock.Instant, owner *Account, event *record.Even
 		}
 	case !changesState:
 	case event.Type == record.TypeMessage:
-		change := DescribeAcceptance(event, new([1]dedup.Accepted))
+		change := DescribeAcceptance(&event.Descriptor, event.Floor, new([1]dedup.Accepted))
 		s.pairs.Merge(now, effect.Pair, &change)
 	case event.Type == record.TypeSent:
 		effect.Message = s.applySend(owner, event, position, size)
@@ -88,10 +89,10 @@ func (s *State) ApplyEvent(now clock.Instant, owner *Account, event *record.Even
 
 // DescribeAcceptance returns the change that a received message makes to its pair. storage backs its Accepted, so
 // that it can stay on the caller's stack.
-func DescribeAcceptance(event *record.Event, storage *[1]dedup.Accepted) dedup.State {
-	storage[0] = dedup.NewAccepted(&event.Descriptor)
+func DescribeAcceptance(received *protocol.Descriptor, floor protocol.Sequence, storage *[1]dedup.Accepted) dedup.State {
+	storage[0] = dedup.NewAccepted(received)
 	return dedup.State{
-		Lineage: event.Lineage, HasAutoRetry: event.HasAutoRetry, Watermark: event.Sequence, Floor: event.Floor, Newest: event.SavedAt,
+		Lineage: received.Lineage, HasAutoRetry: received.HasAutoRetry, Watermark: received.Sequence, Floor: floor, Newest: received.SavedAt,
 		Accepted: storage[:],
 	}
 }

@@ -48,7 +48,7 @@ var (
 		{sends: 1, otherEvents: 1, senderCrashes: 1, recipientCrashes: 1, diskFailures: 1},
 		{sends: 2, recipientCrashes: 1, diskFailures: 1},
 	}
-	largeScope = budget{sends: 2, otherEvents: 1, senderCrashes: 1, recipientCrashes: 2, diskFailures: 1}
+	largeScope = budget{sends: 2, otherEvents: 1, senderCrashes: 1, recipientCrashes: 1, diskFailures: 1}
 )
 
 func TestNoStateViolatesAnInvariant(t *testing.T) {

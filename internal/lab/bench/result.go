@@ -17,6 +17,7 @@ const (
 	counterRevisits         = "forward_revisits"
 	counterTransits         = "forward_transits.delivery"
 	counterAttempts         = "forward_originated.delivery"
+	counterConfirmations    = "delivery_confirmations_sent" // they are routed like attempts
 	counterGreedyArrivals   = "forward_arrivals.greedy"
 	counterRecoveryArrivals = "forward_arrivals.recovery"
 	counterFirstAttempts    = "delivery_first_attempts_delivered"
@@ -197,7 +198,7 @@ func (r *Result) deriveRatios() {
 	r.CPUMicrosPerMessage = divide(r.RelayCPUSeconds*1e6, r.Delivered)
 	r.PacketsPerMessage, r.BytesPerMessage = divide(counters[counterDatagrams], r.Delivered), divide(counters[counterBytes], r.Delivered)
 	r.SyncsPerMessage = divide(counters[counterOwnSyncs]+counters[counterReplicaSyncs], r.Delivered)
-	r.AttemptsPerMessage = divide(counters[counterAttempts], r.Delivered)
+	r.AttemptsPerMessage = divide(counters[counterAttempts]-counters[counterConfirmations], r.Delivered)
 	r.OtherCores = r.computeOtherCores()
 	r.Routing = deriveRouting(counters)
 }

@@ -28,6 +28,8 @@ type Membership struct {
 	LossTerm protocol.Term
 	// VoidTerm is the last term that had evidence of missing records, or 0. A wait that ends with an intact log has none.
 	VoidTerm protocol.Term
+	// RestoreTerm is the last term whose start may have lacked records that an earlier run had synced only locally, or 0.
+	RestoreTerm protocol.Term
 	// Witnesses hold no records. They store the latest membership.
 	Witnesses []protocol.Member
 	// newcomers are the members and witnesses that an earlier membership may not lead to. The others
@@ -121,10 +123,12 @@ func (m *Membership) encode() []byte {
 		named := m.tokens[relay.ID]
 		buffer = wire.AppendBool(append(buffer, named.Token[:]...), named.isUnconfirmed)
 	}
-	return m.appendAbsenceRule(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, 0), uint64(m.VoidTerm)))
+	buffer = m.appendAbsenceRule(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, 0), uint64(m.VoidTerm)))
+	return binary.LittleEndian.AppendUint64(buffer, uint64(m.RestoreTerm))
 }
 
-// decodeMembership also accepts an encoding that ends before the witnesses, the base, the quorum term or the absence rule.
+// decodeMembership also accepts an encoding that ends before the witnesses, the base, the quorum term, the absence rule
+// or the restore term.
 func decodeMembership(encoded []byte) (Membership, error) {
 	reader := wire.NewReader(encoded)
 	m := Membership{Version: protocol.ReadVersion(&reader), Members: protocol.ReadMembers(&reader)}
@@ -156,6 +160,9 @@ func decodeMembership(encoded []byte) (Membership, error) {
 	}
 	if reader.Len() > 0 {
 		m.VoidTerm, m.absenceRule = protocol.Term(reader.Uint64()), readAbsenceRule(&reader)
+	}
+	if reader.Len() > 0 {
+		m.RestoreTerm = protocol.Term(reader.Uint64())
 	}
 	return m, reader.Finish()
 }

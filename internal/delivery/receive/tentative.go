@@ -1,0 +1,319 @@
+package receive
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/admission"
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// A tentative message arrives while its sender still commits it. It is either held in memory, and becomes an ordinary
+// attempt with its confirmation, or logged at once, so that both commits overlap. Package tentativemodel checks the rules.
+//
+//	held    --confirmation--> ReceiveMessage
+//	logged  --confirmation--> KindConfirmation --synced, and the message committed--> shown and answered
+//	either  --timeout, or any other change of the pair--> KindDiscard if logged --committed--> later events are shown
+
+// loggingPause bounds the share of time in which any number of senders can hide one mailbox's events.
+const loggingPause = 25 * protocol.ConfirmationTimeout
+
+type tentativeStage uint8
+
+const (
+	stageHeld     tentativeStage = iota
+	stageLogged                  // it hides the mailbox from its stamp on, until stageEnded
+	stageRevealed                // its token has arrived before that of its predecessor
+	stageResolved                // by a record that is not durable enough yet
+	stageDurable                 // an earlier one still hides the mailbox
+	stageEnded
+)
+
+type tentative struct {
+	from       Source           // only recipient and sender are set after a restart
+	attempt    protocol.Message // Content is set only in stageHeld
+	stage      tentativeStage
+	isAccepted bool
+	expiresAt  clock.Instant
+
+	stamp                   protocol.Sequence
+	syncedEnd, committedEnd store.Position // it is durable once the log reaches both
+	previous, next          *tentative     // the pair's other unresolved ones
+	nextInMailbox           *tentative
+	hiddenReceipts          []queuedAnswer // of committed messages that it hides
+}
+
+func (t *tentative) getPairKey() dedup.Key {
+	return dedup.Key{Sender: t.from.sender, Recipient: t.from.recipient.Index()}
+}
+
+// tentativeSet indexes the tentative messages until they end.
+type tentativeSet struct {
+	byToken   map[protocol.Token]*tentative // the unresolved ones
+	byExpiry  deque.Deque[*tentative]       // the front is unresolved
+	heldBytes int64
+
+	latestOfPair map[dedup.Key]*tentative // of the logged, unresolved ones
+	byMailbox    map[*state.Account]mailboxQueue
+	resolved     []*tentative // in stageResolved
+
+	pausedMailboxes map[*state.Account]bool // that have had a timeout in the loggingPause before pauseEndsAt
+	pauseEndsAt     clock.Instant
+}
+
+// mailboxQueue is a mailbox's logged messages in order of stamp, from the first that has not ended.
+type mailboxQueue struct{ first, last *tentative }
+
+func newTentativeSet() tentativeSet {
+	return tentativeSet{
+		byToken: map[protocol.Token]*tentative{}, latestOfPair: map[dedup.Key]*tentative{},
+		byMailbox: map[*state.Account]mailboxQueue{}, pausedMailboxes: map[*state.Account]bool{},
+	}
+}
+
+func (s *tentativeSet) addLogged(added *tentative) {
+	key, queue := added.getPairKey(), s.byMailbox[added.from.recipient]
+	if added.stage, added.previous = stageLogged, s.latestOfPair[key]; added.previous != nil {
+		added.previous.next = added
+	}
+	if queue.first == nil {
+		queue.first = added
+	} else {
+		queue.last.nextInMailbox = added
+	}
+	queue.last = added
+	s.latestOfPair[key], s.byMailbox[added.from.recipient] = added, queue
+}
+
+// setResolved moves an unresolved message to stageResolved, or a held one to stageEnded.
+func (s *tentativeSet) setResolved(changed *tentative) {
+	if changed.stage == stageHeld {
+		changed.stage, s.heldBytes = stageEnded, s.heldBytes-state.ComputeCharge(len(changed.attempt.Content))
+	} else {
+		changed.stage, s.resolved = stageResolved, append(s.resolved, changed)
+	}
+	delete(s.byToken, changed.attempt.Token)
+	for s.byExpiry.Len() > 0 && s.byExpiry.Front().stage >= stageResolved {
+		s.byExpiry.PopFront()
+	}
+}
+
+func (s *tentativeSet) pauseLogging(now clock.Instant, recipient *state.Account) {
+	if now >= s.pauseEndsAt {
+		clear(s.pausedMailboxes)
+		s.pauseEndsAt = now.Add(loggingPause)
+	}
+	s.pausedMailboxes[recipient] = true
+}
+
+// IsHidden reports whether a tentative message keeps the committed event at stamp from being shown.
+func (r *Receiver) IsHidden(recipient *state.Account, stamp protocol.Sequence) bool {
+	first := r.tentatives.byMailbox[recipient].first
+	return first != nil && !stamp.Less(first.stamp)
+}
+
+// GetDeadline returns when ExpireTentativeMessages is next needed.
+func (r *Receiver) GetDeadline() clock.Instant {
+	if r.tentatives.byExpiry.Len() == 0 {
+		return clock.Never
+	}
+	return r.tentatives.byExpiry.Front().expiresAt
+}
+
+func (r *Receiver) receiveTentative(now clock.Instant, from *Source, attempt *protocol.Message) {
+	set := &r.tentatives
+	if set.byToken[attempt.Token] != nil {
+		r.counters.duplicate.Increment()
+		return
+	}
+	added := &tentative{from: *from, attempt: *attempt, expiresAt: now.Add(protocol.ConfirmationTimeout)}
+	switch pair := r.openPair(now, from); {
+	case pair != nil && r.shouldLog(now, from, pair, attempt) && r.recordKeyRetention(now, pair, attempt.KeyRetention) && r.isPlainArrival(now, from, pair, &added.attempt):
+		event := r.describeArrival(from, &added.attempt)
+		event.Roles, event.IsTentative = record.RoleMailbox, true
+		r.host.AppendMessage(now, from.recipient, event)
+		added.attempt.Content, added.stamp, added.committedEnd = nil, event.Stamp, r.host.GetUrgentEnd()
+		set.addLogged(added)
+		r.counters.tentativeLogged.Increment()
+	case admission.ExceedsShare(0, set.heldBytes, r.limits.EarlyBytes):
+		r.answerTentative(now, added, protocol.VerdictDiscarded)
+		r.counters.earlyFull.Increment()
+		return
+	default:
+		added.attempt.Content = slices.Clone(attempt.Content)
+		set.heldBytes += state.ComputeCharge(len(attempt.Content))
+		r.counters.tentativeHeld.Increment()
+	}
+	set.byToken[attempt.Token] = added
+	set.byExpiry.SetBaseCap(min(set.byExpiry.Cap(), retainedAnswerCount))
+	set.byExpiry.PushBack(added)
+}
+
+// shouldLog reports whether logging gains more than it costs. The message gains up to this relay's commit, and hides
+// the mailbox's later events for as long as its sender's commit takes longer.
+func (r *Receiver) shouldLog(now clock.Instant, from *Source, pair *dedup.Pair, attempt *protocol.Message) bool {
+	isPaused := pair.HasTimedOut || now < r.tentatives.pauseEndsAt && r.tentatives.pausedMailboxes[from.recipient]
+	return !isPaused && 2*r.localLog.GetPrimaryRoundTrip() > max(attempt.Lead, time.Millisecond) && r.load.HasSpareCapacity(now)
+}
+
+// isPlainArrival reports whether decideMessage would simply accept attempt, once the pair's logged messages are confirmed.
+func (r *Receiver) isPlainArrival(now clock.Instant, from *Source, pair *dedup.Pair, attempt *protocol.Message) bool {
+	pair.UnifyLineage(&attempt.Descriptor)
+	isInOrder := !pair.Watermark.Less(attempt.Previous)
+	if latest := r.tentatives.latestOfPair[pair.Key]; latest != nil {
+		isInOrder = attempt.Previous == latest.attempt.Sequence && attempt.Previous.Incarnation == attempt.Sequence.Incarnation && attempt.Lineage == latest.attempt.Lineage
+	}
+	refusal, _ := r.findRefusal(from, attempt)
+	return isInOrder && refusal == 0 && attempt.Forgery == nil && !pair.IsReplacedBy(&attempt.Descriptor) && !pair.IsFenced(attempt) &&
+		pair.Watermark.Less(attempt.Sequence) && !r.isInGap(from, &attempt.Descriptor) && r.classifyMessage(now, pair, &attempt.Descriptor, attempt.FollowsKeyExpiry) == 0 &&
+		r.hasSpaceForPair(now, pair, attempt.Floor) && !r.exceedsStrangerQuota(from, pair) && !r.host.IsMailboxFull(from.recipient, pair, len(attempt.Content))
+}
+
+func (r *Receiver) receiveConfirmation(now clock.Instant, token protocol.Token) {
+	switch confirmed := r.tentatives.byToken[token]; {
+	case confirmed == nil:
+		r.counters.unknownToken.Increment()
+	case confirmed.stage == stageHeld:
+		if r.tentatives.setResolved(confirmed); confirmed.from.recipient.IsServed() {
+			r.ReceiveMessage(now, &confirmed.from, &confirmed.attempt)
+		}
+	case confirmed.previous != nil:
+		confirmed.stage = stageRevealed
+	case r.refusesSender(&confirmed.from): // since the message was logged
+		r.discardLogged(now, confirmed.getPairKey())
+	default:
+		pair := r.confirmLogged(now, confirmed)
+		for next := confirmed.next; next != nil && next.stage == stageRevealed; next = next.next {
+			r.confirmLogged(now, next)
+		}
+		r.drainEarly(now, pair)
+	}
+}
+
+// confirmLogged accepts the oldest logged message of a pair, which it returns.
+func (r *Receiver) confirmLogged(now clock.Instant, confirmed *tentative) *dedup.Pair {
+	key, attempt := confirmed.getPairKey(), &confirmed.attempt
+	r.record.Kind, r.record.Account, r.record.Peer, r.record.Stamp = record.KindConfirmation, confirmed.from.recipient.ID(), key.Sender, confirmed.stamp
+	r.record.Pair = state.DescribeAcceptance(&attempt.Descriptor, attempt.Floor, &r.accepted)
+	confirmed.syncedEnd = r.host.AppendConfirmation(now, confirmed.from.recipient, &r.record) + 1
+	r.replier.confirmationEnd = confirmed.syncedEnd
+	r.localLog.ScheduleSync()
+	if confirmed.next == nil {
+		delete(r.tentatives.latestOfPair, key)
+	} else {
+		confirmed.next.previous = nil
+	}
+	confirmed.isAccepted = true
+	r.tentatives.setResolved(confirmed)
+	pair := r.state.Pairs().FindPair(now, key)
+	r.recordAcceptance(now, pair, attempt.Sequence, attempt.KeyRetention)
+	return pair
+}
+
+// discardLogged discards a pair's unresolved messages, and must precede any other record that changes it. It starts
+// with the newest, so that no prefix of the log has a message without its predecessor.
+func (r *Receiver) discardLogged(now clock.Instant, key dedup.Key) {
+	latest := r.tentatives.latestOfPair[key]
+	if latest == nil {
+		return
+	}
+	delete(r.tentatives.latestOfPair, key)
+	for discarded := latest; discarded != nil; discarded = discarded.previous {
+		r.record.Kind, r.record.Account, r.record.Stamp = record.KindDiscard, discarded.from.recipient.ID(), discarded.stamp
+		r.host.AppendRecord(now, &r.record)
+		discarded.committedEnd = r.host.GetUrgentEnd()
+		r.discardTentative(now, discarded)
+	}
+}
+
+func (r *Receiver) discardTentative(now clock.Instant, discarded *tentative) {
+	r.tentatives.setResolved(discarded)
+	r.answerTentative(now, discarded, protocol.VerdictDiscarded)
+	r.counters.tentativeDiscarded.Increment()
+}
+
+// DiscardTentativeMessages must precede a change of the recipient's home, so that no export or deletion meets one.
+func (r *Receiver) DiscardTentativeMessages(now clock.Instant, recipient *state.Account) {
+	for logged := r.tentatives.byMailbox[recipient].first; logged != nil; logged = logged.nextInMailbox {
+		r.discardLogged(now, logged.getPairKey())
+	}
+}
+
+// ExpireTentativeMessages discards those whose confirmations are late. Until such a pair's next accepted message, its
+// tentative ones are only held.
+func (r *Receiver) ExpireTentativeMessages(now clock.Instant) {
+	for r.GetDeadline() <= now {
+		expired := r.tentatives.byExpiry.Front()
+		if expired.stage == stageHeld {
+			r.discardTentative(now, expired)
+			continue
+		}
+		r.state.Pairs().FindPair(now, expired.getPairKey()).HasTimedOut = true
+		r.tentatives.pauseLogging(now, expired.from.recipient)
+		r.discardLogged(now, expired.getPairKey())
+	}
+}
+
+// endTentativeMessages ends those whose resolutions are durable enough.
+func (r *Receiver) endTentativeMessages(now clock.Instant, synced, committed store.Position) {
+	r.tentatives.resolved = slices.DeleteFunc(r.tentatives.resolved, func(resolved *tentative) bool {
+		if synced < resolved.syncedEnd || committed < resolved.committedEnd {
+			return false
+		}
+		resolved.stage = stageDurable
+		r.uncoverMailbox(now, resolved.from.recipient)
+		return true
+	})
+}
+
+// uncoverMailbox ends the durable messages at the front of a mailbox. A receipt leaves only once its message can be read.
+func (r *Receiver) uncoverMailbox(now clock.Instant, recipient *state.Account) {
+	queue := r.tentatives.byMailbox[recipient]
+	for ; queue.first != nil && queue.first.stage == stageDurable; queue.first = queue.first.nextInMailbox {
+		if queue.first.stage = stageEnded; queue.first.isAccepted {
+			r.answerTentative(now, queue.first, protocol.VerdictDelivered)
+		}
+		for _, receipt := range queue.first.hiddenReceipts {
+			r.replier.pushAnswer(&r.replier.interim, receipt)
+		}
+	}
+	if queue.first == nil {
+		delete(r.tentatives.byMailbox, recipient)
+	} else {
+		r.tentatives.byMailbox[recipient] = queue
+	}
+}
+
+// answerTentative sends a verdict that waits for no commit.
+func (r *Receiver) answerTentative(now clock.Instant, answered *tentative, verdict protocol.Verdict) {
+	attempt, watermark := &answered.attempt, protocol.Sequence{}
+	if verdict == protocol.VerdictDelivered {
+		watermark = attempt.Sequence
+	}
+	if attempt.Token != 0 { // a restart has lost the route
+		answer := protocol.Answer{ID: attempt.ID, Sequence: attempt.Sequence, Attempt: attempt.Attempt, Verdict: verdict}
+		r.replier.pushAnswer(&r.replier.interim, queuedAnswer{route: answered.from.route, answer: answer, watermark: watermark, queuedAt: now})
+	}
+}
+
+// RestoreTentativeMessage takes an unresolved message of an earlier run. A start passes all of a mailbox in order, and
+// then calls DiscardTentativeMessages.
+//
+// A message is shown only after its confirmation is on the local disk. So a start that has all that was synced may
+// discard it. Any other must confirm it, and may, because the sender's disk has it and is not the one that has failed.
+func (r *Receiver) RestoreTentativeMessage(now clock.Instant, recipient *state.Account, event *record.Event) (isConfirmed bool) {
+	restored := &tentative{
+		from: Source{recipient: recipient, sender: event.Peer}, attempt: protocol.Message{Descriptor: event.Descriptor, Floor: event.Floor}, stamp: event.Stamp,
+	}
+	if r.tentatives.addLogged(restored); event.Stamp.Incarnation.GetGeneration() < r.localLog.RestoreGeneration() {
+		r.confirmLogged(now, restored)
+	}
+	return restored.isAccepted
+}

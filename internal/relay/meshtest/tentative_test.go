@@ -1,0 +1,82 @@
+package meshtest
+
+// Invariant: a message that its recipient logs during its sender's commit is shown only if that sender saves it, and then for good.
+
+import (
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+const distantRoundTrip = 80 * time.Millisecond
+
+// startDistantPair returns two accounts whose relays are distantRoundTrip from each other and from their replicas.
+func startDistantPair(mesh *relaytest.Mesh) (sender, recipient *relaytest.Account) {
+	relays, users := mesh.Start(7)
+	for _, relay := range relays {
+		relay.SetRoundTrip(distantRoundTrip)
+	}
+	sender = users[1]
+	recipient = users[mesh.FindNonReplica(sender.Home).Index]
+	sender.Home.Restart() // it forgets the shorter round trips
+	recipient.Home.Restart()
+	sender.Deliver(recipient, "probe")
+	time.Sleep(2 * time.Second)
+	return sender, recipient
+}
+
+func countLogged(relay *relaytest.Relay) uint64 {
+	return relay.GetStatus().Counters["delivery_tentative_messages.logged"]
+}
+
+var recipientFaults = map[string]func(*relaytest.Relay){
+	"kill":       (*relaytest.Relay).Kill,
+	"power loss": (*relaytest.Relay).LosePower,
+}
+
+func TestLoggedMessageOfAnUnsavedSendIsNeverShown(t *testing.T) {
+	relaytest.RunTable(t, recipientFaults, func(t *testing.T, mesh *relaytest.Mesh, stopRecipient func(*relaytest.Relay)) {
+		sender, recipient := startDistantPair(mesh)
+		for _, peer := range mesh.ListRunningRelays(sender.Home, recipient.Home) {
+			mesh.Block(sender.Home, peer)
+		}
+		loggedCount := countLogged(recipient.Home)
+		go func() {
+			_, _ = sender.API().SendOnce(t.Context(), client.Message{To: recipient.Handle, Body: "unsaved"})
+		}() // the kill ends it
+		time.Sleep(2 * distantRoundTrip)
+		if count := countLogged(recipient.Home); count != loggedCount+1 {
+			t.Fatalf("the recipient's relay has logged %d tentative messages, expected %d", count, loggedCount+1)
+		}
+		stopRecipient(recipient.Home)
+		sender.Home.Kill()
+		sender.Home.Data.Wipe()
+		mesh.Heal()
+		sender.Home.Start()
+		recipient.Home.Restart()
+		sender.Deliver(recipient, "later")
+		recipient.ExpectBodies("probe", "later")
+	})
+}
+
+func TestShownMessageOutlastsTheLossOfItsConfirmation(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"empty disk": false, "older image": true}, func(_ *testing.T, mesh *relaytest.Mesh, hasImage bool) {
+		sender, recipient := startDistantPair(mesh)
+		keys, data := recipient.Home.Keys.BackUp(), recipient.Home.Data.BackUp()
+		sender.Send(recipient, "shown")
+		time.Sleep(distantRoundTrip/2 + 10*time.Millisecond) // the confirmation has arrived, and has not left for the replica
+		recipient.Home.LosePower()
+		if hasImage {
+			keys.RestoreImage()
+			data.RestoreImage()
+		} else {
+			recipient.Home.Data.Wipe()
+		}
+		recipient.Home.Restart()
+		recipient.ExpectBodies("probe", "shown")
+		sender.Deliver(recipient, "later")
+		recipient.ExpectBodies("probe", "shown", "later")
+	})
+}
