@@ -224,6 +224,16 @@ func (t *Table) AccountAtRank(rank int) graph.Index {
 	return t.ring[rank]
 }
 
+// ReadAngles fills angles with those of the ranks from startRank on.
+func (t *Table) ReadAngles(startRank int, angles []geometry.Angle) {
+	if t.patch == nil {
+		prefetch.Elements(t.addresses, t.ring[startRank:][:len(angles)])
+	}
+	for offset := range angles {
+		angles[offset] = t.Address(t.AccountAtRank(startRank + offset)).Angle
+	}
+}
+
 // Digest returns the stored digest, which peers compare to confirm that they computed the same bits.
 func (t *Table) Digest() Digest { return t.digest }
 

@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"mosaiccommons.example/hypermesh/internal/dense"
+	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
@@ -144,31 +145,36 @@ func (t *entryTable) discardCounts() {
 // walkStored yields the entries after from in direction, nearest first.
 func (t *entryTable) walkStored(from graph.Index, direction side) iter.Seq[route.Entry] {
 	return func(yield func(route.Entry) bool) {
-		cursor := t.seekAfter(from, direction)
-		for entry, exists := cursor.Next(); exists && entry.Account != from; entry, exists = cursor.Next() {
-			if !yield(entry) {
-				return
-			}
-		}
+		t.visitEntries(t.ring.getAddress(from).Angle, direction, false, yield)
 	}
 }
 
 // walkLive is walkStored for the live entries.
 func (t *entryTable) walkLive(from graph.Index, direction side) iter.Seq[route.Entry] {
 	return func(yield func(route.Entry) bool) {
-		for entry := range t.walkStored(from, direction) {
-			if t.isLive(entry) && !yield(entry) {
-				return
-			}
+		t.visitEntries(t.ring.getAddress(from).Angle, direction, true, yield)
+	}
+}
+
+// walkLiveAfter is walkLive from the account that has angle.
+func (t *entryTable) walkLiveAfter(angle geometry.Angle, direction side) iter.Seq[route.Entry] {
+	return func(yield func(route.Entry) bool) { t.visitEntries(angle, direction, true, yield) }
+}
+
+func (t *entryTable) visitEntries(after geometry.Angle, direction side, isLiveOnly bool, visit func(route.Entry) bool) {
+	cursor := t.seekAfter(after, direction)
+	for entry, exists := cursor.Next(); exists && entry.Address.Angle != after; entry, exists = cursor.Next() {
+		if (!isLiveOnly || t.isLive(entry)) && !visit(entry) {
+			return
 		}
 	}
 }
 
-func (t *entryTable) seekAfter(from graph.Index, direction side) route.Cursor {
+func (t *entryTable) seekAfter(angle geometry.Angle, direction side) route.Cursor {
 	if direction == clockwise {
-		return t.routes.Seek(t.ring.getAddress(from).Angle+1, true)
+		return t.routes.Seek(angle+1, true)
 	}
-	return t.routes.Seek(t.ring.getAddress(from).Angle-1, false)
+	return t.routes.Seek(angle-1, false)
 }
 
 // findNeighbour returns the first entry of walkLive.

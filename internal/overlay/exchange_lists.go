@@ -84,6 +84,9 @@ func (m *listMatcher) queueList(current *exchange, list accountList) bool {
 		return false
 	}
 	m.queuedRanks += ranksPerQueuedFrame + len(list.ranks)
+	if len(list.ranks) >= maxRanksPerFrame {
+		m.members.enableAngleCache()
+	}
 	m.inbox.PushBack(queuedList{exchange: current, accountList: list})
 	return true
 }

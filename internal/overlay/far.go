@@ -112,6 +112,7 @@ func (f *farLinker) beginPass() {
 		f.wakeAt(f.now)
 		return
 	}
+	f.members.enableAngleCache()
 	f.stage, f.level, f.direction, f.rank = farFilling, 1, clockwise, 0
 }
 
@@ -176,20 +177,20 @@ func (f *farLinker) startTask(id slotID) {
 	f.tasks.startTask(&f.group, state.runStep)
 }
 
-// claimKnownEntry makes a suitable table entry a ring entry for one level of a slot. It reports
+// claimKnownEntry makes a suitable table entry a ring entry for one level of the slot at f.rank. It reports
 // whether that level is now filled, or needs no entry.
 func (f *farLinker) claimKnownEntry(id slotID, level int) bool {
-	own, direction := f.slots.getOwner(id), id.getSide()
+	direction := id.getSide()
 	f.spendBudget(entryCost)
 	if f.selector.offsets[level] == backupOffset {
 		return f.claimBackup(id)
 	}
-	if !f.selector.isBandKept(level, f.members.measureSegment(own, direction)) {
+	if !f.selector.isBandKept(level, f.members.measureSegment(f.rank, direction)) {
 		return true
 	}
-	entry, gap := f.selector.findBandEntry(own, direction, f.selector.bands[level])
+	entry, gap := f.selector.findBandEntry(f.rank, direction, f.selector.bands[level])
 	if gap == 0 {
-		return f.isBandReserved(own, direction, f.selector.bands[level])
+		return f.isBandReserved(f.slots.getOwner(id), direction, f.selector.bands[level])
 	}
 	// A join leaves former nearest entries at random gaps, which a small relay can afford to replace.
 	if f.isFirstPassOfJoin() && !f.members.isBulk() && !f.selector.bands[level].isWithinTolerance(gap) {
@@ -209,7 +210,7 @@ func (f *farLinker) awaitsReturn(entry route.Entry) bool {
 // isBandReserved reports whether a band without a live entry has one that awaitsReturn.
 func (f *farLinker) isBandReserved(own graph.Index, direction side, searched band) bool {
 	for entry := range f.table.walkStored(f.getAccountAtGap(own, searched.minGap-1, direction), direction) {
-		if gap := f.measureGap(own, entry.Account, direction); gap < searched.minGap || gap > searched.maxGap {
+		if !searched.containsGap(f.measureGap(own, entry.Account, direction)) {
 			break
 		}
 		if f.awaitsReturn(entry) {

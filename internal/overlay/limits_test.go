@@ -108,7 +108,7 @@ func (v *view) checkRingOffsets() error {
 	for id := range slotID(len(v.slots.slots)) {
 		own, direction := v.slots.getOwner(id), id.getSide()
 		for _, offset := range v.limits.RingOffsets {
-			isFilled := !IsOffsetKept(offset, v.members.measureSegment(own, direction))
+			isFilled := !IsOffsetKept(offset, v.members.measureSegment(v.epoch.Addresses.Rank(own), direction))
 			for gap := offset - offset/3; gap <= offset+offset/2; gap++ {
 				entry, exists := v.table.getEntry(v.getAccountAtGap(own, gap, direction))
 				isFilled = isFilled || exists && getEntryKind(entry) <= entryFar

@@ -88,8 +88,8 @@ func (s *memberSet) listPublished(startRank int) iter.Seq2[int, int] {
 
 // adjacentMember is the first published member on one side of a rank.
 type adjacentMember struct {
-	account graph.Index
-	gap     int
+	account   graph.Index
+	rank, gap int
 }
 
 // findAround returns the members around rank, by side. For the rank of the only published member,
@@ -98,14 +98,14 @@ func (s *memberSet) findAround(rank int) (around [sideCount]adjacentMember, exis
 	before, after, exists := s.published.FindAround(geometry.Angle(rank))
 	for direction, entry := range [...]route.Entry{clockwise: after, counterclockwise: before} {
 		gap := s.ring.subtractRanks(rank, int(entry.Address.Angle), side(direction))
-		around[direction] = adjacentMember{entry.Account, cmp.Or(gap, s.ring.countRanks())}
+		around[direction] = adjacentMember{entry.Account, int(entry.Address.Angle), cmp.Or(gap, s.ring.countRanks())}
 	}
 	return around, exists
 }
 
-// measureSegment returns the gap from a published member to the next one in direction.
-func (s *memberSet) measureSegment(own graph.Index, direction side) int {
-	around, _ := s.findAround(s.ring.epoch.Addresses.Rank(own))
+// measureSegment returns the gap from the published member at ownRank to the next one in direction.
+func (s *memberSet) measureSegment(ownRank int, direction side) int {
+	around, _ := s.findAround(ownRank)
 	return around[direction].gap
 }
 

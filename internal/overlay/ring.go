@@ -30,6 +30,7 @@ func (s side) getOpposite() side { return s ^ 1 }
 type epochRing struct {
 	epoch     *epoch.Epoch
 	isRemoved bool // the epoch's memory is unmapped, so only its Tag may be read
+	angleCache
 }
 
 func (r *epochRing) describeEpoch() heldEpoch {
@@ -95,10 +96,19 @@ func (r *epochRing) subtractRanks(from, to int, direction side) int {
 
 // getAccountAtGap is the inverse of measureGap. gap must not exceed the number of accounts.
 func (r *epochRing) getAccountAtGap(from graph.Index, gap int, direction side) graph.Index {
+	return r.epoch.Addresses.AccountAtRank(r.addGap(r.epoch.Addresses.Rank(from), gap, direction))
+}
+
+// addGap is the inverse of subtractRanks. gap must not exceed the number of accounts.
+func (r *epochRing) addGap(rank, gap int, direction side) int {
+	count := r.countRanks()
 	if direction == counterclockwise {
-		gap = r.countRanks() - gap
+		gap = count - gap
 	}
-	return r.epoch.Addresses.AccountAtRank((r.epoch.Addresses.Rank(from) + gap) % r.countRanks())
+	if rank += gap; rank >= count {
+		rank -= count
+	}
+	return rank
 }
 
 // walkFromCursor yields the stored entries of table whose angle is at least start, in ascending order.

@@ -35,6 +35,8 @@ func IsOffsetKept(offset, segmentLength int) bool {
 // band is the range of gaps that one ring offset stands for.
 type band struct{ minGap, idealGap, maxGap int }
 
+func (b band) containsGap(gap int) bool { return b.minGap <= gap && gap <= b.maxGap }
+
 func (b band) measureDeviation(gap int) int { return max(gap-b.idealGap, b.idealGap-gap) }
 
 func (b band) isWithinTolerance(gap int) bool {
@@ -153,14 +155,14 @@ func replaceFlags(entry route.Entry, flags route.Flags) route.Entry {
 	return entry
 }
 
-// findBandEntry returns the best live entry in a band on one side of a member, and its gap. An entry
+// findBandEntry returns the best live entry in a band on one side of the member at ownRank, and its gap. An entry
 // that is not yet a ring entry counts only within the tolerance, and replaces none that is within it.
-func (s *ringSelector) findBandEntry(own graph.Index, direction side, searched band) (best route.Entry, bestGap int) {
+func (s *ringSelector) findBandEntry(ownRank int, direction side, searched band) (best route.Entry, bestGap int) {
 	s.spendBudget(entryCost)
-	ownRank, bestCost := s.epoch.Addresses.Rank(own), math.MaxInt
-	for entry := range s.table.walkLive(s.getAccountAtGap(own, searched.minGap-1, direction), direction) {
-		gap := s.subtractRanks(ownRank, s.epoch.Addresses.Rank(entry.Account), direction)
-		if gap < searched.minGap || gap > searched.maxGap || entry.Host == route.Self {
+	bestCost := math.MaxInt
+	for entry := range s.table.walkLiveAfter(s.getAngleAtRank(s.addGap(ownRank, searched.minGap-1, direction)), direction) {
+		gap := s.measureGapInBand(ownRank, entry, direction, searched)
+		if !searched.containsGap(gap) || entry.Host == route.Self {
 			break
 		}
 		cost, isRing := searched.measureDeviation(gap), entry.Flags&route.Ring != 0
@@ -184,12 +186,13 @@ func (s *ringSelector) findBandEntry(own graph.Index, direction side, searched b
 func (s *ringSelector) appendRingEntries(selected []route.Entry, own graph.Index, direction side) []route.Entry {
 	s.spendBudget(2 * entryCost)
 	selected = s.appendNearEntries(selected, own, direction)
-	segmentLength := s.members.measureSegment(own, direction)
+	ownRank := s.epoch.Addresses.Rank(own)
+	segmentLength := s.members.measureSegment(ownRank, direction)
 	for level := range s.countLevels(own) {
 		if !s.isBandKept(level, segmentLength) {
 			continue
 		}
-		if entry, gap := s.findBandEntry(own, direction, s.bands[level]); gap > 0 {
+		if entry, gap := s.findBandEntry(ownRank, direction, s.bands[level]); gap > 0 {
 			selected = append(selected, replaceFlags(entry, route.Ring))
 		}
 	}
@@ -205,23 +208,23 @@ func (s *ringSelector) classifyOffer(rank int, offered *host, maxDeviation int) 
 	}
 	for direction, member := range around {
 		if member.gap <= s.getNearReach() {
-			flags |= s.classifyNearOffer(s.epoch.Addresses.AccountAtRank(rank), offered, member.account, side(direction))
+			flags |= s.classifyNearOffer(rank, offered, member.account, side(direction))
 		}
 	}
 	nearer := side(countTrue(around[counterclockwise].gap < around[clockwise].gap))
 	segmentLength := around[clockwise].gap + around[counterclockwise].gap
-	if flags == 0 && s.improvesBand(around[nearer].account, nearer.getOpposite(), around[nearer].gap, segmentLength, maxDeviation) {
+	if flags == 0 && s.improvesBand(around[nearer], nearer.getOpposite(), segmentLength, maxDeviation) {
 		return route.Ring
 	}
 	return flags
 }
 
-// classifyNearOffer is classifyOffer for the near entries of own, which lies in direction from account.
-func (s *ringSelector) classifyNearOffer(account graph.Index, offered *host, own graph.Index, direction side) route.Flags {
+// classifyNearOffer is classifyOffer for the near entries of own, which lies in direction from rank.
+func (s *ringSelector) classifyNearOffer(rank int, offered *host, own graph.Index, direction side) route.Flags {
 	s.spendBudget(entryCost)
 	var nearerCount int
 	var nearerHost *host
-	for entry := range s.table.walkLive(account, direction) {
+	for entry := range s.table.walkLiveAfter(s.getAngleAtRank(rank), direction) {
 		if entry.Host == route.Self {
 			break
 		}
@@ -239,16 +242,17 @@ func (s *ringSelector) classifyNearOffer(account graph.Index, offered *host, own
 	return 0
 }
 
-// improvesBand reports whether an entry at gap from own would fill a band, or replace a poor entry.
-func (s *ringSelector) improvesBand(own graph.Index, direction side, gap, segmentLength, maxDeviation int) bool {
+// improvesBand reports whether an entry at own.gap from own would fill a band, or replace a poor entry.
+func (s *ringSelector) improvesBand(own adjacentMember, direction side, segmentLength, maxDeviation int) bool {
+	gap := own.gap
 	for level, offered := range s.bands {
-		if gap < offered.minGap || gap > offered.maxGap {
+		if !offered.containsGap(gap) {
 			continue
 		}
-		if offered.measureDeviation(gap) > maxDeviation || !s.isBandKept(level, segmentLength) || level >= s.countLevels(own) {
+		if offered.measureDeviation(gap) > maxDeviation || !s.isBandKept(level, segmentLength) || level >= s.countLevels(own.account) {
 			return false
 		}
-		_, presentGap := s.findBandEntry(own, direction, offered)
+		_, presentGap := s.findBandEntry(own.rank, direction, offered)
 		return presentGap == 0 || !offered.isWithinTolerance(presentGap) && offered.isWithinTolerance(gap)
 	}
 	return false

@@ -191,6 +191,9 @@ func (v *view) advanceBackground() {
 	}
 	v.sweeper.advance()
 	v.far.advance()
+	if v.far.stage == farIdle && !v.sweeper.isRunning && v.exchanger.matcher.isIdle() {
+		v.angleCache = angleCache{}
+	}
 }
 
 func (v *view) setReduced(isReduced bool) {
