@@ -37,5 +37,12 @@ func Slice[T any](values []T) {
 	}
 }
 
+// Bytes loads all of data, for a reader that is too slow for the processor to run ahead of, such as a cipher.
+func Bytes(data []byte) {
+	if len(data) > 0 {
+		prefetchRange(unsafe.Pointer(&data[0]), uintptr(len(data)))
+	}
+}
+
 // String loads the start of text.
 func String[T ~string](text T) { Slice(unsafe.Slice(unsafe.StringData(string(text)), len(text))) }

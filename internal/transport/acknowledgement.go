@@ -96,7 +96,7 @@ func (s *session) verifyAcknowledgement(ack *acknowledgement, isLatestPacket boo
 			return !isLatestPacket
 		}
 		if end > start {
-			st.ackedChecksum = extendChecksum(st.ackedChecksum, s.sender.queues[id].getBytes(start, end))
+			st.ackedChecksum = s.sender.queues[id].findChecksum(st.ackedChecksum, end)
 			s.sender.queues[id].ackedOffset = end
 		}
 		checksum ^= st.ackedChecksum

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 )
 
 const (
@@ -96,6 +97,7 @@ func readPacketNumber(datagram []byte) uint64 {
 
 // open decrypts a data datagram in place. A forged one changes no state.
 func (c *cipherCache) open(key *directionKey, number uint64, datagram []byte) ([]byte, error) {
+	prefetch.Bytes(datagram) // the kernel's copy leaves it outside this core's cache
 	phase := number >> keyPhaseBits
 	aead := key.expand(phase)
 	header, sealed := datagram[:dataHeaderSize], datagram[dataHeaderSize:]

@@ -62,7 +62,7 @@ func (t *Transport) acquireSender(s *session) *sender {
 		s.sender = new(sender)
 	}
 	for id := range streamCount {
-		s.sender.queues[id].reset(id, s.streams[id].sentOffset)
+		s.sender.queues[id].reset(id, s.streams[id].sentOffset, s.streams[id].ackedChecksum)
 	}
 	return s.sender
 }
@@ -86,7 +86,7 @@ func (t *Transport) releaseSender(s *session) {
 		t.buffers.put(queue.frames.buffer)
 		s.streams[id].sentOffset = queue.sentOffset
 		segmentCapacity += cap(queue.segments)
-		queue.reset(id, 0)
+		queue.reset(id, 0, 0)
 	}
 	s.sender = nil
 	if len(t.freeSenders) < maxPooledSenders && segmentCapacity <= maxPooledSegments {

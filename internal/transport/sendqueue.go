@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 )
 
 // reorderThreshold is how many later packets must arrive before a packet counts as lost.
@@ -19,6 +21,7 @@ type sendQueue struct {
 	framesOffset uint64
 	ackedOffset  uint64
 	sentOffset   uint64
+	sentChecksum uint32 // of the bytes before sentOffset
 
 	segments    []segment // from segmentHead on, they partition the sent, unacknowledged bytes
 	segmentHead int
@@ -41,16 +44,18 @@ const (
 type segment struct {
 	offset          uint64
 	packet          packetStamp
+	checksum        uint32 // of the stream up to the segment's end
 	size            uint16
 	state           segmentState
 	isRetransmitted bool
+	hasChecksum     bool // false for the first part of a segment that was split
 }
 
 func (g *segment) getEnd() uint64 { return g.offset + uint64(g.size) }
 
-// reset empties the queue, which then continues stream id at offset.
-func (q *sendQueue) reset(id streamID, offset uint64) {
-	*q = sendQueue{id: id, framesOffset: offset, ackedOffset: offset, sentOffset: offset, segments: q.segments[:0]}
+// reset empties the queue, which then continues stream id at offset. checksum is that of the bytes before it.
+func (q *sendQueue) reset(id streamID, offset uint64, checksum uint32) {
+	*q = sendQueue{id: id, framesOffset: offset, ackedOffset: offset, sentOffset: offset, sentChecksum: checksum, segments: q.segments[:0]}
 }
 
 func (q *sendQueue) setState(g *segment, state segmentState) {
@@ -91,7 +96,7 @@ func (q *sendQueue) appendRetransmissions(packet []byte, stamp packetStamp) []by
 		if room := uint16(getStreamRoom(packet)); q.segments[i].size > room {
 			rest := q.segments[i]
 			rest.offset, rest.size = rest.offset+uint64(room), rest.size-room
-			q.segments[i].size = room
+			q.segments[i].size, q.segments[i].hasChecksum = room, false
 			q.segments = slices.Insert(q.segments, i+1, rest)
 			q.lostCount++
 		}
@@ -112,10 +117,15 @@ func (q *sendQueue) appendNewSegment(packet []byte, stamp packetStamp) []byte {
 	if len(q.segments) == cap(q.segments) && q.segmentHead >= len(q.segments)/2 {
 		q.segments, q.segmentHead = append(q.segments[:0], q.segments[q.segmentHead:]...), 0
 	}
-	q.segments = append(q.segments, segment{offset: q.sentOffset, packet: stamp, size: uint16(size)})
+	added := segment{offset: q.sentOffset, packet: stamp, size: uint16(size), hasChecksum: true}
 	q.flightBytes += size
 	q.sentOffset += uint64(size)
-	return q.appendSegment(packet, &q.segments[len(q.segments)-1])
+	prefetch.Bytes(q.getBytes(q.sentOffset, q.sentOffset+uint64(min(size, q.getUnsentSize()))))
+	packet = q.appendSegment(packet, &added)
+	q.sentChecksum = extendChecksum(q.sentChecksum, packet[len(packet)-size:])
+	added.checksum = q.sentChecksum
+	q.segments = append(q.segments, added)
+	return packet
 }
 
 func (q *sendQueue) appendSegment(packet []byte, g *segment) []byte {
@@ -127,6 +137,17 @@ func (q *sendQueue) appendSegment(packet []byte, g *segment) []byte {
 // getBytes returns the stream's bytes from offset start to offset end.
 func (q *sendQueue) getBytes(start, end uint64) []byte {
 	return q.frames.getBytes()[start-q.framesOffset : end-q.framesOffset]
+}
+
+// findChecksum returns the checksum of the bytes before end, given that of the bytes before ackedOffset. An acknowledgement
+// nearly always ends with a segment, whose checksum was computed while its bytes were in the processor's cache.
+func (q *sendQueue) findChecksum(ackedChecksum uint32, end uint64) uint32 {
+	segments := q.segments[q.segmentHead:]
+	index, isFound := slices.BinarySearchFunc(segments, end, func(g segment, end uint64) int { return cmp.Compare(g.getEnd(), end) })
+	if isFound && segments[index].hasChecksum {
+		return segments[index].checksum
+	}
+	return extendChecksum(ackedChecksum, q.getBytes(q.ackedOffset, end))
 }
 
 func getStreamRoom(packet []byte) int { return maxPacketSize - len(packet) - maxStreamRecordOverhead }
