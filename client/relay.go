@@ -19,7 +19,11 @@ type RelayStatus struct {
 	Digest     string      `json:"digest"` // digest of its address table
 	HeldEpochs []HeldEpoch `json:"held_epochs"`
 
-	Peers        int       `json:"peers"`
+	Peers int `json:"peers"` // the sum over all shards, which counts each shard of a peer
+	Links int `json:"links"` // one for each peer process
+	// LinkBusySeconds is the time spent on all links. It is 0 with one shard, whose BusySeconds include it.
+	LinkBusySeconds float64 `json:"link_busy_seconds"`
+
 	RouteEntries int       `json:"route_entries"` // in the active epoch
 	Accounts     int       `json:"accounts"`      // hosted here
 	Replicas     []Replica `json:"replicas"`
@@ -60,7 +64,7 @@ type Problem struct {
 	Message string `json:"message"`
 }
 
-// Shard is a part of a relay with its own accounts, log and links. Peers see it as a relay.
+// Shard is a part of a relay with its own accounts, log and route tables. Peers see it as a relay.
 type Shard struct {
 	RelayID         string `json:"relay_id"`
 	Ready           bool   `json:"ready"` // a ready relay can have an added shard that is not, which has no accounts yet

@@ -15,19 +15,19 @@ const laterReleaseScript = "later-release-works-with-this-one"
 // laterChanges use every extension point of the wire format, as a later release might. Key 100 is an
 // optional field, and key 101 a required one, which a message gets if its body starts with "required".
 var laterChanges = []struct{ path, old, new string }{
-	{"link/feature.go", "SupportedFeatures Features = 0", "SupportedFeatures Features = 1"},
+	{"link/feature.go", "SupportedFeatures = FeatureReplication", "SupportedFeatures = FeatureReplication | 2"},
 	{"wire/extension.go", "if key.IsRequired() &&", "if key.IsRequired() && key != 101 &&"},
 	{"transport/advertisement.go", "return binary.LittleEndian.AppendUint64(payload, uint64(link.SupportedFeatures))",
 		`return append(binary.LittleEndian.AppendUint64(payload, uint64(link.SupportedFeatures)), "later"...)`},
-	{"transport/links.go", "return t.sendReliable(now, peer, streamControl, frame)", `if len(frame) < link.MaxUnreliableFrameSize {
+	{"channel/port.go", "return p.sendFrame(peer, recordSend, frame)", `if len(frame) < link.MaxUnreliableFrameSize {
 			frame = append([]byte{link.ExtendedFrameMarker, 3, 100, 1, 42}, frame...)
 		}
-		return t.sendReliable(now, peer, streamControl, frame)`},
+		return p.sendFrame(peer, recordSend, frame)`},
 	{"transport/session.go", "t.counters.opened.Increment()", `t.counters.opened.Increment()
 		t.logger.Warn("negotiated", "peer", s.endpoint, "features", t.Info(s.peer).Features)
-		t.sendReliable(now, s.peer, streamControl, []byte{link.ExtendedFrameMarker, 2, 101, 0, 200})
+		t.Send(now, s.peer, []byte{link.ExtendedFrameMarker, 2, 101, 0, 200})
 		for protocol := range byte(20) {
-			t.sendReliable(now, s.peer, streamControl, []byte{protocol, 100, 0, 0})
+			t.Send(now, s.peer, []byte{protocol, 100, 0, 0})
 		}`},
 	{"forward/request.go", "payload: request.Payload,", "payload: request.Payload, flags: 0x80, extensions: []byte{100, 1, 42},"},
 	{"delivery/protocol/message.go", "\treturn extensions\n", "\treturn extensions.Add(100, []byte{42})\n"},

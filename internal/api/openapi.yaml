@@ -1310,7 +1310,9 @@ components:
         epoch: {type: integer, format: int64}
         digest: {type: string}
         held_epochs: {type: array, items: {$ref: '#/components/schemas/HeldEpoch'}}
-        peers: {type: integer, format: int64}
+        peers: {type: integer, format: int64, description: Pairs of a shard of this relay and a shard of another.}
+        links: {type: integer, format: int64, description: One for each other relay.}
+        link_busy_seconds: {type: number, description: "With several shards, its rate of increase is the utilization of the thread that serves all links."}
         route_entries: {type: integer, format: int64}
         accounts: {type: integer, format: int64}
         replicas: {type: array, items: {$ref: '#/components/schemas/Replica'}}

@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
 const (
@@ -47,9 +48,9 @@ func (f *Forwarder) admitTransit(now clock.Instant, peer link.Peer, payloadSize 
 	return f.transitBudget.Take(now, float64(max(payloadSize, minRequestCost)))
 }
 
-// AdmitTunnelled charges a datagram of size bytes, which the relay passes on as a gateway, to the transit budget.
-func (f *Forwarder) AdmitTunnelled(now clock.Instant, size int) bool {
-	return f.transitBudget.Take(now, float64(size))
+// NewTransitBudget returns a full budget, in bytes. A gateway has a second one for the datagrams of its tunnels.
+func NewTransitBudget(limits Limits) ratelimit.Bucket {
+	return ratelimit.NewBucket(float64(limits.TransitBytesPerSecond), computeTransitBurst(limits))
 }
 
 // admitResponse charges a response to the transit budget. Dropping one wastes the work already

@@ -95,12 +95,11 @@ func New(config Config) *Forwarder {
 	if config.GetCongestion == nil {
 		config.GetCongestion = func(clock.Instant) ratelimit.Congestion { return 0 }
 	}
-	rate := float64(config.Limits.TransitBytesPerSecond)
 	f := &Forwarder{
 		config: config, links: config.Links, selfTag: config.Self.Tag(),
 		counters:      registerCounters(config.Counters),
 		seenAttempts:  new(attemptSet),
-		transitBudget: ratelimit.NewBucket(rate, computeTransitBurst(config.Limits)),
+		transitBudget: NewTransitBudget(config.Limits),
 		watchList:     watchList{id: config.Random.Uint64() | 1},
 	}
 	f.hints.forwarder, f.handlers[ServiceHint] = f, &f.hints

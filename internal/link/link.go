@@ -1,7 +1,8 @@
 // Package link is the contract between the transport and the protocols above it.
 //
-// A link is an authenticated, encrypted session with one relay. It carries frames, whose first
-// byte is a Protocol. Frames passed to Send arrive once and in order for as long as the session
+// A link is an authenticated, encrypted session with one relay or shard, or a channel on such a session.
+// It carries frames, whose first byte is a Protocol.
+// Frames passed to Send arrive once and in order for as long as the session
 // lasts, and so do those passed to SendBulk; there is no order between the two. A peer that restarts appears as HandlePeerDown followed by HandlePeerUp.
 //
 // No Links method calls a Handler, so a protocol may call Links from anywhere, handlers included.
@@ -29,10 +30,6 @@ type Peer uint32
 // NoPeer is never the handle of a link.
 const NoPeer Peer = 0
 
-// SiblingEndpoint stands for the socket that siblings share. The driver delivers datagrams for it in
-// memory, with it as their source. Its address is in the discard prefix of RFC 6666.
-var SiblingEndpoint = netip.MustParseAddrPort("[100::]:1")
-
 // Protocol is the first byte of a frame. It selects the Handler that receives the frame.
 type Protocol uint8
 
@@ -45,13 +42,29 @@ const (
 	ProtocolShortcut // holds links, and has no frames
 	ProtocolClock
 	ProtocolConnection
-	ProtocolImportCancellation // cannot hold links
-	ProtocolLimit              // one above the highest protocol
+	ProtocolImportCancellation
+	ProtocolChannel // carries the frames of further shards
+	ProtocolLimit   // one above the highest protocol
 )
+
+// ProtocolSet has one bit for each Protocol.
+type ProtocolSet uint16
+
+// Contains reports whether protocol is in the set.
+func (s ProtocolSet) Contains(protocol Protocol) bool { return s&(1<<protocol) != 0 }
+
+// Set adds or removes protocol.
+func (s *ProtocolSet) Set(protocol Protocol, isContained bool) {
+	if *s &^= 1 << protocol; isContained {
+		*s |= 1 << protocol
+	}
+}
 
 // Info describes an established link.
 type Info struct {
 	Relay identity.RelayID
+	// Process is the ID of the process that serves Relay, which is that of its first shard.
+	Process identity.RelayID
 	// Endpoint is where the peer's authenticated datagrams last came from. Several peers can share one.
 	Endpoint netip.AddrPort
 	// Advertised is where to dial the peer with Connect: the endpoint that it advertises, which is its
@@ -66,7 +79,7 @@ type Info struct {
 	Features   Features      // that both ends support
 	RoundTrip  time.Duration // smoothed; measured from the handshake onwards
 	LastHeard  clock.Instant
-	Sibling    bool // the peer runs in this process, behind the same socket
+	Sibling    bool // the peer runs in this process
 	Indirect   bool // the peer's packets pass a gateway, and no direct path is known
 	HasGateway bool // Advertised is its gateway's endpoint
 	Inbound    bool // the peer started the handshake
@@ -80,7 +93,6 @@ type Links interface {
 	// Connect starts a handshake, unless one is running or the link exists and is not dormant at another endpoint. A zero expected
 	// accepts any relay, as bootstrap endpoints require. Success is reported by HandlePeerUp.
 	// Failure is not reported: the handshake is abandoned after a few seconds.
-	// A sibling is dialled at SiblingEndpoint, whatever endpoint is.
 	Connect(now clock.Instant, endpoint netip.AddrPort, expected identity.RelayID)
 	// Close ends a link and tells the peer. If ban is positive, the relay is refused that long.
 	Close(now clock.Instant, peer Peer, ban time.Duration)

@@ -11,7 +11,7 @@ import (
 // AddAccount starts to host an account, or adds a key to a hosted one.
 func (n *Node) AddAccount(now clock.Instant, account Account) {
 	n.Delivery.Accounts.AddAccount(now, account.Account, account.Tokens)
-	n.Transport.RaiseLimits(n.linkLimits.addAccount())
+	n.Links.RaiseLimits(n.linkLimits.addAccount())
 	if n.recovered {
 		n.AnnounceAccount(now, account.ID)
 		return

@@ -90,8 +90,8 @@ func (n *Node) CheckAccountName(now clock.Instant, name string) *message.Refusal
 }
 
 func (n *Node) hasResponsivePeer() bool {
-	for peer := range n.Transport.Peers() {
-		if info := n.Transport.Info(peer); !info.Silent && !info.Sibling && (n.isOwnMachine == nil || !n.isOwnMachine(info.Relay)) {
+	for peer := range n.Links.Peers() {
+		if info := n.Links.Info(peer); !info.Silent && !info.Sibling && (n.isOwnMachine == nil || !n.isOwnMachine(info.Relay)) {
 			return true
 		}
 	}

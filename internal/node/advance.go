@@ -34,31 +34,25 @@ func advanceDue(now clock.Instant, machines ...stateMachine) (advanced bool) {
 
 // DetectResume reports whether the process has just run again after a pause, and tells the machines.
 func (n *Node) DetectResume(now clock.Instant) bool {
-	isResuming := n.Transport.DetectResume(now)
+	isResuming, isStarved := n.Links.DetectResume(now)
 	if isResuming {
 		n.progress.waitingSince, n.progress.diskWaitingSince = now, now // the pause says nothing about the replicas or the disk
-		n.Delivery.HandleResume(now, n.Transport.IsStarved())
+		n.Delivery.HandleResume(now, isStarved)
 	}
 	return isResuming
 }
 
-// Advance runs due timers and queued work. The transport comes last, so that all frames of one
-// batch of inputs share datagrams.
+// Advance runs due timers and queued work.
 func (n *Node) Advance(now clock.Instant) {
 	n.advancedAt = now
 	n.DetectResume(now)
-	advanceDue(now, &n.siblings, n.Clock, n.Epochs, n.Overlay, n.Tracer, n.Shortcuts)
+	advanceDue(now, n.Clock, n.Epochs, n.Overlay, n.Tracer, n.Shortcuts)
 	n.handleLaterHomes(now)
 	for range maxRounds {
 		n.reportLogProgress(now)
 		if !advanceDue(now, n.Forwarder, n.Delivery, n.Replication) {
 			break
 		}
-	}
-	advanceDue(now, n.Transport)
-	if n.deferredStatement != nil && n.Transport.IsAdvertisingGateway() {
-		n.Overlay.AnnounceShardStatement(now, n.deferredStatement)
-		n.deferredStatement = nil
 	}
 	n.trackIsolation(now)
 	n.refusal = n.findRefusal(now)
@@ -87,8 +81,8 @@ func (n *Node) Deadline() clock.Instant {
 	if n.hasLogProgress() {
 		return 0
 	}
-	return min(n.siblings.Deadline(), n.Clock.Deadline(), n.Epochs.Deadline(), n.Overlay.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),
-		n.Shortcuts.Deadline(), n.Delivery.Deadline(), n.getLaterHomesDeadline(), n.getIsolationDeadline(), n.Replication.Deadline(), n.Transport.Deadline())
+	return min(n.Clock.Deadline(), n.Epochs.Deadline(), n.Overlay.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),
+		n.Shortcuts.Deadline(), n.Delivery.Deadline(), n.getLaterHomesDeadline(), n.getIsolationDeadline(), n.Replication.Deadline())
 }
 
 // logProgress is the state of the log as last reported to the delivery engine.

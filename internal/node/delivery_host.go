@@ -32,7 +32,7 @@ func (h deliveryHost) CheckAdmission(now clock.Instant) *message.Refusal {
 }
 
 func (h deliveryHost) GetCongestion(now clock.Instant) ratelimit.Congestion {
-	return h.node.Transport.GetCongestion(now)
+	return h.node.Links.GetCongestion(now)
 }
 
 func (h deliveryHost) PreviewLateRecord(generation uint64, position store.Position, data []byte) {

@@ -9,7 +9,7 @@ import (
 
 // ExternalLinks returns the node's links without those to its siblings. A sibling shares the node's
 // disk, clock and connection, so it can neither store its log nor confirm its epochs.
-func (n *Node) ExternalLinks() link.Links { return externalLinks{n.Transport, 0} }
+func (n *Node) ExternalLinks() link.Links { return externalLinks{n.Links, 0} }
 
 // externalLinks omits the siblings, and the peers that lack any of features.
 type externalLinks struct {

@@ -1,19 +1,17 @@
 // Package node composes the protocol state machines into one relay. Like them it does no I/O and
 // reads no clock: package relay drives it with sockets and disks, and package sim with virtual ones.
 //
-// A driver serialises all calls. It feeds a batch of inputs, calls Advance, sends what Advance
-// wrote to Config.Output, and arranges to call Advance again at Deadline.
+// A driver serialises all calls. It feeds a batch of inputs, those of Config.Links included, calls Advance,
+// has the channel.Switch send the resulting frames, and arranges to call Advance again at Deadline.
 package node
 
 import (
-	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"time"
 
-	"github.com/flynn/noise"
-
+	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/delivery"
@@ -30,7 +28,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/peerclock"
 	"mosaiccommons.example/hypermesh/internal/replica"
 	"mosaiccommons.example/hypermesh/internal/shortcut"
-	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
 // Account is one key of a hosted account. An account with several keys is listed once for each.
@@ -56,7 +53,8 @@ type Config struct {
 	SaveNewKey          func() error // likewise
 
 	// These fields connect the shards of one relay. A node alone needs none.
-	Instance       transport.Instance
+	ShardIndex     int
+	ShardIDs       []identity.RelayID // of all shards that the relay can have, by index
 	Hosting        *HostingIndex
 	EpochObserver  epoch.Observer
 	IsOnOtherShard func(identity.AccountID) bool // see delivery.Dependencies
@@ -64,10 +62,7 @@ type Config struct {
 	// IsOwnMachine, if set, reports whether a peer is a machine of this node's group. Those do not show that it reaches the mesh.
 	IsOwnMachine func(identity.RelayID) bool
 
-	LocalEndpoints []netip.AddrPort // see transport.Config
-	Output         transport.Output
-	Streams        transport.StreamOutput
-	KeyAgreement   noise.DHFunc // see transport.Config
+	Links          *channel.Port // of Key; the driver passes its input to the node
 	Keys, Data     disk.Directory
 	Loader         epoch.Loader
 	ListRenamed    epoch.ListRenamedFunc
@@ -87,7 +82,7 @@ type Config struct {
 
 // Node is the protocol state of one relay.
 type Node struct {
-	Transport   *transport.Transport
+	Links       *channel.Port
 	Forwarder   *forward.Forwarder
 	Tracer      *forward.Tracer
 	Shortcuts   *shortcut.Table
@@ -114,8 +109,6 @@ type Node struct {
 	recovered              bool
 	draining               bool
 	err                    error
-
-	deferredStatement *overlay.ShardStatement // of a first shard; peers need it only once it has a gateway
 }
 
 // New returns a node that starts to join the mesh and recover its log at its first Advance.
@@ -152,11 +145,11 @@ func (n *Node) connectProtocols(now clock.Instant, config Config) error {
 	if err != nil {
 		return err
 	}
-	n.Transport.Register(link.ProtocolForward, n.Forwarder)
-	n.Transport.Register(link.ProtocolOverlay, n.Overlay)
-	n.Transport.Register(link.ProtocolEpoch, externalHandler{n.Epochs, externalLinks{n.Transport, 0}})
-	n.Transport.Register(link.ProtocolShortcut, n.Shortcuts)
-	n.Transport.Register(link.ProtocolClock, n.Clock)
+	n.Links.Register(link.ProtocolForward, n.Forwarder)
+	n.Links.Register(link.ProtocolOverlay, n.Overlay)
+	n.Links.Register(link.ProtocolEpoch, externalHandler{n.Epochs, externalLinks{n.Links, 0}})
+	n.Links.Register(link.ProtocolShortcut, n.Shortcuts)
+	n.Links.Register(link.ProtocolClock, n.Clock)
 	n.Forwarder.Register(forward.ServiceLookup, n.Overlay)
 	n.Forwarder.Register(forward.ServiceDelivery, n.Delivery)
 	return nil
@@ -165,16 +158,11 @@ func (n *Node) connectProtocols(now clock.Instant, config Config) error {
 func (n *Node) buildMesh(config Config, accountCount int) {
 	self := identity.RelayID(config.Key.Public())
 	n.linkLimits = linkLimits{config.Limits.Transport, accountCount}
-	n.Transport = transport.New(transport.Config{
-		Key: config.Key, NetworkID: config.Network.ID(), Instance: config.Instance, Advertise: config.Advertise, Logger: config.Logger,
-		LocalEndpoints: config.LocalEndpoints, Streams: config.Streams,
-		AdmitTransit: func(now clock.Instant, size int) bool { return n.Forwarder.AdmitTunnelled(now, size) },
-		Output:       config.Output, Offload: config.Offload, KeyAgreement: config.KeyAgreement,
-		Limits: n.linkLimits.scale(), Random: config.Random, Counters: config.Counters,
-	})
+	n.Links = config.Links
+	n.Links.RaiseLimits(n.linkLimits.scale())
 	n.Forwarder = forward.New(forward.Config{
-		Self: self, Links: n.Transport, Limits: config.Limits.Forward, Random: config.Random, Counters: config.Counters,
-		GetCongestion: n.Transport.GetCongestion,
+		Self: self, Links: n.Links, Limits: config.Limits.Forward, Random: config.Random, Counters: config.Counters,
+		GetCongestion: n.Links.GetCongestion,
 		ParseSender:   delivery.ParseSender,
 		HandleRouteChange: func(now clock.Instant, held *epoch.Epoch, target graph.Index) {
 			n.Delivery.HandleRouteChange(now, held, target)
@@ -182,15 +170,15 @@ func (n *Node) buildMesh(config Config, accountCount int) {
 		Shards: &n.siblings,
 		ReportEpochMismatch: func(now clock.Instant, peer link.Peer) {
 			n.Overlay.ReportEpochMismatch(now, peer)
-			if !n.Transport.Info(peer).Sibling {
+			if !n.Links.Info(peer).Sibling {
 				n.Epochs.ReportMismatch(now, peer)
 			}
 		},
 	})
-	n.Clock = peerclock.New(n.Transport, config.Wall)
+	n.Clock = peerclock.New(n.Links, config.Wall)
 	n.Tracer = forward.NewTracer(n.Forwarder)
 	n.Shortcuts = shortcut.New(shortcut.Config{
-		Self: self, Links: n.Transport, Limits: scaleShortcutLimits(config.Limits.Shortcut, accountCount), Counters: config.Counters,
+		Self: self, Links: n.Links, Limits: scaleShortcutLimits(config.Limits.Shortcut, accountCount), Counters: config.Counters,
 	})
 	logger := config.Logger // a closure over config would keep its accounts in memory
 	accounts := make([]identity.Account, len(config.Accounts))
@@ -198,22 +186,22 @@ func (n *Node) buildMesh(config Config, accountCount int) {
 		accounts[index] = account.Account
 	}
 	var relayID identity.RelayID
-	if len(config.Instance.Relays) > 0 && !config.Instance.IsIndependent {
-		relayID = config.Instance.Relays[0]
+	var statement *overlay.ShardStatement
+	if len(config.ShardIDs) > 0 {
+		relayID = config.ShardIDs[0]
 	}
-	statement := overlay.SignShardStatement(config.Key, cmp.Or(relayID, identity.RelayID(config.Key.Public())))
-	if config.Instance.Index == 0 {
-		n.deferredStatement, statement = statement, nil
+	if config.ShardIndex > 0 {
+		statement = overlay.SignShardStatement(config.Key, relayID)
 	}
 	n.Overlay = overlay.New(overlay.Config{
 		Relay: relayID, ShardStatement: statement,
 		Self: self, Accounts: accounts, Advertise: config.Advertise, Bootstrap: config.Bootstrap, Remembered: config.Remembered, RememberedIPv6: config.RememberedIPv6,
-		FormerPeers: config.FormerPeers, Links: n.Transport, Sender: n.Forwarder, Limits: config.Limits.Overlay,
+		FormerPeers: config.FormerPeers, Links: n.Links, Sender: n.Forwarder, Limits: config.Limits.Overlay,
 		Random: config.Random, Counters: config.Counters, Logger: config.Logger,
 		Offload: config.Offload, ReportHosting: n.siblings.reportHosting,
-		GetQueueDelay:     n.Transport.GetQueueDelay,
-		AllowDormancy:     n.Transport.AllowDormancy,
-		IsConnectAnswered: n.Transport.IsConnectAnswered,
+		GetQueueDelay:     n.Links.GetQueueDelay,
+		AllowDormancy:     n.Links.AllowDormancy,
+		IsConnectAnswered: n.Links.IsConnectAnswered,
 		GetActivationTime: func(now clock.Instant, held *epoch.Epoch) clock.Instant { return n.Epochs.GetActivationTime(now, held) },
 		HandleAccountMoved: func(_ clock.Instant, account identity.AccountID, key identity.PublicKey, home identity.RelayID, moveCounter uint32) {
 			n.laterHomes = append(n.laterHomes, hosting.LaterHome{Account: account, Key: key, Relay: home.Tag(), MoveCounter: moveCounter})
@@ -222,19 +210,19 @@ func (n *Node) buildMesh(config Config, accountCount int) {
 	})
 	n.Forwarder.SetTopology(n.Overlay)
 	n.siblings = siblings{
-		links: n.Transport, topology: n.Overlay, hosting: config.Hosting,
-		self: config.Instance.Index, relayIDs: config.Instance.Relays[:0], checkAt: clock.Never,
+		links: n.Links, topology: n.Overlay, hosting: config.Hosting,
+		self: config.ShardIndex, relayIDs: config.ShardIDs[:0],
 	}
 }
 
 func (n *Node) buildReplicator(config Config) (err error) {
-	links := externalLinks{n.Transport, link.FeatureReplication}
+	links := externalLinks{n.Links, link.FeatureReplication}
 	n.Replicator, err = replica.New(replica.Config{
 		Key: config.Key, Links: links, Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica, Offload: config.Offload,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		Machine: config.Machine, MayHaveRunElsewhere: config.MayHaveRunElsewhere, SaveNewKey: config.SaveNewKey,
 		GetReservedBytes: n.estimateSnapshotSpace, GetOwnStallTime: n.getStallTime,
-		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed, IdentifyRelay: n.Overlay.IdentifyRelay,
+		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed, FindProcess: n.Links.FindProcess,
 		MeasureClockOffset: func(now clock.Instant) time.Duration { return n.Clock.MeasureOffset(now) },
 		LateTails:          deliveryHost{n},
 	})
@@ -242,7 +230,7 @@ func (n *Node) buildReplicator(config Config) (err error) {
 		return err
 	}
 	n.Replication, n.Log = n.Replicator, n.Replicator.Log()
-	n.Transport.Register(link.ProtocolReplica, externalHandler{n.Replicator, links})
+	n.Links.Register(link.ProtocolReplica, externalHandler{n.Replicator, links})
 	return nil
 }
 
@@ -268,11 +256,6 @@ func (n *Node) buildDelivery(now clock.Instant, config Config, sender forward.Se
 // SetBoot describes the machine's monotonic clock. It must precede the first call of Advance.
 func (n *Node) SetBoot(boot clock.Boot) {
 	n.Delivery.SetBoot(boot)
-}
-
-// HandleDatagram processes one datagram, and overwrites it.
-func (n *Node) HandleDatagram(now clock.Instant, source netip.AddrPort, datagram []byte) {
-	n.Transport.HandleDatagram(now, source, datagram)
 }
 
 // Err returns the reason why the relay must stop, or nil.

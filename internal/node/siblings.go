@@ -3,7 +3,6 @@ package node
 import (
 	"math/bits"
 	"slices"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
@@ -13,14 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/link"
 )
 
-const (
-	// A missing link between shards is noticed within siblingCheckInterval, and then awaited more closely.
-	siblingCheckInterval = time.Second
-	siblingDialInterval  = 50 * time.Millisecond
-)
-
-// siblings keeps a node linked to the other shards of its relay, and knows which of them hosts an
-// account. It does nothing while the node is the only shard.
+// siblings knows which shard of a node's relay hosts an account. It does nothing while the node is the only shard.
 type siblings struct {
 	links    link.Links
 	topology forward.Topology
@@ -28,7 +20,6 @@ type siblings struct {
 	self     int
 	relayIDs []identity.RelayID // of the running shards, by index
 	epochs   []siblingEpoch
-	checkAt  clock.Instant
 }
 
 type siblingEpoch struct {
@@ -36,10 +27,10 @@ type siblingEpoch struct {
 	table *hostingTable // nil while there is no sibling
 }
 
-// SetShardCount reports that the first count relays of Config.Instance are running. count never falls.
-func (n *Node) SetShardCount(now clock.Instant, count int) {
+// SetShardCount reports that the first count of Config.ShardIDs are running. count never falls.
+func (n *Node) SetShardCount(count int) {
 	s := &n.siblings
-	s.relayIDs, s.checkAt = s.relayIDs[:count], now
+	s.relayIDs = s.relayIDs[:count]
 	for index := range s.epochs {
 		if entry := &s.epochs[index]; entry.table == nil {
 			entry.table = s.hosting.acquireTable(entry.held)
@@ -52,35 +43,6 @@ func (s *siblings) publishAccounts(entry siblingEpoch) {
 	for route := range s.topology.Table(entry.held).All() {
 		if route.Peer == link.NoPeer {
 			entry.table.setHosting(route.Account, s.self, true)
-		}
-	}
-}
-
-// CountOtherRelays returns the number of links, without those to the other shards of this relay.
-func (n *Node) CountOtherRelays() int {
-	count := n.Transport.PeerCount()
-	for _, id := range n.siblings.relayIDs {
-		if n.Transport.FindByTag(id.Tag()) != link.NoPeer {
-			count--
-		}
-	}
-	return count
-}
-
-// Deadline returns when Advance is next needed.
-func (s *siblings) Deadline() clock.Instant { return s.checkAt }
-
-// Advance holds the link to each sibling, or dials it.
-func (s *siblings) Advance(now clock.Instant) {
-	s.checkAt = now.Add(1).RoundUp(siblingCheckInterval)
-	for index, id := range s.relayIDs {
-		switch peer := s.links.FindByTag(id.Tag()); {
-		case index == s.self:
-		case peer != link.NoPeer:
-			s.links.Hold(now, peer, link.ProtocolForward, 0)
-		default:
-			s.links.Connect(now, link.SiblingEndpoint, id)
-			s.checkAt = now.Add(siblingDialInterval)
 		}
 	}
 }

@@ -60,9 +60,6 @@ type lostRelay struct {
 // getPeerAddress returns where other relays should dial peer.
 func (d *dialer) getPeerAddress(peer *peerState) relayAddress {
 	info := d.links.Info(peer.handle)
-	if info.Advertised == link.SiblingEndpoint { // a sibling with a tunnel has its own endpoint
-		return relayAddress{info.Relay, d.links.GetOwnEndpoint()}
-	}
 	return relayAddress{info.Relay, info.Advertised}
 }
 

@@ -51,7 +51,7 @@ type Config struct {
 
 	// The remaining fields may be nil.
 
-	// ShardStatement is that of Self. Without it, peers identify this node's relay by its endpoint.
+	// ShardStatement is that of Self, unless that is the relay's own ID.
 	ShardStatement *ShardStatement
 	// Offload runs work on another thread, and then done as an input. Without it, Advance checks signatures itself.
 	Offload func(work func(), done func(now clock.Instant))

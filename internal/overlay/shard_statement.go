@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -67,25 +66,4 @@ func (p homeProof) resolveHome(ownRelay identity.RelayID) identity.RelayID {
 		return s.relay
 	}
 	return p.home
-}
-
-// IdentifyRelay returns the relay to which a linked shard says that it belongs.
-// Without a statement, which earlier versions never send, it returns shard and false.
-func (o *Overlay) IdentifyRelay(shard identity.RelayID) (relay identity.RelayID, isKnown bool) {
-	peer := o.peers.findRelay(shard)
-	if peer != nil && peer.ownStatement != nil {
-		return peer.ownStatement.relay, true
-	}
-	return shard, false
-}
-
-// AnnounceShardStatement sets Config.ShardStatement later, and sends it on the existing links too.
-func (o *Overlay) AnnounceShardStatement(now clock.Instant, statement *ShardStatement) {
-	o.beginInput(now)
-	o.announcer.statement = statement
-	for handle := range o.links.Peers() {
-		if peer := o.peers.findPeer(handle); peer != nil {
-			o.announcer.flushAnnouncements(peer)
-		}
-	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
-	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/transport"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
@@ -24,16 +23,15 @@ type conditions struct {
 	blocked map[netip.AddrPort]bool
 }
 
-// conditionedOutput applies a test network's conditions to a shard's outgoing datagrams.
-// With the zero conditions it passes them straight to the socket, or to a sibling.
+// conditionedOutput applies a test network's conditions to a relay's outgoing datagrams.
+// With the zero conditions it passes them straight to the socket.
 type conditionedOutput struct {
 	*udp.Sender
-	conditions    *atomic.Pointer[conditions]
-	sendToSibling func(payload []byte)
-	isClosing     bool // no timer would send a delayed datagram
-	now           clock.Instant
-	delayed       deque.Deque[delayedDatagram]
-	payloads      bytes.Buffer // of delayed, back to back
+	conditions *atomic.Pointer[conditions]
+	isClosing  bool // no timer would send a delayed datagram
+	now        clock.Instant
+	delayed    deque.Deque[delayedDatagram]
+	payloads   bytes.Buffer // of delayed, back to back
 }
 
 type delayedDatagram struct {
@@ -46,8 +44,6 @@ type delayedDatagram struct {
 func (o *conditionedOutput) Commit(destination netip.AddrPort, size int) {
 	current := o.conditions.Load()
 	switch delay := current.RoundTrip.Duration / 2; {
-	case destination == link.SiblingEndpoint:
-		o.sendToSibling(o.Reserve()[:size])
 	case current.blocked[destination], current.Loss > 0 && rand.Float64() < current.Loss:
 	case delay > 0 && !o.isClosing:
 		o.payloads.Write(o.Reserve()[:size])

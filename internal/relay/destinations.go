@@ -51,8 +51,8 @@ func (d *destinations) QueryImport(subject importcancel.Subject, done func(impor
 // sendFrame uses every shard that has a link to relay, since any of those links may be dead.
 func (d *destinations) sendFrame(relay identity.RelayTag, frame []byte) (isSent bool) {
 	d.relay.postToAll(func(now clock.Instant, n *node.Node) {
-		if peer := n.Transport.FindByTag(relay); peer != link.NoPeer {
-			isSent = n.Transport.Send(now, peer, frame) || isSent
+		if peer := n.Links.FindByTag(relay); peer != link.NoPeer {
+			isSent = n.Links.Send(now, peer, frame) || isSent
 		}
 	})
 	return isSent
@@ -61,7 +61,7 @@ func (d *destinations) sendFrame(relay identity.RelayTag, frame []byte) (isSent 
 func (d *destinations) broadcastFrame(frame []byte) {
 	d.relay.postToAll(func(now clock.Instant, n *node.Node) {
 		for peer := range n.ExternalLinks().Peers() {
-			n.Transport.SendUnreliable(now, peer, frame)
+			n.Links.SendUnreliable(now, peer, frame)
 		}
 	})
 }

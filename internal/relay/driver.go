@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
-	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/parallel"
 	"mosaiccommons.example/hypermesh/internal/rawio"
@@ -21,11 +21,11 @@ const (
 	// A node that resumes from a pause reads old datagrams for at most maxCatchUpDuration before it advances.
 	maxCatchUpDuration  = 500 * time.Millisecond
 	backlogPollInterval = time.Millisecond
-	// A step reads the inbox for as long as it has gone unread, within these bounds. So an overloaded node
+	// A step reads the input from peers for as long as it has gone unread, within these bounds. So an overloaded node
 	// divides its time evenly. It neither starves its clients, commits and workers, nor takes new sends
 	// while the receipts for earlier ones wait.
-	minInboxSlice, maxInboxSlice = 8 * time.Millisecond, 64 * time.Millisecond
-	datagramsPerClockCheck       = 16
+	minInputSlice, maxInputSlice = 8 * time.Millisecond, 64 * time.Millisecond
+	framesPerClockCheck          = 16
 )
 
 // driver runs a node in real time. A step is one hold of its mutex: some input, and then Advance
@@ -35,26 +35,26 @@ const (
 // state machines itself, because a hand-off to another goroutine can cost a thread wake-up.
 type driver struct {
 	*systemClock
-	fail             context.CancelCauseFunc // stops the relay
-	hasSocketBacklog *atomic.Bool            // the latest read did not empty the socket
-	inbox            *inbox
-	workers          *parallel.Spawner
-	lease            lease
+	fail         context.CancelCauseFunc // stops the relay
+	links        *linkDriver
+	conditions   *atomic.Pointer[conditions]
+	inputArrived chan struct{} // has room for one signal; see signalInput
+	workers      *parallel.Spawner
+	lease        lease
 
-	mutex        sync.Mutex
-	node         *node.Node
-	output       *conditionedOutput
-	random       rand.ChaCha8
-	timer        Timer
-	deadline     clock.Instant // that timer is set to
-	advanceAt    clock.Instant // later than deadline while an emulated delay holds a datagram
-	catchUpUntil clock.Instant // see updateCatchUp
-	inboxReadAt  clock.Instant
-	stopped      bool
-	hasSiblings  bool
-	processors   processorScaler
-	batcher      batcher
-	hasDatagram  bool // in this step
+	mutex       sync.Mutex
+	node        *node.Node
+	random      rand.ChaCha8
+	timer       Timer
+	deadline    clock.Instant // that timer is set to
+	advanceAt   clock.Instant // later than deadline while an emulated delay holds a datagram
+	catchUp     catchUp
+	inputReadAt clock.Instant
+	stopped     bool
+	hasSiblings bool
+	processors  processorScaler
+	batcher     batcher
+	hasFrame    bool // in this step
 
 	// See runInBatch. defersInput changes under the mutex.
 	defersInput       atomic.Bool
@@ -63,23 +63,28 @@ type driver struct {
 
 	stepDurations *counter.Histogram
 	busyTime      time.Duration
-	inboxDrops    *counter.Counter
 }
 
 // readWallClock is the node's clock.Wall.
 func (d *driver) readWallClock(instant clock.Instant) time.Time {
 	now, wall := d.readClocks()
-	return wall.Add(instant.Sub(now) + d.output.conditions.Load().ClockOffset.Duration)
+	return wall.Add(instant.Sub(now) + d.conditions.Load().ClockOffset.Duration)
 }
 
-// beginStep returns the time of a step. It reseeds the node's generator, so that a VM restored with its memory
-// repeats no key or ID. The time in nanoseconds is part of the seed, in case the kernel is not told of the restore.
+// beginStep returns the time of a step.
 func (d *driver) beginStep() clock.Instant {
-	d.output.now, d.hasDatagram = d.readClock(), false
+	now := d.readClock()
+	d.hasFrame = false
+	reseedRandom(&d.random, now)
+	return now
+}
+
+// reseedRandom precedes each step, so that a VM restored with its memory repeats no key or ID.
+// The time in nanoseconds is part of the seed, in case the kernel is not told of the restore.
+func reseedRandom(random *rand.ChaCha8, now clock.Instant) {
 	seed := rawio.ReadSeed()
-	binary.LittleEndian.PutUint64(seed[:], binary.LittleEndian.Uint64(seed[:])^uint64(d.output.now))
-	d.random.Seed(seed)
-	return d.output.now
+	binary.LittleEndian.PutUint64(seed[:], binary.LittleEndian.Uint64(seed[:])^uint64(now))
+	random.Seed(seed)
 }
 
 func (d *driver) endStep(start clock.Instant) {
@@ -185,38 +190,49 @@ func (j *job) Run() {
 	})
 }
 
-func (d *driver) handleDatagram(now clock.Instant, source netip.AddrPort, payload []byte) {
-	d.batcher.recordDatagram(source, !d.hasDatagram)
-	d.hasDatagram = true
-	d.node.HandleDatagram(now, source, payload)
+// signalInput is channel.Attachment.SignalInput. A shard that batches finds its input without it.
+func (d *driver) signalInput() {
+	if d.links.isIndependent.Load() && !d.defersInput.Load() {
+		select {
+		case d.inputArrived <- struct{}{}:
+		default:
+		}
+	}
 }
 
-// readInbox reports whether it ran out of time.
-func (d *driver) readInbox(now clock.Instant) (hasMore bool) {
-	if !d.hasSiblings {
+// readInput passes the node what its Port has received, and reports whether it ran out of time.
+func (d *driver) readInput(now clock.Instant) (hasMore bool) {
+	port := d.node.Links
+	if !port.HasInput() {
+		d.inputReadAt = now
 		return false
 	}
-	d.inboxDrops.Add(d.inbox.takeDroppedCount())
 	start, count := d.readClock(), 0
-	end := start.Add(min(max(start.Sub(d.inboxReadAt), minInboxSlice), maxInboxSlice))
-	hasMore = d.inbox.drain(func(source netip.AddrPort, payload []byte) bool {
-		d.handleDatagram(now, source, payload)
+	end := start.Add(min(max(start.Sub(d.inputReadAt), minInputSlice), maxInputSlice))
+	hasMore = port.ReadInput(now, func(peer link.Peer) bool {
+		if d.hasSiblings { // otherwise the batcher has counted the datagrams
+			d.batcher.recordDatagram(port.Info(peer).Endpoint, !d.hasFrame)
+			d.hasFrame = true
+		}
 		count++
-		return count%datagramsPerClockCheck != 0 || d.readClock() < end
+		return count%framesPerClockCheck != 0 || d.readClock() < end
 	})
-	d.inboxReadAt = d.readClock()
+	d.inputReadAt = d.readClock()
 	return hasMore
 }
 
-// updateCatchUp reports whether the node must not advance yet, because datagrams that arrived during a
-// pause remain. The last of them end most links that it would answer on.
-func (d *driver) updateCatchUp(now clock.Instant, hasBacklog bool) (isCatchingUp bool) {
-	if !hasBacklog || !d.node.DetectResume(now) {
-		d.catchUpUntil = 0
-	} else if d.catchUpUntil == 0 {
-		d.catchUpUntil = now.Add(maxCatchUpDuration)
+// catchUp keeps a machine from advancing while datagrams that arrived during a pause remain. The last of them
+// end most links that it would answer on.
+type catchUp struct{ until clock.Instant }
+
+// update reports whether the machine must wait.
+func (c *catchUp) update(now clock.Instant, isResumingWithBacklog bool) (isCatchingUp bool) {
+	if !isResumingWithBacklog {
+		c.until = 0
+	} else if c.until == 0 {
+		c.until = now.Add(maxCatchUpDuration)
 	}
-	return now < d.catchUpUntil
+	return now < c.until
 }
 
 func (d *driver) advance(now clock.Instant) {
@@ -224,14 +240,14 @@ func (d *driver) advance(now clock.Instant) {
 	if d.stopped {
 		return
 	}
-	hasSocketBacklog, hasInboxBacklog := d.hasSocketBacklog.Load(), d.readInbox(now)
-	if d.updateCatchUp(now, hasSocketBacklog || hasInboxBacklog) {
+	hasSocketBacklog, hasInputBacklog := d.links.hasSocketBacklog.Load(), d.readInput(now)
+	if d.catchUp.update(now, (hasSocketBacklog || hasInputBacklog) && d.node.DetectResume(now)) {
 		d.advanceAt = now.Add(backlogPollInterval)
 		d.setDeadline(d.advanceAt)
 		return
 	}
 	d.node.Advance(now)
-	d.output.flush()
+	linksAdvanceAt, sendAt := d.links.followShard(now, d.node.Links)
 	if err := d.node.Err(); err != nil {
 		d.stop()
 		d.fail(err)
@@ -239,17 +255,14 @@ func (d *driver) advance(now clock.Instant) {
 	}
 	d.processors.adjustCount(now, d.batcher.active)
 	d.batcher.updateMode(now)
-	d.advanceAt = d.node.Deadline()
-	deadline := min(d.advanceAt, d.output.getDeadline())
-	if hasInboxBacklog {
+	d.defersInput.Store(d.hasSiblings && d.batcher.active) // before the check for input, which it keeps from being signalled
+	d.advanceAt = min(d.node.Deadline(), linksAdvanceAt)
+	deadline := min(d.advanceAt, sendAt)
+	if hasInputBacklog || !d.batcher.active && d.node.Links.HasInput() {
 		d.advanceAt, deadline = now, now
 	} else if d.batcher.active && deadline > now {
 		deadline = now.Add(d.batcher.interval)
 		d.advanceAt = deadline
-	}
-	if d.hasSiblings {
-		d.inbox.setPolled(d.batcher.active)
-		d.defersInput.Store(d.batcher.active)
 	}
 	d.setDeadline(deadline)
 	d.lease.extend(now, d.advanceAt, d.node)
@@ -268,11 +281,9 @@ func (d *driver) handleTimer() (suspend bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.deadline = clock.Never
-	d.output.now = d.readClock()
 	// The end of an emulated delay is no event of the node, just as on a real network.
-	if d.output.now < d.advanceAt && !d.batcher.active && !d.stopped {
-		d.output.flush()
-		d.setDeadline(min(d.advanceAt, d.output.getDeadline()))
+	if now := d.readClock(); now < d.advanceAt && !d.batcher.active && !d.stopped && !d.hasSiblings {
+		d.setDeadline(min(d.advanceAt, d.links.sendDelayed(now)))
 		return false
 	}
 	now := d.beginStep()

@@ -11,7 +11,7 @@ import (
 
 func TestRestoredMemoryRepeatsNoRandomNumber(t *testing.T) {
 	d := &driver{
-		systemClock: newSystemClock(newOSClock()), output: &conditionedOutput{}, stepDurations: &counter.Histogram{},
+		systemClock: newSystemClock(newOSClock()), stepDurations: &counter.Histogram{},
 		batcher: batcher{active: true}, // so that a step advances no node
 	}
 	snapshot, drawn := d.random, map[uint64]bool{}
@@ -27,7 +27,7 @@ func TestRestoredMemoryRepeatsNoRandomNumber(t *testing.T) {
 func TestDeferredInputRunsInTheNextBatchOrWhenTheDriverStops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &driver{
-			systemClock: newSystemClock(newOSClock()), output: &conditionedOutput{}, stepDurations: &counter.Histogram{},
+			systemClock: newSystemClock(newOSClock()), stepDurations: &counter.Histogram{},
 			batcher: batcher{active: true}, deferredInputDone: make(chan struct{}, 1),
 		}
 		var runCount, returnCount atomic.Int32

@@ -17,6 +17,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/smallfile"
+	"mosaiccommons.example/hypermesh/internal/transport"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
@@ -39,8 +40,8 @@ func (r *Relay) maintainEndpoints(ctx context.Context) {
 		remembered := saved
 		r.primary.postCompletion(func(clock.Instant) {
 			remembered.Endpoints = r.primary.node.Overlay.ListRememberedEndpoints()
-			remembered.IPv6Endpoints = r.primary.node.Transport.ListIPv6Endpoints(remembered.Endpoints)
 		})
+		r.links.readTransport(func(t *transport.Transport) { remembered.IPv6Endpoints = t.ListIPv6Endpoints(remembered.Endpoints) })
 		if len(remembered.IPv6Endpoints) == 0 { // as during an outage
 			remembered.IPv6Endpoints = saved.IPv6Endpoints
 		}
@@ -52,7 +53,7 @@ func (r *Relay) maintainEndpoints(ctx context.Context) {
 			warnOfOverflow()
 		}
 		local := r.listLocalEndpoints()
-		r.postToAll(func(now clock.Instant, n *node.Node) { n.Transport.SetLocalEndpoints(now, local) })
+		r.links.changeTransport(func(now clock.Instant, t *transport.Transport) { t.SetLocalEndpoints(now, local) })
 		checker.checkReachability(ctx)
 	}
 }
@@ -120,10 +121,8 @@ func (r *Relay) followNames(ctx context.Context) {
 		}
 		if hasChanged := r.names.resolveNames(ctx); hasChanged {
 			known := r.getKnownEndpoints()
-			r.postToAll(func(now clock.Instant, n *node.Node) {
-				n.Transport.SetAdvertised(now, known.advertised)
-				n.Overlay.SetBootstrap(now, known.bootstrap)
-			})
+			r.links.changeTransport(func(now clock.Instant, t *transport.Transport) { t.SetAdvertised(now, known.advertised) })
+			r.postToAll(func(now clock.Instant, n *node.Node) { n.Overlay.SetBootstrap(now, known.bootstrap) })
 		}
 	}
 }

@@ -45,7 +45,6 @@ type groupMachine struct {
 	syncs           counter.Counter // guarded by the mutex of member
 
 	peers      atomic.Pointer[overlay.PeerList] // of the latest leader
-	leading    atomic.Pointer[term]             // whose node runs
 	serving    atomic.Pointer[term]             // which also takes requests
 	isDraining atomic.Bool
 	changes    broadcast // of the route, and of isDraining

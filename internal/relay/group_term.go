@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/api"
+	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/group/grouplink"
@@ -16,7 +17,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/node"
-	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
 const (
@@ -88,7 +88,6 @@ func (m *groupMachine) openTerm() (*term, error) {
 
 func (t *term) configureNode(endpoints knownEndpoints) node.Config {
 	configured := t.Relay.configureNode(t.primary, t.hosted, endpoints)
-	configured.Instance = transport.Instance{Index: groupInstance, Relays: t.machine.host.shardIDs, IsIndependent: true, WithheldFeatures: link.FeatureReplication}
 	configured.IsOwnMachine = t.machine.isOwnMachine
 	configured.Logger = t.logger.With("node", "group")
 	return configured
@@ -190,6 +189,7 @@ func (t *term) startNode() (err error) {
 	configured.Loader, configured.EpochState, configured.FormerPeers = t.newTermLoader(), t.distribution.State(), *m.peers.Load()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	configured.Links = t.attachShard(s, channel.Attachment{Term: t.log.Generation(), WithheldFeatures: link.FeatureReplication})
 	promoted, err := t.standby.Promote(s.beginStep(), configured, groupClock)
 	if err != nil {
 		return err
@@ -198,8 +198,7 @@ func (t *term) startNode() (err error) {
 	t.accounts.coordinator.AddShards(0, s)
 	t.shards.Store(&[]*shard{s})
 	s.stopped = false
-	s.startInbox()
-	m.leading.Store(t)
+	s.awaitInput()
 	t.maintenance.Go(func() { t.accounts.runUntilStopped(t.running, t.systemClock.readClock) })
 	t.maintenance.Go(t.reportLogChanges)
 	t.maintenance.Go(t.maintainSharedPeers)
@@ -283,7 +282,6 @@ func (t *term) close() {
 		return
 	}
 	m := t.machine
-	m.leading.Store(nil)
 	if m.setServing(nil); t.api != nil {
 		t.api.Close()
 	}

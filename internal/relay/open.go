@@ -50,13 +50,16 @@ func (r *Relay) open(ctx context.Context) error {
 	}
 	if r.shardKeys = deriveShardKeys(r.key); r.group != nil {
 		r.machine = newGroupMachine(r, *r.group)
-		r.shardKeys, r.limits.Process.MaxShards = []*identity.PrivateKey{r.key, groupInstance: r.machine.key}, 1
+		r.shardKeys, r.limits.Process.MaxShards = []*identity.PrivateKey{r.key, r.machine.key}, 1
 		if err := r.machine.openLinks(); err != nil {
 			return err
 		}
 	}
 	for _, key := range r.shardKeys {
 		r.shardIDs = append(r.shardIDs, identity.RelayID(key.Public()))
+	}
+	if err := r.openLinks(); err != nil {
+		return err
 	}
 	if err := r.openPusher(ctx); err != nil {
 		return err
@@ -116,7 +119,7 @@ func (r *Relay) openDistribution(ctx context.Context) (err error) {
 	}
 	r.distribution, err = distribution.Open(ctx, distribution.Config{
 		Network: r.network, Key: r.key, ShardKeys: r.shardKeys[1:], CacheDirectory: cacheDirectory, WorkerCommand: r.platform.EpochWorkerCommand,
-		ServeDatagrams: r.primary.streams.Serve, LinkListener: r.linkListener, DialOverLink: r.dialOverLink, ListPeerSources: r.listPeerSources,
+		ServeDatagrams: r.streams.Serve, LinkListener: r.linkListener, DialOverLink: r.dialOverLink, ListPeerSources: r.listPeerSources,
 		StatePath: filepath.Join(r.getDataDirectory(), manifestsFile),
 		Post:      r.primary.postCompletion, Limits: r.limits.Snapshots, Counters: &r.primary.counters, Logger: r.logger,
 	})

@@ -14,7 +14,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
 	"mosaiccommons.example/hypermesh/internal/link"
-	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/portmap"
 	"mosaiccommons.example/hypermesh/internal/problem"
 	"mosaiccommons.example/hypermesh/internal/transport"
@@ -60,7 +59,7 @@ func (c *reachabilityChecker) checkReachability(ctx context.Context) {
 	if c.mapping != nil {
 		report.mapping = fmt.Sprintf(", at port %d, which the router forwards on a request by %s", c.mapping.ExternalPort, c.mapping.Protocol)
 	}
-	c.postToAll(func(now clock.Instant, n *node.Node) { n.Transport.SetVerdict(now, verdict) })
+	c.links.changeTransport(func(now clock.Instant, t *transport.Transport) { t.SetVerdict(now, verdict) })
 	c.primary.postCompletion(func(clock.Instant) { c.reachability = report })
 }
 
@@ -70,7 +69,7 @@ func (c *reachabilityChecker) requestDialBack(ctx context.Context) (distribution
 		port = c.mapping.ExternalPort
 	}
 	result, err := c.distribution.CheckReachability(ctx, port)
-	c.primary.ReadNode(func(n *node.Node) { result.UDP = n.Transport.TakeDialledCount() >= minDialledCount || result.UDP })
+	c.links.readTransport(func(t *transport.Transport) { result.UDP = t.TakeDialledCount() >= minDialledCount || result.UDP })
 	return result, err
 }
 
@@ -112,7 +111,8 @@ func (c *reachabilityChecker) limitInterval(interval time.Duration) time.Duratio
 // addReachability says how the relay is reached. A closed port is a problem unless a tunnel replaces it.
 // The caller holds the mutex of the first shard.
 func (r *Relay) addReachability(status *client.RelayStatus) {
-	reachability := r.primary.node.Transport.GetReachability()
+	var reachability transport.Reachability
+	r.links.readTransport(func(t *transport.Transport) { reachability = t.GetReachability() })
 	status.Reached = reachability.String()
 	if reachability.Obstacle == "" {
 		status.Reached += r.reachability.mapping

@@ -22,6 +22,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/linkconn"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/replica"
+	"mosaiccommons.example/hypermesh/internal/tcpcarrier"
 	"mosaiccommons.example/hypermesh/internal/webpush"
 )
 
@@ -37,18 +38,20 @@ type process struct {
 	logger       *slog.Logger
 	names        *nameTable
 	socket       Socket
+	links        *linkDriver
+	streams      *tcpcarrier.Carrier
 	conditions   atomic.Pointer[conditions]
 	distribution *distribution.Service
 	epochs       *sharedEpochs
 	linkListener *linkconn.Listener
 
-	exchangeCount    atomic.Int64 // see api.Config
-	hasSocketBacklog atomic.Bool  // see driver
+	exchangeCount atomic.Int64 // see api.Config
 }
 
 func newProcess(platform Platform, logger *slog.Logger) *process {
 	p := &process{platform: platform, systemClock: newSystemClock(platform.Clock), logger: logger, linkListener: linkconn.NewListener()}
 	p.conditions.Store(&conditions{})
+	p.links = &linkDriver{systemClock: p.systemClock}
 	return p
 }
 
@@ -216,6 +219,9 @@ func (r *Relay) postToAll(input func(now clock.Instant, n *node.Node)) {
 func (r *Relay) close() {
 	r.fail(nil)
 	r.maintenance.Wait()
+	if r.links.primary == &r.primary.driver { // a term leaves the links to its host
+		r.links.close()
+	}
 	for _, s := range r.listShards() {
 		s.close()
 	}

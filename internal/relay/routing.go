@@ -86,7 +86,7 @@ func (s *shard) sampleRoutes(limit int) client.RouteTable {
 		credit -= result.Total
 		host := s.relayID.String()
 		if entry.Peer != link.NoPeer {
-			host = s.node.Transport.Info(entry.Peer).Relay.String()
+			host = s.node.Links.Info(entry.Peer).Relay.String()
 		}
 		result.Routes = append(result.Routes, client.Route{Address: describeAddress(active, entry.Account), Kind: classifyEntry(entry), RelayID: host})
 	}

@@ -8,27 +8,24 @@ import (
 	"runtime"
 	"slices"
 
+	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/disk"
-	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/linkconn"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/parallel"
-	"mosaiccommons.example/hypermesh/internal/tcpcarrier"
-	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
-// shard is one node of a relay, with its own identity, accounts, log and links. Shards share the
-// relay's socket and epochs, and no lock on the path of a message.
+// shard is one node of a relay, with its own identity, accounts, log and route tables.
+// Shards share the relay's links and epochs.
 type shard struct {
 	driver
 	index       int
 	relayID     identity.RelayID
 	connections *linkconn.Multiplexer
-	streams     *tcpcarrier.Carrier
 	counters    counter.Set // guarded by the driver's mutex
 	cleanups    []func()    // run in reverse order
 }
@@ -44,12 +41,8 @@ type knownEndpoints struct {
 func (r *Relay) newShard(index int) *shard {
 	s := &shard{index: index}
 	s.systemClock, s.fail, s.stopped = r.systemClock, r.fail, true
-	s.hasSocketBacklog, s.inbox, s.deferredInputDone = &r.hasSocketBacklog, newInbox(), make(chan struct{}, 1)
+	s.links, s.conditions, s.inputArrived, s.deferredInputDone = r.links, &r.conditions, make(chan struct{}, 1), make(chan struct{}, 1)
 	s.workers = parallel.NewSpawner(r.limits.Delivery.AgreementWorkers, r.running.Done())
-	s.streams = tcpcarrier.New(r.running, bulk.DialDatagrams, func(from netip.AddrPort, datagram []byte) {
-		s.postCompletion(func(now clock.Instant) { s.node.Transport.HandleStreamDatagram(now, from, datagram) })
-	})
-	s.inboxDrops = s.counters.Register("shard_datagrams_dropped")
 	s.batcher = batcher{fullInterval: r.limits.Process.BatchInterval.Duration, countExchanges: r.countExchangesPerShard}
 	s.stepDurations = s.counters.RegisterHistogram("shard_step_duration")
 	return s
@@ -64,7 +57,7 @@ func (r *Relay) openShard(s *shard, hosted []node.Account, endpoints knownEndpoi
 	}
 	config := r.configureNode(s, hosted, endpoints)
 	config.Keys, config.Data, config.Machine, config.MayHaveRunElsewhere = keys, data, r.identifyMachine(data), r.mayHaveRunElsewhere(s.index)
-	config.FormerPeers = readPeerList(r.getPeerListPath(s.index))
+	config.Links, config.FormerPeers = r.attachShard(s, channel.Attachment{}), readPeerList(r.getPeerListPath(s.index))
 	config.Loader, config.EpochState = r.epochs.newLoader(s.postCompletion), r.distribution.State()
 	if r.machine != nil {
 		config.IsOwnMachine = r.machine.isOwnMachine
@@ -83,28 +76,22 @@ func (r *Relay) openShard(s *shard, hosted []node.Account, endpoints knownEndpoi
 	return nil
 }
 
-// openDriver gives a shard its output and its timer.
-func (r *Relay) openDriver(s *shard) error {
+// openDriver gives a shard its ID and its timer.
+func (r *Relay) openDriver(s *shard) (err error) {
 	s.relayID = r.shardIDs[s.index]
-	sender, err := r.socket.NewSender(&s.counters)
-	if err != nil {
-		return err
-	}
-	s.output = &conditionedOutput{Sender: sender, conditions: &r.conditions, sendToSibling: r.sendToSibling}
 	if s.timer, err = r.platform.Clock.NewTimer(s.handleTimer); err == nil {
 		s.cleanups = append(s.cleanups, s.timer.Close)
 	}
 	return err
 }
 
-// configureNode returns what a node needs besides its log and its epochs.
+// configureNode returns what a node needs besides its Port, its log and its epochs.
 func (r *Relay) configureNode(s *shard, hosted []node.Account, endpoints knownEndpoints) node.Config {
 	config := node.Config{
 		Key: r.shardKeys[s.index], Network: r.network, Accounts: hosted, Limits: r.limits.Limits,
 		Advertise: endpoints.advertised, Bootstrap: endpoints.bootstrap, Remembered: endpoints.remembered.Endpoints, RememberedIPv6: endpoints.remembered.IPv6Endpoints,
-		Instance: transport.Instance{Index: s.index, Relays: r.shardIDs, IsIndependent: r.group != nil}, Hosting: &r.hosting,
-		LocalEndpoints: r.listLocalEndpoints(), Streams: conditionedStreams{s.streams, &r.conditions},
-		Output: s.output, Offload: s.offload, ListRenamed: r.distribution.NewRenameLister(s.postCompletion),
+		ShardIndex: s.index, ShardIDs: r.shardIDs, Hosting: &r.hosting,
+		Offload: s.offload, ListRenamed: r.distribution.NewRenameLister(s.postCompletion),
 		WakeDevice: r.pusher.Wake, Wall: s.readWallClock, Random: &s.random, Counters: &s.counters, Logger: r.logger,
 	}
 	r.accounts.coordinator.ConnectNode(s.index, &config)
@@ -115,9 +102,9 @@ func (r *Relay) configureNode(s *shard, hosted []node.Account, endpoints knownEn
 
 // connectNode adds the protocols that need the process, and schedules the node's first step.
 func (r *Relay) connectNode(s *shard, opened *node.Node) {
-	s.node, s.connections = opened, linkconn.New(r.running, opened.Transport, s.postCompletion, r.linkListener)
-	opened.Transport.Register(link.ProtocolConnection, s.connections)
-	opened.Transport.Register(link.ProtocolImportCancellation, r.destinations.service.NewHandler(s.relayID, opened.ExternalLinks(), opened.Overlay.IsEndpointAllowed))
+	s.node, s.connections = opened, linkconn.New(r.running, opened.Links, s.postCompletion, r.linkListener)
+	opened.Links.Register(link.ProtocolConnection, s.connections)
+	opened.Links.Register(link.ProtocolImportCancellation, r.destinations.service.NewHandler(s.relayID, opened.ExternalLinks(), opened.Overlay.IsEndpointAllowed))
 	s.timer.Reset(0)
 }
 
@@ -139,8 +126,8 @@ func (s *shard) openDirectory(open disk.Opener, path string) (disk.Directory, er
 	return directory, err
 }
 
-// startInbox makes the shard read its inbox from now on. The caller holds the mutex.
-func (s *shard) startInbox() {
+// awaitInput makes the shard read its Port whenever that signals input, from now on. The caller holds the mutex.
+func (s *shard) awaitInput() {
 	if s.hasSiblings {
 		return
 	}
@@ -152,7 +139,7 @@ func (s *shard) startInbox() {
 			select {
 			case <-ctx.Done():
 				return
-			case <-s.inbox.arrived:
+			case <-s.inputArrived:
 				s.postCompletion(func(clock.Instant) {})
 			}
 		}
@@ -169,15 +156,12 @@ func (s *shard) checkReady() (err error) {
 	return err
 }
 
-// close tells the shard's peers and releases its resources. It accepts a shard that failed to open.
+// close releases the shard's resources. It accepts a shard that failed to open.
 func (s *shard) close() {
 	s.mutex.Lock()
 	s.stop()
 	if s.node != nil {
 		s.runDeferredInput(s.beginStep())
-		s.output.isClosing = true
-		s.node.Transport.CloseAll(s.beginStep())
-		s.output.flush()
 		s.node.Replication.Close()
 	}
 	s.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
@@ -27,7 +28,8 @@ const probeAdvanceInterval = 10 * time.Millisecond
 type shardProbe struct {
 	*systemClock
 	mutex      sync.Mutex
-	transport  *transport.Transport // nil once it is closed
+	links      *channel.Switch // nil once it is closed
+	port       *channel.Port
 	output     *conditionedOutput
 	membership *replica.MembershipProbe
 }
@@ -46,28 +48,31 @@ func (r *Relay) openShardProbe(ctx context.Context, index int) (*shardProbe, fun
 		return nil, nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	p := &shardProbe{systemClock: r.systemClock, output: &conditionedOutput{Sender: sender, conditions: &r.conditions, sendToSibling: func([]byte) {}}}
+	p := &shardProbe{systemClock: r.systemClock, output: &conditionedOutput{Sender: sender, conditions: &r.conditions}}
 	streams := tcpcarrier.New(ctx, bulk.DialDatagrams, func(from netip.AddrPort, datagram []byte) {
-		p.runStep(func(now clock.Instant) { p.transport.HandleStreamDatagram(now, from, datagram) })
+		p.runStep(func(now clock.Instant) {
+			p.links.UseTransport(func(t *transport.Transport) { t.HandleStreamDatagram(now, from, datagram) })
+		})
 	})
-	p.transport = transport.New(transport.Config{
+	p.links = channel.NewSwitch(channel.Config{Transport: transport.Config{
 		Key: r.shardKeys[index], NetworkID: r.network.ID(), Limits: transport.DefaultLimits(), Random: rand.NewChaCha8(rawio.ReadSeed()),
 		Counters: counters, Output: p.output, Streams: conditionedStreams{streams, &r.conditions},
-	})
-	p.membership = replica.NewMembershipProbe(r.shardKeys[index], p.transport)
-	p.transport.Register(link.ProtocolReplica, p.membership)
+	}})
+	p.port = p.links.Attach(p.readClock(), channel.Attachment{Key: r.shardKeys[index], Counters: counters})
+	p.membership = replica.NewMembershipProbe(r.shardKeys[index], p.port)
+	p.port.Register(link.ProtocolReplica, p.membership)
 	var workers sync.WaitGroup
 	workers.Go(func() { _ = socket.Receive(p.handleDatagrams) }) // after a failure, peers count as silent
 	workers.Go(func() {
 		for clock.Sleep(ctx, probeAdvanceInterval) {
-			p.runStep(p.advanceTransport)
+			p.runStep(p.advanceLinks)
 		}
 	})
 	return p, func() {
 		p.runStep(func(now clock.Instant) {
 			p.output.isClosing = true
-			p.transport.CloseAll(now)
-			p.transport = nil
+			p.links.CloseAll(now)
+			p.links = nil
 		})
 		cancel()
 		socket.Close()
@@ -79,19 +84,22 @@ func (r *Relay) openShardProbe(ctx context.Context, index int) (*shardProbe, fun
 func (p *shardProbe) runStep(input func(now clock.Instant)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.transport != nil {
+	if p.links != nil {
 		p.output.now = p.readClock()
 		input(p.output.now)
 		p.output.flush()
 	}
 }
 
-func (p *shardProbe) advanceTransport(now clock.Instant) { p.transport.Advance(now) }
+func (p *shardProbe) advanceLinks(now clock.Instant) {
+	p.port.ReadAllInput(now)
+	p.links.Advance(now)
+}
 
 func (p *shardProbe) handleDatagrams(batch []udp.Datagram, _ bool) {
 	p.runStep(func(now clock.Instant) {
 		for _, datagram := range batch {
-			p.transport.HandleDatagram(now, datagram.Endpoint, datagram.Payload)
+			p.links.HandleDatagram(now, datagram.Endpoint, datagram.Payload)
 		}
 	})
 }
@@ -104,9 +112,9 @@ func (p *shardProbe) queryPeers(peers map[identity.RelayID]link.Info) (silentCou
 				continue
 			}
 			silentCount++
-			p.transport.Connect(now, info.Advertised, id)
+			p.port.Connect(now, info.Advertised, id)
 			if info.Alternative.IsValid() {
-				p.transport.Connect(now, info.Alternative, id)
+				p.port.Connect(now, info.Alternative, id)
 			}
 		}
 		membership = p.membership.GetSealedMembership()

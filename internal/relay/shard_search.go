@@ -240,7 +240,7 @@ func (search *shardSearch) collectPeers(peers map[identity.RelayID]link.Info) {
 	for _, s := range search.relay.listShards() {
 		s.ReadNode(func(n *node.Node) {
 			for peer := range n.ExternalLinks().Peers() {
-				info := n.Transport.Info(peer)
+				info := n.Links.Info(peer)
 				peers[info.Relay] = info
 			}
 		})

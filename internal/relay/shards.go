@@ -68,7 +68,11 @@ func (r *Relay) startShards(hosted [][]node.Account) error {
 	endpoints := r.getKnownEndpoints()
 	existing, added := r.listShards(), make([]*shard, len(hosted))
 	if len(existing)+len(added) > 1 || r.machine != nil {
-		r.primary.ReadNode(func(*node.Node) { r.primary.processors.useAll() })
+		r.primary.ReadNode(func(*node.Node) {
+			r.primary.processors.useAll()
+			r.primary.awaitInput()
+			r.links.becomeIndependent()
+		})
 	}
 	for offset := range added {
 		added[offset] = r.primary
@@ -109,9 +113,9 @@ func (r *Relay) linkShards(all []*shard) {
 		r.sharedKeys = sealing.NewSharedKeys()
 	}
 	for _, s := range all {
-		s.postCompletion(func(now clock.Instant) {
-			s.startInbox()
-			s.node.SetShardCount(now, len(all))
+		s.postCompletion(func(clock.Instant) {
+			s.awaitInput()
+			s.node.SetShardCount(len(all))
 			s.node.Delivery.ShareKeys(r.sharedKeys)
 		})
 	}

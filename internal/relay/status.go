@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/problem"
+	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
 // ReadVersion returns the module version that this program was built from.
@@ -54,6 +55,7 @@ func (r *Relay) GetStatus() client.RelayStatus {
 	r.pusher.AddCounters(status.Counters)
 	status.Histograms = describeHistograms(histograms)
 	api.AddProblems(&status, mergeProblems(problems)...)
+	r.addLinks(&status)
 	if accountsError != nil && (status.Ready || len(shards) > 1) {
 		status.Ready = false
 		api.AddProblems(&status, describeNotReady(accountsError))
@@ -66,6 +68,18 @@ func (r *Relay) GetStatus() client.RelayStatus {
 		r.addReachability(&status)
 	})
 	return status
+}
+
+func (r *Relay) addLinks(status *client.RelayStatus) {
+	r.links.readTransport(func(t *transport.Transport) {
+		status.Links, status.LinkBusySeconds = t.PeerCount(), r.links.busyTime.Seconds()
+		for count := range r.links.counters.All() {
+			status.Counters[count.Key()] += count.Value
+		}
+		if err := t.GetVersionMismatch(r.systemClock.readClock()); err != nil {
+			api.AddProblems(status, problem.New(problem.WireVersionMismatch, "Links: %v.", err))
+		}
+	})
 }
 
 func describeNotReady(reason error) problem.Problem {
@@ -111,7 +125,7 @@ func describeHistograms(histograms map[string]*counter.Histogram) map[string]cli
 func (s *shard) addTotals(status *client.RelayStatus, isSpare bool) (problems []problem.Problem) {
 	delivery, refusal := s.node.Delivery.Status(), s.node.CheckReady(s.readClock())
 	described := client.Shard{
-		RelayID: s.relayID.String(), Ready: refusal == nil && !isSpare, Accounts: delivery.Accounts, Peers: s.node.CountOtherRelays(),
+		RelayID: s.relayID.String(), Ready: refusal == nil && !isSpare, Accounts: delivery.Accounts, Peers: s.node.Links.CountRemotePeers(),
 		PendingMessages: delivery.PendingMessages, BusySeconds: s.busyTime.Seconds(),
 		StoredBytes: uint64(delivery.StoredBytes), StorageLimitBytes: uint64(delivery.StorageLimitBytes),
 	}
@@ -127,9 +141,6 @@ func (s *shard) addTotals(status *client.RelayStatus, isSpare bool) (problems []
 	}
 	if refusal != nil && !isSpare {
 		status.Ready, problems = false, []problem.Problem{describeNotReady(refusal)}
-	}
-	if err := s.node.Transport.GetVersionMismatch(s.readClock()); err != nil {
-		problems = append(problems, problem.New(problem.WireVersionMismatch, "Links: %v.", err))
 	}
 	return problems
 }
@@ -181,7 +192,7 @@ func (r *Relay) ListPeers() (peers []client.Peer) {
 
 func appendPeers(peers []client.Peer, n *node.Node) []client.Peer {
 	for peer := range n.ExternalLinks().Peers() {
-		info, state := n.Transport.Info(peer), "up"
+		info, state := n.Links.Info(peer), "up"
 		if info.Silent {
 			state = "silent"
 		}

@@ -32,8 +32,8 @@ type Config struct {
 	// Offload runs work on any goroutine, and then done under the driver's mutex.
 	Offload   func(work func(), done func(now clock.Instant))
 	LateTails LateTailHandler
-	// IdentifyRelay, if set, is overlay.Overlay.IdentifyRelay.
-	IdentifyRelay func(shard identity.RelayID) (relay identity.RelayID, isKnown bool)
+	// FindProcess, if set, is channel.Port.FindProcess.
+	FindProcess func(shard identity.RelayID) (process identity.RelayID, isKnown bool)
 	// GetOwnStallTime, if set, returns when the own log's write in progress counts as stalled, or clock.Never without one.
 	GetOwnStallTime func() clock.Instant
 	// IsBootstrap reports whether endpoint is one of the bootstrap endpoints.

@@ -7,6 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
 // newAccessPlan gives 80 relays the kinds of access in turn, with small route tables and an epoch change.
@@ -45,7 +46,7 @@ func runWithLossOfGateway(t *testing.T, plan *Plan) (result *Result, maxLatency 
 	}
 	clientCounts, victim := map[*simnet.Host]int{}, w.relays[bootstrapCount]
 	for _, r := range w.relays {
-		clientCounts[w.network.FindHost(r.node.Transport.GetReachability().Gateway)]++
+		r.links.UseTransport(func(links *transport.Transport) { clientCounts[w.network.FindHost(links.GetReachability().Gateway)]++ })
 	}
 	for _, r := range w.relays[bootstrapCount:] {
 		if clientCounts[r.Host] > clientCounts[victim.Host] {

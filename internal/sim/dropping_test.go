@@ -151,8 +151,8 @@ func runWithDroppingRelay(t *testing.T, plan *Plan, policy dropPolicy) (result *
 		t.Fatalf("the mesh did not start: %v", err)
 	}
 	last := w.relays[len(w.relays)-1]
-	handler := &droppingHandler{Handler: last.node.Forwarder, dropPolicy: policy, links: last.node.Transport, random: rand.New(last.NewRandom())}
-	last.node.Transport.Register(link.ProtocolForward, handler)
+	handler := &droppingHandler{Handler: last.node.Forwarder, dropPolicy: policy, links: last.node.Links, random: rand.New(last.NewRandom())}
+	last.node.Links.Register(link.ProtocolForward, handler)
 	w.runTrace(t.Context())
 	if result, err = w.buildResult(); err != nil {
 		t.Fatal(err)

@@ -12,7 +12,9 @@ import (
 
 	sdk "mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/accounts"
+	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -24,6 +26,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/replica"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
 // restartDelay is how long a service manager waits before it restarts a relay that exited.
@@ -48,11 +51,13 @@ type relay struct {
 	bootedAt  time.Duration // offset of the first start after the latest reboot; 0 without one
 
 	// These are nil while the process is down.
-	running     []*shard   // a prefix of shards
-	node        *node.Node // of the first shard
-	coordinator *accounts.Coordinator
-	hosting     *node.HostingIndex
-	commands    []*command // that it has not answered
+	running      []*shard   // a prefix of shards
+	node         *node.Node // of the first shard
+	links        *channel.Switch
+	linkCounters *counter.Set
+	coordinator  *accounts.Coordinator
+	hosting      *node.HostingIndex
+	commands     []*command // that it has not answered
 
 	pastCounts   map[string]uint64 // of earlier processes
 	hasInput     bool              // a driver calls Advance after every batch of inputs
@@ -112,8 +117,8 @@ func (r *relay) deriveAccounts(hosted []workload.Account) {
 func (r *relay) canDownloadFrom(source epoch.Source) bool {
 	if !source.Endpoint.IsValid() {
 		return slices.ContainsFunc(r.running, func(s *shard) bool {
-			peer := s.node.Transport.FindByTag(source.Relay.Tag())
-			return peer != link.NoPeer && !s.node.Transport.Info(peer).Silent
+			peer := s.node.Links.FindByTag(source.Relay.Tag())
+			return peer != link.NoPeer && !s.node.Links.Info(peer).Silent
 		})
 	}
 	return r.CanDial(source.Endpoint) && r.canExchangeWith(r.world.network.FindHost(source.Endpoint))
@@ -160,6 +165,7 @@ func (r *relay) startProcess() {
 		Offload: func(work func(), done func()) { r.Offload(work, func(clock.Instant) { r.hasInput = true; done() }) },
 		Random:  r.NewRandom(), Wall: r.Wall, Logger: r.logger,
 	})
+	r.openLinks()
 	hosted, err := r.coordinator.PlaceRecords(r.keyFiles.accounts.listRecords(), max(r.keyFiles.shardCount, r.files.shardCount))
 	if err == nil {
 		err = r.startShards(hosted)
@@ -176,6 +182,9 @@ func (r *relay) startProcess() {
 // readCounters returns the sums over the running shards.
 func (r *relay) readCounters() map[string]uint64 {
 	counts := map[string]uint64{}
+	if r.links != nil {
+		history.AddCounts(counts, r.linkCounters.Values())
+	}
 	for _, s := range r.running {
 		history.AddCounts(counts, s.counters.Values())
 	}
@@ -197,7 +206,7 @@ func (r *relay) stopProcess() {
 		s.node = nil
 	}
 	wasRunning := r.node != nil
-	r.running, r.node, r.coordinator, r.hosting, r.isServing, r.hasBeenReady = nil, nil, nil, nil, false, false
+	r.running, r.node, r.links, r.coordinator, r.hosting, r.isServing, r.hasBeenReady = nil, nil, nil, nil, nil, false, false
 	if !wasRunning {
 		return
 	}
@@ -234,16 +243,12 @@ func (r *relay) handleExit(err error) {
 func (r *relay) HandleDatagram(now clock.Instant, from netip.AddrPort, datagram []byte) {
 	r.hasInput = true
 	r.fingerprint = crc32.Update(r.fingerprint^uint32(now), fingerprintTable, datagram)
-	for _, s := range r.selectShards(datagram) {
-		s.node.HandleDatagram(now, from, datagram)
-	}
+	r.links.HandleDatagram(now, from, datagram)
 }
 
 func (r *relay) HandleStreamDatagram(now clock.Instant, from netip.AddrPort, datagram []byte) {
 	r.hasInput = true
-	for _, s := range r.selectShards(datagram) {
-		s.node.Transport.HandleStreamDatagram(now, from, datagram)
-	}
+	r.links.UseTransport(func(t *transport.Transport) { t.HandleStreamDatagram(now, from, datagram) })
 }
 
 var fingerprintTable = crc32.MakeTable(crc32.Castagnoli)
@@ -252,8 +257,11 @@ func (r *relay) Deadline() clock.Instant {
 	if r.hasInput {
 		return 0
 	}
-	deadline := r.coordinator.Deadline()
+	deadline := min(r.coordinator.Deadline(), r.links.Deadline())
 	for _, s := range r.running {
+		if s.node.Links.HasInput() {
+			deadline = min(deadline, s.inputAt)
+		}
 		deadline = min(deadline, s.node.Deadline())
 	}
 	return deadline
@@ -263,12 +271,16 @@ func (r *relay) Advance(now clock.Instant) {
 	r.coordinator.Advance(now)
 	r.hasInput = false
 	for _, s := range r.running {
+		if s.inputAt <= now {
+			s.node.Links.ReadAllInput(now)
+		}
 		s.node.Advance(now)
 		if err := s.node.Err(); err != nil {
 			r.handleExit(err)
 			return
 		}
 	}
+	r.links.Advance(now)
 	if !r.isServing && r.node.IsRecovered() {
 		r.isServing = true
 		for _, c := range r.clients {

@@ -87,7 +87,7 @@ func (w *world) measureWarmup(ctx context.Context) {
 		final := readTraffic(r)
 		w.result.DatagramsPerSecond.addSample(float64(final.datagrams-initial[index].datagrams)/seconds, count)
 		w.result.BytesPerSecond.addSample(float64(final.bytes-initial[index].bytes)/seconds, count)
-		w.result.Peers.addSample(float64(r.node.Transport.PeerCount()), count)
+		w.result.Peers.addSample(float64(r.node.Links.CountRemotePeers()), count)
 		w.result.RouteEntries.addSample(float64(r.node.Overlay.Table(r.node.Epochs.Active()).Len()), count)
 	}
 }

@@ -8,19 +8,19 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/accounts"
+	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/replica"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
-// siblingLatency is how long a datagram takes between two shards of one relay.
-const siblingLatency = 20 * time.Microsecond
+// handoffLatency is how long input takes to reach a shard that runs on a thread of its own.
+const handoffLatency = 20 * time.Microsecond
 
 // shard is one node that a relay can run, with its parts of the keys and data directories.
 type shard struct {
@@ -31,6 +31,7 @@ type shard struct {
 
 	node     *node.Node // nil unless the shard runs
 	counters *counter.Set
+	inputAt  clock.Instant // when it reads what its Port has
 }
 
 func newShard(r *relay, index int) *shard {
@@ -51,27 +52,31 @@ func (s *shard) openNode(hosted []node.Account) (err error) {
 	config := node.Config{
 		Key: s.key, Network: w.publisher.Network, Accounts: hosted, Limits: w.plan.Limits, Remembered: r.files.remembered, FormerPeers: r.files.peerLists[s.index],
 		Bootstrap: slices.DeleteFunc(slices.Clone(w.bootstrap), func(endpoint netip.AddrPort) bool { return w.network.FindHost(endpoint) == r.Host }),
-		Output:    r, Keys: s.keys, Data: s.data, Loader: &r.loader, ListRenamed: r.loader.ListRenamed, Offload: r.Offload,
-		LocalEndpoints: r.ListLocalEndpoints(), Streams: r.Streams(), EpochState: r.files.epochState,
-		Wall: r.Wall, Random: r.NewRandom(), Counters: s.counters, Logger: r.logger,
+		Links:     r.links.Attach(r.Now(), channel.Attachment{Key: s.key, Counters: s.counters, SignalInput: s.scheduleInput}),
+		Keys:      s.keys, Data: s.data, Loader: &r.loader, ListRenamed: r.loader.ListRenamed, Offload: r.Offload,
+		EpochState: r.files.epochState,
+		Wall:       r.Wall, Random: r.NewRandom(), Counters: s.counters, Logger: r.logger,
 	}
 	r.coordinator.ConnectNode(s.index, &config)
 	if len(r.shards) > 1 {
-		config.Instance, config.Hosting = transport.Instance{Index: s.index, Relays: r.shardIDs}, r.hosting
+		config.ShardIndex, config.ShardIDs, config.Hosting = s.index, r.shardIDs, r.hosting
 	}
 	if s.index == 0 {
 		config.SaveEpochState = func(state []byte) { r.files.epochState = state }
 	} else {
 		config.Logger, config.MayHaveRunElsewhere = r.logger.With("shard", s.index), !r.coordinator.GetPlacement().WasAddedEmpty(s.index)
 	}
-	if len(w.relays) >= largeRelayCount {
-		config.KeyAgreement = simnet.NewConstantAgreement()
-	}
 	if s.node, err = node.New(r.Now(), config); err != nil {
 		return err
 	}
 	s.node.SetBoot(clock.Boot{ID: uint32(r.bootID<<16) | uint32(r.Index)})
 	return nil
+}
+
+func (s *shard) scheduleInput() {
+	if s.inputAt = s.relay.Now(); len(s.relay.running) > 1 {
+		s.inputAt = s.inputAt.Add(handoffLatency)
+	}
 }
 
 // RunStep implements accounts.Shard.
@@ -100,7 +105,7 @@ func (r *relay) startShards(hosted [][]node.Account) error {
 	r.coordinator.AddShards(firstIndex, added...)
 	for _, s := range r.running {
 		if len(r.running) > 1 {
-			s.node.SetShardCount(r.Now(), len(r.running))
+			s.node.SetShardCount(len(r.running))
 		}
 	}
 	return nil
@@ -134,28 +139,22 @@ func (r *relay) MeasureUsage() accounts.Usage { return accounts.Usage{} }
 // Fail implements accounts.Process.
 func (r *relay) Fail(cause error) { r.scheduleInput(0, func(clock.Instant) { r.handleExit(cause) }) }
 
-// Commit implements transport.Output, and keeps the datagrams between shards off the network.
-func (r *relay) Commit(to netip.AddrPort, size int) {
-	if to != link.SiblingEndpoint {
-		r.Host.Commit(to, size)
-		return
+// openLinks builds the Switch of a process that starts.
+func (r *relay) openLinks() {
+	w := r.world
+	r.linkCounters = new(counter.Set)
+	config := transport.Config{
+		Key: r.shards[0].key, NetworkID: w.publisher.Network.ID(), LocalEndpoints: r.ListLocalEndpoints(), Output: r.Host, Streams: r.Streams(),
+		Offload: r.Offload, Random: r.NewRandom(), Counters: r.linkCounters, Logger: r.logger,
 	}
-	datagram := slices.Clone(r.Reserve()[:size])
-	r.After(siblingLatency, func() { r.HandleDatagram(r.Now(), link.SiblingEndpoint, datagram) })
-}
-
-// selectShards returns the shards that datagram is for, as package relay does.
-func (r *relay) selectShards(datagram []byte) []*shard {
-	switch index := transport.SelectInstance(datagram, r.shardIDs); {
-	case index == transport.AllInstances:
-		return r.running
-	case index < len(r.running):
-		return r.running[index : index+1]
-	case transport.IsInitiation(datagram):
-		r.coordinator.ReportUsedShard(index)
-		return nil
+	if len(w.relays) >= largeRelayCount {
+		config.KeyAgreement = simnet.NewConstantAgreement()
 	}
-	return r.running[:1]
+	r.links = node.NewSwitch(w.plan.Limits, channel.Config{Transport: config, HandleUnknownShard: func(tag identity.RelayTag) {
+		if index := slices.IndexFunc(r.shardIDs, func(id identity.RelayID) bool { return id.Tag() == tag }); index >= 0 {
+			r.coordinator.ReportUsedShard(index)
+		}
+	}})
 }
 
 // findNode returns the shard to which the API gives the requests for the account with handle.

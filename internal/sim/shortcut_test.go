@@ -75,8 +75,8 @@ func (h falseHome) HandleFrame(now clock.Instant, source link.Peer, frame []byte
 
 // misdirectEntries points the entry of every account at one peer, which hosts few of them.
 func misdirectEntries(now clock.Instant, n *node.Node) {
-	peer := slices.Min(slices.Collect(n.Transport.Peers()))
-	home, snapshot := shortcut.Home{Tag: n.Transport.Info(peer).Relay.Tag()}, n.Epochs.Active().Snapshot
+	peer := slices.Min(slices.Collect(n.Links.Peers()))
+	home, snapshot := shortcut.Home{Tag: n.Links.Info(peer).Relay.Tag()}, n.Epochs.Active().Snapshot
 	for account := range graph.Index(snapshot.AccountCount()) {
 		n.Shortcuts.RecordReceipt(now, snapshot.ID(account), home)
 	}
@@ -96,7 +96,7 @@ func TestWrongEntriesCostAtMostARetry(t *testing.T) {
 				r.scheduleInput(offset, func(now clock.Instant) { misdirectEntries(now, r.node) })
 			}
 			if isDropping {
-				r.node.Transport.Register(link.ProtocolForward, falseHome{r.node.Forwarder, r})
+				r.node.Links.Register(link.ProtocolForward, falseHome{r.node.Forwarder, r})
 			}
 		}
 		w.runTrace(t.Context())

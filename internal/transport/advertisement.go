@@ -43,11 +43,8 @@ func readAdvertisement(reader *wire.Reader) (a advertisement) {
 // checkScope returns the zero endpoint for one that is more local than the peer's own source. It would
 // direct connections into this relay's host or network.
 func (s *session) checkScope(packed packedEndpoint) netip.AddrPort {
-	endpoint, minScope := packed.unpack(), max(link.GetScope(s.endpoint), link.ScopeHost)
-	if s.isSibling {
-		minScope = link.ScopeHost
-	}
-	if link.GetScope(endpoint) < minScope {
+	endpoint := packed.unpack()
+	if link.GetScope(endpoint) < max(link.GetScope(s.endpoint), link.ScopeHost) {
 		return netip.AddrPort{}
 	}
 	return endpoint
@@ -56,7 +53,7 @@ func (s *session) checkScope(packed packedEndpoint) netip.AddrPort {
 // updateAdvertised follows a change of the peer's advertisement or source.
 func (s *session) updateAdvertised() {
 	advertised := s.checkScope(s.advertisement.endpoint)
-	isSourceBetter := s.advertisement.kind == advertisesObserved && !s.isSibling && getFamily(s.endpoint) == getFamily(advertised)
+	isSourceBetter := s.advertisement.kind == advertisesObserved && getFamily(s.endpoint) == getFamily(advertised)
 	if !advertised.IsValid() || isSourceBetter {
 		advertised = s.endpoint
 	}
@@ -235,7 +232,7 @@ func (t *Transport) sendAdvertisement(now clock.Instant, s *session) {
 func (t *Transport) appendOffer(payload []byte, s *session) []byte {
 	observed := packEndpoint(s.endpoint)
 	payload = append(t.own.advertisement.appendTo(payload), observed[:]...)
-	return binary.LittleEndian.AppendUint64(payload, uint64(link.SupportedFeatures&^t.instance.WithheldFeatures))
+	return binary.LittleEndian.AppendUint64(payload, uint64(link.SupportedFeatures))
 }
 
 func (s *session) readOffer(reader *wire.Reader) {
@@ -243,6 +240,3 @@ func (s *session) readOffer(reader *wire.Reader) {
 	reader.Fill(s.observed[:])
 	s.features = link.Features(reader.Uint64()) & link.SupportedFeatures
 }
-
-// IsAdvertisingGateway reports whether the advertised endpoint is that of a gateway.
-func (t *Transport) IsAdvertisingGateway() bool { return t.own.advertisement.kind == advertisesGateway }

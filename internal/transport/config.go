@@ -52,7 +52,7 @@ type Config struct {
 	// AdmitTransit, if set, charges a datagram that the relay passes on as a gateway, or refuses it.
 	AdmitTransit func(now clock.Instant, size int) bool
 	Streams      StreamOutput // optional
-	Instance     Instance
+	Multiplexer  Multiplexer  // optional
 	Limits       Limits
 	Logger       *slog.Logger // nil discards
 	Random       *rand.ChaCha8

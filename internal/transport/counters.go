@@ -2,27 +2,30 @@ package transport
 
 import "mosaiccommons.example/hypermesh/internal/counter"
 
+const refusedCounterName = "link_requests_refused"
+
 type counters struct {
-	datagramsSent       *counter.Counter
-	datagramsReceived   *counter.Counter
-	bytesSent           *counter.Counter
-	bytesReceived       *counter.Counter
-	framesSent          *counter.Counter
-	framesReceived      *counter.Counter
-	framesSkipped       *counter.Counter
-	congestionEvents    *counter.Counter
-	probesSent          *counter.Counter
-	probesDeferred      *counter.Counter
-	keepalivesSent      *counter.Counter
-	refreshesSent       *counter.Counter
-	silences            *counter.Counter
-	handshakesStarted   *counter.Counter
-	handshakesAbandoned *counter.Counter
-	cookiesSent         *counter.Counter
-	endpointChanges     *counter.Counter
-	tunnelsOpened       *counter.Counter
-	datagramsTunnelled  *counter.Counter
-	opened              *counter.Counter
+	datagramsSent        *counter.Counter
+	datagramsReceived    *counter.Counter
+	bytesSent            *counter.Counter
+	bytesReceived        *counter.Counter
+	framesSent           *counter.Counter
+	framesReceived       *counter.Counter
+	framesSkipped        *counter.Counter
+	congestionEvents     *counter.Counter
+	probesSent           *counter.Counter
+	probesDeferred       *counter.Counter
+	keepalivesSent       *counter.Counter
+	refreshesSent        *counter.Counter
+	silences             *counter.Counter
+	handshakesStarted    *counter.Counter
+	handshakesAbandoned  *counter.Counter
+	handshakesRedirected *counter.Counter
+	cookiesSent          *counter.Counter
+	endpointChanges      *counter.Counter
+	tunnelsOpened        *counter.Counter
+	datagramsTunnelled   *counter.Counter
+	opened               *counter.Counter
 
 	rejectedMalformed      *counter.Counter
 	rejectedVersion        *counter.Counter
@@ -41,9 +44,6 @@ type counters struct {
 	rejectedTunnelBudget   *counter.Counter
 	rejectedReceiveBuffer  *counter.Counter
 
-	refusedSendBuffer   *counter.Counter
-	refusedFrameSize    *counter.Counter
-	refusedNoLink       *counter.Counter
 	refusedConnectQueue *counter.Counter
 	refusedEndpoint     *counter.Counter
 
@@ -59,30 +59,30 @@ type counters struct {
 func registerCounters(set *counter.Set) counters {
 	const (
 		rejected = "link_datagrams_rejected"
-		refused  = "link_requests_refused"
 		closed   = "link_closed"
 	)
 	return counters{
-		datagramsSent:       set.Register("link_datagrams_sent"),
-		datagramsReceived:   set.Register("link_datagrams_received"),
-		bytesSent:           set.Register("link_bytes_sent"),
-		bytesReceived:       set.Register("link_bytes_received"),
-		framesSent:          set.Register("link_frames_sent"),
-		framesReceived:      set.Register("link_frames_received"),
-		framesSkipped:       set.Register("link_frames_skipped"),
-		congestionEvents:    set.Register("link_congestion_events"),
-		probesSent:          set.Register("link_probes_sent"),
-		probesDeferred:      set.Register("link_probes_deferred"),
-		keepalivesSent:      set.Register("link_keepalives_sent"),
-		refreshesSent:       set.Register("link_refreshes_sent"),
-		silences:            set.Register("link_silences"),
-		handshakesStarted:   set.Register("link_handshakes_started"),
-		handshakesAbandoned: set.Register("link_handshakes_abandoned"),
-		cookiesSent:         set.Register("link_cookies_sent"),
-		endpointChanges:     set.Register("link_endpoint_changes"),
-		tunnelsOpened:       set.Register("link_tunnels_opened"),
-		datagramsTunnelled:  set.Register("link_datagrams_tunnelled"),
-		opened:              set.Register("link_opened"),
+		datagramsSent:        set.Register("link_datagrams_sent"),
+		datagramsReceived:    set.Register("link_datagrams_received"),
+		bytesSent:            set.Register("link_bytes_sent"),
+		bytesReceived:        set.Register("link_bytes_received"),
+		framesSent:           set.Register("link_frames_sent"),
+		framesReceived:       set.Register("link_frames_received"),
+		framesSkipped:        set.Register("link_frames_skipped"),
+		congestionEvents:     set.Register("link_congestion_events"),
+		probesSent:           set.Register("link_probes_sent"),
+		probesDeferred:       set.Register("link_probes_deferred"),
+		keepalivesSent:       set.Register("link_keepalives_sent"),
+		refreshesSent:        set.Register("link_refreshes_sent"),
+		silences:             set.Register("link_silences"),
+		handshakesStarted:    set.Register("link_handshakes_started"),
+		handshakesAbandoned:  set.Register("link_handshakes_abandoned"),
+		handshakesRedirected: set.Register("link_handshakes_redirected"),
+		cookiesSent:          set.Register("link_cookies_sent"),
+		endpointChanges:      set.Register("link_endpoint_changes"),
+		tunnelsOpened:        set.Register("link_tunnels_opened"),
+		datagramsTunnelled:   set.Register("link_datagrams_tunnelled"),
+		opened:               set.Register("link_opened"),
 
 		rejectedMalformed:      set.RegisterCause(rejected, "malformed"),
 		rejectedVersion:        set.RegisterCause(rejected, "version"),
@@ -101,11 +101,8 @@ func registerCounters(set *counter.Set) counters {
 		rejectedTunnelBudget:   set.RegisterCause(rejected, "tunnel_budget"),
 		rejectedReceiveBuffer:  set.RegisterCause(rejected, "receive_buffer"),
 
-		refusedSendBuffer:   set.RegisterCause(refused, "send_buffer"),
-		refusedFrameSize:    set.RegisterCause(refused, "frame_size"),
-		refusedNoLink:       set.RegisterCause(refused, "no_link"),
-		refusedConnectQueue: set.RegisterCause(refused, "connect_queue"),
-		refusedEndpoint:     set.RegisterCause(refused, "endpoint"),
+		refusedConnectQueue: set.RegisterCause(refusedCounterName, "connect_queue"),
+		refusedEndpoint:     set.RegisterCause(refusedCounterName, "endpoint"),
 
 		closedLocally:   set.RegisterCause(closed, "locally"),
 		closedByPeer:    set.RegisterCause(closed, "by_peer"),

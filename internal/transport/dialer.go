@@ -11,7 +11,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -55,6 +54,7 @@ type dialState struct {
 	handshake     *handshake // nil until the responder's key is known
 	message       []byte     // nil until it has been computed
 	wasDeferred   bool
+	isRedirected  bool // it replaces a handshake with a shard of this process
 	isStreamTrial bool
 	isComputing   bool // an agreementStep owns handshake
 	cookie        [cookieSize]byte
@@ -92,9 +92,6 @@ func (d *dialer) remove(s *session) {
 // Connect implements link.Links.
 func (t *Transport) Connect(now clock.Instant, endpoint netip.AddrPort, expected identity.RelayID) {
 	target := dialTarget{wire.UnmapEndpoint(endpoint), expected}
-	if t.instance.isSibling(expected) {
-		target.endpoint = link.SiblingEndpoint
-	}
 	if _, exists := t.dialer.targets[target]; exists || !t.needsHandshake(now, target) {
 		return
 	}
@@ -151,14 +148,16 @@ func (t *Transport) startQueuedHandshakes(now clock.Instant) {
 	}
 }
 
-func (t *Transport) startHandshake(now clock.Instant, target dialTarget) {
+func (t *Transport) startHandshake(now clock.Instant, target dialTarget) *dialState {
 	t.counters.handshakesStarted.Increment()
 	t.dialer.rate.Charge(now, 1)
-	s := t.addSession(&session{state: stateDialing, endpoint: target.endpoint, openedAt: now, dial: &dialState{target: target}})
+	dial := &dialState{target: target}
+	s := t.addSession(&session{state: stateDialing, endpoint: target.endpoint, openedAt: now, dial: dial})
 	t.dialer.add(s)
 	if target.relay == (identity.RelayID{}) || t.prepareInitiation(now, s, target.relay) {
 		t.retryHandshake(now, s)
 	}
+	return dial
 }
 
 // prepareInitiation has the first Noise message for relay computed and sent. On failure it removes s.
@@ -216,7 +215,7 @@ func (s *session) getHandshakeTimeout() time.Duration {
 func (t *Transport) sendOnDialPaths(now clock.Instant, s *session) {
 	endpoint := t.chooseDialEndpoint(s)
 	t.sendOpening(now, s, path{endpoint: endpoint})
-	if t.canSendTo(endpoint) || endpoint == link.SiblingEndpoint {
+	if t.canSendTo(endpoint) {
 		return
 	}
 	if t.tunnel.gateway != nil && !t.tunnel.gateway.isSilent {
@@ -252,7 +251,7 @@ func (t *Transport) sendInitiation(now clock.Instant, s *session, to path) {
 	t.commitDatagram(to, append(datagram, s.dial.message...))
 }
 
-// handleCookie takes the answer to a hello, or to an initiation that a loaded responder deferred.
+// handleCookie takes the answer to a hello, to an initiation that a loaded responder deferred, or to one for a further shard of a process.
 func (t *Transport) handleCookie(now clock.Instant, from path, index sessionIndex, reader *wire.Reader) {
 	s := t.sessions[index]
 	if s != nil && s.state == stateOpen && from.isDirectUDP() && !t.canSendTo(from.endpoint) &&
@@ -266,7 +265,12 @@ func (t *Transport) handleCookie(now clock.Instant, from path, index sessionInde
 	}
 	relay, cookie := identity.RelayID(reader.Next(keySize)), [cookieSize]byte(reader.Rest())
 	s.dial.wasDeferred = len(s.dial.sentAt) > 0
+	if s.dial.target.relay != (identity.RelayID{}) && relay != s.relay && !s.dial.isRedirected {
+		t.redirectHandshake(now, s, relay, cookie)
+		return
+	}
 	if s.dial.handshake == nil {
+		t.multiplexer.HandleHelloAnswer(now, s.dial.target.endpoint, relay)
 		if relay == t.self || t.findLink(relay) != nil {
 			t.removeSession(s)
 			return
@@ -278,6 +282,18 @@ func (t *Transport) handleCookie(now clock.Instant, from path, index sessionInde
 	if cookie != s.dial.cookie {
 		s.dial.cookie = cookie
 		t.sendInitiation(now, s, from)
+	}
+}
+
+// redirectHandshake replaces the handshake with a shard by one with its process, which all of its shards share.
+// The redirect is not authenticated: the process has to prove on the link that it serves the shard.
+func (t *Transport) redirectHandshake(now clock.Instant, s *session, process identity.RelayID, cookie [cookieSize]byte) {
+	t.counters.handshakesRedirected.Increment()
+	target := dialTarget{s.dial.target.endpoint, process}
+	t.removeSession(s)
+	if _, exists := t.dialer.targets[target]; !exists && t.needsHandshake(now, target) {
+		dial := t.startHandshake(now, target)
+		dial.isRedirected, dial.cookie = true, cookie
 	}
 }
 

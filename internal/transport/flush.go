@@ -157,12 +157,12 @@ func (t *Transport) appendUnreliableFrames(packet []byte, queue *byteQueue) []by
 	return packet
 }
 
-// queueFrame copies frame, with a size prefix, into one of the queues of the link's sender.
-func (t *Transport) queueFrame(now clock.Instant, s *session, queue *byteQueue, frame []byte) {
-	var prefix [binary.MaxVarintLen32]byte
-	prefixLength := binary.PutUvarint(prefix[:], uint64(len(frame)))
-	space := queue.extend(&t.buffers, prefixLength+len(frame))
-	copy(space[copy(space, prefix[:prefixLength]):], frame)
+// queueFrame copies header and frame, with a size prefix, into one of the queues of the link's sender.
+func (t *Transport) queueFrame(now clock.Instant, s *session, queue *byteQueue, header, frame []byte) {
+	var storage [binary.MaxVarintLen32]byte
+	prefix := binary.AppendUvarint(storage[:0], uint64(len(header)+len(frame)))
+	space := queue.extend(&t.buffers, len(prefix)+len(header)+len(frame))
+	_ = append(append(append(space[:0], prefix...), header...), frame...)
 	t.sendBytes += len(space)
 	t.counters.framesSent.Increment()
 	s.lastUsed = now

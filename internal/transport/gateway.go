@@ -6,7 +6,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -38,7 +37,7 @@ func (s *session) isDrainingTunnel(now clock.Instant, role tunnelRole, datagram 
 func (t *Transport) handleTunnelRequest(now clock.Instant, s *session) {
 	// If all its peers use TCP, a relay hears no UDP although it works. That they have dialled it says more.
 	isDialled := t.usesStreams() && s.isStreamAccepted && t.tunnel.gateway == nil && !t.own.verdict.IsUnreachable
-	canServe := t.instance.Index == 0 && (!t.needsTunnel() || isDialled) && t.clientCount < t.limits.MaxTunnels
+	canServe := (!t.needsTunnel() || isDialled) && t.clientCount < t.limits.MaxTunnels
 	switch {
 	case s.role == roleClient:
 	case s.role == roleNone && canServe && s.hasFreshDirectPath(now):
@@ -59,7 +58,7 @@ func (t *Transport) handleTunnelRequest(now clock.Instant, s *session) {
 // An IPv6-only relay learns such endpoints in no other way.
 func (t *Transport) describeOtherGateway(client *session) []byte {
 	for s := range t.listLinksFromRandom() {
-		if s == client || s.isSibling || s.advertisement.kind == advertisesGateway {
+		if s == client || s.advertisement.kind == advertisesGateway {
 			continue
 		}
 		for _, endpoint := range [...]netip.AddrPort{s.advertised, s.getAlternative()} {
@@ -106,9 +105,9 @@ func (t *Transport) forwardToClient(now clock.Instant, client *session, from pat
 
 func (t *Transport) forwardFromClient(now clock.Instant, client *session, to path, datagram []byte) {
 	switch own := t.GetOwnEndpoint(); {
-	case to.endpoint == own && len(t.instance.Relays) <= 1, to.endpoint == own && to.client != 0:
+	case to.endpoint == own:
 		t.handleTransit(now, path{endpoint: own, client: client.relay.Tag()}, to.client, datagram) // its router may not loop back
-	case to.endpoint != link.SiblingEndpoint && t.admitTunnelled(now, datagram):
+	case t.admitTunnelled(now, datagram):
 		var storage [maxTunnelHeaderSize]byte
 		t.commitWrapped(path{endpoint: to.endpoint}, appendTransitHeader(storage[:0], to.client, client.relay.Tag()), datagram)
 	}

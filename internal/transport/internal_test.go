@@ -142,7 +142,6 @@ func FuzzHandleDatagram(f *testing.F) {
 			copy(datagram, a.beginDatagram(datagram[0], indexes[int(sessionChoice)%len(indexes)]))
 		}
 		a.peers[1].role = tunnelRole(sessionChoice / 8 % 3)
-		SelectInstance(datagram, []identity.RelayID{a.self, b.self})
 		a.HandleDatagram(testInstant, b.endpoint, datagram)
 		a.sizes = nil
 		a.sendBatch(b, make([]byte, 10), 1)

@@ -29,9 +29,16 @@ func (t *Transport) getOpenLink(peer link.Peer) *session {
 // Close implements link.Links. HandlePeerDown follows in the next Advance.
 func (t *Transport) Close(now clock.Instant, peer link.Peer, ban time.Duration) {
 	if s := t.getLink(peer); s != nil {
-		if ban > 0 {
-			t.banRelay(s.relay, now.Add(ban))
-		}
+		t.CloseRelay(now, s.relay, ban)
+	}
+}
+
+// CloseRelay is Close for a relay that may have no link.
+func (t *Transport) CloseRelay(now clock.Instant, relay identity.RelayID, ban time.Duration) {
+	if ban > 0 {
+		t.banRelay(relay, now.Add(ban))
+	}
+	if s := t.findLink(relay); s != nil {
 		t.closeLink(s, t.counters.closedLocally)
 	}
 }
@@ -39,7 +46,7 @@ func (t *Transport) Close(now clock.Instant, peer link.Peer, ban time.Duration) 
 // Hold implements link.Links. Keepalives are rounded up to whole seconds of the clock.
 func (t *Transport) Hold(_ clock.Instant, peer link.Peer, holder link.Protocol, keepalive time.Duration) {
 	if s := t.getOpenLink(peer); s != nil {
-		s.holders |= 1 << holder
+		s.holders.Set(holder, true)
 		s.keepalives[holder] = keepalive
 		t.scheduleLink(s)
 	}
@@ -47,8 +54,8 @@ func (t *Transport) Hold(_ clock.Instant, peer link.Peer, holder link.Protocol, 
 
 // Release implements link.Links.
 func (t *Transport) Release(now clock.Instant, peer link.Peer, holder link.Protocol) {
-	if s := t.getOpenLink(peer); s != nil && s.holders&(1<<holder) != 0 {
-		s.holders &^= 1 << holder
+	if s := t.getOpenLink(peer); s != nil && s.holders.Contains(holder) {
+		s.holders.Set(holder, false)
 		s.keepalives[holder] = 0
 		s.lastUsed, s.isHeldByPeer = now, false // the peer may have released it without sending a packet
 		t.scheduleLink(s)
@@ -57,70 +64,45 @@ func (t *Transport) Release(now clock.Instant, peer link.Peer, holder link.Proto
 
 // Send implements link.Links.
 func (t *Transport) Send(now clock.Instant, peer link.Peer, frame []byte) bool {
-	return t.sendReliable(now, peer, streamControl, frame)
+	return t.sendFrame(now, peer, FrameControl, frame)
 }
 
 // SendAwaitingReply implements link.Links.
 func (t *Transport) SendAwaitingReply(now clock.Instant, peer link.Peer, frame []byte) bool {
-	s := t.getOpenLink(peer)
-	wasQuiet := s != nil && s.sender == nil && s.waitingSince == 0
-	isQueued := t.sendReliable(now, peer, streamControl, frame)
-	if isQueued && wasQuiet {
-		s.sender.awaitsReply = true
-	}
-	return isQueued
+	return t.sendFrame(now, peer, FrameAwaitingReply, frame)
 }
 
 // SendBulk implements link.Links.
 func (t *Transport) SendBulk(now clock.Instant, peer link.Peer, frame []byte) bool {
-	return t.sendReliable(now, peer, streamBulk, frame)
-}
-
-func (t *Transport) sendReliable(now clock.Instant, peer link.Peer, id streamID, frame []byte) bool {
-	s := t.admitFrame(peer, id, len(frame), link.MaxFrameSize)
-	if s != nil {
-		t.queueFrame(now, s, &t.acquireSender(s).queues[id].frames, frame)
-		s.sender.awaitsReply = false
-	}
-	return s != nil
+	return t.sendFrame(now, peer, FrameBulk, frame)
 }
 
 // SendUnreliable implements link.Links.
 func (t *Transport) SendUnreliable(now clock.Instant, peer link.Peer, frame []byte) {
-	if s := t.admitFrame(peer, streamControl, len(frame), link.MaxUnreliableFrameSize); s != nil {
-		t.queueFrame(now, s, &t.acquireSender(s).unreliable, frame)
-	}
+	t.sendFrame(now, peer, FrameUnreliable, frame)
 }
 
-// admitFrame returns the link of peer if it can queue size bytes, and otherwise counts the cause.
-func (t *Transport) admitFrame(peer link.Peer, id streamID, size, maxSize int) *session {
+func (t *Transport) sendFrame(now clock.Instant, peer link.Peer, class FrameClass, frame []byte) bool {
 	s := t.getOpenLink(peer)
-	switch {
-	case s == nil:
-		t.counters.refusedNoLink.Increment()
-	case size == 0 || size > maxSize:
-		t.counters.refusedFrameSize.Increment()
-	case !t.hasSendBuffer(id, s.getBacklog(id), size):
-		t.counters.refusedSendBuffer.Increment()
-	default:
-		return s
+	isAdmitted := t.gate.AdmitFrame(&t.limits, s != nil, class, len(frame), Backlog{s.getBacklog(class.getStream()), t.sendBytes})
+	if isAdmitted {
+		t.QueueFrame(now, peer, class, nil, frame)
 	}
-	return nil
+	return isAdmitted
 }
 
-// hasSendBuffer reports whether a stream with that backlog may queue size more bytes. Bulk streams
-// stop at half of the total and other long queues at three quarters, so that a few slow peers cannot
-// block all others.
-func (t *Transport) hasSendBuffer(id streamID, backlog, size int) bool {
-	totalLimit := t.limits.TotalSendBytes
-	switch {
-	case backlog <= link.MaxFrameSize:
-	case id == streamBulk:
-		totalLimit /= 2
-	default:
-		totalLimit = totalLimit / 4 * 3
+// QueueFrame sends header and frame as one frame, unless the link is closing. It applies no limit: the caller has its own FrameGate.
+func (t *Transport) QueueFrame(now clock.Instant, peer link.Peer, class FrameClass, header, frame []byte) {
+	s := t.getOpenLink(peer)
+	if s == nil {
+		return
 	}
-	return backlog+size <= t.limits.LinkSendBytes && t.sendBytes+size <= totalLimit
+	wasQuiet, w := s.sender == nil && s.waitingSince == 0, t.acquireSender(s)
+	queue := &w.unreliable
+	if class != FrameUnreliable {
+		queue, w.awaitsReply = &w.queues[class.getStream()].frames, class == FrameAwaitingReply && wasQuiet
+	}
+	t.queueFrame(now, s, queue, header, frame)
 }
 
 // getBacklog includes a size prefix of 1 to 3 bytes per frame. s may be nil.
@@ -162,10 +144,10 @@ func (t *Transport) Info(peer link.Peer) link.Info {
 		return link.Info{}
 	}
 	return link.Info{
-		Relay: s.relay, Endpoint: s.endpoint, Advertised: s.advertised, Alternative: t.findAlternative(s), Server: t.findServer(s),
+		Relay: s.relay, Process: s.relay, Endpoint: s.endpoint, Advertised: s.advertised, Alternative: t.findAlternative(s), Server: t.findServer(s),
 		RoundTrip: s.roundTrip.Smoothed(), Indirect: s.gatewayCounts.received > 0 && !s.hasFreshDirectPath(s.lastHeard),
-		HasGateway: s.advertisement.kind == advertisesGateway, Features: s.features &^ t.instance.WithheldFeatures,
-		LastHeard: s.lastHeard, Sibling: s.isSibling, Inbound: s.isInbound, Silent: s.isSilent, Dormant: s.isDormant, Held: s.holders != 0 || s.isHeldByPeer,
+		HasGateway: s.advertisement.kind == advertisesGateway, Features: s.features,
+		LastHeard: s.lastHeard, Inbound: s.isInbound, Silent: s.isSilent, Dormant: s.isDormant, Held: s.holders != 0 || s.isHeldByPeer,
 	}
 }
 

@@ -102,10 +102,8 @@ func (t *Transport) handleInitiation(now clock.Instant, from path, index session
 	switch {
 	case network != t.noise.networkTag:
 		t.counters.rejectedNetwork.Increment()
-	case recipient != t.self.Tag() && t.findClient(recipient) != nil:
-		t.forwardToClient(now, t.findClient(recipient), from, datagram)
 	case recipient != t.self.Tag():
-		t.counters.rejectedRecipient.Increment()
+		t.passOnInitiation(now, from, index, t.multiplexer.FindProcess(recipient), datagram)
 	case isRepeated:
 		if answered != nil && answered.accept.message != nil {
 			t.sendResponse(now, answered, attempt)
@@ -118,6 +116,18 @@ func (t *Transport) handleInitiation(now clock.Instant, from path, index session
 		t.counters.rejectedHandshakeLimit.Increment()
 	default:
 		t.readInitiation(key, attempt, slices.Clone(message))
+	}
+}
+
+// passOnInitiation takes an initiation for a shard of process. A cookie tells the initiator the ID of this one.
+func (t *Transport) passOnInitiation(now clock.Instant, from path, index sessionIndex, process identity.RelayTag, datagram []byte) {
+	switch client := t.findClient(process); {
+	case process == t.self.Tag():
+		t.sendCookie(now, from, index)
+	case client != nil:
+		t.forwardToClient(now, client, from, datagram)
+	default:
+		t.counters.rejectedRecipient.Increment()
 	}
 }
 

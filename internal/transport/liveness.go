@@ -149,7 +149,7 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 		s.isDormant, maxInterval = true, rareProbeInterval
 	}
 	// The gateway's link carries all others, so its failure looks like a stall.
-	if s.role != roleGateway && !s.isSibling && !t.monitor.AdmitProbe(now, s.waitingSince, s.isSilent) {
+	if s.role != roleGateway && !t.monitor.AdmitProbe(now, s.waitingSince, s.isSilent) {
 		t.counters.probesDeferred.Increment()
 		s.wasStalled = s.wasStalled || t.monitor.IsStalled(now)
 		s.probeAt = now.Add(congestion.ProbeDeferral / 2).RoundUp(congestion.ProbeDeferral)
@@ -188,7 +188,7 @@ func (t *Transport) startWaiting(now clock.Instant, s *session) {
 func (t *Transport) setSilent(now clock.Instant, s *session, isSilent bool) {
 	s.isSilent = isSilent
 	t.noteLinkChange(now, s)
-	t.notifyHandlers(func(handler link.Handler) { handler.HandlePeerSilent(now, s.peer, isSilent) })
+	t.multiplexer.HandlePeerSilent(now, s.peer, isSilent)
 }
 
 func (t *Transport) getProbeTimeout(s *session) time.Duration {

@@ -12,7 +12,7 @@ import (
 // countVote takes what the peer of a new link observed in a handshake on the path used.
 func (a *ownAddress) countVote(s *session, used path) {
 	switch observed := s.observed.unpack(); {
-	case !used.isDirect() || used.isStream || s.isSibling || link.GetScope(observed) == link.ScopeNone:
+	case !used.isDirect() || used.isStream || link.GetScope(observed) == link.ScopeNone:
 	case getFamily(observed) != getFamily(used.endpoint): // the peer made the initiation for the gateway, and repeated it here
 	case observed.Addr().Is4():
 		a.observed4.addVote(observed, s.isInbound)
@@ -76,7 +76,7 @@ func (t *Transport) recountVotes(now clock.Instant) {
 		for peer := range t.Peers() {
 			s := t.peers[peer]
 			observed := s.observed.unpack()
-			isVoter := s.hasFreshDirectPath(now) && !s.isStream && !s.isSibling && (!s.isInbound || !hasOutboundLink)
+			isVoter := s.hasFreshDirectPath(now) && !s.isStream && (!s.isInbound || !hasOutboundLink)
 			if !isVoter || getFamily(s.endpoint) != family || getFamily(observed) != family || link.GetScope(observed) == link.ScopeNone {
 				continue
 			}

@@ -33,7 +33,7 @@ type path struct {
 func (p path) isDirect() bool { return p.client == 0 && !p.isViaGateway }
 
 func (p path) isDirectUDP() bool {
-	return p.isDirect() && !p.isStream && p.endpoint != link.SiblingEndpoint
+	return p.isDirect() && !p.isStream
 }
 
 // countGateways returns 0, 1 or 2.
@@ -76,7 +76,7 @@ func (t *Transport) choosePath(now clock.Instant, s *session) path {
 		return path{endpoint: s.getAlternative()} // IPv6 may be all that is left
 	case s.isStream && !s.isStreamAccepted && (t.canSendTo(s.endpoint) || t.mayRegainUDP(s)):
 		return path{endpoint: s.endpoint}
-	case s.isSibling || s.role != roleNone:
+	case s.role != roleNone:
 		return direct
 	case s.advertisement.kind == advertisesGateway && !s.hasFreshDirectPath(now):
 		gateway := s.advertised
@@ -155,7 +155,7 @@ func (t *Transport) recordDirectPath(now clock.Instant, s *session, from path) {
 	if from.isDirectUDP() {
 		t.recordWorkingFamily(now, from.endpoint)
 	}
-	if family := getFamily(from.endpoint); t.reachedFamilies&family == 0 && from.endpoint != link.SiblingEndpoint {
+	if family := getFamily(from.endpoint); t.reachedFamilies&family == 0 {
 		t.reachedFamilies |= family
 		t.scheduleTunnelCheck(now) // see makeAdvertisement
 	}
@@ -193,7 +193,7 @@ const (
 
 // scheduleRefresh follows a flush on the path sent.
 func (t *Transport) scheduleRefresh(now clock.Instant, s *session, sent path) {
-	if t.tunnel.gateway != nil && sent.isDirect() && !sent.isStream && s.role == roleNone && !s.isSibling {
+	if t.tunnel.gateway != nil && sent.isDirect() && !sent.isStream && s.role == roleNone {
 		s.refreshAt = now.Add(refreshInterval).RoundUp(time.Second)
 	}
 }

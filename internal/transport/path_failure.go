@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 // This file notices that a way to reach peers has stopped working: UDP in one family, or the gateway.
@@ -17,7 +16,7 @@ const pathFailureTimeout = downTimeout
 // handlePathTimeout follows a handshake, or minProbeCount probes, to endpoint without an answer.
 func (t *Transport) handlePathTimeout(now clock.Instant, endpoint netip.AddrPort) {
 	switch family := getFamily(endpoint); {
-	case endpoint == link.SiblingEndpoint || now < t.resumingUntil:
+	case now < t.resumingUntil:
 	case t.canSendTo(endpoint):
 		if now.Sub(t.familyHeardAt[family]) >= pathFailureTimeout {
 			t.markFamilyLost(now, family)
@@ -56,7 +55,7 @@ func (t *Transport) testLostFamily(now clock.Instant) {
 	if now >= state.nextHelloAt {
 		state.nextHelloAt = now.Add(retryInterval)
 		for s := range t.listLinksFromRandom() {
-			if !s.isSilent && !s.isSibling && !s.isStreamAccepted && untested&getFamily(s.advertised) != 0 {
+			if !s.isSilent && !s.isStreamAccepted && untested&getFamily(s.advertised) != 0 {
 				t.sendHello(s, path{endpoint: s.advertised})
 				if endpoint := t.getStreamEndpoint(s); t.usesStreams() && endpoint != s.advertised {
 					t.sendHello(s, path{endpoint: endpoint})
@@ -107,7 +106,7 @@ func (t *Transport) hasWorkingGateway() bool {
 // abandonLostPaths moves the links of a lost family to the gateway.
 func (t *Transport) abandonLostPaths() {
 	for peer := range t.Peers() {
-		if s := t.peers[peer]; t.lostFamilies&getFamily(s.endpoint) != 0 && !s.isStream && !s.isSibling {
+		if s := t.peers[peer]; t.lostFamilies&getFamily(s.endpoint) != 0 && !s.isStream {
 			s.directAt = 0
 		}
 	}

@@ -73,7 +73,7 @@ func (t *Transport) deliverBufferedFrames(now clock.Instant, s *session, st *str
 // deliverFrames delivers the complete frames at the start of data and returns the remainder.
 func (t *Transport) deliverFrames(now clock.Instant, s *session, data []byte) []byte {
 	for s.state == stateOpen {
-		if size, prefixLength := binary.Uvarint(data); size > link.MaxFrameSize || prefixLength < 0 {
+		if size, prefixLength := binary.Uvarint(data); size > link.MaxFrameSize+MaxHeaderSize || prefixLength < 0 {
 			t.closeLink(s, t.counters.closedViolation)
 			break
 		}

@@ -47,6 +47,9 @@ func (t *Transport) handleData(now clock.Instant, from path, index sessionIndex,
 	if number == s.replay.highest && s.state == stateOpen {
 		t.acknowledgeViaNewGateway(now, s, from)
 	}
+	if s.state == stateOpen && !s.isFlushQueued {
+		t.multiplexer.HandleChange(s.peer)
+	}
 }
 
 func (t *Transport) handlePacket(stamp packetStamp, s *session, flags packetFlags, reader *wire.Reader) {
@@ -88,7 +91,9 @@ func (t *Transport) handleRecords(stamp packetStamp, s *session, flags packetFla
 		case recordPadding:
 			reader.Rest()
 		case recordUnreliable:
-			t.deliverFrame(stamp.at, s, reader.Bytes())
+			if frame := reader.Bytes(); t.hasReceiveWindow(s) {
+				t.deliverFrame(stamp.at, s, frame)
+			}
 		case recordStream + byte(streamControl), recordStream + byte(streamBulk):
 			if segmentCount++; t.handleStreamRecord(stamp, s, &s.streams[record-recordStream], flags, reader) {
 				duplicateCount++
@@ -124,8 +129,18 @@ func (t *Transport) handleStreamRecord(stamp packetStamp, s *session, st *stream
 		ackDelay = maxAckDelay
 	}
 	s.scheduleAck(stamp, ackDelay)
-	t.handleSegment(stamp.at, s, st, offset, data)
+	if t.hasReceiveWindow(s) {
+		t.handleSegment(stamp.at, s, st, offset, data)
+	}
 	return false
+}
+
+func (t *Transport) hasReceiveWindow(s *session) bool {
+	hasWindow := t.multiplexer.HasReceiveWindow(s.peer)
+	if !hasWindow {
+		t.counters.rejectedReceiveBuffer.Increment()
+	}
+	return hasWindow
 }
 
 // scheduleAck records that the packet with stamp must be acknowledged within maxDelay.
@@ -192,27 +207,18 @@ func (t *Transport) releaseAckedFrames(now clock.Instant, s *session, ack *ackno
 	return outcome
 }
 
-// deliverFrame passes a frame to its handler. It skips what a later release may have added: a frame
-// of an unknown protocol, an optional field, and a frame with a required field.
+// deliverFrame skips a frame to which a later release has added a required field.
 func (t *Transport) deliverFrame(now clock.Instant, s *session, frame []byte) {
-	isSupported := true
-	if len(frame) > 0 && frame[0] == link.ExtendedFrameMarker {
-		reader := wire.NewReader(frame[1:])
-		isSupported = reader.Extensions().IsSupported()
-		frame = reader.Rest()
-	}
-	if len(frame) == 0 {
+	switch frame, isSupported := link.StripExtensions(frame); {
+	case len(frame) == 0:
 		t.counters.rejectedMalformed.Increment()
-		return
-	}
-	switch protocol := link.Protocol(frame[0]); {
-	case isSupported && protocol == protocolLink:
+	case !isSupported:
+		t.counters.framesSkipped.Increment()
+	case link.Protocol(frame[0]) == protocolLink:
 		t.handleLinkFrame(now, s, frame)
-	case isSupported && protocol < link.ProtocolLimit && t.handlers[protocol] != nil:
+	default:
 		s.lastUsed = now
 		t.counters.framesReceived.Increment()
-		t.handlers[protocol].HandleFrame(now, s.peer, frame)
-	default:
-		t.counters.framesSkipped.Increment()
+		t.multiplexer.HandleFrame(now, s.peer, frame)
 	}
 }

@@ -30,9 +30,7 @@ func (t *Transport) sampleDelay(now clock.Instant, s *session, sentAt clock.Inst
 	if s.probeCount > 0 {
 		sentAt = cmp.Or(sentAt, s.waitingSince)
 	}
-	if !s.isSibling {
-		t.monitor.RecordDelivery(sentAt)
-	}
+	t.monitor.RecordDelivery(sentAt)
 	isResuming := t.DetectResume(now)
 	if isResuming && !t.IsStarved() || s.revivedAt != 0 && sentAt < s.revivedAt { // the wait was a pause of either end
 		return 0

@@ -44,12 +44,11 @@ type session struct {
 	indirectCount      uint8      // flushes through a gateway since the last direct datagram
 	directTrialCount   uint8      // direct flushes since then, while directAt is 0
 	gatewayCounts      gatewayCounts
-	holders            uint8       // bit set of link.Protocol
+	holders            link.ProtocolSet
 	pendingFlags       packetFlags // force a packet in the next flush
 	probeCount         uint8       // timeouts since the last acknowledgement
-	isSibling          bool
-	isStream           bool // the direct path is over TCP
-	isStreamAccepted   bool // and the peer has opened that connection, so endpoint has no UDP port
+	isStream           bool        // the direct path is over TCP
+	isStreamAccepted   bool        // and the peer has opened that connection, so endpoint has no UDP port
 	hasRefusedTunnel   bool
 	isInbound          bool
 	isSilent           bool
@@ -102,7 +101,7 @@ type packetStamp struct {
 }
 
 func (t *Transport) addSession(s *session) *session {
-	for s.localIndex == 0 || !t.instance.ownsIndex(s.localIndex) || t.sessions[s.localIndex] != nil {
+	for s.localIndex == 0 || t.sessions[s.localIndex] != nil {
 		s.localIndex = sessionIndex(t.random.Uint64())
 	}
 	t.sessions[s.localIndex] = s
@@ -141,8 +140,6 @@ func (t *Transport) admitLink(now clock.Instant, relay identity.RelayID, isUnsol
 	switch {
 	case relay.Tag() == t.self.Tag() || existing != nil && existing.relay != relay:
 		t.counters.rejectedIdentity.Increment()
-	case t.instance.isSibling(relay):
-		return true
 	case t.bans[relay] > now:
 		t.counters.rejectedBanned.Increment()
 	case existing == nil && isFull:
@@ -188,14 +185,13 @@ func (t *Transport) openLink(now clock.Instant, s *session, used path, roundTrip
 	isAdvertisedStale := t.own.advertisedAt >= s.openedAt
 	s.state, s.openedAt, s.lastHeard, s.lastUsed = stateOpen, now, now, now
 	s.roundTrip = newRoundTripEstimator(roundTrip)
-	s.isSibling = t.instance.isSibling(s.relay)
 	s.updateAdvertised()
 	if used.isDirect() && !t.isFiltered(used) {
 		t.recordDirectPath(now, s, used)
 	}
 	t.noteForwarding(now, used)
 	t.own.countVote(s, used)
-	if observed := s.observed.unpack(); !s.isInbound && !s.isSibling && used.isDirect() && !used.isStream && !t.own.isObserved(observed.Addr()) {
+	if observed := s.observed.unpack(); !s.isInbound && used.isDirect() && !used.isStream && !t.own.isObserved(observed.Addr()) {
 		t.own.hasNewObservation = true // the vote's lead could outlast all handshakes of a small network
 		t.scheduleTunnelCheck(now)
 	}
@@ -207,7 +203,7 @@ func (t *Transport) openLink(now clock.Instant, s *session, used path, roundTrip
 	}
 	t.counters.opened.Increment()
 	t.queueFlush(s)
-	t.notifyHandlers(func(handler link.Handler) { handler.HandlePeerUp(now, s.peer) })
+	t.multiplexer.HandlePeerUp(now, s.peer)
 }
 
 // closeLink takes an open link out of service. The next Advance tells the peer and the handlers.
@@ -229,7 +225,7 @@ func (t *Transport) closeLink(s *session, cause *counter.Counter) {
 
 // removeLink reports the end of a closing link and frees its handle and buffers.
 func (t *Transport) removeLink(now clock.Instant, s *session) {
-	t.notifyHandlers(func(handler link.Handler) { handler.HandlePeerDown(now, s.peer) })
+	t.multiplexer.HandlePeerDown(now, s.peer)
 	t.noteLinkChange(now, s)
 	t.releaseSender(s)
 	for id := range s.streams {
@@ -245,14 +241,6 @@ func (t *Transport) queueFlush(s *session) {
 	if !s.isFlushQueued {
 		s.isFlushQueued = true
 		t.flushQueue = append(t.flushQueue, s)
-	}
-}
-
-func (t *Transport) notifyHandlers(notify func(link.Handler)) {
-	for _, handler := range t.handlers {
-		if handler != nil {
-			notify(handler)
-		}
 	}
 }
 

@@ -68,7 +68,7 @@ func (t *Transport) recordStreamFailure(now clock.Instant, s *session) {
 
 // findAlternative implements link.Info.Alternative.
 func (t *Transport) findAlternative(s *session) netip.AddrPort {
-	if t.reachedFamilies&familyIPv6 == 0 || s.isSibling || !s.advertised.Addr().Is4() || t.canSendTo(s.advertised) {
+	if t.reachedFamilies&familyIPv6 == 0 || !s.advertised.Addr().Is4() || t.canSendTo(s.advertised) {
 		return netip.AddrPort{}
 	}
 	return s.getIPv6Endpoint()
@@ -88,7 +88,7 @@ func (t *Transport) ListIPv6Endpoints(advertised []netip.AddrPort) (endpoints []
 
 // rememberIPv6Endpoint takes a link that closes. Callers of Connect know only its IPv4 endpoint.
 func (t *Transport) rememberIPv6Endpoint(s *session) {
-	if t.needsTunnel() && !s.isSibling && s.advertised.Addr().Is4() && s.getIPv6Endpoint().IsValid() {
+	if t.needsTunnel() && s.advertised.Addr().Is4() && s.getIPv6Endpoint().IsValid() {
 		t.dialer.ipv6Endpoints.Put(packEndpoint(s.advertised), s.advertisement.alternative, maxIPv6Endpoints)
 	}
 }

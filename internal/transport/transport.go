@@ -22,14 +22,17 @@ import (
 // Transport holds all links of one relay. It is not safe for concurrent use.
 type Transport struct {
 	self     identity.RelayID
-	instance Instance
 	limits   Limits
 	logger   *slog.Logger
 	random   *rand.ChaCha8
 	output   Output
 	streams  StreamOutput
 	counters counters
-	handlers [link.ProtocolLimit]link.Handler
+	gate     FrameGate
+
+	multiplexer   Multiplexer // Config.Multiplexer, or protocols
+	protocols     soleShard
+	reportedPaths ownPaths
 
 	sessions     map[sessionIndex]*session // in every state
 	peers        []*session                // indexed by link.Peer; nil where free
@@ -76,7 +79,7 @@ var _ link.Links = (*Transport)(nil)
 func New(config Config) *Transport {
 	t := &Transport{
 		self:         identity.RelayID(config.Key.Public()),
-		instance:     config.Instance,
+		gate:         NewFrameGate(config.Counters),
 		own:          ownAddress{configured: wire.UnmapEndpoint(config.Advertise), local: config.LocalEndpoints},
 		tunnel:       tunnel{checkAt: clock.Never, refreshBudget: ratelimit.NewBucket(refreshesPerSecond, refreshesPerSecond*refreshInterval.Seconds())},
 		admitTransit: config.AdmitTransit,
@@ -97,6 +100,8 @@ func New(config Config) *Transport {
 		dialer:       newDialer(config.Limits.newHandshakeBucket()),
 		listener:     newListener(config.Random, config.Limits.newHandshakeBucket()),
 	}
+	t.protocols.Dispatcher = link.NewDispatcher(t.counters.framesSkipped)
+	t.multiplexer = cmp.Or[Multiplexer](config.Multiplexer, &t.protocols)
 	t.own.advertisement = t.makeAdvertisement()
 	return t
 }
@@ -106,11 +111,6 @@ func (t *Transport) RaiseLimits(limits Limits) {
 	if limits != t.limits {
 		t.limits, t.dialer.rate, t.listener.rate = limits, limits.newHandshakeBucket(), limits.newHandshakeBucket()
 	}
-}
-
-// Register sets the handler of a protocol. Handlers receive peer events in protocol order.
-func (t *Transport) Register(protocol link.Protocol, handler link.Handler) {
-	t.handlers[protocol] = handler
 }
 
 // HandleDatagram processes one datagram, which it overwrites and does not retain.
@@ -189,12 +189,14 @@ func (t *Transport) Advance(now clock.Instant) {
 		case stateOpen:
 			t.flushLink(now, s)
 			t.scheduleLink(s)
+			t.multiplexer.HandleChange(s.peer)
 		case stateClosing:
 			t.flushLink(now, s)
 			t.removeLink(now, s)
 		}
 	}
 	t.flushQueue = t.flushQueue[:0]
+	t.reportOwnPaths()
 }
 
 // Deadline returns when Advance is next needed.
@@ -208,7 +210,7 @@ func (t *Transport) Deadline() clock.Instant {
 // CloseAll sends what the congestion windows allow, tells every peer that its link is closed and
 // abandons all handshakes. It calls no Handler: the Transport must not be used afterwards.
 func (t *Transport) CloseAll(now clock.Instant) {
-	clear(t.handlers[:])
+	t.multiplexer = &soleShard{link.NewDispatcher(t.counters.framesSkipped)}
 	t.dialer.queue, t.agreements.steps = nil, nil
 	for _, s := range t.sessions {
 		if s.state < stateOpen {

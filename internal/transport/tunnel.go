@@ -94,7 +94,7 @@ func (t *Transport) checkTunnel(now clock.Instant) {
 // canBeGateway requires an IPv4 endpoint, which nearly every relay can dial, unless this relay has
 // none itself and could not be dialled at all.
 func (t *Transport) canBeGateway(s *session) bool {
-	if s.state != stateOpen || s.isSibling || s.role == roleClient || s.advertisement.kind == advertisesGateway {
+	if s.state != stateOpen || s.role == roleClient || s.advertisement.kind == advertisesGateway {
 		return false
 	}
 	return s.advertised.Addr().Is4() || t.workingFamilies == familyIPv6 && !t.isDialable() || t.usesStreams() && t.reachedFamilies == familyIPv6

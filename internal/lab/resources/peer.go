@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/disk"
@@ -19,6 +20,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/overlay"
 	"mosaiccommons.example/hypermesh/internal/replica"
+	"mosaiccommons.example/hypermesh/internal/transport"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
@@ -34,6 +36,7 @@ type peer struct {
 
 	mutex  sync.Mutex
 	node   *node.Node // nil once stopped
+	links  *channel.Switch
 	timer  *time.Timer
 	buffer [udp.MaxDatagramSize]byte
 }
@@ -58,12 +61,17 @@ func startPeer(t *topology, accounts []graph.Index, network epoch.Network, boots
 		return nil, err
 	}
 	key := identity.GeneratePrivateKey()
+	random, counters := rand.NewChaCha8(key.Seed()), &counter.Set{}
+	offload := func(work func(), done func(clock.Instant)) { go func() { work(); p.runInput(done) }() }
+	p.links = node.NewSwitch(getPeerLimits(), channel.Config{
+		Transport: transport.Config{Key: key, NetworkID: network.ID(), Output: p, Offload: offload, Random: random, Counters: counters},
+	})
 	config := node.Config{
-		Key: key, Network: network, Bootstrap: []netip.AddrPort{bootstrap}, Limits: getPeerLimits(), Output: p, Loader: p,
-		Keys: keys, Data: disk.NewMemory(rand.Uint64(), p.scheduleInput),
-		Offload: func(work func(), done func(clock.Instant)) { go func() { work(); p.runInput(done) }() },
+		Key: key, Network: network, Bootstrap: []netip.AddrPort{bootstrap}, Limits: getPeerLimits(), Loader: p,
+		Links: p.links.Attach(p.readClock(), channel.Attachment{Key: key, Counters: counters}),
+		Keys:  keys, Data: disk.NewMemory(rand.Uint64(), p.scheduleInput),
 		Wall:    func(instant clock.Instant) time.Time { return p.origin.Add(time.Duration(instant)) },
-		Random:  rand.NewChaCha8(key.Seed()), Counters: &counter.Set{}, Logger: slog.New(slog.DiscardHandler),
+		Offload: offload, Random: random, Counters: counters, Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, account := range accounts {
 		id := t.snapshot.ID(account)
@@ -112,8 +120,11 @@ func (p *peer) runInput(input func(clock.Instant)) {
 	defer p.mutex.Unlock()
 	if now := p.readClock(); p.node != nil {
 		input(now)
+		p.node.Links.ReadAllInput(now)
 		p.node.Advance(now)
-		p.timer.Reset(max(p.node.Deadline().Sub(p.readClock()), minTimerDelay))
+		p.links.Advance(now)
+		p.node.Links.ReadAllInput(now)
+		p.timer.Reset(max(min(p.node.Deadline(), p.links.Deadline()).Sub(p.readClock()), minTimerDelay))
 	}
 }
 
@@ -127,7 +138,7 @@ func (p *peer) receiveDatagrams() {
 		if err != nil {
 			return
 		}
-		p.runInput(func(now clock.Instant) { p.node.HandleDatagram(now, source, buffer[:size]) })
+		p.runInput(func(now clock.Instant) { p.links.HandleDatagram(now, source, buffer[:size]) })
 	}
 }
 

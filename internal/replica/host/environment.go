@@ -24,7 +24,7 @@ type Environment struct {
 	Logger            *slog.Logger
 	Limits            Limits
 	Offload           func(work func(), done func(now clock.Instant))
-	IdentifyRelay     func(shard identity.RelayID) (relay identity.RelayID, isKnown bool)
+	FindProcess       func(shard identity.RelayID) (process identity.RelayID, isKnown bool)
 	IsBootstrap       func(endpoint netip.AddrPort) bool
 	IsEndpointAllowed func(endpoint netip.AddrPort) bool
 	Machine

@@ -87,16 +87,20 @@ func (e *Environment) SendLocate(now clock.Instant, peer link.Peer, relay identi
 }
 
 // SharesProcess reports whether the two are one relay, or shards of one large relay.
-// An endpoint does not show that behind a gateway: its clients share one, and each shard chooses its own gateway.
+// Only a link to that relay proves it. Without one, it presumes so of two with the same endpoint.
 func (e *Environment) SharesProcess(first, second protocol.Member) bool {
-	sharesEndpoint, relays := first.Endpoint == second.Endpoint, [...]identity.RelayID{first.ID, second.ID}
-	for index, shard := range relays {
-		if peer := e.FindPeer(shard); peer != link.NoPeer && e.IdentifyRelay != nil {
-			relay, isKnown := e.IdentifyRelay(shard)
-			relays[index], sharesEndpoint = relay, sharesEndpoint && (!isKnown || !e.Links.Info(peer).HasGateway)
+	if e.FindProcess != nil {
+		firstProcess, isFirstKnown := e.FindProcess(first.ID)
+		secondProcess, isSecondKnown := e.FindProcess(second.ID)
+		if firstProcess == secondProcess || isFirstKnown && isSecondKnown && (e.hasGateway(first.ID) || e.hasGateway(second.ID)) {
+			return firstProcess == secondProcess
 		}
 	}
-	return relays[0] == relays[1] || sharesEndpoint
+	return first.ID == second.ID || first.Endpoint == second.Endpoint
+}
+
+func (e *Environment) hasGateway(relay identity.RelayID) bool {
+	return e.Links.Info(e.FindPeer(relay)).HasGateway
 }
 
 // SharesProcessWithAny reports whether SharesProcess holds for relay and one of others.

@@ -1,0 +1,251 @@
+package channel_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+	"mosaiccommons.example/hypermesh/internal/transport"
+)
+
+func TestAllShardsOfTwoProcessesShareOneLinkAndReopenAfterARestart(t *testing.T) {
+	network := newNetwork(1)
+	left, right := addProcess(t, network, 5), addProcess(t, network, 8)
+	forEachPair(left, right, func(a, b *testShard) { a.connectTo(b); b.connectTo(a) })
+	network.RunFor(time.Second)
+	forEachPair(left, right, func(a, b *testShard) { expectExchange(t, network, a, b) })
+	forEachPair(left, left, func(a, b *testShard) { expectExchange(t, network, a, b) })
+	left.expectCount("link_opened", 1)
+
+	right.restart(8)
+	left.shards[3].sendFrame(left.shards[3].findPeer(right.shards[2]), 100)
+	network.RunFor(time.Second)
+	forEachPair(left, right, func(a, b *testShard) { expectExchange(t, network, a, b) })
+	right.expectCount("link_opened", 1)
+}
+
+func TestShardsShareKeepalivesAndDatagrams(t *testing.T) {
+	network := newNetwork(1)
+	small, large := addProcess(t, network, 1), addProcess(t, network, 8)
+	forEachPair(small, large, (*testShard).connectTo)
+	network.RunFor(time.Second)
+	forEachPair(large, small, func(a, b *testShard) { a.Hold(large.Now(), a.findPeer(b), link.ProtocolOverlay, 10*time.Second) })
+	network.RunFor(115 * time.Second)
+	large.expectCount("link_keepalives_sent", 10)
+
+	sentCount := int(large.counters.Values()["link_datagrams_sent"])
+	forEachPair(large, small, func(a, b *testShard) { a.sendFrame(a.findPeer(b), 100) })
+	network.RunFor(roundTrip)
+	large.expectCount("link_datagrams_sent", sentCount+1)
+
+	for _, s := range large.shards {
+		if network.RunFor(2 * time.Minute); !small.shards[0].Info(small.shards[0].findPeer(s)).Held {
+			t.Fatal("the link is not held, although a shard holds its channel")
+		}
+		s.Release(large.Now(), s.findPeer(small.shards[0]), link.ProtocolOverlay)
+	}
+	if network.RunFor(2 * time.Minute); len(small.shards[0].peers) > 0 {
+		t.Errorf("%d channels remain on a link that no shard holds", len(small.shards[0].peers))
+	}
+}
+
+func TestFurtherShardDialsAnyRelayAtAnEndpoint(t *testing.T) {
+	network := newNetwork(1)
+	large, bootstrap := addProcess(t, network, 3), addProcess(t, network, 2)
+	for _, s := range large.shards[1:] { // the second finds the link of the first
+		s.Connect(large.Now(), bootstrap.Endpoint, identity.RelayID{})
+		if network.RunFor(time.Second); s.FindByEndpoint(bootstrap.Endpoint) == link.NoPeer {
+			t.Fatal("FindByEndpoint finds no channel")
+		}
+		expectExchange(t, network, s, bootstrap.shards[0])
+	}
+	if process, isKnown := large.shards[1].FindProcess(bootstrap.shards[1].id); !isKnown || process != bootstrap.shards[0].id {
+		t.Errorf("FindProcess = %v, %t for a shard without a channel, expected the first shard's ID", process, isKnown)
+	}
+}
+
+func TestShardsBehindNATShareOneGateway(t *testing.T) {
+	network := newNetwork(1)
+	gateway, hidden, peer := addProcess(t, network, 2), addProcess(t, network, 3), addProcess(t, network, 1)
+	hidden.SetAccess(simnet.SymmetricNAT)
+	hidden.restart(3)
+	hidden.shards[0].connectTo(gateway.shards[1])
+	network.RunFor(5 * time.Second)
+	peer.shards[0].Connect(peer.Now(), hidden.shards[2].GetOwnEndpoint(), hidden.shards[2].id)
+	network.RunFor(time.Second)
+	expectExchange(t, network, peer.shards[0], hidden.shards[2])
+	hidden.expectCount("link_tunnels_opened", 1)
+}
+
+func TestHigherTermTakesAShardOverWithoutAHandshake(t *testing.T) {
+	network, key := newNetwork(1), makeKey(99)
+	former, next, peer := addProcess(t, network, 1), addProcess(t, network, 1), addProcess(t, network, 1)
+	deposed, observer := former.attachShard(key, 5), peer.shards[0]
+	observer.connectTo(deposed)
+	observer.connectTo(next.shards[0])
+	network.RunFor(time.Second)
+	observer.expectEvents("up", "up", "up")
+
+	elected := next.attachShard(key, 6)
+	network.RunFor(roundTrip + time.Millisecond)
+	observer.expectEvents("down", "up")
+	elected.expectEvents("up")
+	deposed.sendFrame(deposed.findPeer(observer), 100)
+	former.detachShard(deposed)
+	former.attachShard(key, 5) // as a process does that has not heard of the election
+	expectExchange(t, network, observer, elected)
+	observer.expectEvents()
+	peer.expectCount("link_opened", 2)
+	peer.expectCount("channel_frames_rejected.unknown_shard", 1)
+
+	next.detachShard(elected)
+	network.RunFor(time.Second)
+	observer.expectEvents("down")
+}
+
+func TestAnnouncementForAnotherProcessClosesTheLink(t *testing.T) {
+	network := newNetwork(1)
+	owner, repeater, peer := addProcess(t, network, 2), addProcess(t, network, 1), addProcess(t, network, 1)
+	var announcement []byte
+	owner.shards[0].connectTo(repeater.shards[0])
+	repeater.shards[0].connectTo(peer.shards[0])
+	network.RunUntil(time.Second, func() bool {
+		owner.links.UseTransport(func(links *transport.Transport) {
+			for _, frame := range links.Unacknowledged(1) {
+				if link.Protocol(frame[0]) == link.ProtocolChannel {
+					announcement = slices.Clone(frame)
+				}
+			}
+		})
+		return announcement != nil
+	})
+	network.RunFor(time.Second)
+	repeater.links.UseTransport(func(links *transport.Transport) {
+		links.Send(repeater.Now(), links.FindByEndpoint(peer.Endpoint), announcement)
+	})
+	network.RunFor(time.Second)
+	peer.expectCount("channel_frames_rejected.malformed", 1)
+	peer.shards[0].expectEvents("up", "down")
+}
+
+func TestBanOutlastsALinkThatHasAlreadyEnded(t *testing.T) {
+	network := newNetwork(1)
+	judge, banned := addProcess(t, network, 2), addProcess(t, network, 2)
+	judge.shards[1].connectTo(banned.shards[1])
+	network.RunFor(time.Second)
+	judge.shards[1].onDown = func(peer link.Peer) { judge.shards[1].Close(judge.Now(), peer, time.Hour) }
+	banned.shards[1].Close(banned.Now(), banned.shards[1].findPeer(judge.shards[1]), 0)
+	network.RunFor(time.Second)
+	forEachPair(banned, judge, func(a, b *testShard) { a.connectTo(b); b.connectTo(a) })
+	network.RunFor(time.Minute)
+	judge.expectCount("link_opened", 1)
+}
+
+func TestUnacknowledgedHasOnlyTheFramesOfItsChannel(t *testing.T) {
+	network := newNetwork(1)
+	sender, receiver := addProcess(t, network, 2), addProcess(t, network, 2)
+	forEachPair(sender, receiver, (*testShard).connectTo)
+	network.RunFor(time.Second)
+	receiver.Kill()
+	sizes, checkCount := map[[2]identity.RelayID]int{}, 0
+	expectOwnFrame := func(s *testShard, peer link.Peer) {
+		frames := slices.Collect(maps.Values(maps.Collect(s.Unacknowledged(peer))))
+		if expected := sizes[[...]identity.RelayID{s.id, s.Info(peer).Relay}]; len(frames) != 1 || len(frames[0]) != expected {
+			t.Errorf("%d frames are unacknowledged, expected one of %d bytes", len(frames), expected)
+		}
+		checkCount++
+	}
+	forEachPair(sender, receiver, func(a, b *testShard) {
+		size := 100 + len(sizes)
+		sizes[[...]identity.RelayID{a.id, b.id}], a.onDown = size, func(peer link.Peer) { expectOwnFrame(a, peer) }
+		a.sendFrame(a.findPeer(b), size)
+	})
+	network.RunFor(time.Second)
+	forEachPair(sender, receiver, func(a, b *testShard) { expectOwnFrame(a, a.findPeer(b)) })
+	if network.RunFor(5 * time.Minute); checkCount != 8 {
+		t.Errorf("%d checks, expected one before and one at the end of each of 4 channels", checkCount)
+	}
+}
+
+func TestOverloadedShardSlowsOnlyThePeerThatFloodsIt(t *testing.T) {
+	network := newNetwork(1)
+	large, flooder, quiet := addProcess(t, network, 2), addProcess(t, network, 1).shards[0], addProcess(t, network, 1).shards[0]
+	overloaded := large.shards[1]
+	flooder.connectTo(overloaded)
+	quiet.connectTo(overloaded)
+	network.RunFor(time.Second)
+	overloaded.frameCost = time.Millisecond
+	for range 50 {
+		for flooder.sendFrame(flooder.findPeer(overloaded), 500) {
+		}
+		receivedCount := overloaded.countReceived(quiet)
+		quiet.sendFrame(quiet.findPeer(overloaded), 500)
+		if network.RunFor(roundTrip/2 + 10*time.Millisecond); overloaded.countReceived(quiet) == receivedCount {
+			t.Fatal("the quiet peer's frame has waited for 10 others")
+		}
+		network.RunFor(150 * time.Millisecond)
+	}
+	peer := flooder.findPeer(overloaded)
+	handledCount := overloaded.countReceived(flooder)
+	waitingBytes := int(flooder.peers[peer].sentCount-handledCount)*500 - flooder.Backlog(peer)
+	if handledCount < 7000 || waitingBytes > 256<<10 || flooder.Info(peer).Silent {
+		t.Errorf("%d of 10,000 frames were handled, %d bytes wait at the shard, and Silent is %t", handledCount, waitingBytes, flooder.Info(peer).Silent)
+	}
+}
+
+// The harness checks the contract throughout. Afterwards every pair of shards must be able to connect.
+func TestChannelsKeepTheirContractUnderRandomFaults(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			network, term := newNetwork(seed), uint64(0)
+			network.Conditions.LossRate, network.Conditions.Jitter = 0.05, 30*time.Millisecond
+			random, processes := network.Random, []*testProcess{addProcess(t, network, 1), addProcess(t, network, 3), addProcess(t, network, 4)}
+			pickShard := func() *testShard {
+				shards := processes[random.IntN(len(processes))].shards
+				return shards[random.IntN(len(shards))]
+			}
+			var moving *testShard
+			for range 600 {
+				s, other := pickShard(), pickShard()
+				switch choice := random.IntN(100); {
+				case choice < 2:
+					s.process.restart(1 + random.IntN(4))
+				case choice < 4:
+					s.Close(s.process.Now(), s.findPeer(other), 0)
+				case choice < 7:
+					if moving != nil && slices.Contains(moving.process.shards, moving) {
+						moving.process.detachShard(moving)
+					}
+					term++
+					moving = s.process.attachShard(makeKey(99), term)
+				case choice < 12:
+					s.frameCost = time.Duration(random.IntN(2)) * 50 * time.Millisecond
+				case choice < 30:
+					s.connectTo(other)
+				default:
+					s.sendFrame(s.findPeer(other), random.IntN(3000))
+				}
+				network.RunFor(time.Duration(random.IntN(60)) * time.Millisecond)
+			}
+			network.Conditions.LossRate = 0
+			for range 3 {
+				for _, first := range processes {
+					for _, second := range processes {
+						forEachPair(first, second, func(a, b *testShard) { a.frameCost = 0; a.connectTo(b); a.sendFrame(a.findPeer(b), 0) })
+					}
+				}
+				network.RunFor(10 * time.Second)
+			}
+			for _, first := range processes {
+				for _, second := range processes {
+					forEachPair(first, second, func(a, b *testShard) { expectExchange(t, network, a, b) })
+				}
+			}
+		})
+	}
+}
