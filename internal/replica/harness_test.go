@@ -31,6 +31,8 @@ type cluster struct {
 	nodes  []*node
 	// linkDistance, if positive, limits maintainLinks to nodes whose indexes differ by at most that, cyclically.
 	linkDistance int
+	// findProcess is Config.FindProcess.
+	findProcess func(identity.RelayID) (identity.RelayID, bool)
 }
 
 // node is a relay with a client of its log. The fields of the model survive restarts, and every
@@ -209,6 +211,7 @@ func (n *node) buildConfig() Config {
 		IsEndpointAllowed: func(endpoint netip.AddrPort) bool { return !endpoint.Addr().IsLoopback() },
 		GetReservedBytes:  func() int64 { return n.reservedBytes },
 		Machine:           n.machine,
+		FindProcess:       n.cluster.findProcess,
 		LateTails:         lateTailRecorder{n, previewed},
 	}
 	if n.wrapKeys != nil {

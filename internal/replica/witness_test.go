@@ -384,3 +384,39 @@ func TestWitnessTableIsBounded(t *testing.T) {
 		t.Error("the entry of a linked owner was evicted")
 	}
 }
+
+func TestOwnerNeverNamesTwoShardsOfOneRelay(t *testing.T) {
+	for seed := range uint64(4) {
+		c := newCluster(t, seed)
+		var shards []*node
+		isShard := func(id identity.RelayID) bool { return slices.Contains(shards, c.findNode(id)) }
+		c.findProcess = func(id identity.RelayID) (identity.RelayID, bool) {
+			if isShard(id) {
+				return shards[0].ID, true
+			}
+			return id, true
+		}
+		for range 9 {
+			c.addNode()
+		}
+		owner, others := c.nodes[0], c.nodes[1:4]
+		shards = c.nodes[4:]
+		applyToNodes((*node).start, c.nodes)
+		for round := range 6 { // each replaces a replica, unless that relay is a witness
+			others[round%len(others)].stop()
+			if c.RunUntil(15*time.Second, func() bool {
+				named := map[identity.RelayID]bool{}
+				for _, member := range owner.getMembership().ListRelays() {
+					if isShard(member.ID) {
+						named[member.ID] = true
+					}
+				}
+				return len(named) > 1
+			}) {
+				t.Fatalf("seed %d: the membership names two shards of one relay: %v", seed, owner.getMembership().ListRelays())
+			}
+			others[round%len(others)].start()
+			c.RunFor(5 * time.Second)
+		}
+	}
+}

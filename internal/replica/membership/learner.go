@@ -158,7 +158,8 @@ func (p *Placer) chooseCandidate(now clock.Instant, bound cost, replaced identit
 	for peer, info := range p.env.ListPeers() {
 		relay := protocol.NewMember(info)
 		switch c := p.getPeerCost(peer, info, replaced); {
-		case !c.isMuchBetterThan(bound) || p.roster.peers[peer].isDiskStalled || !acceptsLocal && p.env.IsLocal(relay) || p.duplicatesMember(relay):
+		case !c.isMuchBetterThan(bound) || p.roster.peers[peer].isDiskStalled || !acceptsLocal && p.env.IsLocal(relay) || p.duplicatesMember(relay) ||
+			p.isOtherShardOfWitness(relay):
 			continue
 		case slices.Contains(s.exclusions, relay.ID):
 			hasExcluded = true
@@ -195,6 +196,13 @@ func (p *Placer) duplicatesMember(candidate protocol.Member) bool {
 	m := &p.roster.current
 	return m.HasMember(candidate.ID) || p.env.SharesProcessWithAny(candidate, m.Members) && p.roster.HasRemote(func(r *Remote) bool {
 		return r.IsMember() && (r.IsResponsive() || p.env.SharesProcess(candidate, r.Member) && r.IsLinked() && !r.IsSilent)
+	})
+}
+
+// isOtherShardOfWitness leaves a relay that is a witness only that shard as a candidate, because an established witness may have to stay named.
+func (p *Placer) isOtherShardOfWitness(candidate protocol.Member) bool {
+	return slices.ContainsFunc(p.roster.witnesses, func(w *Witness) bool {
+		return w.peer != link.NoPeer && w.ID != candidate.ID && p.env.SharesProcess(candidate, w.Member)
 	})
 }
 
