@@ -79,7 +79,7 @@ func describeMachineState(machine client.GroupMachine, shard client.GroupShard) 
 	case !follower.CaughtUp:
 		return fmt.Sprintf("copying, %.1f MiB behind", float64(follower.LagBytes)/(1<<20))
 	case !follower.CanLead:
-		return "following; draining or replaying"
+		return "following, not ready to lead"
 	}
 	return "following"
 }

@@ -43,11 +43,11 @@ var (
 type groupAdministration struct{ relay *Relay }
 
 // CreateGroup may be repeated if a crash has come before the group's first record.
-func (a groupAdministration) CreateGroup(_ context.Context, settings client.GroupMachineSettings) (client.GroupMembership, error) {
+func (a groupAdministration) CreateGroup(ctx context.Context, settings client.GroupMachineSettings) (client.GroupMembership, error) {
 	r := a.relay
 	r.entryMutex.Lock()
 	defer r.entryMutex.Unlock()
-	created, err := r.prepareEntry(settings, func(m *groupMachine, status group.Status) bool {
+	created, err := r.prepareEntry(ctx, settings, func(m *groupMachine, status group.Status) bool {
 		return status.Configuration.Index == 0 && len(m.links.ListMachines()) == 1
 	})
 	if err != nil {
@@ -66,7 +66,7 @@ func (a groupAdministration) JoinGroup(ctx context.Context, join client.GroupJoi
 	r := a.relay
 	r.entryMutex.Lock()
 	defer r.entryMutex.Unlock()
-	joined, err := r.prepareEntry(join.GroupMachineSettings, func(_ *groupMachine, status group.Status) bool { return status.State == group.StateRemoved })
+	joined, err := r.prepareEntry(ctx, join.GroupMachineSettings, func(_ *groupMachine, status group.Status) bool { return status.State == group.StateRemoved })
 	if err != nil {
 		return client.GroupMembership{}, err
 	}
@@ -79,10 +79,12 @@ func (a groupAdministration) JoinGroup(ctx context.Context, join client.GroupJoi
 }
 
 // prepareEntry checks that the relay can become a machine with those settings. mayEnterAgain decides for one that already is.
-func (r *Relay) prepareEntry(settings client.GroupMachineSettings, mayEnterAgain func(*groupMachine, group.Status) bool) (config.Group, error) {
+func (r *Relay) prepareEntry(ctx context.Context, settings client.GroupMachineSettings, mayEnterAgain func(*groupMachine, group.Status) bool) (config.Group, error) {
 	var isEmpty bool
-	r.primary.ReadNode(func(n *node.Node) {
-		isEmpty = n.Delivery.Status().Accounts == 0 && (n.IsRecovered() || !n.Replication.IsVerifying() && !n.Replication.HasHistory())
+	r.pollUntil(ctx, func(_ clock.Instant, n *node.Node) bool {
+		isKnown := r.machine != nil || n.IsRecovered() || !n.Replication.IsVerifying() && !n.Replication.HasHistory()
+		isEmpty = isKnown && n.Delivery.Status().Accounts == 0
+		return isKnown
 	})
 	switch m := r.machine; {
 	case r.isRestarting:

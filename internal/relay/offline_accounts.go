@@ -28,8 +28,8 @@ func CreateAccountOffline(directory config.Directory, account client.NewAccount)
 		return client.Enrolment{}, err
 	}
 	defer lock.Close()
-	if group, err := directory.ReadGroup(); group != nil || err != nil {
-		return client.Enrolment{}, cmp.Or(err, errors.New("a group keeps its accounts in its log, so it must run to create one"))
+	if err := checkNoGroup(directory); err != nil {
+		return client.Enrolment{}, err
 	}
 	if err := ensureSavedKey(directory); err != nil {
 		return client.Enrolment{}, err
@@ -52,7 +52,15 @@ func CreateAccountOffline(directory config.Directory, account client.NewAccount)
 // ListAccountsOffline returns the accounts in a keys directory, without their state.
 func ListAccountsOffline(directory config.Directory) ([]client.HostedAccount, error) {
 	records, err := accountstore.Read(directory)
-	return accounts.DescribeRecords(records), err
+	return accounts.DescribeRecords(records), cmp.Or(checkNoGroup(directory), err)
+}
+
+func checkNoGroup(directory config.Directory) error {
+	group, err := directory.ReadGroup()
+	if group != nil {
+		return errors.New("the accounts of a group are only in its log; start this machine, or use another")
+	}
+	return err
 }
 
 // InitializeAccounts gives a test network's relay that has never run its key, its shards and records as its accounts.

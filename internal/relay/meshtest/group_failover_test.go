@@ -3,7 +3,14 @@ package meshtest
 // Invariant: a group serves its accounts through the loss of any one machine, at every other machine, and no message is lost or repeated.
 
 import (
+	"bufio"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -66,4 +73,176 @@ func TestGroupSavesAgainSoonAfterItsLeaderFails(t *testing.T) {
 		}
 		outsider.ExpectBodies(expected...)
 	})
+}
+
+// killLeader returns a follower, once it or another serves the group. The former leader runs again by then.
+func killLeader(group *relaytest.Group) (follower *relaytest.Relay) {
+	leader, followers := group.WaitForRedundancy()
+	leader.LosePower()
+	group.WaitForLeader()
+	leader.Start()
+	return followers[0]
+}
+
+func TestIdempotencyKeyKeepsItsAgeAtALongTimeFollower(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		group, member, outsider := startGroup(mesh, "delivery.retention=10m")
+		passTime := func(minuteCount int) {
+			for range minuteCount {
+				outsider.Send(member, "causes a tick")
+				time.Sleep(time.Minute)
+			}
+		}
+		passTime(3)
+		keyed := client.Message{To: outsider.Handle, Body: "once", IdempotencyKey: "key"}
+		member.SendMessage(keyed)
+		passTime(9)
+		member.At(killLeader(group)).SendMessage(keyed)
+		member.Deliver(outsider, "last")
+		outsider.ExpectBodies("first", "once", "last")
+	})
+}
+
+func TestFailoversKeepTheDeadlineOfAPendingMessage(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, member, outsider := startGroup(mesh)
+		outsider.Home.Kill()
+		sentAt, saved := time.Now(), member.Send(outsider, "pending")
+		for range 3 {
+			time.Sleep(40 * time.Second)
+			killLeader(group)
+		}
+		outcomes := member.WaitForOutcome(saved.ID)
+		if elapsed := time.Since(sentAt); elapsed < 260*time.Second || elapsed > 270*time.Second || !outcomes[0].RetryUntil.IsZero() {
+			t.Errorf("the outcomes after %v are %v, expected one notice without retry_until after 265s", elapsed, outcomes)
+		}
+	})
+}
+
+func TestDeposedLeaderAnswersNothingFromItsOldState(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, member, outsider := startGroup(mesh)
+		leader, _ := group.WaitForRedundancy()
+		revoked := relaytest.Must(leader.Admin.CreateToken(t.Context(), member.ID))
+		mesh.Partition(leader)
+		leader.Pause()
+		successor := group.WaitForLeader(leader)
+		relaytest.Check(successor.Admin.RevokeToken(t.Context(), member.ID, revoked.ID))
+		added := relaytest.Must(successor.Admin.CreateToken(t.Context(), member.ID))
+		outsider.Deliver(member, "second")
+		var requests sync.WaitGroup
+		for _, token := range []string{member.Token, revoked.Token, added.Token} {
+			relaytest.Go(t, &requests, func() {
+				response := leader.SendRequest(t.Context(), http.MethodGet, "/v1/accounts/member/events", http.Header{"Authorization": {"Bearer " + token}}, "")
+				defer response.Body.Close()
+				if response.StatusCode != http.StatusServiceUnavailable {
+					t.Errorf("a read at the former leader has the status %d, expected 503", response.StatusCode)
+				}
+			})
+		}
+		time.Sleep(time.Millisecond)
+		leader.Resume()
+		requests.Wait()
+	})
+}
+
+func TestFollowersFollowCompactionsAndTakeOverWithAllState(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, member, outsider := startGroup(mesh, "delivery.compaction_slack_bytes=65536", "replica.min_segment_bytes=65536", "replica.max_segment_bytes=65536")
+		_, followers := group.WaitForRedundancy()
+		unread := followers[0].CreateAccount("unread")
+		mesh.PublishEpoch()
+		outsider.Deliver(unread, "kept")
+		member = member.At(followers[0])
+		followers[1].Kill()
+		const roundCount, batchBytes = 20, 20 * 8000
+		for range roundCount {
+			results := outsider.SendAll(slices.Repeat([]client.Message{{To: member.Handle, Body: strings.Repeat("x", 8000)}}, 20)...)
+			outsider.WaitForState(results[len(results)-1].ID, client.StateDelivered)
+			member.AcknowledgeEvents()
+		}
+		followers[1].Start()
+		for range 3 {
+			killLeader(group)
+			unread.ExpectBodies("kept")
+			member.ExpectBodies()
+		}
+		for _, machine := range group.Machines {
+			if usedBytes := machine.Data.CountUsedBytes(); usedBytes > roundCount*batchBytes/2 {
+				t.Errorf("%s uses %d bytes, expected less than half of the %d that were acknowledged", machine, usedBytes, roundCount*batchBytes)
+			}
+		}
+	})
+}
+
+func TestStreamsTicketsAndPushesWorkAtEveryMachine(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, member, outsider := startGroup(mesh)
+		leader, followers := group.WaitForRedundancy()
+		forwarded, pushes := member.At(followers[0]), mesh.AddPushService()
+		pushes.Subscribe(forwarded)
+		pushKey := relaytest.Must(leader.Client.GetPushKey(t.Context()))
+		header := http.Header{"Authorization": {"Bearer " + member.Token}}
+		issued := leader.SendRequest(t.Context(), http.MethodPost, "/v1/accounts/member/events/tickets", header, "")
+		defer issued.Body.Close()
+		var ticket client.Ticket
+		relaytest.Check(json.NewDecoder(issued.Body).Decode(&ticket))
+
+		leader.Kill()
+		group.WaitForLeader()
+		outsider.Deliver(member, "wakes")
+		pushes.WaitForRequests(time.Minute, member, 1)
+		for _, machine := range followers { // the leader, and one that forwards
+			if actual := relaytest.Must(machine.Client.GetPushKey(t.Context())); actual != pushKey {
+				t.Errorf("%s has the push key %v, expected %v", machine, actual, pushKey)
+			}
+			expectServerSentEvent(t, machine, ticket.Ticket, `"body":"wakes"`)
+			body, plain := fmt.Sprint("through ", machine), newPlainClient(mesh, member.At(machine))
+			socket := relaytest.Must(plain.OpenSocket(t.Context(), client.SocketOptions{}))
+			stream := relaytest.Must(plain.OpenSendStream(t.Context()))
+			time.Sleep(time.Minute) // longer than the timeouts of a request
+			relaytest.Check(stream.Send(client.SendRequest{Message: client.Message{To: member.Handle, Body: body}}))
+			var result client.SendResult
+			if relaytest.Check(stream.Receive(&result)); result.Error != nil {
+				t.Errorf("%s refuses a line with %v", machine, result.Error)
+			}
+			for event := (client.SocketEvent{}); event.Body != body; {
+				relaytest.Check(socket.Receive(&event))
+			}
+			_, _ = socket.Close(), stream.Close()
+			ticket = client.Ticket{}
+			renewed := machine.SendRequest(t.Context(), http.MethodPost, "/v1/accounts/member/events/tickets", header, "")
+			relaytest.Check(errors.Join(json.NewDecoder(renewed.Body).Decode(&ticket), renewed.Body.Close()))
+		}
+	})
+}
+
+func expectServerSentEvent(t *testing.T, machine *relaytest.Relay, ticket, expected string) {
+	response := machine.SendRequest(t.Context(), http.MethodGet, "/v1/accounts/member/events?ticket="+ticket, http.Header{"Accept": {"text/event-stream"}}, "")
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); !strings.Contains(lines.Text(), expected); {
+		if !lines.Scan() {
+			relaytest.Failf("the stream at %s has the status %d and ends without %s", machine, response.StatusCode, expected)
+		}
+	}
+	if values := response.Header.Values("Cache-Control"); len(values) != 1 {
+		t.Errorf("the stream at %s has the Cache-Control values %q, expected one", machine, values)
+	}
+}
+
+// groupUnawareTransport hides from the Go client that it talks to a group, so that it stays with one machine.
+type groupUnawareTransport struct{ http.Transport }
+
+func (t *groupUnawareTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.Transport.RoundTrip(request)
+	if err == nil {
+		response.Header.Del(client.GroupHeader)
+	}
+	return response, err
+}
+
+// newPlainClient returns a client that sends every request to the account's Home.
+func newPlainClient(mesh *relaytest.Mesh, account *relaytest.Account) *client.Account {
+	transport := &groupUnawareTransport{http.Transport{DialContext: mesh.AddDevice().Dial}}
+	return relaytest.Must(client.New(account.Home.GetURL(), client.Options{Transport: transport})).Account(account.Handle, account.Token)
 }

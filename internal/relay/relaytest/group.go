@@ -94,6 +94,3 @@ func (g *Group) WaitForRedundancy() (leader *Relay, followers []*Relay) {
 	}
 	return leader, followers
 }
-
-// GetID returns the group's relay ID.
-func (g *Group) GetID() string { return g.WaitForLeader().GetStatus().RelayID }

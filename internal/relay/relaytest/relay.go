@@ -16,6 +16,7 @@ import (
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 const peerPort, apiPort = 7400, 7401
@@ -84,8 +85,13 @@ func (r *Relay) GetURL() string {
 	return "http://" + netip.AddrPortFrom(r.machine.getAddress(), apiPort).String()
 }
 
-// GetID returns the relay's ID, which it has from its first peer on.
-func (r *Relay) GetID() string { return Must(r.getDirectory().ReadKey()).Public().String() }
+// GetID returns the relay's ID, which it has from its first peer on. That of a machine is its group's.
+func (r *Relay) GetID() string {
+	if group := Must(r.getDirectory().ReadGroup()); group != nil {
+		return identity.NewPrivateKey(identity.Seed(group.Seed)).Public().String()
+	}
+	return Must(r.getDirectory().ReadKey()).Public().String()
+}
 
 // UpdateSettings edits relay.json, which the next start reads.
 func (r *Relay) UpdateSettings(update func(*config.Settings)) {
