@@ -94,3 +94,16 @@ func TestNewMessagesAddNoCopiesToAQueueAtTheRecipientsHome(t *testing.T) {
 	}
 	expectBetween(t, "requests in 8 s", w.requestCount, 0, 1)
 }
+
+func TestNewLinkToAHomeEndsTheBackoffOfItsDestinations(t *testing.T) {
+	for returned, expected := range map[link.Peer][]string{1: {"old"}, 2: nil} {
+		w, sender, recipient := newPair(t, nil)
+		w.reportAbsence(func(forward.Request) bool { return true })
+		sender.send(recipient, "old")
+		w.runFor(10 * time.Second)
+		w.dropRequest, sender.home.homeLink.peer = nil, 1
+		sender.home.engine.HandleHomeReturn(w.now, returned)
+		w.runFor(300 * time.Millisecond)
+		recipient.expectBodies(expected...)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -58,6 +59,11 @@ func (e *Engine) GetStatus(session message.Session, id message.ID) (message.Stat
 // HandleRouteChange probes a destination whose neighbour has reported a route to it.
 func (e *Engine) HandleRouteChange(now clock.Instant, held *epoch.Epoch, recipient graph.Index) {
 	e.sender.HandleReturnHint(now, held.Snapshot.ID(recipient))
+}
+
+// HandleHomeReturn is that of send.Sender.
+func (e *Engine) HandleHomeReturn(now clock.Instant, peer link.Peer) {
+	e.sender.HandleHomeReturn(now, peer)
 }
 
 // HandleResume must be called when the relay runs again after a long pause. If it isStarved, the pause was a

@@ -46,7 +46,7 @@ func (n *Node) DetectResume(now clock.Instant) bool {
 func (n *Node) Advance(now clock.Instant) {
 	n.advancedAt = now
 	n.DetectResume(now)
-	advanceDue(now, n.Clock, n.Epochs, n.Overlay, n.Tracer, n.Shortcuts)
+	advanceDue(now, n.Clock, n.Epochs, n.Overlay, n.Tracer, n.Shortcuts, &n.recoveryQueue)
 	n.handleLaterHomes(now)
 	for range maxRounds {
 		n.reportLogProgress(now)
@@ -82,7 +82,8 @@ func (n *Node) Deadline() clock.Instant {
 		return 0
 	}
 	return min(n.Clock.Deadline(), n.Epochs.Deadline(), n.Overlay.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),
-		n.Shortcuts.Deadline(), n.Delivery.Deadline(), n.getLaterHomesDeadline(), n.getIsolationDeadline(), n.Replication.Deadline())
+		n.Shortcuts.Deadline(), n.recoveryQueue.Deadline(), n.Delivery.Deadline(),
+		n.getLaterHomesDeadline(), n.getIsolationDeadline(), n.Replication.Deadline())
 }
 
 // logProgress is the state of the log as last reported to the delivery engine.
@@ -128,6 +129,6 @@ func (n *Node) recoverDelivery(now clock.Instant) {
 	if err != nil || !isReplayed {
 		return
 	}
-	n.recovered = true
+	n.recovered, n.recoveryQueue.isRecovered = true, true
 	n.reconcileAccounts(now)
 }

@@ -97,6 +97,7 @@ type Node struct {
 	handleOutdatedAccounts func([]identity.AccountID)
 	isOwnMachine           func(identity.RelayID) bool
 	siblings               siblings
+	recoveryQueue          recoveryQueue
 	linkLimits             linkLimits
 	initialAccounts        []identity.AccountID // until recovery
 	laterHomes             []hosting.LaterHome  // see handleLaterHomes
@@ -131,7 +132,8 @@ func newNode(config Config) *Node {
 
 // connectProtocols builds the epoch manager, which needs the other parts, and registers all of them.
 func (n *Node) connectProtocols(now clock.Instant, config Config) error {
-	observers := []epoch.Observer{&n.siblings, n.Forwarder, n.Overlay, n.Delivery}
+	n.recoveryQueue.Handler = n.Delivery
+	observers := []epoch.Observer{&n.siblings, &n.recoveryQueue, n.Forwarder, n.Overlay, n.Delivery}
 	if config.EpochObserver != nil {
 		observers = append(observers, config.EpochObserver)
 	}
@@ -151,7 +153,7 @@ func (n *Node) connectProtocols(now clock.Instant, config Config) error {
 	n.Links.Register(link.ProtocolShortcut, n.Shortcuts)
 	n.Links.Register(link.ProtocolClock, n.Clock)
 	n.Forwarder.Register(forward.ServiceLookup, n.Overlay)
-	n.Forwarder.Register(forward.ServiceDelivery, n.Delivery)
+	n.Forwarder.Register(forward.ServiceDelivery, &n.recoveryQueue)
 	return nil
 }
 
@@ -179,6 +181,7 @@ func (n *Node) buildMesh(config Config, accountCount int) {
 	n.Tracer = forward.NewTracer(n.Forwarder)
 	n.Shortcuts = shortcut.New(shortcut.Config{
 		Self: self, Links: n.Links, Limits: scaleShortcutLimits(config.Limits.Shortcut, accountCount), Counters: config.Counters,
+		HandleReturn: func(now clock.Instant, peer link.Peer) { n.Delivery.HandleHomeReturn(now, peer) },
 	})
 	logger := config.Logger // a closure over config would keep its accounts in memory
 	accounts := make([]identity.Account, len(config.Accounts))

@@ -31,6 +31,9 @@ import (
 // generations is forgotten.
 const generationLifetime = 5 * time.Minute
 
+// minOutageDuration separates the silence of a relay that is paused or cut off from that of an overloaded one.
+const minOutageDuration = 4 * time.Second
+
 // Limits bounds a Table.
 type Limits struct {
 	// MaxEntries bounds the correspondents that a relay remembers. 0 turns shortcuts off.
@@ -58,6 +61,8 @@ type Config struct {
 	Links    link.Links
 	Limits   Limits
 	Counters *counter.Set
+	// HandleReturn, if set, reports a link that is new, or answers again after minOutageDuration.
+	HandleReturn func(now clock.Instant, peer link.Peer)
 }
 
 // Table holds the homes of a relay's recent correspondents, and the links to them. It is a
@@ -70,6 +75,9 @@ type Table struct {
 	rotateAt   clock.Instant
 	payoff     payoffEstimator
 	keeper     linkKeeper
+
+	handleReturn func(now clock.Instant, peer link.Peer)
+	silentSince  map[link.Peer]clock.Instant
 }
 
 // accountKey is the start of an account's ID, which is a hash. A collision would cost a retry.
@@ -81,9 +89,13 @@ func makeKey(account identity.AccountID) accountKey {
 
 // New returns an empty Table.
 func New(config Config) *Table {
+	if config.HandleReturn == nil {
+		config.HandleReturn = func(clock.Instant, link.Peer) {}
+	}
 	return &Table{
 		self: config.Self, links: config.Links, maxEntries: config.Limits.MaxEntries,
 		rotateAt: clock.Never, keeper: newLinkKeeper(config),
+		handleReturn: config.HandleReturn, silentSince: map[link.Peer]clock.Instant{},
 	}
 }
 
@@ -168,13 +180,28 @@ func (t *Table) Advance(now clock.Instant) {
 }
 
 // HandlePeerUp implements link.Handler.
-func (t *Table) HandlePeerUp(now clock.Instant, peer link.Peer) { t.keeper.addLink(now, peer) }
+func (t *Table) HandlePeerUp(now clock.Instant, peer link.Peer) {
+	t.keeper.addLink(now, peer)
+	t.handleReturn(now, peer)
+}
 
 // HandlePeerDown implements link.Handler.
-func (t *Table) HandlePeerDown(_ clock.Instant, peer link.Peer) { t.keeper.removeLink(peer) }
+func (t *Table) HandlePeerDown(_ clock.Instant, peer link.Peer) {
+	t.keeper.removeLink(peer)
+	delete(t.silentSince, peer)
+}
 
 // HandlePeerSilent implements link.Handler.
-func (t *Table) HandlePeerSilent(clock.Instant, link.Peer, bool) {}
+func (t *Table) HandlePeerSilent(now clock.Instant, peer link.Peer, isSilent bool) {
+	if isSilent {
+		t.silentSince[peer] = now
+		return
+	}
+	if now.Sub(t.silentSince[peer]) >= minOutageDuration {
+		t.handleReturn(now, peer)
+	}
+	delete(t.silentSince, peer)
+}
 
 // HandleFrame implements link.Handler. The protocol has no frames.
 func (t *Table) HandleFrame(clock.Instant, link.Peer, []byte) {}

@@ -40,6 +40,7 @@ type Sender struct {
 	outbox     *outbox
 	dispatcher *dispatcher
 	submitter  *submitter
+	returns    homeReturns
 	shutdown   bindingShutdown
 	*prefetcher
 }
@@ -55,7 +56,7 @@ func New(config Config) *Sender {
 		confirmations: confirmationBatch{indexByHome: map[link.Peer]int{}},
 	}
 	return &Sender{
-		Environment: shared, events: events, scheduler: scheduler, outbox: outbox,
+		Environment: shared, events: events, scheduler: scheduler, outbox: outbox, returns: homeReturns{scheduler: scheduler},
 		dispatcher: &dispatcher{Environment: shared, events: events, scheduler: scheduler, outbox: outbox, transmitter: transmitter},
 		submitter:  &submitter{Environment: shared, events: events, scheduler: scheduler, outbox: outbox, keyring: config.Keyring, admission: config.Admission},
 		prefetcher: &prefetcher{Environment: shared, events: events, scheduler: scheduler, outbox: outbox, keyring: config.Keyring},
@@ -109,6 +110,13 @@ func (s *Sender) HandleReturnHint(now clock.Instant, recipient identity.AccountI
 	s.scheduler.applyReturnHint(now, recipient)
 }
 
+// HandleHomeReturn probes the recipients that peer was last known to host, because its link is new or has ended a long silence.
+func (s *Sender) HandleHomeReturn(now clock.Instant, peer link.Peer) {
+	if status := s.scheduler.flow.Status(); status.ProbingDestinations+status.AbsentDestinations > 0 {
+		s.returns.addLink(now, peer)
+	}
+}
+
 // HandleResume takes the sends that follow a pause of the relay for a burst, and no overload.
 func (s *Sender) HandleResume(now clock.Instant) { s.scheduler.admission.RecordResume(now) }
 
@@ -130,6 +138,7 @@ func (s *Sender) ExpireMessages(now clock.Instant) { s.outbox.expireMessages(now
 
 // SendMessages saves the queued submissions, and sends the requests that flow control allows.
 func (s *Sender) SendMessages(now clock.Instant) {
+	s.returns.probeDestinations(now)
 	s.submitter.saveQueuedSubmissions(now)
 	if s.scheduler.uncommitted.getDeadline() <= now {
 		s.scheduler.releaseSynced(now)
@@ -143,7 +152,7 @@ func (s *Sender) FinishAdvance() { s.scheduler.expiries.dueAt = s.scheduler.getD
 
 // Deadline returns when ExpireMessages and SendMessages are next needed.
 func (s *Sender) Deadline() clock.Instant {
-	return min(s.scheduler.getDeadline(), s.submitter.getDeadline())
+	return min(s.scheduler.getDeadline(), s.submitter.getDeadline(), s.returns.getDeadline())
 }
 
 // GetOvertakingLead returns how long before its deadline an uncommitted notice is shown.
