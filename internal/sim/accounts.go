@@ -185,8 +185,8 @@ func (c *client) changeRelay(home *relay) {
 // checkAccounts runs at the end. The logs, the placement and the account store of each relay must agree, exactly
 // one shard must serve each account of its clients, and every confirmed creation must have its key.
 func (r *relay) checkAccounts() {
-	if r.coordinator == nil {
-		return // checkRelaysReady has reported it
+	if r.coordinator == nil || r.machine != nil {
+		return // checkRelaysReady has reported it, or only the log has them
 	}
 	for _, listed := range r.coordinator.ListProblems() {
 		if listed.Code == problem.AccountConflict || listed.Code == problem.RebalanceRunning {

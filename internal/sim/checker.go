@@ -184,9 +184,12 @@ func (w *world) recordEvent(offset time.Duration, account workload.Account, even
 }
 
 // mayLackAge reports whether the relay of sender may give a provisional notice at offset for a message that was
-// scheduled at scheduledAt: it has rebooted since, its calendar clock has stepped, or the account has moved.
+// scheduled at scheduledAt: it has rebooted since, its calendar clock has stepped, the account has moved, or its group has lost its clock.
 func (w *world) mayLackAge(sender workload.Account, scheduledAt, offset time.Duration) bool {
 	home, isSince := w.clients[sender].relay, func(at time.Duration) bool { return scheduledAt <= at && at <= offset }
+	if home.machine != nil {
+		return slices.ContainsFunc(home.machine.group.newClocks, isSince)
+	}
 	return home.bootedAt >= scheduledAt ||
 		slices.ContainsFunc(w.plan.ClockSteps, func(step ClockStep) bool { return step.Relay == home.Index && isSince(step.Offset) }) ||
 		slices.ContainsFunc(w.plan.Moves, func(move Move) bool { return move.Account == sender && isSince(move.Offset) })
@@ -248,6 +251,7 @@ func (w *world) checkMessages() {
 
 // checkRelaysReady runs when every relay should have recovered.
 func (w *world) checkRelaysReady() {
+	w.checkGroups()
 	for _, r := range w.relays {
 		if r.node == nil {
 			w.checker.addViolation("liveness: relay %d is down", r.Index)

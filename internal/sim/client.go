@@ -81,6 +81,10 @@ func (w *world) startClient(account workload.Account, home *relay) *client {
 // scheduleInput runs action after delay, in the process of the relay that is then the account's home.
 func (c *client) scheduleInput(delay time.Duration, action func(now clock.Instant)) {
 	home := c.relay
+	if home.machine != nil {
+		home.scheduleInput(delay, home.machine.term.guard(action))
+		return
+	}
 	home.scheduleInput(delay, func(now clock.Instant) {
 		if c.relay == home {
 			action(now)

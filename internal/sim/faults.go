@@ -129,6 +129,10 @@ func (r *relay) injectFault(action workload.Action) {
 	case workload.Restart:
 		r.stopProcess()
 		r.startProcess()
+	case Lead:
+		r.machine.group.transferLeadership(r.machine)
+	case Replace:
+		r.machine.group.replaceMachine(r.machine)
 	case ShutDown:
 		r.shutDown()
 	case KillReplicas, KillPrimary:

@@ -47,6 +47,7 @@ type Plan struct {
 	RelaysPerMachine int
 	DegradedCapacity simnet.Capacity
 
+	Groups       []GroupPlan
 	Moves        []Move
 	Replacements []Replacement
 	ClockSteps   []ClockStep

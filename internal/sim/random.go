@@ -47,6 +47,8 @@ func NewRandomPlan(seed uint64) *Plan {
 	g.drawEnvironment()
 	g.scaleLimits()
 	switch {
+	case seed >= FirstGroupSeed:
+		g.addGroupFaults()
 	case seed >= FirstShardSeed:
 		g.addShardFaults()
 	case seed >= FirstAutoRetrySeed:

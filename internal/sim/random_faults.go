@@ -14,6 +14,15 @@ func (g *generator) addFault(offset time.Duration, action workload.Action, relay
 // addOutage adds a fault and its end, and returns the offset of the end. Bursts from and to an
 // affected account precede it, so that the fault finds messages at every step of their lives.
 func (g *generator) addOutage(offset time.Duration, action, undo workload.Action, relays ...int) time.Duration {
+	g.addBursts(offset, relays...)
+	// The longest outages exceed the deadline of a message.
+	end := offset + g.drawDuration(choose[time.Duration](g, 0, 1, 3, 15, 15, 40, 40, 420)*time.Second)
+	g.addFault(offset, action, relays...)
+	g.addFault(end, undo, relays...)
+	return end
+}
+
+func (g *generator) addBursts(offset time.Duration, relays ...int) {
 	affected := slices.DeleteFunc(slices.Clone(g.hosted), func(account workload.Account) bool {
 		return !slices.Contains(relays, int(g.load.Homes[account]))
 	})
@@ -24,11 +33,6 @@ func (g *generator) addOutage(offset time.Duration, action, undo workload.Action
 			g.addSend(offset-g.drawDuration(2*time.Millisecond<<step), [2]workload.Account{remote, local})
 		}
 	}
-	// The longest outages exceed the deadline of a message.
-	end := offset + g.drawDuration(choose[time.Duration](g, 0, 1, 3, 15, 15, 40, 40, 420)*time.Second)
-	g.addFault(offset, action, relays...)
-	g.addFault(end, undo, relays...)
-	return end
 }
 
 // drawRelays returns one relay, 30% of them or half of them.

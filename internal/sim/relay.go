@@ -41,6 +41,7 @@ type relay struct {
 	shardIDs []identity.RelayID
 	clients  []*client
 	created  []sdk.HostedAccount // by confirmed commands
+	machine  *machine            // nil unless the relay is one of a group
 
 	keyFiles  keyFiles
 	loader    epochtest.Loader
@@ -136,6 +137,9 @@ func (r *relay) scheduleInput(delay time.Duration, action func(now clock.Instant
 		for _, s := range r.running {
 			s.node.DetectResume(r.Now()) // as package relay does before it serves clients
 		}
+		if r.machine != nil && r.machine.term.isServing() {
+			r.machine.term.node.DetectResume(r.Now())
+		}
 		action(r.Now())
 	})
 }
@@ -170,6 +174,9 @@ func (r *relay) startProcess() {
 	if err == nil {
 		err = r.startShards(hosted)
 	}
+	if err == nil && r.machine != nil {
+		err = r.machine.start()
+	}
 	if err != nil {
 		r.handleExit(err)
 		return
@@ -195,6 +202,10 @@ func (r *relay) readCounters() map[string]uint64 {
 func (r *relay) stopProcess() {
 	r.checkReplay()
 	r.savePeerLists()
+	if r.machine != nil {
+		r.machine.closeTerm()
+		r.machine.member = nil
+	}
 	if r.coordinator != nil {
 		r.coordinator.Close()
 	}
@@ -207,7 +218,7 @@ func (r *relay) stopProcess() {
 	}
 	wasRunning := r.node != nil
 	r.running, r.node, r.links, r.coordinator, r.hosting, r.isServing, r.hasBeenReady = nil, nil, nil, nil, nil, false, false
-	if !wasRunning {
+	if !wasRunning || r.machine != nil {
 		return
 	}
 	r.repeatCommands()
@@ -258,6 +269,9 @@ func (r *relay) Deadline() clock.Instant {
 		return 0
 	}
 	deadline := min(r.coordinator.Deadline(), r.links.Deadline())
+	if r.machine != nil {
+		deadline = min(deadline, r.machine.getDeadline())
+	}
 	for _, s := range r.running {
 		if s.node.Links.HasInput() {
 			deadline = min(deadline, s.inputAt)
@@ -280,8 +294,14 @@ func (r *relay) Advance(now clock.Instant) {
 			return
 		}
 	}
+	if r.machine != nil {
+		if err := r.machine.advance(now); err != nil {
+			r.handleExit(err)
+			return
+		}
+	}
 	r.links.Advance(now)
-	if !r.isServing && r.node.IsRecovered() {
+	if !r.isServing && r.node.IsRecovered() && r.machine == nil {
 		r.isServing = true
 		for _, c := range r.clients {
 			r.scheduleInput(0, c.openSession)
@@ -309,15 +329,24 @@ func (r *relay) checkReady(now clock.Instant) error {
 }
 
 func (r *relay) recordAvailability() {
-	w, isUp := r.world, r.hasBeenReady && r.IsRunning()
+	if r.machine != nil {
+		r.machine.group.recordAvailability()
+	} else {
+		r.recordState(r.Index, r.hasBeenReady && r.IsRunning())
+	}
+}
+
+// recordState records the availability of the workload's relay at index.
+func (r *relay) recordState(index int, isUp bool) {
+	w := r.world
 	if w.traceStart == 0 {
 		return
 	}
 	r.recordObservation(func(offset time.Duration) {
 		if isUp {
-			w.recorder.RecordRelayUp(offset, r.Index)
+			w.recorder.RecordRelayUp(offset, index)
 		} else {
-			w.recorder.RecordRelayDown(offset, r.Index)
+			w.recorder.RecordRelayDown(offset, index)
 		}
 	})
 }

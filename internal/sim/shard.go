@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"encoding/binary"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -36,9 +37,7 @@ type shard struct {
 
 func newShard(r *relay, index int) *shard {
 	random := r.world.network.Random
-	var seed identity.Seed
-	binary.LittleEndian.PutUint64(seed[:], random.Uint64())
-	s := &shard{relay: r, index: index, key: identity.NewPrivateKey(seed)}
+	s := &shard{relay: r, index: index, key: drawKey(random)}
 	for _, directory := range []**disk.Memory{&s.keys, &s.data} {
 		*directory = disk.NewMemory(random.Uint64(), r.scheduleInput)
 		(*directory).Latency = cmp.Or(getProfile(r.world.plan.Relays, r.Index).DiskLatency, time.Millisecond)
@@ -46,12 +45,22 @@ func newShard(r *relay, index int) *shard {
 	return s
 }
 
+func drawKey(random *rand.Rand) *identity.PrivateKey {
+	var seed identity.Seed
+	binary.LittleEndian.PutUint64(seed[:], random.Uint64())
+	return identity.NewPrivateKey(seed)
+}
+
+func (r *relay) listBootstrap() []netip.AddrPort {
+	return slices.DeleteFunc(slices.Clone(r.world.bootstrap), func(endpoint netip.AddrPort) bool { return r.world.network.FindHost(endpoint) == r.Host })
+}
+
 func (s *shard) openNode(hosted []node.Account) (err error) {
 	r, w := s.relay, s.relay.world
 	s.counters = new(counter.Set)
 	config := node.Config{
 		Key: s.key, Network: w.publisher.Network, Accounts: hosted, Limits: w.plan.Limits, Remembered: r.files.remembered, FormerPeers: r.files.peerLists[s.index],
-		Bootstrap: slices.DeleteFunc(slices.Clone(w.bootstrap), func(endpoint netip.AddrPort) bool { return w.network.FindHost(endpoint) == r.Host }),
+		Bootstrap: r.listBootstrap(),
 		Links:     r.links.Attach(r.Now(), channel.Attachment{Key: s.key, Counters: s.counters, SignalInput: s.scheduleInput}),
 		Keys:      s.keys, Data: s.data, Loader: &r.loader, ListRenamed: r.loader.ListRenamed, Offload: r.Offload,
 		EpochState: r.files.epochState,
@@ -159,6 +168,9 @@ func (r *relay) openLinks() {
 
 // findNode returns the shard to which the API gives the requests for the account with handle.
 func (r *relay) findNode(handle string) *node.Node {
+	if r.machine != nil {
+		return r.machine.term.node
+	}
 	var indexes [1]int
 	if len(r.running) > 1 {
 		r.coordinator.GetPlacement().FindByNames([]string{handle}, indexes[:])

@@ -38,7 +38,7 @@ type SeedFailure struct {
 }
 
 // RunSweep runs the random scenarios of seedCount seeds from firstSeed on, a quarter as many that change
-// accounts and clocks, a quarter as many with shards, and a tenth as many with auto-retry. It uses only the Workers and Progress of options.
+// accounts and clocks, a quarter each with shards and with a group, and a tenth as many with auto-retry. It uses only the Workers and Progress of options.
 func RunSweep(ctx context.Context, firstSeed uint64, seedCount int, options Options) (*Sweep, error) {
 	sweep := &Sweep{Failures: []SeedFailure{}, Counters: map[string]uint64{}}
 	var mutex sync.Mutex
@@ -64,12 +64,12 @@ func RunSweep(ctx context.Context, firstSeed uint64, seedCount int, options Opti
 	return sweep, ctx.Err()
 }
 
-// listSeeds returns count seeds from first on, and the related ones from FirstAccountSeed, FirstAutoRetrySeed and FirstShardSeed on.
+// listSeeds returns count seeds from first on, and the related ones from FirstAccountSeed, FirstAutoRetrySeed, FirstShardSeed and FirstGroupSeed on.
 func listSeeds(first uint64, count int) (seeds []uint64) {
 	for seed := first; seed < first+uint64(count); seed++ {
 		seeds = append(seeds, seed)
 		if seed%4 == 0 && seed < FirstAccountSeed {
-			seeds = append(seeds, FirstAccountSeed+seed/4, FirstShardSeed+seed/4)
+			seeds = append(seeds, FirstAccountSeed+seed/4, FirstShardSeed+seed/4, FirstGroupSeed+seed/4)
 		}
 		if seed%10 == 0 && seed < FirstAccountSeed {
 			seeds = append(seeds, FirstAutoRetrySeed+seed/10)

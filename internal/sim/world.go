@@ -41,6 +41,7 @@ type world struct {
 	options   Options
 	network   *simnet.Network
 	relays    []*relay
+	groups    []*relayGroup
 	machines  []*simnet.Bottleneck
 	bootstrap []netip.AddrPort
 	clients   []*client // by account; nil if it is hosted nowhere or not in the trace
@@ -96,7 +97,7 @@ func newWorld(plan *Plan, options Options) (*world, error) {
 		recorder: history.NewRecorder(load, options.History), checker: newChecker(),
 		result: Result{Seed: plan.Seed, Relays: load.RelayCount},
 	}
-	if load.RelayCount >= largeRelayCount && plan.Conditions.Latency >= minLookahead {
+	if load.RelayCount >= largeRelayCount && len(plan.Groups) == 0 && plan.Conditions.Latency >= minLookahead {
 		w.network = simnet.NewParallel(plan.Seed, plan.Conditions.Latency, options.Workers)
 	}
 	w.network.PathConditions = w.getPathConditions
@@ -117,6 +118,9 @@ func newWorld(plan *Plan, options Options) (*world, error) {
 	groups := load.GroupByRelay()
 	parallel.ForEachChunk(options.Workers, len(groups), 1, func(_, index, _ int) { w.relays[index].deriveAccounts(groups[index]) })
 	w.assignReplacedKeys()
+	for _, planned := range plan.Groups {
+		w.addGroup(planned)
+	}
 	for _, row := range load.Trace {
 		w.addClient(row.Sender)
 		w.addClient(row.Recipient)
@@ -145,7 +149,7 @@ func (w *world) runStartup(ctx context.Context) bool {
 		w.network.RunFor(50 * time.Millisecond)
 	}
 	w.publishNextEpoch(0)
-	if !w.runUntil(ctx, startupTimeout, func() bool { return w.countReadyRelays() == len(w.relays) }) {
+	if !w.runUntil(ctx, startupTimeout, func() bool { return w.areGroupsReady() && w.countReadyRelays() == len(w.relays) }) {
 		w.checkRelaysReady()
 		return false
 	}
@@ -171,7 +175,7 @@ func (w *world) runTrace(ctx context.Context) {
 	isDrained := w.runUntil(ctx, end+drainTimeout, func() bool {
 		w.scheduleSends()
 		w.checkTokens(false)
-		return w.getOffset(w.network.Now()) > end && w.countPendingMessages() == 0 && len(w.pendingCommands) == 0 && w.countReadyRelays() == len(w.relays)
+		return w.areGroupsReady() && w.getOffset(w.network.Now()) > end && w.countPendingMessages() == 0 && len(w.pendingCommands) == 0 && w.countReadyRelays() == len(w.relays)
 	})
 	if !isDrained {
 		w.checkRelaysReady()
@@ -186,6 +190,9 @@ func (w *world) runTrace(ctx context.Context) {
 	for _, r := range w.relays {
 		r.checkReplay()
 		r.checkAccounts()
+		if r.machine != nil {
+			r.machine.closeTerm()
+		}
 	}
 }
 
