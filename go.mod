@@ -2,6 +2,8 @@ module mosaiccommons.example/hypermesh
 
 go 1.26.0
 
+ignore ./client-ts
+
 require (
 	filippo.io/edwards25519 v1.2.0
 	github.com/KimMachineGun/automemlimit v1.0.2

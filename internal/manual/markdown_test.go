@@ -98,7 +98,7 @@ func listFiles(t *testing.T, tree fs.FS, roots ...string) []string {
 }
 
 func isSkippedDirectory(name string) bool {
-	return name != ".ci" && strings.HasPrefix(name, ".") || slices.Contains([]string{"dist", "testdata", "__pycache__"}, name)
+	return name != ".ci" && strings.HasPrefix(name, ".") || slices.Contains([]string{"dist", "testdata", "__pycache__", "node_modules"}, name)
 }
 
 func readFile(t *testing.T, tree fs.FS, name string) []byte {

@@ -1,11 +1,12 @@
 // The conversation list and the open thread, derived from the account's events and its outbox.
 
+import { isAccountID, Outbox } from "./api.js";
 import { Composer } from "./composer.js";
 import { createElement, findElement, handleSubmit, runAction, setChildren, setText, showAlert, withdrawAlert } from "./dom.js";
 import { hasFailed, isDisplayable, isFinished, isShown, Mailbox } from "./mailbox.js";
-import { Outbox } from "./outbox.js";
 import { Outcomes } from "./outcomes.js";
-import { ignoreNotFound, isAccountID, normalizeName, Peers } from "./peers.js";
+import { ignoreNotFound, normalizeName, Peers } from "./peers.js";
+import { StoredValue } from "./storage.js";
 import { Bubble, Thread } from "./thread.js";
 import { listInWindow, SeenSlices } from "./visibility.js";
 
@@ -54,7 +55,7 @@ export class Conversations {
     this.account = account;
     this.#peers = new Peers(account?.name, (handle, id) => this.#replacePeer(handle, id));
     this.#outcomes = new Outcomes(account, this.#mailbox, (message, isQuiet) => this.#reportOutcome(message, isQuiet));
-    this.#outbox = new Outbox(account, this.#mailbox, this.#peers, { handleChange: (entry) => this.#reportEntry(entry), handleSaved: (entry) => this.#addSaved(entry) });
+    this.#outbox = this.#openOutbox();
     this.#composer = new Composer(account?.name, (message) => {
       this.#outbox.addMessage(message);
       this.#thread.showNewest();
@@ -219,7 +220,7 @@ export class Conversations {
   // A status can report a delivery before the stream does. An acknowledgement at the stream's cursor would keep that message.
   async #fetchDeliveryEvents() {
     for (let readCount = 0; readCount < maxCatchUpReads && this.#mailbox.messages.some(lacksDeliveryEvent); readCount++) {
-      const events = await this.account.fetchEvents();
+      const events = await this.account.events.fetchNext();
       if (events?.length === 0) return; // another client has acknowledged the event
       this.handleEvents(events ?? []);
     }
@@ -235,12 +236,12 @@ export class Conversations {
     const { cursor, blocker } = this.#mailbox.findAcknowledgeable(isClearable);
     if (cursor) {
       if (!confirm("The relay will delete the messages that you have been shown. Continue?")) return;
-      await this.account.postRequest("/events/ack", { cursor });
+      await this.account.events.acknowledge(cursor);
     }
     this.#mailbox.removeAcknowledged(cursor, isClearable);
     if (this.#mailbox.needsReload) {
       this.#mailbox.removeAll();
-      this.account.restartEvents();
+      this.account.events.restart();
     }
     this.#scheduleRender();
     if (blocker?.type === "data_loss") throw new Error("The notice of a data loss has not been in view. It and all later messages are kept.");
@@ -321,7 +322,7 @@ export class Conversations {
   #renderMessage(message) {
     const { content, outcome: { state, delivery, reason, retryUntil } } = message, isOutgoing = message.type === "sent";
     const bubble = this.#getBubble(content ?? message, content, isOutgoing, () => ({
-      ...(isOutgoing && { Retry: () => runAction(() => this.#outcomes.retryMessage(message)), Cancel: () => runAction(() => this.account.postRequest(`/messages/${message.id}/cancel`)) }),
+      ...(isOutgoing && { Retry: () => runAction(() => this.#outcomes.retryMessage(message)), Cancel: () => runAction(() => this.account.cancel(message.id)) }),
       Reply: () => this.#composer.startReply({ id: message.id, preview: getPreview(content) }),
     }));
     if (!isOutgoing) return bubble.update({ status: `${content.hops} ${content.hops === 1 ? "hop" : "hops"}`, labels: ["Reply"] });
@@ -346,5 +347,23 @@ export class Conversations {
     const predecessor = this.#outbox.findPredecessor(entry), isSkippable = predecessor?.state === "saved";
     if (predecessor?.error || isSkippable) return bubble.update({ className: "pending", status: "waiting for an earlier message", labels: isSkippable ? ["Edit", "Send now"] : ["Edit"] });
     return bubble.update({ className: "pending", status: "sending", labels: [] });
+  }
+
+  #openOutbox() {
+    return new Outbox(this.account, {
+      store: new StoredValue("outbox.v1", this.account?.name),
+      tagsContentType: true,
+      resolveRecipient: (name) => this.#peers.resolveName(name),
+      handleChange: (entry) => this.#reportEntry(entry),
+      handleSaved: (entry) => this.#addSaved(entry),
+      handleConfirmation: (_, { id, deadline }) => {
+        const message = this.#mailbox.findMessage("sent", id);
+        if (message) message.deadline ??= deadline;
+      },
+      keepsOrder: (id) => {
+        const { state, retryUntil } = this.#mailbox.findMessage("sent", id)?.outcome ?? {};
+        return state === "delivered" || Boolean(retryUntil);
+      },
+    });
   }
 }

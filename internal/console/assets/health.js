@@ -1,6 +1,6 @@
 // The relay's readiness and its operator's figures.
 
-import { callRelay } from "./api.js";
+import { relay } from "./api.js";
 import { createElement, findElement, setText } from "./dom.js";
 
 // The badge shows the first of these that is set.
@@ -14,7 +14,7 @@ export function setProblem(source, text) {
 }
 
 export async function refreshReadiness() {
-  setProblem("relay", await callRelay("GET", "/readyz").then(() => null, (error) => (error.code ? error.message : "relay unreachable")));
+  setProblem("relay", await relay.call("GET", "/readyz").then(() => null, (error) => (error.code ? error.message : "relay unreachable")));
 }
 
 let refreshedAt; // of the figures and the disk

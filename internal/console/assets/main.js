@@ -1,6 +1,6 @@
 // Sign-in, and the wiring of the console's panels.
 
-import { Account, callRelay, isTemporary } from "./api.js";
+import { Account, isTemporary, relay } from "./api.js";
 import { Conversations } from "./conversations.js";
 import { renderDisk } from "./disk.js";
 import { findElement, handleSubmit, runAction, setText, showAlert } from "./dom.js";
@@ -23,7 +23,8 @@ function pollRelay(refresh) {
 
 async function followAccount(account) {
   try {
-    await account.followEvents({
+    await account.events.follow({
+      waitSeconds: 2, // a browser has six HTTP/1.1 connections to a relay for all its tabs
       handleEvents: (events) => conversations?.handleEvents(events),
       handleGap: () => conversations?.handleGap(),
       handleConnection: (error) => setProblem("stream", error && (error.mayGiveNotice ? "account moved" : "reconnecting")),
@@ -51,7 +52,7 @@ function startConsole({ id, tokenID, handle, token, adminToken }) {
     const traceNumber = ++traceCount;
     view.trace = null; // the route on the page is always that of the name in the field
     redrawDisk();
-    const trace = await callRelay("GET", `/v1/traces/${encodeURIComponent(await resolvePathName(target))}?${new URLSearchParams({ account: id })}`, adminToken || token);
+    const trace = await relay.call("GET", `/v1/traces/${encodeURIComponent(await resolvePathName(target))}?${new URLSearchParams({ account: id })}`, adminToken || token);
     if (traceNumber !== traceCount) return;
     view.trace = trace;
     redrawDisk();
@@ -60,11 +61,11 @@ function startConsole({ id, tokenID, handle, token, adminToken }) {
 
   async function refreshView() {
     if (adminToken) {
-      renderHealth(await callRelay("GET", "/v1/status", adminToken));
-      view.table = await callRelay("GET", "/v1/routes", adminToken);
+      renderHealth(await relay.call("GET", "/v1/status", adminToken));
+      view.table = await relay.call("GET", "/v1/routes", adminToken);
     }
     if (token) {
-      view.home = await callRelay("GET", `/v1/addresses/${id}`);
+      view.home = await relay.call("GET", `/v1/addresses/${id}`);
       setText(findElement("#identity"), view.home.account);
     }
     // Addresses of different epochs are not comparable.
@@ -83,7 +84,7 @@ function startConsole({ id, tokenID, handle, token, adminToken }) {
   pollRelay(refreshView);
   watchFigureAge(2 * refreshIntervalMillis);
   if (token) {
-    const account = new Account(id, token, tokenID);
+    const account = new Account(relay, id, token, tokenID);
     conversations = new Conversations(account, traceRoute);
     followAccount(account);
   }
@@ -92,14 +93,14 @@ function startConsole({ id, tokenID, handle, token, adminToken }) {
 async function signIn(fields) {
   const [handle, token, adminToken] = [fields.account, fields.token, fields.adminToken].map((field) => field.value.trim());
   if (token ? !handle : !adminToken) throw new Error("Enter an account and its token, or the admin token.");
-  if (token) await new Account(await resolvePathName(handle), token).postRequest("/events/tickets");
-  if (adminToken) await callRelay("GET", "/v1/status", adminToken);
+  if (token) await new Account(relay, await resolvePathName(handle), token).postRequest("/events/tickets");
+  if (adminToken) await relay.call("GET", "/v1/status", adminToken);
   await openSession({ handle, token, adminToken });
 }
 
 // A session and its stored values belong to the account's ID, which a rename does not change.
 async function openSession({ handle, token, adminToken }) {
-  const { id, token_id: tokenID } = token ? await callRelay("GET", "/v1/whoami", token) : {};
+  const { id, token_id: tokenID } = token ? await relay.call("GET", "/v1/whoami", token) : {};
   if (findElement("#sign-in").hidden) return; // an earlier submission has signed in
   if (id) transferValues(handle, id); // earlier versions stored them by handle
   storedCredentials.save({ id, tokenID, handle, token, adminToken });

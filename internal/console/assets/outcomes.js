@@ -1,6 +1,6 @@
 // The outcomes of sent messages. A retry has no event, so only a status request can tell whether a failure still holds.
 
-import { getRelayTime, isTemporary, sleep } from "./api.js";
+import { isTemporary, relay, sleep } from "./api.js";
 import { pendingOutcome } from "./mailbox.js";
 import { ignoreNotFound } from "./peers.js";
 
@@ -15,7 +15,7 @@ const clearedStatus = { state: "failed", delivery: "unknown", reason: "outcome_w
 
 const parseDeadline = ({ deadline, eventDeadline }) => Date.parse(deadline ?? eventDeadline);
 const exceedsMaxWait = (message) => Date.now() > message.pendingSince + maxOutcomeWaitMillis;
-const isOverdue = (message) => getRelayTime() > parseDeadline(message) || exceedsMaxWait(message);
+const isOverdue = (message) => relay.getTime() > parseDeadline(message) || exceedsMaxWait(message);
 
 export class Outcomes {
   #account;
@@ -62,7 +62,7 @@ export class Outcomes {
     message.isRetrying = true;
     this.#setOutcome(message, pendingOutcome); // first, because the outcome can precede the response
     try {
-      ({ deadline: message.deadline } = await this.#account.postRequest(`/messages/${message.id}/retry`));
+      ({ deadline: message.deadline } = await this.#account.retry(message.id));
     } catch (error) {
       if (message.outcome === pendingOutcome) this.#setOutcome(message, { ...outcome, delivery: error.status < 500 ? outcome.delivery : "unknown" }, true);
       throw error;
@@ -75,8 +75,8 @@ export class Outcomes {
   // The status of a superseded message's id describes the later message. One with an unknown deadline is
   // about such a message or a retry, and only the remaining events tell which.
   async #fetchStatus(message) {
-    const status = await this.#account.getResource(`/messages/${message.id}`);
-    if (![message.deadline, message.eventDeadline].includes(status.deadline)) await this.#account.waitForNewestEvents();
+    const status = await this.#account.getStatus(message.id);
+    if (![message.deadline, message.eventDeadline].includes(status.deadline)) await this.#account.events.waitForNewest();
     if (message.isSuperseded) throw Object.assign(new Error(`A later message has the id ${message.id}.`), { code: "not_found", status: 404 });
     if (status.state === "pending") message.hasAutoRetry = status.auto_retry;
     return status;
@@ -107,7 +107,7 @@ export class Outcomes {
 
   // If the relay served a full page after the deadline, the outcome is on an unread page.
   #needsNotice(message) {
-    return parseDeadline(message) < this.#account.backlogTime ? exceedsMaxWait(message) : isOverdue(message);
+    return parseDeadline(message) < this.#account.events.backlogTime ? exceedsMaxWait(message) : isOverdue(message);
   }
 
   // A relay that answers has the outcome in the event stream.

@@ -1,18 +1,16 @@
 // The handles of other accounts. A handle can pass to another account, so a peer is an account's ID.
 // Only a typed handle that the relay has not resolved yet is a peer itself.
 
-import { callRelay } from "./api.js";
+import { isAccountID, relay } from "./api.js";
 import { StoredValue } from "./storage.js";
 
-export const isAccountID = (name) => /^[0-9a-f]{32}$/i.test(name);
 export const normalizeName = (name) => (isAccountID(name) ? name.toLowerCase() : name.toWellFormed().normalize());
 export const ignoreNotFound = (error) => (error.code === "not_found" ? null : Promise.reject(error));
 
 const isDotSegment = (name) => name === "." || name === ".."; // a browser removes it from a path, even if it is escaped
-const fetchAddress = (name) => callRelay("GET", `/v1/addresses${isDotSegment(name) ? "?handle=" : "/"}${encodeURIComponent(name)}`);
 
 // Returns a name of the same account that can be part of a path.
-export const resolvePathName = async (name) => (isDotSegment(name) ? (await fetchAddress(name)).id : name.toWellFormed());
+export const resolvePathName = async (name) => (isDotSegment(name) ? (await relay.getAddress(name)).id : name.toWellFormed());
 
 export class Peers {
   #listings = new Map(); // the newest { id, handle, epoch }, by ID
@@ -48,7 +46,7 @@ export class Peers {
 
   // Returns the ID of the account that has name in the active epoch.
   async resolveName(name) {
-    const { id, account: handle, epoch } = await fetchAddress(name);
+    const { id, account: handle, epoch } = await relay.getAddress(name);
     this.recordHandle({ id, handle, epoch });
     this.#handleLookup(isAccountID(name) ? handle : name, id);
     return id;

@@ -1,0 +1,64 @@
+import { type RelayError, SendError } from "./errors.js";
+import { EventFeed } from "./events.js";
+import { Outbox, type OutboxEntry } from "./outbox.js";
+import type { Relay } from "./relay.js";
+import type { Message, MessageStatus, Saved } from "./types.js";
+
+/** What one token can do. Relay.signIn returns one. */
+export class Account {
+  readonly path: string;
+  readonly events: EventFeed = new EventFeed(this);
+  readonly #sends = new Map<OutboxEntry, { resolve: (saved: Saved) => void; reject: (error: SendError) => void }>();
+  readonly #outbox: Outbox = new Outbox(this, {
+    handleChange: (entry, cause) => { if (entry?.state === "unsent") this.#failSend(entry, cause); },
+    handleConfirmation: (entry, saved) => {
+      this.#sends.get(entry)?.resolve(saved);
+      this.#sends.delete(entry);
+    },
+  });
+
+  /** name is an ID or a handle. Only an ID stays valid through a rename. */
+  constructor(readonly relay: Relay, readonly name: string, readonly token: string, readonly tokenID?: string) {
+    this.path = `/v1/accounts/${encodeURIComponent(name)}`;
+  }
+
+  /**
+   * Resolves once the relay has saved message. It is repeated for 4 minutes, unless it is refused for good, and then rejects with a
+   * SendError. Messages to one recipient are saved in the order of the calls, which need not be awaited. An Outbox can also keep
+   * them across a restart, and hold later ones behind a failure.
+   */
+  send(message: Message): Promise<Saved> {
+    return new Promise((resolve, reject) => this.#sends.set(this.#outbox.addMessage(message), { resolve, reject }));
+  }
+
+  getStatus(id: string): Promise<MessageStatus> {
+    return this.getResource(`/messages/${encodeURIComponent(id)}`);
+  }
+
+  /** Sends a failed message again under the same ID. Its recipient still sees it once. */
+  retry(id: string): Promise<Saved> {
+    return this.postRequest(`/messages/${encodeURIComponent(id)}/retry`);
+  }
+
+  /** Stops the attempts of a message, which may still have arrived. */
+  cancel(id: string): Promise<MessageStatus> {
+    return this.postRequest(`/messages/${encodeURIComponent(id)}/cancel`);
+  }
+
+  /** Reads a path below the account's own. */
+  getResource<T>(subpath: string): Promise<T> {
+    return this.relay.call("GET", this.path + subpath, this.token);
+  }
+
+  /** Posts to a path below the account's own, without retry. */
+  postRequest<T>(subpath: string, body?: unknown): Promise<T> {
+    return this.relay.call("POST", this.path + subpath, this.token, body);
+  }
+
+  #failSend(entry: OutboxEntry, cause: RelayError | undefined): void {
+    const send = this.#sends.get(entry);
+    if (!this.#sends.delete(entry)) return;
+    send?.reject(new SendError(entry.error ?? "", entry.mayBeSent ? "unknown" : "no", entry.message.idempotency_key, cause));
+    this.#outbox.withdrawEntry(entry);
+  }
+}

@@ -1,0 +1,119 @@
+import type { Account } from "./account.js";
+import { captureError, isTemporary, type Outcome, type RelayError } from "./errors.js";
+import { sleep } from "./timers.js";
+import type { EventPage, MailboxEvent } from "./types.js";
+
+const reconnectDelayMillis = 1000;
+const pollSlackMillis = 38000; // a long poll times out this long after its wait
+const awaitedReason = Symbol("waitForNewest has ended the long poll");
+
+export interface FollowOptions {
+  /** Gets each page of events, in order. The next is read once its promise, if it returns one, has resolved. */
+  handleEvents: (events: MailboxEvent[]) => void | Promise<void>;
+  /** Gets null after each successful read, and otherwise the error that is being retried. */
+  handleConnection?: (error: RelayError | null) => void;
+  /** The cursor has expired. Reading goes on from the token's last acknowledgement, so events were skipped or will be repeated. */
+  handleGap?: () => void;
+  /** The cursor of the last event that the application has stored. By default reading starts after the token's last acknowledgement. */
+  after?: string;
+  /** How long one request waits for an event. The default is 30. A browser has six HTTP/1.1 connections to a relay for all its tabs. */
+  waitSeconds?: number;
+  /** Makes follow return. */
+  signal?: AbortSignal;
+}
+
+/** Reports whether one of the relay's limits may have ended a page: 1,000 events, 4 MiB of UTF-8, or 10 s. */
+const mayBeFull = (page: EventPage, durationMillis: number) => page.events.length >= 1000 || JSON.stringify(page).length >= 1 << 20 || durationMillis >= 10000;
+
+/** Reads an account's events, each once and in order. */
+export class EventFeed {
+  /** The relay's time at the last page of events, if more may follow it. */
+  backlogTime: number | undefined;
+  readonly #account: Account;
+  #position = { cursor: "" }; // replaced whenever an open read becomes outdated
+  #hasNewestEvents = false;
+  #startedReadCount = 0;
+  #handledReadNumber = 0; // reads of follow are numbered from 1
+  #longPoll: AbortController | undefined; // of the open read of follow, if that waits for an event
+  readonly #readWaiters: ((error: RelayError | undefined) => void)[] = []; // each gets the result of the next read of follow
+
+  constructor(account: Account) {
+    this.#account = account;
+  }
+
+  /** Reads until signal is aborted, across reconnections and failovers. It rejects on a permanent error. One call may run at a time. */
+  async follow({ handleEvents, handleConnection, handleGap, after, waitSeconds = 30, signal }: FollowOptions): Promise<void> {
+    if (after !== undefined) this.#position = { cursor: after };
+    for (let isConnected = false, isAwaited = false; !signal?.aborted; ) {
+      const position = this.#position, startedAt = performance.now(), readNumber = ++this.#startedReadCount;
+      const controller = new AbortController(), isLongPoll: boolean = isConnected && !isAwaited;
+      this.#longPoll = isLongPoll ? controller : undefined;
+      const [page, error]: Outcome<EventPage> = await captureError(this.#readPage(position.cursor, isLongPoll ? waitSeconds : 0, controller, signal));
+      isConnected = !error;
+      this.#longPoll = undefined;
+      if (signal?.aborted || position !== this.#position || (error && controller.signal.reason === awaitedReason)) continue;
+      this.#hasNewestEvents = !error && !mayBeFull(page, performance.now() - startedAt);
+      if (!error) {
+        position.cursor = page.cursor;
+        this.backlogTime = this.#hasNewestEvents ? undefined : this.#account.relay.getTime();
+        handleConnection?.(null);
+        await handleEvents(page.events);
+      }
+      this.#handledReadNumber = readNumber;
+      isAwaited = this.#readWaiters.length > 0;
+      for (const resolve of this.#readWaiters.splice(0)) resolve(error);
+      if (error?.code === "cursor_expired" && position.cursor) {
+        this.restart();
+        handleGap?.();
+      } else if (error) {
+        if (!isTemporary(error) && !error.mayGiveNotice) throw error;
+        handleConnection?.(error);
+        await sleep(Math.min(error.retryAfterMillis ?? Infinity, reconnectDelayMillis), signal);
+      }
+    }
+  }
+
+  /** Lets the relay free the events up to cursor, which the application has stored. It costs a disk sync, so call it every few seconds. */
+  async acknowledge(cursor: string): Promise<void> {
+    await this.#account.postRequest("/events/ack", { cursor });
+  }
+
+  /** Makes follow start again after the token's last acknowledgement. */
+  restart(): void {
+    this.#position = { cursor: "" };
+    this.#hasNewestEvents = false;
+  }
+
+  /** Resolves once follow has handled every event that exists now, and rejects if a read fails first. */
+  async waitForNewest(): Promise<void> {
+    const openReadNumber = this.#startedReadCount; // its page may be older than this call
+    while (!this.#hasNewestEvents || this.#handledReadNumber <= openReadNumber) {
+      this.#longPoll?.abort(awaitedReason);
+      const error = await new Promise<RelayError | undefined>((resolve) => this.#readWaiters.push(resolve));
+      if (error && error.code !== "cursor_expired") throw error;
+    }
+  }
+
+  /** Returns the next events ahead of follow, which continues after them. It returns null if that has read on meanwhile. */
+  async fetchNext(): Promise<MailboxEvent[] | null> {
+    const position = this.#position, { cursor } = position;
+    const page = await this.#account.getResource<EventPage>(formatReadPath(cursor, 0));
+    if (position !== this.#position || position.cursor !== cursor) return null;
+    this.#position = { cursor: page.cursor };
+    return page.events;
+  }
+
+  async #readPage(cursor: string, waitSeconds: number, controller: AbortController, signal: AbortSignal | undefined): Promise<EventPage> {
+    const { relay, path, token } = this.#account;
+    const abortRead = () => { controller.abort(); };
+    signal?.addEventListener("abort", abortRead);
+    try {
+      // The low priority gives a send the next free connection.
+      return await relay.call("GET", path + formatReadPath(cursor, waitSeconds), token, undefined, { priority: "low", timeoutMillis: 1000 * waitSeconds + pollSlackMillis, controller });
+    } finally {
+      signal?.removeEventListener("abort", abortRead);
+    }
+  }
+}
+
+const formatReadPath = (cursor: string, waitSeconds: number) => `/events?${new URLSearchParams({ after: cursor, wait: `${waitSeconds}s` }).toString()}`;

@@ -1,0 +1,8 @@
+// The client of a hypermesh relay, for browsers and Node.js. Start with Relay.
+
+export { Account } from "./account.js";
+export { isTemporary, RelayError, SendError } from "./errors.js";
+export type { EventFeed, FollowOptions } from "./events.js";
+export { Outbox, type OutboxEntry, type OutboxOptions } from "./outbox.js";
+export { type CallOptions, Relay, type RelayOptions } from "./relay.js";
+export * from "./types.js";

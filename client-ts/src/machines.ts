@@ -1,0 +1,79 @@
+import { captureError } from "./errors.js";
+import type { Home } from "./types.js";
+
+/** One period in which a MachineSet uses a URL, and the requests that are open there. */
+interface Machine {
+  url: string;
+  requests: Set<AbortController>;
+}
+
+/**
+ * Sends requests to one machine of a relay. If the relay is a group, a machine is probed when a request to it has failed
+ * or is slow. It is replaced, and its requests are aborted, if it does not answer or knows no leader while another does.
+ */
+export class MachineSet {
+  readonly #givenURLs: string[];
+  readonly #probeIntervalMillis: number;
+  readonly #fetchHome: (url: string) => Promise<Home>;
+  #current: Machine;
+  #isGroup: boolean;
+  #home: Home | undefined; // the latest answer to a probe
+  #review: Promise<void> | undefined;
+
+  constructor(url: string, otherURLs: string[], probeIntervalMillis: number, fetchHome: (url: string) => Promise<Home>) {
+    this.#givenURLs = [url, ...otherURLs];
+    this.#probeIntervalMillis = probeIntervalMillis;
+    this.#fetchHome = fetchHome;
+    this.#current = { url, requests: new Set() };
+    this.#isGroup = otherURLs.length > 0;
+  }
+
+  /** The URL of the current machine. */
+  get url(): string {
+    return this.#current.url;
+  }
+
+  /** Must be called when a response says that the relay is a group. */
+  markAsGroup(): void {
+    this.#isGroup = true;
+    if (!this.#home) void this.#startReview(this.#current);
+  }
+
+  /** Calls exchange with the URL of the current machine. controller aborts it. */
+  async runRequest<T>(controller: AbortController, exchange: (url: string) => Promise<T>): Promise<T> {
+    const machine = this.#current;
+    const timer = setInterval(() => void this.#startReview(machine), this.#probeIntervalMillis);
+    machine.requests.add(controller);
+    const [result, error] = await captureError(exchange(machine.url));
+    machine.requests.delete(controller);
+    clearInterval(timer);
+    if (!error) return result;
+    if ((error.status ?? 502) >= 502 && !controller.signal.aborted) await this.#startReview(machine);
+    throw error;
+  }
+
+  #startReview(machine: Machine): Promise<void> | undefined {
+    if (this.#isGroup && machine === this.#current) this.#review ??= this.#reviewMachine(machine).finally(() => (this.#review = undefined));
+    return this.#review;
+  }
+
+  async #reviewMachine(machine: Machine): Promise<void> {
+    if (await this.#probeMachine(machine.url).catch(() => undefined)) return;
+    const requiresTLS = this.#givenURLs[0]?.startsWith("https:");
+    const listedURLs = this.#home?.urls.filter((url) => !requiresTLS || url.startsWith("https:")) ?? [];
+    const candidates = [...new Set([...this.#givenURLs, ...listedURLs])].filter((url) => url !== machine.url);
+    const url = await Promise.any(candidates.map((candidate) => this.#probeMachine(candidate))).catch(() => undefined);
+    if (!url) return;
+    this.#current = { url, requests: new Set() };
+    for (const request of machine.requests) request.abort();
+  }
+
+  /** Resolves to url if that is a machine of the same relay, and knows a leader. A probe carries no token. */
+  async #probeMachine(url: string): Promise<string> {
+    const home = await this.#fetchHome(url);
+    if (home.relay_id !== (this.#home ?? home).relay_id) throw new Error(`${url} belongs to another relay`);
+    this.#home = home;
+    if (!home.leader_url) throw new Error(`${url} knows no leader`);
+    return url;
+  }
+}

@@ -1,0 +1,235 @@
+import type { Account } from "./account.js";
+import { captureError, isTemporary, RelayError } from "./errors.js";
+import { sleep } from "./timers.js";
+import { isAccountID, type Message, type Saved } from "./types.js";
+
+const retryTimeoutMillis = 4 * 60 * 1000; // less than the time for which a relay remembers an idempotency key
+const eventsTimeoutMillis = 15000;
+const retryDelayMillis = 1000;
+const maxRetryDelayMillis = 10000; // the cause of a refusal can end before its retry_after_ms
+
+// A relay that has lost the idempotency keys of an account also refuses its earlier tokens.
+const otherTokenText = "The relay did not confirm it before you signed in with another token.";
+
+/** A message that the relay has not confirmed. It is plain JSON. */
+export interface OutboxEntry {
+  message: Message & { idempotency_key: string };
+  /**
+   * An "unsent" entry waits for retryEntry, resendEntry or withdrawEntry. One that turns out to be saved after it has expired may
+   * have failed at the relay too. It stays "saved", with an id, until the later ones cannot overtake it.
+   */
+  state: "sending" | "unsent" | "saved";
+  id?: string;
+  /** The text of the latest error. */
+  error?: string;
+  /** A request may have saved it. Its idempotency key holds only with the token of that request, and until expiresAt. */
+  mayBeSent?: boolean;
+  tokenID?: string | undefined;
+  expiresAt?: number;
+  hasExpired?: boolean;
+  isInFlight?: boolean;
+  isResent?: boolean;
+}
+
+export interface OutboxOptions {
+  /** Keeps the entries across a restart of the application. */
+  store?: { load(): OutboxEntry[] | null; save(entries: OutboxEntry[]): void };
+  /** Is called after each change. It gets an entry whose state or error has changed, and the error. */
+  handleChange?: (entry?: OutboxEntry, cause?: RelayError) => void;
+  /** Gets an entry once it has an id. */
+  handleSaved?: (entry: OutboxEntry) => void;
+  /** Gets the relay's confirmation, after handleSaved. */
+  handleConfirmation?: (entry: OutboxEntry, saved: Saved) => void;
+  /** Replaces the lookup of a recipient. It must call replaceRecipient for the handle of the account that it finds. */
+  resolveRecipient?: (name: string) => Promise<unknown>;
+  /** Adds `; id=KEY` to each content_type, by which handleSentEvent recognizes a message whose confirmation was lost. */
+  tagsContentType?: boolean;
+  /** Reports whether the message with id is delivered or still attempted, so that no later one can overtake it. See releaseSavedEntries. */
+  keepsOrder?: (id: string) => boolean;
+}
+
+/**
+ * Sends messages in order, and repeats each under one idempotency key. Only a recipient's first entry is posted, so the later ones
+ * also wait for an unsent one. An entry is posted only to an ID, so that no retry can reach another account.
+ */
+export class Outbox {
+  entries: OutboxEntry[];
+  readonly #account: Account;
+  readonly #options: OutboxOptions;
+  readonly #activeRecipients = new Set<string>();
+  readonly #delays = new Map<string, AbortController>(); // by recipient
+
+  constructor(account: Account, options: OutboxOptions = {}) {
+    this.#account = account;
+    this.#options = options;
+    this.entries = options.store?.load() ?? [];
+    for (const entry of this.entries) {
+      // The restart interrupted its request. Earlier consoles did not store isInFlight.
+      entry.mayBeSent ||= entry.isInFlight ?? (entry.state === "sending" && Boolean(entry.expiresAt));
+      entry.isInFlight = false;
+      if (entry.mayBeSent && entry.state === "sending" && entry.tokenID !== account.tokenID) Object.assign(entry, { state: "unsent", hasExpired: true, error: otherTokenText });
+      queueMicrotask(() => {
+        if (entry.state === "saved") options.handleSaved?.(entry);
+        else void this.#postEntries(entry.message.to);
+      });
+    }
+  }
+
+  addMessage(message: Message): OutboxEntry {
+    const key = message.idempotency_key ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
+    const entry: OutboxEntry = { message: { ...message, idempotency_key: key }, state: "sending", isInFlight: false };
+    if (this.#options.tagsContentType) entry.message.content_type = `${message.content_type ?? "text/plain"}; id=${key}`;
+    this.entries.push(entry);
+    this.#saveEntries();
+    void this.#postEntries(message.to);
+    return entry;
+  }
+
+  /** Addresses the entries for handle to id. */
+  replaceRecipient(handle: string, id: string): void {
+    if (!this.#findFirst(handle)) return;
+    for (const { message } of this.entries) if (message.to === handle) message.to = id;
+    this.#saveEntries();
+    void this.#postEntries(id);
+  }
+
+  /** Posts entry again, which cannot add a copy. So it does not extend the expiry of one with mayBeSent. */
+  retryEntry(entry: OutboxEntry): void {
+    if (!entry.mayBeSent && !entry.isInFlight) entry.expiresAt = Date.now() + retryTimeoutMillis;
+    Object.assign(entry, { state: "sending", error: "" });
+    this.#resumeRecipient(entry);
+  }
+
+  /**
+   * Posts an expired entry again, once the account's running follow has read all events. That adds a copy if the relay has saved it,
+   * has forgotten its key, and handleSentEvent does not recognize it.
+   */
+  resendEntry(entry: OutboxEntry): void {
+    Object.assign(entry, { isResent: true, expiresAt: Date.now() + retryTimeoutMillis });
+    this.retryEntry(entry);
+  }
+
+  withdrawEntry(entry: OutboxEntry): void {
+    if (entry.isInFlight || !this.entries.includes(entry)) throw new Error("The message is being sent, so it cannot be edited now.");
+    this.#removeEntry(entry);
+  }
+
+  /** Lets entry overtake the saved one that it waits for. */
+  skipPredecessor(entry: OutboxEntry): void {
+    const predecessor = this.findPredecessor(entry);
+    if (predecessor?.state === "saved") this.#removeEntry(predecessor);
+  }
+
+  /** Returns the first entry of the same recipient, unless that is entry. */
+  findPredecessor(entry: OutboxEntry): OutboxEntry | undefined {
+    const first = this.#findFirst(entry.message.to);
+    return first === entry ? undefined : first;
+  }
+
+  /** Confirms the entry of a sent event, whose response may be late or lost. It needs tagsContentType. */
+  handleSentEvent({ id, content_type }: { id: string; content_type?: string }): void {
+    const entry = this.#options.tagsContentType && content_type && this.entries.find(({ message }) => message.content_type === content_type);
+    if (entry) this.#confirmEntry(entry, id);
+  }
+
+  /** Must be called when the result of keepsOrder may have changed. */
+  releaseSavedEntries(): void {
+    for (const entry of this.entries.filter(({ id }) => id && (this.#options.keepsOrder?.(id) ?? true))) this.#removeEntry(entry);
+  }
+
+  #confirmEntry(entry: OutboxEntry, id: string): void {
+    if (entry.id) return;
+    Object.assign(entry, { state: "saved", id, error: "" });
+    this.#options.handleSaved?.(entry);
+    if (entry.hasExpired && this.entries.some((other) => other !== entry && other.message.to === entry.message.to)) {
+      this.#saveEntries(entry);
+      this.releaseSavedEntries();
+    } else {
+      this.#removeEntry(entry);
+    }
+  }
+
+  #findFirst(recipient: string): OutboxEntry | undefined {
+    return this.entries.find((entry) => entry.message.to === recipient);
+  }
+
+  #removeEntry(entry: OutboxEntry): void {
+    this.entries = this.entries.filter((other) => other !== entry);
+    entry.error = "";
+    this.#resumeRecipient(entry);
+  }
+
+  #resumeRecipient(changedEntry: OutboxEntry): void {
+    this.#saveEntries(changedEntry);
+    this.#delays.get(changedEntry.message.to)?.abort();
+    void this.#postEntries(changedEntry.message.to);
+  }
+
+  #saveEntries(changedEntry?: OutboxEntry, cause?: RelayError): void {
+    this.#options.store?.save(this.entries);
+    this.#options.handleChange?.(changedEntry, cause);
+  }
+
+  async #postEntries(recipient: string): Promise<void> {
+    if (this.#activeRecipients.has(recipient)) return;
+    this.#activeRecipients.add(recipient);
+    for (let first = this.#findFirst(recipient); first?.state === "sending"; first = this.#findFirst(recipient)) {
+      const delayMillis = await this.#postEntry(first), delay = new AbortController();
+      this.#delays.set(recipient, delay);
+      if (delayMillis) await sleep(delayMillis, delay.signal);
+    }
+    this.#delays.delete(recipient);
+    this.#activeRecipients.delete(recipient);
+  }
+
+  /** Returns the delay before the next attempt, or 0. */
+  async #postEntry(entry: OutboxEntry): Promise<number> {
+    entry.expiresAt ??= Date.now() + retryTimeoutMillis;
+    if (Date.now() > entry.expiresAt) {
+      Object.assign(entry, { state: "unsent", hasExpired: true });
+      if (!entry.error) entry.error = "The relay did not confirm it.";
+      this.#saveEntries(entry);
+      return 0;
+    }
+    const recipient = entry.message.to;
+    const [, lookupError] = await captureError(this.#prepareEntry(entry));
+    if (this.#findFirst(recipient) !== entry || entry.state === "saved") return 0;
+    if (lookupError) return this.#recordError(entry, lookupError);
+    Object.assign(entry, { isInFlight: true, tokenID: this.#account.tokenID });
+    this.#saveEntries();
+    const [saved, error] = await captureError(this.#account.postRequest<Saved>("/messages", entry.message));
+    entry.isInFlight = false;
+    if (error) {
+      entry.mayBeSent ||= !error.isDefinite;
+      return entry.id ? 0 : this.#recordError(entry, error);
+    }
+    this.#confirmEntry(entry, saved.id);
+    this.#options.handleConfirmation?.(entry, saved);
+    return 0;
+  }
+
+  async #prepareEntry(entry: OutboxEntry): Promise<void> {
+    // An ID needs a lookup too if an earlier entry may have that account's handle.
+    if (!this.entries.slice(0, this.entries.indexOf(entry) + 1).every(({ message }) => isAccountID(message.to))) {
+      await (this.#options.resolveRecipient?.(entry.message.to) ?? this.#resolveRecipient(entry.message.to));
+    }
+    if (!entry.isResent) return;
+    const timer = new AbortController();
+    const timeout = sleep(eventsTimeoutMillis, timer.signal).then(() => Promise.reject(new RelayError("The relay's newest events have not been loaded yet.")));
+    await Promise.race([this.#account.events.waitForNewest(), timeout]).finally(() => { timer.abort(); });
+  }
+
+  async #resolveRecipient(name: string): Promise<void> {
+    const { id, account: handle } = await this.#account.relay.getAddress(name);
+    for (const alias of [name, handle]) if (alias !== id) this.replaceRecipient(alias, id);
+  }
+
+  /** Returns the delay before the next attempt, or 0. */
+  #recordError(entry: OutboxEntry, error: RelayError): number {
+    const isNewError = entry.error !== error.message || !isTemporary(error);
+    entry.error = error.message;
+    if (!isTemporary(error)) entry.state = "unsent";
+    this.#saveEntries(isNewError ? entry : undefined, error);
+    return isTemporary(error) ? Math.min(error.retryAfterMillis ?? retryDelayMillis, maxRetryDelayMillis) : 0;
+  }
+}

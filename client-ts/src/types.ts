@@ -1,0 +1,101 @@
+// The JSON types of a relay's HTTP API. Times are RFC 3339 text, on the relay's clock.
+
+/** A message to send. It has either `body` or `body_base64`. */
+export interface Message {
+  /** The recipient's handle or ID. A handle can pass to another account, and an ID cannot. */
+  to: string;
+  body?: string;
+  body_base64?: string;
+  content_type?: string;
+  /** The ID of the message that this one answers. */
+  reply_to?: string;
+  /** By default the client generates one. */
+  idempotency_key?: string;
+  /** The relay goes on trying for days after the deadline. */
+  auto_retry?: boolean;
+}
+
+/** The relay's confirmation of a send. By `deadline` the message has a `delivered` or a `failed` event. */
+export interface Saved {
+  id: string;
+  to_id?: string;
+  epoch: number;
+  deadline: string;
+}
+
+export type Delivery = "no" | "unknown" | "yes";
+
+export interface MessageStatus {
+  id: string;
+  state: "pending" | "delivered" | "failed";
+  attempts: number;
+  reason?: string;
+  delivery?: Delivery;
+  deadline?: string;
+  retry_until?: string;
+  auto_retry?: boolean;
+}
+
+interface EventBase {
+  account: string;
+  cursor: string;
+  id: string;
+}
+
+interface ContentEvent extends EventBase, Pick<Message, "body" | "body_base64" | "content_type" | "reply_to"> {
+  sent_at: string;
+  epoch: number;
+}
+
+interface OutcomeEvent extends EventBase {
+  to: string;
+  to_id: string;
+  deadline: string;
+}
+
+/** One event of a mailbox. Later relays can add types, so ignore unknown ones. */
+export type MailboxEvent =
+  | (ContentEvent & { type: "message"; from: string; from_id: string; hops?: number; recovered?: boolean })
+  | (ContentEvent & OutcomeEvent & { type: "sent"; auto_retry?: boolean })
+  | (OutcomeEvent & { type: "delivered" })
+  | (OutcomeEvent & { type: "failed"; reason: string; delivery: Delivery; retry_until?: string })
+  | (OutcomeEvent & { type: "settled"; reason?: string; delivery: Delivery })
+  | (EventBase & { type: "data_loss" });
+
+export interface EventPage {
+  events: MailboxEvent[];
+  cursor: string;
+}
+
+export interface Address {
+  /** The handle. */
+  account: string;
+  id: string;
+  epoch: number;
+  radius: number;
+  angle: number;
+}
+
+export interface Identity {
+  account: string;
+  id: string;
+  token_id: string;
+}
+
+export interface Home {
+  relay_id: string;
+  urls: string[];
+  leader_url?: string;
+}
+
+export interface Refusal {
+  code: string;
+  message: string;
+  status: number;
+  retry_after_ms?: number;
+  moved_to?: string;
+  notices_for?: string;
+}
+
+/** Reports whether name is an account's ID, and not a handle. */
+export const isAccountID = (name: string): boolean => /^[0-9a-f]{32}$/i.test(name);

@@ -1,0 +1,97 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Outbox, type OutboxEntry, SendError } from "../src/index.js";
+import { bobID, FakeGroup, refuse, useVirtualTime } from "./fake_group.js";
+
+const listBodies = (group: FakeGroup) => group.saved.map(({ body }) => body);
+const getDelivery = (send: Promise<unknown>) => send.then(() => "saved", (error: unknown) => (error instanceof SendError ? error.delivery : error));
+
+await test("sends keep their order through refusals and lost responses, by handle or by ID", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token");
+  let requestCount = 0;
+  group.interceptSend = (_, save) => {
+    if (++requestCount % 3 === 0) return save();
+    if (requestCount % 3 === 1) return refuse(429, "overloaded");
+    save();
+    throw new TypeError("fetch failed");
+  };
+  const bodies = ["0", "1", "2", "3", "4"];
+  const sends = Promise.all(bodies.map((body, index) => account.send({ to: index % 2 ? bobID : "bob", body })));
+  await runFor(20);
+  assert.equal(new Set((await sends).map(({ id }) => id)).size, bodies.length);
+  assert.deepEqual(listBodies(group), bodies);
+});
+
+await test("a failed send says whether it may have been saved, and releases the next", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token");
+  let hasLostResponse = false;
+  group.interceptSend = ({ body }, save) => {
+    if (body === "lost, then refused" && !hasLostResponse) {
+      hasLostResponse = true;
+      throw new TypeError("fetch failed");
+    }
+    return body === "last" ? save() : body === "not ready" ? refuse(503, "not_ready") : refuse(403, "forbidden");
+  };
+  const sends = ["refused", "lost, then refused", "not ready", "last"].map((body) => account.send({ to: bobID, body }));
+  const deliveries = Promise.all([...sends, account.send({ to: "nobody", body: "text" })].map(getDelivery));
+  await runFor(250);
+  assert.deepEqual(await deliveries, ["no", "unknown", "no", "saved", "no"]);
+});
+
+await test("a stored outbox repeats an interrupted send under its key, but not with another token", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token");
+  const openOutbox = (tokenID: string) => {
+    const entry: OutboxEntry = { message: { to: bobID, body: tokenID, idempotency_key: tokenID }, state: "sending", isInFlight: true, tokenID };
+    return new Outbox(account, { store: { load: () => [entry], save: () => undefined } });
+  };
+  const own = openOutbox("1"), other = openOutbox("2");
+  await runFor(1);
+  assert.deepEqual([own.entries.length, other.entries[0]?.state, listBodies(group)], [0, "unsent", ["1"]]);
+});
+
+for (const state of ["killed", "frozen", "leaderless"] as const) {
+  await test(`sends and reads leave a machine that is ${state}`, async (context) => {
+    const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token");
+    const stopping = new AbortController(), bodies: unknown[] = [];
+    await account.send({ to: bobID, body: "before" });
+    const following = account.events.follow({ signal: stopping.signal, handleEvents: (events) => void bodies.push(...events.map((event) => event.type === "sent" && event.body)) });
+    await runFor(1);
+    group.states.set("a", state).set("b", state);
+    const send = account.send({ to: bobID, body: "after" });
+    await runFor(4);
+    await Promise.all([send, account.events.waitForNewest()]);
+    stopping.abort();
+    await following;
+    assert.deepEqual(bodies, ["before", "after"]);
+  });
+}
+
+await test("a client signs in through otherURLs while its first machine is down", async () => {
+  const group = new FakeGroup();
+  group.states.set("a", "killed");
+  assert.equal((await group.connect({ otherURLs: ["https://b/"] }).signIn("token")).tokenID, "1");
+});
+
+await test("the token goes to no other relay, and to no unencrypted URL", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup();
+  group.urls = ["https://a", "https://b", "http://c"];
+  const account = await group.connect().signIn("token");
+  await runFor(1);
+  group.states.set("a", "killed").set("b", "other relay");
+  const delivery = getDelivery(account.send({ to: bobID, body: "text" }));
+  await runFor(250);
+  assert.deepEqual([await delivery, [...group.hostsWithToken]], ["unknown", ["a"]]);
+});
+
+await test("an expired cursor is reported, and reading starts again", async () => {
+  const group = new FakeGroup(), account = await group.connect().signIn("token"), stopping = new AbortController(), calls: unknown[] = [];
+  await account.send({ to: bobID, body: "text" });
+  await account.events.follow({
+    after: "7", signal: stopping.signal, handleGap: () => calls.push("gap"),
+    handleEvents(events) {
+      calls.push(events.length);
+      stopping.abort();
+    },
+  });
+  assert.deepEqual(calls, ["gap", 1]);
+});

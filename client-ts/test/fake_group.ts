@@ -1,0 +1,60 @@
+import type { TestContext } from "node:test";
+import { type MailboxEvent, type Message, Relay, type RelayOptions } from "../src/index.js";
+
+export const bobID = "b".repeat(32);
+
+export type MachineState = "serving" | "killed" | "frozen" | "leaderless" | "other relay";
+
+const respond = (status: number, body: unknown) => Response.json(body, { status, headers: { "Hypermesh-Group": "true" } });
+export const refuse = (status: number, code: string) => respond(status, { error: { status, code, message: code } });
+
+/** A group of three machines behind a fetch function. It saves each idempotency key once, and shows each saved message as an event. */
+export class FakeGroup {
+  readonly states = new Map<string, MachineState>(); // by host; the default is "serving"
+  readonly saved: Message[] = [];
+  readonly hostsWithToken = new Set<string>();
+  urls = ["https://a", "https://b", "https://c"];
+  /** May replace the outcome of a send. save stores its message, and returns the usual response. */
+  interceptSend = (_message: Message, save: () => Response): Response => save();
+
+  connect(options: RelayOptions = {}): Relay {
+    return new Relay("https://a", { ...options, fetch: (url, request) => this.#handleRequest(new URL(url), request) });
+  }
+
+  async #handleRequest({ host, pathname, searchParams }: URL, request: RequestInit): Promise<Response> {
+    const state = this.states.get(host) ?? "serving";
+    const waitForAbort = () => new Promise<never>((_, reject) => request.signal?.addEventListener("abort", () => { reject(new Error("aborted")); }));
+    if (new Headers(request.headers).has("Authorization")) this.hostsWithToken.add(host);
+    if (state === "killed") throw new TypeError("fetch failed");
+    if (state === "frozen" || (state === "leaderless" && pathname !== "/v1/home")) return waitForAbort();
+    if (pathname === "/v1/home") return respond(200, { relay_id: state === "other relay" ? "other" : "group", urls: this.urls, leader_url: state === "leaderless" ? undefined : "https://c" });
+    if (pathname === "/v1/whoami") return respond(200, { account: "alice", id: "a".repeat(32), token_id: "1" });
+    if (pathname.startsWith("/v1/addresses/")) return ["bob", bobID].includes(pathname.slice(14)) ? respond(200, { account: "bob", id: bobID }) : refuse(404, "not_found");
+    if (pathname.endsWith("/messages")) {
+      const message = JSON.parse(request.body as string) as Message;
+      return this.interceptSend(message, () => this.#saveMessage(message));
+    }
+    const start = Number(searchParams.get("after"));
+    if (start > this.saved.length) return refuse(410, "cursor_expired");
+    if (start === this.saved.length && searchParams.get("wait") !== "0s") return waitForAbort();
+    const events = this.saved.slice(start).map(({ body }, index) => ({ type: "sent", body, cursor: String(start + index + 1) }) as MailboxEvent);
+    return respond(200, { events, cursor: String(this.saved.length) });
+  }
+
+  #saveMessage(message: Message): Response {
+    if (!this.saved.some((earlier) => earlier.idempotency_key === message.idempotency_key)) this.saved.push(message);
+    return respond(202, { id: message.idempotency_key });
+  }
+}
+
+/** Makes the timers and the clock of a test virtual. The result runs them for a number of seconds. */
+export function useVirtualTime(context: TestContext): (seconds: number) => Promise<void> {
+  const stepMillis = 250;
+  context.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
+  return async (seconds) => {
+    for (let step = 0; step <= (1000 * seconds) / stepMillis; step++) {
+      await new Promise(setImmediate);
+      context.mock.timers.tick(stepMillis);
+    }
+  };
+}

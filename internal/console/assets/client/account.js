@@ -1,0 +1,63 @@
+import { SendError } from "./errors.js";
+import { EventFeed } from "./events.js";
+import { Outbox } from "./outbox.js";
+/** What one token can do. Relay.signIn returns one. */
+export class Account {
+    relay;
+    name;
+    token;
+    tokenID;
+    path;
+    events = new EventFeed(this);
+    #sends = new Map();
+    #outbox = new Outbox(this, {
+        handleChange: (entry, cause) => { if (entry?.state === "unsent")
+            this.#failSend(entry, cause); },
+        handleConfirmation: (entry, saved) => {
+            this.#sends.get(entry)?.resolve(saved);
+            this.#sends.delete(entry);
+        },
+    });
+    /** name is an ID or a handle. Only an ID stays valid through a rename. */
+    constructor(relay, name, token, tokenID) {
+        this.relay = relay;
+        this.name = name;
+        this.token = token;
+        this.tokenID = tokenID;
+        this.path = `/v1/accounts/${encodeURIComponent(name)}`;
+    }
+    /**
+     * Resolves once the relay has saved message. It is repeated for 4 minutes, unless it is refused for good, and then rejects with a
+     * SendError. Messages to one recipient are saved in the order of the calls, which need not be awaited. An Outbox can also keep
+     * them across a restart, and hold later ones behind a failure.
+     */
+    send(message) {
+        return new Promise((resolve, reject) => this.#sends.set(this.#outbox.addMessage(message), { resolve, reject }));
+    }
+    getStatus(id) {
+        return this.getResource(`/messages/${encodeURIComponent(id)}`);
+    }
+    /** Sends a failed message again under the same ID. Its recipient still sees it once. */
+    retry(id) {
+        return this.postRequest(`/messages/${encodeURIComponent(id)}/retry`);
+    }
+    /** Stops the attempts of a message, which may still have arrived. */
+    cancel(id) {
+        return this.postRequest(`/messages/${encodeURIComponent(id)}/cancel`);
+    }
+    /** Reads a path below the account's own. */
+    getResource(subpath) {
+        return this.relay.call("GET", this.path + subpath, this.token);
+    }
+    /** Posts to a path below the account's own, without retry. */
+    postRequest(subpath, body) {
+        return this.relay.call("POST", this.path + subpath, this.token, body);
+    }
+    #failSend(entry, cause) {
+        const send = this.#sends.get(entry);
+        if (!this.#sends.delete(entry))
+            return;
+        send?.reject(new SendError(entry.error ?? "", entry.mayBeSent ? "unknown" : "no", entry.message.idempotency_key, cause));
+        this.#outbox.withdrawEntry(entry);
+    }
+}

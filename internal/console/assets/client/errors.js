@@ -1,0 +1,43 @@
+/** A proxy can answer with these while it has no route to a stopped relay. */
+const noRouteStatuses = [404, 405, 408, 421];
+/** A failed request. Without a `status` no response has arrived, and without a `code` the relay did not send it. */
+export class RelayError extends Error {
+    status;
+    code;
+    retryAfterMillis;
+    /** The start of the ID of the relay that the account has moved to. */
+    movedTo;
+    /** The account has moved, but its old home may still give it a failure notice. */
+    mayGiveNotice;
+    constructor(message, refusal = {}, cause) {
+        super(message, { cause });
+        this.status = refusal.status;
+        this.code = refusal.code;
+        this.retryAfterMillis = refusal.retry_after_ms;
+        this.movedTo = refusal.moved_to;
+        this.mayGiveNotice = Boolean(refusal.notices_for);
+    }
+    /** Whether the request certainly had no effect. */
+    get isDefinite() {
+        return (this.status ?? 500) < 500 || this.code === "not_ready";
+    }
+}
+/** Reports whether the request that failed with error can succeed later. */
+export function isTemporary({ status = 500, code }) {
+    return status >= 500 || status === 429 || (!code && noRouteStatuses.includes(status));
+}
+/** The relay did not confirm a message. With the delivery "unknown" it may have saved it: repeat its `idempotencyKey`, with the same token. */
+export class SendError extends Error {
+    delivery;
+    idempotencyKey;
+    constructor(message, delivery, idempotencyKey, cause) {
+        super(message, { cause });
+        this.delivery = delivery;
+        this.idempotencyKey = idempotencyKey;
+    }
+}
+/** Never rejects. */
+export function captureError(request) {
+    const convertError = (cause) => (cause instanceof RelayError ? cause : new RelayError(cause instanceof Error ? cause.message : String(cause), {}, cause));
+    return request.then((result) => [result, undefined], (cause) => [undefined, convertError(cause)]);
+}

@@ -1,0 +1,99 @@
+import { captureError, isTemporary } from "./errors.js";
+import { sleep } from "./timers.js";
+const reconnectDelayMillis = 1000;
+const pollSlackMillis = 38000; // a long poll times out this long after its wait
+const awaitedReason = Symbol("waitForNewest has ended the long poll");
+/** Reports whether one of the relay's limits may have ended a page: 1,000 events, 4 MiB of UTF-8, or 10 s. */
+const mayBeFull = (page, durationMillis) => page.events.length >= 1000 || JSON.stringify(page).length >= 1 << 20 || durationMillis >= 10000;
+/** Reads an account's events, each once and in order. */
+export class EventFeed {
+    /** The relay's time at the last page of events, if more may follow it. */
+    backlogTime;
+    #account;
+    #position = { cursor: "" }; // replaced whenever an open read becomes outdated
+    #hasNewestEvents = false;
+    #startedReadCount = 0;
+    #handledReadNumber = 0; // reads of follow are numbered from 1
+    #longPoll; // of the open read of follow, if that waits for an event
+    #readWaiters = []; // each gets the result of the next read of follow
+    constructor(account) {
+        this.#account = account;
+    }
+    /** Reads until signal is aborted, across reconnections and failovers. It rejects on a permanent error. One call may run at a time. */
+    async follow({ handleEvents, handleConnection, handleGap, after, waitSeconds = 30, signal }) {
+        if (after !== undefined)
+            this.#position = { cursor: after };
+        for (let isConnected = false, isAwaited = false; !signal?.aborted;) {
+            const position = this.#position, startedAt = performance.now(), readNumber = ++this.#startedReadCount;
+            const controller = new AbortController(), isLongPoll = isConnected && !isAwaited;
+            this.#longPoll = isLongPoll ? controller : undefined;
+            const [page, error] = await captureError(this.#readPage(position.cursor, isLongPoll ? waitSeconds : 0, controller, signal));
+            isConnected = !error;
+            this.#longPoll = undefined;
+            if (signal?.aborted || position !== this.#position || (error && controller.signal.reason === awaitedReason))
+                continue;
+            this.#hasNewestEvents = !error && !mayBeFull(page, performance.now() - startedAt);
+            if (!error) {
+                position.cursor = page.cursor;
+                this.backlogTime = this.#hasNewestEvents ? undefined : this.#account.relay.getTime();
+                handleConnection?.(null);
+                await handleEvents(page.events);
+            }
+            this.#handledReadNumber = readNumber;
+            isAwaited = this.#readWaiters.length > 0;
+            for (const resolve of this.#readWaiters.splice(0))
+                resolve(error);
+            if (error?.code === "cursor_expired" && position.cursor) {
+                this.restart();
+                handleGap?.();
+            }
+            else if (error) {
+                if (!isTemporary(error) && !error.mayGiveNotice)
+                    throw error;
+                handleConnection?.(error);
+                await sleep(Math.min(error.retryAfterMillis ?? Infinity, reconnectDelayMillis), signal);
+            }
+        }
+    }
+    /** Lets the relay free the events up to cursor, which the application has stored. It costs a disk sync, so call it every few seconds. */
+    async acknowledge(cursor) {
+        await this.#account.postRequest("/events/ack", { cursor });
+    }
+    /** Makes follow start again after the token's last acknowledgement. */
+    restart() {
+        this.#position = { cursor: "" };
+        this.#hasNewestEvents = false;
+    }
+    /** Resolves once follow has handled every event that exists now, and rejects if a read fails first. */
+    async waitForNewest() {
+        const openReadNumber = this.#startedReadCount; // its page may be older than this call
+        while (!this.#hasNewestEvents || this.#handledReadNumber <= openReadNumber) {
+            this.#longPoll?.abort(awaitedReason);
+            const error = await new Promise((resolve) => this.#readWaiters.push(resolve));
+            if (error && error.code !== "cursor_expired")
+                throw error;
+        }
+    }
+    /** Returns the next events ahead of follow, which continues after them. It returns null if that has read on meanwhile. */
+    async fetchNext() {
+        const position = this.#position, { cursor } = position;
+        const page = await this.#account.getResource(formatReadPath(cursor, 0));
+        if (position !== this.#position || position.cursor !== cursor)
+            return null;
+        this.#position = { cursor: page.cursor };
+        return page.events;
+    }
+    async #readPage(cursor, waitSeconds, controller, signal) {
+        const { relay, path, token } = this.#account;
+        const abortRead = () => { controller.abort(); };
+        signal?.addEventListener("abort", abortRead);
+        try {
+            // The low priority gives a send the next free connection.
+            return await relay.call("GET", path + formatReadPath(cursor, waitSeconds), token, undefined, { priority: "low", timeoutMillis: 1000 * waitSeconds + pollSlackMillis, controller });
+        }
+        finally {
+            signal?.removeEventListener("abort", abortRead);
+        }
+    }
+}
+const formatReadPath = (cursor, waitSeconds) => `/events?${new URLSearchParams({ after: cursor, wait: `${waitSeconds}s` }).toString()}`;

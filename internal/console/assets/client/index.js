@@ -1,0 +1,6 @@
+// The client of a hypermesh relay, for browsers and Node.js. Start with Relay.
+export { Account } from "./account.js";
+export { isTemporary, RelayError, SendError } from "./errors.js";
+export { Outbox } from "./outbox.js";
+export { Relay } from "./relay.js";
+export * from "./types.js";

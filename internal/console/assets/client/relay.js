@@ -1,0 +1,87 @@
+import { Account } from "./account.js";
+import { captureError, RelayError } from "./errors.js";
+import { MachineSet } from "./machines.js";
+const requestTimeoutMillis = 15000;
+const createUnreachableError = (cause) => new RelayError("The relay cannot be reached. Check your connection.", {}, cause);
+function normalizeURL(url) {
+    if (!/^https?:\/\/[^/]/i.test(url))
+        throw new TypeError(`relay URL "${url}" must have the form http://HOST:PORT or https://HOST:PORT`);
+    return new URL(url).href.replace(/\/+$/, "");
+}
+/** The client of one relay, which may be a group of machines. */
+export class Relay {
+    #fetch;
+    #machines;
+    #clockOffsetMillis = 0;
+    constructor(url, { otherURLs = [], probeIntervalMillis = 1000, fetch = (...values) => globalThis.fetch(...values) } = {}) {
+        const fetchHome = (machineURL) => this.#exchangeJSON(`${machineURL}/v1/home`, {}, probeIntervalMillis, new AbortController());
+        this.#fetch = fetch;
+        this.#machines = new MachineSet(normalizeURL(url), otherURLs.map(normalizeURL), probeIntervalMillis, fetchHome);
+    }
+    /** Returns the account that token opens. */
+    async signIn(token) {
+        const identity = await this.call("GET", "/v1/whoami", token);
+        return new Account(this, identity.id, token, identity.token_id);
+    }
+    /** Looks up any account of the active epoch, by its handle or ID. */
+    getAddress(name) {
+        const isDotSegment = name === "." || name === ".."; // fetch removes it from a path, even if it is escaped
+        return this.call("GET", `/v1/addresses${isDotSegment ? "?handle=" : "/"}${encodeURIComponent(name)}`);
+    }
+    /** Returns the time on the relay's clock, which deadlines refer to, in the unit of Date.now. */
+    getTime() {
+        return Date.now() + this.#clockOffsetMillis;
+    }
+    /** Makes any request of the HTTP API, and rejects with a RelayError. Only a GET is repeated, and only on another machine. */
+    async call(method, path, token, body, options = {}) {
+        // fetch rejects most other characters in a header with the error that it gives for a network failure.
+        if (/[^!-~]/.test(token ?? ""))
+            throw new RelayError("The token is not valid: it has a space, or a character that is not printable ASCII.", { status: 401, code: "unauthorized" });
+        const { timeoutMillis = requestTimeoutMillis, controller = new AbortController(), ...fetchOptions } = options;
+        const request = { method, headers: token ? { Authorization: `Bearer ${token}` } : {}, body: body === undefined ? null : JSON.stringify(body), ...fetchOptions };
+        const runRequest = (attempt) => this.#machines.runRequest(attempt, (url) => this.#exchangeJSON(url + path, request, timeoutMillis, attempt));
+        const firstURL = this.#machines.url;
+        const [result, error] = await captureError(runRequest(controller));
+        if (!error)
+            return result;
+        if (method !== "GET" || options.controller || this.#machines.url === firstURL)
+            throw error;
+        return runRequest(new AbortController());
+    }
+    async #exchangeJSON(url, request, timeoutMillis, controller) {
+        const startTimer = () => setTimeout(() => { controller.abort(); }, timeoutMillis);
+        let timer = startTimer();
+        const watchProgress = new TransformStream({
+            transform(chunk, output) {
+                clearTimeout(timer);
+                timer = startTimer();
+                output.enqueue(chunk);
+            },
+        });
+        try {
+            // A request can hold a token, so redirects are not followed.
+            const response = await this.#fetch(url, { ...request, cache: "no-store", redirect: "error", signal: controller.signal });
+            await this.#checkResponse(response);
+            return (await new Response(response.body?.pipeThrough(watchProgress)).json());
+        }
+        catch (cause) {
+            throw cause instanceof RelayError ? cause : createUnreachableError(cause);
+        }
+        finally {
+            clearTimeout(timer);
+        }
+    }
+    async #checkResponse(response) {
+        const relayTime = response.headers.get("Hypermesh-Time");
+        if (relayTime)
+            this.#clockOffsetMillis = Date.parse(relayTime) - Date.now();
+        if (response.headers.has("Hypermesh-Group"))
+            this.#machines.markAsGroup();
+        if (response.ok)
+            return;
+        const refusal = (await response.json().catch(() => null))?.error;
+        if (refusal)
+            throw new RelayError(`The relay answered: ${refusal.message}.`, refusal);
+        throw new RelayError(`A proxy answered with HTTP status ${response.status} in place of the relay.`, { status: response.status });
+    }
+}
