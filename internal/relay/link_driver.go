@@ -33,12 +33,13 @@ type linkDriver struct {
 	isStopped bool
 
 	// These are used once it is independent.
-	timer     Timer
-	deadline  clock.Instant // that timer is set to
-	advanceAt clock.Instant
-	catchUp   catchUp
-	batcher   batcher
-	busyTime  time.Duration
+	timer       Timer
+	deadline    clock.Instant // that timer is set to
+	advanceAt   clock.Instant
+	catchUp     catchUp
+	batcher     batcher
+	busyTime    time.Duration
+	stopWorkers func() // that send
 }
 
 // beginStep takes the mutex, and returns a time that is no earlier than that of any former step.
@@ -173,10 +174,11 @@ func (l *linkDriver) advanceSwitch(now clock.Instant) (advanceAt, sendAt clock.I
 	return l.links.Deadline(), l.output.getDeadline()
 }
 
-// becomeIndependent is called under the mutex of the first shard.
-func (l *linkDriver) becomeIndependent() {
+// becomeIndependent is called once, under the mutex of the first shard. Each of helpers gets a goroutine.
+func (l *linkDriver) becomeIndependent(helpers []*udp.Sender) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.stopWorkers = l.output.AddWorkers(helpers...)
 	l.isIndependent.Store(true)
 	l.setDeadline(l.readClock())
 }
@@ -231,6 +233,9 @@ func (l *linkDriver) close() {
 	defer l.mutex.Unlock()
 	l.isStopped, l.output.isClosing, l.output.now = true, true, l.readClock()
 	reseedRandom(&l.random, l.output.now)
+	if l.stopWorkers != nil {
+		l.stopWorkers()
+	}
 	l.links.CloseAll(l.output.now)
 	l.output.flush()
 }

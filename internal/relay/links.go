@@ -5,6 +5,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/node"
@@ -13,8 +14,12 @@ import (
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
-// linkBatchDivisor shortens the batches of an independent linkDriver, whose delay adds to that of the shards' batches.
-const linkBatchDivisor = 2
+const (
+	// linkBatchDivisor shortens the batches of an independent linkDriver, whose delay adds to that of the shards' batches.
+	linkBatchDivisor = 2
+	// Sending takes about a tenth of a large relay's CPU time.
+	coresPerSendWorker = 8
+)
 
 // openLinks builds the Switch, which runs from the first step of a shard on.
 func (r *Relay) openLinks() error {
@@ -38,6 +43,25 @@ func (r *Relay) openLinks() error {
 			Random: &l.random, Counters: &l.counters, Logger: r.logger,
 		},
 		HandleUnknownShard: r.handleUnknownShard,
+	})
+	return nil
+}
+
+// separateLinks takes the links out of the first shard's steps, before a second node starts. It may be called again.
+func (r *Relay) separateLinks() (err error) {
+	if r.links.isIndependent.Load() {
+		return nil
+	}
+	helpers := make([]*udp.Sender, 1+coreCount/coresPerSendWorker)
+	for index := range helpers {
+		if helpers[index], err = r.socket.NewSender(new(counter.Set)); err != nil {
+			return err
+		}
+	}
+	r.primary.ReadNode(func(*node.Node) {
+		r.primary.processors.useAll()
+		r.primary.awaitInput()
+		r.links.becomeIndependent(helpers)
 	})
 	return nil
 }

@@ -68,11 +68,9 @@ func (r *Relay) startShards(hosted [][]node.Account) error {
 	endpoints := r.getKnownEndpoints()
 	existing, added := r.listShards(), make([]*shard, len(hosted))
 	if len(existing)+len(added) > 1 || r.machine != nil {
-		r.primary.ReadNode(func(*node.Node) {
-			r.primary.processors.useAll()
-			r.primary.awaitInput()
-			r.links.becomeIndependent()
-		})
+		if err := r.separateLinks(); err != nil {
+			return err
+		}
 	}
 	for offset := range added {
 		added[offset] = r.primary

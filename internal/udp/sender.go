@@ -13,8 +13,7 @@ const sendBatchSize = 128
 // Socket are independent.
 type Sender struct {
 	batches    BatchSender
-	buffer     []byte     // payloads of queued, back to back
-	queued     []Datagram // committed and not yet flushed
+	queued     datagramBatch // committed and not yet flushed
 	sendErrors *counter.Counter
 }
 
@@ -35,30 +34,53 @@ type BatchSender interface {
 
 // NewSender returns a Sender that passes its datagrams to batches, and counts its errors in counters.
 func NewSender(batches BatchSender, counters *counter.Set) *Sender {
-	return &Sender{batches: batches, buffer: make([]byte, 0, sendBatchSize*MaxDatagramSize), sendErrors: counters.Register("udp_send_errors")}
+	return &Sender{batches: batches, sendErrors: counters.Register("udp_send_errors")}
 }
 
 // Reserve returns the buffer in which to build the next datagram.
 func (s *Sender) Reserve() []byte {
-	if len(s.queued) == sendBatchSize {
+	if len(s.queued.datagrams) == sendBatchSize {
 		s.Flush()
 	}
-	start := len(s.buffer)
-	return s.buffer[start : start+MaxDatagramSize : start+MaxDatagramSize]
+	return s.queued.reserveBuffer()
 }
 
 // Commit queues the first size bytes of the reserved buffer for destination.
 func (s *Sender) Commit(destination netip.AddrPort, size int) {
-	start := len(s.buffer)
-	s.buffer = s.buffer[:start+size]
-	s.queued = append(s.queued, Datagram{destination, s.buffer[start:]})
+	s.queued.addDatagram(destination, size)
 }
 
 // Flush sends the queued datagrams. Those that the kernel refuses are counted and dropped,
 // as the network might drop them.
 func (s *Sender) Flush() {
-	if len(s.queued) > 0 {
-		s.sendErrors.Add(s.batches.SendBatch(s.queued))
-		s.queued, s.buffer = s.queued[:0], s.buffer[:0]
+	if len(s.queued.datagrams) > 0 {
+		s.sendErrors.Add(s.queued.sendTo(s.batches))
 	}
+}
+
+// datagramBatch holds up to sendBatchSize datagrams.
+type datagramBatch struct {
+	datagrams []Datagram
+	payloads  []byte // back to back
+}
+
+func (b *datagramBatch) reserveBuffer() []byte {
+	if b.payloads == nil {
+		b.payloads = make([]byte, 0, sendBatchSize*MaxDatagramSize)
+	}
+	start := len(b.payloads)
+	return b.payloads[start : start+MaxDatagramSize : start+MaxDatagramSize]
+}
+
+func (b *datagramBatch) addDatagram(destination netip.AddrPort, size int) {
+	start := len(b.payloads)
+	b.payloads = b.payloads[:start+size]
+	b.datagrams = append(b.datagrams, Datagram{destination, b.payloads[start:]})
+}
+
+// sendTo empties the batch.
+func (b *datagramBatch) sendTo(network BatchSender) (refusedCount int) {
+	refusedCount = network.SendBatch(b.datagrams)
+	b.datagrams, b.payloads = b.datagrams[:0], b.payloads[:0]
+	return refusedCount
 }
