@@ -46,7 +46,7 @@ func (n *Node) DetectResume(now clock.Instant) bool {
 func (n *Node) Advance(now clock.Instant) {
 	n.advancedAt = now
 	n.DetectResume(now)
-	advanceDue(now, n.Clock, n.Epochs, n.Overlay, n.Tracer, n.Shortcuts, &n.recoveryQueue)
+	advanceDue(now, n.Clock, n.Epochs, n.Overlay, n.WarmLinks, n.Tracer, n.Shortcuts, &n.recoveryQueue)
 	n.handleLaterHomes(now)
 	for range maxRounds {
 		n.reportLogProgress(now)
@@ -81,7 +81,7 @@ func (n *Node) Deadline() clock.Instant {
 	if n.hasLogProgress() {
 		return 0
 	}
-	return min(n.Clock.Deadline(), n.Epochs.Deadline(), n.Overlay.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),
+	return min(n.Clock.Deadline(), n.Epochs.Deadline(), n.Overlay.Deadline(), n.WarmLinks.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),
 		n.Shortcuts.Deadline(), n.recoveryQueue.Deadline(), n.Delivery.Deadline(),
 		n.getLaterHomesDeadline(), n.getIsolationDeadline(), n.Replication.Deadline())
 }

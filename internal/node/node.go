@@ -87,6 +87,7 @@ type Node struct {
 	Tracer      *forward.Tracer
 	Shortcuts   *shortcut.Table
 	Overlay     *overlay.Overlay
+	WarmLinks   *overlay.WarmLinks // of a group's machine
 	Delivery    *delivery.Engine
 	Log         Log
 	Replication Replication
@@ -152,6 +153,7 @@ func (n *Node) connectProtocols(now clock.Instant, config Config) error {
 	n.Links.Register(link.ProtocolEpoch, externalHandler{n.Epochs, externalLinks{n.Links, 0}})
 	n.Links.Register(link.ProtocolShortcut, n.Shortcuts)
 	n.Links.Register(link.ProtocolClock, n.Clock)
+	n.Links.Register(link.ProtocolChannel, n.WarmLinks)
 	n.Forwarder.Register(forward.ServiceLookup, n.Overlay)
 	n.Forwarder.Register(forward.ServiceDelivery, &n.recoveryQueue)
 	return nil
@@ -178,6 +180,7 @@ func (n *Node) buildMesh(config Config, accountCount int) {
 		},
 	})
 	n.Clock = peerclock.New(n.Links, config.Wall)
+	n.WarmLinks = overlay.NewWarmLinks(n.Links)
 	n.Tracer = forward.NewTracer(n.Forwarder)
 	n.Shortcuts = shortcut.New(shortcut.Config{
 		Self: self, Links: n.Links, Limits: scaleShortcutLimits(config.Limits.Shortcut, accountCount), Counters: config.Counters,

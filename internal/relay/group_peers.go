@@ -11,7 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/overlay"
 )
 
-// The leader sends its peer list to the other machines, so that its successor dials all of those peers at once.
+// The leader sends its peer list to the other machines, which stay linked to those peers for a takeover.
 // The intervals between its checks for a change double from minPeerListInterval.
 const maxSharingInterval = 8 * time.Second
 
@@ -24,6 +24,7 @@ func (m *groupMachine) handlePeerList(encoded []byte) {
 	var list overlay.PeerList
 	if list.UnmarshalBinary(encoded) == nil {
 		m.peers.Store(&list)
+		m.host.primary.postCompletion(func(now clock.Instant) { m.host.primary.node.WarmLinks.SetList(now, list) })
 	}
 }
 

@@ -158,6 +158,7 @@ func (b machineBackend) GetStatus() client.RelayStatus {
 	if current := m.serving.Load(); current != nil {
 		status = current.GetStatus()
 		status.Reached, status.HeldLogs, status.VerifyingHeldLogs = host.Reached, host.HeldLogs, host.VerifyingHeldLogs
+		status.Links, status.LinkBusySeconds = host.Links, host.LinkBusySeconds
 		for name, count := range host.Counters {
 			status.Counters[name] += count
 		}

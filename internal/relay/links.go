@@ -47,6 +47,9 @@ func (r *Relay) openLinks() error {
 	return nil
 }
 
+// ownsLinks is false for a term, which uses those of its host.
+func (r *Relay) ownsLinks() bool { return r.links.primary == &r.primary.driver }
+
 // separateLinks takes the links out of the first shard's steps, before a second node starts. It may be called again.
 func (r *Relay) separateLinks() (err error) {
 	if r.links.isIndependent.Load() {

@@ -219,7 +219,7 @@ func (r *Relay) postToAll(input func(now clock.Instant, n *node.Node)) {
 func (r *Relay) close() {
 	r.fail(nil)
 	r.maintenance.Wait()
-	if r.links.primary == &r.primary.driver { // a term leaves the links to its host
+	if r.ownsLinks() {
 		r.links.close()
 	}
 	for _, s := range r.listShards() {

@@ -55,7 +55,9 @@ func (r *Relay) GetStatus() client.RelayStatus {
 	r.pusher.AddCounters(status.Counters)
 	status.Histograms = describeHistograms(histograms)
 	api.AddProblems(&status, mergeProblems(problems)...)
-	r.addLinks(&status)
+	if r.ownsLinks() {
+		r.addLinks(&status)
+	}
 	if accountsError != nil && (status.Ready || len(shards) > 1) {
 		status.Ready = false
 		api.AddProblems(&status, describeNotReady(accountsError))

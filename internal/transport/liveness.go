@@ -73,7 +73,7 @@ func (t *Transport) AllowDormancy(peer link.Peer) {
 
 // canBeDormant is false if the link serves anything but routes. A replica must redial a restored owner within its discovery timeout.
 func (s *session) canBeDormant() bool {
-	const routeHolders = 1<<link.ProtocolOverlay | 1<<link.ProtocolShortcut
+	const routeHolders = 1<<link.ProtocolOverlay | 1<<link.ProtocolShortcut | 1<<link.ProtocolChannel
 	return s.allowsDormancy && s.holders&^routeHolders == 0 && s.role == roleNone
 }
 
