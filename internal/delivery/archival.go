@@ -90,7 +90,7 @@ func (c *compactor) planPairRun(now clock.Instant) (planned *archival, byteCount
 	c.archivalAt = now.Add(pairSamplingInterval)
 	selection := state.PairSelection{IdleSince: now.Add(-minPairIdleTime), Cutoff: protocol.Timestamp{Epoch: c.Epochs.GetActive().Number, UnixMicro: c.Wall(now).UnixMicro()}}
 	count := c.State.NarrowSelection(&selection, pairs.Len()-c.Limits.ResidentPairs/2)
-	if count <= c.Limits.ResidentPairs/4 { // every run makes a lookup slower
+	if count <= c.Limits.ResidentPairs/4 {
 		return nil, 0
 	}
 	a, slot := &archival{compactor: c, run: record.Run{Table: record.TablePairs}, newestAt: selection.IdleSince, selection: selection}, dedup.Slot(0)
@@ -141,7 +141,7 @@ func (a *archival) runItem(now clock.Instant) (isDone bool, err error) {
 }
 
 func (a *archival) buildContent() {
-	builder, salt, resume := a.builder, a.Random.Uint64(), a.suspendJob()
+	builder, salt, resume := a.builder, a.State.Archive().ChooseSalt(a.run.Table, a.Random.Uint64()), a.suspendJob()
 	a.run.ItemCount, a.builder = builder.Len(), archive.Builder{}
 	var built archive.Content
 	a.Offload(func() { built = builder.Build(salt) }, func(now clock.Instant) {

@@ -9,6 +9,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/send"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -26,9 +28,32 @@ type replayer struct {
 	receiver  *receive.Receiver
 
 	phase   replayPhase
+	batch   *replayBatch // nil before the replay and after Promote
 	next    store.Position
-	offerAt store.Position // of the next candidate mark
 	trimmed store.Position // the Log.Start that the state reflects
+}
+
+// replayBatch is consecutive records, which are decoded together so that their cache misses can overlap.
+type replayBatch struct {
+	positions []store.Position
+	data      [message.PrefetchCount][]byte
+	records   [message.PrefetchCount]record.Record
+	owners    [message.PrefetchCount]*state.Account
+}
+
+// readRecords reads at most maxCount records in [next, end), and returns the position after them.
+func (b *replayBatch) readRecords(log core.Log, next, end store.Position, maxCount int) (_ store.Position, err error) {
+	b.positions = b.positions[:0]
+	for index := 0; index < min(maxCount, len(b.records)) && next < end; index++ {
+		b.positions = append(b.positions, next)
+		if b.data[index], next, err = log.Read(next, b.data[index]); err == nil {
+			err = b.records[index].Decode(b.data[index])
+		}
+		if err != nil {
+			return 0, fmt.Errorf("replay log position %d: %w", b.positions[index], err)
+		}
+	}
+	return next, nil
 }
 
 type replayPhase uint8
@@ -52,7 +77,7 @@ func (e *Engine) ReplayRecords(now clock.Instant, maxCount int) (isComplete bool
 func (r *replayer) replayRecords(now clock.Instant, end store.Position, maxCount int) (isComplete bool, err error) {
 	start := r.Log.Start()
 	if r.phase == replayNotStarted {
-		r.phase = replayCatchingUp
+		r.phase, r.batch = replayCatchingUp, &replayBatch{}
 		r.followTrim(start)
 		if r.next, err = r.compactor.findReplayStart(start, end); err != nil {
 			return false, err
@@ -61,20 +86,15 @@ func (r *replayer) replayRecords(now clock.Instant, end store.Position, maxCount
 	if r.next < start {
 		return false, fmt.Errorf("%w: it starts at position %d, the next record is at %d", ErrReplayOvertaken, start, r.next)
 	}
-	for replayed := &r.Buffers.Record; r.next < end && maxCount > 0; maxCount-- {
-		position := r.next
-		if position >= r.offerAt {
-			r.offerAt = position + r.compactor.offerMark(start, position)/8
+	for remaining := maxCount; r.next < end && remaining > 0; remaining -= len(r.batch.positions) {
+		r.compactor.offerMark(start, r.next)
+		if r.next, err = r.batch.readRecords(r.Log, r.next, end, remaining); err != nil {
+			return false, err
 		}
-		data, next, err := r.Log.Read(position, r.Buffers.Read)
-		if err == nil {
-			err = replayed.Decode(data)
+		r.State.PrefetchRecords(r.batch.records[:len(r.batch.positions)], r.batch.owners[:len(r.batch.positions)])
+		for index, position := range r.batch.positions {
+			r.applyRecord(now, &r.batch.records[index], position, len(r.batch.data[index]))
 		}
-		if err != nil {
-			return false, fmt.Errorf("replay log position %d: %w", position, err)
-		}
-		r.applyRecord(now, replayed, position, len(data))
-		r.Buffers.Read, r.next = data, next
 	}
 	if r.next < end {
 		return false, nil

@@ -30,6 +30,7 @@ func (e *Engine) Promote(now clock.Instant) error {
 	if _, err := e.replayer.replayRecords(now, e.Log.End(), math.MaxInt); err != nil {
 		return err
 	}
+	e.replayer.batch = nil
 	e.State.StartClock(now)
 	e.Role, e.PromotedAt, e.events.TickedAt = core.Active, now, now
 	e.receiver.HandleLogProgress(now, e.Log.Committed())

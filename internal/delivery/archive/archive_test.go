@@ -19,7 +19,7 @@ type testTable struct {
 
 // addRun stores the run, and loads its index as a start does.
 func (t *testTable) addRun(tb testing.TB, builder *Builder) {
-	content := builder.Build(uint64(len(t.pages)))
+	content := builder.Build(t.ChooseSalt(uint64(len(t.pages))))
 	described := Descriptor{ID: store.Position(len(t.pages)), ItemCount: builder.Len(), DataPageCount: content.DataPageCount()}
 	for _, page := range content.Pages {
 		if len(page) > MaxPageSize {
@@ -87,22 +87,32 @@ func TestTableFindsEveryItemByKeyAndByAccount(t *testing.T) {
 	}
 }
 
-func TestFilterRejectsNearlyAllOtherKeys(t *testing.T) {
-	const keyCount, lookupCount = 100_000, 2_000_000
-	hashes := make([]uint64, keyCount)
-	for index := range hashes {
-		hashes[index] = uint64(index)
-	}
-	built, matchCount := buildFilter(7, hashes), 0
-	for hash := range uint64(keyCount + lookupCount) {
-		if isMatch := built.containsValue(built.locateHash(hash)); hash < keyCount && !isMatch {
-			t.Fatalf("the filter lacks hash %d", hash)
-		} else if isMatch && hash >= keyCount {
-			matchCount++
+// There are more runs than one filter has tags, and tags are reused before and after lookups have merged their hashes.
+func TestFilterFindsTheRunsOfAKeyAndNoOthers(t *testing.T) {
+	const runLength, keptRunCount = 20, tagCount + 100
+	var table testTable
+	random, account := rand.New(rand.NewPCG(1, 2)), newAccountID(1)
+	for number := range uint64(3 * keptRunCount) {
+		var builder Builder
+		for index := range uint64(runLength) {
+			builder.Add(Key{account, number*runLength + index}, nil)
+		}
+		if table.addRun(t, &builder); len(table.runs) > keptRunCount {
+			table.DropRun(0)
+		}
+		for range 10 {
+			suffix := random.Uint64N((number + 2) * runLength)
+			isStored := suffix/runLength <= number && suffix/runLength+keptRunCount > number
+			items := table.listItems(t, table.AppendCandidates(nil, Key{account, suffix}), account)
+			if isFound := slices.ContainsFunc(items, func(item Item) bool { return item.Suffix == suffix }); isFound != isStored || len(items) > runLength {
+				t.Fatalf("after run %d, the candidates for key %d have %d items; it is stored: %t, found: %t", number, suffix, len(items), isStored, isFound)
+			}
 		}
 	}
-	if matchCount > 4 || len(built.slots) > keyCount*9/8 {
-		t.Errorf("%d of %d other hashes match, with %d slots", matchCount, lookupCount, len(built.slots))
+	for suffix := range uint64(1_000_000) {
+		if pages := table.AppendCandidates(nil, Key{newAccountID(2), suffix}); len(pages) > 0 {
+			t.Fatalf("the new key %d has the candidates %v", suffix, pages)
+		}
 	}
 }
 
@@ -115,7 +125,6 @@ func FuzzPages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, page []byte) {
 		_ = VisitItems(page, newAccountID(1), func(Item) error { return nil }) // it must not panic
 		if index, err := DecodeIndex(page, 1); err == nil {
-			index.filter.containsValue(index.filter.locateHash(3))
 			if first, end := index.findPages(Key{}, Key{newAccountID(1), 2}); first < 0 || end > 1 {
 				t.Errorf("findPages returned %d and %d for one page", first, end)
 			}
@@ -137,6 +146,9 @@ func BenchmarkHourOfKeys(b *testing.B) {
 		table.addRun(b, &builder)
 	}
 	var candidates []PageID
+	for range 10 * segmentCount { // which merges the hashes
+		table.AppendCandidates(nil, newKey())
+	}
 	for b.Loop() {
 		candidates = table.AppendCandidates(candidates, newKey())
 	}

@@ -45,7 +45,7 @@ type Content struct {
 // DataPageCount returns the Descriptor.DataPageCount of the run.
 func (c Content) DataPageCount() int { return len(c.Index.firstKeys) }
 
-// Build takes about 0.3 µs for each item, and may run on any goroutine. salt must be a secret.
+// Build takes about 0.3 µs for each item, and may run on any goroutine. salt is the result of Table.ChooseSalt.
 func (b *Builder) Build(salt uint64) Content {
 	slices.SortFunc(b.items, func(x, y pendingItem) int {
 		if order := x.compare(y.Key); order != 0 {
@@ -53,7 +53,7 @@ func (b *Builder) Build(salt uint64) Content {
 		}
 		return cmp.Or(cmp.Compare(x.start, y.start), cmp.Compare(x.end, y.end))
 	})
-	content, hashes := Content{Index: &Index{counts: b.countBusiestAccounts()}}, make([]uint64, len(b.items))
+	content := Content{Index: &Index{counts: b.countBusiestAccounts(), salt: salt, hashes: b.collectHashes(salt)}}
 	var page []byte
 	for index, pending := range b.items {
 		item := Item{pending.Key, b.values[pending.start:pending.end]}
@@ -63,14 +63,27 @@ func (b *Builder) Build(salt uint64) Content {
 		if page == nil {
 			page, content.Index.firstKeys = make([]byte, 0, pageSize+maxItemOverhead), append(content.Index.firstKeys, item.Key)
 		}
-		page, hashes[index] = appendItem(page, item, len(page) == 0 || item.Account != b.items[index-1].Account), item.computeHash()
+		page = appendItem(page, item, len(page) == 0 || item.Account != b.items[index-1].Account)
 	}
 	if page != nil {
 		content.Pages = append(content.Pages, page)
 	}
-	content.Index.firstKeys, content.Index.filter = slices.Clone(content.Index.firstKeys), buildFilter(salt, hashes)
-	content.Pages = slices.AppendSeq(content.Pages, slices.Chunk(content.Index.encode(), MaxPageSize))
+	content.Index.firstKeys = slices.Clone(content.Index.firstKeys)
+	content.Pages = slices.AppendSeq(content.Pages, slices.Chunk(content.Index.encode(len(b.items)), MaxPageSize))
 	return content
+}
+
+func (b *Builder) collectHashes(salt uint64) *hashSet {
+	hashes := &hashSet{}
+	for _, item := range b.items {
+		segment, rest := splitHash(item.computeHash(), salt)
+		hashes[segment] = append(hashes[segment], rest)
+	}
+	for segment := range hashes {
+		slices.Sort(hashes[segment])
+		hashes[segment] = slices.Compact(hashes[segment])
+	}
+	return hashes
 }
 
 // countBusiestAccounts requires that the items are sorted.

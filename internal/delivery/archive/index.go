@@ -21,7 +21,8 @@ const (
 type Index struct {
 	firstKeys []Key // of each data page
 	counts    []accountCount
-	filter    filter
+	salt      uint64
+	hashes    *hashSet // nil once a filter has them
 }
 
 type accountCount struct {
@@ -40,9 +41,9 @@ func (x *Index) findPages(lowest, highest Key) (first, end int) {
 
 // encode returns the concatenation of the index pages:
 //
-//	count | first keys | count | accounts and their item counts (4) | salt (8) | home count | slots (4)
-func (x *Index) encode() []byte {
-	encoded := make([]byte, 0, len(x.firstKeys)*keySize+len(x.counts)*accountCountSize+4*len(x.filter.slots)+32)
+//	count | first keys | count | accounts and their item counts (4) | salt (8) | for each segment: count | hashes (4)
+func (x *Index) encode(itemCount int) []byte {
+	encoded := make([]byte, 0, len(x.firstKeys)*keySize+len(x.counts)*accountCountSize+4*(itemCount+segmentCount))
 	encoded = binary.AppendUvarint(encoded, uint64(len(x.firstKeys)))
 	for _, key := range x.firstKeys {
 		encoded = binary.LittleEndian.AppendUint64(append(encoded, key.Account[:]...), key.Suffix)
@@ -51,9 +52,12 @@ func (x *Index) encode() []byte {
 	for _, counted := range x.counts {
 		encoded = binary.LittleEndian.AppendUint32(append(encoded, counted.account[:]...), counted.count)
 	}
-	encoded = binary.AppendUvarint(binary.LittleEndian.AppendUint64(encoded, x.filter.salt), x.filter.homeCount)
-	for _, value := range x.filter.slots {
-		encoded = binary.LittleEndian.AppendUint32(encoded, value)
+	encoded = binary.LittleEndian.AppendUint64(encoded, x.salt)
+	for _, hashes := range x.hashes {
+		encoded = binary.AppendUvarint(encoded, uint64(len(hashes)))
+		for _, hash := range hashes {
+			encoded = binary.LittleEndian.AppendUint32(encoded, hash)
+		}
 	}
 	return encoded
 }
@@ -71,12 +75,18 @@ func DecodeIndex(encoded []byte, dataPageCount int) (*Index, error) {
 		reader.Fill(x.counts[index].account[:])
 		x.counts[index].count = reader.Uint32()
 	}
-	x.filter = filter{salt: reader.Uint64(), homeCount: reader.Uvarint(), slots: make([]uint32, reader.Len()/4)}
-	values := reader.Next(4 * len(x.filter.slots))
-	for slot := range len(values) / 4 {
-		x.filter.slots[slot] = binary.LittleEndian.Uint32(values[4*slot:])
+	x.salt, x.hashes = reader.Uint64(), &hashSet{}
+	for segment := range x.hashes {
+		hashes := make([]uint32, reader.Count(4))
+		stored := reader.Next(4 * len(hashes))
+		for index := range hashes {
+			hashes[index] = binary.LittleEndian.Uint32(stored[4*index:])
+		}
+		if x.hashes[segment] = hashes; !slices.IsSorted(hashes) {
+			reader.Fail()
+		}
 	}
-	if len(x.firstKeys) != dataPageCount || !slices.IsSortedFunc(x.firstKeys, Key.compare) || x.filter.homeCount == 0 || x.filter.homeCount > uint64(len(x.filter.slots)) {
+	if len(x.firstKeys) != dataPageCount || !slices.IsSortedFunc(x.firstKeys, Key.compare) {
 		reader.Fail()
 	}
 	return x, reader.Finish()

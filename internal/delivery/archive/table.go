@@ -9,7 +9,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/prefetch"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -29,7 +28,9 @@ type Descriptor struct {
 type Run struct {
 	descriptor Descriptor
 	addedAt    clock.Instant // on the clock of Table.getUptime
-	index      *Index        // nil until Table.AttachIndex
+	// These are nil until Table.AttachIndex.
+	index  *Index
+	filter *filter
 }
 
 // ID returns the Descriptor.ID.
@@ -63,12 +64,16 @@ type Table struct {
 	itemCount int
 	byteCount int64
 	counts    map[identity.AccountID]int
-	probes    []probe // scratch space
+	filters   []*filter // normally one
+	matches   []*Run    // scratch space
 }
 
-type probe struct {
-	home  int
-	value uint32
+// ChooseSalt returns the salt with which the next run shares the filter of the others, or else secret.
+func (t *Table) ChooseSalt(secret uint64) uint64 {
+	if len(t.filters) == 0 {
+		return secret
+	}
+	return t.filters[len(t.filters)-1].salt
 }
 
 // Runs returns the runs, oldest first. The slice is read-only.
@@ -127,14 +132,17 @@ func (t *Table) PutRun(now clock.Instant, described Descriptor) {
 
 // AttachIndex gives a run without HasIndex its index.
 func (t *Table) AttachIndex(run *Run, index *Index) {
-	run.index = index
+	position := slices.IndexFunc(t.filters, func(f *filter) bool { return f.salt == index.salt && !f.isFull() })
+	if position < 0 {
+		position, t.filters = len(t.filters), append(t.filters, &filter{salt: index.salt})
+	}
+	run.index, run.filter = index, t.filters[position]
+	run.filter.addRun(run, index.hashes)
+	index.hashes = nil
 	t.addCounts(run, 1)
 }
 
 func (t *Table) addCounts(run *Run, sign int) {
-	if run.index == nil {
-		return
-	}
 	if t.counts == nil {
 		t.counts = map[identity.AccountID]int{}
 	}
@@ -148,7 +156,11 @@ func (t *Table) addCounts(run *Run, sign int) {
 // DropRun removes the run at index of Runs.
 func (t *Table) DropRun(index int) {
 	dropped := t.runs[index]
-	t.addCounts(dropped, -1)
+	if dropped.HasIndex() {
+		t.addCounts(dropped, -1)
+		dropped.filter.removeRun(dropped)
+		t.filters = slices.DeleteFunc(t.filters, func(f *filter) bool { return f.runCount == 0 })
+	}
 	t.itemCount -= dropped.descriptor.ItemCount
 	t.byteCount -= dropped.descriptor.ByteCount
 	t.runs = slices.Delete(t.runs, index, index+1)
@@ -165,20 +177,18 @@ func (t *Table) DropBefore(start store.Position) {
 
 // AppendCandidates appends the data pages that can have key, from the newest item to the oldest.
 func (t *Table) AppendCandidates(pages []PageID, key Key) []PageID {
-	hash := key.computeHash()
-	t.probes = t.probes[:0]
-	for _, run := range t.runs { // a loop of its own, so that the cache misses overlap
-		home, value := run.index.filter.locateHash(hash)
-		prefetch.Object(&run.index.filter.slots[home])
-		t.probes = append(t.probes, probe{home, value})
+	matches := t.matches[:0]
+	for _, f := range t.filters {
+		matches = f.appendRuns(matches, key.computeHash())
 	}
-	for index, run := range slices.Backward(t.runs) {
-		if run.index.filter.containsValue(t.probes[index].home, t.probes[index].value) {
-			for first, end := run.index.findPages(key, key); end > first; end-- {
-				pages = append(pages, PageID{run.ID(), end - 1})
-			}
+	slices.SortFunc(matches, func(a, b *Run) int { return cmp.Compare(b.ID(), a.ID()) })
+	for _, run := range slices.Compact(matches) {
+		for first, end := run.index.findPages(key, key); end > first; end-- {
+			pages = append(pages, PageID{run.ID(), end - 1})
 		}
 	}
+	clear(matches) // they would retain dropped runs
+	t.matches = matches
 	return pages
 }
 

@@ -51,6 +51,11 @@ func (a *Archive) DescribeRun(now clock.Instant, table record.Table, id store.Po
 	return record.Run{Table: table, Descriptor: a.tables[table].DescribeRun(now, run)}, true
 }
 
+// ChooseSalt is archive.Table.ChooseSalt.
+func (a *Archive) ChooseSalt(table record.Table, secret uint64) uint64 {
+	return a.tables[table].ChooseSalt(secret)
+}
+
 // AttachIndex spares LoadIndexes the index of a run that the caller has just built and applied.
 func (a *Archive) AttachIndex(table record.Table, id store.Position, index *archive.Index) {
 	if run := a.tables[table].FindRun(id); run != nil {

@@ -43,8 +43,8 @@ func (h *History) GetKey(account uint32, id message.ID) history.Key {
 // PrefetchAccount is history.History.PrefetchAccount.
 func (h *History) PrefetchAccount(account uint32) { h.resident.PrefetchAccount(account) }
 
-// Find returns the newest entry of sender with the idempotency key of id. For a new key, it calls read once in 4.6
-// million times for each run.
+// Find returns the newest entry of sender with the idempotency key of id. For a new key, it calls read only if the filter
+// errs.
 func (h *History) Find(sender *Account, id message.ID, read PageReader) (found history.Entry, exists bool, err error) {
 	if found, exists = h.resident.Find(sender.index, id); exists {
 		return found, true, nil
