@@ -109,6 +109,62 @@ func TestArchivedPairRecognizesARepeatedMessage(t *testing.T) {
 	}
 }
 
+// The pair is in memory throughout, or leaves it between the two batches, or after both.
+func TestArchivedFingerprintsRecognizeRepeatedKeys(t *testing.T) {
+	loseKeys := map[string]func(sender *user){
+		"data loss": func(sender *user) { sender.home.loseTail(0) },
+		"new lineage": func(sender *user) {
+			sender.deleteAccount()
+			sender.createAgain(sender.world.relays[2])
+		},
+	}
+	for lossName, lose := range loseKeys {
+		for changeName, changeHome := range homeChanges {
+			for evictionCount := range 3 {
+				t.Run(fmt.Sprint(lossName, ",", changeName, ",", evictionCount), func(t *testing.T) {
+					w, sender, recipient := newPair(t, setAgedLimits)
+					var bodies []string
+					for batch := range 2 {
+						for number := range 20 {
+							bodies = append(bodies, fmt.Sprint(batch, ".", number))
+							sender.deliverEach(recipient, bodies[len(bodies)-1])
+						}
+						if batch < evictionCount {
+							archivePair(t, recipient, w.users[2], w.users[5])
+						}
+					}
+					readAndAcknowledge(recipient)
+					expectBetween(t, "runs", recipient.home.getCount("archived_runs"), 2, 100)
+					lose(sender)
+					sender.deliverEach(recipient, "new")
+					changeHome(recipient)
+					sender.deliverEach(recipient, bodies...)
+					recipient.expectBodies("new")
+					expectEqual(t, "failed messages", sender.home.engine.Status().FailedMessages, 0)
+				})
+			}
+		}
+	}
+}
+
+func TestFingerprintsOfABusyPairLeaveMemoryAndExpire(t *testing.T) {
+	const messagesPerMinute = 20
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.ResidentPairs = 4 })
+	w.startFollowers()
+	for minute := range 180 {
+		sender.sendNumbered(recipient, fmt.Sprint(minute, "."), messagesPerMinute)
+		w.runFor(time.Minute)
+		if readAndAcknowledge(sender, recipient); minute%10 == 9 {
+			w.changeEpoch(epochtest.Change{})
+			w.removeOldestEpoch()
+		}
+	}
+	for name, engine := range map[string]*delivery.Engine{"leader": recipient.home.engine, "follower": recipient.home.follower} {
+		expectBetween(t, "fingerprints in memory of the "+name, engine.State.Pairs().ReleasedCount(), 0, 3*messagesPerMinute)
+		expectBetween(t, "runs of the "+name, engine.Status().ArchivedPairs, 25, 35)
+	}
+}
+
 // runPairsOnce delivers one message in each of count new pairs, 30 s apart, through epoch changes.
 func (w *world) runPairsOnce(count int) {
 	for number := range count {

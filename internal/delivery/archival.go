@@ -20,7 +20,11 @@ const (
 	// A pair stays in memory for minPairIdleTime after its last use, which covers its requests in flight.
 	minPairIdleTime      = time.Second
 	pairSamplingInterval = time.Second
-	collectCost          = 128 // of adding one item to a run, relative to copying one byte
+	// maxClockLead is how far ahead the clock of a pair's sender may be, and so delay the expiry of its run.
+	maxClockLead = time.Minute
+	// maxPairBytes bounds the items of one pair, which has up to 65,536 fingerprints.
+	maxPairBytes = 2 << 20
+	collectCost  = 128 // of adding one item to a run, relative to copying one byte
 )
 
 // archival is the job that writes one run. Until its record is appended the run has no effect, so a crash only wastes the pages.
@@ -37,7 +41,12 @@ type archival struct {
 	isAppended  bool
 
 	selection state.PairSelection
-	slots     []dedup.Slot // of the pairs in the run that have yet to be evicted
+	evictions []plannedEviction // that have yet to be appended
+}
+
+type plannedEviction struct {
+	record.Eviction
+	slot dedup.Slot
 }
 
 func (c *compactor) getMaxRunBytes() int {
@@ -81,45 +90,48 @@ func (c *compactor) planHistoryRun() (planned *archival, byteCount int64) {
 	return a, int64(entryCount) * historyEntrySize
 }
 
-// planPairRun takes the pairs that have been idle for longest, until half of Limits.ResidentPairs are left.
+// planPairRun takes the pairs that have been idle for longest, until half of Limits.ResidentPairs are left, and the
+// fingerprints of the busy ones.
 func (c *compactor) planPairRun(now clock.Instant) (planned *archival, byteCount int64) {
-	pairs := c.State.Pairs()
-	if pairs.Len() <= c.Limits.ResidentPairs || now < c.archivalAt || c.Epochs.GetActive() == nil {
+	pairs, maxCount := c.State.Pairs(), c.Limits.ResidentPairs
+	hasExcessFingerprints := c.State.HasExcessFingerprints(max(maxCount, pairs.Len()))
+	if pairs.Len() <= maxCount && !hasExcessFingerprints || now < c.archivalAt || c.Epochs.GetActive() == nil {
 		return nil, 0
 	}
 	c.archivalAt = now.Add(pairSamplingInterval)
-	selection := state.PairSelection{IdleSince: now.Add(-minPairIdleTime), Cutoff: protocol.Timestamp{Epoch: c.Epochs.GetActive().Number, UnixMicro: c.Wall(now).UnixMicro()}}
-	count := c.State.NarrowSelection(&selection, pairs.Len()-c.Limits.ResidentPairs/2)
-	if count <= c.Limits.ResidentPairs/4 {
+	c.receiver.SweepPairs(now, now) // which otherwise only a new pair causes
+	selection := state.PairSelection{
+		IdleSince: now.Add(-minPairIdleTime), Cutoff: protocol.Timestamp{Epoch: c.Epochs.GetActive().Number, UnixMicro: c.Wall(now).Add(maxClockLead).UnixMicro()},
+	}
+	count := c.State.NarrowSelection(&selection, pairs.Len()-maxCount/2)
+	if count <= maxCount/4 && !hasExcessFingerprints { // not worth a run
 		return nil, 0
 	}
-	a, slot := &archival{compactor: c, run: record.Run{Table: record.TablePairs}, newestAt: selection.IdleSince, selection: selection}, dedup.Slot(0)
-	maxBytes := c.getMaxRunBytes()
-	a.collectItem = func(clock.Instant) bool {
-		if slot++; slot >= pairs.SlotLimit() || a.builder.Size() > 0 && a.builder.Size()+archive.MaxPageSize > maxBytes {
+	a, slot := &archival{compactor: c, run: record.Run{Table: record.TablePairs}, selection: selection}, dedup.Slot(0)
+	maxBytes := min(c.getMaxRunBytes(), archive.MaxRunBytes-maxPairBytes)
+	a.collectItem = func(now clock.Instant) bool {
+		if slot++; slot >= pairs.SlotLimit() || a.builder.Size() > maxBytes {
 			return true
 		}
-		a.collectPair(pairs.At(slot))
+		a.collectPair(now, pairs.At(slot))
 		return false
 	}
-	return a, min(int64(maxBytes), 2*int64(count)*pairSize)
+	return a, min(int64(maxBytes), 2*int64(count)*pairSize+int64(pairs.ReleasedCount())*fingerprintSize)
 }
 
-func (a *archival) collectPair(pair *dedup.Pair) {
-	if !a.State.MayArchivePair(pair, a.selection) {
-		return
+func (a *archival) collectPair(now clock.Instant, pair *dedup.Pair) {
+	if planned, isSelected := a.State.PlanEviction(pair, a.selection); isSelected {
+		a.State.CollectPair(now, pair, a.events.Generation, &a.builder, &a.Buffers.Write)
+		a.run.Newest.RaiseTo(pair.Newest)
+		a.evictions, a.newestAt = append(a.evictions, plannedEviction{planned, pair.Slot}), now
 	}
-	a.Buffers.Write = a.State.AppendArchivedPair(a.Buffers.Write[:0], pair, a.selection.IdleSince, a.events.Generation)
-	a.builder.Add(record.GetPairKey(a.State.GetPairName(pair)), a.Buffers.Write)
-	a.run.Newest.RaiseTo(pair.Newest)
-	a.slots = append(a.slots, pair.Slot)
 }
 
 func (a *archival) runItem(now clock.Instant) (isDone bool, err error) {
 	switch itemCount := a.builder.Len(); {
 	case a.isAppended:
 		a.evictPairs(now)
-		return len(a.slots) == 0, nil
+		return len(a.evictions) == 0, nil
 	case a.content == nil && !a.collectItem(now):
 		a.budget -= (a.builder.Len() - itemCount) * collectCost
 	case a.content == nil && itemCount == 0:
@@ -150,16 +162,16 @@ func (a *archival) buildContent() {
 	})
 }
 
-// evictPairs appends at most one record. It skips a pair that has been used since the run took it.
+// evictPairs appends at most one record. A pair that has been used since the run took it stays in memory.
 func (a *archival) evictPairs(now clock.Instant) {
-	count, emitted := min(len(a.slots), record.MaxEvictedPairs), &a.Buffers.Emitted
-	emitted.Kind, emitted.Account, emitted.EvictedPairs = record.KindEvictedPairs, state.NoAccount, emitted.EvictedPairs[:0]
-	for _, slot := range a.slots[:count] {
-		if pair := a.State.Pairs().At(slot); a.State.MayArchivePair(pair, a.selection) {
-			emitted.EvictedPairs = append(emitted.EvictedPairs, a.State.GetPairName(pair))
+	count, emitted := min(len(a.evictions), record.MaxEvictions), &a.Buffers.Emitted
+	emitted.Kind, emitted.Account, emitted.Evictions = record.KindEvictions, state.NoAccount, emitted.Evictions[:0]
+	for _, planned := range a.evictions[:count] {
+		if a.State.ConfirmEviction(a.State.Pairs().At(planned.slot), a.selection, &planned.Eviction) {
+			emitted.Evictions = append(emitted.Evictions, planned.Eviction)
 		}
 	}
-	if a.slots, a.budget = a.slots[count:], a.budget-count*collectCost; len(emitted.EvictedPairs) > 0 {
+	if a.evictions, a.budget = a.evictions[count:], a.budget-count*collectCost; len(emitted.Evictions) > 0 {
 		a.appendCopy(now, emitted)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/delivery/send"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -33,7 +34,8 @@ const (
 // A typical relay needs only the first.
 type compactor struct {
 	pacer
-	sender *send.Sender
+	sender   *send.Sender
+	receiver *receive.Receiver
 
 	job         job              // nil while idle
 	resumeAt    clock.Instant    // no job starts before it

@@ -16,7 +16,8 @@ import (
 func (e *Engine) newReceiver(dependencies core.Dependencies) *receive.Receiver {
 	limits := &e.Limits
 	return receive.New(receive.Config{
-		State: e.State, Log: e.Log, LocalLog: e.LocalLog, Host: receiverHost{e}, Epochs: &e.Epochs, Shortcuts: e.Shortcuts, Network: dependencies.Sender,
+		State: e.State, Log: e.Log, ReadPage: e.TryReadPage, LocalLog: e.LocalLog,
+		Host: receiverHost{e}, Epochs: &e.Epochs, Shortcuts: e.Shortcuts, Network: dependencies.Sender,
 		Sealer: e.sealer, Keyring: e.keyring, Load: e.Load, Wall: e.Wall, Counters: dependencies.Counters,
 		Malformed: e.Counters.Malformed, Unauthentic: e.Counters.Unauthentic,
 		Limits: receive.Limits{

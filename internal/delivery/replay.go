@@ -130,7 +130,7 @@ func (r *replayer) applyRecord(now clock.Instant, replayed *record.Record, posit
 		r.InternAccount(replayed.Account).Mailbox().Visible.Events.RaiseTo(references[len(references)-1].Stamp)
 	}
 	// No record says which idle pairs the leader has dropped, so a follower drops its own by the same rule.
-	if r.phase == replayFollowing && r.State.Pairs().Len() > pairCount {
+	if r.phase == replayFollowing && (r.State.Pairs().Len() > pairCount || replayed.Kind == record.KindRun) {
 		r.receiver.SweepPairs(now, r.State.GetReplayTime())
 	}
 }

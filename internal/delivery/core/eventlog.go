@@ -50,7 +50,7 @@ func (l *EventLog) appendAndApply(now clock.Instant, appended *record.Record, ur
 // AppendCopy appends a record of compaction. That of a message, an event or a run is applied, which relocates it, and so is
 // an eviction. Any other restates what memory has, and applying it would only make a pair or its fingerprints younger.
 func (l *EventLog) AppendCopy(now clock.Instant, copied *record.Record) store.Position {
-	if copied.Kind == record.KindEvent || copied.Kind == record.KindRun || copied.Kind == record.KindEvictedPairs {
+	if copied.Kind == record.KindEvent || copied.Kind == record.KindRun || copied.Kind == record.KindEvictions {
 		position, _ := l.appendAndApply(now, copied, false)
 		return position
 	}

@@ -2,6 +2,7 @@ package dedup
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -14,17 +15,26 @@ const maxReleasedPerPair = 1 << 16
 
 // Fingerprint abbreviates an Accepted.
 type Fingerprint struct {
-	Hash    [8]byte // depends on the idempotency key, the recipient and the content
+	Hash    FingerprintHash
 	SavedAt SaveTime
 }
 
-func computeHash(id message.ID) [8]byte { return [8]byte(id[protocol.StableIDSize-8:]) }
+// FingerprintHash depends on the idempotency key, the recipient and the content.
+type FingerprintHash [8]byte
+
+func computeHash(id message.ID) FingerprintHash { return FingerprintHash(id[protocol.StableIDSize-8:]) }
 
 // Released lists the messages that have recently left State.Accepted, oldest first. Their sender remembers
 // their idempotency keys, unless it loses records or is created again: its client may then repeat them.
 type Released struct {
 	Fingerprints []Fingerprint
 	FormerCount  int // of the first Fingerprints, which are from earlier lineages
+}
+
+// Split returns the first maxCount fingerprints, and the others.
+func (r Released) Split(maxCount int) (first, rest Released) {
+	count := min(maxCount, len(r.Fingerprints))
+	return Released{r.Fingerprints[:count], min(r.FormerCount, count)}, Released{r.Fingerprints[count:], max(0, r.FormerCount-count)}
 }
 
 // releasedList keeps a fingerprint for one to two retentions.
@@ -48,9 +58,17 @@ func (t *Table) ReleasedCount() int { return t.releasedCount }
 // SetMaxReleasedCount sets the ReleasedCount from which a new fingerprint replaces its pair's oldest.
 func (t *Table) SetMaxReleasedCount(count int) { t.maxReleasedCount = count }
 
+// AppendOffset has RestoreReleased keep all fingerprints. The FormerCount of the part then counts only its own.
+const AppendOffset = math.MaxInt32
+
 // RestoreReleased replaces the fingerprints of pair from offset on with those of part.
 func (t *Table) RestoreReleased(now clock.Instant, pair *Pair, offset int, part Released) {
 	kept := pair.GetReleased().Fingerprints
+	if offset == AppendOffset && part.FormerCount > 0 {
+		part.FormerCount += len(kept)
+	} else if offset == AppendOffset {
+		part.FormerCount = pair.GetReleased().FormerCount
+	}
 	t.releasedCount -= len(kept)
 	kept = append(kept[:min(offset, len(kept))], part.Fingerprints...)
 	for index := len(kept) - len(part.Fingerprints); index < len(kept); index++ {

@@ -25,7 +25,7 @@ func (t SaveTime) isWithin(other SaveTime, limit time.Duration) bool {
 
 // classifyRepetition compares a message with the sends that its origin does not cover. It returns 0 for a new message, and
 // VerdictForgotten if the sender may have either lost the key of such a send or let it expire.
-func (p *Pair) classifyRepetition(now clock.Instant, descriptor *protocol.Descriptor, keyRetention time.Duration) (verdict protocol.Verdict) {
+func (p *Pair) classifyRepetition(now clock.Instant, descriptor *protocol.Descriptor, keyRetention time.Duration, archived []Fingerprint) (verdict protocol.Verdict) {
 	if descriptor.Lineage != p.Lineage {
 		return 0
 	}
@@ -47,13 +47,15 @@ func (p *Pair) classifyRepetition(now clock.Instant, descriptor *protocol.Descri
 			verdict = protocol.VerdictForgotten
 		}
 	}
-	for _, fingerprint := range fingerprints {
-		switch {
-		case fingerprint.Hash != hash:
-		case fingerprint.SavedAt.isWithin(savedAt, keyRetention):
-			return protocol.VerdictDelivered
-		default:
-			verdict = protocol.VerdictForgotten
+	for _, part := range [...][]Fingerprint{archived, fingerprints} {
+		for _, fingerprint := range part {
+			switch {
+			case fingerprint.Hash != hash:
+			case fingerprint.SavedAt.isWithin(savedAt, keyRetention):
+				return protocol.VerdictDelivered
+			default:
+				verdict = protocol.VerdictForgotten
+			}
 		}
 	}
 	return verdict

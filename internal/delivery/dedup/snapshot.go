@@ -1,9 +1,11 @@
 package dedup
 
 import (
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 )
 
 // Snapshot is all that a pair without unread messages consists of, with its ages at some instant.
@@ -11,35 +13,47 @@ type Snapshot struct {
 	State
 	Age      Age
 	Released Released
-	// The first ExpiringCount fingerprints expire one retention after a rotation that was RotationSeconds ago.
-	RotationSeconds uint32
-	ExpiringCount   int
 }
 
 // TakeSnapshot describes pair with its ages at now. The result aliases it.
 func (t *Table) TakeSnapshot(now clock.Instant, pair *Pair) Snapshot {
-	taken := Snapshot{State: pair.State, Age: t.MeasureAge(now, pair), Released: pair.GetReleased()}
-	if list := pair.released; list != nil {
-		taken.RotationSeconds, taken.ExpiringCount = t.countSecondsSince(now, list.rotatedAt), list.expiringCount
-	}
-	return taken
+	return Snapshot{State: pair.State, Age: t.MeasureAge(now, pair), Released: pair.GetReleased()}
 }
 
 // AddAge makes s older by age.
 func (s *Snapshot) AddAge(age time.Duration) {
-	seconds := uint32(age / time.Second)
-	s.Age.IdleSeconds += seconds
-	s.Age.IncarnationSeconds += seconds
-	s.RotationSeconds += seconds
+	s.Age.IdleSeconds += uint32(age / time.Second)
+	s.Age.IncarnationSeconds += uint32(age / time.Second)
 }
 
-// RestoreTimers gives pair, which the records of restored have just rebuilt, what those do not state.
-func (t *Table) RestoreTimers(now clock.Instant, pair *Pair, restored *Snapshot) {
-	for _, accepted := range restored.Accepted {
-		pair.SetKeyValidUntil(accepted.Sequence, accepted.KeyValidUntil)
+// DropFingerprintsThrough forgets the fingerprints of pair up to the first one with that hash, if it has one. They must be kept elsewhere.
+func (t *Table) DropFingerprintsThrough(pair *Pair, hash FingerprintHash) {
+	count := 1 + slices.IndexFunc(pair.GetReleased().Fingerprints, func(fingerprint Fingerprint) bool { return fingerprint.Hash == hash })
+	if count == 0 {
+		return
 	}
-	if list := pair.released; list != nil {
-		list.rotatedAt = now.Add(t.addedAge - time.Duration(restored.RotationSeconds)*time.Second)
-		list.expiringCount = min(restored.ExpiringCount, len(list.Fingerprints))
+	list := pair.released
+	if t.dropReleased(list, count); len(list.Fingerprints) == 0 {
+		pair.released = nil
 	}
+	list.Fingerprints = slices.Clone(list.Fingerprints)
+}
+
+// MayNeedFingerprints reports whether the verdict on a message can depend on a fingerprint. For nearly all it cannot.
+func (p *Pair) MayNeedFingerprints(descriptor *protocol.Descriptor) bool {
+	return descriptor.Lineage == p.Lineage && (descriptor.MayRepeatLostSend || p.FirstEpoch > 1)
+}
+
+// AppendMatches appends those fingerprints of earlier, a former state of p, that Classify must consider for a message.
+func (p *Pair) AppendMatches(matches []Fingerprint, earlier *Snapshot, descriptor *protocol.Descriptor) []Fingerprint {
+	fingerprints, hash := earlier.Released.Fingerprints, computeHash(descriptor.ID)
+	if !descriptor.MayRepeatLostSend && earlier.Lineage == p.Lineage {
+		fingerprints = fingerprints[:min(len(fingerprints), earlier.Released.FormerCount)]
+	}
+	for _, fingerprint := range fingerprints {
+		if fingerprint.Hash == hash {
+			matches = append(matches, fingerprint)
+		}
+	}
+	return matches
 }

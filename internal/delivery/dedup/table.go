@@ -173,12 +173,12 @@ func (t *Table) ListSlots(recipient uint32) (slots []Slot) {
 
 // Classify returns the final verdict on a message, or 0 if the pair can still accept it. The caller
 // has already merged a lineage that replaces the pair's. horizon includes the table's. A sender keeps an
-// idempotency key for at least keyRetention, unless it has stated less.
-func (p *Pair) Classify(now clock.Instant, descriptor *protocol.Descriptor, horizon protocol.Timestamp, keyRetention time.Duration) protocol.Verdict {
+// idempotency key for at least keyRetention, unless it has stated less. archived is the results of AppendMatches.
+func (p *Pair) Classify(now clock.Instant, descriptor *protocol.Descriptor, horizon protocol.Timestamp, keyRetention time.Duration, archived []Fingerprint) protocol.Verdict {
 	if p.hasAccepted(descriptor) {
 		return protocol.VerdictDelivered
 	}
-	switch verdict := p.classifyRepetition(now, descriptor, p.limitKeyRetention(keyRetention)); {
+	switch verdict := p.classifyRepetition(now, descriptor, p.limitKeyRetention(keyRetention), archived); {
 	case verdict != 0:
 		return verdict
 	case p.HasReleased(descriptor) || !horizon.Less(descriptor.SavedAt):

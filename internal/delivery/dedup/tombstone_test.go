@@ -28,7 +28,7 @@ func TestTombstoneBarsOnlyItsMessage(t *testing.T) {
 		"later message":   {describeSend(5, 5), 0},
 		"later retry":     {describeSend(2, 6), 0},
 	} {
-		if verdict := pair.Classify(1, send.descriptor, protocol.Timestamp{}, time.Hour); verdict != send.expected {
+		if verdict := pair.Classify(1, send.descriptor, protocol.Timestamp{}, time.Hour, nil); verdict != send.expected {
 			t.Errorf("%s: verdict is %v, expected %v", name, verdict, send.expected)
 		}
 	}

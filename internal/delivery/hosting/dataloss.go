@@ -165,8 +165,9 @@ func holdsEvent(a *core.Account, stamp protocol.Sequence) bool {
 func (l *Salvager) mergeReceived(now clock.Instant, recipient *core.Account, event *record.Event, how mergeMode) {
 	l.events.RequirePair(now, &recipient.Account, event.Peer)
 	pair := l.State.InternPair(now, &recipient.Account, event.Peer, l.Log.End())
-	switch {
-	case how.trustsPair && pair.Classify(now, &event.Descriptor, protocol.Timestamp{}, l.Limits.Retention.Duration) == protocol.VerdictDelivered:
+	// A failed read has already stopped the relay.
+	switch verdict, _ := l.State.ClassifyMessage(now, pair, &event.Descriptor, protocol.Timestamp{}, l.Limits.Retention.Duration, l.ReadPage); {
+	case how.trustsPair && verdict == protocol.VerdictDelivered:
 	case !how.isOwnArrival && receive.HasArrivedSinceLoss(&recipient.Account, &event.Descriptor):
 	case how.isAcknowledged:
 		l.receiver.ChangePair(now, pair, &event.Descriptor, state.DescribeAcceptance(&event.Descriptor, event.Floor, new([1]dedup.Accepted)))

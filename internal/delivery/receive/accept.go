@@ -129,6 +129,7 @@ func (r *Receiver) decideMessage(now clock.Instant, from *Source, pair *dedup.Pa
 	verdict := r.classifyMessage(now, pair, &attempt.Descriptor, attempt.FollowsKeyExpiry)
 	refusal, refusalCounter := r.findRefusal(from, attempt)
 	switch {
+	case verdict == protocol.VerdictBusy:
 	case verdict == protocol.VerdictForgotten && pair.HasReleased(&attempt.Descriptor):
 		r.counters.belowFloor.Increment() // normally a late copy, whose sender already has the outcome
 	case verdict == protocol.VerdictForgotten && r.state.Pairs().MayRepeatUnsavedSend(now, r.wall(now), pair, &attempt.Descriptor, attempt.FollowsKeyExpiry):
@@ -207,7 +208,8 @@ func (r *Receiver) refusePossibleRepetition(now clock.Instant, pair *dedup.Pair,
 	return protocol.VerdictForgotten
 }
 
-// classifyMessage returns the final verdict on a message, or 0 if the pair can still accept it.
+// classifyMessage returns the final verdict on a message, or 0 if the pair can still accept it. If the disk has stalled, it
+// returns protocol.VerdictBusy.
 func (r *Receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descriptor *protocol.Descriptor, followsKeyExpiry bool) protocol.Verdict {
 	recipient := r.state.Accounts()[pair.Recipient]
 	horizon := r.state.GetGaps(recipient).GetHorizon(descriptor)
@@ -215,7 +217,10 @@ func (r *Receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descript
 		r.early.dropQueue(pair.Key)
 		r.ChangePair(now, pair, descriptor, dedup.State{})
 	}
-	verdict := pair.Classify(now, descriptor, horizon, r.limits.Retention)
+	verdict, err := r.state.ClassifyMessage(now, pair, descriptor, horizon, r.limits.Retention, r.readPage)
+	if err != nil {
+		return protocol.VerdictBusy
+	}
 	if verdict == protocol.VerdictBarred && pair.HasAcceptedAnySend(descriptor) { // the sender may have lost the record of that retry
 		return protocol.VerdictDelivered
 	}

@@ -22,6 +22,7 @@ import (
 type Config struct {
 	State     *state.State
 	Log       Log
+	ReadPage  state.PageReader // which waits only briefly for the disk
 	LocalLog  LocalLog
 	Host      Host
 	Epochs    Epochs
@@ -111,6 +112,7 @@ type Shortcuts interface {
 type environment struct {
 	state      *state.State
 	log        Log
+	readPage   state.PageReader
 	localLog   LocalLog
 	host       Host
 	epochs     Epochs

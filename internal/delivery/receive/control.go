@@ -23,6 +23,9 @@ func (r *Receiver) ReceiveCancels(now clock.Instant, from *Source, kind protocol
 			continue
 		}
 		verdict := r.classifyMessage(now, pair, cancelled, false)
+		if verdict == protocol.VerdictBusy {
+			break
+		}
 		if verdict == 0 && !r.log.HasFreeSpace() {
 			r.counters.noSpace.Increment()
 			break

@@ -43,7 +43,8 @@ type Receiver struct {
 // New returns a Receiver that tells all senders to try again until Start.
 func New(config Config) *Receiver {
 	shared := &environment{
-		state: config.State, log: config.Log, localLog: config.LocalLog, host: config.Host, epochs: config.Epochs, shortcuts: config.Shortcuts, network: config.Network,
+		state: config.State, log: config.Log, readPage: config.ReadPage, localLog: config.LocalLog,
+		host: config.Host, epochs: config.Epochs, shortcuts: config.Shortcuts, network: config.Network,
 		sealer: config.Sealer, keyring: config.Keyring, load: config.Load, wall: config.Wall, limits: config.Limits, counters: registerCounters(&config),
 		tentatives: newTentativeSet(),
 	}

@@ -64,8 +64,38 @@ func (r *Run) read(reader *wire.Reader) {
 // PairName names a pair in any replay.
 type PairName struct{ Recipient, Sender identity.AccountID }
 
-// MaxEvictedPairs is the limit on the number of pairs in one record of KindEvictedPairs.
-const MaxEvictedPairs = 120
+// Eviction removes from memory what TablePairs now has of a pair.
+type Eviction struct {
+	PairName
+	// IsPartial leaves the pair in memory, without its fingerprints up to LastFingerprint.
+	IsPartial       bool
+	LastFingerprint dedup.FingerprintHash
+}
+
+// MaxEvictions is the limit on the number of items in one record of KindEvictions.
+const MaxEvictions = 96
+
+func appendEvictions(buffer []byte, evictions []Eviction) []byte {
+	for _, eviction := range evictions {
+		if buffer = wire.AppendBool(append(append(buffer, eviction.Recipient[:]...), eviction.Sender[:]...), eviction.IsPartial); eviction.IsPartial {
+			buffer = append(buffer, eviction.LastFingerprint[:]...)
+		}
+	}
+	return buffer
+}
+
+func readEvictions(reader *wire.Reader, evictions []Eviction) []Eviction {
+	for reader.Len() > 0 {
+		var eviction Eviction
+		reader.Fill(eviction.Recipient[:])
+		reader.Fill(eviction.Sender[:])
+		if eviction.IsPartial = reader.Bool(); eviction.IsPartial {
+			reader.Fill(eviction.LastFingerprint[:])
+		}
+		evictions = append(evictions, eviction)
+	}
+	return evictions
+}
 
 // GetHistoryKey returns the key of the history entries of sender with the idempotency key of id.
 func GetHistoryKey(sender identity.AccountID, id message.ID) archive.Key {
@@ -100,17 +130,17 @@ type ArchivedPair struct {
 	Generation uint64
 }
 
-// FitsArchive reports whether the ArchivedPair of pair is certain to be within archive.MaxValueSize.
-func FitsArchive(pair *dedup.Pair) bool {
-	const maxFixedSize, maxAcceptedSize = 256, 64
-	return maxFixedSize+len(pair.Accepted)*maxAcceptedSize+len(pair.GetReleased().Fingerprints)*fingerprintSize <= archive.MaxValueSize
-}
+// These limits keep an ArchivedPair within archive.MaxValueSize.
+const (
+	MaxArchivedAccepted     = 256
+	MaxArchivedFingerprints = 1024
+)
 
 // Append appends the encoding of p. It rounds each KeyValidUntil down to a second.
 func (p *ArchivedPair) Append(buffer []byte) []byte {
 	for _, field := range [...]uint64{
 		p.Generation, uint64(p.Age.IdleSeconds), uint64(p.Age.IncarnationSeconds), uint64(p.Age.Incarnation),
-		uint64(p.RotationSeconds), uint64(p.ExpiringCount), uint64(p.Released.FormerCount), uint64(len(p.Released.Fingerprints)),
+		uint64(p.Released.FormerCount), uint64(len(p.Released.Fingerprints)),
 	} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
@@ -129,7 +159,6 @@ func (p *ArchivedPair) Decode(value []byte) error {
 	reader := wire.NewReader(value)
 	p.Generation = reader.Uvarint()
 	p.Age = dedup.Age{IdleSeconds: uint32(reader.Uvarint()), IncarnationSeconds: uint32(reader.Uvarint()), Incarnation: protocol.Incarnation(reader.Uvarint())}
-	p.RotationSeconds, p.ExpiringCount = uint32(reader.Uvarint()), int(uint32(reader.Uvarint())&0xffffff)
 	p.Released.FormerCount, p.Released.Fingerprints = int(uint32(reader.Uvarint())&0xffffff), p.Released.Fingerprints[:0]
 	for range reader.Count(fingerprintSize) {
 		var fingerprint dedup.Fingerprint

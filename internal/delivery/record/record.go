@@ -61,7 +61,7 @@ const (
 	KindQuarantine                  // Quarantine
 	KindPage                        // Page: a page of an archive.Run, which has no effect until a record of KindRun names it
 	KindRun                         // Run
-	KindEvictedPairs                // EvictedPairs: from now on these are only in TablePairs
+	KindEvictions                   // Evictions
 	KindEventReferences             // EventReferences
 	KindCheckpoint                  // ReplayStart
 	KindConfirmation                // Stamp, Peer, Pair: the tentative message at Stamp is accepted, and makes that change to its pair
@@ -136,7 +136,7 @@ type Record struct {
 	// These name positions, so they mean nothing in an export or a late tail.
 	Page            []byte
 	Run             Run
-	EvictedPairs    []PairName
+	Evictions       []Eviction
 	EventReferences []EventReference
 	ReplayStart     store.Position // a replay of the records from there up to this one, or any later one, yields the whole state
 }
@@ -217,10 +217,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = append(buffer, r.Page...)
 	case KindRun:
 		buffer = r.Run.append(buffer)
-	case KindEvictedPairs:
-		for _, name := range r.EvictedPairs {
-			buffer = append(append(buffer, name.Recipient[:]...), name.Sender[:]...)
-		}
+	case KindEvictions:
+		buffer = appendEvictions(buffer, r.Evictions)
 	case KindEventReferences:
 		buffer = appendEventReferences(buffer, r.EventReferences)
 	case KindCheckpoint:
@@ -321,13 +319,8 @@ func (r *Record) Decode(data []byte) error {
 		r.Page = reader.Rest()
 	case KindRun:
 		r.Run.read(&reader)
-	case KindEvictedPairs:
-		for r.EvictedPairs = r.EvictedPairs[:0]; reader.Len() > 0; {
-			var name PairName
-			reader.Fill(name.Recipient[:])
-			reader.Fill(name.Sender[:])
-			r.EvictedPairs = append(r.EvictedPairs, name)
-		}
+	case KindEvictions:
+		r.Evictions = readEvictions(&reader, r.Evictions[:0])
 	case KindEventReferences:
 		r.EventReferences = readEventReferences(&reader, r.EventReferences[:0])
 	case KindCheckpoint:

@@ -76,7 +76,7 @@ func listTestRecords() []Record {
 		{Kind: KindPair, Account: account, Peer: peer, Pair: dedup.State{MissingRetentionSeconds: 3300, Fence: sequence}},
 		{Kind: KindPage, Page: []byte("page")},
 		{Kind: KindRun, Run: Run{TablePairs, archive.Descriptor{ID: 1, Age: time.Minute, Newest: timestamp, ItemCount: 2, ByteCount: 3, DataPageCount: 1, Pages: []store.Position{4, 5}}, 6}},
-		{Kind: KindEvictedPairs, EvictedPairs: []PairName{{account, peer}}},
+		{Kind: KindEvictions, Evictions: []Eviction{{PairName: PairName{account, peer}}, {IsPartial: true, LastFingerprint: [8]byte{3}}}},
 		{Kind: KindEventReferences, Account: account, EventReferences: []EventReference{
 			{mailbox.Entry{Stamp: sequence, Position: 1, Size: 2}, peer}, {mailbox.Entry{Class: mailbox.ClassFailed, RepeatsFailure: true}, identity.AccountID{}}, {Sender: peer},
 		}},
@@ -89,7 +89,7 @@ func FuzzArchivedPair(f *testing.F) {
 	expected := ArchivedPair{Sender: identity.AccountID{2}, Generation: 3, Snapshot: dedup.Snapshot{
 		State:    dedup.State{Lineage: 8, Watermark: sequence, Accepted: []dedup.Accepted{{Sequence: sequence, KeyValidUntil: clock.Instant(time.Hour)}}},
 		Age:      dedup.Age{IdleSeconds: 1, IncarnationSeconds: 2, Incarnation: 3},
-		Released: dedup.Released{Fingerprints: []dedup.Fingerprint{{Hash: [8]byte{7}, SavedAt: 9}}, FormerCount: 1}, RotationSeconds: 4, ExpiringCount: 1,
+		Released: dedup.Released{Fingerprints: []dedup.Fingerprint{{Hash: [8]byte{7}, SavedAt: 9}}, FormerCount: 1},
 	}}
 	var decoded ArchivedPair
 	if err := decoded.Decode(expected.Append(nil)); err != nil || !reflect.DeepEqual(decoded, expected) {

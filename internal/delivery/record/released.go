@@ -15,7 +15,7 @@ const fingerprintSize = 12
 // flagFingerprintTimes shares the field of FormerCount. Earlier versions stored no Fingerprint.SavedAt.
 const flagFingerprintTimes = 1 << 31
 
-// Released is a part of a pair's dedup.Released. It replaces the fingerprints from Offset on.
+// Released is a part of a pair's dedup.Released. It replaces the fingerprints from Offset on, which may be dedup.AppendOffset.
 type Released struct {
 	Offset int
 	dedup.Released

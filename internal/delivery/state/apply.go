@@ -34,8 +34,8 @@ func (s *State) Apply(now clock.Instant, applied *record.Record, position store.
 		s.history.resident.AddRecord(s.uptime.readClock(now), applied.HistoryAge, s.appliedEntries, position)
 	case record.KindRun:
 		s.applyRun(s.uptime.readClock(now), &applied.Run)
-	case record.KindEvictedPairs:
-		s.applyEviction(applied.EvictedPairs)
+	case record.KindEvictions:
+		s.applyEvictions(applied.Evictions)
 	case record.KindEventReferences:
 		s.applyEventReferences(s.uptime.readClock(now), s.InternAccount(applied.Account), applied.EventReferences, position)
 	case record.KindKeyBinding:

@@ -13,11 +13,17 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// A pair in memory is complete, and hides its states in record.TablePairs, of which the newest hides the others. So
-// the leader restates an archived pair in the log before it appends another record about it, and Apply needs no read.
+// An item of record.TablePairs is a state of a pair, and the fingerprints that it had in memory then.
 //
-// A state that was hidden can outlast the one that hid it, which was then dropped. It is still true, and the horizon
-// covers all that it lacks, as it would for an empty pair.
+// The dedup.State in memory is complete, and hides the archived ones, of which the newest hides the others. So the leader
+// restates an archived pair in the log before it appends another record about it, and Apply needs no read. A state that
+// was hidden can outlast the one that hid it. It is still true, and the horizon covers all that it lacks, as it would
+// for an empty pair.
+//
+// Fingerprints never return to memory. Those of a pair are the union of its items, which only ClassifyMessage reads.
+
+// minArchivedFingerprints is the number of fingerprints from which a run takes them from a pair that stays in memory.
+const minArchivedFingerprints = 8
 
 // MayHaveArchivedPair reports whether a pair is not in memory, and the archive has any.
 func (s *State) MayHaveArchivedPair(recipient *Account, sender identity.AccountID) bool {
@@ -35,22 +41,22 @@ func (s *State) LocateArchivedPair(recipient *Account, sender identity.AccountID
 	return 0, false
 }
 
-// FindArchivedPair decodes the newest archived state of a pair into found, with its ages at now.
-func (s *State) FindArchivedPair(now clock.Instant, name record.PairName, read PageReader, found *record.ArchivedPair) (exists bool, err error) {
-	key := record.GetPairKey(name)
+// visitArchivedStates decodes the items of a pair into decoded, from the newest run on, until visit returns false.
+func (s *State) visitArchivedStates(now clock.Instant, name record.PairName, read PageReader, decoded *record.ArchivedPair, visit func() bool) (err error) {
+	key, isDone := record.GetPairKey(name), false
 	for _, page := range s.archive.listCandidates(record.TablePairs, key) {
 		err = s.archive.visitPage(record.TablePairs, page, name.Recipient, read, func(run *archive.Run, item archive.Item) (err error) {
-			if item.Suffix == key.Suffix && !exists {
-				err = s.decodeArchivedPair(now, run, item, found)
-				exists = err == nil && found.Sender == name.Sender
+			if item.Suffix == key.Suffix && !isDone {
+				err = s.decodeArchivedPair(now, run, item, decoded)
+				isDone = err == nil && decoded.Sender == name.Sender && !visit()
 			}
 			return err
 		})
-		if exists || err != nil {
+		if isDone || err != nil {
 			break
 		}
 	}
-	return exists, err
+	return err
 }
 
 func (s *State) decodeArchivedPair(now clock.Instant, run *archive.Run, item archive.Item, decoded *record.ArchivedPair) error {
@@ -59,14 +65,37 @@ func (s *State) decodeArchivedPair(now clock.Instant, run *archive.Run, item arc
 	return err
 }
 
-// EmitArchivedPairs restates the pairs of recipient in a result of Archive.ListPages, except those that are in memory.
-// part is scratch space.
+// FindArchivedPair decodes the newest archived state of a pair into found, with its ages at now.
+func (s *State) FindArchivedPair(now clock.Instant, name record.PairName, read PageReader, found *record.ArchivedPair) (exists bool, err error) {
+	err = s.visitArchivedStates(now, name, read, found, func() bool {
+		exists = true
+		return false
+	})
+	return exists, err
+}
+
+// ClassifyMessage is dedup.Pair.Classify, with the archived fingerprints. It calls read only if they can matter.
+func (s *State) ClassifyMessage(now clock.Instant, pair *dedup.Pair, descriptor *protocol.Descriptor, horizon protocol.Timestamp, keyRetention time.Duration, read PageReader) (protocol.Verdict, error) {
+	var matches []dedup.Fingerprint
+	if pair.MayNeedFingerprints(descriptor) {
+		var earlier record.ArchivedPair
+		if err := s.visitArchivedStates(now, s.GetPairName(pair), read, &earlier, func() bool {
+			matches = pair.AppendMatches(matches, &earlier.Snapshot, descriptor)
+			return true
+		}); err != nil {
+			return 0, err
+		}
+	}
+	return pair.Classify(now, descriptor, horizon, keyRetention, matches), nil
+}
+
+// EmitArchivedPairs is EmitPair for the items of recipient in a result of Archive.ListPages.
 func (s *State) EmitArchivedPairs(now clock.Instant, recipient *Account, page archive.PageID, read PageReader, part *record.Record, emit Emit) error {
 	var decoded record.ArchivedPair
 	return s.archive.visitPage(record.TablePairs, page, recipient.id, read, func(run *archive.Run, item archive.Item) error {
 		err := s.decodeArchivedPair(now, run, item, &decoded)
-		if err == nil && s.pairs.PeekPair(dedup.Key{Sender: decoded.Sender, Recipient: recipient.index}) == nil {
-			emitPair(record.KindPair, record.PairName{Recipient: recipient.id, Sender: decoded.Sender}, &decoded.Snapshot, part, emit)
+		if err == nil {
+			emitExportedPair(record.PairName{Recipient: recipient.id, Sender: decoded.Sender}, &decoded.Snapshot, part, emit)
 		}
 		return err
 	})
@@ -74,69 +103,102 @@ func (s *State) EmitArchivedPairs(now clock.Instant, recipient *Account, page ar
 
 // RestorePair brings a result of FindArchivedPair back into memory. emit must append and apply the records, for which part is
 // scratch space. generation is that of this run.
-func (s *State) RestorePair(now clock.Instant, recipient *Account, restored *record.ArchivedPair, generation uint64, part *record.Record, emit Emit) {
-	for index := range restored.Accepted {
+func (s *State) RestorePair(recipient *Account, restored *record.ArchivedPair, generation uint64, part *record.Record, emit Emit) {
+	restored.Age.IdleSeconds = 0
+	for index := range restored.Accepted { // the leader applies the record that it has encoded, with these volatile fields
 		if restored.Generation != generation {
 			restored.Accepted[index].KeyValidUntil = 0
 		}
 	}
-	restored.Age.IdleSeconds = 0
-	emitPair(record.KindAgedPair, record.PairName{Recipient: recipient.id, Sender: restored.Sender}, &restored.Snapshot, part, emit)
-	s.pairs.RestoreTimers(now, s.pairs.PeekPair(dedup.Key{Sender: restored.Sender, Recipient: recipient.index}), &restored.Snapshot)
+	emitPairState(record.KindAgedPair, record.PairName{Recipient: recipient.id, Sender: restored.Sender}, &restored.Snapshot, part, emit)
 }
 
-func (s *State) applyEviction(names []record.PairName) {
-	for _, name := range names {
-		if pair := s.pairs.PeekPair(dedup.Key{Sender: name.Sender, Recipient: s.InternAccount(name.Recipient).index}); pair != nil && pair.UnreadBytes == 0 {
+func (s *State) applyEvictions(evictions []record.Eviction) {
+	for _, eviction := range evictions {
+		switch pair := s.pairs.PeekPair(dedup.Key{Sender: eviction.Sender, Recipient: s.InternAccount(eviction.Recipient).index}); {
+		case pair == nil:
+		case eviction.IsPartial:
+			s.pairs.DropFingerprintsThrough(pair, eviction.LastFingerprint)
+		case pair.UnreadBytes == 0:
 			s.pairs.RemovePair(pair)
 		}
 	}
 }
 
-// SweepPairs is dedup.Table.Sweep, and applies the same rule to the oldest run of archived pairs.
+// SweepPairs is dedup.Table.Sweep, and applies the same rule to the oldest runs of archived pairs.
 func (s *State) SweepPairs(now clock.Instant, slotCount int, retention, autoRetryPeriod time.Duration, cutoff protocol.Timestamp) {
 	s.pairs.Sweep(slotCount, now.Add(-retention), autoRetryPeriod, cutoff)
 	archived := &s.archive.tables[record.TablePairs]
-	if runs := archived.Runs(); len(runs) > 0 && archived.MeasureAge(now, runs[0]) > retention && runs[0].Newest().Less(cutoff) {
+	for runs := archived.Runs(); len(runs) > 0 && archived.MeasureAge(now, runs[0]) > retention && runs[0].Newest().Less(cutoff); runs = archived.Runs() {
 		s.pairs.Gaps.Horizon.RaiseTo(runs[0].Newest())
 		archived.DropRun(0)
 	}
 }
 
-// PairSelection is the pairs that a run may take: those that will expire together, and are not in use.
+// HasExcessFingerprints reports whether the pairs in memory, if they are at most maxPairCount, have fingerprints that a run would take.
+func (s *State) HasExcessFingerprints(maxPairCount int) bool {
+	return s.pairs.ReleasedCount()/minArchivedFingerprints > maxPairCount
+}
+
+// PairSelection decides which pairs a run takes.
 type PairSelection struct {
-	IdleSince clock.Instant      // none has been used after it
-	Cutoff    protocol.Timestamp // none has seen a message from then on, so no clock that is ahead can delay the run's expiry
+	IdleSince clock.Instant      // a pair that has been used after it stays in memory
+	Cutoff    protocol.Timestamp // none has seen a message from then on, so no clock that is far ahead can delay the run's expiry
 }
 
-// MayArchivePair reports whether the pair in a slot, which may be free, is in selection. An export lists the slots of its account.
-func (s *State) MayArchivePair(pair *dedup.Pair, selection PairSelection) bool {
-	return pair.Slot != 0 && pair.UnreadBytes == 0 && !pair.HasAutoRetry && s.pairs.GetLastUse(pair) <= selection.IdleSince &&
-		pair.Newest.Epoch <= selection.Cutoff.Epoch && pair.Newest.UnixMicro < selection.Cutoff.UnixMicro &&
-		record.FitsArchive(pair) && s.accounts[pair.Recipient].home.Phase != record.PhaseExported
+// PlanEviction returns what may leave memory once a run has the pair in a slot, which may be free. An export lists the
+// slots and the pages of its account, so those must not change.
+func (s *State) PlanEviction(pair *dedup.Pair, selection PairSelection) (planned record.Eviction, isSelected bool) {
+	fingerprints := pair.GetReleased().Fingerprints
+	planned.IsPartial = pair.UnreadBytes > 0 || pair.HasAutoRetry || pair.HasTimedOut || s.pairs.GetLastUse(pair) > selection.IdleSince
+	if pair.Slot == 0 || planned.IsPartial && len(fingerprints) < minArchivedFingerprints || len(pair.Accepted) > record.MaxArchivedAccepted ||
+		pair.Newest.Epoch > selection.Cutoff.Epoch || pair.Newest.UnixMicro >= selection.Cutoff.UnixMicro || s.isExported(pair) {
+		return planned, false
+	}
+	if planned.PairName = s.GetPairName(pair); len(fingerprints) > 0 {
+		planned.LastFingerprint = fingerprints[len(fingerprints)-1].Hash
+	}
+	return planned, true
 }
 
-// NarrowSelection lowers IdleSince until about maxCount pairs are left, by a sample. It returns the estimate of their number.
+func (s *State) isExported(pair *dedup.Pair) bool {
+	return s.CountSubset(SubsetInactive) > 0 && s.accounts[pair.Recipient].home.Phase == record.PhaseExported
+}
+
+// ConfirmEviction narrows a result of PlanEviction to what is still right for the pair that is now in its slot.
+func (s *State) ConfirmEviction(pair *dedup.Pair, selection PairSelection, planned *record.Eviction) (isValid bool) {
+	planned.IsPartial = planned.IsPartial || s.pairs.GetLastUse(pair) > selection.IdleSince
+	return pair.Slot != 0 && pair.Sender == planned.Sender && s.GetPairName(pair) == planned.PairName && !s.isExported(pair) &&
+		(!planned.IsPartial || planned.LastFingerprint != dedup.FingerprintHash{})
+}
+
+// NarrowSelection lowers IdleSince until about maxCount pairs would leave memory, by a sample. It returns the estimate of their number.
 func (s *State) NarrowSelection(selection *PairSelection, maxCount int) (count int) {
 	const maxSampleCount = 1024
 	var uses []clock.Instant
 	stride := s.pairs.SlotLimit()/maxSampleCount + 1
 	for slot := dedup.Slot(1); slot < s.pairs.SlotLimit(); slot += stride {
-		if pair := s.pairs.At(slot); s.MayArchivePair(pair, *selection) {
-			uses = append(uses, s.pairs.GetLastUse(pair))
+		if planned, isSelected := s.PlanEviction(s.pairs.At(slot), *selection); isSelected && !planned.IsPartial {
+			uses = append(uses, s.pairs.GetLastUse(s.pairs.At(slot)))
 		}
 	}
 	slices.Sort(uses)
-	if uses = uses[:min(len(uses), maxCount/int(stride)+1)]; len(uses) > 0 {
-		selection.IdleSince = uses[len(uses)-1]
+	if uses = uses[:min(len(uses), max(0, maxCount+int(stride)-1)/int(stride))]; len(uses) == 0 {
+		selection.IdleSince = -clock.Never
+		return 0
 	}
+	selection.IdleSince = uses[len(uses)-1]
 	return len(uses) * int(stride)
 }
 
-// AppendArchivedPair appends the value that stands for pair in a run whose age counts from idleSince.
-func (s *State) AppendArchivedPair(buffer []byte, pair *dedup.Pair, idleSince clock.Instant, generation uint64) []byte {
-	archived := record.ArchivedPair{Sender: pair.Sender, Snapshot: s.pairs.TakeSnapshot(idleSince, pair), Generation: generation}
-	return archived.Append(buffer)
+// CollectPair adds a pair that PlanEviction has selected to builder, with its ages at now. buffer is scratch space.
+func (s *State) CollectPair(now clock.Instant, pair *dedup.Pair, generation uint64, builder *archive.Builder, buffer *[]byte) {
+	item := record.ArchivedPair{Sender: pair.Sender, Snapshot: s.pairs.TakeSnapshot(now, pair), Generation: generation}
+	for remaining, more := item.Released, true; more; more = len(remaining.Fingerprints) > 0 {
+		item.Released, remaining = remaining.Split(record.MaxArchivedFingerprints)
+		*buffer = item.Append((*buffer)[:0])
+		builder.Add(record.GetPairKey(s.GetPairName(pair)), *buffer)
+	}
 }
 
 // GetPairName returns the name of pair in records.

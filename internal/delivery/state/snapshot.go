@@ -31,29 +31,38 @@ func (s *State) EmitShards(emit Emit) {
 	}
 }
 
-// EmitPair restates pair for an export, in part, which is scratch space.
+// EmitPair restates pair for an export, in part, which is scratch space. It adds to what earlier records of the export say.
 func (s *State) EmitPair(pair *dedup.Pair, part *record.Record, emit Emit) {
-	emitPair(record.KindPair, s.GetPairName(pair), &dedup.Snapshot{State: pair.State, Released: pair.GetReleased()}, part, emit)
+	emitExportedPair(s.GetPairName(pair), &dedup.Snapshot{State: pair.State, Released: pair.GetReleased()}, part, emit)
 }
 
-// RelocatePair is EmitPair with the pair's ages. emit appends the records from position on.
+func emitExportedPair(name record.PairName, pair *dedup.Snapshot, part *record.Record, emit Emit) {
+	emitPairState(record.KindPair, name, pair, part, emit)
+	part.Kind, part.Released.Offset = record.KindReleased, dedup.AppendOffset
+	for remaining := pair.Released; len(remaining.Fingerprints) > 0; emit(part) {
+		part.Released.Released, remaining = remaining.Split(record.MaxFingerprints)
+	}
+}
+
+// RelocatePair restates pair with its ages, in part, which is scratch space. emit appends the records from position on.
 func (s *State) RelocatePair(now clock.Instant, pair *dedup.Pair, position store.Position, part *record.Record, emit Emit) {
 	pair.Position = position
-	emitPair(record.KindAgedPair, s.GetPairName(pair), new(s.pairs.TakeSnapshot(now, pair)), part, emit)
+	snapshot := s.pairs.TakeSnapshot(now, pair)
+	emitPairState(record.KindAgedPair, s.GetPairName(pair), &snapshot, part, emit)
+	part.Kind, part.Released = record.KindReleased, record.Released{Released: snapshot.Released}
+	for part.Released.Fingerprints = range slices.Chunk(snapshot.Released.Fingerprints, record.MaxFingerprints) {
+		emit(part)
+		part.Released.Offset += record.MaxFingerprints
+	}
 }
 
-// emitPair takes record.KindPair or record.KindAgedPair.
-func emitPair(kind record.Kind, name record.PairName, pair *dedup.Snapshot, part *record.Record, emit Emit) {
+// emitPairState takes record.KindPair or record.KindAgedPair.
+func emitPairState(kind record.Kind, name record.PairName, pair *dedup.Snapshot, part *record.Record, emit Emit) {
 	part.Kind, part.Account, part.Peer, part.Pair, part.PairAge = kind, name.Recipient, name.Sender, pair.State, pair.Age
 	for remaining, more := pair.Accepted, true; more; more = len(remaining) > 0 {
 		count := min(len(remaining), record.MaxAccepted)
 		part.Pair.Accepted, remaining = remaining[:count], remaining[count:]
 		emit(part)
-	}
-	part.Kind, part.Released = record.KindReleased, record.Released{Released: pair.Released}
-	for part.Released.Fingerprints = range slices.Chunk(pair.Released.Fingerprints, record.MaxFingerprints) {
-		emit(part)
-		part.Released.Offset += record.MaxFingerprints
 	}
 }
 
