@@ -2,14 +2,17 @@ package delivery_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -23,6 +26,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/hostmemory"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/lab/graphgen"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
@@ -35,6 +39,7 @@ var (
 	agingRate         = flag.Float64("aging-rate", 5625, "its sends, and as many arrivals, a second")
 	agingSeed         = flag.Uint64("aging-seed", 1, "seed of its graph and trace")
 	agingLimits       = flag.String("aging-limits", "{}", "its delivery limits that differ from the defaults, in JSON")
+	agingDirectory    = flag.String("aging-directory", "", "directory for its log, which is kept; if that has one from the same flags, only the restarts are repeated")
 	agingHeapProfile  = flag.String("aging-heap-profile", "", "file for a heap profile at the end of its load")
 )
 
@@ -60,6 +65,8 @@ type agedShard struct {
 	unread, unacknowledged []int // indexes of sessions
 	isUnacknowledged       []bool
 	page                   message.Page
+	prefetched             []*message.Session
+	body                   []byte
 }
 
 func (s *agedShard) check(err error) {
@@ -103,7 +110,7 @@ func (s *agedShard) runStep() {
 	for s.HandleLogProgress(s.now); s.Deadline() <= s.now; {
 		s.Advance(s.now)
 	}
-	for _, index := range s.unread {
+	s.visitSessions(s.unread, func(index int) {
 		s.page.Reset()
 		var err error
 		s.cursors[index], err = s.ReadEvents(s.sessions[index], s.cursors[index], 1<<20, &s.page)
@@ -111,23 +118,71 @@ func (s *agedShard) runStep() {
 		if !s.isUnacknowledged[index] {
 			s.isUnacknowledged[index], s.unacknowledged = true, append(s.unacknowledged, index)
 		}
-	}
+	})
 	s.unread, s.now = s.unread[:0], s.now.Add(agingStepInterval)
 	if s.now.Sub(0)%agingAckInterval < agingStepInterval {
-		for _, index := range s.unacknowledged {
+		s.visitSessions(s.unacknowledged, func(index int) {
 			s.check(s.AcknowledgeLazily(s.now, s.sessions[index], s.cursors[index]))
 			s.isUnacknowledged[index] = false
-		}
+		})
 		s.unacknowledged = s.unacknowledged[:0]
 	}
 }
 
-// submit sends a row of trace, with its number as the idempotency key.
-func (s *agedShard) submit(trace []workload.Send, row int, body []byte) {
-	send := trace[row]
-	s.Submit(s.now, s.sessions[send.Sender], &message.Submission{
-		To: s.active.Snapshot.Handle(graph.Index(send.Recipient)), IdempotencyKey: strconv.Itoa(row), Content: message.Content{Body: body[:send.BodySize]},
-	}, func(_ message.Saved, err error) { s.check(err) })
+// visitSessions prefetches as the API does.
+func (s *agedShard) visitSessions(indexes []int, visit func(index int)) {
+	for batch := range slices.Chunk(indexes, message.PrefetchCount) {
+		s.prefetched = s.prefetched[:0]
+		for _, index := range batch {
+			s.prefetched = append(s.prefetched, &s.sessions[index])
+		}
+		s.PrefetchSessions(s.prefetched)
+		for _, index := range batch {
+			visit(index)
+		}
+	}
+}
+
+// submit sends the rows of trace from first to end, each with its number as the idempotency key.
+func (s *agedShard) submit(trace []workload.Send, first, end int) {
+	batch, snapshot := make([]message.SubmissionFrom, end-first), s.active.Snapshot
+	for index, send := range trace[first:end] {
+		batch[index] = message.SubmissionFrom{From: snapshot.Handle(graph.Index(send.Sender)), Submission: &message.Submission{
+			To: snapshot.Handle(graph.Index(send.Recipient)), IdempotencyKey: strconv.Itoa(first + index), Content: message.Content{Body: s.body[:send.BodySize]},
+		}}
+	}
+	s.PrefetchSubmissions(batch)
+	for index, send := range trace[first:end] {
+		s.Submit(s.now, s.sessions[send.Sender], batch[index].Submission, func(_ message.Saved, err error) { s.check(err) })
+	}
+}
+
+// runTrace sends all of trace, and prints a row for each of agingReportCount parts.
+func (s *agedShard) runTrace(trace []workload.Send, baseHeap float64) {
+	fmt.Println("minutes  heap MiB  log MiB  replay MiB  appended bytes/message  CPU µs/message     pairs   history  restored pairs")
+	for part, row := 1, 0; part <= agingReportCount; part++ {
+		firstRow, firstEnd, firstTime, firstRestoredCount := row, s.log.End(), measureProcessTime(), s.counters.Values()["delivery_restored_pairs"]
+		clear(s.log.bytesByKind)
+		var maxReplayBytes int64
+		for end := len(trace) / agingReportCount * part; row < end; s.runStep() {
+			first := row
+			for row < end && time.Duration(trace[row].OffsetMS)*time.Millisecond <= s.now.Sub(0) {
+				row++
+			}
+			s.submit(trace, first, row)
+			maxReplayBytes = max(maxReplayBytes, s.Status().ReplayBytes)
+		}
+		status, count, processTime := s.Status(), float64(row-firstRow), measureProcessTime()-firstTime
+		fmt.Printf("%7.0f %9.0f %8d %11d %23.0f %15.1f %9d %9d %14.1f%%\n",
+			s.now.Sub(0).Minutes(), measureLiveHeap()-baseHeap, (s.log.End()-s.log.Start())>>20, maxReplayBytes>>20,
+			float64(s.log.End()-firstEnd)/count, float64(processTime.Microseconds())/count, status.Pairs+status.ArchivedPairs, status.HistoryMessages,
+			100*float64(s.counters.Values()["delivery_restored_pairs"]-firstRestoredCount)/count)
+		if part == agingReportCount {
+			for _, kind := range slices.Sorted(maps.Keys(s.log.bytesByKind)) {
+				fmt.Printf("records of kind %d: %.0f bytes/message\n", kind, float64(s.log.bytesByKind[kind])/count)
+			}
+		}
+	}
 }
 
 func measureLiveHeap() float64 {
@@ -170,7 +225,7 @@ func BenchmarkAgedShard(b *testing.B) {
 	expectEqual(b, "error of Generate", err, nil)
 
 	shard := &agedShard{
-		b: b, active: epochtest.FromSnapshot(1, snapshot), now: 1, limits: delivery.DefaultLimits(),
+		b: b, active: epochtest.FromSnapshot(1, snapshot), now: 1, body: bytes.Repeat([]byte("x"), message.MaxBodySize), limits: delivery.DefaultLimits(),
 		cursors: make([]message.Cursor, *agingAccountCount), isUnacknowledged: make([]bool, *agingAccountCount),
 	}
 	shard.check(json.Unmarshal([]byte(*agingLimits), &shard.limits))
@@ -180,25 +235,13 @@ func BenchmarkAgedShard(b *testing.B) {
 		shard.accounts = append(shard.accounts, hosted)
 		shard.sessions = append(shard.sessions, message.Session{Account: hosted.ID, Token: message.HashToken(snapshot.Handle(index))})
 	}
-	path, body, baseHeap := b.TempDir(), bytes.Repeat([]byte("x"), workload.MaxBodySize), measureLiveHeap()
-	shard.start(path)
-
-	fmt.Println("minutes  heap MiB  log MiB  appended bytes/message  CPU µs/message     pairs   history  restored pairs")
-	reportedRow, reportedRestoredCount, reportedEnd, reportedTime := 0, uint64(0), shard.log.End(), measureProcessTime()
-	for row, send := range load.Trace {
-		for shard.now.Sub(0) < time.Duration(send.OffsetMS)*time.Millisecond {
-			shard.runStep()
-		}
-		shard.submit(load.Trace, row, body)
-		if count := row + 1 - reportedRow; count > len(load.Trace)/agingReportCount || row == len(load.Trace)-1 {
-			status, processTime, restoredCount := shard.Status(), measureProcessTime()-reportedTime, shard.counters.Values()["delivery_restored_pairs"]
-			fmt.Printf("%7.0f %9.0f %8d %23d %15.1f %9d %9d %14.1f%%\n", shard.now.Sub(0).Minutes(), measureLiveHeap()-baseHeap, (shard.log.End()-shard.log.Start())>>20,
-				int(shard.log.End()-reportedEnd)/count, float64(processTime.Microseconds())/float64(count), status.Pairs+status.ArchivedPairs, status.HistoryMessages,
-				100*float64(restoredCount-reportedRestoredCount)/float64(count))
-			reportedRestoredCount = restoredCount
-			reportedRow, reportedEnd, reportedTime = row+1, shard.log.End(), measureProcessTime()
-		}
+	hostmemory.ReserveHugeHeap(*agingAccountCount)
+	path, baseHeap := cmp.Or(*agingDirectory, b.TempDir()), measureLiveHeap()
+	trace := load.Trace[:len(load.Trace)/agingReportCount*agingReportCount]
+	if shard.start(path); shard.log.generation == 1 {
+		shard.runTrace(trace, baseHeap)
 	}
+	shard.now = max(shard.now, clock.Instant(*agingDuration))
 	shard.runStep()
 	b.ReportMetric(measureLiveHeap()-baseHeap, "heap-MiB")
 	if *agingHeapProfile != "" {
@@ -220,9 +263,10 @@ func BenchmarkAgedShard(b *testing.B) {
 	}
 
 	const repetitionCount = 1000
-	recentCount := min(len(load.Trace), int(*agingRate*shard.limits.Retention.Seconds()*0.9))
+	recentCount := min(len(trace), int(*agingRate*shard.limits.Retention.Seconds()*0.9))
 	for range repetitionCount {
-		shard.submit(load.Trace, len(load.Trace)-1-rand.IntN(recentCount), body)
+		row := len(trace) - 1 - rand.IntN(recentCount)
+		shard.submit(trace, row, row+1)
 		shard.runStep()
 	}
 	expectEqual(b, "repeated submissions", shard.counters.Values()["delivery_submissions_repeated"], repetitionCount)

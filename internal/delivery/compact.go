@@ -80,8 +80,11 @@ func (c *compactor) getCompactionSlack() int64 {
 
 // getTargetSize returns the size of the log from which a trim is due. Each appended byte causes about
 // live / (size - live) bytes of copies, which also go to both replicas, but the dead records take space on all three.
-// So up to three quarters of a small log may be dead, and half of a large one.
-func getTargetSize(live, slack int64) int64 { return 2*live + slack + 2*min(live, slack) }
+// So up to three quarters of a small log may be dead, and half of a large one. A large archive means a high rate of
+// appends, whose copies cost more than the space, so three quarters apply to it too.
+func (c *compactor) getTargetSize(live, slack int64) int64 {
+	return 2*live + slack + 2*min(live, slack+c.State.Archive().ByteCount())
+}
 
 // isTrimDue reports whether the log asks for a trim, whatever its size.
 func (c *compactor) isTrimDue() bool {
@@ -131,7 +134,7 @@ func (c *compactor) hasSpaceFor(start store.Position, byteCount int64) bool {
 // beginTrim starts a trim if the log has reached its target size. When the log is nearly full, a smaller gain is worth one.
 func (c *compactor) beginTrim(now clock.Instant, start, end, span store.Position) {
 	size, slack := int64(end-start), c.getCompactionSlack()
-	if live := c.estimateLiveBytes(); size < getTargetSize(live, slack) && !c.isTrimDue() {
+	if live := c.estimateLiveBytes(); size < c.getTargetSize(live, slack) && !c.isTrimDue() {
 		hasSpace := c.Log.HasFreeSpace()
 		if hasSpace && size < c.Log.GetCapacity()/4*3 || size < live+live/4+slack/256 {
 			return

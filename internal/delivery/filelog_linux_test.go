@@ -5,6 +5,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/replica/commit"
@@ -24,12 +25,13 @@ type fileLog struct {
 	completions chan func(clock.Instant)
 	generation  uint64
 	trim        store.Position
+	bytesByKind map[record.Kind]int // that were appended
 }
 
 const maxUnsyncedBytes = 4 << 20
 
 func openFileLog(b *testing.B, path string) *fileLog {
-	l, limits := &fileLog{b: b, completions: make(chan func(clock.Instant), 16)}, host.DefaultLimits()
+	l, limits := &fileLog{b: b, bytesByKind: map[record.Kind]int{}, completions: make(chan func(clock.Instant), 16)}, host.DefaultLimits()
 	var err error
 	l.directory, err = disk.OpenOS(path, func(completion func(clock.Instant)) {
 		done := make(chan struct{})
@@ -66,6 +68,7 @@ func (l *fileLog) Read(position store.Position, buffer []byte) ([]byte, store.Po
 }
 
 func (l *fileLog) Append(now clock.Instant, data []byte, _ bool) store.Position {
+	l.bytesByKind[record.PeekKind(data)] += len(data)
 	return l.records.AppendRecord(now, data, l.committed)
 }
 

@@ -13,6 +13,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/hostmemory"
 	"mosaiccommons.example/hypermesh/internal/node"
 )
 
@@ -33,7 +34,7 @@ func (r *Relay) openAccounts() error {
 	if err := r.search.prepareSearch(); err != nil {
 		return err
 	}
-	reserveHugeHeap(len(records))
+	hostmemory.ReserveHugeHeap(len(records))
 	if r.machine != nil && len(records) > 0 && !r.network.Test {
 		return fmt.Errorf("%s has both %s and accounts, such as %q, expected only one of them", r.directory, config.GroupFile, records[0].Handle)
 	} else if r.machine != nil {

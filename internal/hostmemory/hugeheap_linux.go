@@ -1,4 +1,4 @@
-package relay
+package hostmemory
 
 import (
 	"math/bits"
@@ -17,12 +17,12 @@ const (
 	hugeHeapChunkSize = 16 << 20
 )
 
-// reserveHugeHeap has the Go heap grow into transparent huge pages, which make a cache miss about a third cheaper.
+// ReserveHugeHeap has the Go heap grow into transparent huge pages, which make a cache miss about a third cheaper.
 // See journal/memory-latency.md.
 //
 // The runtime never asks for them, and each range that it maps starts without the request. But it unmaps
 // nothing, so a request for large objects, which are never touched, outlasts those objects.
-func reserveHugeHeap(accountCount int) {
+func ReserveHugeHeap(accountCount int) {
 	if accountCount < minHugeHeapAccounts || bits.UintSize < 64 {
 		return
 	}

@@ -1,4 +1,4 @@
-package relay
+package hostmemory
 
 import (
 	"fmt"
@@ -56,7 +56,7 @@ func TestHeapOfALargeRelayGrowsIntoHugePages(t *testing.T) {
 	}
 	runtime.KeepAlive(make([]byte, 1<<20))
 	runtime.GC() // leaves used memory at the end of the heap
-	reserveHugeHeap(8 * minHugeHeapAccounts)
+	ReserveHugeHeap(8 * minHugeHeapAccounts)
 	if status, err := readOwnStatus(); err != nil || status.VmHWM > 256<<20 {
 		t.Errorf("the peak of resident memory is %d bytes with error %v, expected the reservation not to be touched", status.VmHWM, err)
 	}
