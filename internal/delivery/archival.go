@@ -122,7 +122,7 @@ func (c *compactor) planPairRun(now clock.Instant) (planned *archival, byteCount
 func (a *archival) collectPair(now clock.Instant, pair *dedup.Pair) {
 	if planned, isSelected := a.State.PlanEviction(pair, a.selection); isSelected {
 		a.State.CollectPair(now, pair, a.events.Generation, &a.builder, &a.Buffers.Write)
-		a.run.Newest.RaiseTo(pair.Newest)
+		a.run.Newest.RaiseTo(pair.Newest())
 		a.evictions, a.newestAt = append(a.evictions, plannedEviction{planned, pair.Slot}), now
 	}
 }

@@ -69,7 +69,7 @@ func (c *compactor) visitLiveItems(visit func(position store.Position, byteCount
 	}
 	for slot := dedup.Slot(1); slot < c.State.Pairs().SlotLimit(); slot++ {
 		if pair := c.State.Pairs().At(slot); pair.Slot != 0 {
-			visit(pair.Position, pairSize+int64(len(pair.Accepted))*state.AcceptedSize)
+			visit(pair.Position(), pairSize+int64(pair.AcceptedCount())*state.AcceptedSize)
 		}
 	}
 	for retained := range c.State.Messages {

@@ -43,7 +43,7 @@ func (r *eventReader) parseCursor(owner *core.Account, token message.TokenHash, 
 	box := owner.Mailbox()
 	if text == "" {
 		cursor := owner.GetToken(token).Acknowledged
-		cursor.Events.RaiseTo(box.Freed)
+		cursor.Events.RaiseTo(box.Freed())
 		return cursor, nil
 	}
 	cursor, lineage, err := mailbox.ParseCursor(text.MakeAbsolute(), owner.ID())
@@ -65,7 +65,7 @@ func (r *eventReader) parseCursor(owner *core.Account, token message.TokenHash, 
 	if isAhead {
 		return cursor, message.Refuse(message.CodeCursorExpired, "cursor %q is ahead of this relay's events; read again without a cursor", text)
 	}
-	if text.IsRelative() && cursor.Events.Less(box.Freed) {
+	if text.IsRelative() && cursor.Events.Less(box.Freed()) {
 		cursor.RaiseTo(owner.GetToken(token).Acknowledged) // that of a dormant token stays expired
 	}
 	return cursor, nil
@@ -83,7 +83,7 @@ func (r *eventReader) ReadEvents(session message.Session, after message.Cursor, 
 	} else if err != nil {
 		return "", err
 	}
-	if cursor.Events.Less(owner.Mailbox().Freed) {
+	if cursor.Events.Less(owner.Mailbox().Freed()) {
 		return "", message.Refuse(message.CodeCursorExpired, "events after cursor %q were acknowledged and deleted; read again without a cursor", after)
 	}
 	firstIndex := len(page.Events)
@@ -116,7 +116,7 @@ func (r *eventReader) HasFailureAfter(session message.Session, after message.Cur
 		return false
 	}
 	cursor, err := r.parseCursor(owner, session.Token, after)
-	return err == nil && !cursor.Events.Less(owner.Mailbox().Freed) && owner.Mailbox().HasFailureAfter(cursor)
+	return err == nil && !cursor.Events.Less(owner.Mailbox().Freed()) && owner.Mailbox().HasFailureAfter(cursor)
 }
 
 // IsTokenDormant implements message.Service.

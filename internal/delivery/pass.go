@@ -72,7 +72,7 @@ func (p *pass) runItem(now clock.Instant) (isDone bool, err error) {
 	case p.phase == phaseAccounts && p.index < uint64(len(p.State.Accounts())):
 		return false, p.restateAccount(p.GetAccount(int(p.index)))
 	case p.phase == phasePairs && p.index+1 < uint64(p.State.Pairs().SlotLimit()):
-		if pair := p.State.Pairs().At(dedup.Slot(p.index + 1)); pair.Slot != 0 && pair.Position < p.mark {
+		if pair := p.State.Pairs().At(dedup.Slot(p.index + 1)); pair.Slot != 0 && pair.Position() < p.mark {
 			p.State.RelocatePair(now, pair, p.Log.End(), &p.Buffers.Emitted, p.emit)
 		}
 	case p.phase == phaseMessages && p.State.OldestMessage() != nil && p.State.OldestMessage().Position() < p.mark:

@@ -103,7 +103,7 @@ func (s *storage) getMailboxLimit() int64 { return min(s.Limits.MailboxBytes, s.
 // isMailboxFull reports whether the sender of pair has used up its share of the recipient's mailbox.
 func (s *storage) isMailboxFull(recipient *state.Account, pair *dedup.Pair, size int) bool {
 	limit := s.getMailboxLimit()
-	isFull := admission.ExceedsShare(pair.UnreadBytes, recipient.Usage()[quota.ClassReceived], limit) || s.isOversized(size, limit)
+	isFull := admission.ExceedsShare(pair.UnreadBytes(), recipient.Usage()[quota.ClassReceived], limit) || s.isOversized(size, limit)
 	if isFull {
 		s.Log.RequestCapacity()
 	}

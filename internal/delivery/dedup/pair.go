@@ -62,16 +62,16 @@ type Key struct {
 	Recipient uint32 // the caller's index of a hosted account
 }
 
-// Pair is the state of one sender's messages to one hosted account.
+// Pair is the state of one sender's messages to one hosted account. Only a Table changes what is durable of it.
 type Pair struct {
 	Key
-	HasTimedOut bool // a tentative message, since the last accepted one; it is not stored
-	State
-	inlineAccepted [1]Accepted    // backs Accepted while that is enough, which saves an allocation
-	Slot           Slot           // 0 while the slot is free
-	UnreadCount    int32          // of the messages that UnreadBytes counts
-	Position       store.Position // State can be rebuilt from the log records from here on
-	UnreadBytes    int64          // the pair's use of the mailbox; a pair with any is never dropped
+	HasTimedOut    bool // a tentative message, since the last accepted one; it is not stored
+	state          State
+	inlineAccepted [1]Accepted // backs state.Accepted while that is enough, which saves an allocation
+	Slot           Slot        // 0 while the slot is free
+	unreadCount    int32
+	position       store.Position
+	unreadBytes    int64
 
 	released *releasedList // may be nil
 
@@ -82,6 +82,42 @@ type Pair struct {
 	incarnatedAt clock.Instant
 }
 
+// GetState returns the state, whose Accepted is read-only.
+func (p *Pair) GetState() State { return p.state }
+
+// Lineage returns State.Lineage.
+func (p *Pair) Lineage() identity.Lineage { return p.state.Lineage }
+
+// MissingRetentionSeconds returns State.MissingRetentionSeconds.
+func (p *Pair) MissingRetentionSeconds() uint32 { return p.state.MissingRetentionSeconds }
+
+// HasAutoRetry returns State.HasAutoRetry.
+func (p *Pair) HasAutoRetry() bool { return p.state.HasAutoRetry }
+
+// Watermark returns State.Watermark.
+func (p *Pair) Watermark() protocol.Sequence { return p.state.Watermark }
+
+// Floor returns State.Floor.
+func (p *Pair) Floor() protocol.Sequence { return p.state.Floor }
+
+// Newest returns State.Newest.
+func (p *Pair) Newest() protocol.Timestamp { return p.state.Newest }
+
+// Fence returns State.Fence.
+func (p *Pair) Fence() protocol.Sequence { return p.state.Fence }
+
+// AcceptedCount returns the length of State.Accepted.
+func (p *Pair) AcceptedCount() int { return len(p.state.Accepted) }
+
+// Position returns the position from which the records of the log rebuild the state.
+func (p *Pair) Position() store.Position { return p.position }
+
+// UnreadBytes returns the pair's use of the mailbox. A pair with any is never dropped.
+func (p *Pair) UnreadBytes() int64 { return p.unreadBytes }
+
+// UnreadCount returns the number of messages that UnreadBytes counts.
+func (p *Pair) UnreadCount() int32 { return p.unreadCount }
+
 // Age is what a copy of a pair's State needs so that a replay does not begin its retention anew.
 type Age struct {
 	IdleSeconds, IncarnationSeconds uint32
@@ -90,60 +126,60 @@ type Age struct {
 
 // IsReplacedBy reports whether the pair holds the state of a lineage that precedes descriptor's.
 func (p *Pair) IsReplacedBy(descriptor *protocol.Descriptor) bool {
-	return descriptor.Lineage != p.Lineage && p.Newest.Epoch > 0 && p.Newest.Epoch < descriptor.SavedAt.Epoch
+	return descriptor.Lineage != p.state.Lineage && p.state.Newest.Epoch > 0 && p.state.Newest.Epoch < descriptor.SavedAt.Epoch
 }
 
 // UnifyLineage gives descriptor the pair's lineage if both have sent in one epoch. An epoch lists one key of the sender,
 // so both name the same creation: its home has lost the record of that creation, or has regained it.
 func (p *Pair) UnifyLineage(descriptor *protocol.Descriptor) {
-	if p.Newest.Epoch > 0 && descriptor.SavedAt.Epoch == p.Newest.Epoch {
-		descriptor.Lineage = p.Lineage
+	if p.state.Newest.Epoch > 0 && descriptor.SavedAt.Epoch == p.state.Newest.Epoch {
+		descriptor.Lineage = p.state.Lineage
 	}
 }
 
 // HasReleased reports whether the pair itself has given up the evidence of the message's arrival.
 func (p *Pair) HasReleased(descriptor *protocol.Descriptor) bool {
-	return descriptor.Origin.Less(p.Floor) || descriptor.SavedAt.Epoch < p.FirstEpoch || descriptor.Lineage != p.Lineage && p.Newest.Epoch > 0
+	return descriptor.Origin.Less(p.state.Floor) || descriptor.SavedAt.Epoch < p.state.FirstEpoch || descriptor.Lineage != p.state.Lineage && p.state.Newest.Epoch > 0
 }
 
 // SetKeyValidUntil sets the KeyValidUntil of the message at sequence, if that is remembered.
 func (p *Pair) SetKeyValidUntil(sequence protocol.Sequence, validUntil clock.Instant) {
 	if index, found := p.searchAccepted(sequence); found {
-		p.Accepted[index].KeyValidUntil = validUntil
+		p.state.Accepted[index].KeyValidUntil = validUntil
 	}
 }
 
 // IsFenced reports whether State.Fence bars attempt.
 func (p *Pair) IsFenced(attempt *protocol.Message) bool {
-	return !p.Fence.IsZero() && p.Fence.Less(attempt.Sequence) && !p.Fence.Less(attempt.Floor) && !p.Fence.Less(attempt.OldestPending)
+	return !p.state.Fence.IsZero() && p.state.Fence.Less(attempt.Sequence) && !p.state.Fence.Less(attempt.Floor) && !p.state.Fence.Less(attempt.OldestPending)
 }
 
 func (p *Pair) hasExpiringIDs() bool {
-	return len(p.Accepted) > 0 && p.Accepted[0].Sequence.Incarnation < p.incarnation
+	return len(p.state.Accepted) > 0 && p.state.Accepted[0].Sequence.Incarnation < p.incarnation
 }
 
 // CountAcceptedFrom returns the number of remembered messages at or above sequence.
 func (p *Pair) CountAcceptedFrom(sequence protocol.Sequence) int {
 	index, _ := p.searchAccepted(sequence)
-	return len(p.Accepted) - index
+	return len(p.state.Accepted) - index
 }
 
 func (p *Pair) searchAccepted(sequence protocol.Sequence) (index int, found bool) {
-	count := len(p.Accepted)
-	if count == 0 || p.Accepted[count-1].Sequence.Less(sequence) {
+	count := len(p.state.Accepted)
+	if count == 0 || p.state.Accepted[count-1].Sequence.Less(sequence) {
 		return count, false
 	}
-	if sequence.Less(p.Accepted[0].Sequence) {
+	if sequence.Less(p.state.Accepted[0].Sequence) {
 		return 0, false
 	}
-	return slices.BinarySearchFunc(p.Accepted, sequence, func(accepted Accepted, target protocol.Sequence) int {
+	return slices.BinarySearchFunc(p.state.Accepted, sequence, func(accepted Accepted, target protocol.Sequence) int {
 		return accepted.Sequence.Compare(target)
 	})
 }
 
 // hasAccepted reports whether a send of the message from its origin on is remembered. Only a retry needs a scan.
 func (p *Pair) hasAccepted(descriptor *protocol.Descriptor) bool {
-	if index, found := p.searchAccepted(descriptor.Sequence); found && p.Accepted[index].ID == descriptor.ID {
+	if index, found := p.searchAccepted(descriptor.Sequence); found && p.state.Accepted[index].ID == descriptor.ID {
 		return true
 	}
 	return descriptor.IsRetry() && p.HasAcceptedAnySend(descriptor)
@@ -152,7 +188,7 @@ func (p *Pair) hasAccepted(descriptor *protocol.Descriptor) bool {
 // HasAcceptedAnySend is hasAccepted, and also finds the retry of a first send.
 func (p *Pair) HasAcceptedAnySend(descriptor *protocol.Descriptor) bool {
 	start, _ := p.searchAccepted(descriptor.Origin)
-	return slices.ContainsFunc(p.Accepted[start:], func(accepted Accepted) bool { return protocol.IsSameMessage(accepted.ID, descriptor.ID) })
+	return slices.ContainsFunc(p.state.Accepted[start:], func(accepted Accepted) bool { return protocol.IsSameMessage(accepted.ID, descriptor.ID) })
 }
 
 // releaseAccepted keeps only the fingerprints of the messages from start up to, but excluding, limit.
@@ -160,13 +196,13 @@ func (t *Table) releaseAccepted(uptime clock.Instant, p *Pair, start, limit prot
 	const maxMoved = 8
 	first, _ := p.searchAccepted(start)
 	end, _ := p.searchAccepted(limit)
-	t.addReleased(uptime, p, p.Accepted[first:end])
-	switch remaining := len(p.Accepted) - end; {
-	case first > 0 || remaining > 0 && cap(p.Accepted) <= maxMoved:
-		p.Accepted = slices.Delete(p.Accepted, first, end)
+	t.addReleased(uptime, p, p.state.Accepted[first:end])
+	switch remaining := len(p.state.Accepted) - end; {
+	case first > 0 || remaining > 0 && cap(p.state.Accepted) <= maxMoved:
+		p.state.Accepted = slices.Delete(p.state.Accepted, first, end)
 	case remaining <= maxMoved: // frees the array that a burst left behind
-		p.Accepted = append(p.inlineAccepted[:0], p.Accepted[end:]...)
+		p.state.Accepted = append(p.inlineAccepted[:0], p.state.Accepted[end:]...)
 	default:
-		p.Accepted = p.Accepted[end:]
+		p.state.Accepted = p.state.Accepted[end:]
 	}
 }

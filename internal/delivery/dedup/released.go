@@ -53,10 +53,10 @@ func (p *Pair) GetReleased() Released {
 }
 
 // ReleasedCount returns the number of fingerprints of all pairs.
-func (t *Table) ReleasedCount() int { return t.releasedCount }
+func (t *View) ReleasedCount() int { return t.releasedCount }
 
 // SetMaxReleasedCount sets the ReleasedCount from which a new fingerprint replaces its pair's oldest.
-func (t *Table) SetMaxReleasedCount(count int) { t.maxReleasedCount = count }
+func (t *View) SetMaxReleasedCount(count int) { t.maxReleasedCount = count }
 
 // AppendOffset has RestoreReleased keep all fingerprints. The FormerCount of the part then counts only its own.
 const AppendOffset = math.MaxInt32
@@ -72,7 +72,7 @@ func (t *Table) RestoreReleased(now clock.Instant, pair *Pair, offset int, part 
 	t.releasedCount -= len(kept)
 	kept = append(kept[:min(offset, len(kept))], part.Fingerprints...)
 	for index := len(kept) - len(part.Fingerprints); index < len(kept); index++ {
-		kept[index].SavedAt = cmp.Or(kept[index].SavedAt, NewSaveTime(pair.Newest)) // earlier versions stored none
+		kept[index].SavedAt = cmp.Or(kept[index].SavedAt, NewSaveTime(pair.state.Newest)) // earlier versions stored none
 	}
 	t.releasedCount += len(kept)
 	pair.released = &releasedList{Released: Released{kept, min(part.FormerCount, len(kept))}, rotatedAt: now.Add(t.addedAge)}
@@ -96,7 +96,7 @@ func (t *Table) addReleased(uptime clock.Instant, pair *Pair, released []Accepte
 	t.dropReleased(list, max(0, excessCount, len(list.Fingerprints)-maxReleasedPerPair))
 }
 
-func (t *Table) expireReleased(uptime clock.Instant, pair *Pair) {
+func (t *View) expireReleased(uptime clock.Instant, pair *Pair) {
 	list := pair.released
 	if list == nil || uptime.Sub(list.rotatedAt) < t.retention {
 		return
@@ -111,7 +111,7 @@ func (t *Table) expireReleased(uptime clock.Instant, pair *Pair) {
 	list.expiringCount, list.rotatedAt = len(list.Fingerprints), list.rotatedAt.Add(t.retention)
 }
 
-func (t *Table) dropReleased(list *releasedList, count int) {
+func (t *View) dropReleased(list *releasedList, count int) {
 	list.Fingerprints = list.Fingerprints[count:]
 	list.FormerCount, list.expiringCount = max(0, list.FormerCount-count), max(0, list.expiringCount-count)
 	t.releasedCount -= count

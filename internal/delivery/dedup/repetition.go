@@ -26,11 +26,11 @@ func (t SaveTime) isWithin(other SaveTime, limit time.Duration) bool {
 // classifyRepetition compares a message with the sends that its origin does not cover. It returns 0 for a new message, and
 // VerdictForgotten if the sender may have either lost the key of such a send or let it expire.
 func (p *Pair) classifyRepetition(now clock.Instant, descriptor *protocol.Descriptor, keyRetention time.Duration, archived []Fingerprint) (verdict protocol.Verdict) {
-	if descriptor.Lineage != p.Lineage {
+	if descriptor.Lineage != p.state.Lineage {
 		return 0
 	}
 	savedAt, hash, released := NewSaveTime(descriptor.SavedAt), computeHash(descriptor.ID), p.GetReleased()
-	candidates, fingerprints := p.Accepted, released.Fingerprints
+	candidates, fingerprints := p.state.Accepted, released.Fingerprints
 	if !descriptor.MayRepeatLostSend {
 		end, _ := p.searchAccepted(protocol.Sequence{Incarnation: descriptor.Sequence.Incarnation})
 		candidates, fingerprints = candidates[:end], fingerprints[:released.FormerCount]
@@ -63,21 +63,21 @@ func (p *Pair) classifyRepetition(now clock.Instant, descriptor *protocol.Descri
 
 // limitKeyRetention returns the least of limit and every retention that the sender has stated.
 func (p *Pair) limitKeyRetention(limit time.Duration) time.Duration {
-	return max(0, min(limit, protocol.MaxKeyRetention-time.Duration(p.MissingRetentionSeconds)*time.Second))
+	return max(0, min(limit, protocol.MaxKeyRetention-time.Duration(p.state.MissingRetentionSeconds)*time.Second))
 }
 
 // MayRepeatUnsavedSend reports whether a message that Classify takes for new has the ID of a send with MayBeLost, and
 // nothing shows that the key has expired. The sender's calendar time shows that only if wallTime agrees. An earlier version
 // loses sends in any crash, so if it made either send, that also needs protocol.Message.FollowsKeyExpiry. A retention of
 // uptime since the incarnation's first request shows it too, except for a retry, whose origin may precede that.
-func (t *Table) MayRepeatUnsavedSend(now clock.Instant, wallTime time.Time, pair *Pair, descriptor *protocol.Descriptor, followsKeyExpiry bool) bool {
+func (t *View) MayRepeatUnsavedSend(now clock.Instant, wallTime time.Time, pair *Pair, descriptor *protocol.Descriptor, followsKeyExpiry bool) bool {
 	end, _ := pair.searchAccepted(protocol.Sequence{Incarnation: descriptor.Origin.Incarnation})
 	if end == 0 {
 		return false
 	}
 	keyRetention := pair.limitKeyRetention(t.retention)
 	hasOutlastedKeys := now.Add(t.addedAge).Sub(pair.incarnatedAt) >= keyRetention
-	return slices.ContainsFunc(pair.Accepted[:end], func(accepted Accepted) bool {
+	return slices.ContainsFunc(pair.state.Accepted[:end], func(accepted Accepted) bool {
 		hasExpired := hasOutlastedKeys && accepted.Sequence.Incarnation < pair.incarnation && (!accepted.IsFromEarlierVersion || !descriptor.IsRetry()) ||
 			descriptor.RecipientKey != 0 && (!accepted.IsFromEarlierVersion || followsKeyExpiry) && !accepted.SavedAt.isWithin(SaveTime(wallTime.Unix()), keyRetention)
 		return accepted.MayBeLost && !hasExpired && protocol.IsSameMessage(accepted.ID, descriptor.ID)

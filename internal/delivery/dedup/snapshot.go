@@ -16,8 +16,8 @@ type Snapshot struct {
 }
 
 // TakeSnapshot describes pair with its ages at now. The result aliases it.
-func (t *Table) TakeSnapshot(now clock.Instant, pair *Pair) Snapshot {
-	return Snapshot{State: pair.State, Age: t.MeasureAge(now, pair), Released: pair.GetReleased()}
+func (t *View) TakeSnapshot(now clock.Instant, pair *Pair) Snapshot {
+	return Snapshot{State: pair.state, Age: t.MeasureAge(now, pair), Released: pair.GetReleased()}
 }
 
 // AddAge makes s older by age.
@@ -41,13 +41,13 @@ func (t *Table) DropFingerprintsThrough(pair *Pair, hash FingerprintHash) {
 
 // MayNeedFingerprints reports whether the verdict on a message can depend on a fingerprint. For nearly all it cannot.
 func (p *Pair) MayNeedFingerprints(descriptor *protocol.Descriptor) bool {
-	return descriptor.Lineage == p.Lineage && (descriptor.MayRepeatLostSend || p.FirstEpoch > 1)
+	return descriptor.Lineage == p.state.Lineage && (descriptor.MayRepeatLostSend || p.state.FirstEpoch > 1)
 }
 
 // AppendMatches appends those fingerprints of earlier, a former state of p, that Classify must consider for a message.
 func (p *Pair) AppendMatches(matches []Fingerprint, earlier *Snapshot, descriptor *protocol.Descriptor) []Fingerprint {
 	fingerprints, hash := earlier.Released.Fingerprints, computeHash(descriptor.ID)
-	if !descriptor.MayRepeatLostSend && earlier.Lineage == p.Lineage {
+	if !descriptor.MayRepeatLostSend && earlier.Lineage == p.state.Lineage {
 		fingerprints = fingerprints[:min(len(fingerprints), earlier.Released.FormerCount)]
 	}
 	for _, fingerprint := range fingerprints {

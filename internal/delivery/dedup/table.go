@@ -22,7 +22,11 @@ type Slot = uint32
 type Table struct {
 	// Gaps apply to every recipient.
 	Gaps Gaps
+	View
+}
 
+// View is a Table without the methods that change what a replay must rebuild. It can add an empty pair, and forget fingerprints.
+type View struct {
 	retention     time.Duration
 	addedAge      time.Duration // every stored instant includes its value at the time
 	slots         flatmap.Map[Key, Slot]
@@ -39,40 +43,45 @@ type Table struct {
 
 // NewTable returns an empty table that keeps the IDs of a sender's earlier incarnation for retention.
 func NewTable(retention time.Duration) *Table {
-	return &Table{
-		retention: retention,
-		slotLimit: 1,
-
-		maxReleasedCount: math.MaxInt,
-	}
+	return &Table{View: View{retention: retention, slotLimit: 1, maxReleasedCount: math.MaxInt}}
 }
 
 // Len returns the number of pairs.
-func (t *Table) Len() int { return t.slots.Len() }
+func (t *View) Len() int { return t.slots.Len() }
 
 // AcceptedCount returns the number of message IDs that all pairs remember.
-func (t *Table) AcceptedCount() int { return t.acceptedCount }
+func (t *View) AcceptedCount() int { return t.acceptedCount }
 
 // SlotLimit returns one more than the highest slot that was ever used.
-func (t *Table) SlotLimit() Slot { return t.slotLimit }
+func (t *View) SlotLimit() Slot { return t.slotLimit }
 
 // At returns the pair in a slot below SlotLimit. Its Slot field is 0 if the slot is free.
-func (t *Table) At(slot Slot) *Pair { return &t.chunks[slot/chunkSize][slot%chunkSize] }
+func (t *View) At(slot Slot) *Pair { return &t.chunks[slot/chunkSize][slot%chunkSize] }
+
+// ChargePair adds count messages of byteCount bytes in all to the pair's use of the mailbox. Both may be negative.
+func (t *Table) ChargePair(slot Slot, count int, byteCount int64) {
+	pair := t.At(slot)
+	pair.unreadCount += int32(count)
+	pair.unreadBytes += byteCount
+}
+
+// RelocatePair notes that the records from position on rebuild pair.
+func (t *Table) RelocatePair(pair *Pair, position store.Position) { pair.position = position }
 
 // AddAge makes every present pair older by age.
 func (t *Table) AddAge(age time.Duration) { t.addedAge += age }
 
 // MeasureAge returns the age of pair at now, rounded down.
-func (t *Table) MeasureAge(now clock.Instant, pair *Pair) Age {
+func (t *View) MeasureAge(now clock.Instant, pair *Pair) Age {
 	return Age{t.countSecondsSince(now, pair.usedAt), t.countSecondsSince(now, pair.incarnatedAt), pair.incarnation}
 }
 
-func (t *Table) countSecondsSince(now, start clock.Instant) uint32 {
+func (t *View) countSecondsSince(now, start clock.Instant) uint32 {
 	return uint32(max(0, now.Add(t.addedAge).Sub(start)) / time.Second)
 }
 
 // GetLastUse returns when pair was last found or created.
-func (t *Table) GetLastUse(pair *Pair) clock.Instant { return pair.usedAt.Add(-t.addedAge) }
+func (t *View) GetLastUse(pair *Pair) clock.Instant { return pair.usedAt.Add(-t.addedAge) }
 
 // RestoreAge gives pair that age at now.
 func (t *Table) RestoreAge(now clock.Instant, pair *Pair, age Age) {
@@ -82,7 +91,7 @@ func (t *Table) RestoreAge(now clock.Instant, pair *Pair, age Age) {
 }
 
 // PeekPair returns the pair for key, or nil.
-func (t *Table) PeekPair(key Key) *Pair {
+func (t *View) PeekPair(key Key) *Pair {
 	if pair := t.latest; pair == nil || pair.Slot == 0 || pair.Key != key {
 		slot := t.slots.Get(key)
 		if slot == 0 {
@@ -94,7 +103,7 @@ func (t *Table) PeekPair(key Key) *Pair {
 }
 
 // FindPair is PeekPair, and marks the pair as used at now.
-func (t *Table) FindPair(now clock.Instant, key Key) *Pair {
+func (t *View) FindPair(now clock.Instant, key Key) *Pair {
 	pair := t.PeekPair(key)
 	if pair != nil {
 		pair.usedAt = now.Add(t.addedAge)
@@ -104,31 +113,31 @@ func (t *Table) FindPair(now clock.Instant, key Key) *Pair {
 }
 
 // PrefetchKey loads what FindPair and CreatePair read first into the processor's cache.
-func (t *Table) PrefetchKey(key Key) {
+func (t *View) PrefetchKey(key Key) {
 	t.slots.Prefetch(key)
 	prefetch.Elements(t.firstSlots, []uint32{key.Recipient})
 }
 
 // PrefetchPair loads the pair itself. It should follow PrefetchKey.
-func (t *Table) PrefetchPair(key Key) {
+func (t *View) PrefetchPair(key Key) {
 	if slot := t.slots.Get(key); slot != 0 {
 		prefetch.Object(t.At(slot))
 	}
 }
 
 // CreatePair adds the pair for a key that is absent. Its records start at position.
-func (t *Table) CreatePair(now clock.Instant, key Key, position store.Position) *Pair {
+func (t *View) CreatePair(now clock.Instant, key Key, position store.Position) *Pair {
 	slot := t.allocateSlot()
 	t.slots.Put(key, slot)
 	pair := t.At(slot)
-	*pair = Pair{Key: key, Slot: slot, Position: position, usedAt: now.Add(t.addedAge)}
-	pair.Accepted = pair.inlineAccepted[:0]
+	*pair = Pair{Key: key, Slot: slot, position: position, usedAt: now.Add(t.addedAge)}
+	pair.state.Accepted = pair.inlineAccepted[:0]
 	t.linkPair(pair)
 	t.latest = pair
 	return pair
 }
 
-func (t *Table) allocateSlot() (slot Slot) {
+func (t *View) allocateSlot() (slot Slot) {
 	if last := len(t.freeSlots) - 1; last >= 0 {
 		slot, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
 		return slot
@@ -141,7 +150,7 @@ func (t *Table) allocateSlot() (slot Slot) {
 	return slot
 }
 
-func (t *Table) linkPair(pair *Pair) {
+func (t *View) linkPair(pair *Pair) {
 	first := dense.Locate(&t.firstSlots, pair.Recipient)
 	pair.next, *first = *first, pair.Slot
 	if pair.next != 0 {
@@ -161,7 +170,7 @@ func (t *Table) unlinkPair(pair *Pair) {
 }
 
 // ListSlots returns the slots of the pairs of one recipient.
-func (t *Table) ListSlots(recipient uint32) (slots []Slot) {
+func (t *View) ListSlots(recipient uint32) (slots []Slot) {
 	if int(recipient) >= len(t.firstSlots) {
 		return nil
 	}
@@ -183,7 +192,7 @@ func (p *Pair) Classify(now clock.Instant, descriptor *protocol.Descriptor, hori
 		return verdict
 	case p.HasReleased(descriptor) || !horizon.Less(descriptor.SavedAt):
 		return protocol.VerdictForgotten
-	case !p.Watermark.Less(descriptor.Sequence) || p.hasTombstone(descriptor):
+	case !p.state.Watermark.Less(descriptor.Sequence) || p.hasTombstone(descriptor):
 		return protocol.VerdictBarred
 	}
 	return 0
@@ -191,57 +200,57 @@ func (p *Pair) Classify(now clock.Instant, descriptor *protocol.Descriptor, hori
 
 // Merge applies change to pair, and forgets the IDs that its floor releases.
 func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
-	pair.MissingRetentionSeconds = max(pair.MissingRetentionSeconds, change.MissingRetentionSeconds)
-	if change.Lineage != pair.Lineage && change.Newest.Epoch <= pair.Newest.Epoch {
+	pair.state.MissingRetentionSeconds = max(pair.state.MissingRetentionSeconds, change.MissingRetentionSeconds)
+	if change.Lineage != pair.state.Lineage && change.Newest.Epoch <= pair.state.Newest.Epoch {
 		return
 	}
 	now = now.Add(t.addedAge)
-	t.acceptedCount -= len(pair.Accepted)
-	if change.Lineage != pair.Lineage {
-		if t.addReleased(now, pair, pair.Accepted); pair.released != nil {
+	t.acceptedCount -= len(pair.state.Accepted)
+	if change.Lineage != pair.state.Lineage {
+		if t.addReleased(now, pair, pair.state.Accepted); pair.released != nil {
 			pair.released.FormerCount = len(pair.released.Fingerprints)
 		}
-		pair.State = State{
-			Lineage: change.Lineage, MissingRetentionSeconds: pair.MissingRetentionSeconds, FirstEpoch: pair.Newest.Epoch + 1, Accepted: pair.inlineAccepted[:0],
+		pair.state = State{
+			Lineage: change.Lineage, MissingRetentionSeconds: pair.state.MissingRetentionSeconds, FirstEpoch: pair.state.Newest.Epoch + 1, Accepted: pair.inlineAccepted[:0],
 		}
 		pair.incarnation = 0
 	}
-	pair.HasAutoRetry = pair.HasAutoRetry || change.HasAutoRetry
-	pair.FirstEpoch = max(pair.FirstEpoch, change.FirstEpoch)
-	pair.Watermark.RaiseTo(change.Watermark)
-	pair.Newest.RaiseTo(change.Newest)
-	pair.Fence.RaiseTo(change.Fence)
-	if pair.Floor.Less(change.Floor) {
-		pair.Floor = change.Floor
-		t.releaseAccepted(now, pair, protocol.Sequence{Incarnation: pair.Floor.Incarnation}, pair.Floor)
+	pair.state.HasAutoRetry = pair.state.HasAutoRetry || change.HasAutoRetry
+	pair.state.FirstEpoch = max(pair.state.FirstEpoch, change.FirstEpoch)
+	pair.state.Watermark.RaiseTo(change.Watermark)
+	pair.state.Newest.RaiseTo(change.Newest)
+	pair.state.Fence.RaiseTo(change.Fence)
+	if pair.state.Floor.Less(change.Floor) {
+		pair.state.Floor = change.Floor
+		t.releaseAccepted(now, pair, protocol.Sequence{Incarnation: pair.state.Floor.Incarnation}, pair.state.Floor)
 		if pair.hasExpiringIDs() && now.Sub(pair.incarnatedAt) >= t.retention {
-			t.releaseAccepted(now, pair, protocol.Sequence{}, protocol.Sequence{Incarnation: min(pair.incarnation, pair.Floor.Incarnation)})
+			t.releaseAccepted(now, pair, protocol.Sequence{}, protocol.Sequence{Incarnation: min(pair.incarnation, pair.state.Floor.Incarnation)})
 		}
 	}
 	// A sender that restarts often must not postpone an expiry.
-	if pair.incarnation < pair.Watermark.Incarnation && !pair.hasExpiringIDs() {
-		pair.incarnation, pair.incarnatedAt = pair.Watermark.Incarnation, now
+	if pair.incarnation < pair.state.Watermark.Incarnation && !pair.hasExpiringIDs() {
+		pair.incarnation, pair.incarnatedAt = pair.state.Watermark.Incarnation, now
 	}
 	for _, accepted := range change.Accepted {
 		if index, found := pair.searchAccepted(accepted.Sequence); !found {
-			pair.Accepted = slices.Insert(pair.Accepted, index, accepted)
+			pair.state.Accepted = slices.Insert(pair.state.Accepted, index, accepted)
 		}
 	}
-	t.acceptedCount += len(pair.Accepted)
+	t.acceptedCount += len(pair.state.Accepted)
 }
 
 // Rewind lowers the watermark and floor of pair to those of rewound, and releases the IDs above.
 func (t *Table) Rewind(now clock.Instant, pair *Pair, rewound *State) {
-	keptCount := len(pair.Accepted)
-	for keptCount > 0 && rewound.Watermark.Less(pair.Accepted[keptCount-1].Sequence) {
+	keptCount := len(pair.state.Accepted)
+	for keptCount > 0 && rewound.Watermark.Less(pair.state.Accepted[keptCount-1].Sequence) {
 		keptCount--
 	}
-	t.addReleased(now.Add(t.addedAge), pair, pair.Accepted[keptCount:])
-	t.acceptedCount -= len(pair.Accepted) - keptCount
-	pair.Accepted, pair.Watermark = pair.Accepted[:keptCount], rewound.Watermark
+	t.addReleased(now.Add(t.addedAge), pair, pair.state.Accepted[keptCount:])
+	t.acceptedCount -= len(pair.state.Accepted) - keptCount
+	pair.state.Accepted, pair.state.Watermark = pair.state.Accepted[:keptCount], rewound.Watermark
 	pair.incarnation = min(pair.incarnation, rewound.Watermark.Incarnation)
-	if rewound.Floor.Less(pair.Floor) {
-		pair.Floor = rewound.Floor
+	if rewound.Floor.Less(pair.state.Floor) {
+		pair.state.Floor = rewound.Floor
 	}
 }
 
@@ -256,23 +265,23 @@ func (t *Table) Sweep(slotCount int, idleSince clock.Instant, autoRetryPeriod ti
 		}
 		pair := t.At(t.sweepSlot)
 		t.expireReleased(idleSince.Add(t.addedAge), pair)
-		if pair.usedAt >= idleSince.Add(t.addedAge) || pair.Slot == 0 || pair.UnreadBytes > 0 || !pair.Newest.Less(cutoff) {
+		if pair.usedAt >= idleSince.Add(t.addedAge) || pair.Slot == 0 || pair.unreadBytes > 0 || !pair.state.Newest.Less(cutoff) {
 			continue
 		}
-		if pair.HasAutoRetry && pair.usedAt >= idleSince.Add(t.addedAge-autoRetryPeriod) {
+		if pair.state.HasAutoRetry && pair.usedAt >= idleSince.Add(t.addedAge-autoRetryPeriod) {
 			continue
 		}
-		if pair.HasAutoRetry {
-			t.Gaps.AutoRetryHorizon.RaiseTo(pair.Newest)
+		if pair.state.HasAutoRetry {
+			t.Gaps.AutoRetryHorizon.RaiseTo(pair.state.Newest)
 		}
-		t.Gaps.Horizon.RaiseTo(pair.Newest)
+		t.Gaps.Horizon.RaiseTo(pair.state.Newest)
 		t.RemovePair(pair)
 	}
 }
 
 // RemovePair frees the slot of a pair without unread messages. It raises no horizon, so its state must be kept elsewhere.
 func (t *Table) RemovePair(pair *Pair) {
-	t.acceptedCount -= len(pair.Accepted)
+	t.acceptedCount -= len(pair.state.Accepted)
 	t.releasedCount -= len(pair.GetReleased().Fingerprints)
 	t.freeSlots = append(t.freeSlots, pair.Slot)
 	t.slots.Delete(pair.Key)

@@ -18,9 +18,9 @@ func NewTombstone(barred *protocol.Descriptor) Accepted {
 
 func (p *Pair) hasTombstone(descriptor *protocol.Descriptor) bool {
 	start, _ := p.searchAccepted(descriptor.Sequence)
-	if start == len(p.Accepted) {
+	if start == len(p.state.Accepted) {
 		return false
 	}
 	id := NewTombstone(descriptor).ID
-	return slices.ContainsFunc(p.Accepted[start:], func(entry Accepted) bool { return protocol.IsSameMessage(entry.ID, id) })
+	return slices.ContainsFunc(p.state.Accepted[start:], func(entry Accepted) bool { return protocol.IsSameMessage(entry.ID, id) })
 }

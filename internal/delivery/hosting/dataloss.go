@@ -51,7 +51,7 @@ func (l *Salvager) ReportDataLoss(now clock.Instant) {
 }
 
 func (l *Salvager) canCloseGaps() bool {
-	return (l.State.Pairs().Gaps.IsOpen || l.State.CountSubset(state.SubsetOpenGaps) > 0) && l.IsPromoted() && l.Epochs.Active != nil && !l.Epochs.MayBeOutdated()
+	return (l.State.RelayGaps().IsOpen || l.State.CountSubset(state.SubsetOpenGaps) > 0) && l.IsPromoted() && l.Epochs.Active != nil && !l.Epochs.MayBeOutdated()
 }
 
 // closeGaps ends the open gaps once the relay has caught up: a restored one starts in an earlier epoch than its lost
@@ -61,7 +61,7 @@ func (l *Salvager) closeGaps(now clock.Instant) {
 		return
 	}
 	closed := dedup.Gaps{CompleteFrom: max(l.Epochs.Active.Number, l.Epochs.GetNewestNumber()) + 1}
-	if l.State.Pairs().Gaps.IsOpen {
+	if l.State.RelayGaps().IsOpen {
 		relayGaps := l.State.NewGapsRecord()
 		relayGaps.Gaps.ApplyUpdate(closed)
 		l.events.AppendRecord(now, relayGaps, true)

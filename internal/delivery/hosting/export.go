@@ -89,7 +89,7 @@ func (m *Mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 		history: m.State.History().ListResident(now, &owner.Account), messages: m.State.ListOwnMessages(&owner.Account),
 	}
 	encode := func(exported *record.Record) { progress.records = append(progress.records, exported.Append(nil)) }
-	encode(&record.Record{Kind: record.KindHome, Account: id, Freed: owner.Mailbox().Freed})
+	encode(&record.Record{Kind: record.KindHome, Account: id, Freed: owner.Mailbox().Freed()})
 	progress.exportEpoch = owner.MoveState().ExportEpoch
 	if move.IsLocal && wasServed { // its import follows in this process, and so after every loss of the other shard
 		progress.exportEpoch = math.MaxUint64
@@ -97,7 +97,7 @@ func (m *Mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 	encode(&record.Record{Kind: record.KindMoveState, Account: id, MoveState: record.MoveState{Loss: owner.MoveState().Loss, ExportEpoch: progress.exportEpoch}})
 	owner.EmitExportedSettings(!move.IsLocal, encode)
 	for _, slot := range m.State.Pairs().ListSlots(owner.Index()) {
-		if pair := m.State.Pairs().At(slot); len(pair.Accepted) > record.MaxAccepted || len(pair.GetReleased().Fingerprints) > record.MaxFingerprints {
+		if pair := m.State.Pairs().At(slot); pair.AcceptedCount() > record.MaxAccepted || len(pair.GetReleased().Fingerprints) > record.MaxFingerprints {
 			m.State.EmitPair(pair, &m.Buffers.Emitted, encode)
 		} else {
 			progress.pairs = append(progress.pairs, slot)

@@ -13,10 +13,10 @@ import (
 
 // GetLossEnd returns the first epoch that follows all lost records of this log, or 0 if it has lost none.
 func (m *Mover) GetLossEnd() uint64 {
-	if m.State.Pairs().Gaps.IsOpen || m.Log.DataLossGeneration() > m.State.NotifiedGeneration() {
+	if m.State.RelayGaps().IsOpen || m.Log.DataLossGeneration() > m.State.NotifiedGeneration() {
 		return math.MaxUint64
 	}
-	return m.State.Pairs().Gaps.CompleteFrom
+	return m.State.RelayGaps().CompleteFrom
 }
 
 // SetRelayLossEnd takes the highest GetLossEnd and GetVoidEnd of the relay's shards, any of which may have lost an import.

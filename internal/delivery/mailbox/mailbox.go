@@ -41,25 +41,30 @@ const (
 )
 
 // Mailbox is the index of one account's events, in order of stamp. The zero value is empty.
-type Mailbox struct {
+type Mailbox struct{ View }
+
+// View is a Mailbox without the methods that add, move and delete events. Its user decides which are visible.
+type View struct {
 	entries       []Entry
 	copies        *[]Entry          // normally nil: a second sorted run, which Sort merges into entries
 	overdue       *overdueReceipts  // normally nil
 	highest       protocol.Sequence // of all added and freed stamps, so that adding a newer one does not wait for a load of the last entry
 	latestFailure protocol.Sequence // the highest stamp of ClassFailed that was added
+	freed         protocol.Sequence
 
-	// Freed is the stamp of the newest event that was deleted.
-	Freed protocol.Sequence
 	// Visible bounds what clients see: Events is the newest committed stamp, and Notices is the
 	// newest overdue notice.
 	Visible Cursor
 }
 
-// Entries returns the index.
-func (m *Mailbox) Entries() []Entry { return m.entries }
+// Freed returns the stamp of the newest event that was deleted.
+func (m *View) Freed() protocol.Sequence { return m.freed }
+
+// Entries returns the index, which is read-only.
+func (m *View) Entries() []Entry { return m.entries }
 
 // PrefetchEnd loads the newest entries, and the space for the next, into the processor's cache.
-func (m *Mailbox) PrefetchEnd() {
+func (m *View) PrefetchEnd() {
 	const count = 4
 	prefetch.Slice(m.entries[max(0, len(m.entries)-count):min(len(m.entries)+1, cap(m.entries))])
 }
@@ -70,7 +75,7 @@ func (m *Mailbox) Relocate(stamp protocol.Sequence, position store.Position) (is
 }
 
 func (m *Mailbox) relocateEarlier(stamp protocol.Sequence, position store.Position) (isKnown bool) {
-	return !m.Freed.Less(stamp) || relocateEntry(m.entries, stamp, position) || m.copies != nil && relocateEntry(*m.copies, stamp, position)
+	return !m.freed.Less(stamp) || relocateEntry(m.entries, stamp, position) || m.copies != nil && relocateEntry(*m.copies, stamp, position)
 }
 
 func relocateEntry(run []Entry, stamp protocol.Sequence, position store.Position) (found bool) {
@@ -109,7 +114,7 @@ func (m *Mailbox) Add(entry Entry) {
 }
 
 // IsSorted reports whether the mailbox can be read.
-func (m *Mailbox) IsSorted() bool { return m.copies == nil }
+func (m *View) IsSorted() bool { return m.copies == nil }
 
 // Sort makes the mailbox readable, in linear time.
 func (m *Mailbox) Sort() {
@@ -128,7 +133,7 @@ func (m *Mailbox) Sort() {
 }
 
 // GetEntriesAfter returns the entries whose stamps follow stamp.
-func (m *Mailbox) GetEntriesAfter(stamp protocol.Sequence) []Entry {
+func (m *View) GetEntriesAfter(stamp protocol.Sequence) []Entry {
 	return getEntriesAfter(m.entries, stamp)
 }
 
@@ -143,7 +148,7 @@ func getEntriesAfter(run []Entry, stamp protocol.Sequence) []Entry {
 }
 
 // HasFailureAfter reports whether there is a visible event of ClassFailed that cursor has not seen.
-func (m *Mailbox) HasFailureAfter(cursor Cursor) bool {
+func (m *View) HasFailureAfter(cursor Cursor) bool {
 	seen, visible := cursor.Events, m.Visible.Events
 	seen.RaiseTo(cursor.Notices)
 	visible.RaiseTo(m.Visible.Notices)
@@ -163,7 +168,7 @@ func (m *Mailbox) HasFailureAfter(cursor Cursor) bool {
 }
 
 // FindEntry returns the entry with that stamp.
-func (m *Mailbox) FindEntry(stamp protocol.Sequence) (entry Entry, found bool) {
+func (m *View) FindEntry(stamp protocol.Sequence) (entry Entry, found bool) {
 	following := m.GetEntriesAfter(protocol.Sequence{Incarnation: stamp.Incarnation, Counter: stamp.Counter - 1})
 	if len(following) == 0 {
 		return entry, false
@@ -172,7 +177,7 @@ func (m *Mailbox) FindEntry(stamp protocol.Sequence) (entry Entry, found bool) {
 }
 
 // ListIncarnationEnds returns the stamp of each event that precedes one of another incarnation.
-func (m *Mailbox) ListIncarnationEnds() (ends []protocol.Sequence) {
+func (m *View) ListIncarnationEnds() (ends []protocol.Sequence) {
 	for entries := m.entries; len(entries) > 0 && entries[0].Stamp.Incarnation != entries[len(entries)-1].Stamp.Incarnation; {
 		later := m.GetEntriesAfter(protocol.Sequence{Incarnation: entries[0].Stamp.Incarnation, Counter: math.MaxUint64})
 		ends, entries = append(ends, entries[len(entries)-len(later)-1].Stamp), later
@@ -181,16 +186,16 @@ func (m *Mailbox) ListIncarnationEnds() (ends []protocol.Sequence) {
 }
 
 // FindLastStamp returns the stamp of the newest event up to limit, or Freed if there is none.
-func (m *Mailbox) FindLastStamp(limit protocol.Sequence) protocol.Sequence {
+func (m *View) FindLastStamp(limit protocol.Sequence) protocol.Sequence {
 	if count := len(m.entries) - len(m.GetEntriesAfter(limit)); count > 0 {
 		return m.entries[count-1].Stamp
 	}
-	return m.Freed
+	return m.freed
 }
 
 // FreeThrough deletes the events up to stamp, calls release for each, and raises Freed to stamp.
 func (m *Mailbox) FreeThrough(stamp protocol.Sequence, release func(Entry)) {
-	m.Freed.RaiseTo(stamp)
+	m.freed.RaiseTo(stamp)
 	m.highest.RaiseTo(stamp)
 	for m.copies != nil && len(*m.copies) > 0 && !stamp.Less((*m.copies)[0].Stamp) {
 		release((*m.copies)[0])
@@ -225,7 +230,7 @@ type Item struct {
 
 // ReadAfter yields the visible events that cursor has not seen: first the committed ones, then
 // provisional notices.
-func (m *Mailbox) ReadAfter(cursor Cursor) iter.Seq[Item] {
+func (m *View) ReadAfter(cursor Cursor) iter.Seq[Item] {
 	return func(yield func(Item) bool) {
 		for _, entry := range m.GetEntriesAfter(cursor.Events) {
 			if m.Visible.Events.Less(entry.Stamp) {

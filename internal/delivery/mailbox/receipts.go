@@ -20,7 +20,7 @@ type overdueReceipts struct {
 
 // RevealReceipt shows a notice for the uncommitted entry of ClassDelivered at receiptStamp. noticeStamp must
 // be the account's newest.
-func (m *Mailbox) RevealReceipt(receiptStamp, noticeStamp protocol.Sequence) {
+func (m *View) RevealReceipt(receiptStamp, noticeStamp protocol.Sequence) {
 	if m.overdue == nil {
 		m.overdue = &overdueReceipts{noticeStamps: map[protocol.Sequence]protocol.Sequence{}}
 	}
@@ -30,7 +30,7 @@ func (m *Mailbox) RevealReceipt(receiptStamp, noticeStamp protocol.Sequence) {
 }
 
 // hasSeenProvisionally reports whether cursor has passed the provisional form of entry.
-func (m *Mailbox) hasSeenProvisionally(cursor Cursor, entry Entry) bool {
+func (m *View) hasSeenProvisionally(cursor Cursor, entry Entry) bool {
 	if entry.Class != ClassDelivered {
 		return entry.Class == ClassFailed && !cursor.Notices.Less(entry.Stamp)
 	}
@@ -41,7 +41,7 @@ func (m *Mailbox) hasSeenProvisionally(cursor Cursor, entry Entry) bool {
 	return isRevealed && !cursor.Notices.Less(noticeStamp)
 }
 
-func (m *Mailbox) getOverdueReceiptsAfter(stamp protocol.Sequence) []overdueReceipt {
+func (m *View) getOverdueReceiptsAfter(stamp protocol.Sequence) []overdueReceipt {
 	if m.overdue == nil {
 		return nil
 	}
@@ -50,14 +50,14 @@ func (m *Mailbox) getOverdueReceiptsAfter(stamp protocol.Sequence) []overdueRece
 }
 
 // freeOverdueReceipts drops the notices once all of their receipts have been deleted.
-func (m *Mailbox) freeOverdueReceipts() {
+func (m *View) freeOverdueReceipts() {
 	if m.overdue != nil && (len(m.entries) == 0 || len(m.getOverdueReceiptsAfter(m.entries[0].Stamp)) == 0) {
 		m.overdue = nil
 	}
 }
 
 // yieldProvisional yields the overdue notices after cursor, which has seen every committed event.
-func (m *Mailbox) yieldProvisional(cursor Cursor, yield func(Item) bool) {
+func (m *View) yieldProvisional(cursor Cursor, yield func(Item) bool) {
 	cursor.Notices.RaiseTo(cursor.Events)
 	entries, receipts := m.GetEntriesAfter(cursor.Notices), m.getOverdueReceiptsAfter(cursor.Notices)
 	for len(receipts) > 0 || len(entries) > 0 && !m.Visible.Notices.Less(entries[0].Stamp) {

@@ -86,13 +86,13 @@ func (r *Receiver) ReceiveMessage(now clock.Instant, from *Source, attempt *prot
 // recordKeyRetention stores the sender's retention if it is the pair's shortest. It returns false if the log has no space.
 func (r *Receiver) recordKeyRetention(now clock.Instant, pair *dedup.Pair, keyRetention time.Duration) bool {
 	missingSeconds := uint32(protocol.MaxKeyRetention/time.Second - keyRetention/time.Second)
-	if missingSeconds <= pair.MissingRetentionSeconds {
+	if missingSeconds <= pair.MissingRetentionSeconds() {
 		return true
 	}
 	if !r.hasSpaceInLog(now) {
 		return false
 	}
-	change := dedup.State{Lineage: pair.Lineage, MissingRetentionSeconds: missingSeconds}
+	change := dedup.State{Lineage: pair.Lineage(), MissingRetentionSeconds: missingSeconds}
 	r.appendPairChange(now, record.KindPair, pair, &change)
 	return true
 }
@@ -115,8 +115,8 @@ func (r *Receiver) sendVerdict(now clock.Instant, from *Source, pair *dedup.Pair
 		}
 	}
 	var watermark protocol.Sequence
-	if subject.Lineage == pair.Lineage {
-		watermark = pair.Watermark
+	if subject.Lineage == pair.Lineage() {
+		watermark = pair.Watermark()
 	}
 	r.replier.queueAnswer(now, from, watermark, answer)
 }
@@ -141,14 +141,14 @@ func (r *Receiver) decideMessage(now clock.Instant, from *Source, pair *dedup.Pa
 		return refusal
 	case verdict == protocol.VerdictBarred:
 		r.counters.barred.Increment()
-	case !pair.Watermark.Less(attempt.Sequence):
+	case !pair.Watermark().Less(attempt.Sequence):
 		r.counters.duplicate.Increment()
 	case verdict == 0 && r.mayRepeatFormerArrival(from, &attempt.Descriptor):
 		r.counters.forgotten.Increment()
 		return protocol.VerdictLost
 	case pair.IsFenced(attempt):
 		return protocol.VerdictFenced
-	case pair.Watermark.Less(attempt.Previous):
+	case pair.Watermark().Less(attempt.Previous):
 		return r.holdEarly(now, from, pair, attempt)
 	case !r.hasSpaceForPair(now, pair, attempt.Floor):
 		return protocol.VerdictBusy
@@ -201,7 +201,7 @@ func (r *Receiver) findRefusal(from *Source, attempt *protocol.Message) (protoco
 // sender has no other message.
 func (r *Receiver) refusePossibleRepetition(now clock.Instant, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
 	preceding := protocol.Sequence{Incarnation: attempt.Sequence.Incarnation, Counter: max(attempt.Sequence.Counter, 1) - 1}
-	if pair.Watermark.Less(preceding) && !pair.Watermark.Less(attempt.Previous) && !pair.IsFenced(attempt) && r.log.HasFreeSpace() {
+	if pair.Watermark().Less(preceding) && !pair.Watermark().Less(attempt.Previous) && !pair.IsFenced(attempt) && r.log.HasFreeSpace() {
 		r.ChangePair(now, pair, &attempt.Descriptor, dedup.State{Watermark: preceding, Floor: attempt.Floor})
 	}
 	r.counters.forgotten.Increment()
@@ -227,7 +227,7 @@ func (r *Receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descript
 	if verdict != protocol.VerdictDelivered && (isCreatedAfter(recipient, descriptor) || r.state.Pairs().MayRepeatUnsavedSend(now, r.wall(now), pair, descriptor, followsKeyExpiry)) {
 		return protocol.VerdictForgotten
 	}
-	if verdict == protocol.VerdictBarred && pair.Newest.Less(descriptor.SavedAt) {
+	if verdict == protocol.VerdictBarred && pair.Newest().Less(descriptor.SavedAt) {
 		// The horizon must go on barring the message after the pair is dropped.
 		r.ChangePair(now, pair, descriptor, dedup.State{})
 	}
@@ -249,7 +249,7 @@ func (r *Receiver) hasSpaceForPair(now clock.Instant, pair *dedup.Pair, floor pr
 	}
 	// The floor releases only the IDs of its own incarnation.
 	releasedCount := pair.CountAcceptedFrom(protocol.Sequence{Incarnation: floor.Incarnation}) - pair.CountAcceptedFrom(floor)
-	ownCount := len(pair.Accepted) - releasedCount
+	ownCount := pair.AcceptedCount() - releasedCount
 	if pair.CountAcceptedFrom(floor) >= MaxAcceptedPerPair || ownCount >= 4*MaxAcceptedPerPair ||
 		admission.ExceedsShare(ownCount, r.state.Pairs().AcceptedCount()-releasedCount, 2*r.limits.Pairs) {
 		r.counters.pairsFull.Increment()
@@ -290,8 +290,8 @@ func (r *Receiver) appendPairChange(now clock.Instant, kind record.Kind, pair *d
 // rewindPair lowers the watermark to just below the sender's oldest pending message, if attempt names it as
 // forged. A replay changes nothing: only a message that was saved after SeenAt can reach that watermark again.
 func (r *Receiver) rewindPair(now clock.Instant, pair *dedup.Pair, attempt *protocol.Message) {
-	isCurrent := attempt.Lineage == pair.Lineage && attempt.Forgery.Watermark == pair.Watermark && !attempt.Forgery.SeenAt.Less(pair.Newest)
-	if !isCurrent || !attempt.Previous.IsZero() || !attempt.Sequence.Less(pair.Watermark) || !r.log.HasFreeSpace() {
+	isCurrent := attempt.Lineage == pair.Lineage() && attempt.Forgery.Watermark == pair.Watermark() && !attempt.Forgery.SeenAt.Less(pair.Newest())
+	if !isCurrent || !attempt.Previous.IsZero() || !attempt.Sequence.Less(pair.Watermark()) || !r.log.HasFreeSpace() {
 		return
 	}
 	rewound := dedup.State{Watermark: attempt.Sequence, Floor: attempt.Origin}

@@ -33,7 +33,7 @@ func (r *Receiver) ReceiveCancels(now clock.Instant, from *Source, kind protocol
 		if verdict == 0 {
 			change := dedup.State{Watermark: cancelled.Sequence}
 			if kind == protocol.KindSelectiveCancel {
-				if len(pair.Accepted) >= maxTombstonesPerPair || !r.hasSpaceForPair(now, pair, pair.Floor) {
+				if pair.AcceptedCount() >= maxTombstonesPerPair || !r.hasSpaceForPair(now, pair, pair.Floor()) {
 					break
 				}
 				change = dedup.State{Accepted: []dedup.Accepted{dedup.NewTombstone(cancelled)}}
@@ -52,11 +52,11 @@ func (r *Receiver) ReceiveFence(now clock.Instant, from *Source, oldest *protoco
 	if pair == nil || r.classifyMessage(now, pair, oldest, false) != 0 || r.isInGap(from, oldest) {
 		return
 	}
-	if pair.Fence.Less(oldest.Sequence) && r.log.HasFreeSpace() {
+	if pair.Fence().Less(oldest.Sequence) && r.log.HasFreeSpace() {
 		r.early.dropQueue(pair.Key)
 		r.ChangePair(now, pair, oldest, dedup.State{Fence: oldest.Sequence})
 	}
-	if pair.Fence == oldest.Sequence {
+	if pair.Fence() == oldest.Sequence {
 		r.sendVerdict(now, from, pair, oldest, 0, protocol.VerdictFenceSet)
 	}
 }

@@ -93,7 +93,7 @@ func (r *Receiver) drainEarly(now clock.Instant, pair *dedup.Pair) {
 	if box.order.Len() == 0 {
 		return
 	}
-	for queue := box.queues[pair.Key]; queue != nil && len(queue.messages) > 0 && !pair.Watermark.Less(queue.messages[0].attempt.Previous); {
+	for queue := box.queues[pair.Key]; queue != nil && len(queue.messages) > 0 && !pair.Watermark().Less(queue.messages[0].attempt.Previous); {
 		next := box.popMessage(queue)
 		r.answerMessage(now, &next.from, pair, &next.attempt)
 	}

@@ -35,5 +35,5 @@ func (r *Receiver) refusesSender(from *Source) bool {
 // exceedsStrangerQuota reads the follow graph only for a pair that has reached the quota.
 func (r *Receiver) exceedsStrangerQuota(from *Source, pair *dedup.Pair) bool {
 	quota := cmp.Or(int64(from.recipient.Policy().StrangerQuota), int64(r.limits.StrangerMessages))
-	return int64(pair.UnreadCount) >= quota && r.isStranger(from)
+	return int64(pair.UnreadCount()) >= quota && r.isStranger(from)
 }

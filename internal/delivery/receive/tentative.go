@@ -166,13 +166,13 @@ func (r *Receiver) shouldLog(now clock.Instant, from *Source, pair *dedup.Pair, 
 // isPlainArrival reports whether decideMessage would simply accept attempt, once the pair's logged messages are confirmed.
 func (r *Receiver) isPlainArrival(now clock.Instant, from *Source, pair *dedup.Pair, attempt *protocol.Message) bool {
 	pair.UnifyLineage(&attempt.Descriptor)
-	isInOrder := !pair.Watermark.Less(attempt.Previous)
+	isInOrder := !pair.Watermark().Less(attempt.Previous)
 	if latest := r.tentatives.latestOfPair[pair.Key]; latest != nil {
 		isInOrder = attempt.Previous == latest.attempt.Sequence && attempt.Previous.Incarnation == attempt.Sequence.Incarnation && attempt.Lineage == latest.attempt.Lineage
 	}
 	refusal, _ := r.findRefusal(from, attempt)
 	return isInOrder && refusal == 0 && attempt.Forgery == nil && !pair.IsReplacedBy(&attempt.Descriptor) && !pair.IsFenced(attempt) &&
-		pair.Watermark.Less(attempt.Sequence) && !r.isInGap(from, &attempt.Descriptor) && r.classifyMessage(now, pair, &attempt.Descriptor, attempt.FollowsKeyExpiry) == 0 &&
+		pair.Watermark().Less(attempt.Sequence) && !r.isInGap(from, &attempt.Descriptor) && r.classifyMessage(now, pair, &attempt.Descriptor, attempt.FollowsKeyExpiry) == 0 &&
 		r.hasSpaceForPair(now, pair, attempt.Floor) && !r.exceedsStrangerQuota(from, pair) && !r.host.IsMailboxFull(from.recipient, pair, len(attempt.Content))
 }
 

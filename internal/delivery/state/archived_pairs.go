@@ -119,7 +119,7 @@ func (s *State) applyEvictions(evictions []record.Eviction) {
 		case pair == nil:
 		case eviction.IsPartial:
 			s.pairs.DropFingerprintsThrough(pair, eviction.LastFingerprint)
-		case pair.UnreadBytes == 0:
+		case pair.UnreadBytes() == 0:
 			s.pairs.RemovePair(pair)
 		}
 	}
@@ -150,9 +150,9 @@ type PairSelection struct {
 // slots and the pages of its account, so those must not change.
 func (s *State) PlanEviction(pair *dedup.Pair, selection PairSelection) (planned record.Eviction, isSelected bool) {
 	fingerprints := pair.GetReleased().Fingerprints
-	planned.IsPartial = pair.UnreadBytes > 0 || pair.HasAutoRetry || pair.HasTimedOut || s.pairs.GetLastUse(pair) > selection.IdleSince
-	if pair.Slot == 0 || planned.IsPartial && len(fingerprints) < minArchivedFingerprints || len(pair.Accepted) > record.MaxArchivedAccepted ||
-		pair.Newest.Epoch > selection.Cutoff.Epoch || pair.Newest.UnixMicro >= selection.Cutoff.UnixMicro || s.isExported(pair) {
+	planned.IsPartial = pair.UnreadBytes() > 0 || pair.HasAutoRetry() || pair.HasTimedOut || s.pairs.GetLastUse(pair) > selection.IdleSince
+	if pair.Slot == 0 || planned.IsPartial && len(fingerprints) < minArchivedFingerprints || pair.AcceptedCount() > record.MaxArchivedAccepted ||
+		pair.Newest().Epoch > selection.Cutoff.Epoch || pair.Newest().UnixMicro >= selection.Cutoff.UnixMicro || s.isExported(pair) {
 		return planned, false
 	}
 	if planned.PairName = s.GetPairName(pair); len(fingerprints) > 0 {

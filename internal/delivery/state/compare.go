@@ -186,16 +186,15 @@ func (s *State) listPairs() map[record.PairName]*dedup.Pair {
 
 // describePair returns what decides on a message from the pair's floor on. pair is nil if it is not in memory.
 func (c *comparison) describePair(s *State, name record.PairName, pair *dedup.Pair) (described dedup.State) {
-	if pair == nil {
-		var archived record.ArchivedPair
-		if exists, err := s.FindArchivedPair(0, name, c.read, &archived); !exists {
-			c.checkEqual(name, "error of the archive", err, nil)
-			return described
-		}
-		pair = &dedup.Pair{State: archived.State}
+	var archived record.ArchivedPair
+	if pair != nil {
+		described = pair.GetState()
+	} else if exists, err := s.FindArchivedPair(0, name, c.read, &archived); exists {
+		described = archived.State
+	} else {
+		c.checkEqual(name, "error of the archive", err, nil)
 	}
-	described = pair.State
-	described.Accepted = slices.Clone(pair.Accepted[len(pair.Accepted)-pair.CountAcceptedFrom(pair.Floor):])
+	described.Accepted = slices.DeleteFunc(slices.Clone(described.Accepted), func(accepted dedup.Accepted) bool { return accepted.Sequence.Less(described.Floor) })
 	for index := range described.Accepted {
 		described.Accepted[index].KeyValidUntil = 0 // volatile
 	}
@@ -254,8 +253,8 @@ func (c *comparison) checkDerivedState(name string, s *State) {
 		c.addDifference("%s totals are %v, %+v and %d events, expected %v, %+v and %d", name, s.TotalUsage(), s.counts, s.eventCount, total, counts, eventCount)
 	}
 	for slot := dedup.Slot(1); slot < s.pairs.SlotLimit(); slot++ {
-		if pair := s.pairs.At(slot); pair.UnreadBytes != unreadBytes[slot] {
-			c.addDifference("%s pair from %v has %d unread bytes, expected %d", name, pair.Sender, pair.UnreadBytes, unreadBytes[slot])
+		if pair := s.pairs.At(slot); pair.UnreadBytes() != unreadBytes[slot] {
+			c.addDifference("%s pair from %v has %d unread bytes, expected %d", name, pair.Sender, pair.UnreadBytes(), unreadBytes[slot])
 		}
 	}
 }

@@ -17,12 +17,11 @@ func (a *Account) GetEntriesAfter(stamp protocol.Sequence) []mailbox.Entry {
 	return a.data.mailbox.GetEntriesAfter(stamp)
 }
 
-// Mailbox returns the account's events for reading. The caller decides which are visible, which is volatile, but only
-// Apply adds and frees them.
-func (a *Account) Mailbox() *mailbox.Mailbox { return &a.getData().mailbox }
+// Mailbox returns the account's events for reading. The caller decides which are visible, which is volatile.
+func (a *Account) Mailbox() *mailbox.View { return &a.getData().mailbox.View }
 
 // Freed returns the stamp up to which the events are deleted.
-func (a *Account) Freed() protocol.Sequence { return a.data.mailbox.Freed }
+func (a *Account) Freed() protocol.Sequence { return a.data.mailbox.Freed() }
 
 // EventCount returns the number of events in all mailboxes.
 func (s *State) EventCount() int { return s.eventCount }
@@ -92,7 +91,7 @@ func (s *State) NewEventReference(entry mailbox.Entry) record.EventReference {
 // freeEntries deletes the events up to freed, for good: a later copy of one is ignored.
 func (s *State) freeEntries(owner *Account, freed protocol.Sequence) {
 	if owner.Freed().Less(freed) {
-		owner.Mailbox().FreeThrough(freed, func(entry mailbox.Entry) {
+		owner.getData().mailbox.FreeThrough(freed, func(entry mailbox.Entry) {
 			if s.chargeEntry(owner, entry, -1); entry.Class == mailbox.ClassTentative {
 				delete(s.tentative, TentativeMessage{owner, entry.Stamp})
 			}

@@ -50,9 +50,7 @@ func (s *State) charge(owner *Account, class quota.Class, byteCount int64) {
 func (s *State) chargeEntry(owner *Account, entry mailbox.Entry, sign int) {
 	charge := int64(sign) * ComputeCharge(int(entry.Size))
 	if entry.Pair != 0 {
-		pair := s.pairs.At(entry.Pair)
-		pair.UnreadBytes += charge
-		pair.UnreadCount += int32(sign)
+		s.pairs.ChargePair(entry.Pair, sign, charge)
 	}
 	s.eventCount += sign
 	s.charge(owner, classifyEntry(entry), charge)

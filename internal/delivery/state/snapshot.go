@@ -33,7 +33,7 @@ func (s *State) EmitShards(emit Emit) {
 
 // EmitPair restates pair for an export, in part, which is scratch space. It adds to what earlier records of the export say.
 func (s *State) EmitPair(pair *dedup.Pair, part *record.Record, emit Emit) {
-	emitExportedPair(s.GetPairName(pair), &dedup.Snapshot{State: pair.State, Released: pair.GetReleased()}, part, emit)
+	emitExportedPair(s.GetPairName(pair), &dedup.Snapshot{State: pair.GetState(), Released: pair.GetReleased()}, part, emit)
 }
 
 func emitExportedPair(name record.PairName, pair *dedup.Snapshot, part *record.Record, emit Emit) {
@@ -46,7 +46,7 @@ func emitExportedPair(name record.PairName, pair *dedup.Snapshot, part *record.R
 
 // RelocatePair restates pair with its ages, in part, which is scratch space. emit appends the records from position on.
 func (s *State) RelocatePair(now clock.Instant, pair *dedup.Pair, position store.Position, part *record.Record, emit Emit) {
-	pair.Position = position
+	s.pairs.RelocatePair(pair, position)
 	snapshot := s.pairs.TakeSnapshot(now, pair)
 	emitPairState(record.KindAgedPair, s.GetPairName(pair), &snapshot, part, emit)
 	part.Kind, part.Released = record.KindReleased, record.Released{Released: snapshot.Released}
@@ -68,7 +68,7 @@ func emitPairState(kind record.Kind, name record.PairName, pair *dedup.Snapshot,
 
 // NewHomeRecord restates the account's home and its logged credentials.
 func (a *Account) NewHomeRecord() *record.Record {
-	home := &record.Record{Kind: record.KindHome, Account: a.id, Home: a.home, Freed: a.data.mailbox.Freed}
+	home := &record.Record{Kind: record.KindHome, Account: a.id, Home: a.home, Freed: a.data.mailbox.Freed()}
 	if a.hasLoggedCredentials {
 		home.Credentials = &record.Credentials{Keys: a.keys, InitialTokens: a.initialTokens, Handle: a.handle, Departures: a.data.departures}
 	}
@@ -151,7 +151,7 @@ func (a *Account) emitOwnerSettings(leavesRelay bool, emit Emit) {
 
 func (a *Account) emitClientSettings(tokens []record.Token, blockedIn map[identity.AccountID]protocol.Incarnation, emit Emit) {
 	for _, token := range tokens {
-		emit(&record.Record{Kind: record.KindToken, Account: a.id, Token: token, Freed: a.data.mailbox.Freed})
+		emit(&record.Record{Kind: record.KindToken, Account: a.id, Token: token, Freed: a.data.mailbox.Freed()})
 	}
 	block := record.Record{Kind: record.KindBlock, Account: a.id, Blocked: true}
 	for _, peer := range a.data.blocked {

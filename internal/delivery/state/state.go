@@ -106,9 +106,11 @@ func (s *State) Accounts() []*Account { return s.accounts }
 // HostedCount returns the number of accounts that have a key.
 func (s *State) HostedCount() int { return s.hostedCount }
 
-// Pairs returns what the recipients remember of their senders. The caller may look pairs up, add empty ones and
-// sweep idle ones, but only Apply changes a dedup.State.
-func (s *State) Pairs() *dedup.Table { return s.pairs }
+// Pairs returns what the recipients remember of their senders, as far as it is in memory.
+func (s *State) Pairs() *dedup.View { return &s.pairs.View }
+
+// RelayGaps returns the gaps that apply to every recipient.
+func (s *State) RelayGaps() dedup.Gaps { return s.pairs.Gaps }
 
 // NotifiedGeneration returns the latest data loss that the accounts have been told of.
 func (s *State) NotifiedGeneration() uint64 { return s.notifiedGeneration }

@@ -35,8 +35,8 @@ func (s *State) resolveTentative(resolution *record.Record) {
 	}
 	delete(s.tentative, name)
 	if resolution.Kind == record.KindConfirmation {
-		name.Recipient.Mailbox().Confirm(name.Stamp)
+		name.Recipient.data.mailbox.Confirm(name.Stamp)
 	} else {
-		s.chargeEntry(name.Recipient, name.Recipient.Mailbox().Discard(name.Stamp), -1)
+		s.chargeEntry(name.Recipient, name.Recipient.data.mailbox.Discard(name.Stamp), -1)
 	}
 }
