@@ -219,7 +219,8 @@ func (m *monitor) sampleResources(ctx context.Context) {
 		m.update(func(s *ShardSummary) { s.Resources = append(s.Resources, sample) })
 		if offset >= nextProgress {
 			nextProgress = offset + progressInterval
-			m.run.reportProgress("%4d s: %d messages pending, relays use %.1f cores and %.0f MiB", sample.Second, sample.Pending, sample.RelayCores, sample.PrivateMiB)
+			m.run.reportProgress("%4d s: %d messages pending, relays use %.1f cores and %.0f MiB, the largest %.0f MiB",
+				sample.Second, sample.Pending, sample.RelayCores, sample.PrivateMiB, sample.MaxPrivateMiB)
 		}
 	}
 }
