@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// maxRunEntries of the history fit archive.MaxRunBytes, whatever their epochs and attempts. A shard at its peak then has 60 runs.
-	maxRunEntries = archive.MaxRunBytes / 50
+	// maxRunEntries of the history make 150 runs on a shard at its peak. With more entries, each checkpoint restates more of
+	// them; with more runs, an export reads more pages.
+	maxRunEntries = 1 << 17
 	// A run takes at most this part of the log's capacity, because a trim must have space to copy it whole.
 	runCapacityDivisor = 128
 	// A pair stays in memory for minPairIdleTime after its last use, which covers its requests in flight.
@@ -72,7 +73,7 @@ func (c *compactor) planHistoryRun() (planned *archival, byteCount int64) {
 	if history.ResidentCount() <= min(c.Limits.HistoryMessages, maxRunEntries) {
 		return nil, 0
 	}
-	entryCount := min(history.ResidentCount(), maxRunEntries*(c.getMaxRunBytes()>>10)/(archive.MaxRunBytes>>10))
+	entryCount := min(history.ResidentCount(), maxRunEntries, c.getMaxRunBytes()/historyEntrySize)
 	end, replacesBefore := history.PlanRun(entryCount)
 	if replacesBefore == 0 {
 		return nil, 0
@@ -113,6 +114,7 @@ func (c *compactor) planPairRun(now clock.Instant) (planned *archival, byteCount
 		if slot++; slot >= pairs.SlotLimit() || a.builder.Size() > maxBytes {
 			return true
 		}
+		c.State.PrefetchSlots(slot)
 		a.collectPair(now, pairs.At(slot))
 		return false
 	}

@@ -25,8 +25,9 @@ type pass struct {
 	isCheckpoint bool
 	done         func(now clock.Instant, end store.Position) // end follows the pass's records
 
-	now  clock.Instant // of the present step
-	emit state.Emit
+	now     clock.Instant // of the present step
+	emit    state.Emit
+	setting record.Record // scratch space
 
 	// The position of the walk.
 	phase         passPhase
@@ -70,8 +71,10 @@ func (p *pass) runItem(now clock.Instant) (isDone bool, err error) {
 	firstChunk, endChunk := p.State.History().GetChunkRange()
 	switch {
 	case p.phase == phaseAccounts && p.index < uint64(len(p.State.Accounts())):
+		p.State.PrefetchSettings(int(p.index))
 		return false, p.restateAccount(p.GetAccount(int(p.index)))
 	case p.phase == phasePairs && p.index+1 < uint64(p.State.Pairs().SlotLimit()):
+		p.State.PrefetchSlots(dedup.Slot(p.index + 1))
 		if pair := p.State.Pairs().At(dedup.Slot(p.index + 1)); pair.Slot != 0 && pair.Position() < p.mark {
 			p.State.RelocatePair(now, pair, p.Log.End(), &p.Buffers.Emitted, p.emit)
 		}
@@ -116,7 +119,7 @@ func (p *pass) restateAccount(owner *core.Account) (err error) {
 	}
 	if owner.SettingsPosition() < p.mark {
 		owner.RelocateSettings(p.Log.End())
-		owner.EmitSettings(p.emit)
+		owner.EmitSettings(&p.setting, p.emit)
 	}
 	if owner.SettingsPosition() != state.NoPosition {
 		p.measuredBytes += owner.EstimateSettingsBytes()

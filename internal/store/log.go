@@ -56,6 +56,7 @@ type Log struct {
 	cache              window        // the last range that was read from the disk
 	lastLoad           atomic.Uint64 // one more than the position of the load that ran last; see FindLoad
 
+	lastProbe Position // one more than the start of the range that FindEntryLoad has found loaded since the last Advance
 	readAhead readAhead
 	scrubber  scrubber
 	summary   summaryState
@@ -172,7 +173,7 @@ func (l *Log) Reset(start Position) {
 
 // Advance starts the disk operations that are due.
 func (l *Log) Advance(now clock.Instant) {
-	l.hasWork = false
+	l.hasWork, l.lastProbe = false, 0
 	if l.err != nil {
 		return
 	}

@@ -106,6 +106,7 @@ func (l *Log) FindEntryLoad(from, to Position) (load func()) {
 		return nil
 	}
 	if load = l.findRangeLoad(from, max(to, from+minReadSize)); load == nil {
+		l.lastProbe = from + 1
 		return nil
 	}
 	return joinLoads([]func(){load, func() { l.lastLoad.Store(uint64(from) + 1) }})
@@ -162,6 +163,9 @@ func (l *Log) AwaitLoad(position Position) (isLoaded bool) {
 
 // AwaitEntryLoad is disk.File.AwaitLoad for the Read of an entry that lies within [from, to).
 func (l *Log) AwaitEntryLoad(from, to Position) (isLoaded bool) {
+	if l.lastProbe == from+1 {
+		return true
+	}
 	for part := range l.iterateFileRanges(from, max(to, from+minReadSize)) {
 		if !part.file.AwaitLoad(part.offset, part.size) {
 			return false

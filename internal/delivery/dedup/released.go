@@ -8,6 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 )
 
 // maxReleasedPerPair covers all messages that a pair can have pending, whose sends may be unanswered.
@@ -51,6 +52,9 @@ func (p *Pair) GetReleased() Released {
 	}
 	return p.released.Released
 }
+
+// PrefetchReleased loads what GetReleased reads into the processor's cache.
+func (p *Pair) PrefetchReleased() { prefetch.Object(p.released) }
 
 // ReleasedCount returns the number of fingerprints of all pairs.
 func (t *View) ReleasedCount() int { return t.releasedCount }

@@ -73,7 +73,7 @@ func (s *State) describeRelay() string {
 
 // describeSettings is the canonical description of an account's settings: the sorted records that restate them.
 func (s *State) describeSettings(owner *Account) (facts []string) {
-	owner.EmitSettings(func(setting *record.Record) {
+	owner.EmitSettings(&record.Record{}, func(setting *record.Record) {
 		facts = append(facts, fmt.Sprintf("kind %d: %x", setting.Kind, setting.Append(nil)))
 	})
 	for _, token := range owner.data.tokens {

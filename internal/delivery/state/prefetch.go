@@ -39,3 +39,31 @@ func (s *State) PrefetchRecords(records []record.Record, owners []*Account) {
 		}
 	}
 }
+
+// lookahead is how many items ahead of a walk each level of pointers is loaded.
+const lookahead = 4
+
+// PrefetchSettings precedes the EmitSettings of the account at index, in a walk over all accounts.
+func (s *State) PrefetchSettings(index int) {
+	if index+3*lookahead >= len(s.accounts) {
+		return
+	}
+	prefetch.Object(s.accounts[index+3*lookahead])
+	second := s.accounts[index+2*lookahead]
+	second.PrefetchData()
+	prefetch.Object(second.inlineKeys[0])
+	s.accounts[index+lookahead].PrefetchTokensAndEvents()
+}
+
+// PrefetchSlots precedes a restatement of the pair in slot, in a walk over all slots.
+func (s *State) PrefetchSlots(slot dedup.Slot) {
+	if slot+3*lookahead >= s.pairs.SlotLimit() {
+		return
+	}
+	prefetch.Object(s.pairs.At(slot + 3*lookahead))
+	if second := s.pairs.At(slot + 2*lookahead); second.Slot != 0 {
+		second.PrefetchReleased()
+		prefetch.Object(&s.accounts[second.Recipient].id)
+	}
+	prefetch.Slice(s.pairs.At(slot + lookahead).GetReleased().Fingerprints)
+}

@@ -67,18 +67,21 @@ func emitPairState(kind record.Kind, name record.PairName, pair *dedup.Snapshot,
 }
 
 // NewHomeRecord restates the account's home and its logged credentials.
-func (a *Account) NewHomeRecord() *record.Record {
-	home := &record.Record{Kind: record.KindHome, Account: a.id, Home: a.home, Freed: a.data.mailbox.Freed()}
+func (a *Account) NewHomeRecord() *record.Record { return a.fillHomeRecord(&record.Record{}) }
+
+func (a *Account) fillHomeRecord(home *record.Record) *record.Record {
+	*home = record.Record{Kind: record.KindHome, Account: a.id, Home: a.home, Freed: a.data.mailbox.Freed()}
 	if a.hasLoggedCredentials {
 		home.Credentials = &record.Credentials{Keys: a.keys, InitialTokens: a.initialTokens, Handle: a.handle, Departures: a.data.departures}
 	}
 	return home
 }
 
-// EmitSettings restates all of the account except its events, messages, pairs and history.
-func (a *Account) EmitSettings(emit Emit) {
+// EmitSettings restates all of the account except its events, messages, pairs and history. scratch holds the records
+// that every account has.
+func (a *Account) EmitSettings(scratch *record.Record, emit Emit) {
 	data := a.data
-	emit(a.NewHomeRecord())
+	emit(a.fillHomeRecord(scratch))
 	if data.gaps != (dedup.Gaps{}) {
 		emit(&record.Record{Kind: record.KindGaps, Account: a.id, Gaps: data.gaps})
 	}
@@ -95,7 +98,7 @@ func (a *Account) EmitSettings(emit Emit) {
 		emit(&record.Record{Kind: record.KindQuarantine, Account: a.id, Quarantine: entry})
 	}
 	a.emitOwnerSettings(false, emit)
-	a.emitClientSettings(data.tokens, data.blockedIn, emit)
+	a.emitClientSettings(data.tokens, data.blockedIn, scratch, emit)
 	a.emitResets(emit)
 }
 
@@ -130,7 +133,7 @@ func (a *Account) EmitExportedSettings(leavesRelay bool, emit Emit) {
 		}
 	}
 	a.emitOwnerSettings(leavesRelay, emit)
-	a.emitClientSettings(tokens, nil, emit)
+	a.emitClientSettings(tokens, nil, &record.Record{}, emit)
 }
 
 func (a *Account) emitOwnerSettings(leavesRelay bool, emit Emit) {
@@ -149,14 +152,14 @@ func (a *Account) emitOwnerSettings(leavesRelay bool, emit Emit) {
 	}
 }
 
-func (a *Account) emitClientSettings(tokens []record.Token, blockedIn map[identity.AccountID]protocol.Incarnation, emit Emit) {
+func (a *Account) emitClientSettings(tokens []record.Token, blockedIn map[identity.AccountID]protocol.Incarnation, scratch *record.Record, emit Emit) {
 	for _, token := range tokens {
-		emit(&record.Record{Kind: record.KindToken, Account: a.id, Token: token, Freed: a.data.mailbox.Freed()})
+		*scratch = record.Record{Kind: record.KindToken, Account: a.id, Token: token, Freed: a.data.mailbox.Freed()}
+		emit(scratch)
 	}
-	block := record.Record{Kind: record.KindBlock, Account: a.id, Blocked: true}
 	for _, peer := range a.data.blocked {
-		block.Peer, block.BlockedIn = peer, blockedIn[peer]
-		emit(&block)
+		*scratch = record.Record{Kind: record.KindBlock, Account: a.id, Peer: peer, Blocked: true, BlockedIn: blockedIn[peer]}
+		emit(scratch)
 	}
 	for stamps := range slices.Chunk(a.data.mergedStamps, record.MaxAccepted) {
 		emit(&record.Record{Kind: record.KindMergedStamps, Account: a.id, MergedStamps: stamps})
