@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 )
 
 // runPublisherCommand runs a command line with --json and returns its result.
@@ -137,4 +139,56 @@ func TestPublisherRevisesASnapshotAndGivesANewBaseALongLead(t *testing.T) {
 			t.Errorf("--previous %s gave error %v", previous, err)
 		}
 	}
+}
+
+// importTree imports 50 accounts and newcomers.
+func importTree(t *testing.T, flags string, newcomers ...string) {
+	follows := formatFollows("%s,%s", "a")
+	for _, newcomer := range newcomers {
+		follows += newcomer + ",a0\n"
+	}
+	if _, err := importTables(t, tables{follows: follows}, flags); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNewBaseGetsItsLeadTimeAlthoughARevisionFollowedItsImport(t *testing.T) {
+	const previous, sign = "--previous graph.snapshot", "epoch sign --snapshot graph.snapshot"
+	createRecords(t)
+	importTree(t, "")
+	mustRunCommand(t, sign)
+	importTree(t, previous, "first")
+	mustRunCommand(t, sign)
+	importTree(t, "", "first", "second")
+	importTree(t, previous, "first", "second", "third")
+	signedAt := time.Now()
+	if activatesAt, err := time.Parse(time.RFC3339, mustRunCommand(t, sign)["activates_at"].(string)); err != nil || activatesAt.Sub(signedAt) < 29*time.Minute {
+		t.Errorf("the epoch activates at %v with the error %v, expected 30 minutes after %v", activatesAt, err, signedAt)
+	}
+}
+
+func TestCosignerWithoutItsLedgerSignsNoSecondManifestOfANumber(t *testing.T) {
+	t.Chdir(t.TempDir())
+	var keys []string
+	for index := range 3 {
+		keys = append(keys, mustRunCommand(t, fmt.Sprintf("network keygen --out %d.key", index))["public_key"].(string))
+	}
+	mustRunCommand(t, "network init --name test --test --bootstrap relay.invalid:7400 --publisher "+strings.Join(keys, ","))
+	const sign = "epoch sign --snapshot graph.snapshot --key "
+	for index, commands := range [][]string{{"0.key --out 1.json", "1.key 1.json", "2.key 1.json"}, {"0.key --out first.json", "1.key first.json"}, {"2.key --out second.json"}} {
+		importTree(t, "", fmt.Sprint("newcomer", index))
+		for _, command := range commands {
+			mustRunCommand(t, sign+command)
+		}
+	}
+	if err := os.Remove("1.key.ledger"); err != nil {
+		t.Fatal(err)
+	}
+	for _, command := range []string{"1.key second.json", "1.key second.json --previous first.json"} {
+		if _, err := runPublisherCommand(t, sign+command); err == nil {
+			t.Fatalf("%q has signed another epoch 2", command)
+		}
+	}
+	mustRunCommand(t, sign+"2.key --previous first.json --out 3.json")
+	mustRunCommand(t, sign+"1.key 3.json --previous first.json")
 }

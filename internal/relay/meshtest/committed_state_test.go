@@ -4,6 +4,7 @@ package meshtest
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -101,5 +102,102 @@ func TestCreationWithoutAReplicaIsRefusedOrSurvivesTheDisk(t *testing.T) {
 		if accounts := home.ListAccounts(); creationError == nil && len(accounts) != 2 {
 			t.Errorf("the creation succeeded, and after the restore the accounts are %v", accounts)
 		}
+	})
+}
+
+func TestKeyOfAStoppedRelayIsRefusedUntilForcedAndThenCommitted(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, _ := mesh.Start(4)
+		home := relays[3]
+		keys := home.Keys.BackUp()
+		if home.Stop(); relaytest.GetError(home.RunCommand("account", "create", "carol")) == nil {
+			t.Fatal("a stopped relay has confirmed a key without --force")
+		}
+		relaytest.Must(home.RunCommand("account", "create", "carol", "--force"))
+		home.Restart()
+		relaytest.Must(home.RunCommand("account", "enrolment", "carol"))
+		restoreKeys(home, keys)
+		home.WaitUntilReady()
+		expectListed(home, "carol")
+	})
+}
+
+func TestUnlistedAccountReturnsFromTheLogWithItsHandle(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		relays, _ := mesh.Start(4)
+		home := relays[3]
+		keys := home.Keys.BackUp()
+		home.CreateAccount("carol")
+		restoreKeys(home, keys)
+		home.WaitUntilReady()
+		expectListed(home, "carol")
+		relaytest.Must(home.RunCommand("account", "enrolment", "carol"))
+	})
+}
+
+func TestStatusShowsNoUncommittedCancellation(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		sender, id := users[1], ""
+		relays[3].Stop()
+		for _, body := range []string{"first", "second", "cancelled"} {
+			id = sender.Save(client.Message{To: "user3", Body: body}).ID
+			time.Sleep(4 * time.Second)
+		}
+		mesh.Partition(sender.Home)
+		_, _ = sender.API().CancelMessage(t.Context(), id) // it is not committed
+		if status, _ := sender.API().GetMessageStatus(t.Context(), id); status.Reason == "cancelled" {
+			t.Errorf("the status is %+v, expected no cancellation that the loss of one disk undoes", status)
+		}
+	})
+}
+
+func TestDeliveredStateOutlastsAKill(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(5, "delivery.message_timeout=10s")
+		sender, recipient := users[1], users[2]
+		sender.Deliver(recipient, "probe")
+		time.Sleep(3 * time.Second)
+		recipient.Home.SetRoundTrip(100 * time.Millisecond)
+		id := sender.Send(recipient, "payment").ID
+		for deadline := time.Now().Add(30 * time.Second); sender.GetMessageStatus(id).State != client.StateDelivered && time.Now().Before(deadline); {
+			time.Sleep(500 * time.Microsecond) // under the latency of a write
+		}
+		sender.Home.Kill()
+		recipient.Home.Kill()
+		sender.Home.Restart()
+		if outcomes := sender.WaitForOutcome(id); sender.GetMessageStatus(id).State != client.StateDelivered || outcomes.GetLast().Type != client.EventDelivered {
+			t.Errorf("after the restart the outcomes are %v, expected the delivery", outcomes)
+		}
+	})
+}
+
+func TestDeletionDropsNoPendingSend(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(6)
+		relays[2].Stop()
+		users[1].Save(client.Message{To: "user2", Body: "saved"})
+		_, _ = relays[1].RunCommand("account", "delete", "user1", "--yes") // it may be refused
+		relays[2].Restart()
+		users[2].WaitForBodiesWithin(45*time.Second, "saved")
+	})
+}
+
+func TestRevocationEndsSendOnlySockets(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		const maxStreamCount = 256
+		_, users := mesh.Start(3)
+		device, hasEnded := users[0].AddToken(), make([]atomic.Bool, maxStreamCount)
+		for index := range hasEnded {
+			openSendOnlySocket(t, device, &hasEnded[index])
+		}
+		device.Revoke()
+		time.Sleep(20 * time.Second)
+		for index := range hasEnded {
+			if !hasEnded[index].Load() {
+				t.Fatalf("socket %d of the revoked token is open", index)
+			}
+		}
+		users[0].ExpectBodies()
 	})
 }

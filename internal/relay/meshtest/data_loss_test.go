@@ -6,6 +6,8 @@ package meshtest
 import (
 	"cmp"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -291,5 +293,142 @@ func TestMailboxWithoutItsKeyIsAResidualAccount(t *testing.T) {
 		if status := home.GetStatus(); status.ResidualAccounts != 2 || !home.HasProblem(problem.AccountKeysMissing) {
 			t.Errorf("the status has %d residual accounts and the problems %q, expected one in the quarantine and one without keys", status.ResidualAccounts, status.Problems)
 		}
+	})
+}
+
+func TestRevokedTokenReadsNothingAfterADataLossAndLateMessagesAreMarked(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		account, sender, loss := startBeforeLoss(mesh)
+		sender.Deliver(account, "first")
+		account.Revoke()
+		replicas := loss.acceptLoss()
+		sender.Deliver(account, "second")
+		expectVoidToken(account)
+		account.ReissueToken()
+		expectEvents(account, "", "data_loss", "second")
+		loss.returnTail(replicas)
+		expectEvents(account, "", "data_loss", "second", "first")
+		for _, event := range account.ListEvents() {
+			if event.Recovered != (event.Body == "first") {
+				t.Errorf("the event is %+v, expected only the late message to be marked as recovered", event)
+			}
+		}
+	})
+}
+
+func TestDataLossWithdrawsADenialWhoseRetryMayBeLost(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		sender, recipient, _ := startBeforeLoss(mesh)
+		recipient.Home.Stop()
+		id := sender.Save(client.Message{To: recipient.Handle, Body: "payment", AutoRetry: true}).ID
+		if status := sender.CancelMessage(id); status.Delivery != client.DeliveryNo {
+			t.Fatalf("the status is %+v, expected a denial", status)
+		}
+		recipient.Home.Restart()
+		loss := prepareLogLoss(mesh, sender.Home)
+		sender.RetryMessage(id)
+		recipient.WaitForBodies("payment")
+		loss.acceptLoss()
+		sender.ReissueToken()
+		time.Sleep(10 * time.Second)
+		if status, err := sender.API().GetMessageStatus(t.Context(), id); status.Delivery == client.DeliveryNo {
+			t.Errorf("the status is %+v with the error %v, expected no denial", status, err)
+		}
+	})
+}
+
+func TestRepeatedKeysAddNoCopyAfterALostImportAndARestart(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		home := relays[1]
+		loss := prepareLogLoss(mesh, home)
+		others := mesh.ListRunningRelays(append(home.ListReplicas(), home)...)
+		sender, recipient, keys := users[others[1].Index], users[others[2].Index], []string{"first", "second", "third", "fourth"}
+		export := sender.Export(home)
+		sender.Import(home, export)
+		for _, key := range keys[:3] {
+			deliverWithKey(sender, recipient, key)
+		}
+		loss.acceptLoss()
+		home.Restart()
+		sender.Import(home, export)
+		reissueVoidTokens(sender)
+		for _, key := range keys {
+			sender.WaitForOutcome(sender.Save(client.Message{To: recipient.Handle, Body: key, IdempotencyKey: key}).ID)
+		}
+		expectEvents(recipient, "", keys...)
+	})
+}
+
+// loseRecreation deletes user1, creates it again, and calls prepare. Only its relay's data directory is then rolled back.
+func loseRecreation(mesh *relaytest.Mesh, prepare func(account, correspondent *relaytest.Account)) (account, correspondent *relaytest.Account, returnTail func()) {
+	former, correspondent, loss := startBeforeLoss(mesh)
+	former.Delete()
+	account = recreateAccount(mesh, former, former.Home)
+	loss.keys = account.Home.Keys.BackUp()
+	replicas := account.Home.ListReplicas()
+	prepare(account, correspondent)
+	loss.restoreWithout(replicas...)
+	account.ReissueToken()
+	return account, correspondent, func() { loss.returnTail(replicas) }
+}
+
+func TestAccountWhoseRecreationIsLostReachesItsCorrespondents(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		account, correspondent, _ := loseRecreation(mesh, func(account, correspondent *relaytest.Account) { account.Deliver(correspondent, "before") })
+		correspondent.Deliver(account, "probe")
+		account.DeliverAtOnce(correspondent, "after")
+	})
+}
+
+func TestLateRecreationHidesNoMessageSinceTheLoss(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		account, sender, returnTail := loseRecreation(mesh, func(account, sender *relaytest.Account) {
+			sender.Deliver(account, "earlier")
+			account.Home.Kill()
+			sender.Send(account, "waiting")
+			time.Sleep(11 * time.Second) // an older message counts as a possible repetition
+		})
+		sender.Send(account, "new")
+		account.WaitForBodies("waiting", "new")
+		returnTail()
+		reissueVoidTokens(account)
+		account.ExpectBodies("waiting", "new", "earlier")
+	})
+}
+
+func TestTailOfASecondLossFollowsItsAccountPastAKeptSpool(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		owner, sender, loss := startBeforeLoss(mesh)
+		home := owner.Home
+		owner.Move(sender.Home)
+		loss.returnTail(loss.acceptLoss()[:1]) // the spool is kept until the other replica returns
+		owner.Move(home)
+		loss = prepareLogLoss(mesh, home)
+		sender.Deliver(owner, "late")
+		replicas := loss.acceptLoss()
+		owner.ReissueToken()
+		owner.ExpectBodies()
+		owner.Move(mesh.ListRunningRelays(home)[0])
+		loss.returnTail(replicas)
+		owner.ExpectBodies("late")
+	})
+}
+
+func TestKeptSpoolGivesWayToSends(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		owner, sender, loss := startBeforeLoss(mesh)
+		fillMailbox(sender, owner, 750)
+		owner.AcknowledgeEvents()
+		loss.returnTail(loss.acceptLoss()[:1])
+		owner.ReissueToken()
+		freeBytes := int64(40 << 20) // without the spool, which is more than min_free_bytes
+		for _, path := range relaytest.Must(filepath.Glob(filepath.Join(owner.Home.Data.Path, "log-late.*.segment"))) {
+			freeBytes -= relaytest.Must(os.Stat(path)).Size()
+		}
+		owner.Home.Data.SetFreeBytes(freeBytes)
+		_ = owner.TrySend(sender.Handle, "first") // a write starts the check of the free space
+		time.Sleep(3 * time.Second)
+		owner.Deliver(sender, "second")
 	})
 }

@@ -171,3 +171,53 @@ func TestStatusNamesAWrongClock(t *testing.T) {
 		})
 	})
 }
+
+func TestRewoundUptimeDelaysNoNotice(t *testing.T) {
+	relaytest.RunTable(t, map[string]int{"one peer": 3, "three peers": 5}, func(_ *testing.T, mesh *relaytest.Mesh, relayCount int) {
+		relays, users := mesh.Start(relayCount, "delivery.message_timeout=90s")
+		sender := users[1]
+		relays[2].Kill()
+		deadline := sender.Save(client.Message{To: "user2", Body: "to a stopped relay"}).Deadline
+		sender.Home.Kill()
+		time.Sleep(45 * time.Second)
+		sender.Home.RewindUptime(42 * time.Second)
+		sender.Home.Restart()
+		relaytest.WaitWithin(time.Until(deadline)+5*time.Second, "the sender has a notice", func() bool { return hasNotice(sender) })
+	})
+}
+
+func TestClockSetBackAcrossARestartNeitherDelaysNorHalvesTheTimeout(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(3)
+		relays[2].Kill()
+		users[0].Save(client.Message{To: "user2", Body: "to a stopped relay"})
+		savedAt := time.Now()
+		if time.Sleep(150 * time.Second); hasNotice(users[0]) {
+			t.Fatal("the sender has a notice after 150 s, expected none")
+		}
+		restartWithClockStep(-100*time.Second, relays[0])
+		relaytest.WaitWithin(time.Until(savedAt.Add(300*time.Second)), "the sender has a notice", func() bool { return hasNotice(users[0]) })
+	})
+}
+
+func TestMessageArrivesAndIsSettledAfterAnEarlyNotice(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(5)
+		sender := users[1]
+		relays[2].Stop()
+		time.Sleep(time.Minute) // so that no start waits for it
+		id := sender.Save(client.Message{To: "user2", Body: "waiting"}).ID
+		running := mesh.ListRunningRelays()
+		for _, relay := range running {
+			relay.Reboot()
+		}
+		relays[1].StepClock(-720 * time.Hour)
+		startRelays(running...)
+		time.Sleep(40 * time.Second)
+		relays[2].Start()
+		users[2].WaitForBodiesWithin(time.Minute, "waiting")
+		if outcomes := sender.WaitForFinalOutcome(id); len(outcomes) != 2 || outcomes[0].RetryUntil.IsZero() || outcomes[1].Delivery != client.DeliveryYes {
+			t.Errorf("the outcomes are %v, expected a notice with retry_until and its settlement as delivered", outcomes)
+		}
+	})
+}

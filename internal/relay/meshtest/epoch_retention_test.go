@@ -80,3 +80,18 @@ func TestOnePeersClockMakesNoRelayDropTheEpochOfAWaitingMessage(t *testing.T) {
 		recipient.ExpectBodies("first", "second")
 	})
 }
+
+func TestOwnFastClockDropsNoEpochOfAWaitingMessage(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(5)
+		sender, recipient := users[1], users[3]
+		recipient.Home.Stop()
+		sender.Save(client.Message{To: recipient.Handle, Body: "first"})
+		mesh.PublishNewcomer()
+		time.Sleep(5 * time.Second)
+		restartWithClockStep(time.Hour, sender.Home)
+		recipient.Home.Restart()
+		sender.Save(client.Message{To: recipient.Handle, Body: "second"})
+		recipient.WaitForBodiesWithin(45*time.Second, "first", "second")
+	})
+}

@@ -1,8 +1,10 @@
 package meshtest
 
-// Invariant: once an idempotency key has expired, a send with it is a new message, which arrives or fails with a notice.
+// Invariant: only a repetition counts as one. Once an idempotency key has expired, a send with it is a new message, which arrives or fails with a notice.
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"testing"
 	"time"
@@ -73,5 +75,17 @@ func TestRestartDoesNotReviveAnExpiredFailure(t *testing.T) {
 		sender.Home.Restart()
 		sender.Save(invoice)
 		recipient.WaitForBodies("invoice")
+	})
+}
+
+func TestKeyWithOtherContentOfEqualChecksumIsRefused(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(3)
+		sendFrame := func(payload string) error { // all frames that end with their CRC-32 have one CRC-32
+			frame := binary.LittleEndian.AppendUint32([]byte(payload), crc32.ChecksumIEEE([]byte(payload)))
+			return relaytest.GetError(users[0].API().SendOnce(t.Context(), client.Message{To: "user1", BinaryBody: frame, IdempotencyKey: "key"}))
+		}
+		relaytest.Check(sendFrame("transfer 100 to alice"))
+		relaytest.ExpectRefusal(sendFrame("transfer 990 to carol"), client.CodeConflict)
 	})
 }

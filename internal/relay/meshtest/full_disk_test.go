@@ -100,6 +100,10 @@ func TestSettingsAndDenialsLeaveSpaceForAcknowledgementsAndAStart(t *testing.T) 
 		home, users := startWithSmallDisks(mesh, smallSegments)
 		sender, recipient := users[0], addResidents(mesh, home, 1)[0]
 		sender.WaitForState(sender.SendAll(slices.Repeat([]client.Message{{To: recipient.Handle, Body: "x"}}, messageCount)...)[messageCount-1].ID, client.StateDelivered)
+		var devices []*relaytest.Account
+		for range 30 {
+			devices = append(devices, recipient.AddToken())
+		}
 		fillDisks(mesh.Relays[fullIndex])
 		var err error
 		for index := 0; index < maxChangeCount && err == nil; index++ {
@@ -118,6 +122,9 @@ func TestSettingsAndDenialsLeaveSpaceForAcknowledgementsAndAStart(t *testing.T) 
 			if relaytest.GetRefusal(err).Code != client.CodeUnauthorized && !strings.Contains(fmt.Sprint(err), cause) {
 				t.Fatalf("an unknown token got %v, expected 401, or 503 with %q", err, cause)
 			}
+		}
+		for _, device := range devices {
+			_ = recipient.API().RevokeDevice(t.Context(), relaytest.GetTokenID(device.Token)) // it may be refused
 		}
 		acknowledgeEachEvent(t, sender)
 		acknowledgeEachEvent(t, recipient)
@@ -243,5 +250,21 @@ func TestSmallRelayKeepsWorkingWithItsOnlyRemainingPeer(t *testing.T) {
 				return err == nil
 			})
 		}
+	})
+}
+
+func TestRebootsOnAFullDiskLeaveSpaceForAnAcknowledgementAndAStart(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		home, _ := startWithSmallDisks(mesh)
+		senders, _ := saveDoomedMessages(mesh, home, 12000)
+		fillDisks(home)
+		waitUntilSendsAreRefused(t, senders[0])
+		for range 20 { // a record for each message would then exceed the space for their notices too
+			home.Reboot()
+			home.Restart()
+		}
+		relaytest.Check(acknowledgeOneEvent(t, senders[0]))
+		home.Restart()
+		relaytest.Must(senders[0].API().ReadEvents(t.Context(), client.EventQuery{Limit: 1}))
 	})
 }

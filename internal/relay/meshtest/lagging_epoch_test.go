@@ -276,3 +276,20 @@ func TestResumedRelayResolvesNoHandleUntilAPeerHasAnswered(t *testing.T) {
 		}
 	})
 }
+
+func TestReturningRelayJudgesAFollowByTheMessagesEpoch(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(5)
+		sender, recipient := users[1], users[3]
+		relaytest.Must(recipient.API().UpdatePreferences(t.Context(), client.PreferencesUpdate{Accept: new(client.AcceptFollowed)}))
+		recipient.Home.Stop()
+		mesh.Graph.Follows = [][]string{{recipient.Handle, sender.Handle}}
+		mesh.PublishEpoch()
+		id := sender.Save(client.Message{To: recipient.Handle, Body: "thanks for following", AutoRetry: true}).ID
+		time.Sleep(5 * time.Second)
+		recipient.Home.Restart()
+		if outcomes := sender.WaitForOutcome(id); len(outcomes) != 1 || outcomes[0].Type != client.EventDelivered {
+			t.Errorf("the outcomes are %v, expected a delivery", outcomes)
+		}
+	})
+}

@@ -31,7 +31,13 @@ func (l logLoss) acceptLoss() (replicas []*relaytest.Relay) {
 	l.home.WaitForReplicas(2)
 	time.Sleep(5 * time.Second)
 	replicas = l.home.ListReplicas()
-	for _, relay := range append(replicas, l.home) {
+	l.restoreWithout(replicas...)
+	return replicas
+}
+
+// restoreWithout kills the relay and absent, restores the backup, and accepts the loss.
+func (l logLoss) restoreWithout(absent ...*relaytest.Relay) {
+	for _, relay := range append(slices.Clone(absent), l.home) {
 		relay.Kill()
 	}
 	l.keys.Restore()
@@ -39,7 +45,6 @@ func (l logLoss) acceptLoss() (replicas []*relaytest.Relay) {
 	l.home.SetBootstrap(l.mesh.ListRunningRelays()...)
 	l.home.Start()
 	l.home.AcceptDataLoss()
-	return replicas
 }
 
 func (l logLoss) returnTail(replicas []*relaytest.Relay) {

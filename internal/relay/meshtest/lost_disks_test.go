@@ -4,6 +4,7 @@ package meshtest
 // disks that had this commit have failed too. It does not wait for disks that held nothing which it lacks.
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -46,9 +47,7 @@ func expectNoOldLogAfterAcceptedLoss(mesh *relaytest.Mesh, home *relaytest.Relay
 		}
 	}
 	relaytest.WaitWithin(90*time.Second, "the home is ready", home.IsReady)
-	if relaytest.GetRefusal(relaytest.GetError(account.ReadEvents(""))).Code == client.CodeUnauthorized {
-		account.ReissueToken()
-	}
+	reissueVoidTokens(account)
 	relaytest.Retry(func() error { return relaytest.GetError(account.ReadEvents("")) })
 	expectNoOldLog(account, body)
 }
@@ -65,18 +64,20 @@ func zeroFiles(disk *relaytest.Disk) {
 func TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed(t *testing.T) {
 	type variant struct {
 		relayCount, survivorCount int
-		isImage                   bool // otherwise the home has only its old keys
+		isImage, isDeclared       bool // without an image the home has only its old keys
 		damage                    func(survivor *relaytest.Relay, earlier image)
 	}
 	eraseData := func(survivor *relaytest.Relay, _ image) { survivor.Data.Wipe() }
+	restoreOldKeys := func(survivor *relaytest.Relay, earlier image) { earlier.keys.Restore(); survivor.Data.Wipe() }
 	relaytest.RunTable(t, map[string]variant{
-		"old keys, erased primary":                {9, 1, false, eraseData},
-		"old keys, zeroed primary":                {7, 1, false, func(survivor *relaytest.Relay, _ image) { zeroFiles(survivor.Data) }},
-		"old keys, primary from a copy":           {7, 1, false, func(_ *relaytest.Relay, earlier image) { earlier.data.Restore() }},
-		"old keys, primary rolled back in place":  {7, 1, false, func(_ *relaytest.Relay, earlier image) { earlier.restoreInPlace() }},
-		"image, erased primary":                   {5, 1, true, eraseData},
-		"image, two erased replicas":              {9, 2, true, eraseData},
-		"image, two replicas from their old keys": {9, 2, true, func(survivor *relaytest.Relay, earlier image) { earlier.keys.Restore(); survivor.Data.Wipe() }},
+		"old keys, erased primary":                  {9, 1, false, false, eraseData},
+		"old keys, zeroed primary":                  {7, 1, false, false, func(survivor *relaytest.Relay, _ image) { zeroFiles(survivor.Data) }},
+		"old keys, primary from a copy":             {7, 1, false, false, func(_ *relaytest.Relay, earlier image) { earlier.data.Restore() }},
+		"old keys, primary rolled back in place":    {7, 1, false, false, func(_ *relaytest.Relay, earlier image) { earlier.restoreInPlace() }},
+		"image, erased primary":                     {5, 1, true, false, eraseData},
+		"image, two erased replicas":                {9, 2, true, false, eraseData},
+		"image, two replicas from their old keys":   {9, 2, true, false, restoreOldKeys},
+		"declared image, primary from its old keys": {5, 1, true, true, restoreOldKeys},
 	}, func(_ *testing.T, mesh *relaytest.Mesh, current variant) {
 		var limits []string
 		if current.relayCount == 9 { // so that the home fails over with so few of its named relays
@@ -102,6 +103,9 @@ func TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed(t *testing.T) {
 		} else {
 			images[home].keys.Restore()
 			home.Data.Wipe()
+		}
+		if current.isDeclared {
+			relaytest.Must(home.RunCommand("declare-restore"))
 		}
 		for _, survivor := range survivors {
 			current.damage(survivor, images[survivor])
@@ -225,5 +229,59 @@ func TestTwoRelaysChangeMachinesAtOnceWithoutAnOperator(t *testing.T) {
 				t.Errorf("the events are %+v, expected only the message", events)
 			}
 		}
+	})
+}
+
+func TestWitnessRolledBackToBeforeItsOwnersArrivalDoesNotShortenDiscovery(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		founders, _ := mesh.Start(4)
+		time.Sleep(8 * time.Second)
+		images := map[*relaytest.Relay]image{}
+		for _, relay := range founders {
+			images[relay] = takeImage(relay)
+		}
+		addHost := func() *relaytest.Account {
+			relay := mesh.AddRelay()
+			relay.Start()
+			return relay.CreateAccount(fmt.Sprint("user", relay.Index))
+		}
+		account := addHost()
+		home := account.Home
+		mesh.PublishEpoch()
+		witness := listWitnesses(mesh, home)[0]
+		images[home] = takeImage(home)
+		others := mesh.ListRunningRelays(home, witness)
+		for _, other := range others {
+			mesh.Block(home, other)
+			mesh.Block(other, home)
+		}
+		newcomers := []*relaytest.Relay{addHost().Home, addHost().Home}
+		mesh.PublishEpoch(newcomers...)
+		relaytest.WaitUntil("a newcomer is a replica", func() bool {
+			return slices.ContainsFunc(home.ListReplicas(), func(replica *relaytest.Relay) bool { return slices.Contains(newcomers, replica) })
+		})
+		time.Sleep(3 * time.Second)
+		for _, other := range others {
+			other.Kill()
+		}
+		account.Deliver(account, "confirmed")
+		for _, relay := range mesh.Relays {
+			relay.Kill()
+		}
+		mesh.Heal()
+		for _, relay := range []*relaytest.Relay{home, witness} {
+			relay.Reboot()
+			images[relay].restoreInPlace()
+		}
+		for _, relay := range append(founders, home) {
+			relay.Start()
+		}
+		if relaytest.Poll(8*time.Second, home.IsReady) {
+			expectNoOldLog(account, "confirmed")
+		}
+		for _, newcomer := range newcomers {
+			newcomer.Start()
+		}
+		expectNoOldLog(account, "confirmed")
 	})
 }

@@ -407,3 +407,14 @@ func TestRestartedSenderIsNotToldBlockedOfWhatAnotherHomeReceived(t *testing.T) 
 		expectNoDenial(sender.WaitForOutcome(id))
 	})
 }
+
+func TestRecreatedSendersRepeatedKeyAddsNoCopy(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		deliverWithKey(users[1], users[0], "payment")
+		users[1].Delete()
+		sender := recreateAccount(mesh, users[1], relays[2])
+		sender.WaitForOutcome(sender.Save(client.Message{To: "user0", Body: "payment", IdempotencyKey: "payment"}).ID)
+		users[0].ExpectBodies("payment")
+	})
+}

@@ -3,10 +3,12 @@ package meshtest
 // Invariant: a rebalance costs its accounts only time. They keep their messages, cursors and notices, whatever interrupts it.
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -296,63 +298,210 @@ func TestRebalancedAccountGetsDefiniteAnswersAndFollowsItsNoticeAfterAnExport(t 
 	})
 }
 
+// abandonRebalance moves two accounts from shard 1, where keys has them, to shard 2. Their move back is then abandoned.
+func abandonRebalance(mesh *relaytest.Mesh) (moved []*relaytest.Account, keys relaytest.Backup) {
+	mesh.AddRelay()
+	home := mesh.AddRelay("delivery.commit_timeout=2s", "replica.discovery_timeout=2s")
+	_, users := mesh.Start(4)
+	residents := keepOnlySecondShard(mesh, home, 3, 4)
+	for _, resident := range residents { // so that a move has several pieces
+		resident.SendAll(slices.Repeat([]client.Message{{To: "user0", Body: largeBody}}, 100)...)
+		users[0].Deliver(resident, "kept")
+	}
+	keys = home.Keys.BackUp()
+	_, moved = rebalanceEvenly(residents)
+	home.DeleteOtherAccounts(moved...)
+	expectShardSizes(home, 0, 0, 2)
+	home.SetRoundTrip(600 * time.Millisecond)
+	time.Sleep(8 * time.Second)
+	home.StartRebalance()
+	waitForMove(moved)
+	time.Sleep(700 * time.Millisecond) // until the export is committed
+	mesh.Partition(home)
+	relaytest.WaitUntil("the rebalance has failed", func() bool { return home.HasProblem(problem.RebalanceFailed) })
+	mesh.Heal()
+	home.SetRoundTrip(0)
+	home.WaitForReplicas(2)
+	time.Sleep(5 * time.Second)
+	expectShardSizes(home, 0, 0, 2)
+	return moved, keys
+}
+
+// restoreKeys kills home, and starts it from keys with an empty data directory.
+func restoreKeys(home *relaytest.Relay, keys relaytest.Backup) {
+	home.Kill()
+	keys.Restore()
+	home.Data.Wipe()
+	home.Start()
+}
+
 func TestAccountThatLeavesAfterAnAbandonedRebalanceIsRedirected(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		mesh.AddRelay()
-		home := mesh.AddRelay("delivery.commit_timeout=2s", "replica.discovery_timeout=2s")
-		relays, users := mesh.Start(4)
-		home.CreateAccount("second")
-		home.CreateAccount("third")
-		home.AddShards(3)
-		keepOnly := func(kept []*relaytest.Account) {
-			for handle := range home.ListAccounts() {
-				if !slices.ContainsFunc(kept, func(account *relaytest.Account) bool { return account.Handle == handle }) {
-					relaytest.Check(home.Admin.DeleteAccount(t.Context(), handle))
-				}
-			}
-		}
-		var residents []*relaytest.Account // of shard 1
-		for index := 0; len(residents) < 4; index++ {
-			if formerSize, created := home.ListShardSizes()[1], home.CreateAccount(fmt.Sprint("extra", index)); home.ListShardSizes()[1] > formerSize {
-				residents = append(residents, created)
-			}
-		}
-		keepOnly(residents)
-		mesh.PublishEpoch()
-		for _, resident := range residents { // so that a move has several pieces
-			resident.SendAll(slices.Repeat([]client.Message{{To: "user0", Body: largeBody}}, 100)...)
-			users[0].Deliver(resident, "kept")
-		}
-		keys := home.Keys.BackUp()
-		home.Rebalance()
-		listed := home.ListAccounts()
-		moved := slices.DeleteFunc(residents, func(account *relaytest.Account) bool { return listed[account.Handle].MoveCounter == 0 })
-		keepOnly(moved)
-		expectShardSizes(home, 0, 0, 2)
-
-		home.SetRoundTrip(600 * time.Millisecond)
-		time.Sleep(8 * time.Second)
-		home.StartRebalance()
-		waitForMove(moved)
-		time.Sleep(700 * time.Millisecond) // until the export is committed
-		mesh.Partition(home)
-		relaytest.WaitUntil("the rebalance has failed", func() bool { return home.HasProblem(problem.RebalanceFailed) })
-		mesh.Heal()
-		home.SetRoundTrip(0)
-		home.WaitForReplicas(2)
-		time.Sleep(5 * time.Second)
-		expectShardSizes(home, 0, 0, 2)
-
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		moved, keys := abandonRebalance(mesh)
+		home, destination := moved[0].Home, mesh.Relays[2]
 		for _, account := range moved {
 			account.ExpectBodies("kept")
-			account.Move(relays[2])
+			account.Move(destination)
 		}
-		for _, restart := range []func(){func() {}, home.Restart, func() { home.Stop(); keys.Restore(); home.Data.Wipe(); home.Start() }} {
+		for _, restart := range []func(){func() {}, home.Restart, func() { home.Stop(); restoreKeys(home, keys) }} {
 			restart()
 			home.WaitForShards(3)
 			for _, account := range moved {
-				expectMovedTo(account.At(home), relays[2])
+				expectMovedTo(account.At(home), destination)
 			}
 		}
+	})
+}
+
+func TestRestoreServesNoAbortedImportOfARebalance(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		moved, keys := abandonRebalance(mesh)
+		home := moved[0].Home
+		for _, restart := range []func(){func() { restoreKeys(home, keys) }, home.Restart} {
+			restart()
+			home.WaitForShards(3)
+			for _, account := range moved {
+				account.WaitForBodiesWithin(10*time.Second, "kept")
+			}
+		}
+	})
+}
+
+// keepOnlySecondShard gives home shardCount shards. It returns accountCount accounts on shard 1, and deletes all others.
+func keepOnlySecondShard(mesh *relaytest.Mesh, home *relaytest.Relay, shardCount, accountCount int) (residents []*relaytest.Account) {
+	for index := range shardCount - 1 {
+		home.CreateAccount(fmt.Sprint("spare", index))
+	}
+	home.AddShards(shardCount)
+	for range accountCount {
+		residents = append(residents, home.CreateAccountOnShard(1))
+	}
+	home.DeleteOtherAccounts(residents...)
+	mesh.PublishEpoch()
+	return residents
+}
+
+// startBeforeRebalance returns the four accounts of relay 2, whose second shard is empty.
+func startBeforeRebalance(mesh *relaytest.Mesh) (users, residents []*relaytest.Account) {
+	relays, users := mesh.Start(3)
+	residents = append(addResidents(mesh, relays[2], 3), users[2])
+	relays[2].AddShards(2)
+	return users, residents
+}
+
+// rebalanceEvenly expects a rebalance to move half of residents.
+func rebalanceEvenly(residents []*relaytest.Account) (staying, moved []*relaytest.Account) {
+	home := residents[0].Home
+	home.Rebalance()
+	listed := home.ListAccounts()
+	for _, resident := range residents {
+		if listed[resident.Handle].MoveCounter == 0 {
+			staying = append(staying, resident)
+		} else {
+			moved = append(moved, resident)
+		}
+	}
+	if len(moved) != len(staying) {
+		relaytest.Failf("the rebalance has moved %v and left %v, expected equal halves", moved, staying)
+	}
+	return staying, moved
+}
+
+func TestAcknowledgementAfterARebalanceEndsNoSubscriptionForGood(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		users, residents := startBeforeRebalance(mesh)
+		stream, positions := residents[0].OpenStream(residents[1:]...), map[string]client.AccountCursor{}
+		for _, resident := range residents {
+			positions[resident.Handle] = client.AccountCursor{Account: resident.Handle, Token: resident.Token}
+			users[0].Deliver(resident, "before")
+		}
+		rebalanceEvenly(residents)
+		sendToAll(users[0], "after", residents)
+		for index, waitingCount := 0, len(residents); waitingCount > 0; index++ { // it handles the events in order, and late
+			relaytest.WaitUntil("the stream has another event", func() bool { return len(stream.ListEvents()) > index })
+			event := stream.ListEvents()[index]
+			position := positions[event.Account]
+			switch {
+			case event.Error == nil:
+				position.Cursor = event.Cursor
+				positions[event.Account] = position
+				relaytest.Check(stream.Connection.Acknowledge(position))
+				waitingCount -= strings.Count(event.Body, "after")
+			case event.Error.IsTemporary():
+				relaytest.Check(stream.Connection.Subscribe(position))
+			default:
+				t.Fatalf("the subscription of %s has ended with %v", event.Account, event.Error)
+			}
+		}
+	})
+}
+
+func TestSendOnlySocketAcknowledgesOrEndsAfterARebalance(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		users, residents := startBeforeRebalance(mesh)
+		sockets, hasEnded := make([]*client.Socket, len(residents)), make([]atomic.Bool, len(residents))
+		for index, resident := range residents {
+			sockets[index] = openSendOnlySocket(t, resident, &hasEnded[index])
+		}
+		rebalanceEvenly(residents)
+		for index, resident := range residents {
+			users[0].Deliver(resident, "probe")
+			_ = sockets[index].Acknowledge(resident.ListEvents()[0].Cursor) // it may have ended
+			relaytest.WaitWithin(30*time.Second, "the socket has acknowledged or ended", func() bool { return hasEnded[index].Load() || len(resident.ListBodies()) == 0 })
+		}
+	})
+}
+
+func openSendOnlySocket(t *testing.T, account *relaytest.Account, hasEnded *atomic.Bool) *client.Socket {
+	socket := relaytest.Must(account.API().OpenSocket(t.Context(), client.SocketOptions{SendOnly: true}))
+	go func() {
+		defer socket.Close()
+		for socket.Receive(&client.SocketEvent{}) == nil { //nolint:revive // it only waits for the end
+		}
+		hasEnded.Store(true)
+	}()
+	return socket
+}
+
+func TestFormerHomeNamesTheNewRelayForAccountsOfEveryShard(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		users, residents := startBeforeRebalance(mesh)
+		home := residents[0].Home
+		rebalanceEvenly(residents)
+		for _, resident := range residents {
+			resident.Move(users[1].Home)
+			expectMovedTo(resident.At(home), users[1].Home)
+		}
+	})
+}
+
+func TestDeletedAccountIsNotSaidToHaveMovedToAnotherShard(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, _ := mesh.Start(3)
+		home := relays[1]
+		_, moved := rebalanceEvenly(keepOnlySecondShard(mesh, home, 3, 2))
+		first := moved[0]
+		first.Delete()
+		home.Stop()
+		var created client.Enrolment // on a stopped relay, it goes to shard 0
+		relaytest.Check(json.Unmarshal([]byte(relaytest.Must(home.RunCommand("account", "create", first.Handle, "--force", "--json"))), &created))
+		for _, step := range []func(){first.Delete, func() {}} {
+			home.Restart()
+			home.WaitForShards(3)
+			step()
+			for _, token := range []string{first.Token, created.Token} {
+				first.WithToken(token).ExpectReadRefusal(client.CodeUnauthorized)
+				relaytest.ExpectRefusal(relaytest.GetError(home.Client.Identify(t.Context(), token)), client.CodeUnauthorized)
+			}
+		}
+	})
+}
+
+func TestStatusAsksForNoRebalanceThatMovesNothing(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		relays, _ := mesh.Start(3)
+		keepOnlySecondShard(mesh, relays[1], 2, 3)
+		relays[1].Rebalance()
+		expectStatusText(relays[1], "rebalance", false)
 	})
 }

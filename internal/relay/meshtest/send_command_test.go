@@ -1,11 +1,14 @@
 package meshtest
 
-// Invariant: the commands never say that a message was not sent, or is given up, while it can still arrive.
+// Invariant: the commands never say that a message was not sent, or is given up, while it can still arrive, and show every body.
 
 import (
+	"encoding/base64"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
@@ -49,6 +52,26 @@ func TestRepeatedSendCommandDoesNotDenyTheFirstRun(t *testing.T) {
 		home.Kill()
 		if second := runSend("--idempotency-key", key); strings.Contains(second, "was not sent") {
 			t.Errorf("the repetition of a delivered message ended with %q", second)
+		}
+	})
+}
+
+func TestInboxPrintsEmptyAndBinaryBodiesBeforeItAcknowledgesThem(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		const attachment = "attachment-content"
+		relays, users := mesh.Start(3)
+		relaytest.Must(relays[0].RunCommand("send", "--token", users[0].Token, "--from", "user0", "--to", "user1", "--wait", "--binary", attachment))
+		users[0].Deliver(users[1], "")
+		for _, flags := range []string{"--json", "--follow --json", "--follow --json-lines"} {
+			inbox := relays[1].StartCommand(append([]string{"inbox", "user1", "--token", users[1].Token}, strings.Fields(flags)...)...)
+			time.Sleep(time.Second)
+			inbox.Interrupt()
+			if output, _ := inbox.Wait(); strings.Count(output, `"body"`) != 1 || !regexp.MustCompile(`"body": ?""`).MatchString(output) {
+				t.Errorf("inbox %s printed %q, expected a body only for the empty message", flags, output)
+			}
+		}
+		if output := relaytest.Must(relays[1].RunCommand("inbox", "user1", "--token", users[1].Token, "--ack")); !strings.Contains(output, base64.StdEncoding.EncodeToString([]byte(attachment))) {
+			t.Errorf("inbox --ack printed %q, expected the binary body", output)
 		}
 	})
 }

@@ -84,3 +84,18 @@ func TestOutcomeEventsOfFullSharesLeaveOtherAccountsTheirStorage(t *testing.T) {
 		deliverAtOnce(users[1], users[0], "inbound")
 	})
 }
+
+func TestOneLargeMessageOfEachSmallAccountLeavesOthersTheirStorage(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		home := mesh.AddRelay("replica.max_log_bytes=3000000")
+		relays, users := mesh.Start(3)
+		senders := addResidents(mesh, home, 200)
+		relays[2].Stop()
+		time.Sleep(10 * time.Second) // for a failover
+		for _, sender := range senders {
+			_ = sender.TrySend("user2", largeBody) // it may be refused
+		}
+		users[0].DeliverAtOnce(users[1], "outbound")
+		users[1].DeliverAtOnce(users[0], "inbound")
+	})
+}

@@ -40,6 +40,36 @@ func (a *Account) At(relay *Relay) *Account {
 	return &view
 }
 
+// WithHandle returns a view of the account that names it by handle, which may be its ID.
+func (a *Account) WithHandle(handle string) *Account {
+	view := *a
+	view.Handle = handle
+	return &view
+}
+
+// AddToken returns a view of the account with a new restricted token.
+func (a *Account) AddToken() *Account {
+	return a.WithToken(Must(a.API().CreateDevice(a.getContext(), client.NewDevice{})).Token)
+}
+
+// Revoke revokes the Token as the operator of the account's Home.
+func (a *Account) Revoke() {
+	Check(a.Home.Admin.RevokeToken(a.getContext(), a.ID, GetTokenID(a.Token)))
+}
+
+// Delete deletes the account on its Home. It stays in the Graph.
+func (a *Account) Delete() { Must(a.Home.RunCommand("account", "delete", a.ID, "--yes")) }
+
+// ExpectReadRefusal ends the test unless a read of events is refused with that code.
+func (a *Account) ExpectReadRefusal(expected client.Code) client.Error {
+	return ExpectRefusal(GetError(a.ReadEvents("")), expected)
+}
+
+// TrySend is Send for a message that may be refused. recipient is a handle or an ID.
+func (a *Account) TrySend(recipient, body string) error {
+	return GetError(a.API().SendOnce(a.getContext(), client.Message{To: recipient, Body: body}))
+}
+
 // WithToken returns a view of the account that uses token.
 func (a *Account) WithToken(token string) *Account {
 	view := *a
@@ -146,6 +176,11 @@ func (a *Account) WaitForBodiesWithin(timeout time.Duration, expected ...string)
 		return GetError(a.ReadEvents("")) == nil && len(a.ListBodies()) >= len(expected)
 	})
 	a.ExpectBodies(expected...)
+}
+
+// WaitUntilEmpty waits for up to 10 s until the token has acknowledged every received message.
+func (a *Account) WaitUntilEmpty() {
+	WaitWithin(10*time.Second, fmt.Sprint(a, " has acknowledged its messages"), func() bool { return len(a.ListBodies()) == 0 })
 }
 
 // AcknowledgeEvents acknowledges all events so far.

@@ -1,7 +1,6 @@
 package relaytest
 
 import (
-	"encoding/csv"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -17,6 +16,9 @@ const fillerCount = 40
 type Graph struct {
 	// Entries is by the network's immutable identifier, which is the handle at creation.
 	Entries map[string]GraphEntry
+
+	// Follows has further follows, as pairs of handles.
+	Follows [][]string
 
 	newcomerCount int
 }
@@ -79,14 +81,18 @@ func (m *Mesh) ImportGraph(arguments ...string) {
 		}
 	}
 	Must(m.RunCommand(append([]string{
-		"graph", "import", "--follows", m.writeTable("follows.csv", follows), "--accounts", m.writeTable("accounts.csv", accounts),
+		"graph", "import", "--follows", m.writeTable("follows.csv", append(follows, m.Graph.Follows...)), "--accounts", m.writeTable("accounts.csv", accounts),
 		"--enrolments", m.writeTable("enrolments.csv", enrolments), "--out", m.GetPath("graph.snapshot"),
 	}, arguments...)...))
 }
 
+// writeTable quotes every value below the header, so that none is trimmed. No value may contain a quotation mark.
 func (m *Mesh) writeTable(name string, rows [][]string) (path string) {
 	var text strings.Builder
-	Check(csv.NewWriter(&text).WriteAll(rows))
+	fmt.Fprintln(&text, strings.Join(rows[0], ","))
+	for _, row := range rows[1:] {
+		fmt.Fprintf(&text, "\"%s\"\n", strings.Join(row, `","`))
+	}
 	Check(os.WriteFile(m.GetPath(name), []byte(text.String()), 0o600))
 	return m.GetPath(name)
 }

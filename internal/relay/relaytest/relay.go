@@ -103,7 +103,7 @@ func (r *Relay) UpdateSettings(update func(*config.Settings)) {
 // SetLimits changes limits for the next start. Each is SECTION.NAME=VALUE, such as "delivery.message_timeout=20s".
 func (r *Relay) SetLimits(limits ...string) {
 	r.UpdateSettings(func(settings *config.Settings) {
-		sections := map[string]map[string]any{}
+		sections := map[string]map[string]json.RawMessage{}
 		if settings.Limits != nil {
 			Check(json.Unmarshal(settings.Limits, &sections))
 		}
@@ -111,10 +111,10 @@ func (r *Relay) SetLimits(limits ...string) {
 			path, value, _ := strings.Cut(limit, "=")
 			section, name, _ := strings.Cut(path, ".")
 			if sections[section] == nil {
-				sections[section] = map[string]any{}
+				sections[section] = map[string]json.RawMessage{}
 			}
-			if sections[section][name] = value; json.Valid([]byte(value)) {
-				sections[section][name] = json.RawMessage(value)
+			if sections[section][name] = json.RawMessage(value); !json.Valid([]byte(value)) {
+				sections[section][name] = Must(json.Marshal(value))
 			}
 		}
 		settings.Limits = Must(json.Marshal(sections))

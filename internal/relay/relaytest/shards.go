@@ -50,3 +50,30 @@ func (r *Relay) Rebalance() {
 	r.StartRebalance()
 	WaitUntil(fmt.Sprint("the rebalance of ", r, " has ended"), func() bool { return !r.HasProblem(problem.RebalanceRunning) })
 }
+
+// ListHolders returns the running relays that hold a copy of the log of one shard.
+func (r *Relay) ListHolders(shardIndex int) []*Relay {
+	id := r.GetStatus().Shards[shardIndex].RelayID
+	return slices.DeleteFunc(r.mesh.ListRunningRelays(r), func(peer *Relay) bool {
+		return !slices.ContainsFunc(peer.GetStatus().HeldLogs, func(held client.HeldLog) bool { return held.RelayID == id })
+	})
+}
+
+// CreateAccountOnShard creates accounts until one is on that shard, and returns it.
+func (r *Relay) CreateAccountOnShard(shardIndex int) (created *Account) {
+	WaitUntil(fmt.Sprint("an account is on shard ", shardIndex), func() bool {
+		formerSize := r.ListShardSizes()[shardIndex]
+		created = r.CreateAccount(fmt.Sprint("extra", len(r.mesh.Graph.Entries)))
+		return r.ListShardSizes()[shardIndex] > formerSize
+	})
+	return created
+}
+
+// DeleteOtherAccounts deletes every account except kept.
+func (r *Relay) DeleteOtherAccounts(kept ...*Account) {
+	for _, listed := range r.ListAccounts() {
+		if !slices.ContainsFunc(kept, func(account *Account) bool { return account.ID == listed.ID }) {
+			Check(r.Admin.DeleteAccount(r.mesh.t.Context(), listed.ID))
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package meshtest
+
+// Invariant: the messages of one pair are saved in their client's order, whether they name the recipient by handle or by ID.
+// A refusal of one pair delays no other.
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+// enqueueAll gives the message to each of recipients its index as the body.
+func enqueueAll(t *testing.T, sender *client.Sender, recipients ...string) (pending []*client.PendingMessage) {
+	for index, recipient := range recipients {
+		pending = append(pending, relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{To: recipient, Body: strconv.Itoa(index)}})))
+	}
+	return pending
+}
+
+func TestSenderKeepsTheOrderOfHandleAndID(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"stopped relay": false, "late relay": true}, func(t *testing.T, mesh *relaytest.Mesh, isLate bool) {
+		_, users := mesh.Start(4)
+		home, recipient := users[2].Home, users[1]
+		if isLate {
+			home.SetConditions(config.Conditions{EpochDelay: clock.Duration{Duration: 30 * time.Second}})
+			recipient.Rename("renamed")
+			mesh.PublishEpoch(mesh.ListRunningRelays(home)...)
+			time.Sleep(12 * time.Second)
+		} else {
+			home.Stop()
+		}
+		sender := users[2].API().NewSender()
+		defer sender.Close()
+		enqueueAll(t, sender, slices.Repeat([]string{recipient.Handle, recipient.ID}, 3)...)
+		if !isLate {
+			home.Start()
+		}
+		recipient.WaitForBodies("0", "1", "2", "3", "4", "5")
+	})
+}
+
+func TestUnknownHandleAndFullQueueStopNoOtherConversationOfASender(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(4, "delivery.pending_per_destination=16")
+		users[3].Home.Stop()
+		users[2].Deliver(users[1], "probe")
+		sender := users[2].API().NewSender()
+		defer sender.Close()
+		enqueueAll(t, sender, slices.Repeat([]string{users[3].ID}, 40)...)
+		time.Sleep(2 * time.Second)
+		enqueueAll(t, sender, "mistyped", "user1")
+		users[1].WaitForBodiesWithin(30*time.Second, "probe", "1")
+	})
+}
+
+func receiveResult(stream *client.SendStream) (result client.SendResult) {
+	relaytest.Check(stream.Receive(&result))
+	return result
+}
+
+// resendInOrder repeats the refused lines as the API's reference says, with resume on the first.
+func resendInOrder(stream *client.SendStream, lines ...client.SendRequest) {
+	relaytest.WaitUntil("all lines are saved", func() bool {
+		lines[0].Resume = true
+		relaytest.Check(stream.Send(lines...))
+		lines = slices.DeleteFunc(lines, func(client.SendRequest) bool { return receiveResult(stream).Error == nil })
+		return len(lines) == 0
+	})
+}
+
+// listLines returns messages to recipient with the bodies 0, 1 and 2. The second names it by ID.
+func listLines(recipient *relaytest.Account) (lines []client.SendRequest) {
+	for index, name := range []string{recipient.Handle, recipient.ID, recipient.Handle} {
+		lines = append(lines, client.SendRequest{Message: client.Message{To: name, Body: strconv.Itoa(index), IdempotencyKey: strconv.Itoa(index)}})
+	}
+	return lines
+}
+
+func TestLineByIDDoesNotOvertakeARefusedLineByHandle(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(3)
+		sender, lines := users[0], listLines(users[1])
+		restrictAccount(sender, "--messages-per-hour", "60")
+		sender.TrySendAll(slices.Repeat([]client.Message{{To: "user2", Body: "uses the budget"}}, 61)...)
+		stream := relaytest.Must(sender.API().OpenSendStream(t.Context()))
+		defer stream.Close()
+		relaytest.Check(stream.Send(lines[0]))
+		relaytest.ExpectRefusal(receiveResult(stream).Error, client.CodeOverloaded)
+		time.Sleep(190 * time.Second)
+		relaytest.Check(stream.Send(lines[1]))
+		receiveResult(stream)
+		resendInOrder(stream, lines[:2]...)
+		users[1].WaitForBodies("0", "1")
+	})
+}
+
+func TestResumedStreamKeepsTheOrderOfHandleAndID(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(4)
+		sender, lines := users[1], listLines(users[2])
+		sender.Deliver(users[2], "probe")
+		stream := relaytest.Must(sender.API().OpenSendStream(t.Context()))
+		defer stream.Close()
+		mesh.Partition(sender.Home)
+		relaytest.Check(stream.Send(lines[0]))
+		relaytest.WaitUntil("the relay refuses sends", func() bool {
+			code := relaytest.GetRefusal(sender.TrySend("user3", "probe")).Code
+			return code == client.CodeNotReady || code == client.CodeOverloaded
+		})
+		relaytest.Check(stream.Send(lines[1]))
+		if first, second := receiveResult(stream), receiveResult(stream); first.Error == nil || second.Error == nil {
+			t.Fatalf("the results are %+v and %+v, expected two refusals", first, second)
+		}
+		mesh.Heal()
+		sender.Deliver(users[3], "recovered")
+		resendInOrder(stream, lines...)
+		users[2].WaitForBodies("probe", "0", "1", "2")
+	})
+}
