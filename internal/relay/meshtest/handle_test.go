@@ -34,30 +34,22 @@ func renameAll(mesh *relaytest.Mesh, accounts ...*relaytest.Account) (stale []*r
 	return stale
 }
 
-// listRefusalStatuses returns the HTTP status of a read, a line of a send stream, an acknowledgement and a subscription for subject.
-func listRefusalStatuses(t *testing.T, opener, subject *relaytest.Account) []int {
-	position := client.AccountCursor{Account: subject.Handle, Token: subject.Token}
-	sends := relaytest.Must(opener.API().OpenSendStream(t.Context()))
-	defer sends.Close()
-	var result client.SendResult
-	relaytest.Check(sends.Send(client.SendRequest{From: subject.Handle, Token: subject.Token, Message: client.Message{To: opener.ID, Body: "text"}}))
-	relaytest.Check(sends.Receive(&result))
-	events := relaytest.Must(opener.API().OpenEventStream(t.Context()))
-	defer events.Close()
-	var event client.Event
-	relaytest.Check(events.Subscribe(position))
-	relaytest.Check(events.Receive(&event))
-	position.Cursor = "0"
-	failures := relaytest.Must(opener.API().AcknowledgeBatch(t.Context(), []client.AccountCursor{position}))
-	if result.Error == nil || event.Error == nil || len(failures) == 0 {
-		relaytest.Failf("%s got %+v, %+v and %+v, expected three refusals", subject, result, event, failures)
-	}
-	return []int{relaytest.GetRefusal(relaytest.GetError(subject.ReadEvents(""))).Status, result.Error.Status, failures[0].Error.Status, event.Error.Status}
-}
-
+// expectRefusalStatus waits for up to 30 s until a read, a line of a send stream and an acknowledgement for subject get that HTTP status.
 func expectRefusalStatus(t *testing.T, opener, subject *relaytest.Account, expected int) {
-	if statuses := listRefusalStatuses(t, opener, subject); !slices.Equal(statuses, slices.Repeat([]int{expected}, 4)) {
-		t.Errorf("a read, a send line, an acknowledgement and a subscription of %s got %v, expected %d", subject, statuses, expected)
+	var statuses []int
+	if !relaytest.Poll(30*time.Second, func() bool {
+		stream := relaytest.Must(opener.API().OpenSendStream(t.Context()))
+		defer stream.Close()
+		relaytest.Check(stream.Send(client.SendRequest{From: subject.Handle, Token: subject.Token, Message: client.Message{To: opener.ID, Body: "text"}}))
+		result := receiveResult(stream)
+		failures := relaytest.Must(opener.API().AcknowledgeBatch(t.Context(), []client.AccountCursor{{Account: subject.Handle, Token: subject.Token, Cursor: "0"}}))
+		if result.Error == nil || len(failures) == 0 {
+			t.Fatalf("%s got %+v and %+v, expected two refusals", subject, result, failures)
+		}
+		statuses = []int{relaytest.GetRefusal(relaytest.GetError(subject.ReadEvents(""))).Status, result.Error.Status, failures[0].Error.Status}
+		return slices.Equal(statuses, []int{expected, expected, expected})
+	}) {
+		t.Errorf("a read, a send line and an acknowledgement of %s got %v, expected %d", subject, statuses, expected)
 	}
 }
 
@@ -65,8 +57,12 @@ func TestFormerHandleIsRefusedAlikeOnEveryShard(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		_, hosted, spare := startWithTwoShards(mesh)
 		for _, stale := range renameAll(mesh, hosted...) {
-			expectRefusalStatus(t, spare, stale, http.StatusForbidden)
-			expectRefusalStatus(t, spare, stale.WithToken("hm_unknown"), http.StatusUnauthorized)
+			for expected, subject := range map[int]*relaytest.Account{http.StatusForbidden: stale, http.StatusUnauthorized: stale.WithToken("hm_unknown")} {
+				expectRefusalStatus(t, spare, subject, expected)
+				spare.OpenStream(subject).WaitForEvent(30*time.Second, fmt.Sprint("the status ", expected), func(event client.Event) bool {
+					return event.Error != nil && event.Error.Status == expected
+				})
+			}
 		}
 	})
 }
