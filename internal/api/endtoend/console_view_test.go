@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
@@ -13,10 +14,17 @@ import (
 // showUnseenMessages presses "Next unseen" until the open conversation has no unseen message.
 func (b *browser) showUnseenMessages() {
 	b.t.Helper()
-	b.waitForExpression(`((button) => {
-		for (let count = 0; count < 20 && !button.hidden; count++) button.click();
-		return button.hidden;
-	})(document.querySelector("#show-unseen"))`)
+	const maxRoundCount = 1000 // not a time, because the layout of thousands of messages depends on the CPU
+	for range maxRoundCount {
+		if b.evaluateExpression(`((button) => {
+			for (let count = 0; count < 20 && !button.hidden; count++) button.click();
+			return button.hidden;
+		})(document.querySelector("#show-unseen"))`) == true {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	b.t.Fatalf("messages are still unseen after %d rounds of clicks", maxRoundCount)
 }
 
 func (b *browser) scrollThread(top string) {

@@ -106,7 +106,15 @@ func TestInboxFollowsBehindDefaultProxies(t *testing.T) {
 			inbox := c.setAccountEnvironment(c.newCommand("inbox --follow --json-lines --url "+url), "bob")
 			output, err := inbox.StdoutPipe()
 			apitest.RequireNoError(t, err)
-			inbox.Stderr = inbox.Stdout
+			// A Go proxy that is short of CPU can break a stream just after its start. The command reports that too.
+			diagnostics, err := os.Create(filepath.Join(t.TempDir(), "stderr"))
+			apitest.RequireNoError(t, err)
+			defer diagnostics.Close()
+			inbox.Stderr = diagnostics
+			countRetries := func() int {
+				text, _ := os.ReadFile(diagnostics.Name())
+				return strings.Count(string(text), "Not connected; retrying")
+			}
 			apitest.RequireNoError(t, inbox.Start())
 			defer func() { _, _ = inbox.Process.Kill(), inbox.Wait() }()
 			lines := bufio.NewScanner(output)
@@ -115,9 +123,9 @@ func TestInboxFollowsBehindDefaultProxies(t *testing.T) {
 				lines.Scan()
 				expectText(t, lines.Text(), body)
 			}
+			formerCount := countRetries()
 			c.killRelay(c.findHome("bob").Index)
-			lines.Scan()
-			expectText(t, lines.Text(), "Not connected; retrying")
+			apitest.WaitUntil(t, "the command reports the outage", func() bool { return countRetries() > formerCount })
 		})
 	}
 }

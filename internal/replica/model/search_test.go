@@ -107,7 +107,7 @@ func TestNoRunLacksACommittedRecord(t *testing.T) {
 		newScope(3, budget{starts: 3, images: 1}),
 		{2, 2, 2, budget{starts: 3, images: 2}, 0},
 		newTolerantScope(budget{starts: 1, changes: 2, appends: 1, images: 1}),
-		newTolerantScope(budget{starts: 1, changes: 1, fences: 1, appends: 1, images: 1}),
+		newTolerantScope(budget{starts: 1, changes: 1, fences: 2, appends: 1, images: 1}),
 		newTolerantScope(budget{starts: 2, changes: 1, images: 1}),
 		newTolerantScope(budget{starts: 3, images: 1}),
 	}
@@ -118,7 +118,6 @@ func TestNoRunLacksACommittedRecord(t *testing.T) {
 			newScope(3, budget{starts: 3, fences: 1, images: 2}),
 			{4, 4, 3, budget{starts: 1, changes: 1, fences: 2, appends: 1, images: 1}, 0},
 			{4, 4, 2, budget{starts: 2, fences: 2, images: 1}, 0},
-			newTolerantScope(budget{starts: 1, changes: 1, fences: 2, appends: 1, images: 1}),
 			newTolerantScope(budget{starts: 1, changes: 3, fences: 1, appends: 1, images: 1}),
 			newTolerantScope(budget{starts: 2, changes: 1, fences: 1, appends: 1, images: 1}),
 			newTolerantScope(budget{starts: 3, changes: 1, images: 2}),
