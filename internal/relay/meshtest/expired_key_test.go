@@ -83,7 +83,8 @@ func TestKeyWithOtherContentOfEqualChecksumIsRefused(t *testing.T) {
 		_, users := mesh.Start(3)
 		sendFrame := func(payload string) error { // all frames that end with their CRC-32 have one CRC-32
 			frame := binary.LittleEndian.AppendUint32([]byte(payload), crc32.ChecksumIEEE([]byte(payload)))
-			return relaytest.GetError(users[0].API().SendOnce(t.Context(), client.Message{To: "user1", BinaryBody: frame, IdempotencyKey: "key"}))
+			sender := mesh.AddDevice().NewClient(users[0]) // a client that has pinned the recipient gets a conflict anyway
+			return relaytest.GetError(sender.SendOnce(t.Context(), client.Message{To: "user1", BinaryBody: frame, IdempotencyKey: "key"}))
 		}
 		relaytest.Check(sendFrame("transfer 100 to alice"))
 		relaytest.ExpectRefusal(sendFrame("transfer 990 to carol"), client.CodeConflict)

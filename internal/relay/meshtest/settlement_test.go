@@ -273,7 +273,7 @@ func TestUnblockingDoesNotTurnARefusalIntoASupersession(t *testing.T) {
 		relaytest.Check(recipient.API().SetBlocked(t.Context(), sender.Handle, true))
 		recipient.Home.SetRoundTrip(3 * time.Second)
 		results := sender.SendAll(slices.Repeat([]client.Message{{To: recipient.Handle, Body: "text"}}, 6)...)
-		time.Sleep(50 * time.Millisecond) // until the first attempts have met the block
+		relaytest.WaitUntil("the first attempt has met the block", func() bool { return recipient.Home.GetStatus().Counters["delivery_packets_rejected.blocked"] > 0 })
 		relaytest.Check(recipient.API().SetBlocked(t.Context(), sender.Handle, false))
 		for _, result := range results {
 			if outcomes := sender.WaitForOutcome(result.ID); outcomes[0].Reason != "blocked" && outcomes[0].Type != client.EventDelivered {
