@@ -65,9 +65,9 @@ No limit, workload or seed of a random fault test was eased. Four of the 15 port
 | `TestStoredCursorGetsDataLossAndThenOnlyUnreadLateMessages` | It stopped reading at the expected count. | It reads again after the script's 5 s. |
 | `TestSettingsAndDenialsLeaveSpaceForAcknowledgementsAndAStart`, `TestRollbackWithoutARebootWaitsForTheReplicas` | The default timeout of 2 minutes had replaced 60 s and 90 s. | They have the scripts' limits. |
 | `TestIdleLogMovesWhenItsReplicaNeedsTheSpace` | It required a retired copy instead of an empty one. | It requires both. |
-| `TestMailboxWithoutItsKeyIsAResidualAccount` | No test requires `residual_accounts` to count an account without keys; only the engine's list is tested. `upgrade-retire-omits-keyless-account` does not replace it: from all three releases the count is 0 there, and `retire` refuses because the account is hosted. | **Not restored** |
-| `TestFilesOfTheLastReleaseOpenWhole` | It no longer checks the term in a held log's metadata, which package `holder` does not expose. | **Not restored** |
-| The model of a start | One new scope with a tolerance has one fence instead of two. The larger form needs `-large`, which CI does not pass. | **Not restored** |
+| `TestMailboxWithoutItsKeyIsAResidualAccount` | No test requires `residual_accounts` to count an account without keys; only the engine's list is tested. `upgrade-retire-omits-keyless-account` does not replace it: from all three releases the count is 0 there, and `retire` refuses because the account is hosted. | `meshtest.TestMailboxWithoutItsKeyIsAResidualAccount` |
+| `TestFilesOfTheLastReleaseOpenWhole` | It no longer checks the term in a held log's metadata, which package `holder` does not expose. | It checks the term through `holder.OwnerState`. |
+| The model of a start | One new scope with a tolerance has one fence instead of two. The larger form needs `-large`, which CI does not pass. | The scope with two fences is in the default run, and takes 16 s of processor time. |
 
 | Tests | Verdict |
 |---|---|
@@ -80,3 +80,22 @@ No limit, workload or seed of a random fault test was eased. Four of the 15 port
 | `late-registry-entry-ignored` | Its set-up is stricter: two ready shards within 60 s are required, where it only waited 90 s. The final assertion and its 120 s are unchanged. |
 | `.ci/run` | It keeps every stage and adds the alert rules. It goes on after a failure, and then exits with 1; its trap also catches a failed subshell. The longer timeout is for the twenty attempts. |
 | `TestOverloadStartsBelowHalfOfTheCapacity` | Stricter as an expected failure: a low share in the first 2 s no longer satisfies it. |
+
+## All ports of the first round
+
+A third reviewer, who wrote none of them, then compared all 152 ports with their scripts. The losses below are restored, and every restored check passed, so none had hidden a bug.
+The usual cause was a helper's default timeout of 2 minutes in place of the script's limit, or a poll in place of a single request. `Deliver` now allows one minute, as the scripts did, and `expectMovedTo` no longer polls.
+
+| Loss | Where |
+|---|---|
+| A trigger | `TestSendDoesNotArriveBeforeItsCommit` stalled the local disk too, so it passed for a relay that transmits before its replica has acknowledged. It has a row for that. Blocks on a full disk and a lost cancellation were not exercised. |
+| A time limit | Automatic retries (60 s); deliveries after a data loss (15 s without a refusal, and 60 s); the epoch cache (at once, 15 s and 90 s); a restart on a full disk (25 and 30 s); a lagging relay (5, 15 and 90 s); lost disks (90 s, and a second check 8 s later); opening a stream (12 s); a suffix (45 s); a stalled replica (90 s) |
+| An assertion about moves | `retire` exports every account, and a forced run finishes by itself. A former home answers 401 or 403 before its restart, and names the new home at once after it. The old token reads before the export. A cancellation succeeds at its first attempt. |
+| An assertion about clients | `inbox --follow` prints a notice in transit, and a follower reconnects after a rebalance. A repeated key gets the whole earlier 202. A late relay's refusal names the later epoch. |
+| An assertion about storage | `data_loss` events have IDs, a new token reads the late messages, bodies keep their order after a suffix, and a relay with a full disk refuses sends. A bystander's message is delivered before the failures. |
+
+### The three scripts with blocked downloads
+
+Since a snapshot also travels inside a link, a read-only cache replaces their firewall (1df33020 and e379b46e; 48346e48 changed no script). Their assertions, limits and timing are unchanged, and
+`unspread-epochs-block-restart` also gained a check that every relay is still in epoch 1. `lost-epoch-and-fast-peer-refuse-all-handles` and `right-clock-restart-returns-to-left-epoch` had never checked that
+the download failed, so they would have passed without their trigger. Both now require it.

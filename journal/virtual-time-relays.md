@@ -50,7 +50,7 @@ Running thousands of relays in one process exposed three leaks, which a process 
 A clock read through the platform took 106 to 120 ns, and 97 to 123 ns before (five runs each, on a loaded machine). Throughput was not measured.
 
 Keys and goroutine scheduling are not seeded, so a failure does not replay; it prints every relay's log instead. Restored memory, NAT, IPv6,
-DNS, push services, proxies and blocking reads are not emulated, and a full disk does not affect the account store or the epoch cache. Scripts still cover those.
+DNS, proxies and blocking reads are not emulated, and a full disk does not affect the account store or the epoch cache. Scripts still cover those.
 
 ## The ports and their mutations
 
@@ -221,3 +221,161 @@ With its fix reverted, the port of `former-home-key-gives-false-no` fails alread
 | unsaved-send-arrives | TestSendDoesNotArriveBeforeItsCommit | delivery/outbox.go: isCommitted begins with `return true`; delivery/scheduler.go: `s.uncommitted.PushBack(uncommittedMessage{added.savedEnd,` becomes `s.uncommitted.PushBack(uncommittedMessage{IF(M, 0, added.savedEnd),` | 3/3 |
 | unsaved-send-repeated-after-pair-drop | TestSendDoesNotArriveBeforeItsCommit | delivery/outbox.go: isCommitted begins with `return true`; delivery/scheduler.go: `s.uncommitted.PushBack(uncommittedMessage{added.savedEnd,` becomes `s.uncommitted.PushBack(uncommittedMessage{IF(M, 0, added.savedEnd),` | 3/3 |
 | whoami-answers-503-after-rebalance | TestRebalancedAccountGetsDefiniteAnswersAndFollowsItsNoticeAfterAnExport | api/shard_refusal.go: `if isTemporary(err) && owner.session` becomes `if !M && isTemporary(err) && owner.session` | 3/3 |
+
+## The second round
+
+Another 127 scripts became tests of `meshtest`, and those of imports and signing tests of `internal/command`. They are merged by invariant, mostly as rows of tables.
+`relaytest` gained devices that go offline, a push service, commands that run in the background, and an uptime that can be rewound.
+
+The mutations were first searched for automatically. The added lines of each fix's commit were matched to the present code by their identifiers, and each got run-time mutants:
+a condition forced to true or false, a skipped statement, an early return. A mutant counted only if the port failed **and the script reported its own failure** under it, which rules
+out a mutant that merely breaks a set-up. Nine such mutants were rejected on reading, such as a skipped log line for which both tests wait. The rest of the mutants were written by hand from the bug's entry,
+and were run against the script only if the port survived. Each mutant ran once. Without mutants the new mesh tests passed three runs of three.
+
+Running the script under a surviving mutant found four ports that were weaker than their script. One was repaired: the Go client pins a recipient's ID after its first send, and the relay
+refuses another body under that pin whatever its checksum. A port that repeats a request must therefore consider a new client.
+
+### The scripts that stay
+
+| Reason | Scripts |
+|---|---|
+| The script fails under a mutant that the port survives. The first two ports are deleted. | `unblock-reports-superseded`, `moved-relay-is-named-twice`, `revocations-exhaust-full-disk-reserve` |
+| Neither the port nor the script fails under the mutant that was tried, so a later rule may cover the bug twice. | `renamed-accounts-stall-follower`, `resumed-stream-reorders-handle-and-id`, `cancelled-move-lifts-suspension`, `finished-import-accepted-again`, `deleted-account-names-own-shard`, `late-tail-revives-account-of-other-shard`, `moved-to-names-earlier-lineage`, `superseded-shard-copy-takes-messages`, `kept-spool-drops-late-message-after-move`, `accepted-witness-loss-skips-live-primary`, `rolled-back-witness-skips-discovery`, `clock-step-delays-notice`, `message-arrives-after-early-notice`, `retire-force-takes-only-unconfirmed-export`, `padded-handle-takes-over-account` |
+| There is a port, but the faulty code is gone, and no mutant restores it. | `recreated-account-cannot-repeat-export`, `unsaved-answer-blocks-start`, `reboot-exhausts-full-disk-reserve` |
+| Their port was rejected in the first round. | The eight named above |
+| No port was written, although the harness may suffice. | `late-registry-entry-ignored`, `unstarted-original-serves-empty-log`, `repeated-token-request-leaves-one-token`, `old-data-directory-revokes-issued-token`, `refused-export-moves-accounts` |
+
+The others need [what only real processes have](../docs/testing.md#scenarios), or are expected failures. Their 29 harness files, in which `require` had three definitions and `move_account` and `start_relay` two meanings each,
+became the package `scenarios/harness`.
+
+### Mutations of the second round
+
+| Script | Port | Mutation | The script fails too |
+|---|---|---|---|
+| ack-during-rebalance-reports-live-subscription-ended | TestAcknowledgementAfterARebalanceEndsNoSubscriptionForGood | `applyUnmatched` in api/event_stream.go: `part.events.shard.Query(func(message.Service) { isMatched = part.event…` is skipped | yes |
+| acknowledged-notice-delays-wake-up | TestAcknowledgedUncommittedNoticeEndsTheIntervalBetweenWakeUps | `hasUnreadWakeUpEvent` in delivery/core/wakeup.go: it returns at once | yes |
+| archived-handover-cannot-be-published | TestArchivedHandoverLetsTheSuccessorsPublishAfterItsOnlyRelayLostIt | `PublishHandover` in epoch/bulk/client.go: it returns at once | yes |
+| cancelled-move-loses-push-retry | TestCancelledMoveLosesNoRetryOfAWakeUp | An activation wakes no device | not run |
+| cancelled-moves-exhaust-follower-streams | TestFollowerServesMoreCancelledMovesThanAnAccountHasStreams | `followNotices` in client/follower_transit.go: `f.resumptionCount.Add(1) <= maxResumedStreams` is true | yes |
+| checkpoint-expires-released-follower | TestCheckpointExpiresOnlyAfterAMessage | `parseCursor` in delivery/events.go: `cursor.RaiseTo(owner.GetToken(token).Acknowledged)` is skipped | yes |
+| clock-step-drops-retained-epoch | TestOwnFastClockDropsNoEpochOfAWaitingMessage | Saved epochs expire by the calendar | not run |
+| committed-second-failure-gives-no-wake-up | TestCommittedCancellationAfterAnUncommittedNoticeWakesAgain | `hasUnreadWakeUpEvent` in delivery/core/wakeup.go: `entry.RepeatsFailure` is false | yes |
+| cosigner-ignores-missing-ledger | command.TestCosignerWithoutItsLedgerSignsNoSecondManifestOfANumber | `CosignManifest` in epoch/publisher/signer.go: `terms.Previous != nil && proposed.Number <= last.Number && proposed.Ha…` is false | yes |
+| crc-collision-passes-as-repetition | TestKeyWithOtherContentOfEqualChecksumIsRefused | The content hash is a CRC-32 | not run |
+| create-after-failed-import-is-unusable | TestCreationAfterAFailedImportServesTheAccount | A new key does not abort the import | not run |
+| create-trims-listed-handle | TestCreationTrimsNoListedHandle | `CreateAccount` in accounts/keys.go: `normalized.Account = untrimmed` is skipped | yes |
+| data-loss-after-aborted-import-blocks-retire | TestFailedReturnLeavesNoDataThatBlocksARetirement | `mayHaveLaterHome` in delivery/hosting/export.go: `isInterruptedImport(a)` is false | yes |
+| data-loss-keeps-aborted-import | TestFailedReturnLeavesNoDataThatBlocksARetirement | Any earlier loss keeps an aborted import | not run |
+| data-loss-keeps-no-of-retried-message | TestDataLossWithdrawsADenialWhoseRetryMayBeLost | `notifyAccount` in delivery/hosting/dataloss.go: `l.sender.WithdrawDenials(now, owner)` is skipped | yes |
+| declared-disk-image-is-not-served | TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed | `DeclareRestore` in relay/declare_restore.go: it returns at once | yes |
+| delete-after-failed-import-bars-export | TestDeletionAfterAFailedReturnLeavesTheExportUsable | `discardAccount` in delivery/hosting/hosting.go: `phase = record.PhaseImporting` is skipped | yes |
+| delete-drops-pending-sends | TestDeletionDropsNoPendingSend | A deletion ignores pending sends | not run |
+| delivered-checkpoint-expires-follower | TestFollowerOfASenderOutlastsTheAcknowledgementOfOutcomes | `handleEvent` in client/follower.go: `isOmitted` is false | yes |
+| discard-drops-superseded-imported-messages | TestSupersededHomeHandsOverTheMessagesOfItsImport | `listHandoverPositions` in delivery/hosting/handover.go: `scope == handOverAll` is false | yes |
+| discard-drops-superseded-revocation | TestSupersededHomeHandsOverARevocation | `queueRevocation` in delivery/hosting/handover.go: `q.queueRecord(now, owner, &record.Record{Kind: record.KindToken, Token…` is skipped | yes |
+| earlier-lineage-counts-as-import | TestImportOfAnEarlierLineageDoesNotPreventACancellation | `MayHaveImported` in delivery/hosting/import_cancellation.go: `mayBeSameLineage` is true | yes |
+| extra-first-column-drops-rows | command.TestDistortedExportGivesThePlainSnapshotOrAnError | `checkComment` in graph/importer/hidden_rows.go: it returns at once | yes |
+| failed-follows-delivered | TestDeliveredStateOutlastsAKill | `FindUncommittedReceipt` in delivery/core/commit.go: it returns at once | yes |
+| failed-return-blocks-retire | TestFailedReturnLeavesNoDataThatBlocksARetirement | A failed import leaves the entry, and a start uses it | not run |
+| filtered-stream-holds-stranger-quota | TestFilteredStreamThatAcknowledgesHoldsNoQuota | `enqueueCheckpoints` in api/checkpoint.go: `p.events.shard.Query(func(message.Service) { for _, source := range so…` is skipped | yes |
+| first-start-confirmed-for-lost-shard | TestLostShardNeedsAnAcceptedLossAndNotAFirstStart | A first start is never excluded | not run |
+| follow-between-header-names-stops-import | command.TestQuotedAndPublishedNamesAreNoLayout | `addFollows` in graph/importer/stray_header.go: `isFirstName && isSecondName && first != second && int(max(ordinals[0],…` is true | yes |
+| follow-state-looks-like-second-header | command.TestUsersValuesThatLookLikeAHeaderStopNoImport | `addRow` in graph/importer/stray_header.go: `c.ordinaryValues[name] = true` is skipped | yes |
+| followed-sender-blocked-after-return | TestReturningRelayJudgesAFollowByTheMessagesEpoch | `isStranger` in delivery/receive/policy.go: `snapshot = cmp.Or(r.epochs.FindByNumber(from.epochNumber), r.epochs.Ge…` is skipped | yes |
+| follower-drops-acks-after-opener-leaves | TestFollowerAcknowledgesAfterItsOpenerHasLeft | A refused opener is not replaced | not run |
+| follower-drops-acks-after-rename | TestFollowerAcknowledgesAfterARenameOnEveryShard | `sendAcknowledgements` in client/follower.go: `mayBeRenamed(failure.Error) && !isFinal[failure.Index]` is false | yes |
+| follower-loses-renamed-account-of-second-shard | TestFollowerAcknowledgesAfterARenameOnEveryShard | `mergeAnswer` in api/shard_refusal.go: `r.cause = answer` is skipped | yes |
+| follower-stops-after-concurrent-rename | TestFollowerSurvivesARenameThatItsAcknowledgementFindsFirst | A refusal is judged by the present name | not run |
+| forced-redirect-shares-move-counter | TestForcedRedirectSupersedesAHomeThatHasRaisedItsMoveCounter | `drawUnconfirmedMoveCount` in delivery/hosting/export.go: `!owner.MoveState().Loss.HasForcedRedirect` is false | yes |
+| foreign-delimiters-enter-handles | command.TestDistortedExportGivesThePlainSnapshotOrAnError | `parseHeader` in graph/importer/layout.go: `len(bytes.Trim(trimmed, foreignDelimiters)) < len(trimmed)` is false | yes |
+| former-handle-gets-no-moved-to | TestFormerHandleOfAnExportedAccountGetsItsNoticeAndItsNewHome | `refuseUnknownHandle` in delivery/sessions.go: `moved.IsForToken = true` is skipped | yes |
+| former-handle-poll-never-gets-notice | TestFormerHandleOfAnExportedAccountGetsItsNoticeAndItsNewHome | `authenticateBearerReader` in api/events.go: `isExportedOwner(exported, moveRefusal)` is false | yes |
+| former-home-names-wrong-relay | TestFormerHomeNamesTheNewRelayForAccountsOfEveryShard | The last shard is not remembered | not run |
+| full-keys-disk-blocks-peer | TestPeerWithAFullKeysDiskAndNoVersionMarksConfirmsAStart | `ensureMark` in replica/holder/version_marks.go: `m.isDiskFull` is false | yes |
+| handle-and-id-reorder-on-stream | TestLineByIDDoesNotOvertakeARefusedLineByHandle | `admitLine` in api/suspended.go: `hashes = append(hashes, hashPair(from, to))` is skipped | yes |
+| handle-captures-departed-id | TestHandleThatIsTheIDOfAnUnlistedAccountTakesNoneOfItsMessages | An unlisted ID is looked up as a handle | not run |
+| handover-reported-as-unable-to-activate | TestHandoverWithoutASnapshotTriesEveryRelay | The first relay gets the handover | not run |
+| id-shaped-handle-defeats-redirect-check | TestForcedRedirectFindsTheHomeOfAnAccountWithAHexadecimalHandle | The trace finds no home | not run |
+| id-shaped-handle-redirects-block | TestSenderOfAnEventIsNamedRightlyIfItsHandleIsAnotherAccountsID | `SelectName` in identity/id.go: `isID` is false | yes |
+| inbox-ack-deletes-unshown-binary-message | TestInboxPrintsEmptyAndBinaryBodiesBeforeItAcknowledgesThem | `writeEvent` in command/inbox.go: `fmt.Fprintf(&text, " (%d bytes of binary data, in base64)\n %s\n", len…` is skipped | yes |
+| inbox-json-omits-empty-body | TestInboxPrintsEmptyAndBinaryBodiesBeforeItAcknowledgesThem | `newPrintedEvent` in command/inbox_json.go: `(event.Type == client.EventMessage \|\| event.Type == client.EventSent) …` is false | yes |
+| initial-cursor-expires-follower | TestFollowerWithoutAnEventOutlastsOtherReadersAcknowledgements | An expired initial cursor is final, and the relay does not raise it | not run |
+| initial-cursor-expires-suspended-follower | TestFollowerWithoutAnEventOutlastsOtherReadersAcknowledgements | An expired initial cursor is final, and the relay does not raise it | not run |
+| interrupted-restore-distrusts-keys | TestInterruptedStartsLeaveTheKeysDirectoryTrusted | The saved position is that of the log alone | not run |
+| interrupted-retire-cannot-be-repeated | TestRetirementThatIsInterruptedInADiscardCanBeRepeated | `enqueueIfRemoved` in accounts/reconciler.go: `isRetired && len(hosting.Keys) == 0` is false | yes |
+| kept-spool-refuses-sends | TestKeptSpoolGivesWayToSends | The spool is kept after its merge | not run |
+| late-cancel-overrides-later-retry | TestLateCancellationDoesNotEndALaterRetry | `recordPendingRetry` in delivery/send/retry.go: it returns at once | yes |
+| late-handover-strands-restarted-relay | TestLateHandoverStrandsNoRestartedRelay | A late handover is published | not run |
+| late-message-is-marked-recovered | TestRevokedTokenReadsNothingAfterADataLossAndLateMessagesAreMarked | `appendEvent` in api/encode.go: `output = append(output, ',"recovered":true'...)` is skipped | yes |
+| late-recreation-hides-delivered-messages | TestLateRecreationHidesNoMessageSinceTheLoss | `mergeReceived` in delivery/hosting/dataloss.go: `receive.HasArrivedSinceLoss(&recipient.Account, &event.Descriptor)` is true | yes |
+| late-relay-answers-invalid-line-with-503 | TestLateRelayTellsAnInvalidTokenFromAPassedHandle | `resolveRefusals` in api/shard_refusal.go: `refusal.cause = message.Refuse(message.CodeUnauthorized, "the token op…` is skipped | yes |
+| late-relay-answers-invalid-token-with-503 | TestLateRelayTellsAnInvalidTokenFromAPassedHandle | `resolveRefusals` in api/shard_refusal.go: `refusal.cause = message.Refuse(message.CodeUnauthorized, "the token op…` is skipped | yes |
+| late-relay-splits-sender-queue | TestSenderKeepsTheOrderOfHandleAndID | `startLookup` in client/sender_names.go: `isAccountID(name)` is false | yes |
+| later-header-becomes-follow | command.TestDistortedExportGivesThePlainSnapshotOrAnError | `addFollows` in graph/importer/stray_header.go: `isFirstName && isSecondName && first != second && int(max(ordinals[0],…` is false | yes |
+| later-header-drops-enrolments | command.TestDistortedExportGivesThePlainSnapshotOrAnError | `checkEnrolmentHeader` in graph/importer/stray_header.go: it returns at once | yes |
+| later-header-swaps-ids-or-columns | command.TestDistortedExportGivesThePlainSnapshotOrAnError | `newStrayHeaderError` in graph/importer/stray_header.go: it returns at once | yes |
+| later-header-with-ignored-column-swaps-ids | command.TestDistortedExportGivesThePlainSnapshotOrAnError | `hasHeaderNames` in graph/importer/stray_header.go: it returns at once | yes |
+| later-header-with-other-names-swaps-ids | command.TestDistortedExportGivesThePlainSnapshotOrAnError | `newStrayHeaderError` in graph/importer/stray_header.go: it returns at once | yes |
+| listed-handle-hides-second-header | command.TestDistortedExportGivesThePlainSnapshotOrAnError | `addFollows` in graph/importer/stray_header.go: `isFirstName && isSecondName && first != second && int(max(ordinals[0],…` is false | yes |
+| long-poll-skews-relay-time | TestLongPollDelaysNoNoticeOfItsClient | The time header is set only before the wait | not run |
+| lost-keys-need-missing-backup | TestRefusedStartSaysHowToGoOnWithoutKeys | `checkUnused` in relay/key.go: `advice = fmt.Sprintf("; if there is none, move %s elsewhere to start a…` is skipped | yes |
+| lost-recreation-fails-sends | TestAccountWhoseRecreationIsLostReachesItsCorrespondents | `UnifyLineage` in delivery/dedup/pair.go: `descriptor.Lineage = p.Lineage` is skipped | yes |
+| maximal-limits-overflow | TestLimitsOfTheLargestValueOverflowNothing | `ParseLimits` in relay/configuration.go: `clampLimits(reflect.ValueOf(&limits).Elem())` is skipped | yes |
+| multiline-row-passes-comment-check | command.TestDistortedExportGivesThePlainSnapshotOrAnError | `mayBeRow` in graph/importer/hidden_rows.go: it returns at once | yes |
+| new-base-gets-short-lead-time | command.TestNewBaseGetsItsLeadTimeAlthoughARevisionFollowedItsImport | `ChooseLeadTime` in epoch/publisher/signer.go: `!hasOtherBase` is true | yes |
+| new-relay-depends-on-first-replica | TestNewRelayIsNotReadyWhileItDependsOnItsFirstPeer | `IsEstablishingSecondRelay` in replica/membership/witness_selection.go: `p.canWitness(peer, info, established) && (acceptsLocal \|\| !p.env.IsLoc…` is false | yes |
+| new-shard-of-bootstrap-finds-no-peer | TestNewShardOfTheBootstrapRelayFindsPeersWithoutSavedEndpoints | Siblings are not asked for referrals | not run |
+| new-shard-without-replica-blocks-accounts | TestNewShardWithoutAReplicaBlocksNoAccountCommand | `applyEntries` in accounts/registry.go: `!isLate` is false | yes |
+| old-cursor-skips-new-mailbox | TestStoredCursorSkipsNoMessageOfARecreatedAccount | A cursor of any lineage is accepted | not run |
+| published-epoch-lost-in-crash | TestPublishedEpochOutlastsAKillOfEveryRelay | `writeStates` in epoch/distribution/state.go: `!s.writeState(unsaved.content)` is false | yes |
+| push-retry-outlives-revocation | TestRevocationEndsTheRetriesOfAWakeUp | `HasPushSubscription` in delivery/device.go: it returns `true` | yes |
+| rebalance-loses-wake-up | TestRebalanceLosesNoWakeUp | An activation wakes no device | not run |
+| reboot-waits-for-retired-third-relay | TestDepartedRelayNeedsAtMostOneAcceptedLoss | Absent relays are not dropped after a data loss | not run |
+| recreated-account-sees-duplicate | TestRecreatedSendersRepeatedKeyAddsNoCopy | `Merge` in delivery/dedup/table.go: `pair.released.FormerCount = len(pair.released.Fingerprints)` is skipped | yes |
+| refusals-differ-between-shards | TestFormerHandleIsRefusedAlikeOnEveryShard | `mergeAnswer` in api/shard_refusal.go: `r.cause = answer` is skipped | yes |
+| repeated-key-conflicts-after-rename | TestRepeatedKeyIsConfirmedAfterItsRecipientIsRenamed | A repetition does not match by the former recipient | not run |
+| repeated-key-refused-after-rename | TestRepeatedKeyIsConfirmedAfterItsRecipientIsRenamed | `matchesFormerRecipient` in delivery/send/repetition.go: it returns at once | yes |
+| restart-after-data-loss-keeps-departed-relay | TestDepartedRelayNeedsAtMostOneAcceptedLoss | Absent relays are not dropped after a data loss | not run |
+| restart-before-reimport-repeats-key | TestRepeatedKeysAddNoCopyAfterALostImportAndARestart | Only the run of the loss records lost keys | not run |
+| restart-loses-wake-up-for-failed-event | TestRestartLosesNoWakeUpForAFailure | `causesWakeUp` in delivery/core/wakeup.go: `entry.Class == mailbox.ClassFailed` is false | yes |
+| restart-refills-send-limit | TestRestartsAndARebalanceRefillNoHourlyLimit | `restoreSendBudgets` in delivery/send/send_budget.go: `chunkNumbers[number] = struct{}{}` is skipped | yes |
+| restart-refunds-retries | TestRestartRefundsNoRetry | `RecordReplacedSend` in delivery/send/send_budget.go: `s.outbox.replacedSends = append(s.outbox.replacedSends, replacedSend{e…` is skipped | yes |
+| restore-goes-on-without-two-relays | TestRestoreNeedsNoOperatorWithoutTwoNamedRelays | `listAwaited` in replica/recovery/proof.go: `!p.isExcused(r)` is true | yes |
+| restore-revives-abandoned-rebalance | TestRestoreServesNoAbortedImportOfARebalance | A failed import leaves the entry, and a start uses it | not run |
+| restored-account-lacks-handle | TestUnlistedAccountReturnsFromTheLogWithItsHandle | The handle is neither taken from the log nor derived | not run |
+| restored-uptime-delays-notice | TestRewoundUptimeDelaysNoNotice | The boot clock alone decides | not run |
+| restored-uptime-delays-notice-with-one-peer | TestRewoundUptimeDelaysNoNotice | The boot clock alone decides | not run |
+| resubscribed-handle-gets-former-holders-messages | TestSubscriptionToAPassedHandleReplacesThatOfItsFormerHolder | `interceptCommandsLocked` in api/event_stream_routing.go: `p.events.endLocked(service, existing)` is skipped | yes |
+| retire-after-restore-omits-account | TestRetirementAfterARestoreMovesRebalancedAccounts | The logs are not compared | not run |
+| retire-drops-absent-owners-log | TestRetirementKeepsTheOnlyCopyOfAnAbsentRelaysLog | `newRetireCommand` in command/retire.go: `err = waitForStatus(ctx, admin, checkHeldLogs)` is skipped | yes |
+| retire-omits-account-with-damaged-frame | TestRetirementOmitsNoAccountWithADamagedEntry | `List` in accountstore/store.go: `err = fmt.Errorf("the record at offset %d is damaged; restart the rela…` is skipped | yes |
+| return-lifts-restriction | TestAccountThatReturnsIsRestrictedAgain | `adaptRecord` in delivery/hosting/import.go: `imported.Policy.Restriction = cmp.Or(owner.Policy().Restriction, impor…` is skipped | yes |
+| returned-device-stays-dormant | TestFollowerOfAnEmptyMailboxEndsItsTokensDormancy | `handleEvent` in client/follower.go: `isFirst && event.Type == EventCheckpoint` is true | yes |
+| returning-export-imported-as-cancellation | TestReturningExportIsNotTakenForACancellation | `ImportAccount` in accounts/import.go: `header.IsCancellation` is true | yes |
+| revoked-token-locks-out-owner | TestRevocationEndsSendOnlySockets | `checkToken` in api/revocation.go: `w.stream.end(err)` is skipped | yes |
+| revoked-token-valid-without-tail | TestRevokedTokenReadsNothingAfterADataLossAndLateMessagesAreMarked | A data loss voids no token | not run |
+| rounded-id-changes-account | command.TestDistortedExportGivesThePlainSnapshotOrAnError | No decimal comma | not run |
+| second-copy-is-served-after-move | TestSecondCopyIsNotServedAfterTheFirstHasMoved | A removal is recorded on one shard | not run |
+| second-handover-admits-late-handover | TestLateHandoverStrandsNoRestartedRelay | `verifyManifest` in epoch/trust.go: `generation < c.keyGeneration() && !manifest.Successors.IsZero() && man…` is false | yes |
+| send-only-socket-drops-acks-after-rebalance | TestSendOnlySocketAcknowledgesOrEndsAfterARebalance | `routeLines` in api/submitter.go: `b.senders = append(b.senders, name)` is skipped | yes |
+| sender-reorders-handle-and-id | TestSenderKeepsTheOrderOfHandleAndID | Each spelling has its own queue | not run |
+| shared-data-directory-overwrites-log | TestSecondRelayInOneDataDirectoryIsRefused | `lockDataDirectory` in relay/open.go: it returns at once | yes |
+| shown-cancellation-is-undone | TestStatusShowsNoUncommittedCancellation | `Cancel` in delivery/send/overdue.go: `s.events.Commits.NoteChange(core.ChangeSubject{Account: sender.ID(), I…` is skipped | yes |
+| silent-push-service-delays-other-accounts | TestSilentPushServiceDelaysNoOther | All hosts share one queue and every worker | not run |
+| slash-handle-gets-404 | TestHandleOfSlashesNamesItsOwnAccountInEveryPath | `padSlashSegments` in api/path_segment.go: `padded.URL.RawPath = strings.Join(segments, "/")` is skipped | yes |
+| small-accounts-overrun-storage | TestOneLargeMessageOfEachSmallAccountLeavesOthersTheirStorage | A large message needs no allowance | not run |
+| status-asks-for-impossible-rebalance | TestStatusAsksForNoRebalanceThatMovesNothing | `canImproveBalance` in accounts/rebalancer.go: it returns `true` | yes |
+| stopped-relay-confirms-key-from-one-disk | TestKeyOfAStoppedRelayIsRefusedUntilForcedAndThenCommitted | `newAccountCreateCommand` in command/account.go: `!*force` is false | yes |
+| superseded-home-drops-blocks | TestSupersededHomeHandsOverBlocksAndUndoesNoUnblocking | `ChangeBlock` in delivery/core/setting_records.go: `change.BlockedIn = l.GetIncarnation(owner)` is skipped | yes |
+| superseded-home-drops-later-states | TestSupersededHomeHandsOverLaterStatesOfKnownMessages | `MergeSent` in delivery/send/late_sends.go: `s.appendFinalNotice(now, sender, late)` is skipped | yes |
+| superseded-home-gives-no-notice | TestSupersededHomeHandsOverAPendingSend | `listHandoverPositions` in delivery/hosting/handover.go: `positions = append(positions, retained.Position())` is skipped | yes |
+| superseded-home-names-shard | TestSupersededHomeNamesTheRelayOfALaterHomeAndNotItsShard | `resolveHome` in overlay/shard_statement.go: it returns at once | yes |
+| table-ruler-becomes-account | command.TestDistortedExportGivesThePlainSnapshotOrAnError | `isRuler` in graph/importer/placeholders.go: it returns at once | yes |
+| tied-enrolments-stop-publishing | command.TestCheckOfOneSubmitterRefusesWhatWouldHarmTheFullImport | Row order decides a tie | not run |
+| truncated-cancel-destroys-account | TestTruncatedCancellationKeepsTheMailbox | A cancellation is imported like any export | not run |
+| unknown-handle-stalls-sender | TestUnknownHandleAndFullQueueStopNoOtherConversationOfASender | A lookup that finds no account is repeated | not run |
+| unnamed-column-corrupts-handles | command.TestDistortedExportGivesThePlainSnapshotOrAnError | A name with a separator is a header | not run |
+| unquoted-tsv-swallows-rows | command.TestDistortedExportGivesThePlainSnapshotOrAnError | `hasAllSeparators` in graph/importer/hidden_rows.go: it returns at once | yes |
+| unsigned-exponent-changes-account | command.TestDistortedExportGivesThePlainSnapshotOrAnError | An exponent needs its sign | not run |
+| user-row-looks-like-second-header | command.TestUsersValuesThatLookLikeAHeaderStopNoImport | `findError` in graph/importer/stray_header.go: `!c.ordinaryValues[candidate.name] && (!isListed(handles[0]) \|\| !isList…` is true | yes |
+| zoneless-submitted-revives-replaced-key | command.TestDistortedExportGivesThePlainSnapshotOrAnError | A time without a zone is UTC | not run |

@@ -150,31 +150,6 @@ func TestPeerWithAFullKeysDiskAndNoVersionMarksConfirmsAStart(t *testing.T) {
 	})
 }
 
-func TestShardsOfARelayWithNewAddressesCountAsOneDisk(t *testing.T) {
-	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
-		const shardCount = 6
-		relays, _ := mesh.Start(4, "replica.discovery_timeout=2s")
-		owners, large := relays[:3], relays[3]
-		addResidents(mesh, large, 2*shardCount-1)
-		large.AddShards(shardCount)
-		large.Rebalance()
-		for range 3 {
-			large.Stop()
-			time.Sleep(4 * time.Second) // an owner adds witnesses at most every 3 s
-			large.ChangeAddress()
-			large.Start()
-			large.WaitForShards(shardCount)
-		}
-		time.Sleep(15 * time.Second) // until the witnesses have synced the last membership
-		keys := large.Keys.BackUp()
-		for _, relay := range relays {
-			relay.LosePower()
-		}
-		restoreKeys(large, keys)
-		relaytest.FinishWithin(time.Minute, func() { startRelays(owners...) })
-	})
-}
-
 func TestNewRelayIsNotReadyWhileItDependsOnItsFirstPeer(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		bootstrap, home, third := mesh.AddRelay(), mesh.AddRelay(), mesh.AddRelay()

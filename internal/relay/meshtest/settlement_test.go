@@ -264,21 +264,3 @@ func TestEvictedDenialKeepsItsIdempotencyKey(t *testing.T) {
 		recipient.ExpectBodies()
 	})
 }
-
-func TestUnblockingDoesNotTurnARefusalIntoASupersession(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		_, users := mesh.Start(5)
-		sender, recipient := users[1], users[2]
-		sender.Deliver(recipient, "probe")
-		relaytest.Check(recipient.API().SetBlocked(t.Context(), sender.Handle, true))
-		recipient.Home.SetRoundTrip(3 * time.Second)
-		results := sender.SendAll(slices.Repeat([]client.Message{{To: recipient.Handle, Body: "text"}}, 6)...)
-		relaytest.WaitUntil("the first attempt has met the block", func() bool { return recipient.Home.GetStatus().Counters["delivery_packets_rejected.blocked"] > 0 })
-		relaytest.Check(recipient.API().SetBlocked(t.Context(), sender.Handle, false))
-		for _, result := range results {
-			if outcomes := sender.WaitForOutcome(result.ID); outcomes[0].Reason != "blocked" && outcomes[0].Type != client.EventDelivered {
-				t.Errorf("the outcomes are %v, expected the reason blocked or a delivery", outcomes)
-			}
-		}
-	})
-}

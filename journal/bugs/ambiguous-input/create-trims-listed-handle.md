@@ -5,4 +5,4 @@
 - **Cause.** The command trimmed every handle, although a quoted one now keeps its white space in `graph import`.
 - **Fix.** A handle that the active epoch lists as written is kept. Any other is still trimmed, and the output shows the result.
 - **Cost.** For a handle with padding, the account that is created depends on the active epoch.
-- **Test.** `scenarios/create-trims-listed-handle`.
+- **Test.** `meshtest.TestCreationTrimsNoListedHandle`.

@@ -5,4 +5,4 @@
 - **Cause.** The comparison with the header's names ignored the accounts file.
 - **Fix.** [The same rule](user-row-looks-like-second-header.md).
 - **Cost.** Without an accounts file the row is still refused, as a follow of `true` or `Total` is: it equals the header of a second, quoted export. The finder's script expected success there too.
-- **Test.** `scenarios/follow-between-header-names-stops-import`.
+- **Test.** `command.TestQuotedAndPublishedNamesAreNoLayout`.

@@ -5,4 +5,4 @@
 - **Cause.** The value `following` counted as a column name.
 - **Fix.** A name that another row has at the same position is a value.
 - **Cost.** Such a value that occurs only beside such handles is still refused, until they are listed.
-- **Test.** `scenarios/follow-state-looks-like-second-header`.
+- **Test.** `command.TestUsersValuesThatLookLikeAHeaderStopNoImport`.

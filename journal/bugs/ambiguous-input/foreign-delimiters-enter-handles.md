@@ -5,4 +5,4 @@
 - **Cause.** Column names lose their punctuation before they are compared, and values do not.
 - **Fix.** A known column whose name starts or ends with a separator or an apostrophe is refused.
 - **Cost.** Such a header above clean rows is refused too. A file without a header has no such sign.
-- **Test.** `scenarios/foreign-delimiters-enter-handles`.
+- **Test.** `command.TestDistortedExportGivesThePlainSnapshotOrAnError`.

@@ -5,4 +5,4 @@
 - **Cause.** Only an exact repetition of the first header was recognized.
 - **Fix.** A follow between two unlisted accounts that are named like the two columns stops the import.
 - **Cost.** Real accounts such as `from` and `to` must be listed in the accounts file if one follows the other. Each unlisted handle is compared with the column names once; not measured.
-- **Test.** `scenarios/later-header-becomes-follow`.
+- **Test.** `command.TestDistortedExportGivesThePlainSnapshotOrAnError`.

@@ -5,4 +5,4 @@
 - **Cause.** Enrolments had no check.
 - **Fix.** A row whose account is not in the graph is refused if it names the required columns.
 - **Cost.** None known.
-- **Test.** `scenarios/later-header-drops-enrolments`.
+- **Test.** `command.TestDistortedExportGivesThePlainSnapshotOrAnError`.

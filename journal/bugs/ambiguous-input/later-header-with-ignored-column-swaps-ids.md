@@ -5,4 +5,4 @@
 - **Cause.** The check needed column names as both the handle and the id.
 - **Fix.** An unpublished row with all the first header's names is refused too, if the file has ids.
 - **Cost.** None known.
-- **Test.** `scenarios/later-header-with-ignored-column-swaps-ids`.
+- **Test.** `command.TestDistortedExportGivesThePlainSnapshotOrAnError`.

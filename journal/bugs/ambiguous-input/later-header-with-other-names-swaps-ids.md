@@ -5,4 +5,4 @@
 - **Cause.** [The check](later-header-swaps-ids-or-columns.md) needed every name of the first header.
 - **Fix.** A row is also refused if it names the required columns by any synonym, and one name is outside the columns of handles. That rule let users stop an import, and [was replaced](user-row-looks-like-second-header.md).
 - **Cost.** A lookup for each other field that starts with a letter; not measured.
-- **Test.** `scenarios/later-header-with-other-names-swaps-ids`.
+- **Test.** `command.TestDistortedExportGivesThePlainSnapshotOrAnError`.

@@ -5,4 +5,4 @@
 - **Cause.** The check needed both accounts to be unlisted.
 - **Fix.** One suffices.
 - **Cost.** Every handle is compared with the column names once; not measured.
-- **Test.** `scenarios/listed-handle-hides-second-header`.
+- **Test.** `command.TestDistortedExportGivesThePlainSnapshotOrAnError`.

@@ -4,4 +4,4 @@
 - **Symptom.** An account lost its key without a warning.
 - **Cause.** A line with an open or bare quotation mark has no fields, so it never counted as a row.
 - **Fix.** Its separators are counted instead. The cost is as for that check.
-- **Test.** `scenarios/multiline-row-passes-comment-check`.
+- **Test.** `command.TestDistortedExportGivesThePlainSnapshotOrAnError`.

@@ -5,4 +5,4 @@
 - **Cause.** The check for rounded numbers required a decimal point.
 - **Fix.** It takes a decimal comma and a bare exponent too.
 - **Cost.** An account that was already published under such an id keeps it only with `--previous`.
-- **Test.** `scenarios/rounded-id-changes-account`.
+- **Test.** `command.TestDistortedExportGivesThePlainSnapshotOrAnError`.

@@ -6,4 +6,4 @@
 - **Fix.** A row of only hyphens, equals signs, box-drawing characters, colons and plus signs that is the first below a header stops the import. Skipping it could drop a real account.
 - **Cost.** A first row of such handles must be quoted.
 - **Failed attempt.** The first fix compared line numbers. An independent test defeated it with a blank line, and with a repeated header.
-- **Test.** `scenarios/table-ruler-becomes-account`, which fails without the fix.
+- **Test.** `command.TestDistortedExportGivesThePlainSnapshotOrAnError`, which fails without the fix.

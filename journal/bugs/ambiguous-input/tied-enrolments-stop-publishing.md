@@ -5,4 +5,4 @@
 - **Cause.** The check imported the new record alone, so it could not see a tie in `submitted`.
 - **Fix.** The documented check includes the account's earlier records, so the second submission is rejected. The import still refuses a tie: choosing by row order could bring back a replaced key.
 - **Cost.** None in the programs. Publishers must update their check, and the user must repeat the second submission.
-- **Test.** `scenarios/tied-enrolments-stop-publishing` follows the documented steps.
+- **Test.** `command.TestCheckOfOneSubmitterRefusesWhatWouldHarmTheFullImport` follows the documented steps.

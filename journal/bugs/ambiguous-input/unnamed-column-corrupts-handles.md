@@ -5,4 +5,4 @@
 - **Cause.** The tab is tried first, and a column's name is compared without punctuation, so the unsplit header matched.
 - **Fix.** A single name that contains another separator is no header.
 - **Cost.** An accounts file with such a header now gives other accounts than before, or an error. The import's speed was not measured.
-- **Test.** `scenarios/unnamed-column-corrupts-handles`, which fails without the fix.
+- **Test.** `command.TestDistortedExportGivesThePlainSnapshotOrAnError`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause.** [The check](rounded-id-changes-account.md) required a plus sign.
 - **Fix.** The sign is optional after a fraction. A bare `1e17` can be hexadecimal, and stays text.
 - **Cost.** As for that check.
-- **Test.** `scenarios/unsigned-exponent-changes-account`.
+- **Test.** `command.TestDistortedExportGivesThePlainSnapshotOrAnError`.

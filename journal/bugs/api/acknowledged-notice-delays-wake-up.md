@@ -5,4 +5,4 @@
 - **Cause.** That cursor advances only its second stamp, and wake-ups compared only the first.
 - **Fix.** They compare the whole cursor, and the commit of an acknowledged notice wakes no device again.
 - **Cost.** None in availability or formats. Speed was not measured.
-- **Test.** `scenarios/acknowledged-notice-delays-wake-up`.
+- **Test.** `meshtest.TestAcknowledgedUncommittedNoticeEndsTheIntervalBetweenWakeUps`.

@@ -5,4 +5,4 @@
 - **Cause.** Every notice that a cursor had passed provisionally counted as read.
 - **Fix.** The mailbox's index marks the failures that are shown again, by the predicate that reads use. They count as unread.
 - **Cost.** One flag in each index entry.
-- **Test.** `scenarios/committed-second-failure-gives-no-wake-up`, which fails without the fix.
+- **Test.** `meshtest.TestCommittedCancellationAfterAnUncommittedNoticeWakesAgain`, which fails without the fix.

@@ -6,4 +6,4 @@
 - **Fix.** It also follows any omitted event within a second, unless an event does. The initial cursor does not count as one. A `Follower` that has seen only checkpoints still [recovers from an expired cursor](../clients/initial-cursor-expires-follower.md); a second script for that bug acknowledges while the `Follower` is disconnected.
 - **Cost.** At most one more line a second for each account whose last event was omitted.
 - **Rejected.** A checkpoint after every run that ends with an omitted event, which could cost as many writes as no filter.
-- **Test.** `scenarios/filtered-stream-holds-stranger-quota`, which fails without the fix.
+- **Test.** `meshtest.TestFilteredStreamThatAcknowledgesHoldsNoQuota`, which fails without the fix.

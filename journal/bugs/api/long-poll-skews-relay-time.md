@@ -5,5 +5,5 @@
 - **Cause.** The header was set before the wait, and sent with the first keepalive.
 - **Fix.** The keepalives are removed.
 - **Cost.** One request with a `wait` of over 60 s fails again behind a default nginx.
-- **Test.** `scenarios/long-poll-skews-relay-time`, which fails without the fix.
+- **Test.** `meshtest.TestLongPollDelaysNoNoticeOfItsClient`, which fails without the fix.
 - **Rejected.** Setting the header at the keepalive. Two nginx in a row hold it until the response ends.

@@ -5,4 +5,4 @@
 - **Cause.** A start repeated the wake-up for the newest event of the plain class. That class has messages and `settled` events, but no failures.
 - **Fix.** It looks for the newest message or failure, as a running relay does. A `settled` event therefore no longer causes a wake-up after a restart.
 - **Cost.** Each restart wakes a device again for a failure that it has not acknowledged.
-- **Test.** `scenarios/restart-loses-wake-up-for-failed-event`, which fails at 748df51, and `TestRestartRepeatsTheWakeUpForAFailureOnly`.
+- **Test.** `meshtest.TestRestartLosesNoWakeUpForAFailure`, which fails at 748df51, and `TestRestartRepeatsTheWakeUpForAFailureOnly`.

@@ -6,4 +6,4 @@
 - **Fix.** A dormant token's subscription starts with a `checkpoint`, unless it starts with an event. It is separate from that of `initial_cursor`, which the Go `Follower` hides.
 - **Cost.** One line for such a subscription.
 - **Rejected.** Ending dormancy at a read. A token that only reads would then fill the mailbox.
-- **Test.** `scenarios/returned-device-stays-dormant`, which fails without the fix.
+- **Test.** `meshtest.TestFollowerOfAnEmptyMailboxEndsItsTokensDormancy`, which fails without the fix.

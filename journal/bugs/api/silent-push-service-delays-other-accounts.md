@@ -5,4 +5,4 @@
 - **Cause.** All hosts shared one FIFO queue and 64 workers, and a request held its worker for 10 s.
 - **Fix.** Each host has a queue, and they are served round-robin. A host starts a request only while it has fewer than there are idle workers.
 - **Cost.** One host has at most 32 concurrent requests instead of 64. Seven or more silent hosts can still occupy every worker, and another host then waits for its turn, but not for their queues.
-- **Test.** `scenarios/silent-push-service-delays-other-accounts` and `TestSilentHostsDoNotDelayAnotherHost`.
+- **Test.** `meshtest.TestSilentPushServiceDelaysNoOther` and `TestSilentHostsDoNotDelayAnotherHost`.

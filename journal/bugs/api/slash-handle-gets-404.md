@@ -5,4 +5,4 @@
 - **Cause.** Go's `ServeMux` takes the segment `%2F` for a trailing slash, which no wildcard matches.
 - **Fix.** A segment that consists of slashes has one more while it is routed.
 - **Cost.** A request with an escaped slash is copied once.
-- **Test.** `scenarios/slash-handle-gets-404`.
+- **Test.** `meshtest.TestHandleOfSlashesNamesItsOwnAccountInEveryPath`.

@@ -5,4 +5,4 @@
 - **Cause.** A `delivered` event that the `Follower` had requested for itself counted as one that the caller had seen.
 - **Fix.** It counts as the checkpoint that the caller gets.
 - **Cost.** None.
-- **Test.** `scenarios/delivered-checkpoint-expires-follower`, which fails without the fix.
+- **Test.** `meshtest.TestFollowerOfASenderOutlastsTheAcknowledgementOfOutcomes`, which fails without the fix.

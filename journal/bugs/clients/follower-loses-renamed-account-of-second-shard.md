@@ -5,4 +5,4 @@
 - **Cause.** A former handle leads to a shard that does not know the token, which gave 401 instead of 403. Only single requests then asked the other shards; subscriptions, send lines and `/v1/acks` did not.
 - **Fix.** All four pass their refusals through `resolveRefusals`, which asks every shard.
 - **Cost.** With several shards, a batch that has an unknown token or a moved account takes each shard's mutex once more.
-- **Test.** `scenarios/follower-loses-renamed-account-of-second-shard` and `scenarios/refusals-differ-between-shards`, which fail without the fix.
+- **Test.** `meshtest.TestFollowerAcknowledgesAfterARenameOnEveryShard` and `meshtest.TestFormerHandleIsRefusedAlikeOnEveryShard`, which fail without the fix.

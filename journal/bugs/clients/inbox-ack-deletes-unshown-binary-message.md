@@ -5,4 +5,4 @@
 - **Cause.** `writeEvent` left binary bodies to `--json`.
 - **Fix.** It prints them in base64, also with `--follow`. The console had [the same fault](console-acknowledges-unshown-messages.md).
 - **Cost.** The text output changes: a binary body takes up to 22 kB there.
-- **Test.** `scenarios/inbox-ack-deletes-unshown-binary-message`, which fails at 748df51.
+- **Test.** `meshtest.TestInboxPrintsEmptyAndBinaryBodiesBeforeItAcknowledgesThem`, which fails at 748df51.

@@ -5,4 +5,4 @@
 - **Cause.** `client.Event` omits its empty fields.
 - **Fix.** The command prints the body of every text message. A `MarshalJSON` on `Event` would have hidden the fields of each type that embeds it.
 - **Cost.** None.
-- **Test.** `scenarios/inbox-json-omits-empty-body`.
+- **Test.** `meshtest.TestInboxPrintsEmptyAndBinaryBodiesBeforeItAcknowledgesThem`.

@@ -5,4 +5,4 @@
 - **Cause.** It resumed from the initial cursor, which it had asked for only to recognise its account after a rename.
 - **Fix.** If that cursor has expired, it subscribes again without one, as its caller had.
 - **Cost.** One more connection.
-- **Test.** `scenarios/initial-cursor-expires-follower` and `scenarios/initial-cursor-expires-suspended-follower`.
+- **Test.** `meshtest.TestFollowerWithoutAnEventOutlastsOtherReadersAcknowledgements`.

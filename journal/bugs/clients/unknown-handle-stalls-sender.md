@@ -5,4 +5,4 @@
 - **Cause.** The `Sender` took every unlisted handle for that of any ID, and waited for those queues.
 - **Fix.** It waits only while the relay says that it is late for an epoch.
 - **Cost.** While the relay is late for an epoch, a mistyped handle still holds back later messages.
-- **Test.** `scenarios/unknown-handle-stalls-sender`, which fails without the fix.
+- **Test.** `meshtest.TestUnknownHandleAndFullQueueStopNoOtherConversationOfASender`, which fails without the fix.

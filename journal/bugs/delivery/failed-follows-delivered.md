@@ -5,4 +5,4 @@
 - **Cause.** Both were shown from a receipt that was not committed, and the restart lost it.
 - **Fix.** Neither is shown before the commit. A receipt that is still uncommitted at its deadline appears as `failed` with `unknown`, and then as `settled` with `yes`. That notice has a stamp of its own, so the account's younger receipts do not fail with it, which is why [this option was once rejected](../../late-notices.md).
 - **Cost.** The status says `delivered` one commit later; a request for it starts that commit. A relay that cannot commit for minutes reports as unknown what it knows to be delivered.
-- **Test.** `scenarios/failed-follows-delivered`, which fails at 748df51. The randomized test again allows no outcome after a delivery. `TestUncommittedReceiptMeetsItsDeadlineAndIsNeverUndone` replaces a test that required the uncommitted event, with the same deadline.
+- **Test.** `meshtest.TestDeliveredStateOutlastsAKill`, which fails at 748df51. The randomized test again allows no outcome after a delivery. `TestUncommittedReceiptMeetsItsDeadlineAndIsNeverUndone` replaces a test that required the uncommitted event, with the same deadline.

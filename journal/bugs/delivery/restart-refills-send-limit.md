@@ -5,4 +5,4 @@
 - **Cause.** The token bucket existed only in memory, and started full.
 - **Fix.** A start and an import charge the account's messages of the last hour, which the log already has for their idempotency keys. No record is added.
 - **Cost.** They read the history of the limited accounts once. Messages from before the limit was set count too, and the refill since a burst is lost. The age is by the calendar clock, so a clock that jumps an hour ahead still refills the budget.
-- **Test.** `scenarios/restart-refills-send-limit`, which fails without the fix, and `TestRestartChargesTheLastHoursMessagesToTheLimit`.
+- **Test.** `meshtest.TestRestartsAndARebalanceRefillNoHourlyLimit`, which fails without the fix, and `TestRestartChargesTheLastHoursMessagesToTheLimit`.

@@ -5,4 +5,4 @@
 - **Cause.** Only a proposal checked for a missing ledger.
 - **Fix.** Proposing and co-signing share the check. A co-signer passes the network's newest manifest as `--previous`, which was refused before, and signs only that one or a later one.
 - **Cost.** A co-signer without a ledger is refused until it passes `--previous`, which is an upgrade step.
-- **Test.** `scenarios/cosigner-ignores-missing-ledger`, which fails at 748df51.
+- **Test.** `command.TestCosignerWithoutItsLedgerSignsNoSecondManifestOfANumber`, which fails at 748df51.

@@ -5,4 +5,4 @@
 - **Cause.** The signer took any revision to mean that relays have its base.
 - **Fix.** The ledger records the base's hash, in an optional member, and the signer compares it.
 - **Cost.** Such an epoch activates 25 minutes later, and the ledger's format has one more optional member.
-- **Test.** `scenarios/new-base-gets-short-lead-time`, which fails at 748df51.
+- **Test.** `command.TestNewBaseGetsItsLeadTimeAlthoughARevisionFollowedItsImport`, which fails at 748df51.

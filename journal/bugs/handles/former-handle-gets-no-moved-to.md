@@ -6,4 +6,4 @@
 - **Fix.** If no account has that name, the refusal names the new home of the token's account, from any shard. If the handle has passed to another account, `moved_to` would be wrong for that one, so the `Follower` takes it from `whoami`.
 - **Limit.** `account discard` deletes the tokens. From then on only the ID or the current handle gets `moved_to`.
 - **Cost.** A lookup of the token in each shard for such a refusal; not measured.
-- **Test.** `scenarios/former-handle-gets-no-moved-to` and `TestFollowerReportsTheMoveOfAnAccountWhoseHandleWasReassigned`.
+- **Test.** `meshtest.TestFormerHandleOfAnExportedAccountGetsItsNoticeAndItsNewHome` and `TestFollowerReportsTheMoveOfAnAccountWhoseHandleWasReassigned`.

@@ -5,4 +5,4 @@
 - **Cause.** The check traced the handle, which had come to be read as an ID.
 - **Fix.** It traces the ID, which also makes its test for a passed-on handle unnecessary.
 - **Cost.** None; the check makes one trace, as before.
-- **Test.** `scenarios/id-shaped-handle-defeats-redirect-check`.
+- **Test.** `meshtest.TestForcedRedirectFindsTheHomeOfAnAccountWithAHexadecimalHandle`.

@@ -6,4 +6,4 @@
 - **Fix.** A name of 32 hexadecimal digits is always an ID. An account with such a handle is shown by its own ID in events, block lists, addresses and `whoami`.
 - **Cost.** A client that names an account by such a handle gets 404, or 403 for its own, and must use the ID. The changelog has the step. An operator's command still finds a hosted account by the handle that it was created with, if no hosted account has that ID.
 - **Rejected.** Keeping the fallback: a relay cannot tell the ID of an account that left long ago from a handle. Refusing such handles at import: one user could stop publishing.
-- **Test.** `scenarios/handle-captures-departed-id` and `scenarios/id-shaped-handle-redirects-block`, which fail without the fix.
+- **Test.** `meshtest.TestHandleThatIsTheIDOfAnUnlistedAccountTakesNoneOfItsMessages` and `meshtest.TestSenderOfAnEventIsNamedRightlyIfItsHandleIsAnotherAccountsID`, which fail without the fix.

@@ -5,4 +5,4 @@
 - **Cause.** The token could belong to the handle's new account on another shard, and no other shard was asked. Every handle counted as uncertain, even one that the later snapshot left unchanged.
 - **Fix.** Authentication uses the same check of the handle as a send. If the handle is uncertain, the API asks every shard, and answers 401 if none knows the token.
 - **Cost and limit.** Such a request takes each shard's mutex once. Lines of a send stream and entries of `/v1/acks` got the same rule later; such a line also makes its pair need `resume`. A subscription under an uncertain handle waits for the epoch.
-- **Test.** `scenarios/late-relay-answers-invalid-token-with-503` and `scenarios/late-relay-answers-invalid-line-with-503`, which fail without the fix.
+- **Test.** `meshtest.TestLateRelayTellsAnInvalidTokenFromAPassedHandle`, which fail without the fix.

@@ -5,4 +5,4 @@
 - **Cause.** The relay gave the ID's former handle, so the pair had two queues. The new handle got a temporary refusal, and the ID's queue overtook it.
 - **Fix.** A lookup asks about each new handle before the IDs, and a late relay refuses an unlisted name with 503, as it does a send. [The first fix](../clients/unknown-handle-stalls-sender.md) stalled other pairs. A `Sender` that mixes the forms makes one more request for each new handle.
 - **Cost.** With mixed forms, the first message to a new handle waits for one more request, and for as long as the relay is late.
-- **Test.** `scenarios/late-relay-splits-sender-queue`, which fails without the fix.
+- **Test.** `meshtest.TestSenderKeepsTheOrderOfHandleAndID`, which fails without the fix.

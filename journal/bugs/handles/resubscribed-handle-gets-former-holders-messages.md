@@ -5,4 +5,4 @@
 - **Cause.** A subscription replaced only one on its own shard.
 - **Fix.** A subscription first ends any of its name on the other shards, and waits until that one's last events are written. All commands of a round for one name go to one shard.
 - **Cost.** Once an epoch or an account's placement has changed during a stream, a round with a `subscribe` or `unsubscribe` takes each other shard's mutex once more.
-- **Test.** `scenarios/resubscribed-handle-gets-former-holders-messages`, which fails without the fix.
+- **Test.** `meshtest.TestSubscriptionToAPassedHandleReplacesThatOfItsFormerHolder`, which fails without the fix.

@@ -7,4 +7,4 @@
 - **Cost and limits.** Only a `Sender` that mixes the forms pays: see [the fix for renames](rename-splits-sender-queue.md), which replaced the first index of names.
 - **What failed.** At first a lookup asked only for the IDs that the previous one lacked, and replaced its result, so the two IDs of one pair could alternate: `TestOneLookupCompletesAPartlyKnownPair`.
 - **Rejected.** Making a message wait for every pair that it might equal: one refused pair would delay the others.
-- **Test.** `scenarios/sender-reorders-handle-and-id`, and `TestSenderKeepsTheOrderOfAPairUnderAllItsNames`, also behind nginx. Both fail without the fix.
+- **Test.** `meshtest.TestSenderKeepsTheOrderOfHandleAndID`, and `TestSenderKeepsTheOrderOfAPairUnderAllItsNames`, also behind nginx. Both fail without the fix.

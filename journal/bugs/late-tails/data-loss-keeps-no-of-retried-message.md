@@ -5,4 +5,4 @@
 - **Cause.** Only a forced redirect withdrew such outcomes.
 - **Fix.** The `data_loss` event does so too.
 - **Cost.** Every retained failure from before the loss has the status `unknown`, even if it was never retried.
-- **Test.** `scenarios/data-loss-keeps-no-of-retried-message`.
+- **Test.** `meshtest.TestDataLossWithdrawsADenialWhoseRetryMayBeLost`.

@@ -4,4 +4,4 @@
 - **Symptom.** Sends got 429 while a merged spool of 21 MiB took the free space below `min_free_bytes`.
 - **Cause.** The spool was kept while an answer was missing, whatever the free space, and its release needed room in the log.
 - **Fix.** The spool is emptied after its merge again. The cost is that [a restart drops waiting tokens](restart-before-last-answer-drops-tokens.md).
-- **Test.** `scenarios/kept-spool-refuses-sends`.
+- **Test.** `meshtest.TestKeptSpoolGivesWayToSends`.

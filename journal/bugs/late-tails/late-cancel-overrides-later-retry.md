@@ -5,4 +5,4 @@
 - **Cause.** The retry of a pending message recorded nothing, so its deadline equalled the cancelled send's.
 - **Fix.** If the message precedes a forced redirect or a data loss, such a retry gives it a later deadline.
 - **Cost.** That retry copies the message in the log, and repeats the notice of an overdue one.
-- **Test.** `scenarios/late-cancel-overrides-later-retry`.
+- **Test.** `meshtest.TestLateCancellationDoesNotEndALaterRetry`.

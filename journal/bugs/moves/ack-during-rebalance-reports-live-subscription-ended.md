@@ -5,4 +5,4 @@
 - **Cause.** An `ack` that the client wrote before it read the first error found no subscription, and its refusal arrived after the new one had begun.
 - **Fix.** The stream remembers the handles whose subscription it has ended with a temporary error, and ignores their unmatched acknowledgements. The next one includes them.
 - **Cost.** One entry for each such handle until the stream ends. A really misplaced `ack` of that handle gets no error.
-- **Test.** `scenarios/ack-during-rebalance-reports-live-subscription-ended`.
+- **Test.** `meshtest.TestAcknowledgementAfterARebalanceEndsNoSubscriptionForGood`.

@@ -5,4 +5,4 @@
 - **Cause.** Each account opened its own stream, beyond the opener's limit of 256.
 - **Fix.** 16 accounts get a stream. The others stay on a poll each second.
 - **Cost.** Beyond 16, each such account makes a request a second, and gets its events up to a second late.
-- **Test.** `scenarios/cancelled-moves-exhaust-follower-streams`, which fails without the fix.
+- **Test.** `meshtest.TestFollowerServesMoreCancelledMovesThanAnAccountHasStreams`, which fails without the fix.

@@ -6,4 +6,4 @@
 - **Fix.** That applies only to an import that began before the latest loss.
 - **Open.** For such an import, the log is the same whether it was aborted or its end was lost, and in the second case the entry can be the last copy of the key. So it stays, unserved, until `account delete`.
 - **Cost.** None known.
-- **Test.** `scenarios/data-loss-keeps-aborted-import`; `scenarios/data-loss-after-aborted-import-blocks-retire`, an expected failure.
+- **Test.** `meshtest.TestFailedReturnLeavesNoDataThatBlocksARetirement`; `meshtest.TestFailedReturnLeavesNoDataThatBlocksARetirement`, an expected failure.

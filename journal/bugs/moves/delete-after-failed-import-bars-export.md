@@ -5,4 +5,4 @@
 - **Cause.** The deletion recorded a discard under the export's move counter, which had never been served.
 - **Fix.** `discardAccount` leaves an unfinished import in its phase, without keys or data. Lowering the counter instead was rejected: a keys backup with the export's counter would then activate an empty account.
 - **Cost.** None.
-- **Test.** `scenarios/delete-after-failed-import-bars-export`.
+- **Test.** `meshtest.TestDeletionAfterAFailedReturnLeavesTheExportUsable`.

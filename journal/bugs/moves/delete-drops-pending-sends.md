@@ -5,4 +5,4 @@
 - **Cause.** Deletion purged them by design.
 - **Fix.** It waits up to 5 s for them, and is refused if any is still attempted, automatic retries included. The check and the deletion are one step of the shard. `--force` drops them. Delivering them after the deletion was rejected: it needs the key that the command promises to erase, and nobody could read a failure notice.
 - **Cost.** A script that deletes a busy account must suspend it and wait, or pass `--force`.
-- **Test.** `scenarios/delete-drops-pending-sends`, `TestDeletionIsRefusedWhileSendsArePending`.
+- **Test.** `meshtest.TestDeletionDropsNoPendingSend`, `TestDeletionIsRefusedWhileSendsArePending`.

@@ -5,4 +5,4 @@
 - **Cause.** The superseded home inferred that the later one had everything from earlier move counters.
 - **Fix.** It hands over every unread message, and marks those. The receiver skips a marked one only if its own history has neither a data loss nor a forced redirect, which an export now records.
 - **Cost.** Otherwise such a message is shown again, after a `data_loss` event, if it was acknowledged meanwhile.
-- **Test.** `scenarios/discard-drops-superseded-imported-messages`.
+- **Test.** `meshtest.TestSupersededHomeHandsOverTheMessagesOfItsImport`.

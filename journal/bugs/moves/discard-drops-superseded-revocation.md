@@ -5,4 +5,4 @@
 - **Cause.** Only messages and sends were handed over, and the revocation of an imported token left no record.
 - **Fix.** An account that has moved, or whose relay has had a data loss, keeps its revoked tokens, and hands them over as soon as it is superseded.
 - **Cost.** The hashes of about `tokens_per_account` revoked tokens for each such account.
-- **Test.** `scenarios/discard-drops-superseded-revocation`.
+- **Test.** `meshtest.TestSupersededHomeHandsOverARevocation`.

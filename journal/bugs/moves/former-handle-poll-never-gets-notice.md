@@ -5,4 +5,4 @@
 - **Cause.** The refusal was that of the token's account, but the read had no session of that account.
 - **Fix.** A read of events that gets such a refusal authenticates again under the ID that it names, on that account's shard. It does so only for an exported account, and only if no account has the handle.
 - **Cost.** A second authentication for each such poll.
-- **Test.** `scenarios/former-handle-poll-never-gets-notice`.
+- **Test.** `meshtest.TestFormerHandleOfAnExportedAccountGetsItsNoticeAndItsNewHome`.

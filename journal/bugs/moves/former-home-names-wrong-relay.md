@@ -8,4 +8,4 @@
 
 **Cost.** One map entry for each such account.
 
-**Test.** `scenarios/former-home-names-wrong-relay`.
+**Test.** `meshtest.TestFormerHomeNamesTheNewRelayForAccountsOfEveryShard`.

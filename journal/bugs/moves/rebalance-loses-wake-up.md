@@ -5,4 +5,4 @@
 - **Cause.** Only a start looked for unacknowledged events.
 - **Fix.** Every activation of an account does.
 - **Cost.** After a move, a device can be woken again for an event that it has not acknowledged.
-- **Test.** `scenarios/rebalance-loses-wake-up`.
+- **Test.** `meshtest.TestRebalanceLosesNoWakeUp`.

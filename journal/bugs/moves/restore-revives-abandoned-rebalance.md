@@ -4,4 +4,4 @@
 - **Symptom.** Its token got 401 from a ready relay, also after a restart.
 - **Cause.** The backup listed the account on the shard that held the aborted import. That state got the keys, and outranked the served copy by its move counter.
 - **Fix.** That of [the failed return](failed-return-blocks-retire.md), with the same cost.
-- **Test.** `scenarios/restore-revives-abandoned-rebalance`.
+- **Test.** `meshtest.TestRestoreServesNoAbortedImportOfARebalance`.

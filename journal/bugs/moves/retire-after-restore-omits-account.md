@@ -8,4 +8,4 @@
 
 **Cost.** After a restore, readiness waits for one sync for each changed account.
 
-**Test.** `scenarios/retire-after-restore-omits-account`.
+**Test.** `meshtest.TestRetirementAfterARestoreMovesRebalancedAccounts`.

@@ -5,4 +5,4 @@
 - **Cause.** `retire` looked only at the hosted accounts.
 - **Fix.** It also refuses while the owner of a held log is not linked, does not answer, or has not resumed its writes. A replica cannot read the membership, so this covers second replicas too, and a relay that has left for good needs `--abandon-logs`. An owner that fails between the last keepalive, at most 8 s before the command, and its own failover is a second, simultaneous fault.
 - **Cost.** While the owner of one held log is absent, `retire` is refused without `--abandon-logs`, which is an upgrade step.
-- **Test.** `scenarios/retire-drops-absent-owners-log`, which fails without the fix. A first version checked only the link, which outlives its peer by 17 s.
+- **Test.** `meshtest.TestRetirementKeepsTheOnlyCopyOfAnAbsentRelaysLog`, which fails without the fix. A first version checked only the link, which outlives its peer by 17 s.

@@ -5,4 +5,4 @@
 - **Cause.** The list came from a new reading of the file, which takes a damaged last frame for a torn append, and a missing file for an empty one.
 - **Fix.** A running relay reads its open file, and fails if the valid frames end before those that it has synced. A restart restores the record from the log.
 - **Cost.** After such damage, `account list` and `retire` fail until the relay restarts.
-- **Test.** `scenarios/retire-omits-account-with-damaged-frame`, which fails without the fix.
+- **Test.** `meshtest.TestRetirementOmitsNoAccountWithADamagedEntry`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause.** After a forced redirect, two exports can share lineage, move counter and destination.
 - **Fix.** The header of an export to its own relay says so, and only that file cancels in place.
 - **Cost.** Such a file of an earlier version is [refused](../upgrades/upgrade-cancellation-file-purges-account.md).
-- **Test.** `scenarios/returning-export-imported-as-cancellation`.
+- **Test.** `meshtest.TestReturningExportIsNotTakenForACancellation`.

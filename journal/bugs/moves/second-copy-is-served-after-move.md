@@ -5,4 +5,4 @@
 - **Cause.** A copy with keys outranked a discarded one of another lineage.
 - **Fix.** The discard supersedes every other shard's copy, which `account list` then shows until it is discarded or deleted too.
 - **Cost.** The new home lacks that copy's key, so its unread messages cannot be handed over. `rotate-key` serves it again, and `delete --force` drops it.
-- **Test.** `scenarios/second-copy-is-served-after-move`.
+- **Test.** `meshtest.TestSecondCopyIsNotServedAfterTheFirstHasMoved`.

@@ -5,4 +5,4 @@
 - **Cause.** They went to the account's shard as of the handshake, whose temporary refusal was ignored.
 - **Fix.** They are routed by the account's ID.
 - **Cost.** None.
-- **Test.** `scenarios/send-only-socket-drops-acks-after-rebalance`, which fails without the fix.
+- **Test.** `meshtest.TestSendOnlySocketAcknowledgesOrEndsAfterARebalance`, which fails without the fix.

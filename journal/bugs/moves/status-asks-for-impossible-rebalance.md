@@ -4,4 +4,4 @@
 - **Symptom.** With shard 0 empty and the others even, `status` asked for `rebalance` again after each one.
 - **Cause.** Shard 0 counted towards the mean, but is never the target of a move.
 - **Fix.** `status` asks only if a move is possible. New accounts fill shard 0. It costs nothing.
-- **Test.** `scenarios/status-asks-for-impossible-rebalance`.
+- **Test.** `meshtest.TestStatusAsksForNoRebalanceThatMovesNothing`.

@@ -5,4 +5,4 @@
 - **Cause.** Blocks were not handed over, because nothing told a new one from one that the later home had inherited and perhaps lifted.
 - **Fix.** After a move or a data loss, a block's record has its incarnation. Those that no earlier export holds are handed over, once, with the revocations.
 - **Cost.** An optional field in the record of kind 5, which earlier versions refuse. An unblocking is not handed over, nor a block beyond the later home's `blocked_per_account`.
-- **Test.** `scenarios/superseded-home-drops-blocks`.
+- **Test.** `meshtest.TestSupersededHomeHandsOverBlocksAndUndoesNoUnblocking`.

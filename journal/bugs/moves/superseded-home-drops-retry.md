@@ -5,4 +5,4 @@
 - **Cause.** A late send was ignored whenever the present home knew its idempotency key.
 - **Fix.** The send with the latest deadline gets the outcome. It replaces a failed message, whose origin it keeps if that may have arrived, and gives a pending one its deadline. Other content under the same key gets a final notice. A cancellation is handed over, and stops a pending send unless that has a later deadline or sequence number. A late `settled` with `yes` counts as a receipt.
 - **Cost.** None.
-- **Test.** `meshtest.TestSupersededHomeHandsOverARetry` and `scenarios/superseded-home-drops-later-states`.
+- **Test.** `meshtest.TestSupersededHomeHandsOverARetry` and `meshtest.TestSupersededHomeHandsOverLaterStatesOfKnownMessages`.

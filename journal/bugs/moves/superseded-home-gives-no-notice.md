@@ -5,4 +5,4 @@
 - **Cause.** Its timers stopped with the supersession.
 - **Fix.** Pending sends are handed over at once, and the later home fails and settles them. Giving the notices at the superseded home was rejected: its client has left, and the read would expose the mailbox to tokens that the later home has revoked.
 - **Cost.** A former home that misuses the key is sent the pending messages.
-- **Test.** `scenarios/superseded-home-gives-no-notice`.
+- **Test.** `meshtest.TestSupersededHomeHandsOverAPendingSend`.

@@ -6,4 +6,4 @@
 - **Fix.** A shard that has no anchor after its first visit asks its siblings for referrals at each further one. That also covers outdated endpoints, dead bootstrap relays, and siblings that find peers only later. The sibling checks the endpoints' scope.
 - **Cost.** Two frames in memory for each sibling and visit, while the shard has no anchor.
 - **Failed attempt.** With the usual check of scope in the new shard, the test still failed. A shard that knows neither its own endpoint nor a bootstrap relay's refuses private ones.
-- **Test.** `scenarios/new-shard-of-bootstrap-finds-no-peer`, which fails without the fix. With it the relay is ready in 1 s.
+- **Test.** `meshtest.TestNewShardOfTheBootstrapRelayFindsPeersWithoutSavedEndpoints`, which fails without the fix. With it the relay is ready in 1 s.

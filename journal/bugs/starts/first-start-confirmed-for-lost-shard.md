@@ -8,4 +8,4 @@
 
 **Cost.** A shard that an earlier release had created, and that had no replica before a reboot, needs `accept-data-loss` although it is empty.
 
-**Test.** `scenarios/first-start-confirmed-for-lost-shard`.
+**Test.** `meshtest.TestLostShardNeedsAnAcceptedLossAndNotAFirstStart`.

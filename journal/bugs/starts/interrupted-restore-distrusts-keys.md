@@ -10,7 +10,7 @@ evidence of a rollback of the keys. Such a start waits for `discovery_timeout`, 
 
 **Cost.** None. A keys directory that an earlier version left in that state waits once more.
 
-**Test.** `scenarios/interrupted-restore-distrusts-keys` and `TestRandomKillsOfRestoresLeaveTheKeysCurrent`. Both fail without the fix.
+**Test.** `meshtest.TestInterruptedStartsLeaveTheKeysDirectoryTrusted` and `TestRandomKillsOfRestoresLeaveTheKeysCurrent`. Both fail without the fix.
 
 **What a shortage of CPU still fails.** On three cores of a busy machine, both tests below passed with `-full`. No run broke a promise.
 

@@ -5,4 +5,4 @@
 - **Cause.** Neither the message nor the manual said that the old data directory must go.
 - **Fix.** Both now say so. The refusal stays, because the relay cannot tell this from a backup that predates its key.
 - **Cost.** None: only text changed. The operator still moves the directory away.
-- **Test.** `scenarios/lost-keys-need-missing-backup`.
+- **Test.** `meshtest.TestRefusedStartSaysHowToGoOnWithoutKeys`.

@@ -5,4 +5,4 @@
 - **Cause.** The commands waited for every shard's log, although the registry proved this one empty.
 - **Fix.** A shard whose entry has no membership counts as read. It still gets no account, by creation or `rebalance`, and no successor, before it is registered.
 - **Cost.** None beyond that of the shard registry; the fix only ends a wait.
-- **Test.** `scenarios/new-shard-without-replica-blocks-accounts`.
+- **Test.** `meshtest.TestNewShardWithoutAReplicaBlocksNoAccountCommand`.

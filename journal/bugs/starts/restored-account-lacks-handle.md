@@ -6,4 +6,4 @@
 - **Fix.** A name that matches nothing else finds the unlisted account without a handle whose ID derives from it.
 - **Limits.** Until an epoch lists the account, it is shown by its ID, and one that was created with another `id` must be named by that.
 - **Cost.** A name that matches nothing takes one more hash and one more search of the account store. Not measured.
-- **Test.** `scenarios/restored-account-lacks-handle`, which fails without the fix.
+- **Test.** `meshtest.TestUnlistedAccountReturnsFromTheLogWithItsHandle`, which fails without the fix.

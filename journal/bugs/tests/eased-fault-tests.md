@@ -58,7 +58,7 @@ Three testers checked these as they landed, and a developer who wrote none of th
 | The delivery tests of an unknown clock offset, and the model | One peer with a right clock always answered. | Each also runs with no answer. |
 | `scenarios/disk-image-and-lost-primary-serve-old-log` | A stronger fault replaced the case that had been fixed. | The former script runs unchanged as `meshtest.TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed`. |
 | `meshtest.TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed` | It probably no longer reached the rule that counts two disks. | `meshtest.TestOldLogIsNotServedAfterTheOnlyCurrentReplicasHaveFailed` does. |
-| `scenarios/second-copy-is-served-after-move` | A conditional `discard --force` preceded `retire`, in the control too. | Only the trial discards, as [the new rule](../moves/retire-trusts-recreated-account.md) requires, and no account may remain. |
+| `meshtest.TestSecondCopyIsNotServedAfterTheFirstHasMoved` | A conditional `discard --force` preceded `retire`, in the control too. | Only the trial discards, as [the new rule](../moves/retire-trusts-recreated-account.md) requires, and no account may remain. |
 | `TestMessagesForADeletedKeyDoNotBlockThePair`, `deleteAndCreate` | A delay avoided the failing case, or either result passed. | The former timing runs too, with one expected result. At 4d25a6b that was `forgotten` instead of delivery, which was [a bug](../deduplication/restart-drops-untransmitted-auto-retries.md). |
 
 | Left as changed | Why |
@@ -68,10 +68,10 @@ Three testers checked these as they landed, and a developer who wrote none of th
 | `TestDeadlineThatARebootHasConverted…` | The states are checked 2 s apart instead of 10. |
 | `TestImportIsRepeatedAfterCrashBeforeActivation`, `TestRollbackRepeatsNoKeyAndNonce` | The same assertions. The set-up changed so that it still reaches the intended state. |
 | `scenario_linux_test.go` | An upgrade script can be an expected failure. Only two new scripts skip the first release. |
-| `meshtest.TestRecreatedRecipientNeitherDeniesNorRepeatsAMessage`, `scenarios/returning-export-imported-as-cancellation`, `meshtest.TestStalledMoveShowsNoticesAndAFailedOneReturnsItsAccount` | Stricter: a final outcome, no pass by a refusal, and one more delivery |
+| `meshtest.TestRecreatedRecipientNeitherDeniesNorRepeatsAMessage`, `meshtest.TestReturningExportIsNotTakenForACancellation`, `meshtest.TestStalledMoveShowsNoticesAndAFailedOneReturnsItsAccount` | Stricter: a final outcome, no pass by a refusal, and one more delivery |
 | `meshtest.TestExportOfAnEarlierLineageIsRefusedAndCanBeCancelled` | `retire` rightly waits for an import now, so it has a timeout. Its result was never asserted. |
 | `scenarios/upgrade-on-full-disk-refuses-acks` | All relays are upgraded, as the first release requires. The assertion is the same. |
-| `scenarios/forced-redirect-shares-move-counter` | One more account, and 60 s to arrive instead of 80. A refused send is repeated; the bug was an arrival at the wrong home. |
+| `meshtest.TestForcedRedirectSupersedesAHomeThatHasRaisedItsMoveCounter` | One more account, and 60 s to arrive instead of 80. A refused send is repeated; the bug was an arrival at the wrong home. |
 | `meshtest.TestFailedImportLeavesTheLogUsable`, `scenarios/notice-in-transit-gives-no-wake-up` | Longer timeouts in the set-up only, and a shared function |
 
 Independent tests of later fixes checked the tests that those changed, mostly by reading. They found three weaker, and each was then corrected: `upgrade-auto-retry-outlasts-epoch` never left its first epoch,

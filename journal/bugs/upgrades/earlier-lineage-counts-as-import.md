@@ -5,4 +5,4 @@
 - **Cause.** It compared the move counters of two lineages.
 - **Fix.** Another lineage counts only while it is active there, because an account that lost its keys can continue under one.
 - **Cost.** None in speed or format. Another lineage that is active at the destination can still block the redirect.
-- **Test.** `scenarios/earlier-lineage-counts-as-import`.
+- **Test.** `meshtest.TestImportOfAnEarlierLineageDoesNotPreventACancellation`.
