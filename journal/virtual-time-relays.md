@@ -224,7 +224,7 @@ With its fix reverted, the port of `former-home-key-gives-false-no` fails alread
 
 ## The second round
 
-Another 127 scripts became tests of `meshtest`, and those of imports and signing tests of `internal/command`. They are merged by invariant, mostly as rows of tables.
+Another 130 scripts became tests of `meshtest`, and those of imports and signing tests of `internal/command`. They are merged by invariant, mostly as rows of tables.
 `relaytest` gained devices that go offline, a push service, commands that run in the background, and an uptime that can be rewound.
 
 The mutations were first searched for automatically. The added lines of each fix's commit were matched to the present code by their identifiers, and each got run-time mutants:
@@ -326,6 +326,7 @@ became the package `scenarios/harness`.
 | new-relay-depends-on-first-replica | TestNewRelayIsNotReadyWhileItDependsOnItsFirstPeer | `IsEstablishingSecondRelay` in replica/membership/witness_selection.go: `p.canWitness(peer, info, established) && (acceptsLocal \|\| !p.env.IsLoc…` is false | yes |
 | new-shard-of-bootstrap-finds-no-peer | TestNewShardOfTheBootstrapRelayFindsPeersWithoutSavedEndpoints | Siblings are not asked for referrals | not run |
 | new-shard-without-replica-blocks-accounts | TestNewShardWithoutAReplicaBlocksNoAccountCommand | `applyEntries` in accounts/registry.go: `!isLate` is false | yes |
+| notice-in-transit-gives-no-wake-up | TestNoticeInTransitWakesADevice | An exported account gets no wake-up | not run |
 | old-cursor-skips-new-mailbox | TestStoredCursorSkipsNoMessageOfARecreatedAccount | A cursor of any lineage is accepted | not run |
 | published-epoch-lost-in-crash | TestPublishedEpochOutlastsAKillOfEveryRelay | `writeStates` in epoch/distribution/state.go: `!s.writeState(unsaved.content)` is false | yes |
 | push-retry-outlives-revocation | TestRevocationEndsTheRetriesOfAWakeUp | `HasPushSubscription` in delivery/device.go: it returns `true` | yes |
@@ -363,6 +364,7 @@ became the package `scenarios/harness`.
 | shown-cancellation-is-undone | TestStatusShowsNoUncommittedCancellation | `Cancel` in delivery/send/overdue.go: `s.events.Commits.NoteChange(core.ChangeSubject{Account: sender.ID(), I…` is skipped | yes |
 | silent-push-service-delays-other-accounts | TestSilentPushServiceDelaysNoOther | All hosts share one queue and every worker | not run |
 | slash-handle-gets-404 | TestHandleOfSlashesNamesItsOwnAccountInEveryPath | `padSlashSegments` in api/path_segment.go: `padded.URL.RawPath = strings.Join(segments, "/")` is skipped | yes |
+| slow-commits-starve-wake-ups | TestSteadyTrafficWithSlowCommitsWakesADeviceEachMinute | An uncommitted event hides the committed ones | not run |
 | small-accounts-overrun-storage | TestOneLargeMessageOfEachSmallAccountLeavesOthersTheirStorage | A large message needs no allowance | not run |
 | status-asks-for-impossible-rebalance | TestStatusAsksForNoRebalanceThatMovesNothing | `canImproveBalance` in accounts/rebalancer.go: it returns `true` | yes |
 | stopped-relay-confirms-key-from-one-disk | TestKeyOfAStoppedRelayIsRefusedUntilForcedAndThenCommitted | `newAccountCreateCommand` in command/account.go: `!*force` is false | yes |
@@ -373,6 +375,7 @@ became the package `scenarios/harness`.
 | table-ruler-becomes-account | command.TestDistortedExportGivesThePlainSnapshotOrAnError | `isRuler` in graph/importer/placeholders.go: it returns at once | yes |
 | tied-enrolments-stop-publishing | command.TestCheckOfOneSubmitterRefusesWhatWouldHarmTheFullImport | Row order decides a tie | not run |
 | truncated-cancel-destroys-account | TestTruncatedCancellationKeepsTheMailbox | A cancellation is imported like any export | not run |
+| uncommitted-receipt-gives-no-wake-up | TestNoticeThatStandsForAnUncommittedReceiptWakesADeviceAndHasRetryUntil | A notice that overtakes the commit wakes no device | not run |
 | unknown-handle-stalls-sender | TestUnknownHandleAndFullQueueStopNoOtherConversationOfASender | A lookup that finds no account is repeated | not run |
 | unnamed-column-corrupts-handles | command.TestDistortedExportGivesThePlainSnapshotOrAnError | A name with a separator is a header | not run |
 | unquoted-tsv-swallows-rows | command.TestDistortedExportGivesThePlainSnapshotOrAnError | `hasAllSeparators` in graph/importer/hidden_rows.go: it returns at once | yes |

@@ -20,21 +20,6 @@ def send_until_saved(account, recipient, body, attempt_count=60, **fields):
     require(False, f"send got HTTP {code} {saved}, expected 202")
 
 
-def send_until_transmitted(account, recipient, body, **fields):
-    """Returns once the content has left the relay, which with auto_retry is a round trip after the 202."""
-    def count_transmissions():
-        counters = account.relay.get_status()["counters"]
-        return counters.get("delivery_attempts.first", 0) + counters.get("delivery_attempts.retransmission", 0)
-
-    former_count = count_transmissions()
-    saved = send_until_saved(account, recipient, body, **fields)
-    deadline = time.monotonic() + 60
-    while fields.get("auto_retry") and count_transmissions() == former_count:
-        require(time.monotonic() < deadline, "the message was not transmitted")
-        time.sleep(0.01)
-    return saved
-
-
 def restart_relay(relay):
     relay.start()
     require(wait_until(relay.is_ready, 60), f"relay {relay.index} is not ready")

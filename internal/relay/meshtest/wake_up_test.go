@@ -135,3 +135,46 @@ func TestSilentPushServiceDelaysNoOther(t *testing.T) {
 		healthy.WaitForRequests(30*time.Second, users[2], 1)
 	})
 }
+
+func TestNoticeInTransitWakesADevice(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4, "delivery.message_timeout=30s")
+		owner, service := users[1], subscribeAll(mesh, users[1])
+		relays[2].Stop()
+		owner.Save(client.Message{To: "user2", Body: "pending"})
+		owner.Export(relays[3])
+		service.WaitForRequests(time.Minute, owner, 1)
+	})
+}
+
+func TestSteadyTrafficWithSlowCommitsWakesADeviceEachMinute(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(4)
+		owner, service := users[3], subscribeAll(mesh, users[3])
+		owner.Home.SetRoundTrip(6 * time.Second)
+		for startedAt := time.Now(); len(service.ListRequestTimes(owner)) < 2; time.Sleep(500 * time.Millisecond) {
+			if time.Since(startedAt) > 150*time.Second {
+				t.Fatalf("the wake-ups came at %v, expected two within 150 s", service.ListRequestTimes(owner))
+			}
+			users[1].Send(owner, "hello")
+		}
+	})
+}
+
+func TestNoticeThatStandsForAnUncommittedReceiptWakesADeviceAndHasRetryUntil(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(4, "delivery.message_timeout=30s")
+		sender, recipient, service := users[1], users[2], subscribeAll(mesh, users[1])
+		sender.Deliver(recipient, "probe")
+		sender.Home.SetRoundTrip(2 * time.Second)
+		id := sender.Save(client.Message{To: recipient.Handle, Body: "waiting", AutoRetry: true}).ID
+		countReceipts := func() uint64 { return sender.Home.GetStatus().Counters["delivery_messages_delivered"] }
+		formerCount := countReceipts()
+		relaytest.WaitUntil("the receipt has arrived", func() bool { return countReceipts() > formerCount })
+		mesh.Partition(sender.Home)
+		service.WaitForRequests(time.Minute, sender, 1)
+		if notice := sender.ListOutcomes(id).GetLast(); notice.Reason != "storage_error" || notice.RetryUntil.IsZero() {
+			t.Errorf("the notice is %+v, expected the reason storage_error and retry_until", notice)
+		}
+	})
+}

@@ -6,4 +6,4 @@
 - **Fix.** While an account's newest event is not committed, its devices are woken for each notice that has overtaken it. Both notices and their statuses have `retry_until`, and a committed cancellation is shown again without it.
 - **Cost.** A device that was woken for such a notice can be woken again at its commit.
 - **Not changed.** Without a lease, a read that leads only to `delivered` gets 503. The message has arrived, so no notice is due, and serving it would [show nearly every sender's old state](event-stream-refused-without-lease.md).
-- **Test.** `scenarios/uncommitted-receipt-gives-no-wake-up` and `TestProvisionalNoticeWakesADeviceAndEndsNoAutomaticRetries`.
+- **Test.** `meshtest.TestNoticeThatStandsForAnUncommittedReceiptWakesADeviceAndHasRetryUntil` and `TestProvisionalNoticeWakesADeviceAndEndsNoAutomaticRetries`.

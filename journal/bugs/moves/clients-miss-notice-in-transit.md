@@ -6,4 +6,4 @@
 - **Fix.** An exported account with a readable notice is woken. While a notice may follow, the 403 has `notices_for`, and both clients poll the old home every second. The field is the account's ID, because a renamed account's handle no longer leads to it. A cancelled move resumes the stream.
 - **Cost.** With pending sends, a `Follower`'s error comes only after their notices, or once the old home has found the new one, which it probes every 5 s, or has been down for 5 minutes. `OnRetry` gets it at once.
 - **Rejected.** Keeping reads open at the old home would need no change of clients, but the 403 is documented from the export on.
-- **Test.** `scenarios/notice-in-transit-gives-no-wake-up`, `meshtest.TestFollowerGetsTheNoticeOfAnAccountInTransit` and `internal/api/endtoend/transit_test.go`.
+- **Test.** `meshtest.TestNoticeInTransitWakesADevice`, `meshtest.TestFollowerGetsTheNoticeOfAnAccountInTransit` and `internal/api/endtoend/transit_test.go`.

@@ -72,7 +72,7 @@ Three testers checked these as they landed, and a developer who wrote none of th
 | `meshtest.TestExportOfAnEarlierLineageIsRefusedAndCanBeCancelled` | `retire` rightly waits for an import now, so it has a timeout. Its result was never asserted. |
 | `scenarios/upgrade-on-full-disk-refuses-acks` | All relays are upgraded, as the first release requires. The assertion is the same. |
 | `meshtest.TestForcedRedirectSupersedesAHomeThatHasRaisedItsMoveCounter` | One more account, and 60 s to arrive instead of 80. A refused send is repeated; the bug was an arrival at the wrong home. |
-| `meshtest.TestFailedImportLeavesTheLogUsable`, `scenarios/notice-in-transit-gives-no-wake-up` | Longer timeouts in the set-up only, and a shared function |
+| `meshtest.TestFailedImportLeavesTheLogUsable`, `meshtest.TestNoticeInTransitWakesADevice` | Longer timeouts in the set-up only, and a shared function |
 
 Independent tests of later fixes checked the tests that those changed, mostly by reading. They found three weaker, and each was then corrected: `upgrade-auto-retry-outlasts-epoch` never left its first epoch,
 `TestOnePeerKeepsTheDeadlineThroughARebootWithAFarWrongClock` was given its measurement at every start, and the overload's expected failure compared with a floor instead of the measured capacity.
