@@ -19,6 +19,14 @@ type GroupMachineSettings struct {
 	URL string `json:"url,omitzero"`
 }
 
+// GroupCreation is the request of CreateGroup.
+type GroupCreation struct {
+	// ShardCount is the number of cores that the group can use for messages, from 1 to 16. It never changes.
+	// The default is one for each core of this machine, up to 8.
+	ShardCount int `json:"shard_count,omitzero"`
+	GroupMachineSettings
+}
+
 // GroupJoin is the request of JoinGroup.
 type GroupJoin struct {
 	Invitation string `json:"invitation"`
@@ -68,8 +76,10 @@ type GroupMachine struct {
 	Reachable bool        `json:"reachable"` // from the machine that has answered
 }
 
-// GroupShard is the state of one replicated log. Only its leader knows the fields from Serving on.
+// GroupShard is the state of shards that have one leader, which at present all of a group's do. Each figure is the worst
+// among them, and lags are summed. Only the leader knows the fields from Serving on.
 type GroupShard struct {
+	Count  int    `json:"count"`
 	Leader string `json:"leader,omitzero"` // the machine's name
 	Term   uint64 `json:"term"`
 	Outage string `json:"outage,omitzero"` // why no machine serves the shard
@@ -92,8 +102,8 @@ type GroupFollower struct {
 }
 
 // CreateGroup makes a relay without accounts the first machine of a new group. The relay then restarts.
-func (a *Admin) CreateGroup(ctx context.Context, settings GroupMachineSettings) (GroupMembership, error) {
-	return callJSON[GroupMembership](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/group"), settings)
+func (a *Admin) CreateGroup(ctx context.Context, creation GroupCreation) (GroupMembership, error) {
+	return callJSON[GroupMembership](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/group"), creation)
 }
 
 // CreateGroupInvitation returns an invitation that expires after lifetime. 0 selects an hour.

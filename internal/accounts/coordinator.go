@@ -95,7 +95,7 @@ func New(config Config) *Coordinator {
 		scheduler: &scheduler{post: config.Post, offload: config.Offload}, config: config, placement: &Placement{}, operations: operationTable{},
 		pendingTokens: map[message.TokenHash]bool{}, writingExports: map[identity.AccountID]bool{}, unfinishedExports: map[identity.AccountID]importcancel.Subject{},
 	}
-	c.shards = &shardSet{relayIDs: config.RelayIDs, placement: c.placement}
+	c.shards = &shardSet{relayIDs: config.RelayIDs, placement: c.placement, isHashed: config.Store == nil}
 	if config.Store == nil {
 		c.config.Store = logStore{c.shards}
 	}
@@ -106,7 +106,6 @@ func New(config Config) *Coordinator {
 	}
 	c.registry = &registry{
 		shards: c.shards, placement: c.placement, process: config.Process, load: &c.load, limits: config.Limits, logger: config.Logger, requestMaintenance: c.requestMaintenance,
-		isUnused: config.Store == nil,
 	}
 	c.rebalancer = &rebalancer{shards: c.shards, placement: c.placement, index: c.index, operations: c.operations, load: &c.load, limits: config.Limits, logger: config.Logger}
 	c.StartTask(c.runMaintenance)

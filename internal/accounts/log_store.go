@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/accountstore"
@@ -13,7 +14,7 @@ import (
 type logStore struct{ shards *shardSet }
 
 func (s logStore) Get(id identity.AccountID) (accountstore.Record, error) {
-	index, _ := s.shards.placement.FindByID(id)
+	index := HashToShard(id, len(s.shards.running))
 	hosting, _ := s.shards.running[index].getHosting(id)
 	if len(hosting.Keys) == 0 {
 		return accountstore.Record{}, accountstore.ErrNotFound
@@ -41,6 +42,11 @@ func (s logStore) FindHandle(handle string) ([]accountstore.Record, error) {
 func (logStore) Put(accountstore.Record) error { return nil }
 
 func (logStore) Delete(identity.AccountID) error { return nil }
+
+// HashToShard returns the shard of an account in a group. It is part of the stored format: accounts never move between those shards.
+func HashToShard(id identity.AccountID, shardCount int) uint8 {
+	return uint8(binary.LittleEndian.Uint32(id[:]) % uint32(shardCount)) // an ID is a hash
+}
 
 // placeLoggedAccounts is handleOutdatedAccounts for a logStore, which needs no reconciliation.
 func (c *Coordinator) placeLoggedAccounts(s *shard, ids []identity.AccountID) {

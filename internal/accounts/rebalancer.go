@@ -52,6 +52,9 @@ type rebalance struct {
 
 // StartRebalance moves accounts in the background until the shards have about equally many.
 func (c *Coordinator) StartRebalance() error {
+	if c.shards.isHashed {
+		return message.Refuse(message.CodeConflict, "a group spreads its accounts by a hash, and moves none between its shards")
+	}
 	if len(c.shards.running) == 1 {
 		return message.Refuse(message.CodeConflict, "the relay has one shard; limits.process sets accounts_per_shard and max_shards")
 	}
@@ -72,7 +75,7 @@ func (r *rebalancer) describeBalance() []problem.Problem {
 		return []problem.Problem{problem.New(problem.RebalanceRunning, "Accounts are being moved between shards.")}
 	case r.failure != nil:
 		return []problem.Problem{problem.New(problem.RebalanceFailed, "The rebalance has stopped: %v. Then run \"hypermesh rebalance\" again.", r.failure)}
-	case isLoaded && 2*largest*len(counts) > 3*total && canImproveBalance(counts):
+	case isLoaded && !r.shards.isHashed && 2*largest*len(counts) > 3*total && canImproveBalance(counts):
 		return []problem.Problem{problem.New(problem.ShardsUnbalanced, "Shard %d has %d of %d accounts, and uses one core at most; run \"hypermesh rebalance\".", slices.Index(counts, largest), largest, total)}
 	}
 	return nil

@@ -28,7 +28,6 @@ type registry struct {
 	limits             Limits
 	logger             *slog.Logger
 	requestMaintenance func()
-	isUnused           bool // in a group, whose shards have no replicas and a fixed number
 }
 
 // maintainEntry runs from the replay of the log of s on. For any shard but the first it never returns.
@@ -74,7 +73,7 @@ func (r *registry) mayLackEntries() bool {
 
 // applyEntries has every registered shard started, and leads it to its replicas.
 func (r *registry) applyEntries() {
-	if r.isUnused {
+	if r.shards.isHashed { // the shards of a group have no replicas, and a fixed number
 		return
 	}
 	memberships := readValue(r.shards.getFirst(), func(n *node.Node) map[uint8][]byte {

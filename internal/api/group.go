@@ -16,7 +16,7 @@ var ErrNotLeader = errors.New("this machine does not lead its group")
 
 // GroupAdministration forms and changes a group. client.Admin has the same methods, and documents them.
 type GroupAdministration interface {
-	CreateGroup(ctx context.Context, settings client.GroupMachineSettings) (client.GroupMembership, error)
+	CreateGroup(ctx context.Context, creation client.GroupCreation) (client.GroupMembership, error)
 	JoinGroup(ctx context.Context, join client.GroupJoin) (client.GroupMembership, error)
 	CreateGroupInvitation(ctx context.Context, lifetime time.Duration) (client.GroupInvitation, error)
 	GetGroupStatus(ctx context.Context) (client.GroupStatus, error)

@@ -830,7 +830,7 @@ paths:
       requestBody:
         required: true
         content:
-          application/json: {schema: {$ref: '#/components/schemas/GroupMachineSettings'}}
+          application/json: {schema: {allOf: [{$ref: '#/components/schemas/GroupMachineSettings'}, {type: object, properties: {shard_count: {type: integer, minimum: 1, maximum: 16}}}]}}
       responses:
         '200':
           description: The relay restarts.
@@ -1381,8 +1381,9 @@ components:
         reachable: {type: boolean}
     GroupShard:
       type: object
-      description: Only the leader knows the members from serving on.
+      description: The shards that have one leader, which at present all do. Only the leader knows the members from serving on.
       properties:
+        count: {type: integer, format: int64}
         leader: {type: string}
         term: {type: integer, format: int64}
         outage: {type: string, description: Why no machine serves the shard.}

@@ -52,7 +52,8 @@ func writeGroupStatus(output io.Writer, status client.GroupStatus) {
 		if shard.Outage != "" {
 			fmt.Fprintf(output, "! Group %s is not served, as far as %s knows: %s.\n\n", abbreviateID(status.RelayID), status.Machine, cli.EscapeText(shard.Outage))
 		} else {
-			fmt.Fprintf(output, "Group %s is led by %s in term %d, and can lose %d more of its machines.\n\n", abbreviateID(status.RelayID), shard.Leader, shard.Term, shard.SpareVoters)
+			fmt.Fprintf(output, "Group %s (shards: %d) is led by %s in term %d, and can lose %d more of its machines.\n\n",
+				abbreviateID(status.RelayID), shard.Count, shard.Leader, shard.Term, shard.SpareVoters)
 		}
 		table := cli.NewTable(output)
 		table.AddRow("ID", "NAME", "ADDRESS", "URL", "ROLE", "STATE")

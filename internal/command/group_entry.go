@@ -37,8 +37,9 @@ and survives the loss of a machine once a third has.`,
 		Args:    cobra.NoArgs,
 	}
 	settings := addMachineFlags(command)
+	shardCount := command.Flags().Int("shards", 0, "the `number` of cores that the group can ever use for messages, up to 16 (default: this machine's, up to 8)")
 	command.RunE = runGroupCall(connection, func(ctx context.Context, admin *client.Admin, _ []string) (client.GroupMembership, error) {
-		created, err := admin.CreateGroup(ctx, *settings)
+		created, err := admin.CreateGroup(ctx, client.GroupCreation{ShardCount: *shardCount, GroupMachineSettings: *settings})
 		if created.AdminToken = ""; err == nil {
 			_, err = waitForGroup(ctx, command.ErrOrStderr(), admin, func(status client.GroupStatus) string {
 				if status.Shards[0].Leader == "" {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/group/grouplink"
 )
@@ -13,6 +14,8 @@ import (
 type Group struct {
 	// Seed is that of the group's key, which all of its machines have.
 	Seed SecretSeed `json:"seed"`
+	// ShardCount is the same at all machines, and never changes.
+	ShardCount int `json:"shard_count"`
 	// Listen is the host and port at which this machine accepts the others' connections.
 	Listen string            `json:"listen"`
 	Self   grouplink.Machine `json:"self"`
@@ -40,6 +43,8 @@ func (d Directory) ReadGroup() (*Group, error) {
 	}
 	if file.Seed == (SecretSeed{}) {
 		return nil, fmt.Errorf("%s has no seed", d.Resolve(GroupFile))
+	} else if file.ShardCount < 1 || file.ShardCount > api.MaxShards {
+		return nil, fmt.Errorf("%s: shard_count is %d, expected 1 to %d", d.Resolve(GroupFile), file.ShardCount, api.MaxShards)
 	}
 	if err := file.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", d.Resolve(GroupFile), err)

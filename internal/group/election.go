@@ -43,8 +43,12 @@ func (m *Member) followLeader(now clock.Instant, leader MemberID) {
 	m.postponeCampaign(now)
 }
 
-// postponeCampaign gives each voter other than the last leader its own slot. Draining ones come after all others.
 func (m *Member) postponeCampaign(now clock.Instant) {
+	m.election.campaignAt = now.Add(m.getCampaignDelay())
+}
+
+// getCampaignDelay gives each voter other than the last leader its own slot. Draining ones come after all others.
+func (m *Member) getCampaignDelay() time.Duration {
 	slot := 0
 	for _, id := range m.active.listVoters() {
 		if id != m.election.leader && id < m.config.ID {
@@ -54,7 +58,7 @@ func (m *Member) postponeCampaign(now clock.Instant) {
 			slot++
 		}
 	}
-	m.election.campaignAt = now.Add(leaderTimeout + time.Duration(slot)*campaignStagger)
+	return leaderTimeout + time.Duration(slot)*campaignStagger
 }
 
 // canCampaign excludes a member that is still replaying older configurations. Their quorums, such as a sole voter's,

@@ -32,8 +32,13 @@ type transfer struct {
 // SetDraining sets whether the member avoids leading, as before a planned stop or while its engine is far behind.
 // It then transfers leadership whenever another voter can take it, and is the last to campaign. It still votes.
 func (m *Member) SetDraining(isDraining bool) {
+	if m.transfer.isDraining == isDraining {
+		return
+	}
 	if m.transfer.isDraining = isDraining; isDraining {
 		m.tickAt = 0
+	} else if e := &m.election; m.state == StateFollower {
+		e.campaignAt = min(e.campaignAt, e.leaderHeardAt.Add(m.getCampaignDelay()))
 	}
 }
 

@@ -43,11 +43,14 @@ var (
 type groupAdministration struct{ relay *Relay }
 
 // CreateGroup may be repeated if a crash has come before the group's first record.
-func (a groupAdministration) CreateGroup(ctx context.Context, settings client.GroupMachineSettings) (client.GroupMembership, error) {
+func (a groupAdministration) CreateGroup(ctx context.Context, creation client.GroupCreation) (client.GroupMembership, error) {
 	r := a.relay
+	if creation.ShardCount < 0 || creation.ShardCount > api.MaxShards {
+		return client.GroupMembership{}, message.Refuse(message.CodeInvalid, "shard_count is %d, expected 1 to %d", creation.ShardCount, api.MaxShards)
+	}
 	r.entryMutex.Lock()
 	defer r.entryMutex.Unlock()
-	created, err := r.prepareEntry(ctx, settings, func(m *groupMachine, status group.Status) bool {
+	created, err := r.prepareEntry(ctx, creation.GroupMachineSettings, func(m *groupMachine, status group.Status) bool {
 		return status.Configuration.Index == 0 && len(m.links.ListMachines()) == 1
 	})
 	if err != nil {
@@ -55,7 +58,7 @@ func (a groupAdministration) CreateGroup(ctx context.Context, settings client.Gr
 	}
 	created.Seed, created.Self.ID = config.SecretSeed(identity.GeneratePrivateKey().Seed()), firstMemberID
 	created.Self.Name = cmp.Or(created.Self.Name, formatDefaultName(firstMemberID))
-	if r.machine != nil {
+	if created.ShardCount = cmp.Or(creation.ShardCount, min(coreCount, defaultMaxShards)); r.machine != nil {
 		created.Seed = r.machine.settings.Seed
 	}
 	return r.enterGroup(created, r.adminToken, errGroupCreated)
@@ -75,6 +78,7 @@ func (a groupAdministration) JoinGroup(ctx context.Context, join client.GroupJoi
 		return client.GroupMembership{}, err
 	}
 	joined.Seed, joined.Self, joined.Others = config.SecretSeed(admission.Seed), admission.Self, admission.Others
+	joined.ShardCount = admission.ShardCount
 	return r.enterGroup(joined, admission.AdminToken, errGroupJoined)
 }
 
@@ -89,7 +93,7 @@ func (r *Relay) prepareEntry(ctx context.Context, settings client.GroupMachineSe
 	switch m := r.machine; {
 	case r.isRestarting:
 		return config.Group{}, message.Refuse(message.CodeConflict, "the relay has just created or joined a group")
-	case m != nil && !mayEnterAgain(m, m.member.GetStatus()):
+	case m != nil && !mayEnterAgain(m, m.members.GetStatus()):
 		return config.Group{}, message.Refuse(message.CodeConflict, "the relay already is machine %q of a group", m.settings.Self.Name)
 	case m == nil && (!isEmpty || r.ShardCount() > 1):
 		return config.Group{}, message.Refuse(message.CodeConflict, `the relay has accounts, or has not recovered its log yet; a machine of a group starts from "hypermesh init" in a new directory`)
@@ -174,14 +178,14 @@ func (m *groupMachine) admitMachine(ctx context.Context, joining grouplink.Machi
 		return append(slices.Clone(current.TargetVoters), joining.ID), nil
 	})
 	if errors.Is(err, api.ErrNotLeader) {
-		return grouplink.Admission{}, message.RefuseTemporarily(message.CodeNotReady, "%s", cmp.Or(m.explainOutage(m.member.GetStatus()), err.Error()))
+		return grouplink.Admission{}, message.RefuseTemporarily(message.CodeNotReady, "%s", cmp.Or(m.explainOutage(m.members.GetStatus()), err.Error()))
 	} else if err != nil {
 		return grouplink.Admission{}, err
 	}
 	joining.Name = cmp.Or(joining.Name, formatDefaultName(joining.ID))
-	seed := m.key.Seed()
+	seed := m.shardKeys[0].Seed()
 	others := slices.DeleteFunc(m.links.ListMachines(), func(other grouplink.Machine) bool { return other.ID == joining.ID || m.isRemoved(other.ID) })
-	return grouplink.Admission{Seed: seed[:], AdminToken: m.host.adminToken, Self: joining, Others: others}, m.links.AddMachine(joining)
+	return grouplink.Admission{Seed: seed[:], ShardCount: len(m.members), AdminToken: m.host.adminToken, Self: joining, Others: others}, m.links.AddMachine(joining)
 }
 
 // changeVoters returns once this machine, as the leader, has committed the target that chooseTarget returns.
@@ -194,7 +198,7 @@ func (m *groupMachine) changeVoters(ctx context.Context, chooseTarget func(curre
 		if before, err = status, group.ErrNotLeader; status.State == group.StateLeader {
 			target, err = chooseTarget(status.Configuration)
 		}
-		m.member.RunStep(func(now clock.Instant, member *group.Member) {
+		m.members[0].RunStep(func(now clock.Instant, member *group.Member) {
 			if current := member.GetStatus(now); err == nil && (current.Term != status.Term || current.Configuration.Index != status.Configuration.Index) {
 				err = group.ErrChangeInProgress
 			} else if err == nil {
@@ -287,10 +291,9 @@ type machineAdministration struct {
 	machine *groupMachine
 }
 
-// AcceptDataLoss continues a group that has lost its majority, from this machine's log.
-func (a machineAdministration) AcceptDataLoss(context.Context) (err error) {
-	a.machine.member.RunStep(func(now clock.Instant, member *group.Member) { _, err = member.ForceRecovery(now) })
-	if err != nil {
+// AcceptDataLoss continues a group that has lost its majority, from this machine's logs.
+func (a machineAdministration) AcceptDataLoss(context.Context) error {
+	if err := a.machine.members.ForceRecovery(); err != nil {
 		return message.Refuse(message.CodeConflict, `%v; "hypermesh group status" has the ID of each machine`, err)
 	}
 	return nil

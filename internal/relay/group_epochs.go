@@ -23,8 +23,8 @@ type termLoader struct {
 	isClosed bool
 }
 
-func (t *term) newTermLoader() epoch.Loader {
-	l := &termLoader{Loader: t.epochs.newLoader(func(completion func(clock.Instant)) { completion(0) }), post: t.primary.postCompletion}
+func (t *term) newTermLoader(s *shard) epoch.Loader {
+	l := &termLoader{Loader: t.epochs.newLoader(func(completion func(clock.Instant)) { completion(0) }), post: s.postCompletion}
 	t.cleanups = append(t.cleanups, func() { time.AfterFunc(epochReleaseDelay, l.close) })
 	return l
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -27,27 +28,31 @@ import (
 	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
-// groupDirectory, in the data directory, has a subdirectory for the machine's ID.
+// groupDirectory, in the data directory, has a subdirectory for the machine's ID, and that one for each shard.
 const groupDirectory = "group"
+
+var errUnknownShard = errors.New("the frame is for a shard beyond shard_count")
 
 // groupMachine is a relay's part in a group. docs/design/groups.md has the whole design.
 //
 // The relay itself, the host, has no accounts. It runs all the time under its own key, so every machine has the
-// current epochs. Beside it run a member of the group's log, and one term after another on that log.
+// current epochs. Beside it run a member of each shard's log, and one term after another on those logs.
 type groupMachine struct {
-	host     *Relay
-	settings config.Group
-	key      *identity.PrivateKey // of the group
-	member   *runner.Runner
-	links    *grouplink.Network
+	host      *Relay
+	settings  config.Group
+	shardKeys []*identity.PrivateKey // the first is the group's
+	shardIDs  []identity.RelayID
+	members   runner.Set
+	links     *grouplink.Network
 	// initialAccounts are those of InitializeGroup. A log adds them as it adds those of a keys directory.
 	initialAccounts []accountstore.Record
-	syncs           counter.Counter // guarded by the mutex of member
+	syncs           []counter.Counter // each is guarded by the mutex of its member
 
-	peers      atomic.Pointer[overlay.PeerList] // of the latest leader
-	serving    atomic.Pointer[term]             // which also takes requests
-	isDraining atomic.Bool
-	changes    broadcast // of the route, and of isDraining
+	peers         []atomic.Pointer[overlay.PeerList] // of the latest leader, by shard
+	serving       atomic.Pointer[term]               // which also takes requests
+	isDraining    atomic.Bool
+	changes       broadcast // of the route, and of isDraining
+	replayChanges broadcast // of the flags of a termShard
 
 	admissionMutex commitMutex // held while a machine is added
 }
@@ -78,10 +83,23 @@ func (b *broadcast) notify() {
 }
 
 func newGroupMachine(host *Relay, settings config.Group) *groupMachine {
-	return &groupMachine{host: host, settings: settings, key: identity.NewPrivateKey(identity.Seed(settings.Seed))}
+	m := &groupMachine{
+		host: host, settings: settings, shardKeys: deriveShardKeys(identity.NewPrivateKey(identity.Seed(settings.Seed)))[:settings.ShardCount],
+		syncs: make([]counter.Counter, settings.ShardCount), peers: make([]atomic.Pointer[overlay.PeerList], settings.ShardCount),
+	}
+	for _, key := range m.shardKeys {
+		m.shardIDs = append(m.shardIDs, identity.RelayID(key.Public()))
+	}
+	return m
 }
 
-func (m *groupMachine) getRelayID() identity.RelayID { return identity.RelayID(m.key.Public()) }
+func (m *groupMachine) getRelayID() identity.RelayID { return m.shardIDs[0] }
+
+// isOwnMachine is node.Config.IsOwnMachine.
+func (m *groupMachine) isOwnMachine(id identity.RelayID) bool {
+	text := id.String()
+	return slices.Contains(m.shardIDs, id) || slices.ContainsFunc(m.links.ListMachines(), func(machine grouplink.Machine) bool { return machine.RelayID == text })
+}
 
 // openLinks precedes the host's node, which asks them for the other machines.
 func (m *groupMachine) openLinks() error {
@@ -93,7 +111,7 @@ func (m *groupMachine) openLinks() error {
 	host.closeLater(listener)
 	m.settings.Self.RelayID = host.key.Public().String()
 	m.links, err = grouplink.New(host.running, grouplink.Config{
-		Seed: m.key.Seed(), Self: m.settings.Self, Others: m.settings.Others, Listener: listener, Logger: host.logger,
+		Seed: m.shardKeys[0].Seed(), Self: m.settings.Self, Others: m.settings.Others, Listener: listener, Logger: host.logger,
 		HandleFrame: m.handleFrame, HandleDocument: m.handlePeerList, HandleJoin: m.admitMachine, HandleLinkChange: m.changes.notify, SaveMachines: m.saveMachines,
 		IsRemoved: m.isRemoved, GetConditions: m.getLinkConditions, ReadCalendar: host.systemClock.readCalendar,
 	})
@@ -103,22 +121,39 @@ func (m *groupMachine) openLinks() error {
 // open starts the member and its links. createsGroup follows from an operator's command to this process.
 func (m *groupMachine) open(createsGroup bool) (err error) {
 	host := m.host
-	if m.member, err = runner.Open(runner.Config{
-		Member: m.configureMember(), Path: getGroupDataPath(host.getDataDirectory(), m.settings.Self.ID), OpenDirectory: host.platform.OpenDirectory,
-		ReadClock: host.systemClock.readClock, NewTimer: func(expire func() bool) (runner.Timer, error) { return host.platform.Clock.NewTimer(expire) },
-		HandleLeaderChange: m.changes.notify, HandleFailure: host.fail,
-	}); err != nil {
-		return err
+	for index := range m.shardKeys {
+		opened, err := runner.Open(runner.Config{
+			Member: m.configureMember(index), Path: m.getDataPath(index), OpenDirectory: host.platform.OpenDirectory,
+			ReadClock: host.systemClock.readClock, NewTimer: func(expire func() bool) (runner.Timer, error) { return host.platform.Clock.NewTimer(expire) },
+			HandleLeaderChange: m.changes.notify, HandleFailure: host.fail,
+		})
+		if err != nil {
+			return err
+		}
+		m.members, host.cleanups = append(m.members, opened), append(host.cleanups, opened.Close)
+		m.peers[index].Store(new(readPeerList(m.getPeerListPath(index))))
 	}
-	host.cleanups = append(host.cleanups, m.member.Close, m.links.Close)
+	host.cleanups = append(host.cleanups, m.links.Close)
 	if err := m.createGroupIfRequested(createsGroup); err != nil {
 		return err
 	}
-	m.peers.Store(new(readPeerList(m.getPeerListPath())))
-	host.maintenance.Go(m.maintainPeerList)
+	host.maintenance.Go(m.alignMembers)
+	host.maintenance.Go(m.maintainPeerLists)
 	host.maintenance.Go(m.startHostLog)
 	m.links.Start()
 	return nil
+}
+
+func (m *groupMachine) alignMembers() {
+	for len(m.members) > 1 && m.host.running.Err() == nil {
+		changed := m.changes.watch()
+		m.members.Align(m.settings.Self.ID)
+		select {
+		case <-changed:
+		case <-time.After(termCheckInterval):
+		case <-m.host.running.Done():
+		}
+	}
 }
 
 // startHostLog spares the operator the confirmation of a first start. The host's log has no account, so nothing can be lost.
@@ -132,20 +167,21 @@ func (m *groupMachine) startHostLog() {
 	}
 }
 
-func getGroupDataPath(dataDirectory string, id group.MemberID) string {
-	return filepath.Join(dataDirectory, groupDirectory, fmt.Sprint(id))
+func (m *groupMachine) getDataPath(shardIndex int) string {
+	return filepath.Join(m.host.getDataDirectory(), groupDirectory, fmt.Sprint(m.settings.Self.ID), fmt.Sprint(shardIndex))
 }
 
-func (m *groupMachine) configureMember() group.Config {
+func (m *groupMachine) configureMember(index int) group.Config {
 	host, limits := m.host, group.DefaultLimits()
 	shared := host.limits.Replica
 	limits.MaxLogBytes, limits.MaxUncommittedBytes, limits.MinFreeBytes = shared.MaxLogBytes, shared.MaxUncommittedBytes, shared.MinFreeBytes
 	limits.MinSegmentBytes, limits.MaxSegmentBytes = shared.MinSegmentBytes, shared.MaxSegmentBytes
 	configured := group.Config{
-		ID: m.settings.Self.ID, Name: "shard-0", Key: grouplink.DeriveKey(m.key.Seed(), "log"), Send: m.links.Send,
-		Random: rand.NewChaCha8(rawio.ReadSeed()), Logger: host.logger, Syncs: &m.syncs, Limits: limits,
+		ID: m.settings.Self.ID, Name: fmt.Sprint("shard-", index), Key: grouplink.DeriveKey(m.shardKeys[index].Seed(), "log"),
+		Send:   func(to group.MemberID, frame []byte) { m.links.Send(to, index, frame) },
+		Random: rand.NewChaCha8(rawio.ReadSeed()), Logger: host.logger, Syncs: &m.syncs[index], Limits: limits,
 	}
-	if marks, err := m.openMarks(); err != nil {
+	if marks, err := m.openMarks(index); err != nil {
 		host.logger.Warn("cannot keep the group's mark in memory, so every restart counts as a reboot", "error", err)
 	} else {
 		host.closeLater(marks)
@@ -154,17 +190,19 @@ func (m *groupMachine) configureMember() group.Config {
 	return configured
 }
 
-func (m *groupMachine) openMarks() (*runner.MarkFile, error) {
+func (m *groupMachine) openMarks(index int) (*runner.MarkFile, error) {
 	marks := newVolatileMarks(m.host.platform.VolatileDirectory)
 	if err := marks.ensureDirectory(); err != nil {
 		return nil, err
 	}
-	return runner.OpenMarkFile(fmt.Sprintf("%s.%d", marks.getPath(m.getRelayID()), m.settings.Self.ID))
+	return runner.OpenMarkFile(fmt.Sprintf("%s.%d", marks.getPath(m.shardIDs[index]), m.settings.Self.ID))
 }
 
-func (m *groupMachine) handleFrame(from group.MemberID, frame []byte) {
-	var err error
-	m.member.RunStep(func(now clock.Instant, member *group.Member) { err = member.Receive(now, from, frame) })
+func (m *groupMachine) handleFrame(from group.MemberID, shardIndex int, frame []byte) {
+	err := errUnknownShard
+	if shardIndex < len(m.members) {
+		m.members[shardIndex].RunStep(func(now clock.Instant, member *group.Member) { err = member.Receive(now, from, frame) })
+	}
 	if err != nil {
 		m.host.logger.Warn("a machine of the group has sent a frame that this release cannot read", "machine", from, "error", err)
 	}
@@ -182,7 +220,7 @@ func (m *groupMachine) saveMachines(others []grouplink.Machine) error {
 }
 
 func (m *groupMachine) isRemoved(id group.MemberID) bool {
-	configuration := m.member.GetStatus().Configuration
+	configuration := m.members.GetStatus().Configuration
 	return configuration.IsRemoved(id)
 }
 
@@ -212,7 +250,7 @@ func formatDefaultName(id group.MemberID) string { return fmt.Sprint("machine-",
 
 func (m *groupMachine) findMember(name string) (grouplink.Machine, error) {
 	var names []string
-	for _, member := range m.listMachines(m.member.GetStatus().Configuration) {
+	for _, member := range m.listMachines(m.members.GetStatus().Configuration) {
 		if names = append(names, member.Name); member.Name == name {
 			return member, nil
 		}
@@ -225,7 +263,7 @@ func (m *groupMachine) FindRoute() (route api.Route, changed <-chan struct{}) {
 	changed = m.changes.watch()
 	if current := m.serving.Load(); current != nil {
 		route.Term = current.api
-	} else if link := m.links.FindLink(m.member.GetLeader()); link != nil {
+	} else if link := m.links.FindLink(m.members[0].GetLeader()); link != nil {
 		route.Leader = link
 	}
 	return route, changed
@@ -249,7 +287,7 @@ func (m *groupMachine) ListenForMachines() net.Listener { return m.links.NewAPIL
 // waitUntil polls the member until condition holds or ctx ends.
 func (m *groupMachine) waitUntil(ctx context.Context, condition func(group.Status) bool) {
 	for isWaiting := true; isWaiting; {
-		isWaiting = !condition(m.member.GetStatus()) && clock.Sleep(ctx, termPollInterval)
+		isWaiting = !condition(m.members.GetStatus()) && clock.Sleep(ctx, termPollInterval)
 	}
 }
 
@@ -267,7 +305,7 @@ func (m *groupMachine) awaitSuccessor(ctx context.Context) bool {
 		isLeader := status.Leader == m.settings.Self.ID
 		wasLeader = wasLeader || isLeader
 		isReplaced = !isLeader && (status.Leader != 0 || !wasLeader)
-		return isReplaced || status.Outage != nil && status.Outage.Cause != group.CauseElection || isLeader && countVoters(status) < minServingVoters
+		return isReplaced && !m.members.LeadsAny(m.settings.Self.ID) || status.Outage != nil && status.Outage.Cause != group.CauseElection || isLeader && countVoters(status) < minServingVoters
 	})
 	return isReplaced
 }

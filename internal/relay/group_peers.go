@@ -3,6 +3,7 @@ package relay
 import (
 	"maps"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -11,55 +12,83 @@ import (
 	"mosaiccommons.example/hypermesh/internal/overlay"
 )
 
-// The leader sends its peer list to the other machines, which stay linked to those peers for a takeover.
+// The leader sends each shard's peer list to the other machines, which stay linked to those peers for a takeover.
 // The intervals between its checks for a change double from minPeerListInterval.
 const maxSharingInterval = 8 * time.Second
 
-func (m *groupMachine) getPeerListPath() string {
-	return filepath.Join(getGroupDataPath(m.host.getDataDirectory(), m.settings.Self.ID), peerListFile)
+// peerSharing is what a term has sent.
+type peerSharing struct {
+	mutex sync.Mutex
+	sent  map[sentPeerList]bool // for the present lists
+}
+
+type sentPeerList struct {
+	link       *grouplink.Link
+	shardIndex int
+}
+
+func (m *groupMachine) getPeerListPath(shardIndex int) string {
+	return filepath.Join(m.getDataPath(shardIndex), peerListFile)
+}
+
+func (m *groupMachine) updateWarmLinks(now clock.Instant) {
+	var all overlay.PeerList
+	for index := range m.peers {
+		if list := m.peers[index].Load(); list != nil {
+			all = append(all, *list...)
+		}
+	}
+	m.host.primary.node.WarmLinks.SetList(now, all)
 }
 
 // handlePeerList is grouplink.Config.HandleDocument. Like a file, a list that cannot be read only costs time.
-func (m *groupMachine) handlePeerList(encoded []byte) {
+func (m *groupMachine) handlePeerList(shardIndex int, encoded []byte) {
 	var list overlay.PeerList
-	if list.UnmarshalBinary(encoded) == nil {
-		m.peers.Store(&list)
-		m.host.primary.postCompletion(func(now clock.Instant) { m.host.primary.node.WarmLinks.SetList(now, list) })
+	if shardIndex < len(m.peers) && list.UnmarshalBinary(encoded) == nil {
+		m.peers[shardIndex].Store(&list)
+		m.host.primary.postCompletion(m.updateWarmLinks)
 	}
 }
 
-// maintainPeerList saves the list for a start of the whole group.
-func (m *groupMachine) maintainPeerList() {
+// maintainPeerLists saves the lists for a start of the whole group.
+func (m *groupMachine) maintainPeerLists() {
 	for isRunning := true; isRunning; {
 		isRunning = clock.Sleep(m.host.running, maxPeerListInterval)
-		m.host.savePeerList(m.getPeerListPath(), *m.peers.Load())
+		for index := range m.peers {
+			m.host.savePeerList(m.getPeerListPath(index), *m.peers[index].Load())
+		}
 	}
 }
 
 func (t *term) maintainSharedPeers() {
 	for interval := minPeerListInterval; clock.Sleep(t.running, interval); interval = min(2*interval, maxSharingInterval) {
-		t.sharePeerList()
+		t.sharePeerLists()
 	}
 }
 
-// sharePeerList sends the node's list on each link that has not carried it yet.
-func (t *term) sharePeerList() {
-	m, list := t.machine, overlay.PeerList(nil)
-	t.primary.ReadNode(func(n *node.Node) { list = n.Overlay.ListPeers() })
-	if len(list) == 0 { // it has not joined yet
-		return
+// sharePeerLists sends each node's list on the links that have not carried it yet.
+func (t *term) sharePeerLists() {
+	m, sharing := t.machine, &t.sharing
+	sharing.mutex.Lock()
+	defer sharing.mutex.Unlock()
+	if sharing.sent == nil {
+		sharing.sent = map[sentPeerList]bool{}
 	}
-	t.sharingMutex.Lock()
-	defer t.sharingMutex.Unlock()
-	if previous := m.peers.Swap(&list); t.informed == nil || !list.HasSamePeers(*previous) {
-		t.informed = map[*grouplink.Link]bool{}
-	}
-	maps.DeleteFunc(t.informed, func(link *grouplink.Link, _ bool) bool { return link.GetLifetime().Err() != nil })
-	for _, other := range m.links.ListMachines() {
-		if link := m.links.FindLink(other.ID); link != nil && !t.informed[link] {
-			encoded, _ := list.MarshalBinary() // never fails
-			link.SendDocument(encoded)
-			t.informed[link] = true
+	for index, part := range t.parts {
+		var list overlay.PeerList
+		if part.ReadNode(func(n *node.Node) { list = n.Overlay.ListPeers() }); len(list) == 0 { // it has not joined yet
+			continue
+		}
+		hasChanged := !list.HasSamePeers(*m.peers[index].Swap(&list))
+		maps.DeleteFunc(sharing.sent, func(sent sentPeerList, _ bool) bool {
+			return hasChanged && sent.shardIndex == index || sent.link.GetLifetime().Err() != nil
+		})
+		for _, other := range m.links.ListMachines() {
+			if link := m.links.FindLink(other.ID); link != nil && !sharing.sent[sentPeerList{link, index}] {
+				encoded, _ := list.MarshalBinary() // never fails
+				link.SendDocument(index, encoded)
+				sharing.sent[sentPeerList{link, index}] = true
+			}
 		}
 	}
 }

@@ -25,7 +25,7 @@ func (r *Relay) getHome() client.Home {
 	if m == nil {
 		return client.Home{RelayID: r.key.Public().String()}
 	}
-	home, status := client.Home{RelayID: m.getRelayID().String()}, m.member.GetStatus()
+	home, status := client.Home{RelayID: m.getRelayID().String()}, m.members.GetStatus()
 	for _, member := range m.listMachines(status.Configuration) {
 		if member.URL != "" {
 			home.URLs = append(home.URLs, member.URL)
@@ -87,14 +87,14 @@ func (m *groupMachine) explainOutage(status group.Status) string {
 
 // DescribeOutage implements api.Group.
 func (m *groupMachine) DescribeOutage() error {
-	if outage := m.explainOutage(m.member.GetStatus()); outage != "" {
+	if outage := m.explainOutage(m.members.GetStatus()); outage != "" {
 		return message.RefuseTemporarily(message.CodeNotReady, "%s", outage)
 	}
 	return message.RefuseTemporarily(message.CodeNotReady, "the group's leader does not answer this machine")
 }
 
 func (m *groupMachine) describeGroup() client.GroupStatus {
-	status, self := m.member.GetStatus(), m.settings.Self
+	status, self := m.members.GetStatus(), m.settings.Self
 	names := machineNames(m.listMachines(status.Configuration))
 	described := client.GroupStatus{RelayID: m.getRelayID().String(), Machine: self.Name, Draining: m.isDraining.Load(), Machines: []client.GroupMachine{}}
 	for _, member := range names {
@@ -110,7 +110,7 @@ func (m *groupMachine) describeGroup() client.GroupStatus {
 		})
 	}
 	shard := client.GroupShard{
-		Term: status.Term, Outage: m.explainOutage(status), Serving: status.Leader == self.ID && m.serving.Load() != nil, SpareVoters: status.SpareVoters, Followers: []client.GroupFollower{},
+		Count: len(m.members), Term: status.Term, Outage: m.explainOutage(status), Serving: status.Leader == self.ID && m.serving.Load() != nil, SpareVoters: status.SpareVoters, Followers: []client.GroupFollower{},
 		LostRedundancy: status.HasLostRedundancy || status.Leader == self.ID && countVoters(status) < minRedundantVoters,
 	}
 	if status.Leader != 0 {
@@ -163,7 +163,9 @@ func (b machineBackend) GetStatus() client.RelayStatus {
 			status.Counters[name] += count
 		}
 	}
-	m.member.RunStep(func(clock.Instant, *group.Member) { status.Counters["group_log_syncs"] = m.syncs.Value })
+	for index, member := range m.members {
+		member.RunStep(func(clock.Instant, *group.Member) { status.Counters["group_log_syncs"] += m.syncs[index].Value })
+	}
 	status.RelayID, status.Group = described.RelayID, &described
 	for _, listed := range host.ProblemDetails {
 		if !slices.Contains(hostProblemCodes, problem.Code(listed.Code)) && !slices.Contains(status.ProblemDetails, listed) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/accounts"
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -23,7 +24,8 @@ import (
 const pendingGroupFile = "group.pending"
 
 // InitializeGroup makes relays of a test network that have never run the machines of one group, which hosts records.
-// They get the admin token of the first. The caller has exclusive access to the directories.
+// They get the admin token of the first, and the shards that its limits give a relay. It sets the Shard of each record.
+// The caller has exclusive access to the directories.
 func InitializeGroup(directories []config.Directory, settings []client.GroupMachineSettings, records []accountstore.Record) error {
 	if len(directories) < minServingVoters || len(directories) > group.MaxVoters || len(settings) != len(directories) {
 		return fmt.Errorf("the group has %d directories and %d settings, expected %d to %d of both", len(directories), len(settings), minServingVoters, group.MaxVoters)
@@ -46,8 +48,13 @@ func InitializeGroup(directories []config.Directory, settings []client.GroupMach
 		machines[index] = *self
 	}
 	var failures []error
+	shardCount := loaded[0].limits.Process.ChooseShardCount(len(records))
+	for index := range records {
+		records[index].Shard = accounts.HashToShard(records[index].ID, shardCount)
+	}
 	for index, directory := range directories {
 		entries[index].Seed, entries[index].Others = seed, slices.Delete(slices.Clone(machines), index, index+1)
+		entries[index].ShardCount = shardCount
 		failures = append(failures, pregenerateKey(directory), accountstore.Write(directory, records),
 			directory.WriteAdminToken(loaded[0].adminToken), directory.WriteGroup(entries[index]))
 	}
@@ -59,8 +66,10 @@ func InitializeGroup(directories []config.Directory, settings []client.GroupMach
 func (m *groupMachine) createGroupIfRequested(isCommanded bool) (err error) {
 	host := m.host
 	isPending := host.network.Test && os.Remove(filepath.Join(host.getDataDirectory(), pendingGroupFile)) == nil
-	if isCommanded || isPending {
-		m.member.RunStep(func(now clock.Instant, member *group.Member) { err = member.CreateGroup(now) })
+	for _, created := range slices.Backward(m.members) { // the first last, because a repeated command looks at that
+		if isCommanded || isPending {
+			created.RunStep(func(now clock.Instant, member *group.Member) { err = member.CreateGroup(now) })
+		}
 	}
 	if isPending && err == nil {
 		host.maintenance.Go(m.addInitialVoters)

@@ -50,7 +50,7 @@ func (r *Relay) open(ctx context.Context) error {
 	}
 	if r.shardKeys = deriveShardKeys(r.key); r.group != nil {
 		r.machine = newGroupMachine(r, *r.group)
-		r.shardKeys, r.limits.Process.MaxShards = []*identity.PrivateKey{r.key, r.machine.key}, 1
+		r.shardKeys, r.limits.Process.MaxShards = append([]*identity.PrivateKey{r.key}, r.machine.shardKeys...), 1
 		if err := r.machine.openLinks(); err != nil {
 			return err
 		}

@@ -144,7 +144,7 @@ func (r *Relay) openAPI(createsGroup bool) (*api.Handler, error) {
 	if m == nil {
 		return api.NewHandler(r.configureAPI(r.key))
 	}
-	configured := r.configureAPI(m.key)
+	configured := r.configureAPI(m.shardKeys[0])
 	configured.Group, configured.Backend, configured.Administration = m, machineBackend{r, m}, machineAdministration{administration{r.accounts, r}, m}
 	handler, err := api.NewHandler(configured)
 	if err == nil {
@@ -200,10 +200,14 @@ func (r *Relay) drainShards(ctx context.Context) {
 func (r *Relay) pollUntil(ctx context.Context, isFinished func(clock.Instant, *node.Node) bool) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
+	r.pollEvery(ctx, drainPollInterval, isFinished)
+}
+
+func (r *Relay) pollEvery(ctx context.Context, interval time.Duration, isFinished func(clock.Instant, *node.Node) bool) {
 	for {
 		hasFinished := true
 		r.postToAll(func(now clock.Instant, n *node.Node) { hasFinished = isFinished(now, n) && hasFinished })
-		if hasFinished || !clock.Sleep(ctx, drainPollInterval) {
+		if hasFinished || !clock.Sleep(ctx, interval) {
 			return
 		}
 	}

@@ -18,7 +18,7 @@ func appendFrame(buffer, frame []byte) []byte {
 	return append(binary.LittleEndian.AppendUint16(buffer, uint16(len(frame))), frame...)
 }
 
-// After the two machines have named themselves, a sender's frames start with a frameKind. Unknown ones are skipped.
+// After the two machines have named themselves, a sender's frames start with a frameKind and the index of a shard. Unknown ones are skipped.
 type frameKind uint8
 
 const (
@@ -27,11 +27,13 @@ const (
 	kindDocumentEnd
 )
 
+const frameHeaderSize = 2
+
 // maxDocumentSize is the limit of Link.SendDocument, in bytes.
 const maxDocumentSize = 16 << 20
 
-func appendKindFrame(buffer []byte, kind frameKind, body []byte) []byte {
-	return append(append(binary.LittleEndian.AppendUint16(buffer, uint16(1+len(body))), byte(kind)), body...)
+func appendKindFrame(buffer []byte, kind frameKind, shardIndex int, body []byte) []byte {
+	return append(append(binary.LittleEndian.AppendUint16(buffer, uint16(frameHeaderSize+len(body))), byte(kind), byte(shardIndex)), body...)
 }
 
 // frameReader reads frames without copying them.

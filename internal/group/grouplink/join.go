@@ -40,6 +40,7 @@ type invitation struct {
 // Admission is what a group gives a machine that joins it.
 type Admission struct {
 	Seed       []byte    `json:"seed"` // an identity.Seed
+	ShardCount int       `json:"shard_count"`
 	AdminToken string    `json:"admin_token"`
 	Self       Machine   `json:"self"`
 	Others     []Machine `json:"others"`

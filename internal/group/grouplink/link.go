@@ -60,24 +60,24 @@ func (l *Link) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 // SendDocument queues up to 16 MiB for the other machine's Config.HandleDocument, or drops them. It does not block.
-func (l *Link) SendDocument(document []byte) {
+func (l *Link) SendDocument(shardIndex int, document []byte) {
 	if len(document) <= maxDocumentSize {
-		l.queueFrames(kindDocumentEnd, document)
+		l.queueFrames(kindDocumentEnd, shardIndex, document)
 	}
 }
 
 // queueFrames splits body if it exceeds one frame. The last part has kind.
-func (l *Link) queueFrames(kind frameKind, body []byte) {
-	const maxBodySize = maxFrameSize - 1
+func (l *Link) queueFrames(kind frameKind, shardIndex int, body []byte) {
+	const maxBodySize = maxFrameSize - frameHeaderSize
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.queue) >= maxQueuedBytes {
 		return
 	}
 	for ; len(body) > maxBodySize; body = body[maxBodySize:] {
-		l.queue = appendKindFrame(l.queue, kindDocumentPart, body[:maxBodySize])
+		l.queue = appendKindFrame(l.queue, kindDocumentPart, shardIndex, body[:maxBodySize])
 	}
-	l.queue = appendKindFrame(l.queue, kind, body)
+	l.queue = appendKindFrame(l.queue, kind, shardIndex, body)
 	select {
 	case l.hasFrames <- struct{}{}:
 	default:

@@ -51,9 +51,9 @@ type Config struct {
 	Logger   *slog.Logger
 
 	// HandleFrame takes a frame that another machine has passed to Send. It must not retain it.
-	HandleFrame func(from group.MemberID, frame []byte)
+	HandleFrame func(from group.MemberID, shardIndex int, frame []byte)
 	// HandleDocument takes an argument of Link.SendDocument. It must not block.
-	HandleDocument func(document []byte)
+	HandleDocument func(shardIndex int, document []byte)
 	// HandleJoin decides on a machine with a valid invitation.
 	HandleJoin func(ctx context.Context, joining Machine) (Admission, error)
 	// HandleLinkChange is called when a result of FindLink has changed. It must not block.
@@ -153,9 +153,9 @@ func (n *Network) setMachineLocked(machine Machine) (hasChanged bool) {
 }
 
 // Send queues a frame of at most group.MaxFrameSize bytes for a machine, or drops it. It does not block.
-func (n *Network) Send(to group.MemberID, frame []byte) {
+func (n *Network) Send(to group.MemberID, shardIndex int, frame []byte) {
 	if link := n.FindLink(to); link != nil {
-		link.queueFrames(kindMemberFrame, frame)
+		link.queueFrames(kindMemberFrame, shardIndex, frame)
 	}
 }
 
@@ -223,15 +223,15 @@ func (n *Network) receiveFrames(connection *tls.Conn) error {
 		switch frame, err := reader.readFrame(); {
 		case err != nil:
 			return err
-		case len(frame) == 0:
+		case len(frame) < frameHeaderSize:
 		case len(document) > maxDocumentSize:
 			return io.ErrShortBuffer
 		case frameKind(frame[0]) == kindMemberFrame:
-			n.config.HandleFrame(sender.ID, frame[1:])
+			n.config.HandleFrame(sender.ID, int(frame[1]), frame[frameHeaderSize:])
 		case frameKind(frame[0]) == kindDocumentPart:
-			document = append(document, frame[1:]...)
+			document = append(document, frame[frameHeaderSize:]...)
 		case frameKind(frame[0]) == kindDocumentEnd:
-			n.config.HandleDocument(append(document, frame[1:]...))
+			n.config.HandleDocument(int(frame[1]), append(document, frame[frameHeaderSize:]...))
 			document = nil
 		}
 	}

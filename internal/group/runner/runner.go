@@ -94,6 +94,11 @@ func (r *Runner) GetStatus() (status group.Status) {
 	return status
 }
 
+// SetDraining is that of the member.
+func (r *Runner) SetDraining(isDraining bool) {
+	r.RunStep(func(_ clock.Instant, member *group.Member) { member.SetDraining(isDraining) })
+}
+
 // GetLeader returns the leader that the member hears, or 0.
 func (r *Runner) GetLeader() group.MemberID {
 	r.mutex.Lock()

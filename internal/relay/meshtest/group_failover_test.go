@@ -18,10 +18,10 @@ import (
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
-// startGroup returns a group of three with the account "member", and an account of one of three other relays.
+// startGroup returns a group of three machines and three shards with the account "member", and an account of one of three other relays.
 func startGroup(mesh *relaytest.Mesh, limits ...string) (group *relaytest.Group, member, outsider *relaytest.Account) {
 	_, users := mesh.Start(3)
-	group = mesh.StartGroup(3, limits...)
+	group = mesh.StartShardedGroup(3, 3, limits...)
 	member = group.Machines[1].CreateAccount("member")
 	mesh.PublishEpoch()
 	member.Deliver(users[1], "first")

@@ -21,9 +21,14 @@ type Group struct {
 
 // StartGroup adds machineCount relays, and makes them a group with the operator's commands. See SetLimits for limits.
 func (m *Mesh) StartGroup(machineCount int, limits ...string) *Group {
+	return m.StartShardedGroup(machineCount, 1, limits...)
+}
+
+// StartShardedGroup is StartGroup with shardCount shards.
+func (m *Mesh) StartShardedGroup(machineCount, shardCount int, limits ...string) *Group {
 	first := m.AddRelay(limits...)
 	first.Start()
-	Must(first.RunCommand("group", "create", "--name", first.String(), "--address", first.GetGroupAddress()))
+	Must(first.RunCommand("group", "create", "--shards", fmt.Sprint(shardCount), "--name", first.String(), "--address", first.GetGroupAddress()))
 	g := &Group{Machines: []*Relay{first}, mesh: m, limits: limits}
 	for len(g.Machines) < machineCount {
 		g.AddMachine()
