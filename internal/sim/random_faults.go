@@ -97,6 +97,7 @@ func (g *generator) addShutdown(offset time.Duration, relays ...int) time.Durati
 // addRollback moves a relay's log inside a small partition, and then restores both of its directories
 // from an earlier backup while the rest of that side is paused.
 func (g *generator) addRollback() {
+	g.hasDiskLoss = true
 	relay := int(g.load.Homes[choose(g, g.hosted...)])
 	others := slices.DeleteFunc(g.Perm(g.load.RelayCount), func(other int) bool { return other == relay })
 	others = others[:1+g.IntN(min(choose(g, 4, 16), len(others)-1))]
