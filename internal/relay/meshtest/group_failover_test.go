@@ -246,3 +246,35 @@ func newPlainClient(mesh *relaytest.Mesh, account *relaytest.Account) *client.Ac
 	transport := &groupUnawareTransport{http.Transport{DialContext: mesh.AddDevice().Dial}}
 	return relaytest.Must(client.New(account.Home.GetURL(), client.Options{Transport: transport})).Account(account.Handle, account.Token)
 }
+
+func TestAccountsOfAllShardsOfAGroupSurviveFailovers(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, member, outsider := startGroup(mesh)
+		isEmpty := func(shard client.Shard) bool { return shard.Accounts == 0 }
+		members := []*relaytest.Account{member}
+		for len(members) < 3 || slices.ContainsFunc(group.WaitForLeader().GetStatus().Shards, isEmpty) {
+			members = append(members, member.Home.CreateAccount(fmt.Sprint("member", len(members))))
+		}
+		mesh.PublishEpoch()
+		member.AcknowledgeEvents()
+		var expected []string
+		for round := range 3 {
+			body := fmt.Sprint("round ", round)
+			expected = append(expected, body, body)
+			for index, sender := range members {
+				sender.Send(members[(index+1)%len(members)], body)
+				outsider.Send(sender, body)
+			}
+			follower := killLeader(group)
+			for _, recipient := range members {
+				recipient.At(follower).WaitForBodies(expected...)
+			}
+		}
+		stream := member.At(killLeader(group)).OpenStream(members[1:]...)
+		for _, recipient := range members {
+			outsider.Send(recipient, recipient.Handle)
+			stream.WaitForBody(recipient.Handle)
+		}
+		relaytest.ExpectRefusal(relaytest.GetError(member.Home.RunCommand("rebalance")), client.CodeConflict)
+	})
+}
