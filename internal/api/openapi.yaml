@@ -830,7 +830,7 @@ paths:
       requestBody:
         required: true
         content:
-          application/json: {schema: {allOf: [{$ref: '#/components/schemas/GroupMachineSettings'}, {type: object, properties: {shard_count: {type: integer, minimum: 1, maximum: 16}}}]}}
+          application/json: {schema: {$ref: '#/components/schemas/GroupMachineSettings'}}
       responses:
         '200':
           description: The relay restarts.
@@ -859,7 +859,7 @@ paths:
       requestBody:
         required: true
         content:
-          application/json: {schema: {allOf: [{$ref: '#/components/schemas/GroupMachineSettings'}, {type: object, required: [invitation], properties: {invitation: {type: string}}}]}}
+          application/json: {schema: {allOf: [{$ref: '#/components/schemas/GroupMachineSettings'}, {required: [invitation]}]}}
       responses:
         '200':
           description: The relay restarts with the group's admin token, and copies the log.
@@ -1348,6 +1348,8 @@ components:
         listen: {type: string, description: The default is the port of address on all interfaces.}
         name: {type: string}
         url: {type: string, description: Where clients reach this machine's API.}
+        shard_count: {type: integer, minimum: 1, maximum: 16, description: 'Only for createGroup. The default is the number of cores, up to 8.'}
+        invitation: {type: string, description: Only for joinGroup.}
     GroupMembership:
       type: object
       required: [relay_id, machine]

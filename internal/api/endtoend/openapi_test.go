@@ -54,7 +54,9 @@ func (v *validatingTransport) RoundTrip(request *http.Request) (*http.Response, 
 	input := &openapi3filter.RequestValidationInput{Request: request, PathParams: pathParameters, Route: route, Options: options}
 	requestError := openapi3filter.ValidateRequest(request.Context(), input)
 	response, err := http.DefaultTransport.RoundTrip(request)
-	apitest.RequireNoError(v.t, err)
+	if err != nil { // a relay restarts when it enters a group
+		return nil, err
+	}
 	defer response.Body.Close()
 	var body []byte
 	if response.StatusCode == http.StatusSwitchingProtocols {
@@ -77,7 +79,7 @@ func (v *validatingTransport) RoundTrip(request *http.Request) (*http.Response, 
 
 // The results of the calls are not checked here: the transport records which operations succeeded.
 func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
-	c := startCluster(t, 3)
+	c := startCluster(t, 6)
 	ctx, home := t.Context(), c.findHome("alice")
 	transport := newValidatingTransport(t, home.APIURL)
 	relay, err := client.New(home.APIURL, client.Options{Transport: transport})
@@ -159,6 +161,7 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	_ = admin.AcceptDataLoss(ctx)
 	_, _ = admin.ListQuarantine(ctx)
 	_ = admin.Rebalance(ctx)
+	callGroupOperations(t, transport, c.Processes[3:])
 	delete(transport.untested, "rebalance")         // a relay with one shard refuses it; see package relay
 	delete(transport.untested, "acceptDataLoss")    // a healthy relay refuses it; see TestOperatorAcceptsDataLoss
 	delete(transport.untested, "applyQuarantine")   // likewise; see package relay
