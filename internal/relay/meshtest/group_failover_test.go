@@ -248,7 +248,7 @@ func newPlainClient(mesh *relaytest.Mesh, account *relaytest.Account) *client.Ac
 }
 
 func TestAccountsOfAllShardsOfAGroupSurviveFailovers(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		group, member, outsider := startGroup(mesh)
 		isEmpty := func(shard client.Shard) bool { return shard.Accounts == 0 }
 		members := []*relaytest.Account{member}
