@@ -83,7 +83,7 @@ func TestShardsBehindNATShareOneGateway(t *testing.T) {
 }
 
 func TestHigherTermTakesAShardOverWithoutAHandshake(t *testing.T) {
-	network, key := newNetwork(1), makeKey(99)
+	network, key := newNetwork(1), makeKey(0, 99)
 	former, next, peer := addProcess(t, network, 1), addProcess(t, network, 1), addProcess(t, network, 1)
 	deposed, observer := former.attachShard(key, 5), peer.shards[0]
 	observer.connectTo(deposed)
@@ -222,7 +222,7 @@ func TestChannelsKeepTheirContractUnderRandomFaults(t *testing.T) {
 						moving.process.detachShard(moving)
 					}
 					term++
-					moving = s.process.attachShard(makeKey(99), term)
+					moving = s.process.attachShard(makeKey(0, 99), term)
 				case choice < 12:
 					s.frameCost = time.Duration(random.IntN(2)) * 50 * time.Millisecond
 				case choice < 30:

@@ -22,7 +22,7 @@ const roundTrip = 80 * time.Millisecond
 // testProcess drives a Switch and its Ports on one simulated host.
 type testProcess struct {
 	*simnet.Host
-	t        *testing.T
+	t        testing.TB
 	links    *channel.Switch
 	counters *counter.Set
 	shards   []*testShard
@@ -47,9 +47,9 @@ type testPeer struct {
 	session, remoteSession   uint64 // tell the frames of consecutive channels apart
 }
 
-func makeKey(numbers ...byte) *identity.PrivateKey {
+func makeKey(processIndex, shardIndex int) *identity.PrivateKey {
 	var seed identity.Seed
-	copy(seed[:], numbers)
+	binary.LittleEndian.PutUint64(seed[:], uint64(processIndex)<<32|uint64(shardIndex))
 	return identity.NewPrivateKey(seed)
 }
 
@@ -59,7 +59,7 @@ func newNetwork(seed uint64) *simnet.Network {
 	return network
 }
 
-func addProcess(t *testing.T, network *simnet.Network, shardCount int) *testProcess {
+func addProcess(t testing.TB, network *simnet.Network, shardCount int) *testProcess {
 	p := &testProcess{Host: network.AddHost(), t: t}
 	p.restart(shardCount)
 	return p
@@ -69,11 +69,11 @@ func (p *testProcess) restart(shardCount int) {
 	p.Kill()
 	p.counters, p.shards = new(counter.Set), nil
 	p.links = channel.NewSwitch(channel.Config{Transport: transport.Config{
-		Key: makeKey(byte(p.Index), 0), Limits: transport.DefaultLimits(), Random: p.NewRandom(), Counters: p.counters, Output: p.Host,
+		Key: makeKey(p.Index, 0), Limits: transport.DefaultLimits(), Random: p.NewRandom(), Counters: p.counters, Output: p.Host,
 		LocalEndpoints: p.ListLocalEndpoints(),
 	}})
 	for index := range shardCount {
-		p.attachShard(makeKey(byte(p.Index), byte(index)), 0)
+		p.attachShard(makeKey(p.Index, index), 0)
 	}
 	p.Start(p)
 }
