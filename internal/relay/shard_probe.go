@@ -104,17 +104,25 @@ func (p *shardProbe) handleDatagrams(batch []udp.Datagram, _ bool) {
 	})
 }
 
-// queryPeers dials each of peers that has not answered. It returns their number, and the latest membership so far or nil.
+// queryPeers dials each of peers that has not answered, and closes the links that none of those needs.
+// It returns their number, and the latest membership so far or nil.
 func (p *shardProbe) queryPeers(peers map[identity.RelayID]link.Info) (silentCount int, membership []byte) {
 	p.runStep(func(now clock.Instant) {
+		isAwaited := map[identity.RelayID]bool{} // by process
 		for id, info := range peers {
 			if p.membership.HasAnswered(id) {
 				continue
 			}
 			silentCount++
+			isAwaited[info.Process] = true
 			p.port.Connect(now, info.Advertised, id)
 			if info.Alternative.IsValid() {
 				p.port.Connect(now, info.Alternative, id)
+			}
+		}
+		for peer := range p.port.Peers() {
+			if info := p.port.Info(peer); p.membership.HasAnswered(info.Relay) && !isAwaited[info.Process] {
+				p.port.Close(now, peer, 0)
 			}
 		}
 		membership = p.membership.GetSealedMembership()

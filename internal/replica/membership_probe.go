@@ -45,7 +45,7 @@ func (p *MembershipProbe) HandlePeerUp(now clock.Instant, peer link.Peer) {
 }
 
 // HandleFrame implements link.Handler. It reads only the fields with which the report of every version begins.
-func (p *MembershipProbe) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
+func (p *MembershipProbe) HandleFrame(_ clock.Instant, peer link.Peer, frame []byte) {
 	reader := wire.NewReader(frame[1:])
 	kind, _, _, sealed := protocol.FrameKind(reader.Uint8()), reader.Uvarint(), reader.Uint8(), reader.Bytes()
 	if kind != protocol.KindReport || reader.Err() != nil {
@@ -55,7 +55,6 @@ func (p *MembershipProbe) HandleFrame(now clock.Instant, peer link.Peer, frame [
 		p.latest, p.sealed = reported, append([]byte(nil), sealed...)
 	}
 	p.answered[p.links.Info(peer).Relay] = true
-	p.links.Close(now, peer, 0)
 }
 
 // HandlePeerSilent implements link.Handler.

@@ -108,8 +108,10 @@ func TestSearchForShardsAsksTheOperatorOnlyIfItIsInconclusive(t *testing.T) {
 		name                      string
 		relayCount, statedCount   int // statedCount is 0 if the search is conclusive
 		hasSilentPeer, isRepeated bool
+		hasShardedPeer            bool
 	}{
 		{name: "whole network answers", relayCount: 10},
+		{name: "all shards of a peer answer", relayCount: 4, hasShardedPeer: true},
 		{name: "silent relay", relayCount: 4, statedCount: 1, hasSilentPeer: true},
 		{name: "silent relay and a restart", relayCount: 5, statedCount: 1, hasSilentPeer: true, isRepeated: true},
 		{name: "ten peers", relayCount: 11, statedCount: 2},
@@ -118,6 +120,11 @@ func TestSearchForShardsAsksTheOperatorOnlyIfItIsInconclusive(t *testing.T) {
 			relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 				relays, _ := mesh.Start(trial.relayCount)
 				home := relays[1]
+				if trial.hasShardedPeer {
+					relays[2].CreateAccount("second")
+					relays[2].AddShards(2)
+					relays[2].SetRoundTrip(80 * time.Millisecond)
+				}
 				time.Sleep(time.Minute)
 				if trial.relayCount > 10 {
 					home = findRelayWithPeers(t, relays[1:], 10)
