@@ -90,7 +90,7 @@ func (h *Handler) serveEventStream(w http.ResponseWriter, r *http.Request, opene
 func (s *eventStream) getPart(index int) *eventStreamPart {
 	for len(s.parts) <= index {
 		part := &eventStreamPart{pump: pump{stream: s.response}, applying: &s.applying}
-		part.attachFeed(s.handler.backend.GetShard(len(s.parts)), s.filter)
+		part.attachFeed(s.handler.getShard(len(s.parts)), s.filter)
 		part.events.sendsInitialCursor = s.sendsInitialCursor
 		if leases := s.handler.leases; leases != nil {
 			part.events.gate = &leaseGate{leases: leases, shardIndex: len(s.parts), events: part.events, streaming: s.response.ctx}

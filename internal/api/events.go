@@ -94,7 +94,7 @@ func (h *Handler) writeServerSentEvents(w http.ResponseWriter, r *http.Request, 
 	defer response.close()
 	defer context.AfterFunc(r.Context(), func() { response.end(nil) })()
 	output := &pump{stream: response}
-	output.attachFeed(account.shard.shard, filter)
+	output.attachFeed(account.shard, filter)
 	defer output.events.close()
 	output.events.subscribe(account, after)
 	<-response.ctx.Done()

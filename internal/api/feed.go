@@ -175,7 +175,6 @@ func (f *feed) readBatch(batch *eventBatch, limit int) {
 	f.batch, f.limit = batch, limit
 	f.turns.startWait()
 	f.shard.Query(f.fillBatch)
-	f.turns.endTurn(batch)
 	f.batch = nil
 	f.runLoads(batch.loads) // for the next batch, which fillBatchLocked has announced
 	batch.loads = nil
@@ -191,7 +190,7 @@ func (f *feed) countFreeEvents() int {
 }
 
 func (f *feed) fillBatchLocked(service message.Service) {
-	unitCount := f.turns.startTurn(len(f.subscriptions))
+	unitCount := f.turns.startTurnLocked(len(f.subscriptions))
 	f.limit, f.byteLimit = min(f.limit, unitCount*maxBatchSize), unitCount*maxPageBytes
 	f.queue.SetBaseCap(min(f.queue.Cap(), maxBatchSize)) // or it would shrink and grow in every batch
 	for count := range max(f.limit, maxBatchSize) {
@@ -210,6 +209,7 @@ func (f *feed) fillBatchLocked(service message.Service) {
 	for _, load := range f.batch.loads {
 		f.enqueueLocked(load.source)
 	}
+	f.turns.endTurnLocked(f.batch, f.queue.Len() > 0)
 	if f.queue.Len() > 0 {
 		f.notify()
 	}

@@ -92,3 +92,32 @@ func TestSlowClientOfOneAccountAndClientOfAnIdleShardGetSmallBatches(t *testing.
 		}
 	})
 }
+
+func TestSendsYieldOnlyToAPromptClientThatIsLeftBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for name, test := range map[string]struct {
+			eventsPerTurn int
+			writeTime     time.Duration
+			expectsYield  bool
+		}{
+			"prompt client that keeps up": {maxBatchSize / 2, time.Millisecond, false},
+			"prompt client behind":        {1 << 20, time.Millisecond, true},
+			"slow client behind":          {1 << 20, 100 * time.Millisecond, false},
+		} {
+			shard, lag := &busyShard{wait: 40 * time.Millisecond, eventsPerTurn: test.eventsPerTurn}, new(readerLag)
+			events := newFeed(shard, nil, func() {})
+			events.turns.lag = lag
+			events.subscribe(caller{}, "")
+			for range 3 {
+				time.Sleep(test.writeTime)
+				events.readBatch(&eventBatch{}, math.MaxInt)
+			}
+			if isYielding := lag.getCallLimitLocked() < maxCallsPerStep; isYielding != test.expectsYield {
+				t.Errorf("%s: sends yield is %v, expected %v", name, isYielding, test.expectsYield)
+			}
+			if time.Sleep(lagDuration); lag.getCallLimitLocked() != maxCallsPerStep {
+				t.Errorf("%s: sends still yield after the client has stopped reading", name)
+			}
+		}
+	})
+}

@@ -32,12 +32,12 @@ func (p *pump) notify() {
 }
 
 // attachFeed gives the pump a feed without subscriptions.
-func (p *pump) attachFeed(shard Shard, filter typeFilter) {
-	p.events = newFeed(shard, filter, func() {
+func (p *pump) attachFeed(queue *shardQueue, filter typeFilter) {
+	p.events = newFeed(queue.shard, filter, func() {
 		p.hasEvents.Store(true)
 		p.notify()
 	})
-	p.events.isStream = true
+	p.events.isStream, p.events.turns.lag = true, &queue.readerLag
 }
 
 func (p *pump) run() {

@@ -58,6 +58,8 @@ type shardQueue struct {
 	ready   signal
 	closing <-chan struct{} // once it is closed, the goroutine exits whenever the queue is empty
 
+	readerLag readerLag
+
 	mutex     sync.Mutex
 	tasks     deque.Deque[task]
 	isRunning bool
@@ -65,7 +67,7 @@ type shardQueue struct {
 	// Owned by the goroutine that runs tasks.
 	taken       []task
 	submissions []message.SubmissionFrom // of taken
-	hasBacklog  bool                     // the latest step ended at maxCallsPerStep
+	hasBacklog  bool                     // the latest step ended at its limit of calls
 }
 
 // Do implements Executor. It returns before work has run.
@@ -115,7 +117,7 @@ func (q *shardQueue) waitForTask() bool {
 }
 
 func (q *shardQueue) runBatchLocked(now clock.Instant, service message.Service) {
-	for callCount := 0; callCount < maxCallsPerStep; {
+	for callCount, callLimit := 0, q.readerLag.getCallLimitLocked(); callCount < callLimit; {
 		q.takeTasks()
 		q.hasBacklog = len(q.taken) > 0
 		if !q.hasBacklog {

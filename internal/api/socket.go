@@ -77,7 +77,7 @@ func (h *Handler) openSocket(w http.ResponseWriter, r *http.Request) error {
 	account.handle, account.reservation = strings.Clone(account.handle), &s.reserved
 	s.output.stream = h.openStream(s, socketLines)
 	s.lines = h.newSubmitter(account, &s.output)
-	s.output.attachFeed(account.shard.shard, filter)
+	s.output.attachFeed(account.shard, filter)
 	if !isSendOnly {
 		s.output.events.subscribe(account, after)
 	}
