@@ -24,13 +24,13 @@ type dispatcher struct {
 	transmitter *transmitter
 }
 
-func (d *dispatcher) serveConversations(now clock.Instant) {
+func (d *dispatcher) serveConversations(now clock.Instant, maxSteps int) {
 	s := d.scheduler
 	core.RetainCapacity(&s.ready)
-	for step := 0; step < core.StepsPerAdvance && s.timers.Deadline() <= now; step++ {
+	for step := 0; step < maxSteps && s.timers.Deadline() <= now; step++ {
 		d.serveConversation(now, s.timers.PopEarliest())
 	}
-	for step := 0; step < core.StepsPerAdvance && s.ready.Len() > 0; step++ {
+	for step := 0; step < maxSteps && s.ready.Len() > 0; step++ {
 		c := s.ready.PopFront()
 		c.isReady = false
 		if !c.isClosed {
@@ -53,8 +53,8 @@ func (d *dispatcher) serveConversation(now clock.Instant, c *conversation) {
 }
 
 // sendRequests sends the requests that flow control grants.
-func (d *dispatcher) sendRequests(now clock.Instant) {
-	for step := 0; step < core.StepsPerAdvance && d.scheduler.flow.Deadline() <= now; step++ {
+func (d *dispatcher) sendRequests(now clock.Instant, maxSteps int) {
+	for step := 0; step < maxSteps && d.scheduler.flow.Deadline() <= now; step++ {
 		d.sendPresenceCheck(now)
 		grant, isGranted := d.scheduler.flow.Next(now)
 		if !isGranted {

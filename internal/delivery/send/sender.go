@@ -32,8 +32,14 @@ type Storage interface {
 	CheckStorage(now clock.Instant, owner *core.Account, recipient identity.AccountID, size int, hasAutoRetry bool) (isInSecondShare bool, err error)
 }
 
+// Saved messages get a turn in proportion to the time since the last. Between two turns a saturated shard takes
+// thousands of sends and receipts, and with a fixed turn it would start more messages than it transmits.
+const timePerStep, maxStepsPerAdvance = 10 * time.Microsecond, 4096
+
 // Sender takes the messages of all hosted accounts from their submission to their outcome. It is not safe for concurrent use.
 type Sender struct {
+	sentAt clock.Instant // of the latest SendMessages
+
 	*core.Environment
 	events     *core.EventLog
 	scheduler  *scheduler
@@ -143,8 +149,10 @@ func (s *Sender) SendMessages(now clock.Instant) {
 	if s.scheduler.uncommitted.getDeadline() <= now {
 		s.scheduler.releaseSynced(now)
 	}
-	s.dispatcher.serveConversations(now)
-	s.dispatcher.sendRequests(now)
+	maxSteps := int(min(core.StepsPerAdvance+now.Sub(s.sentAt)/timePerStep, maxStepsPerAdvance))
+	s.sentAt = now
+	s.dispatcher.serveConversations(now, maxSteps)
+	s.dispatcher.sendRequests(now, maxSteps)
 }
 
 // FinishAdvance ends an Advance of the engine. The next one measures its lag from the deadline at this time.
