@@ -74,6 +74,9 @@ const (
 	classCount
 )
 
+// IsWaiting reports whether a message of that class is part of a backlog.
+func (c Class) IsWaiting() bool { return c == ClassWaiting || c == ClassFollowing }
+
 // Queue counts the pending messages of a pair, a sender, a destination or the relay. The zero value is empty.
 type Queue struct {
 	counts  [classCount]int32

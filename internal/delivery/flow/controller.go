@@ -37,9 +37,7 @@ type Config struct {
 	MessageLifetime time.Duration
 	// GetCongestion returns the congestion of the relay's links.
 	GetCongestion func(clock.Instant) ratelimit.Congestion
-	// HasSpareCapacity reports whether neither the links nor another queue of the relay is congested.
-	HasSpareCapacity func(clock.Instant) bool
-	Random           *rand.Rand
+	Random        *rand.Rand
 }
 
 // Controller is the flow control of one relay. It is a state machine without I/O.

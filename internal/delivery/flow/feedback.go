@@ -46,7 +46,7 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 func (c *Controller) adjustRelayWindow(now clock.Instant, urgentBytes, scheduledBytes int64) {
 	provenBytes := max(initialWindowBytes, c.urgentBytes)
 	switch {
-	case !c.config.HasSpareCapacity(now):
+	case c.config.GetCongestion(now).IsPresent():
 		c.window.shrink(scheduledBytes/4, minWindowBytes)
 	case c.window.size < provenBytes:
 		c.window.grow(urgentBytes+scheduledBytes/2, provenBytes)

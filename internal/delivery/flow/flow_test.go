@@ -30,8 +30,7 @@ func newTestRelay() *testRelay {
 	r := &testRelay{now: clock.Instant(time.Hour)}
 	r.Controller = New(Config{
 		MaxWindowBytes: 4 << 20, ProbeInterval: 4 * time.Second, MaxProbeInterval: 25 * time.Second, MessageLifetime: 265 * time.Second,
-		GetCongestion: func(clock.Instant) ratelimit.Congestion { return r.congestion }, HasSpareCapacity: func(clock.Instant) bool { return !r.congestion.IsPresent() },
-		Random: rand.New(rand.NewPCG(1, 1)),
+		GetCongestion: func(clock.Instant) ratelimit.Congestion { return r.congestion }, Random: rand.New(rand.NewPCG(1, 1)),
 	})
 	return r
 }

@@ -1,5 +1,5 @@
-// Package load measures how long new work would wait in a shard. Every kind of work that can wait yields to
-// that one signal: backlogs in both directions, and forwarding before the commit.
+// Package load measures how long new work would wait in a shard. Work that can wait yields to
+// it: backlogs, and forwarding before the commit.
 package load
 
 import (

@@ -95,7 +95,8 @@ func (d *dispatcher) sendMessage(now clock.Instant, c *conversation, grant flow.
 	}
 	next := c.queue.At(index)
 	isPathWorking := index > 0 && index == c.sentCount
-	switch result := d.transmitter.transmitMessage(now, c, index, grant.IsDeferrable); {
+	// An active message is work in progress, which admission bounds. Its deferral would only repeat that work.
+	switch result := d.transmitter.transmitMessage(now, c, index, grant.IsDeferrable && next.class.IsWaiting()); {
 	case result == sendAwaited:
 	case result == sendBlocked:
 		d.scheduler.deferConversation(now, c)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
@@ -114,7 +113,7 @@ func (t *transmitter) bindMessages(now clock.Instant, c *conversation) {
 			queued.isKeyUnbound = false
 			continue
 		}
-		if !queued.IsOverdue() && c.boundCount == 0 && queued.class < admission.ClassWaiting {
+		if !queued.IsOverdue() && c.boundCount == 0 && !queued.class.IsWaiting() {
 			arrival = arrivalNew
 		}
 		bound, binding.IDs = append(bound, queued), append(binding.IDs, queued.ID())

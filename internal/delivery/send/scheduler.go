@@ -42,7 +42,7 @@ func newScheduler(shared *core.Environment) *scheduler {
 		flow: flow.New(flow.Config{
 			MaxWindowBytes: limits.WindowBytes, ProbeInterval: limits.ProbeInterval.Duration, MaxProbeInterval: limits.MaxProbeInterval.Duration,
 			MessageLifetime: limits.GetLifetime(), Random: shared.Random,
-			GetCongestion: shared.Load.GetLinkCongestion, HasSpareCapacity: shared.Load.HasSpareCapacity,
+			GetCongestion: shared.Load.GetLinkCongestion,
 		}),
 		admission: admission.New(admission.Limits{Pending: limits.PendingMessages, PerDestination: limits.PendingPerDestination, Active: limits.ActiveMessages}),
 	}
