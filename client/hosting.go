@@ -23,6 +23,8 @@ type HostedAccount struct {
 	ExportedTo string `json:"exported_to,omitzero"`
 	// ImportConfirmed is set once a later home has answered for that export.
 	ImportConfirmed bool `json:"import_confirmed,omitzero"`
+	// Restriction is the operator's. It stays on this relay when the account leaves.
+	Restriction Restriction `json:"restriction,omitzero"`
 }
 
 // StorageUse is what one account stores on its relay.

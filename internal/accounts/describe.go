@@ -110,6 +110,8 @@ func (set *shardSet) inspectAccount(record accountstore.Record) (account client.
 		if _, destination := n.Delivery.Accounts.FindExport(record.ID); destination != 0 && set.findIndex(destination) < 0 {
 			account.ExportedTo, account.ImportConfirmed = destination.String(), n.Delivery.Accounts.IsImportConfirmed(record.ID)
 		}
+		restriction := n.Delivery.Accounts.GetKeptRestriction(record.ID)
+		account.Restriction = client.Restriction{Suspended: restriction.IsSuspended, MessagesPerHour: restriction.MessagesPerHour}
 		if active := n.Epochs.Active(); active != nil {
 			if index, found := active.Snapshot.FindID(record.ID); found {
 				account.Account, listedKey = active.Snapshot.Handle(index), active.Snapshot.PublicKey(index)

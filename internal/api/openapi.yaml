@@ -1456,6 +1456,7 @@ components:
         stored_bytes: {type: integer, format: int64, description: "Its unacknowledged events and undelivered messages."}
         exported_to: {type: string, description: "The first 16 digits of the ID of another relay to which a retired account was last exported."}
         import_confirmed: {type: boolean, description: "A later home has answered for that export."}
+        restriction: {$ref: '#/components/schemas/Restriction'}
     AccountList:
       type: object
       required: [accounts]

@@ -19,7 +19,8 @@ func newGroupCommand() *cobra.Command {
 	command := newCommandGroup("group", "Run one relay on several machines, so that it survives the loss of any")
 	connection := addConnectionFlags(command)
 	command.AddCommand(newGroupCreateCommand(connection), newGroupInviteCommand(connection), newGroupJoinCommand(connection),
-		newGroupStatusCommand(connection), newGroupDrainCommand(connection), newGroupReplaceCommand(connection), newGroupRemoveCommand(connection))
+		newGroupStatusCommand(connection), newGroupDrainCommand(connection), newGroupReplaceCommand(connection), newGroupRemoveCommand(connection),
+		newGroupAdoptCommand(connection))
 	return command
 }
 

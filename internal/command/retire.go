@@ -77,19 +77,9 @@ to one of the accounts waits up to 265 s, and then fails. An interrupted run can
 }
 
 func retireRelay(ctx context.Context, admin *client.Admin, options retireOptions, messages io.Writer) (retirement, error) {
-	status, err := admin.GetStatus(ctx)
+	status, err := checkExportable(ctx, admin)
 	if err != nil {
 		return retirement{}, err
-	}
-	if err := checkReadiness(status); err != nil {
-		return retirement{}, err
-	}
-	quarantined, err := admin.ListQuarantine(ctx)
-	if err != nil {
-		return retirement{}, err
-	}
-	if len(quarantined) > 0 { // before any account goes offline
-		return retirement{}, fmt.Errorf(`accounts such as %q have quarantined changes; see "quarantine list", and run "quarantine apply" or "quarantine discard" first`, quarantined[0].Account)
 	}
 	accounts, err := admin.ListAccounts(ctx)
 	if err != nil || len(accounts) == 0 {
@@ -107,6 +97,22 @@ func retireRelay(ctx context.Context, admin *client.Admin, options retireOptions
 	fmt.Fprintf(messages, "The accounts are offline. Copy the files in %s securely to relay %s, and run \"hypermesh account import FILE\" there for each. Waiting...\n",
 		options.outputDirectory, abbreviateID(options.move.To))
 	return retirement{MovedAccounts: len(accounts)}, discardImportedAccounts(ctx, admin, options.importTimeout)
+}
+
+// checkExportable fails, before any account goes offline, unless the relay is ready and has no quarantined change.
+func checkExportable(ctx context.Context, admin *client.Admin) (client.RelayStatus, error) {
+	status, err := admin.GetStatus(ctx)
+	if err != nil {
+		return status, err
+	}
+	if err := checkReadiness(status); err != nil {
+		return status, err
+	}
+	quarantined, err := admin.ListQuarantine(ctx)
+	if len(quarantined) > 0 {
+		err = fmt.Errorf(`accounts such as %q have quarantined changes; see "quarantine list", and run "quarantine apply" or "quarantine discard" first`, quarantined[0].Account)
+	}
+	return status, err
 }
 
 // exportAccounts names each file by the account's ID, because a handle need not be a valid file name.

@@ -224,6 +224,14 @@ func (h *AccountManager) IsRetired(id identity.AccountID) bool {
 	return h.IsPromoted() && found != nil && found.Home().Phase != record.PhaseActive
 }
 
+// GetKeptRestriction returns the operator's restriction of an account, also of a retired one. It may be uncommitted.
+func (h *AccountManager) GetKeptRestriction(id identity.AccountID) (restriction message.Restriction) {
+	if found := h.FindAccount(id); found != nil {
+		restriction = found.Policy().Restriction
+	}
+	return restriction
+}
+
 // ListExports returns the relay that each exported account is for, until it is discarded.
 func (h *AccountManager) ListExports() map[identity.AccountID]identity.RelayTag {
 	destinations := map[identity.AccountID]identity.RelayTag{}

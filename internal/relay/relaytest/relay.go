@@ -68,7 +68,7 @@ func (r *Relay) Initialize(limits ...string) {
 
 func (r *Relay) connectClients() {
 	r.Client = Must(client.New(r.GetURL(), client.Options{Dial: r.mesh.clients.Dial}))
-	r.Admin = r.Client.Admin(Must(r.getDirectory().ReadAdminToken()))
+	r.Admin = r.Client.Admin(r.GetAdminToken())
 }
 
 func (r *Relay) String() string { return fmt.Sprint("relay", r.Index) }
@@ -84,6 +84,9 @@ func (r *Relay) GetEndpoint() string {
 func (r *Relay) GetURL() string {
 	return "http://" + netip.AddrPortFrom(r.machine.getAddress(), apiPort).String()
 }
+
+// GetAdminToken reads it from the keys directory.
+func (r *Relay) GetAdminToken() string { return Must(r.getDirectory().ReadAdminToken()) }
 
 // GetID returns the relay's ID, which it has from its first peer on. That of a machine is its group's.
 func (r *Relay) GetID() string {
