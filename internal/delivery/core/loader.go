@@ -9,8 +9,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// maxLoadsPerJob bounds how long a record waits behind the others of its job.
-const maxLoadsPerJob = 64
+// A job takes loadsPerJob, which bounds how long a record waits behind the others of its job, or half of a longer
+// queue. A saturated shard starts only some tens of jobs a second, and neighbouring records share their blocks.
+const loadsPerJob, maxLoadsPerJob = 64, 2048
 
 // Loader waits for the disk in the Engine's place. It runs results of Log.FindLoad, one job at a time.
 type Loader struct {
@@ -37,7 +38,7 @@ func (l *Loader) StartJob() {
 	if !l.CanStartJob() {
 		return
 	}
-	requests := make([]loadRequest, min(l.queue.Len(), maxLoadsPerJob))
+	requests := make([]loadRequest, min(l.queue.Len(), max(loadsPerJob, l.queue.Len()/2), maxLoadsPerJob))
 	for index := range requests {
 		requests[index] = l.queue.PopFront()
 	}
@@ -56,7 +57,7 @@ func (l *Loader) StartJob() {
 	})
 }
 
-// FindLoads returns one function that loads those of the first maxLoadsPerJob positions that need it.
+// FindLoads returns one function that loads those of the first loadsPerJob positions that need it.
 func FindLoads(log Log, positions iter.Seq[store.Position]) func() {
 	var loads []func()
 	count := 0
@@ -65,7 +66,7 @@ func FindLoads(log Log, positions iter.Seq[store.Position]) func() {
 			loads = append(loads, load)
 		}
 		count++
-		if count == maxLoadsPerJob {
+		if count == loadsPerJob {
 			break
 		}
 	}
