@@ -112,25 +112,24 @@ func (l *linkDriver) offload(work func(), done func(now clock.Instant)) {
 	}()
 }
 
-// handleDatagrams takes a batch from the socket. An independent driver that batches then sleeps until
-// its next batch, so that datagrams stay in the kernel meanwhile and wake nothing.
-func (l *linkDriver) handleDatagrams(batch []udp.Datagram, hasMore bool) {
+// handleDatagrams takes a batch from the socket. An independent driver that batches returns the time
+// until its next batch, for udp.Socket.Pause.
+func (l *linkDriver) handleDatagrams(batch []udp.Datagram, hasMore bool) (pause time.Duration) {
 	l.hasSocketBacklog.Store(hasMore)
 	if !l.isIndependent.Load() {
 		l.primary.postCompletion(func(now clock.Instant) {
 			l.runStep(now, func(now clock.Instant) { l.passDatagrams(now, batch, &l.primary.batcher) })
 			l.primary.readInput(now)
 		})
-		return
+		return 0
 	}
-	var pause time.Duration
 	l.runStep(0, func(now clock.Instant) {
 		l.passDatagrams(now, batch, &l.batcher)
 		if l.batcher.active && !hasMore {
 			l.advanceAt, pause = now, l.batcher.interval
 		}
 	})
-	time.Sleep(pause)
+	return pause
 }
 
 func (l *linkDriver) passDatagrams(now clock.Instant, batch []udp.Datagram, counting *batcher) {

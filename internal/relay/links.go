@@ -92,5 +92,6 @@ func (r *Relay) attachShard(s *shard, attachment channel.Attachment) *channel.Po
 
 // handleDatagrams takes a batch from the socket.
 func (r *Relay) handleDatagrams(batch []udp.Datagram, hasMore bool) {
-	r.links.handleDatagrams(slices.DeleteFunc(batch, func(datagram udp.Datagram) bool { return r.distribution.HandleDatagram(datagram.Payload) }), hasMore)
+	batch = slices.DeleteFunc(batch, func(datagram udp.Datagram) bool { return r.distribution.HandleDatagram(datagram.Payload) })
+	r.socket.Pause(r.links.handleDatagrams(batch, hasMore))
 }

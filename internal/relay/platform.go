@@ -69,6 +69,7 @@ type Network interface {
 type Socket interface {
 	NewSender(counters *counter.Set) (*udp.Sender, error)
 	Receive(handle func(batch []udp.Datagram, hasMore bool)) error
+	Pause(duration time.Duration)
 	LocalEndpoint() netip.AddrPort
 	HasCappedBufferOverflowed() bool
 	Close() error

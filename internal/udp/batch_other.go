@@ -4,12 +4,21 @@ package udp
 
 import (
 	"net"
+	"syscall"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
 // sourceTable is empty, because only on Linux does a relay choose the source address of a datagram.
 type sourceTable struct{}
+
+type polling struct{}
+
+func (s *Socket) openRaw() (syscall.RawConn, error) { return s.connection.SyscallConn() }
+
+// Close closes the socket, which makes Receive return net.ErrClosed.
+func (s *Socket) Close() error { return s.connection.Close() }
 
 func (s *Socket) enableControl() error { return nil }
 
@@ -39,7 +48,9 @@ func (s *Socket) Receive(handle func(batch []Datagram, hasMore bool)) error {
 			return err
 		}
 		batch[0] = Datagram{wire.UnmapEndpoint(source), buffer[:size]}
+		s.pause = 0
 		handle(batch, false)
+		time.Sleep(s.pause)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -46,7 +47,10 @@ func (s *Socket) Receive(handle func(batch []Datagram, hasMore bool)) error {
 				hasMore = false
 				handle(nil, false)
 			}
-			return errno != unix.EAGAIN
+			if errno == unix.EAGAIN {
+				errno = 0
+			}
+			return errno != 0 || s.pause > 0
 		}
 		hasMore = count == receiveBatchSize
 		if hasMore {
@@ -54,14 +58,34 @@ func (s *Socket) Receive(handle func(batch []Datagram, hasMore bool)) error {
 		}
 		handle(receiver.splitMessages(count), hasMore)
 		receiver.prepareHeaders(count)
-		return hasMore
+		return hasMore || s.pause > 0
 	}
-	for err == nil {
-		if err = s.raw.Read(receiveBatch); err == nil && errno != 0 {
-			err = &net.OpError{Op: "recvmmsg", Net: "udp", Err: errno}
+	for err == nil && errno == 0 {
+		if err = s.awaitDatagrams(receiveBatch); err == nil && s.pause > 0 {
+			err = s.receiveUnpolled(func(descriptor uintptr) {
+				for receiveBatch(descriptor); hasMore; {
+					receiveBatch(descriptor)
+				}
+			})
 		}
 	}
+	if err == nil {
+		err = &net.OpError{Op: "recvmmsg", Net: "udp", Err: errno}
+	}
 	return err
+}
+
+// receiveUnpolled calls receive after each pause, for as long as that pauses again.
+func (s *Socket) receiveUnpolled(receive func(descriptor uintptr)) error {
+	s.connection.Close()
+	for pause := s.pause; s.pause > 0 || s.rejoinPoller() != nil; {
+		pause, s.pause = cmp.Or(s.pause, pause), 0
+		time.Sleep(pause)
+		if s.raw.Control(receive) != nil {
+			return net.ErrClosed
+		}
+	}
+	return nil
 }
 
 // wakeMonitorThread makes an ordinary system call. While the socket has a backlog, Receive never blocks

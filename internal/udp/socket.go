@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -28,7 +29,10 @@ type Datagram struct {
 type Socket struct {
 	connection *net.UDPConn
 	raw        syscall.RawConn
+	endpoint   netip.AddrPort
 	sources    sourceTable
+	pause      time.Duration // see Pause
+	polling
 }
 
 // Listen opens a socket on address, a host and port.
@@ -40,22 +44,21 @@ func Listen(address string) (*Socket, error) {
 	connection := packetConnection.(*net.UDPConn)
 	// Smaller buffers cost retransmissions, not correctness.
 	_, _ = connection.SetReadBuffer(BufferSize), connection.SetWriteBuffer(BufferSize)
-	socket := &Socket{connection: connection}
-	socket.raw, err = connection.SyscallConn()
+	socket := &Socket{connection: connection, endpoint: wire.UnmapEndpoint(connection.LocalAddr().(*net.UDPAddr).AddrPort())}
+	socket.raw, err = socket.openRaw()
 	if err == nil {
 		err = socket.enableControl()
 	}
 	if err != nil {
-		connection.Close()
+		socket.Close()
 		return nil, fmt.Errorf("configure UDP socket %s: %w", address, err)
 	}
 	return socket, nil
 }
 
 // LocalEndpoint returns the address that the socket is bound to.
-func (s *Socket) LocalEndpoint() netip.AddrPort {
-	return wire.UnmapEndpoint(s.connection.LocalAddr().(*net.UDPAddr).AddrPort())
-}
+func (s *Socket) LocalEndpoint() netip.AddrPort { return s.endpoint }
 
-// Close closes the socket, which makes Receive return net.ErrClosed.
-func (s *Socket) Close() error { return s.connection.Close() }
+// Pause may be called by the handler of Receive, and delays its next call by duration. The datagrams that arrive
+// meanwhile stay in the kernel, and on Linux wake no thread.
+func (s *Socket) Pause(duration time.Duration) { s.pause = duration }

@@ -89,3 +89,45 @@ func awaitDatagram(t *testing.T, received <-chan Datagram) Datagram {
 		return Datagram{}
 	}
 }
+
+func TestPauseDelaysDatagramsAndLosesNone(t *testing.T) {
+	const pause, datagramCount = 5 * time.Millisecond, 60
+	socket, err := Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	sender, err := socket.NewSender(&counter.Set{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	received, result := make(chan byte, datagramCount), make(chan error)
+	go func() {
+		var resumesAt time.Time
+		result <- socket.Receive(func(batch []Datagram, _ bool) {
+			if time.Now().Before(resumesAt) {
+				t.Errorf("the handler ran %v before the end of its pause", time.Until(resumesAt))
+			}
+			if batch[0].Payload[0]%4 != 0 {
+				resumesAt = time.Now().Add(pause)
+				socket.Pause(pause)
+			}
+			received <- batch[0].Payload[0]
+		})
+	}()
+	for index := range byte(datagramCount) {
+		if index%5 == 0 {
+			time.Sleep(3 * pause) // so that a pause ends with an empty socket
+		}
+		sender.Reserve()[0] = index
+		sender.Commit(socket.LocalEndpoint(), 1)
+		sender.Flush()
+		if actual := <-received; actual != index {
+			t.Fatalf("received datagram %d, expected %d", actual, index)
+		}
+	}
+	socket.Close() // during the last pause
+	if err := <-result; !errors.Is(err, net.ErrClosed) {
+		t.Errorf("Receive returned %v, expected net.ErrClosed", err)
+	}
+}

@@ -98,6 +98,8 @@ func (s *socket) Receive(handle func(batch []udp.Datagram, hasMore bool)) error 
 	return net.ErrClosed
 }
 
+func (*socket) Pause(duration time.Duration) { time.Sleep(duration) }
+
 // takeArrived returns a zero nextArrival if it has emptied the queue.
 func (s *socket) takeArrived() (batch []udp.Datagram, nextArrival time.Time) {
 	s.process.network.mutex.Lock()
