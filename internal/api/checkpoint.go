@@ -14,6 +14,9 @@ import (
 const (
 	checkpointInterval = 64
 	checkpointDelay    = time.Second
+	// socketCheckpointDelay applies instead to a socket's sent and delivered events, which hold no other account's quota.
+	// A reply or the next keepalive would come by then, so a phone's send costs no further write and acknowledgement.
+	socketCheckpointDelay = socketKeepaliveInterval - 5*time.Second
 )
 
 // checkpointState is a subscription's. After subscribeLocked, only the goroutine that encodes events accesses it.
@@ -28,6 +31,8 @@ type checkpointState struct {
 // checkpointTimer belongs to a pump. It runs while sources is not empty.
 type checkpointTimer struct {
 	sources []*subscription
+	timer   *time.Timer
+	dueAt   time.Time
 	isDue   atomic.Bool
 }
 
@@ -51,19 +56,42 @@ func (p *pump) appendCheckpoints(batch *eventBatch, run eventRun) {
 			run.cursor = run.cursor.MakeRelative()
 		}
 		appendCheckpoint(run.cursor)
-	} else if source.omittedCount > 0 && !source.isScheduled {
-		p.scheduleCheckpoint(source)
+	} else if source.omittedCount > 0 {
+		p.scheduleCheckpoint(source, batch.page.Events[max(run.start, run.end-source.omittedCount):run.end])
 	}
 }
 
-func (p *pump) scheduleCheckpoint(source *subscription) {
-	source.isScheduled, p.checkpoints.sources = true, append(p.checkpoints.sources, source)
-	if len(p.checkpoints.sources) == 1 {
-		time.AfterFunc(checkpointDelay, func() {
-			p.checkpoints.isDue.Store(true)
+// scheduleCheckpoint takes the events that source has just omitted.
+func (p *pump) scheduleCheckpoint(source *subscription, omitted []message.Event) {
+	c, delay := &p.checkpoints, checkpointDelay
+	if p.stream.format == socketLines && !slices.ContainsFunc(omitted, needsPromptCheckpoint) {
+		delay = socketCheckpointDelay
+	}
+	if dueAt := time.Now().Add(delay); len(c.sources) == 0 || dueAt.Before(c.dueAt) {
+		if c.timer != nil {
+			c.timer.Stop()
+		}
+		c.dueAt, c.timer = dueAt, time.AfterFunc(delay, func() {
+			c.isDue.Store(true)
 			p.notify()
 		})
 	}
+	if !source.isScheduled {
+		source.isScheduled, c.sources = true, append(c.sources, source)
+	}
+}
+
+// cancelCheckpoints keeps the timer from retaining a pump whose stream is closed.
+func (p *pump) cancelCheckpoints() {
+	p.writeMutex.Lock()
+	defer p.writeMutex.Unlock()
+	if p.checkpoints.timer != nil {
+		p.checkpoints.timer.Stop()
+	}
+}
+
+func needsPromptCheckpoint(event message.Event) bool {
+	return event.Type != message.EventSent && event.Type != message.EventDelivered
 }
 
 // enqueueCheckpoints gives a run to each scheduled subscription whose last event is still an omitted one.

@@ -170,6 +170,7 @@ func (s *socket) close() {
 	s.output.events.close()
 	s.lines.close()
 	s.output.stream.close()
+	s.output.cancelCheckpoints()
 	_ = s.websocket.Close(websocket.StatusNormalClosure, "") // the read deadline has passed, so this does not wait for the reply
 	s.reserved.release()
 }

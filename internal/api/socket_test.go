@@ -67,9 +67,7 @@ func TestShutdownAnswersTheSendsOfASocket(t *testing.T) {
 	server.Update(func() { server.HoldsCommits = true })
 	socket := openSocket(t, server, "alice", client.SocketOptions{Types: []client.EventType{client.EventFailed}})
 	apitest.RequireNoError(t, socket.Send(client.SendRequest{Message: client.Message{To: "bob"}}))
-	if event := receiveSocketEvent(t, socket); event.Type != client.EventCheckpoint || len(server.GetMailbox("bob").Bodies) != 1 {
-		t.Fatalf("event is %+v, expected a checkpoint for the submitted line's events", event)
-	}
+	apitest.WaitUntil(t, "the line is submitted", func() bool { return len(server.GetMailbox("bob").Bodies) == 1 })
 	go server.Stop()
 	apitest.WaitUntil(t, "the socket is closing", func() bool { return server.GetMailbox("alice").WatcherCount == 0 })
 	server.Update(func() { server.HoldsCommits = false })
