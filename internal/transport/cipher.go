@@ -19,8 +19,8 @@ const (
 	// keyPhaseBits limits one AES-GCM key to 2^23 packets, the confidentiality limit that QUIC
 	// uses. The higher bits of a packet number select the key.
 	keyPhaseBits = 23
-	// cipherCacheSize bounds the expanded keys of a relay, which take about 800 bytes each.
-	cipherCacheSize = 1024
+	// A relay keeps one expanded key, of about 800 bytes, for every linksPerCachedKey that it may have.
+	linksPerCachedKey, minCachedKeyCount = 16, 1024
 	// replayWindowSize is how many packet numbers behind the highest a packet may arrive.
 	replayWindowSize = 256
 )
@@ -51,26 +51,27 @@ func (k *directionKey) expand(phase uint64) cipher.AEAD {
 type cipherCache struct {
 	keys    []*directionKey
 	oldest  int
+	limits  *Limits
 	saltKey cipher.Block
 	salt    [aes.BlockSize]byte // a field, because an argument of an interface method escapes to the heap
 }
 
-func newCipherCache(key *identity.PrivateKey) cipherCache {
+func newCipherCache(key *identity.PrivateKey, limits *Limits) cipherCache {
 	seed := key.Seed()
 	secret := sha256.Sum256(append(seed[:], "hypermesh link v2 salt"...))
 	saltKey, _ := aes.NewCipher(secret[:]) // fails only for an invalid key size
-	return cipherCache{saltKey: saltKey}
+	return cipherCache{limits: limits, saltKey: saltKey}
 }
 
 func (c *cipherCache) retain(key *directionKey, phase uint64, aead cipher.AEAD) {
 	switch {
 	case key.aead != nil:
-	case len(c.keys) < cipherCacheSize:
+	case len(c.keys) < max(c.limits.MaxLinks/linksPerCachedKey, minCachedKeyCount):
 		c.keys = append(c.keys, key)
 	default:
 		c.keys[c.oldest].aead = nil
 		c.keys[c.oldest] = key
-		c.oldest = (c.oldest + 1) % cipherCacheSize
+		c.oldest = (c.oldest + 1) % len(c.keys)
 	}
 	key.phase, key.aead = phase, aead
 }

@@ -94,12 +94,12 @@ func New(config Config) *Transport {
 		byTag:        map[identity.RelayTag]link.Peer{},
 		byEndpoint:   endpointIndex{},
 		bans:         map[identity.RelayID]clock.Instant{},
-		ciphers:      newCipherCache(config.Key),
 		noise:        newNoiseParameters(config),
 		agreements:   agreementQueue{offload: config.Offload},
 		dialer:       newDialer(config.Limits.newHandshakeBucket()),
 		listener:     newListener(config.Random, config.Limits.newHandshakeBucket()),
 	}
+	t.ciphers = newCipherCache(config.Key, &t.limits)
 	t.protocols.Dispatcher = link.NewDispatcher(t.counters.framesSkipped)
 	t.multiplexer = cmp.Or[Multiplexer](config.Multiplexer, &t.protocols)
 	t.own.advertisement = t.makeAdvertisement()
