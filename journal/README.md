@@ -144,6 +144,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 ## Transport
 
 - [Link transport](transport.md)
+- [Links between processes, and shards by load](links-between-processes.md)
 - [Congestion control and the bulk stream](congestion-control.md)
 - [A peer's batching is not a queue](batching-and-loss.md)
 - [Handshakes on workers](handshake-workers.md)
