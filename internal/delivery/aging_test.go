@@ -109,6 +109,23 @@ func TestArchivedPairRecognizesARepeatedMessage(t *testing.T) {
 	}
 }
 
+func TestArchivedPairWithinOneLogIsReadOutsideTheStep(t *testing.T) {
+	w, _, recipient := newPair(t, setAgedLimits)
+	neighbour, home := w.users[4], recipient.home
+	neighbour.deliverEach(recipient, "first")
+	archivePair(t, recipient, w.users[2], w.users[5])
+	for range 20 { // which makes the archive cold
+		w.users[2].deliverEach(recipient, fmt.Sprint("at ", w.now))
+		readAndAcknowledge(recipient)
+	}
+	home.log.loaded = map[store.Position]bool{}
+	restoredCount := home.getCount("restored_pairs")
+	neighbour.deliverEach(recipient, "second")
+	recipient.expectBodies("second")
+	expectEqual(t, "restored pairs", home.getCount("restored_pairs"), restoredCount+1)
+	expectEqual(t, "reads of the disk in a step", home.log.coldReadCount, 0)
+}
+
 // The pair is in memory throughout, or leaves it between the two batches, or after both.
 func TestArchivedFingerprintsRecognizeRepeatedKeys(t *testing.T) {
 	loseKeys := map[string]func(sender *user){

@@ -76,3 +76,17 @@ func FindLoads(log Log, positions iter.Seq[store.Position]) func() {
 		}
 	}
 }
+
+// JoinLoads returns a function that runs two results of Log.FindLoad, or nil if both are.
+func JoinLoads(first, second func()) func() {
+	switch {
+	case first == nil:
+		return second
+	case second == nil:
+		return first
+	}
+	return func() {
+		first()
+		second()
+	}
+}

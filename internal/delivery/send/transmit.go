@@ -167,13 +167,18 @@ func (t *transmitter) chooseEpoch(sent *outgoing) *epoch.Epoch {
 	return t.Epochs.FindByNumber(sent.Epoch())
 }
 
-// startLoad makes c wait if the record of sent is not in memory, and reports whether it did.
+// startLoad makes c wait if the record of sent is not in memory, or the archived pair of a recipient in this log, and reports whether it did.
 func (t *transmitter) startLoad(c *conversation, sent *outgoing) bool {
 	if sent.isLoaded { // even if the load has failed, so that the read reports why
 		sent.isLoaded = false
 		return false
 	}
 	load := t.Log.FindLoad(sent.Position())
+	if recipient := c.channel.local; recipient != nil {
+		if position, mayExist := t.State.LocateArchivedPair(&recipient.Account, c.sender.ID()); mayExist {
+			load = core.JoinLoads(load, t.Log.FindLoad(position))
+		}
+	}
 	if load == nil {
 		return false
 	}
