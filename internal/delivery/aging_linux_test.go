@@ -39,7 +39,8 @@ var (
 	agingRate         = flag.Float64("aging-rate", 5625, "its sends, and as many arrivals, a second")
 	agingSeed         = flag.Uint64("aging-seed", 1, "seed of its graph and trace")
 	agingLimits       = flag.String("aging-limits", "{}", "its delivery limits that differ from the defaults, in JSON")
-	agingDirectory    = flag.String("aging-directory", "", "directory for its log, which is kept; if that has one from the same flags, only the restarts are repeated")
+	agingDirectory    = flag.String("aging-directory", "", "directory for its log, which is kept; a later run with the same flags continues there")
+	agingTimeLimit    = flag.Duration("aging-time-limit", 24*time.Hour, "real time after which the load stops early")
 	agingHeapProfile  = flag.String("aging-heap-profile", "", "file for a heap profile at the end of its load")
 )
 
@@ -157,14 +158,15 @@ func (s *agedShard) submit(trace []workload.Send, first, end int) {
 	}
 }
 
-// runTrace sends all of trace, and prints a row for each of agingReportCount parts.
-func (s *agedShard) runTrace(trace []workload.Send, baseHeap float64) {
+// runTrace sends trace from row on, and returns the row at which it has stopped. It prints a line for each of agingReportCount parts.
+func (s *agedShard) runTrace(trace []workload.Send, row int, baseHeap float64) int {
 	fmt.Println("minutes  heap MiB  log MiB  replay MiB  appended bytes/message  CPU µs/message     pairs   history  restored pairs")
-	for part, row := 1, 0; part <= agingReportCount; part++ {
+	partSize, stopAt := len(trace)/agingReportCount+1, time.Now().Add(*agingTimeLimit)
+	for row < len(trace) && time.Now().Before(stopAt) {
 		firstRow, firstEnd, firstTime, firstRestoredCount := row, s.log.End(), measureProcessTime(), s.counters.Values()["delivery_restored_pairs"]
 		clear(s.log.bytesByKind)
 		var maxReplayBytes int64
-		for end := len(trace) / agingReportCount * part; row < end; s.runStep() {
+		for end := min(len(trace), (row/partSize+1)*partSize); row < end && time.Now().Before(stopAt); s.runStep() {
 			first := row
 			for row < end && time.Duration(trace[row].OffsetMS)*time.Millisecond <= s.now.Sub(0) {
 				row++
@@ -177,12 +179,13 @@ func (s *agedShard) runTrace(trace []workload.Send, baseHeap float64) {
 			s.now.Sub(0).Minutes(), measureLiveHeap()-baseHeap, (s.log.End()-s.log.Start())>>20, maxReplayBytes>>20,
 			float64(s.log.End()-firstEnd)/count, float64(processTime.Microseconds())/count, status.Pairs+status.ArchivedPairs, status.HistoryMessages,
 			100*float64(s.counters.Values()["delivery_restored_pairs"]-firstRestoredCount)/count)
-		if part == agingReportCount {
-			for _, kind := range slices.Sorted(maps.Keys(s.log.bytesByKind)) {
-				fmt.Printf("records of kind %d: %.0f bytes/message\n", kind, float64(s.log.bytesByKind[kind])/count)
-			}
-		}
 	}
+	fmt.Print("bytes of each kind of record in the last part:")
+	for _, kind := range slices.Sorted(maps.Keys(s.log.bytesByKind)) {
+		fmt.Printf(" %d: %d MiB,", kind, s.log.bytesByKind[kind]>>20)
+	}
+	fmt.Println()
+	return row
 }
 
 func measureLiveHeap() float64 {
@@ -237,11 +240,13 @@ func BenchmarkAgedShard(b *testing.B) {
 	}
 	hostmemory.ReserveHugeHeap(*agingAccountCount)
 	path, baseHeap := cmp.Or(*agingDirectory, b.TempDir()), measureLiveHeap()
-	trace := load.Trace[:len(load.Trace)/agingReportCount*agingReportCount]
-	if shard.start(path); shard.log.generation == 1 {
-		shard.runTrace(trace, baseHeap)
-	}
-	shard.now = max(shard.now, clock.Instant(*agingDuration))
+	progressPath := filepath.Join(path, "progress")
+	progress, _ := os.ReadFile(progressPath) // a new directory has none
+	firstRow, _ := strconv.Atoi(string(progress))
+	shard.now = shard.now.Add(time.Duration(load.Trace[max(0, firstRow-1)].OffsetMS) * time.Millisecond)
+	shard.start(path)
+	trace := load.Trace[:shard.runTrace(load.Trace, firstRow, baseHeap)]
+	shard.check(os.WriteFile(progressPath, []byte(strconv.Itoa(len(trace))), 0o600))
 	shard.runStep()
 	b.ReportMetric(measureLiveHeap()-baseHeap, "heap-MiB")
 	if *agingHeapProfile != "" {
@@ -251,7 +256,7 @@ func BenchmarkAgedShard(b *testing.B) {
 		shard.check(file.Close())
 	}
 
-	for range 3 {
+	for range 2 {
 		shard.log.close(shard.now)
 		shard.Engine, shard.log = nil, nil
 		dropFromPageCache(b, path)

@@ -101,7 +101,7 @@ func DefaultLimits() Limits {
 		ResidentPairs:         3 << 16,
 		EarlyBytes:            32 << 20,
 		UnopenedBytes:         32 << 20,
-		PairKeys:              1 << 20,
+		PairKeys:              700_000, // each generation nearly fills a table of 2^19 slots, which takes 44 MB
 		AgreementWorkers:      4,
 		TokensPerAccount:      64,
 		DormantTokenDays:      30,
