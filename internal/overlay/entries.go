@@ -100,6 +100,12 @@ func (t *entryTable) deleteEntry(entry route.Entry) {
 	t.countEntry(entry, -1)
 }
 
+// replaceEntry gives the account of former another host, and returns the new entry.
+func (t *entryTable) replaceEntry(former route.Entry, id route.Host, flags route.Flags) route.Entry {
+	defer t.countEntry(former, -1)
+	return t.insertEntry(former.Account, id, flags)
+}
+
 // setFlags returns entry with flags.
 func (t *entryTable) setFlags(entry route.Entry, flags route.Flags) route.Entry {
 	updated := entry

@@ -46,6 +46,8 @@ const (
 type exchange struct {
 	peer  *peerState
 	stage exchangeStage
+	// isRenewal is true if this view has exchanged with the peer before its restart, and has kept those entries.
+	isRenewal bool
 
 	awaitedRanks int // counted in exchanger.awaitedRanks
 	deadline     clock.Instant
@@ -97,7 +99,11 @@ func (x *exchanger) isWorthwhile(peer *peerState) bool {
 }
 
 func (x *exchanger) hasExchanged(peer *peerState) bool {
-	return int(peer.host.id) < len(x.exchanged) && x.exchanged[peer.host.id] == peer.host
+	return x.hasExchangedWithHost(peer.host)
+}
+
+func (x *exchanger) hasExchangedWithHost(other *host) bool {
+	return other != nil && !other.isForgotten && int(other.id) < len(x.exchanged) && x.exchanged[other.id] == other
 }
 
 // considerPeer queues an exchange with a bound peer, unless one has run or it is not worth it.
@@ -144,7 +150,7 @@ func (x *exchanger) addExchange(peer *peerState) *exchange {
 	if x.running == nil {
 		x.running = map[*peerState]*exchange{}
 	}
-	x.running[peer] = &exchange{peer: peer}
+	x.running[peer] = &exchange{peer: peer, isRenewal: !x.hasExchanged(peer) && x.hasExchangedWithHost(peer.host.predecessor)}
 	return x.running[peer]
 }
 
@@ -196,7 +202,7 @@ func (x *exchanger) handleRequest(peer *peerState, request exchangeRequest) {
 		current.stage = stageInvited
 		x.invited.pushPeer(peer)
 	case !request.isInvitation && (current.stage < stageRequested || yields):
-		*current = exchange{peer: peer, stage: stageListing, awaitedRanks: current.awaitedRanks}
+		*current = exchange{peer: peer, stage: stageListing, isRenewal: current.isRenewal, awaitedRanks: current.awaitedRanks}
 		x.stopWaiting(current)
 		x.listings.pushPeer(peer)
 	}
@@ -226,6 +232,9 @@ func (x *exchanger) handleList(peer *peerState, list accountList) {
 // advance does nothing until every member is published, since a list must be complete.
 func (x *exchanger) advance() {
 	x.outbox.advance()
+	if x.members.areAllPublished() {
+		x.sendLists() // first, because they cost little and a peer's join waits for them
+	}
 	for finished := range x.matcher.processLists() {
 		x.finishExchange(finished)
 	}
@@ -234,7 +243,6 @@ func (x *exchanger) advance() {
 	}
 	if x.members.areAllPublished() {
 		x.considerAllPeers()
-		x.sendLists()
 		x.startQueuedExchanges()
 		x.sendRequests()
 	}

@@ -44,8 +44,9 @@ type queuedList struct {
 
 // farList holds listed ranks that can be band entries only. Delivery does not wait for them.
 type farList struct {
-	peer  *peerState
-	ranks []uint32
+	peer      *peerState
+	isRenewal bool // see exchange
+	ranks     []uint32
 }
 
 func (m *listMatcher) isNear(rank int) bool {
@@ -64,8 +65,12 @@ func (m *listMatcher) offerFarRanks() bool {
 				return false
 			}
 			m.queuedRanks--
-			if m.table.isBound(list.peer) {
-				m.offerRank(list.peer, int(list.ranks[0]))
+			switch rank := int(list.ranks[0]); {
+			case !m.table.isBound(list.peer):
+			case list.isRenewal:
+				m.renewEntry(list.peer, rank)
+			default:
+				m.offerRank(list.peer, rank)
 			}
 		}
 		m.queuedRanks -= ranksPerQueuedFrame
@@ -101,7 +106,7 @@ func (m *listMatcher) processLists() iter.Seq[*exchange] {
 				return
 			}
 			m.queuedRanks -= len(queued.ranks) - len(queued.farRanks)
-			m.farLists.PushBack(farList{queued.exchange.peer, queued.farRanks})
+			m.farLists.PushBack(farList{queued.exchange.peer, queued.exchange.isRenewal, queued.farRanks})
 			if queued.isLast && queued.exchange.stage != stageEnded && !yield(queued.exchange) {
 				return
 			}
@@ -210,9 +215,27 @@ func (m *listMatcher) offerRank(peer *peerState, rank int) {
 	}
 }
 
-// wasNeighbourBeforeRestart reports whether account has a dormant nearest entry from an earlier run of peer; see rejoiner.
-func (m *listMatcher) wasNeighbourBeforeRestart(peer *peerState, account graph.Index) bool {
+// findFormerEntry returns the dormant entry of account from before the restart of peer.
+func (m *listMatcher) findFormerEntry(peer *peerState, account graph.Index) (route.Entry, bool) {
+	if peer.host.predecessor == nil {
+		return route.Entry{}, false
+	}
 	former, exists := m.table.getStoredEntry(account)
-	return exists && former.Peer == route.Unbound && getEntryKind(former) == entryNearest && !peer.isJoined &&
-		m.table.getHost(former).address.relay == peer.host.address.relay
+	return former, exists && m.table.getHost(former) == peer.host.predecessor
+}
+
+// wasNeighbourBeforeRestart reports whether the former entry of account is a nearest one; see rejoiner.
+func (m *listMatcher) wasNeighbourBeforeRestart(peer *peerState, account graph.Index) bool {
+	former, exists := m.findFormerEntry(peer, account)
+	return exists && getEntryKind(former) == entryNearest
+}
+
+// renewEntry is offerRank for a peer whose far entries have been chosen before its restart.
+func (m *listMatcher) renewEntry(peer *peerState, rank int) {
+	m.spendBudget(entryCost / 2)
+	if former, exists := m.findFormerEntry(peer, m.epoch.Addresses.AccountAtRank(rank)); exists && former.Flags&route.Nearest == 0 && !peer.host.isDistrusted() {
+		m.table.replaceEntry(former, peer.host.id, former.Flags)
+	} else if exists {
+		m.offerRank(peer, rank)
+	}
 }

@@ -24,6 +24,9 @@ type host struct {
 	peer    *peerState   // nil after the link has ended
 	address relayAddress // as of the start or the end of its last link
 
+	// predecessor is the same relay before its restart, while this relay had entries for that.
+	predecessor *host
+
 	accountsDigest  uint64      // from its last hello
 	entryCounts     entryCounts // in all views
 	requestedQuota  int32       // of the link that has ended
@@ -103,6 +106,9 @@ func (s *hostSet) attachPeer(peer *peerState, hello helloIdentity) (isResumed bo
 	}
 	if remembered != nil {
 		peer.host.verifiedCount = remembered.verifiedCount
+	}
+	if remembered != nil && !hello.isJoined {
+		peer.host.predecessor, remembered.predecessor = remembered, nil
 	}
 	peer.host.peer, peer.host.graceDeadline = peer, 0
 	return isResumed

@@ -125,7 +125,7 @@ func (e *epochState) admitEntry(peer *peerState, account graph.Index, flags rout
 		if e.table.getHost(existing).address.relay == peer.host.address.relay { // which has restarted
 			flags |= existing.Flags & route.Verified
 		}
-		e.table.deleteEntry(existing)
+		return e.table.replaceEntry(existing, peer.host.id, flags), true
 	}
 	return e.table.insertEntry(account, peer.host.id, flags), true
 }
