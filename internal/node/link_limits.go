@@ -33,6 +33,7 @@ func (l *linkLimits) scale() transport.Limits {
 	} {
 		*limit *= factor
 	}
+	limits.DialFactor = factor
 	return limits
 }
 

@@ -6,8 +6,8 @@ const (
 	// Up to maxInlineSteps waiting steps take about 0.3 ms, and run in Advance: a hand-off would cost
 	// a quiet relay more. Longer queues are divided among the idle workers, whole: a saturated relay
 	// hears from a worker about once a second, and any fixed batch would let every handshake time out in the queue.
-	maxInlineSteps = 2
-	maxWorkerCount = 2
+	maxInlineSteps       = 2
+	workersPerDialFactor = 2
 )
 
 // agreementStep is the part of a handshake that computes key agreements. To the protocol, the time
@@ -20,9 +20,9 @@ type agreementStep struct {
 // agreementQueue keeps thousands of returning peers from holding up a relay's other work. Each
 // handshake has at most one step in it, so Limits.MaxHandshakes bounds its length.
 type agreementQueue struct {
-	offload     func(work func(), done func(now clock.Instant))
-	steps       []agreementStep
-	workerCount int
+	offload                  func(work func(), done func(now clock.Instant))
+	steps                    []agreementStep
+	workerCount, workerLimit int
 }
 
 func (q *agreementQueue) addStep(compute func(), finish func(now clock.Instant)) {
@@ -32,7 +32,7 @@ func (q *agreementQueue) addStep(compute func(), finish func(now clock.Instant))
 func (q *agreementQueue) isInline() bool { return q.offload == nil || len(q.steps) <= maxInlineSteps }
 
 func (q *agreementQueue) isDue() bool {
-	return len(q.steps) > 0 && (q.isInline() || q.workerCount < maxWorkerCount)
+	return len(q.steps) > 0 && (q.isInline() || q.workerCount < q.workerLimit)
 }
 
 func (q *agreementQueue) startSteps(now clock.Instant) {
@@ -40,7 +40,7 @@ func (q *agreementQueue) startSteps(now clock.Instant) {
 		isInline := q.isInline()
 		batch := q.steps
 		if !isInline {
-			batch = batch[:max(len(batch)/(maxWorkerCount-q.workerCount), 1)]
+			batch = batch[:max(len(batch)/(q.workerLimit-q.workerCount), 1)]
 		}
 		q.steps = q.steps[len(batch):]
 		if isInline {

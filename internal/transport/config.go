@@ -80,6 +80,9 @@ type Limits struct {
 	// MinSilence is the least time after which a peer is reported silent. The first
 	// retransmission timeout is at least half of it.
 	MinSilence clock.Duration `json:"min_silence"`
+	// DialFactor multiplies HandshakesPerSecond for those that this relay starts, and the workers for key agreements.
+	// A large relay's start needs that, and no peer can cause it. It is not a setting; 0 counts as 1.
+	DialFactor int `json:"-"`
 }
 
 // DefaultLimits returns the limits of a typical relay.
@@ -132,3 +135,10 @@ func (l Limits) getHandshakeBurst() float64 { return max(float64(l.HandshakesPer
 func (l Limits) newHandshakeBucket() ratelimit.Bucket {
 	return ratelimit.NewBucket(float64(l.HandshakesPerSecond), l.getHandshakeBurst())
 }
+
+func (l Limits) newDialBucket() ratelimit.Bucket {
+	l.HandshakesPerSecond *= max(l.DialFactor, 1)
+	return l.newHandshakeBucket()
+}
+
+func (l Limits) getWorkerLimit() int { return workersPerDialFactor * max(l.DialFactor, 1) }

@@ -250,8 +250,8 @@ func TestManyHandshakesRunOnWorkers(t *testing.T) {
 		peers[number].transferTo(hub)
 	}
 	hub.Advance(testInstant)
-	if len(hub.sizes) != 0 || len(jobs) != maxWorkerCount || hub.Deadline() <= testInstant {
-		t.Fatalf("Advance sent %d datagrams and started %d jobs, expected 0 and %d", len(hub.sizes), len(jobs), maxWorkerCount)
+	if len(hub.sizes) != 0 || len(jobs) != workersPerDialFactor || hub.Deadline() <= testInstant {
+		t.Fatalf("Advance sent %d datagrams and started %d jobs, expected 0 and %d", len(hub.sizes), len(jobs), workersPerDialFactor)
 	}
 	for ; len(jobs) > 0; jobs = jobs[1:] {
 		jobs[0]()

@@ -160,3 +160,34 @@ func BenchmarkHandshakeStorm(b *testing.B) {
 		b.ReportMetric(float64(hub.counters.Values()["link_datagrams_received"])/peerCount, "datagrams/peer")
 	}
 }
+
+// measureDialling returns how long a large relay takes to link to peerCount peers, which it dials as fast as its queue allows.
+func measureDialling(peerCount, handshakesPerSecond, dialFactor int) time.Duration {
+	network := simnet.New(1)
+	network.Conditions.Latency = 40 * time.Millisecond
+	hub, peers, limits := startSaturatedRelay(network, 7*time.Millisecond), make([]*testRelay, peerCount), transport.DefaultLimits()
+	limits.MaxLinks, limits.MaxHandshakes, limits.MaxQueuedConnects = 65536, 2048, peerCount
+	limits.HandshakesPerSecond, limits.DialFactor = handshakesPerSecond, dialFactor
+	hub.RaiseLimits(limits)
+	for index := range peers {
+		peers[index] = addRelay(network)
+		hub.Connect(network.Now(), peers[index].Endpoint, peers[index].ID)
+	}
+	start := network.Now()
+	network.RunUntil(time.Minute, func() bool { return hub.PeerCount() == peerCount })
+	return network.Now().Sub(start)
+}
+
+func TestDialFactorMultipliesTheRateOfDials(t *testing.T) {
+	if plain, fast := measureDialling(200, 50, 0), measureDialling(200, 50, 4); plain < 3500*time.Millisecond || fast > 1100*time.Millisecond {
+		t.Errorf("200 dials at 50 a second took %v, and %v with a factor of 4; expected about 4s and 1s", plain, fast)
+	}
+}
+
+// BenchmarkDialFormerPeers has a large relay dial 36,000 peers.
+func BenchmarkDialFormerPeers(b *testing.B) {
+	for b.Loop() {
+		b.ReportMetric(measureDialling(36_000, 4000, 1).Seconds(), "simulated-s-without-factor")
+		b.ReportMetric(measureDialling(36_000, 4000, 4).Seconds(), "simulated-s")
+	}
+}

@@ -95,8 +95,8 @@ func New(config Config) *Transport {
 		byEndpoint:   endpointIndex{},
 		bans:         map[identity.RelayID]clock.Instant{},
 		noise:        newNoiseParameters(config),
-		agreements:   agreementQueue{offload: config.Offload},
-		dialer:       newDialer(config.Limits.newHandshakeBucket()),
+		agreements:   agreementQueue{offload: config.Offload, workerLimit: config.Limits.getWorkerLimit()},
+		dialer:       newDialer(config.Limits.newDialBucket()),
 		listener:     newListener(config.Random, config.Limits.newHandshakeBucket()),
 	}
 	t.ciphers = newCipherCache(config.Key, &t.limits)
@@ -109,7 +109,8 @@ func New(config Config) *Transport {
 // RaiseLimits replaces Config.Limits with limits that are no lower.
 func (t *Transport) RaiseLimits(limits Limits) {
 	if limits != t.limits {
-		t.limits, t.dialer.rate, t.listener.rate = limits, limits.newHandshakeBucket(), limits.newHandshakeBucket()
+		t.limits, t.dialer.rate, t.listener.rate = limits, limits.newDialBucket(), limits.newHandshakeBucket()
+		t.agreements.workerLimit = limits.getWorkerLimit()
 	}
 }
 
