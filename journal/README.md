@@ -211,8 +211,10 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 
 ## Other decisions
 
+- [A large relay's pause: dormant links, and sends that expire](dormant-links.md)
 - [A recorded check of the new rules](record-check-of-the-new-rules.md)
 - [A relay that does not slow down with age](aging.md)
+- [A restart without rebuilding the ring](rejoining.md)
 - [Disk calls that leave the runtime asleep](quiet-disk-calls.md)
 - [Overlapping the sender's commit with forwarding](tentative-forwarding.md)
 - [What a phone's send costs after it is delivered](phone-checkpoints.md)
