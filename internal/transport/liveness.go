@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"net/netip"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -53,6 +54,7 @@ func (t *Transport) detectPause(now clock.Instant) {
 // resumeLinks follows a pause of this relay, which says nothing about its paths. It pings the peers whose links
 // may be dormant, because most of their probes have overflowed the socket, and the next may be seconds away.
 func (t *Transport) resumeLinks(pause time.Duration) {
+	t.savedWindows = nil
 	for peer := range t.Peers() {
 		s := t.peers[peer]
 		s.congestion.DiscountPause(pause)
@@ -60,6 +62,26 @@ func (t *Transport) resumeLinks(pause time.Duration) {
 			s.pendingFlags |= flagPing
 			t.queueFlush(s)
 		}
+	}
+}
+
+// saveWindowIfResuming precedes the end of a link that the peer has closed. If this relay's pause was the cause, the path is unchanged.
+func (t *Transport) saveWindowIfResuming(now clock.Instant, s *session) {
+	if !t.DetectResume(now) || t.IsStarved() {
+		return
+	}
+	if t.savedWindows == nil {
+		t.savedWindows = map[netip.AddrPort]congestion.Controller{}
+	}
+	t.savedWindows[s.endpoint] = s.congestion
+}
+
+// restoreWindow gives a new link the window that saveWindowIfResuming has kept.
+func (t *Transport) restoreWindow(now clock.Instant, s *session) {
+	if now >= t.resumingUntil {
+		t.savedWindows = nil
+	} else if saved, exists := t.savedWindows[s.endpoint]; exists {
+		s.congestion.InheritWindow(&saved)
 	}
 }
 

@@ -71,6 +71,7 @@ func (t *Transport) handlePacket(stamp packetStamp, s *session, flags packetFlag
 	case reader.Err() != nil:
 		t.closeLink(s, t.counters.closedViolation)
 	case flags&flagClose != 0:
+		t.saveWindowIfResuming(now, s)
 		t.closeLink(s, t.counters.closedByPeer)
 		t.removeLink(now, s)
 	case flags&flagIdle != 0 && s.holders == 0 && s.sender == nil:

@@ -155,6 +155,7 @@ func (t *Transport) admitLink(now clock.Instant, relay identity.RelayID, isUnsol
 func (t *Transport) openLink(now clock.Instant, s *session, used path, roundTrip time.Duration) {
 	t.countIfDialled(s, used)
 	s.congestion.Restart()
+	t.restoreWindow(now, s)
 	if previous := t.findLink(s.relay); previous != nil {
 		if previous.endpoint == s.endpoint {
 			s.congestion.InheritWindow(&previous.congestion)

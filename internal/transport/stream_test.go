@@ -243,8 +243,14 @@ func TestAwaitedReplyCarriesTheAcknowledgement(t *testing.T) {
 	a.expectEvents(t, "up")
 }
 
-// The peer closes the link during the pause. Its notice is lost, as at a busy relay's full socket.
+// The peer closes the link during the pause. Its notice can be lost, as at a busy relay's full socket.
 func TestBusyLinkKeepsItsWindowThroughAPause(t *testing.T) {
+	for _, cause := range []string{"closed.replaced", "closed.by_peer"} {
+		t.Run(cause, func(t *testing.T) { checkWindowAfterPause(t, cause) })
+	}
+}
+
+func checkWindowAfterPause(t *testing.T, cause string) {
 	network, a, b := newLinkedPair(t, 1, 200*time.Millisecond)
 	b.Transport.Hold(b.Now(), b.FindPeer(a.Relay), link.ProtocolReplica, time.Second)
 	receivedBytes, frame := 0, makeFrame(0, 4000)
@@ -255,16 +261,27 @@ func TestBusyLinkKeepsItsWindowThroughAPause(t *testing.T) {
 			network.RunFor(10 * time.Millisecond)
 		}
 	}
+	if cause == "closed.by_peer" { // without another peer, b would conclude that UDP has failed, and change the path
+		other := addRelay(network)
+		other.ConnectTo(b.Relay)
+		other.Transport.Hold(other.Now(), other.FindPeer(b.Relay), link.ProtocolOverlay, time.Second)
+	}
 	sendFor(5 * time.Second)
 	a.Pause()
 	network.RunFor(time.Second)
-	network.Cut(b.Host, a.Host)
+	if cause == "closed.replaced" {
+		network.Cut(b.Host, a.Host)
+	}
 	network.RunFor(29 * time.Second)
 	network.Heal()
 	receivedBytes = 0
 	a.Resume()
+	if cause == "closed.by_peer" {
+		network.RunFor(time.Millisecond)
+		a.Transport.Connect(a.Now(), b.Endpoint, b.ID)
+	}
 	sendFor(1500 * time.Millisecond)
-	a.expectCount(t, "closed.replaced", 1)
+	a.expectCount(t, cause, 1)
 	if t.Logf("%d bytes", receivedBytes); receivedBytes < 4e6 {
 		t.Errorf("%d bytes arrived within 1.5 s of the resume, expected at least 4 MB", receivedBytes)
 	}
