@@ -16,6 +16,8 @@ const (
 	// An exchange is worth it if it finds at least one entry for each of its datagrams.
 	datagramsPerExchange = 4
 	ranksPerDatagram     = 500
+	// A renewal walks the whole table. That costs as much as choosing among one rank for every entriesPerRenewedRank.
+	entriesPerRenewedRank = 64
 
 	// maxAwaitedRanks, about 0.2 s of work, bounds the lists that have been requested and not received.
 	maxAwaitedRanks = 1 << 17
@@ -150,7 +152,8 @@ func (x *exchanger) addExchange(peer *peerState) *exchange {
 	if x.running == nil {
 		x.running = map[*peerState]*exchange{}
 	}
-	x.running[peer] = &exchange{peer: peer, isRenewal: !x.hasExchanged(peer) && x.hasExchangedWithHost(peer.host.predecessor)}
+	isRenewal := !x.hasExchanged(peer) && x.hasExchangedWithHost(peer.host.predecessor) && peer.host.accountCount >= x.table.routes.Len()/entriesPerRenewedRank
+	x.running[peer] = &exchange{peer: peer, isRenewal: isRenewal}
 	return x.running[peer]
 }
 
@@ -162,7 +165,7 @@ func (x *exchanger) cancelExchange(peer *peerState) {
 		delete(x.running, peer)
 	}
 	if len(x.running) == 0 {
-		x.running = nil
+		x.running, x.members.ranks = nil, nil
 	}
 }
 

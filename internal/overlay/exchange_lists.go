@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -16,6 +17,7 @@ const (
 	minQueuedRanks       = 2 * maxAwaitedRanks
 	queuedRanksPerMember = 256
 	ranksPerQueuedFrame  = 32 // the size of a frame's header
+	ranksPerRenewal      = 64
 
 	// joinerGracePeriod is the time in which a relay that joins links its accounts.
 	joinerGracePeriod = 10 * time.Second
@@ -32,7 +34,9 @@ type listMatcher struct {
 
 	inbox       deque.Deque[queuedList]
 	farLists    deque.Deque[farList]
-	queuedRanks int // in both
+	heldLists   deque.Deque[farList]
+	holdsRanks  bool
+	queuedRanks int // in all three
 }
 
 type queuedList struct {
@@ -40,6 +44,7 @@ type queuedList struct {
 	accountList
 	doneCount int      // of ranks
 	farRanks  []uint32 // those of them that are left to offerFarRanks
+	heldRanks []uint32 // and to offerHeldRanks
 }
 
 // farList holds listed ranks that can be band entries only. Delivery does not wait for them.
@@ -49,29 +54,84 @@ type farList struct {
 	ranks     []uint32
 }
 
-func (m *listMatcher) isNear(rank int) bool {
+// rankUrgency says when a listed rank is offered.
+type rankUrgency uint8
+
+const (
+	rankUrgent rankUrgency = iota // at once
+	rankHeld                      // once the former peers have listed the accounts that may be nearer; see rejoiner
+	rankFar                       // in the background
+)
+
+// classifyRank costs a fraction of offerRank. After a restart of either end, only nearest entries are urgent.
+func (m *listMatcher) classifyRank(current *exchange, rank int) rankUrgency {
 	m.spendBudget(1)
+	switch ranks := m.members.getRanks(); {
+	case m.role == roleUpcoming || ranks.hasRankAround(rank, 1, m.countRanks()):
+		return rankUrgent
+	case !ranks.hasRankAround(rank, m.selector.getNearReach(), m.countRanks()):
+		return rankFar
+	case m.holdsRanks:
+		return rankHeld
+	case current.isRenewal && !m.mayBeNearest(rank):
+		return rankFar
+	}
+	return rankUrgent
+}
+
+// mayBeNearest is false if both members around rank have agreed with a live account that is nearer.
+func (m *listMatcher) mayBeNearest(rank int) bool {
+	m.spendBudget(entryCost / 2)
 	around, _ := m.members.findAround(rank)
-	return min(around[clockwise].gap, around[counterclockwise].gap) <= m.selector.getNearReach()
+	for direction, member := range around {
+		if member.gap > m.selector.getNearReach() {
+			continue
+		}
+		facing := m.slots.slots[makeSlotID(member.index, side(direction).getOpposite())]
+		if neighbour := m.hosts.byID[facing.host]; facing.account == noAccount || !facing.isAdjacent || neighbour == nil || !neighbour.isLive() {
+			return true
+		}
+	}
+	return false
+}
+
+// offerHeldRanks ends holdsRanks, and reports whether no such rank is left.
+func (m *listMatcher) offerHeldRanks() bool {
+	for m.holdsRanks = false; m.heldLists.Len() > 0 && m.hasBudget(); {
+		list := m.heldLists.PopFront()
+		heldCount := len(list.ranks)
+		list.ranks = slices.DeleteFunc(list.ranks, func(rank uint32) bool {
+			isUrgent := m.table.isBound(list.peer) && m.mayBeNearest(int(rank))
+			if isUrgent {
+				m.offerRank(list.peer, int(rank))
+			}
+			return isUrgent
+		})
+		m.queuedRanks += ranksPerQueuedFrame - (heldCount - len(list.ranks))
+		m.farLists.PushBack(list)
+	}
+	return m.heldLists.Len() == 0
 }
 
 // offerFarRanks reports whether none is left.
 func (m *listMatcher) offerFarRanks() bool {
 	for m.farLists.Len() > 0 {
 		list := m.farLists.PopFront()
-		for ; len(list.ranks) > 0; list.ranks = list.ranks[1:] {
+		for len(list.ranks) > 0 {
 			if !m.hasBudget() {
 				m.farLists.PushFront(list)
 				return false
 			}
-			m.queuedRanks--
-			switch rank := int(list.ranks[0]); {
+			count := 1
+			switch {
 			case !m.table.isBound(list.peer):
 			case list.isRenewal:
-				m.renewEntry(list.peer, rank)
+				count = min(len(list.ranks), ranksPerRenewal)
+				m.renewEntries(list.peer, list.ranks[:count])
 			default:
-				m.offerRank(list.peer, rank)
+				m.offerRank(list.peer, int(list.ranks[0]))
 			}
+			list.ranks, m.queuedRanks = list.ranks[count:], m.queuedRanks-count
 		}
 		m.queuedRanks -= ranksPerQueuedFrame
 	}
@@ -105,7 +165,10 @@ func (m *listMatcher) processLists() iter.Seq[*exchange] {
 				m.inbox.PushFront(queued)
 				return
 			}
-			m.queuedRanks -= len(queued.ranks) - len(queued.farRanks)
+			m.queuedRanks -= len(queued.ranks) - len(queued.farRanks) - len(queued.heldRanks)
+			if len(queued.heldRanks) > 0 {
+				m.heldLists.PushBack(farList{peer: queued.exchange.peer, ranks: queued.heldRanks})
+			}
 			m.farLists.PushBack(farList{queued.exchange.peer, queued.exchange.isRenewal, queued.farRanks})
 			if queued.isLast && queued.exchange.stage != stageEnded && !yield(queued.exchange) {
 				return
@@ -122,9 +185,12 @@ func (m *listMatcher) processList(queued *queuedList) bool {
 		if !m.hasBudget() || !queued.isReply && !m.replyAround(current, rank, max(int(queued.reach), 1)) {
 			return false
 		}
-		if m.role == roleUpcoming || m.isNear(rank) {
+		switch m.classifyRank(current, rank) {
+		case rankUrgent:
 			m.offerRank(current.peer, rank)
-		} else {
+		case rankHeld:
+			queued.heldRanks = append(queued.heldRanks, uint32(rank))
+		case rankFar:
 			queued.farRanks = append(queued.farRanks, uint32(rank))
 		}
 	}
@@ -152,16 +218,13 @@ func (m *listMatcher) collectRanks(current *exchange, endRank, maxCount int) {
 	if current.nextSentRank >= endRank {
 		return
 	}
-	startRank, initialCount := current.nextSentRank, len(current.unsentRanks)
-	current.nextSentRank = m.countRanks()
-	for rank := range m.members.listPublished(startRank) {
-		if rank >= endRank || len(current.unsentRanks) == maxCount {
-			current.nextSentRank = rank
-			break
-		}
+	ranks, initialCount := m.members.getRanks(), len(current.unsentRanks)
+	rank := ranks.findFirst(current.nextSentRank, endRank)
+	for ; rank < endRank && len(current.unsentRanks) < maxCount; rank = ranks.findFirst(rank+1, endRank) {
 		current.unsentRanks = append(current.unsentRanks, uint32(rank))
 	}
-	m.spendBudget(entryCost/2 + (len(current.unsentRanks)-initialCount)/2)
+	current.nextSentRank = rank
+	m.spendBudget(1 + (len(current.unsentRanks)-initialCount)/4)
 }
 
 func (m *listMatcher) sendRanks(current *exchange, list accountList) {
@@ -230,12 +293,30 @@ func (m *listMatcher) wasNeighbourBeforeRestart(peer *peerState, account graph.I
 	return exists && getEntryKind(former) == entryNearest
 }
 
-// renewEntry is offerRank for a peer whose far entries have been chosen before its restart.
-func (m *listMatcher) renewEntry(peer *peerState, rank int) {
-	m.spendBudget(entryCost / 2)
-	if former, exists := m.findFormerEntry(peer, m.epoch.Addresses.AccountAtRank(rank)); exists && former.Flags&route.Nearest == 0 && !peer.host.isDistrusted() {
-		m.table.replaceEntry(former, peer.host.id, former.Flags)
-	} else if exists {
+// renewEntries is offerRank for ascending ranks of a peer whose far entries have been chosen before its restart.
+// Few of them have an entry, so it walks the table instead of searching for each.
+func (m *listMatcher) renewEntries(peer *peerState, ranks []uint32) {
+	var nearestRanks []int
+	lastAngle := m.getAngleAtRank(int(ranks[len(ranks)-1]))
+	for former := range walkFromCursor(&m.table.routes, uint64(m.getAngleAtRank(int(ranks[0])))) {
+		if former.Address.Angle > lastAngle {
+			break
+		}
+		if former.Peer != route.Unbound || m.table.getHost(former) != peer.host.predecessor {
+			continue
+		}
+		m.spendBudget(entryCost)
+		rank := m.epoch.Addresses.Rank(former.Account)
+		switch _, isListed := slices.BinarySearch(ranks, uint32(rank)); {
+		case !isListed:
+		case former.Flags&route.Nearest != 0 || peer.host.isDistrusted():
+			nearestRanks = append(nearestRanks, rank)
+		default:
+			m.table.replaceEntry(former, peer.host.id, former.Flags)
+		}
+	}
+	m.spendBudget(len(ranks))
+	for _, rank := range nearestRanks {
 		m.offerRank(peer, rank)
 	}
 }

@@ -24,6 +24,8 @@ type memberSet struct {
 	// published holds the published members alone, each with its rank as the Angle and its member index
 	// as the Host. Loops over all members use this order, in which they read the route table sequentially.
 	published route.Table
+	// ranks repeats their ranks while exchanges run, which test millions of them. It is nil otherwise.
+	ranks rankSet
 }
 
 // resolveAccounts turns hosted accounts into members, and reports whether none is left.
@@ -73,6 +75,20 @@ func (s *memberSet) getKey(account graph.Index) geometry.Address {
 
 func (s *memberSet) markPublished(account graph.Index) {
 	s.published.Put(route.Entry{Account: account, Address: s.getKey(account), Host: route.Host(s.indexes[account])})
+	if s.ranks != nil {
+		s.ranks.add(s.ring.epoch.Addresses.Rank(account))
+	}
+}
+
+// getRanks returns the ranks of the published members.
+func (s *memberSet) getRanks() rankSet {
+	if s.ranks == nil {
+		s.ranks = newRankSet(s.ring.countRanks())
+		for rank := range s.listPublished(0) {
+			s.ranks.add(rank)
+		}
+	}
+	return s.ranks
 }
 
 // listPublished yields the rank and the index of each published member from startRank on, by rising rank.
@@ -88,8 +104,8 @@ func (s *memberSet) listPublished(startRank int) iter.Seq2[int, int] {
 
 // adjacentMember is the first published member on one side of a rank.
 type adjacentMember struct {
-	account   graph.Index
-	rank, gap int
+	account          graph.Index
+	index, rank, gap int
 }
 
 // findAround returns the members around rank, by side. For the rank of the only published member,
@@ -98,7 +114,7 @@ func (s *memberSet) findAround(rank int) (around [sideCount]adjacentMember, exis
 	before, after, exists := s.published.FindAround(geometry.Angle(rank))
 	for direction, entry := range [...]route.Entry{clockwise: after, counterclockwise: before} {
 		gap := s.ring.subtractRanks(rank, int(entry.Address.Angle), side(direction))
-		around[direction] = adjacentMember{entry.Account, int(entry.Address.Angle), cmp.Or(gap, s.ring.countRanks())}
+		around[direction] = adjacentMember{entry.Account, int(entry.Host), int(entry.Address.Angle), cmp.Or(gap, s.ring.countRanks())}
 	}
 	return around, exists
 }
@@ -116,4 +132,7 @@ func (s *memberSet) removeMember(account graph.Index) {
 	s.accounts[s.indexes[account]] = noAccount
 	delete(s.indexes, account)
 	s.published.Delete(s.getKey(account))
+	if s.ranks != nil {
+		s.ranks.remove(s.ring.epoch.Addresses.Rank(account))
+	}
 }

@@ -129,13 +129,10 @@ func (r *rejoiner) publishMembers() bool {
 
 // settleSlots reports whether the rejoiner has finished. The joiner then links the members that are left.
 func (r *rejoiner) settleSlots() bool {
-	if !r.isActive {
-		return true
-	}
-	if r.nextRank == 0 && r.formerPeers.pollBusy() {
+	if matcher := r.exchanger.matcher; matcher.holdsRanks && r.formerPeers.pollBusy() || !matcher.offerHeldRanks() {
 		return false
 	}
-	if r.formerPeers.haveMostExchanged() {
+	if r.isActive && r.formerPeers.haveMostExchanged() {
 		for rank, member := range r.members.listPublished(r.nextRank) {
 			if !r.hasBudget() {
 				return false

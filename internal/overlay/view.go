@@ -142,7 +142,7 @@ func (v *view) prepareAnnouncement(getLeadTime func() time.Duration) {
 		if !v.rejoiner.publishMembers() {
 			return
 		}
-		v.relinker.memberCount, v.rejoiner.isActive = 0, true
+		v.relinker.memberCount, v.rejoiner.isActive, v.exchanger.matcher.holdsRanks = 0, true, true
 		v.joiner.publishFirstMember()
 	case base == nil:
 		v.relinker.memberCount = 0
