@@ -79,8 +79,10 @@ func (c *Cluster) open(ctx context.Context, snapshot *graph.Snapshot, placement 
 		}
 		for _, machine := range relay.ListMachines() {
 			process := &Process{Relay: relay, Machine: machine, Client: shared, cluster: c}
-			if process.ownClient, err = client.New(machine.APIURL, client.Options{}); err != nil {
-				return err
+			if process.IsInGroup() {
+				if process.machineClient, err = client.New(machine.APIURL, client.Options{}); err != nil {
+					return err
+				}
 			}
 			c.Processes = append(c.Processes, process)
 		}
@@ -200,7 +202,7 @@ func (c *Cluster) Release() {
 	c.ports.Release()
 	for _, process := range c.Processes {
 		process.Client.Close()
-		process.ownClient.Close()
+		process.getMachineClient().Close()
 	}
 	if c.lock != nil {
 		c.lock.Close()

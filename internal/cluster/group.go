@@ -82,7 +82,7 @@ func initializeGroup(machines []Machine, accounts []accountstore.Record) error {
 func FindLeader(ctx context.Context, machines []*Process) *Process {
 	for _, asked := range machines {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-		home, _ := asked.ownClient.GetHome(ctx) // after an error it names no leader
+		home, _ := asked.getMachineClient().GetHome(ctx) // after an error it names no leader
 		cancel()
 		if index := slices.IndexFunc(machines, func(machine *Process) bool { return machine.APIURL == home.LeaderURL }); index >= 0 {
 			return machines[index]

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,8 +30,8 @@ type Process struct {
 	CPUs     string         // if not empty, Start confines the relay to this taskset list
 	Niceness int            // Start adds it to the launcher's own
 
-	cluster   *Cluster
-	ownClient *client.Client // of this machine
+	cluster       *Cluster
+	machineClient *client.Client // nil unless the relay is a group
 
 	mutex      sync.Mutex
 	current    *incarnation // nil before the first start
@@ -46,6 +47,9 @@ type incarnation struct {
 	isStopping bool   // the launcher ended it
 	usage      Usage  // the latest sample
 }
+
+// getMachineClient returns a client whose health checks concern this process.
+func (p *Process) getMachineClient() *client.Client { return cmp.Or(p.machineClient, p.Client) }
 
 func (p *Process) isRunningLocked() bool { return p.current != nil && p.current.exitState == "" }
 
@@ -172,7 +176,7 @@ func (p *Process) WaitReady(ctx context.Context) error {
 		case <-time.After(interval):
 		}
 		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
-		err := p.ownClient.CheckReady(probeContext)
+		err := p.getMachineClient().CheckReady(probeContext)
 		cancel()
 		if err == nil {
 			return nil
