@@ -1,0 +1,70 @@
+#!/usr/bin/env python3
+"""Usage: check_test.py RECORD. Falsifies a record in several ways, and requires check.py to report each as a violation."""
+import os, sys
+sys.dont_write_bytecode = True
+from check import BOUNDS, Checker, load_records
+
+with open(os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../docs/promises.md")) as file:
+    promises = " ".join(file.read().split())
+assert not (unstated := [text for text in BOUNDS.values() if text not in promises]), f"docs/promises.md lacks the bounds {unstated}"
+
+records = load_records(sys.argv[1])
+baseline = Checker(records)
+
+
+def is_plain(message):
+    """Reports whether message arrived after one send, and no fault or request concerns it."""
+    arrivals = baseline.arrivals[message["name"]]
+    return arrivals and len(baseline.sends[message["name"]]) == 1 and not message["auto_retry"] and [notice["type"] for notice in baseline.notices[arrivals[0]["id"]]] == ["delivered"] \
+        and not any(baseline.list_faults(message[role], message["time"], message["time"] + 2 * baseline.timeout) for role in ("sender", "recipient"))
+
+
+first, second = next([baseline.arrivals[row["name"]][0] for row in (message, following)] for message in baseline.messages.values()
+                     if (following := baseline.messages.get(f"{message['pair']}.{message['number'] + 1}")) and is_plain(message) and is_plain(following))
+reader = {"account": first["owner"], "reader": 0}
+
+
+def edit_events(types, edit, rows=records):
+    return [result for row in rows for result in (edit(row) if row["kind"] == "event" and row["event"].get("id") == first["id"] and row["event"]["type"] in types else [row])]
+
+
+def set_fields(**fields):
+    return lambda row: [{**row, "event": {**row["event"], **fields}}]
+
+
+def set_send_status(status):
+    return [{**row, "status": status} if row["kind"] == "send" and row["name"] == first["name"] else row for row in records]
+
+
+def delay_event(row):
+    return [{**row, "time": row["time"] + 4000}]
+
+
+swapped = {first["id"]: second, second["id"]: first}
+cases = {
+    "lost": edit_events(("message", "delivered"), lambda row: []),
+    "false_delivered": edit_events(("message",), lambda row: []),
+    "missing_notice": edit_events(("delivered",), lambda row: []),
+    "no_sent_event": edit_events(("sent",), lambda row: []),
+    "unsaved_send_arrived": edit_events(("sent", "delivered"), lambda row: [], set_send_status(0)),
+    "refused_but_sent": set_send_status(429),
+    "duplicate": edit_events(("message",), lambda row: [row, row]),
+    "corrupted": edit_events(("message",), set_fields(hash="0")),
+    "epoch_differs": edit_events(("message",), set_fields(epoch=99)),
+    "misdelivered": edit_events(("message",), set_fields(account="other")),
+    "false_no": edit_events(("delivered",), set_fields(type="failed", delivery="no", reason="no_route")),
+    "never_settled": edit_events(("delivered",), set_fields(type="failed", delivery="unknown", reason="no_route")),
+    "forgotten": edit_events(("delivered",), set_fields(type="failed", delivery="unknown", reason="forgotten")),
+    "provisional_notice": edit_events(("delivered",), set_fields(type="failed", delivery="unknown", reason="no_route", retry_until="")),
+    "failed_after_delivered": edit_events(("delivered",), lambda row: [row, *set_fields(type="failed", delivery="unknown")(row)]),
+    "late_notice": edit_events(("message", "delivered"), delay_event),
+    "reordered_message": [{**row, "event": swapped.get(row["event"]["id"], row["event"])} if row.get("event", {}).get("type") == "message" else row for row in records],
+    "reads_differ": records + [{"kind": "event", "time": 0, **reader, "reader": 9, "event": second}],
+    "stale_read": edit_events(("message",), delay_event) + [{"kind": "empty_page", **reader, "start": 3000, "time": 3001}],
+    "acknowledgement_lost": records + [{"kind": "ack", **reader, "time": 3000}, {"kind": "first_unacknowledged", **reader, "start": 3001, "time": 3002, "type": "message", "id": first["id"]}],
+    "revoked_token_accepted": records + [{"kind": "token_probe", "is_revoked": True, "status": 200}],
+    "token_lost": records + [{"kind": "token_probe", "is_revoked": False, "status": 401}],
+}
+missed = [name for name, falsified in cases.items() if len(Checker(falsified).findings[name, None]) <= len(baseline.findings[name, None])]
+print(f"{len(cases) - len(missed)} of {len(cases)} falsified records were reported; missed: {missed}")
+sys.exit(bool(missed))

@@ -1,0 +1,196 @@
+"""Faults of machines and links, and an operator's changes. They overlap, but one disk and one machine of each group fail at a time."""
+from options import options
+from harness.mesh import run_command, write_file
+from connection import call_admin, call_api
+from machines import Machine, block_links, homes, machines, poll_until, restore_image
+from recorder import record_fault, sleep_during_load, state, users, write_record
+import asyncio, contextlib, json, os, random, shutil, signal, subprocess
+
+DISK_FAULTS = ("wipe", "rollback")
+MIN_IMAGE_AGE = 3  # seconds; docs/promises.md excludes a rollback to the last second of a run
+disk_lock, epoch_lock, follows = asyncio.Lock(), asyncio.Lock(), {}
+
+
+async def publish_next_epoch():
+    async with epoch_lock:
+        previous = ["--previous", "graph.snapshot"] if follows and random.random() < 0.7 else []
+        for user in random.sample(users, len(users) // 10) if follows else users:
+            follows[user] = {*random.choices(users, state.weights, k=4), users[users.index(user) - 1]} - {user}
+        write_file("follows.csv", "follower,followee\n" + "".join(f"{user.handle},{followee.handle}\n" for user in users for followee in follows[user]))
+        write_file("enrolments.csv", "account,enrolment\n" + "".join(f"{user.handle},{user.record}\n" for user in users))
+        for arguments in (["graph", "import", "--follows", "follows.csv", "--enrolments", "enrolments.csv", "--out", "next.snapshot", *previous],
+                          ["epoch", "sign", "--snapshot", "next.snapshot", "--activate-in", "3s", "--allow-shrink", "--json"]):
+            result = await asyncio.to_thread(run_command, *arguments, check=False)
+            assert result.returncode == 0, result.stderr
+        os.rename("next.snapshot", "graph.snapshot")
+        number, published_count = json.loads(result.stdout)["epoch"], 0
+        for _ in range(12):
+            endpoint = random.choice([machine for machine in machines if not machine.is_busy]).list_endpoints()[0]
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                result = await asyncio.to_thread(run_command, "epoch", "publish", "epoch.json", "--snapshot", "graph.snapshot", "--relay", endpoint, check=False, timeout=15)
+                published_count += result.returncode == 0
+            if published_count == 2:
+                break
+        write_record("epoch", number=number, published_count=published_count)
+        await asyncio.sleep(4)
+
+
+async def move_account(user, duration):
+    path, source = "/accounts/" + user.handle, user.relay
+    target = random.choice([home for home in homes + homes[:2] * 4 if home is not source])
+    with record_fault("move", account=user.handle, source=source.index, target=target.index):
+        status, export = await call_admin(source, "POST", f"{path}/export?to={target.id}")
+        assert status == 200, export
+        await sleep_during_load(random.choice((0, duration)))
+        status, reply = await call_admin(target, "POST", "/imports", export)
+        assert status in (200, 409), reply
+        user.relay = target
+        write_record("home", account=user.handle, relay=target.index)
+    for _ in range(20):  # the account stays busy while the source holds its export
+        if (await call_admin(source, "DELETE", path))[0] in (200, 404) or not state.is_sending:
+            user.is_busy = False
+            return
+        await asyncio.sleep(3)
+
+
+async def rotate_key(user):
+    with record_fault("rotate", account=user.handle):
+        user.record = (await call_admin(user.relay, "POST", f"/accounts/{user.handle}/keys"))[1]["enrolment"]
+        await publish_next_epoch()
+    user.is_busy = False
+
+
+async def fail_machine(home, machine, action, duration):
+    """Returns once the fault is undone, and the machine's process is running."""
+    others = set(machines) - {machine}
+    fields = {"relay": home.index, "machine": machine.index, "is_group": home.is_group}
+    if action == "rollback":  # of the data directory by a copy or in place, or of a disk image, which boots
+        variant = fields["variant"] = random.choice(("copy", "in_place", "image"))
+        image = await machine.save_image(includes_keys=variant == "image")
+        await asyncio.sleep(MIN_IMAGE_AGE + duration / 4)
+    with record_fault(action, **fields):
+        if action == "pause":
+            machine.process.send_signal(signal.SIGSTOP)
+            await sleep_during_load(duration)
+            machine.process.send_signal(signal.SIGCONT)
+        elif action in ("isolate", "cut"):
+            if action == "cut":  # from one machine of its group, from all of those, or from all other relays
+                siblings = set(home.machines) - {machine}
+                others = random.choice(({random.choice(list(siblings))}, siblings, others - siblings))
+            rules = random.sample([({machine}, others), (others, {machine})], random.choice((1, 1, 2)))
+            write_record("links_blocked", machine=machine.index, rules=[[[member.index for member in side] for side in rule] for rule in rules])
+            with block_links(*rules):
+                await sleep_during_load(duration)
+        elif action == "loss":
+            machine.conditions["loss"] = random.choice((0.05, 0.3))
+            machine.apply_conditions()
+            await sleep_during_load(duration)
+            machine.conditions["loss"] = 0
+            machine.apply_conditions()
+        elif action == "clock":
+            if "clock_offset" in machine.conditions or sum("clock_offset" in other.conditions for other in machines) < len(machines) // 4:
+                machine.conditions["clock_offset"] = f"{random.choice((-1, 1)) * random.choice((20, 600, 7200, 200000))}s"
+                machine.apply_conditions()
+        elif action == "drain":
+            await machine.run_command("group", "drain")
+            await sleep_during_load(duration)
+            await machine.run_command("group", "drain", "--undo")
+        elif action == "replace":
+            await replace_machine(home, machine)
+        else:
+            rules = []
+            if action == "stall":  # it hears nothing, and so dies with records that are not committed
+                rules = [(others, {machine})]
+            elif action in DISK_FAULTS and random.random() < 0.6:  # its last tentative messages are then on no replica
+                endpoints = {replica["endpoint"] for replica in (await machine.fetch_status()).get("replicas") or ()}
+                rules = [({machine}, {other for other in others if other.list_endpoints()[0] in endpoints})]
+            with block_links(*rules):
+                await sleep_during_load(duration if action == "stall" else 0.2)
+                await machine.stop_process(signal.SIGTERM if action == "term" else signal.SIGKILL)
+            if action == "wipe":
+                shutil.rmtree(machine.data_directory)
+            elif action == "rollback":
+                restore_image(image, keeps_inodes=variant != "copy")
+            if action == "reboot" or action == "rollback" and variant == "image":
+                machine.replace_boot()
+            await sleep_during_load(min(duration, 3) if action in DISK_FAULTS else duration)
+            await machine.start_process()
+            await machine.wait_until_ready(60)
+
+
+async def replace_machine(home, machine):
+    """Replaces a group's machine, which is killed before or after that."""
+    member, replacement = next(other for other in home.machines if other is not machine), Machine()
+    replacement.is_busy = True
+    await replacement.start_process()
+    if random.random() < 0.5:
+        await machine.stop_process()
+    await home.join_machine(replacement, member)
+    home.machines.append(replacement)
+    await member.run_command("group", "replace", machine.name, "--with", replacement.name)
+    await asyncio.sleep(3)  # clients still use the removed machine
+    home.machines.remove(machine)
+    machines.remove(machine)
+    if machine.is_running():
+        await machine.stop_process()
+    replacement.is_busy = False
+
+
+async def wait_for_replicas():
+    """Returns once every relay on one machine has had complete replicas, which ends a disk's fault."""
+    async def wait_for_machine(machine):
+        async def is_replicated():
+            status = await machine.fetch_status()
+            return status.get("ready") and all(replica.get("state") == "caught_up" for replica in status["replicas"])
+        await poll_until(is_replicated, options.duration)
+    await asyncio.sleep(5)
+    await asyncio.gather(*(wait_for_machine(home.machines[0]) for home in homes if not home.is_group))
+
+
+async def inject_machine_fault(action, is_group, duration):
+    candidates = [home for home in homes + homes[:2] * 3 if home.is_group == is_group and not home.has_fault]
+    if not candidates or action in DISK_FAULTS and disk_lock.locked() or not is_group and sum(home.has_fault for home in homes) >= len(homes) // 3:
+        return
+    home = random.choice(candidates)
+    machine, home.has_fault = home.machines[0], True
+    async with disk_lock if action in DISK_FAULTS else contextlib.nullcontext():
+        if is_group:
+            machine = random.choice([await home.find_leader() or machine] * 4 + home.machines)
+        machine.is_busy = True
+        await fail_machine(home, machine, action, duration)
+        machine.is_busy = False
+        if is_group and not await poll_until(home.find_leader, 60):
+            return write_record("group_degraded", relay=home.index, statuses=[await other.fetch_status() for other in home.machines])
+        home.has_fault = False
+        if action in DISK_FAULTS:
+            await wait_for_replicas()
+
+
+async def inject_fault(action):
+    duration = random.choice((0.01, 0.05, 0.25, 1)) * options.max_outage * random.uniform(0.3, 1)
+    if action == "epoch":
+        if not epoch_lock.locked():
+            await publish_next_epoch()
+    elif action == "rebalance":
+        home = random.choice(homes[options.groups:options.groups + 2])
+        with record_fault(action, relay=home.index):
+            await call_admin(home, "POST", "/rebalance", attempt_count=1)
+    elif action == "block":
+        sender, recipient = random.choice(state.pairs[:40])
+        with record_fault(action, sender=sender.handle, recipient=recipient.handle):
+            await call_api(recipient.relay, "PUT", f"{recipient.path}/blocks/{sender.handle}", recipient.token)
+            await sleep_during_load(duration)
+            await call_api(recipient.relay, "DELETE", f"{recipient.path}/blocks/{sender.handle}", recipient.token)
+    elif action in ("move", "rotate"):
+        user = random.choice(random.choice(state.pairs[:random.choice((10, 60))]))
+        if not user.is_busy:
+            user.is_busy = True
+            await (move_account(user, duration) if action == "move" else rotate_key(user))
+    elif action == "partition":  # between homes, so no group is split
+        side_homes = random.sample(homes, random.randint(2, len(homes) // 2))
+        side = {machine for home in side_homes for machine in home.machines}
+        rules = [(side, set(machines) - side), (set(machines) - side, side)][:random.choice((1, 2, 2))]
+        with record_fault(action, side=[home.index for home in side_homes], direction_count=len(rules)), block_links(*rules):
+            await sleep_during_load(duration)
+    else:
+        await inject_machine_fault(action.removeprefix("group_"), action.startswith("group_"), duration)

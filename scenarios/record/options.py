@@ -1,0 +1,25 @@
+"""The command line of load.py. It is parsed before the harness changes the working directory."""
+import argparse, os
+
+RELAY_FAULTS = "kill,kill,term,reboot,pause,pause,isolate,partition,stall,wipe,rollback,rollback,clock,loss,epoch,move,move,rotate,rebalance,block"
+GROUP_FAULTS = ",".join("group_" + name for name in "kill,kill,term,reboot,pause,pause,isolate,isolate,cut,wipe,rollback,rollback,drain,replace".split(","))
+
+parser = argparse.ArgumentParser(description="Drives real relays with client traffic and faults, and writes every request, reply and event as JSON lines for check.py.")
+parser.add_argument("program_directory")
+parser.add_argument("record_path", type=os.path.abspath, help="the relays' logs are copied to RECORD_PATH.logs")
+parser.add_argument("--seed", type=int, default=1, help="it fixes the accounts and pairs, but not the timing")
+parser.add_argument("--relays", type=int, default=12)
+parser.add_argument("--groups", type=int, default=0, help="how many of the relays are groups")
+parser.add_argument("--group-size", type=int, default=3)
+parser.add_argument("--accounts", type=int, default=80)
+parser.add_argument("--pairs", type=int, default=160)
+parser.add_argument("--rate", type=float, default=120, help="messages per second without faults")
+parser.add_argument("--duration", type=float, default=240, help="seconds of load")
+parser.add_argument("--round-trip", default="80ms")
+parser.add_argument("--message-timeout", type=int, default=40, help="delivery.message_timeout in seconds")
+parser.add_argument("--fault-interval", type=float, default=2, help="mean seconds between two faults")
+parser.add_argument("--max-outage", type=float, default=45, help="seconds")
+parser.add_argument("--faults", help=f"default: {RELAY_FAULTS}; with --groups: {GROUP_FAULTS},epoch,move,block")
+options = parser.parse_args()
+if options.faults is None:
+    options.faults = GROUP_FAULTS + ",epoch,move,block" if options.groups else RELAY_FAULTS
