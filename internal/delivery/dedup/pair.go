@@ -18,7 +18,8 @@ type Accepted struct {
 	ID       message.ID
 	SavedAt  SaveTime
 	// MayBeLost means that a later incarnation may lack the send without knowing of a loss. It is from an earlier
-	// version, which forwarded before its commit, or from a relay that has lost records and may be a former home.
+	// version, which forwarded before its commit, or from a relay that has lost records and may be a former home; or it was
+	// tentative, and a restore has confirmed it.
 	MayBeLost bool
 	// IsFromEarlierVersion implies MayBeLost. That version states no retention and reports no loss, so a later send
 	// of ID may be either a repetition or a new message with an expired key.

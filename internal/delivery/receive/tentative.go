@@ -307,12 +307,14 @@ func (r *Receiver) answerTentative(now clock.Instant, answered *tentative, verdi
 // then calls DiscardTentativeMessages.
 //
 // A message is shown only after its confirmation is on the local disk. So a start that has all that was synced may
-// discard it. Any other must confirm it, and may, because the sender's disk has it and is not the one that has failed.
+// discard it. Any other must confirm it. The sender's disk has it, unless that has failed too; so its ID is flagged, and a
+// later incarnation that lacks the idempotency key adds no copy.
 func (r *Receiver) RestoreTentativeMessage(now clock.Instant, recipient *state.Account, event *record.Event) (isConfirmed bool) {
 	restored := &tentative{
 		from: Source{recipient: recipient, sender: event.Peer}, attempt: protocol.Message{Descriptor: event.Descriptor, Floor: event.Floor}, stamp: event.Stamp,
 	}
 	if r.tentatives.addLogged(restored); event.Stamp.Incarnation.GetGeneration() < r.localLog.RestoreGeneration() {
+		restored.attempt.MayRepeatLostSend = true
 		r.confirmLogged(now, restored)
 	}
 	return restored.isAccepted

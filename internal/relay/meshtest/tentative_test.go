@@ -80,3 +80,30 @@ func TestShownMessageOutlastsTheLossOfItsConfirmation(t *testing.T) {
 		recipient.ExpectBodies("probe", "shown", "later")
 	})
 }
+
+// The recipient cannot tell this restore from one that has lost a confirmation, so docs/promises.md lets the unsaved send arrive.
+func TestUnsavedSendThatALaterRestoreConfirmsIsSeenOnce(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"repeated before the restore": true, "repeated after it": false}, func(t *testing.T, mesh *relaytest.Mesh, repeatsEarly bool) {
+		sender, recipient := startDistantPair(mesh)
+		for _, peer := range mesh.ListRunningRelays(sender.Home, recipient.Home) {
+			mesh.Block(sender.Home, peer)
+		}
+		payment := client.Message{To: recipient.Handle, Body: "payment", IdempotencyKey: "key"}
+		go func() { _, _ = sender.API().SendOnce(t.Context(), payment) }() // the kill ends it
+		time.Sleep(2 * distantRoundTrip)
+		recipient.Home.Kill()
+		sender.Home.Kill()
+		sender.Home.Data.Wipe()
+		mesh.Heal()
+		sender.Home.Restart()
+		if repeatsEarly {
+			sender.Save(payment)
+		}
+		time.Sleep(3 * time.Minute)
+		recipient.Home.Data.Wipe()
+		recipient.Home.Restart()
+		sender.WaitForState(sender.Save(payment).ID, client.StateDelivered)
+		sender.Deliver(recipient, "later")
+		recipient.ExpectBodies("probe", "payment", "later")
+	})
+}

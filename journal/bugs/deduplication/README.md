@@ -28,6 +28,7 @@ never `no`, and sends nothing again. Clients match a reply by its key, and tell 
 - [A restart revived expired failures](restart-revives-expired-failure.md)
 - [A retry was seen twice after its recipient was created again](retry-repeats-in-recreated-account.md)
 - [A send arrived although it was never saved](unsaved-send-arrives.md)
+- [A send that a restore confirmed arrived again when its key was repeated](restore-confirms-unsaved-send-twice.md)
 - [A sender that was created again got `no` for messages that had arrived](recreated-sender-gets-false-no.md)
 - [After a long partition, recent sends stay `unknown` for good](long-partition-leaves-sends-forgotten.md)
 - [After a restart, a message with an expired key was delivered to no mailbox](restart-drops-message-of-expired-key.md)
