@@ -95,3 +95,18 @@ func TestReturnOfARecipientsRelayRefusesNoConversation(t *testing.T) {
 		w.runFor(time.Second)
 	}
 }
+
+func TestAnswersFromBeforeAPauseAreNoSignOfAStalledLog(t *testing.T) {
+	w, sender, recipients := newBacklog(t, 100, 0)
+	home := recipients[0].home
+	home.log.isReplicaStalled = true
+	w.check(sender.send(recipients[0], "before").err)
+	w.runFor(3 * time.Second)
+	home.engine.HandleResume(w.now, false)
+	for index, recipient := range recipients {
+		w.users[3*index].sendNumbered(recipient, "after", 50)
+	}
+	w.runFor(500 * time.Millisecond)
+	expectEqual(t, "requests that were not opened", home.getCount("packets_rejected.log_stalled"), 0)
+	expectBetween(t, "received messages", home.getCount("messages_received"), 4500, 5001)
+}

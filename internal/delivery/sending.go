@@ -71,6 +71,7 @@ func (e *Engine) HandleHomeReturn(now clock.Instant, peer link.Peer) {
 func (e *Engine) HandleResume(now clock.Instant, isStarved bool) {
 	if !isStarved {
 		e.sender.HandleResume(now)
+		e.receiver.HandleResume(now)
 	}
 	e.events.Commits.PostponeExpiry(now.Add(e.Limits.CommitTimeout.Duration))
 }

@@ -63,6 +63,9 @@ func (r *Receiver) HandleLogProgress(now clock.Instant, committed store.Position
 	r.endTentativeMessages(now, max(r.localLog.Synced(), committed), committed)
 }
 
+// HandleResume follows a pause of the relay, which says nothing about its log.
+func (r *Receiver) HandleResume(now clock.Instant) { r.replier.resumedAt = now }
+
 // HasAnswersToFlush reports whether FlushAnswers would send anything.
 func (r *Receiver) HasAnswersToFlush() bool { return r.replier.hasAnswersToFlush() }
 

@@ -54,6 +54,7 @@ type replier struct {
 	final     deque.Deque[queuedAnswer]
 	interim   deque.Deque[queuedAnswer]
 	committed store.Position
+	resumedAt clock.Instant
 	// confirmationEnd follows the latest record of record.KindConfirmation, which a final answer reflects but is not urgent.
 	confirmationEnd store.Position
 	open            [openReplyCount]openReply // indexed by a hash of the pair; empty between calls
@@ -100,7 +101,7 @@ func (r *replier) pushAnswer(queue *deque.Deque[queuedAnswer], queued queuedAnsw
 // isStalled reports whether the answers are a standing queue. Further requests would then only add to the
 // log that the replicas have to catch up with.
 func (r *replier) isStalled(now clock.Instant) bool {
-	return r.final.Len() >= stalledAnswerCount && now.Sub(r.final.Front().queuedAt) > stalledAnswerWait
+	return r.final.Len() >= stalledAnswerCount && now.Sub(max(r.final.Front().queuedAt, r.resumedAt)) > stalledAnswerWait
 }
 
 func (r *replier) hasCommittedAnswer() bool {
