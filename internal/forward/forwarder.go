@@ -19,6 +19,8 @@ import (
 type Topology interface {
 	// Table returns the route table of a held epoch, hosted accounts included.
 	Table(held *epoch.Epoch) *route.Table
+	// IsHosted reports whether that table has account as a hosted one, without a search of it.
+	IsHosted(held *epoch.Epoch, account graph.Index) bool
 	// VerifyEntry reports the use of an entry whose hosting claim has not been checked. isRetry is
 	// true if earlier attempts of the request were lost.
 	VerifyEntry(now clock.Instant, held *epoch.Epoch, entry route.Entry, isRetry bool)
@@ -36,7 +38,7 @@ type Topology interface {
 type Shards interface {
 	// FindSibling returns the link to the other shard that hosts account, or link.NoPeer.
 	FindSibling(held *epoch.Epoch, account graph.Index) link.Peer
-	// IsHosted reports whether this shard hosts account. If isKnown, that saves a search of the route table.
+	// IsHosted reports whether this shard hosts account. If isKnown, that saves the Topology's lookup.
 	IsHosted(held *epoch.Epoch, account graph.Index) (isHosted, isKnown bool)
 }
 

@@ -39,7 +39,13 @@ type testRelay struct {
 	deadEndCount int
 }
 
-func (r *testRelay) Table(*epoch.Epoch) *route.Table                            { return &r.table }
+func (r *testRelay) Table(*epoch.Epoch) *route.Table { return &r.table }
+
+func (r *testRelay) IsHosted(held *epoch.Epoch, account graph.Index) bool {
+	entry, found := r.Table(held).Get(held.Addresses.Address(account))
+	return found && entry.Peer == link.NoPeer
+}
+
 func (r *testRelay) IsEmptyPeer(link.Peer) bool                                 { return false }
 func (r *testRelay) IsDisputed(graph.Index) bool                                { return false }
 func (r *testRelay) GetRingRevision() uint64                                    { return uint64(r.table.Len()) }

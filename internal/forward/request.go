@@ -59,8 +59,7 @@ func (f *Forwarder) isHosted(held *epoch.Epoch, account graph.Index) bool {
 			return isHosted
 		}
 	}
-	entry, found := f.topology.Table(held).Get(held.Addresses.Address(account))
-	return found && entry.Peer == link.NoPeer
+	return f.topology.IsHosted(held, account)
 }
 
 // canAnswerLookup reports whether packet is an unreliable lookup whose last hop can be saved,

@@ -147,6 +147,12 @@ func (o *Overlay) Table(held *epoch.Epoch) *route.Table {
 	return &route.Table{}
 }
 
+// IsHosted implements forward.Topology.
+func (o *Overlay) IsHosted(held *epoch.Epoch, account graph.Index) bool {
+	v := o.views.findView(held.Tag)
+	return v != nil && v.members.isMember(account) && (v.members.areAllPublished() || v.members.isPublished(account))
+}
+
 // VerifyEntry implements forward.Topology.
 func (o *Overlay) VerifyEntry(now clock.Instant, held *epoch.Epoch, entry route.Entry, isRetry bool) {
 	o.now = now
