@@ -47,7 +47,7 @@ func (s *Store) takeBatch() (batch []*change) {
 	return batch
 }
 
-// writeBatch appends and syncs the frames of batch. The caller holds writeMutex.
+// writeBatch appends and syncs the frames of batch, and erases the accounts that it deletes. The caller holds writeMutex.
 func (s *Store) writeBatch(batch []*change) error {
 	if len(batch) > 1 && !s.hasCurrentMagic {
 		if err := s.writeDurably([]byte(magic), 0); err != nil {
@@ -65,13 +65,17 @@ func (s *Store) writeBatch(batch []*change) error {
 	if err := s.writeDurably(encoded, s.index.end); err != nil {
 		return err
 	}
+	var deletions []int32
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for _, appended := range batch {
+		if len(appended.payload) == 0 {
+			deletions = append(deletions, int32(len(s.index.frames)))
+		}
 		s.index.addFrame(appended.id, s.index.end, appended.handleHash)
 		s.index.end += int64(headerSize + len(appended.payload))
 	}
-	return nil
+	s.mutex.Unlock()
+	return s.erasePayloads(deletions)
 }
 
 func (s *Store) writeDurably(data []byte, offset int64) error {

@@ -134,17 +134,15 @@ func (s *Store) Put(record Record) error {
 	return describeWriteError(s.commitChange(&change{id: record.ID, payload: payload, handleHash: hashHandle(record.Handle)}))
 }
 
-// Delete durably removes an account if it exists, and overwrites its keys in the file.
+// Delete durably removes an account if it exists, and overwrites its keys in the file. Concurrent calls share their syncs.
 func (s *Store) Delete(id identity.AccountID) error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if _, found := s.index.latest[id]; !found {
+	s.mutex.Lock()
+	_, found := s.index.latest[id]
+	s.mutex.Unlock()
+	if !found {
 		return nil
 	}
-	if err := s.writeBatch([]*change{{id: id}}); err != nil {
-		return describeWriteError(err)
-	}
-	return describeWriteError(s.erasePayloads([]int32{int32(len(s.index.frames) - 1)}))
+	return describeWriteError(s.commitChange(&change{id: id}))
 }
 
 // describeWriteError makes err, unless it is nil, a refusal, whose text reaches the operator's command.

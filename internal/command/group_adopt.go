@@ -17,7 +17,7 @@ import (
 
 const (
 	// adoptionConcurrency is the number of accounts in transit. Each waits for two commits of the source.
-	adoptionConcurrency = 256
+	adoptionConcurrency = 1024
 	// A step that fails temporarily is repeated for adoptionRetryTimeout, which covers a restart of either side.
 	adoptionRetryTimeout, adoptionRetryInterval = time.Minute, 500 * time.Millisecond
 )
@@ -43,7 +43,7 @@ func newGroupAdoptCommand(connection *connectionFlags) *cobra.Command {
 		Short: "Move all accounts of a running relay to a group",
 		Long: `Export each account, import it to the group, and delete it at the relay. Tokens, cursors, messages and
 restrictions move with it; push subscriptions do not. From its move on, only the group's URLs serve it.
-If the command is interrupted, run it again at once: up to 256 accounts are offline until then.`,
+If the command is interrupted, run it again at once: up to 1,024 accounts are offline until then.`,
 		Example: "  hypermesh group adopt --from-url https://old.example.org --from-token \"$OLD_ADMIN_TOKEN\"   # on a machine of the group",
 		Args:    cobra.NoArgs,
 	}
