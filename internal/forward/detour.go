@@ -21,12 +21,14 @@ func (f *Forwarder) detourUnacknowledged(now clock.Instant, peer link.Peer, down
 	var packets []requestPacket
 	for position, frame := range f.links.Unacknowledged(peer) {
 		kind, body := splitFrame(frame)
-		if kind != kindRequest || position <= f.getPeerState(peer).detouredThrough {
+		isRepeated := position <= f.getPeerState(peer).detouredThrough
+		if kind != kindRequest || isRepeated && !down {
 			continue
 		}
-		f.getPeerState(peer).detouredThrough = position
+		f.getPeerState(peer).detouredThrough = max(position, f.getPeerState(peer).detouredThrough)
 		var packet requestPacket
-		if packet.decode(slices.Clone(body)) == nil {
+		// The origin of a request that was reported as queued waits for the link, so it must learn that the link is gone.
+		if packet.decode(slices.Clone(body)) == nil && (!isRepeated || packet.isAtLastHop()) {
 			packet.path = packet.path.withoutLast()
 			packets = append(packets, packet)
 		}
@@ -41,8 +43,12 @@ func (f *Forwarder) detourUnacknowledged(now clock.Instant, peer link.Peer, down
 	}
 }
 
+func (p *requestPacket) isAtLastHop() bool {
+	return p.progress.Bound == 0 && p.service != ServiceLookup
+}
+
 func (f *Forwarder) detourRequest(now clock.Instant, held *epoch.Epoch, peer link.Peer, down bool, packet *requestPacket) {
-	lastHop := packet.progress.Bound == 0 && packet.service != ServiceLookup
+	lastHop := packet.isAtLastHop()
 	switch {
 	case down && !f.links.Info(peer).Silent:
 		// The peer restarted or closed the link, so it may well be reachable through other relays.

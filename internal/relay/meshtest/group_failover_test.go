@@ -278,3 +278,32 @@ func TestAccountsOfAllShardsOfAGroupSurviveFailovers(t *testing.T) {
 		relaytest.ExpectRefusal(relaytest.GetError(member.Home.RunCommand("rebalance")), client.CodeConflict)
 	})
 }
+
+func TestMessagesOnTheLinkToAFailedLeaderArriveSoonAfterTheTakeover(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, member, outsider := startGroup(mesh)
+		var recipients []*relaytest.Account
+		for index := range 12 {
+			recipients = append(recipients, member.Home.CreateAccount(fmt.Sprint("recipient", index)))
+		}
+		mesh.PublishEpoch()
+		for _, r := range mesh.Relays {
+			r.SetRoundTrip(80 * time.Millisecond)
+		}
+		time.Sleep(time.Minute)
+		leader, _ := group.WaitForRedundancy()
+		leader.Kill()
+		failedAt := time.Now()
+		var saved []client.Saved
+		for _, recipient := range recipients {
+			saved = append(saved, outsider.Send(recipient, "during"))
+		}
+		time.Sleep(time.Until(failedAt.Add(2800 * time.Millisecond)))
+		pending := slices.DeleteFunc(saved, func(message client.Saved) bool {
+			return outsider.GetMessageStatus(message.ID).State == client.StateDelivered
+		})
+		if len(pending) > 3 { // those that leave during the takeover can wait for a second timeout
+			t.Errorf("%d messages are not delivered 2.8s after the kill, expected at most 3", len(pending))
+		}
+	})
+}
