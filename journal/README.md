@@ -121,6 +121,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Failovers wait for a confirmation, without a timeout](confirmed-failovers.md)
 - [Splitting the owner of a log](replica-packages.md)
 - [A shard's log on Raft, with disks that can be rolled back](group-log.md)
+- [One relay on several machines](groups.md)
 - [How a client leaves a group's failed machine](client-failover.md)
 - [The TypeScript client, and the console on top of it](typescript-client.md)
 

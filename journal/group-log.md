@@ -66,17 +66,9 @@ A crash costs 0.61 s at 2 ms, as in the earlier experiment. At 80 ms it is 1.07 
 held vote request. A commit costs about 45 µs of CPU over three members, with 288 allocations (the allocator is 27% of the profile), and a record about 3.5 µs. So batching decides the cost. One
 shard at 2,000 commits a second, the most that the 0.5 ms interval allows under load, would use 0.09 cores over three machines besides its records.
 
-## What wiring it in needs
+## What remains
 
-1. **A link** that authenticates members by ID, multiplexes shards, carries 62 KiB frames, and has a mutex of its own so that a busy engine delays no heartbeat. A `Member`
-   and its `Log` are not safe for concurrent use, so that needs a lock around `Log`.
-2. **A driver** like `engineHost` in the tests: open a new `Log` and engine when `Err` is set, call `ReplayRecords` while following, `Recover` once `IsLeading`, and
-   `HandleLogProgress` when `Committed` moves. Reopen when `GetRetainedBytes` is large, one follower at a time, with `SetDraining` while it replays. Refuse with
-   `Status.Outage`, and hold requests while the state is `transferring`, in which `HasRoom` is false.
-3. **Ages.** `Recover` must subtract the time spent following, or idempotency keys expire early and repeated sends are duplicated. The engine test follows for seconds, so it does
-   not show this. Deadlines must be replicated as remaining time.
-4. **Reads, duplicates and repeated keys** must wait for `StartBarrier`. The engine does not call it yet.
-5. **A `MarkStore`** in `/dev/shm`, a key for the file, and IDs from `Configuration.LastID`, all outside the data directory. `CreateGroup` only on the operator's command.
-6. **Cold reads.** Catch-up reads the leader's file synchronously, at most a window at a time. It should prefetch with `FindBatchLoad`.
-7. **Space.** The budget is one figure, the room at a majority. It has one test with full disks, and has not met the engine's quotas or `replica`'s full-disk scenarios.
-8. Counters, problem codes, groups in `internal/sim` with a deposed leader's late packets, and runs on real disks.
+[The relay on top of it](groups.md) has the driver, the links and the rules for ages, deadlines and reads. Two things are open:
+
+- **Cold reads.** Catch-up reads the leader's file synchronously, at most a window at a time. It should prefetch with `FindBatchLoad`. A start reads the whole file.
+- **Space.** The budget is one figure, the room at a majority. It has one test with full disks, and has not met the engine's quotas or `replica`'s full-disk scenarios.

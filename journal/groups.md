@@ -1,0 +1,73 @@
+# One relay on several machines
+
+**Problem.** [The group's log](group-log.md) existed, and no relay used it. A group had to serve through the loss of any machine, with the engine, the API and the
+account commands of a single relay and no second copy of any. [The design page](../docs/design/groups.md) has the result.
+
+## What runs on a follower
+
+| Option | Why not |
+|---|---|
+| A silent follower, which has only the log | It has no epochs. A new leader would first download and embed one, and cannot tell whether it reaches the mesh. |
+| One node whose log is swapped at an election | Every protocol would need a reset, and the engine may hold records that are never committed. |
+| **An ordinary relay without accounts (the host), a member for each log, and a term that is built and discarded** | Chosen. A demotion has no code: the term is closed, and the next replays the log. The cost is that a deposed leader cannot lead again until that replay ends. |
+
+The same rule made `create` and `join` requests to a running relay, which then restarts. An offline command would leave a marker on the disk, and an image of that
+disk would create a second group with the same key.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Deadlines | Expiries on a monotonic clock of the group, which followers read from the leader. The engine sees it as a boot that never ends, so no record changed. | The remaining time in each record: it needs a record for every tick of every pending message, or loses the time between two. |
+| Ages of idempotency keys | The log's ticks alone, however long a machine has followed | Counting the follower's own time as well ages them twice, and a repeated send is duplicated. |
+| What a deposed leader may say | Reads, denials and every reply to a peer wait for a read barrier. | A barrier only for duplicates: "unknown account" and "barred" can be contradicted too. A lease needs bounded clock drift. |
+| A repeated idempotency key | No barrier. Its response states only what is committed, which no successor can contradict. | |
+| A sole voter | It does not serve. | It would confirm what one disk has, and a single relay does not. |
+| Accounts | Only in the log, behind the `Store` interface of the file | A file on each machine is a second authority, and must be reconciled at every election. The cost: a backup has no accounts. |
+| Replicas for other relays | The host stores them, and the term withholds the feature. | The term's disk changes at each election, which its owners would see as a lost copy. |
+| Links between machines | TLS over TCP, with a mutex for each member | The mesh's links run under the engine's mutex, so a compaction would cause an election. |
+
+## Many shards
+
+| Option | Assessment |
+|---|---|
+| One log for all shards | One election, but one mutex and one stream of commits for 16 cores, and no way to spread them later |
+| Leaders on different machines | The only one that grows past a machine. Each stream must be split by account and merged again, and a token without an account must be asked of every leader before a 401. That is a second API router. |
+| **A log for each shard, all led by one machine** | Chosen as the step between them. The first shard's election decides, and the others drain towards it. |
+
+An account's shard is a hash of its ID, so a later router needs no table. Three machines therefore carry what one can, and six no more.
+
+## Adoption
+
+`group adopt` is a client of export, import and discard, with 1,024 accounts in transit. It has no state, because the source lists an account until the last step.
+Copying the relay's log was rejected: records refer to positions in it, its accounts are not placed by hash, and old backups would hold the group's key.
+The restriction had to enter the list of accounts, since an exported account does not answer for it and a repeated run would have lifted a suspension.
+
+| Accounts, with 80 ms to the source's replica | In transit | Deletions from the account store | Time |
+|---|---|---|---|
+| 18,000, on a busy machine | 256 | one at a time; batched | 59 s; 52 and 55 s |
+| | 1,024 | one at a time; batched | 80 s; 20 s |
+| 100,000, on 8 idle cores | 1,024 | batched | 69 s |
+
+An export and a discard each took about 400 ms, so the concurrency sets the rate. The last row extrapolates to 7 minutes for 600,000 idle accounts.
+
+Not built: the old relay does not forward requests for accounts that have moved, and push subscriptions and exact deadlines stay behind as in any move.
+
+## What the tests found
+
+- After a change of the voters, the outgoing ones shared one campaign slot and split every vote, for ever (seed 105 of the log's random faults). Each now has its own.
+- A machine that was elected with an outdated epoch took 3.5 s to serve. A machine now avoids leading unless its host is current, and the term takes the epoch state from memory.
+- Messages that were sent to the leader as it failed took 3.5 to 5 s. Its silent link had reported them as queued, which replaces the first retry, and the end of the link
+  skipped the requests that it had already handled. They now fail with it, and most arrive after 2 s. About one in fifty still waits for a second timeout; I did not find why.
+- Three of the first 500 simulator seeds failed because the generator combined a rollback with a second lost disk, which the fault model excludes.
+
+## Figures
+
+Real processes on 8 cores of a shared machine: 40,000 accounts on 12 relays, half of them on one group, 4,000 messages a second for a minute, 80 ms between
+relays and 2 ms within the group. The leader is killed at 10 s, paused at 28 s and wiped at 44 s. Every run delivered all 240,000 messages once and in order.
+
+| Shards | Until a send is saved, s: kill, pause, wipe | Within 1 s | Slowest, s |
+|---|---|---|---|
+| 1 | 0.86, 1.09, 0.80 | 98.6% | 4.3 |
+| 1, with warm links | 0.81, 1.10, 0.81 | 98.6% | 4.2 |
+| 4, with warm links | 0.81, 1.39, 0.79 | 98.5% | 4.3 |
