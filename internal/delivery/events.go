@@ -105,8 +105,10 @@ func (r *eventReader) ReadEvents(session message.Session, after message.Cursor, 
 	}
 	if after.IsRelative() {
 		after = r.formatCursor(owner, cursor)
+	} else if len(page.Events) == firstIndex {
+		return after, nil
 	}
-	return after, nil
+	return message.Cursor(strings.Clone(string(after))), nil // a stream keeps it, and would keep its block of the arena
 }
 
 // HasFailureAfter implements message.Service.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"strings"
 	"time"
 
@@ -18,16 +19,22 @@ const (
 	busyDelay  = time.Second
 	quietDelay = 10 * time.Second
 
+	// A busy relay's heap may grow by at most baseHeadroomBytes and an eighth of its live size. See journal/aging.md.
+	baseHeadroomBytes = 768 << 20
+	percentStep       = 5
+
 	// heapProfileRate is the bytes allocated for each sample of the heap profile. At Go's default of 512 KiB,
 	// the profile's hash table becomes 1.4 MiB of resident memory.
 	heapProfileRate = 8 << 20
 )
 
 // collectorTuner sets GOGC by load. A quiet relay allocates so little that frequent collections
-// cost nothing, while the default lets its heap reach twice the live size. The zero value does nothing.
+// cost nothing, while the default lets its heap reach twice the live size. Nor does a large one need that much, because
+// half of its heap is tables without pointers. The zero value does nothing.
 type collectorTuner struct {
 	percent         int
 	busyAt, quietAt clock.Instant // when it last was busy, and when a sample last was below busyCores
+	applied         int           // percent, after limitPercent
 	wasBatching     bool          // in the previous sample
 }
 
@@ -43,7 +50,7 @@ func newCollectorTuner() collectorTuner {
 	if os.Getenv("GOGC") != "" {
 		return collectorTuner{}
 	}
-	return collectorTuner{percent: busyGCPercent, busyAt: startInstant, quietAt: startInstant}
+	return collectorTuner{percent: busyGCPercent, applied: busyGCPercent, busyAt: startInstant, quietAt: startInstant}
 }
 
 // updatePercent takes the number of cores used since the last call, and reports whether percent
@@ -64,10 +71,25 @@ func (t *collectorTuner) updatePercent(now clock.Instant, cores float64, isBatch
 	return t.percent != previous
 }
 
-// applyPercent also returns the memory of a busy period that has ended to the operating system.
-func (t *collectorTuner) applyPercent() {
-	debug.SetGCPercent(t.percent)
-	if t.percent == quietGCPercent {
+// limitPercent returns the GOGC for a heap of liveBytes.
+func limitPercent(percent int, liveBytes uint64) int {
+	limit := 100 * (baseHeadroomBytes + liveBytes/8) / max(liveBytes, 1)
+	return max(quietGCPercent, int(min(uint64(percent), limit/percentStep*percentStep)))
+}
+
+// applyPercent follows updatePercent. It also returns the memory of a busy period that has ended to the operating system.
+func (t *collectorTuner) applyPercent(hasChanged bool) {
+	percent := t.percent
+	if percent == busyGCPercent {
+		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(samples)
+		percent = limitPercent(percent, samples[0].Value.Uint64())
+	}
+	if percent != t.applied {
+		t.applied = percent
+		debug.SetGCPercent(percent)
+	}
+	if hasChanged && t.percent == quietGCPercent {
 		go debug.FreeOSMemory()
 	}
 }
