@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -49,9 +50,12 @@ type accountData struct {
 	blocked      []identity.AccountID                        // sorted
 	blockedIn    map[identity.AccountID]protocol.Incarnation // may be nil
 	settings     *accountSettings                            // may be nil
-	gaps         dedup.Gaps
+	rare         *rareData                                   // may be nil
+}
 
-	// These outlast record.KindPurge.
+// rareData is what only moves, losses and new lineages set. It is nearly half of an account's data. Most of it outlasts record.KindPurge.
+type rareData struct {
+	gaps                   dedup.Gaps
 	moveState              record.MoveState
 	mergedStamps           []protocol.Sequence // sorted
 	departures             []record.Departure
@@ -60,8 +64,22 @@ type accountData struct {
 	pendingQuarantineCount int
 }
 
-// noData is shared, and never written.
-var noData accountData
+// These are shared, and never written.
+var (
+	noData     accountData
+	noRareData rareData
+)
+
+// readRare returns the rare data, which must not be written.
+func (d *accountData) readRare() *rareData { return cmp.Or(d.rare, &noRareData) }
+
+// getRare returns the rare data for a write.
+func (d *accountData) getRare() *rareData {
+	if d.rare == nil {
+		d.rare = &rareData{}
+	}
+	return d.rare
+}
 
 // getData returns the data for a write.
 func (a *Account) getData() *accountData {
@@ -102,13 +120,13 @@ func (a *Account) HasLoggedCredentials() bool { return a.hasLoggedCredentials }
 func (a *Account) Handle() string { return a.handle }
 
 // Departures returns the earlier lineages that have ended on this relay.
-func (a *Account) Departures() []record.Departure { return a.data.departures }
+func (a *Account) Departures() []record.Departure { return a.data.readRare().departures }
 
 // MoveState returns what decides between conflicting homes and histories of the account.
-func (a *Account) MoveState() record.MoveState { return a.data.moveState }
+func (a *Account) MoveState() record.MoveState { return a.data.readRare().moveState }
 
 // Gaps returns the gaps that the account has brought from other homes. See also State.GetGaps.
-func (a *Account) Gaps() dedup.Gaps { return a.data.gaps }
+func (a *Account) Gaps() dedup.Gaps { return a.data.readRare().gaps }
 
 // Usage returns what the account stores.
 func (a *Account) Usage() quota.Usage { return a.data.usage }
@@ -142,7 +160,7 @@ func (a *Account) HasLeft(lineage identity.Lineage, moveCounter uint32) bool {
 	if lineage == a.home.Lineage {
 		return a.home.Phase == record.PhaseDiscarded && moveCounter <= a.home.MoveCounter
 	}
-	return slices.ContainsFunc(a.data.departures, func(departure record.Departure) bool {
+	return slices.ContainsFunc(a.data.readRare().departures, func(departure record.Departure) bool {
 		return departure.Lineage == lineage && moveCounter <= departure.MoveCounter
 	})
 }
@@ -164,13 +182,13 @@ func (s *State) applyHome(owner *Account, applied *record.Record) {
 	if owner.home = applied.Home; !owner.home.HasDestination() {
 		owner.home.Destination = 0 // as its encoding does
 	}
-	if owner.home.Lineage != previous.Lineage && owner.HasData() {
-		owner.data.gaps.ResetLineage()
+	if owner.home.Lineage != previous.Lineage && owner.data.rare != nil {
+		owner.data.rare.gaps.ResetLineage()
 	}
 	if credentials := applied.Credentials; credentials != nil {
 		owner.hasLoggedCredentials, owner.handle = true, credentials.Handle
-		if owner.HasData() || len(credentials.Departures) > 0 {
-			owner.getData().departures = slices.Clone(credentials.Departures)
+		if owner.data.rare != nil || len(credentials.Departures) > 0 {
+			owner.getData().getRare().departures = slices.Clone(credentials.Departures)
 		}
 		s.setCredentials(owner, credentials.Keys, credentials.InitialTokens)
 	}
@@ -211,5 +229,7 @@ func (s *State) purgeAccount(owner *Account) {
 	s.charge(owner, quota.ClassRetained, -int64(len(data.blocked))*SettingSize)
 	data.mailbox, data.tokens, data.checkedToken = mailbox.Mailbox{}, nil, message.TokenHash{}
 	data.blocked, data.blockedIn, data.settings = nil, nil, nil
-	data.gaps.ResetLineage()
+	if data.rare != nil {
+		data.rare.gaps.ResetLineage()
+	}
 }

@@ -145,17 +145,17 @@ func (s *State) applySetting(owner *Account, setting *record.Record, position st
 	case record.KindPurge:
 		s.purgeAccount(owner)
 	case record.KindGaps:
-		data.gaps.ApplyUpdate(setting.Gaps)
+		data.getRare().gaps.ApplyUpdate(setting.Gaps)
 	case record.KindMoveState:
-		data.moveState = setting.MoveState
+		data.getRare().moveState = setting.MoveState
 	case record.KindPendingTransfer:
-		data.getTransfers().applyRecord(setting.PendingTransfer)
+		data.getRare().getTransfers().applyRecord(setting.PendingTransfer)
 	case record.KindTransferKey:
-		data.getTransfers().addKey(setting.TransferKey)
+		data.getRare().getTransfers().addKey(setting.TransferKey)
 	case record.KindQuarantine:
-		data.setQuarantineEntry(setting.Quarantine)
+		data.getRare().setQuarantineEntry(setting.Quarantine)
 	case record.KindMergedStamps:
-		data.addMergedStamps(setting.MergedStamps)
+		data.getRare().addMergedStamps(setting.MergedStamps)
 	}
 	s.updateSubsets(owner)
 }

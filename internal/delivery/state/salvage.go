@@ -13,15 +13,15 @@ import (
 // This file holds what an account keeps after a data loss or a conflict of homes. All of it outlasts record.KindPurge.
 
 // MergedStamps returns the stamps of the messages that a late tail must not add, in order.
-func (a *Account) MergedStamps() []protocol.Sequence { return a.data.mergedStamps }
+func (a *Account) MergedStamps() []protocol.Sequence { return a.data.readRare().mergedStamps }
 
 // IsMerged reports whether stamp is in MergedStamps.
 func (a *Account) IsMerged(stamp protocol.Sequence) bool {
-	_, found := slices.BinarySearchFunc(a.data.mergedStamps, stamp, protocol.Sequence.Compare)
+	_, found := slices.BinarySearchFunc(a.data.readRare().mergedStamps, stamp, protocol.Sequence.Compare)
 	return found
 }
 
-func (d *accountData) addMergedStamps(stamps []protocol.Sequence) {
+func (d *rareData) addMergedStamps(stamps []protocol.Sequence) {
 	for _, stamp := range stamps {
 		if index, found := slices.BinarySearchFunc(d.mergedStamps, stamp, protocol.Sequence.Compare); !found {
 			d.mergedStamps = slices.Insert(d.mergedStamps, index, stamp)
@@ -46,14 +46,16 @@ type pendingTransfers struct {
 // noTransfers is shared, and never written.
 var noTransfers pendingTransfers
 
-func (d *accountData) getTransfers() *pendingTransfers {
+func (d *rareData) getTransfers() *pendingTransfers {
 	if d.transfers == nil {
 		d.transfers = &pendingTransfers{contents: map[string]bool{}}
 	}
 	return d.transfers
 }
 
-func (a *Account) readTransfers() *pendingTransfers { return cmp.Or(a.data.transfers, &noTransfers) }
+func (a *Account) readTransfers() *pendingTransfers {
+	return cmp.Or(a.data.readRare().transfers, &noTransfers)
+}
 
 // PendingTransfers returns the account's pending transfers, by Index.
 func (a *Account) PendingTransfers() []PendingTransfer { return a.readTransfers().records }
@@ -119,27 +121,27 @@ func FindQuarantineSubject(late *record.Record, origin record.Origin) Quarantine
 
 // FindQuarantineEntry returns the account's entry for subject. Its Record can be decoded.
 func (a *Account) FindQuarantineEntry(subject QuarantineSubject) (entry record.Quarantine, found bool) {
-	entry, found = a.data.quarantined[subject]
+	entry, found = a.data.readRare().quarantined[subject]
 	return entry, found
 }
 
 // QuarantineEntries yields the account's entries in the order of their subjects.
 func (a *Account) QuarantineEntries(yield func(record.Quarantine) bool) {
-	if len(a.data.quarantined) == 0 {
+	if len(a.data.readRare().quarantined) == 0 {
 		return
 	}
-	for _, subject := range slices.Sorted(maps.Keys(a.data.quarantined)) {
-		if !yield(a.data.quarantined[subject]) {
+	for _, subject := range slices.Sorted(maps.Keys(a.data.readRare().quarantined)) {
+		if !yield(a.data.readRare().quarantined[subject]) {
 			return
 		}
 	}
 }
 
 // HasPendingQuarantine reports whether the operator has yet to decide on one of QuarantineEntries.
-func (a *Account) HasPendingQuarantine() bool { return a.data.pendingQuarantineCount > 0 }
+func (a *Account) HasPendingQuarantine() bool { return a.data.readRare().pendingQuarantineCount > 0 }
 
 // setQuarantineEntry skips an entry that this version cannot decode, and so could not apply.
-func (d *accountData) setQuarantineEntry(entry record.Quarantine) {
+func (d *rareData) setQuarantineEntry(entry record.Quarantine) {
 	var late record.Record
 	if late.Decode(entry.Record) != nil {
 		return

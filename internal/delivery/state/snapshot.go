@@ -72,7 +72,7 @@ func (a *Account) NewHomeRecord() *record.Record { return a.fillHomeRecord(&reco
 func (a *Account) fillHomeRecord(home *record.Record) *record.Record {
 	*home = record.Record{Kind: record.KindHome, Account: a.id, Home: a.home, Freed: a.data.mailbox.Freed()}
 	if a.hasLoggedCredentials {
-		home.Credentials = &record.Credentials{Keys: a.keys, InitialTokens: a.initialTokens, Handle: a.handle, Departures: a.data.departures}
+		home.Credentials = &record.Credentials{Keys: a.keys, InitialTokens: a.initialTokens, Handle: a.handle, Departures: a.data.readRare().departures}
 	}
 	return home
 }
@@ -82,11 +82,11 @@ func (a *Account) fillHomeRecord(home *record.Record) *record.Record {
 func (a *Account) EmitSettings(scratch *record.Record, emit Emit) {
 	data := a.data
 	emit(a.fillHomeRecord(scratch))
-	if data.gaps != (dedup.Gaps{}) {
-		emit(&record.Record{Kind: record.KindGaps, Account: a.id, Gaps: data.gaps})
+	if data.readRare().gaps != (dedup.Gaps{}) {
+		emit(&record.Record{Kind: record.KindGaps, Account: a.id, Gaps: data.readRare().gaps})
 	}
-	if data.moveState != (record.MoveState{}) {
-		emit(&record.Record{Kind: record.KindMoveState, Account: a.id, MoveState: data.moveState})
+	if data.readRare().moveState != (record.MoveState{}) {
+		emit(&record.Record{Kind: record.KindMoveState, Account: a.id, MoveState: data.readRare().moveState})
 	}
 	for _, key := range a.TransferKeys() {
 		emit(&record.Record{Kind: record.KindTransferKey, Account: a.id, TransferKey: key})
@@ -161,7 +161,7 @@ func (a *Account) emitClientSettings(tokens []record.Token, blockedIn map[identi
 		*scratch = record.Record{Kind: record.KindBlock, Account: a.id, Peer: peer, Blocked: true, BlockedIn: blockedIn[peer]}
 		emit(scratch)
 	}
-	for stamps := range slices.Chunk(a.data.mergedStamps, record.MaxAccepted) {
+	for stamps := range slices.Chunk(a.data.readRare().mergedStamps, record.MaxAccepted) {
 		emit(&record.Record{Kind: record.KindMergedStamps, Account: a.id, MergedStamps: stamps})
 	}
 }
@@ -169,9 +169,9 @@ func (a *Account) emitClientSettings(tokens []record.Token, blockedIn map[identi
 // EstimateSettingsBytes estimates the size in the log of what EmitSettings emits.
 func (a *Account) EstimateSettingsBytes() int64 {
 	data, transfers := a.data, a.readTransfers()
-	recordCount := 2 + len(a.keys) + len(data.tokens) + len(data.blocked) + len(transfers.records) + len(transfers.keys) + len(data.quarantined)
-	size := int64(recordCount)*SettingSize + int64(len(data.mergedStamps))*AcceptedSize + transfers.byteCount
-	for _, entry := range data.quarantined {
+	recordCount := 2 + len(a.keys) + len(data.tokens) + len(data.blocked) + len(transfers.records) + len(transfers.keys) + len(data.readRare().quarantined)
+	size := int64(recordCount)*SettingSize + int64(len(data.readRare().mergedStamps))*AcceptedSize + transfers.byteCount
+	for _, entry := range data.readRare().quarantined {
 		size += int64(len(entry.Record))
 	}
 	if data.settings != nil {

@@ -117,7 +117,7 @@ func (s *State) NotifiedGeneration() uint64 { return s.notifiedGeneration }
 
 // GetGaps returns the gaps in what the relay remembers of the messages to recipient.
 func (s *State) GetGaps(recipient *Account) dedup.Gaps {
-	gaps := recipient.data.gaps
+	gaps := recipient.data.readRare().gaps
 	gaps.Merge(s.pairs.Gaps)
 	return gaps
 }

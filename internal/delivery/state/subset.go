@@ -41,7 +41,7 @@ func (s *State) updateSubsets(owner *Account) {
 		SubsetInactive:     owner.home.Phase != record.PhaseActive,
 		SubsetSuperseded:   owner.home.Phase == record.PhaseSuperseded,
 		SubsetRateLimited:  owner.Policy().MessagesPerHour > 0,
-		SubsetOpenGaps:     data.gaps.IsOpen,
+		SubsetOpenGaps:     data.readRare().gaps.IsOpen,
 		SubsetTransferring: owner.CountPendingTransfers() > 0,
 		SubsetQuarantined:  owner.HasPendingQuarantine(),
 	} {
