@@ -84,9 +84,7 @@ split into a message, a delivery and an attempt.
 
 ## Limits
 
-- `State` hands out its `dedup.Table`, `history.History` and mailboxes, whose mutators the compiler does not protect. The oracle checks pairs and mailboxes.
-- A follower holds the history twice where its chunks do not align with its leader's and the leader evicts them: 47,520 entries in a test that allows a
-  restart 30,000. They count against the senders' shares until they expire. It also does not evict the chunks that it has built from receipts.
+- `State` handed out three writable tables, and a follower could hold the history twice. Both [have since ended](aging.md#checkpoints): it now hands out views.
 - A promotion visits every pending and failed message, and the accounts of `AddAccount`. `TakeOutdatedAccounts` visits all accounts once, so a group,
   which has no keys directory, should not call it. Wake-ups are rescanned in the background.
 - A follower that falls behind a trim gets `ErrReplayOvertaken`, and a new one must replay the log.
