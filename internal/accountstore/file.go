@@ -16,7 +16,7 @@ import (
 func Write(directory config.Directory, records []Record) error {
 	return atomicfile.Write(directory.Resolve(config.AccountsFile), 0o600, func(file *os.File) error {
 		writer := bufio.NewWriterSize(file, 64<<10)
-		_, _ = writer.WriteString(magic) // Flush reports the first error
+		_, _ = writer.WriteString(magicVersion1) // Flush reports the first error
 		var payload []byte
 		for index := range records {
 			payload = records[index].appendPayload(payload[:0])
