@@ -83,6 +83,9 @@ func TestPromisesHoldUnderRandomFaultsWithTentativeMessages(t *testing.T) {
 				if w.relays[2].isGroup = seed%4 == 1; seed%2 == 0 {
 					w.hasFollowers = true
 				}
+				if seed%3 == 2 {
+					setAgedLimits(&w.limits)
+				}
 				w.enableTentativeMessages()
 			})
 		})

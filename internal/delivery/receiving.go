@@ -53,6 +53,10 @@ func (h receiverHost) RequestLoad(load func(), done func(now clock.Instant)) {
 	h.engine.Loader.RequestLoad(load, done)
 }
 
+func (h receiverHost) ReadEvent(position store.Position) (*record.Event, error) {
+	return h.engine.events.ReadEvent(position)
+}
+
 func (h receiverHost) GetUrgentEnd() store.Position { return h.engine.events.Commits.UrgentEnd }
 
 func (h receiverHost) IsMailboxFull(recipient *state.Account, pair *dedup.Pair, size int) bool {

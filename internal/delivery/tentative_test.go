@@ -113,6 +113,19 @@ func TestRetryFollowsALostConfirmation(t *testing.T) {
 	expectEqual(t, "duplicates", recipient.home.getCount("packets_rejected.duplicate"), 0)
 }
 
+func TestLateConfirmationSavesTheRetry(t *testing.T) {
+	w, sender, recipient, _ := newDistantRelays(t)
+	w.captureRequests, w.dropRequest = true, func(forward.Request) bool { return len(w.requests) > 2 }
+	bodies := sender.sendNumbered(recipient, "m", 2)
+	w.runFor(loggedAt + protocol.ConfirmationTimeout)
+	expectEqual(t, "discarded messages", recipient.home.getCount("tentative_discards"), 2)
+	for _, confirmation := range w.requests[2:] {
+		w.deliverRequest(confirmation)
+	}
+	w.runFor(time.Millisecond + commitDelay)
+	recipient.expectBodies(bodies...)
+}
+
 func TestCongestionAndLateCommitsStopTentativeMessages(t *testing.T) {
 	w, sender, recipient, _ := newDistantRelays(t)
 	sender.home.congestion = 2

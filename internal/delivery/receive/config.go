@@ -78,6 +78,8 @@ type Host interface {
 	RestorePair(now clock.Instant, recipient *state.Account, sender identity.AccountID) error
 	// RequestLoad runs a result of Log.FindLoad on another goroutine, and then done as an input.
 	RequestLoad(load func(), done func(now clock.Instant))
+	// ReadEvent reads a recent record. The result is valid until the next call of the Host.
+	ReadEvent(position store.Position) (*record.Event, error)
 	// GetUrgentEnd returns the position at which all urgent records so far are committed.
 	GetUrgentEnd() store.Position
 	// IsMailboxFull reports whether the sender of pair has used up its share of the recipient's mailbox.

@@ -7,7 +7,6 @@ import (
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
@@ -30,7 +29,6 @@ type tentativeStage uint8
 const (
 	stageHeld     tentativeStage = iota
 	stageLogged                  // it hides the mailbox from its stamp on, until stageEnded
-	stageRevealed                // its token has arrived before that of its predecessor
 	stageResolved                // by a record that is not durable enough yet
 	stageDurable                 // an earlier one still hides the mailbox
 	stageEnded
@@ -40,7 +38,9 @@ type tentative struct {
 	from       Source           // only recipient and sender are set after a restart
 	attempt    protocol.Message // Content is set only in stageHeld
 	stage      tentativeStage
+	isRevealed bool // its token has arrived before that of its predecessor
 	isAccepted bool
+	isLate     bool // it is the held copy of one that has timed out
 	expiresAt  clock.Instant
 
 	stamp                   protocol.Sequence
@@ -76,6 +76,12 @@ func newTentativeSet() tentativeSet {
 		byToken: map[protocol.Token]*tentative{}, latestOfPair: map[dedup.Key]*tentative{},
 		byMailbox: map[*state.Account]mailboxQueue{}, pausedMailboxes: map[*state.Account]bool{},
 	}
+}
+
+func (s *tentativeSet) awaitToken(now clock.Instant, added *tentative) {
+	added.expiresAt, s.byToken[added.attempt.Token] = now.Add(protocol.ConfirmationTimeout), added
+	s.byExpiry.SetBaseCap(min(s.byExpiry.Cap(), retainedAnswerCount))
+	s.byExpiry.PushBack(added)
 }
 
 func (s *tentativeSet) addLogged(added *tentative) {
@@ -133,7 +139,7 @@ func (r *Receiver) receiveTentative(now clock.Instant, from *Source, attempt *pr
 		r.counters.duplicate.Increment()
 		return
 	}
-	added := &tentative{from: *from, attempt: *attempt, expiresAt: now.Add(protocol.ConfirmationTimeout)}
+	added := &tentative{from: *from, attempt: *attempt}
 	switch pair := r.openPair(now, from); {
 	case pair != nil && r.shouldLog(now, from, pair, attempt) && r.recordKeyRetention(now, pair, attempt.KeyRetention) && r.isPlainArrival(now, from, pair, &added.attempt):
 		event := r.describeArrival(from, &added.attempt)
@@ -141,19 +147,25 @@ func (r *Receiver) receiveTentative(now clock.Instant, from *Source, attempt *pr
 		r.host.AppendMessage(now, from.recipient, event)
 		added.attempt.Content, added.stamp, added.committedEnd = nil, event.Stamp, r.host.GetUrgentEnd()
 		set.addLogged(added)
+		set.awaitToken(now, added)
 		r.counters.tentativeLogged.Increment()
-	case admission.ExceedsShare(0, set.heldBytes, r.limits.EarlyBytes):
+	case r.holdTentative(now, added):
+		r.counters.tentativeHeld.Increment()
+	default:
 		r.answerTentative(now, added, protocol.VerdictDiscarded)
 		r.counters.earlyFull.Increment()
-		return
-	default:
-		added.attempt.Content = slices.Clone(attempt.Content)
-		set.heldBytes += state.ComputeCharge(len(attempt.Content))
-		r.counters.tentativeHeld.Increment()
 	}
-	set.byToken[attempt.Token] = added
-	set.byExpiry.SetBaseCap(min(set.byExpiry.Cap(), retainedAnswerCount))
-	set.byExpiry.PushBack(added)
+}
+
+// holdTentative keeps added with a copy of its content, if there is space.
+func (r *Receiver) holdTentative(now clock.Instant, added *tentative) (isHeld bool) {
+	if r.tentatives.heldBytes >= r.limits.EarlyBytes {
+		return false
+	}
+	added.attempt.Content = slices.Clone(added.attempt.Content)
+	r.tentatives.heldBytes += state.ComputeCharge(len(added.attempt.Content))
+	r.tentatives.awaitToken(now, added)
+	return true
 }
 
 // shouldLog reports whether logging gains more than it costs. The message gains up to this relay's commit, and hides
@@ -185,12 +197,12 @@ func (r *Receiver) receiveConfirmation(now clock.Instant, token protocol.Token) 
 			r.ReceiveMessage(now, &confirmed.from, &confirmed.attempt)
 		}
 	case confirmed.previous != nil:
-		confirmed.stage = stageRevealed
+		confirmed.isRevealed = true
 	case r.refusesSender(&confirmed.from): // since the message was logged
 		r.discardLogged(now, confirmed.getPairKey())
 	default:
 		pair := r.confirmLogged(now, confirmed)
-		for next := confirmed.next; next != nil && next.stage == stageRevealed; next = next.next {
+		for next := confirmed.next; next != nil && next.isRevealed; next = next.next {
 			r.confirmLogged(now, next)
 		}
 		r.drainEarly(now, pair)
@@ -246,18 +258,39 @@ func (r *Receiver) DiscardTentativeMessages(now clock.Instant, recipient *state.
 	}
 }
 
-// ExpireTentativeMessages discards those whose confirmations are late. Until such a pair's next accepted message, its
-// tentative ones are only held.
+// ExpireTentativeMessages discards those whose confirmations are late. A link may still be retransmitting one, so a copy
+// of each is held for a second timeout, which delays no other event.
 func (r *Receiver) ExpireTentativeMessages(now clock.Instant) {
 	for r.GetDeadline() <= now {
-		expired := r.tentatives.byExpiry.Front()
-		if expired.stage == stageHeld {
+		switch expired := r.tentatives.byExpiry.Front(); {
+		case expired.isLate:
+			r.tentatives.setResolved(expired)
+		case expired.stage == stageHeld:
 			r.discardTentative(now, expired)
-			continue
+			r.holdTentative(now, &tentative{from: expired.from, attempt: expired.attempt, isLate: true})
+		default:
+			r.expireLogged(now, expired)
 		}
-		r.state.Pairs().FindPair(now, expired.getPairKey()).HasTimedOut = true
-		r.tentatives.pauseLogging(now, expired.from.recipient)
-		r.discardLogged(now, expired.getPairKey())
+	}
+}
+
+// expireLogged discards oldest and its pair's later messages. Until the pair's next accepted one, no more are logged.
+func (r *Receiver) expireLogged(now clock.Instant, oldest *tentative) {
+	r.state.Pairs().FindPair(now, oldest.getPairKey()).HasTimedOut = true
+	r.tentatives.pauseLogging(now, oldest.from.recipient)
+	var copies []*tentative
+	for logged := oldest; logged != nil; logged = logged.next {
+		entry, _ := logged.from.recipient.Mailbox().FindEntry(logged.stamp)
+		if event, err := r.host.ReadEvent(entry.Position); err == nil {
+			late := &tentative{from: logged.from, attempt: logged.attempt, isRevealed: logged.isRevealed, isLate: true}
+			late.attempt.Content, copies = slices.Clone(event.Content), append(copies, late)
+		}
+	}
+	r.discardLogged(now, oldest.getPairKey())
+	for _, late := range copies {
+		if r.holdTentative(now, late) && late.isRevealed {
+			r.receiveConfirmation(now, late.attempt.Token)
+		}
 	}
 }
 
