@@ -18,6 +18,10 @@ const (
 	waitingOverhead = 192
 )
 
+// maxRetryGrowth times a batch follows a sample that succeeded. Each sample waits for a turn at every shard, which takes
+// tens of milliseconds on a busy relay, and its accounts see no event until theirs.
+const maxRetryGrowth = 16
+
 // waitingSubscription owns its strings.
 type waitingSubscription struct {
 	subscribe    streamCommand
@@ -67,8 +71,8 @@ func (s *eventStream) deferCommand(command *streamCommand) bool {
 func (s *eventStream) retryUntilEmpty() {
 	for isEmpty := false; !isEmpty; {
 		isOpen := clock.Sleep(s.response.ctx, waitingRetryInterval)
-		for hasProgressed := isOpen; hasProgressed; {
-			hasProgressed = s.retrySample()
+		for sampleSize := s.getBatchSize(); isOpen && sampleSize > 0; {
+			sampleSize = maxRetryGrowth * min(s.retrySample(max(sampleSize, s.getBatchSize())), s.getBatchSize())
 		}
 		s.mutex.Lock()
 		isEmpty = !isOpen || len(s.waiting) == 0
@@ -82,15 +86,15 @@ func (s *eventStream) retryUntilEmpty() {
 	}
 }
 
-// retrySample repeats one batch of waiting subscriptions, and reports whether any has left the wait.
+// retrySample repeats sampleSize waiting subscriptions, and returns how many have left the wait.
 // Map iteration starts at random, so a recovering shard gets one batch for each interval and not all.
-func (s *eventStream) retrySample() (hasProgressed bool) {
+func (s *eventStream) retrySample(sampleSize int) (endedCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var commands []streamCommand
 	previousCount := len(s.waiting)
 	for account := range s.waiting {
-		if previousCount-len(s.waiting) >= s.getBatchSize() {
+		if previousCount-len(s.waiting) >= sampleSize {
 			break
 		}
 		entry := s.takeWaiting(account)
@@ -102,5 +106,8 @@ func (s *eventStream) retrySample() (hasProgressed bool) {
 		}
 	}
 	s.routeCommands(&commandBatch{commands: commands})
-	return s.applyCommands() == nil && len(s.waiting) < previousCount
+	if s.applyCommands() != nil {
+		return 0
+	}
+	return previousCount - len(s.waiting)
 }
