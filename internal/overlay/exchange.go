@@ -227,6 +227,7 @@ func (x *exchanger) handleList(peer *peerState, list accountList) {
 		current.nextReceivedRank = last + 1
 	}
 	x.progressAt = x.now
+	x.formerPeers.recordProgress(peer)
 	if !x.matcher.queueList(current, list) {
 		x.cancelExchange(peer) // lookups find those entries instead
 	}

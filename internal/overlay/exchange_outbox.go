@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// maxBulkBacklog keeps lists from delaying the messages on their link.
+	// maxBulkBacklog keeps lists from delaying the messages on their link. Those alone keep more in flight on
+	// a busy link, so one that answers takes minFramesPerPoll in any case: about 200 KB a second.
 	maxBulkBacklog   = 64 << 10
+	minFramesPerPoll = 2
 	bulkPollInterval = 20 * time.Millisecond
 )
 
@@ -23,7 +25,7 @@ type bulkOutbox struct {
 
 func (b *bulkOutbox) sendFrame(peer *peerState, message frame) {
 	if b.unsent[peer] == nil {
-		if b.transmitIfDrained(peer, message) {
+		if b.transmitFrame(peer, message, false) {
 			return
 		}
 		if b.unsent == nil {
@@ -35,8 +37,8 @@ func (b *bulkOutbox) sendFrame(peer *peerState, message frame) {
 	b.unsent[peer] = append(b.unsent[peer], message)
 }
 
-func (b *bulkOutbox) transmitIfDrained(peer *peerState, message frame) bool {
-	return peer.isClosed || b.links.Backlog(peer.handle) < maxBulkBacklog && b.announcer.sendFrame(peer, message)
+func (b *bulkOutbox) transmitFrame(peer *peerState, message frame, isDue bool) bool {
+	return peer.isClosed || (isDue && peer.silentSince == 0 || b.links.Backlog(peer.handle) < maxBulkBacklog) && b.announcer.sendFrame(peer, message)
 }
 
 func (b *bulkOutbox) advance() {
@@ -45,7 +47,7 @@ func (b *bulkOutbox) advance() {
 	}
 	b.blocked = slices.DeleteFunc(b.blocked, func(peer *peerState) bool {
 		frames := b.unsent[peer]
-		for len(frames) > 0 && b.hasBudget() && b.transmitIfDrained(peer, frames[0]) {
+		for count := 0; len(frames) > 0 && b.hasBudget() && b.transmitFrame(peer, frames[0], count < minFramesPerPoll); count++ {
 			frames = frames[1:]
 		}
 		b.unsent[peer] = frames

@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 // newMeshWithGaps returns a converged mesh in which a fifth of the accounts are hosted nowhere, and its largest relay.
@@ -98,6 +99,28 @@ func TestRingBecomesExactAfterARejoinWithAnOutdatedPeerList(t *testing.T) {
 				m.requireDelivery(m.active, m.listRunning())
 			})
 		}
+	}
+}
+
+// Other traffic keeps more bytes in flight on each link than maxBulkBacklog.
+func TestRelayRejoinsOverBusyLinks(t *testing.T) {
+	t.Parallel()
+	m, large := newMeshWithGaps(t, 4)
+	large.Kill()
+	large.Restart()
+	frame := append([]byte{byte(link.ProtocolConnection)}, make([]byte, 16<<10)...)
+	for deadline := m.Now().Add(3 * time.Second); !large.overlay.IsJoined(); m.RunFor(time.Millisecond) {
+		if m.Now() > deadline {
+			t.Fatal("the relay has not joined")
+		}
+		for peer := range large.Transport.Peers() {
+			for isSent := true; isSent && large.Transport.Backlog(peer) < maxBulkBacklog+len(frame); {
+				isSent = large.Transport.Send(large.Now(), peer, frame)
+			}
+		}
+	}
+	if count, expected := int(large.overlay.counters.exchanges.Value), len(large.formerPeers); count != expected {
+		t.Errorf("%d exchanges had ended when the relay joined, expected %d", count, expected)
 	}
 }
 
