@@ -69,7 +69,7 @@ and in every checkpoint. Now they stay in their runs, and only a message that ma
 The two changes were not measured apart. Of the 1,622 bytes, 965 are events and acknowledgements, 429 pages and their copies, and about 180 checkpoints and restored pairs.
 **The price is disk:** the log is twice as large as before. With half of it dead, the copies of pages would triple (calculated).
 
-Not built: accepting a message without reading its pair, if it is newer than the pair's run and has the same lineage and incarnation. It would save most restores, about 4% of
+Not built: accepting a message without reading its pair, if it is newer than the pair's run and has the same lineage and incarnation. It would save most restores, about 5% of
 the engine's CPU, and allow fewer pairs in memory. But a pair in memory would then be incomplete, and a cancellation could get a false "no" unless every path merged it first.
 
 ## Checkpoints
@@ -85,6 +85,22 @@ Opening verified every byte, so a summary now covers all but the last 16 to 32 M
 record, which are an authentication tag, so it is void for any other log. Opening fell to 0.04 s, whatever the size. Old damage now costs a second start.
 
 A replay was bound by about five dependent cache misses a record, so it prefetches 64 records at a time. That was not measured alone.
+
+## CPU
+
+**A message costs more than before, which was not the aim.** The engine before and after, at a tenth of the size with the limits scaled alike, for 70 minutes. Two seeds
+ran at the same time on four reserved cores. The later version also has the other changes of the engine since then.
+
+| In the last 10 minutes | Before | After |
+|---|---|---|
+| CPU a message, µs | 65, 65 | 73, 73 |
+| Appended bytes a message, which go to two replicas too | 1,739, 1,739 | 1,636, 1,649 |
+| Live heap, MiB | 211, 212 | 43, 43 |
+| Log, MiB | 308, 308 | 617, 618 |
+| Restart, s | 8.1, 8.1 | 0.4, 0.5 |
+
+In a profile, passes take 5%, archival 3%, the filter 3% and the restoring of pairs 5%, mostly in system calls. Since then, a trim behind a checkpoint skips the pairs, whose walk
+was over 2%. At the full size the old version's larger tables and collections should cost it more; that was not measured under equal conditions.
 
 ## Memory of a real relay
 

@@ -65,7 +65,8 @@ func (c *compactor) newPass(mark store.Position, isCheckpoint bool, done func(no
 	return p
 }
 
-// runItem restates one item if it depends on a record before the mark, or starts the next phase.
+// runItem restates one item if it depends on a record before the mark, or starts the next phase. No pair depends on one
+// before the latest checkpoint, so most trims of a large log skip their walk.
 func (p *pass) runItem(now clock.Instant) (isDone bool, err error) {
 	p.now = now
 	firstChunk, endChunk := p.State.History().GetChunkRange()
@@ -73,7 +74,7 @@ func (p *pass) runItem(now clock.Instant) (isDone bool, err error) {
 	case p.phase == phaseAccounts && p.index < uint64(len(p.State.Accounts())):
 		p.State.PrefetchSettings(int(p.index))
 		return false, p.restateAccount(p.GetAccount(int(p.index)))
-	case p.phase == phasePairs && p.index+1 < uint64(p.State.Pairs().SlotLimit()):
+	case p.phase == phasePairs && p.mark > p.checkpoints.replayStart && p.index+1 < uint64(p.State.Pairs().SlotLimit()):
 		p.State.PrefetchSlots(dedup.Slot(p.index + 1))
 		if pair := p.State.Pairs().At(dedup.Slot(p.index + 1)); pair.Slot != 0 && pair.Position() < p.mark {
 			p.State.RelocatePair(now, pair, p.Log.End(), &p.Buffers.Emitted, p.emit)
