@@ -172,8 +172,7 @@ func (r *Receiver) holdTentative(now clock.Instant, added *tentative) (isHeld bo
 // the mailbox's later events for as long as its sender's commit takes longer.
 func (r *Receiver) shouldLog(now clock.Instant, from *Source, pair *dedup.Pair, attempt *protocol.Message) bool {
 	isPaused := pair.HasTimedOut || now < r.tentatives.pauseEndsAt && r.tentatives.pausedMailboxes[from.recipient]
-	const logsTentativeMessages = false
-	return logsTentativeMessages && !isPaused && 2*r.localLog.GetPrimaryRoundTrip() > max(attempt.Lead, time.Millisecond) && r.load.HasSpareCapacity(now)
+	return !isPaused && 2*r.localLog.GetPrimaryRoundTrip() > max(attempt.Lead, time.Millisecond) && r.load.HasSpareCapacity(now)
 }
 
 // isPlainArrival reports whether decideMessage would simply accept attempt, once the pair's logged messages are confirmed.
