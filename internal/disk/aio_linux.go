@@ -28,7 +28,6 @@ const (
 type writeQueue struct {
 	hasStarted, isSynchronous bool
 	submitter                 *aio.Submitter // nil if the kernel has refused the queue, or it is closed
-	context                   aio.Context
 	eventFile                 *os.File
 	slots                     [aioSlotCount]pendingWrite // keeps each buffer alive until its write completes
 	requests                  [aioSlotCount]aio.Request
@@ -74,7 +73,6 @@ func (q *writeQueue) start(post Post) {
 		q.eventFile.Close()
 		return
 	}
-	q.context = context
 	go q.collectEvents(context, q.submitter, post)
 }
 
@@ -143,25 +141,6 @@ func (q *writeQueue) collectEvents(context aio.Context, submitter *aio.Submitter
 	}
 	context.Close()
 	q.eventFile.Close()
-}
-
-// awaitWrites completes the writes that finish within timeout, and reports whether there were any.
-func (q *writeQueue) awaitWrites(timeout time.Duration, readClock func() clock.Instant) (hasCompleted bool) {
-	var buffer [aioSlotCount]aio.Event
-	events := buffer[:0]
-	for index := range q.slots {
-		if q.slots[index].done != nil {
-			events = append(events, aio.Event{})
-		}
-	}
-	if q.submitter == nil || len(events) == 0 {
-		return false
-	}
-	events = q.context.AwaitEvents(events, timeout)
-	for _, event := range events {
-		q.completeWrite(readClock(), event)
-	}
-	return len(events) > 0
 }
 
 // completeRefusal gives up the queue on a file system that lacks RWF_NOWAIT. It writes inside io_submit, so

@@ -52,12 +52,6 @@ func (d *OS) Close() {
 	_ = d.names.awaitRemovals() // the file then remains, as after a crash
 }
 
-// AwaitWrites blocks its thread and processor until the writes in progress have finished, for at most timeout. It calls
-// their completions itself, so the caller must hold the mutex of Post. It reports whether it has called any.
-func (d *OS) AwaitWrites(timeout time.Duration, readClock func() clock.Instant) (hasCompleted bool) {
-	return d.queue.awaitWrites(timeout, readClock)
-}
-
 // List implements Directory.
 func (d *OS) List() ([]string, error) { return d.names.listRegularFiles(), nil }
 

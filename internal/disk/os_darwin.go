@@ -33,8 +33,6 @@ type writeQueue struct{}
 
 func (writeQueue) submit(pendingWrite) bool { return false }
 
-func (writeQueue) awaitWrites(time.Duration, func() clock.Instant) bool { return false }
-
 func (writeQueue) close() {}
 
 // adviseRead does nothing, because the kernel's read-ahead is on.

@@ -25,6 +25,7 @@ type Timer struct {
 
 	// Owned by the goroutine that calls expire.
 	isSuspending, wasInterrupted bool
+	runnable                     [1]metrics.Sample
 }
 
 // NewTimer returns a stopped timer that calls expire each time it runs out.
@@ -64,17 +65,17 @@ func (t *Timer) handleReadiness(descriptor uintptr) (done bool) {
 	t.isSuspending = t.expire()
 	if t.isSuspending {
 		runtime.Gosched()
-		t.wasInterrupted = !t.wasInterrupted && !HasRunnableGoroutines() && t.suspend(descriptor) == unix.EINTR
+		t.wasInterrupted = !t.wasInterrupted && !t.hasRunnableGoroutines() && t.suspend(descriptor) == unix.EINTR
 	}
 	return false
 }
 
-// HasRunnableGoroutines is needed because Gosched returns after at most 61 other goroutines have run.
+// hasRunnableGoroutines is needed because Gosched returns after at most 61 other goroutines have run.
 // The rest would wait for the end of the suspension, however busy the process is.
-func HasRunnableGoroutines() bool {
-	runnable := [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(runnable[:])
-	return runnable[0].Value.Uint64() > 0
+func (t *Timer) hasRunnableGoroutines() bool {
+	t.runnable[0].Name = "/sched/goroutines/runnable:goroutines"
+	metrics.Read(t.runnable[:])
+	return t.runnable[0].Value.Uint64() > 0
 }
 
 // awaitReadable blocks the thread and its processor.

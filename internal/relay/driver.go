@@ -11,7 +11,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
-	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/parallel"
@@ -42,7 +41,6 @@ type driver struct {
 	inputArrived chan struct{} // has room for one signal; see signalInput
 	workers      *parallel.Spawner
 	lease        lease
-	logDirectory *disk.OS // nil unless the logs are in one; see finishBatch
 
 	mutex       sync.Mutex
 	node        *node.Node
@@ -280,36 +278,6 @@ func (d *driver) setDeadline(deadline clock.Instant) {
 // handleTimer advances the node. It returns true if the process should sleep until the next batch:
 // input that arrives meanwhile then stays in the kernel and wakes nothing.
 func (d *driver) handleTimer() (suspend bool) {
-	if !d.advanceOnTimer() {
-		return false
-	}
-	if d.logDirectory != nil {
-		d.finishBatch()
-	}
-	return true
-}
-
-// finishBatch starts the sleep between two batches by waiting for the writes of the first, and then sends what
-// depends on them. That takes an interval off each commit. It reads no input, so it starts no further write.
-func (d *driver) finishBatch() {
-	if runtime.Gosched(); rawio.HasRunnableGoroutines() {
-		return
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	timeout := d.deadline.Sub(d.readClock()) - d.batcher.interval/2
-	if d.stopped || timeout <= 0 || !d.logDirectory.AwaitWrites(timeout, d.readClock) {
-		return
-	}
-	now := d.beginStep()
-	defer d.endStep(now)
-	d.batcher.recordCompletion()
-	d.batcher.recordStep()
-	d.node.Advance(now)
-	d.links.followShard(now, d.node.Links)
-}
-
-func (d *driver) advanceOnTimer() (suspend bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.deadline = clock.Never
