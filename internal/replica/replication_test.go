@@ -137,6 +137,26 @@ func TestLogMovesToMuchNearerPeers(t *testing.T) {
 	}
 }
 
+func TestNearerMemberBecomesThePrimary(t *testing.T) {
+	const nearLatency, farLatency = 22 * time.Millisecond, 40 * time.Millisecond
+	c := newCluster(t, 1)
+	c.PathConditions = func(from, to *simnet.Host) simnet.Conditions {
+		if from.Index == 2 || to.Index == 2 {
+			return simnet.Conditions{Latency: nearLatency}
+		}
+		return simnet.Conditions{Latency: farLatency}
+	}
+	c.addNodes(2)
+	owner := c.nodes[0]
+	owner.writeInterval = 10 * time.Millisecond
+	c.RunFor(10 * time.Second)
+	c.addNodes(1)
+	c.RunFor(30 * time.Second)
+	if latest := owner.latencies[len(owner.latencies)-1]; latest >= 2*farLatency {
+		t.Errorf("a commit takes %v, expected about %v", latest, 2*nearLatency)
+	}
+}
+
 func TestPeersOnOtherMachinesArePreferred(t *testing.T) {
 	c := newCluster(t, 1)
 	c.addNodes(6)

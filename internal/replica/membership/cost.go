@@ -40,6 +40,11 @@ func (c cost) isMuchBetterThan(other cost) bool {
 	return c.penalty < other.penalty || c.penalty == other.penalty && 2*c.roundTrip+nearerMargin < other.roundTrip
 }
 
+// isBetterPrimaryThan needs a smaller gain than isMuchBetterThan, because a change among the members copies nothing.
+func (c cost) isBetterPrimaryThan(other cost) bool {
+	return c.penalty < other.penalty || c.penalty == other.penalty && c.roundTrip*5/4+nearerMargin < other.roundTrip
+}
+
 // getMachinePenalty assumes a shared kernel until peer has shown otherwise.
 func (p *Placer) getMachinePenalty(peer link.Peer, relay protocol.Member) (total penalty) {
 	if p.env.IsLocal(relay) {

@@ -184,7 +184,7 @@ func (p *Placer) choosePrimary(g memberGroups) identity.RelayID {
 		if r == current || !r.IsResponsive() || !r.IsCaughtUp() || r.HasSuffix() && !p.acceptsSuffixPrimary(r, g) {
 			continue
 		}
-		isPreferred := canCommit && p.getMemberCost(r).isMuchBetterThan(p.getMemberCost(current))
+		isPreferred := canCommit && p.getMemberCost(r).isBetterPrimaryThan(p.getMemberCost(current))
 		isAhead := (!canCommit || !p.IsPrimaryCurrent()) && r.GetAcknowledged() > s.getPrimaryEnd()
 		if (isPreferred || isAhead) && r.GetAcknowledged() >= p.log.GetRequiredEnd() {
 			s.isConfirmationAwaited = !s.isActive(r.ID, r.Peer)
