@@ -220,3 +220,4 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Disk calls that leave the runtime asleep](quiet-disk-calls.md)
 - [Overlapping the sender's commit with forwarding](tentative-forwarding.md)
 - [What a phone's send costs after it is delivered](phone-checkpoints.md)
+- [Why a read still waits for a replica](read-barrier.md)
