@@ -31,13 +31,17 @@ type gossipState struct {
 	linkBudget     ratelimit.Bucket // exchanges on links that are new or have resumed
 	mismatchBudget ratelimit.Bucket
 	peers          map[link.Peer]*peerBudget // only peers with recent activity; cleared every round
+	silentSince    map[link.Peer]clock.Instant
 }
 
 // peerBudget keeps one peer from using up the relay's budgets.
 type peerBudget struct{ requests, mismatches ratelimit.Bucket }
 
 func newGossipState(now clock.Instant) gossipState {
-	return gossipState{nextRoundAt: now, linkBudget: ratelimit.NewBucket(0.2, 8), mismatchBudget: ratelimit.NewBucket(8, 16)}
+	return gossipState{
+		nextRoundAt: now, linkBudget: ratelimit.NewBucket(0.2, 8), mismatchBudget: ratelimit.NewBucket(8, 16),
+		silentSince: map[link.Peer]clock.Instant{},
+	}
 }
 
 // restartRounds has a round run at once, and continues the schedule from the given round or an earlier one.
@@ -118,18 +122,26 @@ func (m *Manager) HandlePeerUp(now clock.Instant, peer link.Peer) {
 	}
 }
 
-// HandlePeerSilent treats a link that resumes like a new one.
+// HandlePeerSilent treats a link that resumes after minOutage like a new one.
 func (m *Manager) HandlePeerSilent(now clock.Instant, peer link.Peer, silent bool) {
 	if silent {
 		m.survey.removePeer(peer)
-	} else {
+		m.gossip.silentSince[peer] = now
+		return
+	}
+	if now.Sub(m.gossip.silentSince[peer]) >= minOutage {
 		m.HandlePeerUp(now, peer)
 	}
+	delete(m.gossip.silentSince, peer)
 }
+
+// A shorter silence is mostly a saturated peer's, to whose queue each of its peers would add an exchange.
+const minOutage = 8 * time.Second
 
 // HandlePeerDown implements link.Handler.
 func (m *Manager) HandlePeerDown(_ clock.Instant, peer link.Peer) {
 	delete(m.gossip.peers, peer)
+	delete(m.gossip.silentSince, peer)
 	for _, r := range m.records {
 		r.reports.removePeer(peer)
 	}

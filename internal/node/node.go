@@ -227,7 +227,7 @@ func (n *Node) buildReplicator(config Config) (err error) {
 		Key: config.Key, Links: links, Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica, Offload: config.Offload,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		Machine: config.Machine, MayHaveRunElsewhere: config.MayHaveRunElsewhere, SaveNewKey: config.SaveNewKey,
-		GetReservedBytes: n.estimateSnapshotSpace, GetOwnStallTime: n.getStallTime,
+		GetReservedBytes: n.estimateSnapshotSpace, GetOwnStallTime: n.getStallTime, GetQueueDelay: n.Links.GetQueueDelay,
 		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed, FindProcess: n.Links.FindProcess,
 		MeasureClockOffset: func(now clock.Instant) time.Duration { return n.Clock.MeasureOffset(now) },
 		LateTails:          deliveryHost{n},

@@ -36,6 +36,8 @@ type Config struct {
 	FindProcess func(shard identity.RelayID) (process identity.RelayID, isKnown bool)
 	// GetOwnStallTime, if set, returns when the own log's write in progress counts as stalled, or clock.Never without one.
 	GetOwnStallTime func() clock.Instant
+	// GetQueueDelay, if set, returns the mean queueing delay of the relay's links.
+	GetQueueDelay func(clock.Instant) time.Duration
 	// IsBootstrap reports whether endpoint is one of the bootstrap endpoints.
 	IsBootstrap func(endpoint netip.AddrPort) bool
 	// IsEndpointAllowed reports whether an endpoint that a peer has named may be dialled.

@@ -45,7 +45,7 @@ func New(config Config) (*Replicator, error) {
 	env := &host.Environment{
 		ID: identity.RelayID(config.Key.Public()), Links: config.Links, Keys: config.Keys, Data: config.Data, Random: config.Random,
 		Logger: config.Logger, Limits: config.Limits, Offload: config.Offload, FindProcess: config.FindProcess, IsBootstrap: config.IsBootstrap,
-		IsEndpointAllowed: config.IsEndpointAllowed, Machine: config.Machine, Counters: host.RegisterCounters(config.Counters), FreeBytes: config.Limits.MaxLogBytes,
+		GetQueueDelay: config.GetQueueDelay, IsEndpointAllowed: config.IsEndpointAllowed, Machine: config.Machine, Counters: host.RegisterCounters(config.Counters), FreeBytes: config.Limits.MaxLogBytes,
 	}
 	r := &Replicator{
 		env: env, owner: newOwner(env, config), opening: &opening{},

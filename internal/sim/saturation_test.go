@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -158,8 +159,8 @@ func (s *saturation) measureRecovery() time.Duration {
 	return 0
 }
 
-// runSaturation checks the promises, the simulator's own checks and fault.maxAmplification. It returns an error only if the mesh has not recovered in time.
-func runSaturation(t *testing.T, mesh saturationMesh, fault saturationFault, seed uint64) error {
+// runSaturation checks the promises, the simulator's own checks and fault.maxAmplification. It returns the time to recover.
+func runSaturation(t *testing.T, mesh saturationMesh, fault saturationFault, seed uint64) time.Duration {
 	t.Helper()
 	s := newSaturation(t, mesh, seed)
 	s.runFault(t, fault)
@@ -177,10 +178,7 @@ func runSaturation(t *testing.T, mesh saturationMesh, fault saturationFault, see
 	recovery, amplification := s.measureRecovery(), s.getRate(sent, saturationStart, saturationStart+saturationDuration)/s.getRate(sent, 0, saturationStart)
 	t.Logf("%.2f times the steady datagrams during the fault; recovery after %v", amplification, recovery)
 	expectAtMost(t, "factor by which the fault raises the machine's datagrams", amplification, fault.maxAmplification)
-	if recovery > fault.maxRecovery {
-		return fmt.Errorf("recovery is %v, expected at most %v", recovery, fault.maxRecovery)
-	}
-	return nil
+	return recovery
 }
 
 // A relay that cannot send or run takes every peer for silent. Its reaction must not keep its machine saturated.
@@ -189,9 +187,7 @@ func TestSaturatedMachineRecovers(t *testing.T) {
 	runCase := func(name string, mesh saturationMesh, fault saturationFault) {
 		t.Run(name, func(t *testing.T) {
 			forEachSeed(t, func(t *testing.T, seed uint64) {
-				if err := runSaturation(t, mesh, fault, seed); err != nil {
-					t.Error(err)
-				}
+				expectAtMost(t, "recovery", runSaturation(t, mesh, fault, seed), fault.maxRecovery)
 			})
 		})
 	}
@@ -204,16 +200,27 @@ func TestSaturatedMachineRecovers(t *testing.T) {
 	}
 }
 
-// This is an expected failure: every check must hold, but each case still misses its limit on recovery.
-// See journal/bugs/tests/saturation-test-was-eased.md.
+// This is an expected failure: every check must hold, but not every case meets its limit on recovery. Some are near it, and pass
+// or miss it with any change of timing. Those must recover well before the trace ends. See journal/saturated-peers.md.
 func TestSaturatedMachineWithLittleSpareCapacityRecoversLate(t *testing.T) {
 	t.Parallel()
+	var lateCount, runCount atomic.Int32
+	t.Cleanup(func() {
+		if lateCount.Load() == 0 && int(runCount.Load()) == len(saturationFaults) {
+			t.Error("all cases passed; move them to TestSaturatedMachineRecovers, and update docs/known-issues.md")
+		}
+	})
 	for name, fault := range saturationFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			err := runSaturation(t, saturationMesh{120, 8, 1.5}, fault, 1)
-			if t.Log("expected failure:", err); err == nil {
-				t.Error("the case passed; move it to TestSaturatedMachineRecovers, and update docs/known-issues.md")
+			runCount.Add(1)
+			recovery := runSaturation(t, saturationMesh{120, 8, 1.5}, fault, 1)
+			if recovery > fault.maxRecovery {
+				lateCount.Add(1)
+				t.Logf("expected failure: recovery is %v, expected at most %v", recovery, fault.maxRecovery)
+			}
+			if name == "delay" || name == "starvation" {
+				expectAtMost(t, "recovery", recovery, 2*fault.maxRecovery+5*time.Second)
 			}
 		})
 	}

@@ -94,9 +94,11 @@ func (t *Transport) AllowDormancy(peer link.Peer) {
 }
 
 // canBeDormant is false if the link serves anything but routes. A replica must redial a restored owner within its discovery timeout.
-func (s *session) canBeDormant() bool {
+func (s *session) canBeDormant() bool { return s.allowsDormancy && s.servesOnlyRoutes() }
+
+func (s *session) servesOnlyRoutes() bool {
 	const routeHolders = 1<<link.ProtocolOverlay | 1<<link.ProtocolShortcut | 1<<link.ProtocolChannel
-	return s.allowsDormancy && s.holders&^routeHolders == 0 && s.role == roleNone
+	return s.holders&^routeHolders == 0 && s.role == roleNone
 }
 
 // handlePeerActivity follows an authenticated packet. If it is the first on a dormant link, a probe need not wait for its timer.
@@ -191,6 +193,10 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 		t.handlePathTimeout(now, s.endpoint)
 	}
 	s.probeAt = now.Add(max(timeout, min(timeout<<min(s.probeCount, 8), maxInterval)))
+	// A relay has hundreds of such peers, whose probes would keep its queue full if it is only saturated.
+	if s.probeCount >= minProbeCount && s.holders != 0 && s.servesOnlyRoutes() {
+		s.probeAt = max(s.probeAt, min(now.Add(min(now.Sub(s.waitingSince), rareProbeInterval)), s.waitingSince.Add(maxWait)))
+	}
 	t.queueProbe(now, s)
 }
 

@@ -79,6 +79,21 @@ func TestCongestedRelayCombinesAcknowledgementsOfDuplicates(t *testing.T) {
 	sender.expectCount(t, "silences", 1)
 }
 
+func TestSilentLinkThatServesOnlyRoutesGetsFewerProbesAndEndsOnTime(t *testing.T) {
+	for holder, maxProbeCount := range map[link.Protocol]int{link.ProtocolOverlay: 6, link.ProtocolReplica: 10} {
+		network, sender, receiver := newLinkedPair(t, 1, 80*time.Millisecond)
+		expectExchange(t, network, sender, receiver)
+		sender.Transport.Hold(sender.Now(), sender.FindPeer(receiver.Relay), holder, 0)
+		receiver.Pause()
+		sender.sendTo(receiver, makeFrame(0, 100))
+		network.RunFor(11500 * time.Millisecond)
+		if probeCount := int(sender.getCount("probes_sent")); probeCount > maxProbeCount || probeCount < maxProbeCount-2 {
+			t.Errorf("holder %d: %d probes, expected %d to %d", holder, probeCount, maxProbeCount-2, maxProbeCount)
+		}
+		sender.expectCount(t, "closed.timeout", 1)
+	}
+}
+
 func TestResumedRelayAnswersOnlyCurrentInitiations(t *testing.T) {
 	network, paused, peer := newLinkedPair(t, 1, 80*time.Millisecond)
 	paused.Transport.Hold(paused.Now(), paused.FindPeer(peer.Relay), link.ProtocolForward, time.Second)

@@ -124,6 +124,8 @@ func (t *Transport) handleStreamRecord(stamp packetStamp, s *session, st *stream
 	var ackDelay time.Duration
 	switch {
 	case offset != st.receivedOffset || len(st.reassembly.ranges) > 0 || s.bytesSinceAck >= ackThreshold:
+	case t.monitor.GetAckDelay(stamp.at) > 0:
+		ackDelay = t.monitor.GetAckDelay(stamp.at)
 	case flags&flagAwaitsReply != 0:
 		ackDelay = maxReplyDelay
 	case s.replies.isReplyLikely(s.roundTrip.Minimum()):

@@ -27,6 +27,7 @@ type Environment struct {
 	FindProcess       func(shard identity.RelayID) (process identity.RelayID, isKnown bool)
 	IsBootstrap       func(endpoint netip.AddrPort) bool
 	IsEndpointAllowed func(endpoint netip.AddrPort) bool
+	GetQueueDelay     func(clock.Instant) time.Duration
 	Machine
 
 	Counters             Counters

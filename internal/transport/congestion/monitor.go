@@ -107,3 +107,13 @@ func (m *Monitor) GetDuplicateAckDelay() time.Duration {
 	}
 	return min(m.GetTimeoutMargin(), maxQueueDelay)
 }
+
+// GetAckDelay returns how long the acknowledgement of a few new bytes may wait for a datagram to share, or 0 for the usual delay.
+// Bare acknowledgements are a third of what a saturated relay sends, and half of its queueing delay adds little to a round trip.
+func (m *Monitor) GetAckDelay(now clock.Instant) time.Duration {
+	const minDelay, maxDelay = 200 * time.Millisecond, time.Second
+	if delay := m.GetLevel(now).AsDelay() / 2; delay >= minDelay {
+		return min(delay, maxDelay)
+	}
+	return 0
+}
