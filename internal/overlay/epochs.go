@@ -338,9 +338,10 @@ func (s *viewSet) handleTrustChange(peer *peerState) {
 // handleLivenessChange follows the start or end of a suspicion.
 func (s *viewSet) handleLivenessChange(peer *peerState) {
 	if peer.isGreeted() {
-		if peer.host.graceDeadline = 0; peer.isSuspected {
-			peer.host.graceDeadline = s.now.Add(suspicionGracePeriod)
-		}
+		peer.host.graceDeadline = 0
+	}
+	if peer.isSuspected && s.getActiveCounts(peer.host)[entryNearest] >= minGraceEntryCount {
+		peer.host.graceDeadline = s.now.Add(suspicionGracePeriod)
 	}
 	for _, v := range s.views {
 		if v.table.isBound(peer) {

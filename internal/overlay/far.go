@@ -201,11 +201,10 @@ func (f *farLinker) claimKnownEntry(id slotID, level int) bool {
 }
 
 // awaitsReturn reports whether entry is a ring entry that is not replaced while its host is remembered.
-// A bulk relay has too many entries, and is the host of too many, for an outage that is usually short. And a host
-// that is still linked may only be saturated, so that lookups around its accounts would end in its queue.
+// A bulk relay has too many entries, and is the host of too many, for an outage that is usually short.
 func (f *farLinker) awaitsReturn(entry route.Entry) bool {
 	owner := f.table.getHost(entry)
-	return entry.Flags&route.Ring != 0 && !owner.isForgotten && (f.members.isBulk() || owner.isBulk() || owner.peer != nil)
+	return entry.Flags&route.Ring != 0 && !owner.isForgotten && (f.members.isBulk() || owner.isBulk())
 }
 
 // isBandReserved reports whether a band without a live entry has one that awaitsReturn.

@@ -17,8 +17,9 @@ const (
 	searchBurst       = 1024
 	// recheckIntervalPerMember keeps rechecks to about 2% of a core while many links flap.
 	recheckIntervalPerMember = 40 * time.Microsecond
-	// A suspected host keeps its nearest entries for suspicionGracePeriod, while backups carry its messages. A stall would
-	// otherwise cost all its peers two repairs, whose requests and lookups add to its load.
+	// A suspected host with minGraceEntryCount nearest entries keeps them for suspicionGracePeriod,
+	// since a stall of a large relay would otherwise cost all its peers two repairs.
+	minGraceEntryCount   = 32
 	suspicionGracePeriod = 2 * time.Second
 	// maxScannedRanks finds the nearest live account for 99.9% of slots when 10% of accounts are live.
 	maxScannedRanks = 64
