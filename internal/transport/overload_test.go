@@ -87,7 +87,7 @@ func TestSilentLinkThatServesOnlyRoutesGetsFewerProbesAndEndsOnTime(t *testing.T
 		receiver.Pause()
 		sender.sendTo(receiver, makeFrame(0, 100))
 		network.RunFor(11500 * time.Millisecond)
-		if probeCount := int(sender.getCount("probes_sent")); probeCount > maxProbeCount || probeCount < maxProbeCount-2 {
+		if probeCount := sender.getCount("probes_sent"); probeCount > maxProbeCount || probeCount < maxProbeCount-2 {
 			t.Errorf("holder %d: %d probes, expected %d to %d", holder, probeCount, maxProbeCount-2, maxProbeCount)
 		}
 		sender.expectCount(t, "closed.timeout", 1)
