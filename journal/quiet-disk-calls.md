@@ -67,6 +67,7 @@ keys disk had stalled. A timer now writes the last one.
 On saturated cores the same three gave 1, 0.88 and 0.83, and e379b46e 1.09. The monitor thread fell from 17% of the profile to under 1.5%.
 
 Tentative messages then took a fifth sync and two more datagrams for each message, and the ratio rose to 0.92, at a median of 127 ms instead of 209.
+Sharing links between shards added 4 to 6% more, in cold code and queues. **So the gains here paid for those two, and the aim of 0.6 is missed.**
 
 ## Why not 0.6
 
@@ -87,4 +88,11 @@ replicas' answers are unacknowledged, and a request's acknowledgement shares its
 |---|---|---|
 | The heap in huge pages; the code too | 3%; 6%, in one run | Not built: 3.6 MiB more for a relay of 7.3 |
 | An open descriptor for each volatile mark | An estimated 1% | Not built: up to 35 more descriptors for each shard |
+| The recipient writes a tentative record to its own disk only with the confirmation | An estimated 8%: one sync of five | Not built: a replica would often be ahead of its owner, which the model of tentative messages must cover first |
 | No completion event for a write that waits for a replica anyway | An estimated 3% | Not built: a tentative attempt leaves at that completion |
+
+## An idle relay
+
+`meshlab footprint` gave 1.10% of a core with the first changes, and 1.28% against 0.98% for 6b503134 once links were shared, side by side on a saturated machine.
+**The aim of 0.9% is missed.** An idle relay makes few disk calls. Its time goes to the wake-ups for its 2,300 peers' datagrams, 12% to a sweep that follows the join, 9% to the
+collector, and 7% to asking the logs that it holds for their deadlines.
