@@ -44,6 +44,9 @@ Details that turned out to matter:
   anything on a dormant link probes at once. Dormant probes carry no segment.
 - An acknowledgement after 30 s would be a round-trip sample, and would make the peer's links count as congested. It gives none.
 - The relay's own pause does not count as idle time, which would reset every congestion window.
+- A replica's link does end, and its successor inherited the window only if the peer's notice of the end had been lost. Otherwise the
+  first commit came 1.6 s after the resume, behind slow start. Keeping the window carries 12 MB instead of 1.3 in the first 1.5 s at 200 ms
+  (`TestBusyLinkKeepsItsWindowThroughAPause`). Without load, the first commit takes five round trips, 414 ms in virtual time.
 - A request for a dormant host fails as absent instead of queueing, as it did when the link ended.
 - A relay that is cut off asks peers for a tunnel, and those links end: 9 of 23 in that test.
 

@@ -33,6 +33,7 @@ nowhere. Two relays with 75,000 accounts each are down for 2 s
 |---|---|
 | Peers keep a bulk relay's slots for 10 s once it has linked again | Without it, their recheck sends a request for each slot before the exchange arrives. Not measured alone. |
 | Peers renew their far entries instead of choosing them again | Choosing them, at both ends, was 30% of all CPU time until the join. Not measured alone. |
+| A bit set of the members' ranks filters the lists, and ranks behind a settled slot wait for the background | In one profile each of a real restart with 600,000 accounts, the lists took 10.0 CPU-seconds instead of 15.1 there, and 15.7 instead of 20.1 at the peers. Readiness did not move, 9.3 s against 9.5, on a machine whose other load had changed. |
 | A large relay dials 16,000 peers a second, with eight workers | 36,000 peers in 2.2 s instead of 9.0, simulated without CPU time (`go test ./internal/transport -run '^$' -bench DialFormerPeers`). The inbound budget is unchanged, because anyone can spend it. |
 
 ## The messages that waited
@@ -49,3 +50,13 @@ and a waiting message arrived 1.4 to 4.7 s after readiness (`TestWaitingMessageA
 A new link to a shortcut's relay, or its first answer after 4 s of silence, also counts as a return hint for its destinations. That
 covers a sender whose request was queued at the dead relay, and so never left a watch at a ring neighbour. With both, the test's
 message arrives within 1 s.
+
+## Two stalls that only load showed
+
+- **Exchanges starved on busy links.** They sent a frame only while the link had under 64 KiB unacknowledged. Once all shards shared
+  a link, its messages alone kept more in flight at peak load. A run at 45,000 sends a second was ready only after 28 s, probably for this
+  reason; `TestRelayRejoinsOverBusyLinks` never joined. A link that answers now takes two frames every 20 ms in any case.
+- **Readers returned 5 s after the relay.** With 150,000 accounts, every message to the restarted relay from the first 5 s was seen at the
+  same moment, also those within one shard, while its own messages to other relays took 0.5 s. The first guess, a queue of key agreements,
+  could not explain that. The application server's subscriptions had waited for the replay, and then started 256 for each turn at a busy
+  shard: 293 turns of 18 ms. After a sample that succeeds, the next is now 16 times as large.
