@@ -10,7 +10,7 @@ import (
 const (
 	// A shard is never removed, so loadWindow outlasts a start, a burst and the backlog after a pause.
 	loadWindow = 2 * time.Minute
-	// highUtilization leaves a shard room for a peak. Above 0.8, latency rises.
+	// highUtilization leaves a shard space for a peak. Above 0.8, latency rises.
 	highUtilization = 0.6
 )
 

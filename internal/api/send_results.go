@@ -79,7 +79,7 @@ type resultQueue struct {
 	batches deque.Deque[*resultBatch]
 }
 
-// pushBatch waits until the windows have room for size results, and returns their batch.
+// pushBatch waits until the windows have space for size results, and returns their batch.
 func (q *resultQueue) pushBatch(ctx context.Context, size int) (*resultBatch, error) {
 	if err := q.window.Acquire(ctx, int64(size)); err != nil {
 		return nil, err

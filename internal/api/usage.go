@@ -75,7 +75,7 @@ type reservation struct {
 	isStream   bool
 }
 
-// reserveRequest refuses r if its account or the relay has no room for it.
+// reserveRequest refuses r if its account or the relay has no space for it.
 func (h *Handler) reserveRequest(r *http.Request, account caller, kind requestKind) (reservation, error) {
 	table, id := &account.shard.usage, account.session.Account
 	table.mutex.Lock()
@@ -112,7 +112,7 @@ func (r *reservation) applyLocked(sign int) {
 	}
 }
 
-// tryAddCharge charges size more bytes until the release, if the account has room for them.
+// tryAddCharge charges size more bytes until the release, if the account has space for them.
 func (r *reservation) tryAddCharge(size int) bool {
 	r.table.mutex.Lock()
 	defer r.table.mutex.Unlock()

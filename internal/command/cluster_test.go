@@ -45,8 +45,8 @@ func waitForReadyCount(t *testing.T, program string, expected int) {
 		if err := json.Unmarshal([]byte(runProgram(t, program, "cluster", "status", "--json")), &status); err != nil || time.Now().After(deadline) {
 			t.Fatalf("status = %+v, %v; expected %d ready relays", status, err, expected)
 		}
-		isSettled := !slices.ContainsFunc(status.Relays, func(relay cluster.RelayState) bool { return relay.State == cluster.StateUnresponsive })
-		if isSettled && status.ReadyCount == expected {
+		isIdle := !slices.ContainsFunc(status.Relays, func(relay cluster.RelayState) bool { return relay.State == cluster.StateUnresponsive })
+		if isIdle && status.ReadyCount == expected {
 			return
 		}
 	}

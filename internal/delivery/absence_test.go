@@ -17,7 +17,7 @@ func (w *world) reportAbsence(isReported func(forward.Request) bool) {
 		if !isReported(request) {
 			return false
 		}
-		w.transmit(func() { w.relays[0].engine.HandleFailure(w.now, request.Token, forward.FailureTargetAbsent) })
+		w.transmit(func() { w.relays[0].engine.HandleFailure(w.now, request.RequestID, forward.FailureTargetAbsent) })
 		return true
 	}
 }
@@ -36,9 +36,9 @@ func TestFalseReportsOfAbsenceDoNotDelayInitialProbes(t *testing.T) {
 	variations := map[uint64][]uint16{}
 	w := sendToReportedDestinations(t, func(request forward.Request) bool {
 		if request.VaryPath {
-			variations[request.Token] = append(variations[request.Token], request.Variation)
+			variations[request.RequestID] = append(variations[request.RequestID], request.Variation)
 		}
-		return len(variations[request.Token]) < 4
+		return len(variations[request.RequestID]) < 4
 	})
 	w.runFor(3 * time.Second)
 	expectEqual(t, "deliveries", w.relays[0].getCount("messages_delivered"), absentDestinationCount)
@@ -127,11 +127,11 @@ func TestConfirmedReportsOfAbsenceAreRarelyAuditedUntilOneIsFalse(t *testing.T) 
 	w := newWorld(t, 1, 2, 4*destinationCount, nil)
 	isLying, deflectedCount, attemptCounts := false, 0, map[uint64]int{}
 	w.reportAbsence(func(request forward.Request) bool {
-		attemptCounts[request.Token]++
+		attemptCounts[request.RequestID]++
 		if request.Variation&forward.VariationDeflects != 0 {
 			deflectedCount++
 		}
-		return !isLying || attemptCounts[request.Token] <= 2
+		return !isLying || attemptCounts[request.RequestID] <= 2
 	})
 	sendToNext := func(first int) {
 		for number := range destinationCount {
@@ -233,7 +233,7 @@ func TestCrowdedDestinationGetsFewProbesAndReturnsOnItsHint(t *testing.T) {
 		}
 		if !hasReturned {
 			requestCount++
-			w.transmit(func() { w.relays[0].engine.HandleFailure(w.now, request.Token, forward.FailureTargetCrowded) })
+			w.transmit(func() { w.relays[0].engine.HandleFailure(w.now, request.RequestID, forward.FailureTargetCrowded) })
 		}
 		return !hasReturned
 	}

@@ -73,7 +73,7 @@ func TestFalseDeferralsLeadToAnotherPath(t *testing.T) {
 	w.dropRequest = func(request forward.Request) bool {
 		if !request.VaryPath {
 			deferredCount++
-			w.transmit(func() { sender.home.engine.HandleReply(w.now, request.Token, sealing.NewDeferralReply()) })
+			w.transmit(func() { sender.home.engine.HandleReply(w.now, request.RequestID, sealing.NewDeferralReply()) })
 		}
 		return !request.VaryPath
 	}

@@ -94,7 +94,7 @@ type directRelay struct {
 }
 
 func (r *directRelay) Send(now clock.Instant, request forward.Request) bool {
-	path := forward.ReturnPath(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), request.Token))
+	path := forward.ReturnPath(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), request.RequestID))
 	r.peer.HandleRequest(now, forward.Arrival{Epoch: request.Epoch, Target: request.Target, Return: path, Payload: request.Payload})
 	return true
 }

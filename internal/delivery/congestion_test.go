@@ -94,7 +94,7 @@ func TestLongPathWithoutQueuesDoesNotLimitThroughput(t *testing.T) {
 func TestFalseQueueReportOnlyPostponesTheRetry(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	w.dropRequest = func(request forward.Request) bool {
-		w.transmit(func() { sender.home.engine.HandleReply(w.now, request.Token, nil) })
+		w.transmit(func() { sender.home.engine.HandleReply(w.now, request.RequestID, nil) })
 		return !request.VaryPath
 	}
 	sender.send(recipient, "a")

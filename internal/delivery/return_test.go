@@ -82,7 +82,7 @@ func TestNewMessagesAddNoCopiesToAQueueAtTheRecipientsHome(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	sender.home.homeLink.peer = 1
 	w.dropRequest = func(request forward.Request) bool {
-		w.transmit(func() { sender.home.engine.HandleReply(w.now, request.Token, nil) })
+		w.transmit(func() { sender.home.engine.HandleReply(w.now, request.RequestID, nil) })
 		return true
 	}
 	sender.send(recipient, "old")

@@ -202,12 +202,12 @@ func (w *world) deliverRequest(request capturedRequest) {
 	target := request.Epoch.Snapshot.ID(request.Target)
 	home := w.users[slices.IndexFunc(w.users, func(u *user) bool { return u.account.ID == target })].home
 	if origin := request.origin; origin.canReach(home) {
-		path := binary.LittleEndian.AppendUint64([]byte{byte(origin.index)}, request.Token)
+		path := binary.LittleEndian.AppendUint64([]byte{byte(origin.index)}, request.RequestID)
 		home.engine.HandleRequest(w.now, forward.Arrival{
 			Epoch: request.Epoch, Target: request.Target, Hops: 3, Return: forward.ReturnPath(path), Payload: request.Payload,
 		})
 	} else if origin.engine != nil && w.random.IntN(2) == 0 {
-		origin.engine.HandleFailure(w.now, request.Token, forward.FailureNoRoute)
+		origin.engine.HandleFailure(w.now, request.RequestID, forward.FailureNoRoute)
 	}
 }
 

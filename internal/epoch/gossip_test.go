@@ -11,7 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/link"
 )
 
-// measureSpread publishes epoch 2 in a settled mesh, and returns the time until all relays know it,
+// measureSpread publishes epoch 2 in an idle mesh, and returns the time until all relays know it,
 // the time until it is active on all, and the exchanges per relay in the following minute.
 func measureSpread(m *mesh) (known, active time.Duration, exchanges float64) {
 	m.publishNext(0)
@@ -45,7 +45,7 @@ func BenchmarkSpread(b *testing.B) {
 	}
 }
 
-func TestSettledRelayDoesNotContactEveryNewPeer(t *testing.T) {
+func TestIdleRelayDoesNotContactEveryNewPeer(t *testing.T) {
 	m := newMesh(t, 1, 0)
 	m.publishNext(0)
 	m.RunFor(time.Minute)

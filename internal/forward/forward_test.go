@@ -177,7 +177,7 @@ func FuzzHandleFrame(f *testing.F) {
 		mesh := newTestMesh(t, DefaultLimits(), diamond...)
 		receiver := mesh.relays[5]
 		receiver.tracer.Start(mesh.Now(), mesh.epoch, 7, func(Trace) {})
-		receiver.tracer.running[0].token = 0 // the token of the seed responses
+		receiver.tracer.running[0].requestID = 0 // the request ID of the seed responses
 		receiver.forwarder.HandleFrame(mesh.Now(), receiver.FindPeer(mesh.relays[0].Relay), frame)
 		mesh.RunFor(time.Second)
 		mesh.relays[0].replies = nil

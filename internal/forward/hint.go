@@ -20,8 +20,8 @@ const (
 	maxSentHints = 5000
 	// The window of unanswered hints grows by half in each round trip, or shrinks by a quarter with congestion.
 	initialHintWindow = 32
-	// hintTokenBit is set in the token of a hint, and clear in that of a presence check.
-	hintTokenBit uint64 = 1 << 32
+	// hintRequestIDBit is set in the request ID of a hint, and clear in that of a presence check.
+	hintRequestIDBit uint64 = 1 << 32
 )
 
 // hint tells the relay that hosts sender that target may have a route again. It is routed by
@@ -29,7 +29,7 @@ const (
 type hint struct {
 	epochTag       epoch.Tag
 	target, sender graph.Index
-	token          uint64 // 0 once the latest attempt has been answered
+	requestID      uint64 // 0 once the latest attempt has been answered
 	sentAt         clock.Instant
 	attemptCount   uint8
 }
@@ -40,7 +40,7 @@ type hintSender struct {
 	window       float64
 	flightCount  int // of the hints in sent that have no answer
 	unsent, sent deque.Deque[hint]
-	firstNumber  uint32 // of the front of sent; a hint's number is the low half of its token
+	firstNumber  uint32 // of the front of sent; a hint's number is the low half of its request ID
 }
 
 func (s *hintSender) getCount() int { return s.unsent.Len() + s.sent.Len() }
@@ -79,7 +79,7 @@ func (s *hintSender) getTimeoutDeadline() clock.Instant {
 func (s *hintSender) sendDueHints(now clock.Instant) {
 	for ; s.getTimeoutDeadline() <= now; s.firstNumber++ {
 		expired := s.sent.PopFront()
-		if expired.token != 0 {
+		if expired.requestID != 0 {
 			s.endFlight(now, false)
 		}
 		if expired.attemptCount < maxHintAttempts {
@@ -93,16 +93,16 @@ func (s *hintSender) sendDueHints(now clock.Instant) {
 
 func (s *hintSender) sendHint(now clock.Instant, next hint) {
 	f, isRepeat := s.forwarder, next.attemptCount > 0
-	next.token = f.config.Random.Uint64()<<32 | hintTokenBit | uint64(s.firstNumber+uint32(s.sent.Len()))
+	next.requestID = f.config.Random.Uint64()<<32 | hintRequestIDBit | uint64(s.firstNumber+uint32(s.sent.Len()))
 	next.sentAt, next.attemptCount = now, next.attemptCount+1
 	s.sent.PushBack(next)
 	s.flightCount++
 	if held := f.findEpoch(next.epochTag); held == nil || !f.Send(now, Request{
-		Service: ServiceHint, Epoch: held, Target: next.sender, Token: next.token,
+		Service: ServiceHint, Epoch: held, Target: next.sender, RequestID: next.requestID,
 		Unreliable: !isRepeat, VaryPath: isRepeat, Variation: uint16(next.attemptCount),
 		Payload: encodeHint(next.target),
 	}) {
-		s.finishAttempt(now, next.token, false)
+		s.finishAttempt(now, next.requestID, false)
 	}
 }
 
@@ -110,14 +110,14 @@ func encodeHint(target graph.Index) []byte {
 	return binary.LittleEndian.AppendUint32(nil, uint32(target))
 }
 
-func (s *hintSender) finishAttempt(now clock.Instant, token uint64, isAcknowledged bool) {
-	index := uint32(token) - s.firstNumber
-	if token == 0 || index >= uint32(s.sent.Len()) || s.sent.At(int(index)).token != token {
+func (s *hintSender) finishAttempt(now clock.Instant, requestID uint64, isAcknowledged bool) {
+	index := uint32(requestID) - s.firstNumber
+	if requestID == 0 || index >= uint32(s.sent.Len()) || s.sent.At(int(index)).requestID != requestID {
 		return
 	}
 	answered := s.sent.At(int(index))
 	s.endFlight(now, isAcknowledged)
-	answered.token = 0
+	answered.requestID = 0
 	if isAcknowledged {
 		answered.attemptCount = maxHintAttempts
 	}
@@ -139,15 +139,15 @@ func (s *hintSender) HandleRequest(now clock.Instant, arrival Arrival) {
 }
 
 // HandleReply implements Handler.
-func (s *hintSender) HandleReply(now clock.Instant, token uint64, _ []byte) {
-	if token&hintTokenBit == 0 {
-		s.forwarder.handlePresenceReply(now, token)
+func (s *hintSender) HandleReply(now clock.Instant, requestID uint64, _ []byte) {
+	if requestID&hintRequestIDBit == 0 {
+		s.forwarder.handlePresenceReply(now, requestID)
 		return
 	}
-	s.finishAttempt(now, token, true)
+	s.finishAttempt(now, requestID, true)
 }
 
 // HandleFailure implements Handler.
-func (s *hintSender) HandleFailure(now clock.Instant, token uint64, _ Failure) {
-	s.finishAttempt(now, token, false)
+func (s *hintSender) HandleFailure(now clock.Instant, requestID uint64, _ Failure) {
+	s.finishAttempt(now, requestID, false)
 }

@@ -73,15 +73,15 @@ func readTagList(reader *wire.Reader, maxCount int) tagList {
 
 // requestPacket is an attempt on its way to the target.
 type requestPacket struct {
-	service  Service
-	epochTag epoch.Tag
-	target   graph.Index
-	attempt  uint64 // random; shared by the copies that detours make
-	token    uint64
-	progress route.Progress
-	excluded tagList // relays that the origin avoids or that fell silent
-	path     tagList // relays before this one, origin first
-	payload  []byte
+	service   Service
+	epochTag  epoch.Tag
+	target    graph.Index
+	attempt   uint64 // random; shared by the copies that detours make
+	requestID uint64
+	progress  route.Progress
+	excluded  tagList // relays that the origin avoids or that fell silent
+	path      tagList // relays before this one, origin first
+	payload   []byte
 
 	flags      requestFlags    // unknown ones are passed on
 	extensions wire.Extensions // likewise; none is assigned yet
@@ -105,7 +105,7 @@ func (p *requestPacket) appendFrame(buffer []byte, sender identity.RelayTag) []b
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(p.epochTag))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(p.target))
 	buffer = binary.LittleEndian.AppendUint64(buffer, p.attempt)
-	buffer = binary.LittleEndian.AppendUint64(buffer, p.token)
+	buffer = binary.LittleEndian.AppendUint64(buffer, p.requestID)
 	buffer = appendTagList(buffer, p.excluded)
 	buffer = appendTag(append(append(buffer, byte(p.path.count()+1)), p.path...), sender)
 	return append(wire.AppendBytes(buffer, p.extensions), p.payload...)
@@ -118,7 +118,7 @@ func (p *requestPacket) decode(body []byte) error {
 	p.progress.Mode, p.flags, p.progress.Bound = route.Mode(reader.Uint8()), requestFlags(reader.Uint8()), reader.Uint64()
 	p.epochTag = epoch.Tag(reader.Uint64())
 	p.target = graph.Index(reader.Uint32())
-	p.attempt, p.token = reader.Uint64(), reader.Uint64()
+	p.attempt, p.requestID = reader.Uint64(), reader.Uint64()
 	p.excluded, p.path = readTagList(&reader, maxExcluded), readTagList(&reader, maxHops)
 	p.extensions, p.payload = reader.Extensions(), reader.Rest()
 	if len(p.extensions) > maxExtensionsSize || p.progress.Mode > route.Recovery || len(p.path) == 0 || len(p.payload) > MaxPayloadSize {
@@ -129,11 +129,11 @@ func (p *requestPacket) decode(body []byte) error {
 
 // responsePacket is a reply or a failure on its way back to the origin.
 type responsePacket struct {
-	service Service
-	failure Failure // 0 for a reply
-	token   uint64
-	path    tagList // relays still to visit, origin first; empty at the origin
-	payload []byte
+	service   Service
+	failure   Failure // 0 for a reply
+	requestID uint64
+	path      tagList // relays still to visit, origin first; empty at the origin
+	payload   []byte
 }
 
 func (p *responsePacket) appendFrame(buffer []byte) []byte {
@@ -142,13 +142,13 @@ func (p *responsePacket) appendFrame(buffer []byte) []byte {
 }
 
 func (p *responsePacket) appendBody(buffer []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(p.service), byte(p.failure)), p.token)
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(p.service), byte(p.failure)), p.requestID)
 	return append(appendTagList(buffer, p.path), p.payload...)
 }
 
 func (p *responsePacket) decode(body []byte) error {
 	reader := wire.NewReader(body)
-	p.service, p.failure, p.token = Service(reader.Uint8()), Failure(reader.Uint8()), reader.Uint64()
+	p.service, p.failure, p.requestID = Service(reader.Uint8()), Failure(reader.Uint8()), reader.Uint64()
 	p.path = readTagList(&reader, maxHops)
 	p.payload = reader.Rest()
 	if len(p.payload) > MaxPayloadSize {

@@ -6,22 +6,22 @@ import (
 	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
-// makePresenceToken names an epoch and an account, so a presence check needs no state.
-func makePresenceToken(held *epoch.Epoch, target graph.Index) uint64 {
-	return uint64(held.Tag)<<32&^hintTokenBit | uint64(target)
+// makePresenceRequestID names an epoch and an account, so a presence check needs no state.
+func makePresenceRequestID(held *epoch.Epoch, target graph.Index) uint64 {
+	return uint64(held.Tag)<<32&^hintRequestIDBit | uint64(target)
 }
 
 // CheckPresence implements Sender. The check is a hint to the target about itself, which relays of every version acknowledge.
 // Its hops are acknowledged, because a dead relay on its path may have had no other traffic.
 func (f *Forwarder) CheckPresence(now clock.Instant, held *epoch.Epoch, target graph.Index) {
-	f.Send(now, Request{Service: ServiceHint, Epoch: held, Target: target, Token: makePresenceToken(held, target), Payload: encodeHint(target)})
+	f.Send(now, Request{Service: ServiceHint, Epoch: held, Target: target, RequestID: makePresenceRequestID(held, target), Payload: encodeHint(target)})
 }
 
 // handlePresenceReply treats the acknowledgement of a presence check as a return hint.
-func (f *Forwarder) handlePresenceReply(now clock.Instant, token uint64) {
-	target := graph.Index(token)
+func (f *Forwarder) handlePresenceReply(now clock.Instant, requestID uint64) {
+	target := graph.Index(requestID)
 	for _, held := range f.epochs {
-		if token == makePresenceToken(held, target) && isAccount(held, target) && f.config.HandleRouteChange != nil {
+		if requestID == makePresenceRequestID(held, target) && isAccount(held, target) && f.config.HandleRouteChange != nil {
 			f.config.HandleRouteChange(now, held, target)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 func (f *Forwarder) Send(now clock.Instant, request Request) bool {
 	packet := requestPacket{
 		service: request.Service, epochTag: request.Epoch.Tag, target: request.Target,
-		attempt: f.config.Random.Uint64(), token: request.Token,
+		attempt: f.config.Random.Uint64(), requestID: request.RequestID,
 		progress: route.Start(route.Greedy), payload: request.Payload,
 	}
 	if request.Unreliable {

@@ -23,14 +23,14 @@ func (f *Forwarder) respond(now clock.Instant, path ReturnPath, failure Failure,
 
 // makeReturnPath encodes the header of the response to packet.
 func (f *Forwarder) makeReturnPath(packet *requestPacket) ReturnPath {
-	response := responsePacket{service: packet.service, token: packet.token, path: packet.path}
+	response := responsePacket{service: packet.service, requestID: packet.requestID, path: packet.path}
 	f.pathBuffer = response.appendBody(f.pathBuffer[:0])
 	return ReturnPath(f.pathBuffer)
 }
 
 func (f *Forwarder) fail(now clock.Instant, packet *requestPacket, failure Failure) {
 	f.counters.failures[failure].Increment()
-	f.sendResponse(now, responsePacket{service: packet.service, failure: failure, token: packet.token, path: packet.path})
+	f.sendResponse(now, responsePacket{service: packet.service, failure: failure, requestID: packet.requestID, path: packet.path})
 }
 
 // isSlowPeer reports whether an origin would probably retry before a reply through peer reaches it.
@@ -43,7 +43,7 @@ func isSlowPeer(peer link.Info) bool {
 // target's host. A retry would only join that queue.
 func (f *Forwarder) reportQueued(now clock.Instant, packet *requestPacket) {
 	if packet.service == ServiceDelivery {
-		f.sendResponse(now, responsePacket{service: packet.service, token: packet.token, path: packet.path})
+		f.sendResponse(now, responsePacket{service: packet.service, requestID: packet.requestID, path: packet.path})
 	}
 }
 
@@ -88,8 +88,8 @@ func (f *Forwarder) receiveResponse(now clock.Instant, peer link.Peer, body []by
 		}
 	case handler == nil:
 	case packet.failure != 0:
-		handler.HandleFailure(now, packet.token, packet.failure)
+		handler.HandleFailure(now, packet.requestID, packet.failure)
 	default:
-		handler.HandleReply(now, packet.token, packet.payload)
+		handler.HandleReply(now, packet.requestID, packet.payload)
 	}
 }

@@ -36,16 +36,16 @@ const MaxAvoided = 8
 
 // Request is one attempt to reach an account's relay.
 type Request struct {
-	Service  Service
-	Epoch    *epoch.Epoch
-	Target   graph.Index
-	Token    uint64              // returned with the reply or failure; visible to transit relays
-	Via      link.Peer           // if not NoPeer, the first hop, whatever its distance
-	Home     link.Peer           // if not NoPeer, a relay that probably hosts Target; it counts as an entry for Target
-	Scatter  bool                // start at a random peer, for a path unlike earlier attempts'
-	VaryPath bool                // every hop passes over one half of the relays where it can
-	Avoid    []identity.RelayTag // relays that the attempt must not pass through
-	Payload  []byte              // copied by Send
+	Service   Service
+	Epoch     *epoch.Epoch
+	Target    graph.Index
+	RequestID uint64              // returned with the reply or failure; visible to transit relays
+	Via       link.Peer           // if not NoPeer, the first hop, whatever its distance
+	Home      link.Peer           // if not NoPeer, a relay that probably hosts Target; it counts as an entry for Target
+	Scatter   bool                // start at a random peer, for a path unlike earlier attempts'
+	VaryPath  bool                // every hop passes over one half of the relays where it can
+	Avoid     []identity.RelayTag // relays that the attempt must not pass through
+	Payload   []byte              // copied by Send
 
 	// Variation selects the half for VaryPath. Values 2n and 2n+1 select complementary halves, so
 	// one of those two attempts passes over any given relay. Equal values take the same path, with
@@ -90,8 +90,8 @@ const (
 // forged, so a Handler runs its own timeouts and authenticates what it needs to trust.
 type Handler interface {
 	HandleRequest(now clock.Instant, arrival Arrival)
-	HandleReply(now clock.Instant, token uint64, payload []byte)
-	HandleFailure(now clock.Instant, token uint64, failure Failure)
+	HandleReply(now clock.Instant, requestID uint64, payload []byte)
+	HandleFailure(now clock.Instant, requestID uint64, failure Failure)
 }
 
 // Sender is the service that a Forwarder offers to Handlers. Its methods never call a Handler:

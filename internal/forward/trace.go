@@ -71,10 +71,10 @@ type Tracer struct {
 
 type runningTrace struct {
 	Trace
-	token   uint64
-	target  geometry.Target
-	started clock.Instant
-	done    func(Trace)
+	requestID uint64
+	target    geometry.Target
+	started   clock.Instant
+	done      func(Trace)
 }
 
 // NewTracer returns the Tracer of forwarder.
@@ -90,13 +90,13 @@ func (t *Tracer) Start(now clock.Instant, held *epoch.Epoch, target graph.Index,
 		done(Trace{Failure: FailureOverloaded})
 		return
 	}
-	token := t.forwarder.config.Random.Uint64()
+	requestID := t.forwarder.config.Random.Uint64()
 	t.running = append(t.running, &runningTrace{
-		token: token, target: geometry.NewTarget(held.Addresses.Address(target)), started: now, done: done,
+		requestID: requestID, target: geometry.NewTarget(held.Addresses.Address(target)), started: now, done: done,
 	})
-	t.HandleReply(now, token, t.forwarder.describeHop(held, target, 0, route.Greedy))
-	if !t.forwarder.Send(now, Request{Service: ServiceTrace, Epoch: held, Target: target, Token: token}) {
-		t.HandleFailure(now, token, FailureNoRoute)
+	t.HandleReply(now, requestID, t.forwarder.describeHop(held, target, 0, route.Greedy))
+	if !t.forwarder.Send(now, Request{Service: ServiceTrace, Epoch: held, Target: target, RequestID: requestID}) {
+		t.HandleFailure(now, requestID, FailureNoRoute)
 	}
 }
 
@@ -104,8 +104,8 @@ func (t *Tracer) Start(now clock.Instant, held *epoch.Epoch, target graph.Index,
 func (t *Tracer) HandleRequest(clock.Instant, Arrival) {}
 
 // HandleReply implements Handler.
-func (t *Tracer) HandleReply(now clock.Instant, token uint64, payload []byte) {
-	trace := t.findRunning(token)
+func (t *Tracer) HandleReply(now clock.Instant, requestID uint64, payload []byte) {
+	trace := t.findRunning(requestID)
 	if trace == nil {
 		return
 	}
@@ -126,8 +126,8 @@ func (t *Tracer) HandleReply(now clock.Instant, token uint64, payload []byte) {
 }
 
 // HandleFailure implements Handler.
-func (t *Tracer) HandleFailure(_ clock.Instant, token uint64, failure Failure) {
-	if trace := t.findRunning(token); trace != nil && !trace.Arrived {
+func (t *Tracer) HandleFailure(_ clock.Instant, requestID uint64, failure Failure) {
+	if trace := t.findRunning(requestID); trace != nil && !trace.Arrived {
 		trace.Failure = failure
 		t.finish(trace)
 	}
@@ -148,9 +148,9 @@ func (t *Tracer) Advance(now clock.Instant) {
 	}
 }
 
-func (t *Tracer) findRunning(token uint64) *runningTrace {
+func (t *Tracer) findRunning(requestID uint64) *runningTrace {
 	for _, trace := range t.running {
-		if trace.token == token {
+		if trace.requestID == requestID {
 			return trace
 		}
 	}

@@ -87,7 +87,7 @@ func TestExpiredWatchSendsNoHint(t *testing.T) {
 	assertEqual(t, "watched targets", []int{len(mesh.relays[4].forwarder.watchList.targets), len(mesh.relays[7].forwarder.watchList.targets)}, 0, 0)
 }
 
-func TestBackupsAreGroupedByTargetAndLeaveRoomForOwnWatches(t *testing.T) {
+func TestBackupsAreGroupedByTargetAndLeaveSpaceForOwnWatches(t *testing.T) {
 	mesh := newTestMesh(t, DefaultLimits(), [2]int{0, 4})
 	watcher := mesh.relays[4]
 	for origin := range maxWatches {

@@ -35,8 +35,8 @@ type Configuration struct {
 	RecoveryTerms []uint64
 }
 
-// getLineage returns the term of the last forced recovery, or 0. Logs of different lineages may differ in committed entries.
-func (c *Configuration) getLineage() uint64 {
+// getEra returns the term of the last forced recovery, or 0. Logs of different eras may differ in committed entries.
+func (c *Configuration) getEra() uint64 {
 	if len(c.RecoveryTerms) == 0 {
 		return 0
 	}
@@ -44,7 +44,7 @@ func (c *Configuration) getLineage() uint64 {
 }
 
 func (c *Configuration) isNewerThan(other *Configuration) bool {
-	return cmp.Or(cmp.Compare(c.getLineage(), other.getLineage()), cmp.Compare(c.Index, other.Index)) > 0
+	return cmp.Or(cmp.Compare(c.getEra(), other.getEra()), cmp.Compare(c.Index, other.Index)) > 0
 }
 
 func (c *Configuration) isJoint() bool { return len(c.OutgoingVoters) > 0 }

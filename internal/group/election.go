@@ -138,7 +138,7 @@ func (m *Member) tickLeader(now clock.Instant) {
 	m.processOutput(now)
 	m.tickTransfer(now)
 	m.reconcileVoters(now)
-	m.measureQuorumRoom(now)
+	m.measureQuorumSpace(now)
 }
 
 func (m *Member) stepDown(now clock.Instant) {

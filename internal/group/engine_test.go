@@ -95,7 +95,7 @@ func (h *engineHost) schedule(run func()) {
 func (h *engineHost) Send(_ clock.Instant, request forward.Request) bool {
 	arrival := forward.Arrival{
 		Epoch: request.Epoch, Target: request.Target, Payload: slices.Clone(request.Payload),
-		Return: forward.ReturnPath(binary.LittleEndian.AppendUint64(nil, request.Token)),
+		Return: forward.ReturnPath(binary.LittleEndian.AppendUint64(nil, request.RequestID)),
 	}
 	h.schedule(func() { h.engine.HandleRequest(h.machine.world.now, arrival) })
 	return true

@@ -49,7 +49,7 @@ func TestStoredFormatIsStable(t *testing.T) {
 }
 
 func listExampleFrames() (frames [][]byte) {
-	header := frameHeader{lineage: 3, canLead: true, roomBytes: 1 << 30}
+	header := frameHeader{era: 3, canLead: true, spaceBytes: 1 << 30}
 	frames = append(frames, appendFrame(nil, frame{frameHeader: header, report: &report{1, 2, 6, entryID{6, 12}, exampleConfiguration, []MemberID{1, 5}, true}}))
 	for _, messageType := range messageTypes[1:] {
 		frames = append(frames, appendFrame(nil, frame{frameHeader: header, message: &raftpb.Message{

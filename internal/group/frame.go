@@ -39,9 +39,9 @@ var messageTypes = [...]raftpb.MessageType{
 
 // frameHeader describes the sender.
 type frameHeader struct {
-	lineage   uint64
-	canLead   bool  // it would accept a transfer of leadership
-	roomBytes int64 // that its disk can take
+	era        uint64
+	canLead    bool  // it would accept a transfer of leadership
+	spaceBytes int64 // that its disk can take
 }
 
 // report is what a member tells one that has no leader. See rejoin.go.
@@ -72,7 +72,7 @@ func appendFrame(buffer []byte, f frame) []byte {
 	} else if f.clock != nil {
 		kind = kindClock
 	}
-	buffer = wire.AppendBool(appendUvarints(append(buffer, frameVersion, byte(kind)), f.lineage, uint64(f.roomBytes)), f.canLead)
+	buffer = wire.AppendBool(appendUvarints(append(buffer, frameVersion, byte(kind)), f.era, uint64(f.spaceBytes)), f.canLead)
 	switch kind {
 	case kindReport:
 		return appendReport(buffer, f.report)
@@ -89,7 +89,7 @@ func decodeFrame(data []byte) (f frame, err error) {
 		return frame{}, fmt.Errorf("%w: frame version is %d, expected %d", wire.ErrMalformed, version, frameVersion)
 	}
 	kind := frameKind(reader.Uint8())
-	f.lineage, f.roomBytes, f.canLead = readNumber(&reader), int64(readNumber(&reader)), reader.Bool()
+	f.era, f.spaceBytes, f.canLead = readNumber(&reader), int64(readNumber(&reader)), reader.Bool()
 	switch {
 	case len(data) > MaxFrameSize:
 		reader.Fail()

@@ -28,7 +28,7 @@ const (
 var (
 	// ErrDeposed means that the member no longer leads, so the records from Committed on may or may not survive.
 	ErrDeposed = errors.New("the member has lost its leadership")
-	// ErrReplaced means that the member fell behind the trim point or its lineage ended, or that OpenLog was called again.
+	// ErrReplaced means that the member fell behind the trim point or its era ended, or that OpenLog was called again.
 	ErrReplaced = errors.New("the log was replaced")
 	// ErrRemoved means that the member has left the group.
 	ErrRemoved = errors.New("the member was removed from the group")
@@ -96,7 +96,7 @@ func (m *Member) updateLog() {
 	}
 	// Until a Log leads, its member has proposed no record, and a leader's first commit covers all earlier ones.
 	if l.end = l.committed; m.state == StateLeader {
-		l.term, l.space.quorumRoomBytes = s.term, m.getDiskRoom()
+		l.term, l.space.quorumSpaceBytes = s.term, m.getDiskSpace()
 	}
 }
 
@@ -135,7 +135,7 @@ func (l *Log) Generation() uint64 { return convertToGeneration(l.term) }
 func convertToGeneration(term uint64) uint64 { return max(term, 1) - 1 }
 
 // DataLossGeneration returns the first generation that can follow the last forced recovery, or 0.
-func (l *Log) DataLossGeneration() uint64 { return l.member.storage.newest.getLineage() }
+func (l *Log) DataLossGeneration() uint64 { return l.member.storage.newest.getEra() }
 
 // VoidGeneration is DataLossGeneration, because every forced recovery may lack committed records.
 func (l *Log) VoidGeneration() uint64 { return l.DataLossGeneration() }

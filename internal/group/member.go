@@ -218,9 +218,9 @@ func (m *Member) Receive(now clock.Instant, from MemberID, data []byte) error {
 	}
 	newest := &m.storage.newest
 	switch {
-	case received.lineage > newest.getLineage() && m.state != StateRemoved:
-		m.sendReport(from, m.rejoin.query, 0) // the answer has the configuration of that lineage
-	case received.lineage < newest.getLineage() || newest.IsRemoved(from) || m.state == StateRemoved:
+	case received.era > newest.getEra() && m.state != StateRemoved:
+		m.sendReport(from, m.rejoin.query, 0) // the answer has the configuration of that era
+	case received.era < newest.getEra() || newest.IsRemoved(from) || m.state == StateRemoved:
 		// One of the two has left the group, so only the newest configuration passes between them. In particular, a
 		// removed candidate gets no further votes, which rejoin.go relies on.
 		if received.report == nil || received.report.query != 0 {
@@ -242,7 +242,7 @@ func (m *Member) Receive(now clock.Instant, from MemberID, data []byte) error {
 }
 
 func (m *Member) sendFrame(now clock.Instant, to MemberID, f frame) {
-	f.frameHeader = frameHeader{lineage: m.storage.newest.getLineage(), canLead: m.canLead(now), roomBytes: m.getDiskRoom()}
+	f.frameHeader = frameHeader{era: m.storage.newest.getEra(), canLead: m.canLead(now), spaceBytes: m.getDiskSpace()}
 	m.frameBuffer = appendFrame(m.frameBuffer[:0], f)
 	m.config.Send(to, m.frameBuffer)
 }

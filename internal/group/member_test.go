@@ -119,7 +119,7 @@ func TestRebootedSoleVoterContinuesByForce(t *testing.T) {
 	m.call(func() {
 		_, err := m.member.ForceRecovery(w.now)
 		w.checkError(err)
-		w.history.lineage = m.log.DataLossGeneration()
+		w.history.era = m.log.DataLossGeneration()
 	})
 	w.waitForConvergence()
 }

@@ -66,7 +66,7 @@ func runRandomFaults(t *testing.T, seed uint64) *world {
 	f.runFaults(40)
 	if seed%5 == 0 {
 		f.loseMajority()
-		f.runFaults(20) // with images from both lineages
+		f.runFaults(20) // with images from both eras
 	}
 	return w
 }

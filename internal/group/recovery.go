@@ -33,7 +33,7 @@ type Recovery struct {
 }
 
 // ForceRecovery continues a group that has lost its majority from this member's log, and accepts the loss of whatever
-// only the absent members hold. It starts a new lineage with this member as the only voter. The members that it can
+// only the absent members hold. It starts a new era with this member as the only voter. The members that it can
 // reach discard their logs, copy this one and become voters again. Log.DataLossGeneration reports the loss.
 //
 // It refuses while the group can recover by itself, and if a reachable member has a more advanced log. The operator

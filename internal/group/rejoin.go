@@ -143,7 +143,7 @@ func (m *Member) adoptConfiguration(committed *Configuration) bool {
 	if !committed.isNewerThan(&s.newest) || m.state == StateRemoved {
 		return false
 	}
-	isOtherLineage := committed.getLineage() != s.newest.getLineage()
+	isOtherEra := committed.getEra() != s.newest.getEra()
 	s.newest = *committed
 	m.peers = slices.DeleteFunc(m.peers, func(p *peer) bool { return committed.IsRemoved(p.id) })
 	m.config.Logger.Info("the group's configuration has changed",
@@ -153,7 +153,7 @@ func (m *Member) adoptConfiguration(committed *Configuration) bool {
 		s.saveCheckpoint()
 		m.closeLog(ErrRemoved)
 		m.leaveRaft(StateRemoved)
-	case isOtherLineage: // even its committed entries may be absent from that lineage
+	case isOtherEra: // even its committed entries may be absent from that era
 		m.replaceEntries(snapshot{})
 		m.beginRejoin()
 	default:

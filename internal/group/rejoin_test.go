@@ -79,7 +79,7 @@ func TestVoteRequestFollowsTheSyncOfItsTerm(t *testing.T) {
 	}
 }
 
-func TestImageFromEarlierLineageIsDiscarded(t *testing.T) {
+func TestImageFromEarlierEraIsDiscarded(t *testing.T) {
 	w := newWorld(t, 1).startGroup(3)
 	leader, followers := w.waitForLeader(), w.listFollowers()
 	survivor, restored := followers[0], followers[1]
@@ -104,7 +104,7 @@ func TestImageFromEarlierLineageIsDiscarded(t *testing.T) {
 	w.commitRecords(keyCount, 20)
 
 	restored.losePower()
-	restored.disk.RestoreImage(image) // its committed entries are not the new lineage's
+	restored.disk.RestoreImage(image) // its committed entries are not the new era's
 	restored.start()
 	w.waitForConvergence()
 }

@@ -8,87 +8,87 @@ import (
 )
 
 // A record that a majority's disks cannot take stops every later commit, and so the trim that would make space for it.
-// There is one figure, the room that the leader and a majority have. Each kind of record leaves part of it to the more
+// There is one figure, the space that the leader and a majority have. Each kind of record leaves part of it to the more
 // important ones: new messages to the copies of a compaction, those to acknowledgements, and those to notices and elections.
 
 // maxBacklogBytes is the uncommitted size from which bulk appends wait. It is 80 ms of a saturated shard's writes.
 const maxBacklogBytes = 1 << 20
 
 type spaceBudget struct {
-	quorumRoomBytes                  int64 // as of the last tick
+	quorumSpaceBytes                 int64 // as of the last tick
 	copyBytes, noticeBytes, ackBytes int64
 }
 
-// getDiskRoom returns how many more bytes the local disk can take.
-func (m *Member) getDiskRoom() int64 {
+// getDiskSpace returns how many more bytes the local disk can take.
+func (m *Member) getDiskSpace() int64 {
 	file := m.storage.file
 	return min(max(file.GetWritableBytes(file.GetFreeBytes()), 0), maxNumber)
 }
 
-// measureQuorumRoom finds the most room that all members of some responsive quorum have.
-func (m *Member) measureQuorumRoom(now clock.Instant) {
+// measureQuorumSpace finds the most space that all members of some responsive quorum have.
+func (m *Member) measureQuorumSpace(now clock.Instant) {
 	if m.log == nil || !m.state.isLeading() {
 		return
 	}
-	getRoom := func(id MemberID) int64 {
+	getSpace := func(id MemberID) int64 {
 		switch {
 		case id == m.config.ID:
-			return math.MaxInt64 // Log.getRoom has the present value
+			return math.MaxInt64 // Log.getSpace has the present value
 		case m.isResponsive(now, id):
-			return m.getPeer(id).roomBytes
+			return m.getPeer(id).spaceBytes
 		}
 		return 0
 	}
 	var best int64
 	for _, id := range m.active.listVoters() {
-		if roomBytes := getRoom(id); m.active.isQuorum(func(other MemberID) bool { return getRoom(other) >= roomBytes }) {
-			best = max(best, roomBytes)
+		if spaceBytes := getSpace(id); m.active.isQuorum(func(other MemberID) bool { return getSpace(other) >= spaceBytes }) {
+			best = max(best, spaceBytes)
 		}
 	}
-	m.log.space.quorumRoomBytes = best
+	m.log.space.quorumSpaceBytes = best
 }
 
-// getRoom returns how many more bytes can be committed, besides the due notices and the entries and votes of elections.
-func (l *Log) getRoom() int64 {
+// getSpace returns how many more bytes can be committed, besides the due notices and the entries and votes of elections.
+func (l *Log) getSpace() int64 {
 	if !l.IsLeading() {
 		return 0
 	}
 	electionBytes := l.member.config.Limits.MinSegmentBytes / 16
-	return min(l.member.getDiskRoom(), l.space.quorumRoomBytes) - int64(l.end-l.committed) - l.space.noticeBytes - electionBytes
+	return min(l.member.getDiskSpace(), l.space.quorumSpaceBytes) - int64(l.end-l.committed) - l.space.noticeBytes - electionBytes
 }
 
-// getBulkRoom returns the part of getRoom that messages and copies may use. A quarter covers the overhead of small entries.
-func (l *Log) getBulkRoom() int64 { return (l.getRoom() - l.space.ackBytes) / 4 * 3 }
+// getBulkSpace returns the part of getSpace that messages and copies may use. A quarter covers the overhead of small entries.
+func (l *Log) getBulkSpace() int64 { return (l.getSpace() - l.space.ackBytes) / 4 * 3 }
 
 // HasFreeSpace reports whether new messages may be appended. It is false during a transfer. Append works regardless.
 func (l *Log) HasFreeSpace() bool {
 	limits, file := &l.member.config.Limits, l.member.storage.file
 	backlogBytes := int64(max(l.end-l.committed, file.End()-file.Synced()))
-	return l.member.state == StateLeader && l.getBulkRoom() > l.space.copyBytes+limits.MinFreeBytes &&
+	return l.member.state == StateLeader && l.getBulkSpace() > l.space.copyBytes+limits.MinFreeBytes &&
 		int64(l.end-l.start) < limits.MaxLogBytes && backlogBytes < limits.MaxUncommittedBytes
 }
 
 // GetCompactionBudget returns how many bytes may be appended in order to trim earlier records.
-func (l *Log) GetCompactionBudget(store.Position) int64 { return l.getBulkRoom() }
+func (l *Log) GetCompactionBudget(store.Position) int64 { return l.getBulkSpace() }
 
 // ReserveCompactionSpace has HasFreeSpace leave byteCount bytes for copies, in place of any earlier reservation.
 func (l *Log) ReserveCompactionSpace(byteCount int64) { l.space.copyBytes = byteCount }
 
-// ReserveDueSpace keeps room for future notices and acknowledgements, in place of any earlier reservation.
+// ReserveDueSpace keeps space for future notices and acknowledgements, in place of any earlier reservation.
 func (l *Log) ReserveDueSpace(noticeBytes, ackBytes int64) {
 	if l.space.noticeBytes, l.space.ackBytes = noticeBytes, ackBytes; l.err == nil {
 		l.member.storage.file.SetReserve(noticeBytes + ackBytes)
 	}
 }
 
-// GetSpareBytes returns how many bytes can be appended and still leave room for those notices and for elections.
-func (l *Log) GetSpareBytes() int64 { return l.getRoom() }
+// GetSpareBytes returns how many bytes can be appended and still leave space for those notices and for elections.
+func (l *Log) GetSpareBytes() int64 { return l.getSpace() }
 
 // HasAckSpace reports whether a client's acknowledgement fits. The local disk and the majority share one figure.
-func (l *Log) HasAckSpace() (onDisk, onReplica bool) { return l.getRoom() > 0, l.getRoom() > 0 }
+func (l *Log) HasAckSpace() (onDisk, onReplica bool) { return l.getSpace() > 0, l.getSpace() > 0 }
 
-// IsPrimaryFull reports whether there is room only for notices, acknowledgements and elections.
-func (l *Log) IsPrimaryFull() bool { return l.getBulkRoom() <= 0 }
+// IsPrimaryFull reports whether there is space only for notices, acknowledgements and elections.
+func (l *Log) IsPrimaryFull() bool { return l.getBulkSpace() <= 0 }
 
 // IsAllocating reports whether copies must wait for a segment. Only its creation proves that the disk has space.
 func (l *Log) IsAllocating() bool { return l.member.storage.file.IsAllocating() }
@@ -102,7 +102,7 @@ func (l *Log) GetCapacity() int64 {
 	if !l.IsLeading() {
 		return limits.MaxLogBytes
 	}
-	return min(limits.MaxLogBytes, int64(l.end-l.start)+max(0, l.getBulkRoom()-limits.MinFreeBytes))
+	return min(limits.MaxLogBytes, int64(l.end-l.start)+max(0, l.getBulkSpace()-limits.MinFreeBytes))
 }
 
 // RequestCapacity does nothing: only the operator can give a group larger disks.

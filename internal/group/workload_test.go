@@ -18,7 +18,7 @@ type history struct {
 	generations  map[uint64]bool           // in which a Log has led
 	acknowledged [keyCount]uint64          // the serial of each key's last committed write
 	lastSerial   uint64
-	lineage      uint64 // a member of an earlier one replays records that were given up
+	era          uint64 // a member of an earlier one replays records that were given up
 
 	commitCount, readCount, trimCount, replacementCount int
 }
@@ -28,9 +28,9 @@ func newHistory() history {
 }
 
 // acceptLoss forgets what a forced recovery has given up.
-func (h *history) acceptLoss(recovery Recovery, lineage uint64) {
+func (h *history) acceptLoss(recovery Recovery, era uint64) {
 	maps.DeleteFunc(h.checksums, func(position store.Position, _ uint32) bool { return position >= recovery.KeptEnd })
-	h.acknowledged, h.lineage = [keyCount]uint64{}, lineage
+	h.acknowledged, h.era = [keyCount]uint64{}, era
 }
 
 // keyValueStore uses a Log as the delivery engine does: it replays while following, and as the leader it appends,
@@ -95,7 +95,7 @@ func (s *keyValueStore) applyNextRecord() {
 		s.machine.member.Advance(w.now) // ends the Log
 		return
 	}
-	if checksum := crc32.ChecksumIEEE(record); s.log.DataLossGeneration() == h.lineage || s.isLeading {
+	if checksum := crc32.ChecksumIEEE(record); s.log.DataLossGeneration() == h.era || s.isLeading {
 		if expected, exists := h.checksums[s.next]; exists && checksum != expected {
 			w.failf("member %d has another committed record at position %d than an earlier reader", s.machine.id, s.next)
 		}

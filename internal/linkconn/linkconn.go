@@ -24,7 +24,7 @@ const (
 	// windowSize gives 3 MB/s at 80 ms, and bounds the bytes ahead of a log's records on the same link.
 	windowSize     = 16
 	maxConnections = 16
-	// maxInboundPerPeer leaves room for one connection that is closing.
+	// maxInboundPerPeer leaves space for one connection that is closing.
 	maxInboundPerPeer = 2
 	// creditTimeout frees the connection of a peer that has stopped reading.
 	creditTimeout = 30 * time.Second

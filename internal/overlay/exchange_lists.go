@@ -143,7 +143,7 @@ func (m *listMatcher) offerFarRanks() bool {
 
 func (m *listMatcher) isIdle() bool { return m.inbox.Len() == 0 }
 
-// queueList reports whether there was room for list.
+// queueList reports whether there was space for list.
 func (m *listMatcher) queueList(current *exchange, list accountList) bool {
 	if m.queuedRanks > minQueuedRanks+queuedRanksPerMember*m.members.countMembers() {
 		return false
@@ -242,7 +242,7 @@ func (m *listMatcher) getMaxDeviation() int {
 }
 
 // offerRank keeps a listed account if it is a ring entry. A member at the adjacent rank is named to
-// the peer in the same exchange, so that slot is settled at both ends.
+// the peer in the same exchange, so that slot is confirmed at both ends.
 func (m *listMatcher) offerRank(peer *peerState, rank int) {
 	m.spendBudget(entryCost / 2)
 	flags := m.selector.classifyOffer(rank, peer.host, m.getMaxDeviation())
@@ -266,9 +266,9 @@ func (m *listMatcher) offerRank(peer *peerState, rank int) {
 		switch {
 		case !m.table.isLive(entry) || m.slots.hasAgreed(id, entry):
 		case ownRank+1 == rank && id.getSide() == clockwise, ownRank-1 == rank && id.getSide() == counterclockwise:
-			m.nearest.settleSilently(id, entry)
+			m.nearest.confirmSilently(id, entry)
 		case wasNeighbour && m.measureGap(m.slots.getOwner(id), account, id.getSide()) <= maxRejoinedGap:
-			m.nearest.settleSilently(id, entry)
+			m.nearest.confirmSilently(id, entry)
 		case m.slots.isPassive(id):
 		case peer.isJoined:
 			m.slots.scheduleRepair(id, 0)

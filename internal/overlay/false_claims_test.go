@@ -110,13 +110,13 @@ func (c *falseClaimant) nameAccounts(subject *testRelay, accounts []graph.Index)
 			for direction := range sideCount {
 				if gap := v.measureGap(own.account, account, direction); gap > 0 && gap <= 24 {
 					c.sendFrame(peer, linkRequest{linkFields{
-						tag: v.epoch.Tag, token: 1, side: direction, receiver: own.account, beyond: noAccount, sender: v.describeAccount(account),
+						tag: v.epoch.Tag, requestID: 1, side: direction, receiver: own.account, beyond: noAccount, sender: v.describeAccount(account),
 					}})
 				}
 			}
 		}
 		if len(hosted) > 0 && account != hosted[0].account {
-			c.sendFrame(peer, linkRequest{linkFields{tag: v.epoch.Tag, token: 1, kind: linkFar, receiver: hosted[0].account, sender: v.describeAccount(account)}})
+			c.sendFrame(peer, linkRequest{linkFields{tag: v.epoch.Tag, requestID: 1, kind: linkFar, receiver: hosted[0].account, sender: v.describeAccount(account)}})
 		}
 	}
 }

@@ -22,14 +22,14 @@ const (
 
 // linkFields pair an account of the sender with an account of the receiver.
 type linkFields struct {
-	tag      epoch.Tag
-	token    uint64 // 0 in a reply that answers no request
-	kind     linkKind
-	side     side // of receiver on which sender lies
-	receiver graph.Index
-	beyond   graph.Index // the neighbour that sender links to on its other side, or noAccount
-	sender   accountAddress
-	claim    identity.HostingClaim // for sender; zero if it is left out
+	tag       epoch.Tag
+	requestID uint64 // 0 in a reply that answers no request
+	kind      linkKind
+	side      side // of receiver on which sender lies
+	receiver  graph.Index
+	beyond    graph.Index // the neighbour that sender links to on its other side, or noAccount
+	sender    accountAddress
+	claim     identity.HostingClaim // for sender; zero if it is left out
 }
 
 func (f linkFields) hasClaim() bool { return f.claim != identity.HostingClaim{} }
@@ -37,13 +37,13 @@ func (f linkFields) hasClaim() bool { return f.claim != identity.HostingClaim{} 
 // makeReply returns the fields of a reply without its address and claim.
 func (f linkFields) makeReply() linkFields {
 	return linkFields{
-		tag: f.tag, token: f.token, kind: f.kind, side: f.side.getOpposite(),
+		tag: f.tag, requestID: f.requestID, kind: f.kind, side: f.side.getOpposite(),
 		receiver: f.sender.account, beyond: noAccount, sender: accountAddress{account: f.receiver},
 	}
 }
 
 func (f linkFields) appendFields(buffer []byte, kind frameKind) []byte {
-	buffer = binary.LittleEndian.AppendUint64(appendEpochHeader(buffer, kind, f.tag), f.token)
+	buffer = binary.LittleEndian.AppendUint64(appendEpochHeader(buffer, kind, f.tag), f.requestID)
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, byte(f.kind), byte(f.side)), uint32(f.receiver))
 	buffer = appendAccountAddress(binary.LittleEndian.AppendUint32(buffer, uint32(f.beyond)), f.sender)
 	if f.hasClaim() {
@@ -54,7 +54,7 @@ func (f linkFields) appendFields(buffer []byte, kind frameKind) []byte {
 
 func readLinkFields(reader *wire.Reader) linkFields {
 	fields := linkFields{
-		tag: epoch.Tag(reader.Uint64()), token: reader.Uint64(), kind: linkKind(reader.Uint8()), side: readSide(reader),
+		tag: epoch.Tag(reader.Uint64()), requestID: reader.Uint64(), kind: linkKind(reader.Uint8()), side: readSide(reader),
 		receiver: graph.Index(reader.Uint32()), beyond: graph.Index(reader.Uint32()), sender: readAccountAddress(reader),
 	}
 	if reader.Bool() {

@@ -23,7 +23,7 @@ var (
 
 func listSampleFrames(tag epoch.Tag, sender accountAddress, receiver graph.Index) []frame {
 	claim := identity.HostingClaim{MoveCounter: 7, Signature: identity.Signature{8}}
-	fields := linkFields{tag: tag, token: 9, kind: linkNearest, side: counterclockwise, receiver: receiver, sender: sender, claim: claim}
+	fields := linkFields{tag: tag, requestID: 9, kind: linkNearest, side: counterclockwise, receiver: receiver, sender: sender, claim: claim}
 	return []frame{
 		helloFrame{helloIdentity{true, 2, 3}, 4, 1, []heldEpoch{{tag, 6, true}}},
 		pingFrame{},
@@ -35,7 +35,7 @@ func listSampleFrames(tag epoch.Tag, sender accountAddress, receiver graph.Index
 		withdrawFrame{[]identity.AccountID{{1}, {2}}},
 		linkRequest{fields},
 		linkReply{fields, linkRedirected, sampleContacts},
-		linkRequest{linkFields{tag: tag, token: 9, kind: linkFar, receiver: receiver, sender: sender}},
+		linkRequest{linkFields{tag: tag, requestID: 9, kind: linkFar, receiver: receiver, sender: sender}},
 		releaseFrame{tag, counterclockwise, receiver, sender.account},
 		exchangeRequest{tag, true},
 		accountList{tag, false, true, 90, []uint32{0, 1, 7, 300, 1 << 31}},

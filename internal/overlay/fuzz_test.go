@@ -10,7 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
-// frameGenerator makes frames that pass the decoder and name real epochs, accounts and tokens, so
+// frameGenerator makes frames that pass the decoder and name real epochs, accounts and request IDs, so
 // that they reach the state machines. Their claims are valid, since the test has every account's key.
 type frameGenerator struct {
 	mesh            *mesh

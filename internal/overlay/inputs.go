@@ -126,14 +126,14 @@ func (o *Overlay) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 }
 
 // HandleReply implements forward.Handler.
-func (o *Overlay) HandleReply(now clock.Instant, token uint64, payload []byte) {
+func (o *Overlay) HandleReply(now clock.Instant, requestID uint64, payload []byte) {
 	o.now = now
-	o.tasks.handleLookupReply(token, payload)
+	o.tasks.handleLookupReply(requestID, payload)
 }
 
 // HandleFailure implements forward.Handler.
-func (o *Overlay) HandleFailure(now clock.Instant, token uint64, _ forward.Failure) {
-	if running := o.tasks.findTask(operationLookup, token); running != nil {
+func (o *Overlay) HandleFailure(now clock.Instant, requestID uint64, _ forward.Failure) {
+	if running := o.tasks.findTask(operationLookup, requestID); running != nil {
 		o.now = now
 		o.tasks.endOperation(running, false)
 	}

@@ -63,7 +63,7 @@ func (j *joiner) isIdle() bool { return j.slots.pendingCount == 0 && j.group.run
 func (j *joiner) hasStartedAll() bool { return j.startedCount == len(j.members.accounts) }
 
 // beginRound reports whether members can be started. A large round is published before its lookups,
-// so that exchanges can settle most of it.
+// so that exchanges can confirm most of it.
 func (j *joiner) beginRound() bool {
 	memberCount := len(j.members.accounts)
 	canStart := j.holder.isJoined || j.startedCount > 0 || j.hasOutsideEntry() || j.discovery.isAlone(j.startedAt)
@@ -113,7 +113,7 @@ func (j *joiner) advance() (isFinished bool) {
 	return j.group.runningCount == 0 && j.finishRound()
 }
 
-// isRejoined reports whether a slot is settled, and the exchanges with former peers vouch for that.
+// isRejoined reports whether a slot is confirmed, and the exchanges with former peers vouch for that.
 func (j *joiner) isRejoined(id slotID) bool {
 	return j.slots.slots[id].account != noAccount && j.formerPeers.haveMostExchanged()
 }
@@ -165,7 +165,7 @@ func (j *joinTask) runStep(running *task) bool {
 	for direction := range sideCount {
 		id := makeSlotID(j.member, direction)
 		j.slots.activateSlot(id)
-		if !j.slots.isSettled(id) {
+		if !j.slots.isConfirmed(id) {
 			j.slots.scheduleRepair(id, flags)
 		}
 	}

@@ -55,7 +55,7 @@ func TestColdStartConverges(t *testing.T) {
 			m.requireDelivery(m.active, m.relays)
 			for _, relay := range m.relays {
 				status := relay.overlay.Status()
-				if !status.Joined || !status.Epochs[0].Settled || status.Epochs[0].HostedEntries != len(relay.accounts) ||
+				if !status.Joined || !status.Epochs[0].Confirmed || status.Epochs[0].HostedEntries != len(relay.accounts) ||
 					status.Anchors != min(anchorCount, len(m.relays)-1) {
 					t.Errorf("relay %d with %d accounts has status %+v", relay.Index, len(relay.accounts), status)
 				}

@@ -10,7 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
-// A relay with minBulkAccountCount accounts is a bulk relay. It settles most slots by exchanges, and
+// A relay with minBulkAccountCount accounts is a bulk relay. It confirms most slots by exchanges, and
 // leaves signatures and contacts out of its requests and replies.
 const minBulkAccountCount = 256
 

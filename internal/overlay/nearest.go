@@ -41,7 +41,7 @@ type release struct {
 	sendAt clock.Instant
 }
 
-// assignNeighbour settles a slot, and returns the account that neighbour replaces, or noAccount if that
+// assignNeighbour confirms a slot, and returns the account that neighbour replaces, or noAccount if that
 // needs no notice. A bulk relay that returns reaches both ends of a bridged slot by itself.
 func (n *nearestLinker) assignNeighbour(id slotID, neighbour route.Entry, peer *peerState) graph.Index {
 	n.slots.activateSlot(id)
@@ -69,8 +69,8 @@ func (n *nearestLinker) assignNeighbour(id slotID, neighbour route.Entry, peer *
 	return former
 }
 
-// settleSilently settles a slot with a neighbour that is hosted here, or does the same at its end.
-func (n *nearestLinker) settleSilently(id slotID, neighbour route.Entry) {
+// confirmSilently confirms a slot with a neighbour that is hosted here, or does the same at its end.
+func (n *nearestLinker) confirmSilently(id slotID, neighbour route.Entry) {
 	n.queueRelease(id, n.assignNeighbour(id, neighbour, nil))
 }
 
@@ -112,7 +112,7 @@ func (n *nearestLinker) adoptSender(peer *peerState, id slotID, fields linkField
 	return n.admitEntry(peer, remote, nearestFlags, false)
 }
 
-// agreeWith settles a slot after a request or a reply, and redirects the neighbour that it replaces.
+// agreeWith confirms a slot after a request or a reply, and redirects the neighbour that it replaces.
 // That one needs no redirect if the new neighbour links to it, as the account beyond. A
 // bulk relay that joins is about to.
 func (n *nearestLinker) agreeWith(peer *peerState, id slotID, neighbour route.Entry, beyond graph.Index) {

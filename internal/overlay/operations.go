@@ -14,8 +14,8 @@ const noRouteDuration = 5 * time.Millisecond
 
 // startLookup routes request, of which the caller sets Target and the choice of first hop, in ring.
 func (r *taskRunner) startLookup(running *task, ring *epochRing, request forward.Request) bool {
-	running.token, running.lookupRing, running.contacts = r.random.Uint64()|1, ring, nil
-	request.Service, request.Epoch, request.Token = forward.ServiceLookup, ring.epoch, running.token
+	running.requestID, running.lookupRing, running.contacts = r.random.Uint64()|1, ring, nil
+	request.Service, request.Epoch, request.RequestID = forward.ServiceLookup, ring.epoch, running.requestID
 	r.spendBudget(frameCost)
 	if r.now < running.group.noRouteUntil {
 		return false
@@ -50,8 +50,8 @@ func (r *taskRunner) retryLookup(running *task) bool {
 	return running.lookup.Unreliable && !running.lookupRing.isRemoved && r.startLookup(running, running.lookupRing, request)
 }
 
-func (r *taskRunner) handleLookupReply(token uint64, payload []byte) {
-	running := r.findTask(operationLookup, token)
+func (r *taskRunner) handleLookupReply(requestID uint64, payload []byte) {
+	running := r.findTask(operationLookup, requestID)
 	if running == nil {
 		r.counters.unsolicitedReply.Increment()
 		return
@@ -82,9 +82,9 @@ func (r *taskRunner) startLink(running *task, candidate contact, proposal linkPr
 	}
 	ring := running.group.ring
 	running.tried = append(running.tried, candidate.account)
-	running.candidate, running.result, running.token = candidate, linkUnanswered, r.random.Uint64()|1
+	running.candidate, running.result, running.requestID = candidate, linkUnanswered, r.random.Uint64()|1
 	running.request = linkFields{
-		tag: ring.epoch.Tag, token: running.token, kind: proposal.kind, side: proposal.direction.getOpposite(),
+		tag: ring.epoch.Tag, requestID: running.requestID, kind: proposal.kind, side: proposal.direction.getOpposite(),
 		receiver: candidate.account, beyond: proposal.beyond, sender: ring.describeAccount(proposal.own),
 	}
 	if peer := r.peers.findRelay(candidate.relay); peer != nil {
@@ -128,9 +128,9 @@ func (r *taskRunner) sendLinkRequest(running *task, peer *peerState) bool {
 }
 
 // matchLinkReply ends the wait of the task that reply answers, and returns that task or nil. A reply
-// with a task's token must repeat its request.
+// with a task's request ID must repeat its request.
 func (r *taskRunner) matchLinkReply(peer *peerState, reply linkReply) (running *task, isValid bool) {
-	running = r.findTask(operationLink, reply.token)
+	running = r.findTask(operationLink, reply.requestID)
 	if running == nil {
 		return nil, true
 	}

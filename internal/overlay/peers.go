@@ -37,7 +37,7 @@ type peerState struct {
 	// From the peer's hello.
 	isJoined    bool
 	otherEpochs []heldEpoch // that this relay had not announced then
-	// hasLateAgreement is true if a slot was settled with the peer after it had named one of otherEpochs.
+	// hasLateAgreement is true if a slot was confirmed with the peer after it had named one of otherEpochs.
 	hasLateAgreement bool
 
 	// The fields of each remaining group belong to the part that it names.

@@ -102,11 +102,11 @@ func (f *formerPeers) haveMostExchanged() bool {
 // finish follows the join. Peers that link later are treated like any other.
 func (f *formerPeers) finish() { f.unexchanged, f.totalCount, f.unexchangedCount = nil, 0, 0 }
 
-// rejoiner settles the slots of a bulk relay that has restarted, without a lookup or a request for each.
+// rejoiner confirms the slots of a bulk relay that has restarted, without a lookup or a request for each.
 //
 // Its former peers host all of its former neighbours. Once they have listed their accounts, the table has each member's
 // nearest live account, and that account's relay has had the member in the reply. A peer that knows the member as a
-// former nearest neighbour settles its slot too, and any other sends a link request. An account that has joined in
+// former nearest neighbour confirms its slot too, and any other sends a link request. An account that has joined in
 // between on another relay is told of the member by the neighbour that replaces it, as in any join.
 type rejoiner struct {
 	*epochState
@@ -116,7 +116,7 @@ type rejoiner struct {
 
 	isActive       bool
 	publishedCount int
-	nextRank       int // of the next member whose slots are settled
+	nextRank       int // of the next member whose slots are confirmed
 }
 
 // publishMembers reports whether all are published. A peer must not learn of the epoch before then.
@@ -127,8 +127,8 @@ func (r *rejoiner) publishMembers() bool {
 	return r.publishedCount == len(r.members.accounts)
 }
 
-// settleSlots reports whether the rejoiner has finished. The joiner then links the members that are left.
-func (r *rejoiner) settleSlots() bool {
+// confirmSlots reports whether the rejoiner has finished. The joiner then links the members that are left.
+func (r *rejoiner) confirmSlots() bool {
 	if matcher := r.exchanger.matcher; matcher.holdsRanks && r.formerPeers.pollBusy() || !matcher.offerHeldRanks() {
 		return false
 	}
@@ -137,8 +137,8 @@ func (r *rejoiner) settleSlots() bool {
 			if !r.hasBudget() {
 				return false
 			}
-			r.settleSlot(makeSlotID(member, clockwise))
-			r.settleSlot(makeSlotID(member, counterclockwise))
+			r.confirmSlot(makeSlotID(member, clockwise))
+			r.confirmSlot(makeSlotID(member, counterclockwise))
 			r.nextRank = rank + 1
 		}
 	}
@@ -146,13 +146,13 @@ func (r *rejoiner) settleSlots() bool {
 	return true
 }
 
-// settleSlot leaves a long gap to the joiner, because an exchange does not cover it.
-func (r *rejoiner) settleSlot(id slotID) {
+// confirmSlot leaves a long gap to the joiner, because an exchange does not cover it.
+func (r *rejoiner) confirmSlot(id slotID) {
 	if r.slots.slots[id].account != noAccount {
 		return
 	}
 	candidate, gap, exists := r.slots.findCandidate(id)
 	if exists && gap <= maxRejoinedGap && (candidate.Host == route.Self || r.exchanger.hasExchanged(r.table.getHost(candidate).peer)) {
-		r.nearest.settleSilently(id, candidate)
+		r.nearest.confirmSilently(id, candidate)
 	}
 }

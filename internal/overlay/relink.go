@@ -26,7 +26,7 @@ func makeRelinkPlan(now clock.Instant, leadTime time.Duration) relinkPlan {
 
 // relinker builds the ring of a view from that of a base: another view that is already built.
 //
-// It copies the base's entries, and settles without traffic each slot that both ends can tell is
+// It copies the base's entries, and confirms without traffic each slot that both ends can tell is
 // right. The others get a scan, which looks the adjacent accounts up in the base.
 type relinker struct {
 	*epochState
@@ -91,7 +91,7 @@ func (r *relinker) copyEntry(base *slotTable, entry route.Entry) {
 	}
 }
 
-// carrySlot settles a slot if no live account can lie between the member and its nearest entry,
+// carrySlot confirms a slot if no live account can lie between the member and its nearest entry,
 // and that entry's relay has one for the member. It reports whether it did.
 func (r *relinker) carrySlot(base *slotTable, id slotID) bool {
 	own, direction := r.slots.getOwner(id), id.getSide()
@@ -109,7 +109,7 @@ func (r *relinker) carrySlot(base *slotTable, id slotID) bool {
 		}
 	}
 	if candidate.Host == route.Self {
-		r.nearest.settleSilently(id, candidate)
+		r.nearest.confirmSilently(id, candidate)
 		return true
 	}
 	if !r.isPunctual || r.table.getHost(candidate).peer.hasLateAgreement {
@@ -126,7 +126,7 @@ func (r *relinker) carrySlot(base *slotTable, id slotID) bool {
 	if !hasAgreed && !wasBackup {
 		return false
 	}
-	r.nearest.settleSilently(id, candidate)
+	r.nearest.confirmSilently(id, candidate)
 	if hasAgreed {
 		r.slots.slots[id].searchedLevels = formerSlot.searchedLevels
 	}
@@ -139,7 +139,7 @@ func (r *relinker) getMissingShare() float64 {
 }
 
 // startScans queues the slots that were not carried over, and reports whether all have been queued.
-// Clockwise slots go first: each one that is settled saves its neighbour a scan.
+// Clockwise slots go first: each one that is confirmed saves its neighbour a scan.
 func (r *relinker) startScans() bool {
 	for ; r.scanCursor < 2*r.memberCount; r.scanCursor++ {
 		r.repairer.startRepairs()

@@ -25,7 +25,7 @@ const (
 	maxScannedRanks = 64
 )
 
-// repairer finds the slots that failures and returns have unsettled, and runs a task for each queued slot.
+// repairer finds the slots that failures and returns have unconfirmed, and runs a task for each queued slot.
 type repairer struct {
 	*epochState
 	selector *ringSelector
@@ -56,7 +56,7 @@ func (r *repairer) hasCapacity() bool {
 	return r.tasks.hasCapacity(&r.group, r.tasks.getWindow())
 }
 
-// advance holds back a long queue during exchanges, which settle most of its slots.
+// advance holds back a long queue during exchanges, which confirm most of its slots.
 func (r *repairer) advance(isExchanging bool) {
 	r.slots.retryDeferredSlots()
 	r.recheckSlots()
@@ -113,10 +113,10 @@ func (r *repairer) recheckSlot(id slotID) {
 	switch {
 	case exists && r.slots.hasAgreed(id, candidate):
 	case exists && gap == 1 && r.isReturningInBulk(candidate):
-		r.nearest.settleSilently(id, candidate)
+		r.nearest.confirmSilently(id, candidate)
 	case current.flags&slotDeferred != 0 && r.members.isBulk(): // keeps its back-off
 	case exists && current.account != noAccount && current.flags&slotDeferred == 0 && !current.hasRedirected && r.canBridge(id, candidate, gap):
-		r.nearest.settleSilently(id, candidate)
+		r.nearest.confirmSilently(id, candidate)
 		r.slots.slots[id].isBridged = true
 	case isDeparted && r.peers.findRelay(former.address.relay) != nil: // it has returned without its entries
 		r.slots.addHint(id, contact{current.account, former.address})
@@ -127,7 +127,7 @@ func (r *repairer) recheckSlot(id slotID) {
 	}
 }
 
-// canBridge reports whether a slot can be settled with candidate, at gap, without a request. Every account
+// canBridge reports whether a slot can be confirmed with candidate, at gap, without a request. Every account
 // between them must be known to be absent, or be on a bulk relay that has failed. The candidate's relay then
 // has a backup entry for the member. Unless it is a bulk relay, whose traffic shows it the failure, it must
 // have had one request, which makes it test the failed relay.

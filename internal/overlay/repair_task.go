@@ -6,7 +6,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
-// repairTask gets one slot settled.
+// repairTask gets one slot confirmed.
 type repairTask struct {
 	*repairer
 	id            slotID
@@ -39,7 +39,7 @@ func (r *repairTask) runStep(running *task) bool {
 	case isLate:
 		current.flags |= slotPassive | slotNeedsScan
 		r.slots.deferRepair(r.id, maxFailureCount) // the neighbour links to the member when it has the addresses
-	case r.slots.isSettled(r.id):
+	case r.slots.isConfirmed(r.id):
 		current.failureCount = 0
 	case r.wasRedirected && r.hasSilentNeighbour():
 		// The candidate now tests that neighbour, and sends a request itself if it agrees. A lookup would
@@ -98,7 +98,7 @@ func (r *repairTask) startOperation(running *task) bool {
 	case !exists || r.slots.hasAgreed(r.id, candidate):
 		return false
 	case candidate.Host == route.Self:
-		r.nearest.settleSilently(r.id, candidate)
+		r.nearest.confirmSilently(r.id, candidate)
 		return false
 	}
 	return r.requestLink(running, r.makeContact(candidate))

@@ -127,7 +127,7 @@ func TestPartitionedRingsMerge(t *testing.T) {
 }
 
 // Every peer subscribes again, and advertising to all of them takes the large relay about 20 s.
-func TestLargeRelaySettlesWithin5SecondsOfHealing(t *testing.T) {
+func TestLargeRelayConvergesWithin5SecondsOfHealing(t *testing.T) {
 	t.Parallel()
 	const timeout = 5 * time.Second
 	m := newMesh(t, meshOptions{
@@ -141,12 +141,12 @@ func TestLargeRelaySettlesWithin5SecondsOfHealing(t *testing.T) {
 	m.RunFor(45 * time.Second)
 	m.batchInterval = 20 * time.Millisecond
 	m.Heal()
-	if elapsed := m.waitForRing(m.active, timeout); !m.RunUntil(timeout-elapsed, large.overlay.views.active.isSettled) {
+	if elapsed := m.waitForRing(m.active, timeout); !m.RunUntil(timeout-elapsed, large.overlay.views.active.isConfirmed) {
 		t.Errorf("%d nearest slots are pending after %v, expected 0", large.overlay.views.active.slots.pendingCount, timeout)
 	}
 }
 
-// A task whose contact is dropped repeats its lookup, and so never makes room for the queued ones.
+// A task whose contact is dropped repeats its lookup, and so never makes space for the queued ones.
 func TestEveryPendingSlotKeepsItsContact(t *testing.T) {
 	t.Parallel()
 	m := newConvergedMesh(t, meshOptions{relayCount: 2, accountCount: 12_000, chooseHome: func(m *mesh) int { return -m.Random.IntN(2) }})

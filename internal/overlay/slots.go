@@ -18,14 +18,14 @@ const (
 	maxFailureCount    = 8
 	silentFailureCount = 4 // where the back-off starts while the neighbour is only silent
 	// retriesPerSecond bounds the retries of all slots. While a large relay can reach only some of its
-	// peers, the others have thousands of slots that cannot be settled.
+	// peers, the others have thousands of slots that cannot be confirmed.
 	retriesPerSecond = 32
 	retryBurst       = 512
 
 	maxSpacingSamples = 512
 )
 
-// slot is one side of a member. It is settled while the nearest live entry on that side is the
+// slot is one side of a member. It is confirmed while the nearest live entry on that side is the
 // neighbour with which the member last agreed.
 type slot struct {
 	account       graph.Index // of that neighbour, or noAccount
@@ -34,7 +34,7 @@ type slot struct {
 	isAdjacent    bool  // account is at the next rank, so no other can come between
 	isBridged     bool  // account stands in for one on a failed bulk relay, without a request
 	hasRedirected bool  // a requester, which then awaits a request if account fails
-	failureCount  uint8 // of its tasks since it was last settled
+	failureCount  uint8 // of its tasks since it was last confirmed
 	// searchedLevels has a bit for each far level that is empty although it has been looked up.
 	searchedLevels uint16
 }
@@ -109,8 +109,8 @@ func (t *slotTable) hasAgreed(id slotID, neighbour route.Entry) bool {
 	return t.slots[id].account == neighbour.Account && t.slots[id].host == neighbour.Host
 }
 
-// isSettled is also true on a relay that knows no other account.
-func (t *slotTable) isSettled(id slotID) bool {
+// isConfirmed is also true on a relay that knows no other account.
+func (t *slotTable) isConfirmed(id slotID) bool {
 	candidate, gap, exists := t.findCandidate(id)
 	return !exists || t.hasAgreed(id, candidate) || t.awaitsLateNeighbour(id) && t.measureSlotGap(id) < gap
 }
@@ -168,10 +168,10 @@ func (t *slotTable) isKnownAbsent(account graph.Index) bool {
 
 func (t *slotTable) isPassive(id slotID) bool { return t.slots[id].flags&slotPassive != 0 }
 
-// reviewFacingSlots queues the active slots that the arrival or removal of account's entry has unsettled.
+// reviewFacingSlots queues the active slots that the arrival or removal of account's entry has unconfirmed.
 func (t *slotTable) reviewFacingSlots(account graph.Index, flags slotFlags) {
 	for id := range t.listFacingSlots(account) {
-		if !t.isPassive(id) && !t.isSettled(id) {
+		if !t.isPassive(id) && !t.isConfirmed(id) {
 			t.scheduleRepair(id, flags)
 		}
 	}

@@ -105,7 +105,7 @@ func (e *epochState) verifyEntry(entry route.Entry, reason checkReason) {
 
 // admitEntry handles the statement of a bound peer that it hosts account, and returns the account's
 // entry if that now leads to peer. An existing entry gains flags. A new one is made only if
-// flags is not 0, or isAdvertised is true and there is room. The statement displaces only a dormant entry: any other
+// flags is not 0, or isAdvertised is true and there is space. The statement displaces only a dormant entry: any other
 // conflict is decided by the hosting claims.
 func (e *epochState) admitEntry(peer *peerState, account graph.Index, flags route.Flags, isAdvertised bool) (route.Entry, bool) {
 	existing, exists := e.table.getStoredEntry(account)
@@ -118,7 +118,7 @@ func (e *epochState) admitEntry(peer *peerState, account graph.Index, flags rout
 	case exists && existing.Peer != route.Unbound, !e.members.areAllPublished() && e.members.isMember(account):
 		e.claims.requestClaim(e.makeClaimKey(peer, account))
 		return route.Entry{}, false
-	case flags&^route.Verified == 0 && (!isAdvertised || !e.makeRoomFor(peer, account)):
+	case flags&^route.Verified == 0 && (!isAdvertised || !e.evictFor(peer, account)):
 		return route.Entry{}, false
 	}
 	if exists {

@@ -17,10 +17,10 @@ type Status struct {
 
 // EpochStatus describes the route table of one epoch. Each entry counts under one kind, dormant ones too.
 type EpochStatus struct {
-	Number  uint64 `json:"number"`
-	Active  bool   `json:"active"`
-	Reduced bool   `json:"reduced"`
-	Settled bool   `json:"settled"` // every hosted account has agreed with both nearest neighbours
+	Number    uint64 `json:"number"`
+	Active    bool   `json:"active"`
+	Reduced   bool   `json:"reduced"`
+	Confirmed bool   `json:"confirmed"` // every hosted account has agreed with both nearest neighbours
 
 	RouteEntries      int `json:"route_entries"`
 	HostedEntries     int `json:"hosted_entries"`
@@ -42,7 +42,7 @@ func (o *Overlay) Status() Status {
 	for _, v := range o.views.views {
 		counts := v.table.counts
 		described := EpochStatus{
-			Number: v.epoch.Number, Active: v == o.views.active, Reduced: v.isReduced, Settled: v.isSettled(),
+			Number: v.epoch.Number, Active: v == o.views.active, Reduced: v.isReduced, Confirmed: v.isConfirmed(),
 			RouteEntries:      v.table.routes.Len(),
 			HostedEntries:     int(counts[entryHosted]),
 			RingEntries:       int(counts[entryNearest] + counts[entryFar]),

@@ -18,7 +18,7 @@ const (
 )
 
 // sweeper walks over a whole table, a few entries at a time. It gives each entry the flags that the
-// ringSelector and the follow selection call for, and deletes the entries that no limit has room for.
+// ringSelector and the follow selection call for, and deletes the entries that fit no limit.
 // It leaves the entries of suspected and departed hosts as they are, until those are forgotten.
 type sweeper struct {
 	*epochState

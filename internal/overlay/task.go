@@ -62,7 +62,7 @@ type task struct {
 
 	operation operation
 	timer     clock.Timer
-	token     uint64 // random, so that only the relays on the path can answer
+	requestID uint64 // random, so that only the relays on the path can answer
 	waitIndex int    // in taskRunner.byRelay
 
 	lookup     forward.Request
@@ -102,10 +102,10 @@ type taskRunner struct {
 	discovery *discovery
 	holder    *linkHolder
 
-	byToken  map[uint64]*task             // tasks that wait for a reply
-	byRelay  map[identity.RelayID][]*task // tasks that wait for a handshake or a link reply
-	timeouts clock.TimerHeap[*task]
-	ready    deque.Deque[endedOperation]
+	byRequestID map[uint64]*task             // tasks that wait for a reply
+	byRelay     map[identity.RelayID][]*task // tasks that wait for a handshake or a link reply
+	timeouts    clock.TimerHeap[*task]
+	ready       deque.Deque[endedOperation]
 }
 
 type endedOperation struct {
@@ -154,8 +154,8 @@ func (r *taskRunner) advance() {
 			r.runStep(ended.task)
 		}
 	}
-	if r.timeouts.Len()+r.ready.Len() == 0 && r.byToken != nil { // releases the memory of a burst
-		r.byToken, r.byRelay, r.timeouts, r.ready = nil, nil, clock.TimerHeap[*task]{}, deque.Deque[endedOperation]{}
+	if r.timeouts.Len()+r.ready.Len() == 0 && r.byRequestID != nil { // releases the memory of a burst
+		r.byRequestID, r.byRelay, r.timeouts, r.ready = nil, nil, clock.TimerHeap[*task]{}, deque.Deque[endedOperation]{}
 	}
 	r.wakeAt(r.timeouts.Deadline())
 }
@@ -179,10 +179,10 @@ func (r *taskRunner) continueOperation(ended endedOperation) bool {
 }
 
 func (r *taskRunner) beginOperation(running *task, started operation, timeout time.Duration) {
-	if r.byToken == nil {
-		r.byToken, r.byRelay = map[uint64]*task{}, map[identity.RelayID][]*task{}
+	if r.byRequestID == nil {
+		r.byRequestID, r.byRelay = map[uint64]*task{}, map[identity.RelayID][]*task{}
 	}
-	running.operation, r.byToken[running.token] = started, running
+	running.operation, r.byRequestID[running.requestID] = started, running
 	if started != operationLookup {
 		waiting := r.byRelay[running.candidate.relay]
 		running.waitIndex, r.byRelay[running.candidate.relay] = len(waiting), append(waiting, running)
@@ -204,7 +204,7 @@ func (r *taskRunner) endOperation(running *task, isAnswered bool) {
 		ended.unanswered = operationNone
 	}
 	running.operation = operationNone
-	delete(r.byToken, running.token)
+	delete(r.byRequestID, running.requestID)
 	r.timeouts.StopTimer(&running.timer)
 	r.ready.PushBack(ended)
 	r.wakeAt(r.now)
@@ -221,9 +221,9 @@ func (r *taskRunner) removeWaitingTask(running *task) {
 	}
 }
 
-// findTask returns the task that waits for the reply with token, or nil.
-func (r *taskRunner) findTask(awaited operation, token uint64) *task {
-	if running := r.byToken[token]; running != nil && running.operation == awaited {
+// findTask returns the task that waits for the reply with request ID, or nil.
+func (r *taskRunner) findTask(awaited operation, requestID uint64) *task {
+	if running := r.byRequestID[requestID]; running != nil && running.operation == awaited {
 		return running
 	}
 	return nil

@@ -54,7 +54,7 @@ func (p *faultyPeer) advertiseAccount(account graph.Index) {
 }
 
 func (p *faultyPeer) requestLink(account graph.Index, claim identity.HostingClaim) {
-	p.sendFrame(linkRequest{linkFields{tag: p.view.epoch.Tag, token: 1, receiver: p.hosted, sender: p.view.describeAccount(account), claim: claim}})
+	p.sendFrame(linkRequest{linkFields{tag: p.view.epoch.Tag, requestID: 1, receiver: p.hosted, sender: p.view.describeAccount(account), claim: claim}})
 }
 
 type rawFrame []byte

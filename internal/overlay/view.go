@@ -112,8 +112,8 @@ func (v *view) handleNewNeighbour(neighbour route.Entry, peer *peerState) {
 	}
 }
 
-// isSettled reports whether every member has agreed with both of its nearest neighbours.
-func (v *view) isSettled() bool {
+// isConfirmed reports whether every member has agreed with both of its nearest neighbours.
+func (v *view) isConfirmed() bool {
 	return v.isBuilt && v.joiner.isIdle() && v.joiner.hasStartedAll() && len(v.members.unresolved) == 0 && v.slots.deferredCount == 0
 }
 
@@ -168,7 +168,7 @@ func (v *view) advanceRing() {
 	v.exchanger.advance()
 	isExchanging := v.exchanger.pollBusy()
 	v.repairer.advance(isExchanging)
-	if !isExchanging && v.relinker.startScans() && v.rejoiner.settleSlots() && v.joiner.advance() {
+	if !isExchanging && v.relinker.startScans() && v.rejoiner.confirmSlots() && v.joiner.advance() {
 		v.finishBuild()
 	}
 	v.prober.advance()

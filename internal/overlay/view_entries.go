@@ -93,7 +93,7 @@ func (v *view) removeMember(account graph.Index) {
 }
 
 // offerEntry handles a bound peer's statement that it hosts account. flags are those that the entry
-// deserves in any case. isAdvertised lets it take room as an advertised entry.
+// deserves in any case. isAdvertised lets it take space as an advertised entry.
 func (v *view) offerEntry(peer *peerState, account graph.Index, flags route.Flags, isAdvertised bool) {
 	flags |= v.follows.getFlags(route.Entry{Account: account})
 	_, isAdmitted := v.admitEntry(peer, account, flags, isAdvertised)

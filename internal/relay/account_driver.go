@@ -21,7 +21,7 @@ type accountDriver struct {
 
 	queueMutex sync.Mutex
 	queue      []func()
-	hasInput   chan struct{} // has room for one signal
+	hasInput   chan struct{} // with a capacity of 1
 
 	workers sync.WaitGroup
 	stopped chan struct{} // closed once no task and no offloaded work runs

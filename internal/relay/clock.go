@@ -7,7 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
-// startInstant leaves room for state machines to treat the zero Instant as long past.
+// startInstant leaves space for state machines to treat the zero Instant as long past.
 const startInstant = clock.Instant(time.Hour)
 
 // maxUnexplainedDrift is how far the wall clock may move against Go's monotonic clock before

@@ -38,7 +38,7 @@ type driver struct {
 	fail         context.CancelCauseFunc // stops the relay
 	links        *linkDriver
 	conditions   *atomic.Pointer[conditions]
-	inputArrived chan struct{} // has room for one signal; see signalInput
+	inputArrived chan struct{} // with a capacity of 1; see signalInput
 	workers      *parallel.Spawner
 	lease        lease
 
@@ -59,7 +59,7 @@ type driver struct {
 	// See runInBatch. defersInput changes under the mutex.
 	defersInput       atomic.Bool
 	deferredInput     func(now clock.Instant)
-	deferredInputDone chan struct{} // has room for one signal
+	deferredInputDone chan struct{} // with a capacity of 1
 
 	stepDurations *counter.Histogram
 	busyTime      time.Duration

@@ -37,14 +37,14 @@ func (o *owner) reconcileCopy(now clock.Instant, r *membership.Remote) {
 
 // awaitComparedRecords reports whether mayHoldOtherBranch and sendRewind can read the log without waiting for the disk.
 func (o *owner) awaitComparedRecords(held *protocol.Report) bool {
-	fork, _ := held.FindFork(o.roster.GetCurrent().Lineage)
+	fork, _ := held.FindFork(o.roster.GetCurrent().Ancestry)
 	return o.log.AwaitLoad(held.End) && o.log.AwaitLoad(fork)
 }
 
 // sendRewind opens a stream at the end of what r's copy has in common with the log.
 func (o *owner) sendRewind(now clock.Instant, r *membership.Remote) {
 	current := o.roster.GetCurrent()
-	fork, isRelated := r.Report.FindFork(current.Lineage)
+	fork, isRelated := r.Report.FindFork(current.Ancestry)
 	frame := protocol.RewindFrame{Term: o.run.Term, Position: fork, CompleteAt: o.pipeline.GetRequiredEnd(), Fingerprint: o.log.ReadFingerprint(fork)}
 	// What the replica trimmed is live again if the replacements were in a tail that has been lost.
 	_, hasLateTail := findLateTail(current, r.Report.Extent)

@@ -24,9 +24,9 @@ func (s *startup) collectEvidence() recovery.Evidence {
 	o, current := s.owner, s.owner.roster.GetCurrent()
 	e := recovery.Evidence{
 		Directories: o.directories, Term: o.run.Term, ReadQuorum: protocol.ReadQuorum,
-		Version: current.Version, Lineage: current.Lineage, LossTerm: current.LossTerm, AbsenceTolerance: current.AbsenceTolerance,
+		Version: current.Version, Ancestry: current.Ancestry, LossTerm: current.LossTerm, AbsenceTolerance: current.AbsenceTolerance,
 		Local: o.log.GetExtent(), LocalCommitted: o.log.Committed, LocalHistory: o.log.History,
-		RequiredEnd: s.requiredEnd, RequiredLineage: s.lineage, HasHadPeer: s.firstPeerAt != 0, Override: s.override,
+		RequiredEnd: s.requiredEnd, RequiredAncestry: s.ancestry, HasHadPeer: s.firstPeerAt != 0, Override: s.override,
 	}
 	for range o.env.ListPeers() {
 		e.HasPeer = true
@@ -36,7 +36,7 @@ func (s *startup) collectEvidence() recovery.Evidence {
 		if !r.IsMember() {
 			continue
 		}
-		relay := s.describeRelay(r.Member, o.roster.GetPresentToken(r.Peer))
+		relay := s.describeRelay(r.Member, o.roster.GetPresentSecret(r.Peer))
 		relay.Role, relay.IsLinked, relay.Report, relay.StoredTerm = recovery.RoleReplica, r.IsLinked(), r.Report, r.StoredVersion.Term
 		switch r.ID {
 		case current.Primary:
@@ -50,7 +50,7 @@ func (s *startup) collectEvidence() recovery.Evidence {
 		if current.HasMember(w.ID) {
 			continue
 		}
-		relay := s.describeRelay(w.Member, w.Answer.Token)
+		relay := s.describeRelay(w.Member, w.Answer.Secret)
 		relay.Role, relay.HasAnswered, relay.StoredTerm = recovery.RoleWitness, w.Answer.IsPresent, w.Answer.StoredTerm
 		if w.IsDeparted {
 			relay.Role = recovery.RoleDeparted
@@ -60,10 +60,10 @@ func (s *startup) collectEvidence() recovery.Evidence {
 	return e
 }
 
-// describeRelay returns what is known of relay whatever its role. present is the token of its answer.
-func (s *startup) describeRelay(relay protocol.Member, present protocol.Token) recovery.Relay {
+// describeRelay returns what is known of relay whatever its role. present is the secret of its answer.
+func (s *startup) describeRelay(relay protocol.Member, present protocol.Secret) recovery.Relay {
 	roster := s.owner.roster
-	r, namedDisk := roster.FindRemoteByID(relay.ID), roster.GetCurrent().GetToken(relay.ID).GetDiskID()
+	r, namedDisk := roster.FindRemoteByID(relay.ID), roster.GetCurrent().GetSecret(relay.ID).GetDiskID()
 	described := recovery.Relay{
 		Member: relay, IsEstablished: roster.GetCurrent().IsEstablished(relay.ID), HasOtherDisk: namedDisk != protocol.DiskID{} && namedDisk != present.GetDiskID(),
 		IsReliable: r != nil && r.Report != nil && r.Report.IsReliable() ||
@@ -100,9 +100,9 @@ func (s *startup) followMembership(now clock.Instant, learned membership.Members
 		return
 	}
 	o.adoptMembership(now, learned)
-	clear(s.statements) // the membership names the tokens that authenticate them
+	clear(s.statements) // the membership names the secrets that authenticate them
 	for _, signed := range s.retainedStatements {
-		if opened, isAuthentic := signed.OpenWithToken(learned.GetToken(signed.Issuer)); isAuthentic {
+		if opened, isAuthentic := signed.OpenWithSecret(learned.GetSecret(signed.Issuer)); isAuthentic {
 			s.acceptStatement(signed.Issuer, opened)
 		}
 	}
@@ -118,12 +118,12 @@ func (s *startup) learnCommitted(held protocol.Report) {
 	if held.IsSuffix {
 		committed = max(committed, held.Start)
 	}
-	if o.directories.DataProblem == "" && min(committed, held.FindUsableEnd(o.roster.GetCurrent().Lineage)) > o.log.End() {
+	if o.directories.DataProblem == "" && min(committed, held.FindUsableEnd(o.roster.GetCurrent().Ancestry)) > o.log.End() {
 		o.directories.DataProblem = recovery.ProblemOutdated
 	}
 }
 
-// handleStatement reports whether signed was made with the token that the membership names.
+// handleStatement reports whether signed was made with the secret that the membership names.
 func (s *startup) handleStatement(signed protocol.SignedStatement) (isAuthentic bool) {
 	o, current := s.owner, s.owner.roster.GetCurrent()
 	isDiscovering := o.run.Phase == membership.PhaseDiscovering
@@ -132,7 +132,7 @@ func (s *startup) handleStatement(signed protocol.SignedStatement) (isAuthentic 
 		s.retainedStatements = append(s.retainedStatements, signed)
 		o.timer.RequestRun()
 	}
-	opened, isAuthentic := signed.OpenWithToken(current.GetToken(signed.Issuer))
+	opened, isAuthentic := signed.OpenWithSecret(current.GetSecret(signed.Issuer))
 	if !isAuthentic {
 		return false
 	}
@@ -144,7 +144,7 @@ func (s *startup) handleStatement(signed protocol.SignedStatement) (isAuthentic 
 }
 
 func (s *startup) acceptStatement(issuer identity.RelayID, opened protocol.Statement) {
-	if current := s.owner.roster.GetCurrent(); recovery.IsVersionKnown(opened.Version, current.Version, current.Lineage) {
+	if current := s.owner.roster.GetCurrent(); recovery.IsVersionKnown(opened.Version, current.Version, current.Ancestry) {
 		s.statements[issuer] = opened
 		s.owner.timer.RequestRun()
 	}
@@ -162,7 +162,7 @@ func (s *startup) appendStatementTails(now clock.Instant) {
 			}
 			header, lastTerm := sealedlog.ParseHeader(sealed), o.log.History.GetLastTerm()
 			_, isAuthentic := o.keyring.OpenRecord(nil, position, sealed)
-			if isAuthentic && header.Term == lastTerm && lastTerm == current.Lineage.GetLastTerm() {
+			if isAuthentic && header.Term == lastTerm && lastTerm == current.Ancestry.GetLastTerm() {
 				o.log.Append(sealed)
 				o.log.ScheduleSync(now)
 				s.hasExtendedLog = true

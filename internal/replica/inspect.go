@@ -38,12 +38,12 @@ func (o *owner) inspectDirectories(encodedState []byte) (saved membership.Member
 }
 
 func (o *owner) assessState(state savedState, saved *membership.Membership) recovery.Directories {
-	keysMark := o.pipeline.ReadCommitMark(saved.Lineage.GetLastTerm())
+	keysMark := o.pipeline.ReadCommitMark(saved.Ancestry.GetLastTerm())
 	volatileMark, isSameBoot := o.readVolatileMark(state.bootID)
 	areKeysRolledBack := o.findExpectedKeysMark(volatileMark) > max(state.synced, keysMark, 1)
 	state.synced = max(state.synced, keysMark, volatileMark)
 	d := recovery.Directories{
-		DataProblem: o.findDataProblem(state, saved.Lineage), BootID: state.bootID, ClosedTerm: state.closedTerm, BranchStart: state.branchStart,
+		DataProblem: o.findDataProblem(state, saved.Ancestry), BootID: state.bootID, ClosedTerm: state.closedTerm, BranchStart: state.branchStart,
 		CommittedEnd: max(keysMark, volatileMark), KnownLossTerm: saved.LossTerm,
 	}
 	keysMatch, dataMatch := o.env.KeysStamp.CompareID(state.keysStamp, state.hasLegacyStamps), o.env.DataStamp.CompareID(state.dataStamp, state.hasLegacyStamps)
@@ -64,7 +64,7 @@ func (o *owner) assessState(state savedState, saved *membership.Membership) reco
 	return d
 }
 
-func (o *owner) findDataProblem(state savedState, lineage protocol.History) string {
+func (o *owner) findDataProblem(state savedState, ancestry protocol.History) string {
 	switch health := o.log.Health(); {
 	case health == store.Missing:
 		return "the data directory holds no log"
@@ -76,7 +76,7 @@ func (o *owner) findDataProblem(state savedState, lineage protocol.History) stri
 		return "the last recovery did not finish"
 	case health == store.Copied || o.env.DataStamp.CompareID(state.dataStamp, state.hasLegacyStamps) == host.StampReplaced:
 		return "the data directory is a copy and may be out of date"
-	case o.log.End() < state.synced || o.log.History.GetLastTerm() < lineage.GetLastTerm():
+	case o.log.End() < state.synced || o.log.History.GetLastTerm() < ancestry.GetLastTerm():
 		return recovery.ProblemOutdated
 	}
 	return ""

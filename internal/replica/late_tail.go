@@ -32,13 +32,13 @@ type spool struct {
 	dueAt      clock.Instant  // the end of longerCopyTimeout; 0 until this process has seen the spool's first record
 }
 
-// findLateTail returns where a replica's copy leaves the lineage of m, if records after that point may
+// findLateTail returns where a replica's copy leaves the ancestry of m, if records after that point may
 // have been committed. Any other divergent tail was never acknowledged, and is discarded.
 func findLateTail(m *membership.Membership, held protocol.Extent) (start store.Position, found bool) {
 	lastTerm := held.History.GetLastTerm()
-	fork, isRelated := held.FindFork(m.Lineage)
+	fork, isRelated := held.FindFork(m.Ancestry)
 	if !isRelated {
-		return held.Start, held.Committed > 0 && held.Start < held.End && !m.Lineage.HasForgotten(lastTerm)
+		return held.Start, held.Committed > 0 && held.Start < held.End && !m.Ancestry.HasForgotten(lastTerm)
 	}
 	wasSkipped := held.Committed > 0 && lastTerm < m.LossTerm
 	return max(fork, held.Start), fork < held.End && (wasSkipped || held.Committed > fork)
@@ -82,10 +82,10 @@ func (s *spool) recordDataLoss(lastTerm protocol.Term) {
 	}
 }
 
-// acceptLateEntry refuses an entry that belongs to the lineage.
+// acceptLateEntry refuses an entry that belongs to the ancestry.
 func (s *spool) acceptLateEntry(now clock.Instant, position store.Position, sealed, _ []byte) bool {
-	lineage, entryTerm := s.owner.roster.GetCurrent().Lineage, sealedlog.ParseHeader(sealed).Term
-	if entryTerm == lineage.GetTermAt(position) || lineage.HasForgotten(entryTerm) {
+	ancestry, entryTerm := s.owner.roster.GetCurrent().Ancestry, sealedlog.ParseHeader(sealed).Term
+	if entryTerm == ancestry.GetTermAt(position) || ancestry.HasForgotten(entryTerm) {
 		return false
 	}
 	s.appendEntry(now, position, sealed)

@@ -34,7 +34,7 @@ func (r *Replicator) DialFormerReplicas(now clock.Instant, sealed []byte) (isFin
 	}
 	current := r.owner.roster.GetCurrent()
 	former, isAuthentic := membership.Unseal(r.owner.keyring, sealed)
-	if _, isAncestor := current.Lineage.FindTerm(former.Term); !isAuthentic || isAncestor || current.Lineage.HasForgotten(former.Term) {
+	if _, isAncestor := current.Ancestry.FindTerm(former.Term); !isAuthentic || isAncestor || current.Ancestry.HasForgotten(former.Term) {
 		return true
 	}
 	for _, replica := range former.Members {

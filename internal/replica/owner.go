@@ -246,7 +246,7 @@ func (o *owner) learnMembership(now clock.Instant, learned membership.Membership
 // classifyLaterTerm takes a run that knows nothing of this log's data loss for the lost one, whose clock was fast.
 // If it is a second process after all, this relay's next start fences it.
 func classifyLaterTerm(current, learned *membership.Membership) error {
-	if _, isSuccessor := learned.Lineage.FindTerm(current.LossTerm); learned.LossTerm < current.LossTerm && !isSuccessor {
+	if _, isSuccessor := learned.Ancestry.FindTerm(current.LossTerm); learned.LossTerm < current.LossTerm && !isSuccessor {
 		return ErrGenerationTooLow
 	}
 	return ErrSuperseded

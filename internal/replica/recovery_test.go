@@ -399,7 +399,7 @@ func TestDirectoriesOfAnotherRelayAreRefused(t *testing.T) {
 	}
 }
 
-func TestLogSurvivesMoreRestartsThanTheLineageRecords(t *testing.T) {
+func TestLogSurvivesMoreRestartsThanTheAncestryRecords(t *testing.T) {
 	owner := startCluster(t, 2).nodes[0]
 	for range protocol.MaxHistorySize + 10 {
 		owner.commitRecords(1)

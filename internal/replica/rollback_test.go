@@ -282,7 +282,7 @@ func TestWitnessesThatKeptTheirKeysDoNotBlockARestore(t *testing.T) {
 func TestWitnessThatLeftAStatementDoesNotBlockARestore(t *testing.T) {
 	c, owner, witnesses := startClusterWithWitnesses(t, 14)
 	keys := owner.keys.TakeBackup()
-	witnesses[0].losePower() // so that the backup lacks the token of its statement
+	witnesses[0].losePower() // so that the backup lacks the secret of its statement
 	witnesses[0].start()
 	c.RunFor(time.Minute)
 	owner.stop()
@@ -320,7 +320,7 @@ func TestMembershipOfASmallNetworkRecordsEveryDiskID(t *testing.T) {
 	for _, n := range c.nodes {
 		current := n.getMembership()
 		for _, relay := range current.ListRelays() {
-			if current.GetToken(relay.ID).GetDiskID() == (protocol.DiskID{}) {
+			if current.GetSecret(relay.ID).GetDiskID() == (protocol.DiskID{}) {
 				t.Errorf("node %d has no disk ID of node %d", n.Index, c.findNode(relay.ID).Index)
 			}
 		}

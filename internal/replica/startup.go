@@ -28,7 +28,7 @@ type startup struct {
 	saved membership.Membership // as the keys directory had it
 
 	highestTerm        protocol.Term                           // of any membership that discovery has seen, which need not be the one that it follows
-	statements         map[identity.RelayID]protocol.Statement // by issuer; those that the membership's tokens authenticate
+	statements         map[identity.RelayID]protocol.Statement // by issuer; those that the membership's secrets authenticate
 	retainedStatements []protocol.SignedStatement              // also of relays that only a later membership may name
 	lostVersions       map[identity.RelayID]protocol.Version
 	override           recovery.Override
@@ -37,7 +37,7 @@ type startup struct {
 	firstPeerAt clock.Instant // timeouts count from here; zero until a link exists
 	fencedAt    clock.Instant // when the members were first sent the new term
 
-	lineage        protocol.History // of the log that is being restored
+	ancestry       protocol.History // of the log that is being restored
 	requiredEnd    store.Position   // see action.RequiredEnd
 	hasExtendedLog bool             // with the records of a replica or a statement
 	needsReset     bool             // the next fetched record replaces the whole local log
@@ -152,7 +152,7 @@ func (s *startup) advanceFencing(now clock.Instant) {
 	if a.Step == recovery.StepWait || o.log.Synced() != o.log.End() || !s.pollGrace(now, s.fencedAt, a.Grace) {
 		return
 	}
-	s.lineage, s.requiredEnd = a.Lineage, a.RequiredEnd
+	s.ancestry, s.requiredEnd = a.Ancestry, a.RequiredEnd
 	switch a.Step {
 	case recovery.StepRecordLoss:
 		s.saveLoss(a.Loss)
@@ -179,11 +179,11 @@ func (o *owner) findRestoreSource() *membership.Remote {
 	return o.roster.FindRemoteFunc(func(r *membership.Remote) bool { return r.Fetch != nil })
 }
 
-// restoreRecord appends the authentic entry at position if it continues the lineage. Local records
+// restoreRecord appends the authentic entry at position if it continues the ancestry. Local records
 // are discarded only now that a replacement is known to be authentic.
 func (s *startup) restoreRecord(_ clock.Instant, position store.Position, sealed, plaintext []byte) bool {
 	o, header := s.owner, sealedlog.ParseHeader(sealed)
-	if expected := s.lineage.GetTermAt(position); expected != 0 && expected != header.Term {
+	if expected := s.ancestry.GetTermAt(position); expected != 0 && expected != header.Term {
 		return false
 	}
 	if s.needsReset {
@@ -205,11 +205,11 @@ func (s *startup) restoreRecord(_ clock.Instant, position store.Position, sealed
 	return true
 }
 
-// beginRunning records that both directories are current, and the lineage that replicas must follow.
+// beginRunning records that both directories are current, and the ancestry that replicas must follow.
 func (s *startup) beginRunning() {
 	o, d := s.owner, s.owner.directories
 	next := o.roster.DeriveNext()
-	next.Lineage = o.log.History.AddAncestors(next.Lineage).GetRecentSpans()
+	next.Ancestry = o.log.History.AddAncestors(next.Ancestry).GetRecentSpans()
 	if next.LossTerm == next.Term {
 		o.env.Logger.Error("starting from a log that may lack committed records; every account is told of a data loss")
 	}
@@ -217,7 +217,7 @@ func (s *startup) beginRunning() {
 	if d.HasRollbackEvidence() || next.LossTerm == next.Term || d.MayMembershipBeStale() && s.hasExtendedLog {
 		next.RestoreTerm = next.Term
 	}
-	o.roster.AdmitTokens(&next)
+	o.roster.AdmitSecrets(&next)
 	if d.NeedsWriteQuorum() || s.override.IsLossAccepted {
 		next.QuorumTerm = next.Term
 	}

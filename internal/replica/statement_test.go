@@ -123,7 +123,7 @@ func TestImageWaitsForRecordsThatAStatementShows(t *testing.T) {
 	}
 }
 
-// The owner is only paused while all fence it. It goes on with as few relays as can confirm a token.
+// The owner is only paused while all fence it. It goes on with as few relays as can confirm a secret.
 func TestImageDetectsCommitsThatFollowedTheStatements(t *testing.T) {
 	c, owner, witnesses := startClusterWithWitnesses(t, 11)
 	restore, members := owner.takeImage(), owner.listMembers()
@@ -134,7 +134,7 @@ func TestImageDetectsCommitsThatFollowedTheStatements(t *testing.T) {
 	owner.Resume()
 	owner.appendRecord(true)
 	if owner.expectBlockedStatus("the change of replicas"); len(owner.pending) != 1 {
-		t.Fatal("a record was committed on a replica whose new token no write quorum knows")
+		t.Fatal("a record was committed on a replica whose new secret no write quorum knows")
 	}
 	c.Heal()
 	c.Partition(listHosts(uninformed)...)
@@ -166,13 +166,13 @@ func TestReplicaThatForgotItsStatementDoesNotCount(t *testing.T) {
 			owner.Resume()
 			owner.appendRecord(true)
 			if owner.expectBlockedStatus("the change of replicas"); len(owner.pending) != 1 {
-				t.Fatal("a record was committed under a token that has a statement")
+				t.Fatal("a record was committed under a secret that has a statement")
 			}
 		})
 	}
 }
 
-func TestNewTokenDoesNotCountWhileItIsBeingSaved(t *testing.T) {
+func TestNewSecretDoesNotCountWhileItIsBeingSaved(t *testing.T) {
 	c, owner, _ := startClusterWithWitnesses(t, 11)
 	owner.Pause()
 	c.RunFor(outageDuration)
@@ -180,7 +180,7 @@ func TestNewTokenDoesNotCountWhileItIsBeingSaved(t *testing.T) {
 	owner.Resume()
 	owner.appendRecord(true)
 	if c.RunFor(time.Minute); len(owner.pending) != 1 {
-		t.Fatal("a record was committed under a token that has a statement")
+		t.Fatal("a record was committed under a secret that has a statement")
 	}
 }
 

@@ -238,7 +238,7 @@ func TestFullDiskKeepsAReserveAndRecovers(t *testing.T) {
 	}
 }
 
-func TestLogHasNoRoomWhileNoSegmentCanBeCreated(t *testing.T) {
+func TestLogHasNoSpaceWhileNoSegmentCanBeCreated(t *testing.T) {
 	f := newFixture(t, 1)
 	f.appendAndSync(1, 100)
 	for f.disk.IsOutOfInodes = true; f.HasFreeSpace(); {

@@ -88,8 +88,8 @@ func (u *uplinkTrial) runFor(duration time.Duration) {
 	bulkFrame, links := makeFrame(0, 16000), u.owner.Transport
 	for range duration / (100 * time.Millisecond) {
 		for index, peer := range u.peers {
-			for hasRoom := index < 2; hasRoom; {
-				hasRoom = links.SendBulk(u.owner.Now(), u.owner.FindPeer(peer.Relay), bulkFrame)
+			for hasSpace := index < 2; hasSpace; {
+				hasSpace = links.SendBulk(u.owner.Now(), u.owner.FindPeer(peer.Relay), bulkFrame)
 			}
 			u.owner.sendTo(peer, binary.LittleEndian.AppendUint64([]byte{byte(link.ProtocolForward)}, uint64(u.owner.Now())))
 		}

@@ -135,7 +135,7 @@ func (s *session) makeAcknowledgement(now clock.Instant) acknowledgement {
 // appendStreamRecords fills packet from the streams in order of priority.
 func (s *session) appendStreamRecords(packet []byte, stamp packetStamp) []byte {
 	for id := range streamCount {
-		if queue := &s.sender.queues[id]; s.canSendStream(id) && getStreamRoom(packet) > 0 {
+		if queue := &s.sender.queues[id]; s.canSendStream(id) && getStreamSpace(packet) > 0 {
 			packet = queue.appendNewSegment(queue.appendRetransmissions(packet, stamp), stamp)
 			s.sender.isProbeQueued = false
 		}

@@ -182,7 +182,7 @@ func TestConnectsAreQueuedAndRateLimited(t *testing.T) {
 	a.expectCount(t, "opened", 25)
 }
 
-func TestInboundLimitLeavesRoomForOutboundLinks(t *testing.T) {
+func TestInboundLimitLeavesSpaceForOutboundLinks(t *testing.T) {
 	network, a, b := newPair(1, time.Millisecond)
 	b.Limits.MaxInboundLinks = 1
 	b.Restart()

@@ -88,8 +88,8 @@ func TestBulkStreamKeepsFlowingBetweenSaturatedRelays(t *testing.T) {
 				network.Conditions.LossRate = lossRate
 				lastStepAt := network.Now()
 				sender.beforeAdvance = func(now clock.Instant) {
-					for hasRoom := true; hasRoom; {
-						hasRoom = sender.SendBulk(now, 1, bulkFrame)
+					for hasSpace := true; hasSpace; {
+						hasSpace = sender.SendBulk(now, 1, bulkFrame)
 					}
 					for range int(now.Sub(lastStepAt).Seconds() * float64(controlBytesPerSecond/len(controlFrame))) {
 						sender.Send(now, 1, controlFrame)

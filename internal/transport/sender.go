@@ -32,7 +32,7 @@ func (w *sender) queueProbe() {
 	}
 }
 
-// hasSendableBytes reports whether a stream has bytes to send and room in the congestion window.
+// hasSendableBytes reports whether a stream has bytes to send and space in the congestion window.
 // The bulk stream's bytes in flight do not count against the control stream, and the control
 // stream's take at most half of the window from the bulk stream, which carries commits.
 func (w *sender) hasSendableBytes(id streamID, window int) bool {

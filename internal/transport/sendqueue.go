@@ -89,14 +89,14 @@ func (q *sendQueue) getUnsentSize() int {
 
 // appendRetransmissions fills packet with lost segments, oldest first.
 func (q *sendQueue) appendRetransmissions(packet []byte, stamp packetStamp) []byte {
-	for i := q.segmentHead; q.lostCount > 0 && getStreamRoom(packet) > 0; i++ {
+	for i := q.segmentHead; q.lostCount > 0 && getStreamSpace(packet) > 0; i++ {
 		if q.segments[i].state != segmentLost {
 			continue
 		}
-		if room := uint16(getStreamRoom(packet)); q.segments[i].size > room {
+		if space := uint16(getStreamSpace(packet)); q.segments[i].size > space {
 			rest := q.segments[i]
-			rest.offset, rest.size = rest.offset+uint64(room), rest.size-room
-			q.segments[i].size, q.segments[i].hasChecksum = room, false
+			rest.offset, rest.size = rest.offset+uint64(space), rest.size-space
+			q.segments[i].size, q.segments[i].hasChecksum = space, false
 			q.segments = slices.Insert(q.segments, i+1, rest)
 			q.lostCount++
 		}
@@ -110,7 +110,7 @@ func (q *sendQueue) appendRetransmissions(packet []byte, stamp packetStamp) []by
 
 // appendNewSegment fills packet with bytes that have not been sent yet.
 func (q *sendQueue) appendNewSegment(packet []byte, stamp packetStamp) []byte {
-	size := min(getStreamRoom(packet), q.getUnsentSize())
+	size := min(getStreamSpace(packet), q.getUnsentSize())
 	if size <= 0 {
 		return packet
 	}
@@ -150,7 +150,7 @@ func (q *sendQueue) findChecksum(ackedChecksum uint32, end uint64) uint32 {
 	return extendChecksum(ackedChecksum, q.getBytes(q.ackedOffset, end))
 }
 
-func getStreamRoom(packet []byte) int { return maxPacketSize - len(packet) - maxStreamRecordOverhead }
+func getStreamSpace(packet []byte) int { return maxPacketSize - len(packet) - maxStreamRecordOverhead }
 
 // ackOutcome is what one acknowledgement revealed.
 type ackOutcome struct {

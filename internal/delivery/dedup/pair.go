@@ -48,8 +48,8 @@ type State struct {
 	Watermark               protocol.Sequence  // nothing at or below it will be accepted any more
 	Floor                   protocol.Sequence  // the highest protocol.Message.Floor seen
 	Newest                  protocol.Timestamp // the highest protocol.Descriptor.SavedAt seen
-	// Fence bars the copies of later messages that were transmitted while the message at that sequence was pending.
-	Fence protocol.Sequence
+	// Cutoff bars the copies of later messages that were transmitted while the message at that sequence was pending.
+	Cutoff protocol.Sequence
 	// Accepted is sorted by sequence. It lists every accepted message from Floor upwards. It also
 	// keeps, for a while, what earlier incarnations of the sender left above their last floors:
 	// the sender may have lost those, and its client may send them again.
@@ -104,8 +104,8 @@ func (p *Pair) Floor() protocol.Sequence { return p.state.Floor }
 // Newest returns State.Newest.
 func (p *Pair) Newest() protocol.Timestamp { return p.state.Newest }
 
-// Fence returns State.Fence.
-func (p *Pair) Fence() protocol.Sequence { return p.state.Fence }
+// Cutoff returns State.Cutoff.
+func (p *Pair) Cutoff() protocol.Sequence { return p.state.Cutoff }
 
 // AcceptedCount returns the length of State.Accepted.
 func (p *Pair) AcceptedCount() int { return len(p.state.Accepted) }
@@ -150,9 +150,9 @@ func (p *Pair) SetKeyValidUntil(sequence protocol.Sequence, validUntil clock.Ins
 	}
 }
 
-// IsFenced reports whether State.Fence bars attempt.
-func (p *Pair) IsFenced(attempt *protocol.Message) bool {
-	return !p.state.Fence.IsZero() && p.state.Fence.Less(attempt.Sequence) && !p.state.Fence.Less(attempt.Floor) && !p.state.Fence.Less(attempt.OldestPending)
+// IsCutOff reports whether State.Cutoff bars attempt.
+func (p *Pair) IsCutOff(attempt *protocol.Message) bool {
+	return !p.state.Cutoff.IsZero() && p.state.Cutoff.Less(attempt.Sequence) && !p.state.Cutoff.Less(attempt.Floor) && !p.state.Cutoff.Less(attempt.OldestPending)
 }
 
 func (p *Pair) hasExpiringIDs() bool {

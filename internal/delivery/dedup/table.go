@@ -219,7 +219,7 @@ func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
 	pair.state.FirstEpoch = max(pair.state.FirstEpoch, change.FirstEpoch)
 	pair.state.Watermark.RaiseTo(change.Watermark)
 	pair.state.Newest.RaiseTo(change.Newest)
-	pair.state.Fence.RaiseTo(change.Fence)
+	pair.state.Cutoff.RaiseTo(change.Cutoff)
 	if pair.state.Floor.Less(change.Floor) {
 		pair.state.Floor = change.Floor
 		t.releaseAccepted(now, pair, protocol.Sequence{Incarnation: pair.state.Floor.Incarnation}, pair.state.Floor)

@@ -143,7 +143,7 @@ func (f *transferAgent) sendTransfer(now clock.Instant, owner *core.Account, rec
 		request.LatestKey = owner.Keys()[len(owner.Keys())-1].Public()
 	}
 	f.network.Send(now, forward.Request{
-		Service: forward.ServiceDelivery, Epoch: f.Epochs.Active, Target: binding.Recipient, Token: transfer.getCorrelationID(),
+		Service: forward.ServiceDelivery, Epoch: f.Epochs.Active, Target: binding.Recipient, RequestID: transfer.getCorrelationID(),
 		VaryPath: transfer.attemptCount > 1, Variation: uint16(transfer.attemptCount), Payload: f.sealer.SealRequest(key, binding, request.Append(nil)),
 	})
 }

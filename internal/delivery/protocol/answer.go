@@ -23,8 +23,8 @@ const (
 	VerdictBusy                            // retry later: the relay has no space
 	VerdictFull                            // retry later: the sender's share of the mailbox is full
 	VerdictKeyLost                         // the answer to a KeyQuery: no attempt in the message's epoch can arrive here
-	VerdictFenceSet                        // the answer to KindFence, after the commit: no later message has arrived
-	VerdictFenced                          // retry later, with Message.OldestPending
+	VerdictCutoffSet                       // the answer to KindCutoff, after the commit: no later message has arrived
+	VerdictCutOff                          // retry later, with Message.OldestPending
 	VerdictEpochDropped                    // the answer to a KeyQuery with an Epoch that the recipient's relay has dropped
 	VerdictUnknownKind                     // the answer to KindUnknown, which has changed nothing
 	VerdictDiscarded                       // retry once the message is committed: the tentative attempt has left no trace

@@ -33,11 +33,11 @@ type Message struct {
 	// FollowsKeyExpiry says that the message has an idempotency key, and that every key that an earlier
 	// incarnation may have lost had expired when it was submitted, by the uptime of the sender's relay.
 	FollowsKeyExpiry bool
-	// OldestPending passes a fence that Floor does not. No earlier message of the pair can become pending again. Normally zero.
+	// OldestPending passes a cutoff that Floor does not. No earlier message of the pair can become pending again. Normally zero.
 	OldestPending Sequence
-	// Token is 0 unless the attempt is tentative: its sender has synced the message, and reveals Token once it is committed.
-	Token Token
-	// Lead is, with a Token, about how long that takes.
+	// Nonce is 0 unless the attempt is tentative: its sender has synced the message, and reveals Nonce once it is committed.
+	Nonce Nonce
+	// Lead is, with a Nonce, about how long that takes.
 	Lead time.Duration
 	// IsUnsupported is set by Request.Decode if the attempt or its content has a required field that this
 	// program does not know. Such a message must not be shown, since its meaning would be lost.
@@ -52,10 +52,10 @@ type Forgery struct {
 
 // Append appends a request that carries m.
 func (m *Message) Append(buffer []byte) []byte {
-	if m.Token == 0 {
+	if m.Nonce == 0 {
 		buffer = append(buffer, byte(KindMessage))
 	} else {
-		buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(KindTentative)), uint64(m.Token))
+		buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(KindTentative)), uint64(m.Nonce))
 		buffer = append(buffer, byte(min(m.Lead.Milliseconds(), math.MaxUint8)))
 	}
 	buffer = m.Floor.Append(m.Previous.Append(m.Descriptor.Append(buffer)))
@@ -77,8 +77,8 @@ func (m *Message) encodeExtensions() (extensions wire.Extensions) {
 }
 
 func (m *Message) read(reader *wire.Reader, kind Kind, epochNumber uint64) {
-	if m.Token, m.Lead = 0, 0; kind == KindTentative {
-		if m.Token, m.Lead = Token(reader.Uint64()), time.Duration(reader.Uint8())*time.Millisecond; m.Token == 0 {
+	if m.Nonce, m.Lead = 0, 0; kind == KindTentative {
+		if m.Nonce, m.Lead = Nonce(reader.Uint64()), time.Duration(reader.Uint8())*time.Millisecond; m.Nonce == 0 {
 			reader.Fail()
 		}
 	}

@@ -117,7 +117,7 @@ func FuzzRequest(f *testing.F) {
 	f.Add(seed.Append(nil))
 	seed.OldestPending = seed.Previous
 	f.Add(seed.Append(nil))
-	f.Add(AppendCancels(nil, KindFence, []Descriptor{testDescriptor}))
+	f.Add(AppendCancels(nil, KindCutoff, []Descriptor{testDescriptor}))
 	f.Add((&KeyQuery{ID: seed.ID, Sequence: seed.Sequence}).Append(nil))
 	f.Add(AppendCancels(nil, KindSelectiveCancel, []Descriptor{testDescriptor}))
 	f.Add(AppendCancels(nil, KindCancel, []Descriptor{testDescriptor, testDescriptor}))
@@ -128,7 +128,7 @@ func FuzzRequest(f *testing.F) {
 		}
 		encoded := first.Message.Append(nil)
 		switch first.Kind {
-		case KindCancel, KindSelectiveCancel, KindFence:
+		case KindCancel, KindSelectiveCancel, KindCutoff:
 			encoded = AppendCancels(nil, first.Kind, first.Cancels)
 		case KindTransfer:
 			encoded = first.Transfer.Append(nil)

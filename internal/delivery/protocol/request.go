@@ -21,15 +21,15 @@ const (
 	KindKeyQuery
 	KindTransfer
 	KindSelectiveCancel // unlike KindCancel, it bars no earlier message of the pair
-	KindFence           // one descriptor, encoded like a cancel; see dedup.State.Fence
-	KindTentative       // a Message with a Token
+	KindCutoff          // one descriptor, encoded like a cancel; see dedup.State.Cutoff
+	KindTentative       // a Message with a Nonce
 	// KindUnknown stands for any kind that a later release has added. Each starts with an ID and a Sequence,
 	// which Request.KeyQuery receives, so that it can get VerdictUnknownKind.
 	KindUnknown
 )
 
 // AppendCancels appends a request to bar each message that has not arrived yet. kind is KindCancel or KindSelectiveCancel.
-// It also encodes KindFence.
+// It also encodes KindCutoff.
 func AppendCancels(buffer []byte, kind Kind, cancels []Descriptor) []byte {
 	buffer = append(buffer, byte(kind))
 	for index := range cancels {
@@ -122,7 +122,7 @@ func (r *Request) Decode(data []byte, epochNumber uint64) error {
 		r.KeyQuery.Sequence = ReadSequence(&reader)
 		reader.Fill(r.KeyQuery.Key[:])
 		r.KeyQuery.Epoch = reader.Uvarint()
-	case KindFence:
+	case KindCutoff:
 		r.Cancels = append(r.Cancels, readValidDescriptor(&reader, epochNumber))
 	case KindCancel, KindSelectiveCancel:
 		for more := true; more; more = reader.Len() > 0 && len(r.Cancels) < MaxCancels {

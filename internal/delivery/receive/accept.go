@@ -146,8 +146,8 @@ func (r *Receiver) decideMessage(now clock.Instant, from *Source, pair *dedup.Pa
 	case verdict == 0 && r.mayRepeatFormerArrival(from, &attempt.Descriptor):
 		r.counters.forgotten.Increment()
 		return protocol.VerdictLost
-	case pair.IsFenced(attempt):
-		return protocol.VerdictFenced
+	case pair.IsCutOff(attempt):
+		return protocol.VerdictCutOff
 	case pair.Watermark().Less(attempt.Previous):
 		return r.holdEarly(now, from, pair, attempt)
 	case !r.hasSpaceForPair(now, pair, attempt.Floor):
@@ -201,7 +201,7 @@ func (r *Receiver) findRefusal(from *Source, attempt *protocol.Message) (protoco
 // sender has no other message.
 func (r *Receiver) refusePossibleRepetition(now clock.Instant, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
 	preceding := protocol.Sequence{Incarnation: attempt.Sequence.Incarnation, Counter: max(attempt.Sequence.Counter, 1) - 1}
-	if pair.Watermark().Less(preceding) && !pair.Watermark().Less(attempt.Previous) && !pair.IsFenced(attempt) && r.log.HasFreeSpace() {
+	if pair.Watermark().Less(preceding) && !pair.Watermark().Less(attempt.Previous) && !pair.IsCutOff(attempt) && r.log.HasFreeSpace() {
 		r.ChangePair(now, pair, &attempt.Descriptor, dedup.State{Watermark: preceding, Floor: attempt.Floor})
 	}
 	r.counters.forgotten.Increment()

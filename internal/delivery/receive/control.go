@@ -46,18 +46,18 @@ func (r *Receiver) ReceiveCancels(now clock.Instant, from *Source, kind protocol
 	r.drainEarly(now, pair)
 }
 
-// ReceiveFence answers only if it is certain that no message after oldest has arrived.
-func (r *Receiver) ReceiveFence(now clock.Instant, from *Source, oldest *protocol.Descriptor) {
+// ReceiveCutoff answers only if it is certain that no message after oldest has arrived.
+func (r *Receiver) ReceiveCutoff(now clock.Instant, from *Source, oldest *protocol.Descriptor) {
 	pair := r.openPair(now, from)
 	if pair == nil || r.classifyMessage(now, pair, oldest, false) != 0 || r.isInGap(from, oldest) {
 		return
 	}
-	if pair.Fence().Less(oldest.Sequence) && r.log.HasFreeSpace() {
+	if pair.Cutoff().Less(oldest.Sequence) && r.log.HasFreeSpace() {
 		r.early.dropQueue(pair.Key)
-		r.ChangePair(now, pair, oldest, dedup.State{Fence: oldest.Sequence})
+		r.ChangePair(now, pair, oldest, dedup.State{Cutoff: oldest.Sequence})
 	}
-	if pair.Fence() == oldest.Sequence {
-		r.sendVerdict(now, from, pair, oldest, 0, protocol.VerdictFenceSet)
+	if pair.Cutoff() == oldest.Sequence {
+		r.sendVerdict(now, from, pair, oldest, 0, protocol.VerdictCutoffSet)
 	}
 }
 

@@ -9,7 +9,7 @@ type counters struct {
 	tentativeLogged, tentativeHeld, tentativeDiscarded *counter.Counter
 
 	// The causes of rejections.
-	malformed, unauthentic, unsupported, notHosted, notReady, unknownToken          *counter.Counter
+	malformed, unauthentic, unsupported, notHosted, notReady, unknownNonce          *counter.Counter
 	deferred, unopenedFull, logStalled, pairsFull, earlyFull, answersFull, noSpace  *counter.Counter
 	duplicate, barred, blocked, forgotten, belowFloor, strangerQuota, mailboxIsFull *counter.Counter
 }
@@ -25,7 +25,7 @@ func registerCounters(config *Config) counters {
 		tentativeLogged:    set.RegisterCause("delivery_tentative_messages", "logged"),
 		tentativeHeld:      set.RegisterCause("delivery_tentative_messages", "held"),
 		tentativeDiscarded: set.Register("delivery_tentative_discards"),
-		unknownToken:       registerRejection("unknown_confirmation"),
+		unknownNonce:       registerRejection("unknown_confirmation"),
 		strangerQuota:      registerRejection("stranger_quota"),
 		belowFloor:         registerRejection("below_floor"),
 		notHosted:          registerRejection("not_hosted"),

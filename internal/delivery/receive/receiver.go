@@ -79,7 +79,7 @@ func (r *Receiver) ConfirmTransfer(now clock.Instant, from *Source, id message.I
 
 // HasUnansweredRequests reports whether a request waits for a key agreement or a confirmation, or its answer for a commit.
 func (r *Receiver) HasUnansweredRequests() bool {
-	return r.unopenedBytes > 0 || r.replier.final.Len()+len(r.tentatives.byToken)+len(r.tentatives.resolved) > 0
+	return r.unopenedBytes > 0 || r.replier.final.Len()+len(r.tentatives.byNonce)+len(r.tentatives.resolved) > 0
 }
 
 // EarlyBytes returns the charges of the messages that wait for their predecessors.
@@ -110,8 +110,8 @@ func (s *Source) Sender() identity.AccountID { return s.sender }
 // HandleRequest takes a sealed request or a confirmation from the mesh.
 func (r *Receiver) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 	if protocol.IsConfirmation(arrival.Payload) {
-		for token := range protocol.ReadTokens(arrival.Payload) {
-			r.receiveConfirmation(now, token)
+		for nonce := range protocol.ReadNonces(arrival.Payload) {
+			r.receiveConfirmation(now, nonce)
 		}
 		return
 	}
@@ -202,8 +202,8 @@ func (r *Receiver) openRequest(now clock.Instant, from *Source, sealed sealing.S
 		r.answerKeyQuery(now, from, &request.KeyQuery)
 	case request.Kind == protocol.KindTransfer:
 		r.host.ReceiveTransfer(now, from, &request.Transfer)
-	case request.Kind == protocol.KindFence:
-		r.ReceiveFence(now, from, &request.Cancels[0])
+	case request.Kind == protocol.KindCutoff:
+		r.ReceiveCutoff(now, from, &request.Cancels[0])
 	case request.Kind == protocol.KindCancel || request.Kind == protocol.KindSelectiveCancel:
 		r.ReceiveCancels(now, from, request.Kind, request.Cancels)
 	case request.Kind == protocol.KindTentative:

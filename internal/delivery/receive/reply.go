@@ -80,7 +80,7 @@ func (r *replier) reportQueued(now clock.Instant, path forward.ReturnPath) {
 // committed, even if this request did not change it: the first copy may have just arrived.
 func (r *replier) queueAnswer(now clock.Instant, from *Source, watermark protocol.Sequence, answer protocol.Answer) {
 	queue := &r.interim
-	if answer.Verdict.IsFinal() || answer.Verdict == protocol.VerdictFenceSet {
+	if answer.Verdict.IsFinal() || answer.Verdict == protocol.VerdictCutoffSet {
 		queue = &r.final
 	}
 	queued := queuedAnswer{route: from.route, answer: answer, watermark: watermark, end: max(r.host.GetUrgentEnd(), r.confirmationEnd), queuedAt: now}

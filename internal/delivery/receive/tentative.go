@@ -38,7 +38,7 @@ type tentative struct {
 	from       Source           // only recipient and sender are set after a restart
 	attempt    protocol.Message // Content is set only in stageHeld
 	stage      tentativeStage
-	isRevealed bool // its token has arrived before that of its predecessor
+	isRevealed bool // its nonce has arrived before that of its predecessor
 	isAccepted bool
 	isLate     bool // it is the held copy of one that has timed out
 	expiresAt  clock.Instant
@@ -56,7 +56,7 @@ func (t *tentative) getPairKey() dedup.Key {
 
 // tentativeSet indexes the tentative messages until they end.
 type tentativeSet struct {
-	byToken   map[protocol.Token]*tentative // the unresolved ones
+	byNonce   map[protocol.Nonce]*tentative // the unresolved ones
 	byExpiry  deque.Deque[*tentative]       // the front is unresolved
 	heldBytes int64
 
@@ -73,13 +73,13 @@ type mailboxQueue struct{ first, last *tentative }
 
 func newTentativeSet() tentativeSet {
 	return tentativeSet{
-		byToken: map[protocol.Token]*tentative{}, latestOfPair: map[dedup.Key]*tentative{},
+		byNonce: map[protocol.Nonce]*tentative{}, latestOfPair: map[dedup.Key]*tentative{},
 		byMailbox: map[*state.Account]mailboxQueue{}, pausedMailboxes: map[*state.Account]bool{},
 	}
 }
 
-func (s *tentativeSet) awaitToken(now clock.Instant, added *tentative) {
-	added.expiresAt, s.byToken[added.attempt.Token] = now.Add(protocol.ConfirmationTimeout), added
+func (s *tentativeSet) awaitNonce(now clock.Instant, added *tentative) {
+	added.expiresAt, s.byNonce[added.attempt.Nonce] = now.Add(protocol.ConfirmationTimeout), added
 	s.byExpiry.SetBaseCap(min(s.byExpiry.Cap(), retainedAnswerCount))
 	s.byExpiry.PushBack(added)
 }
@@ -105,7 +105,7 @@ func (s *tentativeSet) setResolved(changed *tentative) {
 	} else {
 		changed.stage, s.resolved = stageResolved, append(s.resolved, changed)
 	}
-	delete(s.byToken, changed.attempt.Token)
+	delete(s.byNonce, changed.attempt.Nonce)
 	for s.byExpiry.Len() > 0 && s.byExpiry.Front().stage >= stageResolved {
 		s.byExpiry.PopFront()
 	}
@@ -135,7 +135,7 @@ func (r *Receiver) GetDeadline() clock.Instant {
 
 func (r *Receiver) receiveTentative(now clock.Instant, from *Source, attempt *protocol.Message) {
 	set := &r.tentatives
-	if set.byToken[attempt.Token] != nil {
+	if set.byNonce[attempt.Nonce] != nil {
 		r.counters.duplicate.Increment()
 		return
 	}
@@ -147,7 +147,7 @@ func (r *Receiver) receiveTentative(now clock.Instant, from *Source, attempt *pr
 		r.host.AppendMessage(now, from.recipient, event)
 		added.attempt.Content, added.stamp, added.committedEnd = nil, event.Stamp, r.host.GetUrgentEnd()
 		set.addLogged(added)
-		set.awaitToken(now, added)
+		set.awaitNonce(now, added)
 		r.counters.tentativeLogged.Increment()
 	case r.holdTentative(now, added):
 		r.counters.tentativeHeld.Increment()
@@ -164,7 +164,7 @@ func (r *Receiver) holdTentative(now clock.Instant, added *tentative) (isHeld bo
 	}
 	added.attempt.Content = slices.Clone(added.attempt.Content)
 	r.tentatives.heldBytes += state.ComputeCharge(len(added.attempt.Content))
-	r.tentatives.awaitToken(now, added)
+	r.tentatives.awaitNonce(now, added)
 	return true
 }
 
@@ -183,15 +183,15 @@ func (r *Receiver) isPlainArrival(now clock.Instant, from *Source, pair *dedup.P
 		isInOrder = attempt.Previous == latest.attempt.Sequence && attempt.Previous.Incarnation == attempt.Sequence.Incarnation && attempt.Lineage == latest.attempt.Lineage
 	}
 	refusal, _ := r.findRefusal(from, attempt)
-	return isInOrder && refusal == 0 && attempt.Forgery == nil && !pair.IsReplacedBy(&attempt.Descriptor) && !pair.IsFenced(attempt) &&
+	return isInOrder && refusal == 0 && attempt.Forgery == nil && !pair.IsReplacedBy(&attempt.Descriptor) && !pair.IsCutOff(attempt) &&
 		pair.Watermark().Less(attempt.Sequence) && !r.isInGap(from, &attempt.Descriptor) && r.classifyMessage(now, pair, &attempt.Descriptor, attempt.FollowsKeyExpiry) == 0 &&
 		r.hasSpaceForPair(now, pair, attempt.Floor) && !r.exceedsStrangerQuota(from, pair) && !r.host.IsMailboxFull(from.recipient, pair, len(attempt.Content))
 }
 
-func (r *Receiver) receiveConfirmation(now clock.Instant, token protocol.Token) {
-	switch confirmed := r.tentatives.byToken[token]; {
+func (r *Receiver) receiveConfirmation(now clock.Instant, nonce protocol.Nonce) {
+	switch confirmed := r.tentatives.byNonce[nonce]; {
 	case confirmed == nil:
-		r.counters.unknownToken.Increment()
+		r.counters.unknownNonce.Increment()
 	case confirmed.stage == stageHeld:
 		if r.tentatives.setResolved(confirmed); confirmed.from.recipient.IsServed() {
 			r.ReceiveMessage(now, &confirmed.from, &confirmed.attempt)
@@ -289,7 +289,7 @@ func (r *Receiver) expireLogged(now clock.Instant, oldest *tentative) {
 	r.discardLogged(now, oldest.getPairKey())
 	for _, late := range copies {
 		if r.holdTentative(now, late) && late.isRevealed {
-			r.receiveConfirmation(now, late.attempt.Token)
+			r.receiveConfirmation(now, late.attempt.Nonce)
 		}
 	}
 }
@@ -330,7 +330,7 @@ func (r *Receiver) answerTentative(now clock.Instant, answered *tentative, verdi
 	if verdict == protocol.VerdictDelivered {
 		watermark = attempt.Sequence
 	}
-	if attempt.Token != 0 { // a restart has lost the route
+	if attempt.Nonce != 0 { // a restart has lost the route
 		answer := protocol.Answer{ID: attempt.ID, Sequence: attempt.Sequence, Attempt: attempt.Attempt, Verdict: verdict}
 		r.replier.pushAnswer(&r.replier.interim, queuedAnswer{route: answered.from.route, answer: answer, watermark: watermark, queuedAt: now})
 	}

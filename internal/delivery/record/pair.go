@@ -13,7 +13,7 @@ import (
 const (
 	pairHasAutoRetry uint8 = 1 << iota
 	pairHasSaveTimes       // each dedup.Accepted has SavedAt and MayBeLost, which earlier versions did not store
-	pairHasFence
+	pairHasCutoff
 	pairHasShortRetention
 	pairFlagsLimit
 )
@@ -46,10 +46,10 @@ func appendPair(buffer []byte, sender identity.AccountID, pair *dedup.State) []b
 	if pair.MissingRetentionSeconds > 0 {
 		flags |= pairHasShortRetention
 	}
-	if pair.Fence.IsZero() {
+	if pair.Cutoff.IsZero() {
 		buffer = append(buffer, flags)
 	} else {
-		buffer = pair.Fence.Append(append(buffer, flags|pairHasFence))
+		buffer = pair.Cutoff.Append(append(buffer, flags|pairHasCutoff))
 	}
 	if flags&pairHasShortRetention != 0 {
 		buffer = binary.LittleEndian.AppendUint32(buffer, pair.MissingRetentionSeconds)
@@ -72,8 +72,8 @@ func readPair(reader *wire.Reader, pair *dedup.State, foundVersion uint8) (sende
 		pair.Lineage, pair.FirstEpoch, flags = identity.Lineage(reader.Uvarint()), reader.Uvarint(), readEnum(reader, pairFlagsLimit)
 	}
 	pair.HasAutoRetry = flags&pairHasAutoRetry != 0
-	if flags&pairHasFence != 0 {
-		pair.Fence = protocol.ReadSequence(reader)
+	if flags&pairHasCutoff != 0 {
+		pair.Cutoff = protocol.ReadSequence(reader)
 	}
 	if flags&pairHasShortRetention != 0 {
 		pair.MissingRetentionSeconds = reader.Uint32()

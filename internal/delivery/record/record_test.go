@@ -73,7 +73,7 @@ func listTestRecords() []Record {
 		{Kind: KindAgedPair, Account: account, Peer: peer, PairAge: dedup.Age{IdleSeconds: 1, IncarnationSeconds: 2, Incarnation: 3}},
 		{Kind: KindPurge, Account: account},
 		{Kind: KindEvent, Account: account, Event: Event{Roles: RoleState, Descriptor: flagged, PeerHandle: []byte("peer"), Content: []byte{0, 0}}},
-		{Kind: KindPair, Account: account, Peer: peer, Pair: dedup.State{MissingRetentionSeconds: 3300, Fence: sequence}},
+		{Kind: KindPair, Account: account, Peer: peer, Pair: dedup.State{MissingRetentionSeconds: 3300, Cutoff: sequence}},
 		{Kind: KindPage, Page: []byte("page")},
 		{Kind: KindRun, Run: Run{TablePairs, archive.Descriptor{ID: 1, Age: time.Minute, Newest: timestamp, ItemCount: 2, ByteCount: 3, DataPageCount: 1, Pages: []store.Position{4, 5}}, 6}},
 		{Kind: KindEvictions, Evictions: []Eviction{{PairName: PairName{account, peer}}, {IsPartial: true, LastFingerprint: [8]byte{3}}}},

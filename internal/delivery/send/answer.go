@@ -68,8 +68,8 @@ func (d *dispatcher) applyAnswer(now clock.Instant, c *conversation, watermark p
 		d.expireForLostKey(now, c, answered, answer.Verdict)
 		return
 	}
-	if answer.Verdict == protocol.VerdictFenceSet {
-		d.transmitter.unbindFencedMessages(now, c, answered)
+	if answer.Verdict == protocol.VerdictCutoffSet {
+		d.transmitter.unbindBehindCutoff(now, c, answered)
 		return
 	}
 	if d.isForged(c.sender, answer.Verdict, watermark) {
@@ -166,9 +166,9 @@ func (d *dispatcher) applyVerdict(now clock.Instant, c *conversation, index int,
 		d.scheduler.applyDeferral(now, c, record.ReasonMailboxFull)
 		if index == 0 {
 			d.sendSelectiveCancels(now, c)
-			d.transmitter.requestFence(now, c)
+			d.transmitter.requestCutoff(now, c)
 		}
-	case protocol.VerdictFenced:
-		d.passFence(now, c)
+	case protocol.VerdictCutOff:
+		d.passCutoff(now, c)
 	}
 }

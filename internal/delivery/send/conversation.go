@@ -76,7 +76,7 @@ type conversation struct {
 
 	forgery    *protocol.Forgery // normally nil
 	floor      floorTracker
-	fence      *fenceState    // normally nil
+	cutoff     *cutoffState   // normally nil
 	outcomeEnd store.Position // every outcome is committed once Log.Committed reaches it
 
 	pausedUntil   clock.Instant // no message is sent before

@@ -37,7 +37,7 @@ type outgoing struct {
 	attemptsEndAt       clock.Instant // if pending; see deadline.go
 	firstSentAt, sentAt clock.Instant
 	ticket              flow.Ticket    // of the latest attempt
-	token               protocol.Token // of its tentative attempt, or 0
+	nonce               protocol.Nonce // of its tentative attempt, or 0
 	home                link.Peer      // to which its latest attempt or cancel request has taken a shortcut
 	attempts            uint32
 	variation           variation // of the latest attempt or cancel request

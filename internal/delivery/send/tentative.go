@@ -126,7 +126,7 @@ func (t *transmitter) releaseCommitted(now clock.Instant, committed store.Positi
 		if queue.commitDelay = 0; queue.syncedCount > 0 {
 			queue.syncedCount, queue.passedCount, queue.commitDelay = queue.syncedCount-1, max(0, queue.passedCount-1), now.Sub(released.syncedAt)
 		}
-		if candidate := released.findCandidate(); candidate != nil && candidate.token != 0 {
+		if candidate := released.findCandidate(); candidate != nil && candidate.nonce != 0 {
 			t.confirmAttempt(now, candidate)
 		}
 		if c := t.scheduler.findByCorrelationID(released.correlationID); c != nil {
@@ -140,13 +140,13 @@ func (t *transmitter) releaseCommitted(now clock.Instant, committed store.Positi
 	clear(t.confirmations.indexByHome)
 }
 
-// confirmationBatch combines the tokens of one commit that go to the same home.
+// confirmationBatch combines the nonces of one commit that go to the same home.
 type confirmationBatch struct {
 	requests    []forward.Request // empty between calls, but each keeps its Payload's memory
 	indexByHome map[link.Peer]int
 }
 
-// confirmAttempt reveals the token of a committed message. It takes the path of the attempt, so that it does not overtake that.
+// confirmAttempt reveals the nonce of a committed message. It takes the path of the attempt, so that it does not overtake that.
 func (t *transmitter) confirmAttempt(now clock.Instant, confirmed *outgoing) {
 	batch, binding := &t.confirmations, confirmed.conversation.channel.binding
 	index, found := batch.indexByHome[confirmed.home]
@@ -165,7 +165,7 @@ func (t *transmitter) confirmAttempt(now clock.Instant, confirmed *outgoing) {
 		}
 	}
 	request := &batch.requests[index]
-	if request.Payload = protocol.AppendToken(request.Payload, confirmed.token); len(request.Payload) >= maxConfirmationBytes {
+	if request.Payload = protocol.AppendNonce(request.Payload, confirmed.nonce); len(request.Payload) >= maxConfirmationBytes {
 		t.sendConfirmation(now, request)
 	}
 }

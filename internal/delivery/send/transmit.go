@@ -129,12 +129,12 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 		Forgery: c.forgery, Attempt: sent.attempts + t.getAttemptOffset(sent), Home: t.Shortcuts.DescribeHome(false), Content: stored.Content,
 		KeyRetention: min(t.Limits.Retention.Duration, protocol.MaxKeyRetention), FollowsKeyExpiry: sent.followsKeyExpiry,
 	}
-	if c.fence != nil && t.attempt.Floor.Less(c.fence.oldestPending) {
-		t.attempt.OldestPending = c.fence.oldestPending
+	if c.cutoff != nil && t.attempt.Floor.Less(c.cutoff.oldestPending) {
+		t.attempt.OldestPending = c.cutoff.oldestPending
 	}
 	if isTentative {
-		sent.token = protocol.Token(t.Random.Uint64() | 1)
-		t.attempt.Token, t.attempt.Lead = sent.token, min(t.LocalLog.GetPrimaryRoundTrip(), maxLead)
+		sent.nonce = protocol.Nonce(t.Random.Uint64() | 1)
+		t.attempt.Nonce, t.attempt.Lead = sent.nonce, min(t.LocalLog.GetPrimaryRoundTrip(), maxLead)
 	}
 	if c.channel.local != nil {
 		t.source = receive.NewLocalSource(&c.channel.local.Account, c.sender.ID(), pinned.Snapshot.Handle(c.channel.binding.Sender), pinned.Number, c)
@@ -146,7 +146,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 			sealing.MarkDeferrable(packet)
 		}
 		if !t.sendPacket(now, c, pinned, sent, sent.attempts > 1, packet) {
-			sent.token = 0
+			sent.nonce = 0
 			return sendRejected
 		}
 	}
@@ -202,7 +202,7 @@ func (t *transmitter) sealRequest(c *conversation) []byte {
 func (t *transmitter) sendPacket(now clock.Instant, c *conversation, held *epoch.Epoch, subject *outgoing, isRetry bool, packet []byte) bool {
 	t.choosePath(now, c, subject, isRetry)
 	request := newRequest(held, c.channel.binding.Recipient, subject.home, subject.variation)
-	request.Token, request.Payload = c.flow.CorrelationID(), packet
+	request.RequestID, request.Payload = c.flow.CorrelationID(), packet
 	request.Unreliable = c.destination.flow.IsDeflectionDue(now) // nearly all such probes only confirm an absence
 	return t.network.Send(now, request)
 }

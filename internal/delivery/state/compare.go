@@ -203,7 +203,7 @@ func (c *comparison) describePair(s *State, name record.PairName, pair *dedup.Pa
 
 func isSamePair(a, b dedup.State) bool {
 	return a.Lineage == b.Lineage && a.MissingRetentionSeconds == b.MissingRetentionSeconds && a.FirstEpoch == b.FirstEpoch && a.HasAutoRetry == b.HasAutoRetry &&
-		a.Watermark == b.Watermark && a.Floor == b.Floor && a.Newest == b.Newest && a.Fence == b.Fence && slices.Equal(a.Accepted, b.Accepted)
+		a.Watermark == b.Watermark && a.Floor == b.Floor && a.Newest == b.Newest && a.Cutoff == b.Cutoff && slices.Equal(a.Accepted, b.Accepted)
 }
 
 func (c *comparison) comparePairs(live, replayed *State) {

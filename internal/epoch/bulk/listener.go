@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// limitedListener bounds the open connections. At the limit, one of an anonymous client makes room for that of a
+// limitedListener bounds the open connections. At the limit, one of an anonymous client makes space for that of a
 // peer, or of a source with a smaller share. A peer otherwise waits, and another client is closed.
 type limitedListener struct {
 	net.Listener

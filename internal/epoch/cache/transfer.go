@@ -161,7 +161,7 @@ func (c Cache) ensureDelta(ctx context.Context, base, target graph.Hash) (path s
 	return path, ensureFile(ctx, path, func() error {
 		deltas := c.listNewestFiles(deltaSuffix)
 		for _, file := range deltas[min(len(deltas), maxDeltaFiles-1):] {
-			_ = removeFile(file.path) // the write reports a disk that has no room
+			_ = removeFile(file.path) // the write reports a disk that has no space
 		}
 		return c.runTask(ctx, task{Kind: taskWriteDelta, Snapshot: target, Base: base})
 	})

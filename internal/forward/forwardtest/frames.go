@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	tagSize                                                  = 8
-	boundOffset                                              = 5              // in a request
-	targetOffset, attemptOffset, tokenOffset, excludedOffset = 21, 25, 33, 41 // in a request
-	responseTokenOffset, returnPathOffset                    = 4, 12          // in a response
+	tagSize                                                      = 8
+	boundOffset                                                  = 5              // in a request
+	targetOffset, attemptOffset, requestIDOffset, excludedOffset = 21, 25, 33, 41 // in a request
+	responseRequestIDOffset, returnPathOffset                    = 4, 12          // in a response
 )
 
 var (
@@ -36,9 +36,9 @@ func IsReceipt(frame []byte) bool { return bytes.HasPrefix(frame, prefixReceipt)
 
 // Request holds the fields of a request. Its slices alias the frame.
 type Request struct {
-	IsLastHop                     bool // its sender takes the receiver for the home of Target
-	Target                        graph.Index
-	Attempt, Token, Path, Payload []byte
+	IsLastHop                         bool // its sender takes the receiver for the home of Target
+	Target                            graph.Index
+	Attempt, RequestID, Path, Payload []byte
 }
 
 // ParseRequest requires a valid frame.
@@ -48,20 +48,20 @@ func ParseRequest(frame []byte) Request {
 	reader := wire.NewReader(rest)
 	_, payload := reader.Extensions(), reader.Rest()
 	target := graph.Index(binary.LittleEndian.Uint32(frame[targetOffset:]))
-	return Request{binary.LittleEndian.Uint64(frame[boundOffset:]) == 0, target, frame[attemptOffset:tokenOffset], frame[tokenOffset:excludedOffset], path, payload}
+	return Request{binary.LittleEndian.Uint64(frame[boundOffset:]) == 0, target, frame[attemptOffset:requestIDOffset], frame[requestIDOffset:excludedOffset], path, payload}
 }
 
 // ParseResponse requires a valid frame. The results alias it.
-func ParseResponse(frame []byte) (token, payload []byte) {
+func ParseResponse(frame []byte) (requestID, payload []byte) {
 	_, payload = splitTagList(frame[returnPathOffset:])
-	return frame[responseTokenOffset:returnPathOffset], payload
+	return frame[responseRequestIDOffset:returnPathOffset], payload
 }
 
 // BuildResponse returns the frame with which the receiver of a message reports failure to its
 // origin or, if failure is 0, replies with payload.
 func (r Request) BuildResponse(failure forward.Failure, payload []byte) []byte {
 	path := r.Path[:len(r.Path)-tagSize]
-	return slices.Concat(prefixReceipt[:3], []byte{byte(failure)}, r.Token, []byte{byte(len(path) / tagSize)}, path, payload)
+	return slices.Concat(prefixReceipt[:3], []byte{byte(failure)}, r.RequestID, []byte{byte(len(path) / tagSize)}, path, payload)
 }
 
 func splitTagList(fields []byte) (tags, rest []byte) {

@@ -48,7 +48,7 @@ type Link struct {
 
 	mutex     sync.Mutex
 	queue     []byte        // frames
-	hasFrames chan struct{} // has room for one signal
+	hasFrames chan struct{} // with a capacity of 1
 }
 
 // GetLifetime returns a context that ends with the link.

@@ -18,7 +18,7 @@ type Log struct {
 	runner *Runner
 	shared *group.Log // guarded by the runner's mutex
 
-	changes    chan struct{} // has room for one signal
+	changes    chan struct{} // with a capacity of 1
 	notified   progress      // guarded by the runner's mutex
 	hasChanged atomic.Bool   // notified differs from shown
 

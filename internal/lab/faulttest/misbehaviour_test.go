@@ -132,7 +132,7 @@ func dropMessagesAndReplayReceipts(p *testPeer) {
 		}
 		request := forwardtest.ParseRequest(frame)
 		pair := fmt.Sprintf("%d %x", request.Target, request.Payload[:sealedHeaderSize])
-		pairsByToken[string(request.Token)] = pair
+		pairsByToken[string(request.RequestID)] = pair
 		if receiptsByPair[pair] != nil {
 			p.sendFrame(source, request.BuildResponse(0, receiptsByPair[pair]))
 		}

@@ -145,8 +145,8 @@ func (p *peer) receiveDatagrams() {
 // isJoined does not wait for the next epoch's ring, which is built slowly.
 func (p *peer) isJoined() (isJoined bool) {
 	p.runInput(func(clock.Instant) {
-		settled := slices.DeleteFunc(p.node.Overlay.Status().Epochs, func(held overlay.EpochStatus) bool { return !held.Settled })
-		isJoined = p.node.Overlay.IsJoined() && len(settled) >= 2
+		confirmed := slices.DeleteFunc(p.node.Overlay.Status().Epochs, func(held overlay.EpochStatus) bool { return !held.Confirmed })
+		isJoined = p.node.Overlay.IsJoined() && len(confirmed) >= 2
 	})
 	return isJoined
 }

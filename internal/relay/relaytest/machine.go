@@ -172,7 +172,7 @@ func (p *process) NewTimer(expire func() (suspend bool)) (relay.Timer, error) {
 	return t, nil
 }
 
-// sendSignal takes a channel that has room for one signal.
+// sendSignal takes a channel with a capacity of 1.
 func sendSignal(signals chan<- struct{}) {
 	select {
 	case signals <- struct{}{}:

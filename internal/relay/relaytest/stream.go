@@ -15,7 +15,7 @@ type Stream struct {
 
 	mutex      sync.Mutex
 	events     []client.Event
-	hasChanged chan struct{} // has room for one signal
+	hasChanged chan struct{} // with a capacity of 1
 }
 
 // OpenStream opens an event stream with the account's token, and subscribes to the account and to others.

@@ -27,7 +27,7 @@ type socket struct {
 	endpoint netip.AddrPort
 	lifetime context.Context
 	cancel   context.CancelFunc
-	arrived  chan struct{}    // has room for one signal
+	arrived  chan struct{}    // with a capacity of 1
 	queue    []queuedDatagram // in order of arrival; guarded by the network's mutex
 }
 

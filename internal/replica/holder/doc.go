@@ -9,6 +9,6 @@
 //   - Once it stores a membership of a term, it accepts no frame of an earlier one.
 //   - It reports a membership only after the keys directory has a mark of its version, so it can say what a lost
 //     data directory held. It says so too if it may have evicted a membership.
-//   - It issues a statement only for a token that it will never give again.
+//   - It issues a statement only for a secret that it will never give again.
 //   - It never waits for the relay's own log, so relays that restart together cannot wait for each other.
 package holder

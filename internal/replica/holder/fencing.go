@@ -96,7 +96,7 @@ func (s *Service) dialRelays(now clock.Instant, relays []protocol.Member) {
 	}
 }
 
-// hasWriteQuorum reports whether this relay reaches enough others to have its next token confirmed. If it
+// hasWriteQuorum reports whether this relay reaches enough others to have its next secret confirmed. If it
 // does not, the owner may only be paused in the same partition, and would then be unable to commit.
 func (s *Service) hasWriteQuorum(w *namingOwner) bool {
 	missingCount := 0
@@ -108,7 +108,7 @@ func (s *Service) hasWriteQuorum(w *namingOwner) bool {
 	return missingCount < protocol.ReadQuorum
 }
 
-// fenceOwner gives up the token of an owner to which there is no link. Every later link has the new one.
+// fenceOwner gives up the secret of an owner to which there is no link. Every later link has the new one.
 func (s *Service) fenceOwner(now clock.Instant, w *namingOwner) {
 	t := s.witnessTable
 	stored, h := s.findStoredVersion(w.ID)
@@ -120,7 +120,7 @@ func (s *Service) fenceOwner(now clock.Instant, w *namingOwner) {
 		return // the membership is from a restored disk
 	}
 	body := encodeStatement(stored, h)
-	w.statement = protocol.SignStatement(s.ID, t.deriveToken(w.ID), body)
+	w.statement = protocol.SignStatement(s.ID, t.deriveSecret(w.ID), body)
 	w.recipients, w.depositUntil = slices.Clone(w.named), now.Add(depositDuration)
 	w.salt, w.isSaltSynced, w.wasFenced, t.writeAt = t.generateSalt(), false, true, now
 	s.Counters.FencedOwners.Increment()

@@ -16,17 +16,17 @@ import (
 // maxStatementBytes bounds the statements that a relay keeps for all owners.
 const maxStatementBytes = 2 << 20
 
-// tokenSalt is the secret from which tokens are derived.
-type tokenSalt [16]byte
+// secretSalt is the random value from which secrets are derived.
+type secretSalt [16]byte
 
 // namingOwner is an owner whose membership names this relay, as far as it knows.
 type namingOwner struct {
 	protocol.Member
 	named      []protocol.Member // the other relays of that membership
 	statements []protocol.SignedStatement
-	salt       tokenSalt
+	salt       secretSalt
 	isFenced   bool // since the last link
-	wasFenced  bool // ever, so the table's default salt may give a token that has a statement
+	wasFenced  bool // ever, so the table's default salt may give a secret that has a statement
 
 	absence
 }
@@ -65,12 +65,12 @@ func (t *witnessTable) findOwner(id identity.RelayID) *namingOwner {
 	return nil
 }
 
-func (t *witnessTable) generateSalt() (salt tokenSalt) {
+func (t *witnessTable) generateSalt() (salt secretSalt) {
 	_, _ = t.Random.Read(salt[:]) // never fails
 	return salt
 }
 
-// replaceSalts changes every token, because the table may have forgotten statements.
+// replaceSalts changes every secret, because the table may have forgotten statements.
 func (t *witnessTable) replaceSalts() {
 	t.defaultSalt = t.generateSalt()
 	for _, w := range t.owners {
@@ -78,8 +78,8 @@ func (t *witnessTable) replaceSalts() {
 	}
 }
 
-// deriveToken depends on the boot and the stamp, because a restored disk would bring an old salt back.
-func (t *witnessTable) deriveToken(ownerID identity.RelayID) (derived protocol.Token) {
+// deriveSecret depends on the boot and the stamp, because a restored disk would bring an old salt back.
+func (t *witnessTable) deriveSecret(ownerID identity.RelayID) (derived protocol.Secret) {
 	salt := t.defaultSalt
 	if w := t.findOwner(ownerID); w != nil {
 		salt = w.salt
@@ -101,10 +101,10 @@ func (t *witnessTable) deriveDiskID(ownerID identity.RelayID) (derived protocol.
 
 func (t *witnessTable) sendHello(now clock.Instant, peer link.Peer) {
 	id := t.Links.Info(peer).Relay
-	t.SendFrame(now, peer, protocol.HelloFrame{MachineTags: t.DeriveMachineTags(id), Token: t.deriveToken(id), IsFull: t.refusesOwner(id)}.AppendTo(protocol.BeginFrame(t.Frame, protocol.KindHello, 0)))
+	t.SendFrame(now, peer, protocol.HelloFrame{MachineTags: t.DeriveMachineTags(id), Secret: t.deriveSecret(id), IsFull: t.refusesOwner(id)}.AppendTo(protocol.BeginFrame(t.Frame, protocol.KindHello, 0)))
 }
 
-// repeatOutdatedHellos gives the peers tokens with the present DiskID.
+// repeatOutdatedHellos gives the peers secrets with the present DiskID.
 func (t *witnessTable) repeatOutdatedHellos(now clock.Instant) {
 	if t.helloMarksID != t.versionMarks.marksID {
 		t.helloMarksID = t.versionMarks.marksID

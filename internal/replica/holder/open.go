@@ -66,7 +66,7 @@ type DataOrigin uint8
 // The origins, in ascending order of what they discredit.
 const (
 	DataOriginal   DataOrigin = iota
-	DataRestored              // it may be a copy or damaged, so the witness table and the token secrets prove nothing
+	DataRestored              // it may be a copy or damaged, so the witness table and the secret salts prove nothing
 	DataRolledBack            // it has an earlier state, so no held log is complete either
 )
 

@@ -128,7 +128,7 @@ func (s *Service) Advance(now clock.Instant) {
 	s.reportDiskStall(now)
 }
 
-// HandlePeerUp gives peer its token, and reports the copy of its log if there is one.
+// HandlePeerUp gives peer its secret, and reports the copy of its log if there is one.
 func (s *Service) HandlePeerUp(now clock.Instant, peer link.Peer) {
 	s.witnessTable.handlePeerUp(now, peer)
 	if s.reportedStallAt != 0 {

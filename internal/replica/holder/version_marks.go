@@ -211,7 +211,7 @@ func (t *witnessTable) sendLostVersion(now clock.Instant, peer link.Peer) {
 	}
 }
 
-// DeleteVersionMarks makes a stopped relay give tokens with another disk ID, so that no owner trusts what it has forgotten.
+// DeleteVersionMarks makes a stopped relay give secrets with another disk ID, so that no owner trusts what it has forgotten.
 func DeleteVersionMarks(keys disk.Directory) error {
 	register, _, err := store.OpenRegister(keys, versionMarksName)
 	if err != nil {

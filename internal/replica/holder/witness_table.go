@@ -56,7 +56,7 @@ type witnessState struct {
 	entries     witnessEntries // the least recently announced first
 	evicted     []ownerPrefix  // of every owner whose entry was ever evicted; append-only
 	owners      []*namingOwner // each has an entry or a held log
-	defaultSalt tokenSalt      // of any other owner's token
+	defaultSalt secretSalt     // of any other owner's secret
 	registerID  uint64         // see savedState
 }
 
@@ -119,7 +119,7 @@ type witnessTable struct {
 	isWriting    bool
 	stallAt      clock.Instant // when the write in progress times out
 	bootID       uint64
-	helloMarksID uint64        // of the tokens that the peers have
+	helloMarksID uint64        // of the secrets that the peers have
 	contactAt    clock.Instant // of the next owner
 }
 
@@ -211,7 +211,7 @@ func (t *witnessTable) getDeadline() clock.Instant {
 func (t *witnessTable) writeRegister(now clock.Instant, confirm func(now clock.Instant, ownerID identity.RelayID)) {
 	written := slices.Clone(t.entries)
 	t.isWriting, t.writeAt, t.stallAt = true, clock.Never, now.Add(diskStallTimeout)
-	writtenSalts := map[*namingOwner]tokenSalt{}
+	writtenSalts := map[*namingOwner]secretSalt{}
 	for _, w := range t.owners {
 		writtenSalts[w] = w.salt
 	}

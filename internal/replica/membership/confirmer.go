@@ -137,7 +137,7 @@ func (c *Confirmer) applyConfirmations() {
 	case activeCount < requiredCount && (establishedCount == 0 || m.countMissingForWriteQuorum(c.hasConfirmed) > 0):
 	case establishedCount >= requiredCount:
 		c.confirmMembership()
-	case len(m.Departed) > 0 || m.hasUnconfirmedToken():
+	case len(m.Departed) > 0 || m.hasUnconfirmedSecret():
 		c.activateRelays()
 	}
 }
@@ -186,9 +186,9 @@ func (c *Confirmer) ForceConfirmation() {
 func (c *Confirmer) activateRelays() {
 	s := c.roster
 	if s.pending != nil && s.pending.Version == s.current.Version {
-		s.pending.confirmTokens()
+		s.pending.confirmSecrets()
 	}
-	s.current.confirmTokens()
+	s.current.confirmSecrets()
 	s.isCurrentUnsaved = true
 	s.Timer.RequestRun()
 }
@@ -216,7 +216,7 @@ func (c *Confirmer) canConfirm() bool {
 // ListAwaitedConfirmers returns the relays of which any requiredCount would end a blocked failover.
 func (c *Confirmer) ListAwaitedConfirmers() (relays []protocol.Member, requiredCount int) {
 	m := &c.roster.current
-	active := slices.DeleteFunc(m.ListEstablished(), func(relay protocol.Member) bool { return m.tokens[relay.ID].isUnconfirmed })
+	active := slices.DeleteFunc(m.ListEstablished(), func(relay protocol.Member) bool { return m.secrets[relay.ID].isUnconfirmed })
 	if tolerance := m.GetBindingTolerance(); len(active) > tolerance {
 		return active, tolerance + 1
 	}

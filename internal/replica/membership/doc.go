@@ -13,8 +13,8 @@
 //     acknowledging them all, and while that change is being saved, commits need both.
 //   - Every earlier membership leads to the primary. A relay that a membership adds is a newcomer until established
 //     relays have confirmed that membership, and only an established relay becomes the primary.
-//   - A relay's acknowledgements count only under the token that a confirmed membership names. So its statement
-//     covers all that it ever did under that token.
+//   - A relay's acknowledgements count only under the secret that a confirmed membership names. So its statement
+//     covers all that it ever did under that secret.
 //   - With an absence tolerance of t, a confirmation needs t+1 relays, and until then commits need every primary since
 //     the last one. So a start may go on without any t named relays other than the primary.
 //

@@ -22,8 +22,8 @@ type Membership struct {
 	// Primary is the member that holds every committed record.
 	Primary identity.RelayID
 	Base    Base // qualifies that while the primary has only a suffix
-	// Lineage is the history of the owner's log, trimmed terms included.
-	Lineage protocol.History
+	// Ancestry is the history of the owner's log, trimmed terms included.
+	Ancestry protocol.History
 	// LossTerm is the last term that started without a required replica or found a late tail, or 0.
 	LossTerm protocol.Term
 	// VoidTerm is the last term that had evidence of missing records, or 0. A wait that ends with an intact log has none.
@@ -38,7 +38,7 @@ type Membership struct {
 	// Departed are the established relays that were removed since the last confirmation. They still count
 	// in the size of a write quorum.
 	Departed []protocol.Member
-	tokens   map[identity.RelayID]namedToken // immutable
+	secrets  map[identity.RelayID]namedSecret // immutable
 	// QuorumTerm is the last term that a write quorum stored before its run began (see IsOutranked).
 	QuorumTerm protocol.Term
 	absenceRule
@@ -113,15 +113,15 @@ func (m *Membership) HasMember(id identity.RelayID) bool {
 
 func (m *Membership) encode() []byte {
 	buffer := protocol.AppendMembers(protocol.AppendVersion(nil, m.Version), m.Members)
-	buffer = protocol.AppendHistory(append(buffer, m.Primary[:]...), m.Lineage)
+	buffer = protocol.AppendHistory(append(buffer, m.Primary[:]...), m.Ancestry)
 	buffer = protocol.AppendMembers(binary.LittleEndian.AppendUint64(buffer, uint64(m.LossTerm)), m.Witnesses)
 	for _, relay := range m.ListRelays() {
 		buffer = wire.AppendBool(buffer, slices.Contains(m.newcomers, relay.ID))
 	}
 	buffer = protocol.AppendMembers(binary.LittleEndian.AppendUint64(m.Base.appendTo(buffer), uint64(m.QuorumTerm)), m.Departed)
 	for _, relay := range m.ListRelays() {
-		named := m.tokens[relay.ID]
-		buffer = wire.AppendBool(append(buffer, named.Token[:]...), named.isUnconfirmed)
+		named := m.secrets[relay.ID]
+		buffer = wire.AppendBool(append(buffer, named.Secret[:]...), named.isUnconfirmed)
 	}
 	buffer = m.appendAbsenceRule(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, 0), uint64(m.VoidTerm)))
 	return binary.LittleEndian.AppendUint64(buffer, uint64(m.RestoreTerm))
@@ -133,7 +133,7 @@ func decodeMembership(encoded []byte) (Membership, error) {
 	reader := wire.NewReader(encoded)
 	m := Membership{Version: protocol.ReadVersion(&reader), Members: protocol.ReadMembers(&reader)}
 	reader.Fill(m.Primary[:])
-	m.Lineage, m.LossTerm = protocol.ReadHistory(&reader), protocol.Term(reader.Uint64())
+	m.Ancestry, m.LossTerm = protocol.ReadHistory(&reader), protocol.Term(reader.Uint64())
 	if reader.Len() > 0 {
 		m.Witnesses = protocol.ReadMembers(&reader)
 		for _, relay := range m.ListRelays() {
@@ -147,12 +147,12 @@ func decodeMembership(encoded []byte) (Membership, error) {
 	}
 	m.QuorumTerm = m.Term
 	if reader.Len() > 0 {
-		m.QuorumTerm, m.Departed, m.tokens = protocol.Term(reader.Uint64()), protocol.ReadMembers(&reader), map[identity.RelayID]namedToken{}
+		m.QuorumTerm, m.Departed, m.secrets = protocol.Term(reader.Uint64()), protocol.ReadMembers(&reader), map[identity.RelayID]namedSecret{}
 		for _, relay := range m.ListRelays() {
-			var named namedToken
-			reader.Fill(named.Token[:])
+			var named namedSecret
+			reader.Fill(named.Secret[:])
 			named.isUnconfirmed = reader.Bool()
-			m.tokens[relay.ID] = named
+			m.secrets[relay.ID] = named
 		}
 	}
 	if reader.Len() > 0 && reader.Uint64() != 0 { // version 0.2 ends with the primaries of its lost runs
@@ -184,16 +184,16 @@ func readBase(reader *wire.Reader) (b Base) {
 	return b
 }
 
-// namedToken is the token under which a membership lets a relay act.
-type namedToken struct {
-	Token protocol.Token
-	// isUnconfirmed marks a token that replaced another. A start from an earlier membership may use a
+// namedSecret is the secret under which a membership lets a relay act.
+type namedSecret struct {
+	Secret protocol.Secret
+	// isUnconfirmed marks a secret that replaced another. A start from an earlier membership may use a
 	// statement for the former one, so it must be certain to learn of this membership.
 	isUnconfirmed bool
 }
 
-func (m *Membership) hasUnconfirmedToken() bool {
-	for _, named := range m.tokens {
+func (m *Membership) hasUnconfirmedSecret() bool {
+	for _, named := range m.secrets {
 		if named.isUnconfirmed {
 			return true
 		}
@@ -201,16 +201,16 @@ func (m *Membership) hasUnconfirmedToken() bool {
 	return false
 }
 
-// confirmTokens also forgets the departed relays, because no start can overlook m any more.
-func (m *Membership) confirmTokens() {
-	m.tokens, m.Departed = maps.Clone(m.tokens), nil
-	for id, named := range m.tokens {
-		m.tokens[id] = namedToken{Token: named.Token}
+// confirmSecrets also forgets the departed relays, because no start can overlook m any more.
+func (m *Membership) confirmSecrets() {
+	m.secrets, m.Departed = maps.Clone(m.secrets), nil
+	for id, named := range m.secrets {
+		m.secrets[id] = namedSecret{Secret: named.Secret}
 	}
 }
 
 func (m *Membership) needsConfirmation() bool {
-	return len(m.newcomers)+len(m.Departed)+len(m.formerPrimaries) > 0 || m.formerTolerance > m.AbsenceTolerance || m.hasUnconfirmedToken()
+	return len(m.newcomers)+len(m.Departed)+len(m.formerPrimaries) > 0 || m.formerTolerance > m.AbsenceTolerance || m.hasUnconfirmedSecret()
 }
 
 // getConfirmationCount returns how many established relays confirm m if that many are reachable.
@@ -223,12 +223,12 @@ func (m *Membership) countMissingForWriteQuorum(isPresent func(protocol.Member) 
 	return len(slices.DeleteFunc(slices.Concat(m.ListDistinctRelays(), m.Departed), isPresent)) - (protocol.ReadQuorum - 1)
 }
 
-// GetToken returns the token under which m lets the relay id act, or the zero token.
-func (m *Membership) GetToken(id identity.RelayID) protocol.Token { return m.tokens[id].Token }
+// GetSecret returns the secret under which m lets the relay id act, or the zero secret.
+func (m *Membership) GetSecret(id identity.RelayID) protocol.Secret { return m.secrets[id].Secret }
 
 // WaiveConfirmation records the operator's order to go on without relays that will never confirm m.
 func (m *Membership) WaiveConfirmation() {
-	m.confirmTokens()
+	m.confirmSecrets()
 	m.absenceRule = absenceRule{}
 }
 

@@ -125,11 +125,11 @@ func (p *Placer) ReconcileMembership(now clock.Instant) (next Membership, isDue 
 	selectionAt := p.witnessSelectionAt // chooseWitnesses keeps postponing it while there is a vacancy
 	p.chooseWitnesses(now, &next, isChanged)
 	current.retainConfirmers(&next)
-	isTokenReplaced, isTokenAdded := p.roster.AdmitTokens(&next)
+	isSecretReplaced, isSecretAdded := p.roster.AdmitSecrets(&next)
 	next.newcomers, next.Departed = next.listNewcomers(current), next.listDeparted(current)
 	next.setAbsenceTolerance(p.chooseAbsenceTolerance(&next))
-	if isChanged || isTokenReplaced || !slices.Equal(next.Witnesses, current.Witnesses) || next.AbsenceTolerance != current.AbsenceTolerance ||
-		isTokenAdded && p.timer.PollDeadline(now, selectionAt) {
+	if isChanged || isSecretReplaced || !slices.Equal(next.Witnesses, current.Witnesses) || next.AbsenceTolerance != current.AbsenceTolerance ||
+		isSecretAdded && p.timer.PollDeadline(now, selectionAt) {
 		return next, true
 	}
 	return *current, p.roster.isCurrentUnsaved

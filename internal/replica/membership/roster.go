@@ -44,7 +44,7 @@ type Roster struct {
 
 // peerIdentity is what a peer has said in its hello and disk stall frames.
 type peerIdentity struct {
-	token            protocol.Token
+	secret           protocol.Secret
 	isOnOtherMachine bool
 	isFull           bool
 	isDiskStalled    bool
@@ -65,7 +65,7 @@ func (s *Roster) GetPending() *Membership { return s.pending }
 func (s *Roster) GetSealed() []byte { return s.sealed }
 
 // HasRecordedRun reports whether the keys directory shows that this run has finished recovery.
-func (s *Roster) HasRecordedRun() bool { return s.current.Lineage.GetLastTerm() == s.Run.Term }
+func (s *Roster) HasRecordedRun() bool { return s.current.Ancestry.GetLastTerm() == s.Run.Term }
 
 // DeriveNext returns the successor of the current membership, for the caller to modify.
 func (s *Roster) DeriveNext() Membership {
@@ -224,9 +224,9 @@ func (s *Roster) HandlePeerDown(peer link.Peer) {
 	}
 }
 
-// HandleHello takes note of a peer's token and machine.
+// HandleHello takes note of a peer's secret and machine.
 func (s *Roster) HandleHello(peer link.Peer, hello protocol.HelloFrame) {
-	s.peers[peer] = peerIdentity{hello.Token, !hello.IsSameMachine(s.env.DeriveMachineTags(s.env.ID)), hello.IsFull, s.peers[peer].isDiskStalled}
+	s.peers[peer] = peerIdentity{hello.Secret, !hello.IsSameMachine(s.env.DeriveMachineTags(s.env.ID)), hello.IsFull, s.peers[peer].isDiskStalled}
 	if s.current.HasRelay(s.env.Links.Info(peer).Relay) {
 		s.Timer.RequestRun()
 	}
@@ -247,33 +247,33 @@ func (s *Roster) HandleDiskStall(peer link.Peer, isStalled bool) (isChanged bool
 	return true
 }
 
-// GetPresentToken returns the token that peer has given on its link, or the zero token.
-func (s *Roster) GetPresentToken(peer link.Peer) protocol.Token { return s.peers[peer].token }
+// GetPresentSecret returns the secret that peer has given on its link, or the zero secret.
+func (s *Roster) GetPresentSecret(peer link.Peer) protocol.Secret { return s.peers[peer].secret }
 
 // isActive reports whether what the relay id says on the link peer counts towards a commit, or
 // confirms a membership without a write quorum.
 func (s *Roster) isActive(id identity.RelayID, peer link.Peer) bool {
 	matches := func(m *Membership) bool {
-		named := m.GetToken(id)
-		return named == protocol.Token{} || named == s.peers[peer].token
+		named := m.GetSecret(id)
+		return named == protocol.Secret{} || named == s.peers[peer].secret
 	}
-	return s.current.IsEstablished(id) && !s.current.tokens[id].isUnconfirmed && matches(&s.current) && (s.pending == nil || matches(s.pending))
+	return s.current.IsEstablished(id) && !s.current.secrets[id].isUnconfirmed && matches(&s.current) && (s.pending == nil || matches(s.pending))
 }
 
-// AdmitTokens gives next the present token of each linked relay. It reports whether a token replaced
+// AdmitSecrets gives next the present secret of each linked relay. It reports whether a secret replaced
 // another, and whether a relay got its first.
-func (s *Roster) AdmitTokens(next *Membership) (isReplaced, isAdded bool) {
-	next.tokens = map[identity.RelayID]namedToken{}
+func (s *Roster) AdmitSecrets(next *Membership) (isReplaced, isAdded bool) {
+	next.secrets = map[identity.RelayID]namedSecret{}
 	for _, relay := range next.ListRelays() {
-		named, present := s.current.tokens[relay.ID], s.peers[s.env.FindPeer(relay.ID)].token
+		named, present := s.current.secrets[relay.ID], s.peers[s.env.FindPeer(relay.ID)].secret
 		switch {
-		case present == protocol.Token{} || present == named.Token:
-		case named.Token == protocol.Token{}:
-			named.Token, isAdded = present, true
+		case present == protocol.Secret{} || present == named.Secret:
+		case named.Secret == protocol.Secret{}:
+			named.Secret, isAdded = present, true
 		default:
-			named, isReplaced = namedToken{present, s.current.Primary != protocol.NoRelay}, true
+			named, isReplaced = namedSecret{present, s.current.Primary != protocol.NoRelay}, true
 		}
-		next.tokens[relay.ID] = named
+		next.secrets[relay.ID] = named
 	}
 	return isReplaced, isAdded
 }

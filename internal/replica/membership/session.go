@@ -63,7 +63,7 @@ func (s *Roster) HandleReport(now clock.Instant, peer link.Peer, id protocol.Req
 		}
 	}
 	if w := s.findWitness(peer); w != nil && !received.MayHaveEvicted {
-		w.Answer = WitnessAnswer{true, received.IsReliable(), stored.Term, s.peers[peer].token}
+		w.Answer = WitnessAnswer{true, received.IsReliable(), stored.Term, s.peers[peer].secret}
 		s.Timer.RequestRun()
 	}
 	switch {

@@ -24,11 +24,11 @@ type Witness struct {
 	sendAt      clock.Instant // versions before then are combined, unless they need a confirmation
 }
 
-// WitnessAnswer is what a witness has reported, and the token of that link.
+// WitnessAnswer is what a witness has reported, and the secret of that link.
 type WitnessAnswer struct {
 	IsPresent, IsReliable bool
 	StoredTerm            protocol.Term
-	Token                 protocol.Token
+	Secret                protocol.Secret
 }
 
 // ListWitnesses returns the witnesses and the departed relays. It is valid until the roster changes.

@@ -45,7 +45,7 @@ func (d *disk) describeDirectories() recovery.Directories {
 func (a *start) collectEvidence(s *state) recovery.Evidence {
 	m, local := &a.disk.membership, a.getExtent(a.disk.log)
 	e := recovery.Evidence{
-		Directories: a.disk.describeDirectories(), ReadQuorum: a.readQuorum, Version: m.convert(), Lineage: a.getExtent(m.lineage).History,
+		Directories: a.disk.describeDirectories(), ReadQuorum: a.readQuorum, Version: m.convert(), Ancestry: a.getExtent(m.ancestry).History,
 		AbsenceTolerance: int(m.absenceTolerance), Relays: a.relays[:0], Local: *local, LocalHistory: local.History, HasHadPeer: true,
 	}
 	if a.isFencing {
@@ -112,8 +112,8 @@ func (a *start) falsifyEvidence(e *recovery.Evidence) {
 	switch {
 	case a.mutation == toleratesOneMore:
 		e.AbsenceTolerance++
-	case a.mutation == prefersHigherLocalLog && e.LocalHistory.GetLastTerm() > e.Lineage.GetLastTerm():
-		e.Lineage = e.LocalHistory
+	case a.mutation == prefersHigherLocalLog && e.LocalHistory.GetLastTerm() > e.Ancestry.GetLastTerm():
+		e.Ancestry = e.LocalHistory
 	case (a.mutation == skipsReadQuorum || a.mutation == toleratesWithoutVotes) && e.ClosedTerm == 0:
 		for range a.readQuorum { // relays that have a vote, and no other effect
 			e.Relays = append(e.Relays, recovery.Relay{Role: recovery.RoleDeparted, IsEstablished: true, IsReliable: true, StoredTerm: e.Term})

@@ -7,8 +7,8 @@ type mutation string
 
 const (
 	noMutation            mutation = ""
-	countsAnyToken        mutation = "a peer counts whatever its token"
-	skipsTokenQuorum      mutation = "a replaced token needs no confirmation"
+	countsAnySecret       mutation = "a peer counts whatever its secret"
+	skipsSecretQuorum     mutation = "a replaced secret needs no confirmation"
 	trustsNewcomers       mutation = "a newcomer is established at once"
 	forgetsDeparted       mutation = "a removed relay leaves the write quorum at once"
 	skipsReadQuorum       mutation = "statements need no read quorum"
@@ -16,7 +16,7 @@ const (
 	ignoresStatedLog      mutation = "a statement's log need not be available"
 	skipsWriteQuorum      mutation = "a start needs no write quorum"
 	ranksByVersionOnly    mutation = "memberships are not ranked by quorum term"
-	prefersHigherLocalLog mutation = "a local log with a higher term overrides a learned lineage"
+	prefersHigherLocalLog mutation = "a local log with a higher term overrides a learned ancestry"
 	commitsWithoutFormer  mutation = "a new primary commits alone before a confirmation"
 	confirmsWithOne       mutation = "one relay confirms whatever the absence tolerance"
 	lowersToleranceAtOnce mutation = "a lower absence tolerance needs no confirmation"
@@ -61,7 +61,7 @@ func (s *state) saveMembership(next membership) {
 // isActive is Roster.isActive.
 func (r *rules) isActive(s *state, index int) bool {
 	m := s.getMembership()
-	matches := m.tokens[index] == 0 || m.tokens[index] == s.peers[index].token || r.mutation == countsAnyToken
+	matches := m.secrets[index] == 0 || m.secrets[index] == s.peers[index].secret || r.mutation == countsAnySecret
 	return m.established.has(index) && !m.unconfirmed.has(index) && matches
 }
 
@@ -95,12 +95,12 @@ func (r *rules) expandState(s *state) {
 // fenceOwner is Service.fenceOwner. A peer's reboot is a fence whose statement is never used.
 func (r *rules) fenceOwner(s state, index int) {
 	p := &s.peers[index]
-	if s.budget.fences == 0 || int(p.token)+1 == maxTokenCount || p.stored.term == 0 {
+	if s.budget.fences == 0 || int(p.secret)+1 == maxSecretCount || p.stored.term == 0 {
 		return
 	}
 	s.budget.fences--
-	p.statements[p.token] = statement{p.stored.version, p.log}
-	p.token++
+	p.statements[p.secret] = statement{p.stored.version, p.log}
+	p.secret++
 	s.process.streaming &^= 1 << index
 	r.visit(&s, "fence", index)
 }
@@ -185,13 +185,13 @@ func (r *rules) changeMembership(s *state, index int) {
 	}
 	current := s.getMembership()
 	if !current.named.has(index) {
-		for _, first := range [...]token{0, p.token} {
+		for _, first := range [...]secret{0, p.secret} {
 			save("add", func(m *membership) { r.addRelay(m, index, first) })
 		}
 		return
 	}
-	if current.tokens[index] != p.token {
-		save("admit the token", func(m *membership) { r.admitToken(m, index, p.token) })
+	if current.secrets[index] != p.secret {
+		save("admit the secret", func(m *membership) { r.admitSecret(m, index, p.secret) })
 	}
 	if int(current.primary) == index {
 		if r.hasTolerance {
@@ -204,7 +204,7 @@ func (r *rules) changeMembership(s *state, index int) {
 		if r.mutation != forgetsDeparted {
 			m.departed |= m.established & bit
 		}
-		m.named, m.members, m.established, m.unconfirmed, m.tokens[index] = m.named&^bit, m.members&^bit, m.established&^bit, m.unconfirmed&^bit, 0
+		m.named, m.members, m.established, m.unconfirmed, m.secrets[index] = m.named&^bit, m.members&^bit, m.established&^bit, m.unconfirmed&^bit, 0
 	})
 	if s.process.streaming.has(index) && r.isActive(s, index) && p.log == s.disk.log {
 		save("make primary", func(m *membership) { r.changePrimary(m, index) })
@@ -227,19 +227,19 @@ func (r *rules) toggleTolerance(m *membership) {
 	m.absenceTolerance ^= 1
 }
 
-func (r *rules) addRelay(m *membership, index int, first token) {
-	m.named, m.members, m.departed, m.tokens[index] = m.named|1<<index, m.members|1<<index, m.departed&^(1<<index), first
+func (r *rules) addRelay(m *membership, index int, first secret) {
+	m.named, m.members, m.departed, m.secrets[index] = m.named|1<<index, m.members|1<<index, m.departed&^(1<<index), first
 	if r.mutation == trustsNewcomers {
 		m.established |= 1 << index
 	}
 }
 
-// admitToken is Roster.AdmitTokens.
-func (r *rules) admitToken(m *membership, index int, present token) {
-	if m.tokens[index] != 0 && m.tokens[index] != present && r.mutation != skipsTokenQuorum {
+// admitSecret is Roster.AdmitSecrets.
+func (r *rules) admitSecret(m *membership, index int, present secret) {
+	if m.secrets[index] != 0 && m.secrets[index] != present && r.mutation != skipsSecretQuorum {
 		m.unconfirmed |= 1 << index
 	}
-	m.tokens[index] = present
+	m.secrets[index] = present
 }
 
 // advanceRun visits an append, a commit, the save of a confirmation and a clean shutdown.

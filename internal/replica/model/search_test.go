@@ -25,14 +25,14 @@ type scope struct {
 func (s scope) buildInitialState() state {
 	const firstTerm = runsPerGeneration
 	records, named := log{firstTerm}, peerSet(1<<s.namedCount-1)
-	m := membership{version: version{firstTerm, 1}, quorumTerm: firstTerm, named: named, members: named & 0b11, established: named, lineage: records}
+	m := membership{version: version{firstTerm, 1}, quorumTerm: firstTerm, named: named, members: named & 0b11, established: named, ancestry: records}
 	m.absenceTolerance = s.absenceTolerance
 	for index := range s.namedCount {
-		m.tokens[index] = 1
+		m.secrets[index] = 1
 	}
 	initial := state{disk: disk{membership: m, log: records}, process: process{isRunning: true, streaming: 1}, committed: records, budget: s.budget}
 	for index := range s.peerCount {
-		if initial.peers[index].token = 1; named.has(index) {
+		if initial.peers[index].secret = 1; named.has(index) {
 			initial.peers[index].stored = m
 		}
 	}
@@ -137,9 +137,9 @@ func TestNoRunLacksACommittedRecord(t *testing.T) {
 
 func TestEachWeakenedRuleLosesARecord(t *testing.T) {
 	scopes := map[mutation]scope{
-		countsAnyToken:        newScope(3, budget{starts: 1, fences: 1, appends: 1, images: 1}),
+		countsAnySecret:       newScope(3, budget{starts: 1, fences: 1, appends: 1, images: 1}),
 		ignoresStatedLog:      newScope(3, budget{starts: 1, fences: 1, appends: 1, images: 1}),
-		skipsTokenQuorum:      newScope(3, budget{starts: 1, changes: 1, fences: 1, appends: 1, images: 1}),
+		skipsSecretQuorum:     newScope(3, budget{starts: 1, changes: 1, fences: 1, appends: 1, images: 1}),
 		skipsReadQuorum:       newScope(3, budget{starts: 1, changes: 1, fences: 2, appends: 1, images: 1}),
 		forgetsDeparted:       newScope(3, budget{starts: 1, changes: 2, fences: 1, appends: 1, images: 1}),
 		trustsNewcomers:       newScope(2, budget{starts: 1, changes: 2, appends: 1, images: 1}),

@@ -56,7 +56,7 @@ func (a *start) learnMembership(learned *membership) {
 }
 
 func (a *start) getStatement(s *state, index int) *statement {
-	return &s.peers[index].statements[a.disk.membership.tokens[index]]
+	return &s.peers[index].statements[a.disk.membership.secrets[index]]
 }
 
 // findValidStatements is startup.acceptStatement.
@@ -64,7 +64,7 @@ func (a *start) findValidStatements(s *state) (issuers peerSet) {
 	m := &a.disk.membership
 	for index := range a.peerCount {
 		stated := a.getStatement(s, index).version
-		if stated.term != 0 && (a.mutation == ignoresStatedVersion || recovery.IsVersionKnown(stated.convert(), m.convert(), a.getExtent(m.lineage).History)) {
+		if stated.term != 0 && (a.mutation == ignoresStatedVersion || recovery.IsVersionKnown(stated.convert(), m.convert(), a.getExtent(m.ancestry).History)) {
 			issuers |= 1 << index
 		}
 	}
@@ -84,7 +84,7 @@ func (a start) beginTerm(s *state) {
 	if action.Step != recovery.StepBeginTerm {
 		return
 	}
-	if s.budget.starts == 0 && a.disk.log.cutAt(int(a.getExtent(a.disk.log).FindUsableEnd(action.Lineage))).hasPrefix(s.committed) {
+	if s.budget.starts == 0 && a.disk.log.cutAt(int(a.getExtent(a.disk.log).FindUsableEnd(action.Ancestry))).hasPrefix(s.committed) {
 		return // the last start cannot violate the invariant, whoever else answers
 	}
 	generation := max(a.highestTerm, a.disk.log.getLastTerm()) / runsPerGeneration
@@ -137,13 +137,13 @@ func (a *start) restoreLog(s *state) bool {
 // beginRunning is startup.beginRunning.
 func (a *start) beginRunning(s state) {
 	m, recovered := a.disk.membership, a.disk.log.appendRecord(a.disk.membership.term)
-	m.number, m.lineage = m.number+1, recovered
+	m.number, m.ancestry = m.number+1, recovered
 	if new(a.disk.describeDirectories()).NeedsWriteQuorum() {
 		m.quorumTerm = m.term
 	}
 	for index := range a.peerCount {
 		if (a.fenced & m.named).has(index) {
-			a.admitToken(&m, index, s.peers[index].token)
+			a.admitSecret(&m, index, s.peers[index].secret)
 		}
 	}
 	s.disk, s.process = disk{membership: m, log: recovered}, process{isRunning: true}

@@ -3,10 +3,10 @@ package model
 import "slices"
 
 const (
-	maxPeerCount  = 4
-	maxLogLength  = 8 // above any log's length
-	maxImageCount = 2
-	maxTokenCount = 4 // of one peer
+	maxPeerCount   = 4
+	maxLogLength   = 8 // above any log's length
+	maxImageCount  = 2
+	maxSecretCount = 4 // of one peer
 )
 
 // peerSet has one bit for each peer.
@@ -19,8 +19,8 @@ type term uint8
 
 const runsPerGeneration = 8
 
-// token counts a peer's fences from 1. Zero is unknown.
-type token uint8
+// secret counts a peer's fences from 1. Zero is unknown.
+type secret uint8
 
 // log has the term of each record, and then zeros. A run's first record is its marker.
 type log [maxLogLength]term
@@ -53,9 +53,9 @@ type membership struct {
 	quorumTerm                         term
 	named, members                     peerSet // the other named relays are witnesses
 	established, unconfirmed, departed peerSet
-	tokens                             [maxPeerCount]token
+	secrets                            [maxPeerCount]secret
 	primary                            int8
-	lineage                            log
+	ancestry                           log
 	formerPrimaries                    peerSet
 	// absenceTolerance is 0 or 1, so a confirmation needs one or two relays.
 	absenceTolerance, formerTolerance uint8
@@ -78,8 +78,8 @@ type statement struct {
 type peer struct {
 	stored     membership
 	log        log
-	token      token
-	statements [maxTokenCount]statement // by token
+	secret     secret
+	statements [maxSecretCount]statement // by secret
 }
 
 // process is what the owner has in memory.

@@ -76,20 +76,20 @@ func ReadBatch(reader *wire.Reader) store.Batch {
 // HelloFrame is the first frame of each end of a link. It is repeated when the receiver needs to know of a change.
 type HelloFrame struct {
 	MachineTags
-	Token  Token // for the receiver
-	IsFull bool  // the sender stores no membership of the receiver, and will not be its witness
+	Secret Secret // for the receiver
+	IsFull bool   // the sender stores no membership of the receiver, and will not be its witness
 }
 
 // AppendTo appends the encoding that ReadHelloFrame reads.
 func (f HelloFrame) AppendTo(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, f.Kernel), f.Machine)
-	return wire.AppendBool(append(buffer, f.Token[:]...), f.IsFull)
+	return wire.AppendBool(append(buffer, f.Secret[:]...), f.IsFull)
 }
 
 // ReadHelloFrame fails reader if the input is malformed.
 func ReadHelloFrame(reader *wire.Reader) HelloFrame {
 	f := HelloFrame{MachineTags: MachineTags{reader.Uint64(), reader.Uint64()}}
-	reader.Fill(f.Token[:])
+	reader.Fill(f.Secret[:])
 	f.IsFull = reader.Bool()
 	return f
 }

@@ -53,10 +53,10 @@ func (h History) GetTermAt(position store.Position) Term {
 	return h[:h.CountSpansBefore(position+1)].GetLastTerm()
 }
 
-// MayContinue reports whether h goes beyond the last term of lineage, and has that term unless it was trimmed.
-func (h History) MayContinue(lineage History) bool {
-	index, found := h.FindTerm(lineage.GetLastTerm())
-	return h.GetLastTerm() > lineage.GetLastTerm() && (found || index == 0)
+// MayContinue reports whether h goes beyond the last term of ancestry, and has that term unless it was trimmed.
+func (h History) MayContinue(ancestry History) bool {
+	index, found := h.FindTerm(ancestry.GetLastTerm())
+	return h.GetLastTerm() > ancestry.GetLastTerm() && (found || index == 0)
 }
 
 // GetRecentSpans returns the last MaxHistorySize spans.
@@ -123,24 +123,24 @@ func (e Extent) getSpanEnd(index int) store.Position {
 	return e.End
 }
 
-// FindFork returns the position up to which e follows lineage, whose last span has no end.
+// FindFork returns the position up to which e follows ancestry, whose last span has no end.
 // found is false if they have no term in common.
-func (e Extent) FindFork(lineage History) (fork store.Position, found bool) {
+func (e Extent) FindFork(ancestry History) (fork store.Position, found bool) {
 	for index, s := range slices.Backward(e.History) {
-		if lineageIndex, found := lineage.FindTerm(s.Term); found {
-			return min(e.getSpanEnd(index), Extent{History: lineage, End: store.MaxPosition}.getSpanEnd(lineageIndex)), true
+		if ancestryIndex, found := ancestry.FindTerm(s.Term); found {
+			return min(e.getSpanEnd(index), Extent{History: ancestry, End: store.MaxPosition}.getSpanEnd(ancestryIndex)), true
 		}
 	}
 	return 0, false
 }
 
-// FindUsableEnd returns the end of e's records that follow lineage, or 0 if it has none.
-func (e Extent) FindUsableEnd(lineage History) store.Position {
-	if fork, _ := e.FindFork(lineage); fork > e.Start {
+// FindUsableEnd returns the end of e's records that follow ancestry, or 0 if it has none.
+func (e Extent) FindUsableEnd(ancestry History) store.Position {
+	if fork, _ := e.FindFork(ancestry); fork > e.Start {
 		return fork
 	}
 	return 0
 }
 
-// HasForgotten reports whether t is older than a lineage that has reached its size limit.
+// HasForgotten reports whether t is older than an ancestry that has reached its size limit.
 func (h History) HasForgotten(t Term) bool { return len(h) == MaxHistorySize && t < h[0].Term }

@@ -11,16 +11,16 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-// Token is a secret that a relay gives an owner on every link. It issues a statement
-// only for a token that it will never give again. The zero token is unknown, and has no statement.
+// Secret is a random value that a relay gives an owner on every link. It issues a statement
+// only for a secret that it will never give again. The zero secret is unknown, and has no statement.
 // It starts with a DiskID.
-type Token [16]byte
+type Secret [16]byte
 
 // DiskID identifies a relay's version marks to one owner. Zero is unknown.
 type DiskID [4]byte
 
 // GetDiskID returns the part of t that survives a fence and a reboot.
-func (t Token) GetDiskID() DiskID { return DiskID(t[:]) }
+func (t Secret) GetDiskID() DiskID { return DiskID(t[:]) }
 
 const (
 	// MaxStatementTail bounds the records in a statement. It admits the largest message.
@@ -28,7 +28,7 @@ const (
 	maxStatementSize = MaxStatementTail + 4<<10
 )
 
-// Statement is what a named relay stored when it gave up a token.
+// Statement is what a named relay stored when it gave up a secret.
 type Statement struct {
 	Version Version
 	Extent
@@ -44,7 +44,7 @@ type SignedStatement struct {
 	MAC    [16]byte
 }
 
-func computeStatementMAC(key Token, body []byte) (mac [16]byte) {
+func computeStatementMAC(key Secret, body []byte) (mac [16]byte) {
 	blake3.DeriveKey("hypermesh replica v1 statement", slices.Concat(key[:], body), mac[:])
 	return mac
 }
@@ -65,14 +65,14 @@ func ReadSignedStatement(reader *wire.Reader) (s SignedStatement) {
 	return s
 }
 
-// SignStatement returns the statement with that body, authenticated by the token that issuer gives up.
-func SignStatement(issuer identity.RelayID, key Token, body []byte) SignedStatement {
+// SignStatement returns the statement with that body, authenticated by the secret that issuer gives up.
+func SignStatement(issuer identity.RelayID, key Secret, body []byte) SignedStatement {
 	return SignedStatement{issuer, body, computeStatementMAC(key, body)}
 }
 
-// OpenWithToken fails unless s is well-formed and was made with key, which the zero token never is.
-func (s SignedStatement) OpenWithToken(key Token) (opened Statement, isAuthentic bool) {
-	if mac := computeStatementMAC(key, s.Body); key == (Token{}) || subtle.ConstantTimeCompare(mac[:], s.MAC[:]) != 1 {
+// OpenWithSecret fails unless s is well-formed and was made with key, which the zero secret never is.
+func (s SignedStatement) OpenWithSecret(key Secret) (opened Statement, isAuthentic bool) {
+	if mac := computeStatementMAC(key, s.Body); key == (Secret{}) || subtle.ConstantTimeCompare(mac[:], s.MAC[:]) != 1 {
 		return opened, false
 	}
 	reader := wire.NewReader(s.Body)

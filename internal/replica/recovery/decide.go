@@ -54,10 +54,10 @@ type Action struct {
 	// Unfenced are the relays that lack the run's term, as long as the others are no write quorum.
 	Unfenced RelaySet
 
-	// Lineage is the terms that the recovered log follows, and ReachableEnd how far the local log and the answers do.
-	Lineage      protocol.History
+	// Ancestry is the terms that the recovered log follows, and ReachableEnd how far the local log and the answers do.
+	Ancestry     protocol.History
 	ReachableEnd store.Position
-	// RequiredEnd, unless it is zero, covers every committed record of lineage. From then on any copy that reaches it will do.
+	// RequiredEnd, unless it is zero, covers every committed record of ancestry. From then on any copy that reaches it will do.
 	RequiredEnd store.Position
 	Fetch       FetchPlan
 }
@@ -75,7 +75,7 @@ func (a *Action) IsBlocked() bool { return a.Loss != LossNone }
 // Decide returns what a start does next, and what it waits for. It modifies nothing.
 func Decide(e Evidence) Action {
 	p := newProof(&e)
-	a := Action{Lineage: p.chosenLineage, ReachableEnd: p.reachableEnd, RequiredEnd: e.RequiredEnd, Awaited: p.listAwaited(), lostDisks: p.listLostDisks()}
+	a := Action{Ancestry: p.chosenAncestry, ReachableEnd: p.reachableEnd, RequiredEnd: e.RequiredEnd, Awaited: p.listAwaited(), lostDisks: p.listLostDisks()}
 	a.Loss = p.classifyLoss(&a)
 	// The override applies only while a peer is reachable. Nothing could be committed before then, and that peer may be the awaited one.
 	canProceed := e.HasHadPeer && (!a.IsBlocked() || e.Override.IsLossAccepted && e.HasPeer && e.Override.OfferedEnd <= a.ReachableEnd)
@@ -118,10 +118,10 @@ func (p *proof) decideFencing(a *Action, canProceed bool) {
 	p.compareLogs(a)
 }
 
-// compareLogs restores from the member that follows the lineage farthest, unless none follows it farther than the local log.
+// compareLogs restores from the member that follows the ancestry farthest, unless none follows it farther than the local log.
 func (p *proof) compareLogs(a *Action) {
-	localEnd := p.Local.FindUsableEnd(p.chosenLineage)
-	source, sourceEnd := p.chooseSource(p.chosenLineage, localEnd)
+	localEnd := p.Local.FindUsableEnd(p.chosenAncestry)
+	source, sourceEnd := p.chooseSource(p.chosenAncestry, localEnd)
 	switch {
 	case a.IsBlocked() && p.LossTerm != p.Term:
 		a.Step = StepRecordLoss

@@ -21,7 +21,7 @@ func newExtent(end store.Position) protocol.Extent {
 func newEvidence() Evidence {
 	e := Evidence{
 		Directories: Directories{Keys: KeysUnverified}, ReadQuorum: protocol.ReadQuorum, AbsenceTolerance: 2, HasHadPeer: true, HasPeer: true,
-		Version: protocol.Version{Term: lastTerm, Number: 1}, Lineage: newExtent(logEnd).History, Local: newExtent(logEnd),
+		Version: protocol.Version{Term: lastTerm, Number: 1}, Ancestry: newExtent(logEnd).History, Local: newExtent(logEnd),
 	}
 	for index := range protocol.ReplicaCount + protocol.WitnessCount {
 		r := Relay{Role: RoleWitness, IsEstablished: true, HasAnswered: true, IsReliable: true, StoredTerm: lastTerm}

@@ -19,7 +19,7 @@ type Evidence struct {
 
 	// The best membership so far. Once the run has a term, so has the membership.
 	Version          protocol.Version
-	Lineage          protocol.History
+	Ancestry         protocol.History
 	LossTerm         protocol.Term
 	AbsenceTolerance int
 	Relays           []Relay // at most 64; the members first
@@ -30,9 +30,9 @@ type Evidence struct {
 	// LocalHistory includes the records that are not synced.
 	LocalHistory protocol.History
 
-	// RequiredEnd is the action.RequiredEnd of an earlier step, or 0. It is a position in RequiredLineage.
-	RequiredEnd     store.Position
-	RequiredLineage protocol.History
+	// RequiredEnd is the action.RequiredEnd of an earlier step, or 0. It is a position in RequiredAncestry.
+	RequiredEnd      store.Position
+	RequiredAncestry protocol.History
 
 	HasHadPeer, HasPeer bool // a link has existed since the start; one answers now
 	Override            Override
@@ -78,7 +78,7 @@ type Relay struct {
 	// HasLostData says that it has lost its data directory, and LostVersion is the last membership that it had reported.
 	HasLostData bool
 	LostVersion protocol.Version
-	// HasOtherDisk says that its token shows another keys directory than the membership knows.
+	// HasOtherDisk says that its secret shows another keys directory than the membership knows.
 	HasOtherDisk bool
 }
 
@@ -92,19 +92,19 @@ func (s RelaySet) HasIndex(index int) bool { return s&(1<<index) != 0 }
 
 func (s RelaySet) countRelays() int { return bits.OnesCount64(uint64(s)) }
 
-// IsVersionKnown is false if stored shows a run or a membership of which the membership with that version and lineage knows nothing.
-func IsVersionKnown(stored, own protocol.Version, lineage protocol.History) bool {
-	_, isAncestor := lineage.FindTerm(stored.Term)
+// IsVersionKnown is false if stored shows a run or a membership of which the membership with that version and ancestry knows nothing.
+func IsVersionKnown(stored, own protocol.Version, ancestry protocol.History) bool {
+	_, isAncestor := ancestry.FindTerm(stored.Term)
 	return !own.IsBefore(stored) && (isAncestor || stored.Term == own.Term)
 }
 
-// chooseLineage returns the terms that the recovered log must follow. They include a term whose marker was synced just before the
+// chooseAncestry returns the terms that the recovered log must follow. They include a term whose marker was synced just before the
 // last run ended. A higher term alone is not enough: an image may be of a run that no named relay heard of, and a later run may have a lower term.
-func (e *Evidence) chooseLineage() protocol.History {
-	if e.Local.History.MayContinue(e.Lineage) {
-		return e.Local.History.AddAncestors(e.Lineage)
+func (e *Evidence) chooseAncestry() protocol.History {
+	if e.Local.History.MayContinue(e.Ancestry) {
+		return e.Local.History.AddAncestors(e.Ancestry)
 	}
-	return e.Lineage
+	return e.Ancestry
 }
 
 // selectRelays returns the relays that match.
@@ -134,24 +134,24 @@ func (e *Evidence) isFinal(r *Relay) bool {
 }
 
 // chooseSource returns the index of the member that can extend a log that ends at localEnd farthest, and how far. end is 0 without one.
-func (e *Evidence) chooseSource(lineage protocol.History, localEnd store.Position) (source int, end store.Position) {
+func (e *Evidence) chooseSource(ancestry protocol.History, localEnd store.Position) (source int, end store.Position) {
 	for index := range e.Relays {
 		r := &e.Relays[index]
 		if !e.isFinal(r) || r.Report.IsSuffix && r.Report.Start > localEnd {
 			continue
 		}
-		if usableEnd := r.Report.FindUsableEnd(lineage); usableEnd > end || usableEnd == end && r.Role == RolePrimary {
+		if usableEnd := r.Report.FindUsableEnd(ancestry); usableEnd > end || usableEnd == end && r.Role == RolePrimary {
 			source, end = index, usableEnd
 		}
 	}
 	return source, end
 }
 
-// findReachableEnd returns how far a restore could follow lineage, if need be from a whole copy and then from a suffix.
-func (e *Evidence) findReachableEnd(lineage protocol.History) store.Position {
-	end := e.Local.FindUsableEnd(lineage)
+// findReachableEnd returns how far a restore could follow ancestry, if need be from a whole copy and then from a suffix.
+func (e *Evidence) findReachableEnd(ancestry protocol.History) store.Position {
+	end := e.Local.FindUsableEnd(ancestry)
 	for {
-		_, sourceEnd := e.chooseSource(lineage, end)
+		_, sourceEnd := e.chooseSource(ancestry, end)
 		if sourceEnd <= end {
 			return end
 		}

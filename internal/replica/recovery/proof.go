@@ -8,28 +8,28 @@ import (
 // proof derives from the evidence whether a start has, or can fetch, every committed record.
 type proof struct {
 	*Evidence
-	chosenLineage protocol.History // the result of chooseLineage
-	reachableEnd  store.Position
-	hasReadQuorum bool
+	chosenAncestry protocol.History // the result of chooseAncestry
+	reachableEnd   store.Position
+	hasReadQuorum  bool
 	// toleratesAbsence says that the relays which have answered suffice, whatever the others store.
 	toleratesAbsence bool
 }
 
 func newProof(e *Evidence) proof {
-	p := proof{Evidence: e, chosenLineage: e.chooseLineage(), hasReadQuorum: e.countMissingVotes() <= 0}
-	p.reachableEnd = e.findReachableEnd(p.chosenLineage)
+	p := proof{Evidence: e, chosenAncestry: e.chooseAncestry(), hasReadQuorum: e.countMissingVotes() <= 0}
+	p.reachableEnd = e.findReachableEnd(p.chosenAncestry)
 	p.toleratesAbsence = p.checkAbsence()
 	return p
 }
 
 // isCoveredByStatement reports whether r has stated that it stored nothing which this start lacks.
 //
-// A start that may be a restore need not hear from a relay at that time. A named relay that loses its owner gives up its token,
-// and leaves a statement with the others. Nothing that it does afterwards counts, until a membership with its new token is
+// A start that may be a restore need not hear from a relay at that time. A named relay that loses its owner gives up its secret,
+// and leaves a statement with the others. Nothing that it does afterwards counts, until a membership with its new secret is
 // confirmed. The start would learn of that: from the answers or statements of active relays, or because a read quorum
 // includes one relay of any write quorum.
 func (p *proof) isCoveredByStatement(r *Relay) bool {
-	return r.Stated != nil && p.hasReadQuorum && p.reachableEnd >= r.Stated.FindUsableEnd(p.chosenLineage)
+	return r.Stated != nil && p.hasReadQuorum && p.reachableEnd >= r.Stated.FindUsableEnd(p.chosenAncestry)
 }
 
 // checkAbsence reports whether the answers prove that the primary has every committed record: any later membership
@@ -50,7 +50,7 @@ func (p *proof) checkAbsence() bool {
 	// The read quorum shows every start that began a run. One that this membership does not descend from may have
 	// committed on its own primary, although it ranks lower here, and an absent relay may be the only one to show that.
 	isForeign := func(r *Relay) bool {
-		return r.Role != RoleDeparted && r.StoredTerm != 0 && !IsVersionKnown(protocol.Version{Term: r.StoredTerm}, p.Version, p.Lineage)
+		return r.Role != RoleDeparted && r.StoredTerm != 0 && !IsVersionKnown(protocol.Version{Term: r.StoredTerm}, p.Version, p.Ancestry)
 	}
 	return absentCount <= p.AbsenceTolerance && p.hasReadQuorum && (p.Term != 0 || p.selectRelays(isForeign) == 0)
 }
@@ -73,7 +73,7 @@ func (p *proof) listAwaited() RelaySet {
 		case r.Role == RoleWitness || !p.isFinal(r) || r.Report.MayHaveEvicted:
 			return needsCopy || p.MayMembershipBeStale() && !p.isExcused(r)
 		}
-		_, isRelated := r.Report.FindFork(p.Lineage)
+		_, isRelated := r.Report.FindFork(p.Ancestry)
 		return needsCopy && (r.Report.State != protocol.CopyComplete || !isRelated)
 	})
 }
@@ -82,7 +82,7 @@ func (p *proof) listAwaited() RelaySet {
 func (p *proof) isBaseAwaited() bool {
 	primary := p.findPrimary()
 	return p.HasRollbackEvidence() && primary != nil && primary.Report != nil && primary.Report.IsSuffix &&
-		p.findReachableEnd(p.Lineage) < primary.Report.Start
+		p.findReachableEnd(p.Ancestry) < primary.Report.Start
 }
 
 // lacksCommittedRecords reports whether every reachable copy ends before a position that is known to be committed.
@@ -95,7 +95,7 @@ func (p *proof) lacksCommittedRecords() bool {
 func (p *proof) classifyLoss(a *Action) Loss {
 	isSuspect := p.isMembershipMissing() || p.IsHistoryUnknown() || a.lostDisks != 0
 	switch {
-	case p.RequiredEnd > 0 && p.findReachableEnd(p.RequiredLineage) >= p.RequiredEnd:
+	case p.RequiredEnd > 0 && p.findReachableEnd(p.RequiredAncestry) >= p.RequiredEnd:
 		return LossNone
 	case !isSuspect && a.Awaited == 0 && !p.isBaseAwaited() && !p.lacksCommittedRecords():
 		return LossNone
@@ -108,7 +108,7 @@ func (p *proof) classifyLoss(a *Action) Loss {
 // listLostDisks returns the named relays whose lost disks may hide a later membership.
 //
 // If the relays that stored a later membership have lost their data directories, the answers look as if the log had
-// never moved. A relay that has kept its keys directory says which version it has lost. One that has not gives a token
+// never moved. A relay that has kept its keys directory says which version it has lost. One that has not gives a secret
 // with another disk ID, so the start can count those losses, and waits once two disks may have failed.
 func (p *proof) listLostDisks() RelaySet {
 	if p.Term != 0 || !p.MayMembershipBeStale() || p.findPrimary() == nil {

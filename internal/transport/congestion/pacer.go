@@ -50,7 +50,7 @@ func (c *Controller) HasPacerCredit() bool { return c.pacer.credit > 0 }
 // ChargePacer records that size bytes were sent.
 func (c *Controller) ChargePacer(size int) { c.pacer.credit -= float32(size) }
 
-// EndFlush ends a flush. hasSendableBytes says that the window has room for bytes that are waiting.
+// EndFlush ends a flush. hasSendableBytes says that the window has space for bytes that are waiting.
 func (c *Controller) EndFlush(hasSendableBytes bool) { c.pacer.isBlocking = hasSendableBytes }
 
 // GetPacerDeadline returns when the next flush is due, or clock.Never unless bytes wait for the pacer.

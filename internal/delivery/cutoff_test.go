@@ -9,8 +9,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// newFencedPair returns a pair whose mailbox is full, after "b", "c" and "d" were transmitted, and the ID of "b".
-func newFencedPair(t *testing.T) (w *world, sender, recipient *user, oldestID message.ID) {
+// newPairWithCutoff returns a pair whose mailbox is full, after "b", "c" and "d" were transmitted, and the ID of "b".
+func newPairWithCutoff(t *testing.T) (w *world, sender, recipient *user, oldestID message.ID) {
 	w, sender, recipient = newPair(t, func(limits *delivery.Limits) { limits.StrangerMessages = 4 })
 	sender.deliverEach(recipient, "1", "2", "3")
 	w.captureRequests = true
@@ -25,7 +25,7 @@ func newFencedPair(t *testing.T) (w *world, sender, recipient *user, oldestID me
 	return w, sender, recipient, ids["b"].ID
 }
 
-func TestFenceBarsDelayedCopiesOfUnboundMessages(t *testing.T) {
+func TestCutoffBarsDelayedCopiesOfUnboundMessages(t *testing.T) {
 	interruptions := map[string]func(*user){
 		"none":    func(*user) {},
 		"restart": func(recipient *user) { recipient.home.restart() },
@@ -33,7 +33,7 @@ func TestFenceBarsDelayedCopiesOfUnboundMessages(t *testing.T) {
 	}
 	for name, interruptRecipient := range interruptions {
 		t.Run(name, func(t *testing.T) {
-			w, sender, recipient, _ := newFencedPair(t)
+			w, sender, recipient, _ := newPairWithCutoff(t)
 			sender.home.crash()
 			interruptRecipient(recipient)
 			recipient.acknowledge()
@@ -51,8 +51,8 @@ func TestFenceBarsDelayedCopiesOfUnboundMessages(t *testing.T) {
 	}
 }
 
-func TestFenceIsPassedWhileARetryHoldsTheFloor(t *testing.T) {
-	w, sender, recipient, oldestID := newFencedPair(t)
+func TestCutoffIsPassedWhileARetryHoldsTheFloor(t *testing.T) {
+	w, sender, recipient, oldestID := newPairWithCutoff(t)
 	recipient.home.isCutOff = true
 	w.check(w.await(func(done func(error)) { sender.home.engine.Cancel(w.now, sender.session, oldestID, done) }))
 	w.check(sender.retry(oldestID).err)
@@ -64,7 +64,7 @@ func TestFenceIsPassedWhileARetryHoldsTheFloor(t *testing.T) {
 	recipient.expectBodies("c", "d", "b")
 }
 
-func TestFencesUnderRandomFaultsAddNoCopyAndBlockNoPair(t *testing.T) {
+func TestCutoffsUnderRandomFaultsAddNoCopyAndBlockNoPair(t *testing.T) {
 	for seed := range uint64(100) {
 		w := newWorld(t, seed, 3, 3, func(limits *delivery.Limits) { limits.StrangerMessages = 3 })
 		w.lossRate, w.duplicationRate, w.jitter = 0.1, 0.5, 50*time.Millisecond

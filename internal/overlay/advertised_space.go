@@ -5,7 +5,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
-// maxEvictionSearch bounds the entries that are examined to find room for an advertised one.
+// maxEvictionSearch bounds the entries that are examined to find space for an advertised one.
 const maxEvictionSearch = 64
 
 // getAdvertisedLimit returns the most advertised entries of the table. A pinned peer gets one entry
@@ -30,7 +30,7 @@ func (e *epochState) isAdvertisedLimitReached() bool {
 	return int(e.table.counts[entryAdvertised]) >= e.getAdvertisedLimit()
 }
 
-// demoteEntry takes route.Ring from a far entry, and deletes it if there is no room for it then.
+// demoteEntry takes route.Ring from a far entry, and deletes it if there is no space for it then.
 func (e *epochState) demoteEntry(entry route.Entry) {
 	if entry.Flags&route.Follow == 0 && e.isAdvertisedLimitReached() {
 		e.table.deleteEntry(entry)
@@ -39,9 +39,9 @@ func (e *epochState) demoteEntry(entry route.Entry) {
 	}
 }
 
-// makeRoomFor reports whether peer may get an advertised entry for account. In a full table it evicts a
+// evictFor reports whether peer may get an advertised entry for account. In a full table it evicts a
 // nearby entry of a host that has more than peer would, so the entries stay spread over ring and peers.
-func (e *epochState) makeRoomFor(peer *peerState, account graph.Index) bool {
+func (e *epochState) evictFor(peer *peerState, account graph.Index) bool {
 	counts := e.table.getHostCounts(peer.host)
 	isRequired := peer.isPinned() && counts.sumAll() == 0
 	if !isRequired && int(counts[entryAdvertised]) >= e.getAdvertisedShare(peer) {
