@@ -126,6 +126,45 @@ func TestLateConfirmationSavesTheRetry(t *testing.T) {
 	recipient.expectBodies(bodies...)
 }
 
+func TestMessageIsHiddenUntilItsConfirmationIsSynced(t *testing.T) {
+	w, sender, recipient, _ := newDistantRelays(t)
+	sender.send(recipient, "m")
+	w.runFor(loggedAt + commitDelay/2)
+	recipient.home.log.isDiskStalled = true
+	w.runFor(protocol.ConfirmationTimeout)
+	recipient.expectBodies()
+	expectEqual(t, "delivered messages", sender.home.getCount("messages_delivered"), 0)
+	recipient.home.log.isDiskStalled = false
+	recipient.home.log.ScheduleSync()
+	recipient.expectBodiesAfter(time.Millisecond, "m")
+}
+
+func TestReceiptWaitsWhileATentativeMessageHidesItsMessage(t *testing.T) {
+	w, sender, recipient, other := newDistantRelays(t, func(w *world) { w.relays[2].isGroup = true })
+	other.send(recipient, "ordinary")
+	w.runFor(commitDelay - 10*time.Millisecond)
+	sender.home.log.isReplicaStalled = true
+	sender.send(recipient, "unconfirmed")
+	recipient.expectBodiesAfter(shownAt+protocol.ConfirmationTimeout, "ordinary")
+	expectEqual(t, "delivered messages", other.home.getCount("messages_delivered"), 0)
+	w.runFor(hopDelay)
+	expectEqual(t, "delivered messages", other.home.getCount("messages_delivered"), 1)
+}
+
+func TestRetryThatOvertakesTheConfirmationAddsNoCopy(t *testing.T) {
+	w, sender, recipient, _ := newDistantRelays(t)
+	w.captureRequests, w.dropRequest = true, dropConfirmations
+	sender.send(recipient, "m")
+	w.runFor(time.Millisecond + commitDelay)
+	confirmation := w.requests[1]
+	sender.home.restart()
+	w.runFor(2 * hopDelay)
+	expectEqual(t, "discarded messages", recipient.home.getCount("tentative_discards"), 1)
+	w.deliverRequest(confirmation)
+	w.runFor(time.Second)
+	recipient.expectBodies("m")
+}
+
 func TestCongestionAndLateCommitsStopTentativeMessages(t *testing.T) {
 	w, sender, recipient, _ := newDistantRelays(t)
 	sender.home.congestion = 2

@@ -33,6 +33,7 @@ func TestMessageFieldsSurviveTheEncoding(t *testing.T) {
 		"short retention": func(m *Message) { m.KeyRetention = 31 * time.Second },
 		"full retention":  func(m *Message) { m.KeyRetention = MaxKeyRetention },
 		"forgery":         func(m *Message) { m.Forgery = &Forgery{Sequence{9, 9}, Timestamp{5, 1}} },
+		"tentative":       func(m *Message) { m.Nonce, m.Lead = math.MaxUint64, 80*time.Millisecond },
 		"oldest pending":  func(m *Message) { m.OldestPending = m.Previous },
 	} {
 		sent, request := newTestMessage(), Request{}

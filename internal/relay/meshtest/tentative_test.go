@@ -66,7 +66,7 @@ func TestShownMessageOutlastsTheLossOfItsConfirmation(t *testing.T) {
 		sender, recipient := startDistantPair(mesh)
 		keys, data := recipient.Home.Keys.BackUp(), recipient.Home.Data.BackUp()
 		sender.Send(recipient, "shown")
-		time.Sleep(distantRoundTrip/2 + 10*time.Millisecond) // the confirmation has arrived, and has not left for the replica
+		time.Sleep(distantRoundTrip + 20*time.Millisecond) // the sender has its receipt, and the replica lacks the confirmation
 		recipient.Home.LosePower()
 		if hasImage {
 			keys.RestoreImage()
