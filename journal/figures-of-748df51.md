@@ -275,7 +275,7 @@ A TLS handshake costs the relay 0.75 ms, so the handshakes alone take 3 s of its
 ### Relays behind NAT
 
 80 real relays in network namespaces, with small route tables, 80 ms and 300 messages a second, through an epoch change and the loss of the busiest gateway. In the mixed network half are behind NAT, a tenth have only IPv6 and a twentieth no UDP.
-The method is `go test ./internal/lab/faulttest -v -run 'BehindNATWithout|WithPublicAddresses' -full -seed N`, with its two waits halved, data on a tmpfs, and one run each on a shared machine. No message failed. The latencies are [without the sender's commit](../docs/performance.md#the-senders-commit).
+The method is `go test ./internal/lab/faulttest -v -run 'BehindNATWithout|WithPublicAddresses' -full -seed N`, with its two waits halved, data on a tmpfs, and one run each on a shared machine. No message failed. The latencies are [without the sender's commit](tentative-forwarding.md).
 
 | Seed | p50; p99 in ms, all public | Mixed | Ratio of p99 |
 |---|---|---|---|
@@ -354,5 +354,5 @@ on 2 shared cores.
 | 35 to 40 | 271 MiB | 58 MiB | 909 MiB | 1,038 MiB | 38 ms |
 | 40 to 45 | 267 MiB | 56 MiB | 912 MiB | 999 MiB | 39 ms |
 
-None of 1,882,046 saved messages was lost, repeated or reordered. The p99 was 170 ms, and 606 ms in the worst 10 s, [without the sender's commit](../docs/performance.md#the-senders-commit). 2,208 failed with a notice,
+None of 1,882,046 saved messages was lost, repeated or reordered. The p99 was 170 ms, and 606 ms in the worst 10 s, [without the sender's commit](tentative-forwarding.md). 2,208 failed with a notice,
 when their two relays were down in turn for longer than the shortened `message_timeout`.

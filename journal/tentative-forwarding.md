@@ -37,8 +37,8 @@ A group has no disk of its own that a later leader consults, so it neither sends
 Each of its eleven rules has a counterexample when it is removed. Three of them were not in the first design or the prototype:
 
 - **Discard a pair's messages newest first.** The first search failed: a restore kept the discard of the older message and not that of the newer, confirmed the newer, and so barred the older for good.
-- **A confirmation names a copy, and no range of sequence numbers.** A sender that is restored with its memory reuses a number, and a cumulative confirmation then covers the lost send. So each tentative attempt seals a random token.
-  That also made confirmations cheap: revealing the token proves it, so they need no seal and no key, and one request covers all pairs of a commit that go to one home.
+- **A confirmation names a copy, and no range of sequence numbers.** A sender that is restored with its memory reuses a number, and a cumulative confirmation then covers the lost send. So each tentative attempt seals a random nonce.
+  That also made confirmations cheap: revealing the nonce proves it, so they need no seal and no key, and one request covers all pairs of a commit that go to one home.
 - **Later events wait for the commit of a discard.** Otherwise a restore that lacks the discard confirms the message behind cursors that have passed it.
 
 The model does not cover the engine. `TestPromisesHoldUnderRandomFaultsWithTentativeMessages` does, with followers, groups and checkpoints, and now also fails if a message arrives whose every send is lost. The existing check that a
