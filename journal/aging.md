@@ -22,6 +22,17 @@ time. The machine had a load of 50 to 170 on 20 cores, so the times in this tabl
 That is 17 GiB for the relay, and twice that at GOGC 100. **The guess was wrong: keys were a quarter of it.** Of the heap, 3.5 million pairs took 1.06 GiB, their
 fingerprints 0.42, and 20 million keys 0.51. So an archive of keys alone would have left 13 GiB.
 
+The same run afterwards, likewise saturated, and before the last savings of memory below:
+
+| Minutes | Live heap, MiB | Log, MiB | Appended bytes a message | Restart |
+|---|---|---|---|---|
+| 20 | 274 | 2,022 | 1,501 | |
+| 40 | 324 | 3,994 | 1,553 | |
+| 60 | 372 | 5,909 | 1,572 | |
+| 70 | 370 | 6,066 | 1,626 | 2.6 to 3.0 s, of which opening took 0.1 |
+
+That restart met a replay of 166 MiB. The largest during the run was 419.
+
 ## Where cold state goes
 
 | Option | Numbers | Verdict |
@@ -111,6 +122,12 @@ Real processes on an idle machine: 600,000 accounts on 8 cores, 45,000 sends and
 | 100 | 4,935 | 2,682 | about 14 s |
 | 50 | 3,828 | 2,591 | about 6 s |
 | 25 | 3,254 | 2,664 | about 3 s |
+
+The last two runs then restarted the relay under load, which took 27 and 30 s. Each shard had about 2 s of replay; the rest was
+[the ring](rejoining.md). The run was not repeated after the ring's later changes.
+
+An hour adds about 1.4 GiB of filters and pairs, and 0.5 of pair keys. Less the savings below, that makes 4 GiB live and **over 5 in all, so the target is missed** (calculated).
+The next candidates are the 248 bytes of a pair in memory, the 15 MB of recent bundles in each shard, and a filter with 3 bytes a key.
 
 The intervals are calculated from the headroom. A collection took 1.6 s of CPU, so 25 costs about half a core. The default now allows 768 MiB and an eighth of the heap, which
 changes nothing below 877 MiB. The heap profile showed three more costs that grow with age:
