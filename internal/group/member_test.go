@@ -354,6 +354,24 @@ func TestFullDisksOfMajorityRefuseMessagesUntilTrim(t *testing.T) {
 	w.waitUntil("room for messages", leader.log.HasFreeSpace)
 }
 
+func TestLeaderWithoutMajorityReportsNoFullDisk(t *testing.T) {
+	w := newWorld(t, 1).startGroup(3)
+	leader, followers := w.waitForLeader(), w.listFollowers()
+	w.runFor(2 * time.Second)
+	log := leader.log
+	for _, m := range followers {
+		m.kill()
+	}
+	for range 200 {
+		if w.runFor(10 * time.Millisecond); log.GetSpareBytes() <= 0 {
+			t.Fatalf("GetSpareBytes is %d while IsLeading is %t, expected the figure from before the outage", log.GetSpareBytes(), log.IsLeading())
+		}
+	}
+	if log.HasFreeSpace() {
+		t.Error("HasFreeSpace is true after the end of the term")
+	}
+}
+
 func TestDiskErrorStopsOnlyItsMember(t *testing.T) {
 	w := newWorld(t, 1).startGroup(3)
 	leader, cause := w.waitForLeader(), errors.New("injected")

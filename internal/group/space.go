@@ -25,9 +25,10 @@ func (m *Member) getDiskSpace() int64 {
 	return min(max(file.GetWritableBytes(file.GetFreeBytes()), 0), maxNumber)
 }
 
-// measureQuorumSpace finds the most space that all members of some responsive quorum have.
+// measureQuorumSpace finds the most space that all members of some responsive quorum have. Without such a quorum the
+// last figure stays, because the cause of that outage is no full disk.
 func (m *Member) measureQuorumSpace(now clock.Instant) {
-	if m.log == nil || !m.state.isLeading() {
+	if m.log == nil || !m.state.isLeading() || !m.active.isQuorum(func(id MemberID) bool { return id == m.config.ID || m.isResponsive(now, id) }) {
 		return
 	}
 	getSpace := func(id MemberID) int64 {
@@ -49,10 +50,8 @@ func (m *Member) measureQuorumSpace(now clock.Instant) {
 }
 
 // getSpace returns how many more bytes can be committed, besides the due notices and the entries and votes of elections.
+// A Log that has ceased to lead keeps its figure, so that its last requests fail with that cause.
 func (l *Log) getSpace() int64 {
-	if !l.IsLeading() {
-		return 0
-	}
 	electionBytes := l.member.config.Limits.MinSegmentBytes / 16
 	return min(l.member.getDiskSpace(), l.space.quorumSpaceBytes) - int64(l.end-l.committed) - l.space.noticeBytes - electionBytes
 }
@@ -64,12 +63,17 @@ func (l *Log) getBulkSpace() int64 { return (l.getSpace() - l.space.ackBytes) / 
 func (l *Log) HasFreeSpace() bool {
 	limits, file := &l.member.config.Limits, l.member.storage.file
 	backlogBytes := int64(max(l.end-l.committed, file.End()-file.Synced()))
-	return l.member.state == StateLeader && l.getBulkSpace() > l.space.copyBytes+limits.MinFreeBytes &&
+	return l.IsLeading() && l.member.state == StateLeader && l.getBulkSpace() > l.space.copyBytes+limits.MinFreeBytes &&
 		int64(l.end-l.start) < limits.MaxLogBytes && backlogBytes < limits.MaxUncommittedBytes
 }
 
 // GetCompactionBudget returns how many bytes may be appended in order to trim earlier records.
-func (l *Log) GetCompactionBudget(store.Position) int64 { return l.getBulkSpace() }
+func (l *Log) GetCompactionBudget(store.Position) int64 {
+	if !l.IsLeading() {
+		return 0
+	}
+	return l.getBulkSpace()
+}
 
 // ReserveCompactionSpace has HasFreeSpace leave byteCount bytes for copies, in place of any earlier reservation.
 func (l *Log) ReserveCompactionSpace(byteCount int64) { l.space.copyBytes = byteCount }
