@@ -59,6 +59,7 @@ Not built: the old relay does not forward requests for accounts that have moved,
 - A machine that was elected with an outdated epoch took 3.5 s to serve. A machine now avoids leading unless its host is current, and the term takes the epoch state from memory.
 - Messages that were sent to the leader as it failed took 3.5 to 5 s. Its silent link had reported them as queued, which replaces the first retry, and the end of the link
   skipped the requests that it had already handled. They now fail with it, and most arrive after 2 s. About one in fifty still waits for a second timeout; I did not find why.
+- A leader that was cut off or deposed refused with "the disk is full", because it counted no majority's space. It now keeps its last figure.
 - Three of the first 500 simulator seeds failed because the generator combined a rollback with a second lost disk, which the fault model excludes.
 
 ## Figures
@@ -71,3 +72,17 @@ relays and 2 ms within the group. The leader is killed at 10 s, paused at 28 s a
 | 1 | 0.86, 1.09, 0.80 | 98.6% | 4.3 |
 | 1, with warm links | 0.81, 1.10, 0.81 | 98.6% | 4.2 |
 | 4, with warm links | 0.81, 1.39, 0.79 | 98.5% | 4.3 |
+
+Those runs precede the fix for queued requests. The next have 200,000 of 250,000 accounts on a group of four shards, and 15,000 messages a second on 12 cores
+(`--relays 8 --largest-share 0.8 --follows-per-account 10 --conversation-share 0.8 --hot-share 0`).
+
+| Faults | Until a send is saved, s | Worst p99 of one second's sends, s | Slowest, s |
+|---|---|---|---|
+| A kill, and a pause 20 s later; before that fix | 1.18, 1.08 | 4.6, 10.6 | 11.1 |
+| A pause | 1.37 | 3.3 | 4.5 |
+| The same, with more read-ahead of subscriptions; two runs | 1.65, 1.39 | 4.5, 3.6 | 7.3, 13.5 |
+
+Recipients read a message about a second after its sender learns of the delivery, because their one stream subscribes 200,000 accounts again. I guessed that
+the proxy's small reads limit each round of subscriptions, and bounded the read-ahead in bytes. It gained nothing, and was dropped.
+
+The simulator passed 1,500 seeds with groups: 789,000 sends, and a slowest recovery of 22.9 s.
