@@ -71,6 +71,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Goodput at three times the capacity](overload-goodput.md)
 - [Admission in lasting overload](overload-admission.md)
 - [The sends of a pause, and the end of the backlog detector](send-backlog.md)
+- [The start of an overload](start-of-an-overload.md)
 - [Sharing a saturated relay](sharing-a-saturated-relay.md)
 - [A saturated machine with little spare capacity](saturated-peers.md)
 - [Recovery from a returning backlog](overload-recovery.md)

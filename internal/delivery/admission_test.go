@@ -120,11 +120,14 @@ func TestOverloadRefusesNewPairsOfBusySendersFirst(t *testing.T) {
 	expectCode(t, sender.send(stranger, "new").err, message.CodeOverloaded)
 }
 
-func TestLastingOverloadHalvesTheLimitsWhileLinksAreCongested(t *testing.T) {
+func TestLastingOverloadRefusesOnlyNewPairsWhileLinksAreCongested(t *testing.T) {
 	w, sender, known := newOverloadedSender(t, func(home *testRelay) { home.congestion = 3 })
-	expectCode(t, sender.send(known, "a").err, message.CodeOverloaded)
+	stranger := w.users[len(w.users)-1]
+	expectCode(t, sender.send(stranger, "a").err, message.CodeOverloaded)
+	w.check(sender.send(known, "known").err)
 	sender.home.congestion = 0
-	w.check(sender.send(known, "a").err)
+	w.runFor(1100 * time.Millisecond)
+	w.check(sender.send(stranger, "a").err)
 }
 
 func TestQueueLimitGrowsWithTheHostedAccounts(t *testing.T) {

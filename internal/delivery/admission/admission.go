@@ -6,8 +6,8 @@
 // A burst is admitted, however long, because a queue that drains is no overload (RFC 8289). Congested
 // links or a slow log drain no burst, so the queue is then standing at once.
 //
-// Three seconds leave space for a stall to end. While refusals go on, it has not, and a shorter queue stands:
-// see isTooLong. journal/overload-admission.md has what each part of the rule gains.
+// Three seconds leave space for a stall to end. While refusals go on, it has not, and new pairs yield:
+// see isTooLong. journal/overload-admission.md and journal/start-of-an-overload.md have what each part of the rule gains.
 //
 // Messages for stalled recipients are in no such queue. They wait, and only memory limits them.
 package admission
@@ -26,7 +26,7 @@ const (
 	maxShortSojourn    = 500 * time.Millisecond
 	resumeDuration     = 5 * time.Second
 	maxQueueSeconds    = 3
-	maxNewPairSeconds  = 2
+	maxNewPairSeconds  = 1
 	// Deliveries understate what a relay can do when it has been idle or cut off. So one second of work
 	// is at least minWorkCount messages, plus one for every accountsPerMessage hosted accounts.
 	minWorkCount       = 64
@@ -190,16 +190,10 @@ func (c *Controller) isStanding(now clock.Instant, length int, shortAt clock.Ins
 }
 
 // isTooLong compares length with the limit. In lasting overload, a message that needs a key agreement has a lower
-// one, because it costs about twice as much as another, and congestion halves both.
+// one. With its hops it costs over twice as much as another, so the same refusals then cost less goodput.
 func (c *Controller) isTooLong(now clock.Instant, length int, request *Request) bool {
-	if now >= c.overloadedUntil {
-		return length >= maxQueueSeconds*c.getWorkCount()
-	}
-	if request.Congestion.IsPresent() {
-		length *= 2
-	}
 	seconds := length / c.getWorkCount()
-	return seconds >= maxQueueSeconds || seconds >= maxNewPairSeconds && request.NeedsAgreement()
+	return seconds >= maxQueueSeconds || seconds >= maxNewPairSeconds && now < c.overloadedUntil && request.NeedsAgreement()
 }
 
 // Add counts a pending message, and returns its class for Remove.

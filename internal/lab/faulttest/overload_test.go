@@ -68,19 +68,13 @@ func TestThreeTimesTheSustainableLoad(t *testing.T) {
 	}
 }
 
-// This is an expected failure: every promise must hold, but the start of TestThreeTimesTheSustainableLoad misses its limit.
-// It applies that test's limit to that test's first window, so a fix of one fixes both. The share depends on the machine's speed
-// and other load, so it takes several runs without the failure to show that the bug is gone. See journal/bugs/tests/overload-test-fails.md.
-func TestOverloadStartsBelowHalfOfTheCapacity(t *testing.T) {
+// This is the first window of TestThreeTimesTheSustainableLoad, in which no pair has a key yet. The share depends on the machine's
+// other load, so CI does not run it. See journal/start-of-an-overload.md.
+func TestOverloadStartsWithHalfOfTheCapacity(t *testing.T) {
 	skipUnlessFull(t)
-	const maxAttempts = 20 // about one run in three shows the failure, and the first that does ends the test
-	for range maxAttempts {
-		if measureStartOfOverload(t) < 0.5 {
-			t.Log("expected failure: expected at least half of the capacity")
-			return
-		}
+	if share := measureStartOfOverload(t); share < 0.5 {
+		t.Errorf("the goodput is %.0f%% of the capacity, expected at least half", 100*share)
 	}
-	t.Fatalf("expected a failure, but %d runs passed; update docs/known-issues.md", maxAttempts)
 }
 
 // measureStartOfOverload returns the goodput of the first 10 s, as a share of the capacity. It only logs that of the

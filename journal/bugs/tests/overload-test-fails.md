@@ -19,4 +19,5 @@ The last is the one to pursue. It was not kept: it doubles the standing queue, f
 A later attempt limited new pairs to one second of work from the first send on, in a burst too. In three paired runs the first 2 s rose from 1-2% to 10-32%, but the first 10 s
 had 77, 75 and 41% against 68, 74 and 45%. It also refuses bursts that are admitted now, and was not kept.
 
+- **Later.** [The start of an overload](../../start-of-an-overload.md) continues this, and replaces the expected failure.
 - **Test.** `TestThreeTimesTheSustainableLoad` is unchanged. CI runs its first 10 s as `TestOverloadStartsBelowHalfOfTheCapacity`, an expected failure that also checks every promise. It once took the lower of the first 2 s and the first 10 s, and so would have failed after any fix too. It now judges the 10 s alone, which had 49, 47, 68, 37, 52, 89, 72, 57 and 53% at load averages of 65 to 150. The last five passed in a row with the bug present, so the test now reports a fix only after 20 such runs. By chance that happens in 0.03% of its runs if one start in three misses the limit, and in 6% at the 2 of 15 above. The test passed with seven busy loops on the relays' core; with 48, the cluster did not start in 5 minutes. A deterministic version in the simulator, with the profile's costs, was dropped: its first 10 s were no worse than the later ones.
