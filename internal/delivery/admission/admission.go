@@ -4,7 +4,7 @@
 // adds no other. A queue is standing if it holds over three seconds of work and has not been short for
 // a second. By Little's law the seconds of work are its length divided by the relay's deliveries a second.
 // A burst is admitted, however long, because a queue that drains is no overload (RFC 8289). Congested
-// links or a slow log drain no burst, so the queue is then standing at once, unless receipts still come quickly.
+// links or a slow log drain no burst, so the queue is then standing at once.
 //
 // Three seconds leave space for a stall to end. While refusals go on, it has not, and new pairs yield:
 // see isTooLong. journal/overload-admission.md and journal/start-of-an-overload.md have what each part of the rule gains.
@@ -23,12 +23,10 @@ const (
 	burstDuration = time.Second
 	// maxBurstCommitWait ends a burst before the links show congestion, which takes them a second.
 	maxBurstCommitWait = 200 * time.Millisecond
-	// A receipt within maxShortSojourn is direct evidence of a short queue. For quickReceiptLifetime it
-	// outweighs congestion and slow commits.
-	maxShortSojourn, quickReceiptLifetime = 500 * time.Millisecond, 100 * time.Millisecond
-	resumeDuration                        = 5 * time.Second
-	maxQueueSeconds                       = 3
-	maxNewPairSeconds                     = 1
+	maxShortSojourn    = 500 * time.Millisecond
+	resumeDuration     = 5 * time.Second
+	maxQueueSeconds    = 3
+	maxNewPairSeconds  = 1
 	// Deliveries understate what a relay can do when it has been idle or cut off. So one second of work
 	// is at least minWorkCount messages, plus one for every accountsPerMessage hosted accounts.
 	minWorkCount       = 64
@@ -113,7 +111,6 @@ type Controller struct {
 	total           Queue
 	accountCount    int
 	throughput      throughputMeter
-	quickUntil      clock.Instant // see RecordSojourn
 	resumedUntil    clock.Instant // see RecordResume
 	overloadedUntil clock.Instant // one burstDuration after the latest CauseOverload
 }
@@ -134,7 +131,7 @@ func (c *Controller) RecordDelivery(now clock.Instant) { c.throughput.addDeliver
 // every message, so a quick one shows that the others wait for their recipients, as when a partition begins.
 func (c *Controller) RecordSojourn(now clock.Instant, sojourn time.Duration) {
 	if sojourn < maxShortSojourn {
-		c.total.shortAt, c.quickUntil = now, now.Add(quickReceiptLifetime)
+		c.total.shortAt = now
 	}
 }
 
@@ -181,7 +178,7 @@ func (c *Controller) Check(now clock.Instant, request *Request) Cause {
 		return CauseActiveFull
 	case pair.CountActive() >= minPairCount && c.hasLongQueue(destination) && c.isStanding(now, total.CountActive(), destination.shortAt, request):
 		return CauseSlowDestination
-	case sender.CountActive() > 0 && now >= c.quickUntil && c.isStanding(now, int(total.counts[ClassShared]), total.shortAt, request):
+	case sender.CountActive() > 0 && c.isStanding(now, int(total.counts[ClassShared]), total.shortAt, request):
 		return CauseOverload
 	}
 	return CauseNone

@@ -64,21 +64,6 @@ func TestQuickReceiptShowsThatTheQueueIsNotStanding(t *testing.T) {
 	}
 }
 
-// A relay that starts at a high rate has no measured throughput, and its first key agreements slow its commits.
-func TestQuickReceiptOutweighsSlowCommitsAndCongestionBriefly(t *testing.T) {
-	c, now, sender := New(Limits{1 << 20, 1 << 20, 1 << 20}), clock.Instant(time.Hour), new(Queue)
-	for range 1000 {
-		c.Add(now, Queues{sender, new(Queue), new(Queue)}, false)
-	}
-	c.RecordSojourn(now, 300*time.Millisecond)
-	request := Request{Queues: Queues{sender, new(Queue), new(Queue)}, Congestion: 2, CommitWait: maxBurstCommitWait}
-	for delay, expected := range map[time.Duration]Cause{0: CauseNone, quickReceiptLifetime: CauseOverload} {
-		if cause := c.Check(now.Add(delay), &request); cause != expected {
-			t.Errorf("%v after a quick receipt the cause is %d, expected %d", delay, cause, expected)
-		}
-	}
-}
-
 func TestThroughputIsNotInflatedByBurstsOfReceipts(t *testing.T) {
 	var meter throughputMeter
 	for second := range 60 {
