@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
@@ -172,6 +173,13 @@ func TestUnacknowledgedHasOnlyTheFramesOfItsChannel(t *testing.T) {
 	}
 }
 
+type replyCounter struct {
+	link.Dispatcher // which ignores the events
+	count           int
+}
+
+func (c *replyCounter) HandleFrame(clock.Instant, link.Peer, []byte) { c.count++ }
+
 func TestOverloadedShardSlowsOnlyThePeerThatFloodsIt(t *testing.T) {
 	network := newNetwork(1)
 	large, flooder, quiet := addProcess(t, network, 2), addProcess(t, network, 1).shards[0], addProcess(t, network, 1).shards[0]
@@ -190,11 +198,19 @@ func TestOverloadedShardSlowsOnlyThePeerThatFloodsIt(t *testing.T) {
 		}
 		network.RunFor(150 * time.Millisecond)
 	}
-	peer := flooder.findPeer(overloaded)
+	peer, replies := flooder.findPeer(overloaded), new(replyCounter)
+	overloaded.Register(link.ProtocolOverlay, replies)
+	for range 20 {
+		flooder.SendUnreliable(flooder.process.Now(), peer, []byte{byte(link.ProtocolOverlay)})
+		network.RunFor(13 * time.Millisecond)
+	}
+	if network.RunFor(time.Second); replies.count != 20 {
+		t.Errorf("%d of 20 unreliable frames have arrived", replies.count)
+	}
 	handledCount := overloaded.countReceived(flooder)
 	waitingBytes := int(flooder.peers[peer].sentCount-handledCount)*500 - flooder.Backlog(peer)
 	if handledCount < 7000 || waitingBytes > 256<<10 || flooder.Info(peer).Silent {
-		t.Errorf("%d of 10,000 frames were handled, %d bytes wait at the shard, and Silent is %t", handledCount, waitingBytes, flooder.Info(peer).Silent)
+		t.Errorf("%d of 11,000 frames were handled, %d bytes wait at the shard, and Silent is %t", handledCount, waitingBytes, flooder.Info(peer).Silent)
 	}
 }
 

@@ -13,10 +13,12 @@ import (
 
 // A link takes no new frames while Ports have deferred maxLinkDeferredBytes of its earlier ones, or any once all links have
 // maxTotalDeferredBytes. Its peer then slows down, and the others do not. A Port that does not run at all stops every link at maxInputBytes.
+// Unreliable frames are mostly receipts, and a dropped one costs a retry. So they have a larger window.
 const (
-	maxLinkDeferredBytes  = 64 << 10
-	maxTotalDeferredBytes = 16 << 20
-	maxInputBytes         = 32 << 20
+	maxLinkDeferredBytes           = 64 << 10
+	maxLinkDeferredBytesForReplies = 1 << 20
+	maxTotalDeferredBytes          = 16 << 20
+	maxInputBytes                  = 32 << 20
 )
 
 // turnBytes is the share of one channel in each round over those with deferred records.
@@ -37,10 +39,12 @@ type deferredRecord struct {
 func (r deferredRecord) getSize() int { return recordOverhead + len(r.frame) }
 
 // HasReceiveWindow implements transport.Multiplexer.
-func (r *router) HasReceiveWindow(peer link.Peer) bool {
-	limit := maxLinkDeferredBytes
+func (r *router) HasReceiveWindow(peer link.Peer, isReliable bool) bool {
+	limit := maxLinkDeferredBytesForReplies
 	if r.owner.deferredBytes.Load() > maxTotalDeferredBytes {
 		limit = 0
+	} else if isReliable {
+		limit = maxLinkDeferredBytes
 	}
 	return int(r.links[peer].deferredBytes.Load()) <= limit && !slices.ContainsFunc(r.ports, (*Port).isInputFull)
 }

@@ -14,7 +14,7 @@ type Multiplexer interface {
 	// HandleChange follows any change of the Info or a backlog of peer.
 	HandleChange(peer link.Peer)
 	// HasReceiveWindow reports whether peer may deliver further frames. Otherwise it retransmits the reliable ones.
-	HasReceiveWindow(peer link.Peer) bool
+	HasReceiveWindow(peer link.Peer, isReliable bool) bool
 	// FindProcess returns the tag of this process or a linked one, if that serves the shard with tag, and otherwise tag.
 	FindProcess(tag identity.RelayTag) identity.RelayTag
 	// HandleHelloAnswer reports which process has answered a Connect to any relay at endpoint.
@@ -25,7 +25,7 @@ type Multiplexer interface {
 type soleShard struct{ link.Dispatcher }
 
 func (*soleShard) HandleChange(link.Peer)                                            {}
-func (*soleShard) HasReceiveWindow(link.Peer) bool                                   { return true }
+func (*soleShard) HasReceiveWindow(link.Peer, bool) bool                             { return true }
 func (*soleShard) FindProcess(tag identity.RelayTag) identity.RelayTag               { return tag }
 func (*soleShard) HandleHelloAnswer(clock.Instant, netip.AddrPort, identity.RelayID) {}
 

@@ -92,7 +92,7 @@ func (t *Transport) handleRecords(stamp packetStamp, s *session, flags packetFla
 		case recordPadding:
 			reader.Rest()
 		case recordUnreliable:
-			if frame := reader.Bytes(); t.hasReceiveWindow(s) {
+			if frame := reader.Bytes(); t.hasReceiveWindow(s, false) {
 				t.deliverFrame(stamp.at, s, frame)
 			}
 		case recordStream + byte(streamControl), recordStream + byte(streamBulk):
@@ -132,14 +132,14 @@ func (t *Transport) handleStreamRecord(stamp packetStamp, s *session, st *stream
 		ackDelay = maxAckDelay
 	}
 	s.scheduleAck(stamp, ackDelay)
-	if t.hasReceiveWindow(s) {
+	if t.hasReceiveWindow(s, true) {
 		t.handleSegment(stamp.at, s, st, offset, data)
 	}
 	return false
 }
 
-func (t *Transport) hasReceiveWindow(s *session) bool {
-	hasWindow := t.multiplexer.HasReceiveWindow(s.peer)
+func (t *Transport) hasReceiveWindow(s *session, isReliable bool) bool {
+	hasWindow := t.multiplexer.HasReceiveWindow(s.peer, isReliable)
 	if !hasWindow {
 		t.counters.rejectedReceiveBuffer.Increment()
 	}
