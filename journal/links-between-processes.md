@@ -39,6 +39,37 @@ The same eight shards with and without channels separate the links from logs and
 **So I had guessed wrongly that links were much of the 23 to 39%.** While messages flow they are under a tenth of a large relay; the rest was commits, route tables and wake-ups
 of the extra shards. Links matter when they are made: at 36,000 peers, a start has 16 CPU-seconds of handshakes instead of about 100, and a takeover 0.4 s of announcements.
 
+### The largest relay
+
+600,000 accounts in eight shards on 8 cores, with 200 peers on the other 24; 45,000 sends and as many arrivals a second, and then 66,000. Real processes, alternately, on a host that
+withheld CPU time in some runs, more often from the old version. The candidate has every other change of this release too.
+
+| Three runs each | 6b503134 | With channels |
+|---|---|---|
+| Links; channels of the large relay | 2,064; none | 200; 1,656 |
+| Its private memory, MiB | 4,427, 5,468, 5,052 | 3,044, 3,406, 3,233 |
+| At 45,000: p50, ms | 6,554, 356, 1,147 | 10,355, 215, 213 |
+| At 45,000: p99, ms | infinite, 1,032, infinite | infinite, 803, 614 |
+| At 45,000: CPU a message, all relays, µs | 495, 336, 374 | 580, 302, 299 |
+| Refused in all, of 2,900,000 | 1,023,000, 108,000, 316,000 | 1,040,000, 30,000, 48,000 |
+| Without an outcome 15 s after the last send | 43, 0, 0 | 2,400, 9, 62 |
+| CPU-seconds that the host withheld | 749, 90, 197 | 497, 13, 10 |
+
+In the two undisturbed runs the link thread had 8% of that relay's CPU and was about 40% busy, and its workers had 5%. So it would be the limit at about twelve cores. Its ciphers are next.
+The last row but one is worse. A smaller overload with a longer wait lost nothing: its last message came about 9 s after the others, as after a sender's backoff. The cause was not traced.
+
+### A takeover
+
+A group with 9,000 accounts and 99 peers at 80 ms; its leader is killed. Real processes, two runs each, side by side. That few handshakes reach no limit, so this shows only their round trips.
+
+| | Dialling the saved list | Followers stay linked |
+|---|---|---|
+| Sends are saved again after, s | 1.03, 1.23 | 0.81, 0.81 |
+| Links opened in the run, both ends | 516, 488 | 322, 308 |
+| p99 of the worst 10 s, s | 3.3, 3.3 | 3.2, 3.3 |
+
+The worst window did not change, because the messages of the second around the kill take 4 s either way. The remaining handshakes were not traced; only ring neighbours are kept linked.
+
 ## Options
 
 | Option | Verdict |
@@ -64,7 +95,9 @@ datagrams now go to workers, one for each destination so that none is reordered.
 - **Lost channels reopen when their shard is announced again.** That one rule covers a restart, a replaced link and a takeover, in which the new leader dials nobody.
 - **A single shard uses the same queues.** A direct path would save about 600 bytes a link and two copies a frame, and be a second implementation that the simulator hardly runs.
 - **The link thread acknowledges frames before the shard has read them.** An overloaded shard thus no longer looks dead, but its peers' round trips no longer slow them. A link whose frames
-  are deferred stops taking segments instead, and the deferral counts in the shard's own congestion level.
+  are deferred stops taking segments instead, and the deferral counts in the shard's own congestion level. Such a link also delays its peer's frames for the other shards.
+  Under a heavy overload, 27 duplicates arrived for every 100 messages. I blamed dropped receipts, and gave them a larger window; one pair of runs showed no gain. The likelier cause is that
+  senders' timeouts no longer see the shard's queue. Adding the deferral to the acknowledgements' delay is untried.
 - **A ban outlives its link.** A peer could otherwise send a forged frame and close the link in one packet, before the shard has judged it.
 - **The simulator needs a delay between siblings.** Without one, two overlays that repeat a link request at the pace of the round trip never let virtual time advance.
 - **A group's followers hold their links without keepalives.** A link that its peer has lost costs one handshake at the takeover; keepalives would cost every peer two more, always.
@@ -80,6 +113,9 @@ Go's scheduler takes 15% of a relay with eight shards at about one core, in waki
 | All shards' batches start on one grid | 0.93, 0.77 | 197, 332 | 455, 770 |
 
 Each saves 4 to 11% and costs more latency than that is worth, so neither was kept. Each was one line: a constant in `processorScaler.useAll`, and a rounded deadline in `driver.advance`.
+
+A relay with one shard spends about a quarter of its CPU below the delivery engine: 9% in UDP calls, 11% in the transport and channels, and 3% in asking its route table whether a target is
+hosted. It now asks the overlay's set of members instead; that gain was not measured by itself.
 
 ## Two shards of one relay in a membership
 
