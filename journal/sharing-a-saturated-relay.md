@@ -77,6 +77,9 @@ The first version deferred every scheduled request, and shrank the sender's wind
 queue. `dense` at 80,000 a second then made 124,000 retransmissions instead of 109, and delivered 26,400 a second instead of 32,500. An active message is work in progress, so only waiting
 ones are deferrable now, and `dense` delivers 35,600 a second there, against 34,300 before any of this.
 
+A probe that failed after a deferral waited as long as the outage's age implied, up to 25 s, although the relay was known to be back. The backlog's last message took 12 to 26 s in the runs above. Such a probe is now repeated
+after 250 ms, once for each deferral. I found that by reading, and have not measured its effect.
+
 ## The 429 after a return
 
 A new message behind a stalled one counted as active, and its queue was judged by the deliveries of the outage, which were almost none. It now counts as waiting. It does not pass that on,

@@ -37,7 +37,7 @@ type Destination struct {
 	timer clock.Timer // runs until the next probe or the end of a deferral, while queue is not empty
 
 	deferredUntil clock.Instant // see RecordDeferral
-	deferralCount uint8         // since the last answer
+	deferralCount uint8         // since the last answer, less the probes that have failed
 
 	window         window
 	roundTrip      rtt.Estimator

@@ -204,3 +204,24 @@ func TestDestinationPassesThroughEveryState(t *testing.T) {
 	expectBetween(t, "bytes in flight after the close", r.window.usedBytes+r.urgentBytes, 0, 0)
 	expectBetween(t, "deadline after the close", r.Deadline(), clock.Never, clock.Never)
 }
+
+func TestProbeThatFailsAfterADeferralIsRepeatedSoonAndOnce(t *testing.T) {
+	for _, failure := range []Failure{FailureTimeout, FailureNoRoute, FailureAbsent} {
+		r := newTestRelay()
+		f := r.openBacklog(new(Sender))
+		for end := r.now.Add(time.Minute); r.now < end; r.now = max(r.now, r.Deadline()) {
+			r.failRequests(f, FailureNoRoute)
+		}
+		r.sendGranted()
+		r.RecordDeferral(r.now, f)
+		r.now = r.Deadline()
+		r.failRequests(f, failure)
+		expectBetween(t, "pause after the first failure", r.Deadline().Sub(r.now), 0, minDeferralPause)
+		probeCount := 0
+		for end := r.now.Add(3 * time.Second); r.Deadline() < end; probeCount++ {
+			r.now = max(r.now, r.Deadline())
+			r.failRequests(f, failure)
+		}
+		expectBetween(t, "probes in the next 3 s", probeCount, 1, 2) // a deflected one has its complement
+	}
+}

@@ -110,6 +110,10 @@ func (c *Controller) recordProbeFailure(now clock.Instant, d *Destination, failu
 		c.outages.setState(d, state)
 		c.scheduleProbe(d)
 	}
+	if d.deferralCount > 0 { // that relay was reachable, so the outage's age says nothing about the next probe
+		d.deferralCount--
+		c.advanceProbe(now, d, minDeferralPause)
+	}
 }
 
 // scheduleProbe waits as long as the outage had lasted at the latest probe, which doubles the interval.
