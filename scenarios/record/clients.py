@@ -2,7 +2,7 @@
 from connection import CONNECTION_ERRORS, Connection, call_admin, call_api
 from check import is_ambiguous
 from recorder import get_time, start_task, state, write_record
-import asyncio, base64, contextlib, hashlib, random
+import asyncio, base64, contextlib, hashlib, random, uuid
 
 SEND_MODES = ("single", "stream", "batch", "socket")
 unsettled_ids = set()
@@ -258,3 +258,17 @@ async def probe_token(user):
             write_record("token_probe", account=user.handle, is_revoked=is_revoked, status=status)
         if is_revoked or (await call_api(user.relay, "DELETE", f"{user.path}/tokens/{created['id']}", owner_token))[0] not in (200, 204):
             return
+
+
+async def probe_new_accounts(home):
+    """Creates a batch of accounts, which no epoch lists, and uses the tokens of the confirmed ones until the run ends."""
+    tokens = {"new" + uuid.uuid4().hex[:12]: "hm_owner_" + uuid.uuid4().hex for _ in range(random.choice((1, 4)))}
+    batch = [{"account": handle, "token_sha256": hashlib.sha256(token.encode()).hexdigest()} for handle, token in tokens.items()]
+    status, reply = await call_api(home, "POST", "/v1/admin/account-batches", home.admin_token, {"accounts": batch})
+    confirmed = [handle for handle, result in zip(tokens, reply["results"]) if "created" in result] if status == 200 else []
+    write_record("new_accounts", relay=home.index, status=status, confirmed=confirmed)
+    while confirmed:
+        for handle in confirmed:
+            status, _ = await call_api(home, "GET", "/v1/whoami", tokens[handle])
+            write_record("token_probe", account=handle, is_revoked=False, status=status)
+        await asyncio.sleep(random.uniform(0, 60))

@@ -5,7 +5,7 @@ sys.dont_write_bytecode = True
 sys.path.append(os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 from options import options
 from harness.mesh import create_network, log
-from clients import User, probe_token, run_pair, unsettled_ids
+from clients import User, probe_new_accounts, probe_token, run_pair, unsettled_ids
 from connection import call_api
 from faults import inject_fault, publish_next_epoch
 from machines import Home, homes, machines, poll_until
@@ -26,6 +26,7 @@ async def probe_relays():
                 write_record("address", machine=machine.index, reply=reply)
         if state.is_sending:
             start_task(probe_token(random.choice(random.choice(state.pairs))))
+            start_task(probe_new_accounts(random.choice(users).relay))
         await asyncio.sleep(0.5)
 
 
