@@ -196,18 +196,21 @@ class Checker:
         if notice["type"] != "failed":
             return
         faults = self.list_faults(sender, message["time"], notice["time"])
+        is_partitioned = any(fault["action"] == "partition" and fault["start"] <= notice["time"] and fault["time"] >= message["time"] for fault in self.rows["fault"])
         if reason == "cancelled":
             if not self.cancels[notice["id"]]:
                 self.report("cancelled_without_request", name)
         elif reason == "blocked":
             if not any((fault.get("sender"), fault.get("recipient")) == (sender, recipient) for fault in self.rows["fault"]):
                 self.report("blocked_without_request", name)
-        elif reason in ("storage_error", "data_loss", "superseded", "key_unusable", "epoch_unavailable"):
+        elif reason == "storage_error":  # a receipt that the sender cannot commit
+            if notice["delivery"] != "unknown" or not self.arrivals[name] or not (faults or is_partitioned):
+                self.report("failed_storage_error", name)
+        elif reason in ("data_loss", "superseded", "key_unusable", "epoch_unavailable"):
             self.report("failed_" + reason, name)
         elif message["auto_retry"] and "retry_until" not in notice and reason != "forgotten":
             self.report("auto_retry_ignored", name)
-        elif not faults and not self.list_faults(recipient, message["time"], notice["time"]) \
-                and not any(fault["action"] == "partition" and fault["start"] <= notice["time"] and fault["time"] >= message["time"] for fault in self.rows["fault"]):
+        elif not (faults or is_partitioned or self.list_faults(recipient, message["time"], notice["time"])):
             self.report("failed_without_outage", name, reason)
         if "retry_until" in notice and not message["auto_retry"]:
             has_rebooted = any(fault["action"] in ("reboot", "move") or fault.get("variant") == "image" for fault in faults)
