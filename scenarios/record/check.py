@@ -64,7 +64,7 @@ class Checker:
         self.findings[name, bound or None].append(" ".join(map(str, details)))
 
     def list_faults(self, account, start, end):
-        """Returns the faults of account and of its homes between start and end. A group counts as up through all of its faults."""
+        """Returns the faults of account and of its homes between start and end. A group counts as up through those of one machine."""
         moves = self.homes[account]
         hosts = {row["relay"] for row in moves if start < row["time"] <= end} | {[row["relay"] for row in moves if row["time"] <= start][-1]}
         return [fault for fault in self.rows["fault"] if fault["start"] <= end and fault["time"] >= start and (fault.get("account") == account or fault.get("relay") in hosts and not fault.get("is_group"))]
@@ -213,7 +213,7 @@ class Checker:
         elif not (faults or is_partitioned or self.list_faults(recipient, message["time"], notice["time"])):
             self.report("failed_without_outage", name, reason)
         if "retry_until" in notice and not message["auto_retry"]:
-            has_rebooted = any(fault["action"] in ("reboot", "move") or fault.get("variant") == "image" for fault in faults)
+            has_rebooted = any(fault["action"] in ("reboot", "move") or fault.get("variant") == "image" or fault.get("stops_group") for fault in faults)
             has_stepped = any(fault["action"] in STOP_ACTIONS for fault in faults) and any(fault["action"] == "clock" for fault in faults)
             self.report("provisional_notice", name, bound=has_rebooted and "rebooted_or_moved" or has_stepped and "calendar_stepped")
 

@@ -1,14 +1,18 @@
-"""Faults of machines and links, and an operator's changes. They overlap, but one disk and one machine of each group fail at a time."""
+"""Faults of machines and links, and an operator's changes. They overlap, but one disk fails at a time, and a group has one fault."""
 from options import options
 from harness.mesh import run_command, write_file
 from connection import call_admin, call_api
 from machines import Machine, block_links, homes, machines, poll_until, restore_image
-from recorder import record_fault, sleep_during_load, state, users, write_record
-import asyncio, contextlib, json, os, random, shutil, signal, subprocess
+from recorder import idle_records, record_fault, sleep_during_load, state, users, write_record
+import asyncio, contextlib, itertools, json, os, random, shutil, signal, subprocess
 
 DISK_FAULTS = ("wipe", "rollback")
 MIN_IMAGE_AGE = 3  # seconds; docs/promises.md excludes a rollback to the last second of a run
 disk_lock, epoch_lock, follows = asyncio.Lock(), asyncio.Lock(), {}
+
+
+def write_table(path, rows):
+    write_file(path, "".join(",".join(row) + "\n" for row in rows))
 
 
 async def publish_next_epoch():
@@ -16,8 +20,9 @@ async def publish_next_epoch():
         previous = ["--previous", "graph.snapshot"] if follows and random.random() < 0.7 else []
         for user in random.sample(users, len(users) // 10) if follows else users:
             follows[user] = {*random.choices(users, state.weights, k=4), users[users.index(user) - 1]} - {user}
-        write_file("follows.csv", "follower,followee\n" + "".join(f"{user.handle},{followee.handle}\n" for user in users for followee in follows[user]))
-        write_file("enrolments.csv", "account,enrolment\n" + "".join(f"{user.handle},{user.record}\n" for user in users))
+        edges = [(user.handle, followee.handle) for user in users for followee in follows[user]] + list(zip(idle_records, itertools.cycle(user.handle for user in users)))
+        write_table("follows.csv", [("follower", "followee"), *edges])
+        write_table("enrolments.csv", [("account", "enrolment"), *((user.handle, user.record) for user in users), *idle_records.items()])
         for arguments in (["graph", "import", "--follows", "follows.csv", "--enrolments", "enrolments.csv", "--out", "next.snapshot", *previous],
                           ["epoch", "sign", "--snapshot", "next.snapshot", "--activate-in", "3s", "--allow-shrink", "--json"]):
             result = await asyncio.to_thread(run_command, *arguments, check=False)
@@ -136,6 +141,19 @@ async def replace_machine(home, machine):
     replacement.is_busy = False
 
 
+async def stop_majority(home, duration):
+    """Kills or reboots a majority or all of a group's machines, which is then down like a single relay."""
+    stopped, action = random.sample(home.machines, random.randint(len(home.machines) // 2 + 1, len(home.machines))), random.choice(("kill", "reboot"))
+    with record_fault(action, relay=home.index, machines=[machine.index for machine in stopped], stops_group=len(stopped) == len(home.machines)):
+        await asyncio.gather(*(machine.stop_process() for machine in stopped))
+        for machine in stopped:
+            if action == "reboot":
+                machine.replace_boot()
+            await sleep_during_load(duration / len(stopped))
+            await machine.start_process()
+        await stopped[0].wait_until_ready(60)
+
+
 async def wait_for_replicas():
     """Returns once every relay on one machine has had complete replicas, which ends a disk's fault."""
     async def wait_for_machine(machine):
@@ -157,7 +175,7 @@ async def inject_machine_fault(action, is_group, duration):
         if is_group:
             machine = random.choice([await home.find_leader() or machine] * 4 + home.machines)
         machine.is_busy = True
-        await fail_machine(home, machine, action, duration)
+        await (stop_majority(home, duration) if action == "outage" else fail_machine(home, machine, action, duration))
         machine.is_busy = False
         if is_group and not await poll_until(home.find_leader, 60):
             return write_record("group_degraded", relay=home.index, statuses=[await other.fetch_status() for other in home.machines])

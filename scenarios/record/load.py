@@ -6,11 +6,13 @@ sys.path.append(os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 from options import options
 from harness.mesh import create_network, log
 from clients import User, probe_new_accounts, probe_token, run_pair, unsettled_ids
-from connection import call_api
+from connection import call_admin, call_api
 from faults import inject_fault, publish_next_epoch
 from machines import Home, homes, machines, poll_until
-from recorder import get_time, record_file, start_task, state, tasks, users, write_record
+from recorder import get_time, idle_records, record_file, start_task, state, tasks, users, write_record
 import asyncio, glob, random, resource, shutil, subprocess
+
+MAX_BATCH_SIZE = 1000
 
 
 async def probe_relays():
@@ -30,6 +32,13 @@ async def probe_relays():
         await asyncio.sleep(0.5)
 
 
+async def create_idle_accounts():
+    for first in range(0, options.idle_accounts, MAX_BATCH_SIZE):
+        handles = [f"idle{index}" for index in range(first, min(first + MAX_BATCH_SIZE, options.idle_accounts))]
+        _, reply = await call_admin(homes[0], "POST", "/account-batches", {"accounts": [{"account": handle} for handle in handles]})
+        idle_records.update({handle: result["created"]["enrolment"] for handle, result in zip(handles, reply["results"]) if "created" in result})
+
+
 async def start_network():
     create_network("127.0.0.1:7000,127.0.0.1:7003,127.0.0.1:7006")
     await asyncio.gather(*[Home().start_machines() for _ in range(options.relays)])
@@ -38,6 +47,7 @@ async def start_network():
     placement = homes + random.choices(homes, [1 / (index + 1) for index in range(len(homes))], k=len(users) - len(homes))
     state.pairs = list(dict.fromkeys((random.choice(users), random.choices(users, state.weights)[0]) for _ in range(options.pairs)))
     await asyncio.gather(*(user.create_account(home) for user, home in zip(users, random.sample(placement, len(placement)))))
+    await create_idle_accounts()
     await publish_next_epoch()
     assert all(await asyncio.gather(*(machine.wait_until_ready(90) for machine in machines))), [machine.describe_status() for machine in machines]
     await asyncio.gather(*(home.fetch_id() for home in homes), *(user.start_readers() for user in users))

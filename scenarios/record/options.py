@@ -2,7 +2,7 @@
 import argparse, os
 
 RELAY_FAULTS = "kill,kill,term,reboot,pause,pause,isolate,partition,stall,wipe,rollback,rollback,clock,loss,epoch,move,move,rotate,rebalance,block"
-GROUP_FAULTS = ",".join("group_" + name for name in "kill,kill,term,reboot,pause,pause,isolate,isolate,cut,wipe,rollback,rollback,drain,replace".split(","))
+GROUP_FAULTS = ",".join("group_" + name for name in "kill,kill,term,reboot,pause,pause,isolate,isolate,cut,wipe,rollback,rollback,drain,replace,outage".split(","))
 
 parser = argparse.ArgumentParser(description="Drives real relays with client traffic and faults, and writes every request, reply and event as JSON lines for check.py.")
 parser.add_argument("program_directory")
@@ -12,6 +12,7 @@ parser.add_argument("--relays", type=int, default=12)
 parser.add_argument("--groups", type=int, default=0, help="how many of the relays are groups")
 parser.add_argument("--group-size", type=int, default=3)
 parser.add_argument("--accounts", type=int, default=80)
+parser.add_argument("--idle-accounts", type=int, default=0, help="further accounts of the first relay; with 10,000 its links become dormant")
 parser.add_argument("--pairs", type=int, default=160)
 parser.add_argument("--rate", type=float, default=120, help="messages per second without faults")
 parser.add_argument("--duration", type=float, default=240, help="seconds of load")
