@@ -206,7 +206,7 @@ class Checker:
         elif reason == "storage_error":  # a receipt that the sender cannot commit
             if notice["delivery"] != "unknown" or not self.arrivals[name] or not (faults or is_partitioned):
                 self.report("failed_storage_error", name)
-        elif reason in ("data_loss", "superseded", "key_unusable", "epoch_unavailable"):
+        elif reason in ("data_loss", "superseded", "key_unusable") or reason == "epoch_unavailable" and "retry_until" not in notice:
             self.report("failed_" + reason, name)
         elif message["auto_retry"] and "retry_until" not in notice and reason != "forgotten":
             self.report("auto_retry_ignored", name)
