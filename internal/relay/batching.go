@@ -11,9 +11,9 @@ const (
 	// A driver batches while it averages minInputsPerBatch over batchesPerWindow intervals.
 	minInputsPerBatch = 3
 	batchesPerWindow  = 8
-	// exchangeCost is the CPU time of one exchange with a client on its own connection, in units of one
-	// datagram or disk completion, with the step and the replica's work that go with that.
-	exchangeCost = 2
+	// exchangeCost is the CPU time of one exchange with a client on its own connection, about 90 µs,
+	// in units of one datagram or disk completion, about 10 µs.
+	exchangeCost = 9
 	// costDecay is the weight of the earlier windows in the costs.
 	costDecay = 0.875
 )
