@@ -67,7 +67,8 @@ keys disk had stalled. A timer now writes the last one.
 On saturated cores the same three gave 1, 0.88 and 0.83, and e379b46e 1.09. The monitor thread fell from 17% of the profile to under 1.5%.
 
 Tentative messages then took a fifth sync and two more datagrams for each message, and the ratio rose to 0.92, at a median of 127 ms instead of 209.
-Sharing links between shards added 4 to 6% more, in cold code and queues. **So the gains here paid for those two, and the aim of 0.6 is missed.**
+Sharing links between shards added 4 to 6% more, in cold code and queues, and with all other changes two runs of 60bf6b62 gave 1.05 and 1.06.
+**So the gains here paid for those two, and the aim of 0.6 is missed.**
 
 ## Why not 0.6
 
