@@ -138,6 +138,9 @@ changes nothing below 877 MiB. The heap profile showed three more costs that gro
 | Each stream's cursor kept a 512-byte block of an arena alive | A copy | up to 290 MB |
 | Half of an account's data was for moves and losses | A separate object | 130 MB |
 
+`benchmarks/aging` ran to its end only at a small scale: 7,500 accounts, four peers, 270 s, a retention of two minutes, reduced limits and shared cores. The relay's memory was
+level at 83 to 87 MiB from 100 to 220 s, through 23 checkpoints and 107 runs. A restart took 3.5 s. All 251,892 saved messages arrived once and in order.
+
 ## Reads
 
 Kernel read-ahead is off, so that no step waits for it. The store now detects sequential reads, and has a goroutine advise up to 8 MiB ahead. The load of a single record
