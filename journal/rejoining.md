@@ -60,3 +60,30 @@ message arrives within 1 s.
   same moment, also those within one shard, while its own messages to other relays took 0.5 s. The first guess, a queue of key agreements,
   could not explain that. The application server's subscriptions had waited for the replay, and then started 256 for each turn at a busy
   shard: 293 turns of 18 ms. After a sample that succeeds, the next is now 16 times as large.
+
+## Real processes
+
+A 32-core guest ran both workloads at once, three times for each version in turn. The new version has all changes of that time, not only these.
+
+```sh
+G="meshlab generate --follows-per-account 6 --placement zipf --conversation-share 0.8 --largest-share 0.3 --focus 1 --hot-share 0 --seed 412"
+$G --accounts 330000 --relays 6600 --keep-largest 9 --phase 7000:2s --phase 14000:46s --fault at=5s,action=pause,relay=0,for=30s --out pause
+$G --compact --accounts 2000000 --relays 40000 --keep-largest 41 --phase 45000:2s --phase 90000:24s --fault at=6s,action=restart,relay=0 --out restart
+B="meshlab bench --rtt 80ms --product-limits --accept-within 2s" # e379b46e lacks the last flag
+$B --workload pause --warmup 4s --limit process.accounts_per_shard=50000 --hot-relay-cpus 26-27 --relay-cpus 28-31
+$B --workload restart --warmup 5s --hot-relay-cpus 0-7 --relay-cpus 8-22
+```
+
+| | e379b46e | New |
+|---|---|---|
+| Pause: worst 10 s, s | infinite in all three | 1.34, 1.31, 1.36 |
+| Pause: sends refused after the resume | 340, 1,082, 753 | 0 |
+| Pause: p99 of the backlog, s | 5.4, 5.0, 3.4 | 2.7, 2.6, 2.6 |
+| Restart: ready after, s | 17.7, 10.6, 10.5 | 8.8, 8.1, 8.2 |
+| Restart: worst 10 s, s | infinite, 3.3, 4.7 | 0.32, 0.33, 1.93 |
+| Restart: link requests of all relays | 302,000 to 312,000 | 34,000 to 43,000 |
+
+No run lost, duplicated or reordered a message. **Readiness misses its target of 5 s.** The process had started after 1.4 to 2.3 s and its
+logs were ready 1.2 to 1.4 s later, but the last shard joined only 5.9 to 7.4 s after the start. In two runs the backlog was gone by then, so
+the relay had been serving for seconds, and that also flatters the worst window, which counts from readiness. The probable cause is
+that the join waits for the lookups of the few long gaps, for up to `maxRoundDuration`, 5 s. This was not traced.
