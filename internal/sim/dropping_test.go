@@ -94,18 +94,21 @@ func newTransitPlan(t *testing.T, seed uint64) *Plan {
 }
 
 func TestDroppingRelayIsRoutedAround(t *testing.T) {
+	requireLongSimulations(t)
 	t.Parallel()
 	testDroppingRelay(t, func(*Plan) {})
 }
 
 // The busy pairs then keep passing through that relay.
 func TestDroppingRelayIsRoutedAroundWithoutShortcuts(t *testing.T) {
+	requireLongSimulations(t)
 	t.Parallel()
 	testDroppingRelay(t, func(plan *Plan) { plan.Limits.Shortcut.MaxEntries = 0 })
 }
 
 // Each of these meshes once exceeded the limit. See journal/bugs/network/false-queue-report-stalls-busy-pair.md.
 func TestFalseQueueReportsDoNotStallBusyPairs(t *testing.T) {
+	requireLongSimulations(t)
 	t.Parallel()
 	for _, seed := range []uint64{4, 9, 17} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -66,6 +66,7 @@ func (w *world) runOutage() {
 
 // With the listed seeds, a TCP dial from the outage opens a link before UDP does. See journal/bugs/network/network-wide-outage-recovers-late.md.
 func TestNetworkWideOutageRecovers(t *testing.T) {
+	requireLongSimulations(t)
 	t.Parallel()
 	const maxRecoveryTime = 15 * time.Second
 	seeds := []uint64{73, 107, 10053, 30102, 30289}

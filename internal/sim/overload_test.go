@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -18,6 +19,16 @@ import (
 // These are the acceptance tests of flow control and admission. docs/performance.md has their results.
 
 var flowSeedCount = flag.Uint64("flow-seeds", 2, "number of seeds in each acceptance test of flow control")
+
+// longSimulationsVariable enables the tests of overload and outages, which take 45 minutes of CPU time. CI sets it.
+const longSimulationsVariable = "HYPERMESH_LONG_SIMULATIONS"
+
+func requireLongSimulations(t *testing.T) {
+	t.Helper()
+	if os.Getenv(longSimulationsVariable) == "" {
+		t.Skipf("set %s=1 to run this test", longSimulationsVariable)
+	}
+}
 
 // forEachSeed runs test in parallel, once for each seed.
 func forEachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
@@ -104,6 +115,7 @@ func newDegradedPlan(seed uint64, load *workload.Workload, content *epoch.Epoch,
 }
 
 func TestBacklogArrivesWithin15SecondsOnAHealthyMesh(t *testing.T) {
+	requireLongSimulations(t)
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		result := runAcceptancePlan(t, newBacklogPlan(t, seed, simnet.Capacity{}))
 		expectAtMost(t, "recovery in seconds", result.RecoverySeconds, 15)
@@ -113,6 +125,7 @@ func TestBacklogArrivesWithin15SecondsOnAHealthyMesh(t *testing.T) {
 // The machines carry about four times the steady load. Saturation shows as delay with a long queue,
 // and as loss with a short one. The recovery counts from 30 s after the return.
 func TestSaturatedMachinesDeliverABacklogWithinAMinute(t *testing.T) {
+	requireLongSimulations(t)
 	t.Parallel()
 	for name, maxDelay := range map[string]time.Duration{"delay": 30 * time.Second, "loss": 50 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
@@ -128,6 +141,7 @@ func TestSaturatedMachinesDeliverABacklogWithinAMinute(t *testing.T) {
 
 // Every relay has about 30 messages for one account, and only that account's machine is saturated.
 func TestHotRecipientReturnsToABacklogFromEveryRelay(t *testing.T) {
+	requireLongSimulations(t)
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		content := epochtest.New(20*backlogRelayCount, 1)
 		scenario := workload.NewScenario(seed, backlogRelayCount, workload.Phase{Rate: backlogRelayCount, Duration: 30 * time.Second})
@@ -148,6 +162,7 @@ func TestHotRecipientReturnsToABacklogFromEveryRelay(t *testing.T) {
 
 // Each relay sends to the hot recipient too rarely to learn its delay.
 func TestPauseOfAHotRecipientCausesNoRetryStorm(t *testing.T) {
+	requireLongSimulations(t)
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		const relayCount, pauseOffset = 90, 15 * time.Second
 		content := epochtest.New(10*relayCount, 1)
@@ -163,6 +178,7 @@ func TestPauseOfAHotRecipientCausesNoRetryStorm(t *testing.T) {
 
 // Relay 0 hosts 30% of the accounts, and is out of reach for 30 s under load.
 func TestLargeRelayRecoversFromAnOutage(t *testing.T) {
+	requireLongSimulations(t)
 	t.Parallel()
 	const relayCount, faultOffset, faultDuration = 24, 5 * time.Second, 30 * time.Second
 	for name, test := range map[string]struct {
@@ -193,6 +209,7 @@ func TestLargeRelayRecoversFromAnOutage(t *testing.T) {
 
 // A sync takes 25 ms, as on a volunteer's disk, and a round trip 80 ms.
 func TestSlowDisksAddOnlyTheirOwnLatency(t *testing.T) {
+	requireLongSimulations(t)
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		const relayCount = 20
 		content := epochtest.New(10*relayCount, 1)
@@ -208,6 +225,7 @@ func TestSlowDisksAddOnlyTheirOwnLatency(t *testing.T) {
 // For 30 s the senders offer about three times what the machines can carry. What the relays admit must
 // arrive within the checker's recoveryTimeout.
 func TestOverloadIsRefusedAndKeepsTheGoodput(t *testing.T) {
+	requireLongSimulations(t)
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		const relayCount, offeredRate, duration = 8, 2400, 30 * time.Second
 		content := epochtest.New(20*relayCount, 1)
@@ -229,6 +247,7 @@ func TestOverloadIsRefusedAndKeepsTheGoodput(t *testing.T) {
 // One account sends or receives 16 MB at once, on a relay with an uplink of 5 Mbit/s. The relay's other accounts
 // exchange 20 messages a second with the rest of the network.
 func TestBurstOnASlowUplinkDelaysNoOtherAccount(t *testing.T) {
+	requireLongSimulations(t)
 	t.Parallel()
 	for _, direction := range []string{"outbound", "inbound"} {
 		t.Run(direction, func(t *testing.T) {

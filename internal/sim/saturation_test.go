@@ -183,6 +183,7 @@ func runSaturation(t *testing.T, mesh saturationMesh, fault saturationFault, see
 
 // A relay that cannot send or run takes every peer for silent. Its reaction must not keep its machine saturated.
 func TestSaturatedMachineRecovers(t *testing.T) {
+	requireLongSimulations(t)
 	t.Parallel()
 	runCase := func(name string, mesh saturationMesh, fault saturationFault) {
 		t.Run(name, func(t *testing.T) {
@@ -203,6 +204,7 @@ func TestSaturatedMachineRecovers(t *testing.T) {
 // This is an expected failure: every check must hold, but not every case meets its limit on recovery. Some are near it, and pass
 // or miss it with any change of timing. Those must recover well before the trace ends. See journal/saturated-peers.md.
 func TestSaturatedMachineWithLittleSpareCapacityRecoversLate(t *testing.T) {
+	requireLongSimulations(t)
 	t.Parallel()
 	var lateCount, runCount atomic.Int32
 	t.Cleanup(func() {
