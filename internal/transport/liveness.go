@@ -101,6 +101,21 @@ func (s *session) servesOnlyRoutes() bool {
 	return s.holders&^routeHolders == 0 && s.role == roleNone
 }
 
+// reviveLink ends the dormancy of s. That may be the end of a partition, so the other dormant links are probed at once.
+func (t *Transport) reviveLink(now clock.Instant, s *session) {
+	s.isDormant, s.revivedAt = false, now
+	if now < t.nextRevivalAt {
+		return
+	}
+	t.nextRevivalAt = now.Add(rareProbeInterval)
+	for peer := range t.Peers() {
+		if other := t.peers[peer]; other.isDormant {
+			t.queueProbe(now, other)
+			t.queueFlush(other)
+		}
+	}
+}
+
 // handlePeerActivity follows an authenticated packet. If it is the first on a dormant link, a probe need not wait for its timer.
 func (t *Transport) handlePeerActivity(now clock.Instant, s *session) {
 	if s.isDormant && now.Sub(s.lastHeard) >= rareProbeInterval {

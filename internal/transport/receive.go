@@ -165,7 +165,7 @@ func (t *Transport) handleAcknowledgement(now clock.Instant, s *session, ack ack
 		AckedBytes: outcome.ackedBytes, LostBytes: outcome.lostBytes,
 	}
 	if s.isDormant && (isNewPacket || outcome.ackedBytes > 0) {
-		s.isDormant, s.revivedAt = false, now
+		t.reviveLink(now, s)
 	}
 	if isNewPacket {
 		s.ackedNumber = ack.packetNumber

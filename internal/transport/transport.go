@@ -62,6 +62,7 @@ type Transport struct {
 	timers         clock.TimerHeap[*session]
 	monitor        congestion.Monitor
 	savedWindows   map[netip.AddrPort]congestion.Controller // of the links that ended in the latest pause
+	nextRevivalAt  clock.Instant                            // see reviveLink
 	resumingUntil  clock.Instant
 	redialingUntil clock.Instant
 	flushQueue     []*session // sessions with something to send in the next Advance
