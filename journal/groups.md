@@ -79,10 +79,11 @@ Those runs precede the fix for queued requests. The next have 200,000 of 250,000
 | Faults | Until a send is saved, s | Worst p99 of one second's sends, s | Slowest, s |
 |---|---|---|---|
 | A kill, and a pause 20 s later; before that fix | 1.18, 1.08 | 4.6, 10.6 | 11.1 |
+| The same, a later build with it | 0.82, 1.35 | 1.8, 2.9 | 9.6 |
 | A pause | 1.37 | 3.3 | 4.5 |
 | The same, with more read-ahead of subscriptions; two runs | 1.65, 1.39 | 4.5, 3.6 | 7.3, 13.5 |
 
 Recipients read a message about a second after its sender learns of the delivery, because their one stream subscribes 200,000 accounts again. I guessed that
 the proxy's small reads limit each round of subscriptions, and bounded the read-ahead in bytes. It gained nothing, and was dropped.
 
-The simulator passed 1,500 seeds with groups: 789,000 sends, and a slowest recovery of 22.9 s.
+The simulator passed 2,000 seeds with groups: a million sends, and a slowest recovery of 22.9 s.
