@@ -200,13 +200,13 @@ class Checker:
         if reason == "cancelled":
             if not self.cancels[notice["id"]]:
                 self.report("cancelled_without_request", name)
-        elif reason == "blocked":
-            if not any((fault.get("sender"), fault.get("recipient")) == (sender, recipient) for fault in self.rows["fault"]):
-                self.report("blocked_without_request", name)
+        elif reason in ("blocked", "superseded"):  # the latter if the refusal was lost, and the block has ended
+            if not any((fault.get("sender"), fault.get("recipient")) == (sender, recipient) and fault["start"] <= notice["time"] for fault in self.rows["fault"]):
+                self.report(reason + "_without_block", name)
         elif reason == "storage_error":  # a receipt that the sender cannot commit
             if notice["delivery"] != "unknown" or not self.arrivals[name] or not (faults or is_partitioned):
                 self.report("failed_storage_error", name)
-        elif reason in ("data_loss", "superseded", "key_unusable") or reason == "epoch_unavailable" and "retry_until" not in notice:
+        elif reason in ("data_loss", "key_unusable") or reason == "epoch_unavailable" and "retry_until" not in notice:
             self.report("failed_" + reason, name)
         elif message["auto_retry"] and "retry_until" not in notice and reason != "forgotten":
             self.report("auto_retry_ignored", name)
