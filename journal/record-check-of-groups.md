@@ -4,7 +4,7 @@ This check was written apart from the code that it tests. It covers the changes 
 for two processes, dormant links, commits that do not wait for the keys directory's mark, and account batches. Every result is from real processes on loopback, one run
 each. Other programs shared the cores, at a load of 90 to 150, so no time here is a benchmark. The scripts are in [`scenarios/record`](../docs/testing.md#recorded-runs).
 
-**No run showed a violation. Reading the tentative protocol found one**, a duplicate under a combination of faults that the promises did not exclude. It is fixed.
+**No run showed a violation; [five findings](#runs) had other causes. Reading the tentative protocol found one**, a duplicate under a combination of faults that the promises did not exclude. It is fixed.
 
 ## What is promised, and how it was checked
 
@@ -56,6 +56,8 @@ The checker reports all of 22 falsified records.
 | 11 | 248d74ed | 2 groups of 3 | 19 kills or reboots of a majority or all | 63 | 7 | 23,096 | 22,440 | 62 | 609 |
 | 21 | 3a7e83b0 | single | All faults but clock steps | 112 | 6 | 16,401 | 15,931 | 115 | 5,099 |
 | 22 | 3a7e83b0 | 2 groups of 3 | All faults of groups | 128 | 8 | 21,219 | 20,853 | 102 | 1,619 |
+| 23 | 7c300073 | single | 90 s; restarts, disks, moves | 85 | 7 | 9,523 | 9,463 | 108 | 3,862 |
+| 24 | 7c300073 | 2 groups of 3 | 90 s; all faults of groups | 80 | 5 | 10,982 | 10,812 | 64 | 1,113 |
 
 Every saved message that was not seen ended as `no`. In the runs of seeds 2, 5 and 9, where only single machines of groups failed, no message failed except by a cancellation or a block. Seeds 8 and above also created accounts in batches.
 
