@@ -77,6 +77,19 @@ a local network pay nothing. The same-log case is 5% of this workload's messages
 **Holding in memory gains nothing.** It was expected to hide a first message's hops. But the sender does not know the recipient's home before the receipt, so the confirmation takes the same hops, one commit behind, and the recipient's
 commit follows it. Asking the sender directly would take a round trip too. That form is in the commit "Hold every tentative message in memory". It remains as the fallback, where logging would hide a mailbox for long or the message would not simply be accepted.
 
+## Other clients and bodies
+
+One run each of 2e3bd6f1 and 6b503134, at the same time on a shared machine, with Zipf relays at 80 ms and seeds 612 to 615. Every message was delivered.
+
+| Load | p50, ms: before; after | p99, ms | CPU, µs |
+|---|---|---|---|
+| Streams; 40 relays, 1,000 messages/s | 221; 141 | 365; 279 | 2,124; 2,033 |
+| The same with `--single-sends` | 211; 128 | 348; 266 | 2,538; 2,621 |
+| `--phones`; 20 relays, 600 accounts, 300 messages/s | 205; 123 | 287; 205 | 2,953; 2,900 |
+| Bodies of 16 KiB; 40 relays, 250 messages/s | 205; 125 | 365; 332 | 4,592; 4,580 |
+
+The p99 of large bodies gains least, presumably because a first message waits for each link's window to grow, which no commit hides. With 5,000 phones the bench made no progress for three minutes, in both versions; the cause was not sought.
+
 ## Failures and wrong guesses
 
 - **Senders with a replica over 150 ms away first sent nothing tentatively.** A relay behind a gateway has a round trip of 160 ms, and `TestRelaysWithEveryKindOfAccess…` failed with a p99 of 442 ms against a limit of 424.
