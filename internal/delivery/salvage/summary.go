@@ -120,18 +120,30 @@ func (s *Summary) HasLineageThatRemains(owner *state.Account) bool {
 	return false
 }
 
-// WasDeletedAfter reports whether a deletion of owner covers the late event at origin. It covers none if the tails have
-// a lineage that it did not end, as when an operator deletes a revived account whose next creation is lost.
+// WasDeletedAfter reports whether a deletion of owner covers the late event at origin. The tails' own deletion counts
+// even if a later one, since the loss, covers nothing.
 func (s *Summary) WasDeletedAfter(owner *state.Account, origin record.Origin) bool {
-	deletedAt := owner.MoveState().DeletedAt
+	return s.isCoveredBy(s.DeletedAt, owner, origin) || s.isCoveredBy(owner.MoveState().DeletedAt, owner, origin)
+}
+
+// isCoveredBy reports whether the deletion at deletedAt covers the late event at origin. It covers none if the tails have
+// an earlier lineage that nothing has ended, as when an operator deletes a revived account whose next creation is lost.
+func (s *Summary) isCoveredBy(deletedAt record.Origin, owner *state.Account, origin record.Origin) bool {
 	if origin.Compare(deletedAt) >= 0 {
 		return false
 	}
 	for lineage, late := range s.Lineages {
-		last, _ := owner.FindQuarantineEntry(state.FindQuarantineSubject(NewDiscardedHome(lineage), origin))
-		if last.Origin.Compare(deletedAt) < 0 && !owner.HasLeft(lineage, late.MoveCounter) {
+		subject := state.FindQuarantineSubject(NewDiscardedHome(lineage), origin)
+		last, _ := owner.FindQuarantineEntry(subject)
+		if last.Origin.Compare(deletedAt) < 0 && !owner.HasLeft(lineage, late.MoveCounter) && !s.isHomeDiscarded(subject) {
 			return false
 		}
 	}
 	return true
+}
+
+// isHomeDiscarded reports whether the tails' latest record for subject, which is that of a lineage, ends it.
+func (s *Summary) isHomeDiscarded(subject state.QuarantineSubject) bool {
+	latest, err := DecodeEntry(s.Latest[subject])
+	return err == nil && latest.Late.Home.Phase == record.PhaseDiscarded
 }

@@ -71,6 +71,7 @@ func TestRepeatedDeletionKeepsTheMessagesOfALostCreation(t *testing.T) {
 		home := relays[1]
 		loss := prepareLogLoss(mesh, home)
 		users[0].Deliver(users[1], "deleted")
+		home.Restart() // so the lost deletion has another generation than that message
 		created := replaceAccount(t.Context(), mesh, users[1])
 		users[0].Deliver(created, "kept")
 		replicas := loss.acceptLoss()
@@ -102,5 +103,22 @@ func TestLostRecreationKeepsTheMessagesSinceEachOfTwoLosses(t *testing.T) {
 		created.ExpectBodies("between", "after")
 		loss.returnTail(second)
 		created.ExpectBodies("between", "after", "in the second tail")
+	})
+}
+
+func TestTwoLostDeletionsKeepLateMessagesOutOfTheFirstCreation(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		home, first := relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		first.RotateKey() // so the tail has the first lineage, as it does after a checkpoint
+		second := replaceAccount(t.Context(), mesh, first)
+		users[0].Deliver(second, "for the second account")
+		home.Restart() // so the deletion has another generation than that message
+		relaytest.Retry(func() error { return home.Admin.DeleteAccount(t.Context(), second.Handle) })
+		replicas := loss.acceptLoss()
+		first.ReissueToken()
+		loss.returnTail(replicas)
+		first.ExpectBodies()
 	})
 }
