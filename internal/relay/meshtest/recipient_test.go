@@ -146,3 +146,33 @@ func TestSlowClockResolvesNoHandleInALeftEpoch(t *testing.T) {
 		})
 	}
 }
+
+// The machine that takes over may have been paused throughout the lead time.
+func TestGroupsFailoverResolvesNoPassedHandle(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, member, former := startGroup(mesh)
+		next := former.Home.CreateAccount("next")
+		mesh.PublishEpoch()
+		keyed := client.Message{To: former.Handle, ToID: former.ID, Body: "keyed", IdempotencyKey: "key"}
+		member.SendMessage(keyed)
+		leader, followers := group.WaitForRedundancy()
+		followers[0].Pause()
+		swapHandles(former, next)
+		mesh.ImportGraph()
+		mesh.SignEpoch("--activate-in", "30s")
+		mesh.UploadEpoch(former.Home)
+		time.Sleep(30 * time.Second)
+		leader.LosePower()
+		followers[0].Resume()
+
+		plain := newPlainClient(mesh, member.At(followers[0]))
+		relaytest.Retry(func() error {
+			return relaytest.GetError(plain.SendOnce(t.Context(), client.Message{To: keyed.To, Body: "bare", IdempotencyKey: "bare"}))
+		})
+		relaytest.Must(plain.SendOnce(t.Context(), keyed))
+		keyed.ToID = next.ID
+		relaytest.ExpectRefusal(relaytest.GetError(plain.SendOnce(t.Context(), keyed)), client.CodeConflict)
+		next.WaitForBodies("bare")
+		former.ExpectBodies("first", "keyed")
+	})
+}

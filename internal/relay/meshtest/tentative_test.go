@@ -107,3 +107,18 @@ func TestUnsavedSendThatALaterRestoreConfirmsIsSeenOnce(t *testing.T) {
 		recipient.ExpectBodies("probe", "payment", "later")
 	})
 }
+
+func TestLateTailAddsItsTentativeMessageOnce(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		sender, recipient := startDistantPair(mesh)
+		loss := prepareLogLoss(mesh, recipient.Home)
+		replicas := recipient.Home.ListReplicas()
+		sender.Send(recipient, "shown")
+		time.Sleep(distantRoundTrip + 20*time.Millisecond) // the sender has its receipt, and the replicas lack the confirmation
+		loss.restoreWithout(replicas...)
+		recipient.ReissueToken()
+		recipient.ExpectBodies("probe")
+		loss.returnTail(replicas)
+		recipient.ExpectBodies("probe", "shown")
+	})
+}
