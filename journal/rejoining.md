@@ -87,3 +87,10 @@ No run lost, duplicated or reordered a message. **Readiness misses its target of
 logs were ready 1.2 to 1.4 s later, but the last shard joined only 5.9 to 7.4 s after the start. In two runs the backlog was gone by then, so
 the relay had been serving for seconds, and that also flatters the worst window, which counts from readiness. The probable cause is
 that the join waits for the lookups of the few long gaps, for up to `maxRoundDuration`, 5 s. This was not traced.
+
+A later trace, in three runs of a shorter workload, confirmed that in part. Counted from the process's start, the exchanges had ended after
+1.7 to 1.9 s and the slots were confirmed after 2.5 to 2.8 s. The last shard joined after 3.4 and 3.6 s, and once after 11.8 s, when
+up to 148 of a shard's 600 lookups failed. Readiness came 5.8, 7.0 and 13.5 s after the kill, so 1.7 to 3.5 s pass before the start or after the join.
+Not waiting for the long gaps gives a join after 2.6 to 2.7 s and readiness after 5.3 to 7.3 s. But 4% of first attempts then fail just
+after the join in `TestRelayWithAPeerListRejoinsWithoutRequests`, so that was not adopted. In five of the six runs the last waiting message
+arrived 9 to 13 s after readiness, with a p99 under 1.8 s; the cause is unknown.
