@@ -3,10 +3,12 @@ package endtoend
 import (
 	"bytes"
 	"encoding/json"
+	"flag"
 	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,7 +26,13 @@ const moduleRoot = "../../.."
 // binaryDirectory holds the programs that TestMain builds.
 var binaryDirectory string
 
+// minParallelism replaces a lower default of -parallel. The tests mostly wait, so two at a time would exceed the default timeout.
+const minParallelism = 8
+
 func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), minParallelism))); err != nil { // before the command line is parsed
+		panic(err)
+	}
 	var err error
 	if binaryDirectory, err = os.MkdirTemp("", "hypermesh-binaries"); err != nil {
 		log.Fatal(err)
