@@ -296,8 +296,7 @@ func (s *viewSet) handleBuilt(v *view) {
 		s.formerPeers.finish()
 		s.holder.scheduleRebalancing()
 		s.follows.start()
-		s.logger.Info("joined the mesh", "epoch", v.epoch.Number, "accounts", v.members.countMembers(), "peers", s.peers.count,
-			"lookups", s.counters.lookups.Value, "link_requests", s.counters.linkRequests.Value)
+		s.logger.Info("joined the mesh", "epoch", v.epoch.Number, "accounts", v.members.countMembers(), "peers", s.peers.count)
 	}
 	s.wakeAt(s.now) // other views can relink from this one
 }

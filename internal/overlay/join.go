@@ -110,7 +110,7 @@ func (j *joiner) advance() (isFinished bool) {
 		j.startedCount, j.startedAt = j.startedCount+1, j.now
 		j.tasks.startTask(&j.group, state.runStep)
 	}
-	return (j.group.runningCount == 0 || j.hasRejoined()) && j.finishRound()
+	return j.group.runningCount == 0 && j.finishRound()
 }
 
 // isRejoined reports whether a slot is confirmed, and the exchanges with former peers vouch for that.
@@ -118,13 +118,10 @@ func (j *joiner) isRejoined(id slotID) bool {
 	return j.slots.slots[id].account != noAccount && j.formerPeers.haveMostExchanged()
 }
 
-// hasRejoined reports whether only the few long gaps are left after the exchanges with former peers. Their tasks go on after the join.
-func (j *joiner) hasRejoined() bool { return j.hasStartedAll() && j.formerPeers.haveMostExchanged() }
-
 // finishRound reports whether the last round has ended.
 func (j *joiner) finishRound() bool {
 	isOverdue := j.pollTimer(j.startedAt.Add(maxRoundDuration)) && (!j.hasStartedAll() || j.slots.queue.Len() == 0)
-	if !j.isIdle() && !isOverdue && !j.hasRejoined() {
+	if !j.isIdle() && !isOverdue {
 		return false
 	}
 	if j.advertisedCount < j.startedCount {
