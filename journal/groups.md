@@ -87,3 +87,27 @@ Recipients read a message about a second after its sender learns of the delivery
 the proxy's small reads limit each round of subscriptions, and bounded the read-ahead in bytes. It gained nothing, and was dropped.
 
 The simulator passed 2,000 seeds with groups: a million sends, and a slowest recovery of 22.9 s.
+
+## At peak
+
+The first runs with 600,000 accounts came last, and missed the target by far. The group has 60 peers, and its leader is killed at second 14 of 28.
+
+```sh
+meshlab generate --compact --accounts 2000000 --follows-per-account 6 --relays 40000 --placement zipf --conversation-share 0.8 --largest-share 0.3 \
+    --keep-largest 61 --focus 1 --hot-share 0 --phase 75000:4s --phase 150000:24s --fault at=14s,action=kill,relay=0 --seed 1208 --out peak
+meshlab bench --workload peak --groups 1 --product-limits --rtt 80ms --warmup 12s
+```
+
+| Real processes, 1,876,565 sends | Before the kill, p99 | Saved again | p99 of the later seconds | At the end |
+|---|---|---|---|---|
+| 32 cores, `--drain 30s` | 283 to 410 ms | 1.2 s | 25 to 32 s | All delivered |
+| The same; the host withheld 712 CPU-seconds in that round | 319 to 737 ms | 1.8 s | 34 to 39 s | 36,538 unsaved, and 8,136 without an outcome |
+| The same; it withheld 2,034 | 0.5 s, rising to infinite | Not by the end | Infinite | The group was still linking to its ring. 636,038 unsaved, and 478,316 without an outcome. |
+| 16 cores, saturated from the start; the default drain | | 31.6 s | The whole run: 47 s | All delivered once and in order, by second 79 |
+
+The checker counts a saved message without an outcome as lost, and did so in the second and third runs. Cutting the drain to 30 s was a mistake, since a notice may take 5 minutes:
+those runs neither show a loss nor exclude one. The fourth was made to settle that, and lost nothing, but it is not the same run.
+
+The backlog is not profiled. In the first run the relays used only 11 to 12 of the 32 cores while it drained, so the limit there is not the machine. Candidates are the ring's rebuild, the
+empty cache of pair keys, the subscriptions of 600,000 accounts that all start again, and the one thread of the links. In the fourth run the first leader also handed over within a second
+of its election, without a fault.

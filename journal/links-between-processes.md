@@ -39,6 +39,11 @@ The same eight shards with and without channels separate the links from logs and
 **So I had guessed wrongly that links were much of the 23 to 39%.** While messages flow they are under a tenth of a large relay; the rest was commits, route tables and wake-ups
 of the extra shards. Links matter when they are made: at 36,000 peers, a start has 16 CPU-seconds of handshakes instead of about 100, and a takeover 0.4 s of announcements.
 
+### The largest relays together
+
+The 30 largest relays of 500,000 accounts, on 12 cores, took 288, 295 and 303 µs a message, against 513, 501 and 481 for 6b503134. That includes every other change of this release.
+[The 60 largest of 2,000,000](../docs/performance.md#the-unreleased-version) gave about the same ratio.
+
 ### The largest relay
 
 600,000 accounts in eight shards on 8 cores, with 200 peers on the other 24; 45,000 sends and as many arrivals a second, and then 66,000. Real processes, alternately, on a host that

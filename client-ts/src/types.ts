@@ -13,6 +13,8 @@ export interface Message {
   idempotency_key?: string;
   /** The relay goes on trying for days after the deadline. */
   auto_retry?: boolean;
+  /** The relay refuses the send if it reads it after this time, as after a pause. See Relay.getTime. */
+  accept_by?: string;
 }
 
 /** The relay's confirmation of a send. By `deadline` the message has a `delivered` or a `failed` event. */
