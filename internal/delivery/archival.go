@@ -95,7 +95,7 @@ func (c *compactor) planHistoryRun() (planned *archival, byteCount int64) {
 // fingerprints of the busy ones.
 func (c *compactor) planPairRun(now clock.Instant) (planned *archival, byteCount int64) {
 	pairs, maxCount := c.State.Pairs(), c.Limits.ResidentPairs
-	hasExcessFingerprints := c.State.HasExcessFingerprints(max(maxCount, pairs.Len()))
+	hasExcessFingerprints := c.State.PairArchive().HasExcessFingerprints(max(maxCount, pairs.Len()))
 	if pairs.Len() <= maxCount && !hasExcessFingerprints || now < c.archivalAt || c.Epochs.GetActive() == nil {
 		return nil, 0
 	}
@@ -104,7 +104,7 @@ func (c *compactor) planPairRun(now clock.Instant) (planned *archival, byteCount
 	selection := state.PairSelection{
 		IdleSince: now.Add(-minPairIdleTime), Cutoff: protocol.Timestamp{Epoch: c.Epochs.GetActive().Number, UnixMicro: c.Wall(now).Add(maxClockLead).UnixMicro()},
 	}
-	count := c.State.NarrowSelection(&selection, pairs.Len()-maxCount/2)
+	count := c.State.PairArchive().NarrowSelection(&selection, pairs.Len()-maxCount/2)
 	if count <= maxCount/4 && !hasExcessFingerprints { // not worth a run
 		return nil, 0
 	}
@@ -122,8 +122,8 @@ func (c *compactor) planPairRun(now clock.Instant) (planned *archival, byteCount
 }
 
 func (a *archival) collectPair(now clock.Instant, pair *dedup.Pair) {
-	if planned, isSelected := a.State.PlanEviction(pair, a.selection); isSelected {
-		a.State.CollectPair(now, pair, a.events.Generation, &a.builder, &a.Buffers.Write)
+	if planned, isSelected := a.State.PairArchive().PlanEviction(pair, a.selection); isSelected {
+		a.State.PairArchive().CollectPair(now, pair, a.events.Generation, &a.builder, &a.Buffers.Write)
 		a.run.Newest.RaiseTo(pair.Newest())
 		a.evictions, a.newestAt = append(a.evictions, plannedEviction{planned, pair.Slot}), now
 	}
@@ -169,7 +169,7 @@ func (a *archival) evictPairs(now clock.Instant) {
 	count, emitted := min(len(a.evictions), record.MaxEvictions), &a.Buffers.Emitted
 	emitted.Kind, emitted.Account, emitted.Evictions = record.KindEvictions, state.NoAccount, emitted.Evictions[:0]
 	for _, planned := range a.evictions[:count] {
-		if a.State.ConfirmEviction(a.State.Pairs().At(planned.slot), a.selection, &planned.Eviction) {
+		if a.State.PairArchive().ConfirmEviction(a.State.Pairs().At(planned.slot), a.selection, &planned.Eviction) {
 			emitted.Evictions = append(emitted.Evictions, planned.Eviction)
 		}
 	}

@@ -56,14 +56,14 @@ func (e *Environment) getArchiveBuffers() *archiveBuffers {
 
 // RestorePair brings a pair back into memory if it is only in the archive.
 func (l *EventLog) RestorePair(now clock.Instant, recipient *state.Account, sender identity.AccountID, read state.PageReader) error {
-	if !l.State.MayHaveArchivedPair(recipient, sender) {
+	if !l.State.PairArchive().MayHaveArchivedPair(recipient, sender) {
 		return nil
 	}
 	buffers := l.getArchiveBuffers()
-	exists, err := l.State.FindArchivedPair(now, record.PairName{Recipient: recipient.ID(), Sender: sender}, read, &buffers.pair)
+	exists, err := l.State.PairArchive().FindArchivedPair(now, record.PairName{Recipient: recipient.ID(), Sender: sender}, read, &buffers.pair)
 	if exists {
 		l.Counters.restoredPairs.Increment()
-		l.State.RestorePair(recipient, &buffers.pair, l.Generation, &buffers.restated, func(restated *record.Record) { l.appendAndApply(now, restated, false) })
+		l.State.PairArchive().RestorePair(recipient, &buffers.pair, l.Generation, &buffers.restated, func(restated *record.Record) { l.appendAndApply(now, restated, false) })
 	}
 	return err
 }

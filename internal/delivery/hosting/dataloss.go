@@ -166,7 +166,7 @@ func (l *Salvager) mergeReceived(now clock.Instant, recipient *core.Account, eve
 	l.events.RequirePair(now, &recipient.Account, event.Peer)
 	pair := l.State.InternPair(now, &recipient.Account, event.Peer, l.Log.End())
 	// A failed read has already stopped the relay.
-	switch verdict, _ := l.State.ClassifyMessage(now, pair, &event.Descriptor, protocol.Timestamp{}, l.Limits.Retention.Duration, l.ReadPage); {
+	switch verdict, _ := l.State.PairArchive().ClassifyMessage(now, pair, &event.Descriptor, protocol.Timestamp{}, l.Limits.Retention.Duration, l.ReadPage); {
 	case how.trustsPair && verdict == protocol.VerdictDelivered:
 	case !how.isOwnArrival && receive.HasArrivedSinceLoss(&recipient.Account, &event.Descriptor):
 	case how.isAcknowledged:

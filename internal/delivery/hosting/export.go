@@ -252,7 +252,7 @@ func (m *Mover) exportItem(now clock.Instant, owner *core.Account, piece *record
 	case section == sectionSettings && index < uint64(len(progress.records)):
 		piece.AddRecord(progress.records[index])
 	case section == sectionPairs && index < pairPageCount:
-		err = m.State.EmitArchivedPairs(now, &owner.Account, progress.pairPages[index], m.TryReadPage, &m.Buffers.Emitted, emit)
+		err = m.State.PairArchive().EmitArchivedPairs(now, &owner.Account, progress.pairPages[index], m.TryReadPage, &m.Buffers.Emitted, emit)
 	case section == sectionPairs && index-pairPageCount < uint64(len(progress.pairs)):
 		if pair := m.State.Pairs().At(progress.pairs[index-pairPageCount]); pair.Slot != 0 && pair.Recipient == owner.Index() {
 			m.State.EmitPair(pair, &m.Buffers.Emitted, emit)

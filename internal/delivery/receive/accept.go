@@ -60,12 +60,12 @@ func (r *Receiver) SweepPairs(now, pairTime clock.Instant) {
 		if r.state.Pairs().Len()+archivedCount > smallTableSize {
 			cutoff.UnixMicro = r.wall(now).Add(-max(retention, maxClockLag)).UnixMicro()
 		}
-		r.state.SweepPairs(pairTime, sweepSlotsPerPair, retention, r.limits.AutoRetryPeriod, cutoff)
+		r.state.PairArchive().SweepPairs(pairTime, sweepSlotsPerPair, retention, r.limits.AutoRetryPeriod, cutoff)
 		return
 	}
 	retention = max(retention/4, 2*r.limits.MessageTimeout)
 	cutoff := protocol.Timestamp{Epoch: r.epochs.GetActive().Number, UnixMicro: r.wall(now).Add(-retention).UnixMicro()}
-	r.state.SweepPairs(pairTime, sweepSlotsWhenFull, retention, 0, cutoff)
+	r.state.PairArchive().SweepPairs(pairTime, sweepSlotsWhenFull, retention, 0, cutoff)
 }
 
 // ReceiveMessage decides on one authenticated attempt.
@@ -217,7 +217,7 @@ func (r *Receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descript
 		r.early.dropQueue(pair.Key)
 		r.ChangePair(now, pair, descriptor, dedup.State{})
 	}
-	verdict, err := r.state.ClassifyMessage(now, pair, descriptor, horizon, r.limits.Retention, r.readPage)
+	verdict, err := r.state.PairArchive().ClassifyMessage(now, pair, descriptor, horizon, r.limits.Retention, r.readPage)
 	if err != nil {
 		return protocol.VerdictBusy
 	}

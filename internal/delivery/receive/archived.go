@@ -11,7 +11,7 @@ import (
 // loadAndOpen opens a request once its pair can be read without waiting for the disk. Until then it counts as unopened.
 func (r *Receiver) loadAndOpen(now clock.Instant, from *Source, sealed sealing.Sealed) {
 	var load func()
-	if position, mayExist := r.state.LocateArchivedPair(from.recipient, from.sender); mayExist {
+	if position, mayExist := r.state.PairArchive().LocateArchivedPair(from.recipient, from.sender); mayExist {
 		load = r.log.FindLoad(position)
 	}
 	switch {

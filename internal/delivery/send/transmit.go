@@ -175,7 +175,7 @@ func (t *transmitter) startLoad(c *conversation, sent *outgoing) bool {
 	}
 	load := t.Log.FindLoad(sent.Position())
 	if recipient := c.channel.local; recipient != nil {
-		if position, mayExist := t.State.LocateArchivedPair(&recipient.Account, c.sender.ID()); mayExist {
+		if position, mayExist := t.State.PairArchive().LocateArchivedPair(&recipient.Account, c.sender.ID()); mayExist {
 			load = core.JoinLoads(load, t.Log.FindLoad(position))
 		}
 	}

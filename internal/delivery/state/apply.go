@@ -35,7 +35,7 @@ func (s *State) Apply(now clock.Instant, applied *record.Record, position store.
 	case record.KindRun:
 		s.applyRun(s.uptime.readClock(now), &applied.Run)
 	case record.KindEvictions:
-		s.applyEvictions(applied.Evictions)
+		s.PairArchive().applyEvictions(applied.Evictions)
 	case record.KindEventReferences:
 		s.applyEventReferences(s.uptime.readClock(now), s.InternAccount(applied.Account), applied.EventReferences, position)
 	case record.KindKeyBinding:

@@ -27,7 +27,7 @@ var ErrDiverged = errors.New("the live state differs from a replay of its log")
 // pair's floor, and the history once the replay has expired any. read reads the pages of both.
 func Compare(live, replayed *State, read PageReader) error {
 	c := comparison{read: read}
-	c.checkEqual("the relay", "facts", live.describeRelay(), replayed.describeRelay())
+	c.checkEqual("the relay", "facts", describeRelay(live), describeRelay(replayed))
 	for _, owner := range live.accounts {
 		c.compareAccounts(live, replayed, owner.id)
 	}
@@ -66,13 +66,13 @@ func (c *comparison) checkEqual(subject any, name string, live, replayed any) {
 }
 
 // describeRelay omits the horizons, which rise with the eviction of pairs.
-func (s *State) describeRelay() string {
+func describeRelay(s *State) string {
 	gaps := s.pairs.Gaps
 	return fmt.Sprintf("complete from %d, open %t, notified %d, void %d, shards %x", gaps.CompleteFrom, gaps.IsOpen, s.notifiedGeneration, s.tokens.voidGeneration, s.shards)
 }
 
 // describeSettings is the canonical description of an account's settings: the sorted records that restate them.
-func (s *State) describeSettings(owner *Account) (facts []string) {
+func describeSettings(s *State, owner *Account) (facts []string) {
 	owner.EmitSettings(&record.Record{}, func(setting *record.Record) {
 		facts = append(facts, fmt.Sprintf("kind %d: %x", setting.Kind, setting.Append(nil)))
 	})
@@ -85,7 +85,7 @@ func (s *State) describeSettings(owner *Account) (facts []string) {
 	return facts
 }
 
-func (s *State) findAccountOrEmpty(id identity.AccountID) *Account {
+func findAccountOrEmpty(s *State, id identity.AccountID) *Account {
 	if found := s.FindAccount(id); found != nil {
 		return found
 	}
@@ -93,9 +93,9 @@ func (s *State) findAccountOrEmpty(id identity.AccountID) *Account {
 }
 
 func (c *comparison) compareAccounts(liveState, replayedState *State, id identity.AccountID) {
-	live, replayed := liveState.findAccountOrEmpty(id), replayedState.findAccountOrEmpty(id)
+	live, replayed := findAccountOrEmpty(liveState, id), findAccountOrEmpty(replayedState, id)
 	c.checkEqual(id, "home", live.home, replayed.home)
-	liveFacts, replayedFacts := liveState.describeSettings(live), replayedState.describeSettings(replayed)
+	liveFacts, replayedFacts := describeSettings(liveState, live), describeSettings(replayedState, replayed)
 	if !slices.Equal(liveFacts, replayedFacts) {
 		c.addDifference("settings of %v: only live %q, only replayed %q", id, subtractSorted(liveFacts, replayedFacts), subtractSorted(replayedFacts, liveFacts))
 	}
@@ -165,7 +165,7 @@ func (c *comparison) compareHistories(live, replayed *State) {
 		return
 	}
 	for _, sender := range live.accounts {
-		other := replayed.findAccountOrEmpty(sender.id)
+		other := findAccountOrEmpty(replayed, sender.id)
 		for _, entry := range live.history.ListResident(0, sender) {
 			if _, exists, err := replayed.history.Find(other, entry.ID, c.read); !exists && entry.Attempts != history.StatusDropped {
 				c.addDifference("history entry %s of %v is only live; read error: %v", entry.ID, sender.id, err)
@@ -174,11 +174,11 @@ func (c *comparison) compareHistories(live, replayed *State) {
 	}
 }
 
-func (s *State) listPairs() map[record.PairName]*dedup.Pair {
+func listPairs(s *State) map[record.PairName]*dedup.Pair {
 	pairs := make(map[record.PairName]*dedup.Pair, s.pairs.Len())
 	for slot := dedup.Slot(1); slot < s.pairs.SlotLimit(); slot++ {
 		if pair := s.pairs.At(slot); pair.Slot != 0 {
-			pairs[s.GetPairName(pair)] = pair
+			pairs[s.PairArchive().GetPairName(pair)] = pair
 		}
 	}
 	return pairs
@@ -189,7 +189,7 @@ func (c *comparison) describePair(s *State, name record.PairName, pair *dedup.Pa
 	var archived record.ArchivedPair
 	if pair != nil {
 		described = pair.GetState()
-	} else if exists, err := s.FindArchivedPair(0, name, c.read, &archived); exists {
+	} else if exists, err := s.PairArchive().FindArchivedPair(0, name, c.read, &archived); exists {
 		described = archived.State
 	} else {
 		c.checkEqual(name, "error of the archive", err, nil)
@@ -207,7 +207,7 @@ func isSamePair(a, b dedup.State) bool {
 }
 
 func (c *comparison) comparePairs(live, replayed *State) {
-	livePairs, replayedPairs := live.listPairs(), replayed.listPairs()
+	livePairs, replayedPairs := listPairs(live), listPairs(replayed)
 	horizon, replayedHorizon := live.pairs.Gaps.Horizon, replayed.pairs.Gaps.Horizon
 	if horizon.Less(replayedHorizon) {
 		c.checkEqual("the relay", "horizon", horizon, replayedHorizon)

@@ -33,7 +33,7 @@ func (s *State) EmitShards(emit Emit) {
 
 // EmitPair restates pair for an export, in part, which is scratch space. It adds to what earlier records of the export say.
 func (s *State) EmitPair(pair *dedup.Pair, part *record.Record, emit Emit) {
-	emitExportedPair(s.GetPairName(pair), &dedup.Snapshot{State: pair.GetState(), Released: pair.GetReleased()}, part, emit)
+	emitExportedPair(s.PairArchive().GetPairName(pair), &dedup.Snapshot{State: pair.GetState(), Released: pair.GetReleased()}, part, emit)
 }
 
 func emitExportedPair(name record.PairName, pair *dedup.Snapshot, part *record.Record, emit Emit) {
@@ -48,7 +48,7 @@ func emitExportedPair(name record.PairName, pair *dedup.Snapshot, part *record.R
 func (s *State) RelocatePair(now clock.Instant, pair *dedup.Pair, position store.Position, part *record.Record, emit Emit) {
 	s.pairs.RelocatePair(pair, position)
 	snapshot := s.pairs.TakeSnapshot(now, pair)
-	emitPairState(record.KindAgedPair, s.GetPairName(pair), &snapshot, part, emit)
+	emitPairState(record.KindAgedPair, s.PairArchive().GetPairName(pair), &snapshot, part, emit)
 	part.Kind, part.Released = record.KindReleased, record.Released{Released: snapshot.Released}
 	for part.Released.Fingerprints = range slices.Chunk(snapshot.Released.Fingerprints, record.MaxFingerprints) {
 		emit(part)
