@@ -60,6 +60,9 @@ Not built: the old relay does not forward requests for accounts that have moved,
 - Messages that were sent to the leader as it failed took 3.5 to 5 s. Its silent link had reported them as queued, which replaces the first retry, and the end of the link
   skipped the requests that it had already handled. They now fail with it, and most arrive after 2 s. About one in fifty still waits for a second timeout; I did not find why.
 - A leader that was cut off or deposed refused with "the disk is full", because it counted no majority's space. It now keeps its last figure.
+- A new leader whose calendar was ahead gave early notices. A start takes the earlier of the monotonic and the calendar expiry, because a saved virtual machine misses time, and the
+  stored deadline was from the former leader's calendar. The simulator hid it by giving all machines one calendar: without that, 53 of 200 seeds failed. The group's clock runs while any
+  machine does, so it now decides alone. Replicating the calendar too was rejected: a wrong one would outlast its correction.
 - Three of the first 500 simulator seeds failed because the generator combined a rollback with a second lost disk, which the fault model excludes.
 
 ## Figures

@@ -7,6 +7,8 @@ import "time"
 type Boot struct {
 	ID        uint32
 	StartedAt Instant // may be negative
+	// IsShared marks the clock of a group. It runs while any of the machines does, and their calendars may differ.
+	IsShared bool
 }
 
 // BootTime is a reading of a machine's monotonic clock that may be stored. The zero value is unknown.

@@ -58,7 +58,7 @@ func (m *Member) tickClock(now clock.Instant) {
 // ensureClock runs when the member is elected.
 func (m *Member) ensureClock(now clock.Instant) {
 	if m.clock.ID == 0 {
-		m.clock.Boot = clock.Boot{ID: uint32(m.config.Random.Uint64()) | 1, StartedAt: now}
+		m.clock.Boot = clock.Boot{ID: uint32(m.config.Random.Uint64()) | 1, StartedAt: now, IsShared: true}
 	}
 }
 
@@ -69,6 +69,6 @@ func (m *Member) handleClockMessage(now clock.Instant, sender MemberID, received
 	case received.reading.BootID == 0 || received.query != c.query || !isRecent(now, c.queriedAt, maxClockRoundTrip):
 	case c.ID == 0 || sender == m.GetLeader(now):
 		elapsed := time.Duration(received.reading.Milliseconds)*time.Millisecond + now.Sub(c.queriedAt)/2
-		*c = groupClock{Boot: clock.Boot{ID: received.reading.BootID, StartedAt: now.Add(-elapsed)}, source: sender, readAt: now}
+		*c = groupClock{Boot: clock.Boot{ID: received.reading.BootID, StartedAt: now.Add(-elapsed), IsShared: true}, source: sender, readAt: now}
 	}
 }

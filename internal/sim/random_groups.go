@@ -44,7 +44,7 @@ func (g *generator) addGroupFaults() {
 	}
 }
 
-// placeGroup returns the relays that it has made machines. They have one calendar, or a failover would count as a step of the clock.
+// placeGroup returns the relays that it has made machines.
 func (g *generator) placeGroup() (machines []int) {
 	planned := GroupPlan{VoterCount: choose(g, 3, 3, 3, 5), Latency: choose(g, 100*time.Microsecond, time.Millisecond, 20*time.Millisecond)}
 	machines = g.Perm(g.load.RelayCount)[:min(planned.VoterCount+g.IntN(3), g.load.RelayCount-1)]
@@ -53,9 +53,6 @@ func (g *generator) placeGroup() (machines []int) {
 		if index%3 == 0 || slices.Contains(machines, int(g.load.Homes[account])) {
 			g.load.Homes[account] = int32(machines[0])
 		}
-	}
-	for _, index := range machines {
-		g.plan.Relays[index].ClockSkew = g.plan.Relays[machines[0]].ClockSkew
 	}
 	g.plan.Groups = append(g.plan.Groups, planned)
 	return machines

@@ -47,12 +47,17 @@ func (o *outbox) restoreTimers(now clock.Instant, pending *outgoing, minRecordAg
 	}
 	// More than lifetime means that message_timeout was lowered, or that a container's clock began anew.
 	bootExpiry := o.Boot.ConvertToInstant(stored.BootExpiry) // 0 unless the record is of this boot
-	if exact := bootExpiry.Sub(now); bootExpiry != 0 && exact <= lifetime+margin {
+	exact := bootExpiry.Sub(now)
+	isExact := bootExpiry != 0 && exact <= lifetime+margin
+	if isExact {
 		bounds = expiryBounds{atLeast: exact, atMost: exact}
 	}
-	// Even this boot's monotonic clock can have missed time: it stops while a virtual machine is saved.
-	byCalendar := time.UnixMicro(pending.deadline).Add(-margin).Sub(o.Wall(now))
-	bounds.atLeast = min(bounds.atLeast, bounds.atMost, max(0, byCalendar))
+	// One machine's monotonic clock can have missed time: it stops while a virtual machine is saved. A shared one runs on,
+	// and the deadline may then be from another machine's calendar.
+	if !isExact || !o.Boot.IsShared {
+		byCalendar := time.UnixMicro(pending.deadline).Add(-margin).Sub(o.Wall(now))
+		bounds.atLeast = min(bounds.atLeast, bounds.atMost, max(0, byCalendar))
+	}
 	o.setTimers(now, pending, bounds)
 	if pending.IsOverdue() {
 		pending.deadline = o.restateDeadline(now, pending)

@@ -104,8 +104,14 @@ func TestIdempotencyKeyKeepsItsAgeAtALongTimeFollower(t *testing.T) {
 }
 
 func TestFailoversKeepTheDeadlineOfAPendingMessage(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.RunTable(t, map[string]time.Duration{
+		"equal calendars": 0, "followers a minute ahead": time.Minute, "followers an hour ahead": time.Hour, "followers an hour behind": -time.Hour,
+	}, func(t *testing.T, mesh *relaytest.Mesh, skew time.Duration) {
 		group, member, outsider := startGroup(mesh)
+		_, followers := group.WaitForRedundancy()
+		for _, follower := range followers {
+			follower.StepClock(skew)
+		}
 		outsider.Home.Kill()
 		sentAt, saved := time.Now(), member.Send(outsider, "pending")
 		for range 3 {
