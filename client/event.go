@@ -40,6 +40,7 @@ type Event struct {
 	BinaryBody  []byte    `json:"body_base64,omitzero"`  // message, sent; replaces Body if not nil
 	ContentType string    `json:"content_type,omitzero"` // message, sent
 	ReplyTo     string    `json:"reply_to,omitzero"`     // message, sent
+	Thread      string    `json:"thread,omitzero"`       // message, sent
 	SentAt      time.Time `json:"sent_at,omitzero"`      // message, sent
 	Epoch       uint64    `json:"epoch,omitzero"`        // message, sent
 	Hops        int       `json:"hops,omitzero"`         // message

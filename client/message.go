@@ -31,6 +31,7 @@ type Message struct {
 	BinaryBody  []byte `json:"body_base64,omitempty"`
 	ContentType string `json:"content_type,omitempty"`
 	ReplyTo     string `json:"reply_to,omitempty"` // the ID of an earlier message
+	Thread      string `json:"thread,omitempty"`   // up to 512 bytes that group messages, such as a post's URI
 	// IdempotencyKey makes a send repeatable: the same key and content yield the same message.
 	IdempotencyKey string `json:"idempotency_key,omitempty"`
 	// AutoRetry makes the relay go on trying for up to 7 days after a failed event at the deadline.
@@ -45,9 +46,9 @@ func (m *Message) validate() error {
 	switch size := len(m.Body) + len(m.BinaryBody); {
 	case size > MaxBodySize:
 		return &Error{Code: CodeTooLarge, Status: http.StatusRequestEntityTooLarge, Message: fmt.Sprintf("body has %d bytes, the limit is %d", size, MaxBodySize)}
-	case len(m.To)+len(m.ToID)+len(m.ContentType)+len(m.ReplyTo)+len(m.IdempotencyKey) > maxFieldsSize:
-		return &Error{Code: CodeInvalid, Status: http.StatusBadRequest, Message: "to, to_id, content_type, reply_to or idempotency_key is too long"}
-	case !utf8.ValidString(m.Body) || !utf8.ValidString(m.To) || !utf8.ValidString(m.ContentType) || !utf8.ValidString(m.IdempotencyKey):
+	case len(m.To)+len(m.ToID)+len(m.ContentType)+len(m.ReplyTo)+len(m.Thread)+len(m.IdempotencyKey) > maxFieldsSize:
+		return &Error{Code: CodeInvalid, Status: http.StatusBadRequest, Message: "to, to_id, content_type, reply_to, thread or idempotency_key is too long"}
+	case !utf8.ValidString(m.Body) || !utf8.ValidString(m.To) || !utf8.ValidString(m.ContentType) || !utf8.ValidString(m.Thread) || !utf8.ValidString(m.IdempotencyKey):
 		return &Error{Code: CodeInvalid, Status: http.StatusBadRequest, Message: "a text field is not valid UTF-8; send such a body as binary"}
 	}
 	return nil

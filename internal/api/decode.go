@@ -156,7 +156,7 @@ func decodeSubmission(text []byte, request any, decoded *client.Message, submiss
 // convertMessage requires that decoded.Body was absentBody before decoding.
 func convertMessage(decoded *client.Message, submission *message.Submission) error {
 	*submission = message.Submission{To: decoded.To, IdempotencyKey: decoded.IdempotencyKey, AutoRetry: decoded.AutoRetry}
-	submission.ContentType = decoded.ContentType
+	submission.ContentType, submission.Thread = decoded.ContentType, decoded.Thread
 	switch {
 	case decoded.To == "" || len(decoded.To) > maxHandleSize:
 		return message.Refuse(message.CodeInvalid, `field "to" must be the recipient's handle`)

@@ -72,6 +72,7 @@ func appendContent(output []byte, content *message.Content) []byte {
 	if !content.ReplyTo.IsZero() {
 		output = appendID(output, `,"reply_to":`, content.ReplyTo)
 	}
+	output = appendOptionalString(output, `,"thread":`, content.Thread)
 	if content.Binary {
 		return append(base64.StdEncoding.AppendEncode(append(output, `,"body_base64":"`...), content.Body), '"')
 	}

@@ -1068,6 +1068,7 @@ components:
         body_base64: {type: string, format: byte, description: "At most 16384 bytes when decoded."}
         content_type: {type: string, description: "At most 128 bytes."}
         reply_to: {type: string, description: "The id of an earlier message."}
+        thread: {type: string, description: "An opaque string of at most 512 bytes, such as a post's URI, which is passed to the recipients."}
         idempotency_key: {type: string, description: "At most 128 bytes."}
         auto_retry: {type: boolean, description: "After a failed event at the deadline, the relay goes on trying for up to 7 days."}
         accept_by: {type: string, format: date-time, description: "A time on the relay's clock. If the relay reads the request later, it answers 410 send_expired, also for a repeated idempotency key."}
@@ -1107,6 +1108,7 @@ components:
         body_base64: {type: string, format: byte}
         content_type: {type: string}
         reply_to: {type: string}
+        thread: {type: string}
         idempotency_key: {type: string}
         auto_retry: {type: boolean}
         accept_by: {type: string, format: date-time}
@@ -1140,6 +1142,7 @@ components:
         body_base64: {type: string, format: byte}
         content_type: {type: string}
         reply_to: {type: string}
+        thread: {type: string}
         sent_at: {type: string, format: date-time}
         epoch: {type: integer, format: int64}
         hops: {type: integer, format: int64}

@@ -157,7 +157,7 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 		stored.Type, stored.Reason = record.TypeSettled, record.ReasonNone
 	}
 	page.Events = append(page.Events, message.Event{
-		Cursor: cursor, Type: stored.Type.Name(), ID: stored.ID, Peer: r.getPeerName(stored), PeerID: stored.Peer,
+		Cursor: cursor, Type: stored.Type.Name(), ID: stored.GetMessageID(), Peer: r.getPeerName(stored), PeerID: stored.Peer,
 		Hops: int(stored.Hops), Reason: stored.Reason.String(), Outcome: stored.Outcome.Name(),
 		AutoRetry: stored.Type == record.TypeSent && stored.HasAutoRetry, IsRecovered: stored.Roles&record.RoleLate != 0,
 	})

@@ -15,6 +15,7 @@ const (
 	MaxBodySize           = 16384
 	MaxContentTypeSize    = 128
 	MaxIdempotencyKeySize = 128
+	MaxThreadSize         = 512
 )
 
 // ID is a hash of a message's sender, recipient, idempotency key and content.
@@ -37,6 +38,9 @@ type Content struct {
 	Binary      bool // the sender used body_base64; otherwise Body is valid UTF-8
 	ContentType string
 	ReplyTo     ID
+	Thread      string
+	// Recipients is empty unless the sender gave a list. The relay sets it, from Submission.Addressees.
+	Recipients RecipientList
 }
 
 // Submission asks a relay to send a message.

@@ -10,8 +10,14 @@ import (
 const (
 	contentBinary = 1 << iota
 	contentHasReplyTo
-	contentHasExtensions // none is assigned yet; a recipient stores those that it skips
+	contentHasExtensions // a recipient stores those that it skips
 	contentFlagLimit
+)
+
+// The extension fields of a message's content.
+const (
+	fieldThread     wire.ExtensionKey = 2
+	fieldRecipients wire.ExtensionKey = 3 // required: without it, a recipient would take the message for a private one
 )
 
 // maxContentExtensionsSize is the size limit of a message's extension fields, in bytes.
@@ -23,15 +29,25 @@ func AppendContent(buffer []byte, content *message.Content) []byte {
 	if content.Binary {
 		flags |= contentBinary
 	}
+	var extensions wire.Extensions
+	if content.Thread != "" {
+		extensions, flags = extensions.Add(fieldThread, []byte(content.Thread)), flags|contentHasExtensions
+	}
+	if len(content.Recipients) > 0 {
+		extensions, flags = extensions.Add(fieldRecipients, content.Recipients), flags|contentHasExtensions
+	}
 	if content.ReplyTo.IsZero() {
 		buffer = append(buffer, flags)
 	} else {
 		buffer = append(append(buffer, flags|contentHasReplyTo), content.ReplyTo[:]...)
 	}
+	if len(extensions) > 0 {
+		buffer = wire.AppendBytes(buffer, extensions)
+	}
 	return append(wire.AppendBytes(buffer, content.ContentType), content.Body...)
 }
 
-// DecodeContent decodes the output of AppendContent and checks its sizes. Body aliases encoded.
+// DecodeContent decodes the output of AppendContent and checks its sizes. Body and Recipients alias encoded.
 func DecodeContent(encoded []byte) (message.Content, error) {
 	reader := wire.NewReader(encoded)
 	content, _ := readContent(&reader)
@@ -45,7 +61,9 @@ func readContent(reader *wire.Reader) (content message.Content, extensions wire.
 		reader.Fill(content.ReplyTo[:])
 	}
 	if flags&contentHasExtensions != 0 {
-		extensions = reader.Extensions()
+		if extensions = reader.Extensions(); !readContentExtensions(extensions, &content) {
+			reader.Fail()
+		}
 	}
 	content.ContentType = string(reader.Bytes())
 	content.Body = reader.Rest()
@@ -56,7 +74,19 @@ func readContent(reader *wire.Reader) (content message.Content, extensions wire.
 	return content, extensions
 }
 
+func readContentExtensions(extensions wire.Extensions, content *message.Content) (isValid bool) {
+	for key, value := range extensions.All() {
+		switch key {
+		case fieldThread:
+			content.Thread = string(value)
+		case fieldRecipients:
+			content.Recipients = value
+		}
+	}
+	return len(content.Thread) <= message.MaxThreadSize && (content.Recipients == nil || content.Recipients.IsValid())
+}
+
 // IsValidText reports whether the text fields of content are valid UTF-8.
 func IsValidText(content *message.Content) bool {
-	return utf8.ValidString(content.ContentType) && (content.Binary || utf8.Valid(content.Body))
+	return utf8.ValidString(content.ContentType) && utf8.ValidString(content.Thread) && (content.Binary || utf8.Valid(content.Body))
 }

@@ -90,8 +90,9 @@ func (m *Message) read(reader *wire.Reader, kind Kind, epochNumber uint64) {
 
 	contentReader := wire.NewReader(m.Content)
 	content, contentExtensions := readContent(&contentReader)
-	m.IsUnsupported = !extensions.IsSupported() || !contentExtensions.IsSupported()
-	if m.decodeExtensions(extensions) != nil || contentReader.Err() != nil || !IsValidText(&content) || !m.isOrdered() {
+	m.IsUnsupported = !extensions.IsSupported() || !contentExtensions.IsSupported(fieldRecipients)
+	if m.decodeExtensions(extensions) != nil || contentReader.Err() != nil || !IsValidText(&content) || !m.isOrdered() ||
+		m.FanOut.CountRecipients() != max(1, content.Recipients.Len()) {
 		reader.Fail()
 	}
 }

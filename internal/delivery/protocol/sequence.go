@@ -120,7 +120,7 @@ func NewKeyTag(key identity.PublicKey) KeyTag {
 
 // Descriptor is what a recipient needs to decide whether it has seen a message.
 type Descriptor struct {
-	ID       message.ID
+	ID       message.ID // of the delivery; clients see GetMessageID
 	Sequence Sequence
 	// Origin and SavedAt belong to the earliest send of ID that may have arrived. Origin differs
 	// from Sequence only when a client retries a message whose outcome is unknown.
@@ -135,7 +135,18 @@ type Descriptor struct {
 	HasAutoRetry bool
 	// MayRepeatLostSend says that ID may also have arrived by a send of which the sender has no record.
 	MayRepeatLostSend bool
+	FanOut            FanOut
 }
+
+// The flags in the last byte of an encoded Descriptor. A FanOut follows that byte.
+const (
+	descriptorHasAutoRetry = 1 << iota
+	descriptorHasFanOut
+	descriptorFlagLimit
+)
+
+// GetMessageID returns the ID that clients know, which is the same for all recipients.
+func (d *Descriptor) GetMessageID() message.ID { return d.FanOut.ConvertID(d.ID) }
 
 // flagMayRepeatLostSend is the bit above Descriptor.RecipientKey in the encoding.
 const flagMayRepeatLostSend = 1 << 63
@@ -150,20 +161,33 @@ func (d *Descriptor) Append(buffer []byte) []byte {
 	if d.MayRepeatLostSend {
 		packed |= flagMayRepeatLostSend
 	}
-	return wire.AppendBool(binary.AppendUvarint(buffer, packed), d.HasAutoRetry)
+	var flags byte
+	if d.HasAutoRetry {
+		flags |= descriptorHasAutoRetry
+	}
+	if buffer = binary.AppendUvarint(buffer, packed); d.FanOut.IsShared() {
+		return append(buffer, flags|descriptorHasFanOut, d.FanOut.Index, d.FanOut.LastIndex)
+	}
+	return append(buffer, flags)
 }
 
 // Read decodes a Descriptor into d.
 func (d *Descriptor) Read(reader *wire.Reader) {
 	d.ReadVersion1(reader)
-	packed := reader.Uvarint()
-	d.Lineage, d.RecipientKey, d.HasAutoRetry = identity.Lineage(packed), KeyTag(packed&^flagMayRepeatLostSend>>32), reader.Bool()
-	d.MayRepeatLostSend = packed&flagMayRepeatLostSend != 0
+	packed, flags := reader.Uvarint(), reader.Uint8()
+	d.Lineage, d.RecipientKey = identity.Lineage(packed), KeyTag(packed&^flagMayRepeatLostSend>>32)
+	d.HasAutoRetry, d.MayRepeatLostSend = flags&descriptorHasAutoRetry != 0, packed&flagMayRepeatLostSend != 0
+	if flags&descriptorHasFanOut != 0 {
+		d.FanOut = FanOut{Index: reader.Uint8(), LastIndex: reader.Uint8()}
+	}
+	if flags >= descriptorFlagLimit || d.FanOut.Index > d.FanOut.LastIndex {
+		reader.Fail()
+	}
 }
 
 // ReadVersion1 decodes the Descriptor of a log record of version 1, which ends after SavedAt.
 func (d *Descriptor) ReadVersion1(reader *wire.Reader) {
 	reader.Fill(d.ID[:])
 	d.Sequence, d.Origin, d.SavedAt = ReadSequence(reader), ReadSequence(reader), ReadTimestamp(reader)
-	d.Lineage, d.RecipientKey, d.HasAutoRetry, d.MayRepeatLostSend = 0, 0, false, false
+	d.Lineage, d.RecipientKey, d.HasAutoRetry, d.MayRepeatLostSend, d.FanOut = 0, 0, false, false, FanOut{}
 }

@@ -163,8 +163,10 @@ func (s *submitter) validateSubmission(sender *core.Account, request *message.Su
 	case len(request.ContentType) > message.MaxContentTypeSize || len(request.IdempotencyKey) > message.MaxIdempotencyKeySize:
 		return 0, message.Refuse(message.CodeInvalid, "content_type is limited to %d bytes and idempotency_key to %d",
 			message.MaxContentTypeSize, message.MaxIdempotencyKeySize)
+	case len(request.Thread) > message.MaxThreadSize:
+		return 0, message.Refuse(message.CodeInvalid, "thread has %d bytes, the limit is %d", len(request.Thread), message.MaxThreadSize)
 	case !protocol.IsValidText(&request.Content):
-		return 0, message.Refuse(message.CodeInvalid, "body or content_type is not valid UTF-8")
+		return 0, message.Refuse(message.CodeInvalid, "body, content_type or thread is not valid UTF-8")
 	case s.Epochs.Active == nil:
 		return 0, core.ErrNoEpoch
 	}
