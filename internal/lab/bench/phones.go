@@ -14,6 +14,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/lab/history"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/parallel"
 )
 
 // PhoneOptions selects the client model in which each hosted account has a WebSocket of its own.
@@ -50,6 +51,9 @@ type phone struct {
 	rows []history.Number
 }
 
+// maxConcurrentConnects limits the phones of one relay that connect at the start. Each waits for a round trip to the relay's replica.
+const maxConcurrentConnects = 256
+
 // startPhones returns once each phone of the relay has tried to connect.
 func startPhones(ctx context.Context, relay *relayClient) map[workload.Account]*phone {
 	r, phones := relay.run, make(map[workload.Account]*phone, len(relay.accounts))
@@ -57,10 +61,13 @@ func startPhones(ctx context.Context, relay *relayClient) map[workload.Account]*
 		p := &phone{relay: relay, account: account, wake: make(chan struct{}, 1)}
 		r.record(func(recorder *history.Recorder, _ time.Duration) { p.cursor = recorder.GetCursor(account) })
 		phones[account] = p
+	}
+	parallel.ForEachChunk(maxConcurrentConnects, len(relay.accounts), 1, func(_, index, _ int) {
+		p := phones[relay.accounts[index]]
 		socket := p.connect(ctx)
 		r.workers.Go(func() { p.run(ctx, socket) })
-		startLaggingDevice(ctx, relay, account)
-	}
+		startLaggingDevice(ctx, relay, p.account)
+	})
 	return phones
 }
 
