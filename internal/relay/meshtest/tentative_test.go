@@ -18,8 +18,8 @@ func startDistantPair(mesh *relaytest.Mesh) (sender, recipient *relaytest.Accoun
 	for _, relay := range relays {
 		relay.SetRoundTrip(distantRoundTrip)
 	}
-	sender = users[1]
-	recipient = users[mesh.FindNonReplica(sender.Home).Index]
+	first, second := mesh.FindIndependentPair()
+	sender, recipient = users[first.Index], users[second.Index]
 	sender.Home.Restart() // it forgets the shorter round trips
 	recipient.Home.Restart()
 	sender.Deliver(recipient, "probe")

@@ -78,6 +78,20 @@ func (m *Mesh) FindNonReplica(home *Relay) *Relay {
 	return candidates[0]
 }
 
+// FindIndependentPair returns two running relays, other than the bootstrap relay, of which neither is a replica of the other.
+// If both lose their disks, each log loses only one copy.
+func (m *Mesh) FindIndependentPair() (first, second *Relay) {
+	for _, first := range m.ListRunningRelays(m.Relays[0]) {
+		for _, second := range m.ListRunningRelays(append(first.ListReplicas(), first, m.Relays[0])...) {
+			if !slices.Contains(second.ListReplicas(), first) {
+				return first, second
+			}
+		}
+	}
+	Failf("of any two running relays one is a replica of the other, expected a larger mesh")
+	return nil, nil
+}
+
 // Partition blocks all traffic between the relays of side and all others, until Heal. Clients still reach every relay.
 func (m *Mesh) Partition(side ...*Relay) {
 	for _, inside := range side {
