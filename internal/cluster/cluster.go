@@ -16,6 +16,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 )
 
@@ -35,6 +36,7 @@ type Cluster struct {
 	Processes []*Process // by ascending index, one for each machine; a shard has only its own
 
 	options    Options
+	seed       identity.Seed // of the publisher, and of the groups' secrets; set only by create
 	descriptor *Descriptor
 	lock       io.Closer
 	ports      PortReservation
@@ -127,7 +129,7 @@ func (c *Cluster) Start(processes []*Process) error {
 	current := Descriptor{Version: descriptorVersion}
 	for _, process := range c.Processes {
 		if count := len(current.Relays); count == 0 || current.Relays[count-1].Index != process.Index {
-			current.Relays = append(current.Relays, Relay{Index: process.Index, Accounts: process.Accounts})
+			current.Relays = append(current.Relays, Relay{Index: process.Index, Accounts: process.Accounts, RemoteURLs: process.RemoteURLs})
 		}
 		relay := &current.Relays[len(current.Relays)-1]
 		process.mutex.Lock()

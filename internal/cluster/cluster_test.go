@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -69,6 +70,37 @@ func TestShardsDeriveOneNetwork(t *testing.T) {
 	}
 }
 
+func TestShardsOfABlockAgreeOnAGroup(t *testing.T) {
+	hosts := []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}
+	var groups []*Process
+	var singleIndexes []int
+	for index := range hosts {
+		created, err := createDemo(t, Options{
+			Directory: t.TempDir(), Shard: workload.Shard{Index: index, Count: 3, Width: 3}, GroupCount: 2,
+			Hosts: hosts, BasePort: 9000, Bootstrap: []string{"127.0.0.1:9000"},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		groups = append(groups, created.Processes[1])
+		for _, single := range created.Processes[2:] {
+			singleIndexes = append(singleIndexes, single.Index)
+		}
+	}
+	if expected := []int{3, 4, 2, 5}; !slices.Equal(singleIndexes, expected) {
+		t.Errorf("the single relays are %v, expected %v", singleIndexes, expected)
+	}
+	for index, machine := range groups {
+		next := groups[(index+1)%len(groups)]
+		if machine.Name != []string{"c", "a", "b"}[index] || !strings.Contains(machine.APIURL, hosts[index]) || !slices.Contains(machine.RemoteURLs, next.APIURL) {
+			t.Errorf("shard %d has machine %s at %s beside %v, and the next shard has %s", index, machine.Name, machine.APIURL, machine.RemoteURLs, next.APIURL)
+		}
+		if machine.AdminToken != next.AdminToken || !maps.Equal(machine.Accounts, next.Accounts) {
+			t.Errorf("shard %d and the next have different tokens", index)
+		}
+	}
+}
+
 func TestNewRefusesBadInputAndKeepsFiles(t *testing.T) {
 	foreign, busy, stopped := t.TempDir(), t.TempDir(), t.TempDir()
 	_ = os.WriteFile(filepath.Join(foreign, dataDirectory), []byte("not the launcher's"), 0o600)
@@ -83,6 +115,7 @@ func TestNewRefusesBadInputAndKeepsFiles(t *testing.T) {
 		"unknown field":              {Directory: stopped, Limits: []string{"overlay.follow_entry=1"}},
 		"a port from 1 to 65535":     {Directory: stopped, BasePort: 65530},
 		"needs --base-port":          {Directory: stopped, Shard: workload.Shard{Count: 2}},
+		"--host lists 2 machines":    {Directory: stopped, Hosts: []string{"a", "b"}},
 	} {
 		if _, err := createDemo(t, options); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected %q", err, expected)

@@ -1,16 +1,18 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 
+	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/accountstore"
+	"mosaiccommons.example/hypermesh/internal/bearer"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -28,6 +30,7 @@ const (
 type relayPlan struct {
 	settings []config.Settings // by machine
 	accounts []accountstore.Record
+	group    *relay.TestGroup // nil for a single relay
 }
 
 // create replaces any earlier cluster in the directory. It removes nothing until the plan is valid.
@@ -36,6 +39,7 @@ func (c *Cluster) create(ctx context.Context, snapshot *graph.Snapshot, placemen
 		c.options.ReportProgress("using %d relays instead of %d, because a relay needs a peer for its replica", minRelayCount, placement.RelayCount)
 		placement.RelayCount = minRelayCount
 	}
+	c.seed = c.chooseSeed(snapshot)
 	plans, err := c.planRelays(snapshot, placement)
 	if err != nil {
 		return err
@@ -80,19 +84,29 @@ func (c *Cluster) installCommands() error {
 func (c *Cluster) planRelays(snapshot *graph.Snapshot, placement *workload.Placement) ([]relayPlan, error) {
 	c.descriptor = &Descriptor{Version: descriptorVersion}
 	var plans []relayPlan
-	groups := c.options.SelectGroups(placement)
+	shard, groups := c.options.GetShard(), c.options.SelectGroups(placement)
+	ports, err := c.planPorts(placement.RelayCount, groups)
+	if err != nil {
+		return nil, err
+	}
 	for index, hosted := range placement.GroupByRelay() {
-		if !c.options.Shard.Contains(index) {
+		if !shard.Contains(index) {
 			continue
 		}
-		relay := Relay{Index: index, Machine: c.planMachine(strconv.Itoa(index)), Accounts: make(map[string]string, len(hosted))}
-		if groups[index] {
-			relay.Machines = c.planGroup(index)
-		}
+		host, own := c.options.getHost(shard.Index), ports.getRelayPorts(index)
+		relay := Relay{Index: index, Accounts: make(map[string]string, len(hosted))}
 		plan := relayPlan{accounts: make([]accountstore.Record, len(hosted))}
 		for offset, account := range hosted {
 			handle, token := placement.Handles[account], message.GenerateAccountToken(true)
+			if groups[index] {
+				token = c.deriveToken(bearer.UnrestrictedPrefix, "account token", handle)
+			}
 			relay.Accounts[handle], plan.accounts[offset] = token, planAccount(snapshot, handle, token)
+		}
+		if groups[index] {
+			c.planGroup(&relay, &plan, ports)
+		} else {
+			relay.Machine = c.planMachine(strconv.Itoa(index), joinHostPort(host, own[0]), joinHostPort(loopbackHost, own[1]))
 		}
 		c.descriptor.Relays, plans = append(c.descriptor.Relays, relay), append(plans, plan)
 	}
@@ -105,10 +119,10 @@ func (c *Cluster) planRelays(snapshot *graph.Snapshot, placement *workload.Place
 	return plans, c.planSettings(plans, placement)
 }
 
-func (c *Cluster) planMachine(directoryName string) Machine {
+func (c *Cluster) planMachine(directoryName, endpoint, apiAddress string) Machine {
 	return Machine{
 		KeysDirectory: config.Directory(c.getPath(keysDirectory, directoryName)), DataDirectory: c.getPath(dataDirectory, directoryName),
-		LogFile: c.getPath(logsDirectory, directoryName+".log"),
+		LogFile: c.getPath(logsDirectory, directoryName+".log"), Endpoint: endpoint, APIURL: "http://" + apiAddress,
 	}
 }
 
@@ -156,31 +170,14 @@ func (c *Cluster) planSettings(plans []relayPlan, placement *workload.Placement)
 	if err != nil {
 		return err
 	}
-	ports, err := c.choosePorts(portsPerRelay*len(plans) + c.descriptor.countGroupPorts())
-	if err != nil {
-		return err
-	}
-	host, listenHost := cmp.Or(c.options.Host, loopbackHost), "0.0.0.0"
-	if address, err := netip.ParseAddr(host); host == "localhost" || (err == nil && (address.IsLoopback() || address.Is6())) {
-		listenHost = host
-	}
 	bootstrap := c.options.Bootstrap
 	for index := 0; len(c.options.Bootstrap) == 0 && index < min(bootstrapCount, len(plans)); index++ {
-		bootstrap = append(bootstrap, joinHostPort(host, ports[portsPerRelay*index]))
+		bootstrap = append(bootstrap, c.descriptor.Relays[index].ListMachines()[0].Endpoint)
 	}
-	groupPorts := ports[portsPerRelay*len(plans):]
 	for index := range plans {
-		for machineIndex, machine := range c.descriptor.Relays[index].ListMachines() {
-			own := ports[portsPerRelay*index:]
-			if machineIndex > 0 {
-				own, groupPorts = groupPorts, groupPorts[portsPerRelay:]
-			}
-			if machine.IsInGroup() {
-				machine.GroupAddress, groupPorts = joinHostPort(loopbackHost, groupPorts[0]), groupPorts[1:]
-			}
-			machine.Endpoint, machine.APIURL = joinHostPort(host, own[0]), "http://"+joinHostPort(loopbackHost, own[1])
+		for _, machine := range c.descriptor.Relays[index].ListMachines() {
 			settings := config.Settings{
-				Listen: joinHostPort(listenHost, own[0]), Advertise: machine.Endpoint, APIListen: joinHostPort(loopbackHost, own[1]),
+				Listen: getListenAddress(machine.Endpoint), Advertise: machine.Endpoint, APIListen: getListenAddress(strings.TrimPrefix(machine.APIURL, "http://")),
 				Bootstrap: bootstrap, DataDirectory: machine.DataDirectory, CacheDirectory: c.getPath(cacheDirectory), Limits: limits,
 			}
 			if c.options.PrivateCache && index == len(plans)-1 {
@@ -195,35 +192,23 @@ func (c *Cluster) planSettings(plans []relayPlan, placement *workload.Placement)
 	return nil
 }
 
-func (c *Cluster) choosePorts(count int) ([]int, error) {
-	if c.options.BasePort == 0 {
-		return c.ports.Reserve(count)
-	}
-	ports := make([]int, count)
-	for index := range ports {
-		ports[index] = c.options.BasePort + index
-	}
-	return ports, nil
-}
-
-func (p *relayPlan) write(written *Relay, network []byte, conditions config.Conditions) (err error) {
-	machines := written.ListMachines()
-	for index, machine := range machines {
-		if err := machine.KeysDirectory.Create(p.settings[index], network); err != nil {
+func (p *relayPlan) write(written *Relay, network []byte, conditions config.Conditions) error {
+	for index, machine := range written.ListMachines() {
+		err := machine.KeysDirectory.Create(p.settings[index], network)
+		if err == nil && p.group == nil {
+			err = relay.InitializeAccounts(machine.KeysDirectory, p.accounts)
+		} else if err == nil {
+			groupIndex := slices.IndexFunc(p.group.Machines, func(other client.GroupMachineSettings) bool { return other.Name == machine.Name })
+			err = p.group.InitializeMachine(machine.KeysDirectory, groupIndex)
+		}
+		if err == nil {
+			machine.AdminToken, err = machine.KeysDirectory.ReadAdminToken()
+		}
+		if err = errors.Join(err, machine.KeysDirectory.WriteConditions(conditions)); err != nil {
 			return err
 		}
 	}
-	if written.Machines == nil {
-		err = relay.InitializeAccounts(written.KeysDirectory, p.accounts)
-	} else {
-		err = initializeGroup(written.Machines, p.accounts)
-	}
-	for _, machine := range machines {
-		var readError error
-		machine.AdminToken, readError = machine.KeysDirectory.ReadAdminToken()
-		err = errors.Join(err, readError, machine.KeysDirectory.WriteConditions(conditions))
-	}
-	return err
+	return nil
 }
 
 func (c *Cluster) getPath(elements ...string) string {

@@ -32,10 +32,11 @@ type Descriptor struct {
 
 // Relay describes one relay of a cluster.
 type Relay struct {
-	Index    int               `json:"index"`
-	Machine                    // of a group, its first
-	Accounts map[string]string `json:"accounts"`           // tokens by handle
-	Machines []Machine         `json:"machines,omitempty"` // only of a group
+	Index      int               `json:"index"`
+	Machine                      // of a group, its first
+	Accounts   map[string]string `json:"accounts"`              // tokens by handle
+	Machines   []Machine         `json:"machines,omitempty"`    // only of a group
+	RemoteURLs []string          `json:"remote_urls,omitempty"` // of a group's machines in other shards
 }
 
 // Machine describes one process of a relay.
@@ -69,7 +70,7 @@ func (r *Relay) ListOtherURLs() (urls []string) {
 	for _, machine := range r.ListMachines()[1:] {
 		urls = append(urls, machine.APIURL)
 	}
-	return urls
+	return append(urls, r.RemoteURLs...)
 }
 
 // Load reads the descriptor of the cluster in directory. If there is none, the error matches

@@ -32,14 +32,21 @@ func (c *Cluster) getManifestPath(number uint64) string {
 	return c.GetScratchPath(fmt.Sprintf("epoch-%d.manifest", number))
 }
 
-// createNetwork signs epoch 1, computes its addresses into the shared cache, and returns the network
-// file. Shards cannot communicate, so each derives the same key and manifest from what all are given.
-func (c *Cluster) createNetwork(ctx context.Context, snapshot *graph.Snapshot, bootstrap []string) ([]byte, error) {
-	seed, issuedAt := identity.GeneratePrivateKey().Seed(), time.Now()
+// chooseSeed returns the publisher's. Shards cannot communicate, so each derives the same one from what all are given.
+func (c *Cluster) chooseSeed(snapshot *graph.Snapshot) identity.Seed {
 	if c.options.Shard.Count > 1 {
-		seed, issuedAt = sha256.Sum256(fmt.Append(nil, "hypermesh test publisher", snapshot.Hash(), bootstrap)), shardedIssueTime
+		return sha256.Sum256(fmt.Append(nil, "hypermesh test publisher", snapshot.Hash(), c.options.Bootstrap))
 	}
-	signer := publisher.NewTestPublisher(seed, bootstrap)
+	return identity.GeneratePrivateKey().Seed()
+}
+
+// createNetwork signs epoch 1, computes its addresses into the shared cache, and returns the network file.
+func (c *Cluster) createNetwork(ctx context.Context, snapshot *graph.Snapshot, bootstrap []string) ([]byte, error) {
+	issuedAt := time.Now()
+	if c.options.Shard.Count > 1 {
+		issuedAt = shardedIssueTime
+	}
+	signer := publisher.NewTestPublisher(c.seed, bootstrap)
 	manifest, err := signer.SignNext(snapshot, issuedAt, 0)
 	if err != nil {
 		return nil, err
@@ -51,7 +58,7 @@ func (c *Cluster) createNetwork(ctx context.Context, snapshot *graph.Snapshot, b
 		}
 	}
 	return signer.Network.EncodeFile(), errors.Join(
-		atomicfile.WriteBytes(c.GetScratchPath(publisherSeedFile), seed[:], 0o600),
+		atomicfile.WriteBytes(c.GetScratchPath(publisherSeedFile), c.seed[:], 0o600),
 		atomicfile.WriteBytes(c.getManifestPath(1), manifest.EncodeFile(), 0o600),
 		cache.Cache{Directory: c.getPath(cacheDirectory)}.Install(ctx, signer.Network, manifest, snapshot),
 	)

@@ -3,13 +3,16 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
-	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/relay"
 )
@@ -35,12 +38,15 @@ func (o *Options) getConditions() config.Conditions {
 }
 
 // SelectGroups returns the indexes of the relays that are groups. Of two with as many accounts, the lower index goes first.
+// A shard does not know the sizes of all relays, and takes them to be in descending order.
 func (o *Options) SelectGroups(placement *workload.Placement) map[int]bool {
 	hosted, indexes := placement.GroupByRelay(), make([]int, placement.RelayCount)
 	for index := range indexes {
 		indexes[index] = index
 	}
-	slices.SortStableFunc(indexes, func(a, b int) int { return len(hosted[b]) - len(hosted[a]) })
+	if o.Shard.Count <= 1 {
+		slices.SortStableFunc(indexes, func(a, b int) int { return len(hosted[b]) - len(hosted[a]) })
+	}
 	groups := map[int]bool{}
 	for _, index := range indexes[:min(o.GroupCount, len(indexes))] {
 		groups[index] = true
@@ -48,37 +54,46 @@ func (o *Options) SelectGroups(placement *workload.Placement) map[int]bool {
 	return groups
 }
 
-// planGroup returns the machines of a relay, whose names are letters.
-func (c *Cluster) planGroup(relayIndex int) []Machine {
-	machines := make([]Machine, c.options.getGroupSize())
-	for index := range machines {
-		name := string(rune('a' + index))
-		machines[index] = c.planMachine(strconv.Itoa(relayIndex) + name)
-		machines[index].Name = name
-	}
-	return machines
+// deriveSecret returns the same value in every shard, because the machines of a group share its key and tokens.
+func (c *Cluster) deriveSecret(labels ...any) identity.Seed {
+	return sha256.Sum256(fmt.Appendln(c.seed[:len(c.seed):len(c.seed)], labels...))
 }
 
-// countGroupPorts returns how many ports the groups need beyond those of a single relay.
-func (d *Descriptor) countGroupPorts() (portCount int) {
-	for index := range d.Relays {
-		if machineCount := len(d.Relays[index].Machines); machineCount > 0 {
-			portCount += (portsPerRelay+1)*machineCount - portsPerRelay
+func (c *Cluster) deriveToken(prefix string, labels ...any) string {
+	secret := c.deriveSecret(labels...)
+	return prefix + hex.EncodeToString(secret[:16])
+}
+
+// planGroup adds a group's machines to plan, and those of this shard also to planned. Their names are letters.
+func (c *Cluster) planGroup(planned *Relay, plan *relayPlan, ports *portPlan) {
+	plan.group = &relay.TestGroup{
+		Seed: c.deriveSecret("group key", planned.Index), AdminToken: c.deriveToken("hm_", "admin token", planned.Index), Accounts: plan.accounts,
+	}
+	shard, own := c.options.GetShard(), ports.getRelayPorts(planned.Index)
+	for index := range c.options.getGroupSize() {
+		name, shardIndex := string(rune('a'+index)), shard.LocateMachine(planned.Index, index)
+		if index > 0 {
+			own = ports.takeFurther(portsPerRelay)
+		}
+		host, localHost := c.options.getHost(shardIndex), loopbackHost
+		if shard.GetWidth() > 1 {
+			localHost = host
+		}
+		machine := c.planMachine(strconv.Itoa(planned.Index)+name, joinHostPort(host, own[0]), joinHostPort(localHost, own[1]))
+		machine.Name, machine.GroupAddress = name, joinHostPort(localHost, ports.takeFurther(1)[0])
+		plan.group.Machines = append(plan.group.Machines, client.GroupMachineSettings{
+			Name: name, Address: machine.GroupAddress, Listen: getListenAddress(machine.GroupAddress), URL: machine.APIURL,
+		})
+		if shardIndex == shard.Index {
+			planned.Machines = append(planned.Machines, machine)
+		} else {
+			planned.RemoteURLs = append(planned.RemoteURLs, machine.APIURL)
 		}
 	}
-	return portCount
 }
 
-func initializeGroup(machines []Machine, accounts []accountstore.Record) error {
-	directories, settings := make([]config.Directory, len(machines)), make([]client.GroupMachineSettings, len(machines))
-	for index, machine := range machines {
-		directories[index] = machine.KeysDirectory
-		settings[index] = client.GroupMachineSettings{Name: machine.Name, Address: machine.GroupAddress, Listen: machine.GroupAddress, URL: machine.APIURL}
-	}
-	return relay.InitializeGroup(directories, settings, accounts)
-}
-
-// FindLeader returns the process that leads a group, as the first of machines that knows a leader says, or nil.
+// FindLeader returns the process that leads a group, as the first of machines that knows a leader says.
+// It returns nil if none does, or if the leader is not among machines.
 func FindLeader(ctx context.Context, machines []*Process) *Process {
 	for _, asked := range machines {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)

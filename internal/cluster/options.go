@@ -28,12 +28,12 @@ type Options struct {
 	// The GroupCount relays with the most accounts are groups of GroupSize machines.
 	GroupCount, GroupSize int
 
-	// A shard is one machine's part of a larger cluster. Its relay number n, counted from 0, uses the
+	// A shard is one machine's part of a larger cluster. Relay number n of its block, counted from 0, uses the
 	// peer port BasePort+2n and the API port after it. The further ports of groups follow those of all relays.
-	Shard     workload.Shard
-	Host      string   // at which other machines reach this one; the default is loopback
-	BasePort  int      // if 0, free ports are chosen
-	Bootstrap []string // the default is the first relays of this machine
+	Shard     workload.Shard // see GetShard
+	Hosts     []string       // at which others reach each machine of the shard's block; the default is loopback
+	BasePort  int            // if 0, free ports are chosen
+	Bootstrap []string       // the default is the first relays of this machine
 
 	Progress    io.Writer                        // receives a line for each slow step; may be nil
 	HandleCrash func(relay *Process, exit error) // called when a relay exits by itself; may be nil
@@ -50,7 +50,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	o.AddExecutableFlag(flags)
 	flags.BoolVar(&o.Resume, "resume", false, "start again from the keys and data in --dir")
 	flags.Var(&o.Shard, "shard", "run only this machine's part: the relays whose index is INDEX modulo COUNT")
-	flags.StringVar(&o.Host, "host", "", "name or address at which other machines reach this one (default: loopback only)")
+	flags.StringSliceVar(&o.Hosts, "host", nil, "name or address at which other machines reach this one, or each of its block (default: loopback only)")
 	flags.IntVar(&o.BasePort, "base-port", 0, "first port; each relay takes a peer port and then an API port (default: free ports)")
 	flags.StringSliceVar(&o.Bootstrap, "bootstrap", nil, "`HOST:PORT` list, the same on every machine (default: the first three relays)")
 }
@@ -81,9 +81,30 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("loss %v is not a fraction from 0 to 1", o.Conditions.Loss)
 	case o.Shard.Count > 1 && (o.BasePort == 0 || len(o.Bootstrap) == 0):
 		return errors.New("a shard needs --base-port and --bootstrap, so that the machines can find each other")
+	case max(len(o.Hosts), 1) != o.Shard.GetWidth():
+		return fmt.Errorf("--host lists %d machines, expected the %d of the block of shard %s", len(o.Hosts), o.Shard.GetWidth(), &o.Shard)
+	case o.GetShard().GroupCount > 0 && o.getGroupSize() != o.Shard.Width:
+		return fmt.Errorf("group size is %d, expected the %d machines of the block of shard %s", o.getGroupSize(), o.Shard.Width, &o.Shard)
 	}
 	_, err := o.BuildLimits(&workload.Placement{})
 	return err
+}
+
+// GetShard returns Shard with the groups that span its blocks.
+func (o *Options) GetShard() workload.Shard {
+	shard := o.Shard
+	if shard.GetWidth() > 1 {
+		shard.GroupCount = o.GroupCount
+	}
+	return shard
+}
+
+// getHost returns the name of the machine of the shard with that index, which is in this shard's block.
+func (o *Options) getHost(shardIndex int) string {
+	if len(o.Hosts) == 0 {
+		return loopbackHost
+	}
+	return o.Hosts[shardIndex%len(o.Hosts)]
 }
 
 // ReportProgress writes a line to Progress.

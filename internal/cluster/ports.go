@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"strconv"
 )
 
@@ -22,6 +23,53 @@ const (
 )
 
 func joinHostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+
+// getListenAddress returns where a relay listens in order to be reached at address.
+func getListenAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address) // joinHostPort made it
+	if parsed, err := netip.ParseAddr(host); host == "localhost" || err == nil && (parsed.IsLoopback() || parsed.Is6()) {
+		return address
+	}
+	return net.JoinHostPort("0.0.0.0", port)
+}
+
+// portPlan assigns ports to the relays of a block. With a base port, it does so alike in each of the block's shards.
+type portPlan struct {
+	ranks   map[int]int // by relay index
+	ports   []int       // portsPerRelay for each relay, by rank
+	further []int       // for the groups, which take them in the order of their indexes
+}
+
+func (c *Cluster) planPorts(relayCount int, groups map[int]bool) (_ *portPlan, err error) {
+	plan, furtherCount := &portPlan{ranks: map[int]int{}}, 0
+	for index := range relayCount {
+		if c.options.Shard.IsInBlock(index) {
+			if plan.ranks[index] = len(plan.ranks); groups[index] {
+				furtherCount += (portsPerRelay+1)*c.options.getGroupSize() - portsPerRelay
+			}
+		}
+	}
+	ports := make([]int, portsPerRelay*len(plan.ranks)+furtherCount)
+	for offset := range ports {
+		ports[offset] = c.options.BasePort + offset
+	}
+	if c.options.BasePort == 0 {
+		if ports, err = c.ports.Reserve(len(ports)); err != nil {
+			return nil, err
+		}
+	}
+	plan.ports, plan.further = ports[:len(ports)-furtherCount], ports[len(ports)-furtherCount:]
+	return plan, nil
+}
+
+func (p *portPlan) getRelayPorts(relayIndex int) []int {
+	return p.ports[portsPerRelay*p.ranks[relayIndex]:]
+}
+
+func (p *portPlan) takeFurther(count int) (ports []int) {
+	ports, p.further = p.further[:count], p.further[count:]
+	return ports
+}
 
 // PortReservation keeps other launchers away from blocks of ports. A launcher takes a block only if
 // every port in it is free, and listens on the block's first port for as long as it runs. After a

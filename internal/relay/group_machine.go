@@ -44,7 +44,7 @@ type groupMachine struct {
 	shardIDs  []identity.RelayID
 	members   runner.Set
 	links     *grouplink.Network
-	// initialAccounts are those of InitializeGroup. A log adds them as it adds those of a keys directory.
+	// initialAccounts are those of a TestGroup. A log adds them as it adds those of a keys directory.
 	initialAccounts []accountstore.Record
 	syncs           []counter.Counter // each is guarded by the mutex of its member
 

@@ -15,7 +15,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/group"
-	"mosaiccommons.example/hypermesh/internal/group/grouplink"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
@@ -23,43 +22,48 @@ import (
 // Elsewhere only a command may create a group, because an image of a disk with this file would create a second one.
 const pendingGroupFile = "group.pending"
 
-// InitializeGroup makes relays of a test network that have never run the machines of one group, which hosts records.
-// They get the admin token of the first, and the shards that its limits give a relay. It sets the Shard of each record.
-// The caller has exclusive access to the directories.
-func InitializeGroup(directories []config.Directory, settings []client.GroupMachineSettings, records []accountstore.Record) error {
-	if len(directories) < minServingVoters || len(directories) > group.MaxVoters || len(settings) != len(directories) {
-		return fmt.Errorf("the group has %d directories and %d settings, expected %d to %d of both", len(directories), len(settings), minServingVoters, group.MaxVoters)
+// TestGroup is what every machine of a test network's group is given in advance.
+type TestGroup struct {
+	Seed       identity.Seed
+	AdminToken string
+	Machines   []client.GroupMachineSettings
+	Accounts   []accountstore.Record
+}
+
+// InitializeMachine makes a relay of a test network that has never run the group's machine with that index. The group has
+// the shards that the relay's limits give it. It sets the Shard of each account. The caller has exclusive access to directory.
+func (g *TestGroup) InitializeMachine(directory config.Directory, index int) error {
+	loaded, err := loadConfiguration(directory)
+	if err != nil {
+		return err
+	} else if !loaded.network.Test {
+		return fmt.Errorf("%s belongs to no test network", directory)
+	} else if len(g.Machines) < minServingVoters || len(g.Machines) > group.MaxVoters {
+		return fmt.Errorf("the group has %d machines, expected %d to %d", len(g.Machines), minServingVoters, group.MaxVoters)
 	}
-	seed, entries := config.SecretSeed(identity.GeneratePrivateKey().Seed()), make([]config.Group, len(directories))
-	loaded, machines := make([]configuration, len(directories)), make([]grouplink.Machine, len(directories))
-	for index, directory := range directories {
-		var err error
-		if loaded[index], err = loadConfiguration(directory); err == nil && !loaded[index].network.Test {
-			err = fmt.Errorf("%s belongs to no test network", directory)
-		} else if err == nil {
-			entries[index], err = describeMachine(settings[index], loaded[index].settings)
-		}
+	entry := config.Group{Seed: config.SecretSeed(g.Seed), ShardCount: loaded.limits.Process.ChooseShardCount(len(g.Accounts))}
+	for other, settings := range g.Machines {
+		described, err := describeMachine(settings, loaded.settings)
 		if err != nil {
 			return err
 		}
-		self := &entries[index].Self
-		self.ID = group.MemberID(firstMemberID + index)
-		self.Name = cmp.Or(self.Name, formatDefaultName(self.ID))
-		machines[index] = *self
+		machine := described.Self
+		machine.ID = group.MemberID(firstMemberID + other)
+		if machine.Name = cmp.Or(machine.Name, formatDefaultName(machine.ID)); other == index {
+			entry.Self, entry.Listen = machine, described.Listen
+		} else {
+			entry.Others = append(entry.Others, machine)
+		}
 	}
-	var failures []error
-	shardCount := loaded[0].limits.Process.ChooseShardCount(len(records))
-	for index := range records {
-		records[index].Shard = accounts.HashToShard(records[index].ID, shardCount)
+	for offset := range g.Accounts {
+		g.Accounts[offset].Shard = accounts.HashToShard(g.Accounts[offset].ID, entry.ShardCount)
 	}
-	for index, directory := range directories {
-		entries[index].Seed, entries[index].Others = seed, slices.Delete(slices.Clone(machines), index, index+1)
-		entries[index].ShardCount = shardCount
-		failures = append(failures, pregenerateKey(directory), accountstore.Write(directory, records),
-			directory.WriteAdminToken(loaded[0].adminToken), directory.WriteGroup(entries[index]))
+	err = errors.Join(pregenerateKey(directory), accountstore.Write(directory, g.Accounts), directory.WriteAdminToken(g.AdminToken), directory.WriteGroup(entry))
+	if err != nil || index > 0 {
+		return err
 	}
-	first := loaded[0].getDataDirectory()
-	return errors.Join(append(failures, atomicfile.CreateDirectory(first, 0o700), atomicfile.WriteBytes(filepath.Join(first, pendingGroupFile), nil, 0o600))...)
+	data := loaded.getDataDirectory()
+	return errors.Join(atomicfile.CreateDirectory(data, 0o700), atomicfile.WriteBytes(filepath.Join(data, pendingGroupFile), nil, 0o600))
 }
 
 // createGroupIfRequested acts on an operator's command, or once on pendingGroupFile.

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"os"
 	"slices"
@@ -26,7 +25,8 @@ type groupClient struct {
 	senders  []*rowQueue // nil unless the rows go through streams
 
 	// The relay's mutex guards these.
-	killed, paused []*cluster.Process
+	killed, paused []*cluster.Process // of this shard
+	schedule       scheduledState     // of any machine
 
 	failedAt atomic.Pointer[time.Duration] // of the latest fault, until a row that was scheduled after it is saved
 }
@@ -93,11 +93,12 @@ func (g *groupClient) isFailed(machine *cluster.Process) bool {
 func (g *groupClient) applyFault(ctx context.Context, action workload.Action) error {
 	g.relay.mutex.Lock()
 	defer g.relay.mutex.Unlock()
-	if action != workload.Resume && (action != workload.Restart || len(g.killed)+len(g.paused) == 0) {
+	if action != workload.Resume && (action != workload.Restart || g.schedule.isUp()) {
 		if err := g.stopLeader(ctx, action); err != nil {
 			return err
 		}
 	}
+	g.schedule.trackFault(action)
 	if action == workload.Resume || action == workload.Restart {
 		cluster.SignalAll(g.paused, syscall.SIGCONT)
 		g.paused = nil
@@ -110,14 +111,17 @@ func (g *groupClient) applyFault(ctx context.Context, action workload.Action) er
 	return cluster.ForEach(killed, (*cluster.Process).Start)
 }
 
-// stopLeader stops any running machine if none leads.
+// stopLeader stops any running machine if none leads. If the group spans shards, each stops its machine only if that leads.
 func (g *groupClient) stopLeader(ctx context.Context, action workload.Action) error {
 	running := slices.DeleteFunc(slices.Clone(g.machines), g.isFailed)
-	if len(running) == 0 {
+	leader := cluster.FindLeader(ctx, running)
+	if leader == nil && len(running) > 0 && len(g.relay.RemoteURLs) == 0 {
+		leader = running[0]
+	}
+	g.failedAt.CompareAndSwap(nil, new(g.relay.run.getOffset()))
+	if leader == nil {
 		return nil
 	}
-	leader := cmp.Or(cluster.FindLeader(ctx, running), running[0])
-	g.failedAt.CompareAndSwap(nil, new(g.relay.run.getOffset()))
 	if action == workload.Pause {
 		leader.Signal(syscall.SIGSTOP)
 		g.paused = append(g.paused, leader)

@@ -56,8 +56,8 @@ func (r *run) reopenCluster(ctx context.Context) (err error) {
 		return fmt.Errorf("%w (\"meshlab prepare\" writes it)", err)
 	}
 	r.load, r.strangers = part.Workload, part.Strangers
-	if r.load.Shard != r.options.Cluster.Shard {
-		return fmt.Errorf("%s was prepared for shard %s", r.options.Cluster.Directory, &r.load.Shard)
+	if r.load.Shard != r.options.Cluster.GetShard() {
+		return fmt.Errorf("%s was prepared for shard %s, with %d groups that span a block", r.options.Cluster.Directory, &r.load.Shard, r.load.Shard.GroupCount)
 	}
 	return nil
 }
@@ -75,7 +75,7 @@ func (r *run) createCluster(ctx context.Context) error {
 		return r.createScriptedCluster(ctx, r.options.Script)
 	}
 	r.reportProgress("reading %s", r.options.WorkloadDirectory)
-	load, snapshot, err := workload.Open(ctx, r.options.WorkloadDirectory, r.options.Cluster.Shard)
+	load, snapshot, err := workload.Open(ctx, r.options.WorkloadDirectory, r.options.Cluster.GetShard())
 	if err != nil {
 		return err
 	}

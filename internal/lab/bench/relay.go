@@ -45,14 +45,14 @@ type relayClient struct {
 
 func (r *run) createClients() {
 	r.relays, r.tokens = make([]*relayClient, r.load.RelayCount), make([]string, len(r.load.Handles))
-	hosted := r.load.GroupByRelay()
+	hosted, isRemote := r.load.GroupByRelay(), func(account workload.Account) bool { return !r.load.HasClient(account) }
 	for _, process := range r.cluster.Processes {
 		if known := r.relays[process.Index]; known != nil {
 			known.group.machines = append(known.group.machines, process)
 			continue
 		}
 		r.relays[process.Index] = &relayClient{
-			Process: process, run: r, accounts: r.removeReserved(hosted[process.Index]),
+			Process: process, run: r, accounts: r.removeReserved(slices.DeleteFunc(hosted[process.Index], isRemote)),
 			observations: observations{current: history.NewBatch(r.load), spare: history.NewBatch(r.load)},
 		}
 		if process.IsInGroup() {

@@ -48,7 +48,7 @@ func (r *run) dispatchRow(ctx context.Context, number history.Number, now, skipB
 	}
 	send := r.load.Trace[number]
 	switch home := int(r.load.Homes[send.Sender]); {
-	case !r.load.Shard.Contains(home):
+	case !r.load.HasClient(send.Sender):
 	case home == workload.NoRelay:
 		refuse(causeNoRelay)
 	case send.Offset() < skipBefore:

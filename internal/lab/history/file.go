@@ -20,7 +20,7 @@ import (
 // other holds whole records.
 const (
 	fileMagic       = "meshlab history\n"
-	fileVersion     = 2 // adds the dedicated shards at the end of the header
+	fileVersion     = 3 // versions 2 and 3 each add fields at the end of the header
 	blockHeaderSize = 8
 	maxBlockSize    = 1 << 28
 	targetBlockSize = 1 << 18
@@ -61,7 +61,10 @@ func encodePreamble(header *Header) []byte {
 	for _, home := range header.Homes {
 		block = binary.AppendUvarint(block, uint64(home+1))
 	}
-	block = binary.AppendUvarint(block, uint64(header.Shard.DedicatedCount))
+	block = appendUvarints(block, uint64(header.Shard.DedicatedCount), uint64(header.Shard.Width), uint64(header.Shard.GroupCount))
+	for _, shard := range header.ClientShards {
+		block = binary.AppendUvarint(block, uint64(shard))
+	}
 	return slices.Concat([]byte(fileMagic), []byte{fileVersion}, sealBlock(block))
 }
 
@@ -76,6 +79,13 @@ func decodeHeader(payload []byte) (Header, error) {
 	}
 	if reader.Len() > 0 { // version 1 ends here
 		header.Shard.DedicatedCount = int(readBounded(&reader, uint64(max(header.Shard.Count-1, 0))))
+	}
+	if reader.Len() > 0 { // version 2 ends here
+		header.Shard.Width = int(readBounded(&reader, uint64(header.Shard.Count)))
+		header.Shard.GroupCount = int(readBounded(&reader, workload.MaxRelays))
+	}
+	for account := 0; header.Shard.GetWidth() > 1 && account < len(header.Homes); account++ {
+		header.ClientShards = append(header.ClientShards, int32(readBounded(&reader, uint64(header.Shard.Count-1))))
 	}
 	return header, reader.Finish()
 }

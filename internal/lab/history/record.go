@@ -86,10 +86,19 @@ func classifyNotice(event *message.Event) notice {
 type Header struct {
 	RelayCount int
 	Homes      []int32        // by account: the home relay, or workload.NoRelay
-	Shard      workload.Shard // the relays whose clients were observed; the zero value means all
+	Shard      workload.Shard // whose clients were observed; the zero value means all
+	// ClientShards has, by account, the shard that runs its client. It is empty if that follows from Homes.
+	ClientShards []int32
+}
+
+func (h *Header) locateClient(account workload.Account) int {
+	if len(h.ClientShards) > 0 {
+		return int(h.ClientShards[account])
+	}
+	return h.Shard.Locate(int(h.Homes[account]))
 }
 
 // isObserved reports whether the history covers the client of account.
 func (h *Header) isObserved(account workload.Account) bool {
-	return h.Shard.Contains(int(h.Homes[account]))
+	return h.locateClient(account) == h.Shard.Index
 }

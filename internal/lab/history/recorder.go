@@ -23,7 +23,11 @@ type Recorder struct {
 }
 
 func buildHeader(load *workload.Workload) Header {
-	return Header{RelayCount: load.RelayCount, Homes: load.Homes, Shard: load.Shard}
+	header := Header{RelayCount: load.RelayCount, Homes: load.Homes, Shard: load.Shard}
+	for account := 0; load.Shard.GetWidth() > 1 && account < len(load.Homes); account++ {
+		header.ClientShards = append(header.ClientShards, int32(load.LocateClient(workload.Account(account))))
+	}
+	return header
 }
 
 // NewRecorder starts the history of a run of load. If output is nil, no file is written.

@@ -77,14 +77,14 @@ func (l *ledger) summarize() *Summary {
 		if l.header.isObserved(e.sender) {
 			l.claimUnmatched(e, noticeKey{e.id, e.sender})
 			l.checkSenderView(number, e)
-			outgoing[l.locateShard(e.recipient)].add(e, l.selectFlowGroup(e), e.getSenderState())
+			outgoing[l.header.locateClient(e.recipient)].add(e, l.selectFlowGroup(e), e.getSenderState())
 			if e.has(flagSaved) && l.availability.isUp(l.header.Homes[e.sender], e.getScheduledOffset(), e.getScheduledOffset()+eligibilityHorizon) {
 				summary.SaveLatency.add(e.replyDelay, true)
 			}
 		}
 		isContinuation := pairs.RecordSend(workload.Send{OffsetMS: e.scheduledMS, Sender: e.sender, Recipient: e.recipient})
 		if l.header.isObserved(e.recipient) {
-			incoming[l.locateShard(e.sender)].add(e, l.selectFlowGroup(e), e.getRecipientState())
+			incoming[l.header.locateClient(e.sender)].add(e, l.selectFlowGroup(e), e.getRecipientState())
 			l.measure(summary, e, hot)
 			if isContinuation {
 				l.measureContinuation(summary, e)
@@ -98,10 +98,6 @@ func (l *ledger) summarize() *Summary {
 	l.checkOrder()
 	summary.Violations = l.violations
 	return summary
-}
-
-func (l *ledger) locateShard(account workload.Account) int {
-	return l.header.Shard.Locate(int(l.header.Homes[account]))
 }
 
 func (l *ledger) findBusiestRecipient(summary *Summary) workload.Account {
