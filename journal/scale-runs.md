@@ -285,7 +285,8 @@ still waited. I take those for lost hints, which only the slow probes of an abse
 
 Four machines and scaled tables, beside runs 26 and 27 in one cluster: the column in the docs.
 
-## Next
+## 29 and 30. The 1,000 largest relays, single and as groups
 
-A relay's return is now the only fault that misses the worst window, in every shape. Drain the pairs that have a new message first, keep links through a 30 s pause, and find the lost hints.
-Record each large relay's replicas. Then run Zipf placement at full size.
+**Question.** The 60 largest relays fill a 32-core machine at a third of the network's load. So one machine cannot show whether shared links, overlapping commits and the new
+recovery hold with 1,000 peers at the whole load, nor what 500 groups cost when each has its machines on three hosts. Run 29 has 40 machines, like the study's run of 6b503134.
+Run 30 needs blocks of three in four sites, and so 48.
