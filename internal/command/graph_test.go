@@ -234,7 +234,7 @@ func TestCheckOfOneSubmitterRefusesWhatWouldHarmTheFullImport(t *testing.T) {
 				t.Fatalf("a valid submission is refused: %v", err)
 			}
 			input.enrolments = fmt.Sprintf("account,enrolment,submitted\n"+current.rows, records...)
-			if _, err := importTables(t, input, ""); err == nil {
+			if _, err := importTables(t, input, "--strict"); err == nil {
 				t.Error("the submission passes the check")
 			}
 		})

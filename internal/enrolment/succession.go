@@ -37,6 +37,11 @@ func SignSuccessor(account identity.AccountID, key *identity.PrivateKey, replace
 	return record
 }
 
+// NamesKey reports whether the record enrols key or replaces it.
+func (r Record) NamesKey(key identity.PublicKey) bool {
+	return r.PublicKey == key || r.Succession != nil && slices.Contains(r.Succession.ReplacedKeys, key)
+}
+
 func (r Record) buildSuccessionMessage() []byte {
 	return r.Succession.appendFields(r.appendFields([]byte(successionSigningPrefix)))
 }

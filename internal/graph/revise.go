@@ -27,18 +27,72 @@ func Revise(previous, current *Snapshot) (*Snapshot, error) {
 	if previous.HasTestKeys() != current.HasTestKeys() || len(r.toCurrent) > MaxAccounts {
 		return current, nil
 	}
-	body := r.encodeColumns()
+	changes := revisionChanges{len(r.toCurrent), len(r.toCurrent) - current.AccountCount(), current.FollowCount(), r.compareChunks()}
+	if revised, err := changes.extendSnapshot(previous); revised != nil || err != nil {
+		return revised, err
+	}
+	return current, nil
+}
+
+// revisionColumns holds the rows of a range of accounts, in ascending order.
+type revisionColumns [revisionColumnCount][]columnRow
+
+func (c *revisionColumns) addRow(column int, account Index, value []byte) {
+	c[column] = append(c[column], columnRow{uint32(account), value})
+}
+
+// addAttributes adds the rows that give account the attributes after.
+func (c *revisionColumns) addAttributes(previous *Snapshot, account Index, after Account) {
+	var before Account
+	if int(account) < previous.AccountCount() {
+		before = previous.viewAccount(account)
+	} else {
+		c.addRow(columnIDs, account, slices.Clone(after.ID[:]))
+	}
+	if before.Handle != after.Handle {
+		c.addRow(columnHandles, account, []byte(after.Handle))
+	}
+	if before.PublicKey != after.PublicKey {
+		c.addRow(columnKeys, account, slices.Clone(after.PublicKey[:]))
+	}
+	if before.Stake != after.Stake {
+		c.addRow(columnStakes, account, binary.AppendUvarint(nil, after.Stake))
+	}
+}
+
+// revisionChanges is a revision before its encoding. Its totals are those of RevisionInfo.
+type revisionChanges struct {
+	accountCount, removedCount, followCount int
+	chunks                                  []revisionColumns // in ascending order
+}
+
+func (c *revisionChanges) encodeColumns() (body []byte) {
+	for column := range revisionColumnCount {
+		var end uint32
+		for _, columns := range c.chunks {
+			for _, row := range columns[column] {
+				body, end = wire.AppendBytes(binary.AppendUvarint(body, uint64(row.key+1-end)), row.value), row.key+1
+			}
+		}
+		body = append(body, 0)
+	}
+	return body
+}
+
+// extendSnapshot returns previous with the changes as its next revision, or nil if they must start a new base.
+func (c *revisionChanges) extendSnapshot(previous *Snapshot) (*Snapshot, error) {
+	body := c.encodeColumns()
 	if len(body) == revisionColumnCount { // only the end of each column
 		return previous, nil
 	}
 	info := RevisionInfo{
 		Previous: Reference{previous.Hash(), previous.Size()}, Number: uint32(previous.RevisionCount() + 1),
 		SnapshotSize: previous.Size() + RevisionHeaderSize + int64(len(body)) + sha256.Size,
-		accountCount: uint32(len(r.toCurrent)), removedCount: uint32(len(r.toCurrent) - current.AccountCount()), followCount: uint32(current.FollowCount()),
+		accountCount: uint32(c.accountCount), removedCount: uint32(c.removedCount), followCount: uint32(c.followCount),
 	}
 	baseSize := previous.Base().Size()
-	if info.Number > MaxRevisions || info.Size() > maxRevisionSize || info.SnapshotSize-baseSize > max(baseSize, minHistoryLimit) {
-		return current, nil
+	if c.accountCount > MaxAccounts || info.Number > MaxRevisions || info.Size() > maxRevisionSize || info.SnapshotSize-baseSize > max(baseSize, minHistoryLimit) {
+		return nil, nil
 	}
 	data := append(info.appendEncoding(nil), body...)
 	hash := sha256.Sum256(data)
@@ -54,20 +108,7 @@ func (s *Snapshot) Flatten() (*Snapshot, error) {
 	if s.stack == nil {
 		return s, nil
 	}
-	builder := Builder{HasTestKeys: s.HasTestKeys()}
-	ordinals := make([]int, s.AccountCount())
-	for account := range Index(s.AccountCount()) {
-		if !s.IsRemoved(account) {
-			ordinals[account] = builder.AddAccount(s.viewAccount(account))
-		}
-	}
-	var rows RowReader
-	for account := range Index(s.AccountCount()) {
-		for _, followee := range rows.ReadFollows(s, account) {
-			builder.AddFollow(ordinals[account], ordinals[followee])
-		}
-	}
-	return builder.Build()
+	return NewEditor(s).buildBase()
 }
 
 // reviser compares two snapshots, in the indexes of the revised one.
@@ -90,50 +131,21 @@ func newReviser(previous, current *Snapshot) *reviser {
 	return r
 }
 
-// encodeColumns compares chunks of accounts in parallel.
-func (r *reviser) encodeColumns() (body []byte) {
-	chunks := make([][revisionColumnCount][]columnRow, len(r.toCurrent)/accountsPerTask+1)
+// compareChunks compares chunks of accounts in parallel.
+func (r *reviser) compareChunks() []revisionColumns {
+	chunks := make([]revisionColumns, len(r.toCurrent)/accountsPerTask+1)
 	parallel.ForEachChunk(0, len(r.toCurrent), accountsPerTask, func(_, start, end int) {
 		columns := &chunks[start/accountsPerTask]
-		r.compareAttributes(columns, Index(start), Index(end))
+		for account := Index(start); account < Index(end); account++ {
+			var after Account
+			if r.toCurrent[account] != noIndex {
+				after = r.current.viewAccount(r.toCurrent[account])
+			}
+			columns.addAttributes(r.previous, account, after)
+		}
 		columns[columnFollows] = r.compareFollows(Index(start), Index(end))
 	})
-	for column := range revisionColumnCount {
-		var end uint32
-		for _, columns := range chunks {
-			for _, row := range columns[column] {
-				body, end = wire.AppendBytes(binary.AppendUvarint(body, uint64(row.key+1-end)), row.value), row.key+1
-			}
-		}
-		body = append(body, 0)
-	}
-	return body
-}
-
-func (r *reviser) compareAttributes(columns *[revisionColumnCount][]columnRow, start, end Index) {
-	for account := start; account < end; account++ {
-		addRow := func(column int, value []byte) {
-			columns[column] = append(columns[column], columnRow{uint32(account), slices.Clone(value)})
-		}
-		var before, after Account
-		if r.toCurrent[account] != noIndex {
-			after = r.current.viewAccount(r.toCurrent[account])
-		}
-		if int(account) < r.previous.AccountCount() {
-			before = r.previous.viewAccount(account)
-		} else {
-			addRow(columnIDs, after.ID[:])
-		}
-		if before.Handle != after.Handle {
-			addRow(columnHandles, []byte(after.Handle))
-		}
-		if before.PublicKey != after.PublicKey {
-			addRow(columnKeys, after.PublicKey[:])
-		}
-		if before.Stake != after.Stake {
-			addRow(columnStakes, binary.AppendUvarint(nil, after.Stake))
-		}
-	}
+	return chunks
 }
 
 func (r *reviser) compareFollows(start, end Index) (rows []columnRow) {

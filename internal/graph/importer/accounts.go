@@ -41,10 +41,8 @@ var groupedInteger = regexp.MustCompile(`^\d{1,3}((,\d{3}){2,}|(\.\d{3}){2,}|([ 
 // ReadAccounts calls visit for each account of a file that Import would take as Options.AccountsPath. id may be empty.
 // After an error, the accounts so far may have been misread.
 func ReadAccounts(ctx context.Context, path string, standardInput io.Reader, log io.Writer, visit func(handle, id string)) error {
-	m := &importer{
-		options:  Options{AccountsPath: path, StandardInput: standardInput, Log: log},
-		ordinals: map[string]int32{}, commentedWords: map[string]string{}, visitAccount: visit,
-	}
+	m := newImporter(Options{AccountsPath: path, StandardInput: standardInput, Log: log})
+	m.visitAccount = visit
 	return m.readAccounts(ctx)
 }
 
@@ -115,13 +113,9 @@ func (m *importer) parseAccount(row row) (account graph.Account, err error) {
 	if err := graph.ValidateHandle(account.Handle); err != nil {
 		return account, err
 	}
-	if id := string(row.values[idColumn]); isFloatingPoint(id) && !m.isPublished(id) {
-		return account, fmt.Errorf("id %q was saved as a floating-point number, which would change the account's identity; export it as text", id)
+	if account.ID, err = m.parseID(row.values[idColumn], account.Handle); err != nil {
+		return account, err
 	}
-	if id := row.values[idColumn]; isMissingValue(id) && string(id) != account.Handle {
-		return account, fmt.Errorf("id %q looks like a missing value; export the account's id, or leave it empty to use the handle", id)
-	}
-	account.ID = identity.DeriveAccountID(cmp.Or(string(row.values[idColumn]), account.Handle))
 	if key := row.values[publicKeyColumn]; len(key) > 0 && !isMissingValue(key) {
 		err = account.PublicKey.UnmarshalText(key)
 	}
@@ -129,6 +123,19 @@ func (m *importer) parseAccount(row row) (account graph.Account, err error) {
 		account.Stake, err = parseStake(string(row.values[stakeColumn]))
 	}
 	return account, err
+}
+
+// parseID returns the ID of the account with handle, whose id may be empty. A pooled account has no identifier but its ID.
+func (m *importer) parseID(id []byte, handle string) (identity.AccountID, error) {
+	switch pooled, isID := identity.ParseAccountID(string(id)); {
+	case isID && pooled.IsPooled():
+		return pooled, nil
+	case isFloatingPoint(string(id)) && !m.isPublished(string(id)):
+		return pooled, fmt.Errorf("id %q was saved as a floating-point number, which would change the account's identity; export it as text", id)
+	case isMissingValue(id) && string(id) != handle:
+		return pooled, fmt.Errorf("id %q looks like a missing value; export the account's id, or leave it empty to use the handle", id)
+	}
+	return identity.DeriveAccountID(cmp.Or(string(id), handle)), nil
 }
 
 // parseStake accepts only spellings with one meaning. "1,000" and "1.000" depend on the locale,

@@ -31,6 +31,7 @@ var enrolmentSchema = schema{
 	},
 	requiredCount: 2,
 	handleCount:   1,
+	lenientColumn: recordColumn,
 }
 
 // submission is one row of the enrolments file.
@@ -75,8 +76,8 @@ func (m *importer) readSubmissions(ctx context.Context) ([]submission, error) {
 		current := submission{
 			lineNumber: row.lineNumber, handle: normalizeHandle(row.values[submitterColumn]), ordinal: absent, text: string(row.values[recordColumn]),
 		}
-		if spelling := row.getSpelling(); spelling != string(row.values[submitterColumn]) {
-			return fmt.Errorf("%+q may be the account %q or another one; remove the padding, or put the handle in quotation marks", spelling, current.handle)
+		if err := row.checkUnpadded(current.handle); err != nil {
+			return err
 		}
 		if err := spellings.addRow(row, current.handle); err != nil {
 			return err
@@ -97,29 +98,50 @@ func (m *importer) readSubmissions(ctx context.Context) ([]submission, error) {
 	return submissions, err
 }
 
+var errOtherAccount = errors.New("enrolment record was created for a different account; " +
+	"delete the row if a former holder of the handle submitted it, or else correct the account's id")
+
+// accountSubmissions holds the rows that concern one account.
+type accountSubmissions struct {
+	valid []*submission
+	// skipped has the rows that may be its owner's: damaged ones under its handle, and records for it under another handle.
+	skipped []*submission
+}
+
 func (m *importer) applySubmissions(submissions []submission) error {
 	accounts := m.builder.Accounts()
-	byAccount, unmatched := map[int32][]*submission{}, map[identity.AccountID]*submission{}
+	byID := map[identity.AccountID]*accountSubmissions{}
+	getRows := func(id identity.AccountID) *accountSubmissions {
+		if byID[id] == nil {
+			byID[id] = &accountSubmissions{}
+		}
+		return byID[id]
+	}
 	unmatchedCount := 0
 	for index := range submissions {
-		switch current := &submissions[index]; {
+		current := &submissions[index]
+		id, cause := current.record.Account, current.err
+		switch {
 		case current.ordinal == absent:
-			unmatchedCount++
-			if current.err == nil {
-				unmatched[current.record.Account] = current
-			}
-		case current.err != nil:
-			return lineError{current.lineNumber, current.err}
-		case current.record.Account != accounts[current.ordinal].ID:
-			return lineError{current.lineNumber, errors.New("enrolment record was created for a different account; " +
-				"delete the row if a former holder of the handle submitted it, or else correct the account's id")}
+			unmatchedCount, cause = unmatchedCount+1, nil // see checkFormerHandles
+		case cause != nil:
+			id = accounts[current.ordinal].ID
+		case id != accounts[current.ordinal].ID:
+			cause = errOtherAccount
 		default:
-			byAccount[current.ordinal] = append(byAccount[current.ordinal], current)
+			getRows(id).valid = append(getRows(id).valid, current)
+			continue
+		}
+		getRows(id).skipped = append(getRows(id).skipped, current)
+		if err := m.skipSubmission(current, cause); err != nil {
+			return err
 		}
 	}
 	for ordinal := range accounts {
-		if err := assignKey(&accounts[ordinal], byAccount[int32(ordinal)], unmatched[accounts[ordinal].ID]); err != nil {
-			return err
+		if rows := byID[accounts[ordinal].ID]; rows != nil {
+			if err := m.assignKey(&accounts[ordinal], rows); err != nil {
+				return err
+			}
 		}
 	}
 	if unmatchedCount > 0 {
@@ -128,34 +150,90 @@ func (m *importer) applySubmissions(submissions []submission) error {
 	return nil
 }
 
-// assignKey takes the account's own submissions, and any record for it under an unknown handle.
-// That one may be from before a rename or from an impostor, so it can be neither skipped nor used.
-func assignKey(account *graph.Account, own []*submission, unmatched *submission) error {
-	if unmatched != nil && !slices.ContainsFunc(own, func(other *submission) bool { return other.text == unmatched.text }) {
-		return lineError{unmatched.lineNumber, fmt.Errorf("no account is called %q, but the record is for the account now called %q; "+
-			"export the submitter's current handle, or delete the row if another account submitted it", unmatched.handle, account.Handle)}
-	}
-	if len(own) == 0 {
+// skipSubmission does nothing if cause is nil.
+func (m *importer) skipSubmission(skipped *submission, cause error) error {
+	if cause == nil || m.skipRow(m.options.EnrolmentsPath, skipped.lineNumber, cause) == nil {
 		return nil
 	}
-	latest := own[0].submitted
-	for _, current := range own {
-		if current.isInteger != own[0].isInteger {
-			return lineError{current.lineNumber, fmt.Errorf("submitted of account %q is an integer and a time, here and in line %d, "+
-				"so the order of its records is unknown; export one form in all rows", account.Handle, own[0].lineNumber)}
+	return lineError{skipped.lineNumber, cause}
+}
+
+// checkFormerHandles reports the records for account under a handle that no account has. Such a one may be from before a
+// rename or from an impostor, so it cannot be used.
+func (m *importer) checkFormerHandles(account *graph.Account, rows *accountSubmissions) error {
+	rows.skipped = slices.DeleteFunc(rows.skipped, func(skipped *submission) bool {
+		return slices.ContainsFunc(rows.valid, func(valid *submission) bool { return valid.text == skipped.text })
+	})
+	for _, skipped := range rows.skipped {
+		if skipped.ordinal != absent {
+			continue
 		}
-		latest = max(latest, current.submitted)
+		if err := m.skipSubmission(skipped, fmt.Errorf("no account is called %q, but the record is for the account now called %q; "+
+			"export the submitter's current handle, or delete the row if another account submitted it", skipped.handle, account.Handle)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// assignKey gives account the key of its last record. Where a skipped row makes that uncertain, the account keeps its
+// published key, so that a replaced one never returns.
+func (m *importer) assignKey(account *graph.Account, rows *accountSubmissions) error {
+	if err := m.checkFormerHandles(account, rows); err != nil {
+		return err
+	}
+	latest, err := selectLatest(account.Handle, rows.valid)
+	if err != nil {
+		return err
 	}
 	var records []enrolment.Record
-	own = slices.DeleteFunc(own, func(current *submission) bool { return current.submitted < latest })
-	for _, current := range own {
+	for _, current := range latest {
 		records = append(records, current.record)
 	}
-	key, found := enrolment.FindCurrentKey(records)
-	if !found {
-		return lineError{own[len(own)-1].lineNumber, fmt.Errorf("account %q has records for several keys, also in line %d, and none replaces all the others; "+
-			`add a column "submitted" with the time or serial number of each submission, or export only the last one`, account.Handle, own[0].lineNumber)}
+	key, isDecided := enrolment.FindCurrentKey(records)
+	if len(latest) == 0 {
+		key, isDecided = account.PublicKey, true
+	} else if !isDecided {
+		err = m.skipSubmission(latest[len(latest)-1], fmt.Errorf("account %q has records for several keys, also in line %d, and none replaces all the others; "+
+			`add a column "submitted" with the time or serial number of each submission, or export only the last one`, account.Handle, latest[0].lineNumber))
+	}
+	mayBeLast := func(skipped *submission) bool {
+		return len(latest) == 0 || skipped.isInteger != latest[0].isInteger || skipped.submitted >= latest[0].submitted
+	}
+	published, isKnown := m.findPublishedKey(account.ID)
+	// If the other rows account for the published key, no skipped row has ever had an effect.
+	isAccountedFor := isKnown && (published.IsZero() || published == account.PublicKey ||
+		slices.ContainsFunc(rows.valid, func(valid *submission) bool { return valid.record.NamesKey(published) }))
+	if !isDecided || !isAccountedFor && slices.ContainsFunc(rows.skipped, mayBeLast) {
+		key = published
 	}
 	account.PublicKey = key
-	return nil
+	return err
+}
+
+// findPublishedKey returns the key of an account in the previous snapshot, or zero. Without that snapshot it is not known.
+func (m *importer) findPublishedKey(id identity.AccountID) (key identity.PublicKey, isKnown bool) {
+	if m.builder.Previous == nil {
+		return key, false
+	}
+	if index, found := m.builder.Previous.FindID(id); found {
+		key = m.builder.Previous.PublicKey(index)
+	}
+	return key, true
+}
+
+// selectLatest returns those of an account's submissions that have the highest value of submitted.
+func selectLatest(handle string, own []*submission) (latest []*submission, err error) {
+	for _, current := range own {
+		switch {
+		case current.isInteger != own[0].isInteger:
+			return nil, lineError{current.lineNumber, fmt.Errorf("submitted of account %q is an integer and a time, here and in line %d, "+
+				"so the order of its records is unknown; export one form in all rows", handle, own[0].lineNumber)}
+		case len(latest) == 0 || current.submitted > latest[0].submitted:
+			latest = []*submission{current}
+		case current.submitted == latest[0].submitted:
+			latest = append(latest, current)
+		}
+	}
+	return latest, nil
 }

@@ -46,7 +46,7 @@ func TestCurrentKeyDependsOnNoRelayClockOrRowOrder(t *testing.T) {
 		for range 2 {
 			slices.Reverse(test.rows)
 			files := input{follows: "a,b\n", enrolments: "account,enrolment," + test.lastColumn + "\n" + strings.Join(test.rows, "")}
-			snapshot, err := Import(t.Context(), files.writeFiles(t))
+			snapshot, err := Import(t.Context(), files.writeStrict(t))
 			if test.expected == ambiguous {
 				if err == nil || !strings.Contains(err.Error(), `account "a" has records for several keys`) {
 					t.Errorf("%s: got error %v, expected a refusal", name, err)

@@ -35,13 +35,17 @@ func (m *importer) addAccount(account graph.Account) int32 {
 	return ordinal
 }
 
+func newCommentError(location, handle string) error {
+	return fmt.Errorf("%s: ambiguous comment: %q is also a handle; put it in quotation marks, or delete the line", location, handle)
+}
+
 // checkHandles fails if a row was mistaken for a comment, and warns of handles that are legal but
 // probably spelling variants.
 func (m *importer) checkHandles() error {
 	accounts := m.builder.Accounts()
 	for _, account := range accounts {
 		if location, found := m.commentedWords[account.Handle]; found {
-			return fmt.Errorf("%s: ambiguous comment: %q is also a handle; put it in quotation marks, or delete the line", location, account.Handle)
+			return newCommentError(location, account.Handle)
 		}
 	}
 	hasLowerCaseVariant := func(account graph.Account) bool {

@@ -37,7 +37,10 @@ type Options struct {
 	Undirected                     bool // each row is a follow in both directions
 	TestKeys                       bool // see graph.Builder.TestKeys
 	AllowShrink                    bool // replace the file at PreviousPath even with a much smaller snapshot
+	Strict                         bool // a row that would be skipped is an error
 
+	// ReportSkip, if it is not nil, is called for each skipped row, in addition to the line in Log.
+	ReportSkip    func(SkippedRow)
 	StandardInput io.Reader // default os.Stdin
 	Log           io.Writer // receives progress and warnings; default io.Discard
 }
@@ -53,6 +56,35 @@ type importer struct {
 	visitAccount   func(handle, id string) // see ReadAccounts
 }
 
+// SkippedRow is a row that a user or a relay submitted, and that has no effect.
+type SkippedRow struct {
+	File   string `json:"file"`
+	Line   int    `json:"line"`
+	Reason string `json:"reason"`
+}
+
+func newImporter(options Options) *importer {
+	if options.StandardInput == nil {
+		options.StandardInput = os.Stdin
+	}
+	if options.Log == nil {
+		options.Log = io.Discard
+	}
+	return &importer{options: options, ordinals: map[string]int32{}, unlistedStake: defaultStake, commentedWords: map[string]string{}}
+}
+
+// skipRow reports a row that has no effect. It returns an error only with Options.Strict.
+func (m *importer) skipRow(path string, lineNumber int, cause error) error {
+	if m.options.Strict {
+		return cause
+	}
+	m.logf(path, "skipping line %d: %v", lineNumber, cause)
+	if m.options.ReportSkip != nil {
+		m.options.ReportSkip(SkippedRow{describePath(path), lineNumber, cause.Error()})
+	}
+	return nil
+}
+
 // Import reads the input files and returns their snapshot, which the caller must close.
 // An error in the input names the file, the line and the cause, and leaves OutputPath unchanged.
 func Import(ctx context.Context, options Options) (*graph.Snapshot, error) {
@@ -62,13 +94,7 @@ func Import(ctx context.Context, options Options) (*graph.Snapshot, error) {
 	if _, isValid := parseOffset(options.SubmittedOffset); !isValid && options.SubmittedOffset != "" {
 		return nil, fmt.Errorf("--submitted-offset is %q, expected UTC or a fixed offset such as +01:00", options.SubmittedOffset)
 	}
-	if options.StandardInput == nil {
-		options.StandardInput = os.Stdin
-	}
-	if options.Log == nil {
-		options.Log = io.Discard
-	}
-	m := &importer{options: options, ordinals: map[string]int32{}, unlistedStake: defaultStake, commentedWords: map[string]string{}}
+	m := newImporter(options)
 	m.builder.TestKeys = options.TestKeys
 	if options.PreviousPath != "" {
 		previous, err := graph.OpenValidated(options.PreviousPath)
@@ -78,7 +104,7 @@ func Import(ctx context.Context, options Options) (*graph.Snapshot, error) {
 		defer previous.Close()
 		m.builder.Previous, m.builder.RefusesShrink = previous, options.replacesPrevious() && !options.AllowShrink
 	}
-	for _, readInput := range []func(context.Context) error{m.readAccounts, m.readFollows, m.readEnrolments} {
+	for _, readInput := range []func(context.Context) error{m.readAccounts, m.keepPooledAccounts, m.readFollows, m.readEnrolments} {
 		if err := readInput(ctx); err != nil {
 			return nil, err
 		}
@@ -106,12 +132,16 @@ func (o Options) checkPaths() error {
 	if o.FollowsPath == "" {
 		return errors.New("the path of the follows file is empty")
 	}
+	return o.checkOutput(o.FollowsPath, o.AccountsPath, o.EnrolmentsPath)
+}
+
+func (o Options) checkOutput(inputPaths ...string) error {
 	output, _ := os.Stat(o.OutputPath)
 	if output != nil && !output.Mode().IsRegular() {
 		return fmt.Errorf("output %s is not a regular file", o.OutputPath)
 	}
 	standardInputCount := 0
-	for _, path := range []string{o.FollowsPath, o.AccountsPath, o.EnrolmentsPath} {
+	for _, path := range inputPaths {
 		if path == StandardInputPath {
 			standardInputCount++
 		} else if input, _ := os.Stat(path); os.SameFile(input, output) {

@@ -35,6 +35,13 @@ func (i input) writeFiles(t *testing.T) Options {
 	return Options{FollowsPath: writeFile("follows.csv", i.follows), AccountsPath: writeFile("accounts.csv", i.accounts), EnrolmentsPath: writeFile("enrolments.csv", i.enrolments)}
 }
 
+// writeStrict is writeFiles for an import that skips no row.
+func (i input) writeStrict(t *testing.T) Options {
+	options := i.writeFiles(t)
+	options.Strict = true
+	return options
+}
+
 func mustImport(t *testing.T, options Options) *graph.Snapshot {
 	t.Helper()
 	snapshot, err := Import(t.Context(), options)
@@ -148,7 +155,7 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 		"enrolments.csv: line 2: enrolment record was created for":  {follows: "a,b", enrolments: "account,enrolment\nb," + record},
 		"enrolments.csv: line 2: enrolment record is truncated":     {follows: "a,b", enrolments: "account,enrolment\na," + record[:99]},
 	} {
-		options := files.writeFiles(t)
+		options := files.writeStrict(t)
 		options.OutputPath = options.FollowsPath + ".snapshot"
 		if _, err := Import(t.Context(), options); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("got error %v, expected %q", err, expected)

@@ -28,6 +28,8 @@ type schema struct {
 	columns       []column
 	requiredCount int
 	handleCount   int // the leading columns that hold handles
+	// lenientColumn, unless it is 0, holds what users submit. Its values are passed on even if they are empty or not UTF-8.
+	lenientColumn int
 	// headerOptional permits a file without a header, whose first fields are the required columns.
 	headerOptional bool
 	// positions, if set, has the field index of each column in a file without a header.

@@ -31,6 +31,14 @@ func (r row) getSpelling() string {
 	return string(handle.written)
 }
 
+// checkUnpadded refuses padding around the handle of an account that is to get a key, which would go to another one.
+func (r row) checkUnpadded(handle string) error {
+	if spelling := r.getSpelling(); spelling != string(r.values[0]) {
+		return fmt.Errorf("%+q may be the account %q or another one; remove the padding, or put the handle in quotation marks", spelling, handle)
+	}
+	return nil
+}
+
 // spellingCheck finds rows of one file whose handles become equal only by trimming or normalization.
 // They may be two users, and merging them would give one the other's account.
 type spellingCheck map[string]firstSpelling

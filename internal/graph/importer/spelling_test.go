@@ -38,7 +38,7 @@ func TestSimilarHandleCannotEnrolAnotherAccount(t *testing.T) {
 		{"account\n\u00e9\n\u00e9 \n", "", "one account or two"},
 		{"account\n\u00e9\ne\u0301\n", "", "one account or two"},
 	} {
-		_, err := Import(t.Context(), input{follows, test.accounts, test.enrolments}.writeFiles(t))
+		_, err := Import(t.Context(), input{follows, test.accounts, test.enrolments}.writeStrict(t))
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%+q: got error %v", test, err)
 		}

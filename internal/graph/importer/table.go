@@ -12,6 +12,8 @@ import (
 // sampleRowCount is the number of rows from which a file's layout is detected.
 const sampleRowCount = 32
 
+var errEmptyFile = errors.New("file is empty, expected at least a header row")
+
 // tableReader yields the rows of a delimited text file in the column order of a schema.
 type tableReader struct {
 	allFields []field // of the current row, in the file's order
@@ -58,7 +60,7 @@ func newTableReader(input io.Reader, schema schema) (*tableReader, error) {
 			return nil, err
 		}
 	} else if !schema.headerOptional {
-		return nil, errors.New("file is empty, expected at least a header row")
+		return nil, errEmptyFile
 	}
 	r.splitter = newFieldSplitter(r.layout.separator)
 	return r, nil
@@ -128,9 +130,11 @@ func (r *tableReader) parseRow(current line) (isData bool, err error) {
 		if column < r.schema.handleCount {
 			value = r.fields[column].getHandle()
 		}
-		if name := r.schema.columns[column].name; len(value) == 0 && column < r.schema.requiredCount {
+		switch name := r.schema.columns[column].name; {
+		case column > 0 && column == r.schema.lenientColumn:
+		case len(value) == 0 && column < r.schema.requiredCount:
 			return false, fmt.Errorf("row %.80q has no %s", current.text, name)
-		} else if !utf8.Valid(value) {
+		case !utf8.Valid(value):
 			return false, fmt.Errorf("%s %.80q is not valid UTF-8; save the file as UTF-8", name, value)
 		}
 		r.values[column] = value

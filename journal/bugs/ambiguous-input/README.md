@@ -7,7 +7,7 @@ from its form. A proxy can leave no trace, and a local time repeats every autumn
 [A send stream accepts no line that a proxy may have damaged](../../send-streams-behind-proxies.md), whatever its headers say. The importer
 [refuses ambiguous exports](../../import-ambiguity.md), which now includes times without a zone. Metrics without a token have their own listener.
 
-**What remains.** Two explicit errors: a long `wait` behind nginx's default timeout, and the enrolment row of a deleted account.
+**What remains.** One explicit error: a long `wait` behind nginx's default timeout.
 
 <!-- The rest is generated by: go test ./internal/manual -update -->
 
