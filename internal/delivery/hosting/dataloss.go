@@ -119,6 +119,8 @@ func (l *Salvager) mergeTransferred(now clock.Instant, owner *core.Account, late
 		l.endLateToken(now, owner, late.Token.Hash, record.TokenRevoked)
 	case late.Kind == record.KindBlock && late.Blocked && len(owner.Blocked()) < l.Limits.BlockedPerAccount:
 		l.events.ChangeBlock(now, owner, late.Peer, true)
+	case late.Kind == record.KindReplacement:
+		l.applyReplacement(now, owner, late.Replacement)
 	case late.Kind != record.KindEvent:
 	case event.Type == record.TypeDataLoss && event.Stamp != owner.MoveState().Loss.Stamp && !owner.IsMerged(event.Stamp):
 		l.appendLossEvent(now, owner)

@@ -115,12 +115,24 @@ func (q *transferQueue) queueRevocation(now clock.Instant, owner *core.Account, 
 }
 
 // takeTransferred merges a record from a former home of owner, unless the account has inherited it.
-func (f *transferAgent) takeTransferred(now clock.Instant, owner *core.Account, late *record.Record, isFromOtherLog bool) {
+func (l *Salvager) takeTransferred(now clock.Instant, owner *core.Account, late *record.Record, isFromOtherLog bool) {
 	if late.Event.Reason == reasonInherited {
 		if owner.MoveState().Loss == (record.Loss{}) {
 			return
 		}
 		late.Event.Reason = record.ReasonNone
 	}
-	f.losses.mergeTransferred(now, owner, late, isFromOtherLog)
+	l.mergeTransferred(now, owner, late, isFromOtherLog)
+}
+
+// takeOwnTransfers merges the next pending transfers of an account that has returned.
+func (l *Salvager) takeOwnTransfers(now clock.Instant, owner *core.Account) {
+	records, endIndex := listNextRecords(owner)
+	for _, encoded := range records {
+		var late record.Record
+		if late.Decode(encoded) == nil {
+			l.takeTransferred(now, owner, &late, false)
+		}
+	}
+	l.accounts.transfers.releaseTransfers(now, owner, endIndex)
 }

@@ -254,7 +254,7 @@ func (h *AccountManager) removeAccount(now clock.Instant, id identity.AccountID,
 		h.markChanged(now, owner)
 		h.discardAccount(now, owner, editHome(owner))
 		if owner.Home().Phase == record.PhaseDiscarded && owner.FindDestination() == 0 {
-			h.raiseDeletedAt(now, owner, start)
+			h.recordDeletion(now, owner, record.Deletion{Origin: start, FirstGeneration: h.Log.DataLossGeneration()})
 		}
 		h.events.AwaitCommit(now, core.Completion{Done: done})
 	}

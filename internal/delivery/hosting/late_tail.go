@@ -67,7 +67,10 @@ func (l *Salvager) mergeSummary(now clock.Instant, owner *core.Account, late *sa
 		return
 	}
 	late.IsMerged = true
-	l.accounts.raiseDeletedAt(now, owner, late.DeletedAt)
+	for owner.IsServed() && owner.CountPendingTransfers() > 0 { // they precede this tail's records
+		l.takeOwnTransfers(now, owner)
+	}
+	l.mergeDeletions(now, owner, late)
 	l.mergeKeys(now, owner, late)
 	hashes := slices.SortedFunc(maps.Keys(late.Tokens), func(a, b message.TokenHash) int { return bytes.Compare(a[:], b[:]) })
 	if late.HasLineageThatRemains(&owner.Account) || len(late.Lineages) == 0 && len(owner.Keys()) > 0 {

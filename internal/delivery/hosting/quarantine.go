@@ -42,8 +42,10 @@ type Quarantined struct {
 }
 
 func (q *quarantine) appendEntry(now clock.Instant, owner *core.Account, entry salvage.Entry, isPending bool) {
-	if !isPending && entry.Late.Kind == record.KindHome { // only its subject is needed, and no key may outlast its account
+	if !isPending && entry.Late.Kind == record.KindHome { // no key may outlast its account
+		departures := entry.Late.Credentials.Departures
 		entry.Late = salvage.NewDiscardedHome(entry.Late.Home.Lineage)
+		entry.Late.Credentials.Departures = departures
 	}
 	stored := record.Quarantine{Origin: entry.Origin, IsPending: isPending, Record: entry.Late.Append(nil)}
 	q.events.AppendSetting(now, owner, &record.Record{Kind: record.KindQuarantine, Quarantine: stored}, true)
@@ -57,9 +59,6 @@ func (q *quarantine) addSummary(now clock.Instant, owner *core.Account, summary 
 		isLater := !isKnown || stored.Origin.Compare(entry.Origin) < 0
 		switch late := entry.Late; {
 		case late.Kind == record.KindHome && len(late.Credentials.Keys) > 0:
-			if !isKnown && salvage.IsReplacedBy(&owner.Account, late.Credentials) {
-				q.endReplacedLineage(now, owner, entry.Origin)
-			}
 			// The tails of two losses can each have a key that the other lacks.
 			keys := summary.Lineages[late.Home.Lineage].Keys
 			if known, _ := salvage.DecodeEntry(stored); stored.IsPending && len(known.Late.Credentials.Keys) > 0 {

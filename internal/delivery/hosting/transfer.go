@@ -88,17 +88,11 @@ func listNextRecords(a *core.Account) (records [][]byte, endIndex uint64) {
 }
 
 func (f *transferAgent) transferRecords(now clock.Instant, owner *core.Account) {
-	records, endIndex := listNextRecords(owner)
-	if owner.IsServed() && f.Log.HasFreeSpace() { // the account has returned
-		for _, encoded := range records {
-			var late record.Record
-			if late.Decode(encoded) == nil {
-				f.takeTransferred(now, owner, &late, false)
-			}
-		}
-		f.queue.releaseTransfers(now, owner, endIndex)
+	if owner.IsServed() && f.Log.HasFreeSpace() {
+		f.losses.takeOwnTransfers(now, owner)
 		return
 	}
+	records, endIndex := listNextRecords(owner)
 	f.sendTransfer(now, owner, records, endIndex)
 }
 
@@ -197,7 +191,7 @@ func (f *transferAgent) receiveTransfer(now clock.Instant, from *receive.Source,
 		return
 	}
 	for index := range records {
-		f.takeTransferred(now, owner, &records[index], true)
+		f.losses.takeTransferred(now, owner, &records[index], true)
 	}
 	f.receiver.ConfirmTransfer(now, from, transfer.ID)
 }

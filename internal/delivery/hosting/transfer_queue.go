@@ -36,7 +36,7 @@ func (q *transferQueue) appendTransfer(now clock.Instant, owner *core.Account, a
 	q.events.AppendSetting(now, owner, &record.Record{Kind: record.KindPendingTransfer, PendingTransfer: appended}, true)
 }
 
-// queueRecord queues an event or a token's revocation for the account's present home.
+// queueRecord queues a record for the account's present home.
 func (q *transferQueue) queueRecord(now clock.Instant, owner *core.Account, transferred *record.Record) {
 	transferred.Account = owner.ID()
 	queued := &getMoveState(owner).transfers

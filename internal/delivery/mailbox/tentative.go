@@ -12,20 +12,26 @@ func (m *Mailbox) Confirm(stamp protocol.Sequence) {
 	(*run)[index].Class = ClassPlain
 }
 
-// Discard removes and returns the entry of ClassTentative at stamp, which must exist.
-func (m *Mailbox) Discard(stamp protocol.Sequence) Entry {
+// Discard removes and returns the entry at stamp. It is absent if the replay has started after it.
+func (m *Mailbox) Discard(stamp protocol.Sequence) (removed Entry, found bool) {
 	run, index := m.locateEntry(stamp)
-	removed := (*run)[index]
+	if run == nil {
+		return removed, false
+	}
+	removed = (*run)[index]
 	*run = slices.Delete(*run, index, index+1)
-	return removed
+	return removed, true
 }
 
+// locateEntry returns a nil run if no entry has stamp.
 func (m *Mailbox) locateEntry(stamp protocol.Sequence) (run *[]Entry, index int) {
 	for _, run = range [...]*[]Entry{&m.entries, m.copies} {
-		index = len(*run) - len(getEntriesAfter(*run, stamp)) - 1
-		if index >= 0 && (*run)[index].Stamp == stamp {
+		if run == nil {
 			break
 		}
+		if index = len(*run) - len(getEntriesAfter(*run, stamp)) - 1; index >= 0 && (*run)[index].Stamp == stamp {
+			return run, index
+		}
 	}
-	return run, index
+	return nil, 0
 }

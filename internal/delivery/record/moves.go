@@ -21,9 +21,9 @@ type MoveState struct {
 	ConfirmedMoveCounter uint32
 	// ExportEpoch is the epoch that was active when the latest export retired the account, or 0. No import precedes that epoch.
 	ExportEpoch uint64
-	// DeletedAt is where the latest deletion of the account begins, in this log or in a late tail, or zero.
-	DeletedAt Origin
-	Loss      Loss // an export has only this field and ExportEpoch
+	// Deletion is the latest one of the account, in this log or in a late tail.
+	Deletion Deletion
+	Loss     Loss // an export has only this field and ExportEpoch
 }
 
 // ImportCancellation bars the files of one export that were written before its old home had made RequestCount requests
@@ -59,7 +59,7 @@ func (s *MoveState) append(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, s.NotifiedGeneration), s.ChangedGeneration)
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.ConfirmedMoveCounter)
 	buffer = wire.AppendBool(binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt)), s.Loss.HasForcedRedirect)
-	return s.DeletedAt.append(binary.AppendUvarint(buffer, s.ExportEpoch))
+	return s.Deletion.append(binary.AppendUvarint(buffer, s.ExportEpoch))
 }
 
 func readMoveState(reader *wire.Reader, foundVersion uint8) MoveState {
@@ -69,7 +69,7 @@ func readMoveState(reader *wire.Reader, foundVersion uint8) MoveState {
 		Loss: Loss{protocol.ReadSequence(reader), protocol.Incarnation(reader.Uvarint()), reader.Bool()},
 	}
 	if foundVersion > 2 {
-		state.ExportEpoch, state.DeletedAt = reader.Uvarint(), readOrigin(reader)
+		state.ExportEpoch, state.Deletion = reader.Uvarint(), readDeletion(reader)
 	}
 	return state
 }

@@ -65,7 +65,8 @@ const (
 	KindEventReferences             // EventReferences
 	KindCheckpoint                  // ReplayStart
 	KindConfirmation                // Stamp, Peer, Pair: the tentative message at Stamp is accepted, and makes that change to its pair
-	KindDiscard                     // Stamp: the tentative message at Stamp is removed
+	KindDiscard                     // Stamp: the event at Stamp is removed
+	KindReplacement                 // Replacement
 	kindLimit
 )
 
@@ -127,6 +128,7 @@ type Record struct {
 	MoveState          MoveState
 	PendingTransfer    PendingTransfer
 	Quarantine         Quarantine
+	Replacement        Replacement
 	TransferKey        TransferKey
 	Released           Released
 	KeyBinding         KeyBinding
@@ -205,6 +207,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = append(binary.AppendUvarint(buffer, r.PendingTransfer.Index), r.PendingTransfer.Record...)
 	case KindQuarantine:
 		buffer = r.Quarantine.append(buffer)
+	case KindReplacement:
+		buffer = r.Replacement.append(buffer)
 	case KindTransferKey:
 		buffer = append(append(buffer, r.TransferKey.PublicKey[:]...), r.TransferKey.PairKey[:]...)
 	case KindReleased:
@@ -303,6 +307,8 @@ func (r *Record) Decode(data []byte) error {
 		r.PendingTransfer = readPendingTransfer(&reader)
 	case KindQuarantine:
 		r.Quarantine = readQuarantine(&reader)
+	case KindReplacement:
+		r.Replacement = readReplacement(&reader)
 	case KindTransferKey:
 		reader.Fill(r.TransferKey.PublicKey[:])
 		reader.Fill(r.TransferKey.PairKey[:])

@@ -78,10 +78,3 @@ func IsResumedBy(a *state.Account, late record.Home) bool {
 func isEndedBy(a *state.Account, late record.Home) bool {
 	return a.IsServed() && late.Lineage == a.Home().Lineage && late.MoveCounter >= a.Home().MoveCounter && (late.HasDestination() || late.Phase == record.PhaseDiscarded)
 }
-
-// IsReplacedBy reports whether late belongs to a lineage that began after the end of the one that is served here.
-func IsReplacedBy(a *state.Account, late *record.Credentials) bool {
-	return a.IsServed() && slices.ContainsFunc(late.Departures, func(departure record.Departure) bool {
-		return departure.Lineage == a.Home().Lineage && departure.MoveCounter >= a.Home().MoveCounter
-	})
-}

@@ -18,7 +18,9 @@ type Summary struct {
 	Tokens    map[message.TokenHash]record.TokenStatus // TokenVoid, or how the token has ended
 	Lineages  map[identity.Lineage]Lineage
 	Latest    map[state.QuarantineSubject]record.Quarantine // by record.Origin
-	DeletedAt record.Origin                                 // see record.MoveState
+	Deletions []record.Deletion                             // in the order of their origins
+
+	successions map[identity.Lineage]succession
 
 	IsMerged bool // no record was added since the caller has set it
 }
@@ -33,7 +35,7 @@ type Lineage struct {
 func NewSummary() *Summary {
 	return &Summary{
 		freed: map[protocol.Incarnation]uint64{}, discarded: map[protocol.Sequence]bool{}, Tokens: map[message.TokenHash]record.TokenStatus{},
-		Lineages: map[identity.Lineage]Lineage{}, Latest: map[state.QuarantineSubject]record.Quarantine{},
+		Lineages: map[identity.Lineage]Lineage{}, Latest: map[state.QuarantineSubject]record.Quarantine{}, successions: map[identity.Lineage]succession{},
 	}
 }
 
@@ -45,21 +47,31 @@ func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []by
 		s.addToken(late.Token)
 	case late.Kind == record.KindHome && late.Credentials != nil && len(late.Credentials.Keys) > 0:
 		s.addCredentials(late.Home, late.Credentials)
-	case late.Kind == record.KindMoveState && s.DeletedAt.Compare(late.MoveState.DeletedAt) < 0:
-		s.DeletedAt = late.MoveState.DeletedAt
+	case late.Kind == record.KindMoveState:
+		s.addDeletion(late.MoveState.Deletion)
 	case late.Kind == record.KindDiscard:
 		s.discarded[late.Stamp] = true
 	case late.Kind == record.KindQuarantine: // of an earlier loss
-		if inner := new(record.Record); inner.Decode(late.Quarantine.Record) == nil && late.Quarantine.IsPending {
-			s.AddRecord(inner, late.Quarantine.Origin, late.Quarantine.Record)
+		if entry, err := DecodeEntry(late.Quarantine); err == nil && entry.IsPending {
+			s.AddRecord(entry.Late, entry.Origin, entry.Record)
+		} else if err == nil { // its replacement is lost with this tail
+			s.addSuccession(entry.Late, entry.Origin)
 		}
 	}
+	s.addSuccession(late, origin)
 	if subject := state.FindQuarantineSubject(late, origin); subject != "" {
 		if known, found := s.Latest[subject]; !found || known.Origin.Compare(origin) < 0 {
 			s.Latest[subject] = record.Quarantine{Origin: origin, Record: slices.Clone(data)}
 		}
 	}
 	s.IsMerged = false
+}
+
+func (s *Summary) addDeletion(deletion record.Deletion) {
+	index, found := slices.BinarySearchFunc(s.Deletions, deletion, func(a, b record.Deletion) int { return a.Compare(b.Origin) })
+	if !found {
+		s.Deletions = slices.Insert(s.Deletions, index, deletion)
+	}
 }
 
 func (s *Summary) addToken(token record.Token) {
@@ -90,9 +102,9 @@ func (s *Summary) IsAcknowledged(event *record.Event) bool {
 	return event.Type == record.TypeMessage && event.Stamp.Counter <= s.freed[event.Stamp.Incarnation]
 }
 
-// IsDiscarded reports whether event is a tentative message that was never shown.
+// IsDiscarded reports whether event is a message that a record of record.KindDiscard has removed.
 func (s *Summary) IsDiscarded(event *record.Event) bool {
-	return event.IsTentative && s.discarded[event.Stamp]
+	return event.Type == record.TypeMessage && s.discarded[event.Stamp]
 }
 
 // UniteKeys returns the keys of both lists. The latest is that of present, unless late has every key of present.
@@ -120,22 +132,26 @@ func (s *Summary) HasLineageThatRemains(owner *state.Account) bool {
 	return false
 }
 
-// WasDeletedAfter reports whether a deletion of owner covers the late event at origin. The tails' own deletion counts
-// even if a later one, since the loss, covers nothing.
+// WasDeletedAfter reports whether any deletion of owner covers the late event at origin.
 func (s *Summary) WasDeletedAfter(owner *state.Account, origin record.Origin) bool {
-	return s.isCoveredBy(s.DeletedAt, owner, origin) || s.isCoveredBy(owner.MoveState().DeletedAt, owner, origin)
+	coversEvent := func(deletion record.Deletion) bool { return s.isCoveredBy(deletion, owner, origin) }
+	return slices.ContainsFunc(s.Deletions, coversEvent) || coversEvent(owner.MoveState().Deletion)
 }
 
-// isCoveredBy reports whether the deletion at deletedAt covers the late event at origin. It covers none if the tails have
-// an earlier lineage that nothing has ended, as when an operator deletes a revived account whose next creation is lost.
-func (s *Summary) isCoveredBy(deletedAt record.Origin, owner *state.Account, origin record.Origin) bool {
-	if origin.Compare(deletedAt) >= 0 {
+// isCoveredBy reports whether deletion covers the late event at origin. It covers each that its log had. It covers no
+// earlier one if the tails have a lineage that nothing has ended, as when an operator deletes a revived account whose
+// next creation is lost.
+func (s *Summary) isCoveredBy(deletion record.Deletion, owner *state.Account, origin record.Origin) bool {
+	if origin.Compare(deletion.Origin) >= 0 {
 		return false
+	}
+	if origin.Generation >= deletion.FirstGeneration {
+		return true
 	}
 	for lineage, late := range s.Lineages {
 		subject := state.FindQuarantineSubject(NewDiscardedHome(lineage), origin)
 		last, _ := owner.FindQuarantineEntry(subject)
-		if last.Origin.Compare(deletedAt) < 0 && !owner.HasLeft(lineage, late.MoveCounter) && !s.isHomeDiscarded(subject) {
+		if last.Origin.Compare(deletion.Origin) < 0 && !owner.HasLeft(lineage, late.MoveCounter) && !s.isHomeDiscarded(subject) {
 			return false
 		}
 	}

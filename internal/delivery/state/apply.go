@@ -26,9 +26,13 @@ func (s *State) Apply(now clock.Instant, applied *record.Record, position store.
 		s.applyPairChange(s.uptime.readClock(now), applied, position)
 	case record.KindConfirmation:
 		s.applyPairChange(s.uptime.readClock(now), applied, position)
-		s.resolveTentative(applied)
+		s.confirmTentative(applied)
 	case record.KindDiscard:
-		s.resolveTentative(applied)
+		owner := s.InternAccount(applied.Account)
+		if entry, found := owner.getData().mailbox.Discard(applied.Stamp); found {
+			s.chargeEntry(owner, entry, -1)
+			delete(s.tentative, TentativeMessage{owner, entry.Stamp})
+		}
 	case record.KindHistory, record.KindAgedHistory:
 		s.appliedEntries = s.appendHistoryEntries(s.appliedEntries[:0], applied.History)
 		s.history.resident.AddRecord(s.uptime.readClock(now), applied.HistoryAge, s.appliedEntries, position)

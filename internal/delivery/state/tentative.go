@@ -26,17 +26,12 @@ func (s *State) ListTentativeMessages() (listed []TentativeMessage) {
 	return listed
 }
 
-// resolveTentative applies a record of record.KindConfirmation or record.KindDiscard to the mailbox. The entry is absent
-// if the replay has started after it.
-func (s *State) resolveTentative(resolution *record.Record) {
-	name := TentativeMessage{s.InternAccount(resolution.Account), resolution.Stamp}
-	if _, found := s.tentative[name]; !found {
-		return
-	}
-	delete(s.tentative, name)
-	if resolution.Kind == record.KindConfirmation {
+// confirmTentative applies a record of record.KindConfirmation to the mailbox. The entry is absent if the replay has
+// started after it.
+func (s *State) confirmTentative(confirmation *record.Record) {
+	name := TentativeMessage{s.InternAccount(confirmation.Account), confirmation.Stamp}
+	if _, found := s.tentative[name]; found {
+		delete(s.tentative, name)
 		name.Recipient.data.mailbox.Confirm(name.Stamp)
-	} else {
-		s.chargeEntry(name.Recipient, name.Recipient.data.mailbox.Discard(name.Stamp), -1)
 	}
 }

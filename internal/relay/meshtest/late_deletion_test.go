@@ -2,6 +2,7 @@ package meshtest
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,6 +120,130 @@ func TestTwoLostDeletionsKeepLateMessagesOutOfTheFirstCreation(t *testing.T) {
 		replicas := loss.acceptLoss()
 		first.ReissueToken()
 		loss.returnTail(replicas)
+		expectVoidToken(first)
+		first.ReissueToken()
 		first.ExpectBodies()
+	})
+}
+
+// The revived account has left when the tail returns, and its home must end the first creation's mailbox.
+func TestLostRecreationMixesNoMailboxesAfterAMove(t *testing.T) {
+	type history struct {
+		hasCurrentKeys bool
+		homeIndexes    []int
+	}
+	relaytest.RunTable(t, map[string]history{
+		"current keys": {true, []int{0}}, "rotated key": {false, []int{0}}, "two moves": {true, []int{0, 1}}, "return": {true, []int{0, -1}},
+	}, func(t *testing.T, mesh *relaytest.Mesh, h history) {
+		relays, users := mesh.Start(8)
+		home, revived := relays[1], users[1]
+		users[0].Deliver(revived, "deleted, in the backup")
+		loss := prepareLogLoss(mesh, home)
+		users[0].Deliver(replaceAccount(t.Context(), mesh, revived), "for the new account")
+		if h.hasCurrentKeys {
+			loss.keys = home.Keys.BackUp()
+		}
+		replicas := loss.acceptLoss()
+		if revived.ReissueToken(); !h.hasCurrentKeys {
+			revived.RotateKey()
+			mesh.PublishEpoch()
+		}
+		sender := findRunningUser(mesh, users, home)
+		sender.Deliver(revived, "before the move")
+		others := slices.DeleteFunc(mesh.ListRunningRelays(), func(relay *relaytest.Relay) bool { return relay == home })
+		for _, index := range h.homeIndexes {
+			if index < 0 {
+				revived.Move(home)
+			} else {
+				revived.Move(others[index])
+			}
+		}
+		sender.Deliver(revived, "after the move")
+		loss.returnTail(replicas)
+		expectVoidToken(revived)
+		revived.ReissueToken()
+		for range 2 {
+			revived.ExpectBodies("before the move", "after the move", "for the new account")
+			revived.Home.Restart()
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+// The second deletion covers no message of the first tail, because that has a creation which nothing has ended.
+func TestEachOfTwoLostDeletionsCoversItsOwnTail(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"together": true, "the later tail first": false}, func(t *testing.T, mesh *relaytest.Mesh, isTogether bool) {
+		relays, users := mesh.Start(12)
+		home, account := relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		users[0].Deliver(account, "deleted in the first tail")
+		home.Restart() // so the deletion has another generation than that message
+		users[0].Deliver(replaceAccount(t.Context(), mesh, account), "kept")
+		loss.keys = home.Keys.BackUp()
+		first := loss.acceptLoss()
+
+		loss = prepareLogLoss(mesh, home)
+		findRunningUser(mesh, users, home).Deliver(account, "deleted in the second tail")
+		home.Restart()
+		relaytest.Retry(func() error { return home.Admin.DeleteAccount(t.Context(), account.Handle) })
+		second := loss.acceptLoss()
+		if isTogether {
+			loss.returnTail(append(second, first...))
+		} else {
+			loss.returnTail(second)
+			loss.returnTail(first)
+		}
+		account.ReissueToken()
+		account.ExpectBodies("kept")
+	})
+}
+
+// A replica that left early has the first creation's message without its deletion, and returns first.
+func TestLongerCopyRemovesTheRecoveredMessagesOfAReplacedCreation(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"same home": false, "moved": true}, func(t *testing.T, mesh *relaytest.Mesh, isMoved bool) {
+		relays, users := mesh.Start(12)
+		home, account := relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		users[0].Deliver(account, "deleted")
+		time.Sleep(5 * time.Second)
+		lagging := home.ListReplicas()[0]
+		lagging.Kill()
+		relaytest.WaitUntil("the replica is replaced", func() bool { return !slices.Contains(home.ListReplicas(), lagging) })
+		findRunningUser(mesh, users, home).Deliver(replaceAccount(t.Context(), mesh, account), "for the new account")
+		loss.keys = home.Keys.BackUp()
+		replicas := loss.acceptLoss()
+		sender := findRunningUser(mesh, users, home)
+		sender.Deliver(account, "since the loss")
+		if account.ReissueToken(); isMoved {
+			account.Move(sender.Home)
+		}
+		loss.returnTail([]*relaytest.Relay{lagging})
+		account.ExpectBodies("since the loss", "deleted")
+		loss.returnTail(replicas)
+		expectVoidToken(account)
+		account.ReissueToken()
+		for range 2 {
+			account.ExpectBodies("since the loss", "for the new account")
+			account.Home.Restart()
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+// An import lists lineage 0 as its predecessor, which is also that of an account that the backup lacks.
+func TestSecondCopyOfALostImportRemovesNoMessage(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		home, imported := relays[1], users[2]
+		loss := prepareLogLoss(mesh, home)
+		imported.Move(home)
+		imported = replaceAccount(t.Context(), mesh, imported)
+		users[0].Deliver(imported, "kept")
+		for _, replica := range loss.acceptLoss() {
+			loss.returnTail([]*relaytest.Relay{replica})
+		}
+		relaytest.Must(home.RunCommand("quarantine", "apply", imported.Handle))
+		imported.ReissueToken()
+		imported.ExpectBodies("kept")
 	})
 }

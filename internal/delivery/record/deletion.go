@@ -1,0 +1,42 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// Deletion locates the deletion of an account. It is zero if there was none.
+type Deletion struct {
+	Origin
+	// FirstGeneration is that of the latest data loss before it. The deleting log had every record from then on.
+	FirstGeneration uint64
+}
+
+func (d Deletion) append(buffer []byte) []byte {
+	return binary.AppendUvarint(d.Origin.append(buffer), d.FirstGeneration)
+}
+
+func readDeletion(reader *wire.Reader) Deletion {
+	return Deletion{readOrigin(reader), reader.Uvarint()}
+}
+
+// Replacement says that lost records end Lineage, which a backup has revived, and create Successor. It is stored only as
+// a PendingTransfer.
+type Replacement struct {
+	Lineage, Successor identity.Lineage
+	Through            protocol.Incarnation // the events that were first written up to this one precede Successor
+	// KeepsRecovered exempts the messages from late tails, because another loss has hidden a successor of its own.
+	KeepsRecovered bool
+}
+
+func (r *Replacement) append(buffer []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(r.Lineage)), uint32(r.Successor))
+	return wire.AppendBool(binary.AppendUvarint(buffer, uint64(r.Through)), r.KeepsRecovered)
+}
+
+func readReplacement(reader *wire.Reader) Replacement {
+	return Replacement{identity.Lineage(reader.Uint32()), identity.Lineage(reader.Uint32()), protocol.Incarnation(reader.Uvarint()), reader.Bool()}
+}
