@@ -23,6 +23,7 @@ import (
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 	"mosaiccommons.example/hypermesh/internal/config"
 )
 
@@ -119,15 +120,15 @@ func (a *mockAuthority) issueCertificate(r *http.Request) {
 }
 
 func TestACMEObtainsRenewsAndKeepsACertificate(t *testing.T) {
-	c := startCluster(t, 3)
-	home, rootsPath := c.findHome("bob"), filepath.Join(t.TempDir(), "roots.pem")
+	c := clustertest.StartCluster(t, 3)
+	home, rootsPath := c.FindHome("bob"), filepath.Join(t.TempDir(), "roots.pem")
 	authority := &mockAuthority{t: t, relayAddress: strings.TrimPrefix(home.APIURL, "http://"), isRefusing: true}
 	authority.Server = httptest.NewUnstartedServer(authority)
 	authority.StartTLS()
 	t.Cleanup(authority.Close)
 	apitest.RequireNoError(t, os.WriteFile(rootsPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Certificate().Raw}), 0o600))
-	c.killRelay(home.Index)
-	c.writeSettings(home.Index, func(settings *config.Settings) {
+	c.KillRelay(home.Index)
+	c.WriteSettings(home.Index, func(settings *config.Settings) {
 		settings.API.ACME = api.ACMESettings{Domains: []string{acmeDomain}, DirectoryURL: authority.URL + "/directory", AcceptTerms: true}
 	})
 	restartWithAuthority := func(previous *relayProcess, isRefusing bool) *relayProcess {
@@ -135,18 +136,18 @@ func TestACMEObtainsRenewsAndKeepsACertificate(t *testing.T) {
 		authority.mutex.Lock()
 		defer authority.mutex.Unlock()
 		authority.isRefusing = isRefusing
-		return c.startRelayProcess(home.Index, "SSL_CERT_FILE="+rootsPath)
+		return startRelayProcess(c, home.Index, "SSL_CERT_FILE="+rootsPath)
 	}
 
-	relay := c.startRelayProcess(home.Index, "SSL_CERT_FILE="+rootsPath)
-	c.waitForLocalStatus(home.Index, "the refusal is reported", func(status client.RelayStatus) bool {
+	relay := startRelayProcess(c, home.Index, "SSL_CERT_FILE="+rootsPath)
+	waitForLocalStatus(c, home.Index, "the refusal is reported", func(status client.RelayStatus) bool {
 		return slices.ContainsFunc(status.ProblemDetails, func(listed client.Problem) bool {
 			return listed.Code == "certificate_unusable" && strings.Contains(listed.Message, "a CAA record forbids it")
 		})
 	})
 	for _, isRefusing := range []bool{false, true} { // the last start has only its cache
 		relay = restartWithAuthority(relay, isRefusing)
-		c.waitForLocalStatus(home.Index, "the renewed certificate is in use", func(status client.RelayStatus) bool {
+		waitForLocalStatus(c, home.Index, "the renewed certificate is in use", func(status client.RelayStatus) bool {
 			return time.Until(status.CertificateExpiresAt) > 24*time.Hour && listCertificateProblems(status) == ""
 		})
 	}

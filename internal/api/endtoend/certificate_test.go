@@ -14,15 +14,16 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 	"mosaiccommons.example/hypermesh/internal/config"
 )
 
 func TestCommandsTrustARenewedCertificate(t *testing.T) {
-	c := startCluster(t, 3)
-	home := c.findHome("bob")
-	c.enableTLS(home)
+	c := clustertest.StartCluster(t, 3)
+	home := c.FindHome("bob")
+	enableTLS(c, home)
 	expectBody := followInbox(c, "--dir", string(home.KeysDirectory), "--token", home.Accounts["bob"])
-	c.runCommand("send --timeout 1m --from alice --to bob before")
+	c.RunCommand("send --timeout 1m --from alice --to bob before")
 	expectBody("before")
 
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
@@ -35,10 +36,10 @@ func TestCommandsTrustARenewedCertificate(t *testing.T) {
 	for name, block := range map[string]*pem.Block{"tls.crt": {Type: "CERTIFICATE", Bytes: certificate}, "tls.key": {Type: "PRIVATE KEY", Bytes: key}} {
 		apitest.RequireNoError(t, os.WriteFile(home.KeysDirectory.Resolve(name), pem.EncodeToMemory(block), 0o600))
 	}
-	c.runCommand("send --timeout 1m --from bob --to bob renewed --dir", string(home.KeysDirectory), "--token", home.Accounts["bob"])
+	c.RunCommand("send --timeout 1m --from bob --to bob renewed --dir", string(home.KeysDirectory), "--token", home.Accounts["bob"])
 	expectBody("renewed")
-	c.restartRelay(home.Index)
-	c.runCommand("send --timeout 1m --from alice --to bob reconnected")
+	c.RestartRelay(home.Index)
+	c.RunCommand("send --timeout 1m --from alice --to bob reconnected")
 	expectBody("reconnected")
 }
 
@@ -52,29 +53,29 @@ func listCertificateProblems(status client.RelayStatus) (codes string) {
 }
 
 func TestDamagedCertificateLeavesCommandsWorkingUntilItIsRepaired(t *testing.T) {
-	c := startCluster(t, 3)
-	home := c.findHome("bob")
-	url, _ := c.enableTLS(home)
+	c := clustertest.StartCluster(t, 3)
+	home := c.FindHome("bob")
+	url, _ := enableTLS(c, home)
 	path, trustedPath := home.KeysDirectory.Resolve("tls.crt"), filepath.Join(t.TempDir(), "trusted.crt")
 	intact, err := os.ReadFile(path)
 	apitest.RequireNoError(t, errors.Join(err, os.WriteFile(trustedPath, intact, 0o600), os.Truncate(path, 100)))
 	waitForProblems := func(expected string) {
-		c.waitForLocalStatus(home.Index, "the certificate's problems are "+expected, func(status client.RelayStatus) bool {
+		waitForLocalStatus(c, home.Index, "the certificate's problems are "+expected, func(status client.RelayStatus) bool {
 			return status.Ready && listCertificateProblems(status) == expected
 		})
 	}
 	remoteArguments := []string{url, "--token", home.Accounts["bob"], "--ca-file", trustedPath}
 
 	waitForProblems("unusable")
-	c.runCommand("inbox bob --url", remoteArguments...) // the previous certificate is still served
-	c.killRelay(home.Index)
+	c.RunCommand("inbox bob --url", remoteArguments...) // the previous certificate is still served
+	c.KillRelay(home.Index)
 	apitest.RequireNoError(t, errors.Join(os.Remove(path), home.Start()))
 	waitForProblems("unusable")
-	c.runCommand("account list --dir", string(home.KeysDirectory))
+	c.RunCommand("account list --dir", string(home.KeysDirectory))
 	apitest.RequireNoError(t, os.WriteFile(path, intact, 0o600))
 	waitForProblems("")
-	c.runCommand("inbox bob --url", remoteArguments...)
+	c.RunCommand("inbox bob --url", remoteArguments...)
 
 	apitest.RequireNoError(t, os.WriteFile(home.KeysDirectory.Resolve(config.AdminTokenFile), []byte("another relay's"), 0o600))
-	c.expectFailure("not this directory's relay", "status --dir", string(home.KeysDirectory))
+	c.ExpectFailure("not this directory's relay", "status --dir", string(home.KeysDirectory))
 }

@@ -7,35 +7,36 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 func TestCommandsReportTheFailureOfACancelledMessage(t *testing.T) {
 	const sendLine = "send --from alice --to bob --idempotency-key invoice text"
-	c := startCluster(t, 4)
-	c.runCommand("send --wait --from alice --to bob --idempotency-key probe text")
-	expectText(t, c.runCommand("send --from alice --to bob --idempotency-key probe text"), "saved ")
-	c.killRelay(c.findHome("bob").Index)
-	saved := runJSON[client.MessageStatus](c, sendLine+" --timeout 1m")
-	output, err := c.newCommand("cancel --from alice", saved.ID).CombinedOutput()
+	c := clustertest.StartCluster(t, 4)
+	c.RunCommand("send --wait --from alice --to bob --idempotency-key probe text")
+	clustertest.ExpectText(t, c.RunCommand("send --from alice --to bob --idempotency-key probe text"), "saved ")
+	c.KillRelay(c.FindHome("bob").Index)
+	saved := clustertest.RunJSON[client.MessageStatus](c, sendLine+" --timeout 1m")
+	output, err := c.NewCommand("cancel --from alice", saved.ID).CombinedOutput()
 	apitest.RequireNoError(t, err)
-	status, err := c.openAccount("alice").GetMessageStatus(t.Context(), saved.ID)
+	status, err := c.OpenAccount("alice").GetMessageStatus(t.Context(), saved.ID)
 	apitest.RequireNoError(t, err)
 	expected := "the message failed: cancelled (delivery: " + string(status.Delivery) + ")"
-	expectText(t, string(output), expected, "failed "+saved.ID)
-	c.expectFailure(expected, sendLine)
+	clustertest.ExpectText(t, string(output), expected, "failed "+saved.ID)
+	c.ExpectFailure(expected, sendLine)
 }
 
 func TestNoticesOfAnUnreachableRelayReportTheAutomaticRetry(t *testing.T) {
-	c := startCluster(t, 4)
-	homeIndex := c.findHome("alice").Index
-	c.setLimit(homeIndex, "delivery", "message_timeout", "20s")
-	c.killRelay(c.findHome("bob").Index)
-	alice := c.openAccount("alice")
+	c := clustertest.StartCluster(t, 4)
+	homeIndex := c.FindHome("alice").Index
+	c.SetLimit(homeIndex, "delivery", "message_timeout", "20s")
+	c.KillRelay(c.FindHome("bob").Index)
+	alice := c.OpenAccount("alice")
 	follower := alice.Follow(client.FollowOptions{})
 	defer follower.Close()
-	c.runCommand("send --wait --timeout 1m --from alice --to carol probe")
-	sendMessage(t, alice, client.Message{To: "bob", AutoRetry: true})
-	command := c.newCommand("send --wait --auto-retry --from alice --to bob text")
+	c.RunCommand("send --wait --timeout 1m --from alice --to carol probe")
+	clustertest.SendMessage(t, alice, client.Message{To: "bob", AutoRetry: true})
+	command := c.NewCommand("send --wait --auto-retry --from alice --to bob text")
 	diagnostics, err := command.StderrPipe()
 	apitest.RequireNoError(t, err)
 	apitest.RequireNoError(t, command.Start())
@@ -43,7 +44,7 @@ func TestNoticesOfAnUnreachableRelayReportTheAutomaticRetry(t *testing.T) {
 	if !lines.Scan() || !strings.Contains(lines.Text(), "is waiting") {
 		t.Fatalf("the first line is %q, expected the reason for waiting", lines.Text())
 	}
-	c.killRelay(homeIndex)
+	c.KillRelay(homeIndex)
 	var lastLine string
 	for lines.Scan() {
 		lastLine = lines.Text()
@@ -51,10 +52,10 @@ func TestNoticesOfAnUnreachableRelayReportTheAutomaticRetry(t *testing.T) {
 	if command.Wait() == nil {
 		t.Error("the exit status is 0, expected 1")
 	}
-	expectText(t, lastLine, "relay_unreachable; the relay goes on trying")
+	clustertest.ExpectText(t, lastLine, "relay_unreachable; the relay goes on trying")
 	isFailure := func(event client.Event) bool { return event.Type == client.EventFailed }
 	notice := receiveEvent(t, follower, isFailure)
-	c.restartRelay(homeIndex)
+	c.RestartRelay(homeIndex)
 	relayNotice := receiveEvent(t, follower, isFailure)
 	if notice.Reason != client.ReasonRelayUnreachable || notice.RetryUntil.Sub(notice.Deadline) != relayNotice.RetryUntil.Sub(relayNotice.Deadline) {
 		t.Errorf("the notice is %+v, expected the retry period of %+v", notice, relayNotice)
@@ -62,10 +63,10 @@ func TestNoticesOfAnUnreachableRelayReportTheAutomaticRetry(t *testing.T) {
 }
 
 func TestEventOfASocketHasItsDeadline(t *testing.T) {
-	c := startCluster(t, 3)
-	apitest.RequireNoError(t, c.openAccount("bob").SetBlocked(t.Context(), "alice", true))
-	saved := runJSON[client.MessageStatus](c, "send --from alice --to bob text")
-	socket, err := c.openAccount("alice").OpenSocket(t.Context(), client.SocketOptions{Types: []client.EventType{client.EventFailed}})
+	c := clustertest.StartCluster(t, 3)
+	apitest.RequireNoError(t, c.OpenAccount("bob").SetBlocked(t.Context(), "alice", true))
+	saved := clustertest.RunJSON[client.MessageStatus](c, "send --from alice --to bob text")
+	socket, err := c.OpenAccount("alice").OpenSocket(t.Context(), client.SocketOptions{Types: []client.EventType{client.EventFailed}})
 	apitest.RequireNoError(t, err)
 	defer socket.Close()
 	var line client.SocketEvent

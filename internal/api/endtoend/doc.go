@@ -1,3 +1,3 @@
 // Package endtoend tests what clients and operators use, against real relay processes: the
-// commands, the OpenAPI file, the examples and the web console.
+// commands, the OpenAPI file, the Go client and the examples. Package browsertest has those that need a browser.
 package endtoend

@@ -8,6 +8,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 // noFailureTransport fails status requests, and omits failed events from streams. A Follower
@@ -25,10 +26,10 @@ func (noFailureTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	return http.DefaultTransport.RoundTrip(request)
 }
 
-func (c *testCluster) openWithTransport(handle string, transport http.RoundTripper) *client.Account {
-	home := c.findHome(handle)
+func openWithTransport(c *clustertest.Cluster, handle string, transport http.RoundTripper) *client.Account {
+	home := c.FindHome(handle)
 	relay, err := client.New(home.APIURL, client.Options{Transport: transport})
-	apitest.RequireNoError(c.t, err)
+	apitest.RequireNoError(c.T, err)
 	return relay.Account(handle, home.Accounts[handle])
 }
 
@@ -37,10 +38,10 @@ func isUnreachableNotice(event client.Event) bool {
 }
 
 func TestFollowerRaisesANoticeForEveryKindOfSend(t *testing.T) {
-	c := startCluster(t, 4)
-	c.setLimit(c.findHome("alice").Index, "delivery", "message_timeout", "5s")
-	c.runCommand("account delete --yes --relay 1 bob")
-	alice := c.openWithTransport("alice", noFailureTransport{})
+	c := clustertest.StartCluster(t, 4)
+	c.SetLimit(c.FindHome("alice").Index, "delivery", "message_timeout", "5s")
+	c.RunCommand("account delete --yes --relay 1 bob")
+	alice := openWithTransport(c, "alice", noFailureTransport{})
 	follower, sender := alice.Follow(client.FollowOptions{}), alice.NewSender()
 	defer follower.Close()
 	defer sender.Close()
@@ -61,16 +62,16 @@ func TestFollowerRaisesANoticeForEveryKindOfSend(t *testing.T) {
 		apitest.RequireNoError(t, errors.Join(socket.Send(requests...), socket.Receive(&line), socket.Receive(&line)))
 		return line.Error == nil
 	})
-	cancelled := sendMessage(t, c.openAccount("alice"), automatic)
-	c.runCommand("cancel --from alice", cancelled.ID)
+	cancelled := clustertest.SendMessage(t, c.OpenAccount("alice"), automatic)
+	c.RunCommand("cancel --from alice", cancelled.ID)
 	apitest.WaitUntil(t, "the retry is saved", func() bool {
 		_, err := alice.RetryMessage(t.Context(), cancelled.ID)
 		return err == nil
 	})
 	for _, automatic.IdempotencyKey = range []string{"request", "line"} {
-		sendMessage(t, c.openAccount("alice"), automatic)
+		clustertest.SendMessage(t, c.OpenAccount("alice"), automatic)
 	}
-	repeatedRequest := sendMessage(t, alice, client.Message{To: "bob", IdempotencyKey: "request"})
+	repeatedRequest := clustertest.SendMessage(t, alice, client.Message{To: "bob", IdempotencyKey: "request"})
 	pending, err := sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{To: "bob", IdempotencyKey: "line"}})
 	apitest.RequireNoError(t, err)
 	repeatedLine, err := pending.Wait(t.Context())
@@ -88,17 +89,17 @@ func TestFollowerRaisesANoticeForEveryKindOfSend(t *testing.T) {
 }
 
 func TestFollowerRaisesANoticeForAKeyThatIsReusedAfterItsExpiry(t *testing.T) {
-	c := startCluster(t, 3)
-	c.setLimit(c.findHome("alice").Index, "delivery", "message_timeout", "5s")
-	c.setLimit(c.findHome("alice").Index, "delivery", "retention", "10s")
-	alice, daily := c.openWithTransport("alice", noFailureTransport{}), client.Message{To: "alice", Body: "daily", IdempotencyKey: "reminder"}
-	first := sendMessage(t, alice, daily)
-	waitForKeyExpiry(t, c.openAccount("alice"), first.ID)
+	c := clustertest.StartCluster(t, 3)
+	c.SetLimit(c.FindHome("alice").Index, "delivery", "message_timeout", "5s")
+	c.SetLimit(c.FindHome("alice").Index, "delivery", "retention", "10s")
+	alice, daily := openWithTransport(c, "alice", noFailureTransport{}), client.Message{To: "alice", Body: "daily", IdempotencyKey: "reminder"}
+	first := clustertest.SendMessage(t, alice, daily)
+	clustertest.WaitForKeyExpiry(t, c.OpenAccount("alice"), first.ID)
 	follower := alice.Follow(client.FollowOptions{})
 	defer follower.Close()
 	receiveEvent(t, follower, func(event client.Event) bool { return event.Type == client.EventDelivered && event.ID == first.ID })
 	apitest.RequireNoError(t, alice.SetBlocked(t.Context(), "alice", true))
-	second := sendMessage(t, alice, daily)
+	second := clustertest.SendMessage(t, alice, daily)
 	if notice := receiveEvent(t, follower, isUnreachableNotice); notice.ID != first.ID || !notice.Deadline.Equal(second.Deadline) {
 		t.Errorf("the notice is %+v, expected that of %+v", notice, second)
 	}

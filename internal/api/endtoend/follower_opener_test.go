@@ -9,6 +9,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 // disconnectableTransport fails every request while isDown is set.
@@ -31,18 +32,18 @@ func (d *disconnectableTransport) RoundTrip(request *http.Request) (*http.Respon
 func TestFollowerReplacesItsOpenerOnARelayThatCannotCommit(t *testing.T) {
 	for _, cause := range []string{"revocation", "deletion"} {
 		t.Run(cause, func(t *testing.T) {
-			c := startRenameCluster(t)
-			owner := c.Processes[1].Client.Account("sam", c.sam.Token)
+			c := clustertest.StartRenameCluster(t)
+			owner := c.Processes[1].Client.Account("sam", c.Sam.Token)
 			device, err := owner.CreateDevice(t.Context(), client.NewDevice{Name: "server"})
 			apitest.RequireNoError(t, err)
 			transport := &disconnectableTransport{interruptibleTransport: interruptibleTransport{make(chan io.Closer, 16)}}
 			relay, err := client.New(c.Processes[1].APIURL, client.Options{Transport: transport})
 			apitest.RequireNoError(t, err)
 			follower := relay.Account("sam", device.Token).Follow(client.FollowOptions{
-				Accounts: []client.AccountCursor{{Account: "tom", Token: c.tom.Token}},
+				Accounts: []client.AccountCursor{{Account: "tom", Token: c.Tom.Token}},
 			})
 			defer follower.Close()
-			sendMessage(t, c.openAccount("alice"), client.Message{To: "tom", Body: "first"})
+			clustertest.SendMessage(t, c.OpenAccount("alice"), client.Message{To: "tom", Body: "first"})
 			receiveEvent(t, follower, func(event client.Event) bool { return event.Body == "first" })
 
 			transport.isDown.Store(true)
@@ -52,12 +53,12 @@ func TestFollowerReplacesItsOpenerOnARelayThatCannotCommit(t *testing.T) {
 			if cause == "revocation" {
 				apitest.RequireNoError(t, owner.RevokeDevice(t.Context(), device.ID))
 			} else {
-				c.runCommand("account delete --yes --relay 1 sam")
+				c.RunCommand("account delete --yes --relay 1 sam")
 			}
-			c.runCommand("send --wait --from alice --to tom second")
+			c.RunCommand("send --wait --from alice --to tom second")
 			for index := range c.Processes {
 				if index != 1 {
-					c.killRelay(index)
+					c.KillRelay(index)
 				}
 			}
 			transport.isDown.Store(false)

@@ -15,24 +15,25 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 // openBehindProxy returns the account handle behind a reverse proxy that configure has changed.
-func (c *testCluster) openBehindProxy(handle string, configure func(*httputil.ReverseProxy)) *client.Account {
-	home := c.findHome(handle)
+func openBehindProxy(c *clustertest.Cluster, handle string, configure func(*httputil.ReverseProxy)) *client.Account {
+	home := c.FindHome(handle)
 	target, err := url.Parse(home.APIURL)
-	apitest.RequireNoError(c.t, err)
+	apitest.RequireNoError(c.T, err)
 	forwarder := httputil.NewSingleHostReverseProxy(target)
 	configure(forwarder)
 	proxy := httptest.NewServer(forwarder)
-	c.t.Cleanup(proxy.Close)
+	c.T.Cleanup(proxy.Close)
 	relay, err := client.New(proxy.URL, client.Options{})
-	apitest.RequireNoError(c.t, err)
+	apitest.RequireNoError(c.T, err)
 	return relay.Account(handle, home.Accounts[handle])
 }
 
 func TestFollowerOutlivesTheNotFoundOfAProxyDuringARestart(t *testing.T) {
-	c := startCluster(t, 3)
+	c := clustertest.StartCluster(t, 3)
 	var refusalCount atomic.Int64
 	answerNotFound := func(forwarder *httputil.ReverseProxy) {
 		forwarder.ErrorHandler = func(w http.ResponseWriter, r *http.Request, _ error) {
@@ -41,17 +42,17 @@ func TestFollowerOutlivesTheNotFoundOfAProxyDuringARestart(t *testing.T) {
 			}
 		}
 	}
-	follower := c.openBehindProxy("alice", answerNotFound).Follow(client.FollowOptions{})
+	follower := openBehindProxy(c, "alice", answerNotFound).Follow(client.FollowOptions{})
 	defer follower.Close()
 	exchangeMessage := func() {
-		saved := sendMessage(t, c.openAccount("bob"), client.Message{To: "alice"})
+		saved := clustertest.SendMessage(t, c.OpenAccount("bob"), client.Message{To: "alice"})
 		receiveEvent(t, follower, func(event client.Event) bool { return event.ID == saved.ID })
 	}
 	exchangeMessage()
-	c.killRelay(c.findHome("alice").Index)
+	c.KillRelay(c.FindHome("alice").Index)
 	apitest.WaitUntil(t, "the proxy has refused the stream", func() bool { return refusalCount.Load() > 0 })
 
-	unconnected := c.openBehindProxy("alice", answerNotFound).Follow(client.FollowOptions{})
+	unconnected := openBehindProxy(c, "alice", answerNotFound).Follow(client.FollowOptions{})
 	defer unconnected.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -59,7 +60,7 @@ func TestFollowerOutlivesTheNotFoundOfAProxyDuringARestart(t *testing.T) {
 		t.Errorf("a Follower whose URL has never worked got %v, expected the refusal", err)
 	}
 
-	c.restartRelay(c.findHome("alice").Index)
+	c.RestartRelay(c.FindHome("alice").Index)
 	exchangeMessage()
 }
 
@@ -81,11 +82,11 @@ func (b silencedBody) Read(buffer []byte) (int, error) {
 
 func TestFollowerGivesATimelyNoticeIfItsStreamGoesSilentBeforeTheDeadline(t *testing.T) {
 	const maxDelay = 30 * time.Second // from the default deadline to 5 minutes
-	c := startCluster(t, 4)
-	c.setLimit(c.findHome("alice").Index, "delivery", "message_timeout", "5s")
-	c.runCommand("account delete --yes --relay 1 bob")
+	c := clustertest.StartCluster(t, 4)
+	c.SetLimit(c.FindHome("alice").Index, "delivery", "message_timeout", "5s")
+	c.RunCommand("account delete --yes --relay 1 bob")
 	var hasSilenced atomic.Bool
-	alice := c.openBehindProxy("alice", func(forwarder *httputil.ReverseProxy) {
+	alice := openBehindProxy(c, "alice", func(forwarder *httputil.ReverseProxy) {
 		forwarder.ModifyResponse = func(response *http.Response) error {
 			response.Body = silencedBody{response.Body, response.Request.Context(), &hasSilenced}
 			return nil
@@ -93,7 +94,7 @@ func TestFollowerGivesATimelyNoticeIfItsStreamGoesSilentBeforeTheDeadline(t *tes
 	})
 	follower := alice.Follow(client.FollowOptions{})
 	defer follower.Close()
-	saved := sendMessage(t, alice, client.Message{To: "bob"})
+	saved := clustertest.SendMessage(t, alice, client.Message{To: "bob"})
 	receiveEvent(t, follower, func(event client.Event) bool { return event.Type == client.EventFailed })
 	if delay := time.Since(saved.Deadline); delay > maxDelay || !hasSilenced.Load() {
 		t.Errorf("the notice came %s after the deadline, expected at most %s; hasSilenced is %t", delay, maxDelay, hasSilenced.Load())

@@ -12,18 +12,19 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 func TestSenderOutlivesTheRevocationOrExportOfItsOpener(t *testing.T) {
 	for _, proxy := range []string{"none", "nginx"} {
 		for _, expectedCode := range []client.Code{client.CodeUnauthorized, client.CodeForbidden} {
 			t.Run(proxy+"/"+string(expectedCode), func(t *testing.T) {
-				c := startRenameCluster(t)
+				c := clustertest.StartRenameCluster(t)
 				relay := c.Processes[1].Client
 				if proxy != "none" {
 					_, relay = startProxy(t, proxy, c.Processes[1].APIURL)
 				}
-				owner := relay.Account("sam", c.sam.Token)
+				owner := relay.Account("sam", c.Sam.Token)
 				device, err := owner.CreateDevice(t.Context(), client.NewDevice{Name: "server"})
 				apitest.RequireNoError(t, err)
 				sender := relay.Account("sam", device.Token).NewSender()
@@ -33,14 +34,14 @@ func TestSenderOutlivesTheRevocationOrExportOfItsOpener(t *testing.T) {
 					apitest.RequireNoError(t, err)
 					return pending
 				}
-				_, err = enqueueFrom("tom", c.tom.Token, "before").Wait(t.Context())
+				_, err = enqueueFrom("tom", c.Tom.Token, "before").Wait(t.Context())
 				apitest.RequireNoError(t, err)
 				if expectedCode == client.CodeUnauthorized {
 					apitest.RequireNoError(t, owner.RevokeDevice(t.Context(), device.ID))
 				} else {
-					c.runCommand("account export --relay 1 sam --out sam.export --to", c.getRelayID(2))
+					c.RunCommand("account export --relay 1 sam --out sam.export --to", c.GetRelayID(2))
 				}
-				c.restartRelay(1)
+				c.RestartRelay(1)
 				expectRefusal := func(pending *client.PendingMessage) {
 					t.Helper()
 					_, err := pending.Wait(t.Context())
@@ -51,19 +52,19 @@ func TestSenderOutlivesTheRevocationOrExportOfItsOpener(t *testing.T) {
 				for _, body := range []string{"first", "second"} {
 					expectRefusal(enqueueFrom("", "", "from the opener"))
 					withoutToken := enqueueFrom("tom", "", "with the token of the opener")
-					_, err = enqueueFrom("tom", c.tom.Token, body).Wait(t.Context())
+					_, err = enqueueFrom("tom", c.Tom.Token, body).Wait(t.Context())
 					apitest.RequireNoError(t, err)
 					expectRefusal(withoutToken)
 				}
-				c.expectBodies("alice", "before", "first", "second")
+				c.ExpectBodies("alice", "before", "first", "second")
 			})
 		}
 	}
 }
 
 func TestClientRetriesAfterTheServerErrorOfAProxy(t *testing.T) {
-	c := startCluster(t, 3)
-	home := c.findHome("alice")
+	c := clustertest.StartCluster(t, 3)
+	home := c.FindHome("alice")
 	target, err := url.Parse(home.APIURL)
 	apitest.RequireNoError(t, err)
 	for _, status := range []int{http.StatusInternalServerError, 521} {

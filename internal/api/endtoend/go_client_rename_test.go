@@ -2,7 +2,6 @@ package endtoend
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -11,34 +10,8 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
-
-// renameCluster has two accounts on relay 1, whose initial handles are sam and tom.
-type renameCluster struct {
-	*testCluster
-	sam, tom    client.Enrolment
-	epochNumber uint64
-}
-
-func startRenameCluster(t *testing.T) *renameCluster {
-	return newRenameCluster(startCluster(t, 3))
-}
-
-func newRenameCluster(running *testCluster) *renameCluster {
-	c := &renameCluster{testCluster: running, epochNumber: 1}
-	c.sam = runJSON[client.Enrolment](c.testCluster, "account create --relay 1 sam --id 1")
-	c.tom = runJSON[client.Enrolment](c.testCluster, "account create --relay 1 tom --id 2")
-	c.publishHandles("sam", "tom")
-	return c
-}
-
-func (c *renameCluster) publishHandles(samHandle, tomHandle string) {
-	c.writeFile("follows.csv", fmt.Sprintf("follower,followee\nalice,bob\n%s,alice\n%s,alice\n", samHandle, tomHandle))
-	c.writeFile("accounts.csv", fmt.Sprintf("account,stake,id\nalice,1,alice\nbob,1,bob\n%s,1,1\n%s,1,2\n", samHandle, tomHandle))
-	c.writeFile("enrolments.csv", fmt.Sprintf("account,enrolment\n%s,%s\n%s,%s\n", samHandle, c.sam.Record, tomHandle, c.tom.Record))
-	c.epochNumber++
-	c.importAndPublish(c.epochNumber, "--accounts", "accounts.csv")
-}
 
 // sendOutageTransport fails every request that can carry a message while isDown is set.
 type sendOutageTransport struct{ isDown, hasLookedUp atomic.Bool }
@@ -52,40 +25,33 @@ func (s *sendOutageTransport) RoundTrip(request *http.Request) (*http.Response, 
 	return http.DefaultTransport.RoundTrip(request)
 }
 
-func (c *testCluster) openSenderDuringOutage(relayURL, handle, token string) (*client.Sender, *sendOutageTransport) {
+func openSenderDuringOutage(c *clustertest.Cluster, relayURL, handle, token string) (*client.Sender, *sendOutageTransport) {
 	transport := &sendOutageTransport{}
 	transport.isDown.Store(true)
 	relay, err := client.New(relayURL, client.Options{Transport: transport})
-	apitest.RequireNoError(c.t, err)
+	apitest.RequireNoError(c.T, err)
 	sender := relay.Account(handle, token).NewSender()
-	c.t.Cleanup(sender.Close)
+	c.T.Cleanup(sender.Close)
 	return sender, transport
-}
-
-func enqueueMessage(t *testing.T, sender *client.Sender, recipient, body string) *client.PendingMessage {
-	t.Helper()
-	pending, err := sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{To: recipient, Body: body}})
-	apitest.RequireNoError(t, err)
-	return pending
 }
 
 func TestSenderKeepsOrderAcrossTheRenameOfARecipient(t *testing.T) {
 	for name, handles := range map[string][2]string{"new handle": {"samuel", "tom"}, "reassigned handle": {"tom", "thomas"}} {
 		t.Run(name, func(t *testing.T) {
-			c := startRenameCluster(t)
-			home := c.findHome("alice")
-			sender, transport := c.openSenderDuringOutage(home.APIURL, "alice", home.Accounts["alice"])
-			enqueueMessage(t, sender, c.sam.ID, "0")
-			enqueueMessage(t, sender, c.tom.ID, "for tom")
-			enqueueMessage(t, sender, "bob", "for bob")
+			c := clustertest.StartRenameCluster(t)
+			home := c.FindHome("alice")
+			sender, transport := openSenderDuringOutage(c.Cluster, home.APIURL, "alice", home.Accounts["alice"])
+			clustertest.EnqueueMessage(t, sender, c.Sam.ID, "0")
+			clustertest.EnqueueMessage(t, sender, c.Tom.ID, "for tom")
+			clustertest.EnqueueMessage(t, sender, "bob", "for bob")
 			apitest.WaitUntil(t, "the Sender looks up an ID", transport.hasLookedUp.Load)
-			c.publishHandles(handles[0], handles[1])
-			enqueueMessage(t, sender, handles[0], "1")
-			enqueueMessage(t, sender, c.sam.ID, "2")
-			enqueueMessage(t, sender, handles[0], "3")
+			c.PublishHandles(handles[0], handles[1])
+			clustertest.EnqueueMessage(t, sender, handles[0], "1")
+			clustertest.EnqueueMessage(t, sender, c.Sam.ID, "2")
+			clustertest.EnqueueMessage(t, sender, handles[0], "3")
 			transport.isDown.Store(false)
 			var order string
-			for _, event := range waitForEvents(t, c.Processes[1].Client.Account(c.sam.ID, c.sam.Token), client.EventMessage, 4) {
+			for _, event := range clustertest.WaitForEvents(t, c.Processes[1].Client.Account(c.Sam.ID, c.Sam.Token), client.EventMessage, 4) {
 				order += event.Body
 			}
 			if order != "0123" {
@@ -96,17 +62,17 @@ func TestSenderKeepsOrderAcrossTheRenameOfARecipient(t *testing.T) {
 }
 
 func TestSenderReportsMessagesUnderAReassignedHandleAsNotSent(t *testing.T) {
-	c := startRenameCluster(t)
+	c := clustertest.StartRenameCluster(t)
 	home := c.Processes[1]
-	connected := home.Client.Account("sam", c.sam.Token).NewSender()
+	connected := home.Client.Account("sam", c.Sam.Token).NewSender()
 	defer connected.Close()
-	_, err := enqueueMessage(t, connected, "alice", "before").Wait(t.Context())
+	_, err := clustertest.EnqueueMessage(t, connected, "alice", "before").Wait(t.Context())
 	apitest.RequireNoError(t, err)
-	disconnected, transport := c.openSenderDuringOutage(home.APIURL, "sam", c.sam.Token)
-	queued := enqueueMessage(t, disconnected, "alice", "queued")
-	c.publishHandles("samuel", "sam")
+	disconnected, transport := openSenderDuringOutage(c.Cluster, home.APIURL, "sam", c.Sam.Token)
+	queued := clustertest.EnqueueMessage(t, disconnected, "alice", "queued")
+	c.PublishHandles("samuel", "sam")
 	transport.isDown.Store(false)
-	for _, pending := range []*client.PendingMessage{queued, enqueueMessage(t, connected, "alice", "after")} {
+	for _, pending := range []*client.PendingMessage{queued, clustertest.EnqueueMessage(t, connected, "alice", "after")} {
 		_, err := pending.Wait(t.Context())
 		failure, isSendError := errors.AsType[*client.SendError](err)
 		refusal, isRefusal := errors.AsType[*client.Error](err)
@@ -114,48 +80,48 @@ func TestSenderReportsMessagesUnderAReassignedHandleAsNotSent(t *testing.T) {
 			t.Errorf("the error is %v, expected delivery no and code forbidden", err)
 		}
 	}
-	for _, account := range []client.Enrolment{c.sam, c.tom} {
-		sendMessage(t, home.Client.Account(account.ID, account.Token), client.Message{To: "alice", Body: "last"})
-		waitForEvents(t, home.Client.Account(account.ID, account.Token), client.EventDelivered, 1)
+	for _, account := range []client.Enrolment{c.Sam, c.Tom} {
+		clustertest.SendMessage(t, home.Client.Account(account.ID, account.Token), client.Message{To: "alice", Body: "last"})
+		clustertest.WaitForEvents(t, home.Client.Account(account.ID, account.Token), client.EventDelivered, 1)
 	}
-	c.expectBodies("alice", "before", "last", "last")
+	c.ExpectBodies("alice", "before", "last", "last")
 }
 
 func TestSenderOfARenamedOpenerServesOtherAccounts(t *testing.T) {
 	for _, proxy := range []string{"none", "nginx"} {
 		t.Run(proxy, func(t *testing.T) {
-			c := startRenameCluster(t)
+			c := clustertest.StartRenameCluster(t)
 			relayURL := c.Processes[1].APIURL
 			if proxy != "none" {
 				relayURL, _ = startProxy(t, proxy, relayURL)
 			}
-			sender, transport := c.openSenderDuringOutage(relayURL, "sam", c.sam.Token)
-			pending, err := sender.Enqueue(t.Context(), client.SendRequest{From: "tom", Token: c.tom.Token, Message: client.Message{To: "alice", Body: "text"}})
+			sender, transport := openSenderDuringOutage(c.Cluster, relayURL, "sam", c.Sam.Token)
+			pending, err := sender.Enqueue(t.Context(), client.SendRequest{From: "tom", Token: c.Tom.Token, Message: client.Message{To: "alice", Body: "text"}})
 			apitest.RequireNoError(t, err)
-			c.publishHandles("samuel", "tom")
+			c.PublishHandles("samuel", "tom")
 			transport.isDown.Store(false)
 			_, err = pending.Wait(t.Context())
 			apitest.RequireNoError(t, err)
-			c.expectBodies("alice", "text")
+			c.ExpectBodies("alice", "text")
 		})
 	}
 }
 
 func TestFollowerKeepsTheNewerOfTwoAcknowledgements(t *testing.T) {
-	c := startCluster(t, 3)
-	bob := c.openAccount("bob")
+	c := clustertest.StartCluster(t, 3)
+	bob := c.OpenAccount("bob")
 	follower := bob.Follow(client.FollowOptions{})
 	var events [2]client.Event
 	for index := range events {
 		var err error
-		sendMessage(t, c.openAccount("alice"), client.Message{To: "bob"})
+		clustertest.SendMessage(t, c.OpenAccount("alice"), client.Message{To: "bob"})
 		events[index], err = follower.Next(t.Context())
 		apitest.RequireNoError(t, err)
 	}
 	follower.Acknowledge(events[1])
 	follower.Acknowledge(events[0])
 	apitest.RequireNoError(t, follower.Close())
-	if events := waitForEvents(t, bob, client.EventMessage, 0); len(events) > 0 {
+	if events := clustertest.WaitForEvents(t, bob, client.EventMessage, 0); len(events) > 0 {
 		t.Errorf("%d events are unacknowledged, expected 0", len(events))
 	}
 }
@@ -175,41 +141,41 @@ func (i interruptibleTransport) RoundTrip(request *http.Request) (*http.Response
 }
 
 func TestFollowerReconnectsARenamedAccountWithoutACursor(t *testing.T) {
-	c := startRenameCluster(t)
+	c := clustertest.StartRenameCluster(t)
 	home, transport := c.Processes[1], interruptibleTransport{make(chan io.Closer, 1)}
 	relay, err := client.New(home.APIURL, client.Options{Transport: transport})
 	apitest.RequireNoError(t, err)
 	follower := relay.Account("bob", home.Accounts["bob"]).Follow(client.FollowOptions{
-		Accounts: []client.AccountCursor{{Account: "sam", Token: c.sam.Token}, {Account: "bob"}, {Account: "tom"}},
+		Accounts: []client.AccountCursor{{Account: "sam", Token: c.Sam.Token}, {Account: "bob"}, {Account: "tom"}},
 	})
 	defer follower.Close()
 	acceptEvent := func(client.Event) bool { return true }
 	if event := receiveEvent(t, follower, acceptEvent); event.Account != "tom" || event.Error == nil {
 		t.Fatalf("the event is %+v, expected an error for tom, which has bob's token", event)
 	}
-	c.publishHandles("samuel", "sam")
+	c.PublishHandles("samuel", "sam")
 	apitest.RequireNoError(t, (<-transport.streams).Close())
 	apitest.WaitUntil(t, "the Follower reconnects", func() bool { return len(transport.streams) > 0 })
-	sendMessage(t, c.openAccount("alice"), client.Message{To: c.sam.ID, Body: "text"})
+	clustertest.SendMessage(t, c.OpenAccount("alice"), client.Message{To: c.Sam.ID, Body: "text"})
 	if event := receiveEvent(t, follower, acceptEvent); event.Account != "sam" || event.Body != "text" {
 		t.Errorf("the event is %+v with error %v, expected the message for sam", event, event.Error)
 	}
 }
 
 func TestAccountOutlivesARenameOnlyWithItsOwnToken(t *testing.T) {
-	c := startRenameCluster(t)
-	sam, mismatched := c.Processes[1].Client.Account("sam", c.sam.Token), c.Processes[1].Client.Account("tom", c.sam.Token)
-	sendMessage(t, sam, client.Message{To: "alice", Body: "before"})
-	c.publishHandles("samuel", "sam")
+	c := clustertest.StartRenameCluster(t)
+	sam, mismatched := c.Processes[1].Client.Account("sam", c.Sam.Token), c.Processes[1].Client.Account("tom", c.Sam.Token)
+	clustertest.SendMessage(t, sam, client.Message{To: "alice", Body: "before"})
+	c.PublishHandles("samuel", "sam")
 	_, err := mismatched.Send(t.Context(), client.Message{To: "alice", Body: "mismatched"})
 	if refusal, isRefusal := errors.AsType[*client.Error](err); !isRefusal || refusal.Code != client.CodeForbidden {
 		t.Errorf("the error for another account's token is %v, expected code forbidden", err)
 	}
-	sendMessage(t, sam, client.Message{To: "alice", Body: "after"})
-	if event := waitForEvents(t, c.openAccount("alice"), client.EventMessage, 2)[1]; event.FromID != c.sam.ID || event.Body != "after" {
-		t.Errorf("the second message is %+v, expected the body \"after\" from %s", event, c.sam.ID)
+	clustertest.SendMessage(t, sam, client.Message{To: "alice", Body: "after"})
+	if event := clustertest.WaitForEvents(t, c.OpenAccount("alice"), client.EventMessage, 2)[1]; event.FromID != c.Sam.ID || event.Body != "after" {
+		t.Errorf("the second message is %+v, expected the body \"after\" from %s", event, c.Sam.ID)
 	}
-	event := waitForEvents(t, sam, client.EventSent, 2)[1]
+	event := clustertest.WaitForEvents(t, sam, client.EventSent, 2)[1]
 	if err := sam.Acknowledge(t.Context(), event.Cursor); err != nil || event.Account != "sam" {
 		t.Errorf("the acknowledgement of %+v returned %v, expected account sam and no error", event, err)
 	}
@@ -218,12 +184,12 @@ func TestAccountOutlivesARenameOnlyWithItsOwnToken(t *testing.T) {
 func TestFollowerOfAnAlreadyRenamedAccount(t *testing.T) {
 	for name, tomHandle := range map[string]string{"unused handle": "tom", "reassigned handle": "sam"} {
 		t.Run(name, func(t *testing.T) {
-			c := startRenameCluster(t)
-			sam := c.Processes[1].Client.Account("sam", c.sam.Token)
-			sendMessage(t, sam, client.Message{To: "alice"})
-			c.publishHandles("samuel", tomHandle)
+			c := clustertest.StartRenameCluster(t)
+			sam := c.Processes[1].Client.Account("sam", c.Sam.Token)
+			clustertest.SendMessage(t, sam, client.Message{To: "alice"})
+			c.PublishHandles("samuel", tomHandle)
 			follower := sam.Follow(client.FollowOptions{Types: []client.EventType{client.EventMessage}})
-			sendMessage(t, c.openAccount("alice"), client.Message{To: c.sam.ID, Body: "text"})
+			clustertest.SendMessage(t, c.OpenAccount("alice"), client.Message{To: c.Sam.ID, Body: "text"})
 			event := receiveEvent(t, follower, func(event client.Event) bool { return event.Type != client.EventCheckpoint })
 			if event.Account != "sam" || event.Body != "text" {
 				t.Errorf("the event is %+v with error %v, expected the message for sam", event, event.Error)
@@ -235,17 +201,17 @@ func TestFollowerOfAnAlreadyRenamedAccount(t *testing.T) {
 }
 
 func TestFollowerReportsTheMoveOfAnAccountWhoseHandleWasReassigned(t *testing.T) {
-	c := startRenameCluster(t)
+	c := clustertest.StartRenameCluster(t)
 	home := c.Processes[1]
-	sam := home.Client.Account("sam", c.sam.Token)
-	sendMessage(t, sam, client.Message{To: "alice"})
-	cursor := waitForEvents(t, sam, client.EventDelivered, 1)[0].Cursor
-	c.publishHandles("samuel", "sam")
+	sam := home.Client.Account("sam", c.Sam.Token)
+	clustertest.SendMessage(t, sam, client.Message{To: "alice"})
+	cursor := clustertest.WaitForEvents(t, sam, client.EventDelivered, 1)[0].Cursor
+	c.PublishHandles("samuel", "sam")
 	const destination = "3712f9aef5c7bee5"
-	c.runCommand("account export samuel --relay 1 --out sam.export --to", destination)
+	c.RunCommand("account export samuel --relay 1 --out sam.export --to", destination)
 	for opener, follower := range map[string]*client.Follower{
 		"sam": sam.Follow(client.FollowOptions{}),
-		"bob": home.Client.Account("bob", home.Accounts["bob"]).Follow(client.FollowOptions{Accounts: []client.AccountCursor{{Account: "sam", Token: c.sam.Token, Cursor: cursor}}}),
+		"bob": home.Client.Account("bob", home.Accounts["bob"]).Follow(client.FollowOptions{Accounts: []client.AccountCursor{{Account: "sam", Token: c.Sam.Token, Cursor: cursor}}}),
 	} {
 		_, err := follower.Next(t.Context())
 		if refusal, _ := errors.AsType[*client.Error](err); refusal == nil || refusal.MovedTo != destination {

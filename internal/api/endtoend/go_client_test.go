@@ -12,14 +12,8 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
-
-func (c *testCluster) getAccountID(handle string) string {
-	home := c.findHome(handle)
-	identity, err := home.Client.Identify(c.t.Context(), home.Accounts[handle])
-	apitest.RequireNoError(c.t, err)
-	return identity.ID
-}
 
 // receiveEvent skips the events for which isExpected is false.
 func receiveEvent(t *testing.T, follower *client.Follower, isExpected func(client.Event) bool) client.Event {
@@ -39,15 +33,15 @@ func TestSenderKeepsTheOrderOfAPairUnderAllItsNames(t *testing.T) {
 	for _, proxy := range []string{"none", "nginx"} {
 		t.Run(proxy, func(t *testing.T) {
 			const messageCount = 600
-			c := startCluster(t, 3)
-			home := c.findHome("alice")
+			c := clustertest.StartCluster(t, 3)
+			home := c.FindHome("alice")
 			relay := home.Client
 			if proxy != "none" {
 				_, relay = startProxy(t, proxy, home.APIURL)
 			}
 			names := map[string][]string{}
 			for _, handle := range []string{"alice", "bob", "carol"} {
-				id := c.getAccountID(handle)
+				id := c.GetAccountID(handle)
 				names[handle] = []string{handle, id, strings.ToUpper(id)}
 			}
 			sender, random := relay.Account("alice", home.Accounts["alice"]).NewSender(), rand.New(rand.NewPCG(1, 2))
@@ -56,9 +50,9 @@ func TestSenderKeepsTheOrderOfAPairUnderAllItsNames(t *testing.T) {
 			for index := range messageCount {
 				switch index {
 				case messageCount / 3:
-					c.killRelay(home.Index)
+					c.KillRelay(home.Index)
 				case 2 * messageCount / 3:
-					c.restartRelay(home.Index)
+					c.RestartRelay(home.Index)
 				}
 				recipient, body := []string{"bob", "carol"}[random.IntN(2)], strconv.Itoa(index)
 				expected[recipient] = append(expected[recipient], body)
@@ -69,30 +63,30 @@ func TestSenderKeepsTheOrderOfAPairUnderAllItsNames(t *testing.T) {
 				}
 				apitest.RequireNoError(t, err)
 			}
-			c.expectBodies("bob", expected["bob"]...)
-			c.expectBodies("carol", expected["carol"]...)
+			c.ExpectBodies("bob", expected["bob"]...)
+			c.ExpectBodies("carol", expected["carol"]...)
 		})
 	}
 }
 
 func TestFollowerOutlivesARenameAndItsOpenersRevocation(t *testing.T) {
-	c := startCluster(t, 3)
+	c := clustertest.StartCluster(t, 3)
 	home := c.Processes[1]
-	created := runJSON[client.Enrolment](c, "account create --relay 1 sam --id 1")
+	created := clustertest.RunJSON[client.Enrolment](c, "account create --relay 1 sam --id 1")
 	publishHandle := func(epochNumber uint64, handle string) {
-		c.writeFile("follows.csv", "follower,followee\nalice,bob\n"+handle+",alice\n")
-		c.writeFile("accounts.csv", "account,stake,id\nalice,1,alice\nbob,1,bob\n"+handle+",1,1\n")
-		c.writeFile("enrolments.csv", "account,enrolment\n"+handle+","+created.Record+"\n")
-		c.importAndPublish(epochNumber, "--accounts", "accounts.csv")
+		c.WriteFile("follows.csv", "follower,followee\nalice,bob\n"+handle+",alice\n")
+		c.WriteFile("accounts.csv", "account,stake,id\nalice,1,alice\nbob,1,bob\n"+handle+",1,1\n")
+		c.WriteFile("enrolments.csv", "account,enrolment\n"+handle+","+created.Record+"\n")
+		c.ImportAndPublish(epochNumber, "--accounts", "accounts.csv")
 	}
 	publishHandle(2, "sam")
-	device, err := c.openAccount("bob").CreateDevice(t.Context(), client.NewDevice{Name: "server"})
+	device, err := c.OpenAccount("bob").CreateDevice(t.Context(), client.NewDevice{Name: "server"})
 	apitest.RequireNoError(t, err)
 	follower := home.Client.Account("bob", device.Token).Follow(client.FollowOptions{Accounts: []client.AccountCursor{{Account: "sam", Token: created.Token}}})
 	defer follower.Close()
 	expectAcknowledged := func(body string) {
 		t.Helper()
-		sendMessage(t, c.openAccount("alice"), client.Message{To: created.ID, Body: body})
+		clustertest.SendMessage(t, c.OpenAccount("alice"), client.Message{To: created.ID, Body: body})
 		if event := receiveEvent(t, follower, func(client.Event) bool { return true }); event.Account != "sam" || event.Body != body {
 			t.Fatalf("the event is %+v, expected %q for sam", event, body)
 		}
@@ -103,9 +97,9 @@ func TestFollowerOutlivesARenameAndItsOpenersRevocation(t *testing.T) {
 	}
 	expectAcknowledged("before the rename")
 	publishHandle(3, "samuel")
-	c.restartRelay(home.Index)
+	c.RestartRelay(home.Index)
 	expectAcknowledged("after a reconnection")
-	apitest.RequireNoError(t, c.openAccount("bob").RevokeDevice(t.Context(), device.ID))
+	apitest.RequireNoError(t, c.OpenAccount("bob").RevokeDevice(t.Context(), device.ID))
 	expectAcknowledged("after the revocation")
 }
 
@@ -123,15 +117,15 @@ func (d delayedStreamTransport) RoundTrip(request *http.Request) (*http.Response
 }
 
 func TestFollowerAwaitsARetryDespiteTheFailureOfTheEarlierSend(t *testing.T) {
-	c := startCluster(t, 4)
-	home, transport := c.findHome("alice"), delayedStreamTransport{make(chan struct{})}
-	c.setLimit(home.Index, "delivery", "message_timeout", "20s")
-	c.killRelay(c.findHome("bob").Index)
+	c := clustertest.StartCluster(t, 4)
+	home, transport := c.FindHome("alice"), delayedStreamTransport{make(chan struct{})}
+	c.SetLimit(home.Index, "delivery", "message_timeout", "20s")
+	c.KillRelay(c.FindHome("bob").Index)
 	relay, err := client.New(home.APIURL, client.Options{Transport: transport})
 	apitest.RequireNoError(t, err)
 	follower := relay.Account("alice", home.Accounts["alice"]).Follow(client.FollowOptions{})
 	defer follower.Close()
-	alice := relay.Account(c.getAccountID("alice"), home.Accounts["alice"])
+	alice := relay.Account(c.GetAccountID("alice"), home.Accounts["alice"])
 	saved, err := alice.Send(t.Context(), client.Message{To: "bob"})
 	apitest.RequireNoError(t, err)
 	_, err = alice.CancelMessage(t.Context(), saved.ID)
@@ -143,38 +137,38 @@ func TestFollowerAwaitsARetryDespiteTheFailureOfTheEarlierSend(t *testing.T) {
 	if event := receiveEvent(t, follower, isFailure); !event.Deadline.Equal(saved.Deadline) {
 		t.Fatalf("the event is %+v, expected the deadline of %+v", event, saved)
 	}
-	c.killRelay(home.Index)
+	c.KillRelay(home.Index)
 	if event := receiveEvent(t, follower, isFailure); event.Reason != client.ReasonRelayUnreachable || event.Account != "alice" || !event.Deadline.Equal(retried.Deadline) {
 		t.Errorf("the event is %+v, expected relay_unreachable for %+v", event, retried)
 	}
 }
 
 func TestReadyRelayRefusesASendToAFullQueue(t *testing.T) {
-	c := startCluster(t, 4)
-	c.setLimit(0, "delivery", "pending_per_destination", 8)
-	c.killRelay(c.findHome("bob").Index)
+	c := clustertest.StartCluster(t, 4)
+	c.SetLimit(0, "delivery", "pending_per_destination", 8)
+	c.KillRelay(c.FindHome("bob").Index)
 	apitest.WaitUntil(t, "a ready relay refuses a send", func() bool {
-		_, err := c.openAccount("alice").SendOnce(t.Context(), client.Message{To: "bob"})
+		_, err := c.OpenAccount("alice").SendOnce(t.Context(), client.Message{To: "bob"})
 		refusal, isRefusal := errors.AsType[*client.Error](err)
-		return isRefusal && refusal.Code == client.CodeOverloaded && c.findHome("alice").Client.CheckReady(t.Context()) == nil
+		return isRefusal && refusal.Code == client.CodeOverloaded && c.FindHome("alice").Client.CheckReady(t.Context()) == nil
 	})
 }
 
 func TestIdempotencyKeyIsKeptBeyondTheHistoryInMemory(t *testing.T) {
 	const messageCount = 100
-	c := startCluster(t, 3)
-	c.setLimit(0, "delivery", "history_messages", 8)
+	c := clustertest.StartCluster(t, 3)
+	c.SetLimit(0, "delivery", "history_messages", 8)
 	var expected []string
 	for index := range 2 * messageCount {
 		key := strconv.Itoa(index % messageCount)
-		sendMessage(t, c.openAccount("alice"), client.Message{To: "bob", Body: key, IdempotencyKey: key})
+		clustertest.SendMessage(t, c.OpenAccount("alice"), client.Message{To: "bob", Body: key, IdempotencyKey: key})
 		if index < messageCount {
 			expected = append(expected, key)
 		}
 		if index == messageCount-1 {
-			waitForEvents(t, c.openAccount("alice"), client.EventDelivered, messageCount)
+			clustertest.WaitForEvents(t, c.OpenAccount("alice"), client.EventDelivered, messageCount)
 		}
 	}
-	c.runCommand("send --wait --from alice --to bob last")
-	c.expectBodies("bob", append(expected, "last")...)
+	c.RunCommand("send --wait --from alice --to bob last")
+	c.ExpectBodies("bob", append(expected, "last")...)
 }

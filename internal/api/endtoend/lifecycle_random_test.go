@@ -14,6 +14,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
 )
@@ -22,7 +23,7 @@ var lifecycleSeedCount = flag.Uint64("lifecycle-seeds", 1, "number of seeds in T
 
 // changingAccount is an account with a fixed ID, whose handle, keys and home change. It never lives on relay 0, with alice.
 type changingAccount struct {
-	*testCluster
+	*clustertest.Cluster
 	random      *rand.Rand
 	handle      string
 	enrolment   client.Enrolment
@@ -34,8 +35,8 @@ type changingAccount struct {
 }
 
 func (a *changingAccount) runOnRelay(index int, line string, extra ...string) {
-	a.t.Helper()
-	a.runCommand(line+" --relay "+strconv.Itoa(index), extra...)
+	a.T.Helper()
+	a.RunCommand(line+" --relay "+strconv.Itoa(index), extra...)
 }
 
 func (a *changingAccount) drawOtherRelay() int {
@@ -44,48 +45,48 @@ func (a *changingAccount) drawOtherRelay() int {
 }
 
 func (a *changingAccount) publishEpoch() {
-	a.writeFile("follows.csv", "follower,followee\nalice,bob\n"+a.handle+",alice\n")
-	a.writeFile("accounts.csv", "account,id\nalice,alice\nbob,bob\n"+a.handle+",7\n")
-	a.writeFile("enrolments.csv", "account,enrolment\n"+a.handle+","+a.enrolment.Record+"\n")
+	a.WriteFile("follows.csv", "follower,followee\nalice,bob\n"+a.handle+",alice\n")
+	a.WriteFile("accounts.csv", "account,id\nalice,alice\nbob,bob\n"+a.handle+",7\n")
+	a.WriteFile("enrolments.csv", "account,enrolment\n"+a.handle+","+a.enrolment.Record+"\n")
 	a.epochNumber++
-	a.importAndPublish(a.epochNumber, "--accounts", "accounts.csv")
+	a.ImportAndPublish(a.epochNumber, "--accounts", "accounts.csv")
 }
 
 func (a *changingAccount) createOnRelay(index int) {
 	if a.staleHomes[index] {
 		a.runOnRelay(index, "account delete --yes", a.handle)
 	}
-	a.enrolment = runJSON[client.Enrolment](a.testCluster, "account create --id 7 --relay", strconv.Itoa(index), a.handle)
+	a.enrolment = clustertest.RunJSON[client.Enrolment](a.Cluster, "account create --id 7 --relay", strconv.Itoa(index), a.handle)
 	a.home, a.token, a.inbox, a.staleHomes[index] = index, a.enrolment.Token, nil, false
 	a.publishEpoch()
 }
 
 // countProbes returns how many requests alice's relay has sent during a known outage.
 func (a *changingAccount) countProbes() uint64 {
-	home := a.findHome("alice")
-	status, err := home.Client.Admin(home.AdminToken).GetStatus(a.t.Context())
-	apitest.RequireNoError(a.t, err)
+	home := a.FindHome("alice")
+	status, err := home.Client.Admin(home.AdminToken).GetStatus(a.T.Context())
+	apitest.RequireNoError(a.T, err)
 	return status.Counters["delivery_probes"]
 }
 
 // deleteAndCreate expects an automatic retry to be refused if it was transmitted for the deleted key, and otherwise to arrive.
 func (a *changingAccount) deleteAndCreate() {
 	a.runOnRelay(a.home, "account delete --yes", a.handle)
-	alice, probeCount := a.openAccount("alice"), a.countProbes()
-	sendMessage(a.t, alice, client.Message{To: a.handle, Body: "for the deleted key"})
-	early := sendMessage(a.t, alice, client.Message{To: a.handle, Body: "early", AutoRetry: true})
-	apitest.WaitUntil(a.t, "only the oldest message is transmitted", func() bool { return a.countProbes() > probeCount })
-	sendMessage(a.t, alice, client.Message{To: a.handle, Body: "retried", AutoRetry: true})
-	status, err := alice.GetMessageStatus(a.t.Context(), early.ID)
-	apitest.RequireNoError(a.t, err)
+	alice, probeCount := a.OpenAccount("alice"), a.countProbes()
+	clustertest.SendMessage(a.T, alice, client.Message{To: a.handle, Body: "for the deleted key"})
+	early := clustertest.SendMessage(a.T, alice, client.Message{To: a.handle, Body: "early", AutoRetry: true})
+	apitest.WaitUntil(a.T, "only the oldest message is transmitted", func() bool { return a.countProbes() > probeCount })
+	clustertest.SendMessage(a.T, alice, client.Message{To: a.handle, Body: "retried", AutoRetry: true})
+	status, err := alice.GetMessageStatus(a.T.Context(), early.ID)
+	apitest.RequireNoError(a.T, err)
 	a.createOnRelay(1 + a.random.IntN(len(a.Processes)-1))
 	if status.Attempts == 0 {
 		a.inbox = []string{"early", "retried"}
 		return
 	}
 	a.inbox = []string{"retried"}
-	apitest.WaitUntil(a.t, "the transmitted message is refused as a possible duplicate", func() bool {
-		status, err := alice.GetMessageStatus(a.t.Context(), early.ID)
+	apitest.WaitUntil(a.T, "the transmitted message is refused as a possible duplicate", func() bool {
+		status, err := alice.GetMessageStatus(a.T.Context(), early.ID)
 		return err == nil && status.Reason == "forgotten" && status.RetryUntil.IsZero()
 	})
 }
@@ -96,7 +97,7 @@ func (a *changingAccount) replaceLostKey() {
 }
 
 func (a *changingAccount) rotateKey() {
-	a.enrolment = runJSON[client.Enrolment](a.testCluster, "account rotate-key --relay", strconv.Itoa(a.home), a.handle)
+	a.enrolment = clustertest.RunJSON[client.Enrolment](a.Cluster, "account rotate-key --relay", strconv.Itoa(a.home), a.handle)
 	if a.random.IntN(2) == 0 { // before the new key is listed
 		a.moveHome()
 	}
@@ -109,13 +110,13 @@ func (a *changingAccount) renameHandle() {
 }
 
 func (a *changingAccount) moveHome() {
-	from, to, path := a.home, a.drawOtherRelay(), filepath.Join(a.t.TempDir(), "export")
+	from, to, path := a.home, a.drawOtherRelay(), filepath.Join(a.T.TempDir(), "export")
 	if a.staleHomes[to] {
 		a.runOnRelay(to, "account delete --yes", a.handle)
 	}
-	a.runOnRelay(from, "account export --out "+path+" --to "+a.getRelayID(to), a.handle)
+	a.runOnRelay(from, "account export --out "+path+" --to "+a.GetRelayID(to), a.handle)
 	a.inbox = append(a.inbox, "in transit")
-	sendMessage(a.t, a.openAccount("alice"), client.Message{To: a.handle, Body: "in transit"})
+	clustertest.SendMessage(a.T, a.OpenAccount("alice"), client.Message{To: a.handle, Body: "in transit"})
 	a.runOnRelay(to, "account import", path)
 	a.home, a.staleHomes[to], a.staleHomes[from] = to, false, a.random.IntN(2) == 0
 	if !a.staleHomes[from] {
@@ -125,37 +126,37 @@ func (a *changingAccount) moveHome() {
 
 func (a *changingAccount) eraseDataAndStepClock() {
 	process := a.Processes[a.home]
-	a.killRelay(a.home)
+	a.KillRelay(a.home)
 	offset := []time.Duration{0, 48 * time.Hour, -90 * time.Second}[a.random.IntN(3)]
-	apitest.RequireNoError(a.t, errors.Join(os.RemoveAll(process.DataDirectory),
+	apitest.RequireNoError(a.T, errors.Join(os.RemoveAll(process.DataDirectory),
 		process.UpdateConditions(func(conditions *config.Conditions) { conditions.ClockOffset.Duration = offset })))
-	a.restartRelay(a.home)
+	a.RestartRelay(a.home)
 	// Send repeats only a temporary refusal, which is all that a relay in an earlier epoch may give.
-	sendMessage(a.t, process.Client.Account(a.handle, a.token), client.Message{To: a.handle, Body: "to itself"})
+	clustertest.SendMessage(a.T, process.Client.Account(a.handle, a.token), client.Message{To: a.handle, Body: "to itself"})
 	a.inbox = append(a.inbox, "to itself")
-	waitForEvents(a.t, process.Client.Account(a.handle, a.token), client.EventMessage, len(a.inbox))
+	clustertest.WaitForEvents(a.T, process.Client.Account(a.handle, a.token), client.EventMessage, len(a.inbox))
 }
 
 // exchangeOverSocket sends body to alice on a new WebSocket, and checks all that the account has received.
 func (a *changingAccount) exchangeOverSocket(body string) {
-	ctx, cancel := context.WithTimeout(a.t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(a.T.Context(), time.Minute)
 	defer cancel()
 	socket, err := a.Processes[a.home].Client.Account(a.handle, a.token).OpenSocket(ctx, client.SocketOptions{Types: []client.EventType{client.EventMessage}})
-	apitest.RequireNoError(a.t, err)
+	apitest.RequireNoError(a.T, err)
 	defer socket.Close()
-	apitest.RequireNoError(a.t, socket.Send(client.SendRequest{Message: client.Message{To: "alice", Body: body, IdempotencyKey: body}}))
-	sendMessage(a.t, a.openAccount("alice"), client.Message{To: a.handle, Body: body})
+	apitest.RequireNoError(a.T, socket.Send(client.SendRequest{Message: client.Message{To: "alice", Body: body, IdempotencyKey: body}}))
+	clustertest.SendMessage(a.T, a.OpenAccount("alice"), client.Message{To: a.handle, Body: body})
 	a.inbox = append(a.inbox, body)
 	for index, isSaved := 0, false; index < len(a.inbox) || !isSaved; {
 		var event client.SocketEvent
-		apitest.RequireNoError(a.t, socket.Receive(&event))
+		apitest.RequireNoError(a.T, socket.Receive(&event))
 		switch {
 		case event.Error != nil:
-			a.t.Fatalf("the socket reports %v", event.Error)
+			a.T.Fatalf("the socket reports %v", event.Error)
 		case event.Type == client.EventResult:
 			isSaved = true
 		case event.Type == client.EventMessage && (index == len(a.inbox) || event.Body != a.inbox[index]):
-			a.t.Fatalf("message %d is %q, expected %q", index, event.Body, a.inbox)
+			a.T.Fatalf("message %d is %q, expected %q", index, event.Body, a.inbox)
 		case event.Type == client.EventMessage:
 			index++
 		}
@@ -166,8 +167,8 @@ func TestAccountSurvivesRandomChangesOnShardedRelays(t *testing.T) {
 	t.Parallel()
 	for seed := range *lifecycleSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			c := startClusterWithOptions(t, 5, cluster.Options{Limits: []string{"process.accounts_per_shard=8", "process.max_shards=2"}})
-			a := &changingAccount{testCluster: c, random: rand.New(rand.NewPCG(seed, 0)), handle: "sam", epochNumber: 1, staleHomes: map[int]bool{}}
+			c := clustertest.StartClusterWithOptions(t, 5, cluster.Options{Limits: []string{"process.accounts_per_shard=8", "process.max_shards=2"}})
+			a := &changingAccount{Cluster: c, random: rand.New(rand.NewPCG(seed, 0)), handle: "sam", epochNumber: 1, staleHomes: map[int]bool{}}
 			a.createOnRelay(1)
 			changes := []func(){a.deleteAndCreate, a.replaceLostKey, a.rotateKey, a.renameHandle, a.moveHome, a.eraseDataAndStepClock}
 			var sent []string
@@ -176,7 +177,7 @@ func TestAccountSurvivesRandomChangesOnShardedRelays(t *testing.T) {
 				changes[index%len(changes)]()
 				sent = append(sent, fmt.Sprint("after change ", len(sent)))
 				a.exchangeOverSocket(sent[len(sent)-1])
-				expectBodies(t, c.openAccount("alice"), sent...)
+				clustertest.ExpectBodies(t, c.OpenAccount("alice"), sent...)
 			}
 		})
 	}

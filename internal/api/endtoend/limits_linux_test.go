@@ -20,17 +20,18 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 )
 
 // restartUnderLimit restarts the home of alice under a resource limit in the syntax of prlimit.
-func (c *testCluster) restartUnderLimit(limit string) *cluster.Process {
+func restartUnderLimit(c *clustertest.Cluster, limit string) *cluster.Process {
 	if _, err := exec.LookPath("prlimit"); err != nil {
-		c.t.Skip("prlimit is not on PATH")
+		c.T.Skip("prlimit is not on PATH")
 	}
-	home := c.findHome("alice")
+	home := c.FindHome("alice")
 	home.Command = append([]string{"prlimit", limit}, home.Command...)
-	c.restartRelay(home.Index)
+	c.RestartRelay(home.Index)
 	return home
 }
 
@@ -44,21 +45,21 @@ func readPeakMemory(t *testing.T, relay *cluster.Process) uint64 {
 }
 
 // openUnreadRequest sends a GET request as handle, and reads only the response's status line.
-func (c *testCluster) openUnreadRequest(handle, subpath, accept string) (status string) {
-	home := c.findHome(handle)
+func openUnreadRequest(c *clustertest.Cluster, handle, subpath, accept string) (status string) {
+	home := c.FindHome(handle)
 	connection, err := net.Dial("tcp", strings.TrimPrefix(home.APIURL, "http://"))
-	apitest.RequireNoError(c.t, err)
-	c.t.Cleanup(func() { connection.Close() })
+	apitest.RequireNoError(c.T, err)
+	c.T.Cleanup(func() { connection.Close() })
 	fmt.Fprintf(connection, "GET /v1/accounts/%s%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nAccept: %s\r\n\r\n", handle, subpath, home.Accounts[handle], accept)
 	line := make([]byte, len("HTTP/1.1 200"))
 	_, err = io.ReadFull(connection, line)
-	apitest.RequireNoError(c.t, err)
+	apitest.RequireNoError(c.T, err)
 	return string(line[len("HTTP/1.1 "):])
 }
 
 func TestNestedAndWideJSONIsRefusedUnderAMemoryCap(t *testing.T) {
-	c := startCluster(t, 3)
-	home := c.restartUnderLimit("--data=536870912")
+	c := clustertest.StartCluster(t, 3)
+	home := restartUnderLimit(c, "--data=536870912")
 	initialBytes := readPeakMemory(t, home)
 	var requests sync.WaitGroup
 	for path, size := range map[string]int{
@@ -93,15 +94,15 @@ func TestNestedAndWideJSONIsRefusedUnderAMemoryCap(t *testing.T) {
 }
 
 func TestUnreadPagesHoldOneBatchEach(t *testing.T) {
-	c := startCluster(t, 3)
+	c := clustertest.StartCluster(t, 3)
 	for range 100 { // 10 MB of JSON
-		_, err := c.openAccount("alice").Send(t.Context(), client.Message{To: "alice", Body: strings.Repeat("\x01", client.MaxBodySize/2)})
+		_, err := c.OpenAccount("alice").Send(t.Context(), client.Message{To: "alice", Body: strings.Repeat("\x01", client.MaxBodySize/2)})
 		apitest.RequireNoError(t, err)
 	}
-	home := c.restartUnderLimit("--data=1073741824")
+	home := restartUnderLimit(c, "--data=1073741824")
 	initialBytes := readPeakMemory(t, home)
 	for range 256 {
-		if status := c.openUnreadRequest("alice", "/events", "application/json"); status != "200" {
+		if status := openUnreadRequest(c, "alice", "/events", "application/json"); status != "200" {
 			t.Fatalf("status is %s, expected 200", status)
 		}
 	}
@@ -143,9 +144,9 @@ func openStalledRequests(t *testing.T, url string, trust *tls.Config, method, pa
 }
 
 func TestStalledHTTP2RequestsAreBoundedUnderAMemoryCap(t *testing.T) {
-	c := startCluster(t, 3)
-	home := c.restartUnderLimit("--data=536870912")
-	url, transport := c.enableTLS(home)
+	c := clustertest.StartCluster(t, 3)
+	home := restartUnderLimit(c, "--data=536870912")
+	url, transport := enableTLS(c, home)
 	relay, err := client.New(url, client.Options{Transport: transport})
 	apitest.RequireNoError(t, err)
 	alice, token := relay.Account("alice", home.Accounts["alice"]), home.Accounts["alice"]
@@ -173,32 +174,32 @@ func TestClientsLeaveDescriptorsForTheLog(t *testing.T) {
 		limits          []string
 	}{{256, nil}, {640, []string{"replica.min_segment_bytes=16384", "replica.max_segment_bytes=16384"}}} { // over 400 segments
 		t.Run(strconv.Itoa(testCase.descriptorCount), func(t *testing.T) {
-			fillConnectionsAndLog(t, startClusterWithOptions(t, 3, cluster.Options{Limits: testCase.limits}), testCase.descriptorCount)
+			fillConnectionsAndLog(t, clustertest.StartClusterWithOptions(t, 3, cluster.Options{Limits: testCase.limits}), testCase.descriptorCount)
 		})
 	}
 }
 
-func fillConnectionsAndLog(t *testing.T, c *testCluster, descriptorCount int) {
-	home := c.restartUnderLimit(fmt.Sprintf("--nofile=%d:%[1]d", descriptorCount))
+func fillConnectionsAndLog(t *testing.T, c *clustertest.Cluster, descriptorCount int) {
+	home := restartUnderLimit(c, fmt.Sprintf("--nofile=%d:%[1]d", descriptorCount))
 	statusCounts := map[string]int{}
 	for range 10 {
 		for handle := range home.Accounts {
-			statusCounts[c.openUnreadRequest(handle, "/events", "text/event-stream")]++
+			statusCounts[openUnreadRequest(c, handle, "/events", "text/event-stream")]++
 		}
 	}
 	for range 300 {
-		statusCounts[c.openUnreadRequest("alice", "/events", "text/event-stream")]++
+		statusCounts[openUnreadRequest(c, "alice", "/events", "text/event-stream")]++
 	}
-	sender := c.openAccount("bob").NewSender()
+	sender := c.OpenAccount("bob").NewSender()
 	defer sender.Close()
 	for range 400 { // several log segments
 		_, err := sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{To: "alice", Body: strings.Repeat("x", 16000)}})
 		apitest.RequireNoError(t, err)
 	}
-	waitForEvents(t, c.openAccount("bob"), client.EventDelivered, 400)
+	clustertest.WaitForEvents(t, c.OpenAccount("bob"), client.EventDelivered, 400)
 	status, err := home.Client.Admin(home.AdminToken).GetStatus(t.Context())
 	if err = errors.Join(err, home.Client.CheckReady(t.Context())); err != nil || statusCounts["200"] == 0 || statusCounts["429"] == 0 {
 		t.Errorf("the streams got %v, and the relay answers with error %v", statusCounts, err)
 	}
-	expectText(t, strings.Join(status.Problems, " "), "limit on open files")
+	clustertest.ExpectText(t, strings.Join(status.Problems, " "), "limit on open files")
 }

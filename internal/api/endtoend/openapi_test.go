@@ -15,6 +15,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 	"mosaiccommons.example/hypermesh/internal/ndjson"
 )
 
@@ -79,20 +80,20 @@ func (v *validatingTransport) RoundTrip(request *http.Request) (*http.Response, 
 
 // The results of the calls are not checked here: the transport records which operations succeeded.
 func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
-	c := startCluster(t, 6)
-	ctx, home := t.Context(), c.findHome("alice")
+	c := clustertest.StartCluster(t, 6)
+	ctx, home := t.Context(), c.FindHome("alice")
 	transport := newValidatingTransport(t, home.APIURL)
 	relay, err := client.New(home.APIURL, client.Options{Transport: transport})
 	apitest.RequireNoError(t, err)
 	token := home.Accounts["alice"]
 	alice, admin := relay.Account("alice", token), relay.Admin(home.AdminToken)
 
-	_ = c.openAccount("bob").SetBlocked(ctx, "alice", true)
+	_ = c.OpenAccount("bob").SetBlocked(ctx, "alice", true)
 	blocked, _ := alice.SendOnce(ctx, client.Message{To: "bob", Body: "text", ContentType: "text/plain", IdempotencyKey: "k"})
 	_, _ = alice.SendOnce(ctx, client.Message{To: "alice", BinaryBody: []byte{0xff}, ReplyTo: blocked.ID})
 	_, _ = alice.SendOnce(ctx, client.Message{To: "nobody"})
-	waitForEvents(t, alice, client.EventFailed, 1)
-	waitForEvents(t, alice, client.EventDelivered, 1)
+	clustertest.WaitForEvents(t, alice, client.EventFailed, 1)
+	clustertest.WaitForEvents(t, alice, client.EventDelivered, 1)
 	page, _ := alice.ReadEvents(ctx, client.EventQuery{})
 	_, _ = alice.GetMessageStatus(ctx, blocked.ID)
 	_, _ = alice.RetryMessage(ctx, blocked.ID)

@@ -23,12 +23,13 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 	"mosaiccommons.example/hypermesh/internal/config"
 )
 
 func TestBackupOfABusyRelayRestoresAsDocumented(t *testing.T) {
-	c := startCluster(t, 4)
-	home, bob := c.findHome("bob"), c.openAccount("bob")
+	c := clustertest.StartCluster(t, 4)
+	home, bob := c.FindHome("bob"), c.OpenAccount("bob")
 	keys, archive := string(home.KeysDirectory), filepath.Join(t.TempDir(), "hypermesh-keys.tar.gz")
 	var sending sync.WaitGroup
 	var bodies []string
@@ -44,22 +45,22 @@ func TestBackupOfABusyRelayRestoresAsDocumented(t *testing.T) {
 		}
 	})
 	for range 10 {
-		c.runCommand("backup --dir", keys, "--out", archive)
+		c.RunCommand("backup --dir", keys, "--out", archive)
 	}
 	stopLoad()
 	sending.Wait()
 
-	c.killRelay(home.Index)
+	c.KillRelay(home.Index)
 	apitest.RequireNoError(t, errors.Join(os.RemoveAll(keys), os.RemoveAll(home.DataDirectory)))
-	c.captureOutput(exec.CommandContext(t.Context(), "tar", "-xzf", archive, "-C", filepath.Dir(keys)))
+	c.CaptureOutput(exec.CommandContext(t.Context(), "tar", "-xzf", archive, "-C", filepath.Dir(keys)))
 	apitest.RequireNoError(t, home.Start())
-	c.waitForStatus(home.Index, "The relay is ready.")
-	expectBodies(t, bob, bodies...)
+	c.WaitForStatus(home.Index, "The relay is ready.")
+	clustertest.ExpectBodies(t, bob, bodies...)
 }
 
 func TestServiceNotifiesItsManagerAndOutlivesAReload(t *testing.T) {
-	c := startCluster(t, 3)
-	c.killRelay(1)
+	c := clustertest.StartCluster(t, 3)
+	c.KillRelay(1)
 	socketName := fmt.Sprint("@hypermesh-test-notify-", os.Getpid())
 	manager, err := net.ListenPacket("unixgram", socketName)
 	apitest.RequireNoError(t, err)
@@ -72,47 +73,47 @@ func TestServiceNotifiesItsManagerAndOutlivesAReload(t *testing.T) {
 			t.Fatalf("the notification is %q with error %v, expected %s", buffer[:size], err, expected)
 		}
 	}
-	service := c.startRelayProcess(1, "NOTIFY_SOCKET="+socketName)
+	service := startRelayProcess(c, 1, "NOTIFY_SOCKET="+socketName)
 	expectState("READY=1")
-	duplicate := c.startRelayProcess(1, "NOTIFY_SOCKET="+socketName) // it fails, so it must notify nothing
+	duplicate := startRelayProcess(c, 1, "NOTIFY_SOCKET="+socketName) // it fails, so it must notify nothing
 	if duplicate.Wait() == nil {
 		t.Error("a second relay has started from the same directory")
 	}
 	apitest.RequireNoError(t, service.Process.Signal(syscall.SIGHUP))
-	c.runCommand("send --timeout 1m --wait --from bob --to bob reloaded")
+	c.RunCommand("send --timeout 1m --wait --from bob --to bob reloaded")
 	apitest.RequireNoError(t, service.Process.Signal(syscall.SIGTERM))
 	expectState("STOPPING=1")
 	apitest.RequireNoError(t, service.Wait())
 }
 
-func (c *testCluster) scrapeMetrics(index int) string {
-	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.Processes[index].APIURL+"/metrics", nil)
-	apitest.RequireNoError(c.t, err)
+func scrapeMetrics(c *clustertest.Cluster, index int) string {
+	request, err := http.NewRequestWithContext(c.T.Context(), http.MethodGet, c.Processes[index].APIURL+"/metrics", nil)
+	apitest.RequireNoError(c.T, err)
 	request.Header.Set("Authorization", "Bearer "+c.Processes[index].AdminToken)
 	response, err := http.DefaultClient.Do(request)
-	apitest.RequireNoError(c.t, err)
+	apitest.RequireNoError(c.T, err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
-	apitest.RequireNoError(c.t, err)
+	apitest.RequireNoError(c.T, err)
 	return string(text)
 }
 
 func TestRefusedPushShowsInTheStatusAndEveryAlertHasItsMetrics(t *testing.T) {
-	c := startCluster(t, 3)
+	c := clustertest.StartCluster(t, 3)
 	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, `{"reason":"BadJwtToken"}`, http.StatusForbidden)
 	}))
 	defer service.Close()
-	c.updateSettings(1, func(settings *config.Settings) { settings.API.Push.AllowPrivateAddresses = true })
-	apitest.RequireNoError(t, c.openAccount("bob").SubscribePush(t.Context(), client.PushSubscription{Endpoint: service.URL, Keys: client.PushKeys{
+	c.UpdateSettings(1, func(settings *config.Settings) { settings.API.Push.AllowPrivateAddresses = true })
+	apitest.RequireNoError(t, c.OpenAccount("bob").SubscribePush(t.Context(), client.PushSubscription{Endpoint: service.URL, Keys: client.PushKeys{
 		PublicKey: "BCVxsr7N_eNgVRqvHtD0zTZsEc6-VV-JvLexhqUzORcxaOzi6-AYWXvTBHm4bjyPjs7Vd8pZGH6SRpkNtoIAiw4", AuthSecret: "BTBZMqHH6r4Tts7J_aSIgg", // RFC 8291
 	}}))
-	c.runCommand("send --timeout 1m --wait --from alice --to bob wake")
-	expectText(t, c.waitForStatus(1, "[push_refused]"), "BadJwtToken")
+	c.RunCommand("send --timeout 1m --wait --from alice --to bob wake")
+	clustertest.ExpectText(t, c.WaitForStatus(1, "[push_refused]"), "BadJwtToken")
 
-	metrics := c.scrapeMetrics(1)
-	expectText(t, metrics, `hypermesh_problem{code="push_refused"} 1`, `hypermesh_push_requests_total{cause="accepted"} 0`)
-	rules, err := os.ReadFile(filepath.Join(moduleRoot, "packaging/alerts.yml"))
+	metrics := scrapeMetrics(c, 1)
+	clustertest.ExpectText(t, metrics, `hypermesh_problem{code="push_refused"} 1`, `hypermesh_push_requests_total{cause="accepted"} 0`)
+	rules, err := os.ReadFile(filepath.Join(clustertest.ModuleRoot, "packaging/alerts.yml"))
 	apitest.RequireNoError(t, err)
 	for _, name := range regexp.MustCompile(`\b(hypermesh|go|process)_\w+`).FindAllString(string(rules), -1) {
 		if !strings.Contains(metrics, "# TYPE "+name+" ") {

@@ -16,6 +16,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/webpush"
@@ -28,62 +29,62 @@ func newPushSubscription(t *testing.T, endpoint string) client.PushSubscription 
 	return client.PushSubscription{Endpoint: endpoint, Keys: client.PushKeys{PublicKey: encode(key.PublicKey().Bytes()), AuthSecret: encode(make([]byte, 16))}}
 }
 
-func startShardedCluster(t *testing.T) *testCluster {
-	return startClusterWithOptions(t, 3, cluster.Options{Limits: []string{"process.accounts_per_shard=8", "process.max_shards=3"}})
+func startShardedCluster(t *testing.T) *clustertest.Cluster {
+	return clustertest.StartClusterWithOptions(t, 3, cluster.Options{Limits: []string{"process.accounts_per_shard=8", "process.max_shards=3"}})
 }
 
 func TestOwnerManagesDevices(t *testing.T) {
 	c := startShardedCluster(t)
-	for handle, token := range c.findHome("alice").Accounts {
-		expectText(t, c.runCommand("whoami --token", token), handle+"  id ")
+	for handle, token := range c.FindHome("alice").Accounts {
+		clustertest.ExpectText(t, c.RunCommand("whoami --token", token), handle+"  id ")
 	}
-	c.expectFailure("not valid", "whoami --token wrong")
-	phone := runJSON[client.Device](c, "device create alice phone")
-	c.runCommand("device rename alice "+phone.ID+" --token "+phone.Token, "old \x1b phone")
-	c.restartRelay(c.findHome("alice").Index)
-	expectText(t, c.runCommand("device list alice"), `""  current  unrestricted`, phone.ID+`  "old \x1b phone"`)
-	c.expectFailure("restricted", "device create alice other --token "+phone.Token)
-	c.expectFailure("restricted", "leave alice --to 3712f9aef5c7bee5 --out stolen --token "+phone.Token)
-	socket, err := c.findHome("alice").Client.Account("alice", phone.Token).OpenSocket(t.Context(), client.SocketOptions{})
+	c.ExpectFailure("not valid", "whoami --token wrong")
+	phone := clustertest.RunJSON[client.Device](c, "device create alice phone")
+	c.RunCommand("device rename alice "+phone.ID+" --token "+phone.Token, "old \x1b phone")
+	c.RestartRelay(c.FindHome("alice").Index)
+	clustertest.ExpectText(t, c.RunCommand("device list alice"), `""  current  unrestricted`, phone.ID+`  "old \x1b phone"`)
+	c.ExpectFailure("restricted", "device create alice other --token "+phone.Token)
+	c.ExpectFailure("restricted", "leave alice --to 3712f9aef5c7bee5 --out stolen --token "+phone.Token)
+	socket, err := c.FindHome("alice").Client.Account("alice", phone.Token).OpenSocket(t.Context(), client.SocketOptions{})
 	apitest.RequireNoError(t, err)
-	c.runCommand("device revoke alice " + phone.ID)
-	expectText(t, fmt.Sprint(socket.Receive(&client.SocketEvent{})), "401")
+	c.RunCommand("device revoke alice " + phone.ID)
+	clustertest.ExpectText(t, fmt.Sprint(socket.Receive(&client.SocketEvent{})), "401")
 }
 
 func TestPreferencesAndRestrictionsStopMessages(t *testing.T) {
-	c := startCluster(t, 3)
-	expectText(t, c.runCommand("preferences bob --accept followed --stranger-quota 2"), "followed", "quota  2")
-	c.expectFailure(`expected "anyone" or "followed"`, "preferences bob --accept friends")
+	c := clustertest.StartCluster(t, 3)
+	clustertest.ExpectText(t, c.RunCommand("preferences bob --accept followed --stranger-quota 2"), "followed", "quota  2")
+	c.ExpectFailure(`expected "anyone" or "followed"`, "preferences bob --accept friends")
 	stranger := ""
-	for handle := range c.findHome("alice").Accounts {
-		if output, _ := c.newCommand("send --wait --to bob text --from " + handle).CombinedOutput(); strings.Contains(string(output), "blocked") {
+	for handle := range c.FindHome("alice").Accounts {
+		if output, _ := c.NewCommand("send --wait --to bob text --from " + handle).CombinedOutput(); strings.Contains(string(output), "blocked") {
 			stranger = handle
 			break
 		}
 	}
-	c.runCommand("inbox bob --ack --wait 0s")
-	expectText(t, c.runCommand("preferences bob --accept anyone"), "anyone", "quota  2")
-	c.runCommand("send --wait --to bob first --from " + stranger)
-	c.runCommand("send --wait --to bob second --from " + stranger)
-	third := runJSON[client.MessageStatus](c, "send --to bob third --from "+stranger)
+	c.RunCommand("inbox bob --ack --wait 0s")
+	clustertest.ExpectText(t, c.RunCommand("preferences bob --accept anyone"), "anyone", "quota  2")
+	c.RunCommand("send --wait --to bob first --from " + stranger)
+	c.RunCommand("send --wait --to bob second --from " + stranger)
+	third := clustertest.RunJSON[client.MessageStatus](c, "send --to bob third --from "+stranger)
 	apitest.WaitUntil(t, "the third message waits", func() bool {
-		status, _ := c.openAccount(stranger).GetMessageStatus(t.Context(), third.ID)
+		status, _ := c.OpenAccount(stranger).GetMessageStatus(t.Context(), third.ID)
 		return status.Reason == "mailbox_full"
 	})
-	c.runCommand("inbox bob --ack")
-	c.expectBodies("bob", "third")
+	c.RunCommand("inbox bob --ack")
+	c.ExpectBodies("bob", "third")
 
-	c.runCommand("account restrict alice --suspended")
-	c.restartRelay(c.findHome("alice").Index)
-	c.expectFailure("suspended", "send --from alice --to bob text")
-	expectText(t, c.runCommand("account restrict alice --suspended=false --messages-per-hour 1"), "false", "hour  1")
-	c.runCommand("send --from alice --to alice text")
-	_, err := c.openAccount("alice").SendOnce(t.Context(), client.Message{To: "bob"})
-	expectText(t, fmt.Sprint(err), "1 messages an hour", "429")
+	c.RunCommand("account restrict alice --suspended")
+	c.RestartRelay(c.FindHome("alice").Index)
+	c.ExpectFailure("suspended", "send --from alice --to bob text")
+	clustertest.ExpectText(t, c.RunCommand("account restrict alice --suspended=false --messages-per-hour 1"), "false", "hour  1")
+	c.RunCommand("send --from alice --to alice text")
+	_, err := c.OpenAccount("alice").SendOnce(t.Context(), client.Message{To: "bob"})
+	clustertest.ExpectText(t, fmt.Sprint(err), "1 messages an hour", "429")
 }
 
 func TestOmittedSettingsKeepTheirValues(t *testing.T) {
-	home := startShardedCluster(t).findHome("alice")
+	home := startShardedCluster(t).FindHome("alice")
 	for _, testCase := range []struct{ path, token, first, second, expected string }{
 		{"/v1/accounts/alice/preferences", home.Accounts["alice"], `{"stranger_quota":2}`, `{"accept":"followed"}`, `{"accept":"followed","stranger_quota":2}`},
 		{"/v1/admin/accounts/alice/restriction", home.AdminToken, `{"suspended":true}`, `{"messages_per_hour":3}`, `{"suspended":true,"messages_per_hour":3}`},
@@ -97,40 +98,40 @@ func TestOmittedSettingsKeepTheirValues(t *testing.T) {
 			text, _ = io.ReadAll(response.Body)
 			response.Body.Close()
 		}
-		expectText(t, string(text), testCase.expected)
+		clustertest.ExpectText(t, string(text), testCase.expected)
 	}
 }
 
 func TestOwnerLeavesAndTheOldHomeSaysWhere(t *testing.T) {
 	c := startShardedCluster(t)
-	oldHome, newHome := c.findHome("alice"), c.findHome("bob")
-	destination := runJSON[client.RelayStatus](c, fmt.Sprint("status --relay ", newHome.Index)).RelayID
-	c.runCommand("send --wait --from carol --to alice before the move")
-	c.expectFailure("own ID", "leave alice --out own --to", runJSON[client.RelayStatus](c, fmt.Sprint("status --relay ", oldHome.Index)).RelayID)
+	oldHome, newHome := c.FindHome("alice"), c.FindHome("bob")
+	destination := clustertest.RunJSON[client.RelayStatus](c, fmt.Sprint("status --relay ", newHome.Index)).RelayID
+	c.RunCommand("send --wait --from carol --to alice before the move")
+	c.ExpectFailure("own ID", "leave alice --out own --to", clustertest.RunJSON[client.RelayStatus](c, fmt.Sprint("status --relay ", oldHome.Index)).RelayID)
 	for _, file := range []string{"interrupted", "complete"} {
-		c.runCommand("leave alice --to " + destination + " --out " + file)
+		c.RunCommand("leave alice --to " + destination + " --out " + file)
 	}
-	c.runCommand(fmt.Sprint("account import complete --relay ", newHome.Index))
+	c.RunCommand(fmt.Sprint("account import complete --relay ", newHome.Index))
 	moved := newHome.Client.Account("alice", oldHome.Accounts["alice"])
-	if events := waitForEvents(t, moved, client.EventMessage, 1); events[0].Body != "before the move" {
+	if events := clustertest.WaitForEvents(t, moved, client.EventMessage, 1); events[0].Body != "before the move" {
 		t.Errorf("the new home has %+v, expected the earlier message", events)
 	}
 	expectMoved := func(stage string) {
 		t.Helper()
-		_, err := c.openAccount("alice").ReadEvents(t.Context(), client.EventQuery{})
+		_, err := c.OpenAccount("alice").ReadEvents(t.Context(), client.EventQuery{})
 		if refusal, _ := errors.AsType[*client.Error](err); refusal == nil || refusal.MovedTo == "" || !strings.HasPrefix(destination, refusal.MovedTo) {
 			t.Errorf("%s the old home answers %v, expected a move to %s", stage, err, destination)
 		}
 	}
 	expectMoved("after the export")
-	c.runCommand("account discard alice --force")
-	c.restartRelay(oldHome.Index)
+	c.RunCommand("account discard alice --force")
+	c.RestartRelay(oldHome.Index)
 	expectMoved("after the discard and a restart")
 }
 
 func TestSleepingDeviceIsWokenOnlyAtAnAllowedAddress(t *testing.T) {
-	c := startCluster(t, 3)
-	home, bob := c.findHome("bob"), c.openAccount("bob")
+	c := clustertest.StartCluster(t, 3)
+	home, bob := c.FindHome("bob"), c.OpenAccount("bob")
 	var connectionCount, status atomic.Int32
 	requests := make(chan string, 16)
 	service := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -144,29 +145,29 @@ func TestSleepingDeviceIsWokenOnlyAtAnAllowedAddress(t *testing.T) {
 	subscription := newPushSubscription(t, strings.Replace(service.URL, "http://127.0.0.1", "https://localhost", 1))
 	subscribe := "device push bob --p256dh " + subscription.Keys.PublicKey + " --auth " + subscription.Keys.AuthSecret + " --endpoint "
 
-	c.expectFailure("not public", subscribe+strings.Replace(service.URL, "http:", "https:", 1))
-	c.runCommand(subscribe + subscription.Endpoint)
-	c.runCommand("send --from alice --to bob first")
+	c.ExpectFailure("not public", subscribe+strings.Replace(service.URL, "http:", "https:", 1))
+	c.RunCommand(subscribe + subscription.Endpoint)
+	c.RunCommand("send --from alice --to bob first")
 	apitest.WaitUntil(t, "the relay refuses the name's address", func() bool {
-		return runJSON[client.RelayStatus](c, fmt.Sprint("status --relay ", home.Index)).Counters["push_requests.address_not_allowed"] == 1
+		return clustertest.RunJSON[client.RelayStatus](c, fmt.Sprint("status --relay ", home.Index)).Counters["push_requests.address_not_allowed"] == 1
 	})
-	c.runCommand("device push bob --off")
+	c.RunCommand("device push bob --off")
 	if count := connectionCount.Load(); count > 0 {
 		t.Errorf("the private address saw %d connection events, expected none", count)
 	}
 
-	c.updateSettings(home.Index, func(settings *config.Settings) { settings.API.Push.AllowPrivateAddresses = true })
+	c.UpdateSettings(home.Index, func(settings *config.Settings) { settings.API.Push.AllowPrivateAddresses = true })
 	key, err := home.Client.GetPushKey(t.Context())
 	apitest.RequireNoError(t, err)
-	c.runCommand(subscribe + service.URL + "/bob")
+	c.RunCommand(subscribe + service.URL + "/bob")
 	status.Store(http.StatusCreated)
-	c.runCommand("send --from alice --to bob", strings.Repeat("private ", 100))
+	c.RunCommand("send --from alice --to bob", strings.Repeat("private ", 100))
 	const overheadSize = 86 + 1 + 16 // header, delimiter and tag
-	expectText(t, <-requests, "POST /bob", "k="+key.PublicKey, "Content-Encoding:[aes128gcm]", "Ttl:[", "Topic:[wake]", fmt.Sprint(" ", overheadSize+len(webpush.Payload), " bytes"))
+	clustertest.ExpectText(t, <-requests, "POST /bob", "k="+key.PublicKey, "Content-Encoding:[aes128gcm]", "Ttl:[", "Topic:[wake]", fmt.Sprint(" ", overheadSize+len(webpush.Payload), " bytes"))
 
-	c.runCommand("inbox bob --ack")
+	c.RunCommand("inbox bob --ack")
 	status.Store(http.StatusGone)
-	c.runCommand("send --from alice --to bob last")
+	c.RunCommand("send --from alice --to bob last")
 	apitest.WaitUntil(t, "the ended subscription is removed", func() bool {
 		devices, err := bob.ListDevices(t.Context())
 		return err == nil && !devices[0].Push

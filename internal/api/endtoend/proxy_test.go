@@ -22,6 +22,7 @@ import (
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 // Each configuration has the proxy's default behaviour. The other directives keep its files in the
@@ -101,9 +102,9 @@ func TestSenderAndFollowerWorkBehindDefaultProxies(t *testing.T) {
 func TestInboxFollowsBehindDefaultProxies(t *testing.T) {
 	for program := range proxyConfigurations {
 		t.Run(program, func(t *testing.T) {
-			c := startCluster(t, 3)
-			url, _ := startProxy(t, program, c.findHome("bob").APIURL)
-			inbox := c.setAccountEnvironment(c.newCommand("inbox --follow --json-lines --url "+url), "bob")
+			c := clustertest.StartCluster(t, 3)
+			url, _ := startProxy(t, program, c.FindHome("bob").APIURL)
+			inbox := c.SetAccountEnvironment(c.NewCommand("inbox --follow --json-lines --url "+url), "bob")
 			output, err := inbox.StdoutPipe()
 			apitest.RequireNoError(t, err)
 			// A Go proxy that is short of CPU can break a stream just after its start. The command reports that too.
@@ -119,12 +120,12 @@ func TestInboxFollowsBehindDefaultProxies(t *testing.T) {
 			defer func() { _, _ = inbox.Process.Kill(), inbox.Wait() }()
 			lines := bufio.NewScanner(output)
 			for _, body := range []string{"first", "second"} {
-				c.runCommand("send --from alice --to bob " + body)
+				c.RunCommand("send --from alice --to bob " + body)
 				lines.Scan()
-				expectText(t, lines.Text(), body)
+				clustertest.ExpectText(t, lines.Text(), body)
 			}
 			formerCount := countRetries()
-			c.killRelay(c.findHome("bob").Index)
+			c.KillRelay(c.FindHome("bob").Index)
 			apitest.WaitUntil(t, "the command reports the outage", func() bool { return countRetries() > formerCount })
 		})
 	}

@@ -10,13 +10,14 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 func TestRevocationEndsEverythingThatTheTokenOpened(t *testing.T) {
-	c := startCluster(t, 3)
+	c := clustertest.StartCluster(t, 3)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	home, owner := c.findHome("alice"), c.openAccount("alice")
+	home, owner := c.FindHome("alice"), c.OpenAccount("alice")
 	device, err := owner.CreateDevice(ctx, client.NewDevice{Name: "phone"})
 	apitest.RequireNoError(t, err)
 	phone := home.Client.Account("alice", device.Token)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 // startPut returns once the handler reads the request body. finishPut sends body, and returns the response body.
@@ -37,7 +38,7 @@ func startPut(t *testing.T, apiURL, path, token, body string) (finishPut func() 
 }
 
 func TestConcurrentUpdatesOfSettingsKeepBothFields(t *testing.T) {
-	home := startShardedCluster(t).findHome("alice")
+	home := startShardedCluster(t).FindHome("alice")
 	for _, testCase := range []struct{ path, token, first, second, expected string }{
 		{"/v1/accounts/alice/preferences", home.Accounts["alice"], `{"stranger_quota":2}`, `{"accept":"followed"}`, `{"accept":"followed","stranger_quota":2}`},
 		{"/v1/admin/accounts/alice/restriction", home.AdminToken, `{"suspended":true}`, `{"messages_per_hour":3}`, `{"suspended":true,"messages_per_hour":3}`},
@@ -46,7 +47,7 @@ func TestConcurrentUpdatesOfSettingsKeepBothFields(t *testing.T) {
 			finishFirst := startPut(t, home.APIURL, testCase.path, testCase.token, testCase.first)
 			finishSecond := startPut(t, home.APIURL, testCase.path, testCase.token, testCase.second)
 			finishFirst()
-			expectText(t, finishSecond(), testCase.expected)
+			clustertest.ExpectText(t, finishSecond(), testCase.expected)
 		})
 	}
 }

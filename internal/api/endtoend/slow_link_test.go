@@ -4,12 +4,8 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,64 +14,9 @@ import (
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/config"
 )
-
-// throttledBody yields at most bytesPerSecond.
-type throttledBody struct {
-	io.ReadCloser
-	bytesPerSecond int
-}
-
-func (b throttledBody) Read(buffer []byte) (int, error) {
-	size, err := b.ReadCloser.Read(buffer[:min(len(buffer), b.bytesPerSecond)])
-	time.Sleep(time.Duration(size) * time.Second / time.Duration(b.bytesPerSecond))
-	return size, err
-}
-
-func (c *testCluster) newForwarder(handle string) *httputil.ReverseProxy {
-	target, err := url.Parse(c.findHome(handle).APIURL)
-	apitest.RequireNoError(c.t, err)
-	forwarder := httputil.NewSingleHostReverseProxy(target)
-	forwarder.FlushInterval = -1
-	return forwarder
-}
-
-func startHTTPServer(t *testing.T, handler http.Handler) (serverURL string) {
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
-	return server.URL
-}
-
-func TestBrowsersLoadAPageThatOutlastsTheirTimeout(t *testing.T) {
-	for name, transferSeconds := range map[string]int{"console": 43, "example": 18} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 3)
-			home := c.findHome("alice")
-			c.updateSettings(home.Index, func(settings *config.Settings) { settings.API.AllowedOrigins = []string{"*"} })
-			c.runCommand("send --wait --timeout 1m --from bob --to alice", strings.Repeat("text ", 3000))
-			forwarder := c.newForwarder("alice")
-			forwarder.ModifyResponse = func(response *http.Response) error {
-				if strings.HasSuffix(response.Request.URL.Path, "/events") {
-					response.Body = throttledBody{response.Body, 15000 / transferSeconds}
-				}
-				return nil
-			}
-			proxyURL := startHTTPServer(t, forwarder)
-			var page *browser
-			if name == "console" {
-				page = startBrowser(t, proxyURL)
-				c.signIn(page)
-			} else {
-				page = startBrowser(t, startHTTPServer(t, http.FileServer(http.Dir(moduleRoot+"/examples/browser"))))
-				page.submitForm("#connection", proxyURL, "alice", home.Accounts["alice"])
-			}
-			time.Sleep(time.Duration(transferSeconds) * time.Second) // the least that the page takes
-			page.waitForText("#messages, #log", "text text")
-		})
-	}
-}
 
 // slowUplinkTransport refuses WebSockets as nginx does. With hidesProgress it takes a whole body at once, like a large buffer.
 type slowUplinkTransport struct {
@@ -89,7 +30,7 @@ func (s slowUplinkTransport) RoundTrip(request *http.Request) (*http.Response, e
 	if s.hidesProgress {
 		clock.Sleep(request.Context(), time.Duration(request.ContentLength)*time.Second/time.Duration(s.bytesPerSecond))
 	} else if request.Body != nil {
-		request.Body = throttledBody{request.Body, s.bytesPerSecond}
+		request.Body = clustertest.ThrottledBody{ReadCloser: request.Body, BytesPerSecond: s.bytesPerSecond}
 	}
 	return http.DefaultTransport.RoundTrip(request)
 }
@@ -97,12 +38,12 @@ func (s slowUplinkTransport) RoundTrip(request *http.Request) (*http.Response, e
 func TestSenderSavesItsBatchesOnASlowUplink(t *testing.T) {
 	for _, hidesProgress := range []bool{false, true} {
 		t.Run(fmt.Sprint("hidesProgress=", hidesProgress), func(t *testing.T) {
-			c := startCluster(t, 3)
-			sender := c.openWithTransport("alice", slowUplinkTransport{32000, hidesProgress}).NewSender()
+			c := clustertest.StartCluster(t, 3)
+			sender := openWithTransport(c, "alice", slowUplinkTransport{32000, hidesProgress}).NewSender()
 			defer sender.Close()
 			messages := make([]*client.PendingMessage, 70)
 			for index := range messages {
-				messages[index] = enqueueMessage(t, sender, "bob", strings.Repeat("x", 10000))
+				messages[index] = clustertest.EnqueueMessage(t, sender, "bob", strings.Repeat("x", 10000))
 			}
 			for _, pending := range messages {
 				_, err := pending.Wait(t.Context())
@@ -113,7 +54,7 @@ func TestSenderSavesItsBatchesOnASlowUplink(t *testing.T) {
 }
 
 func TestUploadThatExceedsTheReadTimeoutGetsATemporaryError(t *testing.T) {
-	home := startCluster(t, 3).findHome("alice")
+	home := clustertest.StartCluster(t, 3).FindHome("alice")
 	host := strings.TrimPrefix(home.APIURL, "http://")
 	connection, err := net.Dial("tcp", host)
 	apitest.RequireNoError(t, err)
@@ -131,11 +72,11 @@ func TestUploadThatExceedsTheReadTimeoutGetsATemporaryError(t *testing.T) {
 }
 
 func TestFollowerReconnectsAfterTheReadTimeoutOfAnEarlierRelay(t *testing.T) {
-	c := startCluster(t, 3)
-	c.runCommand("send --from bob --to alice text")
-	forwarder := c.newForwarder("alice")
+	c := clustertest.StartCluster(t, 3)
+	c.RunCommand("send --from bob --to alice text")
+	forwarder := c.NewForwarder("alice")
 	var hasRefused atomic.Bool
-	relay, err := client.New(startHTTPServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	relay, err := client.New(clustertest.StartHTTPServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/v1/streams/events" && !hasRefused.Swap(true) {
 			http.Error(w, `{"error":{"code":"invalid_request","message":"the request body is incomplete","status":400}}`, http.StatusBadRequest)
 			return
@@ -143,7 +84,7 @@ func TestFollowerReconnectsAfterTheReadTimeoutOfAnEarlierRelay(t *testing.T) {
 		forwarder.ServeHTTP(w, r)
 	})), client.Options{})
 	apitest.RequireNoError(t, err)
-	follower := relay.Account("alice", c.findHome("alice").Accounts["alice"]).Follow(client.FollowOptions{})
+	follower := relay.Account("alice", c.FindHome("alice").Accounts["alice"]).Follow(client.FollowOptions{})
 	defer follower.Close()
 	_, err = readUntilType(t, follower, client.EventMessage)
 	apitest.RequireNoError(t, err)

@@ -15,46 +15,47 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
 )
 
-func readFixture[T any](c *testCluster, name string) (value T) {
-	data, err := os.ReadFile(filepath.Join(c.workingDirectory, name))
-	apitest.RequireNoError(c.t, errors.Join(err, json.Unmarshal(data, &value)))
+func readFixture[T any](c *clustertest.Cluster, name string) (value T) {
+	data, err := os.ReadFile(filepath.Join(c.WorkingDirectory, name))
+	apitest.RequireNoError(c.T, errors.Join(err, json.Unmarshal(data, &value)))
 	return value
 }
 
-func (c *testCluster) readText(name string) string {
-	data, err := os.ReadFile(filepath.Join(c.workingDirectory, name))
-	apitest.RequireNoError(c.t, err)
+func readText(c *clustertest.Cluster, name string) string {
+	data, err := os.ReadFile(filepath.Join(c.WorkingDirectory, name))
+	apitest.RequireNoError(c.T, err)
 	return strings.TrimSpace(string(data))
 }
 
 // lockReleasedKeys lets one cluster of this machine at a time use the fixture's keys, because equal relay IDs share their volatile marks.
-func (c *testCluster) lockReleasedKeys() {
+func lockReleasedKeys(c *clustertest.Cluster) {
 	lock, err := os.OpenFile(filepath.Join(os.TempDir(), "hypermesh-released-keys-"+strconv.Itoa(os.Getuid())), os.O_CREATE|os.O_RDWR, 0o600)
-	apitest.RequireNoError(c.t, err)
-	c.t.Cleanup(func() {
+	apitest.RequireNoError(c.T, err)
+	c.T.Cleanup(func() {
 		cluster.SignalAll(c.Processes, syscall.SIGKILL)
 		lock.Close()
 	})
-	apitest.RequireNoError(c.t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	apitest.RequireNoError(c.T, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
 }
 
 // startReleasedCluster runs this program on the directories that testdata/2d12b00/generate wrote, with new
 // ports, and with clocks that continue from when they were written.
-func startReleasedCluster(t *testing.T) *testCluster {
-	c := createCluster(t, 3, cluster.Options{})
-	c.lockReleasedKeys()
-	c.captureOutput(exec.Command("tar", "--no-same-owner", "-xzf", "testdata/2d12b00/network.tar.gz", "-C", c.workingDirectory))
-	stoppedAt, err := time.Parse(time.RFC3339, c.readText("stopped_at"))
+func startReleasedCluster(t *testing.T) *clustertest.Cluster {
+	c := clustertest.CreateCluster(t, 3, cluster.Options{})
+	lockReleasedKeys(c)
+	c.CaptureOutput(exec.Command("tar", "--no-same-owner", "-xzf", "testdata/2d12b00/network.tar.gz", "-C", c.WorkingDirectory))
+	stoppedAt, err := time.Parse(time.RFC3339, readText(c, "stopped_at"))
 	apitest.RequireNoError(t, err)
 	for index, released := range readFixture[cluster.Descriptor](c, "cluster.json").Relays {
 		process, name := c.Processes[index], strconv.Itoa(index)
-		keys, data := config.Directory(filepath.Join(c.workingDirectory, "keys", name)), filepath.Join(c.workingDirectory, "data", name)
+		keys, data := config.Directory(filepath.Join(c.WorkingDirectory, "keys", name)), filepath.Join(c.WorkingDirectory, "data", name)
 		settings, err := process.KeysDirectory.ReadSettings()
-		settings.DataDirectory, settings.CacheDirectory = data, filepath.Join(c.workingDirectory, "cache")
+		settings.DataDirectory, settings.CacheDirectory = data, filepath.Join(c.WorkingDirectory, "cache")
 		settings.Limits = []byte(`{"replica": {"discovery_timeout": "2s"}}`)
 		apitest.RequireNoError(t, errors.Join(err, keys.WriteSettings(settings),
 			os.Rename(process.KeysDirectory.Resolve(config.AdminTokenFile), keys.Resolve(config.AdminTokenFile)),
@@ -74,52 +75,34 @@ func startReleasedCluster(t *testing.T) *testCluster {
 		})
 	}
 	for _, handle := range []string{"alice", "bob", "carol"} { // that override has voided them
-		home := c.findHome(handle)
-		home.Accounts[handle] = c.reissueToken(home.Index, handle, home.Accounts[handle])
+		home := c.FindHome(handle)
+		home.Accounts[handle] = c.ReissueToken(home.Index, handle, home.Accounts[handle])
 	}
 	return c
 }
 
-func expectBodies(t *testing.T, account *client.Account, expected ...string) {
-	t.Helper()
-	var bodies []string
-	for _, event := range waitForEvents(t, account, client.EventMessage, len(expected)) {
-		bodies = append(bodies, event.Body)
-	}
-	if !slices.Equal(bodies, expected) {
-		t.Errorf("the unacknowledged messages are %q, expected %q", bodies, expected)
-	}
-}
-
-func sendMessage(t *testing.T, sender *client.Account, message client.Message) client.Saved {
-	t.Helper()
-	saved, err := sender.Send(t.Context(), message)
-	apitest.RequireNoError(t, err)
-	return saved
-}
-
 func TestKeysDataAndExportOfTheReleaseOpenWhole(t *testing.T) {
 	c := startReleasedCluster(t)
-	alice, bob, carol := c.openAccount("alice"), c.openAccount("bob"), c.openAccount("carol")
-	expectBodies(t, carol, "pending at the upgrade")
-	c.expectAccountState(0, "dave", client.AccountRetired)
-	c.runCommand("account import dave.export --relay 1")
-	c.runCommand("account discard dave --relay 0")
-	daveToken, erinToken := c.reissueToken(1, "dave", c.Processes[0].Accounts["dave"]), c.reissueToken(1, "erin", c.readText("erin.token"))
-	expectBodies(t, carol, "pending at the upgrade", "pending at the export")
+	alice, bob, carol := c.OpenAccount("alice"), c.OpenAccount("bob"), c.OpenAccount("carol")
+	clustertest.ExpectBodies(t, carol, "pending at the upgrade")
+	expectAccountState(c, 0, "dave", client.AccountRetired)
+	c.RunCommand("account import dave.export --relay 1")
+	c.RunCommand("account discard dave --relay 0")
+	daveToken, erinToken := c.ReissueToken(1, "dave", c.Processes[0].Accounts["dave"]), c.ReissueToken(1, "erin", readText(c, "erin.token"))
+	clustertest.ExpectBodies(t, carol, "pending at the upgrade", "pending at the export")
 	for range 2 { // the second time from what this program has written
-		sendMessage(t, alice, client.Message{To: "bob", Body: "unread", IdempotencyKey: "repeated"})
-		sendMessage(t, alice, client.Message{To: "bob", Body: "new", IdempotencyKey: "new"})
-		expectBodies(t, bob, "unread", "new")
-		expectBodies(t, c.Processes[1].Client.Account("dave", daveToken), "before the export")
-		expectBodies(t, c.Processes[1].Client.Account("erin", erinToken))
-		c.expectFailure("401", "inbox erin --relay 1 --token", c.Processes[1].Accounts["erin"])
+		clustertest.SendMessage(t, alice, client.Message{To: "bob", Body: "unread", IdempotencyKey: "repeated"})
+		clustertest.SendMessage(t, alice, client.Message{To: "bob", Body: "new", IdempotencyKey: "new"})
+		clustertest.ExpectBodies(t, bob, "unread", "new")
+		clustertest.ExpectBodies(t, c.Processes[1].Client.Account("dave", daveToken), "before the export")
+		clustertest.ExpectBodies(t, c.Processes[1].Client.Account("erin", erinToken))
+		c.ExpectFailure("401", "inbox erin --relay 1 --token", c.Processes[1].Accounts["erin"])
 		if blocked, err := bob.ListBlocked(t.Context()); !slices.Equal(blocked, []string{"erin"}) {
 			t.Errorf("bob blocks %q with error %v, expected erin", blocked, err)
 		}
 		for index, handle := range []string{"newcomer", "erin"} {
-			expectText(t, c.runCommand("account enrolment --relay", strconv.Itoa(index), handle), readFixture[client.Enrolment](c, handle+".json").PublicKey)
-			c.restartRelay(index)
+			clustertest.ExpectText(t, c.RunCommand("account enrolment --relay", strconv.Itoa(index), handle), readFixture[client.Enrolment](c, handle+".json").PublicKey)
+			c.RestartRelay(index)
 		}
 	}
 }
@@ -127,14 +110,14 @@ func TestKeysDataAndExportOfTheReleaseOpenWhole(t *testing.T) {
 func TestTokensOfTheReleaseGainNoRights(t *testing.T) {
 	c := startReleasedCluster(t)
 	const leave = "leave alice --relay 0 --to 3712f9aef5c7bee5 --out alice.export --token"
-	released, issued := c.findHome("alice").Accounts["alice"], runJSON[client.Token](c, "account token create alice --relay 0")
+	released, issued := c.FindHome("alice").Accounts["alice"], clustertest.RunJSON[client.Token](c, "account token create alice --relay 0")
 	for _, token := range []string{released, issued.Token} {
-		c.expectFailure("restricted", leave, token)
-		c.expectFailure("restricted", "device create alice phone --relay 0 --token", token)
-		c.expectFailure("401", leave, strings.Replace(token, "hm_", "hm_owner_", 1))
+		c.ExpectFailure("restricted", leave, token)
+		c.ExpectFailure("restricted", "device create alice phone --relay 0 --token", token)
+		c.ExpectFailure("401", leave, strings.Replace(token, "hm_", "hm_owner_", 1))
 	}
-	c.expectFailure("restricted", "device revoke alice --relay 0 --token", released, issued.ID)
-	owner := runJSON[client.Token](c, "account token create alice --relay 0 --unrestricted")
-	c.runCommand("device revoke alice --relay 0 --token", owner.Token, issued.ID)
-	c.runCommand(leave, owner.Token)
+	c.ExpectFailure("restricted", "device revoke alice --relay 0 --token", released, issued.ID)
+	owner := clustertest.RunJSON[client.Token](c, "account token create alice --relay 0 --unrestricted")
+	c.RunCommand("device revoke alice --relay 0 --token", owner.Token, issued.ID)
+	c.RunCommand(leave, owner.Token)
 }

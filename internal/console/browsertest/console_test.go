@@ -1,4 +1,4 @@
-package endtoend
+package browsertest
 
 import (
 	"cmp"
@@ -10,12 +10,13 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 var screenshotPath = flag.String("screenshot", "", "write the picture of the console for the docs to this file")
 
 func TestConsoleKeepsADeliveryThatIsReportedOutOfOrder(t *testing.T) {
-	page := startBrowser(t, startCluster(t, 3).findHome("alice").APIURL)
+	page := startBrowser(t, clustertest.StartCluster(t, 3).FindHome("alice").APIURL)
 	page.evaluateExpression(`import("./conversations.js").then(({ Conversations }) => {
 		const conversations = new Conversations();
 		for (const type of ["delivered", "sent", "failed"]) conversations.handleEvent({ type, id: "1", to: "bob", body: "a" });
@@ -25,20 +26,20 @@ func TestConsoleKeepsADeliveryThatIsReportedOutOfOrder(t *testing.T) {
 
 func TestConsole(t *testing.T) {
 	const markup = `<img src=x onerror="document.title='injected'"><b>bold</b>`
-	c := startCluster(t, 3)
-	home, bob := c.findHome("alice"), c.openAccount("bob")
+	c := clustertest.StartCluster(t, 3)
+	home, bob := c.FindHome("alice"), c.OpenAccount("bob")
 	page := startBrowser(t, home.APIURL)
 	page.submitForm("#sign-in", "alice", "wrong")
 	page.waitForText("#alert", "not valid")
 	page.submitForm("#sign-in", "alice", home.Accounts["alice"], home.AdminToken)
 	page.waitForText("#figures", "Peers2")
 
-	received := runJSON[client.MessageStatus](c, "send --from bob --to alice", markup)
+	received := clustertest.RunJSON[client.MessageStatus](c, "send --from bob --to alice", markup)
 	page.waitForText("#messages p:not(:has(*))", markup)
 	page.clickElement(".message footer button")
 	page.submitForm("#composer", "a reply")
 	page.waitForText(".outgoing:has(.delivered) blockquote:not(:has(*))", markup)
-	if reply := waitForEvents(t, bob, client.EventMessage, 1)[0]; reply.Body != "a reply" || reply.ReplyTo != received.ID {
+	if reply := clustertest.WaitForEvents(t, bob, client.EventMessage, 1)[0]; reply.Body != "a reply" || reply.ReplyTo != received.ID {
 		t.Errorf("bob received %+v, expected a reply to %s", reply, received.ID)
 	}
 
@@ -54,11 +55,11 @@ func TestConsole(t *testing.T) {
 	page.waitForText("#disk path.route", "")
 	page.waitForText("#disk .point.ring", "radius")
 
-	c.killRelay(home.Index)
+	c.KillRelay(home.Index)
 	page.submitForm("#composer", "kept as a draft")
 	page.waitForText("#alert", "")
-	c.runCommand("send --from bob --to alice during the restart")
-	c.restartRelay(home.Index)
+	c.RunCommand("send --from bob --to alice during the restart")
+	c.RestartRelay(home.Index)
 	page.waitForText("#messages", "during the restart")
 	page.clickElement("#composer button")
 	page.waitForText(".outgoing:has(.delivered)", "kept as a draft")
@@ -71,7 +72,7 @@ func TestConsole(t *testing.T) {
 	page.evaluateExpression(`window.confirm = () => true`)
 	page.clickElement("#acknowledge")
 	page.waitForExpression(`!document.querySelector(".message")`)
-	if events := runJSON[client.EventPage](c, "inbox alice --all --wait 0s").Events; len(events) != 0 {
+	if events := clustertest.RunJSON[client.EventPage](c, "inbox alice --all --wait 0s").Events; len(events) != 0 {
 		t.Errorf("events %+v remain after the acknowledgement", events)
 	}
 }
@@ -81,17 +82,17 @@ func TestConsoleScreenshot(t *testing.T) {
 	if *screenshotPath == "" {
 		t.Skip("this test needs the -screenshot flag")
 	}
-	c := startCluster(t, 64)
-	home := c.findHome("alice")
+	c := clustertest.StartCluster(t, 64)
+	home := c.FindHome("alice")
 	peers := []string{"bob", "carol", "dave", "erin", "frank"}
-	origin := runJSON[client.Address](c, "address alice")
+	origin := clustertest.RunJSON[client.Address](c, "address alice")
 	measureRoute := func(peer string) float64 {
-		trace := runJSON[client.Trace](c, "trace --from alice --to", peer)
+		trace := clustertest.RunJSON[client.Trace](c, "trace --from alice --to", peer)
 		return -math.Abs(float64(len(trace.Hops)-4)) - math.Cos(trace.Target.Angle-origin.Angle) // highest for three hops across the disk
 	}
 	slices.SortFunc(peers, func(a, b string) int { return cmp.Compare(measureRoute(a), measureRoute(b)) })
 	sendText := func(from, to string, arguments ...string) string {
-		return runJSON[client.MessageStatus](c, fmt.Sprintf("send --wait --from %s --to %s", from, to), arguments...).ID
+		return clustertest.RunJSON[client.MessageStatus](c, fmt.Sprintf("send --wait --from %s --to %s", from, to), arguments...).ID
 	}
 	for index, text := range []string{"See you on Thursday.", "The draft is ready for review.", "Thanks, that fixed it!", "Lunch at noon?"} {
 		sendText(peers[index], "alice", text)

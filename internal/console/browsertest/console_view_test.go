@@ -1,4 +1,4 @@
-package endtoend
+package browsertest
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 // showUnseenMessages presses "Next unseen" until the open conversation has no unseen message.
@@ -46,60 +47,60 @@ func (b *browser) expectInView(selector string) {
 }
 
 func TestConsoleKeepsMessagesThatArriveWhileTheUserIsScrolledUp(t *testing.T) {
-	c := startCluster(t, 3)
-	page := c.openConsole()
-	c.sendNumbers("bob", 40)
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
+	sendNumbers(c, "bob", 40)
 	page.waitForBody("39")
 	page.showUnseenMessages()
 	page.scrollThread("0")
-	c.runCommand("send --wait --from bob --to alice below the view")
+	c.RunCommand("send --wait --from bob --to alice below the view")
 	page.waitForText("#conversations", "1 unread")
 	page.acknowledgeEvents()
-	c.expectMessageCount(1)
+	expectMessageCount(c, 1)
 	page.waitForText("#alert", "bob has an unread message")
 }
 
 func TestConsoleKeepsAMessageUntilEachPartWasInView(t *testing.T) {
-	c := startCluster(t, 3)
-	page := c.openConsole()
-	c.runCommand("send --from bob --to alice", strings.Repeat("line\n", 200))
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
+	c.RunCommand("send --from bob --to alice", strings.Repeat("line\n", 200))
 	page.waitForText("#conversations", "1 unread")
 	page.acknowledgeEvents()
 	page.scrollThread("0") // the start and the end have now been in view, and the middle has not
 	page.acknowledgeEvents()
-	c.expectMessageCount(1)
+	expectMessageCount(c, 1)
 	page.clickElement("#alert")
 	page.showUnseenMessages()
 	page.acknowledgeEvents()
-	c.expectMessageCount(0)
+	expectMessageCount(c, 0)
 }
 
 func TestConsoleKeepsMessagesThatAreCoveredOrOutsideTheWindow(t *testing.T) {
-	c := startCluster(t, 3)
-	page := c.openConsole()
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
 	page.setViewport(320, 568)
 	page.evaluateExpression(`document.querySelector("#messages").after(window.cover = document.createElement("div"));
 		Object.assign(cover.style, { position: "fixed", inset: 0 })`)
-	c.runCommand("send --from bob --to alice hidden")
+	c.RunCommand("send --from bob --to alice hidden")
 	page.waitForText("#conversations", "1 unread")
 	page.acknowledgeEvents()
-	c.expectMessageCount(1)
+	expectMessageCount(c, 1)
 
 	page.evaluateExpression(`document.body.style.paddingBottom = "2000px"; scrollTo(0, 1500); cover.remove()`)
 	page.acknowledgeEvents()
-	c.expectMessageCount(1)
+	expectMessageCount(c, 1)
 }
 
 // With -screenshot DIRECTORY/NAME.png, it also writes a picture of each size beside that file.
 func TestConsoleIsUsableOnSmallPhones(t *testing.T) {
-	c := startCluster(t, 3)
-	home := c.findHome("alice")
+	c := clustertest.StartCluster(t, 3)
+	home := c.FindHome("alice")
 	page := startBrowser(t, home.APIURL)
 	page.submitForm("#sign-in", "alice", home.Accounts["alice"], home.AdminToken)
 	for _, size := range [][2]int{{568, 320}, {320, 568}, {667, 375}, {390, 844}, {1280, 400}} {
 		page.setViewport(size[0], size[1])
 		body := fmt.Sprintf("read at %dx%d", size[0], size[1])
-		c.runCommand("send --wait --from bob --to alice", body)
+		c.RunCommand("send --wait --from bob --to alice", body)
 		page.waitForBody(body)
 		for _, selector := range []string{".message", "#composer textarea", "#composer button", "#acknowledge", "#open-conversation input", "#conversations button", "#trace-peer", "#sign-out"} {
 			page.expectInView(selector)
@@ -109,23 +110,23 @@ func TestConsoleIsUsableOnSmallPhones(t *testing.T) {
 			page.saveScreenshot(filepath.Join(filepath.Dir(*screenshotPath), fmt.Sprintf("console-%dx%d.png", size[0], size[1])))
 		}
 		page.acknowledgeEvents()
-		c.expectMessageCount(0)
+		expectMessageCount(c, 0)
 	}
 }
 
 func TestConsoleDoesNotCountOwnMessagesAsUnread(t *testing.T) {
-	c := startCluster(t, 3)
-	page := c.openConsole()
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
 	page.submitForm("#open-conversation", "carol")
-	c.runCommand("send --wait --from alice --to bob from another device")
-	c.runCommand("send --wait --from bob --to alice an answer")
+	c.RunCommand("send --wait --from alice --to bob from another device")
+	c.RunCommand("send --wait --from bob --to alice an answer")
 	page.waitForText("#conversations", "an answer")
 	page.expectValue(`document.querySelector(".unread:not([hidden])").textContent`, "1 unread")
 }
 
 func TestConsoleSaysNotSentOfAMessageThatItNeverPosted(t *testing.T) {
-	c := startCluster(t, 3)
-	page := c.openConsole()
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
 	page.callMethod("Network.enable", nil)
 	page.callMethod("Network.setBlockedURLs", parameters{"urls": []string{"*/addresses/nobody"}})
 	page.submitForm("#open-conversation", "nobody")
@@ -140,11 +141,11 @@ func TestConsoleSaysNotSentOfAMessageThatItNeverPosted(t *testing.T) {
 }
 
 func TestConsoleRepeatsNoUnconfirmedMessageWithAnotherToken(t *testing.T) {
-	c := startCluster(t, 3)
-	home, page := c.findHome("alice"), c.openConsole()
+	c := clustertest.StartCluster(t, 3)
+	home, page := c.FindHome("alice"), openConsole(c)
 	page.callMethod("Network.enable", nil)
 	page.callMethod("Network.setBlockedURLs", parameters{"urls": []string{"*/messages"}})
-	page.openConversation("bob", c.getAccountID("bob"))
+	page.openConversation("bob", c.GetAccountID("bob"))
 	page.typeKeys("unconfirmed\n")
 	page.waitForText(".outgoing", "retrying")
 	replacement, err := home.Client.Admin(home.AdminToken).CreateToken(t.Context(), "alice")
@@ -154,22 +155,22 @@ func TestConsoleRepeatsNoUnconfirmedMessageWithAnotherToken(t *testing.T) {
 	page.callMethod("Network.setBlockedURLs", parameters{"urls": []string{}})
 	page.submitForm("#sign-in", "alice", replacement.Token)
 	page.waitForText(".outgoing:has(.failed)", "another token")
-	if events := waitForEvents(t, c.openAccount("alice"), client.EventSent, 0); len(events) != 0 {
+	if events := clustertest.WaitForEvents(t, c.OpenAccount("alice"), client.EventSent, 0); len(events) != 0 {
 		t.Errorf("the console sent %+v by itself", events)
 	}
 	page.clickButton(".outgoing", "Send again")
-	c.expectBodies("bob", "unconfirmed")
+	c.ExpectBodies("bob", "unconfirmed")
 }
 
 func TestConsoleKeepsTryingOnlyInTheConversationWhereThatIsChecked(t *testing.T) {
 	const isChecked = `document.querySelector("[name=autoRetry]").checked`
-	c := startCluster(t, 3)
-	page := c.openConsole()
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
 	page.submitForm("#open-conversation", "bob")
 	page.clickElement("[name=autoRetry]")
 	page.submitForm("#open-conversation", "carol")
 	page.typeKeys("once\n")
-	if sent := waitForEvents(t, c.openAccount("alice"), client.EventSent, 1)[0]; sent.AutoRetry {
+	if sent := clustertest.WaitForEvents(t, c.OpenAccount("alice"), client.EventSent, 1)[0]; sent.AutoRetry {
 		t.Errorf("the message to carol is %+v, expected no auto_retry", sent)
 	}
 	page.reloadPage()
@@ -178,7 +179,7 @@ func TestConsoleKeepsTryingOnlyInTheConversationWhereThatIsChecked(t *testing.T)
 }
 
 func TestConsoleShowsNoEarlierRouteUnderAFailedTrace(t *testing.T) {
-	page := startCluster(t, 3).openConsole()
+	page := openConsole(clustertest.StartCluster(t, 3))
 	page.submitForm("#trace", "bob")
 	page.waitForText("#hops", "bob")
 	page.submitForm("#trace", "nobody")
@@ -187,7 +188,7 @@ func TestConsoleShowsNoEarlierRouteUnderAFailedTrace(t *testing.T) {
 }
 
 func TestConsoleCallsATokenWithAnyForeignCharacterInvalid(t *testing.T) {
-	home := startCluster(t, 3).findHome("alice")
+	home := clustertest.StartCluster(t, 3).FindHome("alice")
 	page := startBrowser(t, home.APIURL)
 	for _, tokens := range [][2]string{{"hm_пароль", ""}, {home.Accounts["alice"] + "\u200b", ""}, {home.Accounts["alice"], "…" + home.AdminToken}} {
 		page.evaluateExpression(`document.querySelector("#sign-in").reset()`)
@@ -198,17 +199,17 @@ func TestConsoleCallsATokenWithAnyForeignCharacterInvalid(t *testing.T) {
 }
 
 func TestConsoleMarksItsFiguresWhileItsRelayIsDown(t *testing.T) {
-	c := startCluster(t, 3)
-	home := c.findHome("alice")
+	c := clustertest.StartCluster(t, 3)
+	home := c.FindHome("alice")
 	page := startBrowser(t, home.APIURL)
 	page.submitForm("#sign-in", "alice", home.Accounts["alice"], home.AdminToken)
 	page.waitForText("#disk .point.ring", "radius")
-	c.killRelay(home.Index)
+	c.KillRelay(home.Index)
 	page.waitForText("#health", "Out of date")
 	page.waitForText("#geometry", "Out of date")
 	if *screenshotPath != "" {
 		page.saveScreenshot(filepath.Join(filepath.Dir(*screenshotPath), "console-stale.png"))
 	}
-	c.restartRelay(home.Index)
+	c.RestartRelay(home.Index)
 	page.waitForExpression(`!document.querySelector(".stale, .stale-notice:not([hidden])")`)
 }

@@ -1,4 +1,4 @@
-package endtoend
+package browsertest
 
 import (
 	"testing"
@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 // fillEventPage saves as many messages to bob as a page has events, and returns the last one's deadline.
@@ -15,7 +16,7 @@ func fillEventPage(t *testing.T, account *client.Account) (deadline time.Time) {
 	defer sender.Close()
 	messages := make([]*client.PendingMessage, maxPageEvents)
 	for index := range messages {
-		messages[index] = enqueueMessage(t, sender, "bob", "filler")
+		messages[index] = clustertest.EnqueueMessage(t, sender, "bob", "filler")
 	}
 	for _, pending := range messages {
 		saved, err := pending.Wait(t.Context())
@@ -26,21 +27,21 @@ func fillEventPage(t *testing.T, account *client.Account) (deadline time.Time) {
 }
 
 // startReusedKeyCluster has alice send carol one message twice, on different pages of events. Exactly one of them is blocked.
-func startReusedKeyCluster(t *testing.T, isFirstBlocked bool) (c *testCluster, messageID string) {
-	c = startCluster(t, 3)
-	c.setLimit(c.findHome("alice").Index, "delivery", "message_timeout", "8s")
-	c.setLimit(c.findHome("alice").Index, "delivery", "retention", "16s")
-	alice := c.openAccount("alice")
+func startReusedKeyCluster(t *testing.T, isFirstBlocked bool) (c *clustertest.Cluster, messageID string) {
+	c = clustertest.StartCluster(t, 3)
+	c.SetLimit(c.FindHome("alice").Index, "delivery", "message_timeout", "8s")
+	c.SetLimit(c.FindHome("alice").Index, "delivery", "retention", "16s")
+	alice := c.OpenAccount("alice")
 	for index, isBlocked := range []bool{isFirstBlocked, !isFirstBlocked} {
-		apitest.RequireNoError(t, c.openAccount("carol").SetBlocked(t.Context(), "alice", isBlocked))
-		saved := sendMessage(t, alice, client.Message{To: "carol", Body: "daily", IdempotencyKey: "reminder"})
+		apitest.RequireNoError(t, c.OpenAccount("carol").SetBlocked(t.Context(), "alice", isBlocked))
+		saved := clustertest.SendMessage(t, alice, client.Message{To: "carol", Body: "daily", IdempotencyKey: "reminder"})
 		apitest.WaitUntil(t, "the message has an outcome", func() bool {
 			status, err := alice.GetMessageStatus(t.Context(), saved.ID)
 			return err == nil && status.State != client.StatePending
 		})
 		if index == 0 {
 			fillEventPage(t, alice)
-			waitForKeyExpiry(t, alice, saved.ID)
+			clustertest.WaitForKeyExpiry(t, alice, saved.ID)
 		}
 		messageID = saved.ID
 	}
@@ -49,16 +50,16 @@ func startReusedKeyCluster(t *testing.T, isFirstBlocked bool) (c *testCluster, m
 
 func TestConsoleShowsTheFailureOfAReusedKeyAfterALoneDeliveredEvent(t *testing.T) {
 	c, _ := startReusedKeyCluster(t, false)
-	alice := c.openAccount("alice")
-	apitest.RequireNoError(t, alice.Acknowledge(t.Context(), waitForEvents(t, alice, client.EventSent, 1)[0].Cursor))
-	page := c.openConsole()
+	alice := c.OpenAccount("alice")
+	apitest.RequireNoError(t, alice.Acknowledge(t.Context(), clustertest.WaitForEvents(t, alice, client.EventSent, 1)[0].Cursor))
+	page := openConsole(c)
 	page.submitForm("#open-conversation", "carol")
 	page.waitForText(".outgoing:has(.failed)", "daily")
 }
 
 func TestConsoleShowsNoStatusOfAReusedKeyBeforeItsLastPage(t *testing.T) {
 	c, messageID := startReusedKeyCluster(t, true)
-	page := startBrowser(t, c.findHome("alice").APIURL)
+	page := startBrowser(t, c.FindHome("alice").APIURL)
 	page.evaluateExpression(`{
 		const originalFetch = fetch, decodeBody = Response.prototype.json, resumed = new Promise((resolve) => { window.resumeEvents = resolve; });
 		window.fetch = (url, options) => (/after=[^&]/.test(url) ? resumed.then(() => originalFetch(url, options)) : originalFetch(url, options));
@@ -68,7 +69,7 @@ func TestConsoleShowsNoStatusOfAReusedKeyBeforeItsLastPage(t *testing.T) {
 			return body;
 		};
 	}`, messageID)
-	c.signIn(page)
+	signIn(c, page)
 	page.waitForExpression(`window.hasStatus`)
 	page.waitForText(".outgoing", "daily")
 	page.expectValue(`document.querySelectorAll(".delivered").length`, 0.0)
@@ -78,14 +79,14 @@ func TestConsoleShowsNoStatusOfAReusedKeyBeforeItsLastPage(t *testing.T) {
 }
 
 func TestConsoleShowsNoStatusOfAKeyThatIsReusedDuringTheRequest(t *testing.T) {
-	c := startCluster(t, 3)
-	c.setLimit(c.findHome("alice").Index, "delivery", "message_timeout", "8s")
-	c.setLimit(c.findHome("alice").Index, "delivery", "retention", "16s")
-	alice, reminder := c.openAccount("alice"), client.Message{To: "carol", Body: "daily", IdempotencyKey: "reminder"}
-	apitest.RequireNoError(t, c.openAccount("carol").SetBlocked(t.Context(), "alice", true))
-	saved := sendMessage(t, alice, reminder)
-	waitForKeyExpiry(t, alice, saved.ID)
-	page := startBrowser(t, c.findHome("alice").APIURL)
+	c := clustertest.StartCluster(t, 3)
+	c.SetLimit(c.FindHome("alice").Index, "delivery", "message_timeout", "8s")
+	c.SetLimit(c.FindHome("alice").Index, "delivery", "retention", "16s")
+	alice, reminder := c.OpenAccount("alice"), client.Message{To: "carol", Body: "daily", IdempotencyKey: "reminder"}
+	apitest.RequireNoError(t, c.OpenAccount("carol").SetBlocked(t.Context(), "alice", true))
+	saved := clustertest.SendMessage(t, alice, reminder)
+	clustertest.WaitForKeyExpiry(t, alice, saved.ID)
+	page := startBrowser(t, c.FindHome("alice").APIURL)
 	page.evaluateExpression(`{
 		const originalFetch = fetch, decodeBody = Response.prototype.json;
 		const status = new Promise((resolve) => { window.resumeStatus = resolve; }), events = new Promise((resolve) => { window.resumeEvents = resolve; });
@@ -102,10 +103,10 @@ func TestConsoleShowsNoStatusOfAKeyThatIsReusedDuringTheRequest(t *testing.T) {
 			return body;
 		};
 	}`, saved.ID)
-	c.signIn(page)
+	signIn(c, page)
 	page.waitForExpression(`Boolean(window.requestedStatus && window.hasReadAllEvents)`)
-	apitest.RequireNoError(t, c.openAccount("carol").SetBlocked(t.Context(), "alice", false))
-	sendMessage(t, alice, reminder)
+	apitest.RequireNoError(t, c.OpenAccount("carol").SetBlocked(t.Context(), "alice", false))
+	clustertest.SendMessage(t, alice, reminder)
 	apitest.WaitUntil(t, "the second message is delivered", func() bool {
 		status, err := alice.GetMessageStatus(t.Context(), saved.ID)
 		return err == nil && status.State == client.StateDelivered

@@ -1,4 +1,4 @@
-package endtoend
+package browsertest
 
 import (
 	"net/http"
@@ -7,16 +7,17 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 func TestEventSourceReconnectsAfterItsTicketHasExpired(t *testing.T) {
 	if testing.Short() {
 		t.Skip("this test waits a minute for a ticket to expire")
 	}
-	c := startCluster(t, 3)
-	home := c.findHome("bob")
+	c := clustertest.StartCluster(t, 3)
+	home := c.FindHome("bob")
 	b := startBrowser(t, home.APIURL+"/healthz")
-	ticketURL := createTicketURL(t, home.APIURL+"/v1/accounts/bob/events", home.Accounts["bob"])
+	ticketURL := clustertest.CreateTicketURL(t, home.APIURL+"/v1/accounts/bob/events", home.Accounts["bob"])
 	expiresAt := time.Now().Add(62 * time.Second)
 	b.evaluateExpression(`window.bodies = []; window.openCount = 0; window.source = new EventSource(%q);
 		source.onopen = () => openCount++;
@@ -24,10 +25,10 @@ func TestEventSourceReconnectsAfterItsTicketHasExpired(t *testing.T) {
 			const event = JSON.parse(data);
 			if (event.type === "message") bodies.push(event.cursor === lastEventId ? event.body : lastEventId);
 		}; true`, ticketURL)
-	c.runCommand("send --timeout 1m --from alice --to bob before")
+	c.RunCommand("send --timeout 1m --from alice --to bob before")
 	b.waitForExpression(`bodies.join() === "before"`)
 	time.Sleep(time.Until(expiresAt))
-	expectFinalStatus(t, ticketURL, http.StatusUnauthorized)
+	clustertest.ExpectFinalStatus(t, ticketURL, http.StatusUnauthorized)
 
 	// Without its peers the restarted relay is not ready, and refuses the first reconnects.
 	signalPeers := func(signal syscall.Signal) {
@@ -38,10 +39,10 @@ func TestEventSourceReconnectsAfterItsTicketHasExpired(t *testing.T) {
 		}
 	}
 	signalPeers(syscall.SIGSTOP)
-	c.killRelay(home.Index)
+	c.KillRelay(home.Index)
 	apitest.RequireNoError(t, home.Start())
 	b.waitForExpression(`openCount > 1`)
 	signalPeers(syscall.SIGCONT)
-	c.runCommand("send --timeout 1m --from alice --to bob after")
+	c.RunCommand("send --timeout 1m --from alice --to bob after")
 	b.waitForExpression(`bodies.join() === "before,after"`)
 }

@@ -1,4 +1,4 @@
-package endtoend
+package browsertest
 
 import (
 	"fmt"
@@ -7,18 +7,19 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 )
 
 // openConsole signs in as alice.
-func (c *testCluster) openConsole() *browser {
-	page := startBrowser(c.t, c.findHome("alice").APIURL)
-	c.signIn(page)
+func openConsole(c *clustertest.Cluster) *browser {
+	page := startBrowser(c.T, c.FindHome("alice").APIURL)
+	signIn(c, page)
 	return page
 }
 
-func (c *testCluster) signIn(page *browser) {
-	page.submitForm("#sign-in", "alice", c.findHome("alice").Accounts["alice"])
+func signIn(c *clustertest.Cluster, page *browser) {
+	page.submitForm("#sign-in", "alice", c.FindHome("alice").Accounts["alice"])
 	page.waitForText("#identity", "alice")
 }
 
@@ -58,54 +59,54 @@ func (b *browser) waitForBody(body string) {
 }
 
 // sendNumbers sends the bodies "0" to count-1 to alice, and waits for their arrival.
-func (c *testCluster) sendNumbers(from string, count int) {
-	sender := c.openAccount(from).NewSender()
+func sendNumbers(c *clustertest.Cluster, from string, count int) {
+	sender := c.OpenAccount(from).NewSender()
 	defer sender.Close()
 	for index := range count {
-		_, err := sender.Enqueue(c.t.Context(), client.SendRequest{Message: client.Message{To: "alice", Body: strconv.Itoa(index)}})
-		apitest.RequireNoError(c.t, err)
+		_, err := sender.Enqueue(c.T.Context(), client.SendRequest{Message: client.Message{To: "alice", Body: strconv.Itoa(index)}})
+		apitest.RequireNoError(c.T, err)
 	}
-	waitForEvents(c.t, c.openAccount("alice"), client.EventMessage, count)
+	clustertest.WaitForEvents(c.T, c.OpenAccount("alice"), client.EventMessage, count)
 }
 
-func (c *testCluster) expectMessageCount(expected int) {
-	c.t.Helper()
-	if count := len(waitForEvents(c.t, c.openAccount("alice"), client.EventMessage, 0)); count != expected {
-		c.t.Fatalf("the mailbox has %d messages, expected %d", count, expected)
+func expectMessageCount(c *clustertest.Cluster, expected int) {
+	c.T.Helper()
+	if count := len(clustertest.WaitForEvents(c.T, c.OpenAccount("alice"), client.EventMessage, 0)); count != expected {
+		c.T.Fatalf("the mailbox has %d messages, expected %d", count, expected)
 	}
 }
 
 func TestConsoleAcknowledgesOnlyShownMessages(t *testing.T) {
-	c := startCluster(t, 3)
-	page := c.openConsole()
-	c.sendNumbers("bob", 350)
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
+	sendNumbers(c, "bob", 350)
 	page.waitForBody("349")
 	page.acknowledgeEvents()
-	c.expectMessageCount(350)
+	expectMessageCount(c, 350)
 	page.waitForText("#conversations", "unread")
 	page.waitForText("#alert", "bob has an unread message")
 
-	_, err := c.openAccount("carol").Send(t.Context(), client.Message{To: "alice", BinaryBody: []byte{0xff, 0, 1}})
+	_, err := c.OpenAccount("carol").Send(t.Context(), client.Message{To: "alice", BinaryBody: []byte{0xff, 0, 1}})
 	apitest.RequireNoError(t, err)
 	page.waitForText("#conversations", "carol1 unread")
 	page.clickButton("#messages", "Show 50 earlier messages")
 	page.expectValue(`document.querySelector(".message p").textContent`, "0")
 	page.showUnseenMessages()
 	page.acknowledgeEvents()
-	c.expectMessageCount(1)
+	expectMessageCount(c, 1)
 	page.waitForText("#alert", "carol has an unread message")
 
 	page.submitForm("#open-conversation", "carol")
 	page.waitForText("#messages", "/wAB")
 	page.acknowledgeEvents()
-	c.expectMessageCount(0)
+	expectMessageCount(c, 0)
 }
 
 func TestConsoleShowsEveryMessageOfALargeMailboxBeforeItsDeletion(t *testing.T) {
 	const messageCount = 6500
-	c := startClusterWithOptions(t, 3, cluster.Options{Limits: []string{"delivery.stranger_messages=10000"}})
-	c.sendNumbers("bob", messageCount)
-	page := c.openConsole()
+	c := clustertest.StartClusterWithOptions(t, 3, cluster.Options{Limits: []string{"delivery.stranger_messages=10000"}})
+	sendNumbers(c, "bob", messageCount)
+	page := openConsole(c)
 	page.setViewport(1440, 4000) // fewer pages to show
 	page.evaluateExpression(`window.shownBodies = new Set()`)
 	for _, remainingCount := range []int{messageCount - 1000, 0} {
@@ -114,22 +115,22 @@ func TestConsoleShowsEveryMessageOfALargeMailboxBeforeItsDeletion(t *testing.T) 
 			for (const text of document.querySelectorAll(".content p")) shownBodies.add(text.textContent)`)
 		page.showUnseenMessages()
 		page.acknowledgeEvents()
-		c.expectMessageCount(remainingCount)
+		expectMessageCount(c, remainingCount)
 	}
 	page.expectValue(`shownBodies.size`, float64(messageCount))
 }
 
 func TestConsoleKeepsAPendingMessageAcrossAnAcknowledgementAndAReload(t *testing.T) {
-	c := startCluster(t, 4)
-	c.runCommand("send --wait --from bob --to alice earlier")
-	c.killRelay(c.findHome("bob").Index)
-	alice, page := c.openAccount("alice"), c.openConsole()
+	c := clustertest.StartCluster(t, 4)
+	c.RunCommand("send --wait --from bob --to alice earlier")
+	c.KillRelay(c.FindHome("bob").Index)
+	alice, page := c.OpenAccount("alice"), openConsole(c)
 	page.waitForText("#messages", "earlier")
 	page.submitForm("#composer", "still pending")
-	id := waitForEvents(t, alice, client.EventSent, 1)[0].ID
+	id := clustertest.WaitForEvents(t, alice, client.EventSent, 1)[0].ID
 	page.waitForText(".outgoing .pending", "pending")
 	page.acknowledgeEvents()
-	c.expectMessageCount(0)
+	expectMessageCount(c, 0)
 	page.reloadPage()
 	page.waitForText(".outgoing:has(.pending)", "still pending")
 
@@ -138,17 +139,17 @@ func TestConsoleKeepsAPendingMessageAcrossAnAcknowledgementAndAReload(t *testing
 	page.waitForText(".outgoing:has(.failed)", "still pending")
 
 	// Another client of the token acknowledges the sent event.
-	apitest.RequireNoError(t, alice.Acknowledge(t.Context(), waitForEvents(t, alice, client.EventSent, 1)[0].Cursor))
+	apitest.RequireNoError(t, alice.Acknowledge(t.Context(), clustertest.WaitForEvents(t, alice, client.EventSent, 1)[0].Cursor))
 	page.reloadPage()
 	page.waitForText(".outgoing:has(.failed)", "Reason: cancelled")
 	page.clickButton(".outgoing", "Retry")
-	c.restartRelay(c.findHome("bob").Index)
-	c.expectBodies("bob", "still pending")
+	c.RestartRelay(c.FindHome("bob").Index)
+	c.ExpectBodies("bob", "still pending")
 }
 
 func TestConsoleAcknowledgesADeliveryThatItsStreamHasYetToReport(t *testing.T) {
-	c := startCluster(t, 3)
-	page := c.openConsole()
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
 	page.submitForm("#open-conversation", "bob")
 	page.evaluateExpression(`{
 		const originalFetch = fetch;
@@ -161,13 +162,13 @@ func TestConsoleAcknowledgesADeliveryThatItsStreamHasYetToReport(t *testing.T) {
 	page.evaluateExpression(`window.droppedPath = "/messages"`)
 	page.evaluateExpression(dropResponsesExpression)
 	page.submitForm("#composer", "delivered")
-	waitForEvents(t, c.openAccount("alice"), client.EventDelivered, 1)
+	clustertest.WaitForEvents(t, c.OpenAccount("alice"), client.EventDelivered, 1)
 	page.evaluateExpression(`window.droppedPath = "/none"`)
 	page.waitForText(".outgoing:has(.delivered)", "delivered")
 
 	page.clickElement("#acknowledge")
 	page.waitForExpression(`!document.querySelector(".message")`)
-	if events := runJSON[client.EventPage](c, "inbox alice --all --wait 0s").Events; len(events) != 0 {
+	if events := clustertest.RunJSON[client.EventPage](c, "inbox alice --all --wait 0s").Events; len(events) != 0 {
 		t.Errorf("events %+v remain after the acknowledgement", events)
 	}
 }

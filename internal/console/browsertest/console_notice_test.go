@@ -1,9 +1,11 @@
-package endtoend
+package browsertest
 
 import (
 	"fmt"
 	"testing"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 func (b *browser) shiftClock(offset time.Duration) {
@@ -11,14 +13,14 @@ func (b *browser) shiftClock(offset time.Duration) {
 }
 
 func TestConsoleWithAFastClockGivesNoEarlyNotice(t *testing.T) {
-	c := startCluster(t, 4)
-	c.killRelay(c.findHome("bob").Index)
-	page := c.openConsole()
+	c := clustertest.StartCluster(t, 4)
+	c.KillRelay(c.FindHome("bob").Index)
+	page := openConsole(c)
 	page.shiftClock(time.Hour)
 	page.submitForm("#open-conversation", "bob")
 	page.submitForm("#composer", "text")
 	page.waitForText(".outgoing", "pending")
-	c.killRelay(c.findHome("alice").Index)
+	c.KillRelay(c.FindHome("alice").Index)
 	page.waitForPolls(4) // deadlines are checked as often
 	page.expectValue(countsNoFailureExpression, true)
 }
@@ -34,31 +36,31 @@ func (b *browser) waitForPolls(count int) {
 }
 
 func TestConsoleReportsTheAutomaticRetryOfAMessageWithoutItsStatus(t *testing.T) {
-	c := startCluster(t, 4)
-	c.killRelay(c.findHome("bob").Index)
-	page := c.openConsole()
+	c := clustertest.StartCluster(t, 4)
+	c.KillRelay(c.FindHome("bob").Index)
+	page := openConsole(c)
 	page.blockRequests("*/messages/*")
-	c.runCommand("send --auto-retry --timeout 1m --from alice --to bob from another device")
+	c.RunCommand("send --auto-retry --timeout 1m --from alice --to bob from another device")
 	page.waitForText(".outgoing", "from another device")
-	c.killRelay(c.findHome("alice").Index)
+	c.KillRelay(c.FindHome("alice").Index)
 	page.evaluateExpression(advanceClockExpression)
 	page.waitForText("#alert", "keeps trying")
 }
 
 func TestConsoleGivesNoEarlyNoticeForOutcomesOnAnUnreadPage(t *testing.T) {
-	c := startCluster(t, 3)
-	c.setLimit(c.findHome("alice").Index, "delivery", "message_timeout", "5s")
-	deadline := fillEventPage(t, c.openAccount("alice"))
-	page := startBrowser(t, c.findHome("alice").APIURL)
+	c := clustertest.StartCluster(t, 3)
+	c.SetLimit(c.FindHome("alice").Index, "delivery", "message_timeout", "5s")
+	deadline := fillEventPage(t, c.OpenAccount("alice"))
+	page := startBrowser(t, c.FindHome("alice").APIURL)
 	time.Sleep(time.Until(deadline))
 	// The first page has only sent events, as after an outage of the recipient, and no other page arrives.
 	page.evaluateExpression(`{
 		const originalFetch = fetch;
 		window.fetch = (url, options) => (/after=[^&]/.test(url) ? Promise.reject(new TypeError("connection reset")) : originalFetch(url.replace("/events?", "/events?types=sent&"), options));
 	}`)
-	c.signIn(page)
+	signIn(c, page)
 	page.waitForText(".outgoing", "filler")
-	c.killRelay(c.findHome("alice").Index)
+	c.KillRelay(c.FindHome("alice").Index)
 	page.waitForPolls(4)
 	page.expectValue(countsNoFailureExpression, true)
 	page.evaluateExpression(advanceClockExpression)

@@ -1,14 +1,14 @@
-package endtoend
+package browsertest
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 )
 
@@ -19,33 +19,17 @@ const (
 
 // startDistantConsole signs in as alice and opens the conversation with bob. The relays are 80 ms
 // from each other, and the browser is 80 ms from its relay.
-func startDistantConsole(t *testing.T) (*testCluster, *browser) {
+func startDistantConsole(t *testing.T) (*clustertest.Cluster, *browser) {
 	var options cluster.Options
 	options.Conditions.RoundTrip.Duration = 80 * time.Millisecond
-	c := startClusterWithOptions(t, 3, options)
-	home := c.findHome("alice")
+	c := clustertest.StartClusterWithOptions(t, 3, options)
+	home := c.FindHome("alice")
 	page := startBrowser(t, home.APIURL)
 	page.callMethod("Network.enable", nil)
 	page.callMethod("Network.emulateNetworkConditions", parameters{"offline": false, "latency": 80, "downloadThroughput": -1, "uploadThroughput": -1})
 	page.submitForm("#sign-in", "alice", home.Accounts["alice"])
 	page.submitForm("#open-conversation", "bob")
 	return c, page
-}
-
-func (c *testCluster) expectBodies(handle string, expected ...string) {
-	c.t.Helper()
-	expectReceivedBodies(c.t, c.openAccount(handle), expected...)
-}
-
-func expectReceivedBodies(t *testing.T, account *client.Account, expected ...string) {
-	t.Helper()
-	var bodies []string
-	for _, event := range waitForEvents(t, account, client.EventMessage, len(expected)) {
-		bodies = append(bodies, event.Body)
-	}
-	if !slices.Equal(bodies, expected) {
-		t.Errorf("the account received %q, expected %q", bodies, expected)
-	}
 }
 
 func TestConsoleNeitherLosesNorMisdirectsText(t *testing.T) {
@@ -55,23 +39,23 @@ func TestConsoleNeitherLosesNorMisdirectsText(t *testing.T) {
 	page.expectValue(draftExpression, "")
 	page.typeKeys("for carol\ncarol's draft")
 	page.waitForText(".outgoing:has(.delivered)", "for carol")
-	c.expectBodies("bob", "How many?", "15 people came", "ok", "ok")
+	c.ExpectBodies("bob", "How many?", "15 people came", "ok", "ok")
 
-	page.waitForExpression(`!sessionStorage.getItem("hypermesh.outbox.v1.` + c.getAccountID("alice") + `").includes("sending")`)
+	page.waitForExpression(`!sessionStorage.getItem("hypermesh.outbox.v1.` + c.GetAccountID("alice") + `").includes("sending")`)
 	page.reloadPage()
 	page.waitForText("#conversations", "Draft: for bob")
 	page.expectValue(draftExpression, "carol's draft")
 	page.submitForm("#open-conversation", "bob")
 	page.typeKeys("\n")
-	c.expectBodies("bob", "How many?", "15 people came", "ok", "ok", "for bob")
-	c.expectBodies("carol", "for carol")
+	c.ExpectBodies("bob", "How many?", "15 people came", "ok", "ok", "for bob")
+	c.ExpectBodies("carol", "for carol")
 	page.waitForExpression(`document.querySelectorAll(".message").length === 5 && document.querySelectorAll(".delivered").length === 5`)
 
-	c.killRelay(c.findHome("alice").Index)
+	c.KillRelay(c.FindHome("alice").Index)
 	page.typeKeys("first\nsecond\n")
 	page.waitForText("#alert", "cannot be reached")
-	c.restartRelay(c.findHome("alice").Index)
-	c.expectBodies("bob", "How many?", "15 people came", "ok", "ok", "for bob", "first", "second")
+	c.RestartRelay(c.FindHome("alice").Index)
+	c.ExpectBodies("bob", "How many?", "15 people came", "ok", "ok", "for bob", "first", "second")
 
 	page.submitForm("#open-conversation", "nobody")
 	page.typeKeys("refused text\n")
@@ -82,12 +66,12 @@ func TestConsoleNeitherLosesNorMisdirectsText(t *testing.T) {
 
 func TestConsoleShowsAFailureInAnotherConversationOnAPhone(t *testing.T) {
 	c, page := startDistantConsole(t)
-	apitest.RequireNoError(t, c.openAccount("bob").SetBlocked(t.Context(), "alice", true))
+	apitest.RequireNoError(t, c.OpenAccount("bob").SetBlocked(t.Context(), "alice", true))
 	page.setViewport(390, 600)
 	page.typeKeys("blocked\n")
 	page.submitForm("#open-conversation", "carol")
 	page.waitForText("#conversations .warning", "1 failed")
-	_, err := c.openAccount("alice").Send(t.Context(), client.Message{To: "bob"})
+	_, err := c.OpenAccount("alice").Send(t.Context(), client.Message{To: "bob"})
 	apitest.RequireNoError(t, err)
 	page.evaluateExpression(`scrollTo(0, document.body.scrollHeight)`)
 	page.waitForText("#alert", "Your message to bob failed. Reason: blocked.")
@@ -99,7 +83,7 @@ func TestConsoleShowsAFailureInAnotherConversationOnAPhone(t *testing.T) {
 func TestConsoleKeepsScrollPositionFocusAndSelection(t *testing.T) {
 	c, page := startDistantConsole(t)
 	receiveText := func(from, text string) {
-		c.runCommand("send --to alice --from "+from, text)
+		c.RunCommand("send --to alice --from "+from, text)
 		page.waitForText("#conversations", text[:4])
 	}
 	receiveText("bob", strings.Repeat("line\n", 80))
@@ -122,16 +106,16 @@ func TestConsoleKeepsScrollPositionFocusAndSelection(t *testing.T) {
 
 func TestConsoleRecoversFromAnExpiredCursorAndReportsARevokedToken(t *testing.T) {
 	c, page := startDistantConsole(t)
-	home, alice := c.findHome("alice"), c.openAccount("alice")
-	c.runCommand("send --from bob --to alice first")
+	home, alice := c.FindHome("alice"), c.OpenAccount("alice")
+	c.RunCommand("send --from bob --to alice first")
 	page.waitForText("#messages", "first")
 	page.callMethod("Network.setBlockedURLs", parameters{"urls": []string{"*/events?*"}})
-	c.restartRelay(home.Index)
+	c.RestartRelay(home.Index)
 	page.waitForText("#readiness", "reconnecting")
-	c.runCommand("send --from bob --to alice cleared")
-	apitest.RequireNoError(t, alice.Acknowledge(t.Context(), waitForEvents(t, alice, client.EventMessage, 2)[1].Cursor))
+	c.RunCommand("send --from bob --to alice cleared")
+	apitest.RequireNoError(t, alice.Acknowledge(t.Context(), clustertest.WaitForEvents(t, alice, client.EventMessage, 2)[1].Cursor))
 	page.callMethod("Network.setBlockedURLs", parameters{"urls": []string{}})
-	c.runCommand("send --from bob --to alice third")
+	c.RunCommand("send --from bob --to alice third")
 	page.waitForText("#messages", "third")
 	page.waitForText("#alert", "has cleared messages")
 

@@ -1,10 +1,11 @@
-package endtoend
+package browsertest
 
 import (
 	"testing"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 const (
@@ -26,38 +27,38 @@ func (b *browser) openConversation(handle, id string) {
 }
 
 func TestConsoleKeepsTheOrderAfterALongOutage(t *testing.T) {
-	c := startCluster(t, 3)
-	page := c.openConsole()
-	page.openConversation("bob", c.getAccountID("bob"))
-	c.killRelay(c.findHome("alice").Index)
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
+	page.openConversation("bob", c.GetAccountID("bob"))
+	c.KillRelay(c.FindHome("alice").Index)
 	page.typeKeys("first\nsecond\n")
 	page.waitForText("#alert", "cannot be reached")
 	page.evaluateExpression(advanceClockExpression)
 	page.waitForText(".outgoing:has(.failed)", "first")
-	c.restartRelay(c.findHome("alice").Index)
+	c.RestartRelay(c.FindHome("alice").Index)
 	page.waitForText("#readiness", "relay ready")
-	page.submitForm("#open-conversation", c.getAccountID("bob"))
+	page.submitForm("#open-conversation", c.GetAccountID("bob"))
 	page.waitForExpression(`document.querySelector("#open-conversation input").value === ""`)
 	page.submitForm("#composer", "third")
 	page.submitForm("#open-conversation", "carol")
 	page.submitForm("#composer", "not delayed")
-	c.expectBodies("carol", "not delayed")
-	c.expectBodies("bob")
+	c.ExpectBodies("carol", "not delayed")
+	c.ExpectBodies("bob")
 	page.submitForm("#open-conversation", "bob")
 	page.clickButton(".outgoing", "Send again")
-	c.expectBodies("bob", "first", "second", "third")
+	c.ExpectBodies("bob", "first", "second", "third")
 }
 
 func TestConsoleReadsEventsBeforeItSendsAnExpiredMessageAgain(t *testing.T) {
-	c := startCluster(t, 3)
-	page := c.openConsole()
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
 	page.submitForm("#open-conversation", "bob")
 	page.typeKeys("first\n")
 	page.waitForText(".outgoing:has(.delivered)", "first")
 	page.evaluateExpression(`window.droppedPath = "/accounts/"; %s`, dropResponsesExpression)
 	page.waitForText("#readiness", "reconnecting")
 	page.typeKeys("once\n")
-	c.expectBodies("bob", "first", "once")
+	c.ExpectBodies("bob", "first", "once")
 	page.evaluateExpression(advanceClockExpression)
 	page.waitForText(".outgoing:has(.failed)", "may get it twice")
 	page.evaluateExpression(`{
@@ -73,8 +74,8 @@ func TestConsoleReadsEventsBeforeItSendsAnExpiredMessageAgain(t *testing.T) {
 }
 
 func TestConsoleShowsAMessageOnceAfterALostResponse(t *testing.T) {
-	c := startCluster(t, 3)
-	page := c.openConsole()
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
 	page.submitForm("#open-conversation", "bob")
 	page.evaluateExpression(`window.droppedPath = "/messages"; %s`, dropResponsesExpression)
 	page.typeKeys("once\n")
@@ -84,55 +85,55 @@ func TestConsoleShowsAMessageOnceAfterALostResponse(t *testing.T) {
 	// No request of the console succeeds after the outage, as if the relay had forgotten the key.
 	page.evaluateExpression(`droppedPath = "/accounts/"`)
 	page.typeKeys("once\nnext\n")
-	c.expectBodies("bob", "once", "once")
+	c.ExpectBodies("bob", "once", "once")
 	page.evaluateExpression(advanceClockExpression)
 	page.waitForText(".failed", "may have been sent")
 	page.evaluateExpression(`droppedPath = "/messages"`)
 	page.waitForExpression(messageCountExpression + ` === 3 && document.querySelectorAll(".delivered").length === 3`)
-	c.expectBodies("bob", "once", "once", "next")
+	c.ExpectBodies("bob", "once", "once", "next")
 }
 
 func TestConsoleHoldsLaterMessagesBehindOneThatWasSavedAndFailed(t *testing.T) {
-	c := startCluster(t, 3)
-	page := c.openConsole()
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
 	page.submitForm("#open-conversation", "bob")
-	apitest.RequireNoError(t, c.openAccount("bob").SetBlocked(t.Context(), "alice", true))
+	apitest.RequireNoError(t, c.OpenAccount("bob").SetBlocked(t.Context(), "alice", true))
 	page.evaluateExpression(`window.droppedPath = "/accounts/"; %s`, dropResponsesExpression)
 	page.waitForText("#readiness", "reconnecting")
 	page.typeKeys("first\nsecond\n")
-	waitForEvents(t, c.openAccount("alice"), client.EventFailed, 1)
-	apitest.RequireNoError(t, c.openAccount("bob").SetBlocked(t.Context(), "alice", false))
+	clustertest.WaitForEvents(t, c.OpenAccount("alice"), client.EventFailed, 1)
+	apitest.RequireNoError(t, c.OpenAccount("bob").SetBlocked(t.Context(), "alice", false))
 	page.evaluateExpression(advanceClockExpression)
 	page.waitForText(".failed", "may have been sent")
 	page.evaluateExpression(`droppedPath = "none"`)
 	page.waitForText(".outgoing:has(.failed)", "Reason: blocked")
 	page.waitForText(".outgoing .pending", "waiting for an earlier message")
 	page.clickButton(".outgoing", "Retry")
-	c.expectBodies("bob", "first", "second")
+	c.ExpectBodies("bob", "first", "second")
 }
 
 func TestConsoleDoesNotTakeAnotherClientsMessageForItsFailedOne(t *testing.T) {
-	c := startCluster(t, 3)
-	page := c.openConsole()
-	page.openConversation("bob", c.getAccountID("bob"))
-	c.killRelay(c.findHome("alice").Index)
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
+	page.openConversation("bob", c.GetAccountID("bob"))
+	c.KillRelay(c.FindHome("alice").Index)
 	page.typeKeys("pay\n")
 	page.waitForText("#alert", "cannot be reached")
 	page.evaluateExpression(advanceClockExpression)
 	page.waitForText(".failed", "may have been sent")
-	c.restartRelay(c.findHome("alice").Index)
-	c.runCommand("send --wait --from alice --to bob pay")
+	c.RestartRelay(c.FindHome("alice").Index)
+	c.RunCommand("send --wait --from alice --to bob pay")
 	page.waitForText(".outgoing:has(.delivered)", "pay")
-	c.runCommand("send --wait --from alice --to bob later")
+	c.RunCommand("send --wait --from alice --to bob later")
 	page.waitForText(".outgoing:has(.delivered)", "later")
 	page.expectValue(`document.querySelectorAll(".failed").length`, 1.0)
-	c.expectBodies("bob", "pay", "later")
+	c.ExpectBodies("bob", "pay", "later")
 }
 
 func TestConsoleSendsOnceARateLimitIsLifted(t *testing.T) {
-	c := startCluster(t, 3)
-	c.runCommand("account restrict alice --messages-per-hour 1")
-	page := c.openConsole()
+	c := clustertest.StartCluster(t, 3)
+	c.RunCommand("account restrict alice --messages-per-hour 1")
+	page := openConsole(c)
 	page.submitForm("#open-conversation", "bob")
 	page.typeKeys("allowed\nwithdrawn\n")
 	page.waitForText(".outgoing:has(.pending)", "retrying")
@@ -140,21 +141,21 @@ func TestConsoleSendsOnceARateLimitIsLifted(t *testing.T) {
 	page.expectValue(draftExpression, "withdrawn")
 	page.submitForm("#composer", "limited")
 	page.waitForText(".outgoing:has(.pending)", "limitedretrying")
-	c.runCommand("account restrict alice --messages-per-hour 0")
-	c.expectBodies("bob", "allowed", "limited")
+	c.RunCommand("account restrict alice --messages-per-hour 0")
+	c.ExpectBodies("bob", "allowed", "limited")
 }
 
 func TestConsoleSendsAndReceivesInManyTabs(t *testing.T) {
-	c := startCluster(t, 3)
-	page := c.openConsole()
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
 	for range 8 {
-		page.openTab(c.findHome("alice").APIURL)
-		c.signIn(page)
+		page.openTab(c.FindHome("alice").APIURL)
+		signIn(c, page)
 	}
 	page.submitForm("#open-conversation", "bob")
 	page.typeKeys("from the ninth tab\n")
 	page.waitForText(".outgoing:has(.delivered)", "from the ninth tab")
-	_, err := c.openAccount("bob").Send(t.Context(), client.Message{To: "alice", Body: "a reply"})
+	_, err := c.OpenAccount("bob").Send(t.Context(), client.Message{To: "alice", Body: "a reply"})
 	apitest.RequireNoError(t, err)
 	page.waitForText("#messages", "a reply")
 }

@@ -1,0 +1,9 @@
+package browsertest
+
+import (
+	"testing"
+
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
+)
+
+func TestMain(m *testing.M) { clustertest.RunTests(m) }
