@@ -103,6 +103,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Only a command revokes a token](token-issue.md)
 - [Merging the settings of late tails](late-settings.md) (*superseded*)
 - [Void tokens and the quarantine](void-tokens-and-quarantine.md)
+- [A lost recreation follows the account](replaced-creations.md)
 - [One Apply for a live relay, a restart and a follower](one-apply.md)
 - [Splitting the delivery engine into packages](delivery-packages.md)
 - [Creating accounts in batches, and listing them in pages](account-batches.md)

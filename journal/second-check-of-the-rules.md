@@ -33,6 +33,7 @@ so both leaks need a restart between the message and its deletion, which the ear
 
 The summary of the tails still has only their latest deletion. If the tails of two losses each delete the account, and the earlier one creates it again,
 the later deletion covers nothing and hides the earlier. That was read and not run. It needs two accepted losses, and was left.
+[Both have since been reproduced and fixed](replaced-creations.md).
 
 ## Forced redirects
 

@@ -3,7 +3,6 @@ package tokenmodel
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -15,10 +14,10 @@ const (
 
 // rules has one field for each rule of package delivery, so that a test can show that the rule is needed.
 type rules struct {
-	voidsAfterLoss      bool // lossHandler.voidAllTokens
-	ignoresLateTokens   bool // lossHandler.mergeSummary adds them only as void
-	voidsAfterForce     bool // mover.retireAccount
-	voidsAfterReimport  bool // mover.FinishImport
+	voidsAfterLoss      bool // hosting.Salvager.voidAllTokens
+	ignoresLateTokens   bool // hosting.Salvager.mergeSummary adds them only as void
+	voidsAfterForce     bool // hosting.Mover.retireAccount
+	voidsAfterReimport  bool // hosting.Mover.FinishImport
 	refusesCancellation bool // importcancel.AnswerDataLoss
 }
 
@@ -64,20 +63,14 @@ type state struct {
 	tokenCount, lossCount, exportCount, epoch uint8
 }
 
-type step struct {
-	name  string
-	relay int
-	next  state
-}
-
-func (s state) listSteps(r rules) (steps []step) {
+func (s state) listSteps(r rules) (steps []step[state]) {
 	for index := range relayCount {
 		addStep := func(name string, change func(next *state, own *relay)) {
 			next := s
 			if change(&next, &next.relays[index]); next.backupIndex >= 0 {
 				next.backupAdded |= next.relays[next.backupIndex].valid
 			}
-			steps = append(steps, step{name, index, next})
+			steps = append(steps, step[state]{fmt.Sprint(name, " at ", index), next})
 		}
 		s.listTokenSteps(r, index, addStep)
 		s.listLossSteps(r, index, addStep)
@@ -85,7 +78,7 @@ func (s state) listSteps(r rules) (steps []step) {
 	}
 	if next := s; s.epoch < maxEpoch {
 		next.epoch++
-		steps = append(steps, step{"new epoch", 0, next})
+		steps = append(steps, step[state]{"new epoch", next})
 	}
 	return steps
 }
@@ -174,57 +167,20 @@ func (s state) listMoveSteps(r rules, index int, addStep stepAdder) {
 	}
 }
 
-// search returns the number of states that it has visited, and the shortest trace to a violation, if there is one.
-func search(r rules) (stateCount int, violation string) {
-	type arrival struct {
-		name            string
-		relay, previous int
-	}
-	first := state{backupIndex: -1}
-	first.relays[0].phase = phaseActive
-	states, arrivals, seen := []state{first}, []arrival{{}}, map[state]bool{first: true}
-	for index := 0; index < len(states); index++ {
-		current := states[index]
-		if slices.ContainsFunc(current.relays[:], func(own relay) bool { return own.phase == phaseActive && own.valid&current.revoked != 0 }) {
-			var trace []string
-			for ; index > 0; index = arrivals[index].previous {
-				trace = append(trace, fmt.Sprintf("%s at %d", arrivals[index].name, arrivals[index].relay))
-			}
-			slices.Reverse(trace)
-			return len(states), strings.Join(trace, ", ")
-		}
-		for _, taken := range current.listSteps(r) {
-			if !seen[taken.next] {
-				seen[taken.next], states, arrivals = true, append(states, taken.next), append(arrivals, arrival{taken.name, taken.relay, index})
-			}
-		}
-	}
-	return len(states), ""
+func (s state) acceptsRevokedToken() bool {
+	return slices.ContainsFunc(s.relays[:], func(own relay) bool { return own.phase == phaseActive && own.valid&s.revoked != 0 })
 }
-
-var allRules = rules{true, true, true, true, true}
 
 func TestNoRevokedTokenIsEverValid(t *testing.T) {
-	stateCount, violation := search(allRules)
-	if t.Logf("%d states", stateCount); violation != "" {
-		t.Errorf("a revoked token is valid after: %s", violation)
-	}
-}
-
-func TestEachRuleIsNeeded(t *testing.T) {
-	for name, disableRule := range map[string]func(*rules){
+	first := state{backupIndex: -1}
+	first.relays[0].phase = phaseActive
+	checkRules(t, func(r rules) (int, string) {
+		return search(first, func(s state) []step[state] { return s.listSteps(r) }, state.acceptsRevokedToken)
+	}, rules{true, true, true, true, true}, map[string]func(*rules){
 		"loss":                func(r *rules) { r.voidsAfterLoss = false },
 		"late tokens":         func(r *rules) { r.ignoresLateTokens = false },
 		"force":               func(r *rules) { r.voidsAfterForce = false },
 		"reimport":            func(r *rules) { r.voidsAfterReimport = false },
 		"import cancellation": func(r *rules) { r.refusesCancellation = false },
-	} {
-		weakened := allRules
-		disableRule(&weakened)
-		if _, violation := search(weakened); violation == "" {
-			t.Errorf("without the rule %q no revoked token is valid, so the model does not exercise it", name)
-		} else {
-			t.Logf("without the rule %q: %s", name, violation)
-		}
-	}
+	})
 }
