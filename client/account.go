@@ -157,11 +157,26 @@ func (a *Account) AcknowledgeBatch(ctx context.Context, cursors []AccountCursor)
 
 // SetBlocked adds handle to the account's block list, or removes it.
 func (a *Account) SetBlocked(ctx context.Context, handle string, blocked bool) error {
-	method := http.MethodDelete
-	if blocked {
-		method = http.MethodPut
+	return a.call(ctx, getMembershipMethod(blocked), "/blocks/"+escapeSegment(handle), nil)
+}
+
+func getMembershipMethod(isMember bool) string {
+	if isMember {
+		return http.MethodPut
 	}
-	return a.call(ctx, method, "/blocks/"+escapeSegment(handle), nil)
+	return http.MethodDelete
+}
+
+// SetAllowed adds handle to the account's allow list, which unblocks it. Or it removes handle, and forgets that the account
+// has written to it.
+func (a *Account) SetAllowed(ctx context.Context, handle string, allowed bool) error {
+	return a.call(ctx, getMembershipMethod(allowed), "/allows/"+escapeSegment(handle), nil)
+}
+
+// ListAllowed returns the handles in the account's allow list.
+func (a *Account) ListAllowed(ctx context.Context) ([]string, error) {
+	list, err := callAccount[AllowList](ctx, a, http.MethodGet, "/allows", nil)
+	return list.Allowed, err
 }
 
 // ListBlocked returns the handles in the account's block list.

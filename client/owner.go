@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"time"
 )
 
 // Device describes one token of an account. A relay stores only a token's hash, so Token is set
@@ -20,6 +21,15 @@ type Device struct {
 	Push    bool `json:"push"` // the token has a push subscription
 	// Void tokens open nothing, as after a data loss. They keep their events until [Admin.ReplaceToken] or a revocation.
 	Void bool `json:"void,omitzero"`
+}
+
+// CreatedToken describes the token of an EventTokenCreated.
+type CreatedToken struct {
+	ID           string    `json:"id"`
+	Name         string    `json:"name"`
+	Unrestricted bool      `json:"unrestricted"`
+	ByOperator   bool      `json:"by_operator"` // and not by a token of the account
+	CreatedAt    time.Time `json:"created_at"`
 }
 
 // DeviceList is the response body that lists an account's tokens to its owner.
@@ -63,20 +73,21 @@ type PushKey struct {
 	PublicKey string `json:"public_key"`
 }
 
-// Acceptance selects the senders whose messages an account accepts.
+// Acceptance says what happens to the messages of a stranger: an account that the recipient does not follow, has not
+// allowed, and has not written to.
 type Acceptance string
 
 // The values of Acceptance.
 const (
 	AcceptAnyone   Acceptance = "anyone"
-	AcceptFollowed Acceptance = "followed" // those that the account follows in the active epoch
+	AcceptFollowed Acceptance = "followed" // they fail as blocked
+	AcceptRequests Acceptance = "requests" // the first 10 arrive without a push wake-up, and the others wait
 )
 
 // Preferences says whose messages an account accepts.
 type Preferences struct {
 	Accept Acceptance `json:"accept"`
-	// StrangerQuota limits the unacknowledged messages from each account that this one does not
-	// follow. 0 selects the relay's default.
+	// StrangerQuota limits the messages from each stranger that no token has acknowledged. 0 selects the relay's default.
 	StrangerQuota uint32 `json:"stranger_quota"`
 }
 

@@ -15,6 +15,8 @@ type QuarantinedAccount struct {
 	MovedTo     string       `json:"moved_to,omitzero"` // the ID of a relay, as its last change
 	Blocked     []string     `json:"blocked,omitzero"`
 	Unblocked   []string     `json:"unblocked,omitzero"`
+	Allowed     []string     `json:"allowed,omitzero"`
+	Disallowed  []string     `json:"disallowed,omitzero"`
 	Preferences *Preferences `json:"preferences,omitzero"`
 	Restriction *Restriction `json:"restriction,omitzero"`
 }

@@ -2,7 +2,7 @@ import { type RelayError, SendError } from "./errors.js";
 import { EventFeed } from "./events.js";
 import { Outbox, type OutboxEntry } from "./outbox.js";
 import type { Relay } from "./relay.js";
-import type { Message, MessageStatus, Saved } from "./types.js";
+import type { Message, MessageStatus, Preferences, Saved } from "./types.js";
 
 /** What one token can do. Relay.signIn returns one. */
 export class Account {
@@ -43,6 +43,32 @@ export class Account {
   /** Stops the attempts of a message, which may still have arrived. */
   cancel(id: string): Promise<MessageStatus> {
     return this.postRequest(`/messages/${encodeURIComponent(id)}/cancel`);
+  }
+
+  getPreferences(): Promise<Preferences> {
+    return this.getResource("/preferences");
+  }
+
+  /** Changes the given fields, and returns all. */
+  updatePreferences(update: Partial<Preferences>): Promise<Preferences> {
+    return this.relay.call("PUT", `${this.path}/preferences`, this.token, update);
+  }
+
+  /** An allowed account is unblocked, and no stranger. false also forgets that this account has written to it. */
+  async setAllowed(name: string, isAllowed: boolean): Promise<void> {
+    await this.relay.call(isAllowed ? "PUT" : "DELETE", `${this.path}/allows/${encodeURIComponent(name)}`, this.token);
+  }
+
+  async listAllowed(): Promise<string[]> {
+    return (await this.getResource<{ allowed: string[] }>("/allows")).allowed;
+  }
+
+  async setBlocked(name: string, isBlocked: boolean): Promise<void> {
+    await this.relay.call(isBlocked ? "PUT" : "DELETE", `${this.path}/blocks/${encodeURIComponent(name)}`, this.token);
+  }
+
+  async listBlocked(): Promise<string[]> {
+    return (await this.getResource<{ blocked: string[] }>("/blocks")).blocked;
   }
 
   /** Reads a path below the account's own. */

@@ -57,12 +57,30 @@ interface OutcomeEvent extends EventBase {
 
 /** One event of a mailbox. Later relays can add types, so ignore unknown ones. */
 export type MailboxEvent =
-  | (ContentEvent & { type: "message"; from: string; from_id: string; hops?: number; recovered?: boolean })
+  | (ContentEvent & { type: "message"; from: string; from_id: string; hops?: number; recovered?: boolean; stranger?: boolean })
   | (ContentEvent & OutcomeEvent & { type: "sent"; auto_retry?: boolean })
   | (OutcomeEvent & { type: "delivered" })
   | (OutcomeEvent & { type: "failed"; reason: string; delivery: Delivery; retry_until?: string })
   | (OutcomeEvent & { type: "settled"; reason?: string; delivery: Delivery })
-  | (EventBase & { type: "data_loss" });
+  | (EventBase & { type: "data_loss" })
+  | (EventBase & { type: "token_created"; token: CreatedToken });
+
+export interface CreatedToken {
+  id: string;
+  name: string;
+  unrestricted: boolean;
+  /** The relay's operator created it, and not a token of the account. */
+  by_operator: boolean;
+  created_at: string;
+}
+
+/** A stranger is an account that this one does not follow, has not allowed, and has not written to. */
+export interface Preferences {
+  /** With "followed" a stranger's messages fail. With "requests" its first 10 arrive without a push, and the others wait. */
+  accept: "anyone" | "followed" | "requests";
+  /** Limits the messages from each stranger that no token has acknowledged. 0 selects the relay's default. */
+  stranger_quota: number;
+}
 
 export interface EventPage {
   events: MailboxEvent[];

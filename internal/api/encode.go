@@ -32,6 +32,9 @@ func appendEvent(output []byte, account string, event *message.Event) []byte {
 		if event.IsRecovered {
 			output = append(output, `,"recovered":true`...)
 		}
+		if event.IsStranger {
+			output = append(output, `,"stranger":true`...)
+		}
 	} else {
 		output = appendOptionalString(output, `,"to":`, event.PeerID.SelectName(event.Peer))
 		output = appendAccountID(output, `,"to_id":`, event.PeerID)
@@ -43,6 +46,9 @@ func appendEvent(output []byte, account string, event *message.Event) []byte {
 	} else {
 		output = appendOptionalString(output, `,"reason":`, event.Reason)
 		output = appendOptionalString(output, `,"delivery":`, string(event.Outcome))
+	}
+	if event.Token != nil {
+		output = appendValue(append(output, `,"token":`...), convertCreatedToken(event))
 	}
 	if !event.Deadline.IsZero() {
 		output = appendTime(output, `,"deadline":`, event.Deadline)
@@ -116,10 +122,10 @@ func appendOptionalString(output []byte, prefix, value string) []byte {
 	return fastjson.AppendEscape(append(output, prefix...), value, 0)
 }
 
-// getEventID derives the ID of a data_loss event, which has no message, from its cursor.
+// getEventID derives the ID of an event that has no message from its cursor.
 // A client that ignores the IDs that it has seen would otherwise ignore a second loss.
 func getEventID(event *message.Event) (id message.ID) {
-	if event.Type != message.EventDataLoss || event.ID != id {
+	if event.Type != message.EventDataLoss && event.Type != message.EventTokenCreated || event.ID != id {
 		return event.ID
 	}
 	digest := sha256.Sum256([]byte(event.Cursor))

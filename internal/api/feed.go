@@ -21,6 +21,7 @@ const (
 
 var eventTypes = []message.EventType{
 	message.EventMessage, message.EventSent, message.EventDelivered, message.EventFailed, message.EventSettled, message.EventDataLoss,
+	message.EventTokenCreated,
 }
 
 // typeFilter lists the event types that a client requested. If it is empty, all pass.

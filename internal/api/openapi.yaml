@@ -167,6 +167,40 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Empty'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/allows:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    get:
+      operationId: listAllowed
+      tags: [blocks]
+      summary: List the allowed accounts
+      responses:
+        '200':
+          description: The allow list, without the accounts that this one has only written to.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/AllowList'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/allows/{handle}:
+    parameters: [{$ref: '#/components/parameters/Account'}, {$ref: '#/components/parameters/Handle'}]
+    put:
+      operationId: allowAccount
+      tags: [blocks]
+      summary: Unblock an account, and treat it as no stranger
+      responses:
+        '200':
+          description: The change is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: disallowAccount
+      tags: [blocks]
+      summary: Undo an allowance, also one that came from writing to the account
+      responses:
+        '200':
+          description: The change is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/whoami:
     get:
       operationId: identifyToken
@@ -1049,8 +1083,8 @@ components:
       type: object
       description: In a request, an omitted field keeps its value.
       properties:
-        accept: {type: string, enum: [anyone, followed]}
-        stranger_quota: {type: integer, format: int64, minimum: 0, description: Unacknowledged messages from each account that this one does not follow. 0 selects the relay's default.}
+        accept: {type: string, enum: [anyone, followed, requests]}
+        stranger_quota: {type: integer, format: int64, minimum: 0, description: Messages from each stranger that no token has acknowledged. 0 selects the relay's default.}
     Restriction:
       type: object
       description: In a request, an omitted field keeps its value.
@@ -1130,7 +1164,7 @@ components:
       description: The types checkpoint and error occur only in streams.
       required: [type]
       properties:
-        type: {type: string, enum: [message, sent, delivered, failed, settled, data_loss, checkpoint, error]}
+        type: {type: string, enum: [message, sent, delivered, failed, settled, data_loss, token_created, checkpoint, error]}
         account: {type: string, description: "Whose event this is. An error without it ends the stream."}
         cursor: {type: string, description: "Opaque."}
         id: {type: string}
@@ -1150,6 +1184,8 @@ components:
         delivery: {type: string, enum: ['no', unknown, 'yes']}
         deadline: {type: string, format: date-time, description: "In sent, delivered, failed and settled: the deadline of the send or retry that the event is about."}
         recovered: {type: boolean, description: "In message: it turned up after a data loss, and so may be out of order or repeated."}
+        stranger: {type: boolean, description: "In message: at its arrival the account did not follow the sender, and had neither allowed it nor written to it."}
+        token: {$ref: '#/components/schemas/CreatedToken'}
         auto_retry: {type: boolean, description: "In sent: the message has auto_retry."}
         retry_until: {type: string, format: date-time, description: "The message has failed, and the relay goes on trying until about then, or longer after a reboot or a move."}
         error: {$ref: '#/components/schemas/Error'}
@@ -1201,6 +1237,21 @@ components:
       properties:
         ticket: {type: string}
         expires_at: {type: string, format: date-time}
+    CreatedToken:
+      type: object
+      description: The token of a token_created event.
+      required: [id, name, unrestricted, by_operator, created_at]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        unrestricted: {type: boolean}
+        by_operator: {type: boolean, description: "The relay's operator created it, and not a token of the account."}
+        created_at: {type: string, format: date-time}
+    AllowList:
+      type: object
+      required: [allowed]
+      properties:
+        allowed: {type: array, items: {type: string}}
     BlockList:
       type: object
       required: [blocked]
@@ -1528,6 +1579,8 @@ components:
               moved_to: {type: string}
               blocked: {type: array, items: {type: string}}
               unblocked: {type: array, items: {type: string}}
+              allowed: {type: array, items: {type: string}}
+              disallowed: {type: array, items: {type: string}}
               preferences: {$ref: '#/components/schemas/Preferences'}
               restriction: {$ref: '#/components/schemas/Restriction'}
     TokenList:

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -26,6 +27,9 @@ func (h *Handler) listOwnerRoutes() []route {
 		{http.MethodGet, "/v1/push/key", h.getPushKey},
 		{http.MethodPut, accountPath + "/push", h.requireAccount(h.subscribePush)},
 		{http.MethodDelete, accountPath + "/push", h.requireAccount(unsubscribePush)},
+		{http.MethodGet, accountPath + "/allows", h.requireAccount(listAllowed)},
+		{http.MethodPut, accountPath + "/allows/{handle}", h.requireAccount(setAllowed)},
+		{http.MethodDelete, accountPath + "/allows/{handle}", h.requireAccount(setAllowed)},
 		{http.MethodGet, accountPath + "/preferences", h.requireAccount(getPreferences)},
 		{http.MethodPut, accountPath + "/preferences", h.requireAccount(updatePreferences)},
 	}
@@ -35,9 +39,9 @@ func (h *Handler) listOwnerRoutes() []route {
 	return routes
 }
 
-// writeCommitted answers with result once change is durable.
-func writeCommitted(w http.ResponseWriter, r *http.Request, account caller, result any, change func(clock.Instant, message.Service, func(error))) error {
-	return writeResult(w, result, AwaitCommit(r.Context(), account.shard, change))
+// writeCommitted answers with an empty object once change is durable.
+func writeCommitted(w http.ResponseWriter, r *http.Request, account caller, change func(clock.Instant, message.Service, func(error))) error {
+	return writeResult(w, struct{}{}, AwaitCommit(r.Context(), account.shard, change))
 }
 
 // identifyToken asks every shard. One that cannot answer yet may be the token's.
@@ -66,6 +70,11 @@ func convertDevice(device message.Device, account caller) client.Device {
 	}
 }
 
+func convertCreatedToken(event *message.Event) client.CreatedToken {
+	token := event.Token
+	return client.CreatedToken{ID: token.Hash.FormatID(), Name: token.Name, Unrestricted: token.Hash.IsUnrestricted(), ByOperator: token.IsByOperator, CreatedAt: event.SentAt}
+}
+
 func listDevices(w http.ResponseWriter, r *http.Request, account caller) error {
 	devices, err := querySettings(r.Context(), account, func(service message.Service) ([]message.Device, error) { return service.ListDevices(account.session) })
 	var list client.DeviceList
@@ -81,14 +90,14 @@ func renameDevice(w http.ResponseWriter, r *http.Request, account caller) error 
 		return err
 	}
 	tokenID := r.PathValue("token_id")
-	return writeCommitted(w, r, account, struct{}{}, func(now clock.Instant, service message.Service, done func(error)) {
+	return writeCommitted(w, r, account, func(now clock.Instant, service message.Service, done func(error)) {
 		service.RenameDevice(now, account.session, tokenID, request.Name, done)
 	})
 }
 
 func revokeDevice(w http.ResponseWriter, r *http.Request, account caller) error {
 	tokenID := r.PathValue("token_id")
-	return writeCommitted(w, r, account, struct{}{}, func(now clock.Instant, service message.Service, done func(error)) {
+	return writeCommitted(w, r, account, func(now clock.Instant, service message.Service, done func(error)) {
 		service.RemoveDevice(now, account.session, tokenID, done)
 	})
 }
@@ -114,18 +123,17 @@ func unsubscribePush(w http.ResponseWriter, r *http.Request, account caller) err
 }
 
 func savePushSubscription(w http.ResponseWriter, r *http.Request, account caller, subscription message.PushSubscription) error {
-	return writeCommitted(w, r, account, struct{}{}, func(now clock.Instant, service message.Service, done func(error)) {
+	return writeCommitted(w, r, account, func(now clock.Instant, service message.Service, done func(error)) {
 		service.SetPushSubscription(now, account.session, subscription, done)
 	})
 }
 
+// acceptances has the name of each message.Acceptance.
+var acceptances = [message.AcceptanceCount]client.Acceptance{client.AcceptAnyone, client.AcceptFollowed, client.AcceptRequests}
+
 // ConvertPreferences returns the form of stored that the API has.
 func ConvertPreferences(stored message.Preferences) client.Preferences {
-	preferences := client.Preferences{Accept: client.AcceptAnyone, StrangerQuota: stored.StrangerQuota}
-	if stored.RefusesStrangers {
-		preferences.Accept = client.AcceptFollowed
-	}
-	return preferences
+	return client.Preferences{Accept: acceptances[stored.Accept], StrangerQuota: stored.StrangerQuota}
 }
 
 func getPreferences(w http.ResponseWriter, r *http.Request, account caller) error {
@@ -141,8 +149,8 @@ func updatePreferences(w http.ResponseWriter, r *http.Request, account caller) e
 	if err != nil {
 		return err
 	}
-	if accept := update.Accept; accept != nil && *accept != client.AcceptAnyone && *accept != client.AcceptFollowed {
-		return message.Refuse(message.CodeInvalid, "accept is %.40q, expected %q or %q", *accept, client.AcceptAnyone, client.AcceptFollowed)
+	if accept := update.Accept; accept != nil && !slices.Contains(acceptances[:], *accept) {
+		return message.Refuse(message.CodeInvalid, "accept is %.40q, expected one of %q", *accept, acceptances)
 	}
 	stored, err := AwaitResult(r.Context(), account.shard, func(now clock.Instant, service message.Service, done func(message.Preferences, error)) {
 		preferences, err := service.GetPreferences(account.session)
@@ -152,7 +160,7 @@ func updatePreferences(w http.ResponseWriter, r *http.Request, account caller) e
 		}
 		var fields []message.PolicyField
 		if update.Accept != nil {
-			preferences.RefusesStrangers, fields = *update.Accept == client.AcceptFollowed, append(fields, message.FieldRefusesStrangers)
+			preferences.Accept, fields = message.Acceptance(slices.Index(acceptances[:], *update.Accept)), append(fields, message.FieldAccept)
 		}
 		if update.StrangerQuota != nil {
 			preferences.StrangerQuota, fields = *update.StrangerQuota, append(fields, message.FieldStrangerQuota)

@@ -64,8 +64,8 @@ func (o *inboxOptions) showEvents(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	if !o.showAll { // failure notices are always shown, because --ack would otherwise discard them unseen
-		o.query.Types = []client.EventType{client.EventMessage, client.EventFailed, client.EventSettled}
+	if !o.showAll { // failures and new tokens are always shown, because --ack would otherwise discard them unseen
+		o.query.Types = []client.EventType{client.EventMessage, client.EventFailed, client.EventSettled, client.EventTokenCreated}
 	}
 	if o.follow {
 		follower := account.Follow(client.FollowOptions{
@@ -120,6 +120,9 @@ func describeEvent(event client.Event) string {
 	if event.ContentType != "" {
 		details += fmt.Sprintf("  type %q", event.ContentType)
 	}
+	if event.Stranger {
+		details += "  stranger"
+	}
 	switch event.Type {
 	case client.EventMessage:
 		return fmt.Sprintf("from %s%s  hops %d", event.From, details, event.Hops)
@@ -129,10 +132,20 @@ func describeEvent(event client.Event) string {
 		return fmt.Sprintf("delivered to %s  id %s", event.To, event.ID)
 	case client.EventFailed, client.EventSettled:
 		return describeOutcome(event)
+	case client.EventTokenCreated:
+		return describeCreatedToken(event.Token)
 	case client.EventDataLoss:
 		return "data loss: the relay started without its newest data; recent messages may be missing"
 	}
 	return string(event.Type)
+}
+
+func describeCreatedToken(token *client.CreatedToken) string {
+	creator := "a device of the account"
+	if token.ByOperator {
+		creator = "the relay's operator"
+	}
+	return fmt.Sprintf("token %s %q was created by %s  %s", token.ID, token.Name, creator, token.CreatedAt.Local().Format(time.DateTime))
 }
 
 // describeOutcome includes the deadline, which tells the outcome of a send from that of its retry.

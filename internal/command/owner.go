@@ -57,12 +57,13 @@ func newPreferencesCommand() *cobra.Command {
 		Short: "Show or change whose messages an account accepts",
 		Example: `  hypermesh preferences bob
   hypermesh preferences bob --accept followed    # strangers' messages fail as "blocked"
+  hypermesh preferences bob --accept requests    # a stranger can send 10 until bob answers or allows it
   hypermesh preferences bob --stranger-quota 20  # a stranger's 21st unread message waits`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	connection, flags := addConnectionFlags(command), command.Flags()
-	accept := flags.String("accept", "", "whose messages to accept: `anyone`, or followed")
-	quota := flags.Uint32("stranger-quota", 0, "unacknowledged messages from each account that this one does not follow; 0 is the relay's default")
+	accept := flags.String("accept", "", "whose messages to accept: `anyone`, followed or requests")
+	quota := flags.Uint32("stranger-quota", 0, "unacknowledged messages from each stranger; 0 is the relay's default")
 	command.RunE = runOwnerCall(connection, func(ctx context.Context, account *client.Account, _ []string) (client.Preferences, error) {
 		var update client.PreferencesUpdate
 		if flags.Changed("accept") {

@@ -105,6 +105,12 @@ func describeQuarantined(account client.QuarantinedAccount) (changes []string) {
 	if len(account.Unblocked) > 0 {
 		changes = append(changes, fmt.Sprintf("unblocked %q", account.Unblocked))
 	}
+	if len(account.Allowed) > 0 {
+		changes = append(changes, fmt.Sprintf("allowed %q", account.Allowed))
+	}
+	if len(account.Disallowed) > 0 {
+		changes = append(changes, fmt.Sprintf("disallowed %q", account.Disallowed))
+	}
 	if preferences := account.Preferences; preferences != nil {
 		changes = append(changes, fmt.Sprintf("accept %s, stranger quota %d", preferences.Accept, preferences.StrangerQuota))
 	}

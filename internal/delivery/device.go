@@ -7,7 +7,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
-	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -62,17 +62,16 @@ func checkDeviceName(name string) error {
 func (s *settings) AddDevice(now clock.Instant, session message.Session, added message.Device, done func(error)) {
 	owner, err := s.sessions.checkSession(session)
 	if err = cmp.Or(err, s.sessions.CheckUnrestricted(session), checkDeviceName(added.Name)); err == nil && !owner.AcceptsToken(added.Token) {
-		err = s.storage.CheckSettingSpace()
+		err = cmp.Or(s.storage.CheckSettingSpace(), s.storage.checkTokenEventSpace(owner))
 	}
 	if err != nil {
 		done(err)
 		return
 	}
-	if !s.admitToken(now, owner, added.Token, done) {
-		return
+	if s.admitToken(now, owner, added.Token, done) {
+		s.createToken(now, owner, message.CreatedToken{Hash: added.Token, Name: added.Name}, mailbox.Cursor{})
+		s.events.AwaitCommit(now, core.Completion{Done: done})
 	}
-	s.events.AppendDevice(now, owner, record.Device{Hash: added.Token, Name: strings.Clone(added.Name)}, true)
-	s.AddToken(now, session.Account, added.Token, done)
 }
 
 // findOwnDevice returns the token with that ID among those that session may manage, and all of those.

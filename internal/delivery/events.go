@@ -98,7 +98,7 @@ func (r *eventReader) ReadEvents(session message.Session, after message.Cursor, 
 			break
 		}
 		after = r.formatCursor(owner, item.Cursor)
-		if err := r.appendToPage(page, &item, after); err != nil {
+		if err := r.appendToPage(page, session, &item, after); err != nil {
 			page.Events = page.Events[:firstIndex]
 			return "", message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
 		}
@@ -127,7 +127,7 @@ func (r *eventReader) IsTokenDormant(session message.Session) bool {
 	return err == nil && r.IsDormant(owner, session.Token)
 }
 
-func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, cursor message.Cursor) error {
+func (r *eventReader) appendToPage(page *message.Page, reader message.Session, item *mailbox.Item, cursor message.Cursor) error {
 	if isOmitted(page, item) {
 		page.Events = append(page.Events, message.Event{Cursor: cursor, Type: message.EventSent})
 		return nil
@@ -136,7 +136,7 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 	if err != nil {
 		return err
 	}
-	if stored.Roles&record.RoleLate != 0 && item.Cursor.BeforeLoss.Covers(stored.LostStamp) {
+	if stored.Roles&record.RoleLate != 0 && item.Cursor.BeforeLoss.Covers(stored.LostStamp) || stored.Token != nil && stored.Token.Hash == reader.Token {
 		return nil
 	}
 	// A restore can undo a provisional notice and send the message after all, so such a notice
@@ -160,12 +160,16 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 		Cursor: cursor, Type: stored.Type.Name(), ID: stored.GetMessageID(), Peer: r.getPeerName(stored), PeerID: stored.Peer,
 		Hops: int(stored.Hops), Reason: stored.Reason.String(), Outcome: stored.Outcome.Name(),
 		AutoRetry: stored.Type == record.TypeSent && stored.HasAutoRetry, IsRecovered: stored.Roles&record.RoleLate != 0,
+		IsStranger: stored.IsStranger, Token: stored.Token,
 	})
-	if stored.Type != record.TypeMessage && stored.Type != record.TypeDataLoss {
+	if stored.Type != record.TypeMessage && stored.IsAboutMessage() {
 		page.Events[len(page.Events)-1].Deadline = time.UnixMicro(stored.GetAnnouncedDeadline()).UTC()
 	}
 	if stored.Roles&record.RoleOverdue != 0 || item.IsProvisional && mayResume {
 		page.Events[len(page.Events)-1].RetryUntil = r.GetRetryEnd(stored.Deadline, stored.HasAutoRetry)
+	}
+	if stored.Token != nil {
+		page.Events[len(page.Events)-1].SentAt = time.UnixMicro(stored.SavedAt.UnixMicro).UTC()
 	}
 	if stored.HasContent() {
 		event, start := &page.Events[len(page.Events)-1], len(page.Buffer)
@@ -178,7 +182,7 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 
 func (r *eventReader) getPeerName(stored *record.Event) string {
 	switch active := r.Epochs.Active; {
-	case stored.Type == record.TypeDataLoss:
+	case !stored.IsAboutMessage():
 		return ""
 	case active != nil && active.Number == stored.Epoch && len(stored.PeerHandle) > 0:
 		return r.strings.copyString(stored.PeerHandle)

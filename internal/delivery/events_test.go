@@ -27,7 +27,7 @@ func TestEventsAreFreedWhenEveryTokenHasAcknowledged(t *testing.T) {
 	first.cursor = ""
 	first.expectBodies()
 	second.expectBodies("a")
-	expectEqual(t, "stored events", home.engine.Status().MailboxEvents, 1)
+	expectEqual(t, "stored events", home.engine.Status().MailboxEvents, 2) // with token_created
 	second.acknowledge()
 	home.restart()
 	expectEqual(t, "stored events", home.engine.Status().MailboxEvents, 0)

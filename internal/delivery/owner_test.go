@@ -35,7 +35,7 @@ func (u *user) removeDevice(target *user) error {
 
 func (u *user) setPreferences(preferences message.Preferences) {
 	u.world.check(u.world.await(func(done func(error)) {
-		u.home.engine.SetPreferences(u.world.now, u.session, preferences, []message.PolicyField{message.FieldRefusesStrangers, message.FieldStrangerQuota}, done)
+		u.home.engine.SetPreferences(u.world.now, u.session, preferences, []message.PolicyField{message.FieldAccept, message.FieldStrangerQuota}, done)
 	}))
 }
 
@@ -82,7 +82,7 @@ func TestRestrictedTokenManagesOnlyItself(t *testing.T) {
 
 func TestSettingsSurviveCompactionRestartsAndAMove(t *testing.T) {
 	w := newWorld(t, 1, 2, 4, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 4 << 10 })
-	owner, oldHome, preferences := w.users[0], w.relays[0], message.Preferences{RefusesStrangers: true, StrangerQuota: 9}
+	owner, oldHome, preferences := w.users[0], w.relays[0], message.Preferences{Accept: message.AcceptFollowed, StrangerQuota: 9}
 	phone := owner.addDevice("phone")
 	phone.subscribePush("https://push.example/1")
 	owner.setPreferences(preferences)
@@ -120,8 +120,8 @@ func TestDormantTokenStopsPinningTheMailbox(t *testing.T) {
 	for day := range dayCount {
 		receiveAndAcknowledge()
 		receiveAndAcknowledge()
-		expectEqual(t, "pinned events", reader.home.engine.Status().MailboxEvents, 2*(day+1))
-		reader.home.clockSkew += 1000 * 24 * time.Hour // counts as one day
+		expectEqual(t, "pinned events", reader.home.engine.Status().MailboxEvents, 1+2*(day+1)) // with token_created
+		reader.home.clockSkew += 1000 * 24 * time.Hour                                          // counts as one day
 		reader.home.restart()
 	}
 	receiveAndAcknowledge()
@@ -143,7 +143,7 @@ func TestAccountCanRefuseStrangers(t *testing.T) {
 	w := newWorld(t, 1, 2, 40, nil)
 	recipient := w.users[0]
 	followed, stranger := recipient.findSenders()
-	recipient.setPreferences(message.Preferences{RefusesStrangers: true})
+	recipient.setPreferences(message.Preferences{Accept: message.AcceptFollowed})
 	for _, sender := range []*user{stranger, followed, recipient} {
 		w.check(sender.send(recipient, sender.handle).err)
 		w.runFor(time.Second)

@@ -34,7 +34,7 @@ func TestMessageArrivesWithEveryField(t *testing.T) {
 	expectEqual(t, "confirmation", *saved, result{Saved: message.Saved{ID: saved.ID, RecipientID: recipient.account.ID, Epoch: 1, Deadline: sentAt.Add(270 * time.Second)}, isDone: true})
 	actual := recipient.readNewEvents()
 	expected := []message.Event{{
-		Cursor: recipient.cursor, Type: message.EventMessage, ID: saved.ID, Peer: sender.handle, PeerID: sender.account.ID, SentAt: sentAt, Epoch: 1, Hops: 3, Content: content,
+		Cursor: recipient.cursor, Type: message.EventMessage, ID: saved.ID, Peer: sender.handle, PeerID: sender.account.ID, SentAt: sentAt, Epoch: 1, Hops: 3, IsStranger: true, Content: content,
 	}}
 	expectEqual(t, "equality of the events", reflect.DeepEqual(actual, expected), true)
 	saved.RecipientID = identity.AccountID{} // a status has none

@@ -91,6 +91,15 @@ func (s *storage) CheckStorage(now clock.Instant, owner *core.Account, recipient
 	return false, refusal
 }
 
+// checkTokenEventSpace bounds the events of an owner who creates tokens and acknowledges nothing. The bound is above that of
+// sends, so an account whose share is full can still add a device.
+func (s *storage) checkTokenEventSpace(owner *core.Account) error {
+	if owner.Usage()[quota.ClassOwn] >= 2*s.getMailboxLimit()+int64(s.Limits.TokensPerAccount)*smallMessageSize {
+		return errOwnEvents
+	}
+	return nil
+}
+
 // reclaimSpace follows a refusal. No timer would, because nothing is appended to a full log.
 func (s *storage) reclaimSpace(now clock.Instant) {
 	s.Log.RequestCapacity()

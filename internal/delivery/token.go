@@ -2,9 +2,12 @@ package delivery
 
 import (
 	"slices"
+	"strings"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -31,10 +34,22 @@ func (s *settings) AddToken(now clock.Instant, id identity.AccountID, hash messa
 		done(err)
 		return
 	}
-	if !s.admitToken(now, owner, hash, done) {
-		return
+	if s.admitToken(now, owner, hash, done) {
+		s.createToken(now, owner, message.CreatedToken{Hash: hash, IsByOperator: true}, mailbox.Cursor{})
+		s.events.AwaitCommit(now, core.Completion{Done: done})
 	}
-	s.saveToken(now, owner, record.Token{Hash: hash, Status: record.TokenAdded, VoidGeneration: s.State.VoidGeneration()}, done)
+}
+
+// createToken adds a token. Its event comes first, so that no prefix of the log has a token that the others were not told of.
+func (s *settings) createToken(now clock.Instant, owner *core.Account, created message.CreatedToken, acknowledged mailbox.Cursor) {
+	s.events.AppendEvent(now, owner, &record.Event{
+		Roles: record.RoleMailbox, Type: record.TypeTokenCreated, Stamp: s.events.AllocateSequence(owner), Token: &created,
+		Descriptor: protocol.Descriptor{SavedAt: protocol.Timestamp{UnixMicro: s.Wall(now).UnixMicro()}},
+	}, 0)
+	if created.Name != "" {
+		s.events.AppendDevice(now, owner, record.Device{Hash: created.Hash, Name: strings.Clone(created.Name)}, true)
+	}
+	s.events.AppendToken(now, owner, record.Token{Hash: created.Hash, Status: record.TokenAdded, Acknowledged: acknowledged, VoidGeneration: s.State.VoidGeneration()}, true)
 }
 
 // admitToken reports whether hash can be added to owner. If not, it calls done: with a refusal, or with the commit of

@@ -57,7 +57,7 @@ func TestLateRevocationAndSendFollowAMovedAccount(t *testing.T) {
 	w.dropRequest = nil
 	owner.moveTo(w.relays[2])
 	formerHome.receiveLateTail(tail)
-	owner.expectEvents("data_loss", "failed data_loss unknown", "settled no")
+	owner.expectEvents("token_created", "data_loss", "failed data_loss unknown", "settled no")
 	_, err := owner.home.engine.Authenticate(owner.handle, revoked)
 	expectCode(t, err, message.CodeUnauthorized)
 }
@@ -77,7 +77,7 @@ func TestLateDeletionKeepsMessagesThatArrivedSince(t *testing.T) {
 	home.engine.Moves.ReclaimAccount(w.now, account.ID)
 	recipient.reissueToken()
 	home.receiveLateTail(tail)
-	recipient.expectEvents("data_loss", "message since")
+	recipient.expectEvents("data_loss", "token_created", "message since")
 }
 
 func TestStaleCopyHandsOverOnlyWhatItHasReceivedSinceTheLoss(t *testing.T) {

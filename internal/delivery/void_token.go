@@ -48,8 +48,7 @@ func (s *settings) ReplaceToken(now clock.Instant, id identity.AccountID, tokenI
 		done(s.checkNewToken(owner, hash))
 	default:
 		if !owner.AcceptsToken(hash) { // first, so that the events stay held throughout
-			s.events.AppendDevice(now, owner, record.Device{Hash: hash, Name: owner.GetDevice(held[index].Hash).Name}, true)
-			s.events.AppendToken(now, owner, record.Token{Hash: hash, Status: record.TokenAdded, Acknowledged: held[index].Acknowledged, VoidGeneration: s.State.VoidGeneration()}, true)
+			s.createToken(now, owner, message.CreatedToken{Hash: hash, Name: owner.GetDevice(held[index].Hash).Name, IsByOperator: true}, held[index].Acknowledged)
 		}
 		s.events.LimitRevocations(now, owner)
 		s.saveToken(now, owner, record.Token{Hash: held[index].Hash, Status: record.TokenReplaced}, done)

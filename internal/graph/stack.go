@@ -241,7 +241,18 @@ func (r *RowReader) ReadFollowers(s *Snapshot, account Index) []Index {
 	return r.readRow(&r.followers, s, s.Base().followers, columnFollowers, account)
 }
 
-func (r *RowReader) readRow(buffer *[]Index, s *Snapshot, baseRows adjacency, column int, account Index) (row []Index) {
+// IsFollowing reports whether s.Follows(follower) has followee. It copies no row.
+func (r *RowReader) IsFollowing(s *Snapshot, follower, followee Index) bool {
+	row, toggles := r.readRowParts(s, s.Base().follows, columnFollows, follower)
+	if index, _ := slices.BinarySearch(toggles, newAddition(followee)); index < len(toggles) && toggles[index].Account() == followee {
+		return toggles[index].Sign() > 0
+	}
+	_, isInBase := slices.BinarySearch(row, followee)
+	return isInBase
+}
+
+// readRowParts returns the row of the base, and the entries that the layers add to it or remove.
+func (r *RowReader) readRowParts(s *Snapshot, baseRows adjacency, column int, account Index) (row []Index, toggles []Toggle) {
 	if account < baseRows.countRows() {
 		row = baseRows.getRow(account)
 	}
@@ -251,7 +262,11 @@ func (r *RowReader) readRow(buffer *[]Index, s *Snapshot, baseRows adjacency, co
 			r.merger.addList(value)
 		}
 	}
-	toggles := r.merger.mergeLists()
+	return row, r.merger.mergeLists()
+}
+
+func (r *RowReader) readRow(buffer *[]Index, s *Snapshot, baseRows adjacency, column int, account Index) []Index {
+	row, toggles := r.readRowParts(s, baseRows, column, account)
 	if len(toggles) == 0 {
 		return row
 	}

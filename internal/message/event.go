@@ -17,6 +17,8 @@ const (
 	EventFailed    EventType = "failed"    // the relay gave up on it
 	EventSettled   EventType = "settled"   // an unknown outcome became known, or is final
 	EventDataLoss  EventType = "data_loss" // the relay started without its newest data
+
+	EventTokenCreated EventType = "token_created" // another token was added to the account
 )
 
 // Cursor is an opaque, URL-safe position in an account's event stream.
@@ -30,16 +32,25 @@ type Event struct {
 	ID          ID
 	Peer        string             // handle of the sender in EventMessage, otherwise of the recipient
 	PeerID      identity.AccountID // of that account, which unlike its handle never names another
-	SentAt      time.Time          // EventMessage, EventSent
+	SentAt      time.Time          // EventMessage, EventSent; the time of an EventTokenCreated
 	Epoch       uint64             // EventMessage, EventSent
 	Hops        int                // EventMessage
 	Reason      string             // EventFailed; EventSettled if it stays unknown
 	Outcome     Outcome            // EventFailed, EventSettled
 	Deadline    time.Time          // EventSent and its outcomes: Saved.Deadline of the send or retry that it is about
 	IsRecovered bool               // EventMessage: it is from a late tail or a former home, and so may be out of order or repeated
+	IsStranger  bool               // EventMessage: see Acceptance
+	Token       *CreatedToken      // EventTokenCreated
 	AutoRetry   bool               // EventSent
 	RetryUntil  time.Time          // EventFailed, if attempts go on
 	Content                        // EventMessage, EventSent
+}
+
+// CreatedToken describes the token of an EventTokenCreated.
+type CreatedToken struct {
+	Hash         TokenHash
+	Name         string
+	IsByOperator bool // and not by a token of the account
 }
 
 // Page receives the result of Service.ReadEvents. Reusing one Page avoids allocation.

@@ -34,10 +34,25 @@ type WakeUp struct {
 	Push PushSubscription
 }
 
-// Preferences says whose messages an account accepts. A stranger is an account that it does not follow.
+// Acceptance says what happens to the messages of a stranger: an account that the recipient does not follow, has not
+// allowed, and has not written to.
+type Acceptance uint8
+
+// The values of Acceptance.
+const (
+	AcceptAnyone   Acceptance = iota
+	AcceptFollowed            // they are refused
+	AcceptRequests            // the first MaxRequestMessages arrive without a wake-up, and the others wait
+	AcceptanceCount
+)
+
+// MaxRequestMessages is the number of messages that one stranger can send under AcceptRequests.
+const MaxRequestMessages = 10
+
+// Preferences says whose messages an account accepts.
 type Preferences struct {
-	RefusesStrangers bool
-	StrangerQuota    uint32 // of unacknowledged messages from each stranger; 0 selects the relay's default
+	Accept        Acceptance
+	StrangerQuota uint32 // of the messages from each stranger that no token has acknowledged; 0 selects the relay's default
 }
 
 // Restriction is an operator's limit on what a hosted account sends. The zero value is none.
@@ -51,7 +66,7 @@ type PolicyField uint8
 
 // The fields of Preferences and Restriction.
 const (
-	FieldRefusesStrangers PolicyField = iota
+	FieldAccept PolicyField = iota
 	FieldStrangerQuota
 	FieldIsSuspended
 	FieldMessagesPerHour

@@ -68,6 +68,11 @@ type Service interface {
 	SetBlocked(now clock.Instant, session Session, handle string, blocked bool, done func(error))
 	// ListBlocked returns the handles in the session's block list.
 	ListBlocked(session Session) ([]string, error)
+	// SetAllowed adds the account with that handle to the session's allow list, which unblocks it. Or it removes the
+	// account, and forgets that the session's account has written to it.
+	SetAllowed(now clock.Instant, session Session, handle string, allowed bool, done func(error))
+	// ListAllowed returns the handles in the session's allow list.
+	ListAllowed(session Session) ([]string, error)
 
 	// AddToken lets token open account. The caller must have authenticated the operator.
 	AddToken(now clock.Instant, account identity.AccountID, token TokenHash, done func(error))

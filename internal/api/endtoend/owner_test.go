@@ -54,7 +54,7 @@ func TestOwnerManagesDevices(t *testing.T) {
 func TestPreferencesAndRestrictionsStopMessages(t *testing.T) {
 	c := clustertest.StartCluster(t, 3)
 	clustertest.ExpectText(t, c.RunCommand("preferences bob --accept followed --stranger-quota 2"), "followed", "quota  2")
-	c.ExpectFailure(`expected "anyone" or "followed"`, "preferences bob --accept friends")
+	c.ExpectFailure(`expected one of`, "preferences bob --accept friends")
 	stranger := ""
 	for handle := range c.FindHome("alice").Accounts {
 		if output, _ := c.NewCommand("send --wait --to bob text --from " + handle).CombinedOutput(); strings.Contains(string(output), "blocked") {

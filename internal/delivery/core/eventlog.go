@@ -8,6 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -20,6 +21,8 @@ type EventLog struct {
 	WakeUps    WakeUpQueue
 	Generation uint64
 	TickedAt   clock.Instant // see AppendTickIfDue
+
+	rows graph.RowReader
 }
 
 func (l *EventLog) appendEncoded(now clock.Instant, encoded []byte, urgent bool) store.Position {
@@ -62,7 +65,7 @@ func (l *EventLog) AppendCopy(now clock.Instant, copied *record.Record) store.Po
 func (l *EventLog) AppendSetting(now clock.Instant, owner *Account, setting *record.Record, urgent bool) store.Position {
 	setting.Account = owner.ID()
 	position, _ := l.AppendRecord(now, setting, urgent)
-	if kind := setting.Kind; urgent && (kind == record.KindToken || kind == record.KindDevice || kind == record.KindBlock || kind == record.KindPolicy) {
+	if kind := setting.Kind; urgent && (kind == record.KindToken || kind == record.KindDevice || kind == record.KindBlock || kind == record.KindPeerList || kind == record.KindPolicy) {
 		l.Commits.NoteChange(ChangeSubject{Account: owner.ID()})
 	}
 	return position
@@ -82,7 +85,7 @@ func (l *EventLog) AppendEvent(now clock.Instant, owner *Account, event *record.
 	if event.Roles&record.RoleMailbox == 0 {
 		return position, effect
 	}
-	if event.Type == record.TypeMessage && !event.IsTentative || event.Type == record.TypeFailed {
+	if event.Type == record.TypeMessage && !event.IsTentative && !event.IsRequest || event.Type == record.TypeFailed {
 		l.WakeUps.noteEvent(now, owner, event.Stamp)
 	}
 	l.Commits.Publications.PushBack(newPublication(owner, event, position, correlationID))

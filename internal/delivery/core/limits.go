@@ -67,10 +67,9 @@ type Limits struct {
 	// DormantTokenDays is the number of days with acknowledgements of other tokens after which a
 	// token that has made none no longer keeps events from being deleted.
 	DormantTokenDays int `json:"dormant_token_days"`
-	// StrangerMessages is the default limit on the unacknowledged messages that an account has from
-	// one sender that it does not follow.
+	// StrangerMessages is the default limit on the messages from one stranger that no token has acknowledged.
 	StrangerMessages int `json:"stranger_messages"`
-	// BlockedPerAccount limits the block list of one account.
+	// BlockedPerAccount limits the block list of one account, and separately its allow list.
 	BlockedPerAccount int `json:"blocked_per_account"`
 	// CompactionSlackBytes is how far the log may exceed twice its live size.
 	CompactionSlackBytes int64 `json:"compaction_slack_bytes"`

@@ -7,7 +7,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
-	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -69,15 +68,6 @@ func (l *EventLog) ValidateInitialTokens(now clock.Instant, owner *Account, init
 			l.AppendToken(now, owner, token, true)
 		}
 	}
-}
-
-// ChangeBlock sets BlockedIn only where a later home may exist: after a move or a data loss.
-func (l *EventLog) ChangeBlock(now clock.Instant, owner *Account, peer identity.AccountID, blocked bool) {
-	change := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked}
-	if blocked && (owner.Home().MoveCounter > 0 || l.Log.DataLossGeneration() > 0) {
-		change.BlockedIn = l.GetIncarnation(owner)
-	}
-	l.AppendSetting(now, owner, &change, true)
 }
 
 // IsDormant reports whether events are deleted without the acknowledgement of this token.

@@ -108,9 +108,9 @@ func (q *WakeUpQueue) NoteStoredEvents(now clock.Instant, owner *Account) {
 	}
 }
 
-// causesWakeUp reports whether entry is a message or a failure.
+// causesWakeUp reports whether entry is a failure, or a message that is no request.
 func causesWakeUp(entry mailbox.Entry) bool {
-	return entry.Pair != 0 || entry.Class == mailbox.ClassFailed
+	return entry.Pair != 0 && entry.Class != mailbox.ClassRequest || entry.Class == mailbox.ClassFailed
 }
 
 // findCommittedWakeUpStamp returns the stamp of the newest committed event that causes a wake-up, or zero.

@@ -31,14 +31,15 @@ type quarantine struct {
 
 // Quarantined is how the late tails differ from an account's present state.
 type Quarantined struct {
-	Account            identity.AccountID
-	Name               string            // its handle in the active epoch, or its ID
-	HasKeys            bool              // it was created, imported or taken back
-	IsDeleted          bool              // as its last change
-	MovedTo            identity.RelayTag // as its last change, or 0
-	Blocked, Unblocked []string
-	Preferences        *message.Preferences
-	Restriction        *message.Restriction
+	Account             identity.AccountID
+	Name                string            // its handle in the active epoch, or its ID
+	HasKeys             bool              // it was created, imported or taken back
+	IsDeleted           bool              // as its last change
+	MovedTo             identity.RelayTag // as its last change, or 0
+	Blocked, Unblocked  []string
+	Allowed, Disallowed []string
+	Preferences         *message.Preferences
+	Restriction         *message.Restriction
 }
 
 func (q *quarantine) appendEntry(now clock.Instant, owner *core.Account, entry salvage.Entry, isPending bool) {
@@ -98,8 +99,12 @@ func (q *quarantine) describePlan(owner *core.Account, plan salvage.Plan) Quaran
 	}
 	for _, late := range plan.Settings {
 		switch present := owner.Policy(); {
-		case late.Kind == record.KindBlock && late.Blocked:
+		case late.Kind == record.KindBlock && late.Relation == record.RelationBlocked:
 			described.Blocked = append(described.Blocked, q.Epochs.GetName(late.Peer))
+		case late.Kind == record.KindBlock && late.Relation == record.RelationAllowed:
+			described.Allowed = append(described.Allowed, q.Epochs.GetName(late.Peer))
+		case late.Kind == record.KindBlock && owner.GetRelation(late.Peer) == record.RelationAllowed:
+			described.Disallowed = append(described.Disallowed, q.Epochs.GetName(late.Peer))
 		case late.Kind == record.KindBlock:
 			described.Unblocked = append(described.Unblocked, q.Epochs.GetName(late.Peer))
 		default:
@@ -111,8 +116,9 @@ func (q *quarantine) describePlan(owner *core.Account, plan salvage.Plan) Quaran
 			}
 		}
 	}
-	slices.Sort(described.Blocked)
-	slices.Sort(described.Unblocked)
+	for _, names := range [...][]string{described.Blocked, described.Unblocked, described.Allowed, described.Disallowed} {
+		slices.Sort(names)
+	}
 	return described
 }
 
@@ -144,7 +150,7 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 	}
 	for _, late := range plan.Settings {
 		if late.Kind == record.KindBlock {
-			q.events.ChangeBlock(now, owner, late.Peer, late.Blocked)
+			q.events.ChangeRelation(now, owner, late.Peer, late.Relation)
 		} else {
 			q.events.AppendPolicy(now, owner, record.Policy{Preferences: late.Policy.Preferences, Restriction: late.Policy.Restriction})
 		}

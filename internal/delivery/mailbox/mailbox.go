@@ -38,6 +38,7 @@ const (
 	ClassFailed
 	ClassDataLoss
 	ClassTentative // a received message that is neither confirmed nor discarded
+	ClassRequest   // a received message that causes no wake-up
 )
 
 // Mailbox is the index of one account's events, in order of stamp. The zero value is empty.

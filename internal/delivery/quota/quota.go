@@ -22,7 +22,7 @@ type Class uint8
 const (
 	ClassReceived Class = iota // unacknowledged messages from other accounts
 	ClassOwn                   // unacknowledged events about the account's own messages
-	ClassRetained              // its pending and failed messages with the events that they will cause, and its block list
+	ClassRetained              // its pending and failed messages with the events that they will cause, and its block and allow lists
 	classCount
 )
 

@@ -169,7 +169,9 @@ func (r *Receiver) decideMessage(now clock.Instant, from *Source, pair *dedup.Pa
 		r.counters.mailboxIsFull.Increment()
 		return protocol.VerdictFull
 	default:
-		r.AcceptMessage(now, from.recipient, r.describeArrival(from, attempt), attempt.KeyRetention)
+		if r.AcceptMessage(now, from.recipient, r.describeArrival(from, attempt), attempt.KeyRetention); r.isRequest(from) {
+			r.recordRequest(now, from)
+		}
 		r.markPossibleRepetition(now, from, attempt)
 		return protocol.VerdictDelivered
 	}
@@ -182,6 +184,7 @@ func (r *Receiver) describeArrival(from *Source, attempt *protocol.Message) *rec
 	r.record.Event = record.Event{
 		Type: record.TypeMessage, Descriptor: attempt.Descriptor, Peer: from.sender, PeerHandle: r.senderHandle,
 		Epoch: from.epochNumber, Floor: attempt.Floor, Hops: uint32(from.hops), Content: attempt.Content,
+		IsStranger: r.isStranger(from), IsRequest: r.isRequest(from),
 	}
 	return &r.record.Event
 }

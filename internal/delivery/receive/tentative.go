@@ -83,7 +83,7 @@ func (r *Receiver) isPlainArrival(now clock.Instant, from *Source, pair *dedup.P
 		isInOrder = attempt.Previous == latest.attempt.Sequence && attempt.Previous.Incarnation == attempt.Sequence.Incarnation && attempt.Lineage == latest.attempt.Lineage
 	}
 	refusal, _ := r.findRefusal(from, attempt)
-	return isInOrder && refusal == 0 && attempt.Forgery == nil && !pair.IsReplacedBy(&attempt.Descriptor) && !pair.IsCutOff(attempt) &&
+	return isInOrder && refusal == 0 && !r.isRequest(from) && attempt.Forgery == nil && !pair.IsReplacedBy(&attempt.Descriptor) && !pair.IsCutOff(attempt) &&
 		pair.Watermark().Less(attempt.Sequence) && !r.isInGap(from, &attempt.Descriptor) && r.classifyMessage(now, pair, &attempt.Descriptor, attempt.FollowsKeyExpiry) == 0 &&
 		r.hasSpaceForPair(now, pair, attempt.Floor) && !r.exceedsStrangerQuota(from, pair) && !r.host.IsMailboxFull(from.recipient, pair, len(attempt.Content))
 }

@@ -33,6 +33,12 @@ const (
 	flagBootExpiry        = 0x80
 )
 
+// These flags share the byte of the Outcome.
+const (
+	flagStranger = 0x80
+	flagRequest  = 0x40
+)
+
 // maxRemainingMilliseconds, about 139 years, keeps a decoded RemainingTime from overflowing.
 const maxRemainingMilliseconds = 1 << 42
 
@@ -47,12 +53,13 @@ const (
 	TypeFailed
 	TypeSettled
 	TypeDataLoss
+	TypeTokenCreated
 	typeLimit
 )
 
 var eventTypes = [typeLimit]message.EventType{
 	message.EventMessage, message.EventSent, message.EventDelivered,
-	message.EventFailed, message.EventSettled, message.EventDataLoss,
+	message.EventFailed, message.EventSettled, message.EventDataLoss, message.EventTokenCreated,
 }
 
 // Name returns the type as clients see it.
@@ -122,16 +129,19 @@ type Event struct {
 	Peer              identity.AccountID
 	PeerHandle        []byte // in Epoch; empty if it is not known
 	Epoch             uint64
-	Floor             protocol.Sequence // TypeMessage
-	Hops              uint32            // TypeMessage
-	Deadline          int64             // other types: Unix microseconds
-	AnnouncedDeadline int64             // other types: see GetAnnouncedDeadline; 0 if it equals Deadline
-	RemainingTime     time.Duration     // a pending TypeSent: its attempts last at most so long after this record; 0 for their full length
-	BootExpiry        clock.BootTime    // TypeSent: its expiry on the monotonic clock of the machine that saved it
-	NeedsKeyBinding   bool              // TypeSent: no copy has left, and none does before a record of KindKeyBinding is committed
-	IsTentative       bool              // TypeMessage: it has only RoleMailbox, and is hidden until a record of KindConfirmation
-	Attempts          uint32            // other types
-	Content           []byte            // TypeMessage and TypeSent: encoded by protocol.AppendContent
+	Floor             protocol.Sequence     // TypeMessage
+	Hops              uint32                // TypeMessage
+	Deadline          int64                 // other types: Unix microseconds
+	AnnouncedDeadline int64                 // other types: see GetAnnouncedDeadline; 0 if it equals Deadline
+	RemainingTime     time.Duration         // a pending TypeSent: its attempts last at most so long after this record; 0 for their full length
+	BootExpiry        clock.BootTime        // TypeSent: its expiry on the monotonic clock of the machine that saved it
+	NeedsKeyBinding   bool                  // TypeSent: no copy has left, and none does before a record of KindKeyBinding is committed
+	IsTentative       bool                  // TypeMessage: it has only RoleMailbox, and is hidden until a record of KindConfirmation
+	IsStranger        bool                  // TypeMessage: see message.Acceptance
+	IsRequest         bool                  // TypeMessage: a stranger's under message.AcceptRequests, which is never tentative
+	Token             *message.CreatedToken // TypeTokenCreated
+	Attempts          uint32                // other types
+	Content           []byte                // TypeMessage and TypeSent: encoded by protocol.AppendContent
 }
 
 // GetAnnouncedDeadline returns the deadline in the send's 202. Clients identify a send by it, so it never
@@ -157,7 +167,7 @@ func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 	if e.BootExpiry.BootID != 0 {
 		flags |= flagBootExpiry
 	}
-	buffer = append(appendHeader(buffer, KindEvent, account), flags, byte(e.Type), byte(e.Outcome), byte(e.Reason))
+	buffer = append(appendHeader(buffer, KindEvent, account), flags, byte(e.Type), e.encodeOutcome(), byte(e.Reason))
 	buffer = append(e.Descriptor.Append(e.Stamp.Append(buffer)), e.Peer[:]...)
 	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, e.PeerHandle), e.Epoch)
 	if e.Type == TypeMessage {
@@ -177,8 +187,34 @@ func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 	if e.Roles&RoleLate != 0 {
 		buffer = e.LostStamp.Append(buffer)
 	}
+	if e.Type == TypeTokenCreated {
+		buffer = appendCreatedToken(buffer, e.Token)
+	}
 	return append(buffer, e.Content...)
 }
+
+func (e *Event) encodeOutcome() byte {
+	encoded := byte(e.Outcome)
+	if e.IsStranger {
+		encoded |= flagStranger
+	}
+	if e.IsRequest {
+		encoded |= flagRequest
+	}
+	return encoded
+}
+
+func (e *Event) readOutcome(reader *wire.Reader) {
+	encoded := reader.Uint8()
+	e.Outcome, e.IsStranger, e.IsRequest = Outcome(encoded&^(flagStranger|flagRequest)), encoded&flagStranger != 0, encoded&flagRequest != 0
+	if e.Outcome >= outcomeLimit {
+		e.Outcome = 0
+		reader.Fail()
+	}
+}
+
+// IsAboutMessage reports whether the event has an ID and a Peer.
+func (e *Event) IsAboutMessage() bool { return e.Type != TypeDataLoss && e.Type != TypeTokenCreated }
 
 // MayResumeRetries reports whether a restart that lost this outcome would resume the automatic retries of its message.
 func (e *Event) MayResumeRetries() bool {
@@ -194,11 +230,9 @@ func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
 	if roles >= roleLimit {
 		reader.Fail()
 	}
-	*e = Event{
-		Roles: roles, Type: readEnum(reader, typeLimit),
-		Outcome: readEnum(reader, outcomeLimit), Reason: readEnum(reader, reasonLimit),
-		Stamp: protocol.ReadSequence(reader),
-	}
+	*e = Event{Roles: roles, Type: readEnum(reader, typeLimit)}
+	e.readOutcome(reader)
+	e.Reason, e.Stamp = readEnum(reader, reasonLimit), protocol.ReadSequence(reader)
 	if flags&flagNeedsKeyBinding != 0 {
 		e.NeedsKeyBinding, e.IsTentative = e.Type != TypeMessage, e.Type == TypeMessage
 	}
@@ -227,6 +261,9 @@ func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
 	}
 	if e.Roles&RoleLate != 0 {
 		e.LostStamp = protocol.ReadSequence(reader)
+	}
+	if e.Type == TypeTokenCreated {
+		e.Token = readCreatedToken(reader)
 	}
 	if e.HasContent() {
 		e.Content = reader.Rest()

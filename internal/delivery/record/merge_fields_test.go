@@ -12,7 +12,7 @@ import (
 func TestRecordsWithMergeFieldsDecode(t *testing.T) {
 	for encoded, expected := range map[string]Record{
 		"020300000000000000000000000000000000000000000000000000070000000000000000000000000000000005010700":                                                                             {Kind: KindGaps, NotifiedGeneration: 7},
-		"0205000000000000000000000000000000000000000000000000000000000000000001030209":                                                                                                 {Kind: KindBlock, Blocked: true, BlockedIn: 3},
+		"0205000000000000000000000000000000000000000000000000000000000000000001030209":                                                                                                 {Kind: KindBlock, Relation: RelationBlocked, BlockedIn: 3},
 		"020b0000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000570686f6e65010000000000000000000209020900000000000000000000000000000209": {Kind: KindDevice, Device: &Device{Name: "phone"}},
 		"020c000000000000000000000000000000000000000000010000000000000000000000000209020902090209":                                                                                     {Kind: KindPolicy, Policy: Policy{Restriction: message.Restriction{IsSuspended: true}}},
 		"021000000000000000000000000000000000000000000000000000000000000000000000000000000000070000000000000000001902090000000000000000000008313233343536373800000000":                 {Kind: KindMoveState, MoveState: MoveState{NotifiedGeneration: 7}},

@@ -41,7 +41,7 @@ const (
 	KindHistory                     // History: delivered messages of any accounts
 	KindGaps                        // Gaps of the account; or without one, Gaps of the relay, NotifiedGeneration and VoidGeneration
 	KindToken                       // Token, Freed
-	KindBlock                       // Peer, Blocked, BlockedIn
+	KindBlock                       // Peer, Relation, BlockedIn
 	KindHome                        // Home, Freed, Credentials
 	KindPurge                       // deletes the account's events, outgoing messages, tokens and settings
 	KindMergedStamps                // MergedStamps
@@ -67,6 +67,7 @@ const (
 	KindConfirmation                // Stamp, Peer, Pair: the tentative message at Stamp is accepted, and makes that change to its pair
 	KindDiscard                     // Stamp: the event at Stamp is removed
 	KindReplacement                 // Replacement
+	KindPeerList                    // PeerList
 	kindLimit
 )
 
@@ -116,14 +117,14 @@ type Record struct {
 	Freed   protocol.Sequence // mailbox.Mailbox.Freed
 	Device  *Device
 	Policy  Policy
-	Blocked bool
 	Home    Home
 
-	Credentials        *Credentials         // nil if the keys directory has the only copy, and Home.Lineage is 0
-	HistoryAge         time.Duration        // in whole seconds; at least so long ago were the messages delivered
-	NotifiedGeneration uint64               // the latest data loss that the accounts have been told of
-	VoidGeneration     uint64               // the latest data loss that has voided all earlier tokens, or 0
-	MergedStamps       []protocol.Sequence  // stamps of messages that a late log tail must not add
+	Credentials        *Credentials        // nil if the keys directory has the only copy, and Home.Lineage is 0
+	HistoryAge         time.Duration       // in whole seconds; at least so long ago were the messages delivered
+	NotifiedGeneration uint64              // the latest data loss that the accounts have been told of
+	VoidGeneration     uint64              // the latest data loss that has voided all earlier tokens, or 0
+	MergedStamps       []protocol.Sequence // stamps of messages that a late log tail must not add
+	Relation           Relation
 	BlockedIn          protocol.Incarnation // of a block that a later home may lack, or 0
 	MoveState          MoveState
 	PendingTransfer    PendingTransfer
@@ -132,6 +133,7 @@ type Record struct {
 	TransferKey        TransferKey
 	Released           Released
 	KeyBinding         KeyBinding
+	PeerList           PeerListChange
 	ShardIndex         uint8
 	ShardMembership    []byte // sealed; empty until the shard may hold an account
 
@@ -197,8 +199,10 @@ func (r *Record) Append(buffer []byte) []byte {
 	case KindPolicy:
 		buffer = r.Policy.append(buffer)
 	case KindBlock:
-		buffer = wire.AppendBool(append(buffer, r.Peer[:]...), r.Blocked)
+		buffer = append(append(buffer, r.Peer[:]...), byte(r.Relation))
 		buffer = binary.AppendUvarint(buffer, uint64(r.BlockedIn))
+	case KindPeerList:
+		buffer = r.PeerList.append(buffer)
 	case KindHome:
 		buffer = r.appendHome(buffer)
 	case KindMoveState:
@@ -295,10 +299,12 @@ func (r *Record) Decode(data []byte) error {
 		r.Policy = readPolicy(&reader)
 	case KindBlock:
 		reader.Fill(r.Peer[:])
-		r.Blocked, r.BlockedIn = reader.Bool(), 0
+		r.Relation, r.BlockedIn = readEnum(&reader, relationLimit), 0
 		if reader.Len() > 0 {
 			r.BlockedIn = protocol.Incarnation(reader.Uvarint())
 		}
+	case KindPeerList:
+		r.PeerList.read(&reader)
 	case KindHome:
 		r.readHome(&reader, found)
 	case KindMoveState:

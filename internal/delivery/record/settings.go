@@ -28,8 +28,8 @@ type Policy struct {
 // SetField gives field its value in source.
 func (p *Policy) SetField(field message.PolicyField, source *Policy) {
 	switch field {
-	case message.FieldRefusesStrangers:
-		p.RefusesStrangers = source.RefusesStrangers
+	case message.FieldAccept:
+		p.Accept = source.Accept
 	case message.FieldStrangerQuota:
 		p.StrangerQuota = source.StrangerQuota
 	case message.FieldIsSuspended:
@@ -67,14 +67,27 @@ func readDevice(reader *wire.Reader) *Device {
 }
 
 func (p *Policy) append(buffer []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint32(wire.AppendBool(buffer, p.RefusesStrangers), p.StrangerQuota)
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, byte(p.Accept)), p.StrangerQuota)
 	buffer = binary.LittleEndian.AppendUint32(wire.AppendBool(buffer, p.IsSuspended), p.MessagesPerHour)
 	return binary.LittleEndian.AppendUint64(buffer, uint64(p.MovedTo))
 }
 
 func readPolicy(reader *wire.Reader) (p Policy) {
-	p.RefusesStrangers, p.StrangerQuota = reader.Bool(), reader.Uint32()
+	p.Accept, p.StrangerQuota = readEnum(reader, message.AcceptanceCount), reader.Uint32()
 	p.IsSuspended, p.MessagesPerHour = reader.Bool(), reader.Uint32()
 	p.MovedTo = identity.RelayTag(reader.Uint64())
 	return p
+}
+
+func appendCreatedToken(buffer []byte, token *message.CreatedToken) []byte {
+	return wire.AppendBool(wire.AppendBytes(append(buffer, token.Hash[:]...), token.Name), token.IsByOperator)
+}
+
+func readCreatedToken(reader *wire.Reader) *message.CreatedToken {
+	token := &message.CreatedToken{}
+	reader.Fill(token.Hash[:])
+	if token.Name, token.IsByOperator = string(reader.Bytes()), reader.Bool(); len(token.Name) > message.MaxDeviceNameSize {
+		reader.Fail()
+	}
+	return token
 }

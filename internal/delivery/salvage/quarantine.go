@@ -49,7 +49,7 @@ func WasPurgedAfter(a *state.Account, origin record.Origin) bool {
 func DiffersFrom(a *state.Account, late *record.Record) bool {
 	switch late.Kind {
 	case record.KindBlock:
-		return late.Blocked != a.IsBlocked(late.Peer)
+		return late.Relation != a.GetRelation(late.Peer)
 	case record.KindPolicy:
 		return late.Policy.Preferences != a.Policy().Preferences || late.Policy.Restriction != a.Policy().Restriction
 	case record.KindHome:

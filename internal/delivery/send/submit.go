@@ -128,6 +128,7 @@ func (s *submitter) saveSubmission(now clock.Instant, added *submission, done fu
 	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Peer: added.recipient, Content: added.content, NeedsKeyBinding: added.hasAutoRetry}
 	event.ID, event.RecipientKey, event.HasAutoRetry = added.id, added.recipientKey, added.hasAutoRetry
 	event.MayRepeatLostSend = added.mayRepeatLostSend
+	s.events.AllowAnswer(now, added.sender, added.recipient)
 	saved := s.saveMessage(now, added.sender, &event, added.handle, added.arrival, added.isInSecondShare)
 	saved.mayHaveArrived, saved.followsKeyExpiry = added.mayHaveArrived, added.followsKeyExpiry
 	if done != nil {

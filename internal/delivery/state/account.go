@@ -226,7 +226,7 @@ func (s *State) purgeAccount(owner *Account) {
 	}
 	s.freeEntries(owner, protocol.Sequence{Incarnation: math.MaxUint64, Counter: math.MaxUint64})
 	data := owner.getData()
-	s.charge(owner, quota.ClassRetained, -int64(len(data.blocked))*SettingSize)
+	s.charge(owner, quota.ClassRetained, -data.getRelationBytes())
 	data.mailbox, data.tokens, data.checkedToken = mailbox.Mailbox{}, nil, message.TokenHash{}
 	data.blocked, data.blockedIn, data.settings = nil, nil, nil
 	if data.rare != nil {

@@ -146,6 +146,8 @@ func (s *State) applySetting(owner *Account, setting *record.Record, position st
 		settings.policy, settings.hasPolicyRecord = setting.Policy, true
 	case record.KindBlock:
 		s.applyBlock(owner, setting)
+	case record.KindPeerList:
+		data.changePeerList(&setting.PeerList)
 	case record.KindPurge:
 		s.purgeAccount(owner)
 	case record.KindGaps:

@@ -236,7 +236,7 @@ func (c *comparison) checkDerivedState(name string, s *State) {
 	eventCount := 0
 	for _, owner := range s.accounts {
 		usage := &usages[owner.index]
-		usage[quota.ClassRetained] += int64(len(owner.data.blocked)) * SettingSize
+		usage[quota.ClassRetained] += owner.data.getRelationBytes()
 		for _, entry := range owner.Entries() {
 			usage[classifyEntry(entry)] += ComputeCharge(int(entry.Size))
 			unreadBytes[entry.Pair] += ComputeCharge(int(entry.Size))

@@ -42,6 +42,8 @@ func (s *State) addEvent(owner *Account, event *record.Event, position store.Pos
 	case record.TypeMessage:
 		if entry.Pair = pair.Slot; event.IsTentative {
 			entry.Class = mailbox.ClassTentative
+		} else if event.IsRequest {
+			entry.Class = mailbox.ClassRequest
 		}
 	case record.TypeSent:
 		entry.Class = mailbox.ClassSent

@@ -157,10 +157,7 @@ func (a *Account) emitClientSettings(tokens []record.Token, blockedIn map[identi
 		*scratch = record.Record{Kind: record.KindToken, Account: a.id, Token: token, Freed: a.data.mailbox.Freed()}
 		emit(scratch)
 	}
-	for _, peer := range a.data.blocked {
-		*scratch = record.Record{Kind: record.KindBlock, Account: a.id, Peer: peer, Blocked: true, BlockedIn: blockedIn[peer]}
-		emit(scratch)
-	}
+	a.emitContacts(blockedIn, scratch, emit)
 	for stamps := range slices.Chunk(a.data.readRare().mergedStamps, record.MaxAccepted) {
 		emit(&record.Record{Kind: record.KindMergedStamps, Account: a.id, MergedStamps: stamps})
 	}
@@ -169,13 +166,13 @@ func (a *Account) emitClientSettings(tokens []record.Token, blockedIn map[identi
 // EstimateSettingsBytes estimates the size in the log of what EmitSettings emits.
 func (a *Account) EstimateSettingsBytes() int64 {
 	data, transfers := a.data, a.readTransfers()
-	recordCount := 2 + len(a.keys) + len(data.tokens) + len(data.blocked) + len(transfers.records) + len(transfers.keys) + len(data.readRare().quarantined)
-	size := int64(recordCount)*SettingSize + int64(len(data.readRare().mergedStamps))*AcceptedSize + transfers.byteCount
+	recordCount := 2 + len(a.keys) + len(data.tokens) + len(transfers.records) + len(transfers.keys) + len(data.readRare().quarantined)
+	size := int64(recordCount)*SettingSize + int64(len(data.readRare().mergedStamps))*AcceptedSize + transfers.byteCount + a.estimateContactBytes()
 	for _, entry := range data.readRare().quarantined {
 		size += int64(len(entry.Record))
 	}
-	if data.settings != nil {
-		size += int64(1+len(data.settings.unblocked)) * SettingSize
+	if size += int64(len(data.readSettings().unblocked)) * SettingSize; data.readSettings().hasPolicyRecord {
+		size += SettingSize
 	}
 	for _, device := range a.Devices() {
 		size += 2*SettingSize + int64(len(device.Name)+len(device.Push.Endpoint))

@@ -55,7 +55,7 @@ func TestCompareNoticesEachMissingRecord(t *testing.T) {
 		{Kind: record.KindHome, Account: ownerID, Home: record.Home{MoveCounter: 1}},
 		{Kind: record.KindToken, Account: ownerID, Token: record.Token{Hash: message.TokenHash{1}, Status: record.TokenAdded}},
 		{Kind: record.KindDevice, Account: ownerID, Device: &record.Device{Name: "phone"}},
-		{Kind: record.KindBlock, Account: ownerID, Peer: peerID, Blocked: true},
+		{Kind: record.KindBlock, Account: ownerID, Peer: peerID, Relation: record.RelationBlocked},
 		{Kind: record.KindPolicy, Account: ownerID, Policy: record.Policy{MovedTo: 1}},
 		{Kind: record.KindMoveState, Account: ownerID, MoveState: record.MoveState{ExportEpoch: 1}},
 		{Kind: record.KindMergedStamps, Account: ownerID, MergedStamps: []protocol.Sequence{newStamp(1)}},

@@ -45,6 +45,26 @@ export class Account {
     cancel(id) {
         return this.postRequest(`/messages/${encodeURIComponent(id)}/cancel`);
     }
+    getPreferences() {
+        return this.getResource("/preferences");
+    }
+    /** Changes the given fields, and returns all. */
+    updatePreferences(update) {
+        return this.relay.call("PUT", `${this.path}/preferences`, this.token, update);
+    }
+    /** An allowed account is unblocked, and no stranger. false also forgets that this account has written to it. */
+    async setAllowed(name, isAllowed) {
+        await this.relay.call(isAllowed ? "PUT" : "DELETE", `${this.path}/allows/${encodeURIComponent(name)}`, this.token);
+    }
+    async listAllowed() {
+        return (await this.getResource("/allows")).allowed;
+    }
+    async setBlocked(name, isBlocked) {
+        await this.relay.call(isBlocked ? "PUT" : "DELETE", `${this.path}/blocks/${encodeURIComponent(name)}`, this.token);
+    }
+    async listBlocked() {
+        return (await this.getResource("/blocks")).blocked;
+    }
     /** Reads a path below the account's own. */
     getResource(subpath) {
         return this.relay.call("GET", this.path + subpath, this.token);
