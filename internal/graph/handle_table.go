@@ -1,6 +1,11 @@
 package graph
 
-import "mosaiccommons.example/hypermesh/internal/identity"
+import (
+	"maps"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
 
 // HandleTable maps the handles of a revised snapshot to IDs without the snapshot's layers.
 type HandleTable struct {
@@ -53,10 +58,24 @@ func (t *HandleTable) hasHandle(id identity.AccountID, handle string) bool {
 
 // ListRenamed returns the accounts of t that are removed or have another handle in later, in ascending order.
 func (t *HandleTable) ListRenamed(later *HandleTable) (accounts []Index) {
-	for account := range Index(t.accountCount) {
+	for _, account := range t.listCandidates(later) {
 		if handle := t.getHandle(account); handle != "" && !later.hasHandle(t.getID(account), handle) {
 			accounts = append(accounts, account)
 		}
 	}
 	return accounts
+}
+
+// listCandidates returns, in ascending order, the accounts of t whose handles may differ in later.
+// On a common base, those are only the ones that a revision has changed.
+func (t *HandleTable) listCandidates(later *HandleTable) (accounts []Index) {
+	if t.base.Hash() != later.base.Hash() {
+		for account := range Index(t.accountCount) {
+			accounts = append(accounts, account)
+		}
+		return accounts
+	}
+	accounts = slices.AppendSeq(slices.Collect(maps.Keys(t.handles)), maps.Keys(later.handles))
+	slices.Sort(accounts)
+	return slices.Compact(accounts)
 }
