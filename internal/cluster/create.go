@@ -180,6 +180,7 @@ func (c *Cluster) planSettings(plans []relayPlan, placement *workload.Placement)
 				Listen: getListenAddress(machine.Endpoint), Advertise: machine.Endpoint, APIListen: getListenAddress(strings.TrimPrefix(machine.APIURL, "http://")),
 				Bootstrap: bootstrap, DataDirectory: machine.DataDirectory, CacheDirectory: c.getPath(cacheDirectory), Limits: limits,
 			}
+			settings.API.AllowedHosts = c.options.Hosts
 			if c.options.PrivateCache && index == len(plans)-1 {
 				settings.CacheDirectory = c.getPath(privateCacheDirectory)
 			}
