@@ -186,3 +186,15 @@ func (a *Admin) SetRestriction(ctx context.Context, account string, restriction 
 	_, err := callJSON[struct{}](ctx, a.client, a.newAccountRequest(http.MethodPut, account, "/restriction"), restriction)
 	return err
 }
+
+// ListBlocked returns the handles of the senders that the operator blocks.
+func (a *Admin) ListBlocked(ctx context.Context) ([]string, error) {
+	list, err := callJSON[BlockList](ctx, a.client, a.newRequest(http.MethodGet, "/v1/admin/blocks"), nil)
+	return list.Blocked, err
+}
+
+// SetBlocked makes the messages of sender, an account of any relay, fail as blocked for every account of this one, or undoes that.
+func (a *Admin) SetBlocked(ctx context.Context, sender string, isBlocked bool) error {
+	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(getMembershipMethod(isBlocked), "/v1/admin/blocks/"+escapeSegment(sender)), nil)
+	return err
+}

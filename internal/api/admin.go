@@ -32,6 +32,8 @@ type Administration interface {
 	DiscardAccount(ctx context.Context, account string, force bool) error
 	DeleteAccount(ctx context.Context, account string) error
 	ForceDeleteAccount(ctx context.Context, account string) error
+	ListBlocked(ctx context.Context) ([]string, error)
+	SetBlocked(ctx context.Context, sender string, isBlocked bool) error
 	ListQuarantine(ctx context.Context) ([]client.QuarantinedAccount, error)
 	ApplyQuarantine(ctx context.Context, account string) error
 	DiscardQuarantine(ctx context.Context, account string) error
@@ -65,6 +67,9 @@ func (h *Handler) listAdminRoutes() []route {
 		{http.MethodPut, accountPath + "/restriction", h.updateRestriction},
 		{http.MethodPost, accountPath + "/export", h.exportAccount},
 		{http.MethodPost, "/v1/admin/imports", h.importAccount},
+		{http.MethodGet, "/v1/admin/blocks", h.listOperatorBlocks},
+		{http.MethodPut, "/v1/admin/blocks/{handle}", h.setOperatorBlock},
+		{http.MethodDelete, "/v1/admin/blocks/{handle}", h.setOperatorBlock},
 		{http.MethodGet, "/v1/admin/quarantine", h.listQuarantine},
 		{http.MethodPost, "/v1/admin/quarantine/{account}/apply", serveQuarantineDecision(admin.ApplyQuarantine)},
 		{http.MethodDelete, "/v1/admin/quarantine/{account}", serveQuarantineDecision(admin.DiscardQuarantine)},

@@ -734,6 +734,42 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Restriction'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/admin/blocks:
+    get:
+      operationId: listOperatorBlocks
+      tags: [operator]
+      summary: List the senders that the operator blocks
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The block list.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/BlockList'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/blocks/{handle}:
+    parameters: [{$ref: '#/components/parameters/Handle'}]
+    put:
+      operationId: addOperatorBlock
+      tags: [operator]
+      summary: Refuse a sender's messages to all accounts of the relay
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The change is durable on every shard.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: removeOperatorBlock
+      tags: [operator]
+      summary: Accept a sender's messages again
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The change is durable on every shard.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/admin/quarantine:
     get:
       operationId: listQuarantine

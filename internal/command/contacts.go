@@ -65,3 +65,24 @@ func writeHandles(output io.Writer, label string, handles []string) {
 		fmt.Fprintf(output, "%s  %s\n", label, cli.EscapeText(handle))
 	}
 }
+
+func newBlockCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "block [HANDLE...]",
+		Short: "Show or change the senders that no account of this relay receives from",
+		Example: `  hypermesh block                    # lists them
+  hypermesh block mallory            # mallory's messages fail as "blocked"
+  hypermesh block mallory --remove`,
+	}
+	isRemoved := command.Flags().Bool("remove", false, "unblock the senders")
+	command.RunE = runAdminCall(addConnectionFlags(command), func(ctx context.Context, admin *client.Admin, handles []string) (list client.BlockList, err error) {
+		for _, handle := range handles {
+			if err := admin.SetBlocked(ctx, handle, !*isRemoved); err != nil {
+				return list, err
+			}
+		}
+		list.Blocked, err = admin.ListBlocked(ctx)
+		return list, err
+	}, func(output io.Writer, list client.BlockList) { writeHandles(output, "blocked", list.Blocked) })
+	return command
+}

@@ -42,7 +42,7 @@ func newGroupAdoptCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "adopt (--from-dir DIRECTORY | --from-url URL --from-token TOKEN)",
 		Short: "Move all accounts of a running relay to a group",
 		Long: `Export each account, import it to the group, and delete it at the relay. Tokens, cursors, messages and
-restrictions move with it; push subscriptions do not. From its move on, only the group's URLs serve it.
+restrictions move with it, and so do the operator's blocks; push subscriptions do not. From its move on, only the group's URLs serve it.
 If the command is interrupted, run it again at once: up to 1,024 accounts are offline until then.`,
 		Example: "  hypermesh group adopt --from-url https://old.example.org --from-token \"$OLD_ADMIN_TOKEN\"   # on a machine of the group",
 		Args:    cobra.NoArgs,
@@ -58,6 +58,9 @@ If the command is interrupted, run it again at once: up to 1,024 accounts are of
 		a := adopter{group: admin}
 		source.caFile = connection.caFile
 		if a.source, err = source.connectAdmin(""); err == nil {
+			err = a.copyBlocks(ctx)
+		}
+		if err == nil {
 			err = a.adoptAccounts(ctx, command.ErrOrStderr())
 		}
 		return a.result, err
@@ -68,6 +71,17 @@ If the command is interrupted, run it again at once: up to 1,024 accounts are of
 		}
 	})
 	return command
+}
+
+// copyBlocks adds the senders that the relay's operator blocks to those of the group.
+func (a *adopter) copyBlocks(ctx context.Context) error {
+	senders, err := a.source.ListBlocked(ctx)
+	for _, sender := range senders {
+		if err := retryStep(ctx, func() error { return a.group.SetBlocked(ctx, sender, true) }); err != nil {
+			return fmt.Errorf("block %q: %w", sender, err)
+		}
+	}
+	return err
 }
 
 func (a *adopter) adoptAccounts(ctx context.Context, messages io.Writer) error {

@@ -15,7 +15,7 @@ func NewRoot() *cobra.Command {
 	addRoleCommands(root, "an account's owner", newSendCommand(), newCancelCommand(), newInboxCommand(), newAddressCommand(), newTraceCommand(),
 		newWhoamiCommand(), newDeviceCommand(), newPreferencesCommand(), newContactsCommand(), newLeaveCommand())
 	addRoleCommands(root, "a relay's operator",
-		append(relay.NewCommands(), newInitCommand(), newAccountCommand(), newStatusCommand(), newPeersCommand(),
+		append(relay.NewCommands(), newInitCommand(), newAccountCommand(), newStatusCommand(), newPeersCommand(), newBlockCommand(),
 			newGroupCommand(), newBackupCommand(), newRebalanceCommand(), newRetireCommand(), newConfirmFirstStartCommand(), newConfirmShardCountCommand(), newDeclareRestoreCommand(), newAcceptDataLossCommand(), newQuarantineCommand())...)
 	addRoleCommands(root, "the graph's publishers", newNetworkCommand(), newGraphCommand(), newEpochCommand(), newEmbedCommand())
 	addRoleCommands(root, "developers", newClusterCommand())

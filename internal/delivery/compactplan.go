@@ -48,7 +48,7 @@ func (c *compactor) findAffordableMark(start, end store.Position, targetBytes in
 	buckets[planBucketCount] = bucket{end, 1}
 
 	totalBytes := int64(state.SettingSize) // of the record that ends a pass
-	c.State.EmitShards(func(entry *record.Record) { totalBytes += state.SettingSize + int64(len(entry.ShardMembership)) })
+	c.State.EmitRelaySettings(func(setting *record.Record) { totalBytes += state.SettingSize + int64(len(setting.Append(nil))) })
 	mark = start
 	for _, next := range buckets {
 		if next.byteCount > 0 && (mark == start || copyBytes < targetBytes) && totalBytes <= c.Log.GetCompactionBudget(next.first) {

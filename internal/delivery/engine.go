@@ -20,6 +20,7 @@ import (
 type Engine struct {
 	// The operator's commands are grouped by subject. Those of clients, peers and the driver are the Engine's own methods.
 	hosting.Parts
+	OperatorBlocks OperatorBlocks
 
 	*core.Environment
 	sealer  *sealing.Sealer
@@ -71,6 +72,7 @@ func New(dependencies core.Dependencies) *Engine {
 	e.replayer = &replayer{Environment: shared, sender: e.sender, compactor: e.compactor, receiver: e.receiver}
 	e.sessions = &sessions{Environment: shared, isOnOtherShard: dependencies.IsOnOtherShard}
 	e.settings = &settings{Environment: shared, events: events, sessions: e.sessions, storage: e.storage}
+	e.OperatorBlocks = OperatorBlocks{e.settings}
 	e.eventReader = &eventReader{Environment: shared, events: events, sessions: e.sessions, settings: e.settings}
 	e.intake = &intake{receiver: e.receiver, sender: e.sender, mover: e.Moves}
 	e.sender.Connect(e.receiver, e.storage)

@@ -101,7 +101,7 @@ func (p *pass) runItem(now clock.Instant) (isDone bool, err error) {
 
 func (p *pass) finishPass(now clock.Instant) {
 	p.settingsBytes = p.measuredBytes
-	p.State.EmitShards(p.emit)
+	p.State.EmitRelaySettings(p.emit)
 	// The horizon stands in for the dropped pairs, whose records no later replay finds.
 	position, _ := p.events.AppendRecord(now, p.State.NewGapsRecord(), true)
 	p.done(now, position+1)

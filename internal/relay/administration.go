@@ -144,3 +144,11 @@ func (a administration) ApplyQuarantine(ctx context.Context, account string) err
 func (a administration) DiscardQuarantine(ctx context.Context, account string) error {
 	return a.runAccountCommand(ctx, a.coordinator.DiscardQuarantine, account)
 }
+
+func (a administration) ListBlocked(ctx context.Context) ([]string, error) {
+	return runQuery(ctx, a.accountDriver, a.coordinator.ListOperatorBlocks)
+}
+
+func (a administration) SetBlocked(ctx context.Context, sender string, isBlocked bool) error {
+	return a.runCommand(ctx, func(t *accounts.Task) error { return a.coordinator.SetOperatorBlock(t, sender, isBlocked) })
+}

@@ -121,6 +121,9 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	_, _ = alice.GetPreferences(ctx)
 	_ = admin.SetRestriction(ctx, "alice", client.Restriction{MessagesPerHour: 1000})
 	_, _ = admin.GetRestriction(ctx, "alice")
+	_ = admin.SetBlocked(ctx, "bob", true)
+	_, _ = admin.ListBlocked(ctx)
+	_ = admin.SetBlocked(ctx, "bob", false)
 	_, _ = alice.OpenSocket(ctx, client.SocketOptions{})
 	for _, call := range []struct{ method, path, token, body string }{
 		{http.MethodPost, "/v1/streams/messages?account=alice", token, `{"to":"bob","body":"text","resume":true}`},

@@ -40,9 +40,10 @@ func (r *Receiver) isFollowed(from *Source) bool {
 	return hasSender && hasRecipient && r.rows.IsFollowing(held.Snapshot, recipientIndex, senderIndex)
 }
 
-// refusesSender reports whether the recipient blocks the sender, or refuses it as a stranger.
+// refusesSender reports whether the operator or the recipient blocks the sender, or the recipient refuses it as a stranger.
 func (r *Receiver) refusesSender(from *Source) bool {
-	return from.recipient.GetRelation(from.sender) == record.RelationBlocked || from.recipient.Policy().Accept == message.AcceptFollowed && r.isStranger(from)
+	return r.state.OperatorBlocks().Contains(from.sender) || from.recipient.GetRelation(from.sender) == record.RelationBlocked ||
+		from.recipient.Policy().Accept == message.AcceptFollowed && r.isStranger(from)
 }
 
 // isRequest reports whether a message of the sender counts against message.MaxRequestMessages.

@@ -61,3 +61,21 @@ func (c *PeerListChange) read(reader *wire.Reader) {
 		c.Peers = append(c.Peers, PeerPrefix(reader.Uint64()))
 	}
 }
+
+// MaxOperatorBlocks is the limit on the length of Record.OperatorBlocks.
+const MaxOperatorBlocks = 2000
+
+func appendAccountIDs(buffer []byte, ids []identity.AccountID) []byte {
+	for _, id := range ids {
+		buffer = append(buffer, id[:]...)
+	}
+	return buffer
+}
+
+func readAccountIDs(reader *wire.Reader) (ids []identity.AccountID) {
+	for reader.Len() > 0 {
+		ids = append(ids, identity.AccountID{})
+		reader.Fill(ids[len(ids)-1][:])
+	}
+	return ids
+}

@@ -89,5 +89,5 @@ func (r *Record) IsExportOf(account identity.AccountID) bool {
 // localKinds are the kinds that never leave their log.
 var localKinds = []Kind{
 	KindPurge, KindTick, KindShard, KindClock, KindPendingTransfer, KindTransferKey, KindQuarantine,
-	KindPage, KindRun, KindEvictions, KindEventReferences, KindCheckpoint, KindConfirmation, KindDiscard,
+	KindPage, KindRun, KindEvictions, KindEventReferences, KindCheckpoint, KindConfirmation, KindDiscard, KindOperatorBlocks,
 }

@@ -68,6 +68,7 @@ const (
 	KindDiscard                     // Stamp: the event at Stamp is removed
 	KindReplacement                 // Replacement
 	KindPeerList                    // PeerList
+	KindOperatorBlocks              // OperatorBlocks
 	kindLimit
 )
 
@@ -134,6 +135,7 @@ type Record struct {
 	Released           Released
 	KeyBinding         KeyBinding
 	PeerList           PeerListChange
+	OperatorBlocks     []identity.AccountID // the whole list, sorted
 	ShardIndex         uint8
 	ShardMembership    []byte // sealed; empty until the shard may hold an account
 
@@ -203,6 +205,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(buffer, uint64(r.BlockedIn))
 	case KindPeerList:
 		buffer = r.PeerList.append(buffer)
+	case KindOperatorBlocks:
+		buffer = appendAccountIDs(buffer, r.OperatorBlocks)
 	case KindHome:
 		buffer = r.appendHome(buffer)
 	case KindMoveState:
@@ -305,6 +309,8 @@ func (r *Record) Decode(data []byte) error {
 		}
 	case KindPeerList:
 		r.PeerList.read(&reader)
+	case KindOperatorBlocks:
+		r.OperatorBlocks = readAccountIDs(&reader)
 	case KindHome:
 		r.readHome(&reader, found)
 	case KindMoveState:

@@ -193,7 +193,7 @@ func (s *State) applyHome(owner *Account, applied *record.Record) {
 		s.setCredentials(owner, credentials.Keys, credentials.InitialTokens)
 	}
 	s.freeEntries(owner, applied.Freed)
-	s.rescanForVoidTokens(owner)
+	s.tokens.rescanForVoidTokens(owner)
 	// A crash may cut off the record of KindPurge that follows. A restatement of the phase must not purge, because a
 	// crash may as well cut off the records that restate the rest.
 	if owner.home.Phase == record.PhaseDiscarded && previous.Phase != record.PhaseDiscarded {

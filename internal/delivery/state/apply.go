@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
@@ -46,6 +48,8 @@ func (s *State) Apply(now clock.Instant, applied *record.Record, position store.
 		s.applyKeyBinding(s.InternAccount(applied.Account), &applied.KeyBinding)
 	case record.KindTick:
 		s.applyTick()
+	case record.KindOperatorBlocks:
+		s.operatorBlocks = slices.Clone(applied.OperatorBlocks)
 	case record.KindShard:
 		s.shards[applied.ShardIndex] = applied.ShardMembership
 	case record.KindClock, record.KindPage, record.KindCheckpoint: // obsolete, or read only where another record or a replay looks for it

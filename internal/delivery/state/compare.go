@@ -68,7 +68,7 @@ func (c *comparison) checkEqual(subject any, name string, live, replayed any) {
 // describeRelay omits the horizons, which rise with the eviction of pairs.
 func describeRelay(s *State) string {
 	gaps := s.pairs.Gaps
-	return fmt.Sprintf("complete from %d, open %t, notified %d, void %d, shards %x", gaps.CompleteFrom, gaps.IsOpen, s.notifiedGeneration, s.tokens.voidGeneration, s.shards)
+	return fmt.Sprintf("complete from %d, open %t, notified %d, void %d, shards %x, blocks %x", gaps.CompleteFrom, gaps.IsOpen, s.notifiedGeneration, s.tokens.voidGeneration, s.shards, s.operatorBlocks)
 }
 
 // describeSettings is the canonical description of an account's settings: the sorted records that restate them.

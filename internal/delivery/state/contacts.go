@@ -37,6 +37,23 @@ func (a *Account) GetPeerList(name record.PeerListName) []record.PeerPrefix {
 	return a.data.readSettings().peerLists[name]
 }
 
+// OperatorBlocks is the senders that the operator blocks for all accounts of the log, sorted.
+type OperatorBlocks []identity.AccountID
+
+// OperatorBlocks returns the latest list that a record has stated.
+func (s *State) OperatorBlocks() OperatorBlocks { return s.operatorBlocks }
+
+// Contains reports whether sender is blocked.
+func (b OperatorBlocks) Contains(sender identity.AccountID) bool {
+	_, found := searchID(b, sender)
+	return found
+}
+
+// WithMembership returns a copy of b with or without sender.
+func (b OperatorBlocks) WithMembership(sender identity.AccountID, isMember bool) OperatorBlocks {
+	return setMembership(slices.Clone(b), sender, isMember)
+}
+
 func searchID(sorted []identity.AccountID, id identity.AccountID) (index int, found bool) {
 	return slices.BinarySearchFunc(sorted, id, func(a, b identity.AccountID) int { return bytes.Compare(a[:], b[:]) })
 }

@@ -24,8 +24,11 @@ func (s *State) NewGapsRecord() *record.Record {
 	return &record.Record{Kind: record.KindGaps, Gaps: s.pairs.Gaps, NotifiedGeneration: s.notifiedGeneration, VoidGeneration: s.tokens.voidGeneration}
 }
 
-// EmitShards restates ListShards.
-func (s *State) EmitShards(emit Emit) {
+// EmitRelaySettings restates OperatorBlocks and ListShards.
+func (s *State) EmitRelaySettings(emit Emit) {
+	if len(s.operatorBlocks) > 0 {
+		emit(&record.Record{Kind: record.KindOperatorBlocks, OperatorBlocks: s.operatorBlocks})
+	}
 	for _, index := range slices.Sorted(maps.Keys(s.shards)) {
 		emit(&record.Record{Kind: record.KindShard, ShardIndex: index, ShardMembership: s.shards[index]})
 	}

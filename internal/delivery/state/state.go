@@ -65,7 +65,8 @@ type State struct {
 	history        History
 	appliedEntries []history.Entry // scratch space
 
-	shards map[uint8][]byte
+	shards         map[uint8][]byte
+	operatorBlocks OperatorBlocks
 }
 
 // New returns the state of an empty log. Its clock is stopped until StartClock.

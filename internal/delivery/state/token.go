@@ -119,7 +119,7 @@ func (s *State) setInitialTokens(owner *Account, hashes []message.TokenHash) {
 	if owner.HasData() {
 		owner.data.checkedToken = message.TokenHash{}
 	}
-	s.rescanForVoidTokens(owner)
+	s.tokens.rescanForVoidTokens(owner)
 }
 
 // setToken stores token. One with default values is deleted.
@@ -141,7 +141,7 @@ func (s *State) setToken(owner *Account, token record.Token) {
 		data.deleteDevice(token.Hash)
 	}
 	if owner.IsVoid(token) {
-		s.rescanForVoidTokens(owner)
+		s.tokens.rescanForVoidTokens(owner)
 	}
 	// Clients choose hashes, so a later token can have the ID of a removed one, and must keep its entry.
 	switch {
@@ -153,8 +153,8 @@ func (s *State) setToken(owner *Account, token record.Token) {
 	}
 }
 
-func (s *State) rescanForVoidTokens(owner *Account) {
-	s.tokens.voidScanIndex = min(s.tokens.voidScanIndex, int(owner.index))
+func (t *tokenIndex) rescanForVoidTokens(owner *Account) {
+	t.voidScanIndex = min(t.voidScanIndex, int(owner.index))
 }
 
 // raiseVoidGeneration also voids the tokens that only the keys directory lists, whenever it does, since they have generation 0.

@@ -174,3 +174,50 @@ func TestOtherTokensAreToldOfANewOne(t *testing.T) {
 		}
 	})
 }
+
+func TestOperatorBlocksASenderOnEveryShard(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		home, sender := relays[1], users[0]
+		relaytest.Check(users[1].API().SetAllowed(t.Context(), sender.Handle, true))
+		if output, expected := relaytest.Must(home.RunCommand("block", sender.Handle)), "blocked  user0\n"; output != expected {
+			t.Errorf("block printed %q, expected %q", output, expected)
+		}
+		addResidents(mesh, home, 1)
+		home.AddShards(2)
+		recipients := []*relaytest.Account{users[1], home.CreateAccountOnShard(1)}
+		mesh.PublishEpoch()
+		mesh.WaitForReplicas()
+		for _, fault := range []func(){func() {}, func() { home.Kill(); home.Data.Wipe(); home.Start(); home.WaitUntilReady() }} {
+			fault()
+			for _, recipient := range recipients {
+				expectBlocked(sender, recipient)
+				users[2].Deliver(recipient, "from another")
+			}
+		}
+		relaytest.Must(home.RunCommand("block", sender.ID, "--remove"))
+		for _, recipient := range recipients {
+			sender.Deliver(recipient, "unblocked")
+		}
+		relaytest.ExpectRefusal(home.Admin.SetBlocked(t.Context(), "nobody", true), client.CodeUnknownRecipient)
+	})
+}
+
+func TestGroupKeepsTheOperatorsBlocksThroughAFailover(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, member, outsider := startGroup(mesh)
+		members := []*relaytest.Account{member}
+		for index := range 5 {
+			members = append(members, member.Home.CreateAccount(fmt.Sprint("member", index)))
+		}
+		mesh.PublishEpoch()
+		leader, followers := group.WaitForRedundancy()
+		relaytest.Check(followers[0].Admin.SetBlocked(t.Context(), outsider.Handle, true))
+		for _, fault := range []func(){func() {}, leader.Kill} {
+			fault()
+			for _, recipient := range members {
+				expectBlocked(outsider, recipient)
+			}
+		}
+	})
+}

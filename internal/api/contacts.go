@@ -21,3 +21,12 @@ func setAllowed(w http.ResponseWriter, r *http.Request, account caller) error {
 		service.SetAllowed(now, account.session, handle, isAllowed, done)
 	})
 }
+
+func (h *Handler) listOperatorBlocks(w http.ResponseWriter, r *http.Request) error {
+	handles, err := h.config.Administration.ListBlocked(r.Context())
+	return writeResult(w, client.BlockList{Blocked: replaceNil(handles)}, err)
+}
+
+func (h *Handler) setOperatorBlock(w http.ResponseWriter, r *http.Request) error {
+	return writeResult(w, struct{}{}, h.config.Administration.SetBlocked(r.Context(), r.PathValue("handle"), r.Method == http.MethodPut))
+}
