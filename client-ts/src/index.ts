@@ -5,4 +5,5 @@ export { isTemporary, RelayError, SendError } from "./errors.js";
 export type { EventFeed, FollowOptions } from "./events.js";
 export { Outbox, type OutboxEntry, type OutboxOptions } from "./outbox.js";
 export { type CallOptions, Relay, type RelayOptions } from "./relay.js";
+export { generateToken } from "./tokens.js";
 export * from "./types.js";

@@ -1,9 +1,12 @@
 import { Account } from "./account.js";
-import { captureError, RelayError } from "./errors.js";
+import { captureError, isTemporary, RelayError } from "./errors.js";
 import { MachineSet } from "./machines.js";
-import type { Address, Home, Identity, Refusal } from "./types.js";
+import { sleep } from "./timers.js";
+import { generateToken, hashToken } from "./tokens.js";
+import type { Address, Home, Identity, Refusal, SignedUp } from "./types.js";
 
 const requestTimeoutMillis = 15000;
+const signUpTimeoutMillis = 45000;
 
 export interface RelayOptions {
   /** Further machines of a group. They are learned from any that answers, so this matters only if the first is already down. */
@@ -44,6 +47,21 @@ export class Relay {
   async signIn(token: string): Promise<Account> {
     const identity = await this.call<Identity>("GET", "/v1/whoami", token);
     return new Account(this, identity.id, token, identity.token_id);
+  }
+
+  /**
+   * Redeems an invitation, and repeats that for 45 s after a lost response or a temporary refusal. To survive its own crash,
+   * an application stores token first, and calls again with the same arguments. Use the result's token: outside a secure
+   * context the relay generates another, and a lost response then loses the invitation.
+   */
+  async signUp(handle: string, invite: string, token = generateToken()): Promise<SignedUp> {
+    const request = { handle, invite, token_sha256: await hashToken(token) };
+    for (const deadline = Date.now() + signUpTimeoutMillis; ; ) {
+      const [created, error] = await captureError(this.call<Omit<SignedUp, "token">>("POST", "/v1/signup", undefined, request));
+      if (!error) return { token, ...created };
+      if (!isTemporary(error) || Date.now() > deadline) throw error;
+      await sleep(error.retryAfterMillis ?? 1000);
+    }
   }
 
   /** Looks up any account of the active epoch, by its handle or ID. */

@@ -108,6 +108,17 @@ export interface Home {
   leader_url?: string;
 }
 
+/** The result of a sign-up. Name the account by `id`, which works at once and never changes. */
+export interface SignedUp {
+  id: string;
+  token: string;
+  /** The present handle. It is provisional while `requested_handle` is set. */
+  account: string;
+  requested_handle?: string;
+  /** Set if the graph had the account without a key. Its sends wait until the owner has submitted this to the publishing network. */
+  enrolment?: string;
+}
+
 export interface Refusal {
   code: string;
   message: string;

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Outbox, type OutboxEntry, SendError } from "../src/index.js";
+import { createHash } from "node:crypto";
+import { Outbox, Relay, type OutboxEntry, SendError } from "../src/index.js";
 import { bobID, FakeGroup, refuse, useVirtualTime } from "./fake_group.js";
 
 const listBodies = (group: FakeGroup) => group.saved.map(({ body }) => body);
@@ -94,4 +95,16 @@ await test("an expired cursor is reported, and reading starts again", async () =
     },
   });
   assert.deepEqual(calls, ["gap", 1]);
+});
+
+await test("a sign-up is repeated with the hash of one token", async () => {
+  const hashes: string[] = [];
+  const fetch = (_: string, { body }: RequestInit) => {
+    hashes.push((JSON.parse(body as string) as { token_sha256: string }).token_sha256);
+    const refusal = { status: 503, code: "unavailable", retry_after_ms: 1 };
+    return Promise.resolve(hashes.length < 2 ? Response.json({ error: refusal }, refusal) : Response.json({ id: bobID }));
+  };
+  const { token } = await new Relay("https://a", { fetch }).signUp("bob", "invitation");
+  const expected = createHash("sha256").update(token).digest("hex");
+  assert.deepEqual(hashes, [expected, expected]);
 });

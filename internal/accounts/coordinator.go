@@ -21,7 +21,8 @@ type Config struct {
 	// RelayIDs has the ID of every shard that the relay can have, by index. The first is the relay's own.
 	RelayIDs     []identity.RelayID
 	Limits       Limits
-	Store        Store // nil in a group, which has only its logs
+	PoolSecret   []byte // the same in every run, and at every machine of a group
+	Store        Store  // nil in a group, which has only its logs
 	Process      Process
 	Destinations Destinations // only a redirect and CheckNotImported use it
 
@@ -43,6 +44,8 @@ type Limits struct {
 	// MaxRebalancedAccountBytes is the size above which a rebalance leaves an account on its shard, because it
 	// would be unavailable for one commit for each 256 KiB.
 	MaxRebalancedAccountBytes int64 `json:"max_rebalanced_account_bytes"`
+	// SignUpPool is the number of free accounts that each invitation leaves in the Pool.
+	SignUpPool int `json:"signup_pool"`
 }
 
 // ChooseShardCount returns the number of shards that accountCount accounts need.
@@ -69,6 +72,8 @@ type Process interface {
 // Coordinator is the account state machine of one relay. Its driver serialises all calls that do not say otherwise.
 type Coordinator struct {
 	*scheduler
+	Pool *Pool
+
 	config     Config
 	placement  *Placement
 	shards     *shardSet
@@ -108,6 +113,7 @@ func New(config Config) *Coordinator {
 		shards: c.shards, placement: c.placement, process: config.Process, load: &c.load, limits: config.Limits, logger: config.Logger, requestMaintenance: c.requestMaintenance,
 	}
 	c.rebalancer = &rebalancer{shards: c.shards, placement: c.placement, index: c.index, operations: c.operations, load: &c.load, limits: config.Limits, logger: config.Logger}
+	c.Pool = &Pool{coordinator: c, provisional: map[identity.AccountID]bool{}}
 	c.StartTask(c.runMaintenance)
 	return c
 }

@@ -108,7 +108,7 @@ func refuseChangedExport(id identity.AccountID) error {
 func (c *Coordinator) writeExport(t *Task, record accountstore.Record, export message.Export, move message.Move, output io.Writer) error {
 	home := c.shards.getHome(record)
 	header := exportfile.Header{
-		Network: c.config.Network, ID: record.ID, Handle: c.shards.describeAccount(record).Account, Seeds: exportfile.ListSeeds(record.Keys),
+		Network: c.config.Network, ID: record.ID, Handle: c.chooseExportedHandle(record), Seeds: exportfile.ListSeeds(record.Keys),
 		Lineage: export.Lineage, MoveCounter: export.MoveCounter, Destination: move.Destination, IsCancellation: move.IsCancellation,
 		CancellationRequestCount: readValue(home, func(n *node.Node) uint32 { return n.Delivery.Accounts.CountCancellationRequests(record.ID, export) }),
 	}
@@ -129,6 +129,14 @@ func (c *Coordinator) writeExport(t *Task, record accountstore.Record, export me
 		}
 		offset = next
 	}
+}
+
+// chooseExportedHandle returns the present handle, or the one that a sign-up still asks for.
+func (c *Coordinator) chooseExportedHandle(record accountstore.Record) string {
+	if handle := c.shards.describeAccount(record).Account; handle != record.ID.FormatProvisionalHandle() {
+		return handle
+	}
+	return record.Handle
 }
 
 // probeNewHome repeats delivery.Engine.ProbeNewHome for up to newHomeProbeTimeout. Only its answer proves an import:

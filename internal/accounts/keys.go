@@ -40,7 +40,7 @@ func (c *Coordinator) CreateAccount(t *Task, account client.NewAccount) (client.
 		if err != nil {
 			return accountstore.Record{}, err
 		}
-		return c.createAccount(t, id, normalized.Account, token)
+		return c.createAccount(t, id, normalized.Account, token, generateKey(c.config.Random))
 	})
 }
 
@@ -63,7 +63,7 @@ func (c *Coordinator) resolveNewAccount(t *Task, account client.NewAccount) (ide
 	return id, nil
 }
 
-func (c *Coordinator) createAccount(t *Task, id identity.AccountID, handle string, token message.TokenHash) (accountstore.Record, error) {
+func (c *Coordinator) createAccount(t *Task, id identity.AccountID, handle string, token message.TokenHash, key *identity.PrivateKey) (accountstore.Record, error) {
 	if err := c.operations.begin(t, id, operationCreating); err != nil {
 		return accountstore.Record{}, err
 	}
@@ -89,7 +89,7 @@ func (c *Coordinator) createAccount(t *Task, id identity.AccountID, handle strin
 	}
 	c.pendingTokens[token], home.pendingCreationCount = true, home.pendingCreationCount+1
 	defer func() { delete(c.pendingTokens, token); home.pendingCreationCount-- }()
-	record := generateRecord(handle, id, token, c.config.Random)
+	record := generateRecord(handle, id, token, key, c.config.Random)
 	record.Shard = uint8(home.index)
 	return record, c.addKeys(t, record)
 }
@@ -110,6 +110,7 @@ func (c *Coordinator) addKeys(t *Task, record accountstore.Record) error {
 func (c *Coordinator) hostAccount(record accountstore.Record) {
 	c.shards.getHome(record).addKeys(record)
 	c.placement.setShard(record.ID, record.Shard)
+	c.Pool.noteHosted(record.ID)
 	c.requestMaintenance()
 }
 

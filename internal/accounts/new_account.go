@@ -25,7 +25,7 @@ func GenerateOfflineAccount(account client.NewAccount, token string, random io.R
 	if err != nil {
 		return accountstore.Record{}, client.Enrolment{}, err
 	}
-	record := generateRecord(account.Account, deriveAccountID(account), message.HashToken(token), random)
+	record := generateRecord(account.Account, deriveAccountID(account), message.HashToken(token), generateKey(random), random)
 	return record, client.Enrolment{HostedAccount: describeRecord(record), Record: signEnrolment(record, identity.PublicKey{}, now), Token: token}, nil
 }
 
@@ -68,8 +68,8 @@ func fillRandom(random io.Reader, buffer []byte) {
 }
 
 // generateRecord returns a new account with its first token.
-func generateRecord(handle string, id identity.AccountID, token message.TokenHash, random io.Reader) accountstore.Record {
-	record := accountstore.Record{ID: id, Handle: handle, Keys: []*identity.PrivateKey{generateKey(random)}, Tokens: []message.TokenHash{token}}
+func generateRecord(handle string, id identity.AccountID, token message.TokenHash, key *identity.PrivateKey, random io.Reader) accountstore.Record {
+	record := accountstore.Record{ID: id, Handle: handle, Keys: []*identity.PrivateKey{key}, Tokens: []message.TokenHash{token}}
 	for record.Lineage == 0 { // which is that of test clusters and of version 0.1
 		var drawn [4]byte
 		fillRandom(random, drawn[:])

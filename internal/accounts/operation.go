@@ -17,6 +17,7 @@ const (
 	operationNone operation = iota
 	operationCreating
 	operationRotatingKey
+	operationChangingHandle
 	operationExporting // until the account is retired; writing the file excludes nothing but another export
 	operationImporting
 	operationCancellingImport
@@ -38,11 +39,15 @@ func (table operationTable) begin(t *Task, id identity.AccountID, next operation
 		if t.isCancelled() {
 			return errCancelled
 		} else if table[id].isTransfer() {
-			return message.RefuseTemporarily(message.CodeNotReady, "account %s is being imported, or moved between shards", id)
+			return refuseTransferring(id)
 		}
 	}
 	table[id] = next
 	return nil
+}
+
+func refuseTransferring(id identity.AccountID) error {
+	return message.RefuseTemporarily(message.CodeNotReady, "account %s is being imported, or moved between shards", id)
 }
 
 // beginUnlessTransferring is begin, but returns false at once if the account is in a transfer.

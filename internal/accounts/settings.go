@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -27,7 +28,7 @@ func (c *Coordinator) findDevices(t *Task, account string) (record accountstore.
 func (c *Coordinator) ListTokens(t *Task, account string) (tokens []client.Token, err error) {
 	_, devices, err := c.findDevices(t, account)
 	for _, device := range devices {
-		tokens = append(tokens, client.Token{ID: device.Token.FormatID(), Name: device.Name, Unrestricted: device.Token.IsUnrestricted(), Void: device.IsVoid})
+		tokens = append(tokens, client.Token{ID: device.Token.FormatID(), Name: cmp.Or(device.Token.GetPlaceholderName(), device.Name), Unrestricted: device.Token.IsUnrestricted(), Void: device.IsVoid})
 	}
 	return tokens, err
 }
@@ -48,9 +49,12 @@ func (c *Coordinator) ReplaceToken(t *Task, account, tokenID string, hash messag
 type tokenAddition func(engine *delivery.Engine, now clock.Instant, id identity.AccountID, hash message.TokenHash, done func(error))
 
 func (c *Coordinator) commitToken(t *Task, account string, hash message.TokenHash, add tokenAddition) error {
-	record, _, err := c.findDevices(t, account)
+	record, devices, err := c.findDevices(t, account)
 	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(devices, func(device message.Device) bool { return device.Token.IsPlaceholder() && !device.IsVoid }) {
+		return message.Refuse(message.CodeConflict, "account %q is in the sign-up pool; only an invitation opens it", account)
 	}
 	if err := c.shards.checkTokenUnused(record.ID, hash); err != nil {
 		return err

@@ -137,7 +137,7 @@ func TestOpenAPIFileListsExactlyTheRoutes(t *testing.T) {
 			documented[method+" "+path] = true
 		}
 	}
-	for _, route := range (&Handler{config: Config{Administration: &client.Admin{}, GroupAdministration: &client.Admin{}}}).listRoutes() {
+	for _, route := range (&Handler{config: Config{Administration: &client.Admin{}, GroupAdministration: &client.Admin{}, Pool: struct{ Pool }{}}}).listRoutes() {
 		served[route.method+" "+route.path] = true
 	}
 	if !reflect.DeepEqual(documented, served) {

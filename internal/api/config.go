@@ -47,6 +47,7 @@ type Backend interface {
 type Config struct {
 	Backend             Backend
 	Administration      Administration      // if nil, the paths below /v1/admin do not exist
+	Pool                Pool                // if nil, those of sign-up do not
 	GroupAdministration GroupAdministration // if nil, those below /v1/admin/group do not
 	Group               Group               // nil unless the relay is a machine of a group
 	GetHome             func() client.Home  // if nil, the result is empty

@@ -546,6 +546,72 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Enrolment'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/signup:
+    post:
+      operationId: signUp
+      tags: [owner]
+      summary: Get an account with an invitation
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/SignUp'}}
+      responses:
+        '200':
+          description: The account. A used invitation gets 403, and a taken handle 409.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/SignedUp'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/handle:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    get:
+      operationId: getHandle
+      tags: [owner]
+      summary: Get the handle, and the one that the sign-up asks for
+      responses:
+        '200':
+          description: The handles.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/HandleStatus'}}
+        default: {$ref: '#/components/responses/Error'}
+    put:
+      operationId: requestHandle
+      tags: [owner]
+      summary: Ask for another handle while the account has a provisional one
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/HandleRequest'}}
+      responses:
+        '200':
+          description: The handles.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/HandleStatus'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/invites:
+    post:
+      operationId: createInvitation
+      tags: [operator]
+      summary: Create an invitation for one sign-up
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The invitation, which is shown only this once.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Invitation'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/signup-requests:
+    get:
+      operationId: listSignUpRequests
+      tags: [operator]
+      summary: List the changes that sign-ups need from the publishers
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: What the active epoch lacks.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/SignUpRequestList'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/admin/account-batches:
     post:
       operationId: createAccounts
@@ -1568,6 +1634,57 @@ components:
       properties:
         created: {$ref: '#/components/schemas/Enrolment'}
         error: {$ref: '#/components/schemas/Error'}
+    Invitation:
+      type: object
+      required: [invite, id, token_id, ready]
+      properties:
+        invite: {type: string}
+        id: {type: string, description: The pooled account to which it leads.}
+        token_id: {type: string, description: Revoking this token of that account cancels the invitation.}
+        ready: {type: boolean, description: 'The publishers have listed that account. Until then, a sign-up with a new handle gets 503.'}
+    SignUp:
+      type: object
+      required: [handle, invite]
+      properties:
+        handle: {type: string}
+        invite: {type: string}
+        token_sha256: {type: string, pattern: '^[0-9a-fA-F]{64}$', description: As in NewAccount. Only with it can the request be repeated after a lost response.}
+    SignedUp:
+      type: object
+      required: [id, account]
+      properties:
+        id: {type: string, description: It works at once and never changes.}
+        account: {type: string, description: The handle in the active epoch.}
+        requested_handle: {type: string, description: Set while account is a provisional handle.}
+        taken: {type: boolean, description: Another account has got requested_handle.}
+        token: {type: string, description: Unless the request had token_sha256.}
+        enrolment: {type: string, description: 'The record to submit to the publishing network, if the graph had the account without a key.'}
+    HandleStatus:
+      type: object
+      required: [id, account]
+      properties:
+        id: {type: string, description: It works at once and never changes.}
+        account: {type: string, description: The handle in the active epoch.}
+        requested_handle: {type: string, description: Set while account is a provisional handle.}
+        taken: {type: boolean, description: Another account has got requested_handle.}
+    HandleRequest:
+      type: object
+      required: [handle]
+      properties:
+        handle: {type: string}
+    SignUpRequestList:
+      type: object
+      required: [requests]
+      properties:
+        requests:
+          type: array
+          items:
+            type: object
+            required: [change, account, value]
+            properties:
+              change: {type: string, enum: [reserve, claim]}
+              account: {type: string}
+              value: {type: string}
     NewAccount:
       type: object
       required: [account]

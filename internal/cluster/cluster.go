@@ -65,6 +65,9 @@ func (c *Cluster) open(ctx context.Context, snapshot *graph.Snapshot, placement 
 	if c.lock, err = lockDirectory(c.options.Directory); err != nil {
 		return err
 	}
+	if err := stopPublisher(ctx, c.options.Directory); err != nil { // of relays that were killed
+		return err
+	}
 	if c.options.Resume {
 		err = c.resume()
 	} else {

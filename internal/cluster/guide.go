@@ -79,6 +79,9 @@ func (c *Cluster) WriteGuide(output io.Writer) {
 		writeSection("The same with curl", from.formatCurl("messages", "-d", string(body)), to.formatCurl("events", "-G", "-d", "wait=10s"))
 		writeSection("Web console (sign in with the handle and token above)", from.home.APIURL+"/console/")
 	}
+	if c.options.Shard.Count <= 1 {
+		writeSection("Sign up", c.formatCommand("account", "invite"), c.formatCommand("signup", "dana", "--invite", "INVITATION"))
+	}
 	if index := slices.IndexFunc(c.Processes, (*Process).IsInGroup); index >= 0 {
 		writeSection("See a group's leader and followers", c.formatCommand("group", "status", "--relay", strconv.Itoa(c.Processes[index].Index)))
 	}

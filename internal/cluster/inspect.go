@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -22,12 +23,17 @@ func StopDirectory(ctx context.Context, directory string) (int, error) {
 		return 0, fmt.Errorf("%s holds no cluster: %w", directory, err)
 	}
 	relayCount := len(findRunningRelays(directory))
-	if pid := launcher.FindLockHolder(); pid != 0 {
-		if err := stopLockHolders(ctx, map[config.Directory]int{launcher: pid}); err != nil {
-			return 0, err
-		}
+	if err := errors.Join(stopLockHolder(ctx, launcher), stopPublisher(ctx, directory)); err != nil {
+		return 0, err
 	}
 	return relayCount, stopLockHolders(ctx, findRunningRelays(directory))
+}
+
+func stopLockHolder(ctx context.Context, directory config.Directory) error {
+	if pid := directory.FindLockHolder(); pid != 0 {
+		return stopLockHolders(ctx, map[config.Directory]int{directory: pid})
+	}
+	return nil
 }
 
 // stopLockHolders identifies a process by the lock that it holds, so that it never signals a

@@ -19,7 +19,7 @@ func newAccountCommand() *cobra.Command {
 	command := newCommandGroup("account", "Manage the accounts that a relay hosts")
 	connection := addConnectionFlags(command)
 	command.AddCommand(
-		newAccountCreateCommand(connection), newAccountListCommand(connection),
+		newAccountCreateCommand(connection), newInviteCommand(connection), newRequestsCommand(connection), newAccountListCommand(connection),
 		newEnrolmentCommand(connection), newRotateKeyCommand(connection), newTokenCommand(connection),
 		newAccountExportCommand(connection), newAccountImportCommand(connection), newAccountDiscardCommand(connection),
 		newAccountDeleteCommand(connection), newAccountRestrictCommand(connection),

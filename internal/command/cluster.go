@@ -14,7 +14,7 @@ import (
 func newClusterCommand() *cobra.Command {
 	command := newCommandGroup("cluster", "Run a test network on this machine, one process per relay")
 	directory := command.PersistentFlags().String("dir", cluster.DefaultDirectory, "the cluster's `DIRECTORY`")
-	command.AddCommand(newClusterUpCommand(directory), newClusterDownCommand(directory), newClusterStatusCommand(directory))
+	command.AddCommand(newClusterUpCommand(directory), newClusterDownCommand(directory), newClusterStatusCommand(directory), newClusterPublishCommand(directory))
 	return command
 }
 

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/kballard/go-shellquote"
 
+	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/cli"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 )
@@ -69,6 +71,17 @@ func TestClusterLifecycle(t *testing.T) {
 	}
 	runProgram(t, printed["send"]...)
 	runProgram(t, printed["trace"]...)
+
+	// The cluster's publisher lists the pool, although "cluster up" has returned.
+	invite, _, _ := strings.Cut(runProgram(t, program, "account", "invite"), "\n")
+	var created client.SignedUp
+	for deadline := time.Now().Add(time.Minute); created.Token == ""; time.Sleep(100 * time.Millisecond) {
+		output, err := exec.Command(program, "signup", "dana", "--invite", invite, "--json").Output()
+		if err = cmp.Or(err, json.Unmarshal(output, &created)); err != nil && time.Now().After(deadline) {
+			t.Fatalf("the sign-up ends with %v", err)
+		}
+	}
+	runProgram(t, program, "send", "--from", created.ID, "--token", created.Token, "--to", "carol", "--wait", "first")
 
 	// A script kills a relay and starts it again, using only cluster.json.
 	descriptor, err := cluster.Load(cluster.DefaultDirectory)

@@ -135,6 +135,9 @@ func (o *clusterUpOptions) start(command *cobra.Command, launched *cluster.Clust
 		return err
 	}
 	launched.WaitReplicated(ctx)
+	if err := launched.StartPublisher(); err != nil {
+		return err
+	}
 	result := clusterUpResult{
 		Ready: true, Directory: o.Directory, Descriptor: filepath.Join(o.Directory, cluster.DescriptorFile),
 		Seconds: time.Since(began).Seconds(),

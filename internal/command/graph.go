@@ -64,7 +64,7 @@ func newGraphApplyCommand() *cobra.Command {
   add,HANDLE,[ID]    remove,HANDLE         rename,HANDLE,NEW_HANDLE    enrol,HANDLE,RECORD
   stake,HANDLE,N     follow,HANDLE,OTHER   unfollow,HANDLE,OTHER
 
---requests takes the output of a relay's "signup requests". It can only add accounts to that relay's pool,
+--requests takes the output of a relay's "account requests". It can only add accounts to that relay's pool,
 and give those the handles that their owners chose. A row that does not fit the graph is reported and skipped.`,
 		Example: `  hypermesh graph apply --previous graph.snapshot --changes changes.csv --requests relay-a.csv --out graph.snapshot`,
 		Args:    cobra.NoArgs,

@@ -13,7 +13,7 @@ func NewRoot() *cobra.Command {
 	root := cli.NewRoot("hypermesh", "Peer-to-peer messaging routed by hyperbolic address")
 	root.Version = relay.ReadVersion()
 	addRoleCommands(root, "an account's owner", newSendCommand(), newCancelCommand(), newInboxCommand(), newAddressCommand(), newTraceCommand(),
-		newWhoamiCommand(), newDeviceCommand(), newPreferencesCommand(), newContactsCommand(), newLeaveCommand())
+		newSignUpCommand(), newHandleCommand(), newWhoamiCommand(), newDeviceCommand(), newPreferencesCommand(), newContactsCommand(), newLeaveCommand())
 	addRoleCommands(root, "a relay's operator",
 		append(relay.NewCommands(), newInitCommand(), newAccountCommand(), newStatusCommand(), newPeersCommand(), newBlockCommand(),
 			newGroupCommand(), newBackupCommand(), newRebalanceCommand(), newRetireCommand(), newConfirmFirstStartCommand(), newConfirmShardCountCommand(), newDeclareRestoreCommand(), newAcceptDataLossCommand(), newQuarantineCommand())...)

@@ -55,7 +55,8 @@ func TestLocalMessagesUseNoNetwork(t *testing.T) {
 func TestInvalidSubmissionsAreRefusedDuringTheCall(t *testing.T) {
 	w, sender, _ := newPair(t, nil)
 	unenrolled, _ := w.epochs[0].Snapshot.FindHandle("u2")
-	w.changeEpoch(epochtest.Change{Unenrol: []graph.Index{unenrolled}})
+	rekeyed, _ := w.epochs[0].Snapshot.FindHandle("u4")
+	w.changeEpoch(epochtest.Change{Unenrol: []graph.Index{unenrolled}, Rekey: []graph.Index{rekeyed}})
 	initialEnd := sender.home.log.End()
 	for code, submission := range map[message.Code]*message.Submission{
 		message.CodeUnknownRecipient: {To: "absent"},
@@ -65,7 +66,7 @@ func TestInvalidSubmissionsAreRefusedDuringTheCall(t *testing.T) {
 	} {
 		expectCode(t, sender.submit(submission).err, code)
 	}
-	expectCode(t, w.users[2].send(sender, "a").err, message.CodeForbidden)
+	expectCode(t, w.users[4].send(sender, "a").err, message.CodeForbidden)
 	sender.home.refusal = message.Refuse(message.CodeNotReady, "no peer")
 	expectCode(t, sender.send(sender, "a").err, message.CodeNotReady)
 	sender.home.refusal, sender.home.log.isFull = nil, true

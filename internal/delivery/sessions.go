@@ -67,6 +67,9 @@ func (s *sessions) refuseUnknownHandle(handle string, tokenOwner *core.Account) 
 // refuseOtherToken does not claim that name is another account while tokenOwner has no handle, as before its first epoch.
 func (s *sessions) refuseOtherToken(name string, tokenOwner *core.Account) *message.Refusal {
 	_, isID := identity.ParseAccountID(name)
+	if id := tokenOwner.ID(); name == tokenOwner.GetHandle() && s.Epochs.GetName(id) == id.FormatProvisionalHandle() {
+		return message.Refuse(message.CodeForbidden, "epoch %d has not given the token's account the handle %q; name it by its ID, %s", s.Epochs.Active.Number, name, id)
+	}
 	if _, isListed := s.Epochs.Active.Snapshot.FindID(tokenOwner.ID()); isID || isListed {
 		return message.RefuseOtherToken(name)
 	}

@@ -42,10 +42,13 @@ func (s *settings) AddToken(now clock.Instant, id identity.AccountID, hash messa
 
 // createToken adds a token. Its event comes first, so that no prefix of the log has a token that the others were not told of.
 func (s *settings) createToken(now clock.Instant, owner *core.Account, created message.CreatedToken, acknowledged mailbox.Cursor) {
-	s.events.AppendEvent(now, owner, &record.Event{
-		Roles: record.RoleMailbox, Type: record.TypeTokenCreated, Stamp: s.events.AllocateSequence(owner), Token: &created,
-		Descriptor: protocol.Descriptor{SavedAt: protocol.Timestamp{UnixMicro: s.Wall(now).UnixMicro()}},
-	}, 0)
+	hasNoOwner := slices.ContainsFunc(slices.Collect(owner.HeldTokens), func(held record.Token) bool { return held.Hash.IsPlaceholder() && !owner.IsVoid(held) })
+	if !hasNoOwner {
+		s.events.AppendEvent(now, owner, &record.Event{
+			Roles: record.RoleMailbox, Type: record.TypeTokenCreated, Stamp: s.events.AllocateSequence(owner), Token: &created,
+			Descriptor: protocol.Descriptor{SavedAt: protocol.Timestamp{UnixMicro: s.Wall(now).UnixMicro()}},
+		}, 0)
+	}
 	if created.Name != "" {
 		s.events.AppendDevice(now, owner, record.Device{Hash: created.Hash, Name: strings.Clone(created.Name)}, true)
 	}

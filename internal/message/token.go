@@ -34,7 +34,7 @@ func HashToken(token string) TokenHash {
 // ParseTokenDigest returns what HashToken does for the token whose SHA-256 digest is the hexadecimal text. If isUnrestricted
 // contradicts that token's prefix, the result matches no token.
 func ParseTokenDigest(text string, isUnrestricted bool) (hash TokenHash, err error) {
-	if hash.UnmarshalText([]byte(text)) != nil || hash == (TokenHash{}) || hash.IsUnrestricted() {
+	if hash.UnmarshalText([]byte(text)) != nil || hash == (TokenHash{}) || hash.IsUnrestricted() || hash.IsPlaceholder() {
 		return hash, Refuse(CodeInvalid, "the token's hash is %.80q, expected a SHA-256 digest in 64 hexadecimal digits", text)
 	}
 	if hash == sha256.Sum256(nil) { // as from an unset shell variable

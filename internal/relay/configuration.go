@@ -29,6 +29,8 @@ const (
 	defaultMaxShards = 8
 	// defaultMaxRebalancedAccountBytes adds 8 commits to a move, which then takes about a second at a round trip of 80 ms.
 	defaultMaxRebalancedAccountBytes = 2 << 20
+	// defaultSignUpPool is the number of invitations that are ready at once between two epochs.
+	defaultSignUpPool, maxSignUpPool = 32, 10_000
 
 	// No relay reaches these, and sums and small multiples of them do not overflow.
 	maxIntegerLimit  = 1 << 48
@@ -57,6 +59,8 @@ func (l ProcessLimits) validate() error {
 	switch {
 	case l.BatchInterval.Duration < 0 || l.BatchInterval.Duration > batchIntervalLimit:
 		return fmt.Errorf("batch_interval is %v, expected 0s to %v", l.BatchInterval, batchIntervalLimit)
+	case l.SignUpPool < 0 || l.SignUpPool > maxSignUpPool:
+		return fmt.Errorf("signup_pool is %d, expected 0 to %d", l.SignUpPool, maxSignUpPool)
 	case l.AccountsPerShard < 1:
 		return fmt.Errorf("accounts_per_shard is %d, expected at least 1", l.AccountsPerShard)
 	case l.MaxShards < 1 || l.MaxShards > api.MaxShards:
@@ -73,6 +77,7 @@ func ParseLimits(overrides []byte) (Limits, error) {
 		BatchInterval: clock.Duration{Duration: defaultBatchInterval},
 		Limits: accounts.Limits{
 			AccountsPerShard: defaultAccountsPerShard, MaxShards: min(coreCount, defaultMaxShards), MaxRebalancedAccountBytes: defaultMaxRebalancedAccountBytes,
+			SignUpPool: defaultSignUpPool,
 		},
 	}}
 	if len(overrides) > 0 {

@@ -57,9 +57,10 @@ func (r *Relay) openAccounts() error {
 
 // createCoordinator takes nil for the store of a group.
 func (r *Relay) createCoordinator(store accounts.Store) {
+	seed := r.key.Seed()
 	r.accounts = newAccountDriver(accounts.Config{
 		Network: r.network.ID(), RelayIDs: r.shardIDs, Limits: r.limits.Process.Limits, Store: store, Process: shardProcess{r}, Destinations: r.destinations,
-		Random: rand.Reader, Wall: func(clock.Instant) time.Time { return time.Now() }, Logger: r.logger,
+		PoolSecret: seed[:], Random: rand.Reader, Wall: func(clock.Instant) time.Time { return time.Now() }, Logger: r.logger,
 	})
 	r.cleanups, r.placement = append(r.cleanups, r.accounts.coordinator.Close), r.accounts.coordinator.GetPlacement()
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -16,6 +18,7 @@ import (
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
 	"mosaiccommons.example/hypermesh/internal/api/clustertest"
+	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/ndjson"
 )
 
@@ -168,6 +171,7 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	_ = admin.AcceptDataLoss(ctx)
 	_, _ = admin.ListQuarantine(ctx)
 	_ = admin.Rebalance(ctx)
+	callSignUpOperations(t, c, relay, admin)
 	callGroupOperations(t, transport, c.Processes[3:])
 	delete(transport.untested, "rebalance")         // a relay with one shard refuses it; see package relay
 	delete(transport.untested, "acceptDataLoss")    // a healthy relay refuses it; see TestOperatorAcceptsDataLoss
@@ -178,4 +182,20 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	if len(transport.untested) > 0 {
 		t.Errorf("these operations had no successful response: %v", transport.untested)
 	}
+}
+
+func callSignUpOperations(t *testing.T, c *clustertest.Cluster, relay *client.Client, admin *client.Admin) {
+	ctx := t.Context()
+	invitation, _ := admin.CreateInvitation(ctx)
+	_, _ = admin.ListSignUpRequests(ctx)
+	publisher, err := cluster.OpenPublisher(filepath.Join(c.WorkingDirectory, cluster.DefaultDirectory), io.Discard)
+	apitest.RequireNoError(t, err)
+	_, err = publisher.Publish(ctx, "")
+	apitest.RequireNoError(t, err)
+	created, err := relay.SignUp(ctx, client.SignUp{Handle: "dana", Invite: invitation.Invite})
+	for deadline := time.Now().Add(time.Minute); err != nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		created, err = relay.SignUp(ctx, client.SignUp{Handle: "dana", Invite: invitation.Invite})
+	}
+	_, _ = relay.Account(created.ID, created.Token).RequestHandle(ctx, "dora")
+	_, _ = relay.Account(created.ID, created.Token).GetHandle(ctx)
 }

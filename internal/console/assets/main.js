@@ -6,6 +6,7 @@ import { renderDisk } from "./disk.js";
 import { findElement, handleSubmit, runAction, setText, showAlert } from "./dom.js";
 import { markFiguresAsFresh, refreshReadiness, renderHealth, setProblem, watchFigureAge } from "./health.js";
 import { resolvePathName } from "./peers.js";
+import { handleSignUp, refreshHandle } from "./signup.js";
 import { StoredValue, transferValues } from "./storage.js";
 
 const storedCredentials = new StoredValue("credentials.v1");
@@ -67,6 +68,7 @@ function startConsole({ id, tokenID, handle, token, adminToken }) {
     if (token) {
       view.home = await relay.call("GET", `/v1/addresses/${id}`);
       setText(findElement("#identity"), view.home.account);
+      await refreshHandle(id, token, view.home.account);
     }
     // Addresses of different epochs are not comparable.
     if (view.trace?.target.epoch < (view.home ?? view.table.routes[0])?.epoch) view.trace = null;
@@ -75,7 +77,7 @@ function startConsole({ id, tokenID, handle, token, adminToken }) {
     await conversations?.refreshPeers(view.home.epoch);
   }
 
-  findElement("#sign-in").hidden = true;
+  for (const form of document.querySelectorAll(".entry")) form.hidden = true;
   findElement("main").hidden = findElement("#sign-out").hidden = false;
   findElement("#messaging").hidden = !token;
   findElement("#health").hidden = !adminToken;
@@ -101,7 +103,7 @@ async function signIn(fields) {
 // A session and its stored values belong to the account's ID, which a rename does not change.
 async function openSession({ handle, token, adminToken }) {
   const { id, token_id: tokenID } = token ? await relay.call("GET", "/v1/whoami", token) : {};
-  if (findElement("#sign-in").hidden) return; // an earlier submission has signed in
+  if (!findElement("main").hidden) return; // an earlier submission has signed in
   if (id) transferValues(handle, id); // earlier versions stored them by handle
   storedCredentials.save({ id, tokenID, handle, token, adminToken });
   findElement("#sign-in").reset();
@@ -109,6 +111,11 @@ async function openSession({ handle, token, adminToken }) {
 }
 
 handleSubmit("#sign-in", signIn);
+handleSignUp(openSession);
+findElement("#show-sign-up").addEventListener("click", () => {
+  findElement("#sign-in").hidden = true;
+  findElement("#sign-up").hidden = false;
+});
 findElement("#alert").addEventListener("click", () => showAlert(""));
 findElement("#sign-out").addEventListener("click", () => {
   if ((conversations?.hasDrafts || conversations?.hasUnsentMessages) && !confirm("Signing out deletes your drafts and unsent messages. Continue?")) return;

@@ -148,6 +148,12 @@ func (a *Account) Locate(held *epoch.Epoch) Location {
 	return volatile.Location
 }
 
+// AwaitsEnrolment reports whether held lists the account without a key.
+func (a *Account) AwaitsEnrolment(held *epoch.Epoch) bool {
+	index, isListed := held.Snapshot.FindID(a.ID())
+	return isListed && held.Snapshot.PublicKey(index).IsZero()
+}
+
 // NotifyWatchers wakes the account's readers at once.
 func (a *Account) NotifyWatchers() {
 	if a.Volatile != nil {

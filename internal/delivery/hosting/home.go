@@ -60,3 +60,12 @@ func (h *AccountManager) setPhase(now clock.Instant, owner *core.Account, change
 		moving.transit = nil
 	}
 }
+
+// SetHandle changes Hosting.Handle of a served account.
+func (h *AccountManager) SetHandle(now clock.Instant, id identity.AccountID, handle string) {
+	if owner := h.FindAccount(id); owner.IsServed() && owner.GetHandle() != handle {
+		change := editHome(owner)
+		change.Handle = handle
+		h.appendHome(now, owner, change)
+	}
+}

@@ -103,12 +103,14 @@ const (
 	ReasonLost // as ReasonForgotten, except that the recipient will accept a retry
 	ReasonCancelled
 	ReasonUnsupported
+	ReasonAwaitingEnrolment
 	reasonLimit
 )
 
 var reasons = [reasonLimit]string{
 	"", "no_answer", "no_route", "network_overloaded", "epoch_unavailable", "key_unusable",
 	"recipient_busy", "mailbox_full", "blocked", "superseded", "forgotten", "storage_error", "data_loss", "forgotten", "cancelled", "unsupported",
+	"awaiting_enrolment",
 }
 
 func (r Reason) String() string { return reasons[r] }

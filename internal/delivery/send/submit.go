@@ -57,6 +57,9 @@ func (s *submitter) submitMessage(now clock.Instant, sender *core.Account, reque
 		done(message.Saved{}, refusal)
 		return
 	}
+	if sender.Locate(s.Epochs.Active).Key == nil { // its enrolment can take longer than a message lives
+		added.hasAutoRetry, done = true, addSavedDetails(done, "", true)
+	}
 	own := &getSenderState(added.sender).submissions
 	switch added.isInSecondShare, err = s.admitMessage(now, added.sender, added.recipient, len(added.content), added.hasAutoRetry); {
 	case err != nil:
@@ -178,13 +181,13 @@ func (s *submitter) validateSubmission(sender *core.Account, request *message.Su
 	return index, s.checkEnrolment(sender, index)
 }
 
-// checkEnrolment checks that the active epoch has usable keys for both ends.
+// checkEnrolment checks that the active epoch has usable keys for both ends, or lists the sender without one.
 func (s *submitter) checkEnrolment(sender *core.Account, recipient graph.Index) error {
 	active := s.Epochs.Active
 	if active.Snapshot.PublicKey(recipient).IsZero() {
 		return s.Epochs.RefuseUnlisted(message.Refuse(message.CodeNotEnrolled, "recipient %q has no public key in epoch %d", active.Snapshot.Handle(recipient), active.Number))
 	}
-	if sender.Locate(active).Key == nil {
+	if sender.Locate(active).Key == nil && !sender.AwaitsEnrolment(active) {
 		return s.Epochs.RefuseUnlisted(message.Refuse(message.CodeForbidden, "epoch %d lists no public key of account %s that this relay holds", active.Number, sender.ID()))
 	}
 	return nil

@@ -60,7 +60,9 @@ func (t *transmitter) openChannel(now clock.Instant, c *conversation, held *epoc
 	own := c.sender.Locate(held)
 	recipient, found := held.Snapshot.FindID(c.destination.id)
 	if own.Key == nil || !found {
-		c.reason = record.ReasonKeyUnusable
+		if c.reason = record.ReasonKeyUnusable; c.sender.AwaitsEnrolment(held) {
+			c.reason = record.ReasonAwaitingEnrolment
+		}
 		return sendBlocked
 	}
 	binding := sealing.Binding{Epoch: held.Tag, Sender: own.Index, Recipient: recipient}
@@ -159,12 +161,17 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	return sendStarted
 }
 
-// chooseEpoch returns the epoch of a message's next attempt, or nil if the relay does not hold it.
+// chooseEpoch returns the epoch of a message's next attempt, or nil if the relay does not hold it. One that was saved before
+// its sender's enrolment has never been routed in its own.
 func (t *transmitter) chooseEpoch(sent *outgoing) *epoch.Epoch {
-	if active := t.Epochs.Active; sent.isRetriedAutomatically() && active != nil && active.Number >= sent.Epoch() {
+	pinned, active := t.Epochs.FindByNumber(sent.Epoch()), t.Epochs.Active
+	if !sent.HasAutoRetry() || active == nil || active.Number <= sent.Epoch() {
+		return pinned
+	}
+	if sent.IsOverdue() || pinned != nil && sent.sender.AwaitsEnrolment(pinned) {
 		return active
 	}
-	return t.Epochs.FindByNumber(sent.Epoch())
+	return pinned
 }
 
 // startLoad makes c wait if the record of sent is not in memory, or the archived pair of a recipient in this log, and reports whether it did.

@@ -1,10 +1,14 @@
 package importer
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"strings"
 
+	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/enrolment"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -65,6 +69,16 @@ func (a *applier) displacePooledAccount(handle string, id identity.AccountID) er
 	holder.Handle = holder.ID.FormatProvisionalHandle()
 	a.logf(a.files.ChangesPath, formatDisplacement, handle, holder.ID, holder.Handle)
 	return a.editor.PutAccount(holder)
+}
+
+// WriteRequests writes a relay's requests as a file for ChangeFiles.RequestsPaths.
+func WriteRequests(output io.Writer, requests []client.SignUpRequest) error {
+	buffered := bufio.NewWriter(output)
+	fmt.Fprintln(buffered, "change,account,value")
+	for _, request := range requests {
+		fmt.Fprintf(buffered, "%s,\"%s\",%s\n", request.Change, strings.ReplaceAll(request.Account, `"`, `""`), request.Value)
+	}
+	return buffered.Flush()
 }
 
 // applyRequests applies one relay's file. That is untrusted, so nothing in it is an error. Each row stands by itself.

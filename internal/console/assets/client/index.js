@@ -3,4 +3,5 @@ export { Account } from "./account.js";
 export { isTemporary, RelayError, SendError } from "./errors.js";
 export { Outbox } from "./outbox.js";
 export { Relay } from "./relay.js";
+export { generateToken } from "./tokens.js";
 export * from "./types.js";

@@ -1,7 +1,10 @@
 import { Account } from "./account.js";
-import { captureError, RelayError } from "./errors.js";
+import { captureError, isTemporary, RelayError } from "./errors.js";
 import { MachineSet } from "./machines.js";
+import { sleep } from "./timers.js";
+import { generateToken, hashToken } from "./tokens.js";
 const requestTimeoutMillis = 15000;
+const signUpTimeoutMillis = 45000;
 const createUnreachableError = (cause) => new RelayError("The relay cannot be reached. Check your connection.", {}, cause);
 function normalizeURL(url) {
     if (!/^https?:\/\/[^/]/i.test(url))
@@ -22,6 +25,22 @@ export class Relay {
     async signIn(token) {
         const identity = await this.call("GET", "/v1/whoami", token);
         return new Account(this, identity.id, token, identity.token_id);
+    }
+    /**
+     * Redeems an invitation, and repeats that for 45 s after a lost response or a temporary refusal. To survive its own crash,
+     * an application stores token first, and calls again with the same arguments. Use the result's token: outside a secure
+     * context the relay generates another, and a lost response then loses the invitation.
+     */
+    async signUp(handle, invite, token = generateToken()) {
+        const request = { handle, invite, token_sha256: await hashToken(token) };
+        for (const deadline = Date.now() + signUpTimeoutMillis;;) {
+            const [created, error] = await captureError(this.call("POST", "/v1/signup", undefined, request));
+            if (!error)
+                return { token, ...created };
+            if (!isTemporary(error) || Date.now() > deadline)
+                throw error;
+            await sleep(error.retryAfterMillis ?? 1000);
+        }
     }
     /** Looks up any account of the active epoch, by its handle or ID. */
     getAddress(name) {

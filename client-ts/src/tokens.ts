@@ -1,0 +1,12 @@
+const formatHex = (bytes: Uint8Array) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+/** Returns a new unrestricted token, which opens an account once a relay has its hash. */
+export function generateToken(): string {
+  return `hm_owner_${formatHex(crypto.getRandomValues(new Uint8Array(16)))}`;
+}
+
+/** Returns the SHA-256 digest of token, or undefined on a page that is not a secure context, where browsers have no hashes. */
+export async function hashToken(token: string): Promise<string | undefined> {
+  const digest = await (crypto.subtle as typeof crypto.subtle | undefined)?.digest("SHA-256", new TextEncoder().encode(token));
+  return digest && formatHex(new Uint8Array(digest));
+}

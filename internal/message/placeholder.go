@@ -1,0 +1,45 @@
+package message
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+)
+
+// Placeholder is a kind of entry in an account's tokens that no bearer token matches. Sign-up keeps its state in such entries,
+// so that it is replicated, moved and voided as tokens are. The value replaces the end of the hash, which keeps 192 bits.
+type Placeholder string
+
+// The kinds of placeholder.
+const (
+	PlaceholderPool       Placeholder = "hm_ph_pl" // nobody has been given the account
+	PlaceholderInvitation Placeholder = "hm_ph_iv" // an invitation to the account has been issued
+	PlaceholderRedemption Placeholder = "hm_ph_rd" // that invitation is being spent on another account
+)
+
+// ErrInvalidInvitation says no more, because a relay does not remember an invitation that has ended.
+var ErrInvalidInvitation = Refuse(CodeForbidden, "the invitation has been used, revoked or voided by a data loss, or is not one of this relay; ask its operator for another")
+
+var placeholderNames = map[Placeholder]string{
+	PlaceholderPool: "sign-up pool", PlaceholderInvitation: "invitation", PlaceholderRedemption: "sign-up in progress",
+}
+
+// DeriveHash returns the entry that only a holder of secret can compute for subject.
+func (p Placeholder) DeriveHash(secret, subject []byte) TokenHash {
+	mac := hmac.New(sha256.New, secret)
+	mac.Write(append([]byte(p), subject...))
+	hash := TokenHash(mac.Sum(nil))
+	copy(hash[len(hash)-len(p):], p)
+	return hash
+}
+
+// Matches reports whether hash is of this kind.
+func (p Placeholder) Matches(hash TokenHash) bool { return bytes.HasSuffix(hash[:], []byte(p)) }
+
+// GetPlaceholderName describes h, and is empty for the hash of a token.
+func (h TokenHash) GetPlaceholderName() string {
+	return placeholderNames[Placeholder(h[len(h)-len(PlaceholderPool):])]
+}
+
+// IsPlaceholder reports whether h is not the hash of a token.
+func (h TokenHash) IsPlaceholder() bool { return h.GetPlaceholderName() != "" }
