@@ -62,12 +62,13 @@ const (
 
 type outage struct {
 	startedAt         clock.Instant
+	backoffAt         clock.Instant // startedAt, or the time of the latest return hint
 	probedAt, probeAt clock.Instant // of the latest and the next probe
 	absentAt          clock.Instant // of the latest report of absence
 	isAudited         bool          // see maxAuditHalvings
 	isCrowded         bool          // that report was FailureCrowded
 	isHinted          bool          // a return hint has come since probedAt
-	probeCount        int
+	probeCount        int           // since backoffAt
 	deflection        deflectionSchedule
 	hintedFlow        *Flow       // has used the return hint, and the next probe is for another flow
 	presenceTimer     clock.Timer // runs in StateAbsent; see presenceSchedule

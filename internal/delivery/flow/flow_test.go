@@ -225,3 +225,22 @@ func TestProbeThatFailsAfterADeferralIsRepeatedSoonAndOnce(t *testing.T) {
 		expectBetween(t, "probes in the next 3 s", probeCount, 1, 2) // a deflected one has its complement
 	}
 }
+
+func TestReturnHintRestartsTheBackoff(t *testing.T) {
+	for _, failure := range []Failure{FailureTimeout, FailureNoRoute, FailureAbsent} {
+		r := newTestRelay()
+		f := r.openBacklog(new(Sender))
+		countProbes := func(duration time.Duration, failure Failure) (probeCount int) {
+			for end := r.now.Add(duration); r.Deadline() < end; probeCount++ {
+				r.now = max(r.now, r.Deadline())
+				r.failRequests(f, failure)
+			}
+			return probeCount
+		}
+		countProbes(time.Minute, FailureNoRoute)
+		r.now = r.Deadline()
+		r.RecordReturnHint(r.now, f.destination)
+		expectBetween(t, "probes in the 1.2 s after the hint", countProbes(1200*time.Millisecond, failure), 3, 4)
+		expectBetween(t, "probes in the next 10 s", countProbes(10*time.Second, failure), 0, 5)
+	}
+}

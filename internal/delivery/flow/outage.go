@@ -71,7 +71,7 @@ func (s *outageSet) setState(d *Destination, state State) {
 }
 
 func (c *Controller) startOutage(now clock.Instant, d *Destination, sentAt clock.Instant, failure Failure) {
-	d.outage = outage{startedAt: sentAt, probedAt: sentAt, isAudited: c.drawAudit()}
+	d.outage = outage{startedAt: sentAt, backoffAt: sentAt, probedAt: sentAt, isAudited: c.drawAudit()}
 	d.outage.deflection = deflectionSchedule{pairAt: sentAt, endsAt: now.Add(c.config.MessageLifetime)}
 	if failure.isAbsence() {
 		d.outage.absentAt, d.outage.isCrowded = now, failure == FailureCrowded
@@ -101,11 +101,11 @@ func (c *Controller) recordProbeFailure(now clock.Instant, d *Destination, failu
 	}
 	if failure.isAbsence() {
 		d.outage.absentAt, d.outage.isCrowded = now, failure == FailureCrowded
-		if d.outage.isAudited && d.outage.probeCount == initialProbeCount && !c.isLongOutage(now, d) {
+		if d.outage.isAudited && d.outage.probeCount == initialProbeCount && !c.isLongBackoff(now, d) {
 			c.outages.auditHalvings = min(c.outages.auditHalvings+1, maxAuditHalvings)
 		}
 	}
-	isStillAbsent := d.state == StateAbsent && (!d.outage.isAudited || c.isLongOutage(now, d)) && !d.isBusy() && now.Sub(d.outage.absentAt) < absenceLifetime
+	isStillAbsent := d.state == StateAbsent && (!d.outage.isAudited || c.isLongBackoff(now, d)) && !d.isBusy() && now.Sub(d.outage.absentAt) < absenceLifetime
 	if state := selectState(failure); state != d.state && !d.outage.isHinted && !isStillAbsent {
 		c.outages.setState(d, state)
 		c.scheduleProbe(d)
@@ -116,9 +116,9 @@ func (c *Controller) recordProbeFailure(now clock.Instant, d *Destination, failu
 	}
 }
 
-// scheduleProbe waits as long as the outage had lasted at the latest probe, which doubles the interval.
+// scheduleProbe waits as long as the backoff had lasted at the latest probe, which doubles the interval.
 func (c *Controller) scheduleProbe(d *Destination) {
-	age := d.outage.probedAt.Sub(d.outage.startedAt)
+	age := d.outage.probedAt.Sub(d.outage.backoffAt)
 	spacing := time.Duration(c.outages.counts[d.state]) * ProbeSpacing
 	if d.isBusy() {
 		age *= busyBackoffFactor
@@ -127,7 +127,7 @@ func (c *Controller) scheduleProbe(d *Destination) {
 		spacing = max(spacing, c.config.MaxProbeInterval/2)
 	}
 	interval := min(age, max(spacing, c.config.ProbeInterval), c.config.MaxProbeInterval)
-	if d.state == StateAbsent && (!d.outage.isAudited || d.outage.probeCount >= initialProbeCount || c.isLongOutage(d.outage.probedAt, d)) {
+	if d.state == StateAbsent && (!d.outage.isAudited || d.outage.probeCount >= initialProbeCount || c.isLongBackoff(d.outage.probedAt, d)) {
 		interval = min(absentBackoffFactor*max(age, urgentDuration), max(absentSpacingFactor*spacing, c.config.MaxProbeInterval), maxAbsentInterval)
 		interval = max(interval, d.getMinAbsentInterval())
 	}
@@ -141,8 +141,8 @@ func (c *Controller) scheduleProbe(d *Destination) {
 	c.schedulePresenceCheck(d, d.outage.probedAt)
 }
 
-func (c *Controller) isLongOutage(now clock.Instant, d *Destination) bool {
-	return now.Sub(d.outage.startedAt) > c.config.ProbeInterval
+func (c *Controller) isLongBackoff(now clock.Instant, d *Destination) bool {
+	return now.Sub(d.outage.backoffAt) > c.config.ProbeInterval
 }
 
 // recordProbe records that grant was used for a probe, and schedules the next. A hint releases one new
@@ -156,7 +156,7 @@ func (c *Controller) recordProbe(now clock.Instant, grant Grant) {
 	d.outage.probedAt, d.outage.isHinted, d.outage.hintedFlow = now, false, nil
 	d.outage.deflection.recordProbe(now)
 	d.outage.probeCount++
-	if d.outage.probeCount > initialProbeCount || c.isLongOutage(now, d) {
+	if d.outage.probeCount > initialProbeCount || c.isLongBackoff(now, d) {
 		d.outage.isAudited = c.drawAudit()
 	}
 	c.scheduleProbe(d)
@@ -169,7 +169,7 @@ func (c *Controller) advanceProbe(now clock.Instant, d *Destination, interval ti
 }
 
 func (c *Controller) getNewMessageProbeInterval(now clock.Instant, d *Destination) time.Duration {
-	switch isLong := c.isLongOutage(now, d); {
+	switch isLong := now.Sub(d.outage.startedAt) > c.config.ProbeInterval; {
 	case d.state == StateAbsent && d.outage.isCrowded && (isLong || !d.outage.isAudited):
 		return crowdedProbeInterval
 	case isLong && (d.state == StateAbsent || d.isBusy()):
@@ -195,11 +195,12 @@ func (c *Controller) RecordLateReport(now clock.Instant, d *Destination) {
 	}
 }
 
-// RecordReturnHint handles a neighbour's untrusted report that d has a route again.
+// RecordReturnHint handles a neighbour's untrusted report that d has a route again. It restarts the backoff, with an
+// audit: other routes to d are still being repaired, so the next probes may fail or be reported as absent.
 func (c *Controller) RecordReturnHint(now clock.Instant, d *Destination) {
 	if d.state != StateOpen {
 		c.outages.setState(d, StateProbing)
-		d.outage.isHinted = true
+		d.outage.isHinted, d.outage.isAudited, d.outage.backoffAt, d.outage.probeCount = true, true, now, 0
 		c.advanceProbe(now, d, minProbeInterval)
 	}
 }
