@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/url"
@@ -40,11 +41,11 @@ func (a *Account) SendOnce(ctx context.Context, message Message) (Saved, error) 
 	if err := message.validate(); err != nil {
 		return Saved{}, err
 	}
-	names := pair{normalizeName(a.credential.Account), normalizeName(message.To)}
-	a.client.pins.applyPin(names, &message)
-	saved, err := a.saveMessage(ctx, "/messages", message, &message)
+	names := message.listPairs(a.credential.Account)
+	a.client.pins.applyPins(names, &message)
+	saved, err := a.saveMessage(ctx, "/messages", json.RawMessage(appendLine(nil, &message)), &message)
 	if err == nil {
-		a.client.pins.recordPin(names, &message, &saved)
+		a.client.pins.recordPins(names, &message, &saved)
 	}
 	return saved, err
 }
@@ -80,7 +81,8 @@ func (a *Account) requestStatus(ctx context.Context, id string) (MessageStatus, 
 	return callAccount[MessageStatus](ctx, a, http.MethodGet, "/messages/"+escapeSegment(id), nil)
 }
 
-// RetryMessage sends a failed message again under the same ID. The recipient still sees it once.
+// RetryMessage sends a failed message again under the same ID. The recipient still sees it once. With several
+// recipients it goes to each for which it has failed.
 func (a *Account) RetryMessage(ctx context.Context, id string) (Saved, error) {
 	a.client.forgetUndatedOutcome(id)
 	return a.saveMessage(ctx, "/messages/"+escapeSegment(id)+"/retry", nil, &Message{})

@@ -19,7 +19,7 @@ const DefaultAutoRetryPeriod = 7 * 24 * time.Hour
 
 const (
 	statusProbeTimeout = 5 * time.Second
-	maxRecentOutcomes  = 1 << 15
+	maxRecentOutcomes  = 1 << 16 // each takes two
 	// A deadline may refer to a clock that has since been corrected. So a status is requested after maxOutcomeWait
 	// at the latest, and again every pendingProbeInterval while it is pending.
 	maxOutcomeWait       = 5*time.Minute - 2*statusProbeTimeout
@@ -31,13 +31,15 @@ const (
 
 type trackedMessage struct {
 	pair
-	deadline      time.Time // on the local clock
-	relayDeadline time.Time // as in Saved
-	hasAutoRetry  bool
-	hasFailed     bool // according to its status
+	messageID, recipientID string    // the latter only for one of Message.Recipients
+	deadline               time.Time // on the local clock
+	relayDeadline          time.Time // as in Saved
+	hasAutoRetry           bool
+	hasFailed              bool // according to its status
 }
 
-// deadlineTracker holds the saved messages whose outcome a Follower has not seen, by ID.
+// deadlineTracker holds the saved messages whose outcome a Follower has not seen, by ID. A message with
+// Recipients has one entry for each, under formatDeliveryKey.
 type deadlineTracker struct {
 	mutex   sync.Mutex
 	pending map[string]trackedMessage
@@ -79,12 +81,30 @@ func (c *Client) trackMessage(send submittedSend, saved Saved) {
 		if _, isFollowed := follower.tokens[account]; !isFollowed {
 			account = follower.accountsByToken[send.sender.Token]
 		}
-		if account != "" {
-			follower.deadlines.addMessage(saved.ID, trackedMessage{
-				pair{account, cmp.Or(send.recipient, saved.To)}, c.convertDeadline(saved), saved.Deadline, send.hasAutoRetry || saved.AutoRetry, false,
-			})
+		if account == "" {
+			continue
+		}
+		tracked := trackedMessage{
+			pair: pair{account, cmp.Or(send.recipient, saved.To)}, messageID: saved.ID,
+			deadline: c.convertDeadline(saved), relayDeadline: saved.Deadline, hasAutoRetry: send.hasAutoRetry || saved.AutoRetry,
+		}
+		if len(saved.Recipients) == 0 {
+			follower.deadlines.addMessage(saved.ID, tracked)
+		}
+		for index := range min(len(saved.Recipients), len(saved.RecipientIDs)) {
+			tracked.to, tracked.recipientID = saved.Recipients[index], saved.RecipientIDs[index]
+			follower.deadlines.addMessage(formatDeliveryKey(saved.ID, tracked.recipientID), tracked)
 		}
 	}
+}
+
+// formatDeliveryKey returns messageID if recipientID is empty.
+func formatDeliveryKey(messageID, recipientID string) string { return messageID + recipientID }
+
+// recordOutcome takes a delivered or failed event, which does not say whether its message has other recipients.
+func (t *deadlineTracker) recordOutcome(event *Event) {
+	t.resolveMessage(event.ID, event.Deadline)
+	t.resolveMessage(formatDeliveryKey(event.ID, event.ToID), event.Deadline)
 }
 
 // forgetUndatedOutcome precedes a retry, for which an outcome without a deadline would otherwise count too.
@@ -157,11 +177,11 @@ func (t *deadlineTracker) awaitNotice(id string) bool {
 func (t *deadlineTracker) listOverdue(now time.Time) (notices []Event) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for id, tracked := range t.pending {
+	for _, tracked := range t.pending {
 		if now.After(tracked.deadline) {
 			notice := Event{
-				Type: EventFailed, Account: tracked.from, ID: id, To: tracked.to, Reason: ReasonRelayUnreachable, Delivery: DeliveryUnknown,
-				Deadline: tracked.relayDeadline,
+				Type: EventFailed, Account: tracked.from, ID: tracked.messageID, To: tracked.to, ToID: tracked.recipientID,
+				Reason: ReasonRelayUnreachable, Delivery: DeliveryUnknown, Deadline: tracked.relayDeadline,
 			}
 			if tracked.hasAutoRetry {
 				notice.RetryUntil = notice.Deadline.Add(DefaultAutoRetryPeriod)
@@ -177,26 +197,29 @@ func (t *deadlineTracker) listOverdue(now time.Time) (notices []Event) {
 func (f *Follower) reportOverdue() {
 	isReachable := true
 	for _, notice := range f.deadlines.listOverdue(time.Now()) {
-		hasOutcome := false
+		hasOutcome, key := false, formatDeliveryKey(notice.ID, notice.ToID)
 		if isReachable {
 			ctx, cancel := context.WithTimeout(f.running, statusProbeTimeout)
 			name, _ := f.getCurrentName(notice.Account)
 			status, err := f.opener.client.Account(name, f.tokens[notice.Account]).GetMessageStatus(ctx, notice.ID)
 			cancel()
+			if notice.ToID != "" {
+				status = status.selectRecipient(notice.ToID)
+			}
 			if err == nil && status.State == StatePending {
-				f.deadlines.postponeDeadline(notice.ID, time.Now().Add(pendingProbeInterval))
+				f.deadlines.postponeDeadline(key, time.Now().Add(pendingProbeInterval))
 				continue
 			}
 			if err == nil && status.State == StateFailed {
 				f.abortSilentStreams()
-				if f.deadlines.awaitNotice(notice.ID) {
+				if f.deadlines.awaitNotice(key) {
 					continue
 				}
 			}
 			hasOutcome = err == nil || hasCode(err, CodeNotFound)
 			isReachable = hasOutcome || isPermanent(err) // a refusal of one account says nothing about the others
 		}
-		if f.deadlines.resolveMessage(notice.ID, notice.Deadline) && !hasOutcome && offerValue(f.running, nil, f.events, notice) != nil {
+		if f.deadlines.resolveMessage(key, notice.Deadline) && !hasOutcome && offerValue(f.running, nil, f.events, notice) != nil {
 			return
 		}
 	}

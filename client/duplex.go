@@ -210,6 +210,9 @@ func (c *Client) openBatch(ctx context.Context, r request, body []byte) (*duplex
 // appendLine appends the JSON of one of this package's request types, which always encode.
 func appendLine(output []byte, request any) []byte {
 	output, _ = fastjson.Append(output, request, 0)
+	if line, isSend := request.(sendLine); isSend {
+		output = line.getMessage().appendRecipients(output)
+	}
 	return append(output, '\n')
 }
 

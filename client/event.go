@@ -30,31 +30,33 @@ const (
 
 // Event is one entry of an account's event stream.
 type Event struct {
-	Type        EventType     `json:"type"`
-	Account     string        `json:"account,omitzero"` // the account whose event this is
-	Cursor      string        `json:"cursor,omitzero"`
-	ID          string        `json:"id,omitzero"`
-	From        string        `json:"from,omitzero"`         // message
-	FromID      string        `json:"from_id,omitzero"`      // message; unlike a handle, it never passes to another account
-	To          string        `json:"to,omitzero"`           // sent, delivered, failed, settled
-	ToID        string        `json:"to_id,omitzero"`        // likewise
-	Body        string        `json:"body,omitzero"`         // message, sent
-	BinaryBody  []byte        `json:"body_base64,omitzero"`  // message, sent; replaces Body if not nil
-	ContentType string        `json:"content_type,omitzero"` // message, sent
-	ReplyTo     string        `json:"reply_to,omitzero"`     // message, sent
-	Thread      string        `json:"thread,omitzero"`       // message, sent
-	SentAt      time.Time     `json:"sent_at,omitzero"`      // message, sent
-	Epoch       uint64        `json:"epoch,omitzero"`        // message, sent
-	Hops        int           `json:"hops,omitzero"`         // message
-	Reason      string        `json:"reason,omitzero"`       // failed; settled if it stays unknown
-	Delivery    Delivery      `json:"delivery,omitzero"`     // failed, settled
-	Deadline    time.Time     `json:"deadline,omitzero"`     // sent, delivered, failed, settled: Saved.Deadline of the send or retry that it is about
-	Recovered   bool          `json:"recovered,omitzero"`    // message: it turned up after a data loss, and so may be out of order or repeated
-	AutoRetry   bool          `json:"auto_retry,omitzero"`   // sent
-	RetryUntil  time.Time     `json:"retry_until,omitzero"`  // failed, if the relay goes on trying
-	Error       *Error        `json:"error,omitzero"`        // error
-	Stranger    bool          `json:"stranger,omitzero"`     // message: the account did not follow the sender, and had neither allowed it nor written to it
-	Token       *CreatedToken `json:"token,omitzero"`        // token_created
+	Type         EventType     `json:"type"`
+	Account      string        `json:"account,omitzero"` // the account whose event this is
+	Cursor       string        `json:"cursor,omitzero"`
+	ID           string        `json:"id,omitzero"`
+	From         string        `json:"from,omitzero"`          // message
+	FromID       string        `json:"from_id,omitzero"`       // message; unlike a handle, it never passes to another account
+	To           string        `json:"to,omitzero"`            // sent, delivered, failed, settled
+	ToID         string        `json:"to_id,omitzero"`         // likewise
+	Recipients   []string      `json:"recipients,omitzero"`    // message and sent, for Message.Recipients; a sent event with several has no To
+	RecipientIDs []string      `json:"recipient_ids,omitzero"` // likewise
+	Body         string        `json:"body,omitzero"`          // message, sent
+	BinaryBody   []byte        `json:"body_base64,omitzero"`   // message, sent; replaces Body if not nil
+	ContentType  string        `json:"content_type,omitzero"`  // message, sent
+	ReplyTo      string        `json:"reply_to,omitzero"`      // message, sent
+	Thread       string        `json:"thread,omitzero"`        // message, sent
+	SentAt       time.Time     `json:"sent_at,omitzero"`       // message, sent
+	Epoch        uint64        `json:"epoch,omitzero"`         // message, sent
+	Hops         int           `json:"hops,omitzero"`          // message
+	Reason       string        `json:"reason,omitzero"`        // failed; settled if it stays unknown
+	Delivery     Delivery      `json:"delivery,omitzero"`      // failed, settled
+	Deadline     time.Time     `json:"deadline,omitzero"`      // sent, delivered, failed, settled: Saved.Deadline of the send or retry that it is about
+	Recovered    bool          `json:"recovered,omitzero"`     // message: it turned up after a data loss, and so may be out of order or repeated
+	AutoRetry    bool          `json:"auto_retry,omitzero"`    // sent
+	RetryUntil   time.Time     `json:"retry_until,omitzero"`   // failed, if the relay goes on trying
+	Error        *Error        `json:"error,omitzero"`         // error
+	Stranger     bool          `json:"stranger,omitzero"`      // message: the account did not follow the sender, and had neither allowed it nor written to it
+	Token        *CreatedToken `json:"token,omitzero"`         // token_created
 
 	sequence uint64 // increases with each event that a Follower receives; 0 in other events
 }

@@ -304,7 +304,7 @@ func (f *Follower) handleEvent(event Event, positions map[string]*followedPositi
 		}
 	}
 	if f.deadlines != nil && (event.Type == EventDelivered || event.Type == EventFailed) {
-		f.deadlines.resolveMessage(event.ID, event.Deadline)
+		f.deadlines.recordOutcome(&event)
 	}
 	if isOmitted {
 		event = Event{Type: EventCheckpoint, Account: event.Account, Cursor: event.Cursor}

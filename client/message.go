@@ -21,12 +21,17 @@ type Credential struct {
 
 // Message is what a sender writes.
 type Message struct {
-	To string `json:"to"` // a handle or an account ID
+	To string `json:"to,omitempty"` // a handle or an account ID
 	// ToID, if set, is the ID of the account that To must name; otherwise the send fails with CodeRecipientChanged.
 	// If it is empty, Account and Sender fill in the Saved.ToID of the sender's earlier message to To through the same
 	// Client. To write to a handle's new account, set it once to that account's ID, which Client.GetAddress returns.
 	ToID string `json:"to_id,omitempty"`
-	Body string `json:"body"` // UTF-8 text of at most 16,384 bytes
+	// Recipients, unless it is empty, replaces To with up to MaxRecipients handles or IDs, and is sent as the array "to".
+	// The message has one ID, is saved for all of them or for none, and has an outcome for each.
+	Recipients []string `json:"-"`
+	// RecipientIDs is empty, or has the ToID of each of Recipients. It is filled in likewise.
+	RecipientIDs []string `json:"-"`
+	Body         string   `json:"body"` // UTF-8 text of at most 16,384 bytes
 	// BinaryBody, if it is not empty, replaces Body.
 	BinaryBody  []byte `json:"body_base64,omitempty"`
 	ContentType string `json:"content_type,omitempty"`
@@ -51,7 +56,7 @@ func (m *Message) validate() error {
 	case !utf8.ValidString(m.Body) || !utf8.ValidString(m.To) || !utf8.ValidString(m.ContentType) || !utf8.ValidString(m.Thread) || !utf8.ValidString(m.IdempotencyKey):
 		return &Error{Code: CodeInvalid, Status: http.StatusBadRequest, Message: "a text field is not valid UTF-8; send such a body as binary"}
 	}
-	return nil
+	return m.validateRecipients()
 }
 
 // Saved confirms that a message is durable. By Deadline it has a delivered or failed event.
@@ -65,7 +70,11 @@ type Saved struct {
 	// AutoRetry is set if a pending message has it although the request did not say so:
 	// in a MessageStatus, for a retry, and for a repetition without it.
 	AutoRetry bool   `json:"auto_retry,omitzero"`
-	To        string `json:"to,omitzero"` // only for a retry
+	To        string `json:"to,omitzero"` // only for a retry, and in MessageStatus.Undelivered
+	// Recipients and RecipientIDs replace To and ToID for a message with Message.Recipients, and name each account once.
+	// For a retry they are those that Deadline applies to. They are empty where ToID would be.
+	Recipients   []string `json:"recipients,omitzero"`
+	RecipientIDs []string `json:"recipient_ids,omitzero"`
 }
 
 // SendRequest is one request line of a send stream.
@@ -108,7 +117,8 @@ const (
 	DeliveryYes     Delivery = "yes"
 )
 
-// MessageStatus describes a saved message to its sender.
+// MessageStatus describes a saved message to its sender. With several recipients, it describes the delivery that is
+// furthest from its end: one that is pending, else one that has failed.
 type MessageStatus struct {
 	Saved
 	State    State    `json:"state"`
@@ -117,4 +127,9 @@ type MessageStatus struct {
 	Delivery Delivery `json:"delivery,omitzero"` // set in StateFailed
 	// RetryUntil is set in StateFailed while the relay goes on trying: see Message.AutoRetry.
 	RetryUntil time.Time `json:"retry_until,omitzero"`
+
+	// These are set only for several recipients. A delivery whose status is no longer retained is in neither of the last two.
+	RecipientCount int             `json:"recipient_count,omitzero"`
+	DeliveredCount *int            `json:"delivered_count,omitzero"`
+	Undelivered    []MessageStatus `json:"undelivered,omitzero"` // each has To and ToID
 }

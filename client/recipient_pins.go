@@ -1,6 +1,9 @@
 package client
 
-import "sync"
+import (
+	"strings"
+	"sync"
+)
 
 // maxPinsPerGeneration bounds recipientPins to about 25 MiB.
 const maxPinsPerGeneration = 1 << 16
@@ -13,25 +16,56 @@ type recipientPins struct {
 	current, previous map[pair]string // the recipient's ID, by the normalized names
 }
 
-// applyPin gives message the pinned ID of its recipient, unless it has a ToID.
-func (p *recipientPins) applyPin(names pair, message *Message) {
-	if message.ToID != "" {
-		return
-	}
+// applyPins gives message the pinned ID of each recipient that has no expected one. pairs is the result of its listPairs.
+func (p *recipientPins) applyPins(pairs []pair, message *Message) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	message.ToID = p.findLocked(names)
+	if len(message.Recipients) == 0 {
+		if message.ToID == "" {
+			message.ToID = p.findLocked(pairs[0])
+		}
+		return
+	}
+	ids := make([]string, len(pairs)) // the caller owns the present slice
+	copy(ids, message.RecipientIDs)
+	for index := range ids {
+		if ids[index] == "" {
+			ids[index] = p.findLocked(pairs[index])
+		}
+		if ids[index] != "" {
+			message.RecipientIDs = ids
+		}
+	}
 }
 
-// recordPin pins the recipient of saved. Only a message whose ToID names that recipient replaces an earlier pin.
-func (p *recipientPins) recordPin(names pair, message *Message, saved *Saved) {
-	if saved.ToID == "" || isAccountID(names.to) {
-		return
-	}
+// recordPins pins the recipients of saved.
+func (p *recipientPins) recordPins(pairs []pair, message *Message, saved *Saved) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if pinned := p.findLocked(names); pinned == "" || pinned != saved.ToID && normalizeName(message.ToID) == saved.ToID {
-		p.storeLocked(names, saved.ToID)
+	if len(message.Recipients) == 0 {
+		p.recordLocked(pairs[0], message.ToID, saved.ToID)
+		return
+	}
+	savedIDs := make(map[string]string, len(saved.Recipients))
+	for index, name := range saved.Recipients[:min(len(saved.Recipients), len(saved.RecipientIDs))] {
+		savedIDs[name] = saved.RecipientIDs[index]
+	}
+	for index, names := range pairs {
+		expectedID := ""
+		if len(message.RecipientIDs) > 0 {
+			expectedID = message.RecipientIDs[index]
+		}
+		p.recordLocked(names, expectedID, savedIDs[names.to])
+	}
+}
+
+// recordLocked replaces an earlier pin only if the message has expected savedID.
+func (p *recipientPins) recordLocked(names pair, expectedID, savedID string) {
+	if savedID == "" || isAccountID(names.to) {
+		return
+	}
+	if pinned := p.findLocked(names); pinned == "" || pinned != savedID && normalizeName(expectedID) == savedID {
+		p.storeLocked(names, strings.Clone(savedID))
 	}
 }
 

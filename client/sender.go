@@ -11,7 +11,8 @@ const maxPendingMessages = 4096
 // Sender pipelines the messages of any number of accounts over one connection. It reconnects and
 // retries like Account.Send. Messages from one account to one recipient are saved in the order of
 // their Enqueue calls, whether they name the accounts by handle or by ID, and a pair that the relay
-// refuses for a while does not delay other pairs. While handles and IDs are mixed, messages wait for a lookup of every pending ID.
+// refuses for a while does not delay other pairs, except those that pending messages to several recipients
+// connect to it. While handles and IDs are mixed, messages wait for a lookup of every pending ID.
 // It uses a WebSocket or, behind a proxy that forwards none, batches. It is safe for concurrent use.
 type Sender struct {
 	opener   *Account
@@ -24,7 +25,7 @@ type Sender struct {
 // PendingMessage is a message that a Sender has accepted.
 type PendingMessage struct {
 	request    SendRequest
-	key        pair // the normalized names of request
+	keys       []pair // the normalized names of request
 	expiresAt  dualTime
 	queue      *pairQueue
 	saved      Saved
@@ -48,13 +49,13 @@ func (a *Account) NewSender() *Sender {
 }
 
 // Enqueue accepts a message, and blocks while 4,096 are pending. ctx bounds only that wait.
-// The Sender manages request.Resume, and retains request.BinaryBody until the message completes.
+// The Sender manages request.Resume, and retains the slices of request until the message completes.
 func (s *Sender) Enqueue(ctx context.Context, request SendRequest) (*PendingMessage, error) {
 	if err := request.validate(); err != nil {
 		return nil, err
 	}
 	request.From = cmp.Or(request.From, s.opener.credential.Account)
-	pending := &PendingMessage{request: request, key: pair{normalizeName(request.From), normalizeName(request.To)}, done: make(chan struct{})}
+	pending := &PendingMessage{request: request, keys: request.listPairs(request.From), done: make(chan struct{})}
 	pending.failure = prepareMessage(&pending.request.Message)
 	if err := offerValue(ctx, s.stopped, s.window, struct{}{}); err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ type pair struct{ from, to string }
 // pairQueue holds one pair's messages from the oldest incomplete one on. Unless the queue is
 // suspended, each incomplete message has a line on the WebSocket. A suspended queue is resent
 // from its start, and only when it has no unanswered line, so that nothing can overtake a retry.
-// Without a WebSocket every queue is suspended.
+// Without a WebSocket every queue is suspended. A message to several recipients merges the queues of its pairs.
 type pairQueue struct {
 	keys            []pair // its entries in queuesByName
 	messages        deque.Deque[*PendingMessage]
@@ -28,6 +28,7 @@ type pairQueue struct {
 	isSuspended     bool
 	retryAt         time.Time // zero unless a line was refused since the queue was last sent
 	retries         backoff
+	mergedInto      *pairQueue // once it is not nil, the queue is empty
 }
 
 // sendLoop is the state of a Sender's goroutine.
@@ -87,7 +88,8 @@ func (l *sendLoop) addMessage(queue *pairQueue, pending *PendingMessage) {
 func (l *sendLoop) hasSocket() bool { return l.connection != nil && !l.usesBatches }
 
 func (l *sendLoop) addUnanswered(pending *PendingMessage) {
-	l.opener.client.pins.applyPin(pending.key, &pending.request.Message)
+	l.opener.client.pins.applyPins(pending.keys, &pending.request.Message)
+	pending.queue = pending.queue.resolve()
 	pending.request.Resume = pending.queue.unansweredCount == 0
 	if l.currentOpener != l.opener {
 		pending.request.Token = l.getToken(pending) // a line without one would use that of currentOpener
@@ -121,16 +123,19 @@ func (l *sendLoop) handleResult(received receivedResult) {
 	}
 	l.reconnects = backoff{}
 	pending, refusal := l.unanswered.PopFront(), received.result.Error
-	queue := pending.queue
+	queue := pending.queue.resolve()
 	queue.unansweredCount--
 	if refusal != nil && refusal.IsTemporary() && queue.retryAt.IsZero() {
-		queue.isSuspended, queue.retryAt = true, time.Now().Add(queue.retries.computeDelay(refusal))
+		queue.isSuspended, queue.retryAt = true, time.Now()
+		if refusal.Code != CodePredecessorRefused { // otherwise it only lacked Resume for another pair of a merged queue
+			queue.retryAt = queue.retryAt.Add(queue.retries.computeDelay(refusal))
+		}
 	}
 	switch {
 	case pending.isComplete: // it expired while its line was unanswered
 	case refusal == nil:
 		pending.saved, queue.retries = received.result.Saved, backoff{}
-		l.opener.client.pins.recordPin(pending.key, &pending.request.Message, &pending.saved)
+		l.opener.client.pins.recordPins(pending.keys, &pending.request.Message, &pending.saved)
 		l.completeMessage(pending)
 	default:
 		pending.failure.recordAttempt(refusal)
@@ -187,7 +192,7 @@ func (l *sendLoop) hasFrontExpired(queue *pairQueue, now dualTime) bool {
 }
 
 func (l *sendLoop) failMessage(pending *PendingMessage) {
-	if pending.queue.unansweredCount > 0 {
+	if pending.queue.resolve().unansweredCount > 0 {
 		pending.failure.Delivery = DeliveryUnknown
 	}
 	l.completeWithLastError(pending)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -66,19 +67,54 @@ func newQueueIndex() queueIndex {
 	return queueIndex{queuesByName: map[pair]*pairQueue{}, formCounts: map[pairForm]int{}}
 }
 
-// assignFirstMessage moves the first unassigned message to queue, or to a new one if queue is nil, and returns that queue.
-func (l *sendLoop) assignFirstMessage(queue *pairQueue) *pairQueue {
+// assignFirstMessage moves the first unassigned message to one queue, and returns that. It merges the results of findQueue
+// for the message's pairs, which may be nil.
+func (l *sendLoop) assignFirstMessage(findQueue func(pair) *pairQueue) (queue *pairQueue) {
+	pending := l.unassigned.PopFront()
+	for _, key := range pending.keys {
+		queue = l.mergeQueues(queue, findQueue(key).resolve())
+	}
 	if queue == nil {
 		queue = &pairQueue{isSuspended: !l.hasSocket()}
 		l.queues[queue] = true
 	}
-	pending := l.unassigned.PopFront()
-	if key := pending.key; l.queuesByName[key] == nil {
-		l.queuesByName[key], queue.keys = queue, append(queue.keys, key)
-		l.formCounts[key.getForm()]++
+	for _, key := range pending.keys {
+		if l.queuesByName[key] == nil {
+			l.queuesByName[key], queue.keys = queue, append(queue.keys, key)
+			l.formCounts[key.getForm()]++
+		}
 	}
 	l.addMessage(queue, pending)
 	return queue
+}
+
+// resolve returns the queue that has the messages of q, which may be nil.
+func (q *pairQueue) resolve() *pairQueue {
+	for q != nil && q.mergedInto != nil {
+		q = q.mergedInto
+	}
+	return q
+}
+
+// mergeQueues returns one queue for both, of which either may be nil. They share no pair, so any order of their messages is right.
+func (l *sendLoop) mergeQueues(kept, merged *pairQueue) *pairQueue {
+	if kept == nil || merged == nil || kept == merged {
+		return cmp.Or(kept, merged)
+	}
+	for pending := range merged.messages.Iter() {
+		kept.messages.PushBack(pending)
+	}
+	for _, key := range merged.keys {
+		l.queuesByName[key] = kept
+	}
+	kept.keys, kept.unansweredCount = append(kept.keys, merged.keys...), kept.unansweredCount+merged.unansweredCount
+	kept.isSuspended = kept.isSuspended || merged.isSuspended
+	if kept.retryAt.Before(merged.retryAt) {
+		kept.retryAt = merged.retryAt
+	}
+	*merged = pairQueue{mergedInto: kept}
+	delete(l.queues, merged)
+	return kept
 }
 
 // removeQueue can be repeated.
@@ -94,9 +130,9 @@ func (l *sendLoop) removeQueue(queue *pairQueue) {
 // assignMessages moves unassigned messages to their queues, until one needs a lookup.
 func (l *sendLoop) assignMessages(ctx context.Context) {
 	for l.lookups == nil && l.unassigned.Len() > 0 {
-		switch key := l.unassigned.Front().key; {
-		case l.formCounts[key.getForm()] == len(l.queuesByName):
-			l.assignFirstMessage(l.queuesByName[key])
+		switch {
+		case !slices.ContainsFunc(l.unassigned.Front().keys, func(key pair) bool { return l.formCounts[key.getForm()] != len(l.queuesByName) }):
+			l.assignFirstMessage(func(key pair) *pairQueue { return l.queuesByName[key] })
 		case time.Now().Before(l.nextLookupAt):
 			return
 		default:
@@ -112,7 +148,10 @@ func (l *sendLoop) startLookup(ctx context.Context) {
 		names[key.from], names[key.to] = true, true
 	}
 	for pending := range l.unassigned.Iter() {
-		names[pending.key.from], names[pending.key.to], pending.precedesLookup = true, true, true
+		pending.precedesLookup = true
+		for _, key := range pending.keys {
+			names[key.from], names[key.to] = true, true
+		}
 	}
 	var ids, newHandles []string
 	for name := range names {
@@ -159,11 +198,14 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 		queuesByHandles[key] = queue
 	}
 	for l.unassigned.Len() > 0 && l.unassigned.Front().precedesLookup {
-		key := result.translatePair(l.unassigned.Front().key)
-		if isAmbiguous[key] {
+		keys := l.unassigned.Front().keys
+		if slices.ContainsFunc(keys, func(key pair) bool { return isAmbiguous[result.translatePair(key)] }) {
 			return false
 		}
-		queuesByHandles[key] = l.assignFirstMessage(queuesByHandles[key])
+		queue := l.assignFirstMessage(func(key pair) *pairQueue { return queuesByHandles[result.translatePair(key)] })
+		for _, key := range keys {
+			queuesByHandles[result.translatePair(key)] = queue
+		}
 	}
 	return true
 }

@@ -20,8 +20,8 @@ func TestOneLookupCompletesAPartlyKnownPair(t *testing.T) {
 	}
 	senderID, recipientID := strings.Repeat("1", accountIDLength), strings.Repeat("2", accountIDLength)
 	loop := &sendLoop{Sender: &Sender{opener: relay.Account("user1", "")}, queueIndex: newQueueIndex(), queues: map[*pairQueue]bool{}}
-	loop.unassigned.PushBack(&PendingMessage{key: pair{senderID, recipientID}})
-	queue, pending := loop.assignFirstMessage(nil), &PendingMessage{key: pair{"user1", "user2"}}
+	loop.unassigned.PushBack(&PendingMessage{keys: []pair{{senderID, recipientID}}})
+	queue, pending := loop.assignFirstMessage(func(pair) *pairQueue { return nil }), &PendingMessage{keys: []pair{{"user1", "user2"}}}
 	loop.unassigned.PushBack(pending)
 	loop.handleLookup(t.Context(), lookupResult{handles: map[string]string{senderID: "user1"}}) // began before the message
 	loop.handleLookup(t.Context(), <-loop.lookups)

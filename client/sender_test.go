@@ -139,6 +139,46 @@ func TestSenderKeepsOrderThroughRefusalsAndDisconnections(t *testing.T) {
 	}
 }
 
+func TestSenderKeepsEachPairsOrderAmongMessagesToSeveralRecipients(t *testing.T) {
+	const recipientCount, messageCount = 40, 600
+	server := apitest.StartServer(t, api.Config{})
+	refusals, random := rand.New(rand.NewPCG(1, 2)), rand.New(rand.NewPCG(3, 4))
+	server.Update(func() {
+		server.CheckSubmission = func(*message.Submission) error {
+			if refusals.IntN(100) == 0 {
+				return errOverloaded
+			}
+			return nil
+		}
+	})
+	sender := server.OpenAccount("alice").NewSender()
+	defer sender.Close()
+	expected := map[string][]string{}
+	var pendingMessages []*client.PendingMessage
+	for index := range messageCount {
+		sent := client.Message{Body: strconv.Itoa(index)}
+		for _, recipient := range random.Perm(recipientCount)[:1+random.IntN(10)/9*2] {
+			name := strconv.Itoa(recipient)
+			sent.Recipients, expected[name] = append(sent.Recipients, name), append(expected[name], sent.Body)
+		}
+		if len(sent.Recipients) == 1 {
+			sent.To, sent.Recipients = sent.Recipients[0], nil
+		}
+		pending, err := sender.Enqueue(t.Context(), client.SendRequest{Message: sent})
+		apitest.RequireNoError(t, err)
+		pendingMessages = append(pendingMessages, pending)
+	}
+	for _, pending := range pendingMessages {
+		_, err := pending.Wait(t.Context())
+		apitest.RequireNoError(t, err)
+	}
+	for name, expectedBodies := range expected {
+		if bodies := server.GetMailbox(name).Bodies; !slices.Equal(bodies, expectedBodies) {
+			t.Fatalf("recipient %s received %v, expected %v", name, bodies, expectedBodies)
+		}
+	}
+}
+
 func TestRefusedPairDoesNotDelayOthers(t *testing.T) {
 	server := apitest.StartServer(t, api.Config{})
 	server.Update(func() {

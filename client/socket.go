@@ -33,7 +33,7 @@ type SocketEvent struct {
 }
 
 func (e *SocketEvent) getSaved() Saved {
-	return Saved{ID: e.ID, ToID: e.ToID, Epoch: e.Epoch, Deadline: e.Deadline, AutoRetry: e.AutoRetry}
+	return Saved{ID: e.ID, ToID: e.ToID, Epoch: e.Epoch, Deadline: e.Deadline, AutoRetry: e.AutoRetry, Recipients: e.Recipients, RecipientIDs: e.RecipientIDs}
 }
 
 // SocketOptions selects the events of a Socket.

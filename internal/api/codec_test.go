@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ func FuzzDecodeLine(f *testing.F) {
 		`{"from":"a","token":"t","to":"b","body":"x\n\ud83d\ude00\\ud800","idempotency_key":"k","resume":true}`,
 		`{"to":"b","body_base64":"AP8=","content_type":"c","reply_to":"000102030405060708090a0b0c0d0e0f"}`,
 		`{"to":"b","body":"\ud800"}`, `{"to":"b","body":null}`, `{"to":"b","body":""} x`, `null`,
+		`{"to":["b","c\u00e9"],"to_id":["","000102030405060708090a0b0c0d0e0f"],"body":"[x]"}`, `{"to":[],"body":""}`, `{"to":["b"],"to":"c","body":""}`,
 	} {
 		f.Add([]byte(seed))
 	}
@@ -29,8 +31,15 @@ func FuzzDecodeLine(f *testing.F) {
 		var line requestLine
 		line.decode(bytes.Clone(text), &caller{}, false)
 		if line.err != nil {
-			if refusal, ok := errors.AsType[*message.Refusal](line.err); !ok || refusal.Code != message.CodeInvalid {
+			if refusal, ok := errors.AsType[*message.Refusal](line.err); !ok || refusal.Code != message.CodeInvalid && refusal.Code != message.CodeTooLarge {
 				t.Fatalf("error is %#v, expected an invalid_request refusal", line.err)
+			}
+			return
+		}
+		if len(line.request.Recipients) > 0 {
+			var listed struct{ To []string }
+			if err := json.Unmarshal(text, &listed); err == nil && !slices.Equal(line.request.Recipients, listed.To) {
+				t.Fatalf("decoded the recipients %q; encoding/json decoded %q", line.request.Recipients, listed.To)
 			}
 			return
 		}

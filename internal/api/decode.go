@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -19,7 +20,6 @@ import (
 	fastjson "github.com/segmentio/encoding/json"
 
 	"mosaiccommons.example/hypermesh/client"
-	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/ndjson"
 )
@@ -34,6 +34,17 @@ const (
 
 // decodeJSON decodes one object strictly. Strings in value alias text.
 func decodeJSON(text []byte, value any) error {
+	err := parseJSON(text, value)
+	if _, isRefusal := errors.AsType[*message.Refusal](err); err == nil || isRefusal {
+		return err
+	}
+	return describeJSONError(text, value, err)
+}
+
+var errTrailingText = errors.New("text follows the JSON value")
+
+// parseJSON is decodeJSON, but an error that is no refusal must not reach a client.
+func parseJSON(text []byte, value any) error {
 	if !utf8.Valid(text) {
 		return message.Refuse(message.CodeInvalid, "the request is not valid UTF-8; send binary data as body_base64")
 	}
@@ -42,7 +53,7 @@ func decodeJSON(text []byte, value any) error {
 	}
 	const flags = fastjson.DontCopyString | fastjson.DisallowUnknownFields | fastjson.DontMatchCaseInsensitiveStructFields
 	if rest, err := fastjson.Parse(text, value, flags); err != nil || len(rest) > 0 {
-		return describeJSONError(text, value, err)
+		return cmp.Or(err, errTrailingText)
 	}
 	if hasUnpairedSurrogate(text) {
 		return message.Refuse(message.CodeInvalid, `the request has a \u escape of an unpaired UTF-16 surrogate`)
@@ -146,33 +157,26 @@ func decodeRequest[T any](w http.ResponseWriter, r *http.Request, limit int64) (
 // decodeSubmission decodes text into request, of which decoded is the message part, and converts
 // that part. The submission aliases text and must not be modified.
 func decodeSubmission(text []byte, request any, decoded *client.Message, submission *message.Submission) error {
-	decoded.Body = absentBody
-	if err := decodeJSON(text, request); err != nil {
+	if err := decodeSend(text, request, decoded); err != nil {
 		return err
 	}
 	return convertMessage(decoded, submission)
 }
 
-// convertMessage requires that decoded.Body was absentBody before decoding.
+// convertMessage takes a result of decodeSend.
 func convertMessage(decoded *client.Message, submission *message.Submission) error {
-	*submission = message.Submission{To: decoded.To, IdempotencyKey: decoded.IdempotencyKey, AutoRetry: decoded.AutoRetry}
+	*submission = message.Submission{IdempotencyKey: decoded.IdempotencyKey, AutoRetry: decoded.AutoRetry}
 	submission.ContentType, submission.Thread = decoded.ContentType, decoded.Thread
+	if err := convertAddressees(decoded, submission); err != nil {
+		return err
+	}
 	switch {
-	case decoded.To == "" || len(decoded.To) > maxHandleSize:
-		return message.Refuse(message.CodeInvalid, `field "to" must be the recipient's handle`)
 	case decoded.BinaryBody == nil && decoded.Body != absentBody:
 		submission.Body = unsafe.Slice(unsafe.StringData(decoded.Body), len(decoded.Body))
 	case decoded.BinaryBody != nil && (decoded.Body == absentBody || decoded.Body == ""):
 		submission.Body, submission.Binary = decoded.BinaryBody, true
 	default:
 		return message.Refuse(message.CodeInvalid, `the message must have exactly one of the fields "body" and "body_base64"`)
-	}
-	if decoded.ToID != "" {
-		id, isID := identity.ParseAccountID(decoded.ToID)
-		if !isID || id == (identity.AccountID{}) {
-			return message.Refuse(message.CodeInvalid, "to_id is %.40q, expected an account ID of 32 hexadecimal digits", decoded.ToID)
-		}
-		submission.ExpectedID = id
 	}
 	if decoded.ReplyTo != "" {
 		if err := submission.ReplyTo.UnmarshalText([]byte(decoded.ReplyTo)); err != nil {

@@ -42,7 +42,7 @@ func appendEvent(output []byte, account string, event *message.Event) []byte {
 	if event.Type == message.EventMessage || event.Type == message.EventSent {
 		output = appendTime(output, `,"sent_at":`, event.SentAt)
 		output = strconv.AppendUint(append(output, `,"epoch":`...), event.Epoch, 10)
-		output = appendContent(output, &event.Content)
+		output = appendContent(appendRecipients(output, event.NamedRecipients), &event.Content)
 	} else {
 		output = appendOptionalString(output, `,"reason":`, event.Reason)
 		output = appendOptionalString(output, `,"delivery":`, string(event.Outcome))
@@ -92,6 +92,7 @@ func appendSaved(output []byte, index uint64, saved *message.Saved) []byte {
 	if saved.RecipientID != (identity.AccountID{}) {
 		output = appendID(output, `,"to_id":`, message.ID(saved.RecipientID))
 	}
+	output = appendRecipients(output, saved.Recipients)
 	output = strconv.AppendUint(append(output, `,"epoch":`...), saved.Epoch, 10)
 	return appendAutoRetry(appendTime(output, `,"deadline":`, saved.Deadline), saved.AutoRetry)
 }

@@ -14,6 +14,21 @@ func convertSaved(saved message.Saved) client.Saved {
 	if saved.RecipientID != (identity.AccountID{}) {
 		converted.ToID = saved.RecipientID.String()
 	}
+	converted.Recipients, converted.RecipientIDs = convertRecipients(saved.Recipients)
+	return converted
+}
+
+func convertStatus(status *message.Status) client.MessageStatus {
+	converted := client.MessageStatus{
+		Saved: convertSaved(status.Saved), State: client.State(status.State),
+		Attempts: status.Attempts, Reason: status.Reason, Delivery: client.Delivery(status.Outcome), RetryUntil: status.RetryUntil,
+	}
+	if summary := status.Deliveries; summary != nil {
+		converted.RecipientCount, converted.DeliveredCount = summary.RecipientCount, &summary.DeliveredCount
+		for index := range summary.Undelivered {
+			converted.Undelivered = append(converted.Undelivered, convertStatus(&summary.Undelivered[index]))
+		}
+	}
 	return converted
 }
 
@@ -84,10 +99,7 @@ func (h *Handler) getMessageStatus(w http.ResponseWriter, r *http.Request, accou
 		return service.GetStatus(account.session, id)
 	})
 	h.setTimeHeader(w)
-	return writeResult(w, client.MessageStatus{
-		Saved: convertSaved(status.Saved), State: client.State(status.State),
-		Attempts: status.Attempts, Reason: status.Reason, Delivery: client.Delivery(status.Outcome), RetryUntil: status.RetryUntil,
-	}, err)
+	return writeResult(w, convertStatus(&status), err)
 }
 
 func (h *Handler) listBlocked(w http.ResponseWriter, r *http.Request, account caller) error {

@@ -1193,13 +1193,31 @@ components:
       properties:
         suspended: {type: boolean}
         messages_per_hour: {type: integer, format: int64, minimum: 0, description: 0 is unlimited.}
+    To:
+      description: "The recipient's handle or account ID. With an array the message has one id, is saved for all recipients or for none, and has an outcome for each."
+      oneOf:
+        - {type: string}
+        - {type: array, minItems: 1, maxItems: 256, items: {type: string}}
+    ToID:
+      description: "The ID of the account that to must name. Otherwise the send gets 409 recipient_changed. If to is an array, it has an ID or an empty string for each element."
+      oneOf:
+        - {type: string}
+        - {type: array, maxItems: 256, items: {type: string}}
+    Recipients:
+      description: "Present if to was an array: each recipient once, in the sender's order. They are handles, or IDs if those would exceed 12 KiB."
+      type: array
+      items: {type: string}
+    RecipientIDs:
+      description: "The account ID of each of recipients."
+      type: array
+      items: {type: string}
     Message:
       type: object
       description: Has exactly one of body and body_base64.
       required: [to]
       properties:
-        to: {type: string, description: "The recipient's handle or account ID."}
-        to_id: {type: string, description: "The ID of the account that to must name. Otherwise the send gets 409 recipient_changed."}
+        to: {$ref: '#/components/schemas/To'}
+        to_id: {$ref: '#/components/schemas/ToID'}
         body: {type: string, description: "UTF-8 text of at most 16384 bytes."}
         body_base64: {type: string, format: byte, description: "At most 16384 bytes when decoded."}
         content_type: {type: string, description: "At most 128 bytes."}
@@ -1218,8 +1236,11 @@ components:
         deadline: {type: string, format: date-time, description: "By then the message has a delivered or failed event."}
         auto_retry: {type: boolean, description: "The retried or repeated message has auto_retry, although this request does not say so."}
         to: {type: string, description: "The recipient of a retried message that is not delivered yet."}
+        recipients: {$ref: '#/components/schemas/Recipients'}
+        recipient_ids: {$ref: '#/components/schemas/RecipientIDs'}
     MessageStatus:
       type: object
+      description: "With several recipients, it describes the delivery that is furthest from its end: one that is pending, else one that has failed."
       required: [id, state, attempts]
       properties:
         id: {type: string}
@@ -1231,6 +1252,25 @@ components:
         retry_until: {type: string, format: date-time, description: "The message has failed, and the relay goes on trying until about then, or longer after a reboot or a move."}
         epoch: {type: integer, format: int64}
         deadline: {type: string, format: date-time}
+        recipient_count: {type: integer, format: int64, description: "Present for several recipients."}
+        delivered_count: {type: integer, format: int64, description: "Present for several recipients."}
+        undelivered: {type: array, items: {$ref: '#/components/schemas/DeliveryStatus'}}
+    DeliveryStatus:
+      type: object
+      description: The MessageStatus for one of several recipients.
+      required: [id, to, to_id, state, attempts]
+      properties:
+        id: {type: string}
+        to: {type: string}
+        to_id: {type: string}
+        state: {type: string, enum: [pending, failed]}
+        attempts: {type: integer, format: int64}
+        reason: {type: string}
+        auto_retry: {type: boolean}
+        delivery: {type: string, enum: ['no', unknown, 'yes']}
+        retry_until: {type: string, format: date-time}
+        epoch: {type: integer, format: int64}
+        deadline: {type: string, format: date-time}
     SendRequest:
       type: object
       description: A Message with its sender.
@@ -1238,8 +1278,8 @@ components:
       properties:
         from: {type: string, description: "The default is the account that opened the stream."}
         token: {type: string, description: "The default is the token that opened the stream."}
-        to: {type: string}
-        to_id: {type: string}
+        to: {$ref: '#/components/schemas/To'}
+        to_id: {$ref: '#/components/schemas/ToID'}
         body: {type: string}
         body_base64: {type: string, format: byte}
         content_type: {type: string}
@@ -1260,6 +1300,8 @@ components:
         epoch: {type: integer, format: int64}
         deadline: {type: string, format: date-time}
         auto_retry: {type: boolean, description: "The repeated message has auto_retry, although this line does not say so."}
+        recipients: {$ref: '#/components/schemas/Recipients'}
+        recipient_ids: {$ref: '#/components/schemas/RecipientIDs'}
         error: {$ref: '#/components/schemas/Error'}
     Event:
       type: object
@@ -1273,7 +1315,9 @@ components:
         from: {type: string}
         from_id: {type: string, description: "The sender's account ID. Unlike a handle, it never passes to another account. It is valid as the recipient of a message."}
         to: {type: string}
-        to_id: {type: string, description: "The recipient's account ID."}
+        to_id: {type: string, description: "The recipient's account ID. A sent event with several recipients has neither field."}
+        recipients: {$ref: '#/components/schemas/Recipients'}
+        recipient_ids: {$ref: '#/components/schemas/RecipientIDs'}
         body: {type: string}
         body_base64: {type: string, format: byte}
         content_type: {type: string}

@@ -164,11 +164,11 @@ func (b *lineBatch) routeLines(backend Backend) (version uint64) {
 func (l *requestLine) decode(text []byte, opener *caller, hasOperation bool) {
 	request := &l.request
 	*request = client.SocketRequest{}
-	request.Body, l.resultIndex = absentBody, 0
+	l.resultIndex = 0
 	if hasOperation {
-		l.err = decodeJSON(text, request)
+		l.err = decodeSend(text, request, &request.Message)
 	} else {
-		l.err = decodeJSON(text, &request.SendRequest)
+		l.err = decodeSend(text, &request.SendRequest, &request.Message)
 	}
 	switch {
 	case request.Operation == client.OperationAcknowledge:

@@ -43,9 +43,9 @@ func hashPair(from, to pairMember) uint64 {
 	return maphash.Comparable(pairSeed, [2]pairMember{from, to})
 }
 
-// hashSpelling identifies the names of request as the client wrote them.
-func hashSpelling(request *client.SendRequest) uint64 {
-	return maphash.Comparable(pairSeed, [2]string{request.From, request.To})
+// hashSpelling identifies the names of a pair as the client wrote them.
+func hashSpelling(from, to string) uint64 {
+	return maphash.Comparable(pairSeed, [2]string{from, to})
 }
 
 // suspendedPairs holds the hashes of a stream's pairs whose latest line got a temporary refusal.
@@ -57,15 +57,25 @@ type suspendedPairs struct {
 	spellings map[uint64]uint64 // of the first refused line, by the hash of its pair or of that spelling
 }
 
-// admitLine applies request.Resume, and returns false if the request's pair is still suspended.
-// A client may take two spellings for two pairs, so Resume under one leaves the refused line's spelling suspended.
+// admitLine applies request.Resume, and returns false if one of the request's pairs is still suspended.
 func (s *suspendedPairs) admitLine(service message.Service, request *client.SendRequest) bool {
 	if s.accountCount.Load() == 0 {
 		return true
 	}
-	spelling := hashSpelling(request)
+	for name := range listRecipientNames(&request.Message) {
+		if !s.admitPair(service, request, name) {
+			return false
+		}
+	}
+	return true
+}
+
+// admitPair is admitLine for one recipient.
+// A client may take two spellings for two pairs, so Resume under one leaves the refused line's spelling suspended.
+func (s *suspendedPairs) admitPair(service message.Service, request *client.SendRequest, recipientName string) bool {
+	spelling := hashSpelling(request.From, recipientName)
 	hashes := append(make([]uint64, 0, 10), spelling)
-	recipients := listPairMembers(service, request.To)
+	recipients := listPairMembers(service, recipientName)
 	for _, from := range listPairMembers(service, request.From) {
 		for _, to := range recipients {
 			hashes = append(hashes, hashPair(from, to))
@@ -92,12 +102,15 @@ func (s *suspendedPairs) admitLine(service message.Service, request *client.Send
 // suspendPair takes the refusal of request as cause. A relay that is not ready may be about to learn that the
 // recipient's handle belongs to another account, so the pair is then also suspended under that handle.
 func (s *suspendedPairs) suspendPair(service message.Service, request *client.SendRequest, cause error) {
-	from, recipients := listPairMembers(service, request.From)[0], listPairMembers(service, request.To)
+	from := listPairMembers(service, request.From)[0]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.addLocked(hashPair(from, recipients[0]), hashSpelling(request))
-	if _, isID := identity.ParseAccountID(request.To); !isID && message.HasCode(cause, message.CodeNotReady) {
-		s.addLocked(hashPair(from, recipients[2]), hashSpelling(request))
+	for name := range listRecipientNames(&request.Message) {
+		recipients, spelling := listPairMembers(service, name), hashSpelling(request.From, name)
+		s.addLocked(hashPair(from, recipients[0]), spelling)
+		if _, isID := identity.ParseAccountID(name); !isID && message.HasCode(cause, message.CodeNotReady) {
+			s.addLocked(hashPair(from, recipients[2]), spelling)
+		}
 	}
 }
 

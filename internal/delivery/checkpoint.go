@@ -32,7 +32,7 @@ type checkpointState struct {
 // estimateCheckpointBytes counts the settings of each account before a pass has measured them.
 func (c *compactor) estimateCheckpointBytes() int64 {
 	return c.estimateResidentBytes() + c.estimateMessageBytes() + int64(c.State.EventCount())*eventReferenceSize +
-		max(c.settingsBytes, int64(c.State.HostedCount())*2*state.SettingSize)
+		int64(c.State.Contents.Len())*contentLocationSize + max(c.settingsBytes, int64(c.State.HostedCount())*2*state.SettingSize)
 }
 
 // getCheckpointInterval returns the size of a replay from which a checkpoint is due.

@@ -19,10 +19,12 @@ const (
 	releasedCapacityDivisor = 32
 
 	// Estimates of sizes in the log, in bytes.
-	pairSize           = state.RecordOverhead + 56
-	fingerprintSize    = 12
-	historyEntrySize   = 44
-	eventReferenceSize = 28
+	pairSize            = state.RecordOverhead + 56
+	fingerprintSize     = 12
+	historyEntrySize    = 44
+	eventReferenceSize  = 28
+	contentLocationSize = 24
+	deliverySize        = state.RecordOverhead + 160 // of one delivery's own record, without its shared content
 )
 
 // compactor keeps the log, a restart's replay and the memory bounded. It runs three kinds of job:

@@ -21,7 +21,9 @@ func (c *compactor) planTrim(start, end, span store.Position) (mark store.Positi
 		}
 	}
 	// The record of a sent message is copied twice: as an event, and as the message. A run can extend beyond the mark.
-	copyBytes = min(c.estimateLiveBytes(), 2*int64(mark-start)+c.estimateResidentBytes()+c.settingsBytes+min(c.State.Archive().ByteCount(), archive.MaxRunBytes))
+	// One record can save many deliveries, which are copied one by one.
+	recordBytes := 2*int64(mark-start) + int64(c.State.MessageCounts().Shared)*deliverySize
+	copyBytes = min(c.estimateLiveBytes(), recordBytes+c.estimateResidentBytes()+c.settingsBytes+min(c.State.Archive().ByteCount(), archive.MaxRunBytes))
 	if c.Log.GetCompactionBudget(mark) > 2*copyBytes+compactionStepCost {
 		return mark, copyBytes
 	}
@@ -59,7 +61,8 @@ func (c *compactor) findAffordableMark(start, end store.Position, targetBytes in
 	return mark, copyBytes
 }
 
-// visitLiveItems calls visit for all that a pass could copy, with the first position that it depends on.
+// visitLiveItems calls visit for all that a pass could copy, with the first position that it depends on. The size of an
+// event includes its shared content.
 func (c *compactor) visitLiveItems(visit func(position store.Position, byteCount int64)) {
 	for _, owner := range c.State.Accounts() {
 		for _, entry := range owner.Entries() {

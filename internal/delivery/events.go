@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -92,7 +93,7 @@ func (r *eventReader) ReadEvents(session message.Session, after message.Cursor, 
 			break
 		}
 		if page.StopsAtDisk && !isOmitted(page, &item) {
-			page.Load = r.Log.FindLoad(item.Position)
+			page.Load = r.events.FindEventLoad(item.Position)
 		}
 		if page.Load != nil {
 			break
@@ -176,6 +177,10 @@ func (r *eventReader) appendToPage(page *message.Page, reader message.Session, i
 		page.Buffer = append(page.Buffer, stored.Content...)
 		event.SentAt, event.Epoch = time.UnixMicro(stored.SavedAt.UnixMicro).UTC(), stored.Epoch
 		event.Content, err = protocol.DecodeContent(page.Buffer[start:])
+		event.NamedRecipients = r.Epochs.NameRecipients(event.Recipients)
+		if stored.Type == record.TypeSent && stored.FanOut.IsShared() {
+			event.Peer, event.PeerID = "", identity.AccountID{}
+		}
 	}
 	return err
 }

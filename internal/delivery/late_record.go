@@ -13,7 +13,11 @@ import (
 // acknowledgement or deletion follows it. A message whose acknowledgement was not previewed is repeated.
 func (e *Engine) PreviewLateRecord(generation uint64, position store.Position, data []byte) {
 	var late record.Record
-	if late.Decode(data) == nil && late.Account != (identity.AccountID{}) { // HandleLateRecord reports an error
+	switch {
+	case late.Decode(data) != nil: // HandleLateRecord reports the error
+	case late.Kind == record.KindContent:
+		e.Salvage.PreviewContent(late.Content)
+	case late.Account != identity.AccountID{}:
 		e.Salvage.PreviewRecord(&late, record.Origin{Generation: generation, Position: uint64(position)}, data)
 	}
 }

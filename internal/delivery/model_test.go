@@ -190,7 +190,7 @@ func (m *model) inspectLostRecords(relay *testRelay) {
 	for index, logged := range relay.log.records {
 		var stored record.Record
 		m.check(stored.Decode(logged.data))
-		if relay.log.positions[index] < relay.log.committed || stored.Kind != record.KindEvent || stored.Event.Type != record.TypeSent {
+		if relay.log.positions[index] < relay.log.committed || stored.Kind != record.KindEvent || stored.Event.Type != record.TypeSent || stored.Event.FanOut.IsShared() {
 			continue
 		}
 		content, err := protocol.DecodeContent(stored.Event.Content)

@@ -41,11 +41,11 @@ type pacer struct {
 	credit       int64          // bytes that may be appended
 	creditedEnd  store.Position // the log's end after the last step
 	creditedAt   clock.Instant
-	isLoaded     bool // the loader has been asked for the next record
+	loadCount    int // how often the loader has been asked for the next item
 }
 
 func (p *pacer) beginJob(now clock.Instant, pendingBytes int64) {
-	p.stepAt, p.pendingBytes, p.isLoaded = now, pendingBytes, false
+	p.stepAt, p.pendingBytes, p.loadCount = now, pendingBytes, 0
 	p.credit, p.creditedEnd, p.creditedAt = compactionStepCost, p.Log.End(), now
 	p.Log.ReserveCompactionSpace(pendingBytes)
 }
@@ -90,18 +90,14 @@ func (p *pacer) suspendJob() (resume func(now clock.Instant)) {
 	return func(now clock.Instant) { p.stepAt = now }
 }
 
-// startLoad suspends the job if the record at position is not in memory, and reports whether it did.
+// startLoad suspends the job if its next item needs load, which may be nil, and reports whether it did.
 // The disk then also reads the records that the job needs next.
-func (p *pacer) startLoad(position store.Position, upcoming iter.Seq[store.Position]) bool {
-	if p.isLoaded { // even if the load has failed, so that the read reports why
-		p.isLoaded = false
+func (p *pacer) startLoad(load func(), upcoming iter.Seq[store.Position]) bool {
+	if load == nil || p.loadCount == core.MaxEventLoads { // a load may have failed, and the read reports why
+		p.loadCount = 0
 		return false
 	}
-	load := p.Log.FindLoad(position)
-	if load == nil {
-		return false
-	}
-	p.isLoaded = true
+	p.loadCount++
 	p.Loader.RequestLoad(load, nil)
 	p.Loader.RequestLoad(core.FindLoads(p.Log, upcoming), p.suspendJob())
 	return true

@@ -46,6 +46,7 @@ const (
 	phaseMessages
 	phaseHistory
 	phaseRuns
+	phaseContents // last, because the copies of events decide which are live
 	phaseEnd
 )
 
@@ -88,6 +89,8 @@ func (p *pass) runItem(now clock.Instant) (isDone bool, err error) {
 		}
 	case p.phase == phaseRuns && len(p.runs) > 0:
 		return false, p.restateRun()
+	case p.phase == phaseContents && store.Position(p.index) < p.mark:
+		return false, p.restateContents()
 	case p.phase == phaseEnd:
 		p.finishPass(now)
 		return true, nil
@@ -136,7 +139,7 @@ func (p *pass) copyEvents(entries []mailbox.Entry) (isComplete bool, err error) 
 		}
 		entry := &entries[index]
 		if entry.Position < p.mark {
-			if p.startLoad(entry.Position, p.listUpcomingEvents) {
+			if p.startLoad(p.events.FindEventLoad(entry.Position), p.listUpcomingEvents) {
 				return false, nil
 			}
 			if err := p.events.EmitEvent(entry, p.emit); err != nil {
@@ -165,7 +168,7 @@ func (p *pass) referToEvents(owner *core.Account, entries []mailbox.Entry) (isCo
 }
 
 func (p *pass) copyMessage(retained *state.Message) error {
-	if p.startLoad(retained.Position(), p.listUpcomingMessages) {
+	if p.startLoad(p.events.FindEventLoad(retained.Position()), p.listUpcomingMessages) {
 		return nil
 	}
 	p.budget -= readCost
@@ -189,7 +192,7 @@ func (p *pass) restateRun() error {
 }
 
 func (p *pass) copyPage(remaining []store.Position) error {
-	if p.startLoad(remaining[0], slices.Values(remaining)) {
+	if p.startLoad(p.Log.FindLoad(remaining[0]), slices.Values(remaining)) {
 		return nil
 	}
 	page, err := p.ReadPage(remaining[0])

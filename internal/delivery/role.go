@@ -23,7 +23,7 @@ func (e *Engine) Promote(now clock.Instant) error {
 	if e.IsPromoted() {
 		return nil
 	}
-	e.events.Generation = e.Log.Generation()
+	e.events.Generation, e.events.RunStart = e.Log.Generation(), e.Log.End()
 	if e.events.Generation == 0 || e.events.Generation > protocol.MaxGeneration {
 		return fmt.Errorf("log generation is %d, expected 1 to %d", e.events.Generation, uint64(protocol.MaxGeneration))
 	}

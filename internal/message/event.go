@@ -27,23 +27,24 @@ type Cursor string
 
 // Event is one entry of an account's event stream.
 type Event struct {
-	Cursor      Cursor
-	Type        EventType
-	ID          ID
-	Peer        string             // handle of the sender in EventMessage, otherwise of the recipient
-	PeerID      identity.AccountID // of that account, which unlike its handle never names another
-	SentAt      time.Time          // EventMessage, EventSent; the time of an EventTokenCreated
-	Epoch       uint64             // EventMessage, EventSent
-	Hops        int                // EventMessage
-	Reason      string             // EventFailed; EventSettled if it stays unknown
-	Outcome     Outcome            // EventFailed, EventSettled
-	Deadline    time.Time          // EventSent and its outcomes: Saved.Deadline of the send or retry that it is about
-	IsRecovered bool               // EventMessage: it is from a late tail or a former home, and so may be out of order or repeated
-	IsStranger  bool               // EventMessage: see Acceptance
-	Token       *CreatedToken      // EventTokenCreated
-	AutoRetry   bool               // EventSent
-	RetryUntil  time.Time          // EventFailed, if attempts go on
-	Content                        // EventMessage, EventSent
+	Cursor          Cursor
+	Type            EventType
+	ID              ID
+	Peer            string             // handle of the sender in EventMessage, otherwise of the recipient
+	PeerID          identity.AccountID // of that account, which unlike its handle never names another
+	SentAt          time.Time          // EventMessage, EventSent; the time of an EventTokenCreated
+	Epoch           uint64             // EventMessage, EventSent
+	Hops            int                // EventMessage
+	Reason          string             // EventFailed; EventSettled if it stays unknown
+	Outcome         Outcome            // EventFailed, EventSettled
+	Deadline        time.Time          // EventSent and its outcomes: Saved.Deadline of the send or retry that it is about
+	IsRecovered     bool               // EventMessage: it is from a late tail or a former home, and so may be out of order or repeated
+	IsStranger      bool               // EventMessage: see Acceptance
+	Token           *CreatedToken      // EventTokenCreated
+	AutoRetry       bool               // EventSent
+	RetryUntil      time.Time          // EventFailed, if attempts go on
+	NamedRecipients *NamedRecipients   // of Content.Recipients, or nil. An EventSent with several has no Peer.
+	Content                            // EventMessage, EventSent
 }
 
 // CreatedToken describes the token of an EventTokenCreated.

@@ -47,6 +47,7 @@ type Content struct {
 type Submission struct {
 	To             string             // the recipient's handle in the active epoch, or its hexadecimal ID
 	ExpectedID     identity.AccountID // unless it is zero, To must name this account
+	Addressees     []Addressee        // unless it is empty, it replaces To and ExpectedID
 	IdempotencyKey string             // if empty, the message is distinct from every other
 	AutoRetry      bool               // attempts go on after the failure notice
 	Content
@@ -62,6 +63,8 @@ type Saved struct {
 	AutoRetry   bool
 	Recipient   string             // set only for a retry
 	RecipientID identity.AccountID // zero in a Status, and if a delivered message's record no longer has it
+	// Recipients replaces those two for a Submission with Addressees. For a retry it has only those that Deadline applies to.
+	Recipients *NamedRecipients
 }
 
 // State is the stage of a saved message.
@@ -92,4 +95,6 @@ type Status struct {
 	Outcome    Outcome   // set in StateFailed
 	RetryUntil time.Time // set in StateFailed while attempts go on
 	Saved
+	// Deliveries is nil for one recipient. With it, the other fields describe the delivery that is furthest from its end.
+	Deliveries *DeliverySummary
 }

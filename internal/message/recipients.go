@@ -2,6 +2,7 @@ package message
 
 import (
 	"iter"
+	"sync"
 
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
@@ -34,4 +35,42 @@ func (l RecipientList) All() iter.Seq2[int, identity.AccountID] {
 // IsValid reports whether l consists of 1 to MaxRecipients whole IDs.
 func (l RecipientList) IsValid() bool {
 	return len(l)%accountIDSize == 0 && l.Len() >= 1 && l.Len() <= MaxRecipients
+}
+
+// Addressee is how a client names one recipient.
+type Addressee struct {
+	To         string             // the recipient's handle in the active epoch, or its hexadecimal ID
+	ExpectedID identity.AccountID // unless it is zero, To must name this account
+}
+
+// CountAddressees returns the number of names that s has for recipients. Two can mean the same account.
+func (s *Submission) CountAddressees() int { return max(1, len(s.Addressees)) }
+
+// GetAddressee takes an index below CountAddressees.
+func (s *Submission) GetAddressee(index int) Addressee {
+	if len(s.Addressees) == 0 {
+		return Addressee{s.To, s.ExpectedID}
+	}
+	return s.Addressees[index]
+}
+
+// NamedRecipients is a RecipientList with the name that clients see for each. It is immutable.
+type NamedRecipients struct {
+	IDs   RecipientList
+	Names []string
+
+	formatOnce sync.Once
+	formatted  []byte
+}
+
+// Format returns encode(r), which it calls only once, since the events of all recipients share r. It is safe for concurrent use.
+func (r *NamedRecipients) Format(encode func(*NamedRecipients) []byte) []byte {
+	r.formatOnce.Do(func() { r.formatted = encode(r) })
+	return r.formatted
+}
+
+// DeliverySummary describes the deliveries of a message with several recipients. It omits those whose status is no longer retained.
+type DeliverySummary struct {
+	RecipientCount, DeliveredCount int
+	Undelivered                    []Status // each has its Recipient and RecipientID
 }

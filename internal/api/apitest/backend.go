@@ -214,10 +214,11 @@ func (b *Backend) saveMessage(sender *account, submission *message.Submission) m
 	saved := message.Saved{Epoch: 1, Deadline: time.Now().Add(b.MessageTimeout)}
 	binary.BigEndian.PutUint64(saved.ID[:], b.messageCount)
 	sender.savedByKey[strings.Clone(submission.IdempotencyKey)] = saved
-	recipient, content := b.getAccount(submission.To), submission.Content
+	content := submission.Content
 	content.Body, content.ContentType = bytes.Clone(content.Body), strings.Clone(content.ContentType)
-	sender.appendEvent(message.Event{Type: message.EventSent, ID: saved.ID, Peer: recipient.handle, Content: content})
-	if !b.HoldsDelivery {
+	sender.appendEvent(message.Event{Type: message.EventSent, ID: saved.ID, Peer: b.getAccount(submission.GetAddressee(0).To).handle, Content: content})
+	for index := 0; index < submission.CountAddressees() && !b.HoldsDelivery; index++ {
+		recipient := b.getAccount(submission.GetAddressee(index).To)
 		recipient.appendEvent(message.Event{Type: message.EventMessage, ID: saved.ID, Peer: sender.handle, Content: content})
 		sender.appendEvent(message.Event{Type: message.EventDelivered, ID: saved.ID, Peer: recipient.handle})
 	}

@@ -24,9 +24,9 @@ func (a *Account) GetSendBudget() *ratelimit.Bucket {
 }
 
 // ChargeSendBudget counts one message against the account's MessagesPerHour, if it has one.
-func (a *Account) ChargeSendBudget(now clock.Instant) {
+func (a *Account) ChargeSendBudget(now clock.Instant, recipientCount int) {
 	if a.Policy().MessagesPerHour > 0 {
-		a.GetSendBudget().Charge(now, 1)
+		a.GetSendBudget().Charge(now, float64(recipientCount))
 	}
 }
 

@@ -16,6 +16,8 @@ type EpochSet struct {
 	Held   []*epoch.Epoch
 	Active *epoch.Epoch
 	EpochStatus
+
+	recipientNames *recipientNameCache // nil until it is needed
 }
 
 // ErrOutdatedEpoch refuses a request that a later epoch may allow.

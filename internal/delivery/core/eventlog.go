@@ -1,8 +1,6 @@
 package core
 
 import (
-	"fmt"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
@@ -22,7 +20,10 @@ type EventLog struct {
 	Generation uint64
 	TickedAt   clock.Instant // see AppendTickIfDue
 
-	rows graph.RowReader
+	rows     graph.RowReader
+	RunStart store.Position // the log's end at the promotion
+
+	contents *contentCache // nil until it is needed
 }
 
 func (l *EventLog) appendEncoded(now clock.Instant, encoded []byte, urgent bool) store.Position {
@@ -43,17 +44,21 @@ func (l *EventLog) AppendRecord(now clock.Instant, appended *record.Record, urge
 }
 
 func (l *EventLog) appendAndApply(now clock.Instant, appended *record.Record, urgent bool) (store.Position, state.Effect) {
+	if appended.Kind == record.KindEvent {
+		l.shareContent(now, &appended.Event)
+	}
 	l.Buffers.Write = appended.Append(l.Buffers.Write[:0])
 	position := l.appendEncoded(now, l.Buffers.Write, urgent)
 	effect := l.State.Apply(now, appended, position, len(l.Buffers.Write))
+	appended.Event.SharedContent = record.ContentReference{}
 	l.State.SortMailboxes()
 	return position, effect
 }
 
-// AppendCopy appends a record of compaction. That of a message, an event or a run is applied, which relocates it, and so is
+// AppendCopy appends a record of compaction. That of a message, an event, a content or a run is applied, which relocates it, and so is
 // an eviction. Any other restates what memory has, and applying it would only make a pair or its fingerprints younger.
 func (l *EventLog) AppendCopy(now clock.Instant, copied *record.Record) store.Position {
-	if copied.Kind == record.KindEvent || copied.Kind == record.KindRun || copied.Kind == record.KindEvictions {
+	if kind := copied.Kind; kind == record.KindEvent || kind == record.KindContent || kind == record.KindRun || kind == record.KindEvictions {
 		position, _ := l.appendAndApply(now, copied, false)
 		return position
 	}
@@ -78,9 +83,11 @@ func (l *EventLog) AppendEvent(now clock.Instant, owner *Account, event *record.
 	if event.Type == record.TypeMessage {
 		l.RequirePair(now, &owner.Account, event.Peer)
 	}
+	l.shareContent(now, event)
 	l.Buffers.Write = event.Append(l.Buffers.Write[:0], owner.ID())
 	position := l.appendEncoded(now, l.Buffers.Write, event.Type != record.TypeDelivered)
 	effect := l.State.ApplyEvent(now, &owner.Account, event, position, len(l.Buffers.Write))
+	event.SharedContent = record.ContentReference{}
 	l.State.SortMailboxes()
 	if event.Roles&record.RoleMailbox == 0 {
 		return position, effect
@@ -101,19 +108,24 @@ func (l *EventLog) AppendConfirmation(now clock.Instant, owner *Account, confirm
 
 // ReadEvent reads the event at position. The result is valid until the next read.
 func (l *EventLog) ReadEvent(position store.Position) (*record.Event, error) {
-	data, _, err := l.Log.Read(position, l.Buffers.Read)
+	event := &l.Buffers.Record.Event
+	err := l.readRecord(position, record.KindEvent, &l.Buffers.Read, &l.Buffers.Record)
 	if err == nil {
-		l.Buffers.Read = data
-		err = l.Buffers.Record.Decode(data)
-	}
-	if err == nil && l.Buffers.Record.Kind != record.KindEvent {
-		err = fmt.Errorf("record has kind %d, expected an event", l.Buffers.Record.Kind)
+		err = l.ResolveContent(event)
 	}
 	if err != nil {
-		l.Counters.readErrors.Increment()
-		return nil, fmt.Errorf("read log position %d: %w", position, err)
+		return nil, err
 	}
-	return &l.Buffers.Record.Event, nil
+	return event, nil
+}
+
+// ReadMessage is ReadEvent for the record of retained, without the other deliveries that it saves.
+func (l *EventLog) ReadMessage(retained *state.Message) (*record.Event, error) {
+	event, err := l.ReadEvent(retained.Position())
+	if err == nil {
+		event.SelectDelivery(retained.FanOut().Index)
+	}
+	return event, err
 }
 
 // AwaitCommit finishes waiter once every urgent record appended so far is committed.
@@ -173,6 +185,7 @@ func (l *EventLog) EmitEvent(entry *mailbox.Entry, emit state.Emit) error {
 	event, err := l.ReadEvent(entry.Position)
 	if err == nil {
 		event.Roles, event.IsTentative = event.Roles&^record.RoleState, entry.Class == mailbox.ClassTentative
+		event.Deliveries = nil
 		emit(&l.Buffers.Record)
 	}
 	return err

@@ -24,19 +24,27 @@ type archiveBuffers struct {
 // ReadPage is a state.PageReader that waits for the disk, however long that takes.
 func (e *Environment) ReadPage(position store.Position) ([]byte, error) {
 	buffers := e.getArchiveBuffers()
-	data, _, err := e.Log.Read(position, buffers.data)
-	if err == nil {
-		buffers.data = data
-		err = buffers.page.Decode(data)
+	if err := e.readRecord(position, record.KindPage, &buffers.data, &buffers.page); err != nil {
+		return nil, err
 	}
-	if err == nil && buffers.page.Kind != record.KindPage {
-		err = fmt.Errorf("record has kind %d, expected a page", buffers.page.Kind)
+	return buffers.page.Page, nil
+}
+
+// readRecord reads the record at position into buffer, and decodes it. It must have expectedKind.
+func (e *Environment) readRecord(position store.Position, expectedKind record.Kind, buffer *[]byte, decoded *record.Record) error {
+	data, _, err := e.Log.Read(position, *buffer)
+	if err == nil {
+		*buffer = data
+		err = decoded.Decode(data)
+	}
+	if err == nil && decoded.Kind != expectedKind {
+		err = fmt.Errorf("record has kind %d, expected %d", decoded.Kind, expectedKind)
 	}
 	if err != nil {
 		e.Counters.readErrors.Increment()
-		return nil, fmt.Errorf("read log position %d: %w", position, err)
+		return fmt.Errorf("read log position %d: %w", position, err)
 	}
-	return buffers.page.Page, nil
+	return nil
 }
 
 // TryReadPage is ReadPage, but returns ErrDiskStalled instead of waiting long.

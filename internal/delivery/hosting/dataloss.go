@@ -26,7 +26,8 @@ type Salvager struct {
 	accounts *AccountManager
 	*quarantine
 
-	summaries map[identity.AccountID]*salvage.Summary
+	summaries    map[identity.AccountID]*salvage.Summary
+	lateContents map[record.ContentKey][]byte
 }
 
 // ReportDataLoss tells every account, once, that the relay started without records that it may have

@@ -26,30 +26,37 @@ const (
 	handOverAll                            // inherited ones too
 )
 
-func (h *AccountManager) listHandoverPositions(owner *core.Account, scope handoverScope) (positions []store.Position) {
+// handoverItem is the record of an event. If that saves several deliveries, the item is the one at recipientIndex.
+type handoverItem struct {
+	position       store.Position
+	recipientIndex uint8
+}
+
+func (h *AccountManager) listHandoverItems(owner *core.Account, scope handoverScope) (items []handoverItem) {
 	for _, entry := range owner.Entries() {
 		if entry.Pair != 0 && (scope == handOverAll || scope == handOverExclusive && owner.IsExclusive(entry.Stamp)) {
-			positions = append(positions, entry.Position)
+			items = append(items, handoverItem{position: entry.Position})
 		}
 	}
 	for _, retained := range h.State.ListOwnMessages(&owner.Account) {
-		positions = append(positions, retained.Position())
+		items = append(items, handoverItem{retained.Position(), retained.FanOut().Index})
 	}
-	return positions
+	return items
 }
 
-// awaitHandoverLoads is Log.AwaitLoad for the reads of listHandoverEvents.
+// awaitHandoverLoads is EventLog.AwaitEventLoad for the reads of listHandoverEvents.
 func (h *AccountManager) awaitHandoverLoads(owner *core.Account, scope handoverScope) (isLoaded bool) {
-	return !slices.ContainsFunc(h.listHandoverPositions(owner, scope), func(position store.Position) bool { return !h.Log.AwaitLoad(position) })
+	return !slices.ContainsFunc(h.listHandoverItems(owner, scope), func(item handoverItem) bool { return !h.events.AwaitEventLoad(item.position) })
 }
 
 // listHandoverEvents returns the messages and sends of owner that scope selects, in the form of a late tail.
 func (h *AccountManager) listHandoverEvents(owner *core.Account, scope handoverScope) (events []record.Event, err error) {
-	for _, position := range h.listHandoverPositions(owner, scope) {
-		stored, err := h.events.ReadEvent(position)
+	for _, item := range h.listHandoverItems(owner, scope) {
+		stored, err := h.events.ReadEvent(item.position)
 		if err != nil {
 			return nil, message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
 		}
+		stored.SelectDelivery(item.recipientIndex)
 		event := *stored
 		event.PeerHandle, event.Content, event.Reason = slices.Clone(stored.PeerHandle), slices.Clone(stored.Content), record.ReasonNone
 		if !owner.IsExclusive(event.Stamp) || event.Roles&record.RoleLate != 0 && event.LostStamp.Less(owner.MoveState().Loss.Stamp) {

@@ -31,8 +31,27 @@ func (l *Salvager) PreviewRecord(late *record.Record, origin record.Origin, data
 	l.getSummary(late.Account).AddRecord(late, origin, data)
 }
 
+// PreviewContent keeps a late content for the events that refer to it, which a trim can have put before it.
+func (l *Salvager) PreviewContent(late record.SharedContent) {
+	l.lateContents[late.Key] = bytes.Clone(late.Encoded)
+}
+
 // HandleRecord merges or quarantines a previewed record.
 func (l *Salvager) HandleRecord(now clock.Instant, late *record.Record, origin record.Origin) {
+	event := late.Event
+	if content, found := l.lateContents[event.SharedContent.Key]; found {
+		event.Content, event.SharedContent = content, record.ContentReference{}
+	}
+	if err := l.events.ResolveContent(&event); err != nil { // it preceded the tail, and has been trimmed since
+		l.Logger.Warn("cannot use a message of a late log tail", "account", late.Account, "id", event.GetMessageID(), "error", err)
+		return
+	}
+	for late.Event = range event.SplitDeliveries() {
+		l.handleSelfContainedRecord(now, late, origin)
+	}
+}
+
+func (l *Salvager) handleSelfContainedRecord(now clock.Instant, late *record.Record, origin record.Origin) {
 	owner := l.InternAccount(late.Account)
 	summary, event := l.getSummary(owner.ID()), &late.Event
 	l.mergeSummary(now, owner, summary)

@@ -5,6 +5,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/receive"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/delivery/send"
@@ -46,8 +47,9 @@ func New(config Config) Parts {
 	mover := &Mover{Environment: shared, events: events, sender: sender, host: config.Host, accounts: accounts}
 	salvager := &Salvager{
 		Environment: shared, events: events, sender: sender, receiver: config.Receiver, accounts: accounts,
-		quarantine: &quarantine{Environment: shared, events: events, accounts: accounts, mover: mover},
-		summaries:  map[identity.AccountID]*salvage.Summary{},
+		quarantine:   &quarantine{Environment: shared, events: events, accounts: accounts, mover: mover},
+		summaries:    map[identity.AccountID]*salvage.Summary{},
+		lateContents: map[record.ContentKey][]byte{},
 	}
 	salvager.quarantine.notifyAccount = salvager.notifyAccount
 	agent := &transferAgent{

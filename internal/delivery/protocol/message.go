@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/shortcut"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -114,6 +115,15 @@ func (m *Message) decodeExtensions(extensions wire.Extensions) error {
 		}
 	}
 	return nil
+}
+
+// IsAddressedTo reports whether the recipients that m lists, if any, have recipient at the index of its FanOut.
+func (m *Message) IsAddressedTo(recipient identity.AccountID) bool {
+	if m.Content[0]&contentHasExtensions == 0 {
+		return true
+	}
+	content, _ := DecodeContent(m.Content) // Request.Decode has checked it
+	return len(content.Recipients) == 0 || content.Recipients.At(int(m.FanOut.Index)) == recipient
 }
 
 // isOrdered reports whether the sequence numbers of m are consistent. A rewind needs a number below Sequence.

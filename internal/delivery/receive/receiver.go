@@ -206,6 +206,8 @@ func (r *Receiver) openRequest(now clock.Instant, from *Source, sealed sealing.S
 		r.ReceiveCutoff(now, from, &request.Cancels[0])
 	case request.Kind == protocol.KindCancel || request.Kind == protocol.KindSelectiveCancel:
 		r.ReceiveCancels(now, from, request.Kind, request.Cancels)
+	case !request.Message.IsAddressedTo(from.recipient.ID()):
+		r.counters.malformed.Increment()
 	case request.Kind == protocol.KindTentative:
 		r.learnSenderHome(now, from, &request.Message)
 		r.receiveTentative(now, from, &request.Message)

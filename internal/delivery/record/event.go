@@ -39,6 +39,12 @@ const (
 	flagRequest  = 0x40
 )
 
+// These flags share the byte of the Type.
+const (
+	flagDeliveries    = 0x40
+	flagSharedContent = 0x80
+)
+
 // maxRemainingMilliseconds, about 139 years, keeps a decoded RemainingTime from overflowing.
 const maxRemainingMilliseconds = 1 << 42
 
@@ -144,6 +150,8 @@ type Event struct {
 	Token             *message.CreatedToken // TypeTokenCreated
 	Attempts          uint32                // other types
 	Content           []byte                // TypeMessage and TypeSent: encoded by protocol.AppendContent
+	SharedContent     ContentReference      // replaces Content, but only within a log: core.EventLog sets and resolves it
+	Deliveries        DeliveryList          // a new TypeSent with several recipients
 }
 
 // GetAnnouncedDeadline returns the deadline in the send's 202. Clients identify a send by it, so it never
@@ -169,7 +177,7 @@ func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 	if e.BootExpiry.BootID != 0 {
 		flags |= flagBootExpiry
 	}
-	buffer = append(appendHeader(buffer, KindEvent, account), flags, byte(e.Type), e.encodeOutcome(), byte(e.Reason))
+	buffer = append(appendHeader(buffer, KindEvent, account), flags, e.encodeType(), e.encodeOutcome(), byte(e.Reason))
 	buffer = append(e.Descriptor.Append(e.Stamp.Append(buffer)), e.Peer[:]...)
 	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, e.PeerHandle), e.Epoch)
 	if e.Type == TypeMessage {
@@ -192,6 +200,12 @@ func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 	if e.Type == TypeTokenCreated {
 		buffer = appendCreatedToken(buffer, e.Token)
 	}
+	if len(e.Deliveries) > 0 {
+		buffer = wire.AppendBytes(buffer, e.Deliveries)
+	}
+	if !e.SharedContent.IsZero() {
+		return e.SharedContent.append(buffer)
+	}
 	return append(buffer, e.Content...)
 }
 
@@ -202,6 +216,17 @@ func (e *Event) encodeOutcome() byte {
 	}
 	if e.IsRequest {
 		encoded |= flagRequest
+	}
+	return encoded
+}
+
+func (e *Event) encodeType() byte {
+	encoded := byte(e.Type)
+	if len(e.Deliveries) > 0 {
+		encoded |= flagDeliveries
+	}
+	if !e.SharedContent.IsZero() {
+		encoded |= flagSharedContent
 	}
 	return encoded
 }
@@ -227,12 +252,13 @@ func (e *Event) MayResumeRetries() bool {
 func (e *Event) HasContent() bool { return e.Type == TypeMessage || e.Type == TypeSent }
 
 func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
-	flags := reader.Uint8()
-	roles := Roles(flags &^ (flagNeedsKeyBinding | flagAnnouncedDeadline | flagBootExpiry))
-	if roles >= roleLimit {
+	flags, typeFlags := reader.Uint8(), reader.Uint8()
+	roles, eventType := Roles(flags&^(flagNeedsKeyBinding|flagAnnouncedDeadline|flagBootExpiry)), Type(typeFlags&^(flagDeliveries|flagSharedContent))
+	if roles >= roleLimit || eventType >= typeLimit {
 		reader.Fail()
+		eventType = 0
 	}
-	*e = Event{Roles: roles, Type: readEnum(reader, typeLimit)}
+	*e = Event{Roles: roles, Type: eventType}
 	e.readOutcome(reader)
 	e.Reason, e.Stamp = readEnum(reader, reasonLimit), protocol.ReadSequence(reader)
 	if flags&flagNeedsKeyBinding != 0 {
@@ -267,7 +293,20 @@ func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
 	if e.Type == TypeTokenCreated {
 		e.Token = readCreatedToken(reader)
 	}
-	if e.HasContent() {
+	e.readContent(reader, typeFlags)
+}
+
+func (e *Event) readContent(reader *wire.Reader, typeFlags byte) {
+	if typeFlags&flagDeliveries != 0 {
+		if e.Deliveries = reader.Bytes(); !e.hasValidDeliveries() {
+			reader.Fail()
+		}
+	}
+	switch {
+	case !e.HasContent():
+	case typeFlags&flagSharedContent != 0:
+		e.SharedContent.read(reader)
+	default:
 		e.Content = reader.Rest()
 	}
 }

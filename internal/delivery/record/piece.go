@@ -81,7 +81,7 @@ func (r *Record) IsExportOf(account identity.AccountID) bool {
 		return !slices.ContainsFunc(r.History, func(entry HistoryEntry) bool { return entry.Sender != account || entry.ID.IsZero() })
 	case r.Kind == KindEvent && r.Event.HasContent():
 		_, err := protocol.DecodeContent(r.Event.Content)
-		return err == nil && r.Account == account
+		return err == nil && r.Account == account && len(r.Event.Deliveries) == 0
 	}
 	return !slices.Contains(localKinds, r.Kind) && r.Account == account
 }
@@ -90,4 +90,5 @@ func (r *Record) IsExportOf(account identity.AccountID) bool {
 var localKinds = []Kind{
 	KindPurge, KindTick, KindShard, KindClock, KindPendingTransfer, KindTransferKey, KindQuarantine,
 	KindPage, KindRun, KindEvictions, KindEventReferences, KindCheckpoint, KindConfirmation, KindDiscard, KindOperatorBlocks,
+	KindContent, KindContentLocations,
 }

@@ -36,39 +36,41 @@ type Kind uint8
 
 // The kinds of record.
 const (
-	KindEvent           Kind = iota // Event
-	KindPair                        // Peer, Pair: a change to what the account remembers about sender Peer
-	KindHistory                     // History: delivered messages of any accounts
-	KindGaps                        // Gaps of the account; or without one, Gaps of the relay, NotifiedGeneration and VoidGeneration
-	KindToken                       // Token, Freed
-	KindBlock                       // Peer, Relation, BlockedIn
-	KindHome                        // Home, Freed, Credentials
-	KindPurge                       // deletes the account's events, outgoing messages, tokens and settings
-	KindMergedStamps                // MergedStamps
-	KindTick                        // a minute of uptime has passed since the previous one
-	KindAgedPair                    // as KindPair, and PairAge
-	KindDevice                      // Device
-	KindPolicy                      // Policy
-	KindRewoundPair                 // Peer, Pair: the watermark and floor that replace forged ones
-	KindAgedHistory                 // as KindHistory, and HistoryAge
-	KindShard                       // ShardIndex, ShardMembership: an entry of the shard registry
-	KindMoveState                   // MoveState
-	KindPendingTransfer             // PendingTransfer
-	KindTransferKey                 // TransferKey
-	KindReleased                    // Peer, Released
-	KindClock                       // obsolete: a reading of the clocks, which is skipped
-	KindKeyBinding                  // KeyBinding
-	KindQuarantine                  // Quarantine
-	KindPage                        // Page: a page of an archive.Run, which has no effect until a record of KindRun names it
-	KindRun                         // Run
-	KindEvictions                   // Evictions
-	KindEventReferences             // EventReferences
-	KindCheckpoint                  // ReplayStart
-	KindConfirmation                // Stamp, Peer, Pair: the tentative message at Stamp is accepted, and makes that change to its pair
-	KindDiscard                     // Stamp: the event at Stamp is removed
-	KindReplacement                 // Replacement
-	KindPeerList                    // PeerList
-	KindOperatorBlocks              // OperatorBlocks
+	KindEvent            Kind = iota // Event
+	KindPair                         // Peer, Pair: a change to what the account remembers about sender Peer
+	KindHistory                      // History: delivered messages of any accounts
+	KindGaps                         // Gaps of the account; or without one, Gaps of the relay, NotifiedGeneration and VoidGeneration
+	KindToken                        // Token, Freed
+	KindBlock                        // Peer, Relation, BlockedIn
+	KindHome                         // Home, Freed, Credentials
+	KindPurge                        // deletes the account's events, outgoing messages, tokens and settings
+	KindMergedStamps                 // MergedStamps
+	KindTick                         // a minute of uptime has passed since the previous one
+	KindAgedPair                     // as KindPair, and PairAge
+	KindDevice                       // Device
+	KindPolicy                       // Policy
+	KindRewoundPair                  // Peer, Pair: the watermark and floor that replace forged ones
+	KindAgedHistory                  // as KindHistory, and HistoryAge
+	KindShard                        // ShardIndex, ShardMembership: an entry of the shard registry
+	KindMoveState                    // MoveState
+	KindPendingTransfer              // PendingTransfer
+	KindTransferKey                  // TransferKey
+	KindReleased                     // Peer, Released
+	KindClock                        // obsolete: a reading of the clocks, which is skipped
+	KindKeyBinding                   // KeyBinding
+	KindQuarantine                   // Quarantine
+	KindPage                         // Page: a page of an archive.Run, which has no effect until a record of KindRun names it
+	KindRun                          // Run
+	KindEvictions                    // Evictions
+	KindEventReferences              // EventReferences
+	KindCheckpoint                   // ReplayStart
+	KindConfirmation                 // Stamp, Peer, Pair: the tentative message at Stamp is accepted, and makes that change to its pair
+	KindDiscard                      // Stamp: the event at Stamp is removed
+	KindReplacement                  // Replacement
+	KindPeerList                     // PeerList
+	KindOperatorBlocks               // OperatorBlocks
+	KindContent                      // Content: that of the events that refer to it
+	KindContentLocations             // ContentLocations
 	kindLimit
 )
 
@@ -138,13 +140,15 @@ type Record struct {
 	OperatorBlocks     []identity.AccountID // the whole list, sorted
 	ShardIndex         uint8
 	ShardMembership    []byte // sealed; empty until the shard may hold an account
+	Content            SharedContent
 
 	// These name positions, so they mean nothing in an export or a late tail.
-	Page            []byte
-	Run             Run
-	Evictions       []Eviction
-	EventReferences []EventReference
-	ReplayStart     store.Position // a replay of the records from there up to this one, or any later one, yields the whole state
+	Page             []byte
+	Run              Run
+	Evictions        []Eviction
+	EventReferences  []EventReference
+	ContentLocations []ContentLocation
+	ReplayStart      store.Position // a replay of the records from there up to this one, or any later one, yields the whole state
 }
 
 // GetPairSender returns the sender of the pair of r.Account that r concerns, if there is one.
@@ -233,6 +237,10 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = appendEvictions(buffer, r.Evictions)
 	case KindEventReferences:
 		buffer = appendEventReferences(buffer, r.EventReferences)
+	case KindContent:
+		buffer = append(append(buffer, r.Content.Key[:]...), r.Content.Encoded...)
+	case KindContentLocations:
+		buffer = appendContentLocations(buffer, r.ContentLocations)
 	case KindCheckpoint:
 		buffer = binary.AppendUvarint(buffer, uint64(r.ReplayStart))
 	case KindMergedStamps:
@@ -243,7 +251,7 @@ func (r *Record) Append(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode decodes data into r, reusing r's slices. Page and the byte slices of Event alias data.
+// Decode decodes data into r, reusing r's slices. Page, Content and the byte slices of Event alias data.
 func (r *Record) Decode(data []byte) error {
 	if len(data) > MaxSize {
 		return fmt.Errorf("record has %d bytes, the limit is %d", len(data), MaxSize)
@@ -341,6 +349,11 @@ func (r *Record) Decode(data []byte) error {
 		r.Evictions = readEvictions(&reader, r.Evictions[:0])
 	case KindEventReferences:
 		r.EventReferences = readEventReferences(&reader, r.EventReferences[:0])
+	case KindContent:
+		reader.Fill(r.Content.Key[:])
+		r.Content.Encoded = reader.Rest()
+	case KindContentLocations:
+		r.ContentLocations = readContentLocations(&reader, r.ContentLocations[:0])
 	case KindCheckpoint:
 		r.ReplayStart = store.Position(reader.Uvarint())
 	case KindMergedStamps:

@@ -1,31 +1,77 @@
 package send
 
 import (
+	"cmp"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// admitMessage returns an error if the relay cannot take one more message from sender to recipient.
-func (s *submitter) admitMessage(now clock.Instant, sender *core.Account, recipient identity.AccountID, size int, hasAutoRetry bool) (isInSecondShare bool, err error) {
+// admissionResult is the decision on one delivery of an admitted message.
+type admissionResult uint8
+
+const (
+	admitted admissionResult = iota
+	admittedToSecondShare
+	// A stalled recipient must not stop a message to others, so a delivery beyond its limits is saved, and fails at once.
+	refusedByQueues
+	refusedByStorage // it is forgotten too, since it does not fit its sender's share
+)
+
+// admitMessage returns an error if the relay cannot take one more message of size bytes from sender. Otherwise it sets
+// the admissionResult of each of deliveries, of which at least one is admitted.
+func (s *submitter) admitMessage(now clock.Instant, sender *core.Account, deliveries []delivery, size int, hasAutoRetry bool) error {
 	if refusal := s.admission.CheckAdmission(now); refusal != nil {
 		s.Counters.RefusedNotReady.Increment()
-		return false, refusal
+		return refusal
 	}
-	if err := s.checkRestriction(now, sender); err != nil {
-		return false, err
+	if err := s.checkRestriction(now, sender, len(deliveries)); err != nil {
+		return err
 	}
-	if isInSecondShare, err = s.storage.CheckStorage(now, sender, recipient, size, hasAutoRetry); err != nil {
-		return false, err
+	refusedCount := 0
+	for index := range deliveries {
+		added := &deliveries[index]
+		var err error
+		if added.admitted, err = s.admitDelivery(now, sender, added.recipient, size*len(deliveries), hasAutoRetry); err == nil {
+			continue
+		}
+		refusedCount++
+		if _, _, isStalled := s.scheduler.findPairState(sender, added.recipient); !isStalled || refusedCount == len(deliveries) {
+			return err
+		}
+	}
+	sender.ChargeSendBudget(now, len(deliveries))
+	return nil
+}
+
+func (s *submitter) admitDelivery(now clock.Instant, sender *core.Account, recipient identity.AccountID, totalSize int, hasAutoRetry bool) (admissionResult, error) {
+	isInSecondShare, err := s.storage.CheckStorage(now, sender, recipient, totalSize, hasAutoRetry)
+	if err != nil {
+		return refusedByStorage, err
 	}
 	if err := s.checkQueues(now, sender, recipient); err != nil {
-		return false, err
+		return refusedByQueues, err
 	}
-	sender.ChargeSendBudget(now)
-	return isInSecondShare, nil
+	if isInSecondShare {
+		return admittedToSecondShare, nil
+	}
+	return admitted, nil
+}
+
+// failIfRefused follows startDelivery.
+func (s *submitter) failIfRefused(now clock.Instant, started *outgoing, result admissionResult) {
+	if result < refusedByQueues {
+		return
+	}
+	s.outbox.abortMessage(now, started, cmp.Or(started.conversation.getReason(), record.ReasonNoAnswer))
+	if result == refusedByStorage && started.IsRetained() {
+		s.outbox.forgetFailure(now, started)
+	}
 }
 
 // findPairState returns the recipient's destination and conversation, of which either may be nil, and
@@ -92,16 +138,19 @@ func (s *submitter) needsAgreement(sender *core.Account, recipient identity.Acco
 
 var errSuspended = message.Refuse(message.CodeForbidden, "the relay's operator has suspended this account: it can read and export, but not send")
 
-// checkRestriction returns why the operator lets sender send nothing at present, or nil.
-func (s *submitter) checkRestriction(now clock.Instant, sender *core.Account) error {
+// checkRestriction returns why the operator lets sender send nothing to recipientCount accounts at present, or nil.
+func (s *submitter) checkRestriction(now clock.Instant, sender *core.Account, recipientCount int) error {
 	switch policy := sender.Policy(); {
 	case policy.IsSuspended:
 		s.Counters.RefusedRestricted.Increment()
 		return errSuspended
-	case policy.MessagesPerHour > 0 && sender.GetSendBudget().Available(now) < 1:
+	case policy.MessagesPerHour > 0 && recipientCount > int(policy.MessagesPerHour):
+		s.Counters.RefusedRestricted.Increment()
+		return message.Refuse(message.CodeForbidden, "the message has %d recipients, and the relay's operator limits this account to %d an hour", recipientCount, policy.MessagesPerHour)
+	case policy.MessagesPerHour > 0 && sender.GetSendBudget().Available(now) < float64(recipientCount):
 		s.Counters.RefusedRestricted.Increment()
 		refusal := message.Refuse(message.CodeOverloaded, "the relay's operator limits this account to %d messages an hour", policy.MessagesPerHour)
-		refusal.RetryAfter = sender.GetSendBudget().ReadyAt(1).Sub(now)
+		refusal.RetryAfter = sender.GetSendBudget().ReadyAt(float64(recipientCount)).Sub(now)
 		return refusal
 	}
 	return nil

@@ -80,7 +80,7 @@ func (s *Sender) MergeCancellation(now clock.Instant, sender *core.Account, late
 	known := s.outbox.findMessage(sender, late.ID)
 	// Two homes' clocks can differ, so both orders must agree.
 	if known != nil && known.IsPending() && !late.Sequence.Less(known.Sequence()) && known.AnnouncedDeadline() <= late.GetAnnouncedDeadline() {
-		s.outbox.cancelMessage(now, known)
+		s.outbox.abortMessage(now, known, record.ReasonCancelled)
 	}
 }
 

@@ -1,7 +1,6 @@
 package send
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -42,6 +41,7 @@ type outgoing struct {
 	attempts            uint32
 	variation           variation // of the latest attempt or cancel request
 	state               attemptState
+	loadCount           uint8 // how often the loader has been asked for its next attempt's records
 	release             earlyRelease
 	class               admission.Class // while it is pending
 
@@ -50,7 +50,6 @@ type outgoing struct {
 	isKeyUnbound     bool // it has auto-retry and no copy has left, so a binding may replace RecipientKey
 	needsKeyBinding  bool // the log may say so too, so no copy may leave: see keybinding.go
 	hasPingAnswer    bool // the next transmission belongs to the same attempt as that ping
-	isLoaded         bool // the loader has been asked for its record
 	isPastRetention  bool // it is kept only for its last cancel requests
 	followsKeyExpiry bool // see protocol.Message; a retry does not have it
 }
@@ -198,17 +197,21 @@ func (o *outbox) expireOutbox(now clock.Instant) {
 				failures.PushBack(expired)
 				continue
 			}
-			if expired.conversation != nil {
-				o.abandonSettlement(now, expired)
-			}
-			if expired.expiresAt > now { // its idempotency key must stay
-				o.State.EvictFailure(now, &expired.Message, true)
-			} else {
-				o.expireFailure(now, expired)
-			}
+			o.forgetFailure(now, expired)
 		}
 	}
 	o.State.History().ExpireOldest(now)
+}
+
+func (o *outbox) forgetFailure(now clock.Instant, failed *outgoing) {
+	if failed.conversation != nil {
+		o.abandonSettlement(now, failed)
+	}
+	if failed.expiresAt > now { // its idempotency key must stay
+		o.State.EvictFailure(now, &failed.Message, true)
+	} else {
+		o.expireFailure(now, failed)
+	}
 }
 
 // expireFailure forgets a failed message durably, because its client may then use the idempotency key again.
@@ -221,73 +224,9 @@ func (o *outbox) expireFailure(now clock.Instant, expired *outgoing) {
 	o.events.AppendRecord(now, &record.Record{Kind: record.KindEvent, Account: expired.sender.ID(), Event: event}, false)
 }
 
-func (o *outbox) findOwnMessage(sender *core.Account, id message.ID) (history.Entry, error) {
-	saved, found, err := o.findSaved(sender, id)
-	if err == nil && (!found || saved.ID != id || saved.Attempts == history.StatusDropped) {
-		return saved, message.Refuse(message.CodeNotFound, "this account sent no message %s, or its status is no longer retained", id)
-	}
-	return saved, err
-}
-
-func (o *outbox) describeMessage(sender *core.Account, id message.ID) (message.Status, error) {
-	saved, err := o.findOwnMessage(sender, id)
-	if err != nil {
-		return message.Status{}, err
-	}
-	status := message.Status{State: message.StatePending, Attempts: int(saved.Attempts), Saved: core.DescribeSaved(&saved)}
-	switch retained := o.findMessage(sender, id); {
-	case retained == nil:
-		o.describeDelivery(sender, &status)
-	case retained.IsPending() && retained.IsOverdue():
-		status.State, status.Outcome, status.RetryUntil = message.StateFailed, message.OutcomeUnknown, o.GetRetryEnd(retained.deadline, retained.HasAutoRetry())
-		status.Reason = cmp.Or(retained.conversation.getReason(), retained.Reason()).String()
-	case retained.IsPending():
-		status.Reason = cmp.Or(retained.conversation.getReason().String(), "in_flight")
-		status.AutoRetry = retained.HasAutoRetry()
-	default:
-		status.State, status.Reason, status.Outcome = message.StateFailed, retained.Reason().String(), message.OutcomeUnknown
-		if retained.outcomeEnd <= o.Log.Committed() {
-			status.Outcome = retained.Outcome().Name()
-		} else if (retained.HasAutoRetry() || retained.IsOverdue()) && retained.Reason() == record.ReasonCancelled && retained.failureEnd > o.Log.Committed() {
-			status.RetryUntil = o.GetRetryEnd(retained.deadline, retained.HasAutoRetry()) // a restart would undo the cancellation
-		}
-	}
-	return status, nil
-}
-
-// describeDelivery reports a message as delivered only once no restart can make it pending again.
-func (o *outbox) describeDelivery(sender *core.Account, status *message.Status) {
-	receipt, isUncommitted := o.events.Commits.FindUncommittedReceipt(sender, status.ID)
-	if !isUncommitted || receipt.Position < o.Log.Committed() { // HandleLogProgress may not have run yet
-		status.State = message.StateDelivered
-		return
-	}
-	o.Log.ScheduleCommit(o.PromotedAt) // at once, since a client waits for it
-	status.Reason = "in_flight"
-	if receipt.OverdueAt != clock.Never {
-		return
-	}
-	// It has had a failure notice.
-	status.State, status.Outcome, status.Reason = message.StateFailed, message.OutcomeUnknown, record.ReasonStorageError.String()
-	if receipt.FailureReason != record.ReasonNone {
-		status.Reason = receipt.FailureReason.String()
-		return
-	}
-	stored, err := o.events.ReadEvent(receipt.Position)
-	if err != nil {
-		return
-	}
-	if stored.Type == record.TypeSettled {
-		status.Reason = record.ReasonNoAnswer.String()
-	}
-	if stored.HasAutoRetry || stored.Type == record.TypeSettled { // a restart would resume the attempts
-		status.RetryUntil = o.GetRetryEnd(stored.Deadline, stored.HasAutoRetry)
-	}
-}
-
 // emitMessage restates a pending or failed message, whose content it reads from the log.
 func (o *outbox) emitMessage(now clock.Instant, retained *outgoing, emit state.Emit) error {
-	event, err := o.events.ReadEvent(retained.Position())
+	event, err := o.events.ReadMessage(&retained.Message)
 	if err == nil {
 		event.Roles, event.Outcome, event.Reason, event.Attempts = record.RoleState, retained.Outcome(), retained.Reason(), retained.attempts
 		event.RecipientKey, event.NeedsKeyBinding = retained.Descriptor().RecipientKey, retained.needsKeyBinding

@@ -106,24 +106,28 @@ func (o *outbox) withdrawMessage(now clock.Instant, overdue *outgoing, saveRetry
 	o.scheduler.expiries.scheduleExpiry(c)
 }
 
-func (o *outbox) cancelMessage(now clock.Instant, pending *outgoing) {
+// abortMessage fails pending at once.
+func (o *outbox) abortMessage(now clock.Instant, pending *outgoing, reason record.Reason) {
 	c := pending.conversation
-	o.abandonMessage(now, c, c.findPending(pending.Sequence()), record.ReasonCancelled)
+	o.abandonMessage(now, c, c.findPending(pending.Sequence()), reason)
 	o.scheduler.markReady(c)
 }
 
 // Cancel is message.Service.Cancel for an authenticated sender.
 func (s *Sender) Cancel(now clock.Instant, sender *core.Account, id message.ID, done func(error)) {
-	if _, err := s.outbox.findOwnMessage(sender, id); err != nil {
+	deliveries, _, err := s.outbox.findDeliveries(sender, id)
+	if err != nil {
 		done(err)
 		return
 	}
-	if cancelled := s.outbox.findMessage(sender, id); cancelled != nil && cancelled.IsPending() {
-		s.outbox.cancelMessage(now, cancelled)
-		s.events.Commits.NoteChange(core.ChangeSubject{Account: sender.ID(), ID: id})
-	} else if receipt, isUncommitted := s.events.Commits.FindUncommittedReceipt(sender, id); isUncommitted { // so that its status is final
-		s.events.Commits.UrgentEnd = max(s.events.Commits.UrgentEnd, receipt.Position+1)
-		s.Log.ScheduleCommit(now)
+	for _, saved := range deliveries {
+		if cancelled := s.outbox.findMessage(sender, saved.ID); cancelled != nil && cancelled.IsPending() {
+			s.outbox.abortMessage(now, cancelled, record.ReasonCancelled)
+			s.events.Commits.NoteChange(core.ChangeSubject{Account: sender.ID(), ID: id})
+		} else if receipt, isUncommitted := s.events.Commits.FindUncommittedReceipt(sender, saved.ID); isUncommitted { // so that its status is final
+			s.events.Commits.UrgentEnd = max(s.events.Commits.UrgentEnd, receipt.Position+1)
+			s.Log.ScheduleCommit(now)
+		}
 	}
 	s.events.AwaitCommit(now, core.Completion{Done: done})
 }

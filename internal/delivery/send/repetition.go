@@ -2,11 +2,13 @@ package send
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -15,35 +17,86 @@ import (
 // answerRepetition calls done if an earlier submission has the idempotency key of request, and reports whether
 // it did. id has at least the key's prefix.
 func (s *submitter) answerRepetition(now clock.Instant, sender *core.Account, id message.ID, request *message.Submission, done func(message.Saved, error)) bool {
-	earlier, isSaved, err := s.outbox.findSaved(sender, id)
+	earlier, index, isSaved, err := s.findKeyedDelivery(sender, id, request.CountAddressees())
 	queued := s.submissions.byKey[s.State.History().GetKey(sender.Index(), id)]
 	if queued != nil {
-		earlier.ID = queued.id
+		earlier.ID, index = protocol.FanOut{LastIndex: uint8(len(queued.deliveries) - 1)}.ConvertID(queued.id), 0
+	}
+	if err != nil {
+		done(message.Saved{}, err)
+		return true
+	} else if !isSaved && queued == nil {
+		return false
+	}
+	deliveryID := earlier.ID
+	var isSame bool
+	var recipient identity.AccountID
+	if len(request.Addressees) == 0 {
+		recipient = s.findSavedRecipient(sender, earlier.ID, request)
+		isSame = (protocol.IsSameMessage(earlier.ID, id) || s.matchesFormerRecipient(sender, earlier.ID, request)) &&
+			(request.ExpectedID == identity.AccountID{} || recipient == request.ExpectedID)
+	} else {
+		var recipients message.RecipientList
+		earlier.ID, recipients, isSame = s.matchListRepetition(sender, deliveryID, index, request)
+		done = s.addRecipients(done, recipients)
 	}
 	switch {
-	case err != nil:
-		done(message.Saved{}, err)
-	case !isSaved && queued == nil:
-		return false
-	case !protocol.IsSameMessage(earlier.ID, id) && !s.matchesFormerRecipient(sender, earlier.ID, request),
-		request.ExpectedID != (identity.AccountID{}) && s.findSavedRecipient(sender, earlier.ID, request) != request.ExpectedID:
+	case !isSame:
 		s.Counters.RefusedInvalid.Increment()
-		done(message.Saved{}, message.Refuse(message.CodeConflict,
-			"idempotency_key %q belongs to message %s, which has another recipient or content", request.IdempotencyKey, earlier.ID))
-	case request.AutoRetry && s.lacksAutoRetry(sender, earlier.ID, queued):
+		done(message.Saved{}, message.Refuse(message.CodeConflict, "idempotency_key %q belongs to a message with another recipient or content", request.IdempotencyKey))
+	case request.AutoRetry && s.lacksAutoRetry(sender, deliveryID, queued):
 		s.Counters.RefusedInvalid.Increment()
 		done(message.Saved{}, message.Refuse(message.CodeConflict,
 			"idempotency_key %q belongs to message %s, which was sent without auto_retry", request.IdempotencyKey, earlier.ID))
 	case isSaved:
 		s.Counters.Repeated.Increment()
-		if retained := s.outbox.findMessage(sender, earlier.ID); retained != nil && retained.IsPending() && retained.HasAutoRetry() && !request.AutoRetry {
+		if retained := s.outbox.findMessage(sender, deliveryID); retained != nil && retained.IsPending() && retained.HasAutoRetry() && !request.AutoRetry {
 			done = addSavedDetails(done, "", true)
 		}
-		s.confirmSaved(now, earlier, s.findSavedRecipient(sender, earlier.ID, request), done)
+		s.confirmSaved(now, earlier, recipient, done)
 	default:
 		done(message.Saved{}, errStillQueued)
 	}
 	return true
+}
+
+// findKeyedDelivery returns one of the first count deliveries with the idempotency key of id, and its index. A key
+// lasts as long as any of them. It prefers one that is pending or failed, which says more and needs no read.
+func (s *submitter) findKeyedDelivery(sender *core.Account, id message.ID, count int) (saved history.Entry, index uint8, found bool, err error) {
+	first := 0
+	for next := 0; count > 1 && next < count; next++ {
+		if s.State.FindMessageByKey(&sender.Account, protocol.FanOut{Index: uint8(next)}.ConvertID(id)) != nil {
+			first = next
+			break
+		}
+	}
+	for next := first; next < count && !found && err == nil; next++ {
+		index = uint8(next)
+		saved, found, err = s.outbox.findSaved(sender, protocol.FanOut{Index: index}.ConvertID(id))
+	}
+	return saved, index, found, err
+}
+
+// matchListRepetition reports whether request, which has Addressees, repeats the message whose delivery at index has deliveryID.
+// recipients is nil if only their names match, as after a rename.
+func (s *submitter) matchListRepetition(sender *core.Account, deliveryID message.ID, index uint8, request *message.Submission) (messageID message.ID, recipients message.RecipientList, isSame bool) {
+	var accounts []identity.AccountID
+	expectsAll := true
+	for _, named := range request.Addressees {
+		resolved, _ := s.Epochs.ResolveName(named.To)
+		if recipient := cmp.Or(named.ExpectedID, resolved); !slices.Contains(accounts, recipient) {
+			accounts, recipients = append(accounts, recipient), append(recipients, recipient[:]...)
+		}
+		expectsAll = expectsAll && named.ExpectedID != identity.AccountID{}
+	}
+	id, _ := s.encodeListSubmission(sender, recipients, request)
+	messageID = protocol.FanOut{Index: index, LastIndex: uint8(len(accounts) - 1)}.ConvertID(deliveryID)
+	if protocol.IsSameMessage(messageID, id) {
+		return messageID, recipients, true
+	}
+	copy(id[:protocol.StableIDSize], messageID[:])
+	fanOut, hasSameNames := protocol.InferFanOut(id, deliveryID)
+	return id, nil, hasSameNames && fanOut.CountRecipients() <= len(request.Addressees) && !expectsAll
 }
 
 // answerInvalidRepetition is answerRepetition for a request whose validation returned cause. A refusal that

@@ -1,35 +1,64 @@
 package send
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
-	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
+// retryMessage retries each failed delivery that it can. It is refused only if one is, and none is saved.
 func (s *submitter) retryMessage(now clock.Instant, sender *core.Account, id message.ID, done func(message.Saved, error)) {
-	formerEnd := s.events.Commits.UrgentEnd
-	saved, err := s.saveRetry(now, sender, id)
-	if s.events.Commits.UrgentEnd != formerEnd {
-		s.events.Commits.NoteChange(core.ChangeSubject{Account: sender.ID(), ID: id})
-	}
+	deliveries, recipientCount, err := s.outbox.findDeliveries(sender, id)
 	if err != nil {
 		done(message.Saved{}, err)
 		return
 	}
-	var recipient identity.AccountID
-	if retained := s.outbox.findMessage(sender, id); retained != nil {
-		recipient = retained.Recipient()
-		done = addSavedDetails(done, s.Epochs.GetName(retained.Recipient()), retained.HasAutoRetry())
+	// Clients order a message's sends by deadline, a browser in whole milliseconds, and the clock may have been set back.
+	minDeadline := slices.MaxFunc(deliveries, compareDeadlines).Deadline + time.Millisecond.Microseconds()
+	formerEnd := s.events.Commits.UrgentEnd
+	for index, saved := range deliveries {
+		var refusal error
+		if retained := s.outbox.findMessage(sender, saved.ID); retained != nil {
+			deliveries[index], refusal = s.saveRetry(now, retained, minDeadline)
+		}
+		err = cmp.Or(err, refusal)
 	}
-	s.confirmSaved(now, saved, recipient, done)
+	if s.events.Commits.UrgentEnd != formerEnd {
+		s.events.Commits.NoteChange(core.ChangeSubject{Account: sender.ID(), ID: id})
+	}
+	latest := slices.MaxFunc(deliveries, compareDeadlines)
+	if err != nil && latest.Deadline < minDeadline {
+		done(message.Saved{}, err)
+		return
+	}
+	var recipient identity.AccountID
+	var recipients message.RecipientList
+	hasAutoRetry := false
+	for _, saved := range deliveries {
+		if retained := s.outbox.findMessage(sender, saved.ID); retained != nil && saved.Deadline == latest.Deadline {
+			recipient, hasAutoRetry = retained.Recipient(), retained.HasAutoRetry()
+			recipients = append(recipients, recipient[:]...)
+		}
+	}
+	if recipientCount > 1 {
+		done = s.addRecipients(done, recipients)
+	}
+	if len(recipients) > 0 {
+		done = addSavedDetails(done, s.Epochs.GetName(recipient), hasAutoRetry)
+	}
+	latest.ID = id
+	s.confirmSaved(now, latest, recipient, done)
 }
+
+func compareDeadlines(a, b history.Entry) int { return cmp.Compare(a.Deadline, b.Deadline) }
 
 // addSavedDetails makes done report what its request did not say. A client needs that for its own failure notice.
 func addSavedDetails(done func(message.Saved, error), recipient string, hasAutoRetry bool) func(message.Saved, error) {
@@ -41,26 +70,24 @@ func addSavedDetails(done func(message.Saved, error), recipient string, hasAutoR
 	}
 }
 
-func (s *submitter) saveRetry(now clock.Instant, sender *core.Account, id message.ID) (history.Entry, error) {
-	saved, err := s.outbox.findOwnMessage(sender, id)
-	if err != nil {
-		return saved, err
-	}
-	failed := s.outbox.findMessage(sender, id)
-	if failed == nil {
-		return saved, nil
+// saveRetry returns the summary of the delivery afterwards. A retry announces minDeadline or a later one.
+func (s *submitter) saveRetry(now clock.Instant, failed *outgoing, minDeadline int64) (history.Entry, error) {
+	sender, saved := failed.sender, failed.summarize()
+	if !s.events.AwaitEventLoad(failed.Position()) {
+		return saved, core.ErrDiskStalled
 	}
 	if failed.IsPending() && !failed.hasProvisionalNotice() {
-		err := s.recordPendingRetry(now, failed)
+		err := s.recordPendingRetry(now, failed, minDeadline)
 		return failed.summarize(), err
 	}
 	recipient, err := s.validateRetry(sender, failed.Recipient())
 	if err == nil && failed.describe().SavedAt.Epoch > s.Epochs.Active.Number {
 		err = message.RefuseTemporarily(message.CodeNotReady, "the message is from epoch %d, which is not active again since the restart", failed.describe().SavedAt.Epoch)
 	}
-	isInSecondShare := false
+	var deliveries [1]delivery
 	if err == nil {
-		isInSecondShare, err = s.admitMessage(now, sender, failed.Recipient(), failed.Size(), failed.HasAutoRetry())
+		deliveries[0] = s.newDelivery(recipient, s.Epochs.Active.Snapshot.Handle(recipient))
+		err = s.admitMessage(now, sender, deliveries[:], failed.Size(), failed.HasAutoRetry())
 	}
 	if err == nil && getSenderState(sender).submissions.mustWait(now, s.Log) {
 		s.Counters.RefusedLogQueue.Increment()
@@ -73,11 +100,8 @@ func (s *submitter) saveRetry(now clock.Instant, sender *core.Account, id messag
 	if err != nil {
 		return saved, message.RefuseTemporarily(message.CodeNotReady, "%v", err)
 	}
-	event := record.Event{Roles: record.RoleState, Peer: failed.Recipient(), Content: stored.Content}
-	// Clients order a message's sends by deadline, a browser in whole milliseconds, and the clock may have been set back.
-	event.AnnouncedDeadline = failed.AnnouncedDeadline() + time.Millisecond.Microseconds()
-	snapshot := s.Epochs.Active.Snapshot
-	event.ID, event.RecipientKey, event.HasAutoRetry = id, protocol.NewKeyTag(snapshot.PublicKey(recipient)), failed.HasAutoRetry()
+	event := record.Event{Roles: record.RoleState, Content: stored.Content, AnnouncedDeadline: minDeadline}
+	event.ID, event.FanOut, event.RecipientKey, event.HasAutoRetry = failed.ID(), failed.FanOut(), deliveries[0].recipientKey, failed.HasAutoRetry()
 	mayHaveArrived := failed.Outcome() != record.OutcomeNo
 	event.NeedsKeyBinding = failed.HasAutoRetry() && !mayHaveArrived
 	if mayHaveArrived {
@@ -89,7 +113,7 @@ func (s *submitter) saveRetry(now clock.Instant, sender *core.Account, id messag
 	event.MayRepeatLostSend = failed.Descriptor().MayRepeatLostSend || failed.Reason() == record.ReasonLost || s.outbox.hasLostKeys(now, sender)
 	var retried *outgoing
 	save := func() {
-		retried = s.saveMessage(now, sender, &event, snapshot.Handle(recipient), arrivalNew, isInSecondShare)
+		retried = s.startDelivery(now, s.appendSend(now, sender, &event, deliveries[:]), &deliveries[0], arrivalNew)
 	}
 	if failed.IsPending() { // the retry takes over its attempts, so no second notice follows
 		s.outbox.withdrawMessage(now, failed, save)
@@ -102,14 +126,14 @@ func (s *submitter) saveRetry(now clock.Instant, sender *core.Account, id messag
 
 // recordPendingRetry changes nothing unless another home or a lost record may have cancelled pending.
 // It then gets a later deadline, so that such a cancellation does not end it.
-func (s *submitter) recordPendingRetry(now clock.Instant, pending *outgoing) error {
+func (s *submitter) recordPendingRetry(now clock.Instant, pending *outgoing, minDeadline int64) error {
 	if pending.sender.MoveState().Loss == (record.Loss{}) || pending.sender.IsExclusive(pending.Sequence()) {
 		return nil
 	}
 	if _, err := s.storage.CheckStorage(now, pending.sender, pending.Recipient(), pending.Size(), false); err != nil {
 		return err
 	}
-	deadline := max(s.Wall(now).Add(s.Limits.MessageTimeout.Duration).UnixMicro(), pending.AnnouncedDeadline()+time.Millisecond.Microseconds())
+	deadline := max(s.Wall(now).Add(s.Limits.MessageTimeout.Duration).UnixMicro(), minDeadline)
 	if err := s.outbox.restateMessage(now, pending, deadline, false); err != nil {
 		return message.RefuseTemporarily(message.CodeNotReady, "%v", err)
 	}

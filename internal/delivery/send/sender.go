@@ -84,10 +84,6 @@ func (s *Sender) Submit(now clock.Instant, sender *core.Account, request *messag
 
 // Retry is message.Service.Retry for an authenticated sender.
 func (s *Sender) Retry(now clock.Instant, sender *core.Account, id message.ID, done func(message.Saved, error)) {
-	if retained := s.outbox.findMessage(sender, id); retained != nil && !s.Log.AwaitLoad(retained.Position()) {
-		done(message.Saved{}, core.ErrDiskStalled)
-		return
-	}
 	s.submitter.retryMessage(now, sender, id, done)
 }
 

@@ -2,8 +2,6 @@ package send
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
@@ -11,10 +9,10 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
 var (
@@ -32,6 +30,11 @@ type submitter struct {
 	admission   core.Admission
 	storage     Storage
 	submissions submissionQueue
+
+	// Scratch space.
+	deliveries []delivery
+	addressed  []graph.Index
+	peerHandle []byte
 }
 
 func (s *submitter) getDeadline() clock.Instant {
@@ -53,15 +56,18 @@ func (s *submitter) submitMessage(now clock.Instant, sender *core.Account, reque
 	if request.IdempotencyKey != "" && s.answerRepetition(now, sender, added.id, request, done) {
 		return
 	}
-	if refusal := s.checkRecipient(now, request, added.recipient); refusal != nil {
+	if refusal := s.checkAddressees(now, request); refusal != nil {
 		done(message.Saved{}, refusal)
 		return
 	}
 	if sender.Locate(s.Epochs.Active).Key == nil { // its enrolment can take longer than a message lives
 		added.hasAutoRetry, done = true, addSavedDetails(done, "", true)
 	}
+	if len(request.Addressees) > 0 {
+		done = s.addRecipients(done, listRecipients(added.deliveries))
+	}
 	own := &getSenderState(added.sender).submissions
-	switch added.isInSecondShare, err = s.admitMessage(now, added.sender, added.recipient, len(added.content), added.hasAutoRetry); {
+	switch err = s.admitMessage(now, added.sender, added.deliveries, len(added.content), added.hasAutoRetry); {
 	case err != nil:
 		done(message.Saved{}, err)
 	case !own.mustWait(now, s.Log):
@@ -76,44 +82,8 @@ func (s *submitter) submitMessage(now clock.Instant, sender *core.Account, reque
 	}
 }
 
-// checkRecipient refuses request if resolved, the account that its To names in the active epoch, may not be the one that
-// its client means. Only an ID identifies a recipient: one that matches is safe whatever a later epoch does to the handle.
-func (s *submitter) checkRecipient(now clock.Instant, request *message.Submission, resolved identity.AccountID) *message.Refusal {
-	if request.ExpectedID == resolved {
-		return nil
-	}
-	if refusal := s.Epochs.CheckAccountName(now, request.To); refusal != nil {
-		s.Counters.RefusedNotReady.Increment()
-		return cmp.Or(s.admission.CheckAdmission(now), refusal)
-	}
-	if request.ExpectedID == (identity.AccountID{}) {
-		return nil
-	}
-	s.Counters.RefusedInvalid.Increment()
-	return s.Epochs.RefuseUnlisted(message.Refuse(message.CodeRecipientChanged,
-		"%.80q names account %s in epoch %d, expected to_id %s", request.To, resolved, s.Epochs.Active.Number, request.ExpectedID))
-}
-
 func (s *submitter) confirmSaved(now clock.Instant, saved history.Entry, recipient identity.AccountID, done func(message.Saved, error)) {
 	s.events.AwaitCommit(now, core.Completion{DoneSaving: done, Saved: saved, Recipient: recipient})
-}
-
-// prepareSubmission validates and encodes request. The result's content is valid until the next call.
-func (s *submitter) prepareSubmission(now clock.Instant, sender *core.Account, request *message.Submission) (submission, error) {
-	index, err := s.validateSubmission(sender, request)
-	if err != nil {
-		return submission{}, err
-	}
-	mayHaveArrived := request.IdempotencyKey != "" && s.mayLackKeys(now, sender)
-	recipientKey := protocol.NewKeyTag(s.Epochs.Active.Snapshot.PublicKey(index))
-	recipient, handle := s.Epochs.Active.Snapshot.ID(index), s.Epochs.GetListedHandle(request.To, index)
-	id, content := s.encodeSubmission(sender, recipient, handle, request)
-	return submission{
-		sender: sender, recipient: recipient, recipientKey: recipientKey, handle: handle, id: id, content: content,
-		mayHaveArrived: mayHaveArrived, hasAutoRetry: request.AutoRetry,
-		mayRepeatLostSend: mayHaveArrived && s.outbox.hasLostKeys(now, sender),
-		followsKeyExpiry:  request.IdempotencyKey != "" && now >= s.outbox.uncommittedSendsUntil,
-	}, nil
 }
 
 // mayLackKeys reports whether sender may have used idempotency keys that the log lacks. The relay cannot know
@@ -124,19 +94,6 @@ func (s *submitter) mayLackKeys(now clock.Instant, sender *core.Account) bool {
 		sending.formerKeysLineage, sending.formerKeysUntil = sender.Home().Lineage, now.Add(s.Limits.Retention.Duration)
 	}
 	return now < max(sending.formerKeysUntil, s.outbox.uncommittedSendsUntil)
-}
-
-// saveSubmission saves added, and confirms it if done is not nil.
-func (s *submitter) saveSubmission(now clock.Instant, added *submission, done func(message.Saved, error)) {
-	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Peer: added.recipient, Content: added.content, NeedsKeyBinding: added.hasAutoRetry}
-	event.ID, event.RecipientKey, event.HasAutoRetry = added.id, added.recipientKey, added.hasAutoRetry
-	event.MayRepeatLostSend = added.mayRepeatLostSend
-	s.events.AllowAnswer(now, added.sender, added.recipient)
-	saved := s.saveMessage(now, added.sender, &event, added.handle, added.arrival, added.isInSecondShare)
-	saved.mayHaveArrived, saved.followsKeyExpiry = added.mayHaveArrived, added.followsKeyExpiry
-	if done != nil {
-		s.confirmSaved(now, saved.summarize(), saved.Recipient(), done)
-	}
 }
 
 func (s *submitter) canSaveQueuedSubmission() bool {
@@ -160,27 +117,6 @@ func (s *submitter) saveQueuedSubmissions(now clock.Instant) {
 	s.submissions.expireWaits(now, s.Limits.CommitTimeout.Duration, s.Counters.CommitTimeouts)
 }
 
-func (s *submitter) validateSubmission(sender *core.Account, request *message.Submission) (graph.Index, error) {
-	switch {
-	case len(request.Body) > message.MaxBodySize:
-		return 0, message.Refuse(message.CodeTooLarge, "body has %d bytes, the limit is %d", len(request.Body), message.MaxBodySize)
-	case len(request.ContentType) > message.MaxContentTypeSize || len(request.IdempotencyKey) > message.MaxIdempotencyKeySize:
-		return 0, message.Refuse(message.CodeInvalid, "content_type is limited to %d bytes and idempotency_key to %d",
-			message.MaxContentTypeSize, message.MaxIdempotencyKeySize)
-	case len(request.Thread) > message.MaxThreadSize:
-		return 0, message.Refuse(message.CodeInvalid, "thread has %d bytes, the limit is %d", len(request.Thread), message.MaxThreadSize)
-	case !protocol.IsValidText(&request.Content):
-		return 0, message.Refuse(message.CodeInvalid, "body, content_type or thread is not valid UTF-8")
-	case s.Epochs.Active == nil:
-		return 0, core.ErrNoEpoch
-	}
-	index, found := s.Epochs.FindListed(request.To)
-	if !found {
-		return 0, s.Epochs.RefuseUnlisted(message.Refuse(message.CodeUnknownRecipient, "no account has the handle %.80q in epoch %d", request.To, s.Epochs.Active.Number))
-	}
-	return index, s.checkEnrolment(sender, index)
-}
-
 // checkEnrolment checks that the active epoch has usable keys for both ends, or lists the sender without one.
 func (s *submitter) checkEnrolment(sender *core.Account, recipient graph.Index) error {
 	active := s.Epochs.Active
@@ -193,50 +129,78 @@ func (s *submitter) checkEnrolment(sender *core.Account, recipient graph.Index) 
 	return nil
 }
 
-// encodeSubmission returns a message's ID and encoded content. The first half of the ID depends
-// only on the sender and the idempotency key, so one index finds a message by either. Four bytes
-// follow that add the recipient's ID and the content, and four that add its handle and the content.
-func (s *submitter) encodeSubmission(sender *core.Account, recipient identity.AccountID, handle string, request *message.Submission) (id message.ID, content []byte) {
-	if request.IdempotencyKey == "" {
-		binary.LittleEndian.PutUint64(id[:], s.Random.Uint64())
-		binary.LittleEndian.PutUint64(id[8:], s.Random.Uint64())
-		s.Buffers.Content = protocol.AppendContent(s.Buffers.Content[:0], &request.Content)
-		return id, s.Buffers.Content
+// saveSubmission saves added in one record, and confirms it if done is not nil.
+func (s *submitter) saveSubmission(now clock.Instant, added *submission, done func(message.Saved, error)) {
+	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Content: added.content, NeedsKeyBinding: added.hasAutoRetry}
+	event.FanOut.LastIndex = uint8(len(added.deliveries) - 1)
+	event.ID, event.RecipientKey, event.HasAutoRetry = event.FanOut.ConvertID(added.id), added.deliveries[0].recipientKey, added.hasAutoRetry
+	event.MayRepeatLostSend = added.mayRepeatLostSend
+	if event.FanOut.IsShared() {
+		for _, listed := range added.deliveries {
+			event.Deliveries = event.Deliveries.Add(listed.recipient, listed.recipientKey)
+		}
 	}
-	id = s.DeriveKeyPrefix(sender, request.IdempotencyKey)
-	contentStart := len(s.Buffers.Content) + len(recipient)
-	s.Buffers.Content = protocol.AppendContent(append(s.Buffers.Content, recipient[:]...), &request.Content)
-	digest := sha256.Sum256(s.Buffers.Content)
-	copy(id[history.KeyPrefixSize:protocol.StableIDSize], digest[:])
-	hashed := s.Buffers.Content
-	s.Buffers.Content = wire.AppendBytes(hashed, handle)
-	digest = sha256.Sum256(s.Buffers.Content[contentStart:])
-	copy(id[protocol.StableIDSize:], digest[:])
-	return id, hashed[contentStart:]
+	for index := range added.deliveries {
+		s.events.AllowAnswer(now, added.sender, added.deliveries[index].recipient)
+	}
+	saved := s.appendSend(now, added.sender, &event, added.deliveries)
+	summary := history.Entry{ID: added.id, Epoch: event.Epoch, Deadline: event.GetAnnouncedDeadline()}
+	for index := range added.deliveries {
+		if event.FanOut.Index = uint8(index); event.FanOut.IsShared() {
+			saved = s.State.FindMessage(&added.sender.Account, event.FanOut.ConvertID(added.id))
+		}
+		started := s.startDelivery(now, saved, &added.deliveries[index], added.arrival)
+		started.mayHaveArrived, started.followsKeyExpiry = added.mayHaveArrived, added.followsKeyExpiry
+		s.failIfRefused(now, started, added.deliveries[index].admitted)
+	}
+	if done != nil {
+		s.confirmSaved(now, summary, added.deliveries[0].recipient, done)
+	}
 }
 
-// saveMessage pins a message to the active epoch, appends it to the log and queues it. The caller
-// has set the event's Roles, ID, Peer and Content, and for a retry what it keeps of the Descriptor and the lowest AnnouncedDeadline.
-func (s *submitter) saveMessage(now clock.Instant, sender *core.Account, event *record.Event, handle string, arrival arrivalKind, isInSecondShare bool) *outgoing {
-	conversation := s.scheduler.openConversation(sender, event.Peer)
-	conversation.recipientHandle = append(conversation.recipientHandle[:0], handle...)
+// appendSend pins a message to the active epoch and appends it to the log. The caller has set the event's Roles, ID, RecipientKey,
+// Content and any Deliveries, and for a retry what it keeps of the Descriptor and the lowest AnnouncedDeadline.
+// The result is nil with Deliveries.
+func (s *submitter) appendSend(now clock.Instant, sender *core.Account, event *record.Event, deliveries []delivery) *state.Message {
 	savedAt := s.Wall(now).UnixMicro()
-	event.Type, event.Epoch, event.PeerHandle = record.TypeSent, s.Epochs.Active.Number, conversation.recipientHandle
+	s.peerHandle = append(s.peerHandle[:0], deliveries[0].handle...)
+	event.Type, event.Epoch, event.Peer, event.PeerHandle = record.TypeSent, s.Epochs.Active.Number, deliveries[0].recipient, s.peerHandle
 	deadline := savedAt + s.Limits.MessageTimeout.Microseconds()
 	event.SetDeadlines(deadline, max(deadline, event.AnnouncedDeadline))
 	event.BootExpiry = s.Boot.ConvertToBootTime(now.Add(s.Limits.GetLifetime()))
 	event.Sequence = s.events.AllocateSequence(sender)
+	for range deliveries[1:] {
+		s.events.AllocateSequence(sender)
+	}
 	event.Stamp, event.Lineage = event.Sequence, sender.Home().Lineage
 	event.Origin = cmp.Or(event.Origin, event.Sequence)
 	event.SavedAt = cmp.Or(event.SavedAt, protocol.Timestamp{Epoch: event.Epoch, UnixMicro: savedAt})
 	_, effect := s.events.AppendEvent(now, sender, event, 0)
-	saved := initializeMessage(effect.Message)
-	getSenderState(sender).submissions.recordAppend(saved.Position(), s.Log.Committed(), saved.Size())
-	if isInSecondShare {
+	return effect.Message
+}
+
+// startDelivery queues a message that appendSend has just saved.
+func (s *submitter) startDelivery(now clock.Instant, durable *state.Message, added *delivery, arrival arrivalKind) *outgoing {
+	saved := initializeMessage(durable)
+	conversation := s.scheduler.openConversation(saved.sender, added.recipient)
+	conversation.recipientHandle = append(conversation.recipientHandle[:0], added.handle...)
+	getSenderState(saved.sender).submissions.recordAppend(saved.Position(), s.Log.Committed(), saved.Size())
+	if added.admitted == admittedToSecondShare {
 		s.outbox.secondShares.addMessage(saved)
 	}
 	s.outbox.setTimers(now, saved, expiryBounds{atLeast: s.Limits.GetLifetime(), atMost: s.Limits.GetLifetime()})
 	s.scheduler.enqueueMessage(now, conversation, saved, arrival)
 	s.Counters.Saved.Increment()
 	return saved
+}
+
+// addRecipients makes done report a message with a list of recipients.
+func (s *submitter) addRecipients(done func(message.Saved, error), recipients message.RecipientList) func(message.Saved, error) {
+	named := s.Epochs.NameRecipients(recipients)
+	return func(saved message.Saved, err error) {
+		if err == nil {
+			saved.Recipient, saved.RecipientID, saved.Recipients = "", identity.AccountID{}, named
+		}
+		done(saved, err)
+	}
 }

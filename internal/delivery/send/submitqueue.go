@@ -12,9 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
-	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
-	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -51,21 +49,6 @@ type senderSubmissions struct {
 	appendedBytes int
 }
 
-// submission is a message that has been admitted, and is not in the log yet.
-type submission struct {
-	sender                       *core.Account
-	recipient                    identity.AccountID
-	recipientKey                 protocol.KeyTag
-	handle                       string // of recipient
-	id                           message.ID
-	content                      []byte
-	mayHaveArrived, hasAutoRetry bool
-	isInSecondShare              bool
-	mayRepeatLostSend            bool
-	followsKeyExpiry             bool
-	arrival                      arrivalKind
-}
-
 type queuedSubmission struct {
 	submission
 	key      history.Key
@@ -99,7 +82,10 @@ func (q *submissionQueue) hasSpace(now clock.Instant, s *senderSubmissions, maxB
 
 // push takes ownership of added, and copies its content.
 func (q *submissionQueue) push(s *senderSubmissions, added *queuedSubmission) {
-	added.content, added.handle = slices.Clone(added.content), strings.Clone(added.handle)
+	added.content, added.deliveries = slices.Clone(added.content), slices.Clone(added.deliveries)
+	for index := range added.deliveries {
+		added.deliveries[index].handle = strings.Clone(added.deliveries[index].handle)
+	}
 	added.arrival = arrivalQueued
 	if s.first == nil {
 		s.first = added
@@ -108,9 +94,9 @@ func (q *submissionQueue) push(s *senderSubmissions, added *queuedSubmission) {
 		s.last.next = added
 	}
 	s.last = added
-	s.queuedBytes += state.ComputeCharge(len(added.content))
-	s.queuedCount++
-	q.byteCount += state.ComputeCharge(len(added.content))
+	s.queuedBytes += added.getCharge()
+	s.queuedCount += len(added.deliveries)
+	q.byteCount += added.getCharge()
 	q.unanswered.PushBack(added)
 	if q.byKey == nil {
 		q.byKey = map[history.Key]*queuedSubmission{}
@@ -129,9 +115,9 @@ func (q *submissionQueue) pop(now clock.Instant) (removed submission, done func(
 	} else {
 		s.last = nil
 	}
-	s.queuedBytes -= state.ComputeCharge(len(first.content))
-	s.queuedCount--
-	q.byteCount -= state.ComputeCharge(len(first.content))
+	s.queuedBytes -= first.getCharge()
+	s.queuedCount -= len(first.deliveries)
+	q.byteCount -= first.getCharge()
 	delete(q.byKey, first.key)
 	removed, done = first.submission, first.done
 	*first = queuedSubmission{}

@@ -176,20 +176,23 @@ func (t *transmitter) chooseEpoch(sent *outgoing) *epoch.Epoch {
 
 // startLoad makes c wait if the record of sent is not in memory, or the archived pair of a recipient in this log, and reports whether it did.
 func (t *transmitter) startLoad(c *conversation, sent *outgoing) bool {
-	if sent.isLoaded { // even if the load has failed, so that the read reports why
-		sent.isLoaded = false
-		return false
+	var load func()
+	if sent.FanOut().IsShared() {
+		load = t.events.FindEventLoad(sent.Position())
+	} else {
+		load = t.Log.FindLoad(sent.Position())
 	}
-	load := t.Log.FindLoad(sent.Position())
 	if recipient := c.channel.local; recipient != nil {
 		if position, mayExist := t.State.PairArchive().LocateArchivedPair(&recipient.Account, c.sender.ID()); mayExist {
 			load = core.JoinLoads(load, t.Log.FindLoad(position))
 		}
 	}
-	if load == nil {
+	if load == nil || sent.loadCount == core.MaxEventLoads { // a load may have failed, and the read reports why
+		sent.loadCount = 0
 		return false
 	}
-	c.awaitsWorker, sent.isLoaded = true, true
+	c.awaitsWorker = true
+	sent.loadCount++
 	t.Loader.RequestLoad(load, func(clock.Instant) {
 		c.awaitsWorker = false
 		t.scheduler.markReady(c)

@@ -15,7 +15,7 @@ import (
 // Effect is what an event has created or changed, so that the caller need not look it up again.
 type Effect struct {
 	Pair    *dedup.Pair // of a received message
-	Message *Message    // of a record.TypeSent with record.RoleState
+	Message *Message    // of a record.TypeSent with record.RoleState and no Deliveries
 }
 
 // Apply changes the state as the record says, which has size bytes at position. Records must be applied in the order of
@@ -44,6 +44,14 @@ func (s *State) Apply(now clock.Instant, applied *record.Record, position store.
 		s.PairArchive().applyEvictions(applied.Evictions)
 	case record.KindEventReferences:
 		s.applyEventReferences(s.uptime.readClock(now), s.InternAccount(applied.Account), applied.EventReferences, position)
+	case record.KindContent:
+		s.Contents.applyLocation(record.ContentLocation{Key: applied.Content.Key, Position: position, ReferencedAt: position})
+	case record.KindContentLocations:
+		for _, location := range applied.ContentLocations {
+			if location.Position >= s.logStart {
+				s.Contents.applyLocation(location)
+			}
+		}
 	case record.KindKeyBinding:
 		s.applyKeyBinding(s.InternAccount(applied.Account), &applied.KeyBinding)
 	case record.KindTick:
@@ -70,6 +78,10 @@ func (s *State) Apply(now clock.Instant, applied *record.Record, position store.
 // ApplyEvent is Apply for a record of record.KindEvent. It spares a message's path the lookup of owner and a record.Record.
 func (s *State) ApplyEvent(now clock.Instant, owner *Account, event *record.Event, position store.Position, size int) (effect Effect) {
 	now, s.applied = s.uptime.readClock(now), position
+	if !event.SharedContent.IsZero() {
+		s.Contents.applyReference(event.SharedContent.Key, position)
+		size += int(event.SharedContent.Size) // an export has a copy for each event
+	}
 	changesState := event.Roles&record.RoleState != 0
 	isNewEntry := event.Roles&record.RoleMailbox != 0 && !owner.getData().mailbox.Relocate(event.Stamp, position)
 	if event.Type == record.TypeMessage && (changesState || isNewEntry) {
@@ -87,6 +99,10 @@ func (s *State) ApplyEvent(now clock.Instant, owner *Account, event *record.Even
 	case event.Type == record.TypeMessage:
 		change := DescribeAcceptance(&event.Descriptor, event.Floor, new([1]dedup.Accepted))
 		s.pairs.Merge(now, effect.Pair, &change)
+	case len(event.Deliveries) > 0:
+		for selected := range event.SplitDeliveries() {
+			s.applySend(owner, &selected, position, size-len(event.Deliveries))
+		}
 	case event.Type == record.TypeSent:
 		effect.Message = s.applySend(owner, event, position, size)
 	default:

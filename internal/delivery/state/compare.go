@@ -39,6 +39,7 @@ func Compare(live, replayed *State, read PageReader) error {
 	c.compareMessages(live, replayed)
 	c.comparePairs(live, replayed)
 	c.compareRuns(live, replayed)
+	c.compareContents(live, replayed)
 	c.compareHistories(live, replayed)
 	c.checkDerivedState("live", live)
 	c.checkDerivedState("replayed", replayed)
@@ -144,6 +145,13 @@ func (c *comparison) compareMessages(live, replayed *State) {
 		if sender := live.FindAccount(m.sender.id); m.IsPending() && (sender == nil || live.FindMessage(sender, m.ID()) == nil) {
 			c.addDifference("pending message %s of %v is only replayed", m.ID(), m.sender.id)
 		}
+	}
+}
+
+// compareContents allows for the dead contents that live has dropped.
+func (c *comparison) compareContents(live, replayed *State) {
+	for location := range live.Contents.LocationsFrom(replayed.logStart) {
+		c.checkEqual(location.Key, "content", contentEntry{location.Position, location.ReferencedAt}, replayed.Contents.byKey[location.Key])
 	}
 }
 

@@ -12,7 +12,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// Message is an outgoing message that is pending or has failed. Its content stays in the log. A delivered one leaves
+// Message is an outgoing message to one recipient that is pending or has failed. A send to several recipients has one
+// for each: see protocol.FanOut. Its content stays in the log. A delivered one leaves
 // only an entry in the history.
 //
 //	           failure notice              outcome                settlement
@@ -71,6 +72,9 @@ func (m *Message) IsRetry() bool { return m.descriptor.IsRetry() }
 
 // HasAutoRetry reports whether the attempts go on after the deadline.
 func (m *Message) HasAutoRetry() bool { return m.descriptor.HasAutoRetry }
+
+// FanOut returns the FanOut of the Descriptor.
+func (m *Message) FanOut() protocol.FanOut { return m.descriptor.FanOut }
 
 // Recipient returns the account that m is for.
 func (m *Message) Recipient() identity.AccountID { return m.recipient }

@@ -68,6 +68,7 @@ type MessageCounts struct {
 	Failed      int
 	Overdue     int // pending after a failure notice
 	DueEvents   int // that their outcomes can still cause
+	Shared      int // of messages with several recipients
 	RecordBytes int64
 }
 
@@ -102,6 +103,9 @@ func (s *State) chargeMessage(retained *Message, sign int) {
 func (c *MessageCounts) add(retained *Message, sign int) {
 	c.RecordBytes += int64(sign) * int64(retained.size)
 	c.DueEvents += sign * retained.countDueEvents()
+	if retained.descriptor.FanOut.IsShared() {
+		c.Shared += sign
+	}
 	if !retained.IsPending() {
 		c.Failed += sign
 	} else if retained.isOverdue {

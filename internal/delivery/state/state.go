@@ -67,6 +67,9 @@ type State struct {
 
 	shards         map[uint8][]byte
 	operatorBlocks OperatorBlocks
+
+	// Contents is changed only by Apply and by a trim.
+	Contents Contents
 }
 
 // New returns the state of an empty log. Its clock is stopped until StartClock.
@@ -144,5 +147,6 @@ func (s *State) DropBefore(start store.Position) {
 	for table := range s.archive.tables {
 		s.archive.tables[table].DropBefore(start)
 	}
+	s.Contents.DropBefore(start)
 	s.logStart = start
 }

@@ -4,6 +4,7 @@ package meshtest
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -257,7 +258,7 @@ func TestEvictedDenialKeepsItsIdempotencyKey(t *testing.T) {
 		for range maxFailedCount + 4 {
 			neighbour.WaitForState(neighbour.Send(recipient, "blocked").ID, client.StateFailed)
 		}
-		if repeated := sender.Save(payment); repeated != saved {
+		if repeated := sender.Save(payment); !reflect.DeepEqual(repeated, saved) {
 			t.Errorf("the repetition is saved as %+v, expected %+v", repeated, saved)
 		}
 		time.Sleep(3 * time.Second)

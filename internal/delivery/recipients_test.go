@@ -1,0 +1,304 @@
+package delivery_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// newListSubmission has body as the idempotency key too, as far as it fits.
+func newListSubmission(body string, recipients ...*user) *message.Submission {
+	submission := &message.Submission{IdempotencyKey: body[:min(len(body), message.MaxIdempotencyKeySize)], Content: message.Content{Body: []byte(body)}}
+	for _, recipient := range recipients {
+		submission.Addressees = append(submission.Addressees, message.Addressee{To: recipient.handle})
+	}
+	return submission
+}
+
+func (u *user) sendToAll(body string, recipients ...*user) *result {
+	return u.submit(newListSubmission(body, recipients...))
+}
+
+// expectOutcomes compares the new outcome events in any order, each as its recipient, type, reason and outcome.
+func (u *user) expectOutcomes(id message.ID, expected ...string) {
+	u.world.t.Helper()
+	var actual []string
+	for _, event := range u.readNewEvents() {
+		if event.Type != message.EventSent && event.Type != message.EventDataLoss {
+			expectEqual(u.world.t, "ID of an outcome", event.ID, id)
+			actual = append(actual, strings.Join(strings.Fields(fmt.Sprintf("%s %s %s %s", event.Peer, event.Type, event.Reason, event.Outcome)), " "))
+		}
+	}
+	slices.Sort(actual)
+	expectEqual(u.world.t, "the outcomes", strings.Join(actual, ", "), strings.Join(slices.Sorted(slices.Values(expected)), ", "))
+}
+
+func (r *testRelay) countRecordsWith(body string) (count int) {
+	for _, logged := range r.log.records {
+		if bytes.Contains(logged.data, []byte(body)) {
+			count++
+		}
+	}
+	return count
+}
+
+func summarizeDeliveries(status message.Status) string {
+	summary := fmt.Sprintf("%s, %d of %d", status.State, status.Deliveries.DeliveredCount, status.Deliveries.RecipientCount)
+	for _, undelivered := range status.Deliveries.Undelivered {
+		summary += fmt.Sprintf(", %s %s", undelivered.Recipient, undelivered.State)
+	}
+	return summary
+}
+
+func TestLargestMessageReachesAllRecipientsAndIsStoredOnceOnEachRelay(t *testing.T) {
+	w := newWorld(t, 1, 3, message.MaxRecipients+1, nil)
+	sender, recipients, body := w.users[0], w.users[1:], strings.Repeat("x", message.MaxBodySize)
+	submission := newListSubmission(body, recipients...)
+	submission.Thread, submission.ContentType = strings.Repeat("t", message.MaxThreadSize), strings.Repeat("c", message.MaxContentTypeSize)
+	saved := sender.submit(submission)
+	w.runFor(3 * time.Second)
+	w.check(saved.err)
+	var handles, outcomes []string
+	for _, recipient := range recipients {
+		handles, outcomes = append(handles, recipient.handle), append(outcomes, recipient.handle+" delivered")
+	}
+	expectEqual(t, "recipients of the confirmation", fmt.Sprint(saved.Recipients.Names), fmt.Sprint(handles))
+	sender.expectOutcomes(saved.ID, outcomes...)
+	expectEqual(t, "number of the sender's events", len(sender.events), 1+len(recipients))
+	for _, reader := range w.users {
+		if reader != sender {
+			reader.expectBodies(body)
+		}
+		event := reader.events[0]
+		expectEqual(t, "ID, thread and recipients", fmt.Sprint(event.ID, event.Thread, event.NamedRecipients.Names), fmt.Sprint(saved.ID, submission.Thread, handles))
+	}
+	expectEqual(t, "recipient of the sent event", sender.events[0].Peer, "")
+	expectEqual(t, "status", summarizeDeliveries(sender.getStatus(saved.ID)), "delivered, 256 of 256")
+	for _, relay := range w.relays {
+		expectEqual(t, "copies of the body", relay.countRecordsWith(body), 1)
+	}
+}
+
+func TestInvalidListSavesNothing(t *testing.T) {
+	w := newWorld(t, 1, 3, message.MaxRecipients+1, nil)
+	sender := w.users[0]
+	unknown, changed, longThread := newListSubmission("a", w.users[1:3]...), newListSubmission("b", w.users[1:3]...), newListSubmission("c", w.users[1:3]...)
+	unknown.Addressees[1].To, changed.Addressees[1].ExpectedID, longThread.Thread = "nobody", sender.account.ID, strings.Repeat("t", message.MaxThreadSize+1)
+	end := sender.home.log.end
+	expectCode(t, sender.submit(unknown).err, message.CodeUnknownRecipient)
+	expectCode(t, sender.submit(changed).err, message.CodeRecipientChanged)
+	expectCode(t, sender.submit(longThread).err, message.CodeInvalid)
+	expectCode(t, sender.sendToAll("d", w.users...).err, message.CodeTooLarge)
+	expectEqual(t, "end of the log", sender.home.log.end, end)
+}
+
+func TestRecipientThatIsListedTwiceGetsOneCopyInItsPairsOrder(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.jitter, w.lossRate = 80*time.Millisecond, 0.2
+	submission := newListSubmission("second", recipient, w.users[2], recipient)
+	submission.Addressees[2].To = recipient.account.ID.String()
+	sender.send(recipient, "first")
+	saved := sender.submit(submission)
+	sender.sendToAll("third", recipient)
+	w.runFor(time.Minute)
+	recipient.expectBodies("first", "second", "third")
+	expectEqual(t, "recipients", fmt.Sprint(saved.Recipients.Names, recipient.events[2].NamedRecipients.Names), "[u1 u2] [u1]")
+}
+
+func TestCrashKeepsAllDeliveriesOrNone(t *testing.T) {
+	for keptCount := 0; ; keptCount++ {
+		w, sender, _ := newPair(t, nil)
+		log := &sender.home.log
+		firstIndex := len(log.positions)
+		sender.sendToAll("body", w.users[1:]...)
+		boundaries := append(slices.Clone(log.positions[firstIndex:]), log.end)
+		log.committed = boundaries[keptCount]
+		sender.home.restart()
+		w.runFor(5 * time.Second)
+		isSaved := keptCount == len(boundaries)-1
+		for _, recipient := range w.users[1:] {
+			expectEqual(t, "arrival", len(recipient.readNewEvents()) == 1, isSaved)
+		}
+		if isSaved {
+			return
+		}
+	}
+}
+
+func TestDeadOrBlockingRecipientDelaysNoOtherAndIsRetriedAlone(t *testing.T) {
+	w, sender, live := newPair(t, nil)
+	dead, blocking := w.users[2], w.users[4]
+	w.check(w.await(func(done func(error)) {
+		blocking.home.engine.SetBlocked(w.now, blocking.session, sender.handle, true, done)
+	}))
+	dead.home.crash()
+	saved := sender.sendToAll("body", dead, blocking, live)
+	w.runFor(100 * time.Millisecond)
+	live.expectBodies("body")
+	w.runFor(2 * time.Second)
+	expectEqual(t, "status", summarizeDeliveries(sender.getStatus(saved.ID)), "pending, 1 of 3, u2 pending, u4 failed")
+	w.check(w.await(func(done func(error)) { sender.home.engine.Cancel(w.now, sender.session, saved.ID, done) }))
+	sender.expectOutcomes(saved.ID, "u1 delivered", "u4 failed blocked no", "u2 failed cancelled unknown")
+
+	dead.home.start()
+	w.runFor(time.Minute)
+	sender.expectOutcomes(saved.ID, "u2 settled no")
+	retried := sender.retry(saved.ID)
+	w.runFor(time.Minute)
+	expectEqual(t, "ID and recipients of the retry", fmt.Sprint(retried.ID, retried.Recipients.Names), fmt.Sprint(saved.ID, []string{"u2", "u4"}))
+	sender.expectOutcomes(saved.ID, "u2 delivered", "u4 failed blocked no")
+	expectEqual(t, "deadline of an outcome", sender.events[len(sender.events)-1].Deadline, retried.Deadline)
+	dead.expectBodies("body")
+	live.expectBodies()
+	expectEqual(t, "status", summarizeDeliveries(sender.getStatus(saved.ID)), "failed, 2 of 3, u4 failed")
+}
+
+func TestDeadRecipientAtItsLimitFailsAloneAtOnce(t *testing.T) {
+	for name, adjust := range map[string]func(*delivery.Limits){
+		"queue":   func(limits *delivery.Limits) { limits.PendingPerDestination = 16 },
+		"storage": func(limits *delivery.Limits) { limits.TotalMailboxBytes = 1 << 20 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, sender, live := newPair(t, adjust)
+			dead := w.users[2]
+			dead.home.crash()
+			sender.send(dead, "probe")
+			w.runFor(30 * time.Second)
+			for count := 0; sender.send(dead, fmt.Sprint(count)).err == nil; count++ {
+				w.runFor(20 * time.Millisecond)
+				readAndAcknowledge(sender)
+			}
+			for count := range 300 {
+				body := fmt.Sprint("list", count)
+				saved := sender.sendToAll(body, dead, live)
+				w.runFor(2 * time.Second / 3)
+				w.check(saved.err)
+				live.expectBodies(body)
+				expectEqual(t, "failure for the dead recipient", slices.ContainsFunc(sender.readNewEvents(), func(event message.Event) bool {
+					return event.Type == message.EventFailed && event.ID == saved.ID && event.Peer == dead.handle
+				}), true)
+				readAndAcknowledge(sender, live)
+			}
+		})
+	}
+}
+
+func TestHourlyLimitCountsRecipients(t *testing.T) {
+	w, sender, _ := newPair(t, nil)
+	sender.setRestriction(message.Restriction{MessagesPerHour: 4})
+	expectCode(t, sender.sendToAll("too many", w.users[1:6]...).err, message.CodeForbidden)
+	w.check(sender.sendToAll("three", w.users[1:4]...).err)
+	w.runFor(2 * time.Second)
+	sender.home.restart()
+	expectCode(t, sender.sendToAll("two", w.users[1:3]...).err, message.CodeOverloaded)
+	w.check(sender.send(w.users[1], "one").err)
+}
+
+func TestKeyOfAListLastsAsLongAsAnyDelivery(t *testing.T) {
+	w, sender, live := newPair(t, nil)
+	dead := w.users[2]
+	dead.home.crash()
+	submission := newListSubmission("body", live, dead)
+	submission.AutoRetry = true
+	saved := sender.submit(submission)
+	w.runFor(2 * time.Second)
+	expectCode(t, sender.sendToAll("body", dead, live).err, message.CodeConflict)
+	expectCode(t, sender.sendToAll("body", live).err, message.CodeConflict)
+	expectCode(t, sender.send(live, "body").err, message.CodeConflict)
+	w.runFor(2 * time.Hour)
+	w.users[3].deliverEach(w.users[4], "expires the history")
+	expectEqual(t, "status", summarizeDeliveries(sender.getStatus(saved.ID))[:6], "failed")
+	expectEqual(t, "ID of a repetition", sender.submit(submission).ID, saved.ID)
+
+	index, _ := w.epochs[0].Snapshot.FindHandle(live.handle)
+	w.changeEpoch(epochtest.Change{Rename: map[graph.Index]string{index: "renamed"}})
+	expectEqual(t, "ID of a repetition after a rename", sender.submit(submission).ID, saved.ID)
+	submission.Addressees[0].To = "renamed"
+	expectEqual(t, "ID of a repetition with the new handle", sender.submit(submission).ID, saved.ID)
+	dead.home.start()
+	w.runFor(time.Minute)
+	live.expectBodies("body")
+	dead.expectBodies("body")
+}
+
+func TestCompactionKeepsOneCopyOfALiveContentAndNoneOfADeadOne(t *testing.T) {
+	w := newWorld(t, 1, 3, 12, func(limits *delivery.Limits) { limits.CompactionSlackBytes, limits.CheckpointBytes = 4<<10, 2<<10 })
+	sender, home, unread := w.users[0], w.relays[1], []*user{w.users[1], w.users[4]}
+	home.log.loaded = map[store.Position]bool{}
+	sender.sendToAll("live body", unread...)
+	sender.sendToAll("dead body", w.users[7], w.users[10])
+	for round := range 300 {
+		sender.sendToAll(fmt.Sprint("filler", round), w.users[7], w.users[10])
+		home.log.coldReadCount = 0 // the readers of this test do not stop at the disk
+		w.runFor(time.Second)
+		expectEqual(t, "reads that waited for the disk", home.log.coldReadCount, 0)
+		readAndAcknowledge(sender, w.users[7], w.users[10])
+	}
+	expectBetween(t, "copies of the live body", home.countRecordsWith("live body"), 1, 2) // a trim may be in progress
+	expectEqual(t, "copies of the dead body", home.countRecordsWith("dead body")+sender.home.countRecordsWith("live body"), 0)
+	expectBetween(t, "checkpoints", home.getCount("checkpoints"), 1, 1000)
+	home.restart()
+	for _, reader := range unread {
+		reader.expectBodies("live body")
+	}
+}
+
+func TestMovesKeepPendingDeliveriesAndOneCopy(t *testing.T) {
+	w := newWorld(t, 1, 4, 12, nil)
+	sender, live, dead := w.users[0], []*user{w.users[1], w.users[5]}, []*user{w.users[2], w.users[6]}
+	w.relays[2].crash()
+	saved := sender.sendToAll("moved body", slices.Concat(live, dead)...)
+	w.runFor(2 * time.Second)
+	for _, moved := range append(live, sender) {
+		moved.moveTo(w.relays[3])
+	}
+	expectEqual(t, "status", summarizeDeliveries(sender.getStatus(saved.ID)), "pending, 2 of 4, u2 pending, u6 pending")
+	w.relays[2].start()
+	w.runFor(time.Minute)
+	for _, recipient := range slices.Concat(live, dead) {
+		recipient.expectBodies("moved body")
+	}
+	expectEqual(t, "status", summarizeDeliveries(sender.getStatus(saved.ID)), "delivered, 4 of 4")
+	expectBetween(t, "copies of the body", w.relays[3].countRecordsWith("moved body"), 1, 3) // an account is not served during its import
+}
+
+func TestLateTailHasEachDeliveryOnce(t *testing.T) {
+	for _, keepsContent := range []bool{false, true} {
+		w, sender, first := newPair(t, nil)
+		second, unreached := w.users[4], w.users[2]
+		w.dropRequest = func(request forward.Request) bool {
+			return request.Epoch.Snapshot.ID(request.Target) == unreached.account.ID
+		}
+		saved := sender.sendToAll("body", first, second, unreached)
+		w.runFor(2 * time.Second)
+		for _, relay := range w.relays[:2] {
+			lostIndex := relay.findLastRecord(func(stored *record.Record) bool { return stored.Kind == record.KindContent })
+			if keepsContent {
+				lostIndex++
+			}
+			tail := relay.loseTail(relay.log.positions[lostIndex])
+			w.dropRequest = nil
+			for range 2 {
+				relay.receiveLateTail(tail)
+				relay.restart()
+			}
+		}
+		sender.expectOutcomes(saved.ID, "u1 failed data_loss unknown", "u4 failed data_loss unknown", "u2 failed data_loss unknown", "u1 settled yes", "u4 settled yes", "u2 settled no")
+		first.expectBodies("body")
+		second.expectBodies("body")
+		sender.retry(saved.ID)
+		w.runFor(5 * time.Second)
+		unreached.expectBodies("body")
+	}
+}

@@ -1,0 +1,73 @@
+package record
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// MaxContentLocations is the limit on the number of items in one record of KindContentLocations.
+const MaxContentLocations = 512
+
+// ContentKey names a content by its hash, so a reference stays valid when compaction moves the content.
+type ContentKey [16]byte
+
+// ComputeContentKey returns the key of a result of protocol.AppendContent.
+func ComputeContentKey(content []byte) ContentKey {
+	digest := sha256.Sum256(content)
+	return ContentKey(digest[:])
+}
+
+// SharedContent is the content of a message with several recipients, which a log stores once for all of its events.
+type SharedContent struct {
+	Key     ContentKey
+	Encoded []byte
+}
+
+// ContentReference stands for a SharedContent in the record of an event. The zero value is none.
+type ContentReference struct {
+	Key  ContentKey
+	Size uint16 // of the content, which counts against the quotas of each event
+}
+
+// IsZero reports whether r is absent. No content is empty.
+func (r *ContentReference) IsZero() bool { return r.Size == 0 }
+
+func (r *ContentReference) append(buffer []byte) []byte {
+	return binary.LittleEndian.AppendUint16(append(buffer, r.Key[:]...), r.Size)
+}
+
+func (r *ContentReference) read(reader *wire.Reader) {
+	reader.Fill(r.Key[:])
+	if r.Size = reader.Uint16(); r.IsZero() || r.Size > MaxSize {
+		reader.Fail()
+	}
+}
+
+// ContentLocation says where a SharedContent is, so that a replay need not read its record.
+type ContentLocation struct {
+	Key          ContentKey
+	Position     store.Position
+	ReferencedAt store.Position // of the latest event that refers to it, and at least Position
+}
+
+func appendContentLocations(buffer []byte, locations []ContentLocation) []byte {
+	for _, location := range locations {
+		buffer = binary.AppendUvarint(append(buffer, location.Key[:]...), uint64(location.Position))
+		buffer = binary.AppendUvarint(buffer, uint64(location.ReferencedAt-location.Position))
+	}
+	return buffer
+}
+
+func readContentLocations(reader *wire.Reader, locations []ContentLocation) []ContentLocation {
+	for reader.Len() > 0 {
+		var location ContentLocation
+		reader.Fill(location.Key[:])
+		location.Position = store.Position(reader.Uvarint())
+		location.ReferencedAt = location.Position + store.Position(reader.Uvarint())
+		locations = append(locations, location)
+	}
+	return locations
+}
