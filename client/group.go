@@ -21,9 +21,11 @@ type GroupMachineSettings struct {
 
 // GroupCreation is the request of CreateGroup.
 type GroupCreation struct {
-	// ShardCount is the number of cores that the group can use for messages, from 1 to 16. It never changes.
-	// The default is one for each core of this machine, up to 8.
+	// ShardCount is the number of cores, on all machines together, that the group can use for messages: 1 to 16.
+	// It never changes. The default is 12, which 2, 3, 4 or 6 machines share evenly.
 	ShardCount int `json:"shard_count,omitzero"`
+	// VoterCount is the number of machines that store each shard: 3, the default, or 5. It never changes.
+	VoterCount int `json:"voter_count,omitzero"`
 	GroupMachineSettings
 }
 
@@ -53,7 +55,28 @@ type GroupStatus struct {
 	Machine  string         `json:"machine"`  // the name of the one that has answered
 	Draining bool           `json:"draining"` // of that machine
 	Machines []GroupMachine `json:"machines"`
-	Shards   []GroupShard   `json:"shards"`
+	Shards   []GroupShard   `json:"shards"` // by index
+	// Balanced means that every shard is served, and that no replica or leader is to move.
+	Balanced bool `json:"balanced"`
+}
+
+// FindOutage returns the cause of the first shard that is not served, or "".
+func (s *GroupStatus) FindOutage() string {
+	for _, shard := range s.Shards {
+		if shard.Outage != "" {
+			return shard.Outage
+		}
+	}
+	return ""
+}
+
+// CountSpareVoters returns how many more machines can fail, whichever they are, without an outage of a shard.
+func (s *GroupStatus) CountSpareVoters() int {
+	count := len(s.Machines)
+	for _, shard := range s.Shards {
+		count = min(count, shard.SpareVoters)
+	}
+	return count
 }
 
 // MachineRole is a machine's part in the commits of its group.
@@ -62,7 +85,7 @@ type MachineRole string
 // The roles of a machine.
 const (
 	RoleVoter   MachineRole = "voter"
-	RoleLearner MachineRole = "learner" // it copies the log, and then becomes a voter
+	RoleLearner MachineRole = "learner" // it copies the logs of its shards, and then becomes a voter
 	RoleLeaving MachineRole = "leaving" // a voter that is being removed
 )
 
@@ -74,15 +97,15 @@ type GroupMachine struct {
 	URL       string      `json:"url"`
 	Role      MachineRole `json:"role"`
 	Reachable bool        `json:"reachable"` // from the machine that has answered
+	Draining  bool        `json:"draining"`
 }
 
-// GroupShard is the state of shards that have one leader, which at present all of a group's do. Each figure is the worst
-// among them, and lags are summed. Only the leader knows the fields from Serving on.
+// GroupShard is the state of a shard. The fields from Serving on are those that its leader has reported within the last second.
 type GroupShard struct {
-	Count  int    `json:"count"`
-	Leader string `json:"leader,omitzero"` // the machine's name
-	Term   uint64 `json:"term"`
-	Outage string `json:"outage,omitzero"` // why no machine serves the shard
+	Leader string   `json:"leader,omitzero"` // the machine's name
+	Voters []string `json:"voters"`
+	Term   uint64   `json:"term"`
+	Outage string   `json:"outage,omitzero"` // why no machine serves the shard
 
 	Serving bool `json:"serving"`
 	// SpareVoters is how many more voters can fail without an outage.
@@ -119,13 +142,13 @@ func (a *Admin) JoinGroup(ctx context.Context, join GroupJoin) (GroupMembership,
 	return callJSON[GroupMembership](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/group/join"), join)
 }
 
-// GetGroupStatus returns the leader's view if there is one, and otherwise that of the machine that is asked.
+// GetGroupStatus returns the view of the machine that is asked.
 func (a *Admin) GetGroupStatus(ctx context.Context) (GroupStatus, error) {
 	return callJSON[GroupStatus](ctx, a.client, a.newRequest(http.MethodGet, "/v1/admin/group"), nil)
 }
 
 // SetDraining sets whether a machine avoids leading and fails its readiness check, until its process ends.
-// It returns once another machine leads.
+// It returns once other machines lead its shards.
 func (a *Admin) SetDraining(ctx context.Context, machine string, isDraining bool) error {
 	method := http.MethodDelete
 	if isDraining {
@@ -143,5 +166,12 @@ func (a *Admin) RemoveMachine(ctx context.Context, machine, successor string) er
 		r.query = url.Values{"with": {successor}}
 	}
 	_, err := callJSON[struct{}](ctx, a.client, r, nil)
+	return err
+}
+
+// RebalanceGroup has the machines even out the shards that they lead now, and not only after their usual delay.
+// It returns at once. GroupStatus.Balanced reports the end.
+func (a *Admin) RebalanceGroup(ctx context.Context) error {
+	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/group/rebalance"), nil)
 	return err
 }

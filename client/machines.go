@@ -27,8 +27,11 @@ type Home struct {
 	RelayID string `json:"relay_id"`
 	// URLs has one entry for each machine of a group, and none for a single relay. Each serves every request.
 	URLs []string `json:"urls"`
-	// LeaderURL is empty while the machine that answers knows no leader.
+	// LeaderURL is that of the machine that leads the most shards. It is empty while the one that answers knows no leader.
 	LeaderURL string `json:"leader_url,omitzero"`
+	// ShardURLs has that of each shard's leader, or "". A stream is not forwarded if it is opened there, and has only
+	// accounts of that shard: those whose ID's first four bytes, little-endian, are its index modulo the number of shards.
+	ShardURLs []string `json:"shard_urls,omitzero"`
 }
 
 // GetHome asks the machine at the client's own URL.

@@ -66,6 +66,7 @@ type Problem struct {
 
 // Shard is a part of a relay with its own accounts, log and route tables. Peers see it as a relay.
 type Shard struct {
+	Index           int    `json:"index"` // a machine of a group lists only those that it leads
 	RelayID         string `json:"relay_id"`
 	Ready           bool   `json:"ready"` // a ready relay can have an added shard that is not, which has no accounts yet
 	Accounts        int    `json:"accounts"`

@@ -49,6 +49,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "idle time between the last relay's readiness and the trace")
 	flags.DurationVar(&options.ReadyTimeout, "ready-timeout", options.ReadyTimeout, "limit on the relays' start-up")
 	flags.DurationVar(&options.Drain, "drain", options.Drain, "limit on the wait for outcomes after the trace; a shard always waits this long")
+	flags.BoolVar(&options.MixedStreams, "mixed-streams", false, "give each stream of a group accounts of all shards, as behind a load balancer, instead of opening it at one shard's leader")
 	flags.BoolVar(&options.SingleSends, "single-sends", false, "send each message in its own HTTP request instead of on a stream")
 	flags.BoolVar(&options.Phones.Enabled, "phones", false, "give each account its own WebSocket, and acknowledge each event")
 	flags.Float64Var(&options.Phones.SlowShare, "slow-phones", 0, "share of accounts with a second device that reads one event a second")

@@ -19,10 +19,12 @@ import (
 type Config struct {
 	Network graph.Hash
 	// RelayIDs has the ID of every shard that the relay can have, by index. The first is the relay's own.
-	RelayIDs     []identity.RelayID
-	Limits       Limits
-	PoolSecret   []byte // the same in every run, and at every machine of a group
-	Store        Store  // nil in a group, which has only its logs
+	RelayIDs   []identity.RelayID
+	Limits     Limits
+	PoolSecret []byte // the same in every run, and at every machine of a group
+	// Store is nil in a group. Each of its shards has a Coordinator, for which it is the only one, and IsOwnAccount.
+	Store        Store
+	IsOwnAccount func(identity.AccountID) bool
 	Process      Process
 	Destinations Destinations // only a redirect and CheckNotImported use it
 

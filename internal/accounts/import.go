@@ -61,7 +61,7 @@ func (c *Coordinator) readHeader(t *Task, export io.Reader) (header exportfile.H
 	if self := c.shards.getFirst().tag; header.Destination != self {
 		return header, message.Refuse(message.CodeConflict, "account %q was exported to relay %s, and this is relay %s", header.Handle, header.Destination, self)
 	}
-	return header, nil
+	return header, c.checkOwnAccount(header.ID)
 }
 
 // checkImportable refuses an export that any shard has seen superseded, or that its old home may have replaced.

@@ -64,6 +64,9 @@ func (c *Coordinator) resolveNewAccount(t *Task, account client.NewAccount) (ide
 }
 
 func (c *Coordinator) createAccount(t *Task, id identity.AccountID, handle string, token message.TokenHash, key *identity.PrivateKey) (accountstore.Record, error) {
+	if err := c.checkOwnAccount(id); err != nil {
+		return accountstore.Record{}, err
+	}
 	if err := c.operations.begin(t, id, operationCreating); err != nil {
 		return accountstore.Record{}, err
 	}

@@ -7,30 +7,25 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// logStore is the Store of a group, whose machines have no file of accounts. It reads the shards' logs, so it is never
+// logStore is the Store of a group's shard, whose machines have no file of accounts. It reads the log, so it is never
 // outdated. It ignores writes, because the command that makes one also appends the change.
 type logStore struct{ shards *shardSet }
 
 func (s logStore) Get(id identity.AccountID) (accountstore.Record, error) {
-	index := HashToShard(id, len(s.shards.running))
-	hosting, _ := s.shards.running[index].getHosting(id)
+	hosting, _ := s.shards.getFirst().getHosting(id)
 	if len(hosting.Keys) == 0 {
 		return accountstore.Record{}, accountstore.ErrNotFound
 	}
 	return accountstore.Record{
 		ID: id, Handle: cmp.Or(hosting.Handle, id.String()), Keys: hosting.Keys, Lineage: hosting.Lineage,
-		MoveCounter: hosting.MoveCounter, Shard: index, Tokens: hosting.Tokens,
+		MoveCounter: hosting.MoveCounter, Tokens: hosting.Tokens,
 	}, nil
 }
 
-func (s logStore) ListIDs() (ids []identity.AccountID) {
-	for _, home := range s.shards.running {
-		ids = append(ids, s.shards.placement.listAccounts(uint8(home.index))...)
-	}
-	return ids
-}
+func (s logStore) ListIDs() []identity.AccountID { return s.shards.placement.listAccounts(0) }
 
 func (s logStore) List() ([]accountstore.Record, error) { return getRecords(s, s.ListIDs()) }
 
@@ -46,6 +41,14 @@ func (logStore) Delete(identity.AccountID) error { return nil }
 // HashToShard returns the shard of an account in a group. It is part of the stored format: accounts never move between those shards.
 func HashToShard(id identity.AccountID, shardCount int) uint8 {
 	return uint8(binary.LittleEndian.Uint32(id[:]) % uint32(shardCount)) // an ID is a hash
+}
+
+// checkOwnAccount keeps an account off every shard of a group but its own. A request gets there if two machines use different epochs.
+func (c *Coordinator) checkOwnAccount(id identity.AccountID) error {
+	if c.config.IsOwnAccount != nil && !c.config.IsOwnAccount(id) {
+		return message.RefuseTemporarily(message.CodeNotReady, "the machines of the group resolve account %s differently, as during a change of epoch", id)
+	}
+	return nil
 }
 
 // placeLoggedAccounts is handleOutdatedAccounts for a logStore, which needs no reconciliation.

@@ -5,6 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/text/unicode/norm"
+
+	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/flatmap"
@@ -66,6 +69,16 @@ func (p *Placement) findRoute(id identity.AccountID) (index uint8, found bool) {
 // GetVersion returns a number that rises whenever a result of FindByNames may change.
 func (p *Placement) GetVersion() uint64 { return p.version.Load() }
 
+// GetEpoch returns the number of the epoch in which names are resolved, or 0.
+func (p *Placement) GetEpoch() uint64 {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if p.active == nil {
+		return 0
+	}
+	return p.active.Number
+}
+
 // FindByID returns the index of the shard that hosts an account.
 func (p *Placement) FindByID(id identity.AccountID) (index uint8, found bool) {
 	p.mutex.RLock()
@@ -74,14 +87,32 @@ func (p *Placement) FindByID(id identity.AccountID) (index uint8, found bool) {
 	return index, found
 }
 
-// FindByNames takes at most message.PrefetchCount handles or hexadecimal IDs. It yields 0 for an account
-// that was never hosted. Each level of the lookup has its own loop, so that the cache misses overlap.
+// FindByNames takes at most message.PrefetchCount handles or hexadecimal IDs. It yields 0 for an account that was never hosted.
 func (p *Placement) FindByNames(names []string, shardIndexes []int) {
-	var accounts [message.PrefetchCount]graph.Index
 	var ids [message.PrefetchCount]identity.AccountID
-	var isListed [message.PrefetchCount]bool
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
+	p.resolveNames(names, &ids)
+	for _, id := range ids[:len(names)] {
+		p.shards.Prefetch(id)
+	}
+	for index, id := range ids[:len(names)] {
+		home, _ := p.findRoute(id)
+		shardIndexes[index] = int(home)
+	}
+}
+
+// ResolveNames sets the IDs of at most message.PrefetchCount names. That of a handle which the active epoch lacks is zero.
+func (p *Placement) ResolveNames(names []string, ids *[message.PrefetchCount]identity.AccountID) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	p.resolveNames(names, ids)
+}
+
+// resolveNames has a loop for each level of the lookup, so that the cache misses overlap. The caller holds the mutex.
+func (p *Placement) resolveNames(names []string, ids *[message.PrefetchCount]identity.AccountID) {
+	var accounts [message.PrefetchCount]graph.Index
+	var isListed [message.PrefetchCount]bool
 	if p.active != nil {
 		p.active.Snapshot.PrefetchHandles(names)
 		for index, name := range names {
@@ -95,12 +126,22 @@ func (p *Placement) FindByNames(names []string, shardIndexes []int) {
 		} else {
 			ids[index], _ = identity.ParseAccountID(name) // any shard can refuse an invalid name
 		}
-		p.shards.Prefetch(ids[index])
 	}
-	for index, id := range ids[:len(names)] {
-		home, _ := p.findRoute(id)
-		shardIndexes[index] = int(home)
+}
+
+// PredictAccountID returns the ID that Coordinator.CreateAccount gives account, if that is valid and both use the same epoch.
+func (p *Placement) PredictAccountID(account client.NewAccount) identity.AccountID {
+	normalized, _ := normalizeNewAccount(account)
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if p.active != nil {
+		for _, handle := range []string{norm.NFC.String(account.Account), normalized.Account} {
+			if index, isListed := p.active.Snapshot.FindHandle(handle); isListed {
+				return p.active.Snapshot.ID(index)
+			}
+		}
 	}
+	return deriveAccountID(normalized)
 }
 
 // listAccountCounts returns the number of accounts on each of the first shardCount shards.

@@ -189,8 +189,7 @@ func (p *Pool) fill(t *Task) error {
 	p.creationCount += missingCount
 	return runEach(t, make([]struct{}, missingCount), func(t *Task, _ int, _ struct{}) error {
 		defer func() { p.creationCount-- }()
-		key := generateKey(c.config.Random)
-		id := identity.DerivePooledID(key.Public())
+		key, id := p.generateAccount()
 		p.provisional[id] = true
 		_, err := c.commitEnrolment(t, func() (accountstore.Record, error) {
 			return c.createAccount(t, id, id.FormatProvisionalHandle(), p.deriveMarker(id), key)
@@ -200,6 +199,16 @@ func (p *Pool) fill(t *Task) error {
 		}
 		return err
 	})
+}
+
+// generateAccount draws keys until the ID is one that the Coordinator can host. In a group, the first shard has the whole pool.
+func (p *Pool) generateAccount() (*identity.PrivateKey, identity.AccountID) {
+	for {
+		key := generateKey(p.coordinator.config.Random)
+		if id := identity.DerivePooledID(key.Public()); p.coordinator.checkOwnAccount(id) == nil {
+			return key, id
+		}
+	}
 }
 
 // invitation is the parsed form of client.Invitation.Invite.

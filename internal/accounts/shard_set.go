@@ -17,7 +17,7 @@ type shardSet struct {
 	running   []*shard           // by index; it only grows
 	relayIDs  []identity.RelayID // see Config.RelayIDs
 	placement *Placement
-	isHashed  bool // see HashToShard
+	isHashed  bool // it is one shard of a group; see HashToShard
 }
 
 // getFirst returns the shard with the relay's own key. Its log has the shard registry and the import cancellations of all shards.
@@ -42,9 +42,6 @@ func (set *shardSet) findShard(condition func(*node.Node) bool) *shard {
 
 // chooseShard returns the shard with the newest state of an account, or else the registered one with the fewest accounts.
 func (set *shardSet) chooseShard(id identity.AccountID) *shard {
-	if set.isHashed {
-		return set.running[HashToShard(id, len(set.running))]
-	}
 	if index, found := set.placement.FindByID(id); found || len(set.running) == 1 {
 		return set.running[index]
 	}

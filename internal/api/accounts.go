@@ -32,23 +32,47 @@ func (h *Handler) createAccount(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	enrolment, err := h.createWithToken(r.Context(), request)
-	return writeResult(w, enrolment, err)
+	created := h.createWithTokens(r.Context(), []client.NewAccount{request})[0]
+	return writeResult(w, created.enrolment, created.err)
 }
 
-// createWithToken generates the account's first token, unless the client has.
-func (h *Handler) createWithToken(ctx context.Context, account client.NewAccount) (client.Enrolment, error) {
-	var token string
-	if account.TokenSHA256 == "" {
-		token = message.GenerateAccountToken(true)
-		account.TokenSHA256 = client.HashToken(token).SHA256
+// creation is the result for one new account.
+type creation struct {
+	enrolment client.Enrolment
+	err       error
+}
+
+// createWithTokens generates each account's first token, unless the client has. It modifies accounts.
+func (h *Handler) createWithTokens(ctx context.Context, accounts []client.NewAccount) (creations []creation) {
+	tokens := make([]string, len(accounts))
+	for index := range accounts {
+		if accounts[index].TokenSHA256 == "" {
+			tokens[index] = message.GenerateAccountToken(true)
+			accounts[index].TokenSHA256 = client.HashToken(tokens[index]).SHA256
+		}
 	}
-	enrolment, err := h.config.Administration.CreateAccount(ctx, account)
-	enrolment.Token = token
-	return enrolment, err
+	if group, isGroup := h.config.Administration.(*groupAccounts); isGroup {
+		creations = group.createBatch(ctx, accounts)
+	} else {
+		creations = createEach(ctx, h.config.Administration, accounts)
+	}
+	for index, token := range tokens {
+		creations[index].enrolment.Token = token
+	}
+	return creations
 }
 
-// createAccounts creates a batch's accounts concurrently, so that they share their syncs and commits.
+// createEach creates accounts concurrently, so that they share their syncs and commits.
+func createEach(ctx context.Context, admin Administration, accounts []client.NewAccount) []creation {
+	creations := make([]creation, len(accounts))
+	var calls sync.WaitGroup
+	for index, account := range accounts {
+		calls.Go(func() { creations[index].enrolment, creations[index].err = admin.CreateAccount(ctx, account) })
+	}
+	calls.Wait()
+	return creations
+}
+
 func (h *Handler) createAccounts(w http.ResponseWriter, r *http.Request) error {
 	batch, err := decodeRequest[client.AccountBatch](w, r, maxAccountBatchSize)
 	if err != nil {
@@ -58,16 +82,12 @@ func (h *Handler) createAccounts(w http.ResponseWriter, r *http.Request) error {
 		return message.Refuse(message.CodeTooLarge, "the batch has %d accounts, the limit is %d", len(batch.Accounts), client.MaxBatchAccounts)
 	}
 	results := make([]client.CreationResult, len(batch.Accounts))
-	var creations sync.WaitGroup
-	for index, account := range batch.Accounts {
-		creations.Go(func() {
-			if enrolment, err := h.createWithToken(r.Context(), account); err != nil {
-				results[index].Error = h.reportError(err)
-			} else {
-				results[index].Created = &enrolment
-			}
-		})
+	for index, created := range h.createWithTokens(r.Context(), batch.Accounts) {
+		if created.err != nil {
+			results[index].Error = h.reportError(created.err)
+		} else {
+			results[index].Created = &created.enrolment
+		}
 	}
-	creations.Wait()
 	return writeResult(w, client.CreationResults{Results: results}, nil)
 }

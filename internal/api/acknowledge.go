@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -51,16 +52,18 @@ func decodeAcknowledgements(w http.ResponseWriter, r *http.Request) ([]client.Ac
 	return request.Acknowledgements, err
 }
 
-func (h *Handler) acknowledgeBatch(w http.ResponseWriter, r *http.Request, account caller) error {
-	entries, err := decodeAcknowledgements(w, r)
-	if err != nil {
-		return err
-	}
+// acknowledgement is an entry of a batch.
+type acknowledgement struct {
+	Account, Cursor string
+	Token           message.TokenHash
+}
+
+// applyAcknowledgements returns the error of each entry.
+func (h *Handler) applyAcknowledgements(ctx context.Context, entries []acknowledgement) ([]error, error) {
 	failures, completed := make([]error, len(entries)), make(chan struct{}, len(entries))
 	for index, entry := range entries {
-		token := account.selectToken(entry.Token)
 		h.findShard(entry.Account).Do(func(now clock.Instant, service message.Service) {
-			acknowledgeEntry(now, service, entry, token, func(err error) {
+			acknowledgeEntry(now, service, entry, func(err error) {
 				failures[index] = err
 				completed <- struct{}{}
 			})
@@ -69,11 +72,27 @@ func (h *Handler) acknowledgeBatch(w http.ResponseWriter, r *http.Request, accou
 	for range entries {
 		select {
 		case <-completed:
-		case <-r.Context().Done():
-			return errAbandoned
+		case <-ctx.Done():
+			return nil, errAbandoned
 		}
 	}
 	h.resolveRefusals(len(failures), func(index int) error { return failures[index] })
+	return failures, nil
+}
+
+func (h *Handler) acknowledgeBatch(w http.ResponseWriter, r *http.Request, account caller) error {
+	decoded, err := decodeAcknowledgements(w, r)
+	if err != nil {
+		return err
+	}
+	entries := make([]acknowledgement, len(decoded))
+	for index, entry := range decoded {
+		entries[index] = acknowledgement{entry.Account, entry.Cursor, account.selectToken(entry.Token)}
+	}
+	failures, err := h.scatterAcknowledgements(r.Context(), entries)
+	if err != nil {
+		return err
+	}
 	results := client.AcknowledgementResults{Failures: []client.AcknowledgementFailure{}}
 	for index, failure := range failures {
 		if failure != nil {
@@ -83,8 +102,8 @@ func (h *Handler) acknowledgeBatch(w http.ResponseWriter, r *http.Request, accou
 	return writeJSON(w, http.StatusOK, results)
 }
 
-func acknowledgeEntry(now clock.Instant, service message.Service, entry client.AccountCursor, token message.TokenHash, done func(error)) {
-	session, err := authenticateLocked(service, entry.Account, token)
+func acknowledgeEntry(now clock.Instant, service message.Service, entry acknowledgement, done func(error)) {
+	session, err := authenticateLocked(service, entry.Account, entry.Token)
 	switch {
 	case err != nil:
 		done(err)

@@ -13,7 +13,8 @@ type caller struct {
 	handle       string
 	session      message.Session
 	shard        *shardQueue
-	*reservation // nil until the request is admitted
+	isRemote     bool // it has opened its stream on another shard of a group, and this is a substream
+	*reservation      // nil until the request is admitted
 }
 
 type accountHandlerFunc func(http.ResponseWriter, *http.Request, caller) error

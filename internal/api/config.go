@@ -50,6 +50,7 @@ type Config struct {
 	Pool                Pool                // if nil, those of sign-up do not
 	GroupAdministration GroupAdministration // if nil, those below /v1/admin/group do not
 	Group               Group               // nil unless the relay is a machine of a group
+	ShardMap            ShardMap            // of that group
 	GetHome             func() client.Home  // if nil, the result is empty
 	AdminToken          string              // if empty, no request is an operator's
 	PushKey             string              // see webpush.Pusher.PublicKey

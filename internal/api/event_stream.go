@@ -33,6 +33,7 @@ type eventStream struct {
 	response *stream
 	filter   typeFilter
 	retrying sync.WaitGroup
+	remote   *remoteEvents // nil unless it splits its commands among the shards of a group
 
 	sendsInitialCursor      bool // see feed
 	initialPlacementVersion uint64
@@ -53,12 +54,33 @@ type eventStreamPart struct {
 	drained   signal // if not nil, the feed has too many unread failures until this signal
 }
 
-func (h *Handler) serveEventStream(w http.ResponseWriter, r *http.Request, opener caller) error {
+// newEventStream returns a stream that lacks only its response.
+func (h *Handler) newEventStream(r *http.Request, opener caller) (*eventStream, error) {
 	filter, err := parseTypeFilter(r.URL.Query().Get("types"))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	sendsInitialCursor, err := parseFlag(r.URL.Query(), "initial_cursor")
+	s := &eventStream{handler: h, opener: opener, filter: filter, initialPlacementVersion: h.backend.GetPlacementVersion()}
+	if h.remote != nil && !opener.isRemote {
+		s.remote = &remoteEvents{owner: s, query: r.URL.Query().Encode(), subscribedShards: map[uint64]uint8{}}
+	}
+	s.sendsInitialCursor, err = parseFlag(r.URL.Query(), "initial_cursor")
+	return s, err
+}
+
+// close follows the end of the response's context.
+func (s *eventStream) close() {
+	s.retrying.Wait()
+	for _, part := range s.parts {
+		part.events.close()
+	}
+	if s.remote != nil {
+		s.remote.close()
+	}
+}
+
+func (h *Handler) serveEventStream(w http.ResponseWriter, r *http.Request, opener caller) error {
+	s, err := h.newEventStream(r, opener)
 	if err != nil {
 		return err
 	}
@@ -69,14 +91,8 @@ func (h *Handler) serveEventStream(w http.ResponseWriter, r *http.Request, opene
 	defer response.close()
 	defer watchRevocation(opener, response).close()
 	defer context.AfterFunc(r.Context(), func() { response.end(nil) })()
-	s := &eventStream{handler: h, opener: opener, response: response, filter: filter, sendsInitialCursor: sendsInitialCursor}
-	s.initialPlacementVersion = h.backend.GetPlacementVersion()
-	defer func() {
-		s.retrying.Wait()
-		for _, part := range s.parts {
-			part.events.close()
-		}
-	}()
+	s.response = response
+	defer s.close()
 	// The end of the request ends only the commands, so a client need not be full-duplex.
 	if err := s.serveCommands(ndjson.NewReader(body)); !errors.Is(err, io.EOF) {
 		response.end(err)
@@ -100,12 +116,12 @@ func (s *eventStream) getPart(index int) *eventStreamPart {
 	return s.parts[index]
 }
 
-func (s *eventStream) getBatchSize() int { return maxBatchSize * s.handler.backend.ShardCount() }
+func (s *eventStream) getBatchSize() int { return maxBatchSize * s.handler.countShards() }
 
 // serveCommands applies request lines until one is malformed or the request ends. Lines are read
 // ahead while the shards apply earlier ones, so a round takes more of them the longer it lasts.
 func (s *eventStream) serveCommands(reader *ndjson.Reader) error {
-	batches := make(chan *commandBatch, readAheadBatchesPerShard*s.handler.backend.ShardCount())
+	batches := make(chan *commandBatch, readAheadBatchesPerShard*s.handler.countShards())
 	var applier sync.WaitGroup
 	defer applier.Wait()
 	defer close(batches)
@@ -128,7 +144,10 @@ func (s *eventStream) serveCommands(reader *ndjson.Reader) error {
 			return err
 		}
 		batch := commandBatchPool.Get().(*commandBatch)
-		if err := batch.decodeCommands(texts, lineCount, &s.opener); err != nil {
+		if err = batch.decodeCommands(texts, lineCount, &s.opener); err == nil && s.remote != nil {
+			err = s.remote.forwardCommands(batch, texts)
+		}
+		if err != nil {
 			return err
 		}
 		batches <- batch

@@ -13,10 +13,7 @@ func (s *eventStream) routeCommands(batches ...*commandBatch) {
 	backend := s.handler.backend
 	version := backend.GetPlacementVersion()
 	for _, batch := range batches {
-		batch.handles, batch.shardIndexes = batch.handles[:0], batch.shardIndexes[:0]
-		for index := range batch.commands {
-			batch.handles, batch.shardIndexes = append(batch.handles, batch.commands[index].Account), append(batch.shardIndexes, 0)
-		}
+		batch.listHandles()
 		backend.FindShards(batch.handles, batch.shardIndexes)
 	}
 	if backend.GetPlacementVersion() != version {
@@ -27,6 +24,14 @@ func (s *eventStream) routeCommands(batches ...*commandBatch) {
 			part := s.getPart(shardIndex)
 			part.commands = append(part.commands, &batch.commands[index])
 		}
+	}
+}
+
+// listHandles sets handles, and gives shardIndexes their length.
+func (b *commandBatch) listHandles() {
+	b.handles, b.shardIndexes = b.handles[:0], b.shardIndexes[:0]
+	for index := range b.commands {
+		b.handles, b.shardIndexes = append(b.handles, b.commands[index].Account), append(b.shardIndexes, 0)
 	}
 }
 

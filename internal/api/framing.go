@@ -24,6 +24,7 @@ type framing struct {
 	hasEvents        bool
 	hasSingleAccount bool // the stream ends with its subscription
 	hasIDField       bool
+	hasOperations    bool   // each request line names one
 	prefix, suffix   string // of an event
 	resultSuffix     string // follows the last member of a send's result
 }
@@ -33,7 +34,7 @@ var (
 	eventLines  = &framing{contentType: ndjson.ContentType, keepalive: "\n", keepaliveInterval: responseKeepaliveInterval, hasEvents: true, suffix: "\n"}
 	socketLines = &framing{
 		keepalive: "\n", keepaliveInterval: socketKeepaliveInterval,
-		hasEvents: true, hasSingleAccount: true, suffix: "\n", resultSuffix: `,"type":"result"}` + "\n",
+		hasEvents: true, hasSingleAccount: true, hasOperations: true, suffix: "\n", resultSuffix: `,"type":"result"}` + "\n",
 	}
 	serverSentEvents = &framing{
 		contentType: "text/event-stream", opening: ": keepalive\n\n", keepalive: ": keepalive\n\n", keepaliveInterval: responseKeepaliveInterval,

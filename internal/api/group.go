@@ -11,8 +11,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// ErrNotLeader makes the Handler take a request of GroupAdministration to the machine that leads. Nothing has been changed.
-var ErrNotLeader = errors.New("this machine does not lead its group")
+// ErrNotLeader makes the Handler take a request of GroupAdministration to the machine that leads the roster. Nothing has been changed.
+var ErrNotLeader = errors.New("this machine does not lead")
 
 // GroupAdministration forms and changes a group. client.Admin has the same methods, and documents them.
 type GroupAdministration interface {
@@ -22,26 +22,34 @@ type GroupAdministration interface {
 	GetGroupStatus(ctx context.Context) (client.GroupStatus, error)
 	SetDraining(ctx context.Context, machine string, isDraining bool) error
 	RemoveMachine(ctx context.Context, machine, successor string) error
+	RebalanceGroup(ctx context.Context) error
 }
 
 var _ GroupAdministration = (*client.Admin)(nil)
 
 // Group is what the Handler of a group's machine needs in order to find the machine for each request.
 type Group interface {
-	// FindRoute returns the present route, and a channel that is closed when that may have changed.
-	FindRoute() (Route, <-chan struct{})
+	// FindRoute returns the present route to a shard or to RosterIndex, and a channel that is closed when that may have changed.
+	FindRoute(shardIndex int) (Route, <-chan struct{})
 	// DescribeOutage returns why there is no route, as a *message.Refusal.
-	DescribeOutage() error
+	DescribeOutage(shardIndex int) error
+	// GetLoopback returns a link to this machine.
+	GetLoopback() MachineLink
 	// FindMachine returns the link to the machine with that name, which is nil for this machine.
 	FindMachine(name string) (MachineLink, error)
 	// ListenForMachines returns the connections on which the other machines forward requests.
 	ListenForMachines() net.Listener
 }
 
-// Route says where a group's requests go. At most one field is set.
+// RosterIndex stands for the log that lists a group's machines. It has no Term.
+const RosterIndex = MaxShards
+
+// Route says where a shard's requests go. At most one field is set.
 type Route struct {
 	Term   *Term       // this machine serves them
 	Leader MachineLink // another machine leads
+	// OutageDuration is how long there has been neither.
+	OutageDuration time.Duration
 }
 
 // MachineLink reaches the API of another machine.
@@ -59,6 +67,7 @@ func (h *Handler) listGroupRoutes() []route {
 	}
 	routes := []route{
 		{http.MethodGet, groupPath, h.getGroupStatus},
+		{http.MethodPost, groupPath + "/rebalance", serveOverride(admin.RebalanceGroup)},
 		{http.MethodPost, groupPath, serveGroupEntry(admin.CreateGroup)},
 		{http.MethodPost, groupPath + "/join", serveGroupEntry(admin.JoinGroup)},
 		{http.MethodPost, groupPath + "/invitations", h.createInvitation},
@@ -89,19 +98,7 @@ func (h *Handler) getHome(w http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(w, http.StatusOK, home)
 }
 
-// forwardIfFollowing lets the leader answer r, if another machine leads and answers. It never waits for one.
-func (h *Handler) forwardIfFollowing(w http.ResponseWriter, r *http.Request) (isAnswered bool) {
-	if h.config.Group == nil || isForwarded(r) {
-		return false
-	}
-	route, _ := h.config.Group.FindRoute()
-	return route.Leader != nil && h.forwardRequest(w, r, route.Leader) == nil
-}
-
 func (h *Handler) getGroupStatus(w http.ResponseWriter, r *http.Request) error {
-	if h.forwardIfFollowing(w, r) {
-		return nil
-	}
 	status, err := h.config.GroupAdministration.GetGroupStatus(r.Context())
 	return writeResult(w, status, err)
 }
@@ -119,7 +116,7 @@ func (h *Handler) createInvitation(w http.ResponseWriter, r *http.Request) error
 }
 
 func (h *Handler) removeMachine(w http.ResponseWriter, r *http.Request) error {
-	return h.followRoute(w, r, func(Route) error {
+	return h.followRoute(w, r, RosterIndex, func(Route) error {
 		return writeResult(w, struct{}{}, h.config.GroupAdministration.RemoveMachine(r.Context(), r.PathValue("machine"), r.URL.Query().Get("with")))
 	})
 }

@@ -8,9 +8,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/http/httputil"
-	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,8 +17,8 @@ import (
 )
 
 const (
-	// routeTimeout is how long a request waits for a leader. A failover takes about a second.
-	routeTimeout = 5 * time.Second
+	// RouteTimeout is how long a request waits for a leader. A failover takes about a second.
+	RouteTimeout = 5 * time.Second
 	// A request passes a second machine if that one hands the leadership over meanwhile. maxHopCount ends any loop.
 	hopCountHeader = "Hypermesh-Hops"
 	maxHopCount    = 3
@@ -36,62 +34,54 @@ var (
 	}
 )
 
-// machinePaths are the paths below /v1 that concern the machine that is asked.
-var machinePaths = []string{"/v1/home", "/v1/status", "/v1/openapi.yaml", "/v1/admin/accept-data-loss", "/v1/admin/confirm-first-start", "/v1/admin/confirm-shard-count"}
-
-func isForLeader(path string) bool {
-	return strings.HasPrefix(path, "/v1/") && !strings.HasPrefix(path, "/v1/admin/group") && !slices.Contains(machinePaths, path)
-}
-
 // isForwarded reports whether r comes from another machine of the group, which has checked its host and origin.
 func isForwarded(r *http.Request) bool {
 	connection := findConnection(r)
 	return connection != nil && connection.isFromMachine
 }
 
-// serveAtLeader has the Term of this machine or another answer r.
-func (h *Handler) serveAtLeader(w http.ResponseWriter, r *http.Request) {
-	err := h.followRoute(w, r, func(route Route) error {
+// serveAtShard has the shard's Term on this machine or another answer r.
+func (h *Handler) serveAtShard(w http.ResponseWriter, r *http.Request, shardIndex int) error {
+	return h.followRoute(w, r, shardIndex, func(route Route) error {
 		if route.Term == nil || !route.Term.serveRequest(w, r) {
 			return ErrNotLeader
 		}
 		return nil
 	})
-	if err != nil && !h.deferResumption(w, r, err) {
-		if r.ContentLength != 0 {
-			w.Header().Set("Connection", "close") // otherwise net/http first waits for the end of a streamed body
-		}
-		h.writeError(w, err)
-	}
 }
 
-// followRoute forwards r if another machine leads, and otherwise calls serve. It starts again at each change of
-// the route, for as long as serve returns ErrNotLeader or no byte of r can have reached the leader.
-func (h *Handler) followRoute(w http.ResponseWriter, r *http.Request, serve func(Route) error) (err error) {
+// followRoute forwards r if another machine leads the shard, and otherwise calls serve.
+func (h *Handler) followRoute(w http.ResponseWriter, r *http.Request, shardIndex int, serve func(Route) error) error {
 	if h.config.Group == nil {
 		return serve(Route{})
 	}
-	for timeout := (<-chan time.Time)(nil); ; {
-		route, changed := h.config.Group.FindRoute()
+	return h.tryRoutes(r.Context(), shardIndex, func(route Route) error {
 		if route.Leader == nil {
-			err = serve(route)
-		} else {
-			err = h.forwardRequest(w, r, route.Leader)
+			return serve(route)
 		}
-		if !errors.Is(err, ErrNotLeader) && !errors.Is(err, errNotForwarded) {
+		return h.forwardRequest(w, r, route.Leader)
+	})
+}
+
+// tryRoutes calls attempt again at each change of the route, for as long as that returns ErrNotLeader or errNotForwarded.
+// It gives up after RouteTimeout, or once the shard's outage has lasted that long.
+func (h *Handler) tryRoutes(ctx context.Context, shardIndex int, attempt func(Route) error) error {
+	for timeout := (<-chan time.Time)(nil); ; {
+		route, changed := h.config.Group.FindRoute(shardIndex)
+		if err := attempt(route); !errors.Is(err, ErrNotLeader) && !errors.Is(err, errNotForwarded) {
 			return err
 		}
 		if timeout == nil {
-			timeout = time.After(routeTimeout)
+			timeout = time.After(RouteTimeout - route.OutageDuration)
 		}
 		select {
 		case <-changed:
 			continue
 		case <-timeout:
-		case <-r.Context().Done():
+		case <-ctx.Done():
 		case <-h.running.Done():
 		}
-		return h.config.Group.DescribeOutage()
+		return h.config.Group.DescribeOutage(shardIndex)
 	}
 }
 

@@ -19,7 +19,8 @@ import (
 type Handler struct {
 	config     Config
 	backend    Backend
-	leases     Leases // nil if backend has none
+	leases     Leases        // nil if backend has none
+	remote     *remoteShards // nil unless it is that of a Term
 	shards     [MaxShards]atomic.Pointer[shardQueue]
 	adminToken message.TokenHash
 	mux        *http.ServeMux
@@ -131,7 +132,11 @@ func NewHandler(config Config) (*Handler, error) {
 func (h *Handler) registerRoutes() {
 	methodsByPath := map[string][]string{}
 	for _, route := range h.listRoutes() {
-		h.registerHandler(route.method+" "+route.path, h.requireLease(route.handle))
+		handle := h.requireLease(route.handle)
+		if h.config.Group != nil && isForShard(route.path) {
+			handle = h.routeRequest
+		}
+		h.registerHandler(route.method+" "+route.path, handle)
 		methodsByPath[route.path] = append(methodsByPath[route.path], route.method)
 	}
 	for path, methods := range methodsByPath {
@@ -174,8 +179,10 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		h.writeError(w, err)
 	case isPreflight(r):
 		answerPreflight(w)
-	case h.config.Group != nil && isForLeader(r.URL.Path):
-		h.serveAtLeader(w, r)
+	case isShardRequest(r):
+		if err := h.serveShardRequest(w, r); err != nil {
+			h.writeError(w, err)
+		}
 	default:
 		h.mux.ServeHTTP(w, padSlashSegments(r))
 	}

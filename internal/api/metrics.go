@@ -114,9 +114,9 @@ func collectReplicas(metrics chan<- prometheus.Metric, replicas []client.Replica
 }
 
 func collectShards(metrics chan<- prometheus.Metric, shards []client.Shard) {
-	for index, shard := range shards {
+	for _, shard := range shards {
 		sendValue := func(name, help string, kind prometheus.ValueType, value float64) {
-			metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, []string{"shard"}, nil), kind, value, strconv.Itoa(index))
+			metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, []string{"shard"}, nil), kind, value, strconv.Itoa(shard.Index))
 		}
 		sendValue("shard_busy_seconds_total", "Time that the shard has worked. Its rate is the shard's utilization.", prometheus.CounterValue, shard.BusySeconds)
 		sendValue("shard_accounts", "Accounts that the shard hosts.", prometheus.GaugeValue, float64(shard.Accounts))
@@ -133,7 +133,7 @@ func collectGroup(metrics chan<- prometheus.Metric, group *client.GroupStatus) {
 			description := prometheus.NewDesc(metricPrefix+"group_"+name, help, []string{"shard"}, labels)
 			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, strconv.Itoa(index))
 		}
-		sendValue("leader", "1 if this machine serves the shard.", convertFlag(shard.Serving), nil)
+		sendValue("leader", "1 if this machine serves the shard.", convertFlag(shard.Serving && shard.Leader == group.Machine), nil)
 		sendValue("term", "The shard's Raft term. It rises with each change of leader.", float64(shard.Term), nil)
 		if shard.Leader != group.Machine {
 			continue

@@ -973,6 +973,18 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/GroupMembership'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/admin/group/rebalance:
+    post:
+      operationId: rebalanceGroup
+      tags: [operator]
+      summary: Spread the leaders of the shards evenly now
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The leaders move in the background. The group's status says when it is balanced.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/admin/group/invitations:
     post:
       operationId: createGroupInvitation
@@ -1539,7 +1551,8 @@ components:
       properties:
         relay_id: {type: string}
         urls: {type: array, items: {type: string}, description: One for each machine of a group. It is empty for a relay on one machine.}
-        leader_url: {type: string, description: The one that need not forward requests.}
+        leader_url: {type: string, description: That of the machine that leads the most shards.}
+        shard_urls: {type: array, items: {type: string}, description: "That of each shard's leader, or empty. An account's shard is the first four bytes of its ID, little-endian, modulo their number."}
     GroupMachineSettings:
       type: object
       required: [address]
@@ -1548,7 +1561,8 @@ components:
         listen: {type: string, description: The default is the port of address on all interfaces.}
         name: {type: string}
         url: {type: string, description: Where clients reach this machine's API.}
-        shard_count: {type: integer, minimum: 1, maximum: 16, description: 'Only for createGroup. The default is the number of cores, up to 8.'}
+        shard_count: {type: integer, minimum: 1, maximum: 16, description: 'Only for createGroup. The default is 12.'}
+        voter_count: {type: integer, enum: [3, 5], description: 'Only for createGroup: the machines that store each shard. The default is 3.'}
         invitation: {type: string, description: Only for joinGroup.}
     GroupMembership:
       type: object
@@ -1572,6 +1586,7 @@ components:
         draining: {type: boolean, description: Of that machine.}
         machines: {type: array, items: {$ref: '#/components/schemas/GroupMachine'}}
         shards: {type: array, items: {$ref: '#/components/schemas/GroupShard'}}
+        balanced: {type: boolean, description: "Every shard is served, and no replica or leader is to move."}
     GroupMachine:
       type: object
       properties:
@@ -1581,11 +1596,12 @@ components:
         url: {type: string}
         role: {type: string, enum: [voter, learner, leaving]}
         reachable: {type: boolean}
+        draining: {type: boolean}
     GroupShard:
       type: object
-      description: The shards that have one leader, which at present all do. Only the leader knows the members from serving on.
+      description: The members from serving on are those that its leader has reported.
       properties:
-        count: {type: integer, format: int64}
+        voters: {type: array, items: {type: string}}
         leader: {type: string}
         term: {type: integer, format: int64}
         outage: {type: string, description: Why no machine serves the shard.}
@@ -1621,6 +1637,7 @@ components:
       type: object
       required: [relay_id, ready, accounts, peers, pending_messages, log_bytes, busy_seconds]
       properties:
+        index: {type: integer, format: int64, description: A machine of a group lists only the shards that it leads.}
         relay_id: {type: string}
         ready: {type: boolean}
         accounts: {type: integer, format: int64}

@@ -13,13 +13,22 @@ func consistsOfSlashes(value string) bool { return value != "" && strings.Trim(v
 
 // padSlashSegments returns the request to route in place of r.
 func padSlashSegments(r *http.Request) *http.Request {
+	return editSlashSegments(r, func(segment string) string { return segment + "%2F" })
+}
+
+// unpadSlashSegments reverses padSlashSegments, for a request that is routed again.
+func unpadSlashSegments(r *http.Request) *http.Request {
+	return editSlashSegments(r, func(segment string) string { return strings.TrimSuffix(segment, "%2F") })
+}
+
+func editSlashSegments(r *http.Request, edit func(segment string) string) *http.Request {
 	if r.URL.RawPath == "" { // an escaped slash sets it
 		return r
 	}
 	segments := strings.Split(r.URL.EscapedPath(), "/")
 	for index, segment := range segments {
 		if value, _ := url.PathUnescape(segment); consistsOfSlashes(value) {
-			segments[index] += "%2F"
+			segments[index] = edit(segment)
 		}
 	}
 	padded := r.Clone(r.Context())

@@ -16,13 +16,15 @@ import (
 const unansweredLinesPerShard = 16384
 
 func (h *Handler) getWindowSize() int64 {
-	return int64(unansweredLinesPerShard * h.backend.ShardCount())
+	return int64(unansweredLinesPerShard * h.countShards())
 }
 
 type sendResult struct {
 	saved    message.Saved
 	err      error
 	complete func(message.Saved, error) // allocated once, and reused with the batch
+	// remoteMembers is the JSON after the index, if a remote shard has answered.
+	remoteMembers []byte
 }
 
 // resultBatch collects the results of one lineBatch, which any shard can complete.
@@ -120,7 +122,9 @@ func (q *resultQueue) appendComplete(output []byte, destination *stream) (_ []by
 		}
 		destination.handler.resolveRefusals(batch.size, func(index int) error { return batch.results[index].err })
 		for index := range batch.size {
-			if result := &batch.results[index]; result.err == nil {
+			if result := &batch.results[index]; len(result.remoteMembers) > 0 {
+				output = appendRemoteResult(output, q.nextIndex, result)
+			} else if result.err == nil {
 				output = appendSaved(output, q.nextIndex, &result.saved)
 			} else {
 				output = appendRefused(output, q.nextIndex, destination.handler.reportError(result.err))

@@ -55,6 +55,9 @@ func (h *Handler) resolveRefusals(count int, getError func(index int) error) {
 			mergeAnswers(h.backend.GetShard(index), refusals)
 		}
 	}
+	if len(refusals) > 0 && h.remote != nil {
+		h.remote.mergeAnswers(h.draining, refusals)
+	}
 	for _, refusal := range refusals {
 		if errors.Is(refusal.cause, message.ErrTokenNotOnShard) {
 			refusal.cause = message.Refuse(message.CodeUnauthorized, "the token opens no account of this relay")

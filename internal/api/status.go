@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"time"
 
@@ -22,10 +21,8 @@ func checkHealth(w http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(w, http.StatusOK, map[string]bool{"healthy": true})
 }
 
-func (h *Handler) checkReady(w http.ResponseWriter, r *http.Request) error {
-	if err := h.backend.CheckReady(); errors.Is(err, ErrNotLeader) && h.forwardIfFollowing(w, r) {
-		return nil
-	} else if err != nil {
+func (h *Handler) checkReady(w http.ResponseWriter, _ *http.Request) error {
+	if err := h.backend.CheckReady(); err != nil {
 		return message.Refuse(message.CodeNotReady, "%v", err)
 	}
 	return writeJSON(w, http.StatusOK, map[string]bool{"ready": true})

@@ -31,6 +31,7 @@ type submitter struct {
 	queued           sync.WaitGroup
 	placementVersion uint64 // of the latest batch
 	suspended        suspendedPairs
+	remote           *remoteSends // nil unless it splits its lines among the shards of a group
 }
 
 // requestLine is a decoded line. Its strings alias the text of its lineBatch.
@@ -63,11 +64,14 @@ func (h *Handler) newSubmitter(opener caller, output *pump) *submitter {
 	s.results.windowSize = h.getWindowSize()
 	s.results.window = semaphore.NewWeighted(s.results.windowSize)
 	output.results = &s.results
+	if h.remote != nil && !opener.isRemote {
+		s.remote = &remoteSends{owner: s}
+	}
 	return s
 }
 
 // submitLines copies texts, which has at most maxBatchSize elements. After an error the stream must end.
-func (s *submitter) submitLines(texts [][]byte) error {
+func (s *submitter) submitLines(texts [][]byte) (err error) {
 	if s.opener.usage.suspendedPairCount.Load() >= maxSuspendedPairs {
 		return errTooManySuspendedPairs
 	}
@@ -77,7 +81,6 @@ func (s *submitter) submitLines(texts [][]byte) error {
 	batch := lineBatchPool.Get().(*lineBatch)
 	batch.owner, batch.results = s, nil
 	if resultCount := batch.decodeLines(texts); resultCount > 0 {
-		var err error
 		if batch.results, err = s.results.pushBatch(s.stream.ctx, resultCount); err != nil {
 			return err
 		}
@@ -88,6 +91,9 @@ func (s *submitter) submitLines(texts [][]byte) error {
 		s.placementVersion = version
 		s.queued.Wait() // a line must not overtake one of its pair that waits for the sender's former shard
 	}
+	if s.remote != nil {
+		err = s.remote.forwardLines(batch, texts)
+	}
 	s.queued.Add(1)
 	batch.referenceCount.Store(1)
 	for index := range s.handler.backend.ShardCount() {
@@ -97,7 +103,7 @@ func (s *submitter) submitLines(texts [][]byte) error {
 		}
 	}
 	batch.releaseReference()
-	return nil
+	return err
 }
 
 // canDecodeInParallel is false for one shard on one processor. Decoding ahead of the shard would then only
@@ -119,6 +125,9 @@ func (s *submitter) close() {
 	s.queued.Wait()
 	s.suspended.release()
 	_ = s.results.window.Acquire(s.handler.draining, s.results.windowSize)
+	if s.remote != nil {
+		s.remote.close()
+	}
 }
 
 func (b *lineBatch) decodeLines(texts [][]byte) (resultCount int) {
@@ -130,7 +139,7 @@ func (b *lineBatch) decodeLines(texts [][]byte) (resultCount int) {
 	remaining, opener := b.text, &b.owner.opener
 	for index, text := range texts {
 		line := &b.lines[index]
-		line.decode(remaining[:len(text)], opener, b.owner.stream.format == socketLines)
+		line.decode(remaining[:len(text)], opener, b.owner.stream.format.hasOperations)
 		remaining = remaining[len(text):]
 		if line.resultIndex == 0 && line.err == nil {
 			line.err = checkAcceptBy(&line.request.Message, b.owner.handler.config.ReadClock)

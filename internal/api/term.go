@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,20 +15,27 @@ const resumptionDelay = 10 * time.Millisecond
 
 var errTermEnded = &message.Refusal{Code: message.CodeNotReady, RetryAfter: resumptionDelay, Detail: "another machine of the group takes over; connect again"}
 
-// Term serves the requests of a group while this machine leads it. Each term has another engine, and so its own Handler.
+// Term serves the requests of a group's shard while this machine leads it. Each term has another engine, and so its own Handler.
 type Term struct {
-	handler      *Handler
-	requestCount atomic.Int64 // of those in progress
+	handler       *Handler
+	shardHandlers []ShardHandler
+	requestCount  atomic.Int64 // of those in progress
 }
 
-// NewTerm returns a Term that shares the connections and counters of h.
-func (h *Handler) NewTerm(config Config) (*Term, error) {
+// NewTerm returns a Term that shares the connections and counters of h. config.Backend has only the shard at shardIndex.
+func (h *Handler) NewTerm(config Config, shardIndex int, shardHandlers ...ShardHandler) (*Term, error) {
+	accounts := &groupAccounts{Administration: config.Administration, pendingShards: map[string]int{}}
+	if config.Administration != nil {
+		config.Administration = accounts
+	}
 	handler, err := NewHandler(config)
 	if err != nil {
 		return nil, err
 	}
-	handler.refusals = h.refusals
-	return &Term{handler: handler}, nil
+	handler.refusals, handler.remote, accounts.handler = h.refusals, &remoteShards{config.ShardMap, h, shardIndex}, handler
+	return &Term{handler: handler, shardHandlers: slices.Concat(shardHandlers, handler.listSubstreamHandlers(), accounts.listHandlers(), []ShardHandler{
+		callProbeTokens.Bind(handler.probeTokens), callAcknowledge.Bind(handler.serveAcknowledgements),
+	})}, nil
 }
 
 // serveRequest returns false, and does nothing, after Drain.
@@ -40,8 +48,21 @@ func (t *Term) serveRequest(w http.ResponseWriter, r *http.Request) (isServed bo
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	defer context.AfterFunc(t.handler.draining, cancel)()
-	t.handler.mux.ServeHTTP(w, padSlashSegments(r.WithContext(ctx)))
+	if r = r.WithContext(ctx); !isShardRequest(r) {
+		t.handler.mux.ServeHTTP(w, padSlashSegments(r))
+	} else if err := t.serveShardRequest(w, r); err != nil {
+		t.handler.writeError(w, err)
+	}
 	return true
+}
+
+func (t *Term) serveShardRequest(w http.ResponseWriter, r *http.Request) error {
+	for _, candidate := range t.shardHandlers {
+		if r.URL.Path == shardPathPrefix+candidate.name {
+			return candidate.serve(w, r)
+		}
+	}
+	return message.RefuseTemporarily(message.CodeNotReady, "the leader of a shard runs a release without the call %.80q; finish the upgrade", r.URL.Path)
 }
 
 // Drain ends the streams and long polls, and leaves further requests to the next leader. Sends in progress get their results.

@@ -76,8 +76,8 @@ func (r *router) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
 	case kindAnnouncement:
 		r.handleAnnouncement(now, l, sender, &reader)
 	case kindWithdrawal:
-		if shard := l.findShard(sender); shard != nil && sender != firstSlot {
-			r.removeShard(now, shard)
+		if sender != firstSlot {
+			r.withdrawShard(now, l, sender)
 		}
 	default: // a later release may add kinds
 		return

@@ -29,6 +29,7 @@ type Port struct {
 	index             int
 	announcementFrame []byte
 	siblings          []*channel
+	successor         *remoteShard // see router.postponeShard
 
 	handlers      link.Dispatcher
 	channels      []*channel // by link.Peer; nil where free

@@ -40,6 +40,7 @@ func (r *router) addPort(now clock.Instant, port *Port) {
 	r.ports = append(r.ports, port)
 	if shard := r.shards[port.id.Tag()]; shard != nil {
 		r.removeShard(now, shard)
+		r.postponeShard(port, shard.link, shard.announcement)
 	}
 	r.broadcastFrame(now, port.announcementFrame) // there is no link yet if it has the first slot
 }
@@ -55,6 +56,34 @@ func (r *router) removePort(now clock.Instant, port *Port) {
 		}
 	}
 	r.broadcastFrame(now, beginFrame(nil, kindWithdrawal, port.slot))
+	for _, sibling := range r.ports {
+		if sibling.slot != firstSlot {
+			r.awaitShard(port.id.Tag(), 1<<sibling.index)
+		}
+	}
+	if successor := port.successor; successor != nil && successor.link.peer != link.NoPeer {
+		r.addShard(now, successor.link, successor.announcement)
+	}
+}
+
+// postponeShard keeps the announcement of a process that has taken over from port, until port is detached.
+// No process repeats one, and the other Ports would never reach that shard.
+func (r *router) postponeShard(port *Port, l *processLink, announced announcement) {
+	if announced.id == port.id && announced.term > port.term && (port.successor == nil || announced.term > port.successor.term) {
+		port.successor = &remoteShard{announcement: announced, link: l}
+	}
+}
+
+// withdrawShard applies the withdrawal of the shard at a slot of l.
+func (r *router) withdrawShard(now clock.Instant, l *processLink, withdrawn slot) {
+	if shard := l.findShard(withdrawn); shard != nil {
+		r.removeShard(now, shard)
+	}
+	for _, port := range r.ports {
+		if successor := port.successor; successor != nil && successor.link == l && successor.slot == withdrawn {
+			port.successor = nil
+		}
+	}
 }
 
 func (r *router) broadcastFrame(now clock.Instant, frame []byte) {
@@ -137,7 +166,11 @@ func (r *router) FindProcess(tag identity.RelayTag) identity.RelayTag {
 func (r *router) addShard(now clock.Instant, l *processLink, announced announcement) {
 	tag := announced.id.Tag()
 	rival := r.shards[tag]
-	if r.findPort(tag) != nil || rival != nil && (rival.id != announced.id || rival.term > announced.term) {
+	if port := r.findPort(tag); port != nil {
+		r.counters.superseded.Increment()
+		r.postponeShard(port, l, announced)
+		return
+	} else if rival != nil && (rival.id != announced.id || rival.term > announced.term) {
 		r.counters.superseded.Increment()
 		return
 	}

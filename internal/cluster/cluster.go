@@ -144,14 +144,17 @@ func (c *Cluster) Start(processes []*Process) error {
 	return current.write(c.options.Directory)
 }
 
-// WaitReady returns when each of processes has been ready, or one has exited, or ctx ends.
+// WaitReady returns when each of processes has been ready and its group balanced, or one has exited, or ctx ends.
 func (c *Cluster) WaitReady(ctx context.Context, processes []*Process) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var readyCount atomic.Int64
 	for _, process := range processes {
 		group.Go(func() error {
 			defer readyCount.Add(1)
-			return process.WaitReady(ctx)
+			if err := process.WaitReady(ctx); err != nil || !process.IsInGroup() {
+				return err
+			}
+			return process.waitUntilBalanced(ctx)
 		})
 	}
 	var reporter sync.WaitGroup

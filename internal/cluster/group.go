@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
@@ -92,7 +93,30 @@ func (c *Cluster) planGroup(planned *Relay, plan *relayPlan, ports *portPlan) {
 	}
 }
 
-// FindLeader returns the process that leads a group, as the first of machines that knows a leader says.
+// NewClientAt returns a client of the group that starts at the machine with that URL.
+func (p *Process) NewClientAt(url string) *client.Client {
+	created, err := client.New(url, client.Options{MinResponseTimeout: responseTimeout, OtherURLs: append(p.ListOtherURLs(), p.Relay.APIURL)})
+	if err != nil {
+		return p.Client
+	}
+	return created
+}
+
+// waitUntilBalanced waits until the machine's group has spread its shards, all of which its creator leads at first, and is ready again.
+func (p *Process) waitUntilBalanced(ctx context.Context) error {
+	const pollInterval = 100 * time.Millisecond
+	for admin := p.getMachineClient().Admin(p.AdminToken); p.IsRunning(); {
+		status, err := admin.GetGroupStatus(ctx)
+		if err == nil && status.Balanced {
+			break
+		} else if err = cmp.Or(err, admin.RebalanceGroup(ctx)); !clock.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("the group of relay %d is not balanced: %w; its log is %s", p.Index, cmp.Or(err, context.Cause(ctx)), p.LogFile)
+		}
+	}
+	return p.WaitReady(ctx)
+}
+
+// FindLeader returns the process that leads the most shards of a group, as the first of machines that knows a leader says.
 // It returns nil if none does, or if the leader is not among machines.
 func FindLeader(ctx context.Context, machines []*Process) *Process {
 	for _, asked := range machines {

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -19,8 +20,8 @@ func newGroupCommand() *cobra.Command {
 	command := newCommandGroup("group", "Run one relay on several machines, so that it survives the loss of any")
 	connection := addConnectionFlags(command)
 	command.AddCommand(newGroupCreateCommand(connection), newGroupInviteCommand(connection), newGroupJoinCommand(connection),
-		newGroupStatusCommand(connection), newGroupDrainCommand(connection), newGroupReplaceCommand(connection), newGroupRemoveCommand(connection),
-		newGroupAdoptCommand(connection))
+		newGroupStatusCommand(connection), newGroupRebalanceCommand(connection), newGroupDrainCommand(connection),
+		newGroupReplaceCommand(connection), newGroupRemoveCommand(connection), newGroupAdoptCommand(connection))
 	return command
 }
 
@@ -39,7 +40,7 @@ func runGroupCall[T any](connection *connectionFlags, call func(context.Context,
 func newGroupStatusCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:     "status",
-		Short:   "Show a group's machines, its leader, and how many more machines it can lose",
+		Short:   "Show a group's machines, the shards that each stores and leads, and how many more machines it can lose",
 		Example: "  hypermesh group status",
 		Args:    cobra.NoArgs,
 		RunE: runGroupCall(connection, func(ctx context.Context, admin *client.Admin, _ []string) (client.GroupStatus, error) {
@@ -49,48 +50,98 @@ func newGroupStatusCommand(connection *connectionFlags) *cobra.Command {
 }
 
 func writeGroupStatus(output io.Writer, status client.GroupStatus) {
-	for _, shard := range status.Shards {
-		if shard.Outage != "" {
-			fmt.Fprintf(output, "! Group %s is not served, as far as %s knows: %s.\n\n", abbreviateID(status.RelayID), status.Machine, cli.EscapeText(shard.Outage))
-		} else {
-			fmt.Fprintf(output, "Group %s (shards: %d) is led by %s in term %d, and can lose %d more of its machines.\n\n",
-				abbreviateID(status.RelayID), shard.Count, shard.Leader, shard.Term, shard.SpareVoters)
-		}
-		table := cli.NewTable(output)
-		table.AddRow("ID", "NAME", "ADDRESS", "URL", "ROLE", "STATE")
-		for _, machine := range status.Machines {
-			table.AddRow(machine.ID, machine.Name, machine.Address, machine.URL, machine.Role, describeMachineState(machine, shard))
-		}
-		table.Flush()
+	if outage := status.FindOutage(); outage != "" {
+		fmt.Fprintf(output, "! Group %s does not serve all of its shards, as far as %s knows: %s.\n\n", abbreviateID(status.RelayID), status.Machine, cli.EscapeText(outage))
+	} else {
+		fmt.Fprintf(output, "Group %s serves its shards, and can lose %d more of its machines.\n\n", abbreviateID(status.RelayID), status.CountSpareVoters())
 	}
+	table := cli.NewTable(output)
+	table.AddRow("NAME", "ADDRESS", "URL", "ROLE", "STORES", "LEADS", "STATE")
+	for _, machine := range status.Machines {
+		storedCount, ledCount := 0, 0
+		for _, shard := range status.Shards {
+			if slices.Contains(shard.Voters, machine.Name) {
+				storedCount++
+			}
+			if shard.Leader == machine.Name {
+				ledCount++
+			}
+		}
+		table.AddRow(machine.Name, machine.Address, machine.URL, machine.Role, storedCount, ledCount, describeMachineState(machine, status))
+	}
+	table.Flush()
+	fmt.Fprintln(output)
+	table = cli.NewTable(output)
+	table.AddRow("SHARD", "LEADER", "TERM", "VOTERS", "SPARE", "LAG")
+	for index, shard := range status.Shards {
+		var lagBytes uint64
+		for _, follower := range shard.Followers {
+			lagBytes = max(lagBytes, follower.LagBytes)
+		}
+		table.AddRow(index, cmp.Or(shard.Leader, "-"), shard.Term, strings.Join(shard.Voters, ","), shard.SpareVoters, formatLag(lagBytes))
+	}
+	table.Flush()
 }
 
-func describeMachineState(machine client.GroupMachine, shard client.GroupShard) string {
-	index := slices.IndexFunc(shard.Followers, func(follower client.GroupFollower) bool { return follower.Machine == machine.Name })
+func formatLag(byteCount uint64) string { return fmt.Sprintf("%.1f MiB", float64(byteCount)/(1<<20)) }
+
+const stateReady = "ready"
+
+// describeMachineState returns the worst of the machine's states in the shards that it follows.
+func describeMachineState(machine client.GroupMachine, status client.GroupStatus) string {
+	worst := client.GroupFollower{Responsive: true, CaughtUp: true, CanLead: true}
+	for _, shard := range status.Shards {
+		for _, follower := range shard.Followers {
+			if follower.Machine == machine.Name {
+				worst.Responsive, worst.CaughtUp = worst.Responsive && follower.Responsive, worst.CaughtUp && follower.CaughtUp
+				worst.CanLead, worst.LagBytes = worst.CanLead && follower.CanLead, worst.LagBytes+follower.LagBytes
+			}
+		}
+	}
 	switch {
-	case machine.Name == shard.Leader:
-		return "leader"
 	case !machine.Reachable:
 		return "unreachable"
-	case index < 0:
-		return "reachable"
-	}
-	switch follower := shard.Followers[index]; {
-	case !follower.Responsive:
+	case !worst.Responsive:
 		return "rejoining or unresponsive"
-	case !follower.CaughtUp:
-		return fmt.Sprintf("copying, %.1f MiB behind", float64(follower.LagBytes)/(1<<20))
-	case !follower.CanLead:
-		return "following, not ready to lead"
+	case !worst.CaughtUp:
+		return fmt.Sprintf("copying, %s behind", formatLag(worst.LagBytes))
+	case machine.Draining:
+		return "draining"
+	case !worst.CanLead:
+		return "not ready to lead"
 	}
-	return "following"
+	return stateReady
+}
+
+func newGroupRebalanceCommand(connection *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "rebalance",
+		Short: "Spread the leaders of a group's shards evenly now, and wait until all shards have settled",
+		Long: `A group does this by itself, 10 seconds after a machine has failed, returned or joined.
+No send is refused, and the streams that use a moved shard reconnect.`,
+		Example: "  hypermesh group rebalance",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runGroupCall(connection, func(ctx context.Context, admin *client.Admin, _ []string) (client.GroupStatus, error) {
+				if err := admin.RebalanceGroup(ctx); err != nil {
+					return client.GroupStatus{}, err
+				}
+				return waitForGroup(ctx, command.ErrOrStderr(), admin, func(status client.GroupStatus) string {
+					if status.Balanced {
+						return ""
+					}
+					return describePendingChange(status)
+				})
+			}, writeGroupStatus)(command, arguments)
+		},
+	}
 }
 
 func newGroupDrainCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain [NAME]",
-		Short: "Make a machine hand the group over, and fail its readiness check",
-		Long: `The machine still stores the log, votes and forwards requests, and leads only if no other can.
+		Short: "Make a machine hand its shards over, and fail its readiness check",
+		Long: `The machine still stores their logs, votes and forwards requests, and leads only if no other can.
 That lasts until its process ends. Without NAME, it is the machine that the command talks to.
 A relay does the same by itself on SIGTERM.`,
 		Example: "  hypermesh group drain b\n  hypermesh group drain b --undo",
@@ -113,21 +164,13 @@ A relay does the same by itself on SIGTERM.`,
 	return command
 }
 
-func describeOutage(status client.GroupStatus) string {
-	var outages []string
-	for _, shard := range status.Shards {
-		if shard.Outage != "" {
-			outages = append(outages, shard.Outage)
-		}
-	}
-	return strings.Join(outages, "; ")
-}
+func describeOutage(status client.GroupStatus) string { return status.FindOutage() }
 
 func newGroupReplaceCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "replace OLD --with NEW",
 		Short: "Exchange a machine, which may be dead, for one that has joined",
-		Long: `First let the new machine join. This command waits until it has copied the log, and then removes the old one.
+		Long: `First let the new machine join. The old one leaves each shard once another has copied its log, and this command waits for that.
 The group goes on meanwhile. An interrupted command does not stop the change.`,
 		Example: "  hypermesh group join invitation --name d --address 10.0.0.4:7402   # on the new machine\n  hypermesh group replace b --with d",
 		Args:    cobra.ExactArgs(1),
@@ -164,15 +207,15 @@ func runRemoval(command *cobra.Command, connection *connectionFlags, successor *
 	}, writeGroupStatus)
 }
 
-// describePendingChange returns what a change of the voters waits for.
+// describePendingChange returns what a move of replicas or leaders waits for.
 func describePendingChange(status client.GroupStatus) string {
 	if outage := describeOutage(status); outage != "" {
 		return outage
 	}
-	states := []string{"the voters are changing"}
+	states := []string{"shards are moving"}
 	for _, machine := range status.Machines {
-		if machine.Role == client.RoleLearner {
-			states = append(states, fmt.Sprintf("%s is %s", machine.Name, describeMachineState(machine, status.Shards[0])))
+		if state := describeMachineState(machine, status); state != stateReady {
+			states = append(states, fmt.Sprintf("%s is %s", machine.Name, state))
 		}
 	}
 	return strings.Join(states, "; ")

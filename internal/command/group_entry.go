@@ -37,12 +37,13 @@ and survives the loss of a machine once a third has.`,
 		Args:    cobra.NoArgs,
 	}
 	settings := addMachineFlags(command)
-	shardCount := command.Flags().Int("shards", 0, "the `number` of cores that the group can ever use for messages, up to 16 (default: this machine's, up to 8)")
+	shardCount := command.Flags().Int("shards", 0, "the `number` of cores, on all machines together, that the group can ever use for messages, up to 16 (default 12)")
+	voterCount := command.Flags().Int("voters", 0, "the `number` of machines that store each shard: 3, or 5 to survive two failures (default 3)")
 	command.RunE = runGroupCall(connection, func(ctx context.Context, admin *client.Admin, _ []string) (client.GroupMembership, error) {
-		created, err := admin.CreateGroup(ctx, client.GroupCreation{ShardCount: *shardCount, GroupMachineSettings: *settings})
+		created, err := admin.CreateGroup(ctx, client.GroupCreation{ShardCount: *shardCount, VoterCount: *voterCount, GroupMachineSettings: *settings})
 		if created.AdminToken = ""; err == nil {
 			_, err = waitForGroup(ctx, command.ErrOrStderr(), admin, func(status client.GroupStatus) string {
-				if status.Shards[0].Leader == "" {
+				if slices.ContainsFunc(status.Shards, func(shard client.GroupShard) bool { return shard.Leader == "" }) {
 					return describeOutage(status)
 				}
 				return ""
@@ -88,7 +89,7 @@ func newGroupJoinCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "join INVITATION --address HOST:PORT",
 		Short: "Make a running relay without accounts a further machine of a group",
 		Long: `INVITATION is the file or the text from "group invite". The relay takes the group's admin token in place of its own,
-and copies the log. The command returns once it votes. An interrupted command does not stop that.`,
+and copies the logs of its shards. The command returns once it votes. An interrupted command does not stop that.`,
 		Example: "  hypermesh group join invitation --name b --address 10.0.0.2:7402 --public-url https://b.example.org",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -54,7 +54,7 @@ func writeRelayStatus(output io.Writer, status client.RelayStatus) {
 	table.AddRow()
 	table.AddRow("relay", fmt.Sprintf("%s at %s", abbreviateID(status.RelayID), status.Endpoint))
 	if group := status.Group; group != nil {
-		table.AddRow("group", fmt.Sprintf("machine %s of %d; the leader, which has the accounts, is %s", group.Machine, len(group.Machines), cmp.Or(group.Shards[0].Leader, "unknown")))
+		table.AddRow("group", fmt.Sprintf("machine %s of %d; the figures are those of the shards that it leads", group.Machine, len(group.Machines)))
 	}
 	table.AddRow("reached", status.Reached)
 	table.AddRow("version", fmt.Sprintf("%s, up %s", status.Version, time.Duration(status.UptimeSeconds)*time.Second))
@@ -71,9 +71,9 @@ func writeRelayStatus(output io.Writer, status client.RelayStatus) {
 		table.AddRow("storage", fmt.Sprintf("%s has %.1f MiB of unread messages and %.1f MiB of its own", use.Account, float64(use.ReceivedBytes)/(1<<20), float64(use.OtherBytes)/(1<<20)))
 	}
 	table.AddRow("sending", fmt.Sprintf("%d pending, %d overdue, %d unsettled", status.PendingMessages, status.OverdueMessages, status.UnsettledMessages))
-	for index, shard := range status.Shards {
-		if len(status.Shards) > 1 {
-			table.AddRow(fmt.Sprint("shard ", index), fmt.Sprintf("%s, %d accounts, %d peers, %d pending, %.0f%% busy since the start",
+	for _, shard := range status.Shards {
+		if len(status.Shards) > 1 || status.Group != nil {
+			table.AddRow(fmt.Sprint("shard ", shard.Index), fmt.Sprintf("%s, %d accounts, %d peers, %d pending, %.0f%% busy since the start",
 				abbreviateID(shard.RelayID), shard.Accounts, shard.Peers, shard.PendingMessages, 100*shard.BusySeconds/status.UptimeSeconds))
 		}
 	}

@@ -14,8 +14,9 @@ import (
 type Group struct {
 	// Seed is that of the group's key, which all of its machines have.
 	Seed SecretSeed `json:"seed"`
-	// ShardCount is the same at all machines, and never changes.
+	// ShardCount and VoterCount, the number of machines that store each shard, are the same at all machines, and never change.
 	ShardCount int `json:"shard_count"`
+	VoterCount int `json:"voter_count"`
 	// Listen is the host and port at which this machine accepts the others' connections.
 	Listen string            `json:"listen"`
 	Self   grouplink.Machine `json:"self"`
@@ -27,6 +28,9 @@ type groupFile struct {
 	Version int `json:"version"`
 	Group
 }
+
+// IsValidVoterCount accepts 3, which survive the loss of one, and 5, which survive that of two.
+func IsValidVoterCount(count int) bool { return count == 3 || count == 5 }
 
 // Validate checks the members that an operator sets.
 func (g *Group) Validate() error {
@@ -45,6 +49,8 @@ func (d Directory) ReadGroup() (*Group, error) {
 		return nil, fmt.Errorf("%s has no seed", d.Resolve(GroupFile))
 	} else if file.ShardCount < 1 || file.ShardCount > api.MaxShards {
 		return nil, fmt.Errorf("%s: shard_count is %d, expected 1 to %d", d.Resolve(GroupFile), file.ShardCount, api.MaxShards)
+	} else if !IsValidVoterCount(file.VoterCount) {
+		return nil, fmt.Errorf("%s: voter_count is %d, expected 3 or 5", d.Resolve(GroupFile), file.VoterCount)
 	}
 	if err := file.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", d.Resolve(GroupFile), err)

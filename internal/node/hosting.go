@@ -67,3 +67,12 @@ func (t *hostingTable) setHosting(account graph.Index, shardIndex int, isHosted 
 		word.And(^bit)
 	}
 }
+
+func (t *hostingTable) clearShard(shardIndex int) {
+	bits := uint32(1<<shardSetBits|1) << shardIndex
+	for index := range t.words {
+		if word := &t.words[index]; word.Load()&bits != 0 {
+			word.And(^bits)
+		}
+	}
+}

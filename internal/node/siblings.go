@@ -39,6 +39,18 @@ func (n *Node) SetShardCount(count int) {
 	}
 }
 
+// LeaveSiblings removes the node's accounts from Config.Hosting, which outlasts it. The node must not advance afterwards.
+func (n *Node) LeaveSiblings() {
+	s := &n.siblings
+	for _, entry := range s.epochs {
+		if entry.table != nil {
+			entry.table.clearShard(s.self)
+			s.hosting.releaseTable(entry.held.Tag)
+		}
+	}
+	s.epochs = nil
+}
+
 func (s *siblings) publishAccounts(entry siblingEpoch) {
 	for route := range s.topology.Table(entry.held).All() {
 		if route.Peer == link.NoPeer {

@@ -15,19 +15,23 @@ import (
 type destinations struct {
 	relay   *Relay
 	service *importcancel.Service
+	// A term replaces these before its node starts.
+	cancelImports, answerQueries importcancel.AnswerFunc
 }
 
 func newDestinations(r *Relay) *destinations {
 	d := &destinations{relay: r}
+	d.cancelImports, d.answerQueries = d.answerWith((*accounts.Coordinator).CancelImports), d.answerWith((*accounts.Coordinator).AnswerImportQueries)
 	d.service = importcancel.New(importcancel.Config{
 		SendFrame: d.sendFrame, BroadcastFrame: d.broadcastFrame, FindKey: d.findListedKey, Go: r.background.Go,
-		CancelImports: d.answerWith((*accounts.Coordinator).CancelImports), AnswerQueries: d.answerWith((*accounts.Coordinator).AnswerImportQueries),
+		CancelImports: func(subjects []importcancel.Subject) []importcancel.Answer { return d.cancelImports(subjects) },
+		AnswerQueries: func(subjects []importcancel.Subject) []importcancel.Answer { return d.answerQueries(subjects) },
 	})
 	return d
 }
 
 // answerWith returns a function that runs command, and has no answers once the relay has stopped.
-func (d *destinations) answerWith(command func(*accounts.Coordinator, *accounts.Task, []importcancel.Subject) []importcancel.Answer) func([]importcancel.Subject) []importcancel.Answer {
+func (d *destinations) answerWith(command func(*accounts.Coordinator, *accounts.Task, []importcancel.Subject) []importcancel.Answer) importcancel.AnswerFunc {
 	return func(subjects []importcancel.Subject) []importcancel.Answer {
 		answers, _ := runQuery(d.relay.running, d.relay.accounts, func(t *accounts.Task) ([]importcancel.Answer, error) {
 			return command(d.relay.accounts.coordinator, t, subjects), nil

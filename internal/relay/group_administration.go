@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/url"
 	"regexp"
@@ -26,8 +27,9 @@ import (
 const (
 	defaultInvitationLifetime, maxInvitationLifetime = time.Hour, 7 * 24 * time.Hour
 	// voterChangeTimeout bounds the wait for an earlier change of the voters, and for the commit of the next.
-	voterChangeTimeout = 10 * time.Second
-	firstMemberID      = 1
+	voterChangeTimeout                        = 10 * time.Second
+	firstMemberID                             = 1
+	defaultGroupShardCount, defaultVoterCount = 12, 3
 )
 
 var (
@@ -47,6 +49,8 @@ func (a groupAdministration) CreateGroup(ctx context.Context, creation client.Gr
 	r := a.relay
 	if creation.ShardCount < 0 || creation.ShardCount > api.MaxShards {
 		return client.GroupMembership{}, message.Refuse(message.CodeInvalid, "shard_count is %d, expected 1 to %d", creation.ShardCount, api.MaxShards)
+	} else if creation.VoterCount = cmp.Or(creation.VoterCount, defaultVoterCount); !config.IsValidVoterCount(creation.VoterCount) {
+		return client.GroupMembership{}, message.Refuse(message.CodeInvalid, "voter_count is %d, expected 3 or 5", creation.VoterCount)
 	}
 	r.entryMutex.Lock()
 	defer r.entryMutex.Unlock()
@@ -58,7 +62,7 @@ func (a groupAdministration) CreateGroup(ctx context.Context, creation client.Gr
 	}
 	created.Seed, created.Self.ID = config.SecretSeed(identity.GeneratePrivateKey().Seed()), firstMemberID
 	created.Self.Name = cmp.Or(created.Self.Name, formatDefaultName(firstMemberID))
-	if created.ShardCount = cmp.Or(creation.ShardCount, min(coreCount, defaultMaxShards)); r.machine != nil {
+	if created.ShardCount, created.VoterCount = cmp.Or(creation.ShardCount, defaultGroupShardCount), creation.VoterCount; r.machine != nil {
 		created.Seed = r.machine.settings.Seed
 	}
 	return r.enterGroup(created, r.adminToken, errGroupCreated)
@@ -69,7 +73,7 @@ func (a groupAdministration) JoinGroup(ctx context.Context, join client.GroupJoi
 	r := a.relay
 	r.entryMutex.Lock()
 	defer r.entryMutex.Unlock()
-	joined, err := r.prepareEntry(ctx, join.GroupMachineSettings, func(_ *groupMachine, status group.Status) bool { return status.State == group.StateRemoved })
+	joined, err := r.prepareEntry(ctx, join.GroupMachineSettings, func(m *groupMachine, _ group.Status) bool { return m.view.Load().isRemoved })
 	if err != nil {
 		return client.GroupMembership{}, err
 	}
@@ -78,7 +82,7 @@ func (a groupAdministration) JoinGroup(ctx context.Context, join client.GroupJoi
 		return client.GroupMembership{}, err
 	}
 	joined.Seed, joined.Self, joined.Others = config.SecretSeed(admission.Seed), admission.Self, admission.Others
-	joined.ShardCount = admission.ShardCount
+	joined.ShardCount, joined.VoterCount = admission.ShardCount, admission.VoterCount
 	return r.enterGroup(joined, admission.AdminToken, errGroupJoined)
 }
 
@@ -93,7 +97,7 @@ func (r *Relay) prepareEntry(ctx context.Context, settings client.GroupMachineSe
 	switch m := r.machine; {
 	case r.isRestarting:
 		return config.Group{}, message.Refuse(message.CodeConflict, "the relay has just created or joined a group")
-	case m != nil && !mayEnterAgain(m, m.members.GetStatus()):
+	case m != nil && !mayEnterAgain(m, m.roster.GetStatus()):
 		return config.Group{}, message.Refuse(message.CodeConflict, "the relay already is machine %q of a group", m.settings.Self.Name)
 	case m == nil && (!isEmpty || r.ShardCount() > 1):
 		return config.Group{}, message.Refuse(message.CodeConflict, `the relay has accounts, or has not recovered its log yet; a machine of a group starts from "hypermesh init" in a new directory`)
@@ -166,7 +170,7 @@ func (m *groupMachine) admitMachine(ctx context.Context, joining grouplink.Machi
 	err := m.changeVoters(ctx, func(current group.Configuration) ([]group.MemberID, error) {
 		requested := joining
 		requested.ID = current.LastID + 1
-		for _, member := range m.listMachines(current) {
+		for _, member := range m.listMachines(current.ListMembers()) {
 			switch {
 			case member.RelayID == joining.RelayID && !current.IsVoter(member.ID): // it has lost the response to an earlier request
 				requested.ID = member.ID
@@ -178,27 +182,29 @@ func (m *groupMachine) admitMachine(ctx context.Context, joining grouplink.Machi
 		return append(slices.Clone(current.TargetVoters), joining.ID), nil
 	})
 	if errors.Is(err, api.ErrNotLeader) {
-		return grouplink.Admission{}, message.RefuseTemporarily(message.CodeNotReady, "%s", cmp.Or(m.explainOutage(m.members.GetStatus()), err.Error()))
+		return grouplink.Admission{}, message.RefuseTemporarily(message.CodeNotReady, "%s", cmp.Or(m.explainRosterOutage(m.roster.GetStatus()), err.Error()))
 	} else if err != nil {
 		return grouplink.Admission{}, err
 	}
 	joining.Name = cmp.Or(joining.Name, formatDefaultName(joining.ID))
 	seed := m.shardKeys[0].Seed()
 	others := slices.DeleteFunc(m.links.ListMachines(), func(other grouplink.Machine) bool { return other.ID == joining.ID || m.isRemoved(other.ID) })
-	return grouplink.Admission{Seed: seed[:], ShardCount: len(m.members), AdminToken: m.host.adminToken, Self: joining, Others: others}, m.links.AddMachine(joining)
+	return grouplink.Admission{
+		Seed: seed[:], ShardCount: len(m.shards), VoterCount: m.settings.VoterCount, AdminToken: m.host.adminToken, Self: joining, Others: others,
+	}, m.links.AddMachine(joining)
 }
 
-// changeVoters returns once this machine, as the leader, has committed the target that chooseTarget returns.
+// changeVoters returns once this machine, as the roster's leader, has committed the target that chooseTarget returns.
 func (m *groupMachine) changeVoters(ctx context.Context, chooseTarget func(current group.Configuration) ([]group.MemberID, error)) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, voterChangeTimeout)
 	defer cancel()
 	var before group.Status
-	m.waitUntil(ctx, func(status group.Status) bool {
-		var target []group.MemberID
+	var target []group.MemberID
+	m.roster.waitUntil(ctx, func(status group.Status) bool {
 		if before, err = status, group.ErrNotLeader; status.State == group.StateLeader {
 			target, err = chooseTarget(status.Configuration)
 		}
-		m.members[0].RunStep(func(now clock.Instant, member *group.Member) {
+		m.roster.RunStep(func(now clock.Instant, member *group.Member) {
 			if current := member.GetStatus(now); err == nil && (current.Term != status.Term || current.Configuration.Index != status.Configuration.Index) {
 				err = group.ErrChangeInProgress
 			} else if err == nil {
@@ -219,11 +225,11 @@ func (m *groupMachine) changeVoters(ctx context.Context, chooseTarget func(curre
 		return err
 	}
 	var after group.Status
-	m.waitUntil(ctx, func(status group.Status) bool {
+	m.roster.waitUntil(ctx, func(status group.Status) bool {
 		after = status
 		return status.Term != before.Term || status.Configuration.Index > before.Configuration.Index
 	})
-	if after.Configuration.Term != before.Term || after.Configuration.Index == before.Configuration.Index {
+	if after.Configuration.Index == before.Configuration.Index || !slices.Equal(after.Configuration.TargetVoters, slices.Compact(slices.Sorted(slices.Values(target)))) {
 		return message.RefuseTemporarily(message.CodeUnavailable, `the change of the voters was not committed in time; "hypermesh group status" shows whether it has begun`)
 	}
 	return nil
@@ -253,22 +259,32 @@ func (a groupAdministration) SetDraining(ctx context.Context, _ string, isDraini
 	if m == nil {
 		return errNoGroup
 	}
-	if m.setDraining(isDraining); isDraining && !m.awaitSuccessor(ctx) {
+	if m.setDraining(isDraining); isDraining && !m.awaitSuccessors(ctx) {
 		return message.RefuseTemporarily(message.CodeNotReady, "no other machine can lead at present; this one goes on until one can")
 	}
 	return nil
 }
 
-// RemoveMachine first has a leader that is to be removed hand over, which refuses no request.
+func (a groupAdministration) RebalanceGroup(context.Context) error {
+	m := a.relay.machine
+	if m == nil {
+		return errNoGroup
+	}
+	m.balanceRequestEnd.Store(int64(m.host.systemClock.readClock().Add(balanceRequestLifetime)))
+	m.changes.notify()
+	return nil
+}
+
+// RemoveMachine changes only the roster. The leader of each shard then replaces the machine.
 func (a groupAdministration) RemoveMachine(ctx context.Context, name, successor string) error {
 	m := a.relay.machine
 	if m == nil {
 		return errNoGroup
 	}
 	return m.changeVoters(ctx, func(current group.Configuration) ([]group.MemberID, error) {
-		removed, err := m.findMember(name)
+		removed, err := m.findMachine(name)
 		if err == nil && successor != "" {
-			_, err = m.findMember(successor)
+			_, err = m.findMachine(successor)
 		}
 		target := slices.DeleteFunc(slices.Clone(current.TargetVoters), func(id group.MemberID) bool { return id == removed.ID })
 		switch {
@@ -278,8 +294,6 @@ func (a groupAdministration) RemoveMachine(ctx context.Context, name, successor 
 			return nil, message.Refuse(message.CodeInvalid, "machine %q cannot replace itself", name)
 		case len(target) < minServingVoters && current.IsVoter(removed.ID):
 			return nil, message.Refuse(message.CodeConflict, "the group needs at least %d voters; let another machine join first", minServingVoters)
-		case removed.ID == m.settings.Self.ID:
-			return nil, cmp.Or(a.SetDraining(ctx, name, true), group.ErrNotLeader)
 		}
 		return target, nil
 	})
@@ -291,10 +305,30 @@ type machineAdministration struct {
 	machine *groupMachine
 }
 
-// AcceptDataLoss continues a group that has lost its majority, from this machine's logs.
+// AcceptDataLoss continues each log that has lost its majority from this machine's copy. Another survivor may have
+// the better copy of some. It fails if it recovers none, or if one of this machine's remains without a leader.
 func (a machineAdministration) AcceptDataLoss(context.Context) error {
-	if err := a.machine.members.ForceRecovery(); err != nil {
-		return message.Refuse(message.CodeConflict, `%v; "hypermesh group status" has the ID of each machine`, err)
+	var firstRefusal error
+	var remaining []error
+	hasRecovered := false
+	recoverLog := func(name string, member *groupMember) {
+		member.RunStep(func(now clock.Instant, member *group.Member) {
+			_, err := member.ForceRecovery(now)
+			if hasRecovered, firstRefusal = hasRecovered || err == nil, cmp.Or(firstRefusal, err); err != nil && member.GetLeader(now) == 0 {
+				remaining = append(remaining, fmt.Errorf("%s is not recovered: %w", name, err))
+			}
+		})
+	}
+	for index, shard := range a.machine.shards {
+		if member := shard.member.Load(); member != nil && member.removedAt.Load() == 0 {
+			recoverLog(fmt.Sprint("shard ", index), member)
+		}
+	}
+	if recoverLog("the list of machines", a.machine.roster); !hasRecovered {
+		remaining = []error{cmp.Or(append(remaining, firstRefusal)...)}
+	}
+	if err := errors.Join(remaining...); err != nil {
+		return message.Refuse(message.CodeConflict, "%s", a.machine.nameMembers(err.Error()))
 	}
 	return nil
 }

@@ -2,109 +2,121 @@ package relay
 
 import (
 	"context"
-	"errors"
-	"sync"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/group"
+	"mosaiccommons.example/hypermesh/internal/group/layout"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/node"
 )
 
-// lead starts the nodes, and serves until the term ends. It returns nil after a handover.
-func (t *term) lead(front *api.Handler) (err error) {
-	m := t.machine
-	if err := t.startNodes(); err != nil {
+// termHealth is what a leader reports about its node. The supervisor reads it without the node's mutex.
+type termHealth struct {
+	refusal    string // why it is not ready
+	isOutdated bool   // it has reached no peer, or lacked their epoch, for admissionTimeout
+}
+
+// lead starts the node, and serves until the term ends. It returns nil after a handover.
+func (t *term) lead() (err error) {
+	m, routes := t.machine, t.destinations
+	var cancellations, queries api.ShardHandler
+	routes.cancelImports, cancellations = t.routeImportCall(callCancelImports, routes.cancelImports)
+	routes.answerQueries, queries = t.routeImportCall(callQueryImports, routes.answerQueries)
+	if err := t.startNode(); err != nil {
 		return err
 	}
-	if t.api, err = front.NewTerm(t.configureAPI(t.key)); err != nil {
+	configured := t.configureAPI(t.key)
+	admin := &termAdministration{administration: administration{t.accounts, t.Relay}, term: t}
+	configured.ShardMap, configured.ExchangeCount, configured.Administration = t.shardMap, &t.exchangeCount, admin
+	if t.api, err = t.front.NewTerm(configured, t.owner.index, append(admin.listHandlers(), cancellations, queries)...); err != nil {
 		return err
 	}
 	t.waitUntil(admissionTimeout, func(now clock.Instant, n *node.Node) bool {
 		return n.IsAdmitting(now) && t.placement.CheckServable() == nil
 	})
+	t.updateHealth(false)
 	if t.running.Err() == nil {
-		m.setServing(t)
-		t.logger.Info("this machine serves the group")
+		t.owner.setServing(t)
+		t.logger.Info("this machine serves a shard", "group_shard", t.owner.index)
 	}
-	for currentAt := t.systemClock.readClock(); ; {
-		changed, now := m.changes.watch(), t.systemClock.readClock()
-		if t.primary.isCurrent() {
-			currentAt = now
-		}
-		if m.isDraining.Load() || now.Sub(currentAt) > admissionTimeout {
-			if successor := findSuccessor(m.members.GetStatus()); successor != 0 {
-				t.handOver(successor)
-				return nil
-			}
+	t.maintenance.Go(t.watchHealth)
+	t.maintenance.Go(admin.maintainBlocks)
+	for {
+		changed := m.viewChanges.watch()
+		if viewed := &m.view.Load().shards[t.owner.index]; viewed.Term == t.number && viewed.nextLeader != viewed.leader {
+			t.handOver(layout.FindMember(viewed.Configuration.ListMembers(), viewed.nextLeader))
+			return nil
 		}
 		select {
 		case <-changed:
-		case <-time.After(termCheckInterval):
 		case <-t.running.Done():
 			return context.Cause(t.running)
 		}
 	}
 }
 
-func (m *groupMachine) setServing(serving *term) {
-	m.serving.Store(serving)
-	m.changes.notify()
+func (t *term) watchHealth() {
+	for currentAt := t.systemClock.readClock(); clock.Sleep(t.running, termCheckInterval); {
+		if t.primary.isCurrent() {
+			currentAt = t.systemClock.readClock()
+		}
+		t.updateHealth(t.systemClock.readClock().Sub(currentAt) > admissionTimeout)
+	}
 }
 
-func (t *term) startNodes() error {
-	m, endpoints, shards := t.machine, t.machine.listKnownEndpoints(), t.listPartShards()
+func (t *term) updateHealth(isOutdated bool) {
+	health := &termHealth{isOutdated: isOutdated}
+	if err := t.CheckReady(); err != nil {
+		health.refusal = err.Error()
+	}
+	t.health.Store(health)
+}
+
+func (s *groupShard) setServing(serving *term) {
+	s.serving.Store(serving)
+	s.machine.changes.notify()
+}
+
+func (t *term) startNode() error {
 	var groupClock clock.Boot
-	m.members[0].RunStep(func(_ clock.Instant, member *group.Member) {
+	t.member.RunStep(func(now clock.Instant, member *group.Member) {
 		member.SetDraining(false) // from now on the term hands over, because its clients must finish first
-		groupClock = member.GetClock()
+		groupClock, t.number = member.GetClock(), member.GetStatus(now).Term
 	})
-	var starters sync.WaitGroup
-	failures := make([]error, len(t.parts))
-	for index, part := range t.parts {
-		configured := t.configureNode(part, endpoints)
-		configured.Loader, configured.EpochState, configured.FormerPeers = t.newTermLoader(part.shard), t.distribution.State(), *m.peers[index].Load()
-		part.mutex.Lock() // no completion may run before all of them exist
-		starters.Go(func() { failures[index] = t.promoteShard(part, configured, groupClock) })
-	}
-	starters.Wait()
-	err := errors.Join(failures...)
-	if err == nil {
-		for _, s := range shards {
-			t.accounts.coordinator.AddShards(s.index, s)
-		}
-		t.shards.Store(&shards)
-	}
-	for _, s := range shards {
-		s.stopped = err != nil
-		s.mutex.Unlock()
-	}
-	if err != nil {
+	configured := t.configureNode(t.machine.listKnownEndpoints())
+	configured.Loader, configured.EpochState, configured.FormerPeers = t.newTermLoader(t.primary), t.distribution.State(), *t.owner.peers.Load()
+	if err := t.promoteStandby(configured, groupClock); err != nil {
 		return err
 	}
-	if len(shards) > 1 {
-		t.linkShards(shards)
-	}
-	for _, part := range t.parts {
-		t.maintenance.Go(func() { part.reportLogChanges(t.running) })
-	}
+	t.maintenance.Go(t.reportLogChanges)
 	t.maintenance.Go(func() { t.accounts.runUntilStopped(t.running, t.systemClock.readClock) })
 	t.maintenance.Go(t.maintainSharedPeers)
 	return nil
 }
 
-// promoteShard builds the node of a shard whose mutex is held.
-func (t *term) promoteShard(part *termShard, configured node.Config, groupClock clock.Boot) error {
-	configured.Links = t.attachShard(part.shard, channel.Attachment{Term: part.log.Generation(), WithheldFeatures: link.FeatureReplication})
-	promoted, err := part.standby.Promote(part.beginStep(), configured, groupClock)
-	if err == nil {
-		t.connectNode(part.shard, promoted)
-		part.awaitInput()
+func (t *term) promoteStandby(configured node.Config, groupClock clock.Boot) error {
+	m, s := t.machine, t.primary
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	configured.Links = t.attachShard(s, channel.Attachment{Term: t.log.Generation(), WithheldFeatures: link.FeatureReplication})
+	promoted, err := t.standby.Promote(s.beginStep(), configured, groupClock)
+	if err != nil {
+		return err
 	}
-	return err
+	t.connectNode(s, promoted)
+	s.awaitInput()
+	if len(m.shards) > 1 {
+		promoted.SetShardCount(len(m.shards))
+		promoted.Delivery.ShareKeys(m.sharedKeys)
+	}
+	t.cleanups = append(t.cleanups, func() { s.ReadNode((*node.Node).LeaveSiblings) })
+	t.accounts.coordinator.AddShards(0, s)
+	t.shards.Store(&[]*shard{s})
+	s.stopped = false
+	return nil
 }
 
 // listKnownEndpoints adds the host's present peers to those that it has saved.
@@ -116,18 +128,18 @@ func (m *groupMachine) listKnownEndpoints() knownEndpoints {
 	return known
 }
 
-func (p *termShard) reportLogChanges(ctx context.Context) {
+func (t *term) reportLogChanges() {
 	for {
 		select {
-		case <-p.log.Changes():
-			p.postCompletion(func(clock.Instant) {})
-		case <-ctx.Done():
+		case <-t.log.Changes():
+			t.primary.postCompletion(func(clock.Instant) {})
+		case <-t.running.Done():
 			return
 		}
 	}
 }
 
-// waitUntil polls the nodes until condition holds for all, timeout has passed or the term has ended.
+// waitUntil polls the node until condition holds, timeout has passed or the term has ended.
 func (t *term) waitUntil(timeout time.Duration, condition func(now clock.Instant, n *node.Node) bool) {
 	ctx, cancel := context.WithTimeout(t.running, timeout)
 	defer cancel()
@@ -136,27 +148,26 @@ func (t *term) waitUntil(timeout time.Duration, condition func(now clock.Instant
 
 // finishRequests holds new requests for the next leader, and lets those in progress end.
 func (t *term) finishRequests() {
-	t.machine.setServing(nil)
+	t.owner.setServing(nil)
 	t.api.Drain()
 	t.waitUntil(handoverTimeout, func(clock.Instant, *node.Node) bool { return t.api.IsIdle() })
 }
 
 // handOver refuses no request. The successor sends the messages that are still pending again.
 func (t *term) handOver(successor group.MemberID) {
-	m := t.machine
-	t.logger.Info("this machine hands the group over", "successor", successor)
-	t.sharePeerLists()
+	t.logger.Info("this machine hands a shard over", "group_shard", t.owner.index, "successor", layout.GetMachine(successor))
+	t.sharePeerList()
 	t.finishRequests()
 	t.waitUntil(handoverTimeout, func(now clock.Instant, n *node.Node) bool {
 		n.Log.ScheduleCommit(now) // of receipts and acknowledgements, which otherwise wait for a later record
 		return n.Delivery.UnbindForShutdown(now)
 	})
 	t.close() // which tells the peers, so that they stop sending here
-	m.members[0].RunStep(func(now clock.Instant, member *group.Member) {
+	t.member.RunStep(func(now clock.Instant, member *group.Member) {
 		_ = member.TransferLeadership(now, successor) // without it, the next term's log makes the member step down
 		member.SetDraining(true)
 	})
-	ctx, cancel := context.WithTimeout(m.host.running, handoverTimeout)
+	ctx, cancel := context.WithTimeout(t.member.lifetime, handoverTimeout)
 	defer cancel()
-	m.waitUntil(ctx, func(group.Status) bool { return !m.members.LeadsAny(m.settings.Self.ID) })
+	t.member.waitUntil(ctx, func(status group.Status) bool { return status.Leader != t.member.id })
 }

@@ -2,12 +2,8 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/netip"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,42 +13,42 @@ import (
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
-	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/group/grouplink"
-	"mosaiccommons.example/hypermesh/internal/group/runner"
+	"mosaiccommons.example/hypermesh/internal/group/layout"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
-	"mosaiccommons.example/hypermesh/internal/overlay"
-	"mosaiccommons.example/hypermesh/internal/rawio"
 )
-
-// groupDirectory, in the data directory, has a subdirectory for the machine's ID, and that one for each shard.
-const groupDirectory = "group"
-
-var errUnknownShard = errors.New("the frame is for a shard beyond shard_count")
 
 // groupMachine is a relay's part in a group. docs/design/groups.md has the whole design.
 //
 // The relay itself, the host, has no accounts. It runs all the time under its own key, so every machine has the
-// current epochs. Beside it run a member of each shard's log, and one term after another on those logs.
+// current epochs. Beside it run a member of the roster, and for each shard that it stores a member and one term after another.
 type groupMachine struct {
 	host      *Relay
 	settings  config.Group
 	shardKeys []*identity.PrivateKey // the first is the group's
 	shardIDs  []identity.RelayID
-	members   runner.Set
 	links     *grouplink.Network
+	// roster is the log whose voters are the group's machines. It has no records.
+	roster *groupMember
+	shards []*groupShard
 	// initialAccounts are those of a TestGroup. A log adds them as it adds those of a keys directory.
 	initialAccounts []accountstore.Record
-	syncs           []counter.Counter // each is guarded by the mutex of its member
 
-	peers         []atomic.Pointer[overlay.PeerList] // of the latest leader, by shard
-	serving       atomic.Pointer[term]               // which also takes requests
-	isDraining    atomic.Bool
-	changes       broadcast // of the route, and of isDraining
-	replayChanges broadcast // of the flags of a termShard
+	// The terms share these, as the shards of a single relay do.
+	hosting    node.HostingIndex
+	sharedKeys *sealing.SharedKeys
+
+	reports           reportExchange
+	view              atomic.Pointer[groupView]
+	isDraining        atomic.Bool
+	isHostCurrent     atomic.Bool  // see node.Node.IsCurrent
+	balanceRequestEnd atomic.Int64 // a clock.Instant
+	changes           broadcast    // of what view is computed from
+	viewChanges       broadcast
 
 	admissionMutex commitMutex // held while a machine is added
 }
@@ -85,11 +81,15 @@ func (b *broadcast) notify() {
 func newGroupMachine(host *Relay, settings config.Group) *groupMachine {
 	m := &groupMachine{
 		host: host, settings: settings, shardKeys: deriveShardKeys(identity.NewPrivateKey(identity.Seed(settings.Seed)))[:settings.ShardCount],
-		syncs: make([]counter.Counter, settings.ShardCount), peers: make([]atomic.Pointer[overlay.PeerList], settings.ShardCount),
+		sharedKeys: sealing.NewSharedKeys(), reports: reportExchange{received: map[layout.MachineID]machineReport{}},
 	}
-	for _, key := range m.shardKeys {
-		m.shardIDs = append(m.shardIDs, identity.RelayID(key.Public()))
+	now := host.systemClock.readClock()
+	initial := &groupView{rosterLedAt: now}
+	for index, key := range m.shardKeys {
+		m.shardIDs, initial.shards = append(m.shardIDs, identity.RelayID(key.Public())), append(initial.shards, shardView{routedAt: now})
+		m.shards = append(m.shards, &groupShard{machine: m, index: index, hasNewID: make(chan struct{}, 1)})
 	}
+	m.view.Store(initial)
 	return m
 }
 
@@ -112,53 +112,48 @@ func (m *groupMachine) openLinks() error {
 	m.settings.Self.RelayID = host.key.Public().String()
 	m.links, err = grouplink.New(host.running, grouplink.Config{
 		Seed: m.shardKeys[0].Seed(), Self: m.settings.Self, Others: m.settings.Others, Listener: listener, Logger: host.logger,
-		HandleFrame: m.handleFrame, HandleDocument: m.handlePeerList, HandleJoin: m.admitMachine, HandleLinkChange: m.changes.notify, SaveMachines: m.saveMachines,
+		HandleFrame: m.handleFrame, HandleDocument: m.handleDocument, HandleJoin: m.admitMachine, HandleLinkChange: m.changes.notify, SaveMachines: m.saveMachines,
 		IsRemoved: m.isRemoved, GetConditions: m.getLinkConditions, ReadCalendar: host.systemClock.readCalendar,
 	})
 	return err
 }
 
-// open starts the member and its links. createsGroup follows from an operator's command to this process.
-func (m *groupMachine) open(createsGroup bool) (err error) {
+// open starts the members and their links. createsGroup follows from an operator's command to this process.
+func (m *groupMachine) open(front *api.Handler, createsGroup bool) (err error) {
 	host := m.host
-	for index := range m.shardKeys {
-		opened, err := runner.Open(runner.Config{
-			Member: m.configureMember(index), Path: m.getDataPath(index), OpenDirectory: host.platform.OpenDirectory,
-			ReadClock: host.systemClock.readClock, NewTimer: func(expire func() bool) (runner.Timer, error) { return host.platform.Clock.NewTimer(expire) },
-			HandleLeaderChange: m.changes.notify, HandleFailure: host.fail,
-		})
-		if err != nil {
+	if m.roster, err = m.openMember(api.RosterIndex, m.settings.Self.ID); err != nil {
+		return err
+	}
+	host.cleanups = append(host.cleanups, m.roster.close)
+	for _, shard := range m.shards {
+		host.cleanups = append(host.cleanups, shard.closeMember)
+		shard.peers.Store(new(readPeerList(shard.getPeerListPath())))
+		if err := shard.openStoredMember(); err != nil {
 			return err
 		}
-		m.members, host.cleanups = append(m.members, opened), append(host.cleanups, opened.Close)
-		m.peers[index].Store(new(readPeerList(m.getPeerListPath(index))))
 	}
 	host.cleanups = append(host.cleanups, m.links.Close)
 	if err := m.createGroupIfRequested(createsGroup); err != nil {
 		return err
 	}
-	host.maintenance.Go(m.alignMembers)
+	supervising := &supervisor{groupMachine: m}
+	supervising.updateView()
+	host.maintenance.Go(supervising.superviseUntilStopped)
 	host.maintenance.Go(m.maintainPeerLists)
-	host.maintenance.Go(m.startHostLog)
+	host.maintenance.Go(m.watchHost)
+	for _, shard := range m.shards {
+		host.maintenance.Go(func() { shard.runMembers(front) })
+	}
 	m.links.Start()
 	return nil
 }
 
-func (m *groupMachine) alignMembers() {
-	for len(m.members) > 1 && m.host.running.Err() == nil {
-		changed := m.changes.watch()
-		m.members.Align(m.settings.Self.ID)
-		select {
-		case <-changed:
-		case <-time.After(termCheckInterval):
-		case <-m.host.running.Done():
+// watchHost updates isHostCurrent. It also spares the operator the confirmation of a first start: the host's log has no account, so nothing can be lost.
+func (m *groupMachine) watchHost() {
+	for isRecovered := false; clock.Sleep(m.host.running, termCheckInterval); {
+		if m.isHostCurrent.Store(m.host.primary.isCurrent()); isRecovered {
+			continue
 		}
-	}
-}
-
-// startHostLog spares the operator the confirmation of a first start. The host's log has no account, so nothing can be lost.
-func (m *groupMachine) startHostLog() {
-	for isRecovered := false; !isRecovered && clock.Sleep(m.host.running, termCheckInterval); {
 		m.host.postToAll(func(now clock.Instant, n *node.Node) {
 			if isRecovered = n.IsRecovered(); !isRecovered {
 				_ = n.Replicator.ConfirmFirstStart(now) // it fails unless the log waits for that
@@ -167,44 +162,31 @@ func (m *groupMachine) startHostLog() {
 	}
 }
 
-func (m *groupMachine) getDataPath(shardIndex int) string {
-	return filepath.Join(m.host.getDataDirectory(), groupDirectory, fmt.Sprint(m.settings.Self.ID), fmt.Sprint(shardIndex))
-}
-
-func (m *groupMachine) configureMember(index int) group.Config {
-	host, limits := m.host, group.DefaultLimits()
-	shared := host.limits.Replica
-	limits.MaxLogBytes, limits.MaxUncommittedBytes, limits.MinFreeBytes = shared.MaxLogBytes, shared.MaxUncommittedBytes, shared.MinFreeBytes
-	limits.MinSegmentBytes, limits.MaxSegmentBytes = shared.MinSegmentBytes, shared.MaxSegmentBytes
-	configured := group.Config{
-		ID: m.settings.Self.ID, Name: fmt.Sprint("shard-", index), Key: grouplink.DeriveKey(m.shardKeys[index].Seed(), "log"),
-		Send:   func(to group.MemberID, frame []byte) { m.links.Send(to, index, frame) },
-		Random: rand.NewChaCha8(rawio.ReadSeed()), Logger: host.logger, Syncs: &m.syncs[index], Limits: limits,
+// handleFrame drops a frame for a member that the machine does not run, or not yet.
+func (m *groupMachine) handleFrame(from, to group.MemberID, shardIndex int, frame []byte) {
+	var receiver *groupMember
+	switch {
+	case layout.GetMachine(to) != m.settings.Self.ID:
+	case shardIndex == api.RosterIndex:
+		receiver = m.roster
+	case shardIndex < len(m.shards):
+		receiver = m.shards[shardIndex].findMember(to)
 	}
-	if marks, err := m.openMarks(index); err != nil {
-		host.logger.Warn("cannot keep the group's mark in memory, so every restart counts as a reboot", "error", err)
-	} else {
-		host.closeLater(marks)
-		configured.Marks = marks
+	if receiver == nil {
+		return
 	}
-	return configured
-}
-
-func (m *groupMachine) openMarks(index int) (*runner.MarkFile, error) {
-	marks := newVolatileMarks(m.host.platform.VolatileDirectory)
-	if err := marks.ensureDirectory(); err != nil {
-		return nil, err
-	}
-	return runner.OpenMarkFile(fmt.Sprintf("%s.%d", marks.getPath(m.shardIDs[index]), m.settings.Self.ID))
-}
-
-func (m *groupMachine) handleFrame(from group.MemberID, shardIndex int, frame []byte) {
-	err := errUnknownShard
-	if shardIndex < len(m.members) {
-		m.members[shardIndex].RunStep(func(now clock.Instant, member *group.Member) { err = member.Receive(now, from, frame) })
-	}
+	var err error
+	receiver.RunStep(func(now clock.Instant, member *group.Member) { err = member.Receive(now, from, frame) })
 	if err != nil {
-		m.host.logger.Warn("a machine of the group has sent a frame that this release cannot read", "machine", from, "error", err)
+		m.host.logger.Warn("a machine of the group has sent a frame that this release cannot read", "machine", layout.GetMachine(from), "error", err)
+	}
+}
+
+func (m *groupMachine) handleDocument(from layout.MachineID, shardIndex int, document []byte) {
+	if shardIndex == api.RosterIndex {
+		m.handleReport(from, document)
+	} else if shardIndex < len(m.shards) {
+		m.shards[shardIndex].handlePeerList(document)
 	}
 }
 
@@ -219,8 +201,8 @@ func (m *groupMachine) saveMachines(others []grouplink.Machine) error {
 	return m.host.directory.WriteGroup(saved)
 }
 
-func (m *groupMachine) isRemoved(id group.MemberID) bool {
-	configuration := m.members.GetStatus().Configuration
+func (m *groupMachine) isRemoved(id layout.MachineID) bool {
+	configuration := m.roster.GetStatus().Configuration
 	return configuration.IsRemoved(id)
 }
 
@@ -233,61 +215,45 @@ func (m *groupMachine) getLinkConditions(address string) (delay time.Duration, i
 	return current.GroupRoundTrip.Duration / 2, isBlocked
 }
 
-// listMachines returns the members, with as much of their descriptions as is known.
-func (m *groupMachine) listMachines(configuration group.Configuration) (members []grouplink.Machine) {
+// listMachines returns as much of the machines' descriptions as is known.
+func (m *groupMachine) listMachines(ids []layout.MachineID) (machines []grouplink.Machine) {
 	known := m.links.ListMachines()
-	for _, id := range configuration.ListMembers() {
-		member := grouplink.Machine{ID: id, Name: formatDefaultName(id)}
-		if index := slices.IndexFunc(known, func(machine grouplink.Machine) bool { return machine.ID == id }); index >= 0 {
-			member = known[index]
+	for _, id := range ids {
+		machine := grouplink.Machine{ID: id, Name: formatDefaultName(id)}
+		if index := slices.IndexFunc(known, func(candidate grouplink.Machine) bool { return candidate.ID == id }); index >= 0 {
+			machine = known[index]
 		}
-		members = append(members, member)
+		machines = append(machines, machine)
 	}
-	return members
+	return machines
 }
 
-func formatDefaultName(id group.MemberID) string { return fmt.Sprint("machine-", id) }
+func formatDefaultName(id layout.MachineID) string { return fmt.Sprint("machine-", id) }
 
-func (m *groupMachine) findMember(name string) (grouplink.Machine, error) {
+func (m *groupMachine) findMachine(name string) (grouplink.Machine, error) {
 	var names []string
-	for _, member := range m.listMachines(m.members.GetStatus().Configuration) {
-		if names = append(names, member.Name); member.Name == name {
-			return member, nil
+	roster := m.roster.GetStatus().Configuration
+	for _, machine := range m.listMachines(roster.ListMembers()) {
+		if names = append(names, machine.Name); machine.Name == name {
+			return machine, nil
 		}
 	}
 	return grouplink.Machine{}, message.Refuse(message.CodeNotFound, "the group has no machine %.80q, expected one of %q", name, names)
 }
 
-// FindRoute implements api.Group.
-func (m *groupMachine) FindRoute() (route api.Route, changed <-chan struct{}) {
-	changed = m.changes.watch()
-	if current := m.serving.Load(); current != nil {
-		route.Term = current.api
-	} else if link := m.links.FindLink(m.members[0].GetLeader()); link != nil {
-		route.Leader = link
+func (m *groupMachine) listServingTerms() (terms []*term) {
+	for _, shard := range m.shards {
+		if current := shard.serving.Load(); current != nil {
+			terms = append(terms, current)
+		}
 	}
-	return route, changed
+	return terms
 }
-
-// FindMachine implements api.Group.
-func (m *groupMachine) FindMachine(name string) (api.MachineLink, error) {
-	member, err := m.findMember(name)
-	if err != nil || member.ID == m.settings.Self.ID {
-		return nil, err
-	}
-	if link := m.links.FindLink(member.ID); link != nil {
-		return link, nil
-	}
-	return nil, message.RefuseTemporarily(message.CodeNotReady, "machine %q is unreachable", name)
-}
-
-// ListenForMachines implements api.Group.
-func (m *groupMachine) ListenForMachines() net.Listener { return m.links.NewAPIListener() }
 
 // waitUntil polls the member until condition holds or ctx ends.
-func (m *groupMachine) waitUntil(ctx context.Context, condition func(group.Status) bool) {
+func (g *groupMember) waitUntil(ctx context.Context, condition func(group.Status) bool) {
 	for isWaiting := true; isWaiting; {
-		isWaiting = !condition(m.members.GetStatus()) && clock.Sleep(ctx, termPollInterval)
+		isWaiting = !condition(g.GetStatus()) && clock.Sleep(ctx, termPollInterval)
 	}
 }
 
@@ -296,26 +262,37 @@ func (m *groupMachine) setDraining(isDraining bool) {
 	m.changes.notify()
 }
 
-// awaitSuccessor reports whether a draining machine has ceased to lead within drainTimeout. It gives up at once if no other voter runs.
-func (m *groupMachine) awaitSuccessor(ctx context.Context) bool {
+// awaitSuccessors reports whether a draining machine has ceased to lead within drainTimeout. It does not wait for a shard of which no other voter runs.
+func (m *groupMachine) awaitSuccessors(ctx context.Context) (areReplaced bool) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
-	wasLeader, isReplaced := false, false
-	m.waitUntil(ctx, func(status group.Status) bool {
-		isLeader := status.Leader == m.settings.Self.ID
-		wasLeader = wasLeader || isLeader
-		isReplaced = !isLeader && (status.Leader != 0 || !wasLeader)
-		return isReplaced && !m.members.LeadsAny(m.settings.Self.ID) || status.Outage != nil && status.Outage.Cause != group.CauseElection || isLeader && countVoters(status) < minServingVoters
-	})
-	return isReplaced
+	areReplaced = true
+	for _, shard := range m.shards {
+		member, wasLeader, isReplaced := shard.member.Load(), false, false
+		if member == nil {
+			continue
+		}
+		member.waitUntil(ctx, func(status group.Status) bool {
+			isLeader := status.Leader == member.id
+			wasLeader = wasLeader || isLeader
+			isReplaced = !isLeader && (status.Leader != 0 || !wasLeader || status.State == group.StateRemoved)
+			return isReplaced || status.Outage != nil && status.Outage.Cause != group.CauseElection || isLeader && countVoters(status) < minServingVoters
+		})
+		areReplaced = areReplaced && isReplaced
+	}
+	return areReplaced
 }
 
 // drain precedes the end of the process.
 func (m *groupMachine) drain(ctx context.Context) {
 	m.setDraining(true)
-	m.awaitSuccessor(ctx)
-	if current := m.serving.Load(); current != nil {
-		current.drainShards(ctx)
-		current.finishRequests()
+	m.awaitSuccessors(ctx)
+	var drains sync.WaitGroup
+	for _, current := range m.listServingTerms() {
+		drains.Go(func() {
+			current.drainShards(ctx)
+			current.finishRequests()
+		})
 	}
+	drains.Wait()
 }

@@ -1,8 +1,8 @@
 package relay
 
 import (
-	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,34 +19,29 @@ const maxSharingInterval = 8 * time.Second
 // peerSharing is what a term has sent.
 type peerSharing struct {
 	mutex sync.Mutex
-	sent  map[sentPeerList]bool // for the present lists
+	links []*grouplink.Link // that have carried the present list
 }
 
-type sentPeerList struct {
-	link       *grouplink.Link
-	shardIndex int
-}
-
-func (m *groupMachine) getPeerListPath(shardIndex int) string {
-	return filepath.Join(m.getDataPath(shardIndex), peerListFile)
+func (s *groupShard) getPeerListPath() string {
+	return filepath.Join(s.machine.getLogPath(s.index), peerListFile)
 }
 
 func (m *groupMachine) updateWarmLinks(now clock.Instant) {
 	var all overlay.PeerList
-	for index := range m.peers {
-		if list := m.peers[index].Load(); list != nil {
+	for _, shard := range m.shards {
+		if list := shard.peers.Load(); list != nil {
 			all = append(all, *list...)
 		}
 	}
 	m.host.primary.node.WarmLinks.SetList(now, all)
 }
 
-// handlePeerList is grouplink.Config.HandleDocument. Like a file, a list that cannot be read only costs time.
-func (m *groupMachine) handlePeerList(shardIndex int, encoded []byte) {
+// handlePeerList ignores a list that it cannot read. Like a missing file, that only costs time.
+func (s *groupShard) handlePeerList(encoded []byte) {
 	var list overlay.PeerList
-	if shardIndex < len(m.peers) && list.UnmarshalBinary(encoded) == nil {
-		m.peers[shardIndex].Store(&list)
-		m.host.primary.postCompletion(m.updateWarmLinks)
+	if list.UnmarshalBinary(encoded) == nil {
+		s.peers.Store(&list)
+		s.machine.host.primary.postCompletion(s.machine.updateWarmLinks)
 	}
 }
 
@@ -54,41 +49,36 @@ func (m *groupMachine) handlePeerList(shardIndex int, encoded []byte) {
 func (m *groupMachine) maintainPeerLists() {
 	for isRunning := true; isRunning; {
 		isRunning = clock.Sleep(m.host.running, maxPeerListInterval)
-		for index := range m.peers {
-			m.host.savePeerList(m.getPeerListPath(index), *m.peers[index].Load())
+		for _, shard := range m.shards {
+			if shard.member.Load() != nil {
+				m.host.savePeerList(shard.getPeerListPath(), *shard.peers.Load())
+			}
 		}
 	}
 }
 
 func (t *term) maintainSharedPeers() {
 	for interval := minPeerListInterval; clock.Sleep(t.running, interval); interval = min(2*interval, maxSharingInterval) {
-		t.sharePeerLists()
+		t.sharePeerList()
 	}
 }
 
-// sharePeerLists sends each node's list on the links that have not carried it yet.
-func (t *term) sharePeerLists() {
+// sharePeerList sends the node's list on the links that have not carried it yet.
+func (t *term) sharePeerList() {
 	m, sharing := t.machine, &t.sharing
 	sharing.mutex.Lock()
 	defer sharing.mutex.Unlock()
-	if sharing.sent == nil {
-		sharing.sent = map[sentPeerList]bool{}
+	var list overlay.PeerList
+	if t.primary.ReadNode(func(n *node.Node) { list = n.Overlay.ListPeers() }); len(list) == 0 { // it has not joined yet
+		return
 	}
-	for index, part := range t.parts {
-		var list overlay.PeerList
-		if part.ReadNode(func(n *node.Node) { list = n.Overlay.ListPeers() }); len(list) == 0 { // it has not joined yet
-			continue
-		}
-		hasChanged := !list.HasSamePeers(*m.peers[index].Swap(&list))
-		maps.DeleteFunc(sharing.sent, func(sent sentPeerList, _ bool) bool {
-			return hasChanged && sent.shardIndex == index || sent.link.GetLifetime().Err() != nil
-		})
-		for _, other := range m.links.ListMachines() {
-			if link := m.links.FindLink(other.ID); link != nil && !sharing.sent[sentPeerList{link, index}] {
-				encoded, _ := list.MarshalBinary() // never fails
-				link.SendDocument(index, encoded)
-				sharing.sent[sentPeerList{link, index}] = true
-			}
+	hasChanged := !list.HasSamePeers(*t.owner.peers.Swap(&list))
+	sharing.links = slices.DeleteFunc(sharing.links, func(link *grouplink.Link) bool { return hasChanged || link.GetLifetime().Err() != nil })
+	for _, other := range m.links.ListMachines() {
+		if link := m.links.FindLink(other.ID); link != nil && !slices.Contains(sharing.links, link) {
+			encoded, _ := list.MarshalBinary() // never fails
+			link.SendDocument(t.owner.index, encoded)
+			sharing.links = append(sharing.links, link)
 		}
 	}
 }

@@ -4,21 +4,25 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/accounts"
+	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/group/runner"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/node"
 )
 
 const (
 	// minServingVoters keeps a group from confirming what only one disk has.
 	minServingVoters = 2
-	// A new leader holds requests for up to admissionTimeout, while its nodes find a peer and confirm their epoch.
-	// A leader that has lacked either for as long, or the leadership of a shard, hands over.
+	// A new leader holds requests for up to admissionTimeout, while its node finds a peer and confirms its epoch.
+	// A leader that has lacked either for as long hands over.
 	admissionTimeout = 2 * time.Second
 	// A leader that hands over waits up to handoverTimeout for each of: its requests, its messages in flight, and its successor.
 	handoverTimeout  = 500 * time.Millisecond
@@ -27,158 +31,136 @@ const (
 	termCheckInterval = 100 * time.Millisecond
 )
 
-// term is the group's relay on one machine, for the life of one group.Log of each shard. It follows the logs, leads if
-// all of them do, and is then discarded, because its engines may hold records that are never committed.
+// term is one shard of the group on one machine, for the life of one group.Log. It follows the log, leads if that does, and
+// is then discarded, because its engine may hold records that are never committed. To its Relay it is the only shard.
 type term struct {
 	*Relay
-	machine *groupMachine
-	parts   []*termShard
-	api     *api.Term // nil until it leads
-	sharing peerSharing
-	close   func() // may be called again
-}
-
-// termShard is a shard with its log.
-type termShard struct {
-	*shard
-	log     *runner.Log
-	hosted  []node.Account // see groupMachine.initialAccounts
-	standby *node.Standby
+	machine  *groupMachine
+	owner    *groupShard
+	member   *groupMember
+	log      *runner.Log
+	hosted   []node.Account // see groupMachine.initialAccounts
+	standby  *node.Standby
+	shardMap shardMap
 
 	isReplayed, isLeading atomic.Bool // as of the latest batch, while it follows
+	replayChanges         broadcast   // of those
+
+	number        uint64 // of the Raft term in which it leads
+	front         *api.Handler
+	api           *api.Term // nil until it leads
+	exchangeCount atomic.Int64
+	health        atomic.Pointer[termHealth]
+	sharing       peerSharing
+	close         func() // may be called again
 }
 
-// runTerms runs one term after another, until the relay stops or the machine is removed.
-func (m *groupMachine) runTerms(front *api.Handler) {
-	for m.host.running.Err() == nil {
-		t, err := m.openTerm()
+// runTerms runs one term after another, until the member ends or is removed.
+func (s *groupShard) runTerms(member *groupMember, front *api.Handler) {
+	for member.lifetime.Err() == nil {
+		t, err := s.openTerm(member, front)
 		if err == nil {
-			err = t.followLogs()
+			err = t.followLog()
 		}
 		if err == nil {
-			err = t.lead(front)
+			err = t.lead()
 		}
 		t.close()
-		switch end := t.findLogEnd(); {
-		case errors.Is(end, group.ErrRemoved):
-			m.host.logger.Warn("this machine was removed from its group, and serves no request")
-			m.members[0].SetDraining(true)
+		switch t.log.Advance(0); {
+		case errors.Is(t.log.Err(), group.ErrRemoved):
 			return
-		case end == nil && err != nil:
-			m.host.fail(err)
+		case t.log.Err() == nil && err != nil && member.lifetime.Err() == nil:
+			s.machine.host.fail(err)
 		}
 	}
-}
-
-// findLogEnd returns the errors of the logs that have ended. The term must be closed.
-func (t *term) findLogEnd() (end error) {
-	for _, part := range t.parts {
-		part.log.Advance(0)
-		end = errors.Join(end, part.log.Err())
-	}
-	return end
 }
 
 // openTerm returns a term that must be closed, also after an error.
-func (m *groupMachine) openTerm() (*term, error) {
-	host, loaded := m.host, m.host.configuration
-	loaded.key, loaded.limits.Process.MaxShards = m.shardKeys[0], len(m.members)
-	running, fail := context.WithCancelCause(host.running)
-	r := newRelay(running, fail, loaded, host.process)
-	r.shardKeys, r.shardIDs = m.shardKeys, m.shardIDs
-	r.createCoordinator(nil)
-	t := &term{Relay: r, machine: m}
+func (s *groupShard) openTerm(member *groupMember, front *api.Handler) (*term, error) {
+	m, loaded := s.machine, s.machine.host.configuration
+	loaded.key, loaded.limits.Process.MaxShards = m.shardKeys[0], 1
+	running, fail := context.WithCancelCause(member.lifetime)
+	r := newRelay(running, fail, loaded, m.host.process)
+	member.SetDraining(true)
+	t := &term{Relay: r, machine: m, owner: s, member: member, log: member.OpenLog(), front: front}
 	t.close = sync.OnceFunc(t.releaseResources)
-	hosted, err := r.accounts.coordinator.PlaceRecords(m.initialAccounts, len(m.members))
-	if err = cmp.Or(err, r.openPusher(running)); err != nil {
+	r.shardKeys, r.shardIDs = m.shardKeys[s.index:s.index+1], m.shardIDs[s.index:s.index+1]
+	r.primary.listedIndex, r.primary.batcher.countExchanges = s.index, t.exchangeCount.Load
+	r.createCoordinator(accounts.Config{RelayIDs: m.shardIDs, IsOwnAccount: func(id identity.AccountID) bool { return t.shardMap.findShard(id) == s.index }})
+	t.shardMap = shardMap{r.placement, len(m.shards)}
+	var initial []accountstore.Record
+	for _, record := range m.initialAccounts {
+		if t.shardMap.findShard(record.ID) == s.index {
+			initial = append(initial, record)
+		}
+	}
+	hosted, err := r.accounts.coordinator.PlaceRecords(initial, 1)
+	if err = cmp.Or(err, r.openPusher(running), r.openDriver(r.primary)); err != nil {
 		return t, err
 	}
-	m.members[0].SetDraining(true)
-	for index, member := range m.members {
-		part := &termShard{shard: r.primary, log: member.OpenLog(), hosted: hosted[index]}
-		if t.parts = append(t.parts, part); index > 0 {
-			part.shard = r.newShard(index)
-		}
-		if err := r.openDriver(part.shard); err != nil {
-			return t, err
-		}
-		part.standby = node.NewStandby(part.beginStep(), part.log, t.configureNode(part, knownEndpoints{}))
-	}
+	t.hosted = hosted[0]
+	t.standby = node.NewStandby(r.primary.beginStep(), t.log, t.configureNode(knownEndpoints{}))
 	return t, nil
 }
 
-func (t *term) configureNode(part *termShard, endpoints knownEndpoints) node.Config {
-	configured := t.Relay.configureNode(part.shard, part.hosted, endpoints)
-	configured.IsOwnMachine, configured.Logger = t.machine.isOwnMachine, t.logger.With("group_shard", part.index)
+func (t *term) configureNode(endpoints knownEndpoints) node.Config {
+	m, configured := t.machine, t.Relay.configureNode(t.primary, t.hosted, endpoints)
+	configured.ShardIndex, configured.ShardIDs, configured.Hosting = t.owner.index, m.shardIDs, &m.hosting
+	configured.IsOwnMachine, configured.Logger = m.isOwnMachine, t.logger.With("group_shard", t.owner.index)
 	return configured
 }
 
-func (t *term) listPartShards() (shards []*shard) {
-	for _, part := range t.parts {
-		shards = append(shards, part.shard)
-	}
-	return shards
-}
-
 func (t *term) releaseResources() {
-	if t.machine.setServing(nil); t.api != nil {
+	if t.owner.setServing(nil); t.api != nil {
 		t.api.Close()
 	}
-	t.shards.Store(new(t.listPartShards())) // their drivers are open even if they have no nodes
+	t.shards.Store(&[]*shard{t.primary}) // its driver is open even if it has no node
 	t.Relay.close()
 }
 
-// followLogs replays the logs until all of them lead. The machine leaves the leadership to others while it drains,
-// is behind with the replay or the epochs, is cut off from the mesh, or cannot get the leadership of all shards.
-func (t *term) followLogs() error {
-	var replayers sync.WaitGroup
-	defer replayers.Wait()
+// followLog replays the log until that leads. The machine leaves the leadership to others while it drains,
+// is behind with the replay or the epochs, or is cut off from the mesh.
+func (t *term) followLog() error {
+	var replayer sync.WaitGroup
+	defer replayer.Wait()
 	following, stop := context.WithCancel(t.running)
 	defer stop()
-	m := t.machine
-	for _, part := range t.parts {
-		replayers.Go(func() { part.replayLog(following, &m.replayChanges) })
-	}
-	for unelectedAt := t.systemClock.readClock(); ; {
-		changed, now := m.replayChanges.watch(), t.systemClock.readClock()
-		areReplayed, areLeading := true, true
-		for _, part := range t.parts {
-			areReplayed, areLeading = areReplayed && part.isReplayed.Load(), areLeading && part.isLeading.Load()
-		}
-		if areLeading || !t.parts[0].isLeading.Load() {
-			unelectedAt = now
-		}
-		avoidsLeading := !areReplayed || m.isDraining.Load() || !m.host.primary.isCurrent() || now.Sub(unelectedAt) > admissionTimeout
-		if m.members[0].SetDraining(avoidsLeading); areReplayed && areLeading {
-			status := m.members.GetStatus()
-			if status.State == group.StateLeader && countVoters(status) >= minServingVoters && (!avoidsLeading || findSuccessor(status) == 0) {
+	replayer.Go(func() { t.replayLog(following) })
+	for m := t.machine; ; {
+		changed, viewChanged := t.replayChanges.watch(), m.viewChanges.watch()
+		isReplayed := t.isReplayed.Load()
+		avoidsLeading := !isReplayed || m.isDraining.Load() || !m.isHostCurrent.Load()
+		if t.member.SetDraining(avoidsLeading); isReplayed && t.isLeading.Load() {
+			status := t.member.GetStatus()
+			hasSuccessor := slices.ContainsFunc(status.Followers, func(follower group.FollowerStatus) bool { return follower.CanLead })
+			if status.State == group.StateLeader && countVoters(status) >= minServingVoters && (!avoidsLeading || !hasSuccessor) {
 				return nil
 			}
 		}
 		select {
 		case <-changed:
-		case <-time.After(termCheckInterval):
+		case <-viewChanged:
 		case <-t.running.Done():
 			return context.Cause(t.running)
 		}
 	}
 }
 
-// replayLog ends the term at an error. It notifies changes of the part's flags.
-func (p *termShard) replayLog(ctx context.Context, changes *broadcast) {
+// replayLog ends the term at an error.
+func (t *term) replayLog(ctx context.Context) {
 	for ctx.Err() == nil {
-		isComplete, err := p.standby.ReplayRecords(p.readClock())
+		isComplete, err := t.standby.ReplayRecords(t.systemClock.readClock())
 		if err != nil {
-			p.fail(err)
+			t.fail(err)
 			return
 		}
-		wasComplete, wasLeading := p.isReplayed.Swap(isComplete), p.isLeading.Swap(p.log.IsLeading())
-		if wasComplete != isComplete || wasLeading != p.log.IsLeading() {
-			changes.notify()
+		wasComplete, wasLeading := t.isReplayed.Swap(isComplete), t.isLeading.Swap(t.log.IsLeading())
+		if wasComplete != isComplete || wasLeading != t.log.IsLeading() {
+			t.replayChanges.notify()
 		}
 		if isComplete {
 			select {
-			case <-p.log.Changes():
+			case <-t.log.Changes():
 			case <-ctx.Done():
 			}
 		}
@@ -191,13 +173,3 @@ func (s *shard) isCurrent() (isCurrent bool) {
 }
 
 func countVoters(status group.Status) int { return len(status.Configuration.Voters) }
-
-// findSuccessor returns a machine that a leader can hand over to, or 0.
-func findSuccessor(status group.Status) group.MemberID {
-	for _, follower := range status.Followers {
-		if follower.CanLead {
-			return follower.ID
-		}
-	}
-	return 0
-}

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"mosaiccommons.example/hypermesh/client"
-	"mosaiccommons.example/hypermesh/internal/accounts"
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -31,7 +29,7 @@ type TestGroup struct {
 }
 
 // InitializeMachine makes a relay of a test network that has never run the group's machine with that index. The group has
-// the shards that the relay's limits give it. It sets the Shard of each account. The caller has exclusive access to directory.
+// the shards that the relay's limits give it. The caller has exclusive access to directory.
 func (g *TestGroup) InitializeMachine(directory config.Directory, index int) error {
 	loaded, err := loadConfiguration(directory)
 	if err != nil {
@@ -41,7 +39,7 @@ func (g *TestGroup) InitializeMachine(directory config.Directory, index int) err
 	} else if len(g.Machines) < minServingVoters || len(g.Machines) > group.MaxVoters {
 		return fmt.Errorf("the group has %d machines, expected %d to %d", len(g.Machines), minServingVoters, group.MaxVoters)
 	}
-	entry := config.Group{Seed: config.SecretSeed(g.Seed), ShardCount: loaded.limits.Process.ChooseShardCount(len(g.Accounts))}
+	entry := config.Group{Seed: config.SecretSeed(g.Seed), ShardCount: loaded.limits.Process.ChooseShardCount(len(g.Accounts)), VoterCount: defaultVoterCount}
 	for other, settings := range g.Machines {
 		described, err := describeMachine(settings, loaded.settings)
 		if err != nil {
@@ -55,9 +53,6 @@ func (g *TestGroup) InitializeMachine(directory config.Directory, index int) err
 			entry.Others = append(entry.Others, machine)
 		}
 	}
-	for offset := range g.Accounts {
-		g.Accounts[offset].Shard = accounts.HashToShard(g.Accounts[offset].ID, entry.ShardCount)
-	}
 	err = errors.Join(pregenerateKey(directory), accountstore.Write(directory, g.Accounts), directory.WriteAdminToken(g.AdminToken), directory.WriteGroup(entry))
 	if err != nil || index > 0 {
 		return err
@@ -70,11 +65,20 @@ func (g *TestGroup) InitializeMachine(directory config.Directory, index int) err
 func (m *groupMachine) createGroupIfRequested(isCommanded bool) (err error) {
 	host := m.host
 	isPending := host.network.Test && os.Remove(filepath.Join(host.getDataDirectory(), pendingGroupFile)) == nil
-	for _, created := range slices.Backward(m.members) { // the first last, because a repeated command looks at that
-		if isCommanded || isPending {
-			created.RunStep(func(now clock.Instant, member *group.Member) { err = member.CreateGroup(now) })
-		}
+	if !isCommanded && !isPending {
+		return nil
 	}
+	create := func(now clock.Instant, member *group.Member) { err = member.CreateGroup(now) }
+	for _, shard := range m.shards {
+		if shard.member.Load() == nil {
+			shard.addressedID.Store(uint64(m.settings.Self.ID))
+			if err := shard.openAddressedMember(); err != nil {
+				return err
+			}
+		}
+		shard.member.Load().RunStep(create) // it fails if an interrupted command has done that
+	}
+	m.roster.RunStep(create) // last, because a repeated command looks at it
 	if isPending && err == nil {
 		host.maintenance.Go(m.addInitialVoters)
 	}
@@ -86,7 +90,7 @@ func (m *groupMachine) addInitialVoters() {
 	for _, other := range m.settings.Others {
 		voters = append(voters, other.ID)
 	}
-	m.waitUntil(m.host.running, func(status group.Status) bool { return status.State == group.StateLeader })
+	m.roster.waitUntil(m.host.running, func(status group.Status) bool { return status.State == group.StateLeader })
 	if err := m.changeVoters(m.host.running, func(group.Configuration) ([]group.MemberID, error) { return voters, nil }); err != nil {
 		m.host.fail(fmt.Errorf("add the machines of the test network's group: %w", err))
 	}

@@ -145,13 +145,11 @@ func (r *Relay) openAPI(createsGroup bool) (*api.Handler, error) {
 		return api.NewHandler(r.configureAPI(r.key))
 	}
 	configured := r.configureAPI(m.shardKeys[0])
-	configured.Group, configured.Backend, configured.Administration = m, machineBackend{r, m}, machineAdministration{administration{r.accounts, r}, m}
+	configured.Group, configured.ShardMap = groupRoutes{m}, shardMap{r.placement, len(m.shards)}
+	configured.Backend, configured.Administration = machineBackend{r, m}, machineAdministration{administration{r.accounts, r}, m}
 	handler, err := api.NewHandler(configured)
 	if err == nil {
-		err = m.open(createsGroup)
-	}
-	if err == nil {
-		r.maintenance.Go(func() { m.runTerms(handler) })
+		err = m.open(handler, createsGroup)
 	}
 	return handler, err
 }

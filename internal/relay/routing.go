@@ -60,8 +60,8 @@ func (r *Relay) GetAddress(handle string) (client.Address, error) {
 // ListRoutes implements api.Backend.
 func (r *Relay) ListRoutes(limit int) client.RouteTable {
 	result, shards := client.RouteTable{Routes: []client.Route{}}, r.listShards()
-	for _, s := range shards {
-		sample := s.sampleRoutes((limit + s.index) / len(shards)) // the shares add up to limit
+	for position, s := range shards {
+		sample := s.sampleRoutes((limit + position) / len(shards)) // the shares add up to limit
 		result.Total += sample.Total
 		result.Routes = append(result.Routes, sample.Routes...)
 	}

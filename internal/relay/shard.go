@@ -24,6 +24,7 @@ import (
 type shard struct {
 	driver
 	index       int
+	listedIndex int // what the status shows: in a group, index is always 0
 	relayID     identity.RelayID
 	connections *linkconn.Multiplexer
 	counters    counter.Set // guarded by the driver's mutex
@@ -39,7 +40,7 @@ type knownEndpoints struct {
 
 // newShard returns a shard without a node, which drops its inputs until it is started.
 func (r *Relay) newShard(index int) *shard {
-	s := &shard{index: index}
+	s := &shard{index: index, listedIndex: index}
 	s.systemClock, s.fail, s.stopped = r.systemClock, r.fail, true
 	s.links, s.conditions, s.inputArrived, s.deferredInputDone = r.links, &r.conditions, make(chan struct{}, 1), make(chan struct{}, 1)
 	s.workers = parallel.NewSpawner(r.limits.Delivery.AgreementWorkers, r.running.Done())

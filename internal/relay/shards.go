@@ -40,7 +40,7 @@ func (r *Relay) openAccounts() error {
 	} else if r.machine != nil {
 		r.machine.initialAccounts, records = records, nil
 	}
-	r.createCoordinator(store)
+	r.createCoordinator(accounts.Config{RelayIDs: r.shardIDs, Store: store})
 	hosted, err := r.accounts.coordinator.PlaceRecords(records, storedCount)
 	if err != nil {
 		return err
@@ -55,13 +55,12 @@ func (r *Relay) openAccounts() error {
 	return nil
 }
 
-// createCoordinator takes nil for the store of a group.
-func (r *Relay) createCoordinator(store accounts.Store) {
+// createCoordinator takes the fields that differ between a relay and a term.
+func (r *Relay) createCoordinator(config accounts.Config) {
 	seed := r.key.Seed()
-	r.accounts = newAccountDriver(accounts.Config{
-		Network: r.network.ID(), RelayIDs: r.shardIDs, Limits: r.limits.Process.Limits, Store: store, Process: shardProcess{r}, Destinations: r.destinations,
-		PoolSecret: seed[:], Random: rand.Reader, Wall: func(clock.Instant) time.Time { return time.Now() }, Logger: r.logger,
-	})
+	config.Network, config.Limits, config.Process, config.Destinations = r.network.ID(), r.limits.Process.Limits, shardProcess{r}, r.destinations
+	config.PoolSecret, config.Random, config.Wall, config.Logger = seed[:], rand.Reader, func(clock.Instant) time.Time { return time.Now() }, r.logger
+	r.accounts = newAccountDriver(config)
 	r.cleanups, r.placement = append(r.cleanups, r.accounts.coordinator.Close), r.accounts.coordinator.GetPlacement()
 }
 

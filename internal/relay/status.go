@@ -43,9 +43,9 @@ func (r *Relay) GetStatus() client.RelayStatus {
 	accountsError := r.placement.CheckServable()
 	shards, histograms := r.listShards(), map[string]*counter.Histogram{}
 	problems := make([][]problem.Problem, len(shards))
-	for _, s := range shards {
+	for position, s := range shards {
 		s.ReadNode(func(*node.Node) {
-			problems[s.index] = slices.Concat(s.addTotals(&status, r.placement.IsSpare(s.index)), r.addEpochs(s, &status), s.addReplication(&status), s.addAccounts(&status))
+			problems[position] = slices.Concat(s.addTotals(&status, r.placement.IsSpare(s.index)), r.addEpochs(s, &status), s.addReplication(&status), s.addAccounts(&status))
 			for histogram := range s.counters.Histograms() {
 				histograms[histogram.Name] = cmp.Or(histograms[histogram.Name], &counter.Histogram{})
 				histograms[histogram.Name].Merge(&histogram)
@@ -54,7 +54,7 @@ func (r *Relay) GetStatus() client.RelayStatus {
 	}
 	r.pusher.AddCounters(status.Counters)
 	status.Histograms = describeHistograms(histograms)
-	api.AddProblems(&status, mergeProblems(problems)...)
+	api.AddProblems(&status, mergeProblems(shards, problems)...)
 	if r.ownsLinks() {
 		r.addLinks(&status)
 	}
@@ -97,11 +97,11 @@ func labelProblems(code problem.Code, messages []string) (problems []problem.Pro
 }
 
 // mergeProblems takes the problems of each shard. It names the shard of those that not all shards have.
-func mergeProblems(byShard [][]problem.Problem) (merged []problem.Problem) {
+func mergeProblems(shards []*shard, byShard [][]problem.Problem) (merged []problem.Problem) {
 	for index, problems := range byShard {
 		for _, listed := range problems {
 			if slices.ContainsFunc(byShard, func(others []problem.Problem) bool { return !slices.Contains(others, listed) }) {
-				merged = append(merged, problem.New(listed.Code, "Shard %d: %s", index, listed.Message))
+				merged = append(merged, problem.New(listed.Code, "Shard %d: %s", shards[index].listedIndex, listed.Message))
 			} else if index == 0 {
 				merged = append(merged, listed)
 			}
@@ -127,7 +127,7 @@ func describeHistograms(histograms map[string]*counter.Histogram) map[string]cli
 func (s *shard) addTotals(status *client.RelayStatus, isSpare bool) (problems []problem.Problem) {
 	delivery, refusal := s.node.Delivery.Status(), s.node.CheckReady(s.readClock())
 	described := client.Shard{
-		RelayID: s.relayID.String(), Ready: refusal == nil && !isSpare, Accounts: delivery.Accounts, Peers: s.node.Links.CountRemotePeers(),
+		Index: s.listedIndex, RelayID: s.relayID.String(), Ready: refusal == nil && !isSpare, Accounts: delivery.Accounts, Peers: s.node.Links.CountRemotePeers(),
 		PendingMessages: delivery.PendingMessages, BusySeconds: s.busyTime.Seconds(),
 		StoredBytes: uint64(delivery.StoredBytes), StorageLimitBytes: uint64(delivery.StorageLimitBytes),
 	}

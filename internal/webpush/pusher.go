@@ -100,7 +100,7 @@ func (p *Pusher) AddCounters(counters map[string]uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for cause, count := range p.outcomeCounts {
-		counters["push_requests."+string(cause)] = count
+		counters["push_requests."+string(cause)] += count
 	}
 }
 

@@ -80,6 +80,9 @@ func (s Subject) encodeStatement() []byte {
 	return append(statement, s.encodeFrame(AnswerNone)...)
 }
 
+// AnswerFunc returns one answer for each subject, or none.
+type AnswerFunc func([]Subject) []Answer
+
 // Config connects a Service to its relay. The caller of any function holds no mutex.
 type Config struct {
 	// SendFrame sends frame on any link to relay, and reports whether there was one.
@@ -89,9 +92,9 @@ type Config struct {
 	// FindKey returns the key that the active epoch lists for an account, or zero.
 	FindKey func(identity.AccountID) identity.PublicKey
 	// CancelImports returns an answer for each subject: AnswerNone if it can give no other at present.
-	CancelImports func([]Subject) []Answer
+	CancelImports AnswerFunc
 	// AnswerQueries returns AnswerImported, AnswerNotImported or AnswerNone for each subject.
-	AnswerQueries func([]Subject) []Answer
+	AnswerQueries AnswerFunc
 	// Go runs work on a goroutine that the relay awaits when it stops.
 	Go func(work func())
 }
@@ -153,7 +156,7 @@ func (s *Service) answerQueries(batch []receivedRequest) {
 	s.sendAnswers(batch, s.config.AnswerQueries)
 }
 
-func (s *Service) sendAnswers(batch []receivedRequest, computeAnswers func([]Subject) []Answer) {
+func (s *Service) sendAnswers(batch []receivedRequest, computeAnswers AnswerFunc) {
 	if len(batch) == 0 {
 		return
 	}

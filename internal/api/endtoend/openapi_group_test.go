@@ -34,11 +34,12 @@ func callGroupOperations(t *testing.T, transport *validatingTransport, processes
 		apitest.RequireNoError(t, err)
 		apitest.WaitUntil(t, "machine "+settings.Name+" votes", func() bool {
 			status, _ := admin.GetGroupStatus(ctx)
-			return len(status.Machines) > index && (index == 0 || status.Shards[0].Outage == "") && status.Machines[index].Role == client.RoleVoter && status.Shards[0].Leader != ""
+			return len(status.Machines) > index && (index == 0 || status.FindOutage() == "") && status.Machines[index].Role == client.RoleVoter && status.Shards[0].Leader != ""
 		})
 	}
 	_, _ = first.GetHome(ctx)
 	_, _ = admin.GetStatus(ctx)
+	_ = admin.RebalanceGroup(ctx)
 	_ = admin.SetDraining(ctx, "b", true)
 	_ = admin.SetDraining(ctx, "b", false)
 	_ = admin.RemoveMachine(ctx, "c", "")

@@ -27,13 +27,15 @@ const (
 	kindDocumentEnd
 )
 
-const frameHeaderSize = 2
+// The body of a kindMemberFrame starts with the IDs of the sending and the receiving member, in 8 bytes each.
+const frameHeaderSize, memberHeaderSize = 2, 16
 
 // maxDocumentSize is the limit of Link.SendDocument, in bytes.
 const maxDocumentSize = 16 << 20
 
-func appendKindFrame(buffer []byte, kind frameKind, shardIndex int, body []byte) []byte {
-	return append(append(binary.LittleEndian.AppendUint16(buffer, uint16(frameHeaderSize+len(body))), byte(kind), byte(shardIndex)), body...)
+func appendKindFrame(buffer []byte, kind frameKind, shardIndex int, prefix, body []byte) []byte {
+	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(frameHeaderSize+len(prefix)+len(body))), byte(kind), byte(shardIndex))
+	return append(append(buffer, prefix...), body...)
 }
 
 // frameReader reads frames without copying them.

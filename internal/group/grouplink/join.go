@@ -41,6 +41,7 @@ type invitation struct {
 type Admission struct {
 	Seed       []byte    `json:"seed"` // an identity.Seed
 	ShardCount int       `json:"shard_count"`
+	VoterCount int       `json:"voter_count"`
 	AdminToken string    `json:"admin_token"`
 	Self       Machine   `json:"self"`
 	Others     []Machine `json:"others"`

@@ -51,6 +51,13 @@ type Link struct {
 	hasFrames chan struct{} // with a capacity of 1
 }
 
+func newLink(lifetime context.Context, dialAPI func() (net.Conn, error)) *Link {
+	return &Link{lifetime: lifetime, hasFrames: make(chan struct{}, 1), transport: &http.Transport{
+		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true,
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return dialAPI() },
+	}}
+}
+
 // GetLifetime returns a context that ends with the link.
 func (l *Link) GetLifetime() context.Context { return l.lifetime }
 
@@ -62,12 +69,12 @@ func (l *Link) RoundTrip(request *http.Request) (*http.Response, error) {
 // SendDocument queues up to 16 MiB for the other machine's Config.HandleDocument, or drops them. It does not block.
 func (l *Link) SendDocument(shardIndex int, document []byte) {
 	if len(document) <= maxDocumentSize {
-		l.queueFrames(kindDocumentEnd, shardIndex, document)
+		l.queueFrames(kindDocumentEnd, shardIndex, nil, document)
 	}
 }
 
-// queueFrames splits body if it exceeds one frame. The last part has kind.
-func (l *Link) queueFrames(kind frameKind, shardIndex int, body []byte) {
+// queueFrames splits body if it exceeds one frame. The last part has kind and prefix.
+func (l *Link) queueFrames(kind frameKind, shardIndex int, prefix, body []byte) {
 	const maxBodySize = maxFrameSize - frameHeaderSize
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -75,9 +82,9 @@ func (l *Link) queueFrames(kind frameKind, shardIndex int, body []byte) {
 		return
 	}
 	for ; len(body) > maxBodySize; body = body[maxBodySize:] {
-		l.queue = appendKindFrame(l.queue, kindDocumentPart, shardIndex, body[:maxBodySize])
+		l.queue = appendKindFrame(l.queue, kindDocumentPart, shardIndex, nil, body[:maxBodySize])
 	}
-	l.queue = appendKindFrame(l.queue, kind, shardIndex, body)
+	l.queue = appendKindFrame(l.queue, kind, shardIndex, prefix, body)
 	select {
 	case l.hasFrames <- struct{}{}:
 	default:
@@ -167,16 +174,13 @@ func (p *peer) runLink(machine Machine, connection *tls.Conn, reader frameReader
 	n := p.network
 	lifetime, end := context.WithCancelCause(n.running)
 	context.AfterFunc(lifetime, func() { connection.NetConn().Close() })
-	link := &Link{lifetime: lifetime, hasFrames: make(chan struct{}, 1), transport: &http.Transport{
-		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true,
-		DialContext: func(context.Context, string, string) (net.Conn, error) {
-			dialled, err := n.dialMachine(lifetime, machine.Address, protocolAPI)
-			if err != nil {
-				return nil, err
-			}
-			return dialled, dialled.SetDeadline(time.Time{})
-		},
-	}}
+	link := newLink(lifetime, func() (net.Conn, error) {
+		dialled, err := n.dialMachine(lifetime, machine.Address, protocolAPI)
+		if err != nil {
+			return nil, err
+		}
+		return dialled, dialled.SetDeadline(time.Time{})
+	})
 	defer link.transport.CloseIdleConnections()
 	output := &delayingWriter{lifetime: lifetime, output: connection, getDelay: func() time.Duration {
 		delay, _ := n.config.GetConditions(machine.Address)

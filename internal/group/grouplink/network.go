@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
 	"log/slog"
@@ -22,6 +23,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/group"
+	"mosaiccommons.example/hypermesh/internal/group/layout"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
@@ -34,10 +36,10 @@ const (
 
 // Machine is what a machine says about itself.
 type Machine struct {
-	ID      group.MemberID `json:"id"`
-	Name    string         `json:"name"`
-	Address string         `json:"address"` // the host and port at which the others reach it
-	URL     string         `json:"url"`     // of its API, for clients
+	ID      layout.MachineID `json:"id"`
+	Name    string           `json:"name"`
+	Address string           `json:"address"` // the host and port at which the others reach it
+	URL     string           `json:"url"`     // of its API, for clients
 	// RelayID is that of the machine's own node, in hexadecimal.
 	RelayID string `json:"relay_id"`
 }
@@ -50,10 +52,10 @@ type Config struct {
 	Listener net.Listener
 	Logger   *slog.Logger
 
-	// HandleFrame takes a frame that another machine has passed to Send. It must not retain it.
-	HandleFrame func(from group.MemberID, shardIndex int, frame []byte)
-	// HandleDocument takes an argument of Link.SendDocument. It must not block.
-	HandleDocument func(shardIndex int, document []byte)
+	// HandleFrame takes the arguments of another machine's Send. It must not retain frame.
+	HandleFrame func(from, to group.MemberID, shardIndex int, frame []byte)
+	// HandleDocument takes those of its Link.SendDocument. It must not block.
+	HandleDocument func(from layout.MachineID, shardIndex int, document []byte)
 	// HandleJoin decides on a machine with a valid invitation.
 	HandleJoin func(ctx context.Context, joining Machine) (Admission, error)
 	// HandleLinkChange is called when a result of FindLink has changed. It must not block.
@@ -75,6 +77,7 @@ type Network struct {
 	stop        context.CancelFunc
 	goroutines  sync.WaitGroup
 	forwarded   chan net.Conn
+	loopback    *Link
 
 	savingMutex sync.Mutex // precedes mutex
 	mutex       sync.Mutex
@@ -86,6 +89,7 @@ func New(ctx context.Context, config Config) (*Network, error) {
 	derived, err := deriveCredentials(config.Seed)
 	n := &Network{config: config, credentials: derived, forwarded: make(chan net.Conn), peers: map[group.MemberID]*peer{}}
 	n.running, n.stop = context.WithCancel(ctx)
+	n.loopback = newLink(n.running, n.dialLoopback)
 	for _, other := range config.Others {
 		n.peers[other.ID] = newPeer(n, other)
 	}
@@ -107,6 +111,7 @@ func (n *Network) Close() {
 	n.stop()
 	n.config.Listener.Close()
 	n.goroutines.Wait()
+	n.loopback.transport.CloseIdleConnections()
 }
 
 func (n *Network) findPeer(id group.MemberID) *peer {
@@ -152,10 +157,26 @@ func (n *Network) setMachineLocked(machine Machine) (hasChanged bool) {
 	return true
 }
 
-// Send queues a frame of at most group.MaxFrameSize bytes for a machine, or drops it. It does not block.
-func (n *Network) Send(to group.MemberID, shardIndex int, frame []byte) {
-	if link := n.FindLink(to); link != nil {
-		link.queueFrames(kindMemberFrame, shardIndex, frame)
+// Send queues a frame of at most group.MaxFrameSize bytes for a member on another machine, or drops it. It does not block.
+func (n *Network) Send(from, to group.MemberID, shardIndex int, frame []byte) {
+	if link := n.FindLink(layout.GetMachine(to)); link != nil {
+		var members [memberHeaderSize]byte
+		binary.LittleEndian.PutUint64(members[:], uint64(from))
+		binary.LittleEndian.PutUint64(members[8:], uint64(to))
+		link.queueFrames(kindMemberFrame, shardIndex, members[:], frame)
+	}
+}
+
+// GetLoopback returns a Link to this machine's own API, which has no socket. It carries no frames.
+func (n *Network) GetLoopback() *Link { return n.loopback }
+
+func (n *Network) dialLoopback() (net.Conn, error) {
+	dialled, accepted := net.Pipe()
+	select {
+	case n.forwarded <- accepted:
+		return dialled, nil
+	case <-n.running.Done():
+		return nil, net.ErrClosed
 	}
 }
 
@@ -226,12 +247,14 @@ func (n *Network) receiveFrames(connection *tls.Conn) error {
 		case len(frame) < frameHeaderSize:
 		case len(document) > maxDocumentSize:
 			return io.ErrShortBuffer
-		case frameKind(frame[0]) == kindMemberFrame:
-			n.config.HandleFrame(sender.ID, int(frame[1]), frame[frameHeaderSize:])
+		case frameKind(frame[0]) == kindMemberFrame && len(frame) >= frameHeaderSize+memberHeaderSize:
+			members := frame[frameHeaderSize:]
+			from, to := group.MemberID(binary.LittleEndian.Uint64(members)), group.MemberID(binary.LittleEndian.Uint64(members[8:]))
+			n.config.HandleFrame(from, to, int(frame[1]), members[memberHeaderSize:])
 		case frameKind(frame[0]) == kindDocumentPart:
 			document = append(document, frame[frameHeaderSize:]...)
 		case frameKind(frame[0]) == kindDocumentEnd:
-			n.config.HandleDocument(int(frame[1]), append(document, frame[frameHeaderSize:]...))
+			n.config.HandleDocument(sender.ID, int(frame[1]), append(document, frame[frameHeaderSize:]...))
 			document = nil
 		}
 	}

@@ -40,3 +40,6 @@ func (m *MarkFile) StoreMark(mark group.Mark) {
 
 // Close keeps the mark for the next process.
 func (m *MarkFile) Close() error { return m.file.Close() }
+
+// Remove deletes the file of a member that has left its log.
+func (m *MarkFile) Remove() { _ = os.Remove(m.file.Name()) } // a file that remains costs 16 bytes until the next boot

@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -132,7 +133,9 @@ func (r *Runner) advance(now clock.Instant) {
 		r.leader = leader
 		r.config.HandleLeaderChange()
 	}
-	if err := r.member.Err(); err != nil {
+	if err := r.member.Err(); errors.Is(err, group.ErrClosed) {
+		return
+	} else if err != nil {
 		r.config.HandleFailure(err)
 	} else if deadline := r.member.Deadline(); deadline < r.deadline { // an early expiry costs less than a reset for each commit
 		r.deadline = deadline

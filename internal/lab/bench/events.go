@@ -34,6 +34,7 @@ type subscription struct {
 // eventReader follows the events of some accounts of one relay on one stream, across its restarts.
 type eventReader struct {
 	relay    *relayClient
+	opener   *streamOpener
 	byHandle map[string]*subscription
 
 	mutex        sync.Mutex // guards the lists and the subscriptions' contents
@@ -43,14 +44,18 @@ type eventReader struct {
 
 // startEventReaders starts as many readers as the relay's limit on subscriptions requires with one shard.
 func startEventReaders(ctx context.Context, relay *relayClient) {
+	if relay.group != nil {
+		relay.group.startEventReaders(ctx)
+		return
+	}
 	for accounts := range slices.Chunk(relay.accounts, client.MaxSubscriptions) {
-		startEventReader(ctx, relay, accounts)
+		startEventReader(ctx, relay, accounts, relay.opener)
 	}
 }
 
-func startEventReader(ctx context.Context, relay *relayClient, accounts []workload.Account) {
+func startEventReader(ctx context.Context, relay *relayClient, accounts []workload.Account, opener *streamOpener) {
 	r := relay.run
-	reader := &eventReader{relay: relay, byHandle: make(map[string]*subscription, len(accounts))}
+	reader := &eventReader{relay: relay, opener: opener, byHandle: make(map[string]*subscription, len(accounts))}
 	r.record(func(recorder *history.Recorder, _ time.Duration) {
 		for _, account := range accounts {
 			reader.byHandle[r.load.Handles[account]] = &subscription{account: account, cursor: recorder.GetCursor(account)}
@@ -72,7 +77,7 @@ func startEventReader(ctx context.Context, relay *relayClient, accounts []worklo
 func (e *eventReader) followStream(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := openStream(e.relay, func(opener *client.Account) (*client.EventStream, error) {
+	stream, err := openStream(e.opener, func(opener *client.Account) (*client.EventStream, error) {
 		return opener.OpenEventStream(ctx, e.relay.run.listEventTypes()...)
 	})
 	if err != nil {

@@ -31,6 +31,7 @@ type Options struct {
 
 	Phones              PhoneOptions
 	SingleSends         bool // one HTTP request per message instead of one stream per relay
+	MixedStreams        bool // each stream of a group has accounts of all shards, instead of those of one
 	SentEvents          bool // also read each account's own messages back
 	AcknowledgeInterval time.Duration
 	// SendTimeout is how long a row may wait to be written to a send stream that the relay does not read.

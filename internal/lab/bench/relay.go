@@ -33,7 +33,7 @@ type relayClient struct {
 	stream           *streamSubmitter            // nil with Options.SingleSends
 	phones           map[workload.Account]*phone // nil without Options.Phones
 	observations     observations
-	opener           atomic.Uint32 // selects the account whose token opens streams
+	opener           *streamOpener
 
 	isReadingSuspended atomic.Bool // by a Script
 
@@ -69,7 +69,10 @@ func (c *relayClient) connect(ctx context.Context) {
 	if c == nil || len(c.accounts) == 0 {
 		return
 	}
-	c.single = newSingleSubmitter(c)
+	c.opener = &streamOpener{relay: c, client: c.Client, accounts: c.accounts}
+	if c.single = newSingleSubmitter(c); c.group != nil {
+		c.group.divideAccounts(ctx)
+	}
 	if c.run.options.Phones.Enabled {
 		c.phones = startPhones(ctx, c)
 		return
@@ -88,7 +91,7 @@ func (c *relayClient) connect(ctx context.Context) {
 // oversized row gets its own request, because a relay may end the stream after refusing it.
 func (c *relayClient) submit(ctx context.Context, number history.Number) {
 	switch send := c.run.load.Trace[number]; {
-	case send.BodySize <= message.MaxBodySize && c.group != nil && c.group.senders != nil:
+	case send.BodySize <= message.MaxBodySize && c.group != nil && c.group.senders[send.Sender] != nil:
 		c.group.submit(number)
 	case send.BodySize > message.MaxBodySize || c.stream == nil && c.phones[send.Sender] == nil:
 		c.single.submit(ctx, number)
@@ -99,16 +102,24 @@ func (c *relayClient) submit(ctx context.Context, number history.Number) {
 	}
 }
 
-// openStream calls open with the relay's accounts in turn until one is accepted: the placement
+// streamOpener has the accounts whose tokens can open a stream.
+type streamOpener struct {
+	relay    *relayClient
+	client   *client.Client
+	accounts []workload.Account
+	index    atomic.Uint32 // of the one that was last accepted
+}
+
+// openStream calls open with the accounts in turn until one is accepted: the placement
 // may list accounts that are not in the active epoch.
-func openStream[Stream any](c *relayClient, open func(*client.Account) (Stream, error)) (stream Stream, err error) {
-	first := c.opener.Load()
-	for attempt := range uint32(len(c.accounts)) {
-		index := (first + attempt) % uint32(len(c.accounts))
-		account := c.accounts[index]
-		stream, err = open(c.Client.Account(c.run.load.Handles[account], c.run.tokens[account]))
+func openStream[Stream any](o *streamOpener, open func(*client.Account) (Stream, error)) (stream Stream, err error) {
+	first, r := o.index.Load(), o.relay.run
+	for attempt := range uint32(len(o.accounts)) {
+		index := (first + attempt) % uint32(len(o.accounts))
+		account := o.accounts[index]
+		stream, err = open(o.client.Account(r.load.Handles[account], r.tokens[account]))
 		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status > http.StatusNotFound {
-			c.opener.Store(index)
+			o.index.Store(index)
 			break
 		}
 	}

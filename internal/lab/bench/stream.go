@@ -81,7 +81,7 @@ type sendConnection struct {
 }
 
 func (s *streamSubmitter) connect(ctx context.Context) (*sendConnection, error) {
-	stream, err := openStream(s.relay, func(opener *client.Account) (*client.SendStream, error) { return opener.OpenSendStream(ctx) })
+	stream, err := openStream(s.relay.opener, func(opener *client.Account) (*client.SendStream, error) { return opener.OpenSendStream(ctx) })
 	if err != nil {
 		return nil, err
 	}

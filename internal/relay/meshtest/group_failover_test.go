@@ -23,7 +23,9 @@ func startGroup(mesh *relaytest.Mesh, limits ...string) (group *relaytest.Group,
 	_, users := mesh.Start(3)
 	group = mesh.StartShardedGroup(3, 3, limits...)
 	member = group.Machines[1].CreateAccount("member")
+	group.ShardIndex = group.FindShard(member)
 	mesh.PublishEpoch()
+	group.WaitForRedundancy()
 	member.Deliver(users[1], "first")
 	users[1].Deliver(member, "first")
 	return group, member, users[1]
@@ -256,11 +258,7 @@ func newPlainClient(mesh *relaytest.Mesh, account *relaytest.Account) *client.Ac
 func TestAccountsOfAllShardsOfAGroupSurviveFailovers(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		group, member, outsider := startGroup(mesh)
-		isEmpty := func(shard client.Shard) bool { return shard.Accounts == 0 }
-		members := []*relaytest.Account{member}
-		for len(members) < 3 || slices.ContainsFunc(group.WaitForLeader().GetStatus().Shards, isEmpty) {
-			members = append(members, member.Home.CreateAccount(fmt.Sprint("member", len(members))))
-		}
+		members := append([]*relaytest.Account{member}, group.CreateAccountOnEachShard("member")...)
 		mesh.PublishEpoch()
 		member.AcknowledgeEvents()
 		var expected []string

@@ -95,12 +95,14 @@ func TestDeadMachineIsReportedAndReplaced(t *testing.T) {
 		group, member, outsider := startGroup(mesh)
 		leader, followers := group.WaitForRedundancy()
 		followers[0].Kill()
-		relaytest.WaitUntil("the leader reports the loss", func() bool { return leader.HasProblem(problem.GroupDegraded) })
+		relaytest.WaitUntil("the leader reports the loss", func() bool {
+			return leader.HasProblem(problem.GroupDegraded) && leader.GetOwnGroupStatus().Shards[group.ShardIndex].LostRedundancy
+		})
 		header := http.Header{"Authorization": {"Bearer " + strings.TrimSpace(string(relaytest.Must(os.ReadFile(filepath.Join(leader.Keys.Path, config.AdminTokenFile)))))}}
 		response := leader.SendRequest(t.Context(), http.MethodGet, "/metrics", header, "")
 		defer response.Body.Close()
-		metrics := string(relaytest.Must(io.ReadAll(response.Body)))
-		for _, line := range []string{`group_leader{shard="0"} 1`, `group_lost_redundancy{shard="0"} 1`, `group_spare_voters{shard="0"} 0`, `group_follower_lag_bytes{machine="` + followers[0].String()} {
+		metrics, label := string(relaytest.Must(io.ReadAll(response.Body))), fmt.Sprintf(`{shard="%d"}`, group.ShardIndex)
+		for _, line := range []string{"group_leader" + label + " 1", "group_lost_redundancy" + label + " 1", "group_spare_voters" + label + " 0", `group_follower_lag_bytes{machine="` + followers[0].String()} {
 			if !strings.Contains(metrics, "\nhypermesh_"+line) {
 				t.Errorf("the metrics lack %s", line)
 			}

@@ -183,6 +183,7 @@ func TestSignUpIsRepeatedAfterACrashAtAnyStep(t *testing.T) {
 		var home, victim *relaytest.Relay
 		if current.isGroup {
 			group, _, _ := startGroup(mesh, smallPool)
+			group.ShardIndex = 0 // which has the pool
 			leader, followers := group.WaitForRedundancy()
 			home, victim = followers[0], leader
 		} else {

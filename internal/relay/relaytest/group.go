@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/accounts"
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 const groupPort = 7402
@@ -14,9 +16,12 @@ const groupPort = 7402
 type Group struct {
 	// Machines has those that have joined, also if they were removed since.
 	Machines []*Relay
+	// ShardIndex selects the shard whose leader the methods return.
+	ShardIndex int
 
-	mesh   *Mesh
-	limits []string
+	mesh       *Mesh
+	limits     []string
+	shardCount int
 }
 
 // StartGroup adds machineCount relays, and makes them a group with the operator's commands. See SetLimits for limits.
@@ -29,7 +34,7 @@ func (m *Mesh) StartShardedGroup(machineCount, shardCount int, limits ...string)
 	first := m.AddRelay(limits...)
 	first.Start()
 	Must(first.RunCommand("group", "create", "--shards", fmt.Sprint(shardCount), "--name", first.String(), "--address", first.GetGroupAddress()))
-	g := &Group{Machines: []*Relay{first}, mesh: m, limits: limits}
+	g := &Group{Machines: []*Relay{first}, mesh: m, limits: limits, shardCount: shardCount}
 	for len(g.Machines) < machineCount {
 		g.AddMachine()
 	}
@@ -62,20 +67,45 @@ func (r *Relay) TryJoin(invitation string) error {
 	return GetError(r.RunCommand("group", "join", invitation, "--name", r.String(), "--address", r.GetGroupAddress()))
 }
 
-// GetOwnGroupStatus returns the machine's own view of its shard, or the zero value if it does not answer.
-func (r *Relay) GetOwnGroupStatus() client.GroupShard {
-	if r.IsRunning() && !r.run.process.isPaused() {
-		if status := r.GetStatus().Group; status != nil {
-			return status.Shards[0]
-		}
-	}
-	return client.GroupShard{}
+// FindShard returns the index of the shard that an account has, or would have, in the group.
+func (g *Group) FindShard(account *Account) int {
+	id, _ := identity.ParseAccountID(account.ID)
+	return int(accounts.HashToShard(id, g.shardCount))
 }
 
-// WaitForLeader returns the machine that serves the group, once one other than those in excluded does.
+// CreateAccountOnEachShard returns new accounts by the index of their shard. Their handles start with prefix, and their Home is the first machine.
+func (g *Group) CreateAccountOnEachShard(prefix string) []*Account {
+	created := make([]*Account, g.shardCount)
+	for number := 0; slices.Contains(created, nil); number++ {
+		handle := fmt.Sprint(prefix, number)
+		if index := accounts.HashToShard(identity.DeriveAccountID(handle), g.shardCount); created[index] == nil {
+			created[index] = g.Machines[0].CreateAccount(handle)
+		}
+	}
+	return created
+}
+
+// GetOwnGroupStatus returns the machine's own view of its group, or nil if it does not answer.
+func (r *Relay) GetOwnGroupStatus() *client.GroupStatus {
+	if r.IsRunning() && !r.run.process.isPaused() {
+		return r.GetStatus().Group
+	}
+	return nil
+}
+
+// WaitForLeader returns the machine that serves the shard at ShardIndex, once that is not in excluded, and it knows of no shard that is not served.
 func (g *Group) WaitForLeader(excluded ...*Relay) (leader *Relay) {
 	WaitUntil("a machine serves the group", func() bool {
-		index := slices.IndexFunc(g.Machines, func(r *Relay) bool { return !slices.Contains(excluded, r) && r.GetOwnGroupStatus().Serving })
+		index := slices.IndexFunc(g.Machines, func(r *Relay) bool {
+			if slices.Contains(excluded, r) {
+				return false
+			}
+			status := r.GetOwnGroupStatus()
+			return status != nil && status.Shards[g.ShardIndex].Leader == r.String() && status.FindOutage() == "" && !slices.ContainsFunc(status.Shards, func(shard client.GroupShard) bool {
+				machine := g.findMachine(shard.Leader)
+				return machine == nil || !machine.IsRunning() || slices.Contains(excluded, machine)
+			})
+		})
 		if index >= 0 {
 			leader = g.Machines[index]
 		}
@@ -84,16 +114,27 @@ func (g *Group) WaitForLeader(excluded ...*Relay) (leader *Relay) {
 	return leader
 }
 
-// WaitForRedundancy returns the leader and its followers, once all of those could take over.
+func (g *Group) findMachine(name string) *Relay {
+	if index := slices.IndexFunc(g.Machines, func(r *Relay) bool { return r.String() == name }); index >= 0 {
+		return g.Machines[index]
+	}
+	return nil
+}
+
+// WaitForRedundancy returns the leader and the followers of the shard at ShardIndex, once the leaders are balanced, and every follower could take over.
 func (g *Group) WaitForRedundancy() (leader *Relay, followers []*Relay) {
-	var shard client.GroupShard
-	WaitUntil("every follower of the group can lead", func() bool {
+	var status *client.GroupStatus
+	WaitUntil("the group is balanced, and every follower can lead", func() bool {
 		leader = g.WaitForLeader()
-		shard = leader.GetOwnGroupStatus()
-		return shard.Serving && !slices.ContainsFunc(shard.Followers, func(follower client.GroupFollower) bool { return !follower.CanLead })
+		if status = leader.GetOwnGroupStatus(); !status.Balanced {
+			Check(leader.Admin.RebalanceGroup(g.mesh.t.Context()))
+		}
+		return status.Balanced && status.Shards[g.ShardIndex].Leader == leader.String() && !slices.ContainsFunc(status.Shards, func(shard client.GroupShard) bool {
+			return slices.ContainsFunc(shard.Followers, func(follower client.GroupFollower) bool { return !follower.CanLead })
+		})
 	})
 	for _, r := range g.Machines {
-		if slices.ContainsFunc(shard.Followers, func(follower client.GroupFollower) bool { return follower.Machine == fmt.Sprint(r) }) {
+		if r != leader && slices.Contains(status.Shards[g.ShardIndex].Voters, r.String()) {
 			followers = append(followers, r)
 		}
 	}

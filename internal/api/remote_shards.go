@@ -1,0 +1,150 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// remoteShards is the other shards of a group, for the Handler of a Term. Whether this machine leads them makes no difference.
+type remoteShards struct {
+	ShardMap
+	front    *Handler
+	ownIndex int
+}
+
+// countShards includes the remote ones.
+func (h *Handler) countShards() int {
+	if h.remote != nil {
+		return h.remote.ShardCount()
+	}
+	return h.backend.ShardCount()
+}
+
+// routeNames is FindShards, but leaves the names without a shard to this one, which refuses them.
+func (r *remoteShards) routeNames(names []string, shardIndexes []int) {
+	r.FindShards(names, shardIndexes)
+	for index, shardIndex := range shardIndexes {
+		if shardIndex == NoShard {
+			shardIndexes[index] = r.ownIndex
+		}
+	}
+}
+
+// ScatterItems calls handle in parallel for each shard in shardIndexes, with the items of that shard. It returns one result for each item.
+func ScatterItems[Item, Result any](items []Item, shardIndexes []int, handle func(shardIndex int, items []Item) []Result) []Result {
+	results := make([]Result, len(items))
+	var parts sync.WaitGroup
+	for _, shardIndex := range slices.Compact(slices.Sorted(slices.Values(shardIndexes))) {
+		parts.Go(func() {
+			var selected []Item
+			var positions []int
+			for position, item := range items {
+				if shardIndexes[position] == shardIndex {
+					selected, positions = append(selected, item), append(positions, position)
+				}
+			}
+			for index, result := range handle(shardIndex, selected) {
+				results[positions[index]] = result
+			}
+		})
+	}
+	parts.Wait()
+	return results
+}
+
+// tokenProbe asks a shard for its answer to Authenticate or, without a name, to IdentifyToken.
+type tokenProbe struct {
+	Name  string
+	Token message.TokenHash
+}
+
+const callProbeTokens ShardCall[[]tokenProbe, []outcome] = "probe-tokens"
+
+// probeTokens waits for a read barrier, because the answers of all shards together deny a token.
+func (h *Handler) probeTokens(ctx context.Context, probes []tokenProbe) ([]outcome, error) {
+	if _, err := h.leases.AwaitReadBarrier(ctx, 0); err != nil {
+		return nil, err
+	}
+	answers := make([]outcome, len(probes))
+	h.backend.GetShard(0).Query(func(service message.Service) {
+		for index, probe := range probes {
+			var err error
+			if probe.Name == "" {
+				_, _, err = service.IdentifyToken(probe.Token)
+			} else {
+				_, err = service.Authenticate(probe.Name, probe.Token)
+			}
+			answers[index] = h.encodeOutcome(err)
+		}
+	})
+	return answers, nil
+}
+
+// mergeAnswers is the function of that name for all remote shards. One that cannot answer may be the token's, so the refusal
+// becomes temporary. That reorders no message, because the line's repetition is refused too.
+func (r *remoteShards) mergeAnswers(ctx context.Context, refusals []*shardRefusal) {
+	probes := make([]tokenProbe, len(refusals))
+	for index, refusal := range refusals {
+		probes[index] = tokenProbe{refusal.name, refusal.token}
+	}
+	answersByShard, failures := callProbeTokens.InvokeAll(ctx, r.front, r.ownIndex, probes)
+	for _, answers := range answersByShard {
+		for index, answer := range answers {
+			refusals[index].mergeAnswer(answer.decodeError())
+		}
+	}
+	for _, refusal := range refusals {
+		if failure := cmp.Or(failures...); failure != nil && isUnknownToken(refusal.cause) {
+			refusal.cause = failure
+		}
+	}
+}
+
+// locateToken returns the shard that knows the token of probe, or NoShard.
+func (h *Handler) locateToken(ctx context.Context, probe tokenProbe) (shardIndex int, err error) {
+	answersByShard, failures := callProbeTokens.InvokeAll(ctx, h, NoShard, []tokenProbe{probe})
+	shardIndex = NoShard
+	for index, answers := range answersByShard {
+		if len(answers) > 0 && (answers[0].Refusal == nil || shardIndex == NoShard && !isUnknownToken(answers[0].decodeError())) {
+			shardIndex = index
+		}
+	}
+	if shardIndex == NoShard {
+		return NoShard, cmp.Or(failures...)
+	}
+	return shardIndex, nil
+}
+
+const callAcknowledge ShardCall[[]acknowledgement, []outcome] = "acknowledge"
+
+func (h *Handler) serveAcknowledgements(ctx context.Context, entries []acknowledgement) (outcomes []outcome, err error) {
+	failures, err := h.applyAcknowledgements(ctx, entries)
+	for _, failure := range failures {
+		outcomes = append(outcomes, h.encodeOutcome(failure))
+	}
+	return outcomes, err
+}
+
+// scatterAcknowledgements is applyAcknowledgements for the accounts of all shards.
+func (h *Handler) scatterAcknowledgements(ctx context.Context, entries []acknowledgement) ([]error, error) {
+	if h.remote == nil {
+		return h.applyAcknowledgements(ctx, entries)
+	}
+	names, shardIndexes := make([]string, len(entries)), make([]int, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Account
+	}
+	h.remote.routeNames(names, shardIndexes)
+	return ScatterItems(entries, shardIndexes, func(shardIndex int, entries []acknowledgement) []error {
+		outcomes, err := callAcknowledge.Invoke(ctx, h.remote.front, shardIndex, entries)
+		failures := slices.Repeat([]error{err}, len(entries))
+		for index, result := range outcomes {
+			failures[index] = result.decodeError()
+		}
+		return failures
+	}), nil
+}

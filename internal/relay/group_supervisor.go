@@ -1,0 +1,141 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/group"
+	"mosaiccommons.example/hypermesh/internal/group/layout"
+)
+
+const (
+	// balanceDelay is how long the leaders must have been uneven and unchanged before they are moved. A handover rebuilds
+	// a ring, so it should follow neither a failover nor the return of a machine that fails again.
+	balanceDelay = 10 * time.Second
+	// requestedBalanceDelay replaces it for up to balanceRequestLifetime after "group rebalance". It lets the reports arrive.
+	requestedBalanceDelay, balanceRequestLifetime = 200 * time.Millisecond, 30 * time.Second
+	// removedMemberLifetime lets a removed member tell the others that its removal is committed, in case the leader fails.
+	removedMemberLifetime = time.Minute
+)
+
+// supervisor turns the state of a machine's members and the others' reports into a groupView, and acts on that. No
+// machine decides for another: all compute the same layout, and each moves only the shards that it leads.
+type supervisor struct {
+	*groupMachine
+	servingLeaders []layout.MachineID
+	balancedAt     clock.Instant // when those last were even, or changed
+}
+
+func (s *supervisor) superviseUntilStopped() {
+	ticker := time.NewTicker(termCheckInterval)
+	defer ticker.Stop()
+	for s.host.running.Err() == nil {
+		changed := s.changes.watch()
+		s.updateView()
+		select {
+		case <-changed:
+		case <-ticker.C:
+		case <-s.host.running.Done():
+		}
+	}
+}
+
+func (s *supervisor) updateView() {
+	now, self, former := s.host.systemClock.readClock(), s.settings.Self.ID, s.view.Load()
+	view := &groupView{roster: s.roster.GetStatus(), shards: make([]shardView, len(s.shards)), rosterLedAt: former.rosterLedAt}
+	if view.roster.Leader != 0 {
+		view.rosterLedAt = now
+	}
+	// An outdated roster, as on a restored disk, must not move a shard.
+	isRosterCurrent := view.roster.Leader != 0 || view.roster.State == group.StateRemoved
+	assigned := layout.AssignVoters(view.roster.Configuration.TargetVoters, len(s.shards), s.settings.VoterCount)
+	own := machineReport{IsDraining: s.isDraining.Load(), RequestsBalance: now < clock.Instant(s.balanceRequestEnd.Load()), Members: map[int]memberReport{}}
+	for index, shard := range s.shards {
+		if member := shard.member.Load(); member != nil {
+			report := shard.reportMember(member)
+			report.MustMove = report.IsServing && (report.MustMove || own.IsDraining || isRosterCurrent && !slices.Contains(assigned[index], self))
+			if own.Members[index] = report; view.roster.Leader != 0 && report.State == group.StateLeader {
+				reconcileVoters(member, &report.Configuration, assigned[index])
+			}
+		}
+	}
+	view.reports, view.isRemoved = s.exchangeReports(now, own), view.roster.State == group.StateRemoved
+	for index, shard := range s.shards {
+		viewed := &view.shards[index]
+		*viewed = viewShard(self, index, view.reports)
+		if viewed.assigned, viewed.routedAt = assigned[index], former.shards[index].routedAt; own.Members[index].IsServing || s.links.FindLink(viewed.leader) != nil {
+			viewed.routedAt = now
+		}
+		if member := shard.member.Load(); member != nil && member.id == own.Members[index].ID {
+			view.isRemoved = trackRemoval(now, member, own.Members[index].Status, viewed) && view.isRemoved
+		}
+	}
+	s.planLeaders(now, view)
+	s.view.Store(view)
+	s.viewChanges.notify()
+}
+
+func (s *groupShard) reportMember(member *groupMember) memberReport {
+	report := memberReport{Status: member.GetStatus(), ID: member.id}
+	if serving := s.serving.Load(); serving != nil && report.Leader == member.id {
+		health := serving.health.Load()
+		report.IsServing, report.MustMove, report.Refusal = true, health.isOutdated, health.refusal
+	}
+	return report
+}
+
+func reconcileVoters(leader *groupMember, current *group.Configuration, assigned []layout.MachineID) {
+	if target := layout.ChooseTarget(current, assigned, leader.id); !slices.Equal(target, current.TargetVoters) {
+		leader.RunStep(func(now clock.Instant, member *group.Member) {
+			if member.GetStatus(now).Configuration.Index == current.Index {
+				_ = member.SetVoters(now, target) // the next round repeats it
+			}
+		})
+	}
+}
+
+// trackRemoval reports whether member is removed, and ends it removedMemberLifetime later. The leader's report
+// tells a member whose former peers have all left too.
+func trackRemoval(now clock.Instant, member *groupMember, own group.Status, viewed *shardView) (isRemoved bool) {
+	if own.State == group.StateRemoved || viewed.Configuration.IsRemoved(member.id) && slices.Equal(viewed.Configuration.RecoveryTerms, own.Configuration.RecoveryTerms) {
+		member.removedAt.CompareAndSwap(0, int64(now))
+	}
+	removedAt := clock.Instant(member.removedAt.Load())
+	if removedAt != 0 && now.Sub(removedAt) > removedMemberLifetime {
+		member.end()
+	}
+	return removedAt != 0
+}
+
+// planLeaders sets each nextLeader, and isBalanced.
+func (s *supervisor) planLeaders(now clock.Instant, view *groupView) {
+	leaderships, servingLeaders, delay := make([]layout.Leadership, len(view.shards)), view.listLeaders(), balanceDelay
+	view.isBalanced = true
+	for index := range view.shards {
+		viewed := &view.shards[index]
+		if leaderships[index] = viewed.describeLeadership(); !viewed.IsServing {
+			servingLeaders[index] = 0
+		}
+		view.isBalanced = view.isBalanced && viewed.isSettled(view.reports)
+	}
+	for _, report := range view.reports {
+		if report.RequestsBalance {
+			delay = requestedBalanceDelay
+		}
+	}
+	planned := layout.BalanceLeaders(leaderships)
+	isEven := slices.Equal(planned, view.listLeaders())
+	if isEven || !slices.Equal(servingLeaders, s.servingLeaders) {
+		s.servingLeaders, s.balancedAt = servingLeaders, now
+	}
+	if now.Sub(s.balancedAt) < delay {
+		planned = layout.EvacuateLeaders(leaderships)
+	}
+	for index, leader := range planned {
+		view.shards[index].nextLeader = leader
+	}
+	if view.isBalanced = view.isBalanced && isEven; view.isBalanced {
+		s.balanceRequestEnd.Store(0)
+	}
+}

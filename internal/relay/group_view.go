@@ -1,0 +1,167 @@
+package relay
+
+import (
+	"encoding/json"
+	"maps"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/api"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/group"
+	"mosaiccommons.example/hypermesh/internal/group/grouplink"
+	"mosaiccommons.example/hypermesh/internal/group/layout"
+)
+
+// A machine sends its report at each change, and every reportInterval. One that is older than reportLifetime is ignored.
+const reportInterval, reportLifetime = 500 * time.Millisecond, 1500 * time.Millisecond
+
+// machineReport is what a machine tells all others. It only guides requests and leaders: no invariant of a log depends on it.
+type machineReport struct {
+	IsDraining      bool
+	RequestsBalance bool
+	Members         map[int]memberReport // by shard
+
+	receivedAt clock.Instant
+}
+
+// memberReport is a machine's state in one shard. The fields from IsServing on are a leader's.
+type memberReport struct {
+	group.Status
+	ID        group.MemberID
+	IsServing bool
+	MustMove  bool   // see layout.Leadership
+	Refusal   string // why it is not ready
+}
+
+// omitProgress returns the report without the figures that every commit changes.
+func (r machineReport) omitProgress() machineReport {
+	r.Members = maps.Clone(r.Members)
+	for index, member := range r.Members {
+		member.Start, member.Committed, member.Followers = 0, 0, slices.Clone(member.Followers)
+		for position := range member.Followers {
+			member.Followers[position].LagBytes = 0
+		}
+		r.Members[index] = member
+	}
+	return r
+}
+
+// reportExchange holds the other machines' reports, and what this one has sent.
+type reportExchange struct {
+	mutex    sync.Mutex
+	received map[layout.MachineID]machineReport
+
+	// Only the supervisor uses these.
+	sent      machineReport // without its progress
+	sentAt    clock.Instant
+	sentLinks []*grouplink.Link
+}
+
+// handleReport ignores a report that it cannot read, as if its machine were unreachable.
+func (m *groupMachine) handleReport(from layout.MachineID, encoded []byte) {
+	report := machineReport{receivedAt: m.host.systemClock.readClock()}
+	if json.Unmarshal(encoded, &report) == nil {
+		m.reports.mutex.Lock()
+		m.reports.received[from] = report
+		m.reports.mutex.Unlock()
+		m.changes.notify()
+	}
+}
+
+// exchangeReports sends own if it is due, and returns the current reports of all machines.
+func (m *groupMachine) exchangeReports(now clock.Instant, own machineReport) map[layout.MachineID]machineReport {
+	e, current := &m.reports, map[layout.MachineID]machineReport{m.settings.Self.ID: own}
+	var links []*grouplink.Link
+	for _, other := range m.links.ListMachines() {
+		if link := m.links.FindLink(other.ID); link != nil {
+			links = append(links, link)
+			e.mutex.Lock()
+			if report, exists := e.received[other.ID]; exists && now.Sub(report.receivedAt) < reportLifetime {
+				current[other.ID] = report
+			}
+			e.mutex.Unlock()
+		}
+	}
+	if stable := own.omitProgress(); now.Sub(e.sentAt) >= reportInterval || !slices.Equal(links, e.sentLinks) || !reflect.DeepEqual(stable, e.sent) {
+		e.sent, e.sentAt, e.sentLinks = stable, now, links
+		encoded, _ := json.Marshal(own) // this type always encodes
+		for _, link := range links {
+			link.SendDocument(api.RosterIndex, encoded)
+		}
+	}
+	return current
+}
+
+// groupView is what a machine knows about its group at one time. It is immutable.
+type groupView struct {
+	roster  group.Status
+	shards  []shardView
+	reports map[layout.MachineID]machineReport
+	// rosterLedAt is when the roster last had a leader.
+	rosterLedAt clock.Instant
+	// isRemoved is set once the machine has left the roster and all shards.
+	isRemoved  bool
+	isBalanced bool // see client.GroupStatus
+}
+
+// shardView has the report of the shard's leader, or else that of this machine, or else any. It is zero if there is none.
+type shardView struct {
+	memberReport
+	leader, nextLeader layout.MachineID
+	assigned           []layout.MachineID
+	routedAt           clock.Instant // when it last had a route
+}
+
+// viewShard finds the leader in the highest term. A voter's own timeout counts, so that it forwards nothing to a silent leader.
+func viewShard(self layout.MachineID, index int, reports map[layout.MachineID]machineReport) (view shardView) {
+	var other memberReport
+	for _, machine := range slices.Sorted(maps.Keys(reports)) {
+		switch report, isMember := reports[machine].Members[index]; {
+		case !isMember || report.State == group.StateRemoved:
+		case report.Leader == report.ID && report.Term > view.Term:
+			view.memberReport, view.leader = report, machine
+		case other.ID == 0 || report.Term > other.Term:
+			other = report
+		}
+	}
+	own, isMember := reports[self].Members[index]
+	takesPart := isMember && (own.State == group.StateFollower || own.State == group.StateCandidate) && own.Configuration.IsVoter(own.ID)
+	switch {
+	case takesPart && own.Term >= view.Term && own.Leader != view.ID || view.leader == 0 && isMember && own.State != group.StateRemoved:
+		view.memberReport, view.leader = own, layout.GetMachine(own.Leader)
+	case view.leader == 0:
+		view.memberReport = other
+	}
+	return view
+}
+
+func (v *shardView) describeLeadership() layout.Leadership {
+	described := layout.Leadership{Leader: v.leader, MustMove: v.MustMove}
+	for _, follower := range v.Followers {
+		if follower.CanLead {
+			described.Successors = append(described.Successors, layout.GetMachine(follower.ID))
+		}
+	}
+	return described
+}
+
+// isSettled reports whether the shard is served by its assigned machines, of which all that run and do not drain could lead.
+func (v *shardView) isSettled(reports map[layout.MachineID]machineReport) bool {
+	configuration := &v.Configuration
+	return v.IsServing && slices.Equal(layout.ListMachines(configuration.Voters), v.assigned) && len(configuration.ListMembers()) == len(v.assigned) &&
+		!slices.ContainsFunc(v.Followers, func(follower group.FollowerStatus) bool {
+			report, isRunning := reports[layout.GetMachine(follower.ID)]
+			return isRunning && !report.IsDraining && !follower.CanLead
+		})
+}
+
+func (v *groupView) listLeaders() []layout.MachineID {
+	leaders := make([]layout.MachineID, len(v.shards))
+	for index := range v.shards {
+		leaders[index] = v.shards[index].leader
+	}
+	return leaders
+}
