@@ -28,7 +28,8 @@ const (
 // checker makes the checks that package history cannot: liveness, retried messages and the
 // relays' own state.
 type checker struct {
-	messages   map[message.ID]*messageState
+	messages   map[deliveryName]*messageState
+	cancelled  map[message.ID]bool
 	saved      []*messageState // in order of their replies
 	retried    []*messageState
 	tokens     []*issuedToken
@@ -41,6 +42,25 @@ type autoRetrySend struct {
 	firstEpoch, savedEpoch, receivedEpoch uint64 // 0 until observed
 }
 
+// deliveryName tells the deliveries of a message to several recipients apart.
+type deliveryName struct {
+	id        message.ID
+	recipient workload.Account
+}
+
+func (w *world) nameRow(id message.ID, number history.Number) deliveryName {
+	return deliveryName{id, w.plan.Workload.Trace[number].Recipient}
+}
+
+// nameDelivery returns what an event of account is about. The sent event of a list has no recipient.
+func (w *world) nameDelivery(account workload.Account, event *message.Event) deliveryName {
+	if event.Type == message.EventMessage {
+		return deliveryName{event.ID, account}
+	}
+	return deliveryName{event.ID, w.plan.Workload.FindAccount(event.Peer)}
+}
+
+// messageState is what is known about one delivery.
 type messageState struct {
 	id                  message.ID
 	number              history.Number
@@ -52,7 +72,6 @@ type messageState struct {
 
 	hasAutoRetry bool
 	isOverdue    bool // a failure notice has had retry_until
-	isCancelled  bool
 	isLate       bool // it has arrived in a later epoch than it was saved in
 
 	// A retry starts a second life, with another epoch and position in the pair's order. The history
@@ -65,7 +84,7 @@ type messageState struct {
 }
 
 func newChecker() checker {
-	return checker{messages: map[message.ID]*messageState{}, autoRetrySends: map[history.Number]*autoRetrySend{}}
+	return checker{messages: map[deliveryName]*messageState{}, cancelled: map[message.ID]bool{}, autoRetrySends: map[history.Number]*autoRetrySend{}}
 }
 
 func (c *checker) recordAutoRetrySend(number history.Number) {
@@ -100,21 +119,21 @@ func (c *checker) addViolation(format string, arguments ...any) {
 	}
 }
 
-func (c *checker) getMessage(id message.ID) *messageState {
-	if c.messages[id] == nil {
-		c.messages[id] = &messageState{id: id}
+func (c *checker) getMessage(name deliveryName) *messageState {
+	if c.messages[name] == nil {
+		c.messages[name] = &messageState{id: name.id}
 	}
-	return c.messages[id]
+	return c.messages[name]
 }
 
-func (c *checker) recordRetry(retrier *client, failure *message.Event) {
-	m := c.getMessage(failure.ID)
+func (c *checker) recordRetry(retrier *client, name deliveryName, failure *message.Event) {
+	m := c.getMessage(name)
 	m.retrier, m.isRetried, m.isPendingInHistory = retrier, true, failure.Outcome == message.OutcomeUnknown && m.isRecipientHosted
 	c.retried = append(c.retried, m)
 }
 
 func (w *world) recordSaved(offset time.Duration, number history.Number, saved message.Saved) {
-	m := w.checker.getMessage(saved.ID)
+	m := w.checker.getMessage(w.nameRow(saved.ID, number))
 	if m.isRetried { // a repeated send was answered after the retry, so the reply describes the second life
 		return
 	}
@@ -149,8 +168,18 @@ func (w *world) recordUnsaved(offset time.Duration, number history.Number, cause
 	}
 }
 
+// recordSentEvent takes the event for each delivery of its message.
+func (w *world) recordSentEvent(offset time.Duration, event *message.Event) {
+	for number := range w.recorder.ListRows(w.recorder.IdentifyContent(&event.Content)) {
+		m := w.checker.getMessage(w.nameRow(event.ID, number))
+		if m.scheduledAt, m.hasAutoRetry = w.plan.Workload.Trace[number].Offset(), event.AutoRetry; !m.isRetried {
+			w.recorder.RecordSaved(offset, number, message.Saved{ID: event.ID, Epoch: w.checker.reconcileEpoch(m, number, event.Epoch, false)})
+		}
+	}
+}
+
 func (w *world) recordEvent(offset time.Duration, account workload.Account, event *message.Event) {
-	m := w.checker.getMessage(event.ID)
+	m := w.checker.getMessage(w.nameDelivery(account, event))
 	switch event.Type {
 	case message.EventDataLoss:
 		w.checker.addViolation("P7: account %d was notified of data loss at %v", account, offset)
@@ -161,9 +190,8 @@ func (w *world) recordEvent(offset time.Duration, account workload.Account, even
 			w.checker.addViolation("P1: message %s arrived between a notice with delivery \"no\" and its retry", m.id)
 		}
 	case message.EventSent:
-		if number := w.recorder.IdentifyContent(&event.Content); number != history.NoNumber {
-			m.scheduledAt, m.hasAutoRetry = w.plan.Workload.Trace[number].Offset(), event.AutoRetry
-		}
+		w.recordSentEvent(offset, event)
+		return
 	case message.EventDelivered:
 		m.outcome = message.OutcomeYes
 	case message.EventFailed, message.EventSettled:
@@ -178,7 +206,7 @@ func (w *world) recordEvent(offset time.Duration, account workload.Account, even
 		m.hasRetryNotice = true
 	}
 	if !m.isRetried {
-		event.Epoch = w.checker.reconcileEpoch(m, w.recorder.IdentifyContent(&event.Content), event.Epoch, event.Type == message.EventMessage)
+		event.Epoch = w.checker.reconcileEpoch(m, w.recorder.IdentifyDelivery(&event.Content, account), event.Epoch, event.Type == message.EventMessage)
 		w.recorder.RecordEvent(offset, account, event)
 	}
 }
@@ -236,7 +264,7 @@ func (w *world) checkMessages() {
 		if m.isLate && !m.isOverdue {
 			w.checker.addViolation("P4: message %d (%s) arrived in a later epoch without a failure notice", m.number, m.id)
 		}
-		if m.isCancelled {
+		if w.checker.cancelled[m.id] {
 			continue
 		}
 		if deadline := w.getArrivalDeadline(m); m.receiveCount == 0 || m.receivedAt > deadline {

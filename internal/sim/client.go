@@ -30,10 +30,10 @@ type client struct {
 	profile   ClientProfile
 	cursor    message.Cursor
 	sends     []*send             // without a definite reply, in trace order
-	retries   []message.ID        // failed messages whose retry is not confirmed yet
-	retryable map[message.ID]bool // known to be saved, and not retried yet
+	retries   []deliveryName      // failed messages whose retry is not confirmed yet
+	retryable map[message.ID]bool // known to be saved for one recipient, and not retried yet
 	// noticeDueAt has, for each saved send of a slow reader, the end of history.NoticeDeadline, and Never after its notice.
-	noticeDueAt map[message.ID]clock.Instant
+	noticeDueAt map[deliveryName]clock.Instant
 
 	isMoving bool // from the export of its account to the import
 
@@ -69,7 +69,7 @@ func (w *world) startClient(account workload.Account, home *relay) *client {
 		}
 	}
 	if c.profile.ReadDelay > 0 {
-		c.noticeDueAt = map[message.ID]clock.Instant{}
+		c.noticeDueAt = map[deliveryName]clock.Instant{}
 	}
 	if c.profile.RetriesFailed {
 		c.retryable = map[message.ID]bool{}
@@ -127,8 +127,8 @@ func (c *client) openSession(now clock.Instant) {
 	c.connection = connection{session: session, watched: service, isOpen: true}
 	c.scheduleRead()
 	c.submitSends(now)
-	for _, id := range c.retries {
-		c.scheduleRetry(id)
+	for _, name := range c.retries {
+		c.scheduleRetry(name)
 	}
 }
 
@@ -169,13 +169,20 @@ func (c *client) submitSends(now clock.Instant) {
 func (c *client) submitSend(now clock.Instant, s *send) {
 	load := c.relay.world.plan.Workload
 	row := load.Trace[s.number]
-	submission := message.Submission{To: load.Handles[row.Recipient], Content: history.BuildContent(nil, uint32(s.number), int(row.BodySize))}
+	submission := message.Submission{To: load.Handles[row.Recipient], Content: history.BuildMessageContent(nil, load, int(s.number))}
+	for _, handle := range load.ListRecipients(int(s.number)) {
+		submission.Addressees = append(submission.Addressees, message.Addressee{To: handle})
+	}
 	submission.AutoRetry = c.relay.world.plan.hasAutoRetry(s.number)
 	if c.profile.RepeatsUnconfirmed {
 		submission.IdempotencyKey = strconv.Itoa(int(s.number))
 	}
 	if submission.AutoRetry {
-		c.relay.RunShared(func() { c.relay.world.checker.recordAutoRetrySend(s.number) })
+		c.relay.RunShared(func() {
+			for number := range c.relay.world.recorder.ListRows(s.number) {
+				c.relay.world.checker.recordAutoRetrySend(number)
+			}
+		})
 	}
 	s.attemptCount++
 	s.isWaiting = true
@@ -192,10 +199,12 @@ func (c *client) handleReply(s *send, saved message.Saved, err error) {
 	switch {
 	case err == nil:
 		c.removeSend(s)
-		if c.noticeDueAt != nil && c.noticeDueAt[saved.ID] == 0 {
-			c.noticeDueAt[saved.ID] = c.relay.Now().Add(history.NoticeDeadline)
+		for number := range w.recorder.ListRows(s.number) {
+			if name := w.nameRow(saved.ID, number); c.noticeDueAt != nil && c.noticeDueAt[name] == 0 {
+				c.noticeDueAt[name] = c.relay.Now().Add(history.NoticeDeadline)
+			}
+			c.relay.recordObservation(func(offset time.Duration) { w.recordSaved(offset, number, saved) })
 		}
-		c.relay.recordObservation(func(offset time.Duration) { w.recordSaved(offset, s.number, saved) })
 	case c.profile.RepeatsUnconfirmed && (code == message.CodeUnavailable || s.attemptCount > 1 && code.IsTemporary()):
 		c.scheduleInput(repeatInterval, func(now clock.Instant) {
 			s.isWaiting = false
@@ -216,7 +225,9 @@ func (c *client) removeSend(s *send) {
 
 func (c *client) abandonSend(s *send, cause string, isCertainlyUnsent bool) {
 	c.removeSend(s)
-	c.relay.recordObservation(func(offset time.Duration) { c.relay.world.recordUnsaved(offset, s.number, cause, isCertainlyUnsent) })
+	for number := range c.relay.world.recorder.ListRows(s.number) {
+		c.relay.recordObservation(func(offset time.Duration) { c.relay.world.recordUnsaved(offset, number, cause, isCertainlyUnsent) })
+	}
 }
 
 func (c *client) scheduleRead() {
@@ -259,20 +270,21 @@ func (c *client) handleEvent(event *message.Event) {
 	c.relay.logger.Debug("event", "account", c.account, "type", event.Type, "id", event.ID, "epoch", event.Epoch,
 		"outcome", event.Outcome, "reason", event.Reason)
 	c.relay.recordObservation(func(offset time.Duration) { c.relay.world.recordEvent(offset, c.account, event) })
-	if event.Type == message.EventSent && c.profile.RetriesFailed {
+	name := c.relay.world.nameDelivery(c.account, event)
+	if event.Type == message.EventSent && c.profile.RetriesFailed && event.NamedRecipients == nil {
 		c.retryable[event.ID] = true
 	}
 	if c.noticeDueAt != nil && (event.Type == message.EventDelivered || event.Type == message.EventFailed) {
-		c.noticeDueAt[event.ID] = clock.Never
+		c.noticeDueAt[name] = clock.Never
 	}
 	isOverdue := !event.RetryUntil.IsZero()
 	if isOverdue && c.profile.CancelsOverdue && event.ID[1]%4 == 0 {
 		c.scheduleCancel(event.ID)
 	}
 	if event.Type == message.EventFailed && !isOverdue && c.retryable[event.ID] {
-		c.retryable[event.ID], c.retries = false, append(c.retries, event.ID)
-		c.relay.RunShared(func() { c.relay.world.checker.recordRetry(c, event) })
-		c.scheduleRetry(event.ID)
+		c.retryable[event.ID], c.retries = false, append(c.retries, name)
+		c.relay.RunShared(func() { c.relay.world.checker.recordRetry(c, name, event) })
+		c.scheduleRetry(name)
 	}
 	if !c.connection.isAcknowledgeScheduled {
 		c.connection.isAcknowledgeScheduled = true
@@ -288,15 +300,16 @@ func (c *client) acknowledgeEvents(now clock.Instant) {
 }
 
 // scheduleRetry waits up to 13 s, so that retries race with the settlement of unknown outcomes.
-func (c *client) scheduleRetry(id message.ID) {
+func (c *client) scheduleRetry(name deliveryName) {
+	id := name.id
 	c.scheduleInput(time.Duration(id[0])*50*time.Millisecond, func(now clock.Instant) {
-		c.relay.RunShared(func() { c.relay.world.checker.getMessage(id).isRetrySubmitted = true })
+		c.relay.RunShared(func() { c.relay.world.checker.getMessage(name).isRetrySubmitted = true })
 		c.getEngine().Retry(now, c.connection.session, id, func(_ message.Saved, err error) {
 			c.relay.logger.Debug("retry", "id", id, "error", err)
 			if err == nil {
-				c.retries = slices.DeleteFunc(c.retries, func(other message.ID) bool { return other == id })
+				c.retries = slices.DeleteFunc(c.retries, func(other deliveryName) bool { return other == name })
 			}
-			c.repeatOrReport("Retry", err, func(clock.Instant) { c.scheduleRetry(id) })
+			c.repeatOrReport("Retry", err, func(clock.Instant) { c.scheduleRetry(name) })
 		})
 	})
 }
@@ -304,7 +317,7 @@ func (c *client) scheduleRetry(id message.ID) {
 // scheduleCancel waits up to 4 minutes, so that some cancellations race with the recipient's return.
 func (c *client) scheduleCancel(id message.ID) {
 	c.scheduleInput(time.Duration(id[0])*time.Second, func(now clock.Instant) {
-		c.relay.RunShared(func() { c.relay.world.checker.getMessage(id).isCancelled = true })
+		c.relay.RunShared(func() { c.relay.world.checker.cancelled[id] = true })
 		c.getEngine().Cancel(now, c.connection.session, id, func(err error) { c.relay.logger.Debug("cancel", "id", id, "error", err) })
 	})
 }

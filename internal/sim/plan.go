@@ -83,7 +83,8 @@ type ClientProfile struct {
 
 // hasAutoRetry reports whether the message of a row of the trace is sent with auto-retry.
 func (p *Plan) hasAutoRetry(number history.Number) bool {
-	return int(fixed.Hash(uint64(number))%100) < getProfile(p.Clients, int(p.Workload.Trace[number].Sender)).AutoRetryPercent
+	start, _ := p.Workload.FindMessageRows(int(number))
+	return int(fixed.Hash(uint64(start))%100) < getProfile(p.Clients, int(p.Workload.Trace[number].Sender)).AutoRetryPercent
 }
 
 // NewPlan returns a plan with default limits, uniform machines and no faults but those of load.

@@ -34,6 +34,8 @@ type generator struct {
 // minute of overlapping faults under load, and sends after the recovery. At most one relay's disks
 // lose data, which is the fault model of the promises.
 func NewRandomPlan(seed uint64) *Plan {
+	hasLists := seed >= FirstListSeed
+	seed %= FirstListSeed
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), load: new(workload.Workload)}
 	g.load.RelayCount = choose(g, 3, 4, 6, 10, 16, 24, 32)
 	if seed >= FirstAccountSeed { // a relay then still has two peers with right clocks
@@ -64,8 +66,11 @@ func NewRandomPlan(seed uint64) *Plan {
 	g.addSends(0, faultPeriod, 150)
 	g.addSends(0, g.plan.QuietAt+recoveryTimeout, 50)
 	g.addSends(g.plan.QuietAt+recoveryTimeout, 2*time.Second, 30)
-	g.removeSendsNearReplacements()
+	g.load.Trace = slices.DeleteFunc(g.load.Trace, g.isNearReplacement)
 	slices.SortStableFunc(g.load.Trace, func(a, b workload.Send) int { return cmp.Compare(a.OffsetMS, b.OffsetMS) })
+	if hasLists {
+		g.addRecipients()
+	}
 	return g.plan
 }
 

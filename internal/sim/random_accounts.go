@@ -83,13 +83,11 @@ func (g *generator) addReplacement() {
 	g.quietAfter = offset + quietPeriod
 }
 
-// removeSendsNearReplacements keeps the two mailboxes of a replaced account from being in use at once.
-func (g *generator) removeSendsNearReplacements() {
-	for _, replacement := range g.plan.Replacements {
-		g.load.Trace = slices.DeleteFunc(g.load.Trace, func(row workload.Send) bool {
-			return (row.Sender == replacement.Account || row.Recipient == replacement.Account) && (row.Offset()-replacement.Offset).Abs() < quietPeriod
-		})
-	}
+// isNearReplacement reports whether row could put the two mailboxes of a replaced account in use at once.
+func (g *generator) isNearReplacement(row workload.Send) bool {
+	return slices.ContainsFunc(g.plan.Replacements, func(replacement Replacement) bool {
+		return (row.Sender == replacement.Account || row.Recipient == replacement.Account) && (row.Offset()-replacement.Offset).Abs() < quietPeriod
+	})
 }
 
 // addSuspend suspends machines during epoch changes, sometimes for longer than an epoch is retained.

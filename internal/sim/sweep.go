@@ -38,7 +38,8 @@ type SeedFailure struct {
 }
 
 // RunSweep runs the random scenarios of seedCount seeds from firstSeed on, a quarter as many that change
-// accounts and clocks, a quarter each with shards and with a group, and a tenth as many with auto-retry. It uses only the Workers and Progress of options.
+// accounts and clocks, a quarter each with shards and with a group, and a tenth as many with auto-retry. A fifth of those
+// run again with several recipients. It uses only the Workers and Progress of options.
 func RunSweep(ctx context.Context, firstSeed uint64, seedCount int, options Options) (*Sweep, error) {
 	sweep := &Sweep{Failures: []SeedFailure{}, Counters: map[string]uint64{}}
 	var mutex sync.Mutex
@@ -73,6 +74,11 @@ func listSeeds(first uint64, count int) (seeds []uint64) {
 		}
 		if seed%10 == 0 && seed < FirstAccountSeed {
 			seeds = append(seeds, FirstAutoRetrySeed+seed/10)
+		}
+	}
+	for _, seed := range seeds {
+		if seed%5 == 1 && first < FirstAccountSeed {
+			seeds = append(seeds, FirstListSeed+seed)
 		}
 	}
 	return seeds

@@ -216,10 +216,10 @@ func (w *world) scheduleSends() {
 	trace, horizon := w.plan.Workload.Trace, w.getOffset(w.network.Now())+pollInterval
 	for index := w.recorder.SendCount(); index < len(trace) && trace[index].Offset() < horizon; index++ {
 		number, row := w.recorder.RecordSend(w.strangers[index]), trace[index]
-		if c := w.clients[row.Sender]; c != nil {
-			c.relay.RunAt(w.traceStart.Add(row.Offset()), func() { c.enqueueSend(number) })
-		} else {
+		if c := w.clients[row.Sender]; c == nil {
 			w.recorder.RecordRefused(row.Offset(), number, "no_relay")
+		} else if !row.IsSameMessage {
+			c.relay.RunAt(w.traceStart.Add(row.Offset()), func() { c.enqueueSend(number) })
 		}
 	}
 }

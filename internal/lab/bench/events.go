@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -211,8 +212,11 @@ func (e *eventReader) handleError(event *client.Event, s *subscription) {
 // convertEvent fills converted, reusing its body. It returns false for an event about no message.
 func convertEvent(event *client.Event, converted *message.Event) bool {
 	*converted = message.Event{
-		Type: message.EventType(event.Type), Peer: event.From, Epoch: event.Epoch, Hops: event.Hops, Outcome: message.Outcome(event.Delivery),
-		Content: message.Content{Body: append(converted.Body[:0], event.Body...), ContentType: event.ContentType},
+		Type: message.EventType(event.Type), Peer: cmp.Or(event.From, event.To), Epoch: event.Epoch, Hops: event.Hops, Outcome: message.Outcome(event.Delivery),
+		Content: message.Content{Body: append(converted.Body[:0], event.Body...), ContentType: event.ContentType, Thread: event.Thread},
+	}
+	if event.Recipients != nil {
+		converted.NamedRecipients = &message.NamedRecipients{Names: event.Recipients}
 	}
 	if event.ReplyTo != "" {
 		_ = converted.ReplyTo.UnmarshalText([]byte(event.ReplyTo)) // no row has one, so the checker reports it

@@ -44,11 +44,15 @@ func (r *run) replayTrace(ctx context.Context, skipBefore time.Duration) {
 
 func (r *run) dispatchRow(ctx context.Context, number history.Number, now, skipBefore time.Duration) {
 	refuse := func(cause string) {
-		r.record(func(recorder *history.Recorder, now time.Duration) { recorder.RecordRefused(now, number, cause) })
+		r.record(func(recorder *history.Recorder, now time.Duration) {
+			for row := range recorder.ListRows(number) {
+				recorder.RecordRefused(now, row, cause)
+			}
+		})
 	}
 	send := r.load.Trace[number]
 	switch home := int(r.load.Homes[send.Sender]); {
-	case !r.load.HasClient(send.Sender):
+	case send.IsSameMessage || !r.load.HasClient(send.Sender):
 	case home == workload.NoRelay:
 		refuse(causeNoRelay)
 	case send.Offset() < skipBefore:
@@ -69,29 +73,35 @@ func (r *run) sleepUntil(ctx context.Context, offset time.Duration) bool {
 func (c *relayClient) recordRefusals(cause string, numbers []history.Number) {
 	c.observe(func(batch *history.Batch, now time.Duration) {
 		for _, number := range numbers {
-			batch.RecordRefused(now, number, cause)
+			for row := range batch.ListRows(number) {
+				batch.RecordRefused(now, row, cause)
+			}
 		}
 	})
 }
 
-// buildRequest returns the request of a trace row. body is scratch space.
+// buildRequest returns the request of the message that starts at a trace row. body is scratch space.
 func (c *relayClient) buildRequest(number history.Number, body *[]byte) client.SendRequest {
 	r := c.run
 	send, row := r.load.Trace[number], r.load.GetRow(int(number))
-	content := history.BuildContent(*body, row, int(send.BodySize))
+	content := history.BuildMessageContent(*body, r.load, int(number))
 	*body = content.Body
 	var acceptBy *time.Time
 	if r.options.AcceptWithin > 0 {
 		acceptBy = new(c.Client.EstimateRelayTime().Add(send.Offset() + r.options.AcceptWithin - r.getOffset()).UTC())
 	}
-	return client.SendRequest{
+	request := client.SendRequest{
 		From: r.load.Handles[send.Sender], Token: r.tokens[send.Sender],
 		Message: client.Message{
-			To: r.load.Handles[send.Recipient], Body: string(content.Body), ContentType: content.ContentType,
+			To: r.load.Handles[send.Recipient], Body: string(content.Body), ContentType: content.ContentType, Thread: content.Thread,
 			IdempotencyKey: strconv.FormatUint(uint64(row), 36), AcceptBy: acceptBy,
 		},
 		Resume: true, // an open-loop client never repeats a refused send
 	}
+	if request.Recipients = r.load.ListRecipients(int(number)); request.Recipients != nil {
+		request.To = ""
+	}
+	return request
 }
 
 // recordReply records the outcome of one send. err is nil, a relay's refusal, or a network error.
@@ -102,12 +112,14 @@ func (c *relayClient) recordReply(number history.Number, saved *client.Saved, er
 		c.group.recordSave(number)
 	}
 	c.observe(func(batch *history.Batch, now time.Duration) {
-		if err == nil {
-			batch.RecordSaved(now, number, message.Saved{ID: id, Epoch: saved.Epoch})
-		} else if cause, isUnsent := classifyError(err); isUnsent {
-			batch.RecordRefused(now, number, cause)
-		} else {
-			batch.RecordUnconfirmed(now, number, cause)
+		for row := range batch.ListRows(number) {
+			if err == nil {
+				batch.RecordSaved(now, row, message.Saved{ID: id, Epoch: saved.Epoch})
+			} else if cause, isUnsent := classifyError(err); isUnsent {
+				batch.RecordRefused(now, row, cause)
+			} else {
+				batch.RecordUnconfirmed(now, row, cause)
+			}
 		}
 	})
 }

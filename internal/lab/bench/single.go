@@ -18,7 +18,8 @@ type accountPair [2]workload.Account
 // singleSubmitter sends each row in its own HTTP request. Concurrent requests have no order, so a
 // row waits for the reply to the previous row of its pair; that wait counts as latency.
 type singleSubmitter struct {
-	relay *relayClient
+	relay    *relayClient
+	hasLists bool // a row then waits for all of its sender's
 
 	mutex       sync.Mutex
 	ready       deque.Deque[history.Number]
@@ -27,11 +28,14 @@ type singleSubmitter struct {
 }
 
 func newSingleSubmitter(relay *relayClient) *singleSubmitter {
-	return &singleSubmitter{relay: relay, waiting: map[accountPair][]history.Number{}}
+	return &singleSubmitter{relay: relay, hasLists: relay.run.load.HasLists(), waiting: map[accountPair][]history.Number{}}
 }
 
 func (s *singleSubmitter) getPair(number history.Number) accountPair {
 	send := s.relay.run.load.Trace[number]
+	if s.hasLists {
+		return accountPair{send.Sender}
+	}
 	return accountPair{send.Sender, send.Recipient}
 }
 

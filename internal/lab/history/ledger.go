@@ -22,6 +22,8 @@ const (
 	flagRefused
 	flagUnconfirmed
 	flagReceived
+	flagListed      // it is one delivery of a message to several recipients
+	flagSameMessage // as the previous entry
 )
 
 // delay is a time since a message's scheduled send, in microseconds. It saturates at 71 minutes.
@@ -58,6 +60,7 @@ func (e *entry) measureDelay(now time.Duration) delay {
 type noticeKey struct {
 	id      Fingerprint
 	account workload.Account
+	peer    workload.Account // workload.NoAccount if the ID is enough
 }
 
 type unmatchedNotice struct {
@@ -104,7 +107,7 @@ func (l *ledger) isValid(record *Record) bool {
 	isSent := uint64(record.Message) < uint64(l.entryCount)
 	switch record.Kind {
 	case KindSend:
-		return isAccount(record.Account) && isAccount(record.Peer) && record.Time <= workload.MaxOffset
+		return isAccount(record.Account) && isAccount(record.Peer) && record.Time <= workload.MaxOffset && (record.Epoch <= 1 || l.entryCount > 0)
 	case KindSaved, KindRefused:
 		return isSent
 	case KindReceived:
@@ -131,11 +134,13 @@ func (l *ledger) apply(record *Record) error {
 		l.update(record.Message, func(e *entry) { l.applySaved(e, record) })
 	case KindRefused:
 		l.update(record.Message, func(e *entry) { l.applyRefused(e, record) })
+		l.inferSavedList(record)
 	case KindReceived:
 		if record.Message == NoNumber {
 			l.violations.add(&l.violations.Phantoms, "account %d received a message that nobody sent, at %v", record.Account, record.Time)
 		} else {
 			l.update(record.Message, func(e *entry) { l.applyReceived(e, record) })
+			l.inferSavedList(record)
 		}
 	case KindNotice:
 		l.routeNotice(record)
@@ -188,6 +193,12 @@ func (l *ledger) applySend(record *Record) {
 	if record.Flag {
 		e.flags = flagStranger
 	}
+	if record.Epoch > 0 {
+		e.flags |= flagListed
+	}
+	if record.Epoch > 1 {
+		e.flags |= flagSameMessage
+	}
 	if l.isPending(e) {
 		l.pendingCount++
 	}
@@ -212,8 +223,10 @@ func (l *ledger) applySaved(e *entry, record *Record) {
 	}
 	e.flags |= flagSaved
 	e.replyDelay = e.measureDelay(record.Time)
-	key := noticeKey{record.ID, e.sender}
-	l.claimUnmatched(e, key)
+	key := noticeKey{record.ID, e.sender, workload.NoAccount}
+	if l.claimUnmatched(e, record.ID); e.has(flagListed) {
+		key.peer = e.recipient
+	}
 	if e.notices&(noticeYes|noticeNo) == 0 {
 		l.awaitingNotice[key] = record.Message
 	}
@@ -250,8 +263,12 @@ func (l *ledger) applyReceived(e *entry, record *Record) {
 }
 
 func (l *ledger) routeNotice(record *Record) {
-	key, notices := noticeKey{record.ID, record.Account}, notice(record.Value)
+	key, notices := noticeKey{record.ID, record.Account, workload.NoAccount}, notice(record.Value)
 	number, found := l.awaitingNotice[key]
+	if !found && record.Flag {
+		key.peer = record.Peer
+		number, found = l.awaitingNotice[key]
+	}
 	if !found {
 		earlier, found := l.unmatched[key]
 		if !found {
@@ -273,10 +290,12 @@ func (e *entry) addNotices(now time.Duration, notices notice) {
 	e.notices |= notices
 }
 
-func (l *ledger) claimUnmatched(e *entry, key noticeKey) {
-	if early, found := l.unmatched[key]; found {
-		delete(l.unmatched, key)
-		e.addNotices(early.time, early.notices)
+func (l *ledger) claimUnmatched(e *entry, id Fingerprint) {
+	for _, key := range [...]noticeKey{{id, e.sender, workload.NoAccount}, {id, e.sender, e.recipient}} {
+		if early, found := l.unmatched[key]; found {
+			delete(l.unmatched, key)
+			e.addNotices(early.time, early.notices)
+		}
 	}
 }
 

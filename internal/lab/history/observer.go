@@ -1,6 +1,8 @@
 package history
 
 import (
+	"iter"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
@@ -12,6 +14,7 @@ type observer struct {
 	workload *workload.Workload
 	emit     func(Record)
 	body     []byte // scratch space for the expected body
+	hasLists bool
 }
 
 // Batch collects observations for a later Recorder.Commit, so that concurrent clients need not
@@ -24,7 +27,7 @@ type Batch struct {
 // NewBatch returns an empty batch for a run of load.
 func NewBatch(load *workload.Workload) *Batch {
 	batch := &Batch{}
-	batch.observer = observer{workload: load, emit: func(record Record) { batch.records = append(batch.records, record) }}
+	batch.observer = observer{workload: load, hasLists: load.HasLists(), emit: func(record Record) { batch.records = append(batch.records, record) }}
 	return batch
 }
 
@@ -49,21 +52,48 @@ func (o *observer) RecordEvent(now time.Duration, account workload.Account, even
 	record := Record{Time: now, Account: account, ID: takeFingerprint(event.ID)}
 	switch event.Type {
 	case message.EventMessage:
-		record.Kind, record.Message = KindReceived, o.IdentifyContent(&event.Content)
+		record.Kind, record.Message = KindReceived, o.IdentifyDelivery(&event.Content, account)
 		record.Peer, record.Epoch, record.Value = o.resolveSender(record.Message, event.Peer), event.Epoch, uint64(event.Hops)
-		record.Flag = record.Message != NoNumber && !o.isIntact(record.Message, &event.Content)
+		record.Flag = record.Message != NoNumber && !o.isIntact(record.Message, event)
 		o.emit(record)
 	case message.EventSent: // states the same as the reply, which may have been lost
-		if number := o.IdentifyContent(&event.Content); number != NoNumber {
+		for number := range o.ListRows(o.IdentifyContent(&event.Content)) {
 			o.RecordSaved(now, number, message.Saved{ID: event.ID, Epoch: event.Epoch})
 		}
 	default:
 		record.Kind, record.Value = KindNotice, uint64(classifyNotice(event))
+		if o.hasLists {
+			record.Peer = o.workload.FindAccount(event.Peer)
+			record.Flag = record.Peer != workload.NoAccount
+		}
 		o.emit(record)
 	}
 }
 
-// IdentifyContent returns the recorded send that content belongs to, or NoNumber.
+// ListRows yields the rows of the message that has the row number, which may be NoNumber.
+func (o *observer) ListRows(number Number) iter.Seq[Number] {
+	return func(yield func(Number) bool) {
+		if number == NoNumber {
+			return
+		}
+		for row, end := o.workload.FindMessageRows(int(number)); row < end && yield(Number(row)); {
+			row++
+		}
+	}
+}
+
+// IdentifyDelivery is IdentifyContent, but returns the row of recipient if the message has one.
+func (o *observer) IdentifyDelivery(content *message.Content, recipient workload.Account) Number {
+	first := o.IdentifyContent(content)
+	for number := range o.ListRows(first) {
+		if o.workload.Trace[number].Recipient == recipient {
+			return number
+		}
+	}
+	return first
+}
+
+// IdentifyContent returns the first row of the recorded send that content belongs to, or NoNumber.
 func (o *observer) IdentifyContent(content *message.Content) Number {
 	if row, ok := parseRow(content); ok {
 		if index, found := o.workload.FindRow(row); found {
@@ -83,10 +113,15 @@ func (o *observer) resolveSender(number Number, handle string) workload.Account 
 	return o.workload.FindAccount(handle)
 }
 
-func (o *observer) isIntact(number Number, content *message.Content) bool {
-	expected := BuildContent(o.body, o.workload.GetRow(int(number)), int(o.workload.Trace[number].BodySize))
+func (o *observer) isIntact(number Number, event *message.Event) bool {
+	start, end := o.workload.FindMessageRows(int(number))
+	expected := BuildMessageContent(o.body, o.workload, start)
 	o.body = expected.Body
-	return isSameContent(&expected, content)
+	if end-start == 1 || event.NamedRecipients == nil {
+		return isSameContent(&expected, &event.Content) && end-start == 1 && event.NamedRecipients == nil
+	}
+	return isSameContent(&expected, &event.Content) &&
+		slices.EqualFunc(event.NamedRecipients.Names, o.workload.Trace[start:end], func(name string, send workload.Send) bool { return name == o.workload.Handles[send.Recipient] })
 }
 
 // RecordRelayDown records that a relay was killed or paused.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strings"
 
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -46,6 +47,15 @@ func BuildContent(buffer []byte, row uint32, bodySize int) message.Content {
 	return content
 }
 
+// BuildMessageContent is BuildContent for the message that starts at index in the trace of load. A list has a thread.
+func BuildMessageContent(buffer []byte, load *workload.Workload, index int) message.Content {
+	content := BuildContent(buffer, load.GetRow(index), int(load.Trace[index].BodySize))
+	if _, end := load.FindMessageRows(index); end > index+1 {
+		content.Thread = "chat/" + load.Handles[load.Trace[index].Sender]
+	}
+	return content
+}
+
 // parseRow returns the trace row that content claims to belong to.
 func parseRow(content *message.Content) (uint32, bool) {
 	label := content.Body
@@ -61,5 +71,5 @@ func parseRow(content *message.Content) (uint32, bool) {
 }
 
 func isSameContent(a, b *message.Content) bool {
-	return bytes.Equal(a.Body, b.Body) && a.ContentType == b.ContentType && a.ReplyTo == b.ReplyTo
+	return bytes.Equal(a.Body, b.Body) && a.ContentType == b.ContentType && a.ReplyTo == b.ReplyTo && a.Thread == b.Thread
 }

@@ -32,11 +32,11 @@ type Kind uint8
 
 // The record kinds, each with the fields of Record that it uses besides Time.
 const (
-	KindSend         Kind = iota + 1 // Account sends Value bytes to Peer; Flag: they are strangers
+	KindSend         Kind = iota + 1 // Account sends Value bytes to Peer; Flag: they are strangers; Epoch: 1 + Peer's index in a list, or 0
 	KindSaved                        // Message was saved as ID in Epoch
 	KindRefused                      // Message was refused with cause Text; Flag: it is certainly unsent
 	KindReceived                     // Account saw Message from Peer as ID, in Epoch, after Value hops; Flag: corrupted
-	KindNotice                       // Account saw the notice Value about ID
+	KindNotice                       // Account saw the notice Value about ID; Flag: it names Peer
 	KindAvailability                 // relay Value went down, or up if Flag
 	KindPartition                    // Relays are cut off from all others, replacing any earlier partition
 	KindCursor                       // Account's events were read up to the cursor Text

@@ -34,7 +34,7 @@ func buildHeader(load *workload.Workload) Header {
 func NewRecorder(load *workload.Workload, output io.Writer) *Recorder {
 	header := buildHeader(load)
 	recorder := &Recorder{ledger: newLedger(header), output: output, block: make([]byte, blockHeaderSize)}
-	recorder.observer = observer{workload: load, emit: recorder.add}
+	recorder.observer = observer{workload: load, hasLists: load.HasLists(), emit: recorder.add}
 	if output != nil {
 		_, recorder.err = output.Write(encodePreamble(&header))
 	}
@@ -94,9 +94,13 @@ func (r *Recorder) RecordSend(stranger bool) Number {
 	}
 	number := Number(r.SendCount())
 	send := r.workload.Trace[number]
+	var listPosition uint64
+	if start, end := r.workload.FindMessageRows(int(number)); end-start > 1 {
+		listPosition = uint64(1 + int(number) - start)
+	}
 	r.add(Record{
 		Kind: KindSend, Time: send.Offset(), Account: send.Sender, Peer: send.Recipient,
-		Value: uint64(send.BodySize), Flag: stranger,
+		Value: uint64(send.BodySize), Flag: stranger, Epoch: listPosition,
 	})
 	return number
 }

@@ -39,6 +39,7 @@ type Report struct {
 
 	Continuations Continuations `json:"continuations"`
 	Backlog       Backlog       `json:"backlog"`
+	Lists         Lists         `json:"lists,omitzero"`
 
 	Timeline []TimelinePoint `json:"timeline"`
 }
@@ -79,6 +80,24 @@ func mergeBacklog(summaries []*Summary) Backlog {
 	return Backlog{delays.Total(), delays.Quantile(990), delays.Quantile(1000)}
 }
 
+// Lists describes the messages to several recipients. Times run to the last eligible one, in a sharded run of each shard.
+type Lists struct {
+	Count int          `json:"count"`
+	P50   Milliseconds `json:"last_recipient_p50_ms"`
+	P99   Milliseconds `json:"last_recipient_p99_ms"`
+}
+
+func mergeLists(summaries []*Summary) Lists {
+	var latency Histogram
+	for _, summary := range summaries {
+		latency.merge(&summary.LastRecipientLatency)
+	}
+	if latency.Total() == 0 {
+		return Lists{}
+	}
+	return Lists{latency.Total(), latency.Quantile(500), latency.Quantile(990)}
+}
+
 // Merge joins the summaries of the shards of a run, given in any order.
 func Merge(summaries []*Summary) (*Report, error) {
 	summaries = slices.SortedFunc(slices.Values(summaries), func(a, b *Summary) int { return cmp.Compare(a.Shard.Index, b.Shard.Index) })
@@ -105,7 +124,7 @@ func Merge(summaries []*Summary) (*Report, error) {
 	report.MeanHops, report.StrangerMeanHops = report.Hops.Mean(), report.StrangerHops.Mean()
 	report.DeliveredPerSecond = float64(report.Delivered) / max(report.LastDeliverySecond, time.Millisecond.Seconds())
 	report.addLatency(summaries)
-	report.Continuations, report.Backlog = mergeContinuations(summaries), mergeBacklog(summaries)
+	report.Continuations, report.Backlog, report.Lists = mergeContinuations(summaries), mergeBacklog(summaries), mergeLists(summaries)
 	return report, nil
 }
 
@@ -234,6 +253,9 @@ func (r *Report) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "hops        mean %.2f %v; strangers %.2f %v\n", r.MeanHops, r.Hops, r.StrangerMeanHops, r.StrangerHops)
 	if c := r.Continuations; c.Count > 0 {
 		fmt.Fprintf(output, "continued   %d messages, %.1f%% in one hop, p50 %v, p99 %v\n", c.Count, 100*c.OneHopShare, c.P50, c.P99)
+	}
+	if l := r.Lists; l.Count > 0 {
+		fmt.Fprintf(output, "lists       %d messages to several recipients; to the last one, p50 %v, p99 %v\n", l.Count, l.P50, l.P99)
 	}
 	if b := r.Backlog; b.Count > 0 {
 		fmt.Fprintf(output, "backlog     %d messages waited through a fault; after its end, p99 %v, the last %v\n", b.Count, b.P99, b.Max)

@@ -50,6 +50,9 @@ type Summary struct {
 	ContinuationHops    Counts    `json:"continuation_hops"`
 	ContinuationLatency Histogram `json:"continuation_latency"`
 
+	// LastRecipientLatency has one value for each message to several recipients.
+	LastRecipientLatency Histogram `json:"last_recipient_latency"`
+
 	// BacklogDelay is, for each message that waited through a fault, the time from its end to the arrival.
 	BacklogDelay Histogram `json:"backlog_delay"`
 
@@ -75,12 +78,15 @@ func (l *ledger) summarize() *Summary {
 	for number := range Number(l.entryCount) {
 		e := l.getEntry(number)
 		if l.header.isObserved(e.sender) {
-			l.claimUnmatched(e, noticeKey{e.id, e.sender})
+			l.claimUnmatched(e, e.id)
 			l.checkSenderView(number, e)
 			outgoing[l.header.locateClient(e.recipient)].add(e, l.selectFlowGroup(e), e.getSenderState())
 			if e.has(flagSaved) && l.availability.isUp(l.header.Homes[e.sender], e.getScheduledOffset(), e.getScheduledOffset()+eligibilityHorizon) {
 				summary.SaveLatency.add(e.replyDelay, true)
 			}
+		}
+		if e.has(flagListed) && !e.has(flagSameMessage) {
+			l.measureList(summary, number)
 		}
 		isContinuation := pairs.RecordSend(workload.Send{OffsetMS: e.scheduledMS, Sender: e.sender, Recipient: e.recipient})
 		if l.header.isObserved(e.recipient) {

@@ -10,6 +10,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // Scenario determines a workload's placement, trace and faults for a given graph. The result does
@@ -29,11 +30,13 @@ type Scenario struct {
 	HotShare          float64 `json:"hot_share"`          // of messages, to the most followed account
 	HotOnFirstRelay   bool    `json:"hot_on_first_relay"` // that account swaps homes with one of relay 0
 	HotNewSenders     bool    `json:"hot_new_senders"`
-	BesideHotShare    float64 `json:"beside_hot_share"`   // of messages, to the other accounts of that account's relay
-	UnhostedShare     float64 `json:"unhosted_share"`     // of messages, to accounts that are hosted nowhere
-	OnePair           bool    `json:"one_pair"`           // send everything between two strangers on different relays
-	ConversationShare float64 `json:"conversation_share"` // of messages, which continue an earlier one
-	BodySize          int     `json:"body_bytes"`         // or MixedBodySizes
+	BesideHotShare    float64 `json:"beside_hot_share"`    // of messages, to the other accounts of that account's relay
+	UnhostedShare     float64 `json:"unhosted_share"`      // of messages, to accounts that are hosted nowhere
+	OnePair           bool    `json:"one_pair"`            // send everything between two strangers on different relays
+	ConversationShare float64 `json:"conversation_share"`  // of messages, which continue an earlier one
+	BodySize          int     `json:"body_bytes"`          // or MixedBodySizes
+	ListShare         float64 `json:"list_share,omitzero"` // of rows, which belong to messages with ListSize recipients
+	ListSize          int     `json:"list_size,omitzero"`
 
 	OfflineShare        float64     `json:"offline_share"` // of relays, killed at the start
 	DeparturesPerSecond float64     `json:"departures_per_second"`
@@ -65,7 +68,7 @@ func (s *Scenario) Validate() error {
 	if s.RelayCount < 1 || s.RelayCount > MaxRelays {
 		return fmt.Errorf("relay count %d is not from 1 to %d", s.RelayCount, MaxRelays)
 	}
-	for _, share := range []float64{s.HostedShare, s.StrangerShare, s.HotShare, s.BesideHotShare, s.UnhostedShare, s.OfflineShare, s.ConversationShare} {
+	for _, share := range []float64{s.HostedShare, s.StrangerShare, s.HotShare, s.BesideHotShare, s.UnhostedShare, s.OfflineShare, s.ConversationShare, s.ListShare} {
 		if !IsShare(share) {
 			return fmt.Errorf("share %v is not a fraction from 0 to 1", share)
 		}
@@ -75,6 +78,9 @@ func (s *Scenario) Validate() error {
 	}
 	if s.BodySize < MixedBodySizes || s.BodySize > MaxBodySize {
 		return fmt.Errorf("body size %d is not from 0 to %d", s.BodySize, MaxBodySize)
+	}
+	if s.ListShare > 0 && (s.ListSize < 2 || s.ListSize > message.MaxRecipients) {
+		return fmt.Errorf("list size %d is not from 2 to %d", s.ListSize, message.MaxRecipients)
 	}
 	if !IsShare(s.DeparturesPerSecond / 1000) {
 		return fmt.Errorf("%v departures a second is not from 0 to 1000", s.DeparturesPerSecond)
@@ -108,6 +114,8 @@ const (
 	streamFaults
 	streamChurn
 	streamConversations
+	streamLists
+	streamListMembers
 )
 
 func (s *Scenario) newRandom(stream, index int) *rand.Rand {

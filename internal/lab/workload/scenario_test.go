@@ -126,7 +126,7 @@ func TestSpecialTraffic(t *testing.T) {
 func TestWrittenWorkloadLoadsAndShardsAlike(t *testing.T) {
 	follows, snapshot := generateGraph(t)
 	scenario := NewScenario(7, 50, Phase{500, 4 * time.Second})
-	scenario.OfflineShare, scenario.DeparturesPerSecond = 0.1, 1
+	scenario.OfflineShare, scenario.DeparturesPerSecond, scenario.ListShare, scenario.ListSize = 0.1, 1, 0.3, 4
 	for _, text := range []string{"at=2500ms,action=epoch,share=0.1", "at=1500ms,action=pause,hubs=3,shard=1/25,for=2s"} {
 		rule, err := ParseFaultRule(text)
 		if err != nil {
@@ -152,8 +152,8 @@ func TestWrittenWorkloadLoadsAndShardsAlike(t *testing.T) {
 	}
 	loaded.Restrict(shard)
 	generated := generateWorkload(t, scenario, snapshot, shard)
-	if len(loaded.Rows) == 0 || !slices.Equal(loaded.Rows, generated.Rows) || !slices.EqualFunc(loaded.Trace, generated.Trace, func(a, b Send) bool {
-		return a.OffsetMS == b.OffsetMS && a.BodySize == b.BodySize &&
+	if len(loaded.Rows) == 0 || !loaded.HasLists() || !slices.Equal(loaded.Rows, generated.Rows) || !slices.EqualFunc(loaded.Trace, generated.Trace, func(a, b Send) bool {
+		return a.OffsetMS == b.OffsetMS && a.BodySize == b.BodySize && a.IsSameMessage == b.IsSameMessage &&
 			loaded.Handles[a.Sender] == generated.Handles[b.Sender] && loaded.Handles[a.Recipient] == generated.Handles[b.Recipient]
 	}) {
 		t.Error("a shard's generated rows differ from its rows in the trace file")

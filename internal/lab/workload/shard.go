@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -115,15 +116,19 @@ func (w *Workload) Restrict(shard Shard) {
 	w.Trace, w.Rows = w.selectRows(w.Trace, 0)
 }
 
-// selectRows returns the values of Trace and Rows for consecutive rows that start at firstRow.
+// selectRows returns the values of Trace and Rows for consecutive rows that start at firstRow. It splits no message.
 func (w *Workload) selectRows(all []Send, firstRow int) (sends []Send, rows []uint32) {
 	if w.Shard.Count <= 1 {
 		return all, nil
 	}
-	for index, send := range all {
-		if w.HasClient(send.Sender) || w.HasClient(send.Recipient) {
-			sends, rows = append(sends, send), append(rows, uint32(firstRow+index))
+	for start := 0; start < len(all); {
+		_, end := findMessageRows(all, start)
+		if w.HasClient(all[start].Sender) || slices.ContainsFunc(all[start:end], func(send Send) bool { return w.HasClient(send.Recipient) }) {
+			for index := start; index < end; index++ {
+				sends, rows = append(sends, all[index]), append(rows, uint32(firstRow+index))
+			}
 		}
+		start = end
 	}
 	return sends, rows
 }

@@ -43,8 +43,8 @@ func readTable(path string, columns []string, visit func(fields []string) error)
 	indexes, width := make([]int, len(columns)), len(header)
 	for column, name := range columns {
 		indexes[column] = slices.IndexFunc(header, func(title string) bool { return strings.EqualFold(strings.TrimSpace(title), name) })
-		if indexes[column] < 0 {
-			return fmt.Errorf("%s: the header row has no column %q; expected %s", path, name, strings.Join(columns, ","))
+		if indexes[column] < 0 && name != sameMessageColumn {
+			return fmt.Errorf("%s: the header row has no column %q; expected %s", path, name, strings.TrimSuffix(strings.Join(columns, ","), ","+sameMessageColumn))
 		}
 	}
 	fields := make([]string, len(columns))
@@ -57,7 +57,7 @@ func readTable(path string, columns []string, visit func(fields []string) error)
 		}
 		for column, index := range indexes {
 			fields[column] = ""
-			if index < len(row) {
+			if index >= 0 && index < len(row) {
 				fields[column] = strings.TrimSpace(row[index])
 			}
 		}

@@ -91,6 +91,9 @@ func (t *traffic) generateBlocks(blocks []traceBlock) {
 		for index := start; index < end && t.ConversationShare > 0; index++ {
 			exchanges.rewriteBlock(sends[index], t.newRandom(streamConversations, index))
 		}
+		if t.ListShare > 0 {
+			forEachBlock(func(index int) { t.formLists(sends[index], t.newRandom(streamLists, index)) })
+		}
 		forEachBlock(func(index int) { sends[index], rows[index] = t.load.selectRows(sends[index], blocks[index].firstRow) })
 	}
 	t.load.Trace, t.load.Rows = slices.Concat(sends...), slices.Concat(rows...)

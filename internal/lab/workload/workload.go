@@ -34,6 +34,8 @@ type Send struct {
 	OffsetMS          uint32
 	Sender, Recipient Account
 	BodySize          uint32
+	// IsSameMessage makes the row one more recipient of the previous row's message, whose other fields it repeats.
+	IsSameMessage bool
 }
 
 // Offset returns the time from the start of the trace to the scheduled send.
@@ -118,9 +120,12 @@ func (w *Workload) Duration() time.Duration {
 
 var traceColumns = []string{"offset_ms", "sender", "recipient", "body_bytes"}
 
+// sameMessageColumn is optional, and has 1 for Send.IsSameMessage.
+const sameMessageColumn = "same_message"
+
 func (w *Workload) readTrace() error {
 	var previous uint32
-	return readTable(w.GetPath(TraceFile), traceColumns, func(fields []string) error {
+	return readTable(w.GetPath(TraceFile), append(slices.Clip(traceColumns), sameMessageColumn), func(fields []string) error {
 		offset, err := parseOffset(fields[0])
 		if err != nil {
 			return err
@@ -137,7 +142,7 @@ func (w *Workload) readTrace() error {
 			return fmt.Errorf("the trace has more than %d rows", MaxRows)
 		}
 		previous = offset
-		w.Trace = append(w.Trace, Send{offset, w.AddAccount(fields[1]), w.AddAccount(fields[2]), uint32(size)})
-		return nil
+		w.Trace = append(w.Trace, Send{offset, w.AddAccount(fields[1]), w.AddAccount(fields[2]), uint32(size), fields[4] == "1"})
+		return w.checkSameMessage(fields[4])
 	})
 }

@@ -35,7 +35,7 @@ func TestLoadAcceptsEdgeCases(t *testing.T) {
 		t.Fatal(err)
 	}
 	actual := []any{load.RelayCount, load.Handles, load.Homes, load.Trace, load.Faults, load.GetAccountsPath()}
-	expected := []any{8, []string{"a,b", "c", "nobody"}, []int32{3, 0, NoRelay}, []Send{{0, 1, 2, 0}, {0, 2, 0, 20000}}, []Fault{
+	expected := []any{8, []string{"a,b", "c", "nobody"}, []int32{3, 0, NoRelay}, []Send{{0, 1, 2, 0, false}, {0, 2, 0, 20000, false}}, []Fault{
 		{Offset: 5 * time.Millisecond, Action: Kill, Relays: []int{2, 7}},
 		{Offset: 9 * time.Millisecond, Action: Heal},
 		{Offset: 9 * time.Millisecond, Action: Epoch, File: "next.csv"},
@@ -47,6 +47,7 @@ func TestLoadAcceptsEdgeCases(t *testing.T) {
 
 func TestLoadNamesFileLineAndCause(t *testing.T) {
 	const trace, faults = "offset_ms,sender,recipient,body_bytes\n", "offset_ms,action,target\n"
+	const lists = "offset_ms,sender,recipient,body_bytes,same_message\n"
 	for _, test := range []struct{ file, content, expected string }{
 		{PlacementFile, "", `placement.csv: the header row has no column "account"`},
 		{PlacementFile, "account,relay\na,-1\n", `placement.csv:2: relay "-1"`},
@@ -55,6 +56,9 @@ func TestLoadNamesFileLineAndCause(t *testing.T) {
 		{TraceFile, trace + "NaN,a,b,1\n", `trace.csv:2: offset_ms "NaN"`},
 		{TraceFile, trace + "1,a,b\n", `trace.csv:2: body_bytes ""`},
 		{TraceFile, trace + "1,,b,1\n", "trace.csv:2: sender or recipient is empty"},
+		{TraceFile, lists + "1,a,b,1,1\n", `trace.csv:2: same_message is "1"`},
+		{TraceFile, lists + "1,a,b,1,\n1,b,c,1,1\n", "trace.csv:3: the rows of one message differ"},
+		{TraceFile, lists + "1,a,b,1,\n1,a,b,1,1\n", "trace.csv:3: one message has a recipient twice"},
 		{FaultsFile, faults + "1,explode,1\n", `faults.csv:2: unknown action "explode"`},
 		{FaultsFile, faults + "1,kill,1,2\n", "faults.csv:2: the row has 4 fields"},
 		{FaultsFile, faults + "1,epoch,missing.csv\n", `faults.csv:2: the target "missing.csv"`},

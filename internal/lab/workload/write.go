@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
@@ -95,12 +96,19 @@ func writeAccounts(path string, follows *graphgen.Graph) error {
 }
 
 func (w *Workload) writeTrace() error {
-	return writeTable(w.GetPath(TraceFile), traceColumns, func(yield func([]string) bool) {
-		row := make([]string, len(traceColumns))
+	columns := traceColumns
+	if w.HasLists() {
+		columns = append(slices.Clip(columns), sameMessageColumn)
+	}
+	return writeTable(w.GetPath(TraceFile), columns, func(yield func([]string) bool) {
+		row := make([]string, len(traceColumns)+1)
 		for _, send := range w.Trace {
 			row[0], row[3] = strconv.Itoa(int(send.OffsetMS)), strconv.Itoa(int(send.BodySize))
 			row[1], row[2] = w.Handles[send.Sender], w.Handles[send.Recipient]
-			if !yield(row) {
+			if row[4] = ""; send.IsSameMessage {
+				row[4] = "1"
+			}
+			if !yield(row[:len(columns)]) {
 				return
 			}
 		}
