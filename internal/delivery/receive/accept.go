@@ -97,11 +97,6 @@ func (r *Receiver) recordKeyRetention(now clock.Instant, pair *dedup.Pair, keyRe
 	return true
 }
 
-func (r *Receiver) answerMessage(now clock.Instant, from *Source, pair *dedup.Pair, attempt *protocol.Message) {
-	verdict := r.decideMessage(now, from, pair, attempt)
-	r.sendVerdict(now, from, pair, &attempt.Descriptor, attempt.Attempt, verdict)
-}
-
 // sendVerdict queues the answer, after it has qualified verdict by the gaps in the relay's memory.
 func (r *Receiver) sendVerdict(now clock.Instant, from *Source, pair *dedup.Pair, subject *protocol.Descriptor, attempt uint32, verdict protocol.Verdict) {
 	answer := protocol.Answer{ID: subject.ID, Sequence: subject.Sequence, Attempt: attempt, Verdict: verdict}
@@ -119,63 +114,6 @@ func (r *Receiver) sendVerdict(now clock.Instant, from *Source, pair *dedup.Pair
 		watermark = pair.Watermark()
 	}
 	r.replier.queueAnswer(now, from, watermark, answer)
-}
-
-// decideMessage applies the first rule that matches. A new rule also belongs in isPlainArrival.
-func (r *Receiver) decideMessage(now clock.Instant, from *Source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
-	if pair.IsReplacedBy(&attempt.Descriptor) && !attempt.Previous.IsZero() {
-		return protocol.VerdictBusy // the replacement would make an earlier message of a unified lineage forgotten
-	}
-	verdict := r.classifyMessage(now, pair, &attempt.Descriptor, attempt.FollowsKeyExpiry)
-	refusal, refusalCounter := r.findRefusal(from, attempt)
-	switch {
-	case verdict == protocol.VerdictBusy:
-	case verdict == protocol.VerdictForgotten && pair.HasReleased(&attempt.Descriptor):
-		r.counters.belowFloor.Increment() // normally a late copy, whose sender already has the outcome
-	case verdict == protocol.VerdictForgotten && r.state.Pairs().MayRepeatUnsavedSend(now, r.wall(now), pair, &attempt.Descriptor, attempt.FollowsKeyExpiry):
-		return r.refusePossibleRepetition(now, pair, attempt)
-	case verdict == protocol.VerdictForgotten:
-		r.counters.forgotten.Increment()
-	case verdict == protocol.VerdictBarred && refusal != 0:
-		refusalCounter.Increment()
-		return refusal
-	case verdict == protocol.VerdictBarred:
-		r.counters.barred.Increment()
-	case !pair.Watermark().Less(attempt.Sequence):
-		r.counters.duplicate.Increment()
-	case verdict == 0 && r.mayRepeatFormerArrival(from, &attempt.Descriptor):
-		r.counters.forgotten.Increment()
-		return protocol.VerdictLost
-	case pair.IsCutOff(attempt):
-		return protocol.VerdictCutOff
-	case pair.Watermark().Less(attempt.Previous):
-		return r.holdEarly(now, from, pair, attempt)
-	case !r.hasSpaceForPair(now, pair, attempt.Floor):
-		return protocol.VerdictBusy
-	case verdict == protocol.VerdictDelivered:
-		// The ID arrived under another sequence. Its successors name this one, so it must count.
-		r.counters.duplicate.Increment()
-		r.ChangePair(now, pair, &attempt.Descriptor, dedup.State{
-			Watermark: attempt.Sequence, Accepted: []dedup.Accepted{dedup.NewAccepted(&attempt.Descriptor)},
-		})
-	case refusal != 0:
-		refusalCounter.Increment()
-		r.ChangePair(now, pair, &attempt.Descriptor, dedup.State{Watermark: attempt.Sequence, Floor: attempt.Floor})
-		return refusal
-	case r.exceedsStrangerQuota(from, pair):
-		r.counters.strangerQuota.Increment()
-		return protocol.VerdictFull
-	case r.host.IsMailboxFull(from.recipient, pair, len(attempt.Content)):
-		r.counters.mailboxIsFull.Increment()
-		return protocol.VerdictFull
-	default:
-		if r.AcceptMessage(now, from.recipient, r.describeArrival(from, attempt), attempt.KeyRetention); r.isRequest(from) {
-			r.recordRequest(now, from)
-		}
-		r.markPossibleRepetition(now, from, attempt)
-		return protocol.VerdictDelivered
-	}
-	return verdict
 }
 
 // describeArrival returns the event of a message, without its roles. It is valid until the next call.

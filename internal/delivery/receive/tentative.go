@@ -75,17 +75,16 @@ func (r *Receiver) shouldLog(now clock.Instant, from *Source, pair *dedup.Pair, 
 	return !isPaused && 2*r.localLog.GetPrimaryRoundTrip() > max(attempt.Lead, time.Millisecond) && r.load.HasSpareCapacity(now)
 }
 
-// isPlainArrival reports whether decideMessage would simply accept attempt, once the pair's logged messages are confirmed.
+// isPlainArrival reports whether attempt would be accepted once the pair's logged messages are confirmed, and would
+// cause no other record.
 func (r *Receiver) isPlainArrival(now clock.Instant, from *Source, pair *dedup.Pair, attempt *protocol.Message) bool {
 	pair.UnifyLineage(&attempt.Descriptor)
 	isInOrder := !pair.Watermark().Less(attempt.Previous)
 	if latest := r.tentatives.latestOfPair[pair.Key]; latest != nil {
 		isInOrder = attempt.Previous == latest.attempt.Sequence && attempt.Previous.Incarnation == attempt.Sequence.Incarnation && attempt.Lineage == latest.attempt.Lineage
 	}
-	refusal, _ := r.findRefusal(from, attempt)
-	return isInOrder && refusal == 0 && !r.isRequest(from) && attempt.Forgery == nil && !pair.IsReplacedBy(&attempt.Descriptor) && !pair.IsCutOff(attempt) &&
-		pair.Watermark().Less(attempt.Sequence) && !r.isInGap(from, &attempt.Descriptor) && r.classifyMessage(now, pair, &attempt.Descriptor, attempt.FollowsKeyExpiry) == 0 &&
-		r.hasSpaceForPair(now, pair, attempt.Floor) && !r.exceedsStrangerQuota(from, pair) && !r.host.IsMailboxFull(from.recipient, pair, len(attempt.Content))
+	needsOtherRecord := attempt.Forgery != nil || pair.IsReplacedBy(&attempt.Descriptor) || r.isRequest(from) || r.isInGap(from, &attempt.Descriptor)
+	return isInOrder && !needsOtherRecord && r.decideMessage(now, from, pair, attempt, false).action == actionAccept
 }
 
 func (r *Receiver) receiveConfirmation(now clock.Instant, nonce protocol.Nonce) {
