@@ -10,26 +10,26 @@ import (
 )
 
 // rankRelaysByHub orders the relays by the follower count of their most followed account.
-func (m *mesh) rankRelaysByHub() []int {
-	snapshot, followerCounts := m.buildSnapshot(nil), make([]int, m.load.RelayCount)
-	for account, home := range m.load.Homes {
-		index, _ := snapshot.FindHandle(m.load.Handles[account])
+func (m *Mesh) rankRelaysByHub() []int {
+	snapshot, followerCounts := m.BuildSnapshot(nil), make([]int, m.Load.RelayCount)
+	for account, home := range m.Load.Homes {
+		index, _ := snapshot.FindHandle(m.Load.Handles[account])
 		followerCounts[home] = max(followerCounts[home], len(snapshot.Followers(index)))
 	}
-	return slices.SortedStableFunc(slices.Values(m.listRelaysExcept()), func(a, b int) int { return followerCounts[b] - followerCounts[a] })
+	return slices.SortedStableFunc(slices.Values(m.ListRelaysExcept()), func(a, b int) int { return followerCounts[b] - followerCounts[a] })
 }
 
 // requireRepair checks that the relays other than stopped deliver all their messages. In the full
 // form, 99.9% of those delivered from 30 s after stoppedAt must need only one attempt.
-func (m *mesh) requireRepair(stoppedAt time.Duration, stopped []int) {
-	m.t.Helper()
+func (m *Mesh) requireRepair(stoppedAt time.Duration, stopped []int) {
+	m.T.Helper()
 	const (
 		repairTimeout, sampleDuration = 30 * time.Second, 30 * time.Second
 		counterFirstAttempts          = "delivery_first_attempts_delivered"
 	)
-	isLive := selectWithin(m.listRelaysExcept(stopped...))
-	m.requireProgress(isLive)
-	if !*isFull {
+	isLive := SelectWithin(m.ListRelaysExcept(stopped...))
+	m.RequireProgress(isLive)
+	if !*IsFull {
 		return
 	}
 	time.Sleep(stoppedAt + repairTimeout - m.GetOffset())
@@ -37,12 +37,12 @@ func (m *mesh) requireRepair(stoppedAt time.Duration, stopped []int) {
 	time.Sleep(sampleDuration)
 	after := m.SumCounters()
 	getIncrease := func(name string) uint64 { return after[name] - before[name] }
-	m.t.Logf("%d relays stopped: %d of %d deliveries were first attempts", len(stopped), getIncrease(counterFirstAttempts), getIncrease(counterDelivered))
+	m.T.Logf("%d relays stopped: %d of %d deliveries were first attempts", len(stopped), getIncrease(counterFirstAttempts), getIncrease(counterDelivered))
 	if getIncrease(counterFirstAttempts)*1000 <= getIncrease(counterDelivered)*999 {
-		m.t.Errorf("expected over 99.9%% first attempts; meanwhile links fell silent %d times and %d copies were discarded",
+		m.T.Errorf("expected over 99.9%% first attempts; meanwhile links fell silent %d times and %d copies were discarded",
 			getIncrease("link_silences"), getIncrease("delivery_packets_rejected.duplicate"))
 	}
-	m.requireProgress(isLive)
+	m.RequireProgress(isLive)
 }
 
 func TestHubsAndThenThirtyPercentOfRelaysStop(t *testing.T) {
@@ -59,39 +59,28 @@ func TestHubsAndThenThirtyPercentOfRelaysStop(t *testing.T) {
 	} {
 		t.Run(variant.name, func(t *testing.T) {
 			if !variant.changesEpoch {
-				skipUnlessFull(t)
+				SkipUnlessFull(t)
 			}
 			t.Parallel()
-			scenario{}.runScript(t, func(m *mesh) {
+			Scenario{}.RunScript(t, func(m *Mesh) {
 				var stopped []int
 				ranking := m.rankRelaysByHub()
 				for _, percentage := range []int{10, 30} {
-					stopped = ranking[:(m.load.RelayCount*percentage+99)/100]
-					live := m.listRelaysExcept(stopped...)
+					stopped = ranking[:(m.Load.RelayCount*percentage+99)/100]
+					live := m.ListRelaysExcept(stopped...)
 					if variant.changesEpoch {
-						m.replaceGraph()
-						m.publishEpoch(live[0], nil)
+						m.ReplaceGraph()
+						m.PublishEpoch(live[0], nil)
 						time.Sleep(getEpochLead())
 					}
-					m.injectFault(variant.stop, stopped...)
+					m.InjectFault(variant.stop, stopped...)
 					stoppedAt := m.GetOffset()
-					m.waitForEpoch(live)
+					m.WaitForEpoch(live)
 					m.requireRepair(stoppedAt, stopped)
 				}
-				m.injectFault(variant.resume, stopped...)
+				m.InjectFault(variant.resume, stopped...)
 			})
 		})
-	}
-}
-
-// requireBacklogDelivery waits for every message that is saved by now. In the full form that may
-// take timeout at most.
-func (m *mesh) requireBacklogDelivery(timeout time.Duration) {
-	m.t.Helper()
-	start := m.GetOffset()
-	duration := m.waitForDelivery(start, selectAll) - start
-	if m.t.Logf("the waiting messages arrived within %v", duration.Round(time.Millisecond)); duration > timeout && *isFull {
-		m.t.Errorf("expected at most %v", timeout)
 	}
 }
 
@@ -100,16 +89,16 @@ func TestPartitionSidesKeepWorkingAndMerge(t *testing.T) {
 	for _, action := range []workload.Action{workload.Partition, workload.PartitionOneWay} {
 		t.Run(string(action), func(t *testing.T) {
 			t.Parallel()
-			scenario{}.runScript(t, func(m *mesh) {
+			Scenario{}.RunScript(t, func(m *Mesh) {
 				// The upper half has no bootstrap relay. The longer partition outlasts every link across it.
-				upper := m.selectRelays(func(relay int) bool { return relay >= m.load.RelayCount/2 })
-				for _, duration := range selectByForm([]time.Duration{0}, []time.Duration{10 * time.Second, 2 * time.Minute}) {
-					m.injectFault(action, upper...)
+				upper := m.SelectRelays(func(relay int) bool { return relay >= m.Load.RelayCount/2 })
+				for _, duration := range SelectByForm([]time.Duration{0}, []time.Duration{10 * time.Second, 2 * time.Minute}) {
+					m.InjectFault(action, upper...)
 					time.Sleep(duration)
-					m.requireProgress(selectWithin(upper))
-					m.requireProgress(selectWithin(m.listRelaysExcept(upper...)))
-					m.injectFault(workload.Heal)
-					m.requireBacklogDelivery(15 * time.Second)
+					m.RequireProgress(SelectWithin(upper))
+					m.RequireProgress(SelectWithin(m.ListRelaysExcept(upper...)))
+					m.InjectFault(workload.Heal)
+					m.RequireBacklogDelivery(15 * time.Second)
 				}
 			})
 		})
@@ -118,14 +107,14 @@ func TestPartitionSidesKeepWorkingAndMerge(t *testing.T) {
 
 func TestIsolatedRelayRefusesSends(t *testing.T) {
 	t.Parallel()
-	scenario{}.runScript(t, func(m *mesh) {
-		m.injectFault(workload.Partition, 4)
-		unconfirmed := m.getProbe(4).sendUntilRefused(m.getProbe(5), 0, client.CodeNotReady)
-		incoming := m.getProbe(5).sendMessage(m.getProbe(4))
-		extendFault(time.Minute)
-		m.injectFault(workload.Heal)
-		m.requireBacklogDelivery(15 * time.Second)
-		resubmitAndDeliver(append(unconfirmed, incoming)...)
+	Scenario{}.RunScript(t, func(m *Mesh) {
+		m.InjectFault(workload.Partition, 4)
+		unconfirmed := m.GetProbe(4).SendUntilRefused(m.GetProbe(5), 0, client.CodeNotReady)
+		incoming := m.GetProbe(5).SendMessage(m.GetProbe(4))
+		ExtendFault(time.Minute)
+		m.InjectFault(workload.Heal)
+		m.RequireBacklogDelivery(15 * time.Second)
+		ResubmitAndDeliver(append(unconfirmed, incoming)...)
 	})
 }
 
@@ -134,20 +123,20 @@ func TestWholeNetworkRestarts(t *testing.T) {
 	for name, hostedShare := range map[string]float64{"all accounts hosted": 1, "one account in ten hosted": 0.1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			scenario{hostedShare: hostedShare}.runScript(t, func(m *mesh) {
-				for range selectByForm(1, 3) {
-					m.requireProgress(selectAll)
-					extendFault(10 * time.Second)
-					_, hotRelay := m.findHotRecipient()
-					m.injectFault(workload.Kill, hotRelay) // so that many relays have pending messages
-					pending := m.getProbe(m.listRelaysExcept(hotRelay)[0]).sendMessage(m.getProbe(hotRelay))
-					m.waitForTraffic()
-					m.injectFault(workload.Kill, m.listRelaysExcept()...)
-					m.injectFault(workload.Restart, m.listRelaysExcept()...)
-					m.requireBacklogDelivery(30 * time.Second)
-					pending.waitForDelivery()
+			Scenario{HostedShare: hostedShare}.RunScript(t, func(m *Mesh) {
+				for range SelectByForm(1, 3) {
+					m.RequireProgress(SelectAll)
+					ExtendFault(10 * time.Second)
+					_, hotRelay := m.FindHotRecipient()
+					m.InjectFault(workload.Kill, hotRelay) // so that many relays have pending messages
+					pending := m.GetProbe(m.ListRelaysExcept(hotRelay)[0]).SendMessage(m.GetProbe(hotRelay))
+					m.WaitForTraffic()
+					m.InjectFault(workload.Kill, m.ListRelaysExcept()...)
+					m.InjectFault(workload.Restart, m.ListRelaysExcept()...)
+					m.RequireBacklogDelivery(30 * time.Second)
+					pending.WaitForDelivery()
 				}
-				m.requireProgress(selectAll)
+				m.RequireProgress(SelectAll)
 			})
 		})
 	}

@@ -14,10 +14,10 @@ var overloadCPUs = flag.String("overload-cpus", "0", "taskset `list` of the rela
 const causeOverloaded = string(client.CodeOverloaded)
 
 // measureGoodput waits until offset end, and returns the messages received a second since start.
-func (m *mesh) measureGoodput(start, end time.Duration) float64 {
+func (m *Mesh) measureGoodput(start, end time.Duration) float64 {
 	time.Sleep(end - m.GetOffset())
-	received := m.readMessages(func(observed *observedMessage) bool {
-		return observed.isReceived && observed.receivedAt >= start && observed.receivedAt < end
+	received := m.ReadMessages(func(observed *ObservedMessage) bool {
+		return observed.isReceived && observed.ReceivedAt >= start && observed.ReceivedAt < end
 	})
 	return float64(len(received)) / (end - start).Seconds()
 }
@@ -26,13 +26,13 @@ func (m *mesh) measureGoodput(start, end time.Duration) float64 {
 const minMeasuredRate = 500.0
 
 // measureCapacity raises the rate until the relays fall behind or it reaches its maximum, and returns the highest goodput.
-func measureCapacity(t *testing.T, base scenario) (capacity float64, isSaturated bool) {
+func measureCapacity(t *testing.T, base Scenario) (capacity float64, isSaturated bool) {
 	const stepDuration = 4 * time.Second
 	for rate := minMeasuredRate; rate < 60000; rate *= 1.3 {
-		base.phases = append(base.phases, workload.Phase{Rate: rate, Duration: stepDuration})
+		base.Phases = append(base.Phases, workload.Phase{Rate: rate, Duration: stepDuration})
 	}
-	base.runScript(t, func(m *mesh) {
-		for index, phase := range base.phases {
+	base.RunScript(t, func(m *Mesh) {
+		for index, phase := range base.Phases {
 			start := time.Duration(index) * stepDuration
 			if capacity = max(capacity, m.measureGoodput(start, start+stepDuration)); capacity < 0.7*phase.Rate {
 				isSaturated = true
@@ -44,17 +44,17 @@ func measureCapacity(t *testing.T, base scenario) (capacity float64, isSaturated
 }
 
 func TestThreeTimesTheSustainableLoad(t *testing.T) {
-	skipUnlessFull(t)
+	SkipUnlessFull(t)
 	const duration, windowDuration = time.Minute, 10 * time.Second
-	overload := scenario{relayCPUs: *overloadCPUs}
+	overload := Scenario{relayCPUs: *overloadCPUs}
 	capacity, isSaturated := measureCapacity(t, overload)
 	if !isSaturated {
 		t.Fatalf("the relays kept up with every rate, up to %.0f messages a second", capacity)
 	}
-	overload.phases = []workload.Phase{{Rate: 3 * capacity, Duration: duration}, {Rate: capacity / 10, Duration: conditionTimeout}}
-	result := overload.runScript(t, func(m *mesh) {
+	overload.Phases = []workload.Phase{{Rate: 3 * capacity, Duration: duration}, {Rate: capacity / 10, Duration: ConditionTimeout}}
+	result := overload.RunScript(t, func(m *Mesh) {
 		time.Sleep(duration - m.GetOffset())
-		m.requireProgress(selectAll)
+		m.RequireProgress(SelectAll)
 		for start := time.Duration(0); start < duration; start += windowDuration {
 			goodput := m.measureGoodput(start, start+windowDuration)
 			if t.Logf("from %v: goodput is %.0f messages a second, and capacity %.0f", start, goodput, capacity); goodput < capacity/2 {
@@ -71,7 +71,7 @@ func TestThreeTimesTheSustainableLoad(t *testing.T) {
 // This is the first window of TestThreeTimesTheSustainableLoad, in which no pair has a key yet. The share depends on the machine's
 // other load, so CI does not run it. See journal/start-of-an-overload.md.
 func TestOverloadStartsWithHalfOfTheCapacity(t *testing.T) {
-	skipUnlessFull(t)
+	SkipUnlessFull(t)
 	if share := measureStartOfOverload(t); share < 0.5 {
 		t.Errorf("the goodput is %.0f%% of the capacity, expected at least half", 100*share)
 	}
@@ -81,12 +81,12 @@ func TestOverloadStartsWithHalfOfTheCapacity(t *testing.T) {
 // first 2 s, which include the first commits and key agreements whatever the admission does.
 func measureStartOfOverload(t *testing.T) float64 {
 	const duration = 10 * time.Second
-	overload := scenario{relayCPUs: *overloadCPUs}
+	overload := Scenario{relayCPUs: *overloadCPUs}
 	capacity, _ := measureCapacity(t, overload)
 	rate := max(capacity, minMeasuredRate/10) // a stall in the first step would leave no traffic
-	overload.phases = []workload.Phase{{Rate: 3 * rate, Duration: duration}, {Rate: rate / 10, Duration: conditionTimeout}}
+	overload.Phases = []workload.Phase{{Rate: 3 * rate, Duration: duration}, {Rate: rate / 10, Duration: ConditionTimeout}}
 	var startShare, windowShare float64
-	overload.runScript(t, func(m *mesh) {
+	overload.RunScript(t, func(m *Mesh) {
 		windowShare, startShare = m.measureGoodput(0, duration)/capacity, m.measureGoodput(0, 2*time.Second)/capacity
 	})
 	t.Logf("the first 2 s had %.0f%% and the first %v %.0f%% of the capacity of %.0f messages a second", 100*startShare, duration, 100*windowShare, capacity)
@@ -95,73 +95,73 @@ func measureStartOfOverload(t *testing.T) float64 {
 
 func TestBurstBeyondTheSendQueueIsRefused(t *testing.T) {
 	t.Parallel()
-	burst := scenario{
-		limits: []string{"delivery.active_messages=16"},
-		phases: []workload.Phase{{Rate: 2e6, Duration: time.Millisecond}, {Rate: 80, Duration: maxTraceDuration}},
+	burst := Scenario{
+		Limits: []string{"delivery.active_messages=16"},
+		Phases: []workload.Phase{{Rate: 2e6, Duration: time.Millisecond}, {Rate: 80, Duration: MaxTraceDuration}},
 	}
-	result := burst.runScript(t, func(m *mesh) { m.requireProgress(selectAll) })
+	result := burst.RunScript(t, func(m *Mesh) { m.RequireProgress(SelectAll) })
 	if result.RefusalCauses[causeOverloaded] == 0 {
 		t.Errorf("refusals are %v, expected some with status 429", result.RefusalCauses)
 	}
 }
 
 // requireUnaffected checks that the selected conversations work, and never got a 429.
-func (m *mesh) requireUnaffected(isSelected messageFilter) {
-	m.t.Helper()
-	extendFault(30 * time.Second)
-	m.requireProgress(isSelected)
-	if refusals := m.countRefusals(isSelected); refusals[causeOverloaded] > 0 {
-		m.t.Errorf("unrelated conversations were refused: %v", refusals)
+func (m *Mesh) requireUnaffected(isSelected MessageFilter) {
+	m.T.Helper()
+	ExtendFault(30 * time.Second)
+	m.RequireProgress(isSelected)
+	if refusals := m.CountRefusals(isSelected); refusals[causeOverloaded] > 0 {
+		m.T.Errorf("unrelated conversations were refused: %v", refusals)
 	}
 }
 
-func newHotScenario(limit string) scenario {
-	return scenario{hotShare: 0.5, limits: []string{limit}, phases: []workload.Phase{{Rate: selectByForm(200.0, 1000.0), Duration: maxTraceDuration}}}
+func newHotScenario(limit string) Scenario {
+	return Scenario{hotShare: 0.5, Limits: []string{limit}, Phases: []workload.Phase{{Rate: SelectByForm(200.0, 1000.0), Duration: MaxTraceDuration}}}
 }
 
 func TestHotRecipientDies(t *testing.T) {
 	t.Parallel()
-	newHotScenario(selectByForm("delivery.pending_per_destination=64", "delivery.pending_messages=1000")).runScript(t, func(m *mesh) {
-		hot, hotRelay := m.findHotRecipient()
-		m.requireUnaffected(func(observed *observedMessage) bool { return observed.recipient != hot })
+	newHotScenario(SelectByForm("delivery.pending_per_destination=64", "delivery.pending_messages=1000")).RunScript(t, func(m *Mesh) {
+		hot, hotRelay := m.FindHotRecipient()
+		m.requireUnaffected(func(observed *ObservedMessage) bool { return observed.recipient != hot })
 		baseline := m.SumCounters()
-		m.injectFault(workload.Kill, hotRelay)
-		m.waitForCounter(baseline, "delivery_sends_refused."+selectByForm("destination_queue", "waiting_messages"), 20)
-		m.requireUnaffected(selectWithin(m.listRelaysExcept(hotRelay)))
-		m.restartRelays(hotRelay)
-		m.requireBacklogDelivery(15 * time.Second)
+		m.InjectFault(workload.Kill, hotRelay)
+		m.WaitForCounter(baseline, "delivery_sends_refused."+SelectByForm("destination_queue", "waiting_messages"), 20)
+		m.requireUnaffected(SelectWithin(m.ListRelaysExcept(hotRelay)))
+		m.RestartRelays(hotRelay)
+		m.RequireBacklogDelivery(15 * time.Second)
 	})
 }
 
 // Each relay has more messages in flight for the hot recipient than it admits for all others.
 func TestHotRecipientPausesAndReturnsToABacklog(t *testing.T) {
 	t.Parallel()
-	phases := []workload.Phase{{Rate: selectByForm(2000.0, 4400.0), Duration: selectByForm(20*time.Second, time.Minute)}, {Rate: 300, Duration: maxTraceDuration}}
-	scenario{hotShare: selectByForm(0.95, 0.85), phases: phases}.runScript(t, func(m *mesh) {
-		_, hotRelay := m.findHotRecipient()
-		m.injectFault(workload.Pause, hotRelay)
-		time.Sleep(selectByForm(8*time.Second, 18*time.Second))
-		m.injectFault(workload.Resume, hotRelay)
+	phases := []workload.Phase{{Rate: SelectByForm(2000.0, 4400.0), Duration: SelectByForm(20*time.Second, time.Minute)}, {Rate: 300, Duration: MaxTraceDuration}}
+	Scenario{hotShare: SelectByForm(0.95, 0.85), Phases: phases}.RunScript(t, func(m *Mesh) {
+		_, hotRelay := m.FindHotRecipient()
+		m.InjectFault(workload.Pause, hotRelay)
+		time.Sleep(SelectByForm(8*time.Second, 18*time.Second))
+		m.InjectFault(workload.Resume, hotRelay)
 		time.Sleep(2 * time.Second)
-		m.injectFault(workload.Pause, hotRelay) // with a part of the backlog delivered
+		m.InjectFault(workload.Pause, hotRelay) // with a part of the backlog delivered
 		time.Sleep(6 * time.Second)
-		m.restartRelays(hotRelay)
-		m.requireBacklogDelivery(30 * time.Second)
-		m.requireUnaffected(selectWithin(m.listRelaysExcept(hotRelay)))
+		m.RestartRelays(hotRelay)
+		m.RequireBacklogDelivery(30 * time.Second)
+		m.requireUnaffected(SelectWithin(m.ListRelaysExcept(hotRelay)))
 	})
 }
 
 func TestClientOfHotRecipientStopsReading(t *testing.T) {
 	t.Parallel()
 	// The full form's mailbox is larger than the socket buffers, so the relay's writes block too.
-	newHotScenario(selectByForm("delivery.mailbox_bytes=600000", "delivery.mailbox_bytes=24000000")).runScript(t, func(m *mesh) {
-		hot, hotRelay := m.findHotRecipient()
+	newHotScenario(SelectByForm("delivery.mailbox_bytes=600000", "delivery.mailbox_bytes=24000000")).RunScript(t, func(m *Mesh) {
+		hot, hotRelay := m.FindHotRecipient()
 		baseline := m.SumCounters()
 		m.SetReading(hotRelay, false)
-		m.waitForCounter(baseline, "delivery_packets_rejected.mailbox_full", 20)
-		m.requireUnaffected(selectWithin(m.listRelaysExcept(hotRelay)))
-		m.getProbe((hotRelay + 1) % m.load.RelayCount).sendMessage(m.getProbe(hotRelay)).waitForDelivery()
+		m.WaitForCounter(baseline, "delivery_packets_rejected.mailbox_full", 20)
+		m.requireUnaffected(SelectWithin(m.ListRelaysExcept(hotRelay)))
+		m.GetProbe((hotRelay + 1) % m.Load.RelayCount).SendMessage(m.GetProbe(hotRelay)).WaitForDelivery()
 		m.SetReading(hotRelay, true)
-		m.requireProgress(func(observed *observedMessage) bool { return observed.recipient == hot })
+		m.RequireProgress(func(observed *ObservedMessage) bool { return observed.recipient == hot })
 	})
 }

@@ -10,10 +10,10 @@ import (
 // The history's check fails if two relays report different digests for an epoch.
 func TestRevisionsReachRelaysThatMissedEpochsOrLostTheirCache(t *testing.T) {
 	t.Parallel()
-	scenario{changeSettings: usePrivateCaches}.runScript(t, func(m *mesh) {
+	Scenario{ChangeSettings: UsePrivateCaches}.RunScript(t, func(m *Mesh) {
 		const absent, wiped = 3, 4
-		sender, recipient := m.getProbe(5), m.getProbe(absent)
-		snapshot := m.buildSnapshot(nil)
+		sender, recipient := m.GetProbe(5), m.GetProbe(absent)
+		snapshot := m.BuildSnapshot(nil)
 		publishRevision := func(change func(*graph.Builder)) {
 			m.follows = m.follows.ChangeAccounts(0.1, m.epochNumber)
 			builder := m.newGraphBuilder(nil)
@@ -23,11 +23,11 @@ func TestRevisionsReachRelaysThatMissedEpochsOrLostTheirCache(t *testing.T) {
 		}
 
 		angles := m.sampleAngles()
-		m.injectFault(workload.Kill, absent)
+		m.InjectFault(workload.Kill, absent)
 		publishRevision(func(builder *graph.Builder) {
 			builder.AddFollow(builder.AddAccount(graph.Account{Handle: "brief", Stake: 1}), 0)
 		})
-		m.waitForEpoch(m.listRelaysExcept(absent))
+		m.WaitForEpoch(m.ListRelaysExcept(absent))
 		movedCount := 0
 		for index, angle := range m.sampleAngles() {
 			if angle != angles[index] {
@@ -38,15 +38,15 @@ func TestRevisionsReachRelaysThatMissedEpochsOrLostTheirCache(t *testing.T) {
 			t.Errorf("%d of %d accounts moved, expected some and at most a quarter", movedCount, len(angles))
 		}
 
-		pending := sender.sendMessage(recipient)
+		pending := sender.SendMessage(recipient)
 		publishRevision(func(*graph.Builder) {}) // removes the new account
-		m.injectFault(workload.Wipe, wiped)
+		m.InjectFault(workload.Wipe, wiped)
 		publishRevision(func(*graph.Builder) {})
-		m.waitForEpoch(m.listRelaysExcept(absent, wiped))
-		m.restartRelays(absent, wiped)
-		m.waitForEpoch(m.listRelaysExcept())
-		pending.waitForDelivery()
-		m.requireProgress(selectAll)
+		m.WaitForEpoch(m.ListRelaysExcept(absent, wiped))
+		m.RestartRelays(absent, wiped)
+		m.WaitForEpoch(m.ListRelaysExcept())
+		pending.WaitForDelivery()
+		m.RequireProgress(SelectAll)
 		if snapshot.RevisionCount() != 3 {
 			t.Errorf("the last epoch has %d revisions, expected 3", snapshot.RevisionCount())
 		}

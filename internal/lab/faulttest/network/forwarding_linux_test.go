@@ -1,4 +1,4 @@
-package faulttest
+package network
 
 import (
 	"fmt"
@@ -10,6 +10,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/lab/faulttest"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 )
 
@@ -29,10 +30,10 @@ func TestForwardedAndMappedPortsAreReachedDirectlyAndOutlastIdleMappings(t *test
 		routerWithNATPMP: "by NAT-PMP", routerWithPCP: "by PCP", routerWithUPnP: "by UPnP",
 	}
 	routers := map[int]*mockRouter{}
-	scenario{
-		relayCount: len(kinds),
-		phases:     []workload.Phase{{Rate: 200, Duration: 2 * time.Second}, {Rate: 0.001, Duration: maxTraceDuration}},
-		prepareCluster: func(created *cluster.Cluster) {
+	faulttest.Scenario{
+		RelayCount: len(kinds),
+		Phases:     []workload.Phase{{Rate: 200, Duration: 2 * time.Second}, {Rate: 0.001, Duration: faulttest.MaxTraceDuration}},
+		PrepareCluster: func(created *cluster.Cluster) {
 			for index, kind := range kinds {
 				connectRelay(t, created.Processes[index], kind)
 				if kind >= routerWithNATPMP {
@@ -40,60 +41,60 @@ func TestForwardedAndMappedPortsAreReachedDirectlyAndOutlastIdleMappings(t *test
 				}
 			}
 		},
-	}.runScript(t, func(m *mesh) {
+	}.RunScript(t, func(m *faulttest.Mesh) {
 		for index, kind := range kinds {
-			m.waitForStatus([]int{index}, "reached "+reached[kind], func(status *client.RelayStatus) bool {
+			m.WaitForStatus([]int{index}, "reached "+reached[kind], func(status *client.RelayStatus) bool {
 				return len(status.Problems) == 0 && strings.HasSuffix(status.Reached, reached[kind])
 			})
 		}
-		m.publishOnHomeNetwork(slices.Index(kinds, symmetricNAT))
-		m.idleWithoutLosingLinks(selectByForm(35*time.Second, 100*time.Second))
-		m.injectFault(workload.Kill, 1) // it must then dial every other relay anew
-		m.restartRelays(1)
-		m.sendFromEveryProbe()
+		publishOnHomeNetwork(m, slices.Index(kinds, symmetricNAT))
+		idleWithoutLosingLinks(m, faulttest.SelectByForm(35*time.Second, 100*time.Second))
+		m.InjectFault(workload.Kill, 1) // it must then dial every other relay anew
+		m.RestartRelays(1)
+		sendFromEveryProbe(m)
 		for index, router := range routers {
-			m.cluster.Processes[index].Signal(syscall.SIGTERM)
-			m.cluster.Processes[index].WaitExit()
+			m.Cluster.Processes[index].Signal(syscall.SIGTERM)
+			m.Cluster.Processes[index].WaitExit()
 			if router.hasMapping() {
 				t.Errorf("relay %d has stopped and left its port mapping", index)
 			}
-			m.restartRelays(index)
+			m.RestartRelays(index)
 		}
 	})
 }
 
 // publishOnHomeNetwork uploads an epoch to a relay that no other can dial, and waits until all have it.
-func (m *mesh) publishOnHomeNetwork(relay int) {
-	m.t.Helper()
-	home := m.cluster.Processes[relay]
+func publishOnHomeNetwork(m *faulttest.Mesh, relay int) {
+	m.T.Helper()
+	home := m.Cluster.Processes[relay]
 	defer func(endpoint string) { home.Endpoint = endpoint }(home.Endpoint)
 	home.Endpoint = fmt.Sprintf("172.16.%d.2:7400", relay)
-	m.replaceGraph()
-	m.publishEpoch(relay, nil)
-	m.waitForEpoch(m.listRelaysExcept())
+	m.ReplaceGraph()
+	m.PublishEpoch(relay, nil)
+	m.WaitForEpoch(m.ListRelaysExcept())
 }
 
-func (m *mesh) idleWithoutLosingLinks(duration time.Duration) {
-	m.t.Helper()
+func idleWithoutLosingLinks(m *faulttest.Mesh, duration time.Duration) {
+	m.T.Helper()
 	const timeouts, datagrams = "link_closed.timeout", "link_datagrams_sent"
 	before := m.SumCounters()
 	time.Sleep(duration)
-	m.t.Logf("an idle relay sent %.1f datagrams a second", float64(m.SumCounters()[datagrams]-before[datagrams])/duration.Seconds()/float64(m.load.RelayCount))
-	m.sendFromEveryProbe()
+	m.T.Logf("an idle relay sent %.1f datagrams a second", float64(m.SumCounters()[datagrams]-before[datagrams])/duration.Seconds()/float64(m.Load.RelayCount))
+	sendFromEveryProbe(m)
 	if count := m.SumCounters()[timeouts] - before[timeouts]; count > 0 {
-		m.t.Errorf("%d links timed out", count)
+		m.T.Errorf("%d links timed out", count)
 	}
 }
 
-func (m *mesh) sendFromEveryProbe() {
-	m.t.Helper()
-	var messages []*probeMessage
+func sendFromEveryProbe(m *faulttest.Mesh) {
+	m.T.Helper()
+	var messages []*faulttest.ProbeMessage
 	for distance := 1; distance < 4; distance++ {
-		for sender := range m.load.RelayCount {
-			messages = append(messages, m.getProbe(sender).sendMessage(m.getProbe((sender+distance*distance)%m.load.RelayCount)))
+		for sender := range m.Load.RelayCount {
+			messages = append(messages, m.GetProbe(sender).SendMessage(m.GetProbe((sender+distance*distance)%m.Load.RelayCount)))
 		}
 	}
 	for _, sent := range messages {
-		sent.waitForDelivery()
+		sent.WaitForDelivery()
 	}
 }

@@ -1,4 +1,4 @@
-package faulttest
+package storage
 
 import (
 	"bytes"
@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"mosaiccommons.example/hypermesh/internal/lab/faulttest"
 )
 
 const segmentPattern = "log.*.segment"
@@ -47,31 +49,31 @@ var (
 
 // takeBackup copies a running relay whose keys directory no longer changes, so that nothing in
 // that directory shows that the copy is old.
-func (m *mesh) takeBackup(relay int) *relayBackup {
-	process := m.cluster.Processes[relay]
-	backup := &relayBackup{m.t, string(process.KeysDirectory), process.DataDirectory, map[string]string{}, rand.New(rand.NewPCG(1, 1))}
-	m.waitForStatus([]int{relay}, "replicated", hasCurrentReplicas)
-	m.waitForTraffic()
+func takeBackup(m *faulttest.Mesh, relay int) *relayBackup {
+	process := m.Cluster.Processes[relay]
+	backup := &relayBackup{m.T, string(process.KeysDirectory), process.DataDirectory, map[string]string{}, rand.New(rand.NewPCG(1, 1))}
+	m.WaitForStatus([]int{relay}, "replicated", hasCurrentReplicas)
+	m.WaitForTraffic()
 	for _, directory := range []string{backup.keys, backup.data} {
-		m.waitUntil(func() error { // a file can disappear during the copy
-			backup.copies[directory] = m.t.TempDir()
+		m.WaitUntil(func() error { // a file can disappear during the copy
+			backup.copies[directory] = m.T.TempDir()
 			return os.CopyFS(backup.copies[directory], os.DirFS(directory))
 		})
 	}
 	if paths, _ := filepath.Glob(filepath.Join(backup.data, segmentPattern)); len(paths) == 0 {
-		m.t.Fatalf("no file in %s matches %s, so the log cannot be damaged", backup.data, segmentPattern)
+		m.T.Fatalf("no file in %s matches %s, so the log cannot be damaged", backup.data, segmentPattern)
 	}
 	return backup
 }
 
 func (b *relayBackup) eraseData() {
-	requireNoError(b.t, os.RemoveAll(b.data))
-	requireNoError(b.t, os.Mkdir(b.data, 0o700))
+	faulttest.RequireNoError(b.t, os.RemoveAll(b.data))
+	faulttest.RequireNoError(b.t, os.Mkdir(b.data, 0o700))
 }
 
 func (b *relayBackup) restoreDirectory(directory string) {
-	requireNoError(b.t, os.RemoveAll(directory))
-	requireNoError(b.t, os.CopyFS(directory, os.DirFS(b.copies[directory])))
+	faulttest.RequireNoError(b.t, os.RemoveAll(directory))
+	faulttest.RequireNoError(b.t, os.CopyFS(directory, os.DirFS(b.copies[directory])))
 }
 
 // flipBits flips one bit in the written part of each of the relay's log segments, and in about
@@ -90,7 +92,7 @@ func (b *relayBackup) flipBits() {
 		content[b.random.IntN(writtenSize)] ^= 1 << b.random.IntN(8)
 		return os.WriteFile(path, content, 0o600)
 	})
-	requireNoError(b.t, err)
+	faulttest.RequireNoError(b.t, err)
 }
 
 // flipLastBit makes the log look as if a crash had interrupted its last write.
@@ -98,10 +100,10 @@ func (b *relayBackup) flipLastBit() {
 	paths, _ := filepath.Glob(filepath.Join(b.data, segmentPattern))
 	for _, path := range slices.Backward(paths) {
 		content, err := os.ReadFile(path)
-		requireNoError(b.t, err)
+		faulttest.RequireNoError(b.t, err)
 		if writtenSize := len(bytes.TrimRight(content, "\x00")); writtenSize > 0 {
 			content[writtenSize-1] ^= 1
-			requireNoError(b.t, os.WriteFile(path, content, 0o600))
+			faulttest.RequireNoError(b.t, os.WriteFile(path, content, 0o600))
 			return
 		}
 	}
@@ -110,10 +112,10 @@ func (b *relayBackup) flipLastBit() {
 // overwriteData copies the backup over the existing files, which keep their inodes, as cp does.
 func (b *relayBackup) overwriteData() {
 	entries, err := os.ReadDir(b.copies[b.data])
-	requireNoError(b.t, err)
+	faulttest.RequireNoError(b.t, err)
 	for _, entry := range slices.DeleteFunc(entries, fs.DirEntry.IsDir) {
 		content, err := os.ReadFile(filepath.Join(b.copies[b.data], entry.Name()))
-		requireNoError(b.t, err)
-		requireNoError(b.t, os.WriteFile(filepath.Join(b.data, entry.Name()), content, 0o600))
+		faulttest.RequireNoError(b.t, err)
+		faulttest.RequireNoError(b.t, os.WriteFile(filepath.Join(b.data, entry.Name()), content, 0o600))
 	}
 }

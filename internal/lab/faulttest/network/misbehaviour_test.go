@@ -1,4 +1,4 @@
-package faulttest
+package network
 
 import (
 	"bytes"
@@ -17,6 +17,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/lab/bench"
+	"mosaiccommons.example/hypermesh/internal/lab/faulttest"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/link"
 )
@@ -56,8 +57,8 @@ func claimWrongAddresses(p *testPeer) {
 
 func claimOthersAccounts(p *testPeer) {
 	p.accounts = nil
-	p.epoch.Snapshot = p.mesh.buildSnapshot(func(account *graph.Account) {
-		if p.mesh.load.Homes[p.mesh.load.FindAccount(account.Handle)] == 5 {
+	p.epoch.Snapshot = p.mesh.BuildSnapshot(func(account *graph.Account) {
+		if p.mesh.Load.Homes[p.mesh.Load.FindAccount(account.Handle)] == 5 {
 			account.PublicKey = p.key.Public()
 			p.accounts = append(p.accounts, identity.Account{ID: account.ID, Key: p.key, MoveCounter: 1})
 		}
@@ -66,9 +67,9 @@ func claimOthersAccounts(p *testPeer) {
 
 func computeOtherAddresses(p *testPeer) {
 	var err error
-	equalStakes := p.mesh.buildSnapshot(func(account *graph.Account) { account.Stake = 1 })
-	p.epoch.Addresses, err = embed.Compute(p.mesh.t.Context(), equalStakes, embed.Options{})
-	requireNoError(p.mesh.t, err)
+	equalStakes := p.mesh.BuildSnapshot(func(account *graph.Account) { account.Stake = 1 })
+	p.epoch.Addresses, err = embed.Compute(p.mesh.T.Context(), equalStakes, embed.Options{})
+	faulttest.RequireNoError(p.mesh.T, err)
 }
 
 func alterMessages(p *testPeer) {
@@ -165,7 +166,7 @@ func acknowledgeAndDrop(p *testPeer) {
 func forgeManifest(p *testPeer) {
 	forged := epoch.SignedManifest{Manifest: p.manifest.Manifest}
 	forged.Number, forged.Previous, forged.Publishers.Keys = 2, p.manifest.Hash(), []identity.PublicKey{p.key.Public()}
-	requireNoError(p.mesh.t, forged.Sign(p.key))
+	faulttest.RequireNoError(p.mesh.T, forged.Sign(p.key))
 	p.sendToEveryContact(func() []byte { return forged.AppendEncoding(bytes.Clone(prefixManifest)) })
 }
 
@@ -211,20 +212,20 @@ var misbehaviours = []struct {
 
 // requireRejection runs peer until each counter has risen by minCount, and checks that all traffic
 // is delivered while the peer is still there.
-func (m *mesh) requireRejection(peer *testPeer, minCount uint64, counters ...string) {
-	m.t.Helper()
+func requireRejection(m *faulttest.Mesh, peer *testPeer, minCount uint64, counters ...string) {
+	m.T.Helper()
 	baseline, start := m.SumCounters(), m.GetOffset()
 	defer peer.joinCluster()()
-	extendFault(15 * time.Second)
+	faulttest.ExtendFault(15 * time.Second)
 	for _, name := range counters {
-		m.t.Logf("%s rose by %d", name, m.waitForCounter(baseline, name, minCount))
+		m.T.Logf("%s rose by %d", name, m.WaitForCounter(baseline, name, minCount))
 	}
-	m.requireProgress(selectAll)
+	m.RequireProgress(faulttest.SelectAll)
 	var maxLatency time.Duration
-	for _, observed := range m.readMessages(func(observed *observedMessage) bool { return observed.scheduledAt > start }) {
-		maxLatency = max(maxLatency, observed.receivedAt-observed.scheduledAt)
+	for _, observed := range m.ReadMessages(func(observed *faulttest.ObservedMessage) bool { return observed.ScheduledAt > start }) {
+		maxLatency = max(maxLatency, observed.ReceivedAt-observed.ScheduledAt)
 	}
-	m.t.Logf("the slowest message took %v", maxLatency.Round(time.Millisecond))
+	m.T.Logf("the slowest message took %v", maxLatency.Round(time.Millisecond))
 }
 
 func TestMisbehavingPeerIsRejectedOrRoutedAround(t *testing.T) {
@@ -249,12 +250,12 @@ func TestMisbehavingPeerIsRejectedOrRoutedAroundWithDefaultLimits(t *testing.T) 
 
 func testMisbehavingPeer(t *testing.T, limits []string, misbehaviourCount int) *bench.Result {
 	t.Helper()
-	result := scenario{hostedShare: 0.9, limits: limits, phases: []workload.Phase{{Rate: 300, Duration: maxTraceDuration}}}.runScript(t, func(m *mesh) {
+	result := faulttest.Scenario{HostedShare: 0.9, Limits: limits, Phases: []workload.Phase{{Rate: 300, Duration: faulttest.MaxTraceDuration}}}.RunScript(t, func(m *faulttest.Mesh) {
 		for index, misbehaviour := range misbehaviours[:misbehaviourCount] {
 			t.Log(misbehaviour.name)
-			peer := m.newTestPeer(uint32(index))
+			peer := newTestPeer(m, uint32(index))
 			misbehaviour.applyTo(peer)
-			m.requireRejection(peer, misbehaviour.minCount, misbehaviour.expectedCounters...)
+			requireRejection(m, peer, misbehaviour.minCount, misbehaviour.expectedCounters...)
 		}
 	})
 	if len(result.Digests) != 1 || result.Counters["epoch_manifests_accepted"] > 0 {
@@ -264,15 +265,15 @@ func testMisbehavingPeer(t *testing.T, limits []string, misbehaviourCount int) *
 }
 
 func TestReplayedManifestDoesNotRestoreRemovedEpoch(t *testing.T) {
-	skipUnlessFull(t)
+	faulttest.SkipUnlessFull(t)
 	t.Parallel()
-	scenario{hostedShare: 0.9, limits: shortRetentionLimits}.runScript(t, func(m *mesh) {
-		peer := m.newTestPeer(0)
-		m.publishEpoch(0, nil) // with the same graph, so the peer's addresses stay valid
-		m.waitForRemovalOfOldEpochs()
-		peer.epoch = *m.readManifest(2).NewEpoch(peer.epoch.Snapshot, peer.epoch.Addresses)
+	faulttest.Scenario{HostedShare: 0.9, Limits: faulttest.ShortRetentionLimits}.RunScript(t, func(m *faulttest.Mesh) {
+		peer := newTestPeer(m, 0)
+		m.PublishEpoch(0, nil) // with the same graph, so the peer's addresses stay valid
+		m.WaitForRemovalOfOldEpochs()
+		peer.epoch = *readManifest(m, 2).NewEpoch(peer.epoch.Snapshot, peer.epoch.Addresses)
 		peer.sendToEveryContact(func() []byte { return peer.manifest.AppendEncoding(bytes.Clone(prefixManifest)) })
-		m.requireRejection(peer, 1, "epoch_manifests_rejected.too_old")
-		m.waitForRemovalOfOldEpochs()
+		requireRejection(m, peer, 1, "epoch_manifests_rejected.too_old")
+		m.WaitForRemovalOfOldEpochs()
 	})
 }

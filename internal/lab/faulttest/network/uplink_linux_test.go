@@ -1,4 +1,4 @@
-package faulttest
+package network
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/lab/faulttest"
 )
 
 // uplinkScript limits what leaves port $PORT to 5 Mbit/s, behind a buffer of 500 ms.
@@ -28,26 +29,26 @@ func TestInboundBurstOnASlowUplinkDelaysNoOtherAccount(t *testing.T) { checkBurs
 // Relay 0 has the slow uplink, and its other accounts send and receive about 20 messages a second.
 func checkBurstOnSlowUplink(t *testing.T, source, destination int) {
 	const maxP99 = 2 * time.Second
-	skipUnlessFull(t)
+	faulttest.SkipUnlessFull(t)
 	if !enterNamespace(t) {
 		return
 	}
 	runShell(t, "ip link set lo mtu 1500 up")
-	scenario{roundTrip: 80 * time.Millisecond}.runScript(t, func(m *mesh) {
-		runShell(t, fmt.Sprint("PORT=", netip.MustParseAddrPort(m.cluster.Processes[0].Endpoint).Port(), uplinkScript))
+	faulttest.Scenario{RoundTrip: 80 * time.Millisecond}.RunScript(t, func(m *faulttest.Mesh) {
+		runShell(t, fmt.Sprint("PORT=", netip.MustParseAddrPort(m.Cluster.Processes[0].Endpoint).Port(), uplinkScript))
 		start := m.GetOffset()
-		m.getProbe(source).sendBurst(m.getProbe(destination), 1000, 16000)
+		sendBurst(m.GetProbe(source), m.GetProbe(destination), 1000, 16000)
 		end := m.GetOffset()
-		isAffected := func(observed *observedMessage) bool {
-			return observed.scheduledAt >= start && observed.scheduledAt < end && (observed.source == 0 || observed.destination == 0)
+		isAffected := func(observed *faulttest.ObservedMessage) bool {
+			return observed.ScheduledAt >= start && observed.ScheduledAt < end && (observed.Source == 0 || observed.Destination == 0)
 		}
-		m.waitForDelivery(end, isAffected)
+		m.WaitForDelivery(end, isAffected)
 		var latencies []time.Duration
-		for _, observed := range m.readMessages(isAffected) {
-			latencies = append(latencies, observed.receivedAt-observed.scheduledAt)
+		for _, observed := range m.ReadMessages(isAffected) {
+			latencies = append(latencies, observed.ReceivedAt-observed.ScheduledAt)
 		}
 		slices.Sort(latencies)
-		p99, refusals := latencies[len(latencies)*99/100], m.countRefusals(isAffected)
+		p99, refusals := latencies[len(latencies)*99/100], m.CountRefusals(isAffected)
 		t.Logf("the burst took %v; %d other messages: p50 %v, p99 %v, max %v", end-start, len(latencies), latencies[len(latencies)/2], p99, slices.Max(latencies))
 		if p99 > maxP99 || len(refusals) > 0 {
 			t.Errorf("the other accounts have a p99 of %v and the refusals %v, expected at most %v and none", p99, refusals, maxP99)
@@ -56,22 +57,22 @@ func checkBurstOnSlowUplink(t *testing.T, source, destination int) {
 }
 
 // sendBurst pipelines count messages of over minBodySize bytes, and returns once the last has been delivered.
-func (p *probe) sendBurst(recipient *probe, count, minBodySize int) {
-	t := p.mesh.t
+func sendBurst(p *faulttest.Probe, recipient *faulttest.Probe, count, minBodySize int) {
+	t := p.Mesh.T
 	t.Helper()
-	sender := p.mesh.cluster.Processes[p.relay].Client.Account(p.handle, p.token).NewSender()
+	sender := p.Mesh.Cluster.Processes[p.Relay].Client.Account(p.Handle, p.Token).NewSender()
 	defer sender.Close()
-	messages, results := make([]*probeMessage, count), make([]*client.PendingMessage, count)
+	messages, results := make([]*faulttest.ProbeMessage, count), make([]*client.PendingMessage, count)
 	var err error
 	for index := range count {
-		messages[index] = p.composeMessage(recipient)
+		messages[index] = p.ComposeMessage(recipient)
 		messages[index].Body += strings.Repeat(".", minBodySize)
 		results[index], err = sender.Enqueue(t.Context(), client.SendRequest{Message: messages[index].Message})
-		requireNoError(t, err)
+		faulttest.RequireNoError(t, err)
 	}
 	for index, result := range results {
-		messages[index].saved, err = result.Wait(t.Context())
-		requireNoError(t, err)
+		messages[index].Saved, err = result.Wait(t.Context())
+		faulttest.RequireNoError(t, err)
 	}
-	messages[count-1].waitForDelivery()
+	messages[count-1].WaitForDelivery()
 }

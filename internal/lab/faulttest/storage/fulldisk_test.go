@@ -1,4 +1,4 @@
-package faulttest
+package storage
 
 import (
 	"errors"
@@ -11,6 +11,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/lab/faulttest"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 )
 
@@ -20,15 +21,15 @@ const largeBodySize = 16000
 
 func TestLogAtItsLimitRefusesSendsUntilEventsAreAcknowledged(t *testing.T) {
 	t.Parallel()
-	scenario{limits: []string{"replica.max_log_bytes=2000000"}}.runScript(t, func(m *mesh) {
-		sender, recipient := m.getProbe(4), m.getProbe(5)
-		for range selectByForm(1, 5) {
-			submitted := sender.sendUntilRefused(recipient, largeBodySize, client.CodeOverloaded)
+	faulttest.Scenario{Limits: []string{"replica.max_log_bytes=2000000"}}.RunScript(t, func(m *faulttest.Mesh) {
+		sender, recipient := m.GetProbe(4), m.GetProbe(5)
+		for range faulttest.SelectByForm(1, 5) {
+			submitted := sender.SendUntilRefused(recipient, largeBodySize, client.CodeOverloaded)
 			t.Logf("the log was full after %d messages", len(submitted))
-			sender.acknowledgeEvents()
-			recipient.acknowledgeEvents()
-			sender.sendMessage(recipient).waitForDelivery()
-			resubmitAndDeliver(submitted...)
+			sender.AcknowledgeEvents()
+			recipient.AcknowledgeEvents()
+			sender.SendMessage(recipient).WaitForDelivery()
+			faulttest.ResubmitAndDeliver(submitted...)
 		}
 	})
 }
@@ -41,7 +42,7 @@ func fillDisk(t *testing.T, filler *os.File) {
 		if errors.Is(err, syscall.ENOSPC) {
 			return
 		}
-		requireNoError(t, err)
+		faulttest.RequireNoError(t, err)
 	}
 	t.Fatalf("the file system of %s has over %d bytes free", filler.Name(), maxSize)
 }
@@ -53,39 +54,39 @@ func TestFullDisk(t *testing.T) {
 	t.Parallel()
 	const fullRelay = 4
 	directory, err := os.MkdirTemp(*smallDisk, "")
-	requireNoError(t, err)
+	faulttest.RequireNoError(t, err)
 	defer os.RemoveAll(directory)
 	filler, err := os.OpenFile(filepath.Join(directory, "filler"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-	requireNoError(t, err)
+	faulttest.RequireNoError(t, err)
 	defer filler.Close()
 	moveData := func(relay int, settings *config.Settings) {
 		if relay == fullRelay {
 			settings.DataDirectory, settings.CacheDirectory = filepath.Join(directory, "data"), ""
 		}
 	}
-	scenario{changeSettings: moveData}.runScript(t, func(m *mesh) {
-		victim, peer := m.getProbe(fullRelay), m.getProbe(5)
+	faulttest.Scenario{ChangeSettings: moveData}.RunScript(t, func(m *faulttest.Mesh) {
+		victim, peer := m.GetProbe(fullRelay), m.GetProbe(5)
 		for _, restartsWhileFull := range []bool{false, true} {
-			unread := peer.sendMessage(victim)
-			peer.waitForEvent(conditionTimeout, client.EventDelivered, unread.saved.ID)
+			unread := peer.SendMessage(victim)
+			peer.WaitForEvent(faulttest.ConditionTimeout, client.EventDelivered, unread.Saved.ID)
 			fillDisk(t, filler)
-			submitted := victim.sendUntilRefused(peer, largeBodySize, client.CodeOverloaded)
+			submitted := victim.SendUntilRefused(peer, largeBodySize, client.CodeOverloaded)
 			t.Logf("sends were refused after %d more messages", len(submitted))
-			submitted = append(submitted, peer.sendMessage(victim))
-			victim.waitForEvent(conditionTimeout, client.EventMessage, unread.saved.ID)
-			m.replaceGraph()
-			m.publishEpoch(0, nil)
+			submitted = append(submitted, peer.SendMessage(victim))
+			victim.WaitForEvent(faulttest.ConditionTimeout, client.EventMessage, unread.Saved.ID)
+			m.ReplaceGraph()
+			m.PublishEpoch(0, nil)
 			if restartsWhileFull {
-				m.injectFault(workload.Kill, fullRelay)
+				m.InjectFault(workload.Kill, fullRelay)
 				fillDisk(t, filler)
-				m.injectFault(workload.Restart, fullRelay)
+				m.InjectFault(workload.Restart, fullRelay)
 			}
-			extendFault(30 * time.Second)
-			m.requireProgress(selectWithin(m.listRelaysExcept(fullRelay)))
+			faulttest.ExtendFault(30 * time.Second)
+			m.RequireProgress(faulttest.SelectWithin(m.ListRelaysExcept(fullRelay)))
 
-			requireNoError(t, filler.Truncate(0))
-			m.requireBacklogDelivery(time.Minute)
-			resubmitAndDeliver(append(submitted, victim.sendMessage(peer))...)
+			faulttest.RequireNoError(t, filler.Truncate(0))
+			m.RequireBacklogDelivery(time.Minute)
+			faulttest.ResubmitAndDeliver(append(submitted, victim.SendMessage(peer))...)
 		}
 	})
 }

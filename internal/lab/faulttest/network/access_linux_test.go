@@ -1,4 +1,4 @@
-package faulttest
+package network
 
 import (
 	"fmt"
@@ -13,6 +13,7 @@ import (
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/lab/faulttest"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 )
 
@@ -49,10 +50,10 @@ func enterNamespace(t *testing.T) bool {
 	if output, err := check.CombinedOutput(); err != nil {
 		t.Skipf("this scenario needs network namespaces, ip and nft: %v: %s", err, output)
 	}
-	command := exec.CommandContext(t.Context(), "unshare", append(unshare, os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", fmt.Sprint("-full=", *isFull), fmt.Sprint("-seed=", *scenarioSeed))...)
+	command := exec.CommandContext(t.Context(), "unshare", append(unshare, os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", fmt.Sprint("-full=", *faulttest.IsFull), fmt.Sprint("-seed=", *faulttest.ScenarioSeed))...)
 	command.Env, command.Stdout, command.Stderr = environment, t.Output(), t.Output()
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	requireNoError(t, command.Run())
+	faulttest.RequireNoError(t, command.Run())
 	return false
 }
 
@@ -130,7 +131,7 @@ func connectRelay(t *testing.T, process *cluster.Process, kind access) {
 	index := process.Index
 	runShell(t, fmt.Sprintf("N=%d EDGE=relay%d", index, index)+relayScript+accessScripts[kind])
 	settings, err := process.KeysDirectory.ReadSettings()
-	requireNoError(t, err)
+	faulttest.RequireNoError(t, err)
 	settings.Listen, settings.Advertise, settings.APIListen = ":7400", "", fmt.Sprintf("172.16.%d.2:7401", index)
 	settings.Bootstrap = []string{"203.0.113.1:7400", "[2001:db8::1]:7400"}
 	if kind == forwardedOtherPort {
@@ -139,23 +140,23 @@ func connectRelay(t *testing.T, process *cluster.Process, kind access) {
 	if index == 0 {
 		settings.Bootstrap = nil
 	} else {
-		usePrivateCaches(index, &settings)
+		faulttest.UsePrivateCaches(index, &settings)
 	}
-	requireNoError(t, process.KeysDirectory.WriteSettings(settings))
+	faulttest.RequireNoError(t, process.KeysDirectory.WriteSettings(settings))
 	process.Command = append([]string{"ip", "netns", "exec", fmt.Sprint("relay", index)}, process.Command...)
 	process.Endpoint, process.APIURL = fmt.Sprintf("203.0.113.%d:7400", index+1), "http://"+settings.APIListen
 	process.Client, err = client.New(process.APIURL, client.Options{})
-	requireNoError(t, err)
-	requireNoError(t, process.UpdateConditions(func(c *config.Conditions) { c.RoundTrip.Duration = 80 * time.Millisecond }))
+	faulttest.RequireNoError(t, err)
+	faulttest.RequireNoError(t, process.UpdateConditions(func(c *config.Conditions) { c.RoundTrip.Duration = 80 * time.Millisecond }))
 }
 
 // killBusiestGateway kills the relay, other than the bootstrap relay, that has the most clients.
-func (m *mesh) killBusiestGateway(kinds []access) (victim int) {
-	clientCounts := make([]int, len(m.cluster.Processes))
-	for _, process := range m.cluster.Processes {
+func killBusiestGateway(m *faulttest.Mesh, kinds []access) (victim int) {
+	clientCounts := make([]int, len(m.Cluster.Processes))
+	for _, process := range m.Cluster.Processes {
 		isPublic := kinds[process.Index%len(kinds)] <= dualStack
-		m.waitForStatus([]int{process.Index}, "reached as its access allows", func(status *client.RelayStatus) bool {
-			gateway := slices.IndexFunc(m.cluster.Processes, func(other *cluster.Process) bool { return other.Endpoint == status.Endpoint })
+		m.WaitForStatus([]int{process.Index}, "reached as its access allows", func(status *client.RelayStatus) bool {
+			gateway := slices.IndexFunc(m.Cluster.Processes, func(other *cluster.Process) bool { return other.Endpoint == status.Endpoint })
 			if !isPublic && gateway > 0 {
 				clientCounts[gateway]++
 			}
@@ -163,8 +164,8 @@ func (m *mesh) killBusiestGateway(kinds []access) (victim int) {
 		})
 	}
 	victim = max(1, slices.Index(clientCounts, slices.Max(clientCounts)))
-	m.t.Logf("killing relay %d, the gateway of %d others", victim, clientCounts[victim])
-	m.injectFault(workload.Kill, victim)
+	m.T.Logf("killing relay %d, the gateway of %d others", victim, clientCounts[victim])
+	m.InjectFault(workload.Kill, victim)
 	return victim
 }
 
@@ -177,23 +178,23 @@ func runAccessScenario(t *testing.T, kinds ...access) {
 		return
 	}
 	runShell(t, internetScript)
-	scenario{
-		relayCount: selectByForm(20, 80),
-		limits:     []string{"transport.max_tunnels=5"}, // or the bootstrap relay would be nearly every gateway
-		prepareCluster: func(created *cluster.Cluster) {
+	faulttest.Scenario{
+		RelayCount: faulttest.SelectByForm(20, 80),
+		Limits:     []string{"transport.max_tunnels=5"}, // or the bootstrap relay would be nearly every gateway
+		PrepareCluster: func(created *cluster.Cluster) {
 			for _, process := range created.Processes {
 				connectRelay(t, process, kinds[process.Index%len(kinds)])
 			}
 		},
-	}.runScript(t, func(m *mesh) {
-		m.replaceGraph()
-		m.publishEpoch(0, nil)
-		m.waitForEpoch(m.listRelaysExcept())
-		time.Sleep(selectByForm(0, 40*time.Second))
-		victim := m.killBusiestGateway(kinds)
-		time.Sleep(selectByForm(5*time.Second, 20*time.Second))
-		m.restartRelays(victim)
-		m.requireProgress(selectAll)
+	}.RunScript(t, func(m *faulttest.Mesh) {
+		m.ReplaceGraph()
+		m.PublishEpoch(0, nil)
+		m.WaitForEpoch(m.ListRelaysExcept())
+		time.Sleep(faulttest.SelectByForm(0, 40*time.Second))
+		victim := killBusiestGateway(m, kinds)
+		time.Sleep(faulttest.SelectByForm(5*time.Second, 20*time.Second))
+		m.RestartRelays(victim)
+		m.RequireProgress(faulttest.SelectAll)
 		counters := m.SumCounters()
 		t.Logf("%d of %d datagrams were tunnelled", counters["link_datagrams_tunnelled"], counters["link_datagrams_sent"])
 	})
@@ -206,12 +207,12 @@ func TestRelaysBehindNATWithoutIPv4OrWithoutUDPDeliverEverything(t *testing.T) {
 }
 
 func TestRelaysMostlyBehindNATDeliverEverything(t *testing.T) {
-	skipUnlessFull(t)
+	faulttest.SkipUnlessFull(t)
 	runAccessScenario(t, dualStack, preservingNAT, symmetricNAT, symmetricNAT, publicIPv4, preservingNAT, preservingNAT, symmetricNAT)
 }
 
 // TestRelaysWithPublicAddressesDeliverEverything logs the latency to compare the other scenarios with.
 func TestRelaysWithPublicAddressesDeliverEverything(t *testing.T) {
-	skipUnlessFull(t)
+	faulttest.SkipUnlessFull(t)
 	runAccessScenario(t, dualStack, publicIPv4)
 }

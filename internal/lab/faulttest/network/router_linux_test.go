@@ -1,4 +1,4 @@
-package faulttest
+package network
 
 import (
 	"encoding/binary"
@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/lab/faulttest"
 )
 
 const (
@@ -45,7 +46,7 @@ func startMockRouter(t *testing.T, process *cluster.Process, kind access) *mockR
 		runtime.LockOSThread() // the thread ends with the goroutine
 		opened <- r.openSockets(kind)
 	}()
-	requireNoError(t, <-opened)
+	faulttest.RequireNoError(t, <-opened)
 	return r
 }
 

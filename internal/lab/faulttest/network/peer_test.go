@@ -1,4 +1,4 @@
-package faulttest
+package network
 
 import (
 	"bytes"
@@ -18,6 +18,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/lab/faulttest"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/overlay"
@@ -39,7 +40,7 @@ type testPeer struct {
 	// whether the forwarder gets the frame.
 	interceptIncoming func(source link.Peer, frame []byte) bool
 
-	mesh      *mesh
+	mesh      *faulttest.Mesh
 	manifest  *epoch.SignedManifest // of the first epoch
 	key       *identity.PrivateKey
 	random    *rand.ChaCha8
@@ -47,25 +48,25 @@ type testPeer struct {
 	now       clock.Instant
 }
 
-func (m *mesh) readManifest(number int) *epoch.SignedManifest {
-	text, err := os.ReadFile(m.cluster.GetScratchPath(fmt.Sprintf("epoch-%d.manifest", number)))
-	requireNoError(m.t, err)
+func readManifest(m *faulttest.Mesh, number int) *epoch.SignedManifest {
+	text, err := os.ReadFile(m.Cluster.GetScratchPath(fmt.Sprintf("epoch-%d.manifest", number)))
+	faulttest.RequireNoError(m.T, err)
 	manifest, err := epoch.ParseManifest(text)
-	requireNoError(m.t, err)
+	faulttest.RequireNoError(m.T, err)
 	return manifest
 }
 
 // newTestPeer returns an honest peer. It takes its accounts over from peers with a lower moveCounter.
-func (m *mesh) newTestPeer(moveCounter uint32) *testPeer {
-	manifest, snapshot, key := m.readManifest(1), m.buildSnapshot(nil), identity.GeneratePrivateKey()
-	addresses, err := embed.Compute(m.t.Context(), snapshot, embed.Options{})
-	requireNoError(m.t, err)
+func newTestPeer(m *faulttest.Mesh, moveCounter uint32) *testPeer {
+	manifest, snapshot, key := readManifest(m, 1), m.BuildSnapshot(nil), identity.GeneratePrivateKey()
+	addresses, err := embed.Compute(m.T.Context(), snapshot, embed.Options{})
+	faulttest.RequireNoError(m.T, err)
 	peer := &testPeer{
 		mesh: m, manifest: manifest, epoch: *manifest.NewEpoch(snapshot, addresses), key: key, random: rand.NewChaCha8(key.Seed()),
 		changeOutgoing: func(link.Peer, []byte) {}, interceptIncoming: func(link.Peer, []byte) bool { return true },
 	}
-	for account, home := range m.load.Homes {
-		if id := identity.DeriveAccountID(m.load.Handles[account]); home == workload.NoRelay {
+	for account, home := range m.Load.Homes {
+		if id := identity.DeriveAccountID(m.Load.Handles[account]); home == workload.NoRelay {
 			peer.accounts = append(peer.accounts, identity.Account{ID: id, Key: identity.NewPrivateKey(identity.DeriveTestSeed(id)), MoveCounter: moveCounter})
 		}
 	}
@@ -119,10 +120,10 @@ type stateMachine interface {
 }
 
 func (p *testPeer) buildMachines(output transport.Output) []stateMachine {
-	settings, err := p.mesh.cluster.Processes[0].KeysDirectory.ReadSettings()
-	requireNoError(p.mesh.t, err)
+	settings, err := p.mesh.Cluster.Processes[0].KeysDirectory.ReadSettings()
+	faulttest.RequireNoError(p.mesh.T, err)
 	limits, err := relay.ParseLimits(settings.Limits)
-	requireNoError(p.mesh.t, err)
+	faulttest.RequireNoError(p.mesh.T, err)
 	var bootstrap []netip.AddrPort
 	for _, endpoint := range settings.Bootstrap {
 		bootstrap = append(bootstrap, netip.MustParseAddrPort(endpoint))
@@ -152,7 +153,7 @@ func (p *testPeer) buildMachines(output transport.Output) []stateMachine {
 func (p *testPeer) joinCluster() (leaveCluster func()) {
 	const timerResolution = 5 * time.Millisecond
 	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	requireNoError(p.mesh.t, err)
+	faulttest.RequireNoError(p.mesh.T, err)
 	origin := time.Now().Add(-time.Hour) // the state machines treat instant 0 as long past
 	p.now = clock.Instant(time.Since(origin))
 	machines := p.buildMachines(&loopbackOutput{UDPConn: socket})

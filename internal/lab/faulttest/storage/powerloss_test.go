@@ -1,4 +1,4 @@
-package faulttest
+package storage
 
 import (
 	"math/rand/v2"
@@ -10,30 +10,31 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/lab/faulttest"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
 // In each round a tenth of the relays lose power, and another tenth leave before the first ones start again.
 func TestStartsAfterAPowerLossNeedNoOperator(t *testing.T) {
-	skipUnlessFull(t)
+	faulttest.SkipUnlessFull(t)
 	const roundCount, outageDuration, startTimeout = 6, 2 * time.Minute, 10 * time.Second
-	scenario{allowsFailures: true}.runScript(t, func(m *mesh) {
-		random, count := rand.New(rand.NewPCG(*scenarioSeed, 0)), m.load.RelayCount/10
+	faulttest.Scenario{AllowsFailures: true}.RunScript(t, func(m *faulttest.Mesh) {
+		random, count := rand.New(rand.NewPCG(*faulttest.ScenarioSeed, 0)), m.Load.RelayCount/10
 		var commitTimes, readyTimes []time.Duration
 		for range roundCount {
-			shuffled := random.Perm(m.load.RelayCount)
+			shuffled := random.Perm(m.Load.RelayCount)
 			stopped, departed := shuffled[:count], shuffled[count:2*count]
-			m.injectFault(workload.Kill, stopped...)
+			m.InjectFault(workload.Kill, stopped...)
 			time.Sleep(outageDuration)
-			m.injectFault(workload.Kill, departed...)
+			m.InjectFault(workload.Kill, departed...)
 			for _, relay := range stopped {
-				m.imitateReboot(relay)
+				imitateReboot(m, relay)
 			}
-			untilCommit, untilReady := m.measureStarts(stopped, 3*startTimeout)
+			untilCommit, untilReady := measureStarts(m, stopped, 3*startTimeout)
 			commitTimes, readyTimes = append(commitTimes, untilCommit...), append(readyTimes, untilReady...)
-			m.restartRelays(departed...)
-			m.waitForStatus(m.listRelaysExcept(), "replicated", hasCurrentReplicas)
+			m.RestartRelays(departed...)
+			m.WaitForStatus(m.ListRelaysExcept(), "replicated", hasCurrentReplicas)
 			time.Sleep(startTimeout) // for the confirmation of the restarted relays' tokens
 		}
 		reportDurations(t, "were ready", readyTimes, startTimeout)
@@ -44,24 +45,24 @@ func TestStartsAfterAPowerLossNeedNoOperator(t *testing.T) {
 }
 
 // imitateReboot changes the change time of the stamps, which a start treats like a new boot ID.
-func (m *mesh) imitateReboot(relay int) {
-	process := m.cluster.Processes[relay]
+func imitateReboot(m *faulttest.Mesh, relay int) {
+	process := m.Cluster.Processes[relay]
 	for _, directory := range []string{string(process.KeysDirectory), process.DataDirectory} {
-		requireNoError(m.t, os.Chmod(filepath.Join(directory, replica.StampName), 0o600))
+		faulttest.RequireNoError(m.T, os.Chmod(filepath.Join(directory, replica.StampName), 0o600))
 	}
 }
 
 // measureStarts starts relays together. It returns the time until each can commit, and until it has
 // also linked to its ring neighbours. None exceeds timeout by more than a poll.
-func (m *mesh) measureStarts(relays []int, timeout time.Duration) (untilCommit, untilReady []time.Duration) {
+func measureStarts(m *faulttest.Mesh, relays []int, timeout time.Duration) (untilCommit, untilReady []time.Duration) {
 	start := time.Now()
 	untilCommit, untilReady = make([]time.Duration, len(relays)), make([]time.Duration, len(relays))
-	m.injectFault(workload.Restart, relays...)
+	m.InjectFault(workload.Restart, relays...)
 	var waiters sync.WaitGroup
 	for index, relay := range relays {
 		measureWait := func(isExpected func(*client.RelayStatus) bool) time.Duration {
-			for ; time.Since(start) < timeout; time.Sleep(pollInterval) {
-				status, err := m.cluster.Processes[relay].QueryStatus(m.t.Context())
+			for ; time.Since(start) < timeout; time.Sleep(faulttest.PollInterval) {
+				status, err := m.Cluster.Processes[relay].QueryStatus(m.T.Context())
 				if err == nil && isExpected(&status) {
 					break
 				}

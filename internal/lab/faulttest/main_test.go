@@ -1,0 +1,5 @@
+package faulttest
+
+import "testing"
+
+func TestMain(m *testing.M) { RunTests(m) }

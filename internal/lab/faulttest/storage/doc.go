@@ -1,0 +1,2 @@
+// Package storage has the scenarios of package faulttest with damaged, restored and full disks.
+package storage

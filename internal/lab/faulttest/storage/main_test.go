@@ -1,0 +1,9 @@
+package storage
+
+import (
+	"testing"
+
+	"mosaiccommons.example/hypermesh/internal/lab/faulttest"
+)
+
+func TestMain(m *testing.M) { faulttest.RunTests(m) }
