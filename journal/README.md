@@ -211,6 +211,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Review of the changes since 2d12b00](sixth-review.md)
 - [The tests that the new rules replaced](replaced-tests-of-the-new-rules.md)
 - [The replaced tests of data loss and restores](replaced-tests-of-data-loss.md)
+- [What became of each loss and wrong answer of 6b503134](ledger-of-known-issues.md)
 
 <!-- The rest is generated by: go test ./internal/manual -update -->
 
