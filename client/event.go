@@ -55,6 +55,7 @@ type Event struct {
 	AutoRetry    bool          `json:"auto_retry,omitzero"`    // sent
 	RetryUntil   time.Time     `json:"retry_until,omitzero"`   // failed, if the relay goes on trying
 	Error        *Error        `json:"error,omitzero"`         // error
+	Conversation string        `json:"conversation,omitzero"`  // message, sent, if the account keeps a history: the ID of its Conversation
 	Stranger     bool          `json:"stranger,omitzero"`      // message: the account did not follow the sender, and had neither allowed it nor written to it
 	Token        *CreatedToken `json:"token,omitzero"`         // token_created
 

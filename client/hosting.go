@@ -18,7 +18,7 @@ type HostedAccount struct {
 	PublicKey   string       `json:"public_key"`     // the latest
 	State       AccountState `json:"state,omitzero"` // empty if the relay is stopped or recovering
 	MoveCounter uint32       `json:"move_counter"`
-	StoredBytes int64        `json:"stored_bytes,omitzero"` // its unacknowledged events and undelivered messages
+	StoredBytes int64        `json:"stored_bytes,omitzero"` // its unacknowledged events, undelivered messages and history
 	// ExportedTo has the first 16 digits of the ID of another relay to which a retired account was last exported.
 	ExportedTo string `json:"exported_to,omitzero"`
 	// ImportConfirmed is set once a later home has answered for that export.

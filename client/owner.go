@@ -84,11 +84,13 @@ const (
 	AcceptRequests Acceptance = "requests" // the first 10 arrive without a push wake-up, and the others wait
 )
 
-// Preferences says whose messages an account accepts.
+// Preferences says whose messages an account accepts, and how long it keeps them.
 type Preferences struct {
 	Accept Acceptance `json:"accept"`
 	// StrangerQuota limits the messages from each stranger that no token has acknowledged. 0 selects the relay's default.
 	StrangerQuota uint32 `json:"stranger_quota"`
+	// HistoryDays is how long the relay keeps message and sent events after their first acknowledgement. 0 keeps none.
+	HistoryDays uint32 `json:"history_days"`
 }
 
 // Restriction is an operator's limit on what a hosted account sends.
@@ -101,6 +103,7 @@ type Restriction struct {
 type PreferencesUpdate struct {
 	Accept        *Acceptance `json:"accept,omitzero"`
 	StrangerQuota *uint32     `json:"stranger_quota,omitzero"`
+	HistoryDays   *uint32     `json:"history_days,omitzero"` // 0 deletes the history
 }
 
 // RestrictionUpdate changes a Restriction. A nil field keeps its value.
@@ -161,9 +164,13 @@ func (a *Account) UpdatePreferences(ctx context.Context, update PreferencesUpdat
 	return callAccount[Preferences](ctx, a, http.MethodPut, "/preferences", update)
 }
 
-// SetPreferences replaces the account's preferences.
+// SetPreferences replaces the account's preferences. It ignores a HistoryDays of 0, so that it deletes no history.
 func (a *Account) SetPreferences(ctx context.Context, preferences Preferences) error {
-	return a.call(ctx, http.MethodPut, "/preferences", preferences)
+	update := PreferencesUpdate{Accept: &preferences.Accept, StrangerQuota: &preferences.StrangerQuota}
+	if preferences.HistoryDays > 0 {
+		update.HistoryDays = &preferences.HistoryDays
+	}
+	return a.call(ctx, http.MethodPut, "/preferences", update)
 }
 
 // Export is Admin.ExportAccount for the account's owner. It needs an unrestricted token.

@@ -2,7 +2,9 @@ import { type RelayError, SendError } from "./errors.js";
 import { EventFeed } from "./events.js";
 import { Outbox, type OutboxEntry } from "./outbox.js";
 import type { Relay } from "./relay.js";
-import type { Message, MessageStatus, Preferences, Saved } from "./types.js";
+import type { ConversationPage, HistoryPage, HistoryQuery, Message, MessageStatus, Preferences, Saved } from "./types.js";
+
+const formatHistoryQuery = ({ before = "", limit }: HistoryQuery) => new URLSearchParams({ before, limit: limit?.toString() ?? "" }).toString();
 
 /** What one token can do. Relay.signIn returns one. */
 export class Account {
@@ -43,6 +45,25 @@ export class Account {
   /** Stops the attempts of a message, which may still have arrived. */
   cancel(id: string): Promise<MessageStatus> {
     return this.postRequest(`/messages/${encodeURIComponent(id)}/cancel`);
+  }
+
+  /** Returns a page of the conversations that the account keeps for its history_days, newest first. */
+  listConversations(query: HistoryQuery = {}): Promise<ConversationPage> {
+    return this.getResource(`/conversations?${formatHistoryQuery(query)}`);
+  }
+
+  /** Returns a page of one conversation, newest first. It includes the events that no token has acknowledged. */
+  readConversation(id: string, query: HistoryQuery = {}): Promise<HistoryPage> {
+    return this.getResource(`/conversations/${encodeURIComponent(id)}/messages?${formatHistoryQuery(query)}`);
+  }
+
+  /** Deletes the conversation's events so far from the history. After an error some may remain, so repeat it. */
+  async deleteConversation(id: string): Promise<void> {
+    await this.relay.call("DELETE", `${this.path}/conversations/${encodeURIComponent(id)}`, this.token);
+  }
+
+  async deleteHistory(): Promise<void> {
+    await this.relay.call("DELETE", `${this.path}/conversations`, this.token);
   }
 
   getPreferences(): Promise<Preferences> {

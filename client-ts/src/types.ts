@@ -45,6 +45,8 @@ interface EventBase {
 }
 
 interface ContentEvent extends EventBase, Pick<Message, "body" | "body_base64" | "content_type" | "reply_to"> {
+  /** The ID of its Conversation, if the account keeps a history. */
+  conversation?: string;
   sent_at: string;
   epoch: number;
 }
@@ -80,7 +82,33 @@ export interface Preferences {
   accept: "anyone" | "followed" | "requests";
   /** Limits the messages from each stranger that no token has acknowledged. 0 selects the relay's default. */
   stranger_quota: number;
+  /** How long the relay keeps messages after their first acknowledgement. 0 deletes the history. */
+  history_days: number;
 }
+
+export type HistoryEvent = Extract<MailboxEvent, { type: "message" | "sent" }>;
+
+/** The messages of one thread, or those without a thread among one set of accounts. */
+export interface Conversation {
+  id: string;
+  cursor: string;
+  thread?: string;
+  last_event: HistoryEvent;
+}
+
+export interface HistoryQuery {
+  /** The `next` of the previous page. */
+  before?: string;
+  limit?: number;
+}
+
+/** The last page says where the history ends: events that were acknowledged up to `time` may be missing. */
+export type HistoryContinuation =
+  | { next: string; end?: undefined }
+  | { next?: undefined; end: { cause: "disabled" | "expired" | "storage" | "deleted"; time: string } };
+
+export type ConversationPage = { conversations: Conversation[] } & HistoryContinuation;
+export type HistoryPage = { events: HistoryEvent[] } & HistoryContinuation;
 
 export interface EventPage {
   events: MailboxEvent[];

@@ -42,6 +42,9 @@ func appendEvent(output []byte, account string, event *message.Event) []byte {
 	if event.Type == message.EventMessage || event.Type == message.EventSent {
 		output = appendTime(output, `,"sent_at":`, event.SentAt)
 		output = strconv.AppendUint(append(output, `,"epoch":`...), event.Epoch, 10)
+		if !event.Conversation.IsZero() {
+			output = append(hex.AppendEncode(append(output, `,"conversation":"`...), event.Conversation[:]), '"')
+		}
 		output = appendContent(appendRecipients(output, event.NamedRecipients), &event.Content)
 	} else {
 		output = appendOptionalString(output, `,"reason":`, event.Reason)

@@ -52,7 +52,7 @@ type route struct {
 // listRoutes returns the operations that the OpenAPI file describes.
 func (h *Handler) listRoutes() []route {
 	const get, post, put, remove = http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete
-	return slices.Concat(h.listAdminRoutes(), h.listGroupRoutes(), h.listOwnerRoutes(), h.listSignUpRoutes(), []route{
+	return slices.Concat(h.listAdminRoutes(), h.listGroupRoutes(), h.listOwnerRoutes(), h.listHistoryRoutes(), h.listSignUpRoutes(), []route{
 		{post, "/v1/accounts/{account}/messages", h.requireAccount(h.sendMessage)},
 		{get, "/v1/accounts/{account}/messages/{id}", h.requireAccount(h.getMessageStatus)},
 		{post, "/v1/accounts/{account}/messages/{id}/retry", h.requireAccount(h.retryMessage)},

@@ -120,6 +120,7 @@ func collectShards(metrics chan<- prometheus.Metric, shards []client.Shard) {
 		}
 		sendValue("shard_busy_seconds_total", "Time that the shard has worked. Its rate is the shard's utilization.", prometheus.CounterValue, shard.BusySeconds)
 		sendValue("shard_accounts", "Accounts that the shard hosts.", prometheus.GaugeValue, float64(shard.Accounts))
+		sendValue("shard_history_bytes", "Acknowledged messages that the shard's accounts keep for their history_days.", prometheus.GaugeValue, float64(shard.HistoryBytes))
 		sendValue("shard_stored_bytes", "Unacknowledged events and undelivered messages of the shard's accounts.", prometheus.GaugeValue, float64(shard.StoredBytes))
 		sendValue("shard_storage_limit_bytes", "What the settings, the disk and the replicas let the shard store; 0 until its log is recovered.", prometheus.GaugeValue, float64(shard.StorageLimitBytes))
 		sendValue("shard_pending_messages", "The shard's saved messages that are neither delivered nor failed.", prometheus.GaugeValue, float64(shard.PendingMessages))

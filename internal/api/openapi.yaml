@@ -133,6 +133,55 @@ paths:
       responses:
         '101': {description: The WebSocket is open.}
         default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/conversations:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    get:
+      operationId: listConversations
+      tags: [history]
+      summary: List the conversations that the account keeps for its history_days, newest first
+      parameters: [{$ref: '#/components/parameters/Before'}, {$ref: '#/components/parameters/HistoryLimit'}]
+      responses:
+        '200':
+          description: A page.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/ConversationPage'}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: deleteHistory
+      tags: [history]
+      summary: Delete all conversations from the history
+      responses:
+        '200':
+          description: The deletion is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/conversations/{conversation}:
+    parameters: [{$ref: '#/components/parameters/Account'}, {$ref: '#/components/parameters/Conversation'}]
+    delete:
+      operationId: deleteConversation
+      tags: [history]
+      summary: Delete a conversation's events so far from the history
+      description: Unacknowledged events stay in the mailbox. After an error some events may remain, so repeat the request.
+      responses:
+        '200':
+          description: The deletion is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/conversations/{conversation}/messages:
+    parameters: [{$ref: '#/components/parameters/Account'}, {$ref: '#/components/parameters/Conversation'}]
+    get:
+      operationId: readConversation
+      tags: [history]
+      summary: Read a conversation's message and sent events, newest first
+      parameters: [{$ref: '#/components/parameters/Before'}, {$ref: '#/components/parameters/HistoryLimit'}]
+      responses:
+        '200':
+          description: A page. That of an unknown conversation is empty.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/HistoryPage'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/accounts/{account}/blocks:
     parameters: [{$ref: '#/components/parameters/Account'}]
     get:
@@ -1109,6 +1158,9 @@ components:
     adminToken: {type: http, scheme: bearer, description: The content of admin.token in the relay's keys directory.}
     ticket: {type: apiKey, in: query, name: ticket, description: "Starts reads of one account's events for a minute, and later with the Last-Event-ID of its stream."}
   parameters:
+    Conversation: {name: conversation, in: path, required: true, schema: {type: string}, description: The ID of a conversation.}
+    Before: {name: before, in: query, schema: {type: string}, description: "The previous page's next, or the cursor of an event or a conversation."}
+    HistoryLimit: {name: limit, in: query, schema: {type: integer, minimum: 1, default: 50}, description: "Capped at 1,000, and about 4 MiB."}
     Account: {name: account, in: path, required: true, schema: {type: string}, description: A handle or a hexadecimal account ID.}
     Caller: {name: account, in: query, required: true, schema: {type: string}, description: The account that the bearer token opens.}
     Handle: {name: handle, in: path, required: true, schema: {type: string}}
@@ -1198,6 +1250,7 @@ components:
       description: In a request, an omitted field keeps its value.
       properties:
         accept: {type: string, enum: [anyone, followed, requests]}
+        history_days: {type: integer, minimum: 0, maximum: 36500, description: "How long message and sent events are kept after their first acknowledgement. 0 deletes the history."}
         stranger_quota: {type: integer, format: int64, minimum: 0, description: Messages from each stranger that no token has acknowledged. 0 selects the relay's default.}
     Restriction:
       type: object
@@ -1342,6 +1395,7 @@ components:
         delivery: {type: string, enum: ['no', unknown, 'yes']}
         deadline: {type: string, format: date-time, description: "In sent, delivered, failed and settled: the deadline of the send or retry that the event is about."}
         recovered: {type: boolean, description: "In message: it turned up after a data loss, and so may be out of order or repeated."}
+        conversation: {type: string, description: "In message and sent, if the account keeps a history: the ID of its conversation."}
         stranger: {type: boolean, description: "In message: at its arrival the account did not follow the sender, and had neither allowed it nor written to it."}
         token: {$ref: '#/components/schemas/CreatedToken'}
         auto_retry: {type: boolean, description: "In sent: the message has auto_retry."}
@@ -1395,6 +1449,39 @@ components:
       properties:
         ticket: {type: string}
         expires_at: {type: string, format: date-time}
+    HistoryEnd:
+      type: object
+      description: The older end of a history. Events that were acknowledged up to time may be missing.
+      required: [cause, time]
+      properties:
+        cause: {type: string, enum: [disabled, expired, storage, deleted]}
+        time: {type: string, format: date-time}
+    ConversationPage:
+      type: object
+      description: It has either next or end.
+      required: [conversations]
+      properties:
+        conversations:
+          type: array
+          items:
+            type: object
+            description: The messages of one thread, or those without a thread among one set of accounts.
+            required: [id, cursor, last_event]
+            properties:
+              id: {type: string}
+              cursor: {type: string}
+              thread: {type: string}
+              last_event: {$ref: '#/components/schemas/Event'}
+        next: {type: string}
+        end: {$ref: '#/components/schemas/HistoryEnd'}
+    HistoryPage:
+      type: object
+      description: It has either next or end.
+      required: [events]
+      properties:
+        events: {type: array, items: {$ref: '#/components/schemas/Event'}}
+        next: {type: string}
+        end: {$ref: '#/components/schemas/HistoryEnd'}
     CreatedToken:
       type: object
       description: The token of a token_created event.
@@ -1645,6 +1732,7 @@ components:
         pending_messages: {type: integer, format: int64}
         log_bytes: {type: integer, format: int64}
         stored_bytes: {type: integer, format: int64, description: Unacknowledged events and undelivered messages.}
+        history_bytes: {type: integer, format: int64, description: "What its accounts keep for their history_days. It yields to stored_bytes."}
         storage_limit_bytes: {type: integer, format: int64, description: "The limit of stored_bytes, or 0 until the log is recovered."}
         busy_seconds: {type: number, description: "Its rate of increase is the shard's utilization."}
     Histogram:
@@ -1670,7 +1758,7 @@ components:
         public_key: {type: string}
         state: {type: string, enum: [active, enrolling, rotating, retired]}
         move_counter: {type: integer, format: int64}
-        stored_bytes: {type: integer, format: int64, description: "Its unacknowledged events and undelivered messages."}
+        stored_bytes: {type: integer, format: int64, description: "Its unacknowledged events, undelivered messages and history."}
         exported_to: {type: string, description: "The first 16 digits of the ID of another relay to which a retired account was last exported."}
         import_confirmed: {type: boolean, description: "A later home has answered for that export."}
         restriction: {$ref: '#/components/schemas/Restriction'}

@@ -133,7 +133,7 @@ var acceptances = [message.AcceptanceCount]client.Acceptance{client.AcceptAnyone
 
 // ConvertPreferences returns the form of stored that the API has.
 func ConvertPreferences(stored message.Preferences) client.Preferences {
-	return client.Preferences{Accept: acceptances[stored.Accept], StrangerQuota: stored.StrangerQuota}
+	return client.Preferences{Accept: acceptances[stored.Accept], StrangerQuota: stored.StrangerQuota, HistoryDays: uint32(stored.HistoryDays)}
 }
 
 func getPreferences(w http.ResponseWriter, r *http.Request, account caller) error {
@@ -152,6 +152,9 @@ func updatePreferences(w http.ResponseWriter, r *http.Request, account caller) e
 	if accept := update.Accept; accept != nil && !slices.Contains(acceptances[:], *accept) {
 		return message.Refuse(message.CodeInvalid, "accept is %.40q, expected one of %q", *accept, acceptances)
 	}
+	if days := update.HistoryDays; days != nil && *days > message.MaxHistoryDays {
+		return message.Refuse(message.CodeInvalid, "history_days is %d, the limit is %d", *days, message.MaxHistoryDays)
+	}
 	stored, err := AwaitResult(r.Context(), account.shard, func(now clock.Instant, service message.Service, done func(message.Preferences, error)) {
 		preferences, err := service.GetPreferences(account.session)
 		if err != nil {
@@ -164,6 +167,9 @@ func updatePreferences(w http.ResponseWriter, r *http.Request, account caller) e
 		}
 		if update.StrangerQuota != nil {
 			preferences.StrangerQuota, fields = *update.StrangerQuota, append(fields, message.FieldStrangerQuota)
+		}
+		if update.HistoryDays != nil {
+			preferences.HistoryDays, fields = uint16(*update.HistoryDays), append(fields, message.FieldHistoryDays)
 		}
 		service.SetPreferences(now, account.session, preferences, fields, func(err error) { done(preferences, err) })
 	})

@@ -54,16 +54,18 @@ func newWhoamiCommand() *cobra.Command {
 func newPreferencesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "preferences ACCOUNT",
-		Short: "Show or change whose messages an account accepts",
+		Short: "Show or change whose messages an account accepts, and how long it keeps them",
 		Example: `  hypermesh preferences bob
   hypermesh preferences bob --accept followed    # strangers' messages fail as "blocked"
   hypermesh preferences bob --accept requests    # a stranger can send 10 until bob answers or allows it
-  hypermesh preferences bob --stranger-quota 20  # a stranger's 21st unread message waits`,
+  hypermesh preferences bob --stranger-quota 20  # a stranger's 21st unread message waits
+  hypermesh preferences bob --history-days 90    # a new device can read what another has acknowledged`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	connection, flags := addConnectionFlags(command), command.Flags()
 	accept := flags.String("accept", "", "whose messages to accept: `anyone`, followed or requests")
 	quota := flags.Uint32("stranger-quota", 0, "unacknowledged messages from each stranger; 0 is the relay's default")
+	historyDays := flags.Uint32("history-days", 0, "how long to keep acknowledged messages; 0 deletes them")
 	command.RunE = runOwnerCall(connection, func(ctx context.Context, account *client.Account, _ []string) (client.Preferences, error) {
 		var update client.PreferencesUpdate
 		if flags.Changed("accept") {
@@ -72,12 +74,16 @@ func newPreferencesCommand() *cobra.Command {
 		if flags.Changed("stranger-quota") {
 			update.StrangerQuota = quota
 		}
+		if flags.Changed("history-days") {
+			update.HistoryDays = historyDays
+		}
 		if update == (client.PreferencesUpdate{}) {
 			return account.GetPreferences(ctx)
 		}
 		return account.UpdatePreferences(ctx, update)
 	}, func(output io.Writer, preferences client.Preferences) {
 		fmt.Fprintf(output, "accept          %s\nstranger quota  %s\n", cli.EscapeText(string(preferences.Accept)), formatLimit(preferences.StrangerQuota, "the relay's default"))
+		fmt.Fprintf(output, "history days    %d\n", preferences.HistoryDays)
 	})
 	return command
 }

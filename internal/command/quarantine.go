@@ -112,7 +112,7 @@ func describeQuarantined(account client.QuarantinedAccount) (changes []string) {
 		changes = append(changes, fmt.Sprintf("disallowed %q", account.Disallowed))
 	}
 	if preferences := account.Preferences; preferences != nil {
-		changes = append(changes, fmt.Sprintf("accept %s, stranger quota %d", preferences.Accept, preferences.StrangerQuota))
+		changes = append(changes, fmt.Sprintf("accept %s, stranger quota %d, history days %d", preferences.Accept, preferences.StrangerQuota, preferences.HistoryDays))
 	}
 	if restriction := account.Restriction; restriction != nil {
 		changes = append(changes, fmt.Sprintf("suspended %t, messages per hour %d", restriction.Suspended, restriction.MessagesPerHour))

@@ -12,7 +12,7 @@ import (
 func NewRoot() *cobra.Command {
 	root := cli.NewRoot("hypermesh", "Peer-to-peer messaging routed by hyperbolic address")
 	root.Version = relay.ReadVersion()
-	addRoleCommands(root, "an account's owner", newSendCommand(), newCancelCommand(), newInboxCommand(), newAddressCommand(), newTraceCommand(),
+	addRoleCommands(root, "an account's owner", newSendCommand(), newCancelCommand(), newInboxCommand(), newHistoryCommand(), newAddressCommand(), newTraceCommand(),
 		newSignUpCommand(), newHandleCommand(), newWhoamiCommand(), newDeviceCommand(), newPreferencesCommand(), newContactsCommand(), newLeaveCommand())
 	addRoleCommands(root, "a relay's operator",
 		append(relay.NewCommands(), newInitCommand(), newAccountCommand(), newStatusCommand(), newPeersCommand(), newBlockCommand(),

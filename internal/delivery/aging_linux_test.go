@@ -31,6 +31,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/lab/graphgen"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/replica/host"
 )
 
 var (
@@ -53,15 +54,16 @@ const (
 // agedShard is an Engine on an encrypted log in real files. Its accounts send to each other, so it needs no peer.
 type agedShard struct {
 	*delivery.Engine
-	b        *testing.B
-	log      *fileLog
-	limits   delivery.Limits
-	counters *counter.Set
-	active   *epoch.Epoch
-	accounts []identity.Account
-	sessions []message.Session
-	cursors  []message.Cursor
-	now      clock.Instant
+	b           *testing.B
+	log         *fileLog
+	limits      delivery.Limits
+	counters    *counter.Set
+	active      *epoch.Epoch
+	accounts    []identity.Account
+	sessions    []message.Session
+	cursors     []message.Cursor
+	now         clock.Instant
+	maxLogBytes int64 // 0 selects the default
 
 	unread, unacknowledged []int // indexes of sessions
 	isUnacknowledged       []bool
@@ -79,7 +81,7 @@ func (s *agedShard) check(err error) {
 // start opens the log, replays it and promotes the Engine, and returns the duration of each.
 func (s *agedShard) start(path string) (opening, replay, promotion time.Duration) {
 	startedAt := time.Now()
-	s.log, s.counters = openFileLog(s.b, path), &counter.Set{}
+	s.log, s.counters = openFileLog(s.b, path, cmp.Or(s.maxLogBytes, host.DefaultLimits().MaxLogBytes)), &counter.Set{}
 	opening = time.Since(startedAt)
 	s.Engine = delivery.New(delivery.Dependencies{
 		Log: s.log, Random: rand.NewChaCha8([32]byte{}), Counters: s.counters, Limits: s.limits,

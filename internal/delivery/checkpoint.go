@@ -31,7 +31,7 @@ type checkpointState struct {
 
 // estimateCheckpointBytes counts the settings of each account before a pass has measured them.
 func (c *compactor) estimateCheckpointBytes() int64 {
-	return c.estimateResidentBytes() + c.estimateMessageBytes() + int64(c.State.EventCount())*eventReferenceSize +
+	return c.estimateResidentBytes() + c.estimateMessageBytes() + int64(c.State.EventCount())*eventReferenceSize + c.State.Transcripts.Usage().IndexBytes +
 		int64(c.State.Contents.Len())*contentLocationSize + max(c.settingsBytes, int64(c.State.HostedCount())*2*state.SettingSize)
 }
 

@@ -57,7 +57,8 @@ type plannedTrim struct {
 }
 
 func (c *compactor) estimateLiveBytes() int64 {
-	return c.State.GetEventBytes() + int64(c.State.EventCount())*(state.RecordOverhead-state.ChargeOverhead) + c.estimateMessageBytes() + c.estimateIndexBytes()
+	return c.State.GetEventBytes() + int64(c.State.EventCount())*(state.RecordOverhead-state.ChargeOverhead) + c.estimateMessageBytes() + c.estimateIndexBytes() +
+		c.State.Transcripts.Usage().Bytes
 }
 
 func (c *compactor) estimateMessageBytes() int64 {

@@ -20,7 +20,7 @@ func (c *compactor) planTrim(start, end, span store.Position) (mark store.Positi
 			mark = candidate
 		}
 	}
-	// The record of a sent message is copied twice: as an event, and as the message. A run can extend beyond the mark.
+	// A record can be copied twice: as an event, and as a message or into a transcript. A run can extend beyond the mark.
 	// One record can save many deliveries, which are copied one by one.
 	recordBytes := 2*int64(mark-start) + int64(c.State.MessageCounts().Shared)*deliverySize
 	copyBytes = min(c.estimateLiveBytes(), recordBytes+c.estimateResidentBytes()+c.settingsBytes+min(c.State.Archive().ByteCount(), archive.MaxRunBytes))
@@ -67,6 +67,9 @@ func (c *compactor) visitLiveItems(visit func(position store.Position, byteCount
 	for _, owner := range c.State.Accounts() {
 		for _, entry := range owner.Entries() {
 			visit(entry.Position, state.RecordOverhead+int64(entry.Size))
+		}
+		for _, item := range owner.Transcript().Items() {
+			visit(item.Position, item.GetCharge()+record.KeptEventOverhead)
 		}
 		visit(owner.SettingsPosition(), owner.EstimateSettingsBytes())
 	}

@@ -30,6 +30,7 @@ type Engine struct {
 	sender      *send.Sender
 	receiver    *receive.Receiver
 	compactor   *compactor
+	keeper      *transcriptKeeper
 	replayer    *replayer
 	admission   core.Admission
 	listingScan listingScan
@@ -40,6 +41,7 @@ type Engine struct {
 	*sessions
 	*settings
 	*eventReader
+	*transcripts
 }
 
 var (
@@ -74,6 +76,8 @@ func New(dependencies core.Dependencies) *Engine {
 	e.settings = &settings{Environment: shared, events: events, sessions: e.sessions, storage: e.storage}
 	e.OperatorBlocks = OperatorBlocks{e.settings}
 	e.eventReader = &eventReader{Environment: shared, events: events, sessions: e.sessions, settings: e.settings}
+	e.transcripts = &transcripts{Environment: shared, events: events, sessions: e.sessions, reader: e.eventReader, storage: e.storage}
+	e.keeper = &transcriptKeeper{Environment: shared, events: events, storage: e.storage}
 	e.intake = &intake{receiver: e.receiver, sender: e.sender, mover: e.Moves}
 	e.sender.Connect(e.receiver, e.storage)
 	return e
@@ -96,6 +100,7 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.events.WakeUps.RunDueChecks(now)
 	e.recordListings(now)
 	e.reserveDueSpace()
+	e.keeper.advanceTranscripts(now)
 	e.compactor.advanceCompaction(now)
 	e.Loader.StartJob()
 	e.sender.FinishAdvance()
@@ -110,7 +115,7 @@ func (e *Engine) Deadline() clock.Instant {
 		return 0
 	}
 	commitDeadline := e.events.Commits.GetDeadline(e.sender.GetOvertakingLead())
-	return min(e.sender.Deadline(), e.receiver.GetDeadline(), commitDeadline, e.events.WakeUps.GetDeadline(), e.Parts.Deadline(), e.compactor.getDeadline())
+	return min(e.sender.Deadline(), e.receiver.GetDeadline(), commitDeadline, e.events.WakeUps.GetDeadline(), e.Parts.Deadline(), e.keeper.getDeadline(), e.compactor.getDeadline())
 }
 
 // Status is an operator's view of an Engine.
@@ -133,6 +138,7 @@ type Status struct {
 	LiveLogBytes      int64 `json:"live_log_bytes"`
 	ReplayBytes       int64 `json:"replay_bytes"`        // of the log, since its latest checkpoint
 	StoredBytes       int64 `json:"stored_bytes"`        // of all accounts, as their shares count it
+	TranscriptBytes   int64 `json:"transcript_bytes"`    // that accounts keep for their history_days, besides StoredBytes
 	StorageLimitBytes int64 `json:"storage_limit_bytes"` // 0 until the log is recovered
 
 	flow.Status
@@ -164,6 +170,7 @@ func (e *Engine) Status() Status {
 		EarlyBytes:        e.receiver.EarlyBytes(),
 		LiveLogBytes:      e.compactor.estimateLiveBytes(),
 		StoredBytes:       e.State.TotalUsage().Sum(),
+		TranscriptBytes:   e.State.Transcripts.Usage().Bytes,
 		StorageLimitBytes: storageLimit,
 		Status:            sending.Flow,
 	}

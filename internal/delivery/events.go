@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/transcript"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -99,7 +100,7 @@ func (r *eventReader) ReadEvents(session message.Session, after message.Cursor, 
 			break
 		}
 		after = r.formatCursor(owner, item.Cursor)
-		if err := r.appendToPage(page, session, &item, after); err != nil {
+		if err := r.appendToPage(page, owner, session.Token, &item, after); err != nil {
 			page.Events = page.Events[:firstIndex]
 			return "", message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
 		}
@@ -128,7 +129,7 @@ func (r *eventReader) IsTokenDormant(session message.Session) bool {
 	return err == nil && r.IsDormant(owner, session.Token)
 }
 
-func (r *eventReader) appendToPage(page *message.Page, reader message.Session, item *mailbox.Item, cursor message.Cursor) error {
+func (r *eventReader) appendToPage(page *message.Page, owner *core.Account, reader message.TokenHash, item *mailbox.Item, cursor message.Cursor) error {
 	if isOmitted(page, item) {
 		page.Events = append(page.Events, message.Event{Cursor: cursor, Type: message.EventSent})
 		return nil
@@ -137,7 +138,7 @@ func (r *eventReader) appendToPage(page *message.Page, reader message.Session, i
 	if err != nil {
 		return err
 	}
-	if stored.Roles&record.RoleLate != 0 && item.Cursor.BeforeLoss.Covers(stored.LostStamp) || stored.Token != nil && stored.Token.Hash == reader.Token {
+	if stored.Roles&record.RoleLate != 0 && item.Cursor.BeforeLoss.Covers(stored.LostStamp) || stored.Token != nil && stored.Token.Hash == reader {
 		return nil
 	}
 	// A restore can undo a provisional notice and send the message after all, so such a notice
@@ -157,6 +158,14 @@ func (r *eventReader) appendToPage(page *message.Page, reader message.Session, i
 	case item.IsRepeat:
 		stored.Type, stored.Reason = record.TypeSettled, record.ReasonNone
 	}
+	if item.IsProvisional && mayResume {
+		stored.Roles |= record.RoleOverdue
+	}
+	return r.appendStored(page, owner, stored, cursor)
+}
+
+// appendStored appends the form of stored that clients see.
+func (r *eventReader) appendStored(page *message.Page, owner *core.Account, stored *record.Event, cursor message.Cursor) (err error) {
 	page.Events = append(page.Events, message.Event{
 		Cursor: cursor, Type: stored.Type.Name(), ID: stored.GetMessageID(), Peer: r.getPeerName(stored), PeerID: stored.Peer,
 		Hops: int(stored.Hops), Reason: stored.Reason.String(), Outcome: stored.Outcome.Name(),
@@ -166,7 +175,7 @@ func (r *eventReader) appendToPage(page *message.Page, reader message.Session, i
 	if stored.Type != record.TypeMessage && stored.IsAboutMessage() {
 		page.Events[len(page.Events)-1].Deadline = time.UnixMicro(stored.GetAnnouncedDeadline()).UTC()
 	}
-	if stored.Roles&record.RoleOverdue != 0 || item.IsProvisional && mayResume {
+	if stored.Roles&record.RoleOverdue != 0 {
 		page.Events[len(page.Events)-1].RetryUntil = r.GetRetryEnd(stored.Deadline, stored.HasAutoRetry)
 	}
 	if stored.Token != nil {
@@ -177,6 +186,9 @@ func (r *eventReader) appendToPage(page *message.Page, reader message.Session, i
 		page.Buffer = append(page.Buffer, stored.Content...)
 		event.SentAt, event.Epoch = time.UnixMicro(stored.SavedAt.UnixMicro).UTC(), stored.Epoch
 		event.Content, err = protocol.DecodeContent(page.Buffer[start:])
+		if owner.Policy().HistoryDays > 0 {
+			event.Conversation = transcript.IdentifyConversation(owner.ID(), stored.Peer, &event.Content)
+		}
 		event.NamedRecipients = r.Epochs.NameRecipients(event.Recipients)
 		if stored.Type == record.TypeSent && stored.FanOut.IsShared() {
 			event.Peer, event.PeerID = "", identity.AccountID{}

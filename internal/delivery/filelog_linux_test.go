@@ -24,14 +24,15 @@ type fileLog struct {
 	records     *commit.Records
 	completions chan func(clock.Instant)
 	generation  uint64
+	capacity    int64
 	trim        store.Position
 	bytesByKind map[record.Kind]int // that were appended
 }
 
 const maxUnsyncedBytes = 4 << 20
 
-func openFileLog(b *testing.B, path string) *fileLog {
-	l, limits := &fileLog{b: b, bytesByKind: map[record.Kind]int{}, completions: make(chan func(clock.Instant), 16)}, host.DefaultLimits()
+func openFileLog(b *testing.B, path string, capacity int64) *fileLog {
+	l, limits := &fileLog{b: b, capacity: capacity, bytesByKind: map[record.Kind]int{}, completions: make(chan func(clock.Instant), 16)}, host.DefaultLimits()
 	var err error
 	l.directory, err = disk.OpenOS(path, func(completion func(clock.Instant)) {
 		done := make(chan struct{})
@@ -40,7 +41,7 @@ func openFileLog(b *testing.B, path string) *fileLog {
 	})
 	expectEqual(b, "error of OpenOS", err, nil)
 	l.file, err = sealedlog.Open(sealedlog.OwnLogName, store.Options{
-		Directory: l.directory, Syncs: &counter.Counter{}, MaxBytes: limits.MaxLogBytes,
+		Directory: l.directory, Syncs: &counter.Counter{}, MaxBytes: capacity,
 		MinSegmentBytes: limits.MinSegmentBytes, MaxSegmentBytes: limits.MaxSegmentBytes, MinRecentBytes: limits.MinSegmentBytes,
 		Offload: func(func(), func(clock.Instant)) {}, // which suspends the verification in the background
 	})
@@ -53,7 +54,7 @@ func openFileLog(b *testing.B, path string) *fileLog {
 func (l *fileLog) Start() store.Position { return max(l.file.Start(), l.trim) }
 func (l *fileLog) End() store.Position   { return l.records.GetEnd() }
 func (l *fileLog) Generation() uint64    { return l.generation }
-func (l *fileLog) GetCapacity() int64    { return host.DefaultLimits().MaxLogBytes }
+func (l *fileLog) GetCapacity() int64    { return l.capacity }
 func (l *fileLog) HasFreeSpace() bool    { return true }
 
 func (l *fileLog) FindLoad(position store.Position) func() { return l.records.FindLoad(position) }

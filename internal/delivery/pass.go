@@ -33,9 +33,10 @@ type pass struct {
 	phase         passPhase
 	index         uint64
 	stamp         protocol.Sequence
-	runs          []runName        // that remain in phaseRuns
-	copiedPages   []store.Position // of the first of runs
-	measuredBytes int64            // of the settings so far
+	itemStamp     protocol.Sequence // in the transcript
+	runs          []runName         // that remain in phaseRuns
+	copiedPages   []store.Position  // of the first of runs
+	measuredBytes int64             // of the settings so far
 }
 
 type passPhase uint8
@@ -110,13 +111,16 @@ func (p *pass) finishPass(now clock.Instant) {
 	p.done(now, position+1)
 }
 
-// restateAccount restates an account's events as far as the budget allows, and then its settings.
+// restateAccount restates an account's events and transcript as far as the budget allows, and then its settings.
 func (p *pass) restateAccount(owner *core.Account) (err error) {
 	var isComplete bool
 	if entries := owner.GetEntriesAfter(p.stamp); p.isCheckpoint {
 		isComplete = p.referToEvents(owner, entries)
 	} else {
 		isComplete, err = p.copyEvents(entries)
+	}
+	if isComplete {
+		isComplete, err = p.restateTranscript(owner)
 	}
 	if !isComplete {
 		return err
@@ -128,7 +132,7 @@ func (p *pass) restateAccount(owner *core.Account) (err error) {
 	if owner.SettingsPosition() != state.NoPosition {
 		p.measuredBytes += owner.EstimateSettingsBytes()
 	}
-	p.index, p.stamp = p.index+1, protocol.Sequence{}
+	p.index, p.stamp, p.itemStamp = p.index+1, protocol.Sequence{}, protocol.Sequence{}
 	return nil
 }
 

@@ -148,10 +148,10 @@ func (s *storage) ListLargestAccounts(count int) (uses []StorageUse) {
 	return uses
 }
 
-// GetStoredBytes returns what an account stores.
+// GetStoredBytes returns what an account stores, with its transcript.
 func (s *storage) GetStoredBytes(id identity.AccountID) int64 {
 	if found := s.FindAccount(id); found != nil {
-		return found.Usage().Sum()
+		return found.Usage().Sum() + found.Transcript().Usage().Bytes
 	}
 	return 0
 }

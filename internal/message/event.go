@@ -39,6 +39,7 @@ type Event struct {
 	Outcome         Outcome            // EventFailed, EventSettled
 	Deadline        time.Time          // EventSent and its outcomes: Saved.Deadline of the send or retry that it is about
 	IsRecovered     bool               // EventMessage: it is from a late tail or a former home, and so may be out of order or repeated
+	Conversation    ConversationID     // EventMessage, EventSent, if the account keeps a history
 	IsStranger      bool               // EventMessage: see Acceptance
 	Token           *CreatedToken      // EventTokenCreated
 	AutoRetry       bool               // EventSent

@@ -49,10 +49,11 @@ const (
 // MaxRequestMessages is the number of messages that one stranger can send under AcceptRequests.
 const MaxRequestMessages = 10
 
-// Preferences says whose messages an account accepts.
+// Preferences says whose messages an account accepts, and how long it keeps them.
 type Preferences struct {
 	Accept        Acceptance
 	StrangerQuota uint32 // of the messages from each stranger that no token has acknowledged; 0 selects the relay's default
+	HistoryDays   uint16 // for which it keeps acknowledged messages
 }
 
 // Restriction is an operator's limit on what a hosted account sends. The zero value is none.
@@ -68,6 +69,7 @@ type PolicyField uint8
 const (
 	FieldAccept PolicyField = iota
 	FieldStrangerQuota
+	FieldHistoryDays
 	FieldIsSuspended
 	FieldMessagesPerHour
 	PolicyFieldCount

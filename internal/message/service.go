@@ -24,6 +24,7 @@ type Watcher interface{ NotifyOfEvents() }
 // block nor call the Service. Arguments are not retained.
 type Service interface {
 	OwnerService
+	HistoryService
 	Prefetcher
 
 	// Authenticate checks that token opens the account with that handle.

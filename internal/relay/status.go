@@ -129,7 +129,7 @@ func (s *shard) addTotals(status *client.RelayStatus, isSpare bool) (problems []
 	described := client.Shard{
 		Index: s.listedIndex, RelayID: s.relayID.String(), Ready: refusal == nil && !isSpare, Accounts: delivery.Accounts, Peers: s.node.Links.CountRemotePeers(),
 		PendingMessages: delivery.PendingMessages, BusySeconds: s.busyTime.Seconds(),
-		StoredBytes: uint64(delivery.StoredBytes), StorageLimitBytes: uint64(delivery.StorageLimitBytes),
+		StoredBytes: uint64(delivery.StoredBytes), StorageLimitBytes: uint64(delivery.StorageLimitBytes), HistoryBytes: uint64(delivery.TranscriptBytes),
 	}
 	status.Shards = append(status.Shards, described)
 	status.Peers += described.Peers

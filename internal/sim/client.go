@@ -35,6 +35,8 @@ type client struct {
 	// noticeDueAt has, for each saved send of a slow reader, the end of history.NoticeDeadline, and Never after its notice.
 	noticeDueAt map[deliveryName]clock.Instant
 
+	history []keptEvent // see checkHistories
+
 	isMoving bool // from the export of its account to the import
 
 	connection connection
@@ -125,6 +127,7 @@ func (c *client) openSession(now clock.Instant) {
 		return
 	}
 	c.connection = connection{session: session, watched: service, isOpen: true}
+	c.enableHistory(now)
 	c.scheduleRead()
 	c.submitSends(now)
 	for _, name := range c.retries {
@@ -270,6 +273,7 @@ func (c *client) handleEvent(event *message.Event) {
 	c.relay.logger.Debug("event", "account", c.account, "type", event.Type, "id", event.ID, "epoch", event.Epoch,
 		"outcome", event.Outcome, "reason", event.Reason)
 	c.relay.recordObservation(func(offset time.Duration) { c.relay.world.recordEvent(offset, c.account, event) })
+	c.recordKeptEvent(event)
 	name := c.relay.world.nameDelivery(c.account, event)
 	if event.Type == message.EventSent && c.profile.RetriesFailed && event.NamedRecipients == nil {
 		c.retryable[event.ID] = true

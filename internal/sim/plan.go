@@ -78,6 +78,7 @@ type ClientProfile struct {
 	RetriesFailed      bool // asks its relay to retry a failed message, once
 	AutoRetryPercent   int  // of its messages
 	CancelsOverdue     bool // cancels some messages after a failure notice with retry_until
+	KeepsHistory       bool
 	ReadDelay          time.Duration
 }
 

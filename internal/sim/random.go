@@ -139,6 +139,7 @@ func (g *generator) drawEnvironment() {
 	for range g.load.Homes {
 		plan.Clients = append(plan.Clients, ClientProfile{
 			RepeatsUnconfirmed: g.IntN(2) == 0, RetriesFailed: g.IntN(3) == 0, ReadDelay: choose(g, 0, 0, g.drawDuration(20*time.Second)),
+			KeepsHistory: len(plan.Clients)%2 == 0,
 		})
 	}
 }

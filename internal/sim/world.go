@@ -187,6 +187,7 @@ func (w *world) runTrace(ctx context.Context) {
 	w.network.RunFor(time.Second) // for duplicates that are still in flight
 	w.checkMessages()
 	w.checkTokens(true)
+	w.checkHistories()
 	for _, r := range w.relays {
 		r.checkReplay()
 		r.checkAccounts()

@@ -27,12 +27,13 @@ type Account struct {
 
 // VolatileAccount is the state of an account that no record stores. A restart begins with none.
 type VolatileAccount struct {
-	Counter           uint64 // of the latest sequence number
-	Watchers          []message.Watcher
-	inlineWatchers    [1]message.Watcher
-	Location          Location
-	PurgePosition     store.Position // of the latest purge in this run; the events before it are deleted
-	needsNotification bool
+	Counter              uint64 // of the latest sequence number
+	Watchers             []message.Watcher
+	inlineWatchers       [1]message.Watcher
+	Location             Location
+	PurgePosition        store.Position // of the latest purge in this run; the events before it are deleted
+	needsNotification    bool
+	hasChangedTranscript bool // it is in TranscriptLog.Changed
 
 	// These are nil for most accounts.
 	SendBudget *ratelimit.Bucket // see GetSendBudget

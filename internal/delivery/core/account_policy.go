@@ -5,6 +5,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
@@ -30,10 +31,16 @@ func (a *Account) ChargeSendBudget(now clock.Instant, recipientCount int) {
 	}
 }
 
-// AppendPolicy replaces the policy of owner. A new MessagesPerHour starts with a full budget.
+// AppendPolicy replaces the policy of owner. A new MessagesPerHour starts with a full budget, and a HistoryDays of 0
+// deletes the transcript.
 func (l *EventLog) AppendPolicy(now clock.Instant, owner *Account, policy record.Policy) {
 	if policy.MessagesPerHour != owner.Policy().MessagesPerHour {
 		owner.GetVolatile().SendBudget = nil
+	}
+	if keepsHistory := policy.HistoryDays > 0; keepsHistory != (owner.Policy().HistoryDays > 0) {
+		l.Transcripts.Clear(now, owner, message.HistoryDisabled)
+	} else if keepsHistory {
+		l.Transcripts.MarkChanged(owner)
 	}
 	l.AppendSetting(now, owner, &record.Record{Kind: record.KindPolicy, Policy: policy}, true)
 }

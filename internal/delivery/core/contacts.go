@@ -11,7 +11,7 @@ import (
 
 // openWrittenToLength bounds record.ListWrittenTo under message.AcceptAnyone, where it only keeps answers unmarked. Nearly
 // every active account has such a list, so its length counts for a large relay's memory.
-const openWrittenToLength = 256
+const openWrittenToLength = 2 * message.MaxRecipients
 
 // ChangeRelation sets BlockedIn only where a later home may exist: after a move or a data loss.
 func (l *EventLog) ChangeRelation(now clock.Instant, owner *Account, peer identity.AccountID, relation record.Relation) {

@@ -23,6 +23,7 @@ type Counters struct {
 	CommitTimeouts, StaleAnswers                           *counter.Counter
 	Malformed, Unauthentic                                 *counter.Counter
 	Checkpoints, ArchivedRuns, restoredPairs               *counter.Counter
+	EvictedHistoryBytes                                    *counter.Counter
 	LateReplies                                            *counter.Counter
 }
 
@@ -50,6 +51,7 @@ func registerCounters(set *counter.Set) Counters {
 		Cancels:               set.Register("delivery_cancel_requests"),
 		Agreements:            set.Register("delivery_key_agreements"),
 		CompactedBytes:        set.Register("delivery_compacted_bytes"),
+		EvictedHistoryBytes:   set.Register("delivery_evicted_history_bytes"),
 		Checkpoints:           set.Register("delivery_checkpoints"),
 		ArchivedRuns:          set.Register("delivery_archived_runs"),
 		restoredPairs:         set.Register("delivery_restored_pairs"),

@@ -15,10 +15,11 @@ import (
 // what waits for its commit. So the state always corresponds to the log's end.
 type EventLog struct {
 	*Environment
-	Commits    CommitQueues
-	WakeUps    WakeUpQueue
-	Generation uint64
-	TickedAt   clock.Instant // see AppendTickIfDue
+	Commits     CommitQueues
+	WakeUps     WakeUpQueue
+	Transcripts TranscriptLog
+	Generation  uint64
+	TickedAt    clock.Instant // see AppendTickIfDue
 
 	rows     graph.RowReader
 	RunStart store.Position // the log's end at the promotion
@@ -55,10 +56,10 @@ func (l *EventLog) appendAndApply(now clock.Instant, appended *record.Record, ur
 	return position, effect
 }
 
-// AppendCopy appends a record of compaction. That of a message, an event, a content or a run is applied, which relocates it, and so is
+// AppendCopy appends a record of compaction. That of a message, an event, a content, a chunk or a run is applied, which relocates it, and so is
 // an eviction. Any other restates what memory has, and applying it would only make a pair or its fingerprints younger.
 func (l *EventLog) AppendCopy(now clock.Instant, copied *record.Record) store.Position {
-	if kind := copied.Kind; kind == record.KindEvent || kind == record.KindContent || kind == record.KindRun || kind == record.KindEvictions {
+	if kind := copied.Kind; kind == record.KindEvent || kind == record.KindContent || kind == record.KindTranscriptChunk || kind == record.KindRun || kind == record.KindEvictions {
 		position, _ := l.appendAndApply(now, copied, false)
 		return position
 	}
@@ -177,7 +178,9 @@ func (l *EventLog) AppendTickIfDue(now clock.Instant) {
 
 // NewEventLog returns the writer of shared.Log. wakeDevice is Dependencies.WakeDevice.
 func NewEventLog(shared *Environment, wakeDevice func(message.WakeUp)) *EventLog {
-	return &EventLog{Environment: shared, Commits: CommitQueues{overdueAt: clock.Never}, WakeUps: WakeUpQueue{wake: wakeDevice}}
+	l := &EventLog{Environment: shared, Commits: CommitQueues{overdueAt: clock.Never}, WakeUps: WakeUpQueue{wake: wakeDevice}}
+	l.Transcripts.log = l
+	return l
 }
 
 // EmitEvent restates an event of a mailbox, for compaction or an export.

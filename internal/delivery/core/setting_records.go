@@ -14,6 +14,9 @@ import (
 // AppendToken changes a token, and frees the events that all tokens have acknowledged.
 func (l *EventLog) AppendToken(now clock.Instant, owner *Account, token record.Token, urgent bool) store.Position {
 	freed := owner.Mailbox().FindLastStamp(l.findLowestAcknowledged(owner, token))
+	acknowledged := token.Acknowledged.Events
+	acknowledged.RaiseTo(freed)
+	l.Transcripts.KeepEvents(now, owner, acknowledged)
 	for _, end := range owner.Mailbox().ListIncarnationEnds() { // in a late tail, Freed counts only for its own incarnation
 		if end.Less(freed) {
 			l.AppendSetting(now, owner, &record.Record{Kind: record.KindToken, Token: token, Freed: end}, false)

@@ -59,10 +59,12 @@ type moveProgress struct {
 	pairs                   []dedup.Slot
 	history                 []history.AgedEntry // a copy, because an archival may move the entries meanwhile
 	messages                []*state.Message
-	isLocal                 bool               // the import is from another shard of this relay
-	exportEpoch             uint64             // see MayHaveLostImport
-	nextOffset              uint64             // of the piece that an import expects
-	exportedAt              protocol.Timestamp // the latest epoch in an import's records, and the calendar time of their piece
+	// transcriptEnds follows the mailbox in sectionEvents. It has the Last of each item, because a trim may join items meanwhile.
+	transcriptEnds []protocol.Sequence
+	isLocal        bool               // the import is from another shard of this relay
+	exportEpoch    uint64             // see MayHaveLostImport
+	nextOffset     uint64             // of the piece that an import expects
+	exportedAt     protocol.Timestamp // the latest epoch in an import's records, and the calendar time of their piece
 }
 
 // Promote resumes the notices and probes of the exported accounts.
@@ -87,6 +89,9 @@ func (m *Mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 	progress := &moveProgress{
 		pairPages: m.State.Archive().ListPages(record.TablePairs, id), historyPages: m.State.Archive().ListPages(record.TableHistory, id),
 		history: m.State.History().ListResident(now, &owner.Account), messages: m.State.ListOwnMessages(&owner.Account),
+	}
+	for _, item := range owner.Transcript().Items() {
+		progress.transcriptEnds = append(progress.transcriptEnds, item.Last)
 	}
 	encode := func(exported *record.Record) { progress.records = append(progress.records, exported.Append(nil)) }
 	encode(&record.Record{Kind: record.KindHome, Account: id, Freed: owner.Mailbox().Freed()})
@@ -235,6 +240,10 @@ func (m *Mover) findExportRecord(owner *core.Account, offset uint64) (position s
 		return messages[index].Position(), true
 	case offset-index == sectionEvents && index < uint64(len(entries)):
 		return entries[index].Position, true
+	case offset-index == sectionEvents && index-uint64(len(entries)) < uint64(len(progress.transcriptEnds)):
+		if items := findExportedItem(owner, progress.transcriptEnds[index-uint64(len(entries))]); len(items) > 0 {
+			return items[0].Position, true
+		}
 	}
 	return 0, false
 }
@@ -268,6 +277,8 @@ func (m *Mover) exportItem(now clock.Instant, owner *core.Account, piece *record
 		err = m.sender.EmitMessage(now, progress.messages[index], emit)
 	case section == sectionEvents && index < uint64(len(entries)):
 		err = m.events.EmitEvent(&entries[index], emit)
+	case section == sectionEvents && index-uint64(len(entries)) < uint64(len(progress.transcriptEnds)):
+		err = m.exportTranscriptItem(owner, progress.transcriptEnds[:index-uint64(len(entries))+1], emit)
 	case section == sectionGaps && index == 0:
 		emit(&record.Record{Kind: record.KindGaps, Account: owner.ID(), Gaps: m.State.GetGapsAfterLoss(&owner.Account, m.Log.DataLossGeneration())})
 	default:

@@ -141,7 +141,11 @@ func (h *AccountManager) mergeListing(now clock.Instant, owner *core.Account, li
 	if owner.Home().Phase == record.PhaseDiscarded {
 		h.clearHistory(now, owner)
 	}
-	return describeListing(owner, listed, isLogged)
+	change := describeListing(owner, listed, isLogged)
+	if change != nil && listed.Lineage != owner.Home().Lineage && len(owner.Transcript().Items()) > 0 {
+		h.events.Transcripts.Clear(now, owner, message.HistoryDeleted) // the log may lack a deletion, and the account have another owner
+	}
+	return change
 }
 
 // abortReplacedImport deletes the partial data of an unfinished import if listed was created in its place.

@@ -90,7 +90,7 @@ func (m *Mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 		err = message.Refuse(message.CodeInvalid, "export piece has account %s, move counter %d and offset %#x, expected %s, %d and %#x",
 			piece.Account, piece.MoveCounter, piece.Offset, id, owner.Home().MoveCounter, progress.nextOffset)
 	default:
-		err = m.host.CheckImportSpace(now, owner, len(encoded))
+		err = m.host.CheckImportSpace(now, owner, measureRequiredBytes(encoded, records))
 	}
 	if err != nil {
 		done(err)
@@ -102,6 +102,7 @@ func (m *Mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 		m.importRecord(now, &records[index], index == len(records)-1)
 	}
 	progress.nextOffset = piece.Next
+	m.events.Transcripts.MarkChanged(owner)
 	m.events.AwaitCommit(now, core.Completion{Done: done})
 }
 

@@ -9,6 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // An account that is created again keeps its ID, but may have another owner. So no message passes from one lineage into
@@ -48,6 +49,7 @@ func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, repl
 		return
 	}
 	l.events.VoidAccountTokens(now, owner)
+	l.events.Transcripts.Clear(now, owner, message.HistoryDeleted) // whole, because a recovered message can be anywhere in it
 	home := owner.NewHomeRecord()
 	for _, entry := range slices.Clone(owner.Entries()) {
 		if entry.Stamp.Incarnation <= replacement.Through && entry.Stamp.Less(lossStamp) {

@@ -79,6 +79,8 @@ func (r *Record) IsExportOf(account identity.AccountID) bool {
 		return false
 	case r.Kind == KindHistory || r.Kind == KindAgedHistory:
 		return !slices.ContainsFunc(r.History, func(entry HistoryEntry) bool { return entry.Sender != account || entry.ID.IsZero() })
+	case r.Kind == KindTranscriptChunk:
+		return r.Account == account && r.Chunk.isExportOf(account)
 	case r.Kind == KindEvent && r.Event.HasContent():
 		_, err := protocol.DecodeContent(r.Event.Content)
 		return err == nil && r.Account == account && len(r.Event.Deliveries) == 0
@@ -90,5 +92,5 @@ func (r *Record) IsExportOf(account identity.AccountID) bool {
 var localKinds = []Kind{
 	KindPurge, KindTick, KindShard, KindClock, KindPendingTransfer, KindTransferKey, KindQuarantine,
 	KindPage, KindRun, KindEvictions, KindEventReferences, KindCheckpoint, KindConfirmation, KindDiscard, KindOperatorBlocks,
-	KindContent, KindContentLocations,
+	KindContent, KindContentLocations, KindTranscriptItems,
 }

@@ -16,6 +16,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/transcript"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -71,6 +72,9 @@ const (
 	KindOperatorBlocks               // OperatorBlocks
 	KindContent                      // Content: that of the events that refer to it
 	KindContentLocations             // ContentLocations
+	KindTranscriptChunk              // Chunk
+	KindTranscriptItems              // TranscriptItems
+	KindTranscriptBounds             // TranscriptBounds
 	kindLimit
 )
 
@@ -138,6 +142,8 @@ type Record struct {
 	KeyBinding         KeyBinding
 	PeerList           PeerListChange
 	OperatorBlocks     []identity.AccountID // the whole list, sorted
+	Chunk              Chunk
+	TranscriptBounds   transcript.Bounds
 	ShardIndex         uint8
 	ShardMembership    []byte // sealed; empty until the shard may hold an account
 	Content            SharedContent
@@ -148,6 +154,7 @@ type Record struct {
 	Evictions        []Eviction
 	EventReferences  []EventReference
 	ContentLocations []ContentLocation
+	TranscriptItems  []transcript.Item
 	ReplayStart      store.Position // a replay of the records from there up to this one, or any later one, yields the whole state
 }
 
@@ -211,6 +218,12 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = r.PeerList.append(buffer)
 	case KindOperatorBlocks:
 		buffer = appendAccountIDs(buffer, r.OperatorBlocks)
+	case KindTranscriptChunk:
+		buffer = r.Chunk.append(buffer)
+	case KindTranscriptItems:
+		buffer = appendTranscriptItems(buffer, r.TranscriptItems)
+	case KindTranscriptBounds:
+		buffer = appendTranscriptBounds(buffer, r.TranscriptBounds)
 	case KindHome:
 		buffer = r.appendHome(buffer)
 	case KindMoveState:
@@ -251,7 +264,7 @@ func (r *Record) Append(buffer []byte) []byte {
 	return buffer
 }
 
-// Decode decodes data into r, reusing r's slices. Page, Content and the byte slices of Event alias data.
+// Decode decodes data into r, reusing r's slices. Page, Content and the byte slices of Event and Chunk alias data.
 func (r *Record) Decode(data []byte) error {
 	if len(data) > MaxSize {
 		return fmt.Errorf("record has %d bytes, the limit is %d", len(data), MaxSize)
@@ -308,7 +321,7 @@ func (r *Record) Decode(data []byte) error {
 	case KindDevice:
 		r.Device = readDevice(&reader)
 	case KindPolicy:
-		r.Policy = readPolicy(&reader)
+		r.Policy = readPolicy(&reader, found)
 	case KindBlock:
 		reader.Fill(r.Peer[:])
 		r.Relation, r.BlockedIn = readEnum(&reader, relationLimit), 0
@@ -319,6 +332,12 @@ func (r *Record) Decode(data []byte) error {
 		r.PeerList.read(&reader)
 	case KindOperatorBlocks:
 		r.OperatorBlocks = readAccountIDs(&reader)
+	case KindTranscriptChunk:
+		r.Chunk.read(&reader)
+	case KindTranscriptItems:
+		r.TranscriptItems = readTranscriptItems(&reader, r.TranscriptItems[:0])
+	case KindTranscriptBounds:
+		r.TranscriptBounds = readTranscriptBounds(&reader)
 	case KindHome:
 		r.readHome(&reader, found)
 	case KindMoveState:

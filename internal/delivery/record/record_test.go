@@ -15,6 +15,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/transcript"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -26,6 +27,8 @@ func listTestRecords() []Record {
 	descriptor := protocol.Descriptor{ID: message.ID{7}, Sequence: sequence, Origin: sequence, SavedAt: timestamp, Lineage: 1 << 31}
 	flagged := descriptor
 	flagged.MayRepeatLostSend = true
+	chunk := Chunk{First: sequence, Last: sequence, KeptAt: 9}
+	chunk.AddEvent(KeptEvent{sequence, 9, message.ConversationID{6}, (&Event{Content: []byte{0, 0}}).Append(nil, account)})
 	return []Record{
 		{Kind: KindEvent, Account: account, Event: Event{
 			Roles: RoleMailbox | RoleState, Stamp: sequence, Descriptor: descriptor, Peer: peer, PeerHandle: []byte("peer"),
@@ -55,6 +58,15 @@ func listTestRecords() []Record {
 			Handle: "alice",
 			Keys:   identity.NewPrivateKeys([]identity.Seed{{1}, {2}}), InitialTokens: []message.TokenHash{{4}}, Departures: []Departure{{5, 6}},
 		}},
+		{Kind: KindBlock, Account: account, Peer: peer, Relation: RelationAllowed},
+		{Kind: KindPeerList, Account: account, PeerList: PeerListChange{ListRequests, 5, []PeerPrefix{1 << 63, 2}}},
+		{Kind: KindOperatorBlocks, OperatorBlocks: []identity.AccountID{account, peer}},
+		{Kind: KindPolicy, Account: account, Policy: Policy{Preferences: message.Preferences{Accept: message.AcceptRequests, HistoryDays: 300}}},
+		{Kind: KindEvent, Account: account, Event: Event{IsStranger: true, IsRequest: true, PeerHandle: []byte("peer"), Content: []byte{0, 0}}},
+		{Kind: KindEvent, Account: account, Event: Event{Type: TypeTokenCreated, PeerHandle: []byte("peer"), Token: &message.CreatedToken{Hash: message.TokenHash{4}, Name: "phone", IsByOperator: true}}},
+		{Kind: KindTranscriptChunk, Account: account, Chunk: chunk},
+		{Kind: KindTranscriptItems, Account: account, TranscriptItems: []transcript.Item{{Last: sequence, Position: 1 << 40, Conversations: chunk.Conversations, KeptAt: 9, Size: 300}}},
+		{Kind: KindTranscriptBounds, Account: account, TranscriptBounds: transcript.Bounds{Floor: sequence, Through: sequence, Cause: message.HistoryEvicted, Time: 9}},
 		{Kind: KindMergedStamps, Account: account, MergedStamps: []protocol.Sequence{sequence}},
 		{Kind: KindEvent, Account: account, Event: Event{Roles: RoleLate, LostStamp: sequence, PeerHandle: []byte("peer"), Content: []byte{0, 0}}},
 		{Kind: KindToken, Account: account, Token: Token{Acknowledged: mailbox.Cursor{BeforeLoss: sequence}}},
@@ -166,5 +178,26 @@ func TestClockFieldsOfVersion2AreSkipped(t *testing.T) {
 	reading[0] = 2
 	if err := decoded.Decode(reading); err != nil || decoded.Kind != KindClock {
 		t.Errorf("Decode() = %v with kind %d, expected KindClock", err, decoded.Kind)
+	}
+}
+
+func TestExportedChunkHasOnlyMessagesOfItsAccountInOrder(t *testing.T) {
+	account, first, second := identity.AccountID{1}, protocol.Sequence{Counter: 1}, protocol.Sequence{Counter: 2}
+	valid := (&Event{Content: protocol.AppendContent(nil, &message.Content{})}).Append(nil, account)
+	for name, events := range map[string][]KeptEvent{
+		"valid":           {{Stamp: first, Record: valid}, {Stamp: second, Record: valid}},
+		"out of order":    {{Stamp: second, Record: valid}, {Stamp: first, Record: valid}},
+		"beyond its last": {{Stamp: protocol.Sequence{Counter: 3}, Record: valid}},
+		"another account": {{Stamp: first, Record: (&Event{Content: []byte{0, 0}}).Append(nil, identity.AccountID{2})}},
+		"an outcome":      {{Stamp: first, Record: (&Event{Type: TypeFailed}).Append(nil, account)}},
+		"damaged content": {{Stamp: first, Record: (&Event{Content: []byte{0xff}}).Append(nil, account)}},
+	} {
+		exported := Record{Kind: KindTranscriptChunk, Account: account, Chunk: Chunk{Last: second}}
+		for _, event := range events {
+			exported.Chunk.AddEvent(event)
+		}
+		if actual := exported.IsExportOf(account); actual != (name == "valid") {
+			t.Errorf("%s: IsExportOf is %t", name, actual)
+		}
 	}
 }

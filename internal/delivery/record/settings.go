@@ -32,6 +32,8 @@ func (p *Policy) SetField(field message.PolicyField, source *Policy) {
 		p.Accept = source.Accept
 	case message.FieldStrangerQuota:
 		p.StrangerQuota = source.StrangerQuota
+	case message.FieldHistoryDays:
+		p.HistoryDays = source.HistoryDays
 	case message.FieldIsSuspended:
 		p.IsSuspended = source.IsSuspended
 	case message.FieldMessagesPerHour:
@@ -69,13 +71,16 @@ func readDevice(reader *wire.Reader) *Device {
 func (p *Policy) append(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, byte(p.Accept)), p.StrangerQuota)
 	buffer = binary.LittleEndian.AppendUint32(wire.AppendBool(buffer, p.IsSuspended), p.MessagesPerHour)
-	return binary.LittleEndian.AppendUint64(buffer, uint64(p.MovedTo))
+	return binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(buffer, uint64(p.MovedTo)), p.HistoryDays)
 }
 
-func readPolicy(reader *wire.Reader) (p Policy) {
+func readPolicy(reader *wire.Reader, foundVersion uint8) (p Policy) {
 	p.Accept, p.StrangerQuota = readEnum(reader, message.AcceptanceCount), reader.Uint32()
 	p.IsSuspended, p.MessagesPerHour = reader.Bool(), reader.Uint32()
 	p.MovedTo = identity.RelayTag(reader.Uint64())
+	if foundVersion > 2 && reader.Len() > 0 {
+		p.HistoryDays = reader.Uint16()
+	}
 	return p
 }
 

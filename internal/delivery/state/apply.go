@@ -58,6 +58,8 @@ func (s *State) Apply(now clock.Instant, applied *record.Record, position store.
 		s.applyTick()
 	case record.KindOperatorBlocks:
 		s.operatorBlocks = slices.Clone(applied.OperatorBlocks)
+	case record.KindTranscriptChunk, record.KindTranscriptItems, record.KindTranscriptBounds:
+		s.Transcripts.applyRecord(s.InternAccount(applied.Account), applied, position, size)
 	case record.KindShard:
 		s.shards[applied.ShardIndex] = applied.ShardMembership
 	case record.KindClock, record.KindPage, record.KindCheckpoint: // obsolete, or read only where another record or a replay looks for it

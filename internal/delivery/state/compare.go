@@ -100,6 +100,7 @@ func (c *comparison) compareAccounts(liveState, replayedState *State, id identit
 	if !slices.Equal(liveFacts, replayedFacts) {
 		c.addDifference("settings of %v: only live %q, only replayed %q", id, subtractSorted(liveFacts, replayedFacts), subtractSorted(replayedFacts, liveFacts))
 	}
+	c.compareTranscripts(live, replayed)
 	liveEntries, replayedEntries := live.Entries(), replayed.Entries()
 	c.checkEqual(id, "event count", len(liveEntries), len(replayedEntries))
 	for index := range min(len(liveEntries), len(replayedEntries)) {
@@ -234,6 +235,7 @@ func (c *comparison) comparePairs(live, replayed *State) {
 
 // checkDerivedState recomputes the sums that Apply keeps up to date.
 func (c *comparison) checkDerivedState(name string, s *State) {
+	c.checkTranscripts(name, s)
 	usages, unreadBytes := make([]quota.Usage, len(s.accounts)), map[dedup.Slot]int64{}
 	var counts MessageCounts
 	for m := range s.Messages {

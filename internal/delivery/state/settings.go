@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/transcript"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -13,10 +14,11 @@ const maxUnblockedCount = 256
 
 // accountSettings is the data that most accounts do not have.
 type accountSettings struct {
-	policy    record.Policy
-	devices   []record.Device
-	allowed   []identity.AccountID                      // sorted
-	peerLists [record.PeerListCount][]record.PeerPrefix // oldest first
+	policy     record.Policy
+	devices    []record.Device
+	transcript *transcript.Index                         // may be nil
+	allowed    []identity.AccountID                      // sorted
+	peerLists  [record.PeerListCount][]record.PeerPrefix // oldest first
 
 	// Compaction restates these returns to a default, because a late tail that it has trimmed must still show them.
 	hasPolicyRecord bool

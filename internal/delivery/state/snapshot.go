@@ -80,7 +80,7 @@ func (a *Account) fillHomeRecord(home *record.Record) *record.Record {
 	return home
 }
 
-// EmitSettings restates all of the account except its events, messages, pairs and history. scratch holds the records
+// EmitSettings restates all of the account except its events, messages, pairs, history and the items of its transcript. scratch holds the records
 // that every account has.
 func (a *Account) EmitSettings(scratch *record.Record, emit Emit) {
 	data := a.data
@@ -161,6 +161,7 @@ func (a *Account) emitClientSettings(tokens []record.Token, blockedIn map[identi
 		emit(scratch)
 	}
 	a.emitContacts(blockedIn, scratch, emit)
+	a.emitTranscriptBounds(scratch, emit)
 	for stamps := range slices.Chunk(a.data.readRare().mergedStamps, record.MaxAccepted) {
 		emit(&record.Record{Kind: record.KindMergedStamps, Account: a.id, MergedStamps: stamps})
 	}
@@ -175,6 +176,9 @@ func (a *Account) EstimateSettingsBytes() int64 {
 		size += int64(len(entry.Record))
 	}
 	if size += int64(len(data.readSettings().unblocked)) * SettingSize; data.readSettings().hasPolicyRecord {
+		size += SettingSize
+	}
+	if data.readSettings().transcript != nil {
 		size += SettingSize
 	}
 	for _, device := range a.Devices() {

@@ -70,6 +70,8 @@ type State struct {
 
 	// Contents is changed only by Apply and by a trim.
 	Contents Contents
+	// Transcripts is changed only by Apply.
+	Transcripts Transcripts
 }
 
 // New returns the state of an empty log. Its clock is stopped until StartClock.

@@ -1,6 +1,7 @@
 import { SendError } from "./errors.js";
 import { EventFeed } from "./events.js";
 import { Outbox } from "./outbox.js";
+const formatHistoryQuery = ({ before = "", limit }) => new URLSearchParams({ before, limit: limit?.toString() ?? "" }).toString();
 /** What one token can do. Relay.signIn returns one. */
 export class Account {
     relay;
@@ -44,6 +45,21 @@ export class Account {
     /** Stops the attempts of a message, which may still have arrived. */
     cancel(id) {
         return this.postRequest(`/messages/${encodeURIComponent(id)}/cancel`);
+    }
+    /** Returns a page of the conversations that the account keeps for its history_days, newest first. */
+    listConversations(query = {}) {
+        return this.getResource(`/conversations?${formatHistoryQuery(query)}`);
+    }
+    /** Returns a page of one conversation, newest first. It includes the events that no token has acknowledged. */
+    readConversation(id, query = {}) {
+        return this.getResource(`/conversations/${encodeURIComponent(id)}/messages?${formatHistoryQuery(query)}`);
+    }
+    /** Deletes the conversation's events so far from the history. After an error some may remain, so repeat it. */
+    async deleteConversation(id) {
+        await this.relay.call("DELETE", `${this.path}/conversations/${encodeURIComponent(id)}`, this.token);
+    }
+    async deleteHistory() {
+        await this.relay.call("DELETE", `${this.path}/conversations`, this.token);
     }
     getPreferences() {
         return this.getResource("/preferences");

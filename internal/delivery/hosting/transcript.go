@@ -1,0 +1,47 @@
+package hosting
+
+import (
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/delivery/transcript"
+)
+
+// findExportedItem returns the one item that has the event at stamp, or none if that has been deleted.
+func findExportedItem(owner *core.Account, stamp protocol.Sequence) []transcript.Item {
+	kept := owner.Transcript()
+	if index := kept.FindItem(stamp); index < len(kept.Items()) && kept.Bounds().Floor.Less(stamp) {
+		return kept.Items()[index : index+1]
+	}
+	return nil
+}
+
+// exportTranscriptItem emits a chunk of the events between the last two of ends.
+func (m *Mover) exportTranscriptItem(owner *core.Account, ends []protocol.Sequence, emit state.Emit) error {
+	previous, last := protocol.Sequence{}, ends[len(ends)-1]
+	if len(ends) > 1 {
+		previous = ends[len(ends)-2]
+	}
+	items := findExportedItem(owner, last)
+	if len(items) == 0 {
+		return nil
+	}
+	exported, err := m.events.Transcripts.Pack(owner, items, func(event *record.KeptEvent) bool { return !previous.Less(event.Stamp) || last.Less(event.Stamp) })
+	if err == nil {
+		exported.Chunk.First, exported.Chunk.Last = last, last
+		emit(exported)
+	}
+	return err
+}
+
+// measureRequiredBytes returns the size of an export's piece without its transcript, which is shortened to fit and so refuses no import.
+func measureRequiredBytes(piece []byte, records []record.Record) int {
+	size := len(piece)
+	for index := range records {
+		if records[index].Kind == record.KindTranscriptChunk {
+			size -= len(records[index].Chunk.Events)
+		}
+	}
+	return size
+}

@@ -1,0 +1,151 @@
+package transcript
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// itemOverhead is what an item takes in the log besides its Size: the framing of its record, and its line in a checkpoint.
+const itemOverhead = 72
+
+// Seconds is a calendar time, since 1970.
+type Seconds uint32
+
+// Item locates the events after the previous item's, up to Last. It takes 48 bytes.
+type Item struct {
+	Last          protocol.Sequence
+	Position      store.Position
+	Conversations ConversationSet // empty for a loose item
+	KeptAt        Seconds         // when its newest event was added; it does not decrease from one item to the next
+	Size          uint16          // of the record, in bytes
+}
+
+// IsLoose reports whether the record at Position is an event, and not a chunk.
+func (i *Item) IsLoose() bool { return i.Conversations == "" }
+
+// GetCharge returns what the item counts against the storage, in bytes.
+func (i *Item) GetCharge() int64 { return int64(i.Size) + itemOverhead }
+
+// Bounds are the ends of a transcript.
+type Bounds struct {
+	Floor   protocol.Sequence // the events up to it are deleted, also those in a chunk that has later ones
+	Through protocol.Sequence // the events up to it have been added, and are not added again
+	// Cause and Time explain the Floor to clients.
+	Cause message.HistoryCause
+	Time  Seconds
+}
+
+// Usage is the size of one or more transcripts.
+type Usage struct {
+	Bytes      int64 // the charges of the items
+	IndexBytes int64 // about their size in a checkpoint
+	LooseCount int
+}
+
+// Add adds other to u if sign is 1, and subtracts it if sign is -1.
+func (u *Usage) Add(other Usage, sign int) {
+	u.Bytes, u.IndexBytes, u.LooseCount = u.Bytes+int64(sign)*other.Bytes, u.IndexBytes+int64(sign)*other.IndexBytes, u.LooseCount+sign*other.LooseCount
+}
+
+// Measure returns the usage of the item alone.
+func (i *Item) Measure() Usage {
+	const fixedIndexBytes = 24
+	usage := Usage{Bytes: i.GetCharge(), IndexBytes: fixedIndexBytes + int64(len(i.Conversations))}
+	if i.IsLoose() {
+		usage.LooseCount = 1
+	}
+	return usage
+}
+
+// Index is one account's transcript. The zero value is empty.
+type Index struct{ View }
+
+// View is an Index without the methods that change it.
+type View struct {
+	items  []Item
+	bounds Bounds
+	usage  Usage
+}
+
+// Items returns the items in order of stamp, which is read-only. Outside a replay, the loose ones come last.
+func (v *View) Items() []Item { return v.items }
+
+// Bounds returns the ends of the transcript.
+func (v *View) Bounds() Bounds { return v.bounds }
+
+// Usage returns the size of the transcript.
+func (v *View) Usage() Usage { return v.usage }
+
+// FindFirstLoose returns the index of the first loose item, or the number of items.
+func (v *View) FindFirstLoose() int { return len(v.items) - v.usage.LooseCount }
+
+// FindItem returns the index of the only item that can have the event at stamp, or the number of items.
+func (v *View) FindItem(stamp protocol.Sequence) int {
+	return sort.Search(len(v.items), func(index int) bool { return !v.items[index].Last.Less(stamp) })
+}
+
+// FindItemAfter returns the index of the first item that has events after stamp, or the number of items.
+func (v *View) FindItemAfter(stamp protocol.Sequence) int {
+	return sort.Search(len(v.items), func(index int) bool { return stamp.Less(v.items[index].Last) })
+}
+
+// Replace removes the items whose Last is from first to last, and inserts added unless that is nil. Its Last must be last.
+func (x *Index) Replace(first, last protocol.Sequence, added *Item) {
+	x.bounds.Through.RaiseTo(last)
+	start, end := len(x.items), len(x.items)
+	if start > 0 && !x.items[start-1].Last.Less(first) {
+		start, end = x.FindItem(first), x.FindItemAfter(last)
+	}
+	for index := start; index < end; index++ {
+		x.usage.Add(x.items[index].Measure(), -1)
+	}
+	if added == nil || !x.bounds.Floor.Less(last) {
+		x.items = slices.Delete(x.items, start, end)
+	} else {
+		x.items = slices.Replace(x.items, start, end, *added)
+		x.usage.Add(added.Measure(), 1)
+	}
+	x.releaseCapacity()
+}
+
+// RaiseBounds deletes the events up to bounds.Floor.
+func (x *Index) RaiseBounds(bounds Bounds) {
+	bounds.Floor.RaiseTo(x.bounds.Floor)
+	bounds.Through.RaiseTo(x.bounds.Through)
+	bounds.Through.RaiseTo(bounds.Floor)
+	x.bounds = bounds
+	dropped := x.items[:x.FindItemAfter(bounds.Floor)]
+	for index := range dropped {
+		x.usage.Add(dropped[index].Measure(), -1)
+	}
+	clear(dropped)
+	if x.items = x.items[len(dropped):]; len(dropped) > len(x.items) {
+		x.items = append([]Item(nil), x.items...)
+	}
+}
+
+// releaseCapacity frees the array that a large acknowledgement has left.
+func (x *Index) releaseCapacity() {
+	const retainedCapacity = 32
+	if cap(x.items) > retainedCapacity+2*len(x.items) {
+		x.items = slices.Clone(x.items)
+	}
+}
+
+// ConvertTime returns date in Seconds, or the nearest value that they can have.
+func ConvertTime(date time.Time) Seconds { return Seconds(min(max(date.Unix(), 0), math.MaxUint32)) }
+
+// Time is the inverse of ConvertTime.
+func (s Seconds) Time() time.Time { return time.Unix(int64(s), 0).UTC() }
+
+// GetCutoff returns the KeptAt up to which events have expired at date s.
+func (s Seconds) GetCutoff(dayCount uint16) Seconds {
+	const secondsPerDay = 24 * 60 * 60
+	return s - min(s, Seconds(dayCount)*secondsPerDay)
+}

@@ -1,0 +1,179 @@
+package delivery
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/transcript"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+const (
+	// maxLooseCount loose items are packed. With more, an account takes more memory; with fewer, its last chunk is copied more often.
+	maxLooseCount = 16
+	// An account that exceeds its share loses at most this part of its transcript before the others have had their turn.
+	evictionDivisor = 16
+
+	expiryScanInterval = time.Hour
+	firstScanDelay     = time.Minute // after a promotion
+	// budgetScanInterval separates the scans while all transcripts together exceed their budget.
+	budgetScanInterval  = 100 * time.Millisecond
+	accountsPerScanStep = 4096
+)
+
+// transcriptKeeper packs the loose items of transcripts, and deletes their oldest events once those have expired or no longer fit.
+type transcriptKeeper struct {
+	*core.Environment
+	events  *core.EventLog
+	storage *storage
+
+	resumeAt  clock.Instant // of the work on changed accounts; clock.Never during a load
+	scannedAt clock.Instant // when the latest scan of all accounts ended
+	scanIndex int           // of the next account in a scan, which is in progress unless this is 0
+	loadCount int           // for the first of the changed accounts, since it last made progress
+}
+
+// getBudget returns what all transcripts may take: the shared part of the storage that unread mail and pending messages leave.
+func (k *transcriptKeeper) getBudget() int64 {
+	return max(0, k.storage.getTotalLimit()/4*3-k.State.TotalUsage().Sum())
+}
+
+// countExcessBytes applies the rule of package quota: an account may hold no more than what is still free, or else an equal
+// part. The result is what owner must give up for that.
+func (k *transcriptKeeper) countExcessBytes(owner *core.Account) int64 {
+	all, ownBytes, budget := &k.State.Transcripts, owner.Transcript().Usage().Bytes, k.getBudget()
+	allowance := max((budget-all.Usage().Bytes+ownBytes)/2, budget/int64(all.HolderCount()+1))
+	return ownBytes - min(allowance, k.Limits.MailboxBytes)
+}
+
+func (k *transcriptKeeper) getScanDeadline() clock.Instant {
+	switch byteCount := k.State.Transcripts.Usage().Bytes; {
+	case k.scanIndex > 0:
+		return 0
+	case byteCount == 0:
+		return clock.Never
+	case byteCount > k.getBudget():
+		return k.scannedAt.Add(budgetScanInterval)
+	}
+	return k.scannedAt.Add(expiryScanInterval)
+}
+
+func (k *transcriptKeeper) getDeadline() clock.Instant {
+	if k.events.Transcripts.Changed.Len() > 0 {
+		return min(k.resumeAt, k.getScanDeadline())
+	}
+	return k.getScanDeadline()
+}
+
+// advanceTranscripts does at most as much work as a step of compaction.
+func (k *transcriptKeeper) advanceTranscripts(now clock.Instant) {
+	if now >= k.getScanDeadline() {
+		k.scanAccounts(now)
+	}
+	changed := &k.events.Transcripts.Changed
+	if changed.Len() == 0 || now < k.resumeAt {
+		return
+	}
+	k.resumeAt = now.Add(compactionStepInterval)
+	for budget, count := compactionStepCost, changed.Len(); budget > 0 && count > 0 && k.resumeAt != clock.Never; budget, count = budget-examineCost, count-1 {
+		owner := k.events.Transcripts.TakeChanged()
+		if k.shortenTranscript(now, owner); owner.Transcript().Usage().LooseCount >= maxLooseCount {
+			budget -= k.packLooseItems(now, owner, budget)
+		}
+	}
+}
+
+func (k *transcriptKeeper) scanAccounts(now clock.Instant) {
+	end := min(k.scanIndex+accountsPerScanStep, len(k.State.Accounts()))
+	for ; k.scanIndex < end; k.scanIndex++ {
+		if owner := k.GetAccount(k.scanIndex); len(owner.Transcript().Items()) > 0 {
+			if k.shortenTranscript(now, owner); owner.Transcript().Usage().LooseCount >= maxLooseCount {
+				k.events.Transcripts.MarkChanged(owner)
+			}
+		}
+	}
+	if k.scanIndex == len(k.State.Accounts()) {
+		k.scanIndex, k.scannedAt = 0, now
+	}
+}
+
+// shortenTranscript deletes the expired items, or else some of the excess.
+func (k *transcriptKeeper) shortenTranscript(now clock.Instant, owner *core.Account) {
+	items, log := owner.Transcript().Items(), &k.events.Transcripts
+	if len(items) == 0 {
+		return
+	}
+	count, cause := 0, message.HistoryExpired
+	for cutoff := log.GetDate(now).GetCutoff(owner.Policy().HistoryDays); count < len(items) && items[count].KeptAt <= cutoff; {
+		count++
+	}
+	if count == 0 {
+		cause = message.HistoryEvicted
+		for excessBytes := min(k.countExcessBytes(owner), owner.Transcript().Usage().Bytes/evictionDivisor); excessBytes > 0; count++ {
+			excessBytes -= items[count].GetCharge()
+		}
+	}
+	if count == 0 {
+		return
+	}
+	formerBytes := owner.Transcript().Usage().Bytes
+	log.RaiseFloor(now, owner, items[count-1].Last, cause, items[count-1].KeptAt)
+	if log.MarkChanged(owner); cause == message.HistoryEvicted {
+		k.Counters.EvictedHistoryBytes.Add(int(formerBytes - owner.Transcript().Usage().Bytes))
+		k.Log.RequestCapacity()
+	}
+}
+
+// packLooseItems returns the cost of its work. It yields to messages: on a backlogged or full log, the items stay loose until
+// the next change, scan or trim.
+func (k *transcriptKeeper) packLooseItems(now clock.Instant, owner *core.Account, budget int) (cost int) {
+	log := &k.events.Transcripts
+	for owner.Transcript().Usage().LooseCount >= maxLooseCount && k.Log.HasFreeSpace() {
+		if k.Log.IsBacklogged(now) {
+			k.resumeAt, cost = now.Add(compactionBackoff), budget
+		}
+		items := selectPackedItems(owner.Transcript())
+		if cost >= budget {
+			log.MarkChanged(owner)
+			break
+		}
+		if k.startLoads(owner, items) {
+			break
+		}
+		cost += readCost * len(items)
+		chunk, err := log.Pack(owner, items, nil)
+		if err != nil {
+			k.Logger.Error("cannot pack the history of an account", "account", owner.ID(), "error", err)
+			break
+		}
+		k.events.AppendRecord(now, chunk, false)
+		cost += len(chunk.Chunk.Events)
+	}
+	return cost
+}
+
+// selectPackedItems returns the first loose items that fit one chunk, after the last chunk if that has space for maxLooseCount of them.
+func selectPackedItems(kept *transcript.View) []transcript.Item {
+	items := kept.Items()[kept.FindFirstLoose():]
+	if withChunk := kept.Items()[max(0, kept.FindFirstLoose()-1):]; core.CountPackable(withChunk) > maxLooseCount {
+		items = withChunk
+	}
+	return items[:core.CountPackable(items)]
+}
+
+// startLoads suspends the work if items are not in memory, and reports whether it did.
+func (k *transcriptKeeper) startLoads(owner *core.Account, items []transcript.Item) bool {
+	loads := k.events.Transcripts.AppendLoads(nil, items)
+	if len(loads) == 0 || k.loadCount == core.MaxEventLoads { // a load may have failed, and the read reports why
+		k.loadCount = 0
+		return false
+	}
+	for _, load := range loads {
+		k.Loader.RequestLoad(load, nil)
+	}
+	k.Loader.RequestLoad(func() {}, func(now clock.Instant) { k.resumeAt = now })
+	k.resumeAt, k.loadCount = clock.Never, k.loadCount+1
+	k.events.Transcripts.ReturnChanged(owner)
+	return true
+}

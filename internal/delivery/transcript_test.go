@@ -1,0 +1,277 @@
+package delivery_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+func (u *user) setHistoryDays(dayCount uint16) {
+	u.world.check(u.world.await(func(done func(error)) {
+		u.home.engine.SetPreferences(u.world.now, u.session, message.Preferences{HistoryDays: dayCount}, []message.PolicyField{message.FieldHistoryDays}, done)
+	}))
+}
+
+// readHistory returns all pages, newest first. It calls pause, which may be nil, between two calls of the engine.
+func (u *user) readHistory(conversation message.ConversationID, pageSize int, pause func()) (events []message.Event, end message.HistoryEnd) {
+	u.world.t.Helper()
+	for before := message.Cursor(""); ; before = events[len(events)-1].Cursor {
+		read := &message.HistoryRead{Conversation: conversation, Before: before, Limit: pageSize}
+		for !read.IsComplete {
+			u.world.check(u.home.engine.ReadHistory(u.session, u.home.readClock(u.world.now), read))
+			for _, load := range read.Loads {
+				load()
+			}
+			if pause != nil {
+				pause()
+			}
+		}
+		if events = append(events, read.Page.Events...); !read.HasMore {
+			return events, read.End
+		}
+		expectEqual(u.world.t, "events of a page that is not the last", len(read.Page.Events), pageSize)
+	}
+}
+
+func (u *user) deleteHistory(conversation message.ConversationID) {
+	u.world.t.Helper()
+	for deletion := (&message.HistoryDeletion{Conversation: conversation}); !deletion.IsComplete; {
+		u.world.check(u.world.await(func(done func(error)) { u.home.engine.DeleteHistory(u.world.now, u.session, deletion, done) }))
+		for _, load := range deletion.Loads {
+			load()
+		}
+	}
+}
+
+func describeKept(events []message.Event) (described []string) {
+	for _, event := range events {
+		described = append(described, fmt.Sprint(event.Type, event.ID, event.Conversation, event.Peer, event.SentAt.UnixMicro(), event.Thread, len(event.Recipients), event.IsStranger, string(event.Body)))
+	}
+	return described
+}
+
+// expectHistory compares every conversation and their list with expected, which is oldest first.
+func (u *user) expectHistory(expected []message.Event, pageSize int, pause func()) {
+	u.world.t.Helper()
+	var lastEvents []message.Event
+	byConversation := map[message.ConversationID][]message.Event{}
+	for _, event := range slices.Backward(expected) {
+		if len(byConversation[event.Conversation]) == 0 {
+			lastEvents = append(lastEvents, event)
+		}
+		byConversation[event.Conversation] = append(byConversation[event.Conversation], event)
+	}
+	expectPages := func(conversation message.ConversationID, expected []message.Event) {
+		if actual, _ := u.readHistory(conversation, pageSize, pause); !slices.Equal(describeKept(actual), describeKept(expected)) {
+			u.world.t.Fatalf("conversation %s of %s has %d events %.90q, expected %d: %.90q", conversation, u.handle, len(actual), describeKept(actual), len(expected), describeKept(expected))
+		}
+	}
+	expectPages(message.ConversationID{}, lastEvents)
+	for _, last := range lastEvents {
+		expectPages(last.Conversation, byConversation[last.Conversation])
+	}
+}
+
+func (u *user) readKeptEvents() []message.Event {
+	return slices.DeleteFunc(slices.Clone(u.readNewEvents()), func(event message.Event) bool { return event.Conversation.IsZero() })
+}
+
+func TestHistoryHasWhatItsClientHasReadThroughRandomChanges(t *testing.T) {
+	for seed := range uint64(*seedCount/8 + 1) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runHistoryScenario(t, seed) })
+	}
+}
+
+func runHistoryScenario(t *testing.T, seed uint64) {
+	w := newWorld(t, seed, 2, 6, func(limits *delivery.Limits) {
+		limits.CompactionSlackBytes, limits.CheckpointBytes = 16<<10, []int64{32 << 10, 1 << 30}[seed%2]
+	})
+	if seed%3 == 0 {
+		w.startFollowers()
+	}
+	for _, relay := range w.relays {
+		if seed%4 < 2 {
+			relay.log.loaded = map[store.Position]bool{}
+		}
+	}
+	owner, random := w.users[0], w.random
+	owner.setHistoryDays(30)
+	laptop := owner.addDevice("laptop") // which seldom acknowledges
+	var expected []message.Event
+	sendMessage := func() {
+		sender, recipient := owner, w.users[random.IntN(len(w.users))]
+		if random.IntN(2) == 0 {
+			sender, recipient = recipient, sender
+		}
+		submission := message.Submission{To: recipient.handle}
+		submission.Body = fmt.Append(nil, random.Uint32(), strings.Repeat("x", []int{0, 100, 100, 300, 300, 300, 2000, 16000}[random.IntN(8)]))
+		if random.IntN(4) == 0 {
+			submission.Thread = fmt.Sprint("post", random.IntN(5))
+		}
+		if random.IntN(5) == 0 {
+			submission.Addressees = []message.Addressee{{To: recipient.handle}, {To: w.users[2].handle}, {To: w.users[random.IntN(2)+3].handle}}
+		}
+		w.check(sender.submit(&submission).err)
+	}
+	for range 40 {
+		for range random.IntN(40) {
+			sendMessage()
+		}
+		w.runFor(3 * time.Second)
+		expected = append(expected, owner.readKeptEvents()...)
+		for _, u := range w.users {
+			if u != owner || random.IntN(3) > 0 {
+				u.readNewEvents()
+				u.acknowledge()
+			}
+		}
+		switch laptop.home = owner.home; random.IntN(12) {
+		case 0, 1, 2:
+			laptop.readNewEvents()
+			laptop.acknowledge()
+		case 3, 4:
+			owner.home.restart()
+		case 5:
+			owner.moveTo(w.relays[1-owner.home.index])
+		case 6, 7:
+			if len(expected) > 0 {
+				deleted := expected[random.IntN(len(expected))].Conversation
+				owner.deleteHistory(deleted)
+				expected = slices.DeleteFunc(expected, func(event message.Event) bool { return event.Conversation == deleted })
+			}
+		case 8:
+			if random.IntN(3) == 0 {
+				owner.deleteHistory(message.ConversationID{})
+				expected = nil
+			}
+		}
+		if random.IntN(4) == 0 {
+			owner.expectHistory(expected, 1+random.IntN(30), func() { w.runFor(time.Duration(random.IntN(2)) * time.Millisecond) })
+		}
+	}
+	owner.expectHistory(expected, 1000, nil)
+	expectBetween(t, "start of the log, which only a trim raises", owner.home.log.start, 1, owner.home.log.end)
+}
+
+func TestHistoryExpiresAndSaysWhereItEnds(t *testing.T) {
+	const day = 24 * time.Hour
+	w, sender, owner := newPair(t, nil)
+	expectEnd := func(expectedCount int, expectedCause message.HistoryCause, expectedTime time.Time) {
+		t.Helper()
+		conversations, end := owner.readHistory(message.ConversationID{}, 10, nil)
+		var events []message.Event
+		if len(conversations) > 0 {
+			events, _ = owner.readHistory(conversations[0].Conversation, 10, nil)
+		}
+		expectEqual(t, "events", len(events), expectedCount)
+		expectEqual(t, "cause", end.Cause, expectedCause)
+		expectBetween(t, "error of the time", end.Time.Sub(expectedTime), -2*time.Second, time.Second)
+	}
+	receiveMessages := func(prefix string) {
+		sender.sendNumbered(owner, prefix, 20)
+		w.runFor(time.Second)
+		owner.readNewEvents()
+	}
+	getDate := func() time.Time { return owner.home.readClock(w.now) }
+	receiveMessages("not kept")
+	owner.acknowledge()
+	receiveMessages("unacknowledged")
+	expectEnd(0, message.HistoryDisabled, getDate())
+	owner.setHistoryDays(3)
+	enabledAt := getDate()
+	owner.acknowledge()
+	w.runFor(2 * day)
+	receiveMessages("later")
+	owner.acknowledge()
+	expectEnd(40, message.HistoryDisabled, enabledAt)
+	w.runFor(2 * day)
+	expectEnd(20, message.HistoryExpired, getDate().Add(-3*day))
+	owner.home.restart()
+	w.runFor(day + 2*time.Hour)
+	expectEqual(t, "bytes after the expiry of all events", owner.home.engine.Status().TranscriptBytes, 0)
+
+	receiveMessages("deleted")
+	owner.deleteHistory(message.ConversationID{})
+	owner.acknowledge()
+	expectEnd(0, message.HistoryDeleted, getDate())
+	receiveMessages("last")
+	owner.acknowledge()
+	owner.setHistoryDays(0)
+	owner.setHistoryDays(3)
+	expectEnd(0, message.HistoryDisabled, getDate())
+}
+
+func TestHistoryYieldsToUnreadMail(t *testing.T) {
+	const capacity = 8 << 20
+	// fillMailbox returns how many messages two recipients take without acknowledging, after one has acknowledged historyCount.
+	fillMailbox := func(dayCount uint16, historyCount int) (unreadCount int) {
+		w := newWorld(t, 1, 2, 6, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 256 << 10 })
+		sender, owner, quiet := w.users[0], w.users[1], w.users[3]
+		owner.home.log.capacity = capacity
+		owner.setHistoryDays(dayCount)
+		quiet.setHistoryDays(dayCount)
+		sender.sendNumbered(quiet, "few", 30)
+		w.runFor(time.Second)
+		few := quiet.readKeptEvents()
+		quiet.acknowledge()
+		var kept []message.Event
+		for round := range historyCount / 100 {
+			sender.sendNumbered(owner, fmt.Sprint(round, strings.Repeat("x", 100), ":"), 100)
+			w.runFor(time.Second)
+			kept = append(kept, owner.readKeptEvents()...)
+			owner.acknowledge()
+			sender.readNewEvents()
+			sender.acknowledge()
+		}
+		for _, u := range []*user{sender, w.users[2], w.users[4]} {
+			for index := range 1200 {
+				w.check(u.submit(&message.Submission{To: w.users[1+index%2*4].handle, Content: message.Content{Body: make([]byte, 2000)}}).err)
+			}
+			w.runFor(5 * time.Second)
+		}
+		status := owner.home.engine.Status()
+		expectEqual(t, "refusals for lack of space in the log", owner.home.getCount("packets_rejected.storage_full"), 0)
+		if dayCount > 0 {
+			expectBetween(t, "bytes of mail and history", status.StoredBytes+status.TranscriptBytes, status.StoredBytes+1, status.StorageLimitBytes/4*3)
+			quiet.expectHistory(few, 50, nil)
+			events, end := owner.readHistory(kept[0].Conversation, 1000, nil)
+			events = slices.DeleteFunc(events, func(event message.Event) bool { return len(event.Body) == 2000 })
+			slices.Reverse(events)
+			expectBetween(t, "kept events", len(events), 100, len(kept)/2)
+			expectEqual(t, "they are the newest", slices.Equal(describeKept(events), describeKept(kept[len(kept)-len(events):])), true)
+			expectEqual(t, "cause of the end", end.Cause, message.HistoryEvicted)
+		}
+		return status.MailboxEvents
+	}
+	withoutHistory := fillMailbox(0, 12000)
+	expectBetween(t, "unread messages without a history", withoutHistory, 100, 3000)
+	expectEqual(t, "unread messages with a history", fillMailbox(30, 12000), withoutHistory)
+}
+
+func TestHistoryReadsNoColdRecordInAStep(t *testing.T) {
+	w, sender, owner := newPair(t, nil)
+	owner.setHistoryDays(1)
+	log := &owner.home.log
+	log.loaded = map[store.Position]bool{}
+	sender.sendNumbered(owner, "old", 500)
+	w.runFor(5 * time.Second)
+	expected := owner.readKeptEvents()
+	clear(log.loaded)
+	log.coldReadCount = 0
+	owner.acknowledge()
+	w.runFor(5 * time.Second)
+	clear(log.loaded)
+	log.readCount = 0
+	owner.expectHistory(expected, 1000, nil)
+	expectBetween(t, "reads for 500 events", log.readCount, 2, 30)
+	clear(log.loaded)
+	owner.deleteHistory(expected[0].Conversation)
+	expectEqual(t, "reads that waited for the disk", log.coldReadCount, 0)
+	expectEqual(t, "bytes after the deletion", owner.home.engine.Status().TranscriptBytes, 0)
+}

@@ -1,0 +1,175 @@
+package meshtest
+
+// Invariant: a new device finds the conversations that the account keeps, wherever it is hosted, and none of an earlier creation.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+func keepHistory(account *relaytest.Account) {
+	relaytest.Must(runOwnerCommand(account, "preferences", "--history-days", "30"))
+}
+
+// listHistory returns the bodies of each conversation, in the API's order and from pages of 7 items.
+func listHistory(ctx context.Context, account *relaytest.Account) (conversations [][]string) {
+	for list := (client.ConversationPage{}); list.End == nil; {
+		list = relaytest.Must(account.API().ListConversations(ctx, client.HistoryQuery{Before: list.Next, Limit: 2}))
+		for _, conversation := range list.Conversations {
+			var bodies []string
+			for page := (client.HistoryPage{}); page.End == nil; {
+				page = relaytest.Must(account.API().ReadConversation(ctx, conversation.ID, client.HistoryQuery{Before: page.Next, Limit: 7}))
+				for _, event := range page.Events {
+					bodies = append(bodies, event.Body)
+				}
+			}
+			conversations = append(conversations, bodies)
+		}
+	}
+	return conversations
+}
+
+func expectHistory(ctx context.Context, account *relaytest.Account, expected ...[]string) {
+	if actual := listHistory(ctx, account); !slices.EqualFunc(actual, expected, slices.Equal) {
+		relaytest.Failf("%s has the history %q, expected %q", account, actual, expected)
+	}
+}
+
+// exchangeMessages returns their bodies, newest first. owner acknowledges them.
+func exchangeMessages(owner, peer *relaytest.Account, count int) (bodies []string) {
+	for index := range count {
+		bodies = append([]string{fmt.Sprint(peer.Handle, " ", index)}, bodies...)
+		if index%2 == 0 {
+			peer.Deliver(owner, bodies[0])
+		} else {
+			owner.Deliver(peer, bodies[0])
+		}
+	}
+	owner.AcknowledgeEvents()
+	return bodies
+}
+
+func TestNewDeviceReadsTheHistoryAfterARestoreAndAMove(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		phone, ctx := users[0], t.Context()
+		keepHistory(phone)
+		first, second := exchangeMessages(phone, users[1], 20), exchangeMessages(phone, users[2], 3)
+		users[1].WaitForState(users[1].SendMessage(client.Message{To: phone.Handle, Thread: "at://post", Body: "reply"}).ID, client.StateDelivered)
+		phone.SendMessage(client.Message{Recipients: []string{"user2", "user3"}, Thread: "at://post", Body: "reply to all"})
+		phone.SendMessage(client.Message{Recipients: []string{"user2", "user3"}, Body: "question"})
+		users[3].WaitForState(users[3].SendMessage(client.Message{Recipients: []string{"user2", "user0"}, Body: "answer"}).ID, client.StateDelivered)
+		laptop := phone.AddToken()
+		for _, fault := range []func(){
+			func() {},
+			func() { phone.AcknowledgeEvents(); laptop.AcknowledgeEvents() },
+			func() { relays[0].Kill(); relays[0].Data.Wipe(); relays[0].Start(); relays[0].WaitUntilReady() },
+			func() { laptop.Move(relays[1]) },
+		} {
+			fault()
+			expectHistory(ctx, laptop, []string{"answer", "question"}, []string{"reply to all", "reply"}, second, first)
+		}
+
+		users[2].Deliver(laptop, "unread")
+		unread := laptop.ListEvents(client.EventMessage)[0]
+		runHistoryCommand := func(arguments ...string) string {
+			return relaytest.Must(laptop.Home.RunCommand(slices.Concat([]string{"history"}, arguments, []string{"--token", laptop.Token})...))
+		}
+		if output := runHistoryCommand("list", laptop.Handle); !strings.HasPrefix(output, unread.Conversation+"  from user2") {
+			t.Errorf("history list printed %q, expected conversation %s first", output, unread.Conversation)
+		}
+		if output := runHistoryCommand("show", laptop.Handle, unread.Conversation, "--limit", "2", "--json"); strings.Count(output, `"body"`) != 2 || !strings.Contains(output, `"next"`) {
+			t.Errorf("history show printed %q, expected two bodies and next", output)
+		}
+		runHistoryCommand("delete", laptop.Handle, unread.Conversation)
+		laptop.ExpectBodies("unread")
+		laptop.AcknowledgeEvents()
+		relays[1].Restart()
+		expectHistory(ctx, laptop, []string{"answer", "question"}, []string{"reply to all", "reply"}, first)
+		runHistoryCommand("delete", laptop.Handle, "--all")
+		if page := relaytest.Must(laptop.API().ListConversations(ctx, client.HistoryQuery{})); len(page.Conversations) > 0 || page.End.Cause != client.HistoryDeleted {
+			t.Errorf("the deleted history has the page %+v, expected only its end", page)
+		}
+	})
+}
+
+func TestHistoryRefusesBadRequests(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(3)
+		owner, ctx := users[0].API(), t.Context()
+		keepHistory(users[0])
+		kept := exchangeMessages(users[0], users[1], 2)
+		relaytest.ExpectRefusal(relaytest.GetError(owner.UpdatePreferences(ctx, client.PreferencesUpdate{HistoryDays: new(uint32(65536))})), client.CodeInvalid)
+		relaytest.ExpectRefusal(relaytest.GetError(owner.ListConversations(ctx, client.HistoryQuery{Limit: -1})), client.CodeInvalid)
+		relaytest.ExpectRefusal(relaytest.GetError(owner.ListConversations(ctx, client.HistoryQuery{Before: users[1].ListEvents()[0].Cursor})), client.CodeInvalid)
+		relaytest.ExpectRefusal(relaytest.GetError(users[0].WithToken(users[1].Token).API().ListConversations(ctx, client.HistoryQuery{})), client.CodeUnauthorized)
+		for _, id := range []string{"user1", "0000000000000000"} {
+			relaytest.ExpectRefusal(owner.DeleteConversation(ctx, id), client.CodeNotFound)
+		}
+		relaytest.Check(owner.SetPreferences(ctx, client.Preferences{Accept: client.AcceptAnyone}))
+		expectHistory(ctx, users[0], kept)
+	})
+}
+
+func TestGroupKeepsTheHistoryThroughFailovers(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, member, outsider := startGroup(mesh)
+		keepHistory(member)
+		expected := []string{"first", "first"}
+		for range 2 {
+			expected = append(exchangeMessages(member, outsider, 18), expected...)
+			leader, followers := group.WaitForRedundancy()
+			leader.LosePower()
+			leader.Data.Wipe()
+			member = member.At(followers[0])
+			relaytest.Retry(func() error { return relaytest.GetError(member.ReadEvents("")) })
+			expectHistory(t.Context(), member, expected)
+			leader.Start()
+			group.WaitForRedundancy()
+		}
+	})
+}
+
+func TestNextCreationSeesNoHistory(t *testing.T) {
+	type history struct{ isLost, hasCurrentKeys, isMoved bool }
+	relaytest.RunTable(t, map[string]history{
+		"no loss": {}, "lost, with old keys": {isLost: true}, "lost, with current keys": {true, true, false}, "lost and moved": {true, true, true},
+	}, func(t *testing.T, mesh *relaytest.Mesh, h history) {
+		relays, users := mesh.Start(8)
+		home, deleted, ctx := relays[1], users[1], t.Context()
+		keepHistory(deleted)
+		exchangeMessages(deleted, users[0], 20)
+		loss := prepareLogLoss(mesh, home)
+		created := replaceAccount(ctx, mesh, deleted)
+		keepHistory(created)
+		users[0].Deliver(created, "for the new account")
+		if h.hasCurrentKeys {
+			loss.keys = home.Keys.BackUp()
+		}
+		if h.isLost {
+			replicas := loss.acceptLoss()
+			if replacements := deleted.ReissueToken(); h.hasCurrentKeys {
+				created.Token = replacements[relaytest.GetTokenID(created.Token)]
+				expectHistory(ctx, created) // even if the tail never returns
+			}
+			if h.isMoved {
+				created.Move(findRunningUser(mesh, users, home).Home)
+			}
+			if loss.returnTail(replicas); !h.hasCurrentKeys {
+				relaytest.Must(home.RunCommand("quarantine", "apply", created.Handle))
+			}
+			time.Sleep(time.Minute)
+			created.ReissueToken()
+		}
+		created.AcknowledgeEvents()
+		created.Home.Restart()
+		expectHistory(ctx, created, []string{"for the new account"})
+	})
+}

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// keptEvent is an event that a client has read, and expects in its history.
+type keptEvent struct {
+	eventType    message.EventType
+	id           message.ID
+	conversation message.ConversationID
+}
+
+// enableHistory is repeated in each session, because a restart can lose it.
+func (c *client) enableHistory(now clock.Instant) {
+	engine := c.getEngine()
+	if present, err := engine.GetPreferences(c.connection.session); c.profile.KeepsHistory && err == nil && present.HistoryDays == 0 {
+		engine.SetPreferences(now, c.connection.session, message.Preferences{HistoryDays: 1}, []message.PolicyField{message.FieldHistoryDays}, func(error) {})
+	}
+}
+
+func (c *client) recordKeptEvent(event *message.Event) {
+	if !event.Conversation.IsZero() {
+		c.history = append(c.history, keptEvent{event.Type, event.ID, event.Conversation})
+	}
+}
+
+// checkHistories requires that each conversation has the events that its client has read with its ID, in order, unless the storage has limited it.
+func (w *world) checkHistories() {
+	for _, c := range w.clients {
+		if c == nil || len(c.history) == 0 || !c.connection.isOpen {
+			continue
+		}
+		conversations := c.readHistory(message.ConversationID{})
+		var kept []keptEvent
+		for _, last := range conversations.Page.Events {
+			for _, event := range slices.Backward(c.readHistory(last.Conversation).Page.Events) {
+				kept = append(kept, keptEvent{event.Type, event.ID, event.Conversation})
+			}
+		}
+		previousIndexes := map[message.ConversationID]int{}
+		for _, expected := range c.history {
+			offset := slices.Index(kept[previousIndexes[expected.conversation]:], expected)
+			if offset >= 0 {
+				previousIndexes[expected.conversation] += offset + 1
+			} else if conversations.IsComplete && conversations.End.Cause != message.HistoryEvicted {
+				w.checker.addViolation("the history of %s lacks the %s event of message %s, or has it out of order", c.handle, expected.eventType, expected.id)
+			}
+		}
+	}
+}
+
+// readHistory returns an incomplete read if the relay refuses it, as after the account was created again elsewhere.
+func (c *client) readHistory(conversation message.ConversationID) *message.HistoryRead {
+	read, engine := &message.HistoryRead{Conversation: conversation, Limit: 1 << 20}, c.getEngine()
+	for !read.IsComplete && engine.ReadHistory(c.connection.session, engine.Wall(c.relay.Now()), read) == nil {
+		for _, load := range read.Loads {
+			load()
+		}
+	}
+	return read
+}
