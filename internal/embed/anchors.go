@@ -47,14 +47,14 @@ type sampler struct {
 }
 
 // collectSamples samples, for each index below count, the first neighbours that are below placedCount.
-func (s *sampler) collectSamples(states []nodeState, placedCount, count int, getNeighbours func(index int) []uint32) {
+func (s *sampler) collectSamples(states []nodeState, placedCount, count int, getNeighbours func(index int) neighbourList) {
 	s.nodes, s.ends, s.degrees = s.nodes[:0], append(s.ends[:0], 0), s.degrees[:0]
 	for index := range count {
 		neighbours := getNeighbours(index)
-		limit := min(len(neighbours), baseAnchorCount+len(neighbours)/degreePerAnchor, maxAnchorCount)
+		limit := computeSampleLimit(neighbours.degree)
 		s.nodes = slices.Grow(s.nodes, limit+vectorWidth)
 		s.nodes = s.nodes[:len(s.nodes)+filterPlaced(s.nodes[len(s.nodes):][:limit], neighbours, uint32(placedCount))]
-		s.ends, s.degrees = append(s.ends, len(s.nodes)), append(s.degrees, uint64(min(len(neighbours), maxDegree)))
+		s.ends, s.degrees = append(s.ends, len(s.nodes)), append(s.degrees, uint64(min(neighbours.degree, maxDegree)))
 	}
 	prefetch.Elements(states, s.nodes[:min(len(s.nodes), prefetchDistance)])
 	s.states, s.nodes = states, append(s.nodes, make([]uint32, prefetchDistance+vectorWidth)...)
@@ -62,12 +62,10 @@ func (s *sampler) collectSamples(states []nodeState, placedCount, count int, get
 
 // filterPlacedPortably defines filterPlaced, which fills sample with the first neighbours that are
 // below placedCount and returns their number. It may overwrite vectorWidth elements beyond sample.
-func filterPlacedPortably(sample, neighbours []uint32, placedCount uint32) int {
+func filterPlacedPortably(sample []uint32, neighbours neighbourList, placedCount uint32) int {
 	count := uint(0)
-	for _, neighbour := range neighbours {
-		if count >= uint(len(sample)) {
-			break
-		}
+	for offset := 0; offset < len(neighbours.data) && count < uint(len(sample)); offset += neighbours.nodeSize {
+		neighbour := neighbours.readNode(offset)
 		sample[count] = neighbour
 		count += uint((neighbour - placedCount) >> 31) // neighbour < placedCount, without a branch
 	}
@@ -100,7 +98,7 @@ func fillAnchorsPortably(a *anchors, states []nodeState, sample []uint32, model 
 }
 
 // sampleAnchors returns the anchors of a single node when all nodes are placed.
-func (s *sampler) sampleAnchors(states []nodeState, neighbours []uint32, model lengthModel) *anchors {
-	s.collectSamples(states, len(states), 1, func(int) []uint32 { return neighbours })
+func (s *sampler) sampleAnchors(states []nodeState, neighbours neighbourList, model lengthModel) *anchors {
+	s.collectSamples(states, len(states), 1, func(int) neighbourList { return neighbours })
 	return s.buildAnchors(0, model)
 }

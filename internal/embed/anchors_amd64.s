@@ -3,39 +3,46 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// func filterPlacedAVX2(sample, neighbours []uint32, placedCount uint32) (count, readCount int)
-TEXT ·filterPlacedAVX2(SB), NOSPLIT, $0-72
-	MOVQ         sample_base+0(FP), DI
-	MOVQ         sample_len+8(FP), R8
-	MOVQ         neighbours_base+24(FP), SI
-	MOVQ         neighbours_len+32(FP), R9
-	ANDQ         $-const_vectorWidth, R9
-	MOVL         placedCount+48(FP), AX
-	VMOVD        AX, X0
-	VPBROADCASTD X0, Y0
-	LEAQ         ·selectedElements(SB), DX
-	XORQ         AX, AX                     // count
-	XORQ         BX, BX                     // readCount
+// func filterPlacedAVX2(sample []uint32, data []byte, nodeSize int, shuffle *[16]byte, placedCount uint32) (count, readSize int)
+TEXT ·filterPlacedAVX2(SB), NOSPLIT, $0-88
+	MOVQ           sample_base+0(FP), DI
+	MOVQ           sample_len+8(FP), R8
+	MOVQ           data_base+24(FP), SI
+	MOVQ           data_len+32(FP), R9
+	MOVQ           nodeSize+48(FP), R10
+	LEAQ           (SI)(R10*4), R11           // the second half of a vector
+	SHLQ           $3, R10                    // the size of a vector
+	SUBQ           R10, R9                    // the offset of the last whole vector
+	MOVQ           shuffle+56(FP), AX
+	VBROADCASTI128 (AX), Y3
+	MOVL           placedCount+64(FP), AX
+	VMOVD          AX, X0
+	VPBROADCASTD   X0, Y0
+	LEAQ           ·selectedElements(SB), DX
+	XORQ           AX, AX                     // count
+	XORQ           BX, BX                     // readSize
 
 loop:
-	CMPQ      BX, R9
-	JGE       done
-	VMOVDQU   (SI)(BX*4), Y1
-	VPCMPGTD  Y1, Y0, Y2
-	VMOVMSKPS Y2, CX
-	VPMOVZXBD (DX)(CX*8), Y2
-	VPERMD    Y1, Y2, Y1
-	VMOVDQU   Y1, (DI)(AX*4)
-	POPCNTL   CX, CX
-	ADDQ      CX, AX
-	ADDQ      $const_vectorWidth, BX
-	CMPQ      AX, R8
-	JLT       loop
+	CMPQ        BX, R9
+	JGT         done
+	VMOVDQU     (SI)(BX*1), X1
+	VINSERTI128 $1, (R11)(BX*1), Y1, Y1
+	VPSHUFB     Y3, Y1, Y1
+	VPCMPGTD    Y1, Y0, Y2
+	VMOVMSKPS   Y2, CX
+	VPMOVZXBD   (DX)(CX*8), Y2
+	VPERMD      Y1, Y2, Y1
+	VMOVDQU     Y1, (DI)(AX*4)
+	POPCNTL     CX, CX
+	ADDQ        CX, AX
+	ADDQ        R10, BX
+	CMPQ        AX, R8
+	JLT         loop
 
 done:
 	VZEROUPPER
-	MOVQ AX, count+56(FP)
-	MOVQ BX, readCount+64(FP)
+	MOVQ AX, count+72(FP)
+	MOVQ BX, readSize+80(FP)
 	RET
 
 // LOAD_STATE broadcasts the state of one node of the sample, and prefetches that of a later one.

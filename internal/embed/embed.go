@@ -38,8 +38,8 @@ type Options struct {
 	ReportProgress func(percent int)
 }
 
-// Compute returns the addresses of the accounts of snapshot. It fails only for invalid options or
-// when ctx is cancelled.
+// Compute returns the addresses of the accounts of snapshot. It fails only for invalid options, for
+// lack of memory, or when ctx is cancelled.
 func Compute(ctx context.Context, snapshot *graph.Snapshot, options Options) (*Table, error) {
 	if options.Workers < 0 {
 		return nil, fmt.Errorf("worker count %d is negative", options.Workers)
@@ -68,7 +68,11 @@ func computeBase(ctx context.Context, snapshot *graph.Snapshot, options Options)
 	followCounts := sumFollowers(pool, snapshot, weights, func(account graph.Index, weight uint64) {
 		addresses[account].Radius = weights.computeRadius(weight)
 	})
-	network := buildNetwork(pool, snapshot, weights, followCounts)
+	network, err := buildNetwork(pool, snapshot, weights, followCounts)
+	if err != nil {
+		return nil, err
+	}
+	defer network.releaseLists()
 	if pool.isCancelled() {
 		return nil, ctx.Err()
 	}
@@ -76,6 +80,7 @@ func computeBase(ctx context.Context, snapshot *graph.Snapshot, options Options)
 	if pool.isCancelled() {
 		return nil, ctx.Err()
 	}
+	network.releaseLists()
 	layout.assignAngles(snapshot, addresses)
 	defer pool.reportProgress(100)
 	return newTable(network.sorter, snapshot.Hash(), addresses)

@@ -152,7 +152,11 @@ func TestSpectralAnglesOrderRingLattice(t *testing.T) {
 	}
 	e, pool := embedding{snapshot: g.buildSnapshot(t)}, newWorkerPool(1)
 	weights := computeStakeWeights(pool, e.snapshot)
-	n := buildNetwork(pool, e.snapshot, weights, sumFollowers(pool, e.snapshot, weights, func(graph.Index, uint64) {}))
+	n, err := buildNetwork(pool, e.snapshot, weights, sumFollowers(pool, e.snapshot, weights, func(graph.Index, uint64) {}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer n.releaseLists()
 	angles := computeSpectralAngles(pool, n, accountCount)
 	for number := range accountCount {
 		first, second := angles[n.getNode(e.findAccount(number))], angles[n.getNode(e.findAccount((number+1)%accountCount))]

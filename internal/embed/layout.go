@@ -4,6 +4,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/mmap"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	routingLengthDivisor = 64
 	// batchGrowthDivisor sets the size of a batch of simultaneous moves, relative to the nodes before it.
 	batchGrowthDivisor = 8
+	// prefetchListDistance is the number of nodes by which prefetching leads the reads of their neighbours.
+	prefetchListDistance = 16
 )
 
 // maxDegree is the value at which degrees saturate in lengths, weights and widths.
@@ -60,15 +63,14 @@ func computeLayout(pool *workerPool, n *network, addresses []geometry.Address) *
 	if nodeCount == 0 {
 		return l
 	}
-	coreSize := min(nodeCount, maxCoreSize, coreSizeFactor*int(fixed.Sqrt(uint64(nodeCount))))
-	l.placeCore(coreSize)
-	for size := coreSize; size < nodeCount && !pool.isCancelled(); {
+	l.placeCore(n.coreSize)
+	for size := n.coreSize; size < nodeCount && !pool.isCancelled(); {
 		pool.reportProgress(25 + int(60*int64(size)/int64(nodeCount)))
 		size = l.addLayer(size)
 	}
 	l.fixReference(n.findInnermostNode(pool, addresses))
 	// Nothing spreads the nodes after this sweep, so the core stays fixed: it would only contract.
-	l.moveNodes(coreSize, nodeCount, nodeCount, l.makeLengthModel(routingLengthDivisor))
+	l.moveNodes(n.coreSize, nodeCount, nodeCount, l.makeLengthModel(routingLengthDivisor))
 	return l
 }
 
@@ -107,7 +109,7 @@ func (l *layout) placeCore(size int) {
 	}
 }
 
-// addLayer doubles the number of placed nodes and returns the new number.
+// addLayer doubles the number of placed nodes and returns the new number. dropUnsampled relies on its sweeps.
 func (l *layout) addLayer(placedCount int) int {
 	size, model := min(len(l.states), 2*placedCount), l.makeLengthModel(fittingLengthDivisor)
 	l.moveNodes(placedCount, size, 0, model)
@@ -155,7 +157,12 @@ func (l *layout) moveNodes(first, size, placedCount int, model lengthModel) {
 
 // chooseAngles fills angles with the next angles of the nodes from first.
 func (l *layout) chooseAngles(s *sampler, angles []uint32, first, placedCount int, model lengthModel) {
-	s.collectSamples(l.states, placedCount, len(angles), func(index int) []uint32 { return l.getNeighbours(first + index) })
+	s.collectSamples(l.states, placedCount, len(angles), func(index int) neighbourList {
+		if next := first + index + prefetchListDistance; next < len(l.states) {
+			prefetch.Slice(l.getNeighbours(next).data)
+		}
+		return l.getNeighbours(first + index)
+	})
 	for index := range angles {
 		hash := fixed.Hash(l.sweepCount<<32 | uint64(l.seeds[first+index]))
 		angles[index] = s.buildAnchors(index, model).chooseAngle(l.states[first+index].angle, hash)

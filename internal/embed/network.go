@@ -3,7 +3,9 @@ package embed
 import (
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
+	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/mmap"
@@ -21,30 +23,64 @@ const (
 // with at least one such follow, in either direction. They are numbered by decreasing follow count,
 // so the core and every layer are prefixes, and the most often read nodes share cache lines.
 type network struct {
-	nodes      []uint32      // by account
-	accounts   []graph.Index // by node, like the next three
-	seeds      []uint32
-	degrees    []uint32
-	offsets    []uint32
-	neighbours []uint32 // each list is in account ID order, so any prefix is an unbiased sample
-	volume     uint64   // the sum of degrees, at most 2 * graph.MaxFollows < 2^32
-	sorter     *sorter  // with one key per account
+	nodes    []uint32      // by account
+	accounts []graph.Index // by node, like the next three
+	seeds    []uint32
+	degrees  []uint32
+	lists    []listLocation
+	// listData has the neighbourLists in any order. Each is in account ID order, so any prefix is an unbiased sample.
+	listData mmap.Region
+	nodeSize int
+	coreSize int
+	volume   uint64  // the sum of degrees, at most 2 * graph.MaxFollows < 2^32
+	sorter   *sorter // with one key per account
 }
 
-func (n *network) getNeighbours(node int) []uint32 {
-	return n.neighbours[n.offsets[node]:][:n.degrees[node]]
+// listLocation counts in units of network.nodeSize.
+type listLocation struct{ start, length uint32 }
+
+func (n *network) getNeighbours(node int) neighbourList {
+	list := n.lists[node]
+	return neighbourList{n.listData[int(list.start)*n.nodeSize:][:int(list.length)*n.nodeSize], n.nodeSize, int(n.degrees[node])}
+}
+
+// releaseLists frees most of the network's memory. getNeighbours must not be called afterwards.
+func (n *network) releaseLists() {
+	_ = n.listData.Close() // it fails only for an invalid region
+	n.listData, n.lists = nil, nil
 }
 
 func (n *network) getNode(account graph.Index) uint32 { return n.nodes[account] &^ unstakedFlag }
 
-func buildNetwork(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeights, followCounts []uint32) *network {
-	n := numberNodes(pool, weights, followCounts)
+// buildNetwork overwrites weights and followCounts, and fails only if the system refuses the memory. The caller must call releaseLists.
+func buildNetwork(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeights, followCounts []uint32) (n *network, err error) {
+	n = numberNodes(pool, weights, followCounts)
 	nodeCount := len(n.accounts)
-	n.seeds, n.degrees = makeArray[uint32](pool, nodeCount), makeArray[uint32](pool, nodeCount)
-	n.neighbours = makeArray[uint32](pool, int(n.offsets[nodeCount]))
-	buffers := make([][]uint32, pool.workerCount)
+	n.nodeSize, n.coreSize = computeNodeSize(nodeCount), min(nodeCount, maxCoreSize, coreSizeFactor*int(fixed.Sqrt(uint64(nodeCount))))
+	n.seeds, n.degrees, n.lists = weights.byAccount[:nodeCount], followCounts[:nodeCount], makeArray[listLocation](pool, nodeCount)
+	if n.listData, err = mmap.Reserve(2*snapshot.FollowCount()*n.nodeSize + listPadding); err != nil {
+		return nil, err
+	}
+	n.fillLists(pool, snapshot)
+	_, n.volume = pool.sumBlocks(nodeCount, func(start, end int) (sum uint64) {
+		for _, degree := range n.degrees[start:end] {
+			sum += uint64(degree)
+		}
+		return sum
+	})
+	return n, nil
+}
+
+// fillLists sets seeds, degrees and lists. It touches only as much of listData as the lists take.
+func (n *network) fillLists(pool *workerPool, snapshot *graph.Snapshot) {
+	type scratch struct {
+		list []uint32
+		data []byte // the lists of a chunk
+	}
+	scratches := make([]scratch, pool.workerCount)
+	var usedLength atomic.Uint32
 	pool.forEachAccountChunk(snapshot, func(worker int, start, end graph.Index) {
-		list := buffers[worker]
+		list, data := scratches[worker].list, scratches[worker].data[:0]
 		for account := start; account < end; account++ {
 			if next := account + prefetchRowDistance; next < end {
 				prefetch.Elements(n.nodes, snapshot.Follows(next))
@@ -58,26 +94,29 @@ func buildNetwork(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeigh
 				follows = nil
 			}
 			list = n.mergeNeighbours(list, follows, snapshot.Followers(account))
-			copy(n.neighbours[n.offsets[node]:], list)
 			n.seeds[node], n.degrees[node] = deriveSeed(snapshot, account), uint32(len(list))
+			list = dropUnsampled(list, node, uint32(n.coreSize))
+			n.lists[node] = listLocation{uint32(len(data) / n.nodeSize), uint32(len(list))}
+			data = appendNodes(data, list, n.nodeSize)
 		}
-		buffers[worker] = list
-	})
-	_, n.volume = pool.sumBlocks(nodeCount, func(start, end int) (sum uint64) {
-		for _, degree := range n.degrees[start:end] {
-			sum += uint64(degree)
+		length := uint32(len(data) / n.nodeSize)
+		chunkStart := usedLength.Add(length) - length
+		copy(n.listData[int(chunkStart)*n.nodeSize:], data)
+		for account := start; account < end; account++ {
+			if node := n.getNode(account); node != noNode {
+				n.lists[node].start += chunkStart
+			}
 		}
-		return sum
+		scratches[worker] = scratch{list, data}
 	})
-	return n
 }
 
-// numberNodes fills nodes, accounts and offsets. A list's capacity counts a mutual follow twice.
+// numberNodes fills nodes and accounts.
 func numberNodes(pool *workerPool, weights stakeWeights, followCounts []uint32) *network {
 	firstKeys, nodeCount := countNonzero(pool, followCounts)
 	n := &network{
 		nodes: makeArray[uint32](pool, len(followCounts)), sorter: newSorter(pool, len(followCounts)),
-		accounts: makeArray[graph.Index](pool, int(nodeCount)), offsets: makeArray[uint32](pool, int(nodeCount)+1),
+		accounts: makeArray[graph.Index](pool, int(nodeCount)),
 	}
 	pool.forEachBlock(len(followCounts), func(start, end int) {
 		keys := n.sorter.keys[firstKeys[start/blockSize]:]
@@ -98,18 +137,10 @@ func numberNodes(pool *workerPool, weights stakeWeights, followCounts []uint32) 
 
 // assignNumbers takes the keys (complement of the follow count, account) in node order.
 func (n *network) assignNumbers(pool *workerPool, keys []sortKey) {
-	firstOffsets, _ := pool.sumBlocks(len(keys), func(start, end int) (sum uint64) {
-		for _, key := range keys[start:end] {
-			sum += uint64(^key.getValue())
-		}
-		return sum
-	})
 	pool.forEachBlock(len(keys), func(start, end int) {
-		offset := uint32(firstOffsets[start/blockSize])
 		for node := start; node < end; node++ {
 			account := keys[node].getPayload()
-			offset += ^keys[node].getValue()
-			n.accounts[node], n.offsets[node+1] = graph.Index(account), offset
+			n.accounts[node] = graph.Index(account)
 			n.nodes[account] |= uint32(node)
 		}
 	})

@@ -140,7 +140,7 @@ func (p *placement) sampleAnchors(account graph.Index) *anchors {
 			sample[index] = p.neighbours[int64(index)*int64(len(p.neighbours))/maxSampleSize]
 		}
 	}
-	p.sampler.collectSamples(p.states, len(p.states), 1, func(int) []uint32 { return sample })
+	p.sampler.collectSamples(p.states, len(p.states), 1, func(int) neighbourList { return makeNeighbourList(sample) })
 	p.sampler.degrees[0] = uint64(min(len(p.neighbours), maxDegree))
 	return p.sampler.buildAnchors(0, p.model)
 }

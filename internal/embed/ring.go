@@ -106,7 +106,7 @@ func (l *layout) chooseGaps(snapshot *graph.Snapshot, r ring, passive []graph.In
 		for index, _ := slices.BinarySearch(passive, start); index < len(passive) && passive[index] < end; index++ {
 			account, seed := passive[index], deriveSeed(snapshot, passive[index])
 			followees = l.mergeNeighbours(followees, snapshot.Follows(account), nil)
-			angle := l.samplers[worker].sampleAnchors(l.states, followees, model).chooseAngle(seed, fixed.Hash(uint64(seed)))
+			angle := l.samplers[worker].sampleAnchors(l.states, makeNeighbourList(followees), model).chooseAngle(seed, fixed.Hash(uint64(seed)))
 			rank := sort.Search(len(r.keys), func(rank int) bool { return r.keys[rank].getValue() > angle }) - 1
 			choices.keys[index] = newSortKey(uint32(rank), uint32(account))
 		}

@@ -48,8 +48,8 @@ func newSubspace(pool *workerPool, n *network, coreSize int) *subspace {
 	}
 	pool.ForEachChunk(coreSize, 1, func(_, node, _ int) {
 		var list []uint16
-		for _, neighbour := range n.getNeighbours(node) {
-			if neighbour < uint32(coreSize) {
+		for all, offset := n.getNeighbours(node), 0; offset < len(all.data); offset += all.nodeSize {
+			if neighbour := all.readNode(offset); neighbour < uint32(coreSize) {
 				list = append(list, uint16(neighbour))
 			}
 		}

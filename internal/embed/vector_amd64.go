@@ -34,13 +34,19 @@ var selectedElements = func() (table [1 << vectorWidth][vectorWidth]uint8) {
 	return table
 }()
 
-func filterPlaced(sample, neighbours []uint32, placedCount uint32) int {
-	var count, readCount int
+// nodeShuffles widens 4 nodes to 32 bits each, by neighbourList.nodeSize. An index of 0x80 gives a zero byte.
+var nodeShuffles = [...][16]byte{
+	3: {0, 1, 2, 0x80, 3, 4, 5, 0x80, 6, 7, 8, 0x80, 9, 10, 11, 0x80},
+	4: {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15},
+}
+
+func filterPlaced(sample []uint32, neighbours neighbourList, placedCount uint32) int {
+	var count, readSize int
 	if cpu.X86.HasAVX2 {
-		count, readCount = filterPlacedAVX2(sample, neighbours, placedCount)
-		count = min(count, len(sample))
+		count, readSize = filterPlacedAVX2(sample, neighbours.data, neighbours.nodeSize, &nodeShuffles[neighbours.nodeSize], placedCount)
+		count, neighbours.data = min(count, len(sample)), neighbours.data[readSize:]
 	}
-	return count + filterPlacedPortably(sample[count:], neighbours[readCount:], placedCount)
+	return count + filterPlacedPortably(sample[count:], neighbours, placedCount)
 }
 
 // lengthFactors is a lengthModel in 32-bit arithmetic. A degree above maxDegree gives the same
@@ -59,10 +65,10 @@ func fillAnchors(a *anchors, states []nodeState, sample []uint32, model lengthMo
 	})
 }
 
-// filterPlacedAVX2 reads whole vectors of neighbours until count reaches len(sample).
+// filterPlacedAVX2 reads whole vectors of a neighbourList's data until count reaches len(sample).
 //
 //go:noescape
-func filterPlacedAVX2(sample, neighbours []uint32, placedCount uint32) (count, readCount int)
+func filterPlacedAVX2(sample []uint32, data []byte, nodeSize int, shuffle *[16]byte, placedCount uint32) (count, readSize int)
 
 // fillAnchorsAVX2 fills whole vectors, and does not check that sample is within states.
 //

@@ -6,7 +6,7 @@ func (a *anchors) computeCost(angle uint32) uint32 { return a.computePortableCos
 
 func (a *anchors) computeMeanShift(angle uint32) uint32 { return a.computePortableMeanShift(angle) }
 
-func filterPlaced(sample, neighbours []uint32, placedCount uint32) int {
+func filterPlaced(sample []uint32, neighbours neighbourList, placedCount uint32) int {
 	return filterPlacedPortably(sample, neighbours, placedCount)
 }
 

@@ -14,7 +14,7 @@ func buildTestAnchors(s *sampler, states []nodeState, model lengthModel) *anchor
 	for node := range neighbours {
 		neighbours[node] = uint32(node)
 	}
-	return s.sampleAnchors(states, neighbours, model)
+	return s.sampleAnchors(states, makeNeighbourList(neighbours), model)
 }
 
 func TestVectorCodeMatchesPortableCode(t *testing.T) {
@@ -48,16 +48,50 @@ func TestVectorSamplingMatchesPortableSampling(t *testing.T) {
 			neighbours[index] = random.Uint32N(uint32(len(states)))
 		}
 		model, placedCount := lengthModel{random.Uint64N(1<<36) >> random.UintN(36), 1 + random.Uint32N(fullTurn/16)}, random.IntN(len(states)+1)
-		s.collectSamples(states, placedCount, 1, func(int) []uint32 { return neighbours })
+		list := neighbourList{nodeSize: 3 + random.IntN(2), degree: len(neighbours)}
+		list.data = slices.Grow(appendNodes(nil, neighbours, list.nodeSize), listPadding)
+		s.collectSamples(states, placedCount, 1, func(int) neighbourList { return list })
 		actual := *s.buildAnchors(0, model)
 
 		sample := make([]uint32, maxAnchorCount)
-		count := filterPlacedPortably(sample[:baseAnchorCount+len(neighbours)/degreePerAnchor], neighbours, uint32(placedCount))
+		count := filterPlacedPortably(sample[:baseAnchorCount+len(neighbours)/degreePerAnchor], makeNeighbourList(neighbours), uint32(placedCount))
 		expected := anchors{make([]uint32, count), make([]uint32, count), make([]uint32, count)}
 		fillAnchorsPortably(&expected, states, sample, lengthModel{model.scale * uint64(len(neighbours)), model.floor})
 		if !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("anchors for %+v are %v, expected %v", model, actual, expected)
 		}
+	}
+}
+
+func TestDroppedNeighboursAreInNoSample(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	droppedCount := 0
+	for range 2000 {
+		coreSize, neighbours := 1+random.Uint32N(100), make([]uint32, random.IntN(1500))
+		for index := range neighbours {
+			neighbours[index] = random.Uint32N(1 << 16 >> random.UintN(12))
+		}
+		node := random.Uint32N(1 << 16 >> random.UintN(16))
+		kept, layerEnd := dropUnsampled(slices.Clone(neighbours), node, coreSize), coreSize<<findLayer(node, coreSize)
+		droppedCount += len(neighbours) - len(kept)
+		checkSample := func(limit int, placedCount uint32) {
+			actual, expected := make([]uint32, limit), make([]uint32, limit)
+			actual = actual[:filterPlacedPortably(actual, makeNeighbourList(kept), placedCount)]
+			if expected = expected[:filterPlacedPortably(expected, makeNeighbourList(neighbours), placedCount)]; !slices.Equal(actual, expected) {
+				t.Fatalf("node %d with core size %d samples %v below %d, expected %v", node, coreSize, actual, placedCount, expected)
+			}
+		}
+		if node < coreSize {
+			checkSample(len(neighbours), coreSize)
+		} else {
+			checkSample(computeSampleLimit(len(neighbours)), layerEnd/2+random.Uint32N(node-layerEnd/2+1))
+		}
+		for ; layerEnd < 1<<17; layerEnd *= 2 {
+			checkSample(computeSampleLimit(len(neighbours)), layerEnd)
+		}
+	}
+	if droppedCount == 0 {
+		t.Error("no neighbour was dropped")
 	}
 }
 

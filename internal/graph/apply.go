@@ -19,7 +19,11 @@ type Output interface {
 // a valid snapshot with the hash and size that ReadDeltaInfo reports, and it never grows beyond that
 // size. Memory use depends on the number of accounts, not of follows.
 func ApplyDelta(output Output, base *Snapshot, delta []byte) error {
-	return applyDelta(output, base, delta, transposeWindowLength)
+	info, err := ReadDeltaInfo(delta)
+	if err != nil {
+		return err
+	}
+	return applyDelta(output, base, delta, max(transposeWindowLength, windowLengthPerAccount*info.header.accountCount))
 }
 
 func applyDelta(output Output, base *Snapshot, delta []byte, windowLength uint32) error {
@@ -40,7 +44,10 @@ func applyDelta(output Output, base *Snapshot, delta []byte, windowLength uint32
 	}
 	d.nextEditedRow = d.reader.Uvarint()
 	transposer := newFileTransposer(output, d.header, windowLength)
-	readFollows := func(account Index) []Index { return transposer.recordRow(d.readFollows(account)) }
+	readFollows := func(account Index) []Index {
+		d.edited, d.editIndexes = nil, nil // for a whole snapshot they are most of the memory
+		return transposer.recordRow(d.readFollows(account))
+	}
 	hash, err := writeSnapshot(output, content{d.header, d.getAccount, readFollows, transposer.computeFollowers})
 	if err := cmp.Or(err, transposer.err); err != nil {
 		return err

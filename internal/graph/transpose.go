@@ -9,8 +9,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/mmap"
 )
 
-// transposeWindowLength is the number of followers that one pass collects: 64 MiB.
-const transposeWindowLength = 16 << 20
+// One pass collects transposeWindowLength followers, 64 MiB, or windowLengthPerAccount for each account if that is more.
+// So the number of passes does not grow with the graph, whose follows may not fit in the page cache.
+const transposeWindowLength, windowLengthPerAccount = 16 << 20, 8
 
 // fileTransposer derives the followers section from the follows section that was just written to
 // a file. Each pass over the file collects the followers of a window of consecutive accounts.
@@ -31,8 +32,8 @@ func newFileTransposer(file io.ReaderAt, h header, windowLength uint32) *fileTra
 		section:        io.NewSectionReader(file, h.computeSectionOffset(sectionFollows), h.computeSectionSizes()[sectionFollows]),
 		followCounts:   make([]uint32, 0, h.accountCount),
 		followerCounts: make([]uint32, h.accountCount),
-		windowLength:   windowLength,
-		window:         adjacency{offsets: []uint32{0}, targets: make([]Index, 0, min(windowLength, h.followCount))},
+		windowLength:   min(windowLength, h.followCount),
+		window:         adjacency{offsets: []uint32{0}},
 	}
 }
 
@@ -50,7 +51,7 @@ func (t *fileTransposer) recordRow(follows []Index) []Index {
 // computeFollowers must be called for each account in order, after all rows are in the file.
 func (t *fileTransposer) computeFollowers(account Index) []Index {
 	if account == t.windowStart+t.window.countRows() {
-		t.windowStart = account
+		t.windowStart, t.window.targets = account, slices.Grow(t.window.targets[:0], int(t.windowLength))
 		t.window.allocateWindow(t.followerCounts[account:], t.windowLength)
 		t.fillWindow()
 	}

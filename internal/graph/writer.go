@@ -13,7 +13,7 @@ import (
 )
 
 // content is what writeSnapshot encodes. Each row is requested once, in order, and is valid until
-// the next request.
+// the next request. No account is requested after the first row.
 type content struct {
 	header             header
 	account            func(Index) Account

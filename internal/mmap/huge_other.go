@@ -4,3 +4,5 @@ package mmap
 
 // MakeHugeSlice is make([]T, count). Only Linux offers transparent huge pages.
 func MakeHugeSlice[T any](count int) []T { return make([]T, count) }
+
+func adviseHugePages([]byte) {}

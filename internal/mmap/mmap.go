@@ -12,7 +12,7 @@ import (
 // HugePageSize is the size of the pages that MakeHugeSlice requests.
 const HugePageSize = 2 << 20
 
-// Region is the content of a mapped file. The file must not be modified while it is mapped;
+// Region is the content of a mapped file, or a result of Reserve. The file must not be modified while it is mapped;
 // it may be renamed over or removed.
 type Region []byte
 
@@ -38,6 +38,17 @@ func Open(path string) (Region, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
+	return data, nil
+}
+
+// Reserve returns size zero bytes that no file backs, in huge pages if the system has them. A page takes memory only
+// from its first use until Close, which a slice of the Go heap does not promise. ReleasePages would erase it.
+func Reserve(size int) (Region, error) {
+	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("reserve %d bytes of memory: %w", size, err)
+	}
+	adviseHugePages(data)
 	return data, nil
 }
 
