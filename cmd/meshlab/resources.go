@@ -21,6 +21,22 @@ func newFootprintCommand() *cobra.Command {
 	return command
 }
 
+func newZipfCommand() *cobra.Command {
+	var options resources.ZipfOptions
+	command := newMeasurementCommand("zipf", "Measure the largest relay of a network with Zipf placement, and two small ones", &options.Cluster,
+		func(ctx context.Context) (*resources.Report, error) { return resources.MeasureZipf(ctx, options) })
+	flags := command.Flags()
+	flags.IntVar(&options.PeerCount, "peers", 36_000, "number of other relays, which run inside this process")
+	flags.IntVar(&options.AccountCount, "accounts", 600_000, "number of accounts in the network")
+	flags.Float64Var(&options.LargestShare, "largest-share", 1.0/3, "share of the accounts on the largest relay")
+	flags.IntVar(&options.Rate, "rate", 3000, "messages a second that the largest relay sends, and as many that it receives")
+	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the idle steps and of the traffic")
+	flags.DurationVar(&options.EpochLead, "epoch-lead", 5*time.Minute, "lead time of an epoch in which a tenth of the accounts change their follows; 0 omits it")
+	flags.BoolVar(&options.IsFullMesh, "full-mesh", false, "place accounts at random and give the peers the default limits; that takes 2 MB for each")
+	flags.IntVar(&options.Cluster.GroupCount, "groups", 0, "1 makes the largest relay a group of three processes")
+	return command
+}
+
 func newMailboxCommand() *cobra.Command {
 	var options resources.MailboxOptions
 	command := newMeasurementCommand("mailbox", "Measure filling, reading, restarting and restoring a large mailbox", &options.Cluster,

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"testing"
 
 	"mosaiccommons.example/hypermesh/internal/lab/resources"
@@ -19,5 +20,18 @@ func TestMailboxIsFilledAndEmptied(t *testing.T) {
 	steps := runMeshlab[resources.Report](t, t.TempDir(), "mailbox --messages 2000 --idle 0").Steps
 	if first, last := steps[0], steps[len(steps)-1]; first.Events != 2000 || last.Events != 0 {
 		t.Fatalf("the mailbox had %d and then %d events, expected 2000 and 0", first.Events, last.Events)
+	}
+}
+
+func TestZipfLinksTheLargestRelayToAllPeers(t *testing.T) {
+	t.Parallel()
+	const peerCount = 16
+	steps := runMeshlab[resources.Report](t, t.TempDir(), "zipf --peers 16 --accounts 1500 --rate 20 --duration 1s --epoch-lead 1s").Steps
+	traffic := steps[slices.IndexFunc(steps, func(step resources.Step) bool { return step.Name == "traffic" })]
+	if received := traffic.Counters["delivery_messages_received"]; traffic.Links < peerCount || received != 20 {
+		t.Errorf("the largest relay has %d links and has received %d messages, expected at least %d and 20", traffic.Links, received, peerCount)
+	}
+	if last := steps[len(steps)-3]; last.Name != "epoch" || len(last.RouteEntries) != 2 {
+		t.Errorf("its last step is %+v, expected the epoch change with 2 epochs", last)
 	}
 }

@@ -232,7 +232,7 @@ func (t *Transport) sendAdvertisement(now clock.Instant, s *session) {
 func (t *Transport) appendOffer(payload []byte, s *session) []byte {
 	observed := packEndpoint(s.endpoint)
 	payload = append(t.own.advertisement.appendTo(payload), observed[:]...)
-	return binary.LittleEndian.AppendUint64(payload, uint64(link.SupportedFeatures))
+	return binary.LittleEndian.AppendUint64(payload, uint64(t.offeredFeatures))
 }
 
 func (s *session) readOffer(reader *wire.Reader) {

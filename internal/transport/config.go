@@ -46,6 +46,8 @@ type Config struct {
 	NetworkID [32]byte // relays of different networks cannot link
 	// Advertise is where peers should dial this relay. If it is zero, they use the source of its datagrams.
 	Advertise netip.AddrPort
+	// WithheldFeatures are not offered to peers. A relay leaves it zero.
+	WithheldFeatures link.Features
 	// LocalEndpoints are those at which the socket receives. If peers observe another one, the relay
 	// presumes that it is behind NAT. Without any, it never does.
 	LocalEndpoints []netip.AddrPort

@@ -30,6 +30,8 @@ type Transport struct {
 	counters counters
 	gate     FrameGate
 
+	offeredFeatures link.Features
+
 	multiplexer   Multiplexer // Config.Multiplexer, or protocols
 	protocols     soleShard
 	reportedPaths ownPaths
@@ -80,26 +82,27 @@ var _ link.Links = (*Transport)(nil)
 // New returns a Transport without links.
 func New(config Config) *Transport {
 	t := &Transport{
-		self:         identity.RelayID(config.Key.Public()),
-		gate:         NewFrameGate(config.Counters),
-		own:          ownAddress{configured: wire.UnmapEndpoint(config.Advertise), local: config.LocalEndpoints},
-		tunnel:       tunnel{checkAt: clock.Never, refreshBudget: ratelimit.NewBucket(refreshesPerSecond, refreshesPerSecond*refreshInterval.Seconds())},
-		admitTransit: config.AdmitTransit,
-		streams:      config.Streams,
-		limits:       config.Limits,
-		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		random:       config.Random,
-		output:       config.Output,
-		counters:     registerCounters(config.Counters),
-		sessions:     map[sessionIndex]*session{},
-		peers:        []*session{link.NoPeer: nil},
-		byTag:        map[identity.RelayTag]link.Peer{},
-		byEndpoint:   endpointIndex{},
-		bans:         map[identity.RelayID]clock.Instant{},
-		noise:        newNoiseParameters(config),
-		agreements:   agreementQueue{offload: config.Offload, workerLimit: config.Limits.getWorkerLimit()},
-		dialer:       newDialer(config.Limits.newDialBucket()),
-		listener:     newListener(config.Random, config.Limits.newHandshakeBucket()),
+		self:            identity.RelayID(config.Key.Public()),
+		gate:            NewFrameGate(config.Counters),
+		own:             ownAddress{configured: wire.UnmapEndpoint(config.Advertise), local: config.LocalEndpoints},
+		tunnel:          tunnel{checkAt: clock.Never, refreshBudget: ratelimit.NewBucket(refreshesPerSecond, refreshesPerSecond*refreshInterval.Seconds())},
+		offeredFeatures: link.SupportedFeatures &^ config.WithheldFeatures,
+		admitTransit:    config.AdmitTransit,
+		streams:         config.Streams,
+		limits:          config.Limits,
+		logger:          cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		random:          config.Random,
+		output:          config.Output,
+		counters:        registerCounters(config.Counters),
+		sessions:        map[sessionIndex]*session{},
+		peers:           []*session{link.NoPeer: nil},
+		byTag:           map[identity.RelayTag]link.Peer{},
+		byEndpoint:      endpointIndex{},
+		bans:            map[identity.RelayID]clock.Instant{},
+		noise:           newNoiseParameters(config),
+		agreements:      agreementQueue{offload: config.Offload, workerLimit: config.Limits.getWorkerLimit()},
+		dialer:          newDialer(config.Limits.newDialBucket()),
+		listener:        newListener(config.Random, config.Limits.newHandshakeBucket()),
 	}
 	t.ciphers = newCipherCache(config.Key, &t.limits)
 	t.protocols.Dispatcher = link.NewDispatcher(t.counters.framesSkipped)

@@ -6,16 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
-	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/cluster"
-	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
-	"mosaiccommons.example/hypermesh/internal/relay"
 )
 
 const (
@@ -41,7 +37,7 @@ type FootprintOptions struct {
 type footprintExperiment struct {
 	*experiment
 	*topology
-	peers        []*peer
+	peers        *peerNetwork
 	random       *rand.Rand
 	settlingTime time.Duration
 }
@@ -62,17 +58,15 @@ func MeasureFootprint(ctx context.Context, options FootprintOptions) (*Report, e
 	for _, account := range t.hosted {
 		placement.HostAccount(t.snapshot.Handle(account), 0)
 	}
-	var reservation cluster.PortReservation
-	defer reservation.Release()
-	ports, err := reservation.Reserve(options.PeerCount)
+	peers, err := openPeerNetwork(options.PeerCount, getSparseLimits(), t.embeddedSnapshot)
 	if err != nil {
 		return nil, err
 	}
+	defer peers.Close()
 	options.Cluster.Limits = append([]string{fastLookupLimit}, options.Cluster.Limits...)
 	return runExperiment(ctx, options.Cluster, t.snapshot, &placement, func(ctx context.Context, e *experiment) error {
-		f := &footprintExperiment{experiment: e, topology: t, random: rand.New(rand.NewPCG(1, 0)), settlingTime: min(options.Duration, 20*time.Second)}
-		defer f.stopPeers()
-		if err := f.startPeers(ctx, ports); err != nil {
+		f := &footprintExperiment{experiment: e, topology: t, peers: peers, random: rand.New(rand.NewPCG(1, 0)), settlingTime: min(options.Duration, 20*time.Second)}
+		if err := f.startPeers(ctx); err != nil {
 			return err
 		}
 		return e.measureSteps(ctx, []plannedStep{
@@ -83,34 +77,16 @@ func MeasureFootprint(ctx context.Context, options FootprintOptions) (*Report, e
 	})
 }
 
-func (f *footprintExperiment) startPeers(ctx context.Context, ports []int) error {
-	bootstrap := f.cluster.Processes[1]
-	network, err := relay.ReadNetwork(bootstrap.KeysDirectory.Resolve(config.NetworkFile))
+// startPeers does not wait for the next epoch's ring, which is built slowly.
+func (f *footprintExperiment) startPeers(ctx context.Context) (err error) {
+	f.peers.bootstrap = []netip.AddrPort{netip.MustParseAddrPort(f.cluster.Processes[1].Endpoint)}
+	f.peers.network, err = f.readNetwork()
 	if err := errors.Join(err, f.publishEpochs(ctx)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
-	f.options.ReportProgress("starting %d peers", len(ports))
-	for joining := []*peer(nil); len(f.peers) < len(ports) || len(joining) > 0; joining = slices.DeleteFunc(joining, (*peer).isJoined) {
-		for index := len(f.peers); index < len(ports) && len(joining) < joinConcurrency; index++ {
-			started, err := startPeer(f.topology, f.peerAccounts[index], network, netip.MustParseAddrPort(bootstrap.Endpoint), ports[index])
-			if err != nil {
-				return err
-			}
-			f.peers, joining = append(f.peers, started), append(joining, started)
-		}
-		if !clock.Sleep(ctx, sampleInterval) {
-			return fmt.Errorf("%d of %d peers have joined: %w", len(f.peers)-len(joining), len(ports), ctx.Err())
-		}
-	}
-	return nil
-}
-
-func (f *footprintExperiment) stopPeers() {
-	for _, started := range f.peers {
-		started.Close()
-	}
+	return f.peers.joinPeers(ctx, f.snapshot, f.peerAccounts, joinConcurrency, 2, f.reportJoinedPeers)
 }
 
 // joinNetwork restarts the relay, which ends the backoff of lookups made before the peers started.
@@ -119,13 +95,7 @@ func (f *footprintExperiment) joinNetwork(ctx context.Context) error {
 	if err := f.restartRelay(ctx); err != nil {
 		return err
 	}
-	size, grownAt := 0, time.Now()
-	return f.waitForStatus(ctx, func(status *client.RelayStatus) bool {
-		if current := status.RouteEntries + status.Peers; current > size {
-			size, grownAt = current, time.Now()
-		}
-		return time.Since(grownAt) >= f.settlingTime
-	})
+	return f.waitForStableTable(ctx, f.settlingTime)
 }
 
 // publishEpochs leaves the network with a previous, an active and a next epoch. It precedes the
@@ -146,30 +116,17 @@ func (f *footprintExperiment) publishEpochs(ctx context.Context) error {
 // planTrafficStep exchanges as many messages as a typical relay does in duration, at rate.
 func (f *footprintExperiment) planTrafficStep(name string, duration time.Duration, rate int) plannedStep {
 	return plannedStep{name, func(ctx context.Context) error {
-		count, interval := int(duration.Seconds()*typicalRate), time.Second/time.Duration(rate)
-		ctx, cancel := context.WithTimeout(ctx, time.Duration(count)*interval+waitTimeout)
-		defer cancel()
-		ctx, fail := context.WithCancelCause(ctx)
-		defer fail(nil)
-		sender := openAnyAccount(f.relay).NewSender()
-		defer sender.Close()
-		consumed := make(chan error)
-		go func() { consumed <- consumeEvents(ctx, f.relay, 2*count) }()
-		for number, start := 0, time.Now(); number < 2*count && clock.Sleep(ctx, time.Duration(number)*interval/2-time.Since(start)); number++ {
-			if local, remote, home := f.choosePair(); number%2 == 0 {
-				home.submitMessage(remote, local, fail)
-			} else if _, err := sender.Enqueue(ctx, client.SendRequest{From: local, Token: f.relay.Accounts[local], Message: client.Message{To: remote, Body: bodyPadding}}); err != nil {
-				fail(err)
-			}
-		}
-		return errors.Join(<-consumed, context.Cause(ctx))
+		return exchangeMessages(ctx, f.relay, int(duration.Seconds()*typicalRate), rate, f.choosePair)
 	}}
 }
 
 // choosePair returns a random account of the measured relay, and one of a large peer. Nearly every
 // pair is new, which is the worst case for memory.
-func (f *footprintExperiment) choosePair() (local, remote string, home *peer) {
-	index := f.random.IntN(len(f.peers) / peersPerLargePeer)
+func (f *footprintExperiment) choosePair() accountPair {
+	index := f.random.IntN(len(f.peerAccounts) / peersPerLargePeer)
 	accounts := f.peerAccounts[index]
-	return f.snapshot.Handle(f.hosted[f.random.IntN(len(f.hosted))]), f.snapshot.Handle(accounts[f.random.IntN(len(accounts))]), f.peers[index]
+	return accountPair{
+		local: f.snapshot.Handle(f.hosted[f.random.IntN(len(f.hosted))]), remote: f.snapshot.Handle(accounts[f.random.IntN(len(accounts))]),
+		home: f.peers.peers[index].Load(),
+	}
 }

@@ -3,7 +3,6 @@ package resources
 import (
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -16,6 +15,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/overlay"
@@ -24,70 +24,77 @@ import (
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
-// minTimerDelay keeps timers from starving the goroutines that wait for sockets.
-const minTimerDelay = 5 * time.Millisecond
+const (
+	// minTimerDelay keeps timers from starving the goroutines that wait for sockets.
+	minTimerDelay = 5 * time.Millisecond
+	// maxQueuedDatagrams stands for a socket's receive buffer.
+	maxQueuedDatagrams = 4096
+)
 
-// peer is a relay inside this process: a node.Node in real time, with a loopback socket and
-// in-memory disks. An account's token is its handle.
+// peer is a relay inside this process: a node.Node in real time, with in-memory disks. An account's token is its handle.
 type peer struct {
-	topology *topology
-	socket   *net.UDPConn
-	origin   time.Time // of clock.Instant
+	network *peerNetwork
+	index   int       // in network
+	origin  time.Time // of clock.Instant
+
+	queueMutex sync.Mutex
+	queue      []udp.Datagram
 
 	mutex  sync.Mutex
-	node   *node.Node // nil once stopped
+	node   *node.Node
 	links  *channel.Switch
 	timer  *time.Timer
-	buffer [udp.MaxDatagramSize]byte
+	buffer [transport.MaxDatagramSize]byte
 }
 
-// getPeerLimits returns limits under which peers have few links to each other.
-func getPeerLimits() node.Limits {
+// getSparseLimits returns limits under which peers have few links to each other.
+func getSparseLimits() node.Limits {
 	limits := node.DefaultLimits()
 	limits.Overlay.RingOffsets, limits.Overlay.MinRingEntries = []int{1}, 0
 	limits.Overlay.FollowEntries, limits.Overlay.AdvertisedEntries = 0, limits.Overlay.ReducedAdvertisedEntries
 	return limits
 }
 
-func startPeer(t *topology, accounts []graph.Index, network epoch.Network, bootstrap netip.AddrPort, port int) (*peer, error) {
-	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port})
-	if err != nil {
-		return nil, err
-	}
-	p := &peer{topology: t, socket: socket, origin: time.Now().Add(-time.Hour)} // the state machines treat instant 0 as long past
+func startPeer(network *peerNetwork, index int, snapshot *graph.Snapshot, accounts []graph.Index) (*peer, error) {
+	p := &peer{network: network, index: index, origin: time.Now().Add(-time.Hour)} // the state machines treat instant 0 as long past
 	keys, err := p.createKeysDirectory()
 	if err != nil {
-		socket.Close()
 		return nil, err
 	}
-	key := identity.GeneratePrivateKey()
+	key, endpoint := identity.GeneratePrivateKey(), network.getEndpoint(index)
 	random, counters := rand.NewChaCha8(key.Seed()), &counter.Set{}
 	offload := func(work func(), done func(clock.Instant)) { go func() { work(); p.runInput(done) }() }
-	p.links = node.NewSwitch(getPeerLimits(), channel.Config{
-		Transport: transport.Config{Key: key, NetworkID: network.ID(), Output: p, Offload: offload, Random: random, Counters: counters},
+	attachment := channel.Attachment{Key: key, Counters: counters}
+	if index >= network.logCount {
+		attachment.WithheldFeatures = link.FeatureReplication
+	}
+	p.links = node.NewSwitch(network.limits, channel.Config{
+		Transport: transport.Config{
+			Key: key, NetworkID: network.network.ID(), Advertise: endpoint, WithheldFeatures: attachment.WithheldFeatures,
+			Output: p, Offload: offload, Random: random, Counters: counters,
+		},
 	})
 	config := node.Config{
-		Key: key, Network: network, Bootstrap: []netip.AddrPort{bootstrap}, Limits: getPeerLimits(), Loader: p,
-		Links: p.links.Attach(p.readClock(), channel.Attachment{Key: key, Counters: counters}),
+		Key: key, Network: network.network, Advertise: endpoint, Bootstrap: network.bootstrap, Limits: network.limits, Loader: p,
+		Links: p.links.Attach(p.readClock(), attachment),
 		Keys:  keys, Data: disk.NewMemory(rand.Uint64(), p.scheduleInput),
 		Wall:    func(instant clock.Instant) time.Time { return p.origin.Add(time.Duration(instant)) },
 		Offload: offload, Random: random, Counters: counters, Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, account := range accounts {
-		id := t.snapshot.ID(account)
+		id := snapshot.ID(account)
 		config.Accounts = append(config.Accounts, node.Account{
 			Account: identity.Account{ID: id, Key: identity.NewPrivateKey(identity.DeriveTestSeed(id))},
-			Tokens:  []message.TokenHash{message.HashToken(t.snapshot.Handle(account))},
+			Tokens:  []message.TokenHash{message.HashToken(snapshot.Handle(account))},
 		})
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.node, err = node.New(p.readClock(), config); err != nil {
-		socket.Close()
 		return nil, err
 	}
 	p.timer = time.AfterFunc(0, func() { p.runInput(func(clock.Instant) {}) })
-	go p.receiveDatagrams()
+	network.peers[index].Store(p)
 	return p, nil
 }
 
@@ -104,21 +111,13 @@ func (p *peer) createKeysDirectory() (keys *disk.Memory, err error) {
 	return keys, err
 }
 
-func (p *peer) Close() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.node = nil
-	p.timer.Stop()
-	p.socket.Close()
-}
-
 func (p *peer) readClock() clock.Instant { return clock.Instant(time.Since(p.origin)) }
 
-// runInput calls input and advances the node, unless the peer has stopped.
+// runInput calls input and advances the node, unless the network is closed.
 func (p *peer) runInput(input func(clock.Instant)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if now := p.readClock(); p.node != nil {
+	if now := p.readClock(); !p.network.isClosed.Load() {
 		input(now)
 		p.node.Links.ReadAllInput(now)
 		p.node.Advance(now)
@@ -132,23 +131,34 @@ func (p *peer) scheduleInput(delay time.Duration, input func(clock.Instant)) {
 	time.AfterFunc(delay, func() { p.runInput(input) })
 }
 
-func (p *peer) receiveDatagrams() {
-	for buffer := make([]byte, udp.MaxDatagramSize); ; {
-		size, source, err := p.socket.ReadFromUDPAddrPort(buffer)
-		if err != nil {
-			return
-		}
-		p.runInput(func(now clock.Instant) { p.links.HandleDatagram(now, source, buffer[:size]) })
+// queueDatagram passes datagram to the node in one step with all others that arrive before that step.
+func (p *peer) queueDatagram(datagram udp.Datagram) {
+	p.queueMutex.Lock()
+	defer p.queueMutex.Unlock()
+	if len(p.queue) == 0 {
+		go p.runInput(p.readDatagrams)
+	}
+	if len(p.queue) < maxQueuedDatagrams {
+		p.queue = append(p.queue, datagram)
 	}
 }
 
-// isJoined does not wait for the next epoch's ring, which is built slowly.
-func (p *peer) isJoined() (isJoined bool) {
-	p.runInput(func(clock.Instant) {
-		confirmed := slices.DeleteFunc(p.node.Overlay.Status().Epochs, func(held overlay.EpochStatus) bool { return !held.Confirmed })
-		isJoined = p.node.Overlay.IsJoined() && len(confirmed) >= 2
-	})
-	return isJoined
+func (p *peer) readDatagrams(now clock.Instant) {
+	p.queueMutex.Lock()
+	queue := p.queue
+	p.queue = nil
+	p.queueMutex.Unlock()
+	for _, datagram := range queue {
+		p.links.HandleDatagram(now, datagram.Endpoint, datagram.Payload)
+	}
+}
+
+// isJoined also requires the confirmed rings of epochCount epochs.
+func (p *peer) isJoined(epochCount int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	confirmed := slices.DeleteFunc(p.node.Overlay.Status().Epochs, func(held overlay.EpochStatus) bool { return !held.Confirmed })
+	return p.node.Overlay.IsJoined() && len(confirmed) >= epochCount
 }
 
 // submitMessage sends a message from one of the peer's accounts, and calls fail if it is not saved.
@@ -173,17 +183,18 @@ func (p *peer) Reserve() []byte { return p.buffer[:] }
 
 // Commit implements transport.Output.
 func (p *peer) Commit(destination netip.AddrPort, size int) {
-	_, _ = p.socket.WriteToUDPAddrPort(p.buffer[:size], destination) // the transport retransmits
+	p.network.sendDatagram(p.index, destination, p.buffer[:size])
 }
 
-// FetchSnapshot implements epoch.Loader. Every epoch has the topology's snapshot.
+// FetchSnapshot implements epoch.Loader. The peerNetwork has every snapshot.
 func (p *peer) FetchSnapshot(_ epoch.FetchRequest, done func(clock.Instant, error)) {
 	p.scheduleInput(0, func(now clock.Instant) { done(now, nil) })
 }
 
 // LoadEpoch implements epoch.Loader.
 func (p *peer) LoadEpoch(manifest *epoch.Manifest, done func(clock.Instant, *epoch.Epoch, error)) {
-	p.scheduleInput(0, func(now clock.Instant) { done(now, manifest.NewEpoch(p.topology.snapshot, p.topology.addresses), nil) })
+	loaded := p.network.epochs[manifest.Snapshot]
+	p.scheduleInput(0, func(now clock.Instant) { done(now, manifest.NewEpoch(loaded.snapshot, loaded.addresses), nil) })
 }
 
 // ReleaseEpoch implements epoch.Loader.

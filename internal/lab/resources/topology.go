@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/lab/graphgen"
 	"mosaiccommons.example/hypermesh/internal/overlay"
@@ -25,8 +24,7 @@ const (
 // accounts around the relay's own, so they become its ring peers and supply its advertised entries.
 // Every other peer hosts a few accounts that the relay follows.
 type topology struct {
-	snapshot     *graph.Snapshot
-	addresses    *embed.Table
+	embeddedSnapshot
 	hosted       []graph.Index   // by the measured relay
 	peerAccounts [][]graph.Index // the large peers come first
 }
@@ -52,8 +50,8 @@ func buildTopology(ctx context.Context, peerCount int) (*topology, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &topology{snapshot: snapshot, peerAccounts: make([][]graph.Index, peerCount)}
-	if t.addresses, err = embed.Compute(ctx, snapshot, embed.Options{}); err != nil {
+	t := &topology{peerAccounts: make([][]graph.Index, peerCount)}
+	if t.embeddedSnapshot, err = embedSnapshot(ctx, snapshot); err != nil {
 		return nil, err
 	}
 	t.chooseHosted(max(1, peerCount/peersPerHostedAccount))

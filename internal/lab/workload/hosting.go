@@ -90,7 +90,7 @@ func (g *generator) placeInTurn(accounts []Account) {
 // placeByRank gives the running relays their Zipf sizes from the start of accounts, and returns how
 // many accounts that took.
 func (g *generator) placeByRank(accounts []Account) (hostedCount int) {
-	for relay, size := range computeZipfSizes(len(accounts), g.RelayCount, g.LargestShare)[:g.countRunningRelays()] {
+	for relay, size := range ComputeZipfSizes(len(accounts), g.RelayCount, g.LargestShare)[:g.countRunningRelays()] {
 		for _, account := range accounts[hostedCount : hostedCount+size] {
 			g.load.Homes[account] = int32(relay)
 		}
@@ -106,7 +106,7 @@ func (s *Scenario) computeTrafficShare(accountCount int) float64 {
 		return 1
 	}
 	hostedCount := countShare(s.HostedShare, accountCount)
-	sizes := computeZipfSizes(hostedCount, s.RelayCount, s.LargestShare)
+	sizes := ComputeZipfSizes(hostedCount, s.RelayCount, s.LargestShare)
 	countAccounts := func(relayCount int) (count float64) {
 		for _, size := range sizes[:relayCount] {
 			count += float64(size)

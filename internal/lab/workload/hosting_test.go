@@ -10,7 +10,7 @@ import (
 func TestZipfSizesHaveTheShapeOfRealNetworks(t *testing.T) {
 	const accountCount, relayCount = 2_000_000, 40_000
 	for _, largestShare := range []float64{0.1, 0.3} {
-		sizes := computeZipfSizes(accountCount, relayCount, largestShare)
+		sizes := ComputeZipfSizes(accountCount, relayCount, largestShare)
 		if total := sumLargest(sizes, relayCount); total != accountCount || slices.Min(sizes) < 1 {
 			t.Errorf("share %v: %d accounts in all, %d on the smallest relay", largestShare, total, slices.Min(sizes))
 		}

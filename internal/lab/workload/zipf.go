@@ -27,10 +27,10 @@ func findZipfOffset(relayCount int, largestShare float64) (offset, totalWeight f
 	return offset, totalWeight
 }
 
-// computeZipfSizes divides accountCount accounts among relayCount relays, largest first. Each relay
+// ComputeZipfSizes divides accountCount accounts among relayCount relays, largest first. Each relay
 // gets one account, and the rest follow Zipf's law, with largestShare of all accounts on relay 0.
 // accountCount must be at least relayCount.
-func computeZipfSizes(accountCount, relayCount int, largestShare float64) []int {
+func ComputeZipfSizes(accountCount, relayCount int, largestShare float64) []int {
 	sizes, spareCount := make([]int, relayCount), accountCount-relayCount
 	spareShare := (float64(largestShare*float64(accountCount)) - 1) / float64(max(spareCount, 1))
 	offset, totalWeight := findZipfOffset(relayCount, spareShare)
