@@ -24,6 +24,11 @@ func (l *linkLimits) addAccount() transport.Limits {
 	return l.scale()
 }
 
+// allowWarmLinks gives a group's machine, which hosts no account, the limits of a node with an account for each warm link.
+func (n *Node) allowWarmLinks(peerCount int) {
+	n.Links.RaiseLimits((&linkLimits{n.linkLimits.configured, peerCount}).scale())
+}
+
 // scale returns the limits with those of links and handshakes multiplied.
 func (l *linkLimits) scale() transport.Limits {
 	limits, factor := l.configured, computeLinkFactor(l.accountCount)

@@ -180,7 +180,7 @@ func (n *Node) buildMesh(config Config, accountCount int) {
 		},
 	})
 	n.Clock = peerclock.New(n.Links, config.Wall)
-	n.WarmLinks = overlay.NewWarmLinks(n.Links)
+	n.WarmLinks = overlay.NewWarmLinks(n.Links, n.allowWarmLinks)
 	n.Tracer = forward.NewTracer(n.Forwarder)
 	n.Shortcuts = shortcut.New(shortcut.Config{
 		Self: self, Links: n.Links, Limits: scaleShortcutLimits(config.Limits.Shortcut, accountCount), Counters: config.Counters,

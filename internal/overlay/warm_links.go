@@ -20,29 +20,43 @@ const (
 // shard over without a handshake. The links have no keepalive: one that the peer has lost costs its handshake then.
 // It is the link.Handler of link.ProtocolChannel.
 type WarmLinks struct {
-	links     link.Links
-	list      PeerList
-	isListed  map[identity.RelayID]bool
-	nextIndex int // in list
-	advanceAt clock.Instant
+	links       link.Links
+	raiseLimits func(peerCount int)
+	list        PeerList
+	isListed    map[identity.RelayID]bool
+	nextIndex   int // in list
+	advanceAt   clock.Instant
 }
 
-// NewWarmLinks returns WarmLinks with an empty list.
-func NewWarmLinks(links link.Links) *WarmLinks {
-	return &WarmLinks{links: links, advanceAt: clock.Never}
+// NewWarmLinks returns WarmLinks with an empty list. raiseLimits gets the number of peers of each list.
+func NewWarmLinks(links link.Links, raiseLimits func(peerCount int)) *WarmLinks {
+	return &WarmLinks{links: links, raiseLimits: raiseLimits, advanceAt: clock.Never}
 }
 
 // SetList replaces the peers. It starts a pass unless one runs.
 func (w *WarmLinks) SetList(now clock.Instant, list PeerList) {
-	w.list, w.isListed = list, make(map[identity.RelayID]bool, len(list))
+	former, wasListed := w.list, w.isListed
+	w.list, w.isListed = list, make(map[identity.RelayID]bool, len(wasListed))
 	for _, listed := range list {
 		w.isListed[listed.relay] = true
 	}
-	for peer := range w.links.Peers() {
-		w.HandlePeerUp(now, peer)
-	}
+	w.raiseLimits(len(w.isListed))
+	w.updateHolds(now, former, w.isListed)
+	w.updateHolds(now, list, wasListed)
 	if w.nextIndex == 0 {
 		w.advanceAt = now
+	}
+}
+
+// updateHolds handles the peers of list that the other list lacks. With churn a large shard's list changes every few seconds.
+func (w *WarmLinks) updateHolds(now clock.Instant, list PeerList, isInOther map[identity.RelayID]bool) {
+	for _, listed := range list {
+		if isInOther[listed.relay] {
+			continue
+		}
+		if peer := w.links.FindByTag(listed.relay.Tag()); peer != link.NoPeer {
+			w.HandlePeerUp(now, peer)
+		}
 	}
 }
 

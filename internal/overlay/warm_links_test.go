@@ -13,8 +13,9 @@ func TestWarmLinksFollowTheirListWithoutTraffic(t *testing.T) {
 	network := simnet.New(1)
 	network.KeyAgreement = simnet.NewConstantAgreement()
 	var warm *WarmLinks
+	allowedCount := 0
 	follower := network.AddRelay(func(r *simnet.Relay) {
-		warm = NewWarmLinks(r.Transport)
+		warm = NewWarmLinks(r.Transport, func(peerCount int) { allowedCount = max(allowedCount, peerCount) })
 		r.Transport.Register(link.ProtocolChannel, warm)
 		r.AddMachine(warm)
 	})
@@ -31,7 +32,9 @@ func TestWarmLinksFollowTheirListWithoutTraffic(t *testing.T) {
 		}
 	}
 	late.Kill()
-	warm.SetList(follower.Now(), list)
+	if warm.SetList(follower.Now(), list); allowedCount != peerCount {
+		t.Fatalf("the limits were raised for %d peers, expected %d", allowedCount, peerCount)
+	}
 	expectLinksAfter(10*time.Second, peerCount-1)
 	late.Restart()
 	expectLinksAfter(time.Minute, peerCount)
