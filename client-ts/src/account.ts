@@ -37,7 +37,7 @@ export class Account {
     return this.getResource(`/messages/${encodeURIComponent(id)}`);
   }
 
-  /** Sends a failed message again under the same ID. Its recipient still sees it once. */
+  /** Sends a failed message again under the same ID. Each recipient still sees it once. */
   retry(id: string): Promise<Saved> {
     return this.postRequest(`/messages/${encodeURIComponent(id)}/retry`);
   }

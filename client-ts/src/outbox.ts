@@ -11,6 +11,17 @@ const maxRetryDelayMillis = 10000; // the cause of a refusal can end before its 
 // A relay that has lost the idempotency keys of an account also refuses its earlier tokens.
 const otherTokenText = "The relay did not confirm it before you signed in with another token.";
 
+const listRecipients = ({ message }: OutboxEntry): string[] => [message.to].flat();
+
+/** The entries with the same recipients form one queue. No name has a newline. */
+const getQueueName = (entry: OutboxEntry): string => listRecipients(entry).join("\n");
+
+/** Returns a function that reports whether another entry has a recipient of entry. */
+function matchRecipients(entry: OutboxEntry): (other: OutboxEntry) => boolean {
+  const recipients = new Set(listRecipients(entry));
+  return (other) => listRecipients(other).some((name) => recipients.has(name));
+}
+
 /** A message that the relay has not confirmed. It is plain JSON. */
 export interface OutboxEntry {
   message: Message & { idempotency_key: string };
@@ -49,15 +60,15 @@ export interface OutboxOptions {
 }
 
 /**
- * Sends messages in order, and repeats each under one idempotency key. Only a recipient's first entry is posted, so the later ones
- * also wait for an unsent one. An entry is posted only to an ID, so that no retry can reach another account.
+ * Sends messages in order, and repeats each under one idempotency key. An entry is posted once it is the first of each of its
+ * recipients, so later ones also wait for an unsent one. It is posted only to an ID, so that no retry can reach another account.
  */
 export class Outbox {
   entries: OutboxEntry[];
   readonly #account: Account;
   readonly #options: OutboxOptions;
-  readonly #activeRecipients = new Set<string>();
-  readonly #delays = new Map<string, AbortController>(); // by recipient
+  readonly #activeQueues = new Set<string>();
+  readonly #delays = new Map<string, AbortController>(); // by queue
 
   constructor(account: Account, options: OutboxOptions = {}) {
     this.#account = account;
@@ -70,7 +81,7 @@ export class Outbox {
       if (entry.mayBeSent && entry.state === "sending" && entry.tokenID !== account.tokenID) Object.assign(entry, { state: "unsent", hasExpired: true, error: otherTokenText });
       queueMicrotask(() => {
         if (entry.state === "saved") options.handleSaved?.(entry);
-        else void this.#postEntries(entry.message.to);
+        else void this.#postEntries(getQueueName(entry));
       });
     }
   }
@@ -81,16 +92,21 @@ export class Outbox {
     if (this.#options.tagsContentType) entry.message.content_type = `${message.content_type ?? "text/plain"}; id=${key}`;
     this.entries.push(entry);
     this.#saveEntries();
-    void this.#postEntries(message.to);
+    void this.#postEntries(getQueueName(entry));
     return entry;
   }
 
   /** Addresses the entries for handle to id. */
   replaceRecipient(handle: string, id: string): void {
-    if (!this.#findFirst(handle)) return;
-    for (const { message } of this.entries) if (message.to === handle) message.to = id;
-    this.#saveEntries();
-    void this.#postEntries(id);
+    this.#replaceRecipients(new Map([[handle, id]]));
+  }
+
+  #replaceRecipients(idsByHandle: Map<string, string>): void {
+    const changed = this.entries.filter((entry) => listRecipients(entry).some((name) => idsByHandle.has(name)));
+    const replaceName = (name: string) => idsByHandle.get(name) ?? name;
+    for (const { message } of changed) message.to = Array.isArray(message.to) ? message.to.map(replaceName) : replaceName(message.to);
+    if (changed.length > 0) this.#saveEntries();
+    for (const entry of changed) void this.#postEntries(getQueueName(entry));
   }
 
   /** Posts entry again, which cannot add a copy. So it does not extend the expiry of one with mayBeSent. */
@@ -120,9 +136,9 @@ export class Outbox {
     if (predecessor?.state === "saved") this.#removeEntry(predecessor);
   }
 
-  /** Returns the first entry of the same recipient, unless that is entry. */
+  /** Returns the first entry that shares a recipient with entry, unless that is entry. */
   findPredecessor(entry: OutboxEntry): OutboxEntry | undefined {
-    const first = this.#findFirst(entry.message.to);
+    const first = this.entries.find(matchRecipients(entry));
     return first === entry ? undefined : first;
   }
 
@@ -141,7 +157,7 @@ export class Outbox {
     if (entry.id) return;
     Object.assign(entry, { state: "saved", id, error: "" });
     this.#options.handleSaved?.(entry);
-    if (entry.hasExpired && this.entries.some((other) => other !== entry && other.message.to === entry.message.to)) {
+    if (entry.hasExpired && this.entries.filter(matchRecipients(entry)).length > 1) {
       this.#saveEntries(entry);
       this.releaseSavedEntries();
     } else {
@@ -149,8 +165,10 @@ export class Outbox {
     }
   }
 
-  #findFirst(recipient: string): OutboxEntry | undefined {
-    return this.entries.find((entry) => entry.message.to === recipient);
+  /** Returns the first entry of a queue, unless it waits for one of another. */
+  #findNext(queueName: string): OutboxEntry | undefined {
+    const first = this.entries.find((entry) => getQueueName(entry) === queueName);
+    return first && !this.findPredecessor(first) ? first : undefined;
   }
 
   #removeEntry(entry: OutboxEntry): void {
@@ -161,8 +179,8 @@ export class Outbox {
 
   #resumeRecipient(changedEntry: OutboxEntry): void {
     this.#saveEntries(changedEntry);
-    this.#delays.get(changedEntry.message.to)?.abort();
-    void this.#postEntries(changedEntry.message.to);
+    this.#delays.get(getQueueName(changedEntry))?.abort();
+    for (const queueName of new Set(this.entries.filter(matchRecipients(changedEntry)).map(getQueueName))) void this.#postEntries(queueName);
   }
 
   #saveEntries(changedEntry?: OutboxEntry, cause?: RelayError): void {
@@ -170,16 +188,16 @@ export class Outbox {
     this.#options.handleChange?.(changedEntry, cause);
   }
 
-  async #postEntries(recipient: string): Promise<void> {
-    if (this.#activeRecipients.has(recipient)) return;
-    this.#activeRecipients.add(recipient);
-    for (let first = this.#findFirst(recipient); first?.state === "sending"; first = this.#findFirst(recipient)) {
+  async #postEntries(queueName: string): Promise<void> {
+    if (this.#activeQueues.has(queueName)) return;
+    this.#activeQueues.add(queueName);
+    for (let first = this.#findNext(queueName); first?.state === "sending"; first = this.#findNext(queueName)) {
       const delayMillis = await this.#postEntry(first), delay = new AbortController();
-      this.#delays.set(recipient, delay);
+      this.#delays.set(queueName, delay);
       if (delayMillis) await sleep(delayMillis, delay.signal);
     }
-    this.#delays.delete(recipient);
-    this.#activeRecipients.delete(recipient);
+    this.#delays.delete(queueName);
+    this.#activeQueues.delete(queueName);
   }
 
   /** Returns the delay before the next attempt, or 0. */
@@ -191,9 +209,9 @@ export class Outbox {
       this.#saveEntries(entry);
       return 0;
     }
-    const recipient = entry.message.to;
+    const queueName = getQueueName(entry);
     const [, lookupError] = await captureError(this.#prepareEntry(entry));
-    if (this.#findFirst(recipient) !== entry || entry.state === "saved") return 0;
+    if (this.#findNext(queueName) !== entry || entry.state === "saved") return 0;
     if (lookupError) return this.#recordError(entry, lookupError);
     Object.assign(entry, { isInFlight: true, tokenID: this.#account.tokenID });
     this.#saveEntries();
@@ -210,8 +228,9 @@ export class Outbox {
 
   async #prepareEntry(entry: OutboxEntry): Promise<void> {
     // An ID needs a lookup too if an earlier entry may have that account's handle.
-    if (!this.entries.slice(0, this.entries.indexOf(entry) + 1).every(({ message }) => isAccountID(message.to))) {
-      await (this.#options.resolveRecipient?.(entry.message.to) ?? this.#resolveRecipient(entry.message.to));
+    if (!this.entries.slice(0, this.entries.indexOf(entry) + 1).flatMap(listRecipients).every(isAccountID)) {
+      const names = listRecipients(entry), { resolveRecipient } = this.#options;
+      await (resolveRecipient ? Promise.all(names.map((name) => resolveRecipient(name))) : this.#resolveRecipients(names));
     }
     if (!entry.isResent) return;
     const timer = new AbortController();
@@ -219,9 +238,13 @@ export class Outbox {
     await Promise.race([this.#account.events.waitForNewest(), timeout]).finally(() => { timer.abort(); });
   }
 
-  async #resolveRecipient(name: string): Promise<void> {
-    const { id, account: handle } = await this.#account.relay.getAddress(name);
-    for (const alias of [name, handle]) if (alias !== id) this.replaceRecipient(alias, id);
+  async #resolveRecipients(names: string[]): Promise<void> {
+    const idsByHandle = new Map<string, string>();
+    await Promise.all(names.map(async (name) => {
+      const { id, account: handle } = await this.#account.relay.getAddress(name);
+      for (const alias of [name, handle]) if (alias !== id) idsByHandle.set(alias, id);
+    }));
+    this.#replaceRecipients(idsByHandle);
   }
 
   /** Returns the delay before the next attempt, or 0. */

@@ -2,13 +2,18 @@
 
 /** A message to send. It has either `body` or `body_base64`. */
 export interface Message {
-  /** The recipient's handle or ID. A handle can pass to another account, and an ID cannot. */
-  to: string;
+  /**
+   * The recipient's handle or ID. A handle can pass to another account, and an ID cannot. With an array of up to 256,
+   * the message has one ID, is saved for all or for none, and has an outcome for each.
+   */
+  to: string | string[];
   body?: string;
   body_base64?: string;
   content_type?: string;
   /** The ID of the message that this one answers. */
   reply_to?: string;
+  /** Up to 512 bytes that group messages, such as a post's URI. */
+  thread?: string;
   /** By default the client generates one. */
   idempotency_key?: string;
   /** The relay goes on trying for days after the deadline. */
@@ -17,8 +22,14 @@ export interface Message {
   accept_by?: string;
 }
 
+/** Is present if `to` was an array, and names each account once. */
+export interface Recipients {
+  recipients?: string[];
+  recipient_ids?: string[];
+}
+
 /** The relay's confirmation of a send. By `deadline` the message has a `delivered` or a `failed` event. */
-export interface Saved {
+export interface Saved extends Recipients {
   id: string;
   to_id?: string;
   epoch: number;
@@ -27,6 +38,7 @@ export interface Saved {
 
 export type Delivery = "no" | "unknown" | "yes";
 
+/** With several recipients, it describes the delivery that is furthest from its end. */
 export interface MessageStatus {
   id: string;
   state: "pending" | "delivered" | "failed";
@@ -36,6 +48,9 @@ export interface MessageStatus {
   deadline?: string;
   retry_until?: string;
   auto_retry?: boolean;
+  recipient_count?: number;
+  delivered_count?: number;
+  undelivered?: (MessageStatus & { to: string; to_id: string })[];
 }
 
 interface EventBase {
@@ -44,7 +59,7 @@ interface EventBase {
   id: string;
 }
 
-interface ContentEvent extends EventBase, Pick<Message, "body" | "body_base64" | "content_type" | "reply_to"> {
+interface ContentEvent extends EventBase, Recipients, Pick<Message, "body" | "body_base64" | "content_type" | "reply_to" | "thread"> {
   /** The ID of its Conversation, if the account keeps a history. */
   conversation?: string;
   sent_at: string;
@@ -60,7 +75,7 @@ interface OutcomeEvent extends EventBase {
 /** One event of a mailbox. Later relays can add types, so ignore unknown ones. */
 export type MailboxEvent =
   | (ContentEvent & { type: "message"; from: string; from_id: string; hops?: number; recovered?: boolean; stranger?: boolean })
-  | (ContentEvent & OutcomeEvent & { type: "sent"; auto_retry?: boolean })
+  | (ContentEvent & { type: "sent"; to?: string; to_id?: string; deadline: string; auto_retry?: boolean })
   | (OutcomeEvent & { type: "delivered" })
   | (OutcomeEvent & { type: "failed"; reason: string; delivery: Delivery; retry_until?: string })
   | (OutcomeEvent & { type: "settled"; reason?: string; delivery: Delivery })

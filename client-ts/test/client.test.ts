@@ -23,6 +23,22 @@ await test("sends keep their order through refusals and lost responses, by handl
   assert.deepEqual(listBodies(group), bodies);
 });
 
+await test("a message to several recipients keeps the order of each, and delays no other", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token");
+  const carolID = "c".repeat(32), daveID = "d".repeat(32), refusalsEndAt = Date.now() + 5000;
+  group.interceptSend = ({ body }, save) => (body === "to bob" && Date.now() < refusalsEndAt ? refuse(429, "overloaded") : save());
+  const sends = Promise.all([
+    account.send({ to: bobID, body: "to bob" }),
+    account.send({ to: [carolID, "bob"], body: "to both", thread: "at://post" }),
+    account.send({ to: carolID, body: "to carol" }),
+    account.send({ to: [daveID], body: "to dave" }),
+  ]);
+  await runFor(10);
+  await sends;
+  assert.deepEqual(listBodies(group), ["to dave", "to bob", "to both", "to carol"]);
+  assert.deepEqual([group.saved[2]?.to, group.saved[2]?.thread], [[carolID, bobID], "at://post"]);
+});
+
 await test("a failed send says whether it may have been saved, and releases the next", async (context) => {
   const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token");
   let hasLostResponse = false;

@@ -29,6 +29,7 @@ export class FakeGroup {
     if (state === "frozen" || (state === "leaderless" && pathname !== "/v1/home")) return waitForAbort();
     if (pathname === "/v1/home") return respond(200, { relay_id: state === "other relay" ? "other" : "group", urls: this.urls, leader_url: state === "leaderless" ? undefined : "https://c" });
     if (pathname === "/v1/whoami") return respond(200, { account: "alice", id: "a".repeat(32), token_id: "1" });
+    if (/^\/v1\/addresses\/(c{32}|d{32})$/.test(pathname)) return respond(200, { account: pathname.slice(-3), id: pathname.slice(14) });
     if (pathname.startsWith("/v1/addresses/")) return ["bob", bobID].includes(pathname.slice(14)) ? respond(200, { account: "bob", id: bobID }) : refuse(404, "not_found");
     if (pathname.endsWith("/messages")) {
       const message = JSON.parse(request.body as string) as Message;

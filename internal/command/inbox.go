@@ -117,6 +117,9 @@ func describeEvent(event client.Event) string {
 	if event.ReplyTo != "" {
 		details += "  reply to " + event.ReplyTo
 	}
+	if event.Thread != "" {
+		details += fmt.Sprintf("  thread %q", event.Thread)
+	}
 	if event.ContentType != "" {
 		details += fmt.Sprintf("  type %q", event.ContentType)
 	}
@@ -125,9 +128,12 @@ func describeEvent(event client.Event) string {
 	}
 	switch event.Type {
 	case client.EventMessage:
+		if len(event.Recipients) > 1 {
+			details = " to " + strings.Join(event.Recipients, ", ") + details
+		}
 		return fmt.Sprintf("from %s%s  hops %d", event.From, details, event.Hops)
 	case client.EventSent:
-		return "sent to " + event.To + details
+		return "sent to " + cmp.Or(event.To, strings.Join(event.Recipients, ", ")) + details
 	case client.EventDelivered:
 		return fmt.Sprintf("delivered to %s  id %s", event.To, event.ID)
 	case client.EventFailed, client.EventSettled:

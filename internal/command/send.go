@@ -27,6 +27,7 @@ type sendOptions struct {
 	connection *connectionFlags
 	message    client.Message
 	from, file string
+	names, ids []string // of the recipients
 	isBinary   bool
 	wait       bool
 	timeout    time.Duration
@@ -37,12 +38,13 @@ type sendOptions struct {
 func newSendCommand() *cobra.Command {
 	var options sendOptions
 	command := &cobra.Command{
-		Use:   "send --from ACCOUNT --to ACCOUNT (TEXT... | --file FILE)",
+		Use:   "send --from ACCOUNT --to ACCOUNT... (TEXT... | --file FILE)",
 		Short: "Send a message",
 		Long:  "Send a message, and return once the sender's relay has saved it.",
 		Example: `  hypermesh send --from alice --to bob hello
   hypermesh send --from alice --to bob --wait "did this arrive?"
   hypermesh send --from alice --to bob --auto-retry "read this in the morning"
+  hypermesh send --from alice --to bob --to carol --thread at://alice/post/7 "to both of you"
   date | hypermesh send --from alice --to bob --file -
   hypermesh send --from alice --to bob --file icon.png --binary --content-type image/png
   HYPERMESH_TOKEN=hm_... hypermesh send --url https://relay.example --from alice --to bob hello`,
@@ -51,12 +53,13 @@ func newSendCommand() *cobra.Command {
 	options.connection = addConnectionFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&options.from, "from", "", "the sender's `handle` (environment: "+accountVariable+")")
-	flags.StringVar(&options.message.To, "to", "", "the recipient's `handle`")
-	flags.StringVar(&options.message.ToID, "to-id", "", "refuse the send unless the handle belongs to the account with this `ID`, which --json prints as to_id")
+	flags.StringArrayVar(&options.names, "to", nil, "the recipient's `handle`; repeat it for up to 256")
+	flags.StringArrayVar(&options.ids, "to-id", nil, "refuse the send unless the handle belongs to the account with this `ID`, which --json prints as to_id; one for each --to")
 	flags.StringVar(&options.file, "file", "", "read the body from `file`, or from standard input if it is -")
 	flags.BoolVar(&options.isBinary, "binary", false, "the body is bytes and not UTF-8 text")
 	flags.StringVar(&options.message.ContentType, "content-type", "", "media `type` of the body")
 	flags.StringVar(&options.message.ReplyTo, "reply-to", "", "`ID` of the message that this one answers")
+	flags.StringVar(&options.message.Thread, "thread", "", "`text` that groups messages, such as a post's URI")
 	flags.StringVar(&options.message.IdempotencyKey, "idempotency-key", "", "a rerun with the same `key` sends no second message")
 	flags.BoolVar(&options.message.AutoRetry, "auto-retry", false, "if the recipient stays unreachable, have the relay go on trying for up to 7 days")
 	flags.BoolVar(&options.wait, "wait", false, "wait until the message is delivered; exit with status 1 if it fails")
@@ -87,7 +90,22 @@ func (o *sendOptions) readBody(input io.Reader, words []string) ([]byte, error) 
 	return body, err
 }
 
+func (o *sendOptions) setRecipients() error {
+	switch {
+	case len(o.ids) > 0 && len(o.ids) != len(o.names):
+		return fmt.Errorf("--to is given %d times and --to-id %d times, expected one ID for each recipient or none", len(o.names), len(o.ids))
+	case len(o.names) > 1:
+		o.message.Recipients, o.message.RecipientIDs = o.names, o.ids
+	default:
+		o.message.To, o.message.ToID = cmp.Or(o.names...), cmp.Or(o.ids...)
+	}
+	return nil
+}
+
 func (o *sendOptions) sendMessage(command *cobra.Command, words []string) error {
+	if err := o.setRecipients(); err != nil {
+		return err
+	}
 	account, err := o.connection.connectAccount(cmp.Or(o.from, os.Getenv(accountVariable)))
 	if err != nil {
 		return err
@@ -109,7 +127,7 @@ func (o *sendOptions) sendMessage(command *cobra.Command, words []string) error 
 	}
 	status := client.MessageStatus{State: client.StatePending}
 	status.Saved, err = account.Send(ctx, o.message)
-	recipientID := status.ToID // which a status lacks
+	saved := status.Saved // a status lacks its recipients
 	switch {
 	case err != nil:
 		return err
@@ -118,7 +136,7 @@ func (o *sendOptions) sendMessage(command *cobra.Command, words []string) error 
 	case o.message.IdempotencyKey != "": // an earlier run may have saved it
 		status, err = o.fetchStatus(command.Context(), account, status.ID)
 	}
-	status.ToID = recipientID
+	status.ToID, status.Recipients, status.RecipientIDs = saved.ToID, saved.Recipients, saved.RecipientIDs
 	if status.State == client.StateFailed && status.Reason == client.ReasonRelayUnreachable && (o.message.AutoRetry || status.AutoRetry) {
 		status.RetryUntil = status.Deadline.Add(client.DefaultAutoRetryPeriod)
 	}
@@ -156,6 +174,13 @@ func wrapStatusError(id string, cause error) error {
 }
 
 func describeFailure(status client.MessageStatus) string {
+	if len(status.Undelivered) > 0 {
+		descriptions := make([]string, len(status.Undelivered))
+		for index, undelivered := range status.Undelivered {
+			descriptions[index] = fmt.Sprintf("for %s, %s", undelivered.To, describeFailure(undelivered))
+		}
+		return fmt.Sprintf("%d of %d recipients are not confirmed: %s", len(descriptions), status.RecipientCount, strings.Join(descriptions, "; "))
+	}
 	if !status.RetryUntil.IsZero() {
 		return fmt.Sprintf("the message has not arrived yet: %s; the relay goes on trying until %s", status.Reason, status.RetryUntil.Local().Format(time.DateTime))
 	}
@@ -203,7 +228,7 @@ func waitForOutcome(ctx context.Context, account *client.Account, status client.
 		case isFinalRefusal(err):
 			return status, wrapStatusError(status.ID, err)
 		case time.Now().After(deadline):
-			status.State, status.Reason, status.Delivery = client.StateFailed, client.ReasonRelayUnreachable, client.DeliveryUnknown
+			status.State, status.Reason, status.Delivery, status.Undelivered = client.StateFailed, client.ReasonRelayUnreachable, client.DeliveryUnknown, nil
 		default:
 			status.Reason = client.ReasonRelayUnreachable
 		}

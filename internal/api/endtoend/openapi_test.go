@@ -95,8 +95,11 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	blocked, _ := alice.SendOnce(ctx, client.Message{To: "bob", Body: "text", ContentType: "text/plain", IdempotencyKey: "k"})
 	_, _ = alice.SendOnce(ctx, client.Message{To: "alice", BinaryBody: []byte{0xff}, ReplyTo: blocked.ID})
 	_, _ = alice.SendOnce(ctx, client.Message{To: "nobody"})
-	clustertest.WaitForEvents(t, alice, client.EventFailed, 1)
-	clustertest.WaitForEvents(t, alice, client.EventDelivered, 1)
+	listed, _ := alice.SendOnce(ctx, client.Message{Recipients: []string{"bob", "alice"}, Body: "text", Thread: "at://post"}) // with the pinned IDs
+	clustertest.WaitForEvents(t, alice, client.EventFailed, 2)
+	clustertest.WaitForEvents(t, alice, client.EventDelivered, 2)
+	_, _ = alice.GetMessageStatus(ctx, listed.ID)
+	_, _ = alice.RetryMessage(ctx, listed.ID)
 	page, _ := alice.ReadEvents(ctx, client.EventQuery{})
 	_, _ = alice.GetMessageStatus(ctx, blocked.ID)
 	_, _ = alice.RetryMessage(ctx, blocked.ID)

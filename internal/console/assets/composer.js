@@ -1,6 +1,7 @@
 // The text field, and each conversation's draft.
 
 import { findElement, handleSubmit, setText } from "./dom.js";
+import { listMembers } from "./peers.js";
 import { StoredValue } from "./storage.js";
 
 const maxBodySize = 16384;
@@ -8,7 +9,7 @@ const maxBodySize = 16384;
 // The field always shows the draft of peer, and is never disabled.
 export class Composer {
   peer;
-  #drafts; // by peer: { text, replyTo: { id, preview } }
+  #drafts; // by peer: { text, replyTo: { id, preview, thread } }
   #autoRetryPeers; // those for which "Keep trying" is checked
   #stored;
   #field = findElement("#composer textarea");
@@ -31,7 +32,8 @@ export class Composer {
     handleSubmit("#composer", () => {
       const body = this.#field.value, size = new TextEncoder().encode(body).length;
       if (size > maxBodySize) throw new Error(`The message has ${size} bytes, and the limit is ${maxBodySize}. Shorten it or send it in parts.`);
-      handleMessage({ to: this.peer, body, reply_to: this.#drafts.get(this.peer)?.replyTo?.id, auto_retry: this.#field.form.autoRetry.checked || undefined });
+      const members = listMembers(this.peer), replyTo = this.#drafts.get(this.peer)?.replyTo;
+      handleMessage({ to: members.length > 1 ? members : this.peer, body, reply_to: replyTo?.id, thread: replyTo?.thread, auto_retry: this.#field.form.autoRetry.checked || undefined });
       this.#updateDraft({ text: "", replyTo: null });
       this.focusField();
     });

@@ -5,7 +5,7 @@ import { Composer } from "./composer.js";
 import { createElement, findElement, handleSubmit, runAction, setChildren, setText, showAlert, withdrawAlert } from "./dom.js";
 import { hasFailed, isDisplayable, isFinished, isShown, Mailbox } from "./mailbox.js";
 import { Outcomes } from "./outcomes.js";
-import { ignoreNotFound, normalizeName, Peers } from "./peers.js";
+import { ignoreNotFound, joinMembers, listMembers, normalizeName, Peers } from "./peers.js";
 import { StoredValue } from "./storage.js";
 import { Bubble, Thread } from "./thread.js";
 import { listInWindow, SeenSlices } from "./visibility.js";
@@ -36,7 +36,7 @@ function createAvatar(handle) {
 }
 
 export class Conversations {
-  #mailbox = new Mailbox();
+  #mailbox;
   #displayed = []; // { message, outcome, element } of each message in the thread, in order
   #displayedLosses = []; // the same of each data loss
   #listed = []; // { peer, messages, entries } of each row of the list
@@ -53,6 +53,7 @@ export class Conversations {
 
   constructor(account, traceRoute) {
     this.account = account;
+    this.#mailbox = new Mailbox(account?.name);
     this.#peers = new Peers(account?.name, (handle, id) => this.#replacePeer(handle, id));
     this.#outcomes = new Outcomes(account, this.#mailbox, (message, isQuiet) => this.#reportOutcome(message, isQuiet));
     this.#outbox = this.#openOutbox();
@@ -64,6 +65,7 @@ export class Conversations {
       const name = normalizeName(peer.value.trim());
       peer.value = "";
       if (name) await this.#openConversation(name);
+      if (name.includes(",") && this.#composer.peer === name) await this.#openGroupConversation(name);
     });
     findElement("#trace-peer").addEventListener("click", () => runAction(() => traceRoute(this.#composer.peer, this.#peers.getName(this.#composer.peer))));
     findElement("#acknowledge").addEventListener("click", () => runAction(() => this.#acknowledgeEvents()));
@@ -85,13 +87,14 @@ export class Conversations {
 
   // Must be called periodically with the active epoch.
   async refreshPeers(epoch) {
-    for (const peer of this.#listUnsavedPeers()) if (!isAccountID(peer)) await this.#peers.resolveName(peer).catch(ignoreNotFound);
+    for (const peer of this.#listUnsavedPeers().flatMap(listMembers)) if (!isAccountID(peer)) await this.#peers.resolveName(peer).catch(ignoreNotFound);
     await this.#peers.refreshHandles(epoch);
     this.#scheduleRender();
   }
 
   handleEvent(event) {
     this.#peers.recordHandle({ id: event.from_id ?? event.to_id, handle: event.from ?? event.to, epoch: event.epoch });
+    event.recipient_ids?.forEach((id, index) => this.#peers.recordHandle({ id, handle: event.recipients[index], epoch: event.epoch }));
     const message = this.#mailbox.addEvent(event);
     if (message?.type === "data_loss") showAlert(dataLossText);
     else if (event.type === "sent") this.#outbox.handleSentEvent(event);
@@ -114,13 +117,13 @@ export class Conversations {
 
   // Returns the peers that need no event to be listed.
   #listUnsavedPeers() {
-    return [...new Set([this.#composer.peer, ...this.#composer.listPeers(), ...this.#outbox.entries.map(({ message }) => message.to)])].filter(Boolean);
+    return [...new Set([this.#composer.peer, ...this.#composer.listPeers(), ...this.#outbox.entries.map(({ message }) => this.#mailbox.getPeer(message))])].filter(Boolean);
   }
 
   #replacePeer(handle, id) {
     if (handle !== id) {
       this.#composer.replacePeer(handle, id);
-      this.#outbox.replaceRecipient(handle, id);
+      if (isAccountID(id)) this.#outbox.replaceRecipient(handle, id);
     }
     this.#scheduleRender();
   }
@@ -142,20 +145,28 @@ export class Conversations {
     else throw new Error(`The handle ${name} has passed to another account. This conversation is with its former holder.`);
   }
 
+  // text is a list of names, unless it is a handle.
+  async #openGroupConversation(text) {
+    if (await this.#peers.resolveName(text).catch(ignoreNotFound)) return;
+    const names = text.split(",").map((name) => normalizeName(name.trim())).filter(Boolean);
+    const ids = await Promise.all(names.map((name) => this.#peers.resolveName(name)));
+    if (ids.length > 0) this.#replacePeer(text, joinMembers(ids, this.account.name));
+  }
+
   #addSaved(entry) {
     const message = this.#mailbox.addEvent({ ...entry.message, type: "sent", id: entry.id, sent_at: Date.now() });
     if (entry.mayBeSent) this.#outcomes.requestStatus(message); // its events may have been acknowledged
   }
 
   #reportEntry(entry) {
-    if (entry?.error) showAlert(`Your message to ${this.#peers.getName(entry.message.to)} is not confirmed${entry.state === "sending" ? " yet" : ""}. ${entry.error}`, entry);
+    if (entry?.error) showAlert(`Your message to ${this.#peers.getName(this.#mailbox.getPeer(entry.message))} is not confirmed${entry.state === "sending" ? " yet" : ""}. ${entry.error}`, entry);
     else if (entry) withdrawAlert(entry);
     this.#scheduleRender();
   }
 
   #reportOutcome(message, isQuiet) {
-    const { state, reason, retryUntil } = message.outcome;
-    if (state === "failed" && !isQuiet) showAlert(`Your message to ${this.#peers.getName(message.peer)} ${retryUntil ? "has not arrived yet, and your relay keeps trying" : "failed"}. ${describeReason(reason)}`, message);
+    const { state, reason, retryUntil, missedNames } = message.outcome;
+    if (state === "failed" && !isQuiet) showAlert(`Your message to ${missedNames ?? this.#peers.getName(message.peer)} ${retryUntil ? "has not arrived yet, and your relay keeps trying" : "failed"}. ${describeReason(reason)}`, message);
     else if (state !== "checking") withdrawAlert(message);
     this.#outbox.releaseSavedEntries();
     this.#scheduleRender();
@@ -261,7 +272,7 @@ export class Conversations {
     const messagesByPeer = Map.groupBy(this.#mailbox.messages.filter(isDisplayable), (message) => message.peer);
     const dataLosses = messagesByPeer.get(undefined) ?? [], messages = messagesByPeer.get(peer) ?? [];
     messagesByPeer.delete(undefined);
-    const entriesByPeer = Map.groupBy(this.#outbox.entries.filter(({ state }) => state !== "saved"), (entry) => entry.message.to);
+    const entriesByPeer = Map.groupBy(this.#outbox.entries.filter(({ state }) => state !== "saved"), (entry) => this.#mailbox.getPeer(entry.message));
     const displayed = messages.filter((message, index) => index >= messages.length - this.#shownLimit || hasFailed(message) || !isFinished(message));
     this.#displayed = displayed.map((message) => ({ message, outcome: message.outcome, element: this.#renderMessage(message) }));
     this.#displayedLosses = dataLosses.map((message) => ({ message, outcome: message.outcome, element: findElement("#mailbox-notice") }));
@@ -272,7 +283,7 @@ export class Conversations {
     setText(findElement("#thread-title"), this.#peers.getName(peer) ?? "No conversation yet");
     findElement("#composer textarea").placeholder = `Message to ${this.#peers.getName(peer)}`;
     this.#peers.saveHandles(this.#listUnsavedPeers());
-    findElement("#trace-peer").hidden = !peer;
+    findElement("#trace-peer").hidden = !peer || listMembers(peer).length > 1;
     const earlierCount = messages.length - displayed.length;
     setText(this.#earlierButton, `Show ${earlierCount} earlier ${earlierCount === 1 ? "message" : "messages"}`);
     this.#thread.setElements([
@@ -320,15 +331,17 @@ export class Conversations {
   }
 
   #renderMessage(message) {
-    const { content, outcome: { state, delivery, reason, retryUntil } } = message, isOutgoing = message.type === "sent";
+    const { content, outcome: { state, delivery, reason, retryUntil, missedNames } } = message, isOutgoing = message.type === "sent";
     const bubble = this.#getBubble(content ?? message, content, isOutgoing, () => ({
       ...(isOutgoing && { Retry: () => runAction(() => this.#outcomes.retryMessage(message)), Cancel: () => runAction(() => this.account.cancel(message.id)) }),
-      Reply: () => this.#composer.startReply({ id: message.id, preview: getPreview(content) }),
+      Reply: () => this.#composer.startReply({ id: message.id, preview: getPreview(content), thread: content?.thread }),
     }));
-    if (!isOutgoing) return bubble.update({ status: `${content.hops} ${content.hops === 1 ? "hop" : "hops"}`, labels: ["Reply"] });
+    const sender = listMembers(message.peer).length > 1 && !isOutgoing ? `from ${this.#peers.getName(content.from_id)}, ` : "";
+    const details = (missedNames ? `Not delivered to ${missedNames}. ` : "") + describeReason(reason);
+    if (!isOutgoing) return bubble.update({ status: `${sender}${content.hops} ${content.hops === 1 ? "hop" : "hops"}`, labels: ["Reply"] });
     if (state !== "failed") return bubble.update({ className: state === "delivered" ? state : "pending", status: state, labels: ["Reply"] });
-    if (retryUntil) return bubble.update({ className: "pending", status: `trying until ${new Date(retryUntil).toLocaleString()}`, reason: describeReason(reason), labels: ["Cancel", "Reply"] });
-    return bubble.update({ className: state, status: delivery === "unknown" ? "failed, delivery unknown" : state, reason: describeReason(reason), labels: message.isSuperseded ? ["Reply"] : ["Retry", "Reply"] });
+    if (retryUntil) return bubble.update({ className: "pending", status: `trying until ${new Date(retryUntil).toLocaleString()}`, reason: details, labels: ["Cancel", "Reply"] });
+    return bubble.update({ className: state, status: delivery === "unknown" ? "failed, delivery unknown" : state, reason: details, labels: message.isSuperseded ? ["Reply"] : ["Retry", "Reply"] });
   }
 
   #renderEntry(entry) {

@@ -1,13 +1,13 @@
 // The messages that the event stream has reported, and how far their events may be acknowledged.
 
+import { joinMembers } from "./peers.js";
+
 const maxNewestMessages = 5000;
 const maxOldestMessages = 1000;
 
 // An outcome is immutable. Its state is "pending", "delivered" or "failed", or "checking" for a failure
 // that a retry may have superseded.
 export const pendingOutcome = { state: "pending" };
-
-const getPeer = (event) => event.from_id ?? event.to_id ?? event.to;
 
 export const hasFailed = ({ outcome }) => outcome.state === "failed" && !outcome.retryUntil;
 
@@ -31,6 +31,17 @@ export class Mailbox {
   isTruncated = false;
   #messagesByKey = new Map(); // by "TYPE ID"; a message to oneself is both sent and received
   #unacknowledged = []; // { cursor, message } of consecutive events, from the token's last acknowledgement on
+  #ownID;
+
+  constructor(ownID) {
+    this.#ownID = ownID;
+  }
+
+  // Takes an event, or the message of an outbox entry.
+  getPeer({ from_id, to_id, to, recipient_ids }) {
+    const names = [from_id, recipient_ids ?? to_id ?? to].flat().filter(Boolean);
+    return names.length > 1 ? joinMembers(names, this.#ownID) : names[0];
+  }
 
   findMessage(type, id) {
     return this.#messagesByKey.get(`${type} ${id}`);
@@ -43,10 +54,10 @@ export class Mailbox {
     const id = event.id ?? event.cursor;
     const previous = this.findMessage(type, id);
     if (event.type === type && event.cursor) this.#selectSend(event);
-    const message = this.findMessage(type, id) ?? this.#addMessage({ type, id, peer: getPeer(event), outcome: pendingOutcome, pendingSince: Date.now() });
+    const message = this.findMessage(type, id) ?? this.#addMessage({ type, id, peer: this.getPeer(event), outcome: pendingOutcome, pendingSince: Date.now() });
     if (event.type === type && !message.content?.cursor) {
       if (!message.content) message.outcome = { ...message.outcome }; // so that it is not shown yet
-      Object.assign(message, { content: event, peer: getPeer(event) });
+      Object.assign(message, { content: event, peer: this.getPeer(event) });
     }
     if (event.deadline) {
       message.missedNotice = previous !== message && previous?.eventDeadline === event.deadline;

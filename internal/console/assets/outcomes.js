@@ -13,6 +13,8 @@ const autoRetryPeriodMillis = 7 * 24 * 60 * 60 * 1000; // the relay's default
 const deliveredOutcome = { state: "delivered" };
 const clearedStatus = { state: "failed", delivery: "unknown", reason: "outcome_was_cleared" };
 
+// Returns how many outcomes message has. Without its content, only those of the events so far are known.
+const countRecipients = ({ content, reportedIDs }) => Math.max(reportedIDs.size, (content?.recipient_ids ?? [content?.to].flat()).length);
 const parseDeadline = ({ deadline, eventDeadline }) => Date.parse(deadline ?? eventDeadline);
 const exceedsMaxWait = (message) => Date.now() > message.pendingSince + maxOutcomeWaitMillis;
 const isOverdue = (message) => relay.getTime() > parseDeadline(message) || exceedsMaxWait(message);
@@ -31,12 +33,17 @@ export class Outcomes {
     this.#watchDeadlines();
   }
 
-  applyEvent(message, { type, delivery, reason, deadline, retry_until }) {
+  applyEvent(message, { type, delivery, reason, deadline, retry_until, to_id }) {
+    const isDelivery = type === "delivered" || delivery === "yes";
     message.hasFailureEvent ||= type !== "delivered";
-    if (type === "delivered" || delivery === "yes") {
-      message.hasDeliveryEvent = true;
-      return this.#setOutcome(message, deliveredOutcome);
-    }
+    (message.reportedIDs ??= new Set()).add(to_id);
+    message.deliveredIDs ??= new Set();
+    if (isDelivery) message.deliveredIDs.add(to_id);
+    const isComplete = message.deliveredIDs.size >= countRecipients(message);
+    if (message.hasDeliveryEvent && !isComplete) message.outcome = pendingOutcome; // it has another recipient
+    message.hasDeliveryEvent = isComplete;
+    if (isDelivery && isComplete) return this.#setOutcome(message, deliveredOutcome);
+    if (isDelivery) return message.hasFailureEvent && this.requestStatus(message); // that failure may now be the outcome
     message.reportedFailure = retry_until ? undefined : { state: "failed", delivery, reason: reason ?? message.outcome.reason };
     const isAboutEarlierSend = Date.parse(deadline) < Date.parse(message.deadline);
     if (!isAboutEarlierSend) this.#setOutcome(message, { state: "checking", delivery, reason: reason ?? message.outcome.reason, retryUntil: retry_until });
@@ -84,7 +91,7 @@ export class Outcomes {
 
   // A delivery is final, even if a restarted relay then reports the message as failed.
   #setOutcome(message, outcome, isQuiet = false) {
-    const isUnchanged = ["state", "delivery", "reason", "retryUntil"].every((field) => message.outcome[field] === outcome[field]);
+    const isUnchanged = ["state", "delivery", "reason", "retryUntil", "missedNames"].every((field) => message.outcome[field] === outcome[field]);
     if (isUnchanged || message.outcome.state === "delivered") return;
     Object.assign(message, { outcome, pendingSince: Date.now(), nextProbeAt: undefined });
     this.#handleChange(message, isQuiet);
@@ -152,9 +159,10 @@ export class Outcomes {
     else this.#acceptFailure(message);
   }
 
-  #applyStatus(message, { state, delivery, reason, deadline, retry_until }) {
+  #applyStatus(message, { state, delivery, reason, deadline, retry_until, undelivered }) {
     message.deadline = deadline;
-    this.#setOutcome(message, state === "failed" ? { state, delivery, reason, retryUntil: retry_until } : { state });
+    const missedNames = undelivered?.map(({ to }) => to).join(", ");
+    this.#setOutcome(message, state === "failed" ? { state, delivery, reason, retryUntil: retry_until, missedNames } : { state });
   }
 
   #acceptFailure(message) {

@@ -1,11 +1,21 @@
 // The handles of other accounts. A handle can pass to another account, so a peer is an account's ID.
-// Only a typed handle that the relay has not resolved yet is a peer itself.
+// Only a typed handle that the relay has not resolved yet is a peer itself. The peer of a conversation among
+// several accounts is the sorted IDs of the others, joined by commas.
 
 import { isAccountID, relay } from "./api.js";
 import { StoredValue } from "./storage.js";
 
 export const normalizeName = (name) => (isAccountID(name) ? name.toLowerCase() : name.toWellFormed().normalize());
 export const ignoreNotFound = (error) => (error.code === "not_found" ? null : Promise.reject(error));
+
+// Returns the accounts of peer. A handle can have commas too.
+export const listMembers = (peer) => (peer?.split(",").every(isAccountID) ? peer.split(",") : [peer]);
+
+// Returns the peer of the conversation with the accounts in names.
+export function joinMembers(names, ownID) {
+  const others = [...new Set(names)].filter((name) => name !== ownID);
+  return others.length > 0 ? others.sort().join(",") : ownID;
+}
 
 const isDotSegment = (name) => name === "." || name === ".."; // a browser removes it from a path, even if it is escaped
 
@@ -27,6 +37,8 @@ export class Peers {
   }
 
   getName(peer) {
+    const members = listMembers(peer);
+    if (members.length > 1) return members.map((member) => this.getName(member)).sort().join(", ");
     const handle = this.#listings.get(peer)?.handle;
     if (!handle) return peer;
     return this.findPeer(handle) === peer ? handle : `formerly ${handle}`;
@@ -63,6 +75,6 @@ export class Peers {
 
   // Keeps the handles of peers, which may have no event, for a reload.
   saveHandles(peers) {
-    this.#stored.save(peers.map((peer) => this.#listings.get(peer)).filter(Boolean));
+    this.#stored.save(peers.flatMap(listMembers).map((peer) => this.#listings.get(peer)).filter(Boolean));
   }
 }

@@ -7,16 +7,24 @@ const retryDelayMillis = 1000;
 const maxRetryDelayMillis = 10000; // the cause of a refusal can end before its retry_after_ms
 // A relay that has lost the idempotency keys of an account also refuses its earlier tokens.
 const otherTokenText = "The relay did not confirm it before you signed in with another token.";
+const listRecipients = ({ message }) => [message.to].flat();
+/** The entries with the same recipients form one queue. No name has a newline. */
+const getQueueName = (entry) => listRecipients(entry).join("\n");
+/** Returns a function that reports whether another entry has a recipient of entry. */
+function matchRecipients(entry) {
+    const recipients = new Set(listRecipients(entry));
+    return (other) => listRecipients(other).some((name) => recipients.has(name));
+}
 /**
- * Sends messages in order, and repeats each under one idempotency key. Only a recipient's first entry is posted, so the later ones
- * also wait for an unsent one. An entry is posted only to an ID, so that no retry can reach another account.
+ * Sends messages in order, and repeats each under one idempotency key. An entry is posted once it is the first of each of its
+ * recipients, so later ones also wait for an unsent one. It is posted only to an ID, so that no retry can reach another account.
  */
 export class Outbox {
     entries;
     #account;
     #options;
-    #activeRecipients = new Set();
-    #delays = new Map(); // by recipient
+    #activeQueues = new Set();
+    #delays = new Map(); // by queue
     constructor(account, options = {}) {
         this.#account = account;
         this.#options = options;
@@ -31,7 +39,7 @@ export class Outbox {
                 if (entry.state === "saved")
                     options.handleSaved?.(entry);
                 else
-                    void this.#postEntries(entry.message.to);
+                    void this.#postEntries(getQueueName(entry));
             });
         }
     }
@@ -42,18 +50,22 @@ export class Outbox {
             entry.message.content_type = `${message.content_type ?? "text/plain"}; id=${key}`;
         this.entries.push(entry);
         this.#saveEntries();
-        void this.#postEntries(message.to);
+        void this.#postEntries(getQueueName(entry));
         return entry;
     }
     /** Addresses the entries for handle to id. */
     replaceRecipient(handle, id) {
-        if (!this.#findFirst(handle))
-            return;
-        for (const { message } of this.entries)
-            if (message.to === handle)
-                message.to = id;
-        this.#saveEntries();
-        void this.#postEntries(id);
+        this.#replaceRecipients(new Map([[handle, id]]));
+    }
+    #replaceRecipients(idsByHandle) {
+        const changed = this.entries.filter((entry) => listRecipients(entry).some((name) => idsByHandle.has(name)));
+        const replaceName = (name) => idsByHandle.get(name) ?? name;
+        for (const { message } of changed)
+            message.to = Array.isArray(message.to) ? message.to.map(replaceName) : replaceName(message.to);
+        if (changed.length > 0)
+            this.#saveEntries();
+        for (const entry of changed)
+            void this.#postEntries(getQueueName(entry));
     }
     /** Posts entry again, which cannot add a copy. So it does not extend the expiry of one with mayBeSent. */
     retryEntry(entry) {
@@ -81,9 +93,9 @@ export class Outbox {
         if (predecessor?.state === "saved")
             this.#removeEntry(predecessor);
     }
-    /** Returns the first entry of the same recipient, unless that is entry. */
+    /** Returns the first entry that shares a recipient with entry, unless that is entry. */
     findPredecessor(entry) {
-        const first = this.#findFirst(entry.message.to);
+        const first = this.entries.find(matchRecipients(entry));
         return first === entry ? undefined : first;
     }
     /** Confirms the entry of a sent event, whose response may be late or lost. It needs tagsContentType. */
@@ -102,7 +114,7 @@ export class Outbox {
             return;
         Object.assign(entry, { state: "saved", id, error: "" });
         this.#options.handleSaved?.(entry);
-        if (entry.hasExpired && this.entries.some((other) => other !== entry && other.message.to === entry.message.to)) {
+        if (entry.hasExpired && this.entries.filter(matchRecipients(entry)).length > 1) {
             this.#saveEntries(entry);
             this.releaseSavedEntries();
         }
@@ -110,8 +122,10 @@ export class Outbox {
             this.#removeEntry(entry);
         }
     }
-    #findFirst(recipient) {
-        return this.entries.find((entry) => entry.message.to === recipient);
+    /** Returns the first entry of a queue, unless it waits for one of another. */
+    #findNext(queueName) {
+        const first = this.entries.find((entry) => getQueueName(entry) === queueName);
+        return first && !this.findPredecessor(first) ? first : undefined;
     }
     #removeEntry(entry) {
         this.entries = this.entries.filter((other) => other !== entry);
@@ -120,25 +134,26 @@ export class Outbox {
     }
     #resumeRecipient(changedEntry) {
         this.#saveEntries(changedEntry);
-        this.#delays.get(changedEntry.message.to)?.abort();
-        void this.#postEntries(changedEntry.message.to);
+        this.#delays.get(getQueueName(changedEntry))?.abort();
+        for (const queueName of new Set(this.entries.filter(matchRecipients(changedEntry)).map(getQueueName)))
+            void this.#postEntries(queueName);
     }
     #saveEntries(changedEntry, cause) {
         this.#options.store?.save(this.entries);
         this.#options.handleChange?.(changedEntry, cause);
     }
-    async #postEntries(recipient) {
-        if (this.#activeRecipients.has(recipient))
+    async #postEntries(queueName) {
+        if (this.#activeQueues.has(queueName))
             return;
-        this.#activeRecipients.add(recipient);
-        for (let first = this.#findFirst(recipient); first?.state === "sending"; first = this.#findFirst(recipient)) {
+        this.#activeQueues.add(queueName);
+        for (let first = this.#findNext(queueName); first?.state === "sending"; first = this.#findNext(queueName)) {
             const delayMillis = await this.#postEntry(first), delay = new AbortController();
-            this.#delays.set(recipient, delay);
+            this.#delays.set(queueName, delay);
             if (delayMillis)
                 await sleep(delayMillis, delay.signal);
         }
-        this.#delays.delete(recipient);
-        this.#activeRecipients.delete(recipient);
+        this.#delays.delete(queueName);
+        this.#activeQueues.delete(queueName);
     }
     /** Returns the delay before the next attempt, or 0. */
     async #postEntry(entry) {
@@ -150,9 +165,9 @@ export class Outbox {
             this.#saveEntries(entry);
             return 0;
         }
-        const recipient = entry.message.to;
+        const queueName = getQueueName(entry);
         const [, lookupError] = await captureError(this.#prepareEntry(entry));
-        if (this.#findFirst(recipient) !== entry || entry.state === "saved")
+        if (this.#findNext(queueName) !== entry || entry.state === "saved")
             return 0;
         if (lookupError)
             return this.#recordError(entry, lookupError);
@@ -170,8 +185,9 @@ export class Outbox {
     }
     async #prepareEntry(entry) {
         // An ID needs a lookup too if an earlier entry may have that account's handle.
-        if (!this.entries.slice(0, this.entries.indexOf(entry) + 1).every(({ message }) => isAccountID(message.to))) {
-            await (this.#options.resolveRecipient?.(entry.message.to) ?? this.#resolveRecipient(entry.message.to));
+        if (!this.entries.slice(0, this.entries.indexOf(entry) + 1).flatMap(listRecipients).every(isAccountID)) {
+            const names = listRecipients(entry), { resolveRecipient } = this.#options;
+            await (resolveRecipient ? Promise.all(names.map((name) => resolveRecipient(name))) : this.#resolveRecipients(names));
         }
         if (!entry.isResent)
             return;
@@ -179,11 +195,15 @@ export class Outbox {
         const timeout = sleep(eventsTimeoutMillis, timer.signal).then(() => Promise.reject(new RelayError("The relay's newest events have not been loaded yet.")));
         await Promise.race([this.#account.events.waitForNewest(), timeout]).finally(() => { timer.abort(); });
     }
-    async #resolveRecipient(name) {
-        const { id, account: handle } = await this.#account.relay.getAddress(name);
-        for (const alias of [name, handle])
-            if (alias !== id)
-                this.replaceRecipient(alias, id);
+    async #resolveRecipients(names) {
+        const idsByHandle = new Map();
+        await Promise.all(names.map(async (name) => {
+            const { id, account: handle } = await this.#account.relay.getAddress(name);
+            for (const alias of [name, handle])
+                if (alias !== id)
+                    idsByHandle.set(alias, id);
+        }));
+        this.#replaceRecipients(idsByHandle);
     }
     /** Returns the delay before the next attempt, or 0. */
     #recordError(entry, error) {
