@@ -170,7 +170,7 @@ func (a *Admin) RemoveMachine(ctx context.Context, machine, successor string) er
 }
 
 // RebalanceGroup has the machines even out the shards that they lead now, and not only after their usual delay.
-// It returns at once. GroupStatus.Balanced reports the end.
+// That holds for 5 s. Repeat it until GroupStatus.Balanced.
 func (a *Admin) RebalanceGroup(ctx context.Context) error {
 	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/group/rebalance"), nil)
 	return err

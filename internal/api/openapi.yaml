@@ -1030,7 +1030,7 @@ paths:
       security: [{adminToken: []}]
       responses:
         '200':
-          description: The leaders move in the background. The group's status says when it is balanced.
+          description: For 5 s, leaders move without their usual delay. Repeat this until the group's status is balanced.
           content:
             application/json: {schema: {$ref: '#/components/schemas/Empty'}}
         default: {$ref: '#/components/responses/Error'}

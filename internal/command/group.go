@@ -130,6 +130,7 @@ No send is refused, and the streams that use a moved shard reconnect.`,
 					if status.Balanced {
 						return ""
 					}
+					_ = admin.RebalanceGroup(ctx) // the next status reports a failure
 					return describePendingChange(status)
 				})
 			}, writeGroupStatus)(command, arguments)

@@ -15,6 +15,7 @@ type election struct {
 	leader        MemberID      // the last one that was heard, which may be this member; 0 if none was
 	leaderHeardAt clock.Instant // or when the member was opened
 	campaignAt    clock.Instant
+	preferred     MemberID // see PreferSuccessor
 }
 
 // GetLeader returns the leader, or 0 if none has been heard within leaderTimeout.
@@ -47,14 +48,18 @@ func (m *Member) postponeCampaign(now clock.Instant) {
 	m.election.campaignAt = now.Add(m.getCampaignDelay())
 }
 
-// getCampaignDelay gives each voter other than the last leader its own slot. Draining ones come after all others.
+// PreferSuccessor names the voter that campaigns first if the leader fails, or 0. Voters that disagree may split a vote, which costs one more campaign.
+func (m *Member) PreferSuccessor(id MemberID) { m.election.preferred = id }
+
+// getCampaignDelay gives each voter other than the last leader its own slot: the preferred one first, and then by ID.
+// Draining ones come after all others.
 func (m *Member) getCampaignDelay() time.Duration {
-	slot := 0
+	slot, e, self := 0, &m.election, m.config.ID
 	for _, id := range m.active.listVoters() {
-		if id != m.election.leader && id < m.config.ID {
+		if id != e.leader && self != e.preferred && (id < self || id == e.preferred) {
 			slot++
 		}
-		if id != m.election.leader && m.transfer.isDraining {
+		if id != e.leader && m.transfer.isDraining {
 			slot++
 		}
 	}

@@ -265,13 +265,15 @@ func (a groupAdministration) SetDraining(ctx context.Context, _ string, isDraini
 	return nil
 }
 
-func (a groupAdministration) RebalanceGroup(context.Context) error {
+// RebalanceGroup returns once the status reflects the commands that have preceded it at any machine.
+func (a groupAdministration) RebalanceGroup(ctx context.Context) error {
 	m := a.relay.machine
 	if m == nil {
 		return errNoGroup
 	}
 	m.balanceRequestEnd.Store(int64(m.host.systemClock.readClock().Add(balanceRequestLifetime)))
 	m.changes.notify()
+	clock.Sleep(ctx, settlingTime)
 	return nil
 }
 

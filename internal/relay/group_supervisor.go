@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -10,11 +11,13 @@ import (
 )
 
 const (
-	// balanceDelay is how long the leaders must have been uneven and unchanged before they are moved. A handover rebuilds
-	// a ring, so it should follow neither a failover nor the return of a machine that fails again.
+	// balanceDelay is how long the leaders must have been uneven, among the same machines, before they are moved. A handover
+	// rebuilds a ring, so it should follow neither a failover nor the return of a machine that fails again.
 	balanceDelay = 10 * time.Second
-	// requestedBalanceDelay replaces it for up to balanceRequestLifetime after "group rebalance". It lets the reports arrive.
-	requestedBalanceDelay, balanceRequestLifetime = 200 * time.Millisecond, 30 * time.Second
+	// balanceRequestLifetime is how long "group rebalance" waives that.
+	balanceRequestLifetime = 5 * time.Second
+	// settlingTime is how long no leader must have changed, so that all machines plan from the same reports.
+	settlingTime = 200 * time.Millisecond
 	// removedMemberLifetime lets a removed member tell the others that its removal is committed, in case the leader fails.
 	removedMemberLifetime = time.Minute
 )
@@ -23,8 +26,9 @@ const (
 // machine decides for another: all compute the same layout, and each moves only the shards that it leads.
 type supervisor struct {
 	*groupMachine
-	servingLeaders []layout.MachineID
-	balancedAt     clock.Instant // when those last were even, or changed
+	servingLeaders, runningMachines []layout.MachineID
+	changedAt                       clock.Instant // of servingLeaders
+	balancedAt                      clock.Instant // when those last were even, or runningMachines changed
 }
 
 func (s *supervisor) superviseUntilStopped() {
@@ -121,21 +125,38 @@ func (s *supervisor) planLeaders(now clock.Instant, view *groupView) {
 	}
 	for _, report := range view.reports {
 		if report.RequestsBalance {
-			delay = requestedBalanceDelay
+			delay = settlingTime
 		}
+	}
+	if !slices.Contains(servingLeaders, 0) { // during a failover, the choice stays as it was
+		s.preferSuccessors(view, layout.ChooseSuccessors(leaderships))
 	}
 	planned := layout.BalanceLeaders(leaderships)
 	isEven := slices.Equal(planned, view.listLeaders())
-	if isEven || !slices.Equal(servingLeaders, s.servingLeaders) {
-		s.servingLeaders, s.balancedAt = servingLeaders, now
+	if running := slices.Sorted(maps.Keys(view.reports)); isEven || !slices.Equal(running, s.runningMachines) {
+		s.runningMachines, s.balancedAt = running, now
 	}
-	if now.Sub(s.balancedAt) < delay {
+	if !slices.Equal(servingLeaders, s.servingLeaders) {
+		s.servingLeaders, s.changedAt = servingLeaders, now
+	}
+	if now.Sub(s.balancedAt) < delay || now.Sub(s.changedAt) < settlingTime || slices.ContainsFunc(view.shards, isChangingLeader) {
 		planned = layout.EvacuateLeaders(leaderships)
 	}
 	for index, leader := range planned {
 		view.shards[index].nextLeader = leader
 	}
-	if view.isBalanced = view.isBalanced && isEven; view.isBalanced {
-		s.balanceRequestEnd.Store(0)
+	view.isBalanced = view.isBalanced && isEven
+}
+
+func isChangingLeader(viewed shardView) bool {
+	return viewed.leader != 0 && !viewed.IsServing && countVoters(viewed.Status) >= minServingVoters
+}
+
+func (s *supervisor) preferSuccessors(view *groupView, successors []layout.MachineID) {
+	for index, shard := range s.shards {
+		if member := shard.member.Load(); member != nil {
+			preferred := layout.FindMember(view.shards[index].Configuration.Voters, successors[index])
+			member.RunStep(func(_ clock.Instant, member *group.Member) { member.PreferSuccessor(preferred) })
+		}
 	}
 }

@@ -107,6 +107,26 @@ func EvacuateLeaders(shards []Leadership) []MachineID {
 	return leaders
 }
 
+// ChooseSuccessors returns the machine that should take over each shard if its leader fails, or 0, so that no handover need follow.
+func ChooseSuccessors(shards []Leadership) []MachineID {
+	successors := make([]MachineID, len(shards))
+	for index, shard := range shards {
+		if successors[index] != 0 || len(shard.Successors) == 0 {
+			continue
+		}
+		assumed := slices.Clone(shards)
+		for other := range assumed {
+			assumed[other].MustMove = assumed[other].Leader == shard.Leader
+		}
+		for other, leader := range EvacuateLeaders(assumed) {
+			if leader != shards[other].Leader {
+				successors[other] = leader
+			}
+		}
+	}
+	return successors
+}
+
 // BalanceLeaders is EvacuateLeaders, followed by moves until no machine could lead one shard more to relieve one that leads two more than it.
 func BalanceLeaders(shards []Leadership) []MachineID {
 	leaders := EvacuateLeaders(shards)

@@ -46,27 +46,32 @@ func deliverInRing(members []*relaytest.Account, machine *relaytest.Relay, body 
 }
 
 func TestLeadersAreBalancedAfterAFailureAReturnAndADrain(t *testing.T) {
-	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		group, members, _ := startSpreadGroup(mesh, 3, 6)
 		machines, asked := group.Machines, group.Machines[2]
 		var expected []string
-		expectLeaders := func(body string, counts ...int) {
-			waitForLeaderCounts(asked, machines, counts...)
+		expectLeadersWithin := func(timeout time.Duration, body string, counts ...int) {
+			startedAt := time.Now()
+			if waitForLeaderCounts(asked, machines, counts...); time.Since(startedAt) > timeout {
+				relaytest.Failf("the leaders were even %v after the %s, expected at most %v", time.Since(startedAt), body, timeout)
+			}
 			deliverInRing(members, asked, body)
 			expected = append(expected, body)
 		}
-		expectLeaders("start", 2, 2, 2)
+		expectLeadersWithin(time.Second, "start", 2, 2, 2)
+		time.Sleep(time.Second) // the voters learn their successors
 		machines[0].Kill()
-		expectLeaders("failure", 0, 3, 3)
+		expectLeadersWithin(5*time.Second, "failure", 0, 3, 3) // by the elections alone
 		machines[0].Start()
-		expectLeaders("return", 2, 2, 2)
+		expectLeadersWithin(20*time.Second, "return", 2, 2, 2)
+		time.Sleep(time.Second) // the former leaders replay their logs
 		relaytest.Must(asked.RunCommand("group", "drain", machines[1].String()))
-		expectLeaders("drain", 3, 0, 3)
+		expectLeadersWithin(time.Second, "drain", 3, 0, 3)
 		relaytest.Must(asked.RunCommand("group", "drain", machines[1].String(), "--undo"))
-		startedAt := time.Now()
-		relaytest.Must(asked.RunCommand("group", "rebalance"))
-		if expectLeaders("rebalance", 2, 2, 2); time.Since(startedAt) > 9*time.Second {
-			relaytest.Failf("the rebalance took %v, expected less than the delay of an automatic one", time.Since(startedAt))
+		relaytest.Check(asked.Admin.RebalanceGroup(t.Context()))
+		expectLeadersWithin(5*time.Second, "rebalance", 2, 2, 2)
+		if output := relaytest.Must(asked.RunCommand("group", "rebalance")); !strings.Contains(output, "can lose 1 more") || strings.Count(output, " ready\n") != 3 {
+			t.Errorf("the status is %q, expected three ready machines, of which one can fail", output)
 		}
 		for _, member := range members {
 			member.ExpectBodies(expected...)
@@ -167,7 +172,7 @@ func TestOneStreamAtAnyMachineCarriesTheAccountsOfAllShards(t *testing.T) {
 				t.Errorf("the failures of a batch at %s are %+v, expected only that of index 4", machine, failures)
 			}
 			for _, member := range members {
-				member.WaitForBodies()
+				member.WaitUntilEmpty()
 			}
 			_, _ = events.Close(), sends.Close()
 		}
@@ -312,7 +317,7 @@ func TestRenamedAccountOfAnyShardKeepsItsSubscriptionAndIsToldTheCause(t *testin
 				}
 			}
 			relaytest.Check(events.Acknowledge(client.AccountCursor{Account: event.Account, Cursor: event.Cursor}))
-			member.WaitForBodies()
+			member.WaitUntilEmpty()
 		}
 	})
 }

@@ -126,9 +126,8 @@ func (g *Group) WaitForRedundancy() (leader *Relay, followers []*Relay) {
 	var status *client.GroupStatus
 	WaitUntil("the group is balanced, and every follower can lead", func() bool {
 		leader = g.WaitForLeader()
-		if status = leader.GetOwnGroupStatus(); !status.Balanced {
-			Check(leader.Admin.RebalanceGroup(g.mesh.t.Context()))
-		}
+		Check(leader.Admin.RebalanceGroup(g.mesh.t.Context()))
+		status = leader.GetOwnGroupStatus()
 		return status.Balanced && status.Shards[g.ShardIndex].Leader == leader.String() && !slices.ContainsFunc(status.Shards, func(shard client.GroupShard) bool {
 			return slices.ContainsFunc(shard.Followers, func(follower client.GroupFollower) bool { return !follower.CanLead })
 		})
