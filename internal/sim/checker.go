@@ -144,6 +144,10 @@ func (w *world) recordSaved(offset time.Duration, number history.Number, saved m
 	remaining := saved.Deadline.Sub(sender.Wall(w.traceStart.Add(offset)))
 	m.number, m.savedAt = number, offset
 	attemptedUntil := offset + remaining - w.plan.Limits.Delivery.MessageTimeout.Duration + minMessageLifetime
+	if sender.machine != nil { // the deadline is on the calendar of whichever machine has saved it, and no save precedes the row
+		skew := sender.machine.group.findLargestSkew() - sender.ClockSkew
+		attemptedUntil = max(attemptedUntil-skew, min(attemptedUntil, w.plan.Workload.Trace[number].Offset()+minMessageLifetime))
+	}
 	if w.isDeliverable(number) && (attemptedUntil >= w.getArrivalDeadline(m) || w.plan.hasAutoRetry(number)) {
 		w.checker.saved = append(w.checker.saved, m)
 	}
@@ -215,8 +219,8 @@ func (w *world) recordEvent(offset time.Duration, account workload.Account, even
 // scheduled at scheduledAt: it has rebooted since, its calendar clock has stepped, the account has moved, or its group has lost its clock.
 func (w *world) mayLackAge(sender workload.Account, scheduledAt, offset time.Duration) bool {
 	home, isSince := w.clients[sender].relay, func(at time.Duration) bool { return scheduledAt <= at && at <= offset }
-	if home.machine != nil {
-		return slices.ContainsFunc(home.machine.group.newClocks, isSince)
+	if s := w.clients[sender].groupShard; s != nil {
+		return slices.ContainsFunc(s.newClocks, isSince)
 	}
 	return home.bootedAt >= scheduledAt ||
 		slices.ContainsFunc(w.plan.ClockSteps, func(step ClockStep) bool { return step.Relay == home.Index && isSince(step.Offset) }) ||

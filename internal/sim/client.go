@@ -23,15 +23,16 @@ const (
 // client uses one account through message.Service. Its timers run inside the relay's process, so
 // a kill cancels them and a pause delays them, as it would a blocked request.
 type client struct {
-	relay     *relay
-	account   workload.Account
-	handle    string
-	id        identity.AccountID
-	profile   ClientProfile
-	cursor    message.Cursor
-	sends     []*send             // without a definite reply, in trace order
-	retries   []deliveryName      // failed messages whose retry is not confirmed yet
-	retryable map[message.ID]bool // known to be saved for one recipient, and not retried yet
+	relay      *relay
+	groupShard *groupShard // nil unless the account is a group's
+	account    workload.Account
+	handle     string
+	id         identity.AccountID
+	profile    ClientProfile
+	cursor     message.Cursor
+	sends      []*send             // without a definite reply, in trace order
+	retries    []deliveryName      // failed messages whose retry is not confirmed yet
+	retryable  map[message.ID]bool // known to be saved for one recipient, and not retried yet
 	// noticeDueAt has, for each saved send of a slow reader, the end of history.NoticeDeadline, and Never after its notice.
 	noticeDueAt map[deliveryName]clock.Instant
 
@@ -76,15 +77,22 @@ func (w *world) startClient(account workload.Account, home *relay) *client {
 	if c.profile.RetriesFailed {
 		c.retryable = map[message.ID]bool{}
 	}
-	w.clients[account], home.clients = c, append(home.clients, c)
+	if w.clients[account] = c; home.machine != nil {
+		c.groupShard = home.machine.group.findShard(c.id)
+		c.groupShard.clients = append(c.groupShard.clients, c)
+	} else {
+		home.clients = append(home.clients, c)
+	}
 	return c
 }
 
 // scheduleInput runs action after delay, in the process of the relay that is then the account's home.
 func (c *client) scheduleInput(delay time.Duration, action func(now clock.Instant)) {
 	home := c.relay
-	if home.machine != nil {
-		home.scheduleInput(delay, home.machine.term.guard(action))
+	if c.groupShard != nil {
+		if t := c.groupShard.home; t != nil { // otherwise openSession resumes all work
+			home.scheduleInput(delay, t.guard(action))
+		}
 		return
 	}
 	home.scheduleInput(delay, func(now clock.Instant) {
@@ -97,7 +105,12 @@ func (c *client) scheduleInput(delay time.Duration, action func(now clock.Instan
 }
 
 // getEngine returns that of the shard which has the account at present.
-func (c *client) getEngine() *delivery.Engine { return c.relay.findNode(c.handle).Delivery }
+func (c *client) getEngine() *delivery.Engine {
+	if c.groupShard != nil {
+		return c.groupShard.home.node.Delivery
+	}
+	return c.relay.findNode(c.handle).Delivery
+}
 
 // followAccount watches the account's present shard, as a stream of the API does after a rebalance.
 func (c *client) followAccount() error {

@@ -130,7 +130,7 @@ func (r *relay) injectFault(action workload.Action) {
 		r.stopProcess()
 		r.startProcess()
 	case Lead:
-		r.machine.group.transferLeadership(r.machine)
+		r.machine.group.transferAnyLeadership(r.machine)
 	case Replace:
 		r.machine.group.replaceMachine(r.machine)
 	case ShutDown:

@@ -4,11 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 )
 
 // FirstGroupSeed is the first seed whose scenario has a group, with about half of the accounts.
 const FirstGroupSeed = 4 << 32
+
+// FirstSpreadGroupSeed is the first whose group has several shards, and may have more machines than voters.
+const FirstSpreadGroupSeed = 5 << 32
 
 // addGroupFaults aims faults at the leader and its followers, and sometimes adds those of all other scenarios.
 func (g *generator) addGroupFaults() {
@@ -47,7 +51,10 @@ func (g *generator) addGroupFaults() {
 // placeGroup returns the relays that it has made machines.
 func (g *generator) placeGroup() (machines []int) {
 	planned := GroupPlan{VoterCount: choose(g, 3, 3, 3, 5), Latency: choose(g, 100*time.Microsecond, time.Millisecond, 20*time.Millisecond)}
-	machines = g.Perm(g.load.RelayCount)[:min(planned.VoterCount+g.IntN(3), g.load.RelayCount-1)]
+	if planned.MachineCount, planned.ShardCount = planned.VoterCount, 1; g.plan.Seed >= FirstSpreadGroupSeed {
+		planned.MachineCount, planned.ShardCount = min(planned.VoterCount+choose(g, 0, 0, 1, 3), group.MaxVoters, g.load.RelayCount-1), choose(g, 2, 3, 4, 6)
+	}
+	machines = g.Perm(g.load.RelayCount)[:min(planned.MachineCount+g.IntN(3), g.load.RelayCount-1)]
 	planned.Machines = machines
 	for index, account := range g.hosted {
 		if index%3 == 0 || slices.Contains(machines, int(g.load.Homes[account])) {

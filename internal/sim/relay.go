@@ -137,8 +137,10 @@ func (r *relay) scheduleInput(delay time.Duration, action func(now clock.Instant
 		for _, s := range r.running {
 			s.node.DetectResume(r.Now()) // as package relay does before it serves clients
 		}
-		if r.machine != nil && r.machine.term.isServing() {
-			r.machine.term.node.DetectResume(r.Now())
+		for m := range r.machine.listMembers() {
+			if m.term.isServing() {
+				m.term.node.DetectResume(r.Now())
+			}
 		}
 		action(r.Now())
 	})
@@ -202,10 +204,7 @@ func (r *relay) readCounters() map[string]uint64 {
 func (r *relay) stopProcess() {
 	r.checkReplay()
 	r.savePeerLists()
-	if r.machine != nil {
-		r.machine.closeTerm()
-		r.machine.member = nil
-	}
+	r.machine.stop()
 	if r.coordinator != nil {
 		r.coordinator.Close()
 	}
@@ -269,8 +268,8 @@ func (r *relay) Deadline() clock.Instant {
 		return 0
 	}
 	deadline := min(r.coordinator.Deadline(), r.links.Deadline())
-	if r.machine != nil {
-		deadline = min(deadline, r.machine.getDeadline())
+	for m := range r.machine.listMembers() {
+		deadline = min(deadline, m.getDeadline())
 	}
 	for _, s := range r.running {
 		if s.node.Links.HasInput() {
@@ -294,8 +293,8 @@ func (r *relay) Advance(now clock.Instant) {
 			return
 		}
 	}
-	if r.machine != nil {
-		if err := r.machine.advance(now); err != nil {
+	for m := range r.machine.listMembers() {
+		if err := m.advance(now); err != nil {
 			r.handleExit(err)
 			return
 		}
@@ -330,7 +329,7 @@ func (r *relay) checkReady(now clock.Instant) error {
 
 func (r *relay) recordAvailability() {
 	if r.machine != nil {
-		r.machine.group.recordAvailability()
+		r.machine.recordAvailability()
 	} else {
 		r.recordState(r.Index, r.hasBeenReady && r.IsRunning())
 	}

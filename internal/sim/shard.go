@@ -168,9 +168,6 @@ func (r *relay) openLinks() {
 
 // findNode returns the shard to which the API gives the requests for the account with handle.
 func (r *relay) findNode(handle string) *node.Node {
-	if r.machine != nil {
-		return r.machine.term.node
-	}
 	var indexes [1]int
 	if len(r.running) > 1 {
 		r.coordinator.GetPlacement().FindByNames([]string{handle}, indexes[:])

@@ -65,12 +65,12 @@ func RunSweep(ctx context.Context, firstSeed uint64, seedCount int, options Opti
 	return sweep, ctx.Err()
 }
 
-// listSeeds returns count seeds from first on, and the related ones from FirstAccountSeed, FirstAutoRetrySeed, FirstShardSeed and FirstGroupSeed on.
+// listSeeds returns count seeds from first on, and the related ones of each later range, from FirstAccountSeed on.
 func listSeeds(first uint64, count int) (seeds []uint64) {
 	for seed := first; seed < first+uint64(count); seed++ {
 		seeds = append(seeds, seed)
 		if seed%4 == 0 && seed < FirstAccountSeed {
-			seeds = append(seeds, FirstAccountSeed+seed/4, FirstShardSeed+seed/4, FirstGroupSeed+seed/4)
+			seeds = append(seeds, FirstAccountSeed+seed/4, FirstShardSeed+seed/4, FirstGroupSeed+seed/4, FirstSpreadGroupSeed+seed/4)
 		}
 		if seed%10 == 0 && seed < FirstAccountSeed {
 			seeds = append(seeds, FirstAutoRetrySeed+seed/10)

@@ -191,9 +191,7 @@ func (w *world) runTrace(ctx context.Context) {
 	for _, r := range w.relays {
 		r.checkReplay()
 		r.checkAccounts()
-		if r.machine != nil {
-			r.machine.closeTerm()
-		}
+		r.machine.stop()
 	}
 }
 
