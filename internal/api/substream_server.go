@@ -94,7 +94,7 @@ func (c connectionCarrier) interruptRead() { _ = c.connection.SetReadDeadline(ti
 // everything with cause suspends the pairs and holds the subscriptions, as it does for one that recovers.
 func (h *Handler) serveOutage(w http.ResponseWriter, r *http.Request, shardIndex int, cause error) error {
 	config := h.config
-	config.Group, config.Administration, config.Backend = nil, nil, refusingBackend{h.backend, cause}
+	config.Group, config.Backend = nil, refusingBackend{h.backend, cause}
 	substitute, err := h.NewTerm(config, shardIndex)
 	if err != nil {
 		return err

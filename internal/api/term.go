@@ -25,9 +25,7 @@ type Term struct {
 // NewTerm returns a Term that shares the connections and counters of h. config.Backend has only the shard at shardIndex.
 func (h *Handler) NewTerm(config Config, shardIndex int, shardHandlers ...ShardHandler) (*Term, error) {
 	accounts := &groupAccounts{Administration: config.Administration, pendingShards: map[string]int{}}
-	if config.Administration != nil {
-		config.Administration = accounts
-	}
+	config.Administration = accounts
 	handler, err := NewHandler(config)
 	if err != nil {
 		return nil, err
