@@ -14,11 +14,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/ndjson"
 )
 
-const (
-	// maxUnreadFailures bounds the queue entries of a feed that are not live subscriptions.
-	maxUnreadFailures        = 256
-	readAheadBatchesPerShard = 2
-)
+// maxUnreadFailures bounds the queue entries of a feed that are not live subscriptions.
+const maxUnreadFailures = 256
 
 // streamCommand is a decoded request line.
 type streamCommand struct {
@@ -52,6 +49,8 @@ type eventStreamPart struct {
 	// unmatched holds the commands that applyCommandLocked could not apply.
 	unmatched []*streamCommand
 	drained   signal // if not nil, the feed has too many unread failures until this signal
+
+	subscriptionCount int // after the latest commands
 }
 
 // newEventStream returns a stream that lacks only its response.
@@ -121,17 +120,14 @@ func (s *eventStream) getBatchSize() int { return maxBatchSize * s.handler.count
 // serveCommands applies request lines until one is malformed or the request ends. Lines are read
 // ahead while the shards apply earlier ones, so a round takes more of them the longer it lasts.
 func (s *eventStream) serveCommands(reader *ndjson.Reader) error {
-	batches := make(chan *commandBatch, readAheadBatchesPerShard*s.handler.countShards())
+	queue := newCommandQueue(s.handler.countShards())
 	var applier sync.WaitGroup
 	defer applier.Wait()
-	defer close(batches)
+	defer queue.close()
 	applier.Go(func() {
-		for first := range batches {
-			round := []*commandBatch{first}
-			for range len(batches) {
-				round = append(round, <-batches)
-			}
+		for round := queue.takeRound(); round != nil; round = queue.takeRound() {
 			_ = s.applyRound(round) // fails only once the stream has ended, which interrupts the reader
+			queue.resize(s.handler.countShards(), s.countSubscriptions())
 		}
 	})
 	var texts [][]byte
@@ -150,9 +146,18 @@ func (s *eventStream) serveCommands(reader *ndjson.Reader) error {
 		if err != nil {
 			return err
 		}
-		batches <- batch
+		queue.pushBatch(batch)
 	}
 	return nil
+}
+
+func (s *eventStream) countSubscriptions() (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, part := range s.parts {
+		count += part.subscriptionCount
+	}
+	return count
 }
 
 // commandBatch is the commands of one read. Their strings alias text.
@@ -220,7 +225,7 @@ func (s *eventStream) applyCommands() error {
 	for index, part := range s.parts {
 		if len(part.commands) > 0 {
 			s.applying.Add(1)
-			s.handler.getShard(index).pushTask(part)
+			s.handler.getShard(index).pushCommands(part)
 		}
 	}
 	s.applying.Wait()
@@ -292,6 +297,7 @@ func (p *eventStreamPart) runLocked(now clock.Instant, service message.Service, 
 		}
 	}
 	p.checkFailureBacklogLocked()
+	p.subscriptionCount = len(p.events.subscriptions)
 	return len(p.commands)
 }
 

@@ -62,6 +62,7 @@ type shardQueue struct {
 
 	mutex     sync.Mutex
 	tasks     deque.Deque[task]
+	commands  deque.Deque[task] // of event streams, which would otherwise wait behind seconds of sends
 	isRunning bool
 
 	// Owned by the goroutine that runs tasks.
@@ -75,14 +76,18 @@ func (q *shardQueue) Do(work func(now clock.Instant, service message.Service)) {
 	q.pushTask(funcTask(work))
 }
 
-func (q *shardQueue) pushTask(added task) {
+func (q *shardQueue) pushTask(added task) { q.pushTo(&q.tasks, added) }
+
+func (q *shardQueue) pushCommands(added task) { q.pushTo(&q.commands, added) }
+
+func (q *shardQueue) pushTo(queue *deque.Deque[task], added task) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.tasks.PushBack(added)
+	queue.PushBack(added)
 	if !q.isRunning {
 		q.isRunning = true
 		go q.runTasks()
-	} else if q.tasks.Len() == 1 {
+	} else if q.tasks.Len()+q.commands.Len() == 1 {
 		q.ready.notify()
 	}
 }
@@ -102,7 +107,7 @@ func (q *shardQueue) runTasks() {
 func (q *shardQueue) waitForTask() bool {
 	for isClosing := false; ; {
 		q.mutex.Lock()
-		hasTask := q.tasks.Len() > 0
+		hasTask := q.tasks.Len()+q.commands.Len() > 0
 		q.isRunning = hasTask || !isClosing
 		q.mutex.Unlock()
 		if hasTask || isClosing {
@@ -116,11 +121,12 @@ func (q *shardQueue) waitForTask() bool {
 	}
 }
 
+// runBatchLocked gives commands and other tasks a limit each, so neither starves the other.
 func (q *shardQueue) runBatchLocked(now clock.Instant, service message.Service) {
+	hasCommands := q.runCommandsLocked(now, service)
 	for callCount, callLimit := 0, q.readerLag.getCallLimitLocked(); callCount < callLimit; {
 		q.takeTasks()
-		q.hasBacklog = len(q.taken) > 0
-		if !q.hasBacklog {
+		if q.hasBacklog = hasCommands || len(q.taken) > 0; len(q.taken) == 0 {
 			return
 		}
 		service.PrefetchSubmissions(q.submissions)
@@ -130,6 +136,21 @@ func (q *shardQueue) runBatchLocked(now clock.Instant, service message.Service) 
 		clear(q.taken)
 		clear(q.submissions)
 	}
+}
+
+// runCommandsLocked reports whether it has stopped at its limit of calls.
+func (q *shardQueue) runCommandsLocked(now clock.Instant, service message.Service) bool {
+	for callCount := 0; callCount < maxCallsPerStep; {
+		q.mutex.Lock()
+		if q.commands.Len() == 0 {
+			q.mutex.Unlock()
+			return false
+		}
+		next := q.commands.PopFront()
+		q.mutex.Unlock()
+		callCount += next.runLocked(now, service, q.index)
+	}
+	return true
 }
 
 // takeTasks sets taken to the next tasks: those whose submissions are prefetched together, and at most one other.
