@@ -74,7 +74,7 @@ type Limits struct {
 func DefaultLimits() Limits {
 	return Limits{
 		MaxLogBytes: 16 << 30, MaxUncommittedBytes: 32 << 20, MinFreeBytes: 32 << 20,
-		MinSegmentBytes: 1 << 20, MaxSegmentBytes: 64 << 20, MaxInflightBytes: 4 << 20, CacheBytes: 4 << 20,
+		MinSegmentBytes: 1 << 20, MaxSegmentBytes: 64 << 20, MaxInflightBytes: 4 << 20, CacheBytes: 16 << 20,
 	}
 }
 
