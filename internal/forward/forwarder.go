@@ -17,8 +17,8 @@ import (
 
 // Topology is what a Forwarder needs from the overlay.
 type Topology interface {
-	// Table returns the route table of a held epoch, hosted accounts included.
-	Table(held *epoch.Epoch) *route.Table
+	// GetForwardingTable returns the route table of a held epoch, hosted accounts included. It is valid during one call of the Forwarder.
+	GetForwardingTable(held *epoch.Epoch) *route.Table
 	// IsHosted reports whether that table has account as a hosted one, without a search of it.
 	IsHosted(held *epoch.Epoch, account graph.Index) bool
 	// VerifyEntry reports the use of an entry whose hosting claim has not been checked. isRetry is

@@ -39,10 +39,10 @@ type testRelay struct {
 	deadEndCount int
 }
 
-func (r *testRelay) Table(*epoch.Epoch) *route.Table { return &r.table }
+func (r *testRelay) GetForwardingTable(*epoch.Epoch) *route.Table { return &r.table }
 
 func (r *testRelay) IsHosted(held *epoch.Epoch, account graph.Index) bool {
-	entry, found := r.Table(held).Get(held.Addresses.Address(account))
+	entry, found := r.GetForwardingTable(held).Get(held.Addresses.Address(account))
 	return found && entry.Peer == link.NoPeer
 }
 

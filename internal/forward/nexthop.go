@@ -57,7 +57,7 @@ func (f *Forwarder) findSibling(held *epoch.Epoch, packet *requestPacket) link.P
 // As a last resort a delivery is queued for a silent host of the target, because the link retransmits and no
 // other relay can take its place.
 func (f *Forwarder) chooseNextHop(now clock.Instant, held *epoch.Epoch, packet *requestPacket) (route.Entry, route.Progress, bool) {
-	table, target := f.topology.Table(held), held.Addresses.Address(packet.target)
+	table, target := f.topology.GetForwardingTable(held), held.Addresses.Address(packet.target)
 	entry, progress, found := table.NextHop(target, packet.progress, func(peer link.Peer) bool {
 		return f.isUsable(peer, packet)
 	})

@@ -40,7 +40,7 @@ func (f *Forwarder) findNearAlternative(
 		return route.Entry{}, progress, false
 	}
 	bound := min(geometry.Distance(packet.progress.Bound), geometry.Distance(progress.Bound).ShiftLeft(bits))
-	return f.topology.Table(held).NextGreedyHop(held.Addresses.Address(packet.target), bound, func(peer link.Peer) bool {
+	return f.topology.GetForwardingTable(held).NextGreedyHop(held.Addresses.Address(packet.target), bound, func(peer link.Peer) bool {
 		return peer == link.NoPeer ||
 			f.links.Info(peer).RoundTrip < maxRoundTrip && f.isUsable(peer, packet) && !f.isLastChoice(now, peer, packet)
 	})

@@ -68,7 +68,7 @@ func (f *Forwarder) canAnswerLookup(held *epoch.Epoch, packet *requestPacket) bo
 	if packet.service != ServiceLookup || packet.flags&flagUnreliable == 0 {
 		return false
 	}
-	entry, found := f.topology.Table(held).Get(held.Addresses.Address(packet.target))
+	entry, found := f.topology.GetForwardingTable(held).Get(held.Addresses.Address(packet.target))
 	return found && f.isUsable(entry.Peer, packet)
 }
 

@@ -38,7 +38,7 @@ type Trace struct {
 
 // describeHop returns this relay's report, without Distance and Elapsed.
 func (f *Forwarder) describeHop(held *epoch.Epoch, target graph.Index, hopIndex int, mode route.Mode) []byte {
-	closest, hostsAccounts := f.topology.Table(held).FindClosestHosted(held.Addresses.Address(target))
+	closest, hostsAccounts := f.topology.GetForwardingTable(held).FindClosestHosted(held.Addresses.Address(target))
 	report := append([]byte{byte(hopIndex), byte(mode)}, f.config.Self[:]...)
 	report = binary.LittleEndian.AppendUint32(report, uint32(closest.Address.Radius))
 	report = binary.LittleEndian.AppendUint32(report, uint32(closest.Address.Angle))

@@ -77,7 +77,7 @@ func (f *Forwarder) pickRandomEntry(held *epoch.Epoch, packet *requestPacket, is
 	if packet.flags&flagVaried != 0 {
 		seed &= variationMask
 	}
-	cursor := f.topology.Table(held).Seek(geometry.Angle(fixed.Hash(seed^uint64(f.selfTag))), true)
+	cursor := f.topology.GetForwardingTable(held).Seek(geometry.Angle(fixed.Hash(seed^uint64(f.selfTag))), true)
 	for range route.MaxUnusableEntries {
 		entry, exists := cursor.Next()
 		if !exists {

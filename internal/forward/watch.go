@@ -82,7 +82,7 @@ func (f *Forwarder) findFirstUsable(entries iter.Seq[route.Entry]) (route.Entry,
 
 // findNeighbours returns the first hosted or responsive entry on each side of angle, nearer first.
 func (f *Forwarder) findNeighbours(held *epoch.Epoch, angle geometry.Angle) (near, far route.Entry, found bool) {
-	table := f.topology.Table(held)
+	table := f.topology.GetForwardingTable(held)
 	near, found = f.findFirstUsable(table.Clockwise(angle))
 	if !found {
 		return near, near, false

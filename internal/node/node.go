@@ -43,9 +43,10 @@ type Config struct {
 	Accounts       []Account
 	Advertise      netip.AddrPort
 	Bootstrap      []netip.AddrPort
-	Remembered     []netip.AddrPort // see overlay.Config
-	RememberedIPv6 []netip.AddrPort // likewise
-	FormerPeers    overlay.PeerList // likewise
+	Remembered     []netip.AddrPort       // see overlay.Config
+	RememberedIPv6 []netip.AddrPort       // likewise
+	FormerPeers    overlay.PeerList       // likewise
+	FormerRoutes   *overlay.RouteSnapshot // likewise
 	Limits         Limits
 	Machine        replica.Machine
 
@@ -202,7 +203,7 @@ func (n *Node) buildMesh(config Config, accountCount int) {
 	n.Overlay = overlay.New(overlay.Config{
 		Relay: relayID, ShardStatement: statement,
 		Self: self, Accounts: accounts, Advertise: config.Advertise, Bootstrap: config.Bootstrap, Remembered: config.Remembered, RememberedIPv6: config.RememberedIPv6,
-		FormerPeers: config.FormerPeers, Links: n.Links, Sender: n.Forwarder, Limits: config.Limits.Overlay,
+		FormerPeers: config.FormerPeers, FormerRoutes: config.FormerRoutes, Links: n.Links, Sender: n.Forwarder, Limits: config.Limits.Overlay,
 		Random: config.Random, Counters: config.Counters, Logger: config.Logger,
 		Offload: config.Offload, ReportHosting: n.siblings.reportHosting,
 		GetQueueDelay:     n.Links.GetQueueDelay,

@@ -6,16 +6,16 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
-	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/overlay"
 )
 
 // siblings knows which shard of a node's relay hosts an account. It does nothing while the node is the only shard.
 type siblings struct {
 	links    link.Links
-	topology forward.Topology
+	topology *overlay.Overlay
 	hosting  *HostingIndex
 	self     int
 	relayIDs []identity.RelayID // of the running shards, by index

@@ -32,6 +32,7 @@ type viewSet struct {
 
 	views          []*view // in order of priority: active, upcoming, superseded
 	active         *view
+	formerRoutes   *RouteSnapshot // until the relay has joined; may be nil
 	audits         auditTimer
 	follows        followFiller
 	verifier       ringVerifier
@@ -94,6 +95,9 @@ func (s *viewSet) getActiveCounts(counted *host) entryCounts {
 func (s *viewSet) addView(added *epoch.Epoch) {
 	v := newView(s.services, s, added)
 	v.relinker.isPunctual = s.active != nil && s.active.isBuilt && added.Number > max(s.active.epoch.Number, s.reportedNumber)
+	if s.formerRoutes != nil {
+		v.provisional.inheritRoutes(s.formerRoutes)
+	}
 	predecessor := s.findPredecessor(v)
 	s.views = append(s.views, v)
 	s.rankViews()
@@ -245,6 +249,7 @@ func (s *viewSet) advanceBackground() {
 		if v.isAnnounced {
 			v.advanceBackground()
 		}
+		v.provisional.advance(v.far.hasFinished)
 	}
 	if s.active != nil {
 		s.follows.advance(s.active)
@@ -294,6 +299,7 @@ func (s *viewSet) handleBuilt(v *view) {
 	if !s.holder.isJoined {
 		s.holder.isJoined = true
 		s.formerPeers.finish()
+		s.formerRoutes = nil
 		s.holder.scheduleRebalancing()
 		s.follows.start()
 		s.logger.Info("joined the mesh", "epoch", v.epoch.Number, "accounts", v.members.countMembers(), "peers", s.peers.count)

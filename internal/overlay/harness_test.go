@@ -54,19 +54,20 @@ type mesh struct {
 
 type testRelay struct {
 	*simnet.Relay
-	mesh        *mesh
-	accounts    []identity.Account
-	bootstrap   []netip.AddrPort
-	remembered  []netip.AddrPort
-	formerPeers PeerList
-	movedAway   []identity.AccountID
-	overlay     *Overlay
-	forwarder   *forward.Forwarder
-	baseline    map[string]uint64        // counters at the start of a benchmark phase
-	frameCounts [kindAccountList + 1]int // received since then, by kind
-	advances    advanceStatistics
-	nextBatchAt clock.Instant
-	joinedAt    clock.Instant // or 0
+	mesh         *mesh
+	accounts     []identity.Account
+	bootstrap    []netip.AddrPort
+	remembered   []netip.AddrPort
+	formerPeers  PeerList
+	formerRoutes *RouteSnapshot
+	movedAway    []identity.AccountID
+	overlay      *Overlay
+	forwarder    *forward.Forwarder
+	baseline     map[string]uint64        // counters at the start of a benchmark phase
+	frameCounts  [kindAccountList + 1]int // received since then, by kind
+	advances     advanceStatistics
+	nextBatchAt  clock.Instant
+	joinedAt     clock.Instant // or 0
 }
 
 type advanceStatistics struct {
@@ -130,7 +131,7 @@ func (r *testRelay) boot(host *simnet.Relay) {
 		ReportEpochMismatch: func(now clock.Instant, peer link.Peer) { r.overlay.ReportEpochMismatch(now, peer) },
 	})
 	r.overlay = New(Config{
-		Self: host.ID, Accounts: r.accounts, Advertise: host.Advertise, Bootstrap: r.bootstrap, Remembered: r.remembered, FormerPeers: r.formerPeers,
+		Self: host.ID, Accounts: r.accounts, Advertise: host.Advertise, Bootstrap: r.bootstrap, Remembered: r.remembered, FormerPeers: r.formerPeers, FormerRoutes: r.formerRoutes,
 		Links: host.Transport, Sender: r.forwarder, Limits: r.mesh.limits,
 		Offload:           host.Offload,
 		AllowDormancy:     r.allowDormancy,

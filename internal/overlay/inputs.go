@@ -139,7 +139,15 @@ func (o *Overlay) HandleFailure(now clock.Instant, requestID uint64, _ forward.F
 	}
 }
 
-// Table implements forward.Topology. It returns an empty table for an epoch that is not held.
+// GetForwardingTable implements forward.Topology. It is Table with the provisional routes.
+func (o *Overlay) GetForwardingTable(held *epoch.Epoch) *route.Table {
+	if v := o.views.findView(held.Tag); v != nil {
+		return v.provisional.getTable()
+	}
+	return &route.Table{}
+}
+
+// Table returns the route table of held, which is empty if the epoch is not held.
 func (o *Overlay) Table(held *epoch.Epoch) *route.Table {
 	if v := o.views.findView(held.Tag); v != nil {
 		return &v.table.routes

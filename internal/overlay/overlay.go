@@ -51,6 +51,8 @@ type Config struct {
 
 	// The remaining fields may be nil.
 
+	// FormerRoutes is an earlier run's SnapshotRoutes.
+	FormerRoutes *RouteSnapshot
 	// ShardStatement is that of Self, unless that is the relay's own ID.
 	ShardStatement *ShardStatement
 	// Offload runs work on another thread, and then done as an input. Without it, Advance checks signatures itself.
@@ -110,6 +112,7 @@ func (o *Overlay) computeBudgets(now clock.Instant) (ringBudget, backgroundBudge
 	lateness := int(min(now.Sub(min(o.Deadline(), now)), maxLateness) / workUnit)
 	ringBudget, backgroundBudget = min(1+o.accounts.countAccounts()/accountsPerBudget, maxBudgetFactor)*workPerAdvance, workPerAdvance
 	switch active := o.views.active; {
+	case active != nil && active.isAnnounced && active.provisional.inherited != nil: // no message waits for the ring
 	case active == nil || !active.isBuilt:
 		ringBudget += lateness / ringLatenessDivisor
 	case o.views.hasUrgentWork():

@@ -43,6 +43,8 @@ type view struct {
 	prober    *prober
 	follows   *followSelection
 
+	provisional *provisionalRoutes
+
 	followGroup     taskGroup
 	addedAt         clock.Instant
 	reduceAt        clock.Instant
@@ -75,6 +77,7 @@ func newView(shared *services, listener viewListener, held *epoch.Epoch) *view {
 		epochState: state, selector: v.selector, outbox: outbox, missingShare: 1, listedCount: -1,
 		matcher: &listMatcher{epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, repairer: v.repairer, outbox: outbox},
 	}
+	v.provisional = &provisionalRoutes{epochState: state, exchanger: v.exchanger}
 	v.rejoiner = &rejoiner{epochState: state, slots: v.slots, nearest: v.nearest, exchanger: v.exchanger}
 	v.follows = &followSelection{epochState: state}
 	v.sweeper = &sweeper{epochState: state, selector: v.selector, slots: v.slots, follows: v.follows, handleLoss: v.replaceFarEntries, startAt: clock.Never}

@@ -10,12 +10,13 @@ func (v *view) setBound(peer *peerState, isBound bool) {
 	if isBound == v.table.isBound(peer) {
 		return
 	}
-	if isBound {
-		v.table.routes.Bind(peer.host.id, peer.handle)
-	} else {
-		v.table.routes.Bind(peer.host.id, route.Unbound)
+	handle := peer.handle
+	if !isBound {
+		handle = route.Unbound
 		v.exchanger.cancelExchange(peer)
 	}
+	v.table.routes.Bind(peer.host.id, handle)
+	v.provisional.bindPeer(peer, handle)
 	v.claims.suspendRequests(peer, v.epochRing, !isBound)
 	v.handleLivenessChange(peer.host, isBound)
 	// A link of a later date is not for the ring, unless it brings a nearest neighbour.

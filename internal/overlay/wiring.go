@@ -25,7 +25,7 @@ func New(config Config) *Overlay {
 	config.setDefaultCallbacks(env)
 	shared := newServices(env, config)
 	views := &viewSet{
-		services: shared, getActivationTime: config.GetActivationTime,
+		services: shared, getActivationTime: config.GetActivationTime, formerRoutes: config.FormerRoutes,
 		audits: auditTimer{environment: env, auditAt: clock.Never}, follows: followFiller{services: shared}, verifier: ringVerifier{services: shared},
 	}
 	o := &Overlay{

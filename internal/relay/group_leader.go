@@ -88,6 +88,7 @@ func (t *term) startNode() error {
 	})
 	configured := t.configureNode(t.machine.listKnownEndpoints())
 	configured.Loader, configured.EpochState, configured.FormerPeers = t.newTermLoader(t.primary), t.distribution.State(), *t.owner.peers.Load()
+	configured.FormerRoutes = t.owner.routes.Load()
 	if err := t.promoteStandby(configured, groupClock); err != nil {
 		return err
 	}

@@ -186,7 +186,7 @@ func (m *groupMachine) handleDocument(from layout.MachineID, shardIndex int, doc
 	if shardIndex == api.RosterIndex {
 		m.handleReport(from, document)
 	} else if shardIndex < len(m.shards) {
-		m.shards[shardIndex].handlePeerList(document)
+		m.shards[shardIndex].handleDocument(document)
 	}
 }
 

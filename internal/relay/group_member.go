@@ -103,8 +103,9 @@ type groupShard struct {
 	index   int
 
 	member  atomic.Pointer[groupMember]
-	serving atomic.Pointer[term]             // which also takes requests
-	peers   atomic.Pointer[overlay.PeerList] // of the latest leader
+	serving atomic.Pointer[term]                  // which also takes requests
+	peers   atomic.Pointer[overlay.PeerList]      // of the latest leader
+	routes  atomic.Pointer[overlay.RouteSnapshot] // likewise; may be nil
 	// addressedID is the highest member ID that a frame has had for this machine. A higher one than the member's
 	// proves that the shard has removed that member, and has added the machine again.
 	addressedID atomic.Uint64

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"encoding"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -12,14 +13,16 @@ import (
 	"mosaiccommons.example/hypermesh/internal/overlay"
 )
 
-// The leader sends each shard's peer list to the other machines, which stay linked to those peers for a takeover.
+// The leader sends each shard's peer list and routes to the other machines, which stay linked to those peers for a takeover.
 // The intervals between its checks for a change double from minPeerListInterval.
 const maxSharingInterval = 8 * time.Second
 
 // peerSharing is what a term has sent.
 type peerSharing struct {
-	mutex sync.Mutex
-	links []*grouplink.Link // that have carried the present list
+	mutex         sync.Mutex
+	links         []*grouplink.Link // that have carried the present list
+	routeLinks    []*grouplink.Link // and the routes of routeRevision
+	routeRevision overlay.RouteRevision
 }
 
 func (s *groupShard) getPeerListPath() string {
@@ -36,10 +39,12 @@ func (m *groupMachine) updateWarmLinks(now clock.Instant) {
 	m.host.primary.node.WarmLinks.SetList(now, all)
 }
 
-// handlePeerList ignores a list that it cannot read. Like a missing file, that only costs time.
-func (s *groupShard) handlePeerList(encoded []byte) {
+// handleDocument takes a peer list or routes, and ignores what it cannot read. Like a missing file, that only costs time.
+func (s *groupShard) handleDocument(encoded []byte) {
 	var list overlay.PeerList
-	if list.UnmarshalBinary(encoded) == nil {
+	if routes, err := overlay.ParseRouteSnapshot(encoded); err == nil {
+		s.routes.Store(routes)
+	} else if list.UnmarshalBinary(encoded) == nil {
 		s.peers.Store(&list)
 		s.machine.host.primary.postCompletion(s.machine.updateWarmLinks)
 	}
@@ -60,12 +65,13 @@ func (m *groupMachine) maintainPeerLists() {
 func (t *term) maintainSharedPeers() {
 	for interval := minPeerListInterval; clock.Sleep(t.running, interval); interval = min(2*interval, maxSharingInterval) {
 		t.sharePeerList()
+		t.shareRoutes()
 	}
 }
 
 // sharePeerList sends the node's list on the links that have not carried it yet.
 func (t *term) sharePeerList() {
-	m, sharing := t.machine, &t.sharing
+	sharing := &t.sharing
 	sharing.mutex.Lock()
 	defer sharing.mutex.Unlock()
 	var list overlay.PeerList
@@ -73,12 +79,35 @@ func (t *term) sharePeerList() {
 		return
 	}
 	hasChanged := !list.HasSamePeers(*t.owner.peers.Swap(&list))
-	sharing.links = slices.DeleteFunc(sharing.links, func(link *grouplink.Link) bool { return hasChanged || link.GetLifetime().Err() != nil })
-	for _, other := range m.links.ListMachines() {
-		if link := m.links.FindLink(other.ID); link != nil && !slices.Contains(sharing.links, link) {
-			encoded, _ := list.MarshalBinary() // never fails
+	sharing.links = t.sendToNewLinks(sharing.links, hasChanged, list)
+}
+
+// shareRoutes is sharePeerList for the route table, which holds the node's mutex for some milliseconds.
+func (t *term) shareRoutes() {
+	sharing, hasChanged := &t.sharing, false
+	sharing.mutex.Lock()
+	defer sharing.mutex.Unlock()
+	t.primary.ReadNode(func(n *node.Node) {
+		revision := n.Overlay.GetRouteRevision()
+		if hasChanged = revision != sharing.routeRevision && revision != (overlay.RouteRevision{}); hasChanged {
+			sharing.routeRevision = revision
+			t.owner.routes.Store(n.Overlay.SnapshotRoutes())
+		}
+	})
+	if routes := t.owner.routes.Load(); routes != nil {
+		sharing.routeLinks = t.sendToNewLinks(sharing.routeLinks, hasChanged, routes)
+	}
+}
+
+// sendToNewLinks sends document on the links that are not in sent, or on all if it has changed. It returns those that have carried it.
+func (t *term) sendToNewLinks(sent []*grouplink.Link, hasChanged bool, document encoding.BinaryMarshaler) []*grouplink.Link {
+	sent = slices.DeleteFunc(sent, func(link *grouplink.Link) bool { return hasChanged || link.GetLifetime().Err() != nil })
+	for _, other := range t.machine.links.ListMachines() {
+		if link := t.machine.links.FindLink(other.ID); link != nil && !slices.Contains(sent, link) {
+			encoded, _ := document.MarshalBinary() // never fails
 			link.SendDocument(t.owner.index, encoded)
-			sharing.links = append(sharing.links, link)
+			sent = append(sent, link)
 		}
 	}
+	return sent
 }

@@ -155,6 +155,38 @@ func (t *Table) Put(entry Entry) {
 	}
 }
 
+// AppendEntries is a fast Put of entries that ascend from above every angle in the table, and otherwise returns false
+// after some of them. It ignores their Peer.
+func (t *Table) AppendEntries(entries []Entry) bool {
+	for run := range slices.Chunk(entries, maxChunkSize) {
+		packed, minAngle := make([]packedEntry, len(run)), uint64(0)
+		if t.entryCount > 0 {
+			last := t.getChunk(len(t.chunks) - 1).entries
+			minAngle = uint64(last[len(last)-1].address.Angle) + 1
+		}
+		for index, entry := range run {
+			if uint64(entry.Address.Angle) < minAngle {
+				return false
+			}
+			packed[index], minAngle = packEntry(entry), uint64(entry.Address.Angle)+1
+		}
+		added := newChunk(packed)
+		if t.entryCount == 0 || added.minRadius < t.minRadius {
+			t.minRadius = added.minRadius
+		}
+		t.chunks, t.pool = append(t.chunks, int32(len(t.pool))), append(t.pool, added)
+		t.firstAngles, t.entryCount = append(t.firstAngles, packed[0].address.Angle), t.entryCount+len(packed)
+	}
+	return true
+}
+
+// ShareEntries gives t the entries of source under its own bindings. Until the next call, t must only be read, and only while source does not change.
+func (t *Table) ShareEntries(source *Table) {
+	peers := t.peers
+	*t = *source
+	t.peers = peers
+}
+
 func (t *Table) getChunk(index int) *chunk { return &t.pool[t.chunks[index]] }
 
 func (t *Table) splitChunk(index int) {
