@@ -69,6 +69,7 @@ func (c *Cluster) deriveToken(prefix string, labels ...any) string {
 func (c *Cluster) planGroup(planned *Relay, plan *relayPlan, ports *portPlan) {
 	plan.group = &relay.TestGroup{
 		Seed: c.deriveSecret("group key", planned.Index), AdminToken: c.deriveToken("hm_", "admin token", planned.Index), Accounts: plan.accounts,
+		ShardCount: c.options.GroupShardCount,
 	}
 	shard, own := c.options.GetShard(), ports.getRelayPorts(planned.Index)
 	for index := range c.options.getGroupSize() {

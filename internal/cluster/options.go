@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 )
@@ -27,6 +28,7 @@ type Options struct {
 
 	// The GroupCount relays with the most accounts are groups of GroupSize machines.
 	GroupCount, GroupSize int
+	GroupShardCount       int // 0 gives a group the shards of a single relay with its accounts
 
 	// A shard is one machine's part of a larger cluster. Relay number n of its block, counted from 0, uses the
 	// peer port BasePort+2n and the API port after it. The further ports of groups follow those of all relays.
@@ -44,6 +46,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.Conditions.RoundTrip.Duration, "rtt", 0, "round-trip time to add between any two relays")
 	flags.Float64Var(&o.Conditions.Loss, "loss", 0, "share of datagrams that each relay drops")
 	flags.IntVar(&o.GroupCount, "groups", 0, "run this many relays, those with the most accounts, as groups of machines")
+	flags.IntVar(&o.GroupShardCount, "group-shards", 0, "shards of each group (default: those of a single relay with its accounts)")
 	flags.IntVar(&o.GroupSize, "group-size", defaultGroupSize, "machines in each group")
 	flags.DurationVar(&o.Conditions.GroupRoundTrip.Duration, "group-rtt", 0, "round-trip time to add within a group (default: 2ms with --rtt)")
 	o.AddLimitFlags(flags)
@@ -83,6 +86,8 @@ func (o *Options) Validate() error {
 		return errors.New("a shard needs --base-port and --bootstrap, so that the machines can find each other")
 	case max(len(o.Hosts), 1) != o.Shard.GetWidth():
 		return fmt.Errorf("--host lists %d machines, expected the %d of the block of shard %s", len(o.Hosts), o.Shard.GetWidth(), &o.Shard)
+	case o.GroupShardCount < 0 || o.GroupShardCount > api.MaxShards:
+		return fmt.Errorf("a group has %d shards, expected 1 to %d", o.GroupShardCount, api.MaxShards)
 	case o.GetShard().GroupCount > 0 && o.getGroupSize() != o.Shard.Width:
 		return fmt.Errorf("group size is %d, expected the %d machines of the block of shard %s", o.getGroupSize(), o.Shard.Width, &o.Shard)
 	}

@@ -24,12 +24,13 @@ const pendingGroupFile = "group.pending"
 type TestGroup struct {
 	Seed       identity.Seed
 	AdminToken string
+	ShardCount int // if 0, the limits of its relays decide
 	Machines   []client.GroupMachineSettings
 	Accounts   []accountstore.Record
 }
 
-// InitializeMachine makes a relay of a test network that has never run the group's machine with that index. The group has
-// the shards that the relay's limits give it. The caller has exclusive access to directory.
+// InitializeMachine makes a relay of a test network that has never run the group's machine with that index.
+// The caller has exclusive access to directory.
 func (g *TestGroup) InitializeMachine(directory config.Directory, index int) error {
 	loaded, err := loadConfiguration(directory)
 	if err != nil {
@@ -39,7 +40,7 @@ func (g *TestGroup) InitializeMachine(directory config.Directory, index int) err
 	} else if len(g.Machines) < minServingVoters || len(g.Machines) > group.MaxVoters {
 		return fmt.Errorf("the group has %d machines, expected %d to %d", len(g.Machines), minServingVoters, group.MaxVoters)
 	}
-	entry := config.Group{Seed: config.SecretSeed(g.Seed), ShardCount: loaded.limits.Process.ChooseShardCount(len(g.Accounts)), VoterCount: defaultVoterCount}
+	entry := config.Group{Seed: config.SecretSeed(g.Seed), ShardCount: cmp.Or(g.ShardCount, loaded.limits.Process.ChooseShardCount(len(g.Accounts))), VoterCount: defaultVoterCount}
 	for other, settings := range g.Machines {
 		described, err := describeMachine(settings, loaded.settings)
 		if err != nil {
