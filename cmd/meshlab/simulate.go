@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/cli"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/relay"
@@ -19,6 +22,8 @@ import (
 // siteRoundTrip is the round trip between two relays of one site.
 const siteRoundTrip = 4 * time.Millisecond
 
+var workloadOnlyFlags = []string{"rtt", "sites", "loss", "warmup", "limit", "product-limits", "groups", "group-shards", "group-size", "group-rtt"}
+
 type simulateFlags struct {
 	workloadDirectory, historyPath string
 	seed                           uint64
@@ -26,7 +31,7 @@ type simulateFlags struct {
 	siteCount                      int
 	lossRate                       float64
 	roundTrip, warmup              time.Duration
-	limits                         cluster.Options
+	cluster                        cluster.Options
 	printsLog                      bool
 }
 
@@ -52,7 +57,8 @@ func newSimulateCommand() *cobra.Command {
 	set.Float64Var(&flags.lossRate, "loss", 0, "share of a workload's datagrams that are lost")
 	set.DurationVar(&flags.warmup, "warmup", 20*time.Second, "time from all relays being ready to the start of a workload's trace")
 	set.BoolVar(&flags.printsLog, "log", false, "print faults, relay logs and client events on standard error")
-	flags.limits.AddLimitFlags(set)
+	flags.cluster.AddLimitFlags(set)
+	flags.cluster.AddGroupFlags(set)
 	for _, name := range []string{"workload", "history", "log"} {
 		command.MarkFlagsMutuallyExclusive("seeds", name)
 	}
@@ -66,8 +72,11 @@ func runSimulate(command *cobra.Command, flags *simulateFlags) error {
 		return fmt.Errorf("--seeds is %d, expected at least 1", flags.seedCount)
 	case flags.workerCount < 0 || flags.roundTrip < 0 || flags.warmup < 0 || flags.siteCount < 0 || flags.lossRate < 0:
 		return errors.New("--workers, --rtt, --sites, --loss and --warmup must not be negative")
-	case !isSet("workload") && slices.ContainsFunc([]string{"rtt", "sites", "loss", "warmup", "limit", "product-limits"}, isSet):
-		return errors.New("--rtt, --sites, --loss, --warmup, --limit and --product-limits need --workload; a random scenario draws its own")
+	case !isSet("workload") && slices.ContainsFunc(workloadOnlyFlags, isSet):
+		return fmt.Errorf("--%s need --workload; a random scenario draws its own", strings.Join(workloadOnlyFlags, ", --"))
+	}
+	if err := flags.cluster.Validate(); err != nil {
+		return err
 	}
 	options := sim.Options{Workers: flags.workerCount, Progress: command.ErrOrStderr()}
 	if isSet("seeds") {
@@ -107,15 +116,25 @@ func buildSimulationPlan(command *cobra.Command, flags *simulateFlags) (*sim.Pla
 	if err != nil {
 		return nil, err
 	}
-	overrides, err := flags.limits.BuildLimits(&plan.Workload.Placement)
+	overrides, err := flags.cluster.BuildLimits(&plan.Workload.Placement)
 	if err != nil {
 		return nil, err
 	}
 	limits, err := relay.ParseLimits(overrides)
+	if err != nil {
+		return nil, err
+	}
 	plan.Limits, plan.Conditions.Latency, plan.Warmup = limits.Limits, flags.roundTrip/2, flags.warmup
 	plan.Conditions.LossRate, plan.SiteCount = flags.lossRate, flags.siteCount
 	if flags.siteCount > 0 && flags.roundTrip > siteRoundTrip {
 		plan.Conditions.Latency, plan.SiteLatency = siteRoundTrip/2, (flags.roundTrip-siteRoundTrip)/2
 	}
-	return plan, err
+	flags.cluster.Conditions.RoundTrip.Duration = flags.roundTrip
+	hosted, latency := plan.Workload.GroupByRelay(), flags.cluster.GetConditions().GroupRoundTrip.Duration/2
+	for _, index := range slices.Sorted(maps.Keys(flags.cluster.SelectGroups(&plan.Workload.Placement))) {
+		// The default does not depend on this machine's cores.
+		shardCount := min(1+(len(hosted[index])-1)/limits.Process.AccountsPerShard, api.MaxShards)
+		plan.ConvertToGroup(index, flags.cluster.GroupSize, cmp.Or(flags.cluster.GroupShardCount, shardCount), latency)
+	}
+	return plan, nil
 }

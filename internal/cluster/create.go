@@ -59,7 +59,7 @@ func (c *Cluster) create(ctx context.Context, snapshot *graph.Snapshot, placemen
 		return err
 	}
 	err = runParallel(len(plans), func(index int) error {
-		return plans[index].write(&c.descriptor.Relays[index], network, c.options.getConditions())
+		return plans[index].write(&c.descriptor.Relays[index], network, c.options.GetConditions())
 	})
 	if err != nil {
 		return err

@@ -29,8 +29,8 @@ func (m *Machine) IsInGroup() bool { return m.Name != "" }
 
 func (o *Options) getGroupSize() int { return cmp.Or(o.GroupSize, defaultGroupSize) }
 
-// getConditions returns Conditions with the default round trip within a group.
-func (o *Options) getConditions() config.Conditions {
+// GetConditions returns Conditions with the default round trip within a group.
+func (o *Options) GetConditions() config.Conditions {
 	conditions := o.Conditions
 	if o.GroupCount > 0 && conditions.RoundTrip.Duration > 0 {
 		conditions.GroupRoundTrip.Duration = cmp.Or(conditions.GroupRoundTrip.Duration, defaultGroupRoundTrip)

@@ -45,10 +45,7 @@ type Options struct {
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.Conditions.RoundTrip.Duration, "rtt", 0, "round-trip time to add between any two relays")
 	flags.Float64Var(&o.Conditions.Loss, "loss", 0, "share of datagrams that each relay drops")
-	flags.IntVar(&o.GroupCount, "groups", 0, "run this many relays, those with the most accounts, as groups of machines")
-	flags.IntVar(&o.GroupShardCount, "group-shards", 0, "shards of each group (default: those of a single relay with its accounts)")
-	flags.IntVar(&o.GroupSize, "group-size", defaultGroupSize, "machines in each group")
-	flags.DurationVar(&o.Conditions.GroupRoundTrip.Duration, "group-rtt", 0, "round-trip time to add within a group (default: 2ms with --rtt)")
+	o.AddGroupFlags(flags)
 	o.AddLimitFlags(flags)
 	o.AddExecutableFlag(flags)
 	flags.BoolVar(&o.Resume, "resume", false, "start again from the keys and data in --dir")
@@ -56,6 +53,14 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.Hosts, "host", nil, "name or address at which other machines reach this one, or each of its block (default: loopback only)")
 	flags.IntVar(&o.BasePort, "base-port", 0, "first port; each relay takes a peer port and then an API port (default: free ports)")
 	flags.StringSliceVar(&o.Bootstrap, "bootstrap", nil, "`HOST:PORT` list, the same on every machine (default: the first three relays)")
+}
+
+// AddGroupFlags registers the flags that make relays groups.
+func (o *Options) AddGroupFlags(flags *pflag.FlagSet) {
+	flags.IntVar(&o.GroupCount, "groups", 0, "run this many relays, those with the most accounts, as groups of machines")
+	flags.IntVar(&o.GroupShardCount, "group-shards", 0, "shards of each group (default: those of a single relay with its accounts)")
+	flags.IntVar(&o.GroupSize, "group-size", defaultGroupSize, "machines in each group")
+	flags.DurationVar(&o.Conditions.GroupRoundTrip.Duration, "group-rtt", 0, "round-trip time to add within a group (default: 2ms with --rtt)")
 }
 
 // AddExecutableFlag registers the flag that sets Executable.

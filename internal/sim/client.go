@@ -161,12 +161,13 @@ func (c *client) handleDisconnect() {
 // enqueueSend runs at the scheduled time of a row, whatever the state of the relay's process.
 func (c *client) enqueueSend(number history.Number) {
 	s := &send{number: number}
-	if !c.connection.isOpen {
+	if !c.connection.isOpen && !c.profile.WaitsForRelay {
 		c.abandonSend(s, "relay_down", true)
 		return
 	}
-	c.sends = append(c.sends, s)
-	c.scheduleInput(0, c.submitSends)
+	if c.sends = append(c.sends, s); c.connection.isOpen {
+		c.scheduleInput(0, c.submitSends)
+	}
 }
 
 // submitSends pipelines first attempts. A repeated send blocks the later ones, since it can be
@@ -202,7 +203,12 @@ func (c *client) submitSend(now clock.Instant, s *send) {
 	}
 	s.attemptCount++
 	s.isWaiting = true
-	c.getEngine().Submit(now, c.connection.session, &submission, func(saved message.Saved, err error) { c.handleReply(s, saved, err) })
+	engine := c.getEngine()
+	engine.Submit(now, c.connection.session, &submission, func(saved message.Saved, err error) {
+		if c.groupShard == nil || engine == c.connection.watched { // or the client has left a paused leader
+			c.handleReply(s, saved, err)
+		}
+	})
 	if since := c.relay.isolatedSince; since != 0 && now.Sub(since) > isolationTimeout && s.attemptCount == 1 && slices.Contains(c.sends, s) {
 		c.relay.reportViolation("P5: relay %d accepted message %d after %v without a peer", c.relay.Index, s.number, now.Sub(since))
 	}

@@ -61,7 +61,9 @@ func (w *world) injectFault(fault workload.Fault) {
 		w.setDegraded(fault.Action == Degrade, fault.Relays)
 	default:
 		for _, index := range fault.Relays {
-			w.relays[index].injectFault(fault.Action)
+			for _, target := range w.relays[index].selectFaultTargets(fault.Action) {
+				target.injectFault(fault.Action)
+			}
 		}
 	}
 }

@@ -33,6 +33,8 @@ type GroupPlan struct {
 	// MachineCount of them are its initial machines, and the rest are spares. VoterCount store each of its shards.
 	MachineCount, VoterCount, ShardCount int
 	Latency                              time.Duration // of a frame between two of them
+	// IsOneRelay aims the faults of the first machine at the group. That then counts as up throughout, and its clients leave a paused leader.
+	IsOneRelay bool
 }
 
 // relayGroup is what outlasts the machines of a group: its keys, its operator and its clients. It stands for the
@@ -57,7 +59,8 @@ type groupShard struct {
 	clients  []*client
 	// home is the term that the clients use, or nil. They keep to it until it ends, so they also test a deposed leader.
 	home      *term
-	peers     overlay.PeerList // of the latest leader
+	peers     overlay.PeerList       // of the latest leader
+	routes    *overlay.RouteSnapshot // likewise; may be nil
 	clockID   uint32
 	newClocks []time.Duration // the offsets at which a leader has started another clock
 }
@@ -195,13 +198,17 @@ func (g *relayGroup) transferAnyLeadership(successor *machine) {
 
 // moveClients takes the clients to a term that serves, if they have none.
 func (s *groupShard) moveClients() {
-	if s.home != nil {
+	former := s.home
+	if former != nil && (!s.group.plan.IsOneRelay || former.member.machine.relay.IsRunning()) {
 		return
 	}
 	for _, candidate := range s.listMembers() {
-		if candidate.term.isServing() {
+		if candidate.term != former && candidate.term.isServing() {
 			s.home = candidate.term
 			for _, c := range s.clients {
+				if former != nil {
+					c.handleDisconnect()
+				}
 				c.relay = candidate.machine.relay
 				c.scheduleInput(0, c.openSession)
 			}
@@ -214,7 +221,7 @@ func (s *groupShard) isAvailable() bool { return s.home != nil && s.home.hasBeen
 
 // recordAvailability records the group as the relay that the workload names. It is up while all of its shards are.
 func (m *machine) recordAvailability() {
-	m.relay.recordState(m.group.plan.Machines[0], !slices.ContainsFunc(m.group.shards, func(s *groupShard) bool {
+	m.relay.recordState(m.group.plan.Machines[0], m.group.plan.IsOneRelay || !slices.ContainsFunc(m.group.shards, func(s *groupShard) bool {
 		return !s.isAvailable() || !s.home.member.machine.relay.IsRunning()
 	}))
 }

@@ -17,6 +17,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/lab/history"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/overlay"
 )
 
 // machine is a relay's part in a group, as in package relay: for each shard that it stores a member, and one term after another. Its logs
@@ -243,7 +244,7 @@ func (t *term) advance(now clock.Instant) (err error) {
 func (t *term) startNode(now clock.Instant) (err error) {
 	config, r, s := t.config, t.member.machine.relay, t.member.shard
 	config.Loader, config.ListRenamed, config.EpochState, config.FormerPeers = &r.loader, r.loader.ListRenamed, r.files.epochState, s.peers
-	config.Bootstrap, config.Remembered = r.listBootstrap(), r.node.Overlay.ListRememberedEndpoints()
+	config.Bootstrap, config.Remembered, config.FormerRoutes = r.listBootstrap(), r.node.Overlay.ListRememberedEndpoints(), s.routes
 	config.Links = r.links.Attach(now, channel.Attachment{Key: s.key, Term: t.log.Generation(), WithheldFeatures: link.FeatureReplication, Counters: config.Counters})
 	groupClock := t.member.GetClock()
 	if groupClock.ID != s.clockID {
@@ -280,6 +281,9 @@ func (m *member) closeTerm() {
 	}
 	if peers := t.node.Overlay.ListPeers(); len(peers) > 0 {
 		s.peers = peers
+	}
+	if t.node.Overlay.GetRouteRevision() != (overlay.RouteRevision{}) {
+		s.routes = t.node.Overlay.SnapshotRoutes()
 	}
 	t.node.LeaveSiblings()
 	history.AddCounts(r.pastCounts, t.config.Counters.Values())

@@ -75,6 +75,7 @@ type RelayProfile struct {
 // once and reads each event at once.
 type ClientProfile struct {
 	RepeatsUnconfirmed bool // uses idempotency keys, and repeats a send whose reply was lost
+	WaitsForRelay      bool // keeps new sends while it has no connection
 	RetriesFailed      bool // asks its relay to retry a failed message, once
 	AutoRetryPercent   int  // of its messages
 	CancelsOverdue     bool // cancels some messages after a failure notice with retry_until
