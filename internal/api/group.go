@@ -47,7 +47,7 @@ const RosterIndex = MaxShards
 // Route says where a shard's requests go. At most one field is set.
 type Route struct {
 	Term   *Term       // this machine serves them
-	Leader MachineLink // another machine leads
+	Leader MachineLink // another machine leads, or reaches the one that does
 	// OutageDuration is how long there has been neither.
 	OutageDuration time.Duration
 }

@@ -19,7 +19,7 @@ import (
 const (
 	// RouteTimeout is how long a request waits for a leader. A failover takes about a second.
 	RouteTimeout = 5 * time.Second
-	// A request passes a second machine if that one hands the leadership over meanwhile. maxHopCount ends any loop.
+	// A request passes a second machine if that one hands the leadership over meanwhile, or is a detour. maxHopCount ends any loop.
 	hopCountHeader = "Hypermesh-Hops"
 	maxHopCount    = 3
 	// proxyBufferSize is what each forwarded stream occupies.

@@ -109,6 +109,19 @@ func TestHigherTermTakesAShardOverWithoutAHandshake(t *testing.T) {
 	observer.expectEvents("down")
 }
 
+func TestSiblingFollowsAShardThatIsAnnouncedBeforeItIsDetached(t *testing.T) {
+	network, key := newNetwork(1), makeKey(0, 99)
+	former, next := addProcess(t, network, 2), addProcess(t, network, 1)
+	deposed, sibling := former.attachShard(key, 5), former.shards[1]
+	former.shards[0].connectTo(next.shards[0])
+	network.RunFor(time.Second)
+	elected := next.attachShard(key, 6)
+	network.RunFor(time.Second)
+	former.detachShard(deposed)
+	network.RunFor(time.Second)
+	expectExchange(t, network, sibling, elected)
+}
+
 func TestAnnouncementForAnotherProcessClosesTheLink(t *testing.T) {
 	network := newNetwork(1)
 	owner, repeater, peer := addProcess(t, network, 2), addProcess(t, network, 1), addProcess(t, network, 1)

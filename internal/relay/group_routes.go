@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -26,7 +27,8 @@ func (m groupRoutes) FindRoute(shardIndex int) (route api.Route, changed <-chan 
 		if current := m.shards[shardIndex].serving.Load(); current != nil {
 			return api.Route{Term: current.api}, changed
 		}
-		leader, routedAt = view.shards[shardIndex].leader, view.shards[shardIndex].routedAt
+		viewed := &view.shards[shardIndex]
+		leader, routedAt = cmp.Or(viewed.detour, viewed.leader), viewed.routedAt
 	}
 	if link := m.links.FindLink(leader); link != nil && !view.isRemoved {
 		return api.Route{Leader: link}, changed

@@ -187,6 +187,7 @@ func (b machineBackend) CheckReady() (lastingOutage error) {
 		switch current, viewed := shard.serving.Load(), &view.shards[index]; {
 		case current != nil:
 			err = current.CheckReady()
+		case route.Leader != nil && viewed.detour != 0:
 		case route.OutageDuration > api.RouteTimeout:
 			lastingOutage = cmp.Or(lastingOutage, routes.DescribeOutage(index))
 			continue

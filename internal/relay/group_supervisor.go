@@ -18,6 +18,8 @@ const (
 	balanceRequestLifetime = 5 * time.Second
 	// settlingTime is how long no leader must have changed, so that all machines plan from the same reports.
 	settlingTime = 200 * time.Millisecond
+	// detourDelay exceeds the time in which all voters notice a failed leader.
+	detourDelay = time.Second
 	// removedMemberLifetime lets a removed member tell the others that its removal is committed, in case the leader fails.
 	removedMemberLifetime = time.Minute
 )
@@ -70,6 +72,8 @@ func (s *supervisor) updateView() {
 		*viewed = viewShard(self, index, view.reports)
 		if viewed.assigned, viewed.routedAt = assigned[index], former.shards[index].routedAt; own.Members[index].IsServing || s.links.FindLink(viewed.leader) != nil {
 			viewed.routedAt = now
+		} else if now.Sub(viewed.routedAt) > detourDelay {
+			viewed.detour = findDetour(self, index, view.reports)
 		}
 		if member := shard.member.Load(); member != nil && member.id == own.Members[index].ID {
 			view.isRemoved = trackRemoval(now, member, own.Members[index].Status, viewed) && view.isRemoved

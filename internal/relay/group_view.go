@@ -112,7 +112,9 @@ type shardView struct {
 	memberReport
 	leader, nextLeader layout.MachineID
 	assigned           []layout.MachineID
-	routedAt           clock.Instant // when it last had a route
+	routedAt           clock.Instant // when it was last served here, or its leader was linked
+	// detour hears the leader, which this machine has not reached for detourDelay. It is 0 otherwise.
+	detour layout.MachineID
 }
 
 // viewShard finds the leader in the highest term. A voter's own timeout counts, so that it forwards nothing to a silent leader.
@@ -136,6 +138,16 @@ func viewShard(self layout.MachineID, index int, reports map[layout.MachineID]ma
 		view.memberReport = other
 	}
 	return view
+}
+
+// findDetour returns another machine that hears a leader of the shard at index, or 0.
+func findDetour(self layout.MachineID, index int, reports map[layout.MachineID]machineReport) layout.MachineID {
+	for _, machine := range slices.Sorted(maps.Keys(reports)) {
+		if leader := layout.GetMachine(reports[machine].Members[index].Leader); machine != self && leader != 0 && leader != self {
+			return machine
+		}
+	}
+	return 0
 }
 
 func (v *shardView) describeLeadership() layout.Leadership {

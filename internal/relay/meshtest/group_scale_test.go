@@ -248,6 +248,73 @@ func TestShardWithoutAMajorityRefusesWhileTheOthersServe(t *testing.T) {
 	})
 }
 
+func TestAcceptedLossOfOneShardsMajorityLeavesTheOtherShardsAlone(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, members, outsider := startSpreadGroup(mesh, 6, 2)
+		survivor, failed := group.WaitForRedundancy()
+		deliverInRing(members, survivor, "before")
+		failed[0].Kill()
+		failed[1].Kill()
+		relaytest.Retry(func() error { return relaytest.GetError(survivor.RunCommand("accept-data-loss", "--yes")) })
+		for _, machine := range failed {
+			relaytest.Check(survivor.Admin.RemoveMachine(t.Context(), machine.String(), ""))
+		}
+		group.WaitForRedundancy()
+		recovered, untouched := members[0].At(survivor), members[1].At(survivor)
+		recovered.ExpectReadRefusal(client.CodeUnauthorized)
+		recovered.ReissueToken()
+		for index, member := range []*relaytest.Account{recovered, untouched} {
+			outsider.Deliver(member, "after")
+			if member.ExpectBodies("before", "after"); len(member.ListEvents(client.EventDataLoss)) != 1-index {
+				t.Errorf("the events of shard %d are %+v, expected %d of the type data_loss", index, member.ListEvents(), 1-index)
+			}
+		}
+	})
+}
+
+func TestFiveVotersSurviveTwoFailures(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		mesh.Start(2)
+		group := mesh.StartGroupWithVoters(5, 3, 5)
+		members := group.CreateAccountOnEachShard("member")
+		mesh.PublishEpoch()
+		leader, followers := group.WaitForRedundancy()
+		deliverInRing(members, leader, "before")
+		leader.LosePower()
+		followers[0].LosePower()
+		deliverInRing(members, followers[1], "after")
+		for _, member := range members {
+			member.At(followers[2]).ExpectBodies("before", "after")
+		}
+	})
+}
+
+func TestMachinesThatAreCutOffFromEachOtherServeAllShardsThroughAThird(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, members, outsider := startSpreadGroup(mesh, 3, 3)
+		first, second := group.Machines[0], group.Machines[1]
+		mesh.Block(first, second)
+		mesh.Block(second, first)
+		time.Sleep(3 * time.Second)
+		var expected []string
+		for _, machine := range []*relaytest.Relay{first, second} {
+			for _, opener := range members {
+				stream := relaytest.Must(newPlainClient(mesh, opener.At(machine)).OpenSendStream(t.Context()))
+				for _, member := range members {
+					body := fmt.Sprint(len(expected))
+					if codes, message := exchangeLines(stream, buildLine(member, outsider, body)); codes[0] != "" {
+						t.Fatalf("%s refuses a line of %s on a stream of %s: %s %s", machine, member, opener, codes[0], message)
+					}
+					expected = append(expected, body)
+					outsider.WaitForBodies(expected...)
+				}
+				_ = stream.Close()
+			}
+			deliverInRing(members, machine, "between shards")
+		}
+	})
+}
+
 func TestOperatorsRequestsSpanAllShards(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		group, members, _ := startSpreadGroup(mesh, 4, 4)

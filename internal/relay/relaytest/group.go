@@ -31,9 +31,14 @@ func (m *Mesh) StartGroup(machineCount int, limits ...string) *Group {
 
 // StartShardedGroup is StartGroup with shardCount shards.
 func (m *Mesh) StartShardedGroup(machineCount, shardCount int, limits ...string) *Group {
+	return m.StartGroupWithVoters(machineCount, shardCount, 3, limits...)
+}
+
+// StartGroupWithVoters is StartShardedGroup with voterCount voters for each shard.
+func (m *Mesh) StartGroupWithVoters(machineCount, shardCount, voterCount int, limits ...string) *Group {
 	first := m.AddRelay(limits...)
 	first.Start()
-	Must(first.RunCommand("group", "create", "--shards", fmt.Sprint(shardCount), "--name", first.String(), "--address", first.GetGroupAddress()))
+	Must(first.RunCommand("group", "create", "--shards", fmt.Sprint(shardCount), "--voters", fmt.Sprint(voterCount), "--name", first.String(), "--address", first.GetGroupAddress()))
 	g := &Group{Machines: []*Relay{first}, mesh: m, limits: limits, shardCount: shardCount}
 	for len(g.Machines) < machineCount {
 		g.AddMachine()
