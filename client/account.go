@@ -43,6 +43,13 @@ func (a *Account) SendOnce(ctx context.Context, message Message) (Saved, error) 
 	}
 	names := message.listPairs(a.credential.Account)
 	a.client.pins.applyPins(names, &message)
+	if message.Ephemeral {
+		return callAcrossRename(ctx, a, func(current *Account) (Saved, error) {
+			r := current.newRequest(http.MethodPost, "/messages")
+			r.mayLackContent = true
+			return callJSON[Saved](ctx, a.client, r, json.RawMessage(appendLine(nil, &message)))
+		})
+	}
 	saved, err := a.saveMessage(ctx, "/messages", json.RawMessage(appendLine(nil, &message)), &message)
 	if err == nil {
 		a.client.pins.recordPins(names, &message, &saved)

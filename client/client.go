@@ -169,6 +169,7 @@ type request struct {
 	body            io.Reader
 	contentLength   int64         // if 0, net/http derives it from body
 	wait            time.Duration // how long the relay may hold the request by design
+	mayLackContent  bool          // the response can be 204
 	maxResponseSize int64         // of a JSON response; if 0, defaultMaxResponseSize
 }
 
@@ -281,7 +282,7 @@ func callJSON[Output any](ctx context.Context, c *Client, r request, input any) 
 	if err == nil && int64(len(encoded)) == limit {
 		err = fmt.Errorf("the response has reached the limit of %d bytes", limit)
 	}
-	if err == nil {
+	if err == nil && (len(encoded) > 0 || !r.mayLackContent) {
 		err = json.Unmarshal(encoded, &output)
 	}
 	if err != nil {

@@ -15,6 +15,8 @@ const (
 	EventDataLoss  EventType = "data_loss" // the relay started without its newest data
 
 	EventTokenCreated EventType = "token_created" // another token was added to the account
+	// EventEphemeral has the fields of EventMessage, and the cursor of the event before it. Only an open read gets it.
+	EventEphemeral EventType = "ephemeral"
 )
 
 // The types of control events, which occur only in streams and pass every filter.

@@ -298,7 +298,7 @@ func (f *Follower) handleEvent(event Event, positions map[string]*followedPositi
 		}
 	} else if position := positions[event.Account]; position != nil {
 		isFirst := position.Cursor == ""
-		position.isInitial = (isFirst || position.isInitial) && (event.Type == EventCheckpoint || isOmitted)
+		position.isInitial = (isFirst || position.isInitial) && (event.Type == EventCheckpoint || event.Type == EventEphemeral || isOmitted)
 		if position.Cursor = strings.Clone(event.Cursor); isFirst && event.Type == EventCheckpoint {
 			return nil
 		}

@@ -41,6 +41,9 @@ type Message struct {
 	IdempotencyKey string `json:"idempotency_key,omitempty"`
 	// AutoRetry makes the relay go on trying for up to 7 days after a failed event at the deadline.
 	AutoRetry bool `json:"auto_retry,omitempty"`
+	// Ephemeral sends a message of up to 1,024 bytes once, as a typing indicator. It is never stored, and its Saved is zero.
+	// It excludes IdempotencyKey and AutoRetry, and a Sender does not take it.
+	Ephemeral bool `json:"ephemeral,omitempty"`
 	// AcceptBy, if set, is the time on the relay's clock after which it refuses this send with CodeSendExpired;
 	// see Client.EstimateRelayTime. It does not limit the delivery of a message that the relay has accepted.
 	AcceptBy *time.Time `json:"accept_by,omitempty"`
@@ -89,11 +92,12 @@ type SendRequest struct {
 	Resume bool `json:"resume,omitempty"`
 }
 
-// SendResult is one response line of a send stream: either Saved or Error is set.
+// SendResult is one response line of a send stream: one of Saved, Ephemeral and Error is set.
 type SendResult struct {
 	Index uint64 `json:"index"` // counts the stream's requests from 0
 	Saved
-	Error *Error `json:"error,omitzero"`
+	Ephemeral bool   `json:"ephemeral,omitzero"`
+	Error     *Error `json:"error,omitzero"`
 }
 
 // State is the stage of a saved message.

@@ -76,8 +76,16 @@ func (e *SendError) recordAttempt(cause error) {
 
 // Send submits a message and retries it under one idempotency key until the relay has saved it,
 // refuses it permanently, ctx ends, or Options.SendTimeout or Message.AcceptBy passes. Its error is a *SendError.
-// Consecutive calls keep their order; to pipeline messages, use a Sender.
+// Consecutive calls keep their order; to pipeline messages, use a Sender. An ephemeral message is not retried.
 func (a *Account) Send(ctx context.Context, message Message) (Saved, error) {
+	if message.Ephemeral {
+		if _, err := a.SendOnce(ctx, message); err != nil {
+			failure := SendError{Delivery: DeliveryNo}
+			failure.recordAttempt(err)
+			return Saved{}, &failure
+		}
+		return Saved{}, nil
+	}
 	failure := prepareMessage(&message)
 	expiresAt := a.client.computeSendExpiry()
 	ctx, cancel := context.WithDeadline(a.client.guardConnections(ctx, expiresAt), expiresAt.monotonic)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"net/http"
 )
 
 // maxPendingMessages bounds the messages that a Sender has accepted and not yet completed.
@@ -53,6 +54,9 @@ func (a *Account) NewSender() *Sender {
 func (s *Sender) Enqueue(ctx context.Context, request SendRequest) (*PendingMessage, error) {
 	if err := request.validate(); err != nil {
 		return nil, err
+	}
+	if request.Ephemeral {
+		return nil, &Error{Code: CodeInvalid, Status: http.StatusBadRequest, Message: "a Sender resends its messages; use Account.Send, a Socket or a SendStream for an ephemeral one"}
 	}
 	request.From = cmp.Or(request.From, s.opener.credential.Account)
 	pending := &PendingMessage{request: request, keys: request.listPairs(request.From), done: make(chan struct{})}

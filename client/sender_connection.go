@@ -145,7 +145,7 @@ func (l *sendLoop) receiveResults(connection *sendConnection) {
 		for received := (receivedResult{}); received.err == nil; results <- received {
 			var line SocketEvent // a superset of SendResult
 			received.err = (&Socket{connection}).Receive(&line)
-			received.result = SendResult{line.Index, line.getSaved(), line.Error}
+			received.result = SendResult{Index: line.Index, Saved: line.getSaved(), Error: line.Error}
 		}
 	}()
 }

@@ -26,7 +26,7 @@ type SocketRequest struct {
 }
 
 // SocketEvent is one response line of a Socket: an event or, with Type EventResult, a send's result,
-// which has the ID, ToID, Epoch and Deadline of Saved, or an Error.
+// which has the ID, ToID, Epoch and Deadline of Saved, or an Error, or neither for an ephemeral message.
 type SocketEvent struct {
 	Event
 	Index uint64 `json:"index,omitzero"` // result: counts the socket's sends from 0

@@ -33,6 +33,11 @@ export class Account {
     return new Promise((resolve, reject) => this.#sends.set(this.#outbox.addMessage(message), { resolve, reject }));
   }
 
+  /** Sends up to 1,024 bytes once, as a typing indicator. They are never stored, and reach only clients that are reading. */
+  async sendEphemeral(message: Omit<Message, "idempotency_key" | "auto_retry">): Promise<void> {
+    await this.postRequest("/messages", { ...message, ephemeral: true });
+  }
+
   getStatus(id: string): Promise<MessageStatus> {
     return this.getResource(`/messages/${encodeURIComponent(id)}`);
   }

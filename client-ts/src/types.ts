@@ -79,6 +79,7 @@ export type MailboxEvent =
   | (OutcomeEvent & { type: "delivered" })
   | (OutcomeEvent & { type: "failed"; reason: string; delivery: Delivery; retry_until?: string })
   | (OutcomeEvent & { type: "settled"; reason?: string; delivery: Delivery })
+  | (ContentEvent & { type: "ephemeral"; from: string; from_id: string; stranger?: boolean })
   | (EventBase & { type: "data_loss" })
   | (EventBase & { type: "token_created"; token: CreatedToken });
 

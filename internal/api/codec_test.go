@@ -77,11 +77,11 @@ func FuzzAppendEvent(f *testing.F) {
 		text = strings.ToValidUTF8(text, "?")
 		event := message.Event{Type: eventTypes[int(typeIndex)%len(eventTypes)], Cursor: "c1", ID: message.ID{1}, Peer: text, PeerID: [16]byte{3}}
 		expected := client.Event{Type: client.EventType(event.Type), Account: text, Cursor: "c1", ID: event.ID.String(), To: text, ToID: event.PeerID.String()}
-		if event.Type == message.EventMessage {
+		if event.Type == message.EventMessage || event.Type == message.EventEphemeral {
 			event.Hops, expected.Hops, expected.From, expected.To = 3, 3, text, ""
 			expected.FromID, expected.ToID = expected.ToID, ""
 		}
-		if event.Type == message.EventMessage || event.Type == message.EventSent {
+		if event.Type == message.EventMessage || event.Type == message.EventSent || event.Type == message.EventEphemeral {
 			event.Content = message.Content{Body: body, Binary: !utf8.Valid(body), ContentType: text, ReplyTo: message.ID{2}}
 			event.SentAt, event.Epoch = time.UnixMicro(1800000000123456).UTC(), 9
 			expected.SentAt, expected.Epoch, expected.ContentType, expected.ReplyTo = event.SentAt, 9, text, event.ReplyTo.String()

@@ -165,7 +165,7 @@ func decodeSubmission(text []byte, request any, decoded *client.Message, submiss
 
 // convertMessage takes a result of decodeSend.
 func convertMessage(decoded *client.Message, submission *message.Submission) error {
-	*submission = message.Submission{IdempotencyKey: decoded.IdempotencyKey, AutoRetry: decoded.AutoRetry}
+	*submission = message.Submission{IdempotencyKey: decoded.IdempotencyKey, AutoRetry: decoded.AutoRetry, IsEphemeral: decoded.Ephemeral}
 	submission.ContentType, submission.Thread = decoded.ContentType, decoded.Thread
 	if err := convertAddressees(decoded, submission); err != nil {
 		return err

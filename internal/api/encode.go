@@ -25,7 +25,8 @@ func appendEvent(output []byte, account string, event *message.Event) []byte {
 	output = append(append(output, `","cursor":"`...), event.Cursor...) // URL-safe, so it needs no escapes
 	output = appendID(output, `","id":`, getEventID(event))
 	output = appendOptionalString(output, `,"account":`, account)
-	if event.Type == message.EventMessage {
+	isReceived := event.Type == message.EventMessage || event.Type == message.EventEphemeral
+	if isReceived {
 		output = appendOptionalString(output, `,"from":`, event.PeerID.SelectName(event.Peer))
 		output = appendAccountID(output, `,"from_id":`, event.PeerID)
 		output = strconv.AppendInt(append(output, `,"hops":`...), int64(event.Hops), 10)
@@ -39,7 +40,7 @@ func appendEvent(output []byte, account string, event *message.Event) []byte {
 		output = appendOptionalString(output, `,"to":`, event.PeerID.SelectName(event.Peer))
 		output = appendAccountID(output, `,"to_id":`, event.PeerID)
 	}
-	if event.Type == message.EventMessage || event.Type == message.EventSent {
+	if isReceived || event.Type == message.EventSent {
 		output = appendTime(output, `,"sent_at":`, event.SentAt)
 		output = strconv.AppendUint(append(output, `,"epoch":`...), event.Epoch, 10)
 		if !event.Conversation.IsZero() {
@@ -91,6 +92,9 @@ func appendContent(output []byte, content *message.Content) []byte {
 // appendSaved appends the JSON of a client.SendResult without an error, up to its closing brace.
 func appendSaved(output []byte, index uint64, saved *message.Saved) []byte {
 	output = strconv.AppendUint(append(output, `{"index":`...), index, 10)
+	if saved.ID.IsZero() {
+		return append(output, `,"ephemeral":true`...)
+	}
 	output = appendID(output, `,"id":`, saved.ID)
 	if saved.RecipientID != (identity.AccountID{}) {
 		output = appendID(output, `,"to_id":`, message.ID(saved.RecipientID))

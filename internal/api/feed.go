@@ -17,11 +17,13 @@ const (
 	maxPageBytes = 96 << 10
 	// maxLoadsPerBatch bounds the disk reads that precede the write of a batch.
 	maxLoadsPerBatch = 64
+	// maxQueuedEphemeralCount bounds what a subscription holds for a slow client, which loses the oldest.
+	maxQueuedEphemeralCount = 32
 )
 
 var eventTypes = []message.EventType{
 	message.EventMessage, message.EventSent, message.EventDelivered, message.EventFailed, message.EventSettled, message.EventDataLoss,
-	message.EventTokenCreated,
+	message.EventTokenCreated, message.EventEphemeral,
 }
 
 // typeFilter lists the event types that a client requested. If it is empty, all pass.
@@ -57,11 +59,35 @@ type subscription struct {
 	isEnded  bool
 	// awaitedRenewal is the one until which the feed's leaseGate holds the subscription.
 	awaitedRenewal uint64
+	ephemeral      []*message.Event // not yet in a batch
 	checkpointState
 }
 
 // NotifyOfEvents implements message.Watcher.
 func (s *subscription) NotifyOfEvents() { s.owner.enqueueLocked(s) }
+
+// ReceiveEphemeral implements message.EphemeralWatcher.
+func (s *subscription) ReceiveEphemeral(event *message.Event) {
+	if s.owner.filter.acceptsType(message.EventEphemeral) {
+		s.ephemeral = append(slices.Delete(s.ephemeral, 0, max(0, len(s.ephemeral)+1-maxQueuedEphemeralCount)), event)
+		s.owner.enqueueLocked(s)
+	}
+}
+
+// takeEphemeralLocked follows a successful read, which has checked the session. Each event repeats that read's cursor, so a
+// client that stores or acknowledges the cursor of every event skips nothing.
+func (f *feed) takeEphemeralLocked(source *subscription) {
+	page := &f.batch.page
+	for ; len(source.ephemeral) > 0 && len(page.Events) < f.limit; source.ephemeral = source.ephemeral[1:] {
+		page.Events = append(page.Events, *source.ephemeral[0])
+		page.Events[len(page.Events)-1].Cursor = source.cursor
+	}
+	if len(source.ephemeral) > 0 {
+		f.enqueueLocked(source)
+	} else {
+		source.ephemeral = nil
+	}
+}
 
 // eventRun is a subscription's share of a batch: a range of the page, or its failure.
 type eventRun struct {
@@ -256,6 +282,9 @@ func (f *feed) readRunLocked(service message.Service, source *subscription) {
 			break
 		}
 		source.cursor, source.failure, hasMore = cursor, err, len(page.Events) == previousCount+limit
+		if err == nil && len(source.ephemeral) > 0 {
+			f.takeEphemeralLocked(source)
+		}
 		if page.Load != nil {
 			f.addLoadLocked(pendingLoad{source, page.Load})
 			page.Load, hasMore = nil, false

@@ -52,9 +52,16 @@ func (h *Handler) sendMessage(w http.ResponseWriter, r *http.Request, account ca
 	if err := checkAcceptBy(&request, h.config.ReadClock); err != nil {
 		return err
 	}
-	return h.writeSaved(w, r, account, func(now clock.Instant, service message.Service, done func(message.Saved, error)) {
+	submit := func(now clock.Instant, service message.Service, done func(message.Saved, error)) {
 		service.Submit(now, account.session, &submission, done)
-	})
+	}
+	if !submission.IsEphemeral {
+		return h.writeSaved(w, r, account, submit)
+	}
+	if _, err = AwaitResult(r.Context(), account.shard, submit); err == nil {
+		w.WriteHeader(http.StatusNoContent)
+	}
+	return err
 }
 
 func (h *Handler) retryMessage(w http.ResponseWriter, r *http.Request, account caller) error {

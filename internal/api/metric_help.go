@@ -33,6 +33,7 @@ var metricHelp = map[string]string{
 	"delivery_compacted_bytes":            "Bytes of live records that compaction, checkpoints and archival have rewritten.",
 	"delivery_checkpoints":                "Checkpoints that were completed.",
 	"delivery_evicted_history_bytes":      "Bytes of accounts' histories that were deleted before their history_days, because they did not fit.",
+	"delivery_ephemeral_messages":         "Ephemeral messages, for each recipient: sent from here, shown here, unread because no client was reading, or dropped by load, a limit or a block.",
 	"delivery_archived_runs":              "Runs of old idempotency keys or idle pairs that were moved from memory to the log.",
 	"delivery_restored_pairs":             "Archived pairs that a request has brought back into memory.",
 	"delivery_confirmations_sent":         "Requests that confirmed the commit of one or more messages, which had left before it.",

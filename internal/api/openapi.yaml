@@ -27,6 +27,8 @@ paths:
           description: The message is saved.
           content:
             application/json: {schema: {$ref: '#/components/schemas/Saved'}}
+        '204':
+          description: The ephemeral message is sent once, or dropped.
         default: {$ref: '#/components/responses/Error'}
   /v1/accounts/{account}/messages/{id}:
     parameters: [{$ref: '#/components/parameters/Account'}, {$ref: '#/components/parameters/MessageID'}]
@@ -1290,6 +1292,7 @@ components:
         thread: {type: string, description: "An opaque string of at most 512 bytes, such as a post's URI, which is passed to the recipients."}
         idempotency_key: {type: string, description: "At most 128 bytes."}
         auto_retry: {type: boolean, description: "After a failed event at the deadline, the relay goes on trying for up to 7 days."}
+        ephemeral: {type: boolean, description: "It is never stored, and reaches only clients that are reading. It has at most 1024 bytes, and neither idempotency_key nor auto_retry."}
         accept_by: {type: string, format: date-time, description: "A time on the relay's clock. If the relay reads the request later, it answers 410 send_expired, also for a repeated idempotency key."}
     Saved:
       type: object
@@ -1353,6 +1356,7 @@ components:
         idempotency_key: {type: string}
         auto_retry: {type: boolean}
         accept_by: {type: string, format: date-time}
+        ephemeral: {type: boolean}
         resume: {type: boolean, description: "Accept this line although the pair's previous line got a temporary refusal."}
     SendResult:
       type: object
@@ -1360,6 +1364,7 @@ components:
       required: [index]
       properties:
         index: {type: integer, format: int64, description: "Counts the request lines from 0, blank ones excepted."}
+        ephemeral: {type: boolean, description: "It replaces id and the other fields of a saved message."}
         id: {type: string}
         to_id: {type: string}
         epoch: {type: integer, format: int64}
@@ -1373,7 +1378,7 @@ components:
       description: The types checkpoint and error occur only in streams.
       required: [type]
       properties:
-        type: {type: string, enum: [message, sent, delivered, failed, settled, data_loss, token_created, checkpoint, error]}
+        type: {type: string, enum: [message, sent, delivered, failed, settled, data_loss, token_created, ephemeral, checkpoint, error]}
         account: {type: string, description: "Whose event this is. An error without it ends the stream."}
         cursor: {type: string, description: "Opaque."}
         id: {type: string}

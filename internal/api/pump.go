@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // flushSize is the size at which encoded output is written before more is encoded.
@@ -102,10 +103,14 @@ func (p *pump) appendRun(batch *eventBatch, run eventRun) {
 			source.omittedCount++
 			continue
 		}
+		if event.Type != message.EventEphemeral {
+			source.recordCursor()
+			source.isRelative = false
+		} else if source.isRelative { // as in a checkpoint
+			event.Cursor = event.Cursor.MakeRelative()
+		}
 		p.flushOutput(batch, flushSize)
 		batch.output = append(appendEvent(format.appendPrefix(batch.output, event.Cursor), source.handle, event), format.suffix...)
-		source.recordCursor()
-		source.isRelative = false
 	}
 	p.appendCheckpoints(batch, run)
 }

@@ -239,7 +239,8 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 	if err == nil {
 		session, err = authenticateLocked(service, line.request.From, line.token)
 	}
-	if !suspended.admitLine(service, &line.request.SendRequest) && err == nil {
+	isOrdered := !line.request.Ephemeral // an ephemeral line neither waits for a resend nor causes one
+	if isOrdered && !suspended.admitLine(service, &line.request.SendRequest) && err == nil {
 		err = errPredecessorRefused
 	}
 	result.err = nil
@@ -249,7 +250,7 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 		result.complete(message.Saved{}, err)
 	}
 	// Submit refuses during the call. A later CodeUnavailable concerns a message that is in the log in order.
-	if isTemporary(result.err) || message.HasCode(result.err, codePredecessorRefused) { // that may have been of one spelling
+	if isOrdered && (isTemporary(result.err) || message.HasCode(result.err, codePredecessorRefused)) { // that may have been of one spelling
 		suspended.suspendPair(service, &line.request.SendRequest, result.err)
 	}
 }

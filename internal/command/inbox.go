@@ -132,6 +132,8 @@ func describeEvent(event client.Event) string {
 			details = " to " + strings.Join(event.Recipients, ", ") + details
 		}
 		return fmt.Sprintf("from %s%s  hops %d", event.From, details, event.Hops)
+	case client.EventEphemeral:
+		return "ephemeral from " + event.From + details
 	case client.EventSent:
 		return "sent to " + cmp.Or(event.To, strings.Join(event.Recipients, ", ")) + details
 	case client.EventDelivered:

@@ -9,7 +9,7 @@ type printedEvent struct {
 }
 
 func newPrintedEvent(event client.Event) printedEvent {
-	if (event.Type == client.EventMessage || event.Type == client.EventSent) && event.BinaryBody == nil {
+	if (event.Type == client.EventMessage || event.Type == client.EventSent || event.Type == client.EventEphemeral) && event.BinaryBody == nil {
 		return printedEvent{event, &event.Body}
 	}
 	return printedEvent{Event: event}

@@ -62,10 +62,12 @@ func newSendCommand() *cobra.Command {
 	flags.StringVar(&options.message.Thread, "thread", "", "`text` that groups messages, such as a post's URI")
 	flags.StringVar(&options.message.IdempotencyKey, "idempotency-key", "", "a rerun with the same `key` sends no second message")
 	flags.BoolVar(&options.message.AutoRetry, "auto-retry", false, "if the recipient stays unreachable, have the relay go on trying for up to 7 days")
+	flags.BoolVar(&options.message.Ephemeral, "ephemeral", false, "send it once, only to clients that are reading, and store it nowhere")
 	flags.BoolVar(&options.wait, "wait", false, "wait until the message is delivered; exit with status 1 if it fails")
 	flags.DurationVar(&options.timeout, "timeout", 15*time.Second, "how long to retry while the relay is down or busy")
 	flags.DurationVar(&options.acceptWithin, "accept-within", 0, "have the relay refuse the send if it reads it later than this, as after a pause")
 	cli.RequireFlags(command, "to")
+	command.MarkFlagsMutuallyExclusive("ephemeral", "wait")
 	return command
 }
 
@@ -131,6 +133,8 @@ func (o *sendOptions) sendMessage(command *cobra.Command, words []string) error 
 	switch {
 	case err != nil:
 		return err
+	case o.message.Ephemeral:
+		return printOutcome(command, map[string]bool{"ephemeral": true}, nil, func(output io.Writer, _ map[string]bool) { fmt.Fprintln(output, "sent once") })
 	case o.wait:
 		status, err = waitForOutcome(command.Context(), account, status, command.ErrOrStderr())
 	case o.message.IdempotencyKey != "": // an earlier run may have saved it

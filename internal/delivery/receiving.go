@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -19,7 +20,7 @@ func (e *Engine) newReceiver(dependencies core.Dependencies) *receive.Receiver {
 		State: e.State, Log: e.Log, ReadPage: e.TryReadPage, LocalLog: e.LocalLog,
 		Host: receiverHost{e}, Epochs: &e.Epochs, Shortcuts: e.Shortcuts, Network: dependencies.Sender,
 		Sealer: e.sealer, Keyring: e.keyring, Load: e.Load, Wall: e.Wall, Counters: dependencies.Counters,
-		Malformed: e.Counters.Malformed, Unauthentic: e.Counters.Unauthentic,
+		Malformed: e.Counters.Malformed, Unauthentic: e.Counters.Unauthentic, EphemeralDropped: e.Counters.EphemeralDropped,
 		Limits: receive.Limits{
 			MessageTimeout: limits.MessageTimeout.Duration, Retention: limits.Retention.Duration, AutoRetryPeriod: limits.AutoRetryPeriod.Duration,
 			Pairs: limits.Pairs, StrangerMessages: limits.StrangerMessages, EarlyBytes: limits.EarlyBytes, UnopenedBytes: limits.UnopenedBytes,
@@ -71,6 +72,10 @@ func (h receiverHost) FindListedKey(recipient *state.Account, held *epoch.Epoch)
 
 func (h receiverHost) HandleLocalAnswer(now clock.Instant, local any, watermark protocol.Sequence, answer protocol.Answer) {
 	h.engine.sender.HandleLocalAnswer(now, local, watermark, answer)
+}
+
+func (h receiverHost) ShowEphemeral(now clock.Instant, recipient *state.Account, received *protocol.Ephemeral, arrival message.Event) {
+	h.engine.ShowEphemeral(now, core.ToAccount(recipient), received, arrival)
 }
 
 func (h receiverHost) ReceiveTransfer(now clock.Instant, from *receive.Source, transfer *protocol.Transfer) {

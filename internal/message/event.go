@@ -19,6 +19,7 @@ const (
 	EventDataLoss  EventType = "data_loss" // the relay started without its newest data
 
 	EventTokenCreated EventType = "token_created" // another token was added to the account
+	EventEphemeral    EventType = "ephemeral"     // an ephemeral message arrived; only an EphemeralWatcher gets it, with the fields of EventMessage
 )
 
 // Cursor is an opaque, URL-safe position in an account's event stream.

@@ -13,6 +13,7 @@ import (
 // Size limits of a Submission, in bytes.
 const (
 	MaxBodySize           = 16384
+	MaxEphemeralBodySize  = 1024
 	MaxContentTypeSize    = 128
 	MaxIdempotencyKeySize = 128
 	MaxThreadSize         = 512
@@ -50,6 +51,7 @@ type Submission struct {
 	Addressees     []Addressee        // unless it is empty, it replaces To and ExpectedID
 	IdempotencyKey string             // if empty, the message is distinct from every other
 	AutoRetry      bool               // attempts go on after the failure notice
+	IsEphemeral    bool               // it is sent once and never stored, and its Saved is zero
 	Content
 }
 

@@ -16,6 +16,12 @@ type Session struct {
 // one for each account, and the garbage collector pays for every object.
 type Watcher interface{ NotifyOfEvents() }
 
+// EphemeralWatcher is a Watcher that also takes the account's ephemeral messages.
+type EphemeralWatcher interface {
+	// ReceiveEphemeral may retain event, which is immutable and has no Cursor.
+	ReceiveEphemeral(event *Event)
+}
+
 // Service is what a relay does for its accounts' clients.
 //
 // It is not safe for concurrent use: the driver serialises calls with all other input of the

@@ -127,6 +127,7 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	_, _ = alice.UpdatePreferences(ctx, client.PreferencesUpdate{HistoryDays: new(uint32(30))})
 	_, _ = alice.GetPreferences(ctx)
 	_, _ = alice.SendOnce(ctx, client.Message{To: "alice", Body: "kept", Thread: "post"})
+	_, _ = alice.SendOnce(ctx, client.Message{To: "alice", Body: "typing", Ephemeral: true})
 	conversations, _ := alice.ListConversations(ctx, client.HistoryQuery{Limit: 1})
 	_, _ = alice.ReadConversation(ctx, conversations.Conversations[0].ID, client.HistoryQuery{})
 	_ = alice.DeleteConversation(ctx, conversations.Conversations[0].ID)

@@ -38,6 +38,7 @@ type VolatileAccount struct {
 	// These are nil for most accounts.
 	SendBudget *ratelimit.Bucket // see GetSendBudget
 	WakeUps    *AccountWakeUps
+	ephemeral  *EphemeralState
 	Departure  Departure
 }
 

@@ -24,6 +24,8 @@ type Counters struct {
 	Malformed, Unauthentic                                 *counter.Counter
 	Checkpoints, ArchivedRuns, restoredPairs               *counter.Counter
 	EvictedHistoryBytes                                    *counter.Counter
+	EphemeralSent, EphemeralShown                          *counter.Counter
+	EphemeralUnread, EphemeralDropped                      *counter.Counter
 	LateReplies                                            *counter.Counter
 }
 
@@ -52,6 +54,10 @@ func registerCounters(set *counter.Set) Counters {
 		Agreements:            set.Register("delivery_key_agreements"),
 		CompactedBytes:        set.Register("delivery_compacted_bytes"),
 		EvictedHistoryBytes:   set.Register("delivery_evicted_history_bytes"),
+		EphemeralSent:         set.RegisterCause("delivery_ephemeral_messages", "sent"),
+		EphemeralShown:        set.RegisterCause("delivery_ephemeral_messages", "shown"),
+		EphemeralUnread:       set.RegisterCause("delivery_ephemeral_messages", "unread"),
+		EphemeralDropped:      set.RegisterCause("delivery_ephemeral_messages", "dropped"),
 		Checkpoints:           set.Register("delivery_checkpoints"),
 		ArchivedRuns:          set.Register("delivery_archived_runs"),
 		restoredPairs:         set.Register("delivery_restored_pairs"),

@@ -90,3 +90,8 @@ func readContentExtensions(extensions wire.Extensions, content *message.Content)
 func IsValidText(content *message.Content) bool {
 	return utf8.ValidString(content.ContentType) && utf8.ValidString(content.Thread) && (content.Binary || utf8.Valid(content.Body))
 }
+
+// isContentSupported reports whether this program knows every required field among the extensions of a content.
+func isContentSupported(extensions wire.Extensions) bool {
+	return extensions.IsSupported(fieldRecipients)
+}

@@ -91,7 +91,7 @@ func (m *Message) read(reader *wire.Reader, kind Kind, epochNumber uint64) {
 
 	contentReader := wire.NewReader(m.Content)
 	content, contentExtensions := readContent(&contentReader)
-	m.IsUnsupported = !extensions.IsSupported() || !contentExtensions.IsSupported(fieldRecipients)
+	m.IsUnsupported = !extensions.IsSupported() || !isContentSupported(contentExtensions)
 	if m.decodeExtensions(extensions) != nil || contentReader.Err() != nil || !IsValidText(&content) || !m.isOrdered() ||
 		m.FanOut.CountRecipients() != max(1, content.Recipients.Len()) {
 		reader.Fail()

@@ -23,6 +23,7 @@ const (
 	KindSelectiveCancel // unlike KindCancel, it bars no earlier message of the pair
 	KindCutoff          // one descriptor, encoded like a cancel; see dedup.State.Cutoff
 	KindTentative       // a Message with a Nonce
+	KindEphemeral
 	// KindUnknown stands for any kind that a later release has added. Each starts with an ID and a Sequence,
 	// which Request.KeyQuery receives, so that it can get VerdictUnknownKind.
 	KindUnknown
@@ -100,21 +101,24 @@ func (t *Transfer) read(reader *wire.Reader) {
 
 // Request is a decoded request. Only the field of its Kind is meaningful.
 type Request struct {
-	Kind     Kind
-	KeyQuery KeyQuery
-	Transfer Transfer
-	Message  Message
-	Cancels  []Descriptor
+	Kind      Kind
+	KeyQuery  KeyQuery
+	Transfer  Transfer
+	Message   Message
+	Ephemeral Ephemeral
+	Cancels   []Descriptor
 }
 
 // Decode decodes and validates a request that arrived in the epoch numbered epochNumber.
-// Message.Content and Transfer.Records alias data.
+// The contents and Transfer.Records alias data.
 func (r *Request) Decode(data []byte, epochNumber uint64) error {
 	reader := wire.NewReader(data)
 	r.Kind, r.Cancels = Kind(reader.Uint8()), r.Cancels[:0]
 	switch r.Kind {
 	case KindMessage, KindTentative:
 		r.Message.read(&reader, r.Kind, epochNumber)
+	case KindEphemeral:
+		r.Ephemeral.read(&reader)
 	case KindTransfer:
 		r.Transfer.read(&reader)
 	case KindKeyQuery:

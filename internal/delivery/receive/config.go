@@ -14,6 +14,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/shortcut"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -34,8 +35,8 @@ type Config struct {
 	Wall      clock.Wall
 	Counters  *counter.Set
 	Limits    Limits
-	// Malformed and Unauthentic count rejected packets. The caller registers them, because replies count too.
-	Malformed, Unauthentic *counter.Counter
+	// The caller registers these, because senders count too.
+	Malformed, Unauthentic, EphemeralDropped *counter.Counter
 }
 
 // Limits has the fields of delivery.Limits that concern a Receiver.
@@ -90,6 +91,8 @@ type Host interface {
 	FindListedKey(recipient *state.Account, held *epoch.Epoch) *identity.PrivateKey
 	// HandleLocalAnswer takes the answer to a request of NewLocalSource.
 	HandleLocalAnswer(now clock.Instant, conversation any, watermark protocol.Sequence, answer protocol.Answer)
+	// ShowEphemeral is that of core.Environment.
+	ShowEphemeral(now clock.Instant, recipient *state.Account, received *protocol.Ephemeral, arrival message.Event)
 	// ReceiveTransfer takes the records of a former home, and may call Receiver.ConfirmTransfer.
 	ReceiveTransfer(now clock.Instant, from *Source, transfer *protocol.Transfer)
 }

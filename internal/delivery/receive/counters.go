@@ -8,6 +8,8 @@ type counters struct {
 	received, held, earlyExpired, rewoundPairs         *counter.Counter
 	tentativeLogged, tentativeHeld, tentativeDiscarded *counter.Counter
 
+	ephemeralDropped *counter.Counter
+
 	// The causes of rejections.
 	malformed, unauthentic, unsupported, notHosted, notReady, unknownNonce          *counter.Counter
 	deferred, unopenedFull, logStalled, pairsFull, earlyFull, answersFull, noSpace  *counter.Counter
@@ -43,6 +45,7 @@ func registerCounters(config *Config) counters {
 		forgotten:          registerRejection("forgotten"),
 		noSpace:            registerRejection("storage_full"),
 		mailboxIsFull:      registerRejection("mailbox_full"),
+		ephemeralDropped:   config.EphemeralDropped,
 		malformed:          config.Malformed,
 		unauthentic:        config.Unauthentic,
 	}

@@ -200,6 +200,8 @@ func (r *Receiver) openRequest(now clock.Instant, from *Source, sealed sealing.S
 		r.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: request.KeyQuery.ID, Sequence: request.KeyQuery.Sequence, Verdict: protocol.VerdictUnknownKind})
 	case request.Kind == protocol.KindKeyQuery:
 		r.answerKeyQuery(now, from, &request.KeyQuery)
+	case request.Kind == protocol.KindEphemeral:
+		r.ReceiveEphemeral(now, from, &request.Ephemeral)
 	case request.Kind == protocol.KindTransfer:
 		r.host.ReceiveTransfer(now, from, &request.Transfer)
 	case request.Kind == protocol.KindCutoff:

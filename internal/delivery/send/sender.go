@@ -79,6 +79,10 @@ func (s *Sender) Connect(local *receive.Receiver, storage Storage) {
 
 // Submit is message.Service.Submit for an authenticated sender.
 func (s *Sender) Submit(now clock.Instant, sender *core.Account, request *message.Submission, done func(message.Saved, error)) {
+	if request.IsEphemeral {
+		done(message.Saved{}, ephemeralSender{s.submitter, s.dispatcher.transmitter}.submitEphemeral(now, sender, request))
+		return
+	}
 	s.submitter.submitMessage(now, sender, request, done)
 }
 

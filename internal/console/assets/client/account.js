@@ -35,6 +35,10 @@ export class Account {
     send(message) {
         return new Promise((resolve, reject) => this.#sends.set(this.#outbox.addMessage(message), { resolve, reject }));
     }
+    /** Sends up to 1,024 bytes once, as a typing indicator. They are never stored, and reach only clients that are reading. */
+    async sendEphemeral(message) {
+        await this.postRequest("/messages", { ...message, ephemeral: true });
+    }
     getStatus(id) {
         return this.getResource(`/messages/${encodeURIComponent(id)}`);
     }

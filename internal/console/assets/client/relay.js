@@ -81,6 +81,8 @@ export class Relay {
             // A request can hold a token, so redirects are not followed.
             const response = await this.#fetch(url, { ...request, cache: "no-store", redirect: "error", signal: controller.signal });
             await this.#checkResponse(response);
+            if (response.status === 204)
+                return undefined;
             return (await new Response(response.body?.pipeThrough(watchProgress)).json());
         }
         catch (cause) {
