@@ -37,7 +37,9 @@ func (c *compactor) estimateCheckpointBytes() int64 {
 
 // getCheckpointInterval returns the size of a replay from which a checkpoint is due.
 func (c *compactor) getCheckpointInterval() int64 {
-	return max(c.Limits.CheckpointBytes, checkpointIntervalFactor*c.estimateCheckpointBytes())
+	// The index of the transcripts may take half of the log instead, so that a large history lengthens no replay.
+	allBytes := c.estimateCheckpointBytes()
+	return max(c.Limits.CheckpointBytes, checkpointIntervalFactor*(allBytes-c.State.Transcripts.Usage().IndexBytes), 2*allBytes)
 }
 
 // measureReplay returns how many bytes of the log a restart would replay.
