@@ -8,6 +8,7 @@ import { Outcomes } from "./outcomes.js";
 import { ignoreNotFound, joinMembers, listMembers, normalizeName, Peers } from "./peers.js";
 import { StoredValue } from "./storage.js";
 import { Bubble, Thread } from "./thread.js";
+import { Typing } from "./typing.js";
 import { listInWindow, SeenSlices } from "./visibility.js";
 
 const maxShownMessages = 300;
@@ -49,6 +50,7 @@ export class Conversations {
   #outbox;
   #outcomes;
   #peers;
+  #typing;
   #isRenderPending = false;
 
   constructor(account, traceRoute) {
@@ -61,6 +63,7 @@ export class Conversations {
       this.#outbox.addMessage(message);
       this.#thread.showNewest();
     });
+    this.#typing = new Typing(account, () => this.#composer.peer);
     handleSubmit("#open-conversation", async ({ peer }) => {
       const name = normalizeName(peer.value.trim());
       peer.value = "";
@@ -93,6 +96,10 @@ export class Conversations {
   }
 
   handleEvent(event) {
+    if (event.type === "ephemeral") {
+      if (listMembers(this.#composer.peer).includes(event.from_id)) this.#typing.showEvent(event);
+      return;
+    }
     this.#peers.recordHandle({ id: event.from_id ?? event.to_id, handle: event.from ?? event.to, epoch: event.epoch });
     event.recipient_ids?.forEach((id, index) => this.#peers.recordHandle({ id, handle: event.recipients[index], epoch: event.epoch }));
     const message = this.#mailbox.addEvent(event);
@@ -338,7 +345,7 @@ export class Conversations {
     }));
     const sender = listMembers(message.peer).length > 1 && !isOutgoing ? `from ${this.#peers.getName(content.from_id)}, ` : "";
     const details = (missedNames ? `Not delivered to ${missedNames}. ` : "") + describeReason(reason);
-    if (!isOutgoing) return bubble.update({ status: `${sender}${content.hops} ${content.hops === 1 ? "hop" : "hops"}`, labels: ["Reply"] });
+    if (!isOutgoing) return bubble.update({ status: `${sender}${content.hops} ${content.hops === 1 ? "hop" : "hops"}${content.stranger ? ", from a stranger" : ""}`, labels: ["Reply"] });
     if (state !== "failed") return bubble.update({ className: state === "delivered" ? state : "pending", status: state, labels: ["Reply"] });
     if (retryUntil) return bubble.update({ className: "pending", status: `trying until ${new Date(retryUntil).toLocaleString()}`, reason: details, labels: ["Cancel", "Reply"] });
     return bubble.update({ className: state, status: delivery === "unknown" ? "failed, delivery unknown" : state, reason: details, labels: message.isSuperseded ? ["Reply"] : ["Retry", "Reply"] });

@@ -1,5 +1,6 @@
 // Sign-in, and the wiring of the console's panels.
 
+import { AccountDialog } from "./account.js";
 import { Account, isTemporary, relay } from "./api.js";
 import { Conversations } from "./conversations.js";
 import { renderDisk } from "./disk.js";
@@ -23,10 +24,14 @@ function pollRelay(refresh) {
 }
 
 async function followAccount(account) {
+  const dialog = new AccountDialog(account);
   try {
     await account.events.follow({
       waitSeconds: 2, // a browser has six HTTP/1.1 connections to a relay for all its tabs
-      handleEvents: (events) => conversations?.handleEvents(events),
+      handleEvents: (events) => {
+        conversations?.handleEvents(events);
+        dialog.handleEvents(events);
+      },
       handleGap: () => conversations?.handleGap(),
       handleConnection: (error) => setProblem("stream", error && (error.mayGiveNotice ? "account moved" : "reconnecting")),
     });
