@@ -68,6 +68,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.Float64Var(&scenario.ConversationShare, "conversation-share", 0, "share of messages that continue or answer a message of the last 5 minutes")
 	flags.Float64Var(&scenario.ListShare, "list-share", 0, "share of deliveries that belong to messages with several recipients; --rate counts deliveries")
 	flags.IntVar(&scenario.ListSize, "list-size", 5, "recipients of each such message")
+	flags.IntVar(&scenario.ListCount, "list-count", 0, "send such messages from only `N` accounts, each to its own fixed list")
 	flags.Float64Var(&scenario.StrangerShare, "stranger-share", scenario.StrangerShare, "share of messages to a random account with no follow either way")
 	flags.Float64Var(&scenario.HotShare, "hot-share", scenario.HotShare, "share of messages to the most followed account")
 	flags.Float64Var(&scenario.BesideHotShare, "beside-hot-share", 0, "share of messages to the other accounts of that account's relay")

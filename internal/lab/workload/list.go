@@ -69,7 +69,11 @@ func (t *traffic) formLists(sends []Send, random *rand.Rand) {
 		if random.Float64() >= chance {
 			continue
 		}
-		first, members := sends[start], t.newRandom(streamListMembers, int(sends[start].Sender))
+		first := sends[start]
+		if t.ListCount > 0 {
+			first.Sender = drawElement(random, t.hosted[:min(t.ListCount, len(t.hosted))])
+		}
+		members := t.newRandom(streamListMembers, int(first.Sender))
 		isListed := make(map[Account]bool, size)
 		for index := range size {
 			recipient := drawElement(members, t.hosted)

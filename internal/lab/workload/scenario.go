@@ -37,6 +37,7 @@ type Scenario struct {
 	BodySize          int     `json:"body_bytes"`          // or MixedBodySizes
 	ListShare         float64 `json:"list_share,omitzero"` // of rows, which belong to messages with ListSize recipients
 	ListSize          int     `json:"list_size,omitzero"`
+	ListCount         int     `json:"list_count,omitzero"` // if positive, only so many accounts send to a list
 
 	OfflineShare        float64     `json:"offline_share"` // of relays, killed at the start
 	DeparturesPerSecond float64     `json:"departures_per_second"`
