@@ -15,9 +15,10 @@ const MaxKeyRetention = time.Hour
 
 // The extension fields of a Message. Each is absent while it has its usual value.
 const (
-	fieldKeyRetention  wire.ExtensionKey = 2 // whole seconds, as a varint
-	fieldForgery       wire.ExtensionKey = 4
-	fieldOldestPending wire.ExtensionKey = 6
+	fieldKeyRetention     wire.ExtensionKey = 2 // whole seconds, as a varint
+	fieldForgery          wire.ExtensionKey = 4
+	fieldOldestPending    wire.ExtensionKey = 6
+	fieldPackedRecipients wire.ExtensionKey = 7
 )
 
 // Message is one attempt to deliver a message.
@@ -43,6 +44,8 @@ type Message struct {
 	// IsUnsupported is set by Request.Decode if the attempt or its content has a required field that this
 	// program does not know. Such a message must not be shown, since its meaning would be lost.
 	IsUnsupported bool
+
+	packedRecipients []byte // see RecipientPacker
 }
 
 // Forgery is a watermark that the recipient has reported, and that the sender had not issued at SeenAt.
@@ -74,9 +77,13 @@ func (m *Message) encodeExtensions() (extensions wire.Extensions) {
 	if !m.OldestPending.IsZero() {
 		extensions = extensions.Add(fieldOldestPending, m.OldestPending.Append(nil))
 	}
+	if m.packedRecipients != nil {
+		extensions = extensions.Add(fieldPackedRecipients, m.packedRecipients)
+	}
 	return extensions
 }
 
+// read leaves the content to checkContent.
 func (m *Message) read(reader *wire.Reader, kind Kind, epochNumber uint64) {
 	if m.Nonce, m.Lead = 0, 0; kind == KindTentative {
 		if m.Nonce, m.Lead = Nonce(reader.Uint64()), time.Duration(reader.Uint8())*time.Millisecond; m.Nonce == 0 {
@@ -87,19 +94,24 @@ func (m *Message) read(reader *wire.Reader, kind Kind, epochNumber uint64) {
 	m.Previous, m.Floor = ReadSequence(reader), ReadSequence(reader)
 	m.Attempt, m.FollowsKeyExpiry, m.Home = uint32(reader.Uvarint()), reader.Bool(), shortcut.ReadHome(reader)
 	extensions := reader.Extensions()
-	m.Content = reader.Rest()
-
-	contentReader := wire.NewReader(m.Content)
-	content, contentExtensions := readContent(&contentReader)
-	m.IsUnsupported = !extensions.IsSupported() || !isContentSupported(contentExtensions)
-	if m.decodeExtensions(extensions) != nil || contentReader.Err() != nil || !IsValidText(&content) || !m.isOrdered() ||
-		m.FanOut.CountRecipients() != max(1, content.Recipients.Len()) {
+	m.Content, m.IsUnsupported = reader.Rest(), !extensions.IsSupported(fieldPackedRecipients)
+	if m.decodeExtensions(extensions) != nil || !m.isOrdered() {
 		reader.Fail()
 	}
 }
 
+func (m *Message) checkContent() error {
+	reader := wire.NewReader(m.Content)
+	content, extensions := readContent(&reader)
+	m.IsUnsupported = m.IsUnsupported || !isContentSupported(extensions)
+	if !IsValidText(&content) || m.FanOut.CountRecipients() != max(1, content.Recipients.Len()) {
+		reader.Fail()
+	}
+	return reader.Err()
+}
+
 func (m *Message) decodeExtensions(extensions wire.Extensions) error {
-	m.KeyRetention, m.Forgery, m.OldestPending = MaxKeyRetention, nil, Sequence{}
+	m.KeyRetention, m.Forgery, m.OldestPending, m.packedRecipients = MaxKeyRetention, nil, Sequence{}, nil
 	for key, value := range extensions.All() {
 		reader := wire.NewReader(value)
 		switch key {
@@ -109,6 +121,8 @@ func (m *Message) decodeExtensions(extensions wire.Extensions) error {
 			m.Forgery = &Forgery{ReadSequence(&reader), ReadTimestamp(&reader)}
 		case fieldOldestPending:
 			m.OldestPending = ReadSequence(&reader)
+		case fieldPackedRecipients:
+			m.packedRecipients = value
 		}
 		if err := reader.Err(); err != nil {
 			return err

@@ -38,7 +38,7 @@ func TestMessageFieldsSurviveTheEncoding(t *testing.T) {
 	} {
 		sent, request := newTestMessage(), Request{}
 		change(&sent)
-		if err := request.Decode(sent.Append(nil), 5); err != nil || !reflect.DeepEqual(request.Message, sent) {
+		if err := request.Decode(sent.Append(nil), 5, nil); err != nil || !reflect.DeepEqual(request.Message, sent) {
 			t.Errorf("%s: decoded %+v with error %v, expected %+v", name, request.Message, err, sent)
 		}
 	}
@@ -54,7 +54,7 @@ func TestUnknownFieldOfAMessageIsSkippedUnlessRequired(t *testing.T) {
 		sent.Content = slices.Concat([]byte{contentHasExtensions}, extensions, []byte("\x00body"))
 		for _, encoded := range [][]byte{inAttempt, sent.Append(nil)} {
 			var request Request
-			err := request.Decode(encoded, 5)
+			err := request.Decode(encoded, 5, nil)
 			content, contentErr := DecodeContent(request.Message.Content)
 			if err != nil || contentErr != nil || string(content.Body) != "body" || request.Message.IsUnsupported != key.IsRequired() {
 				t.Errorf("key %d: decoded %+v with errors %v and %v", key, request.Message, err, contentErr)
@@ -66,7 +66,7 @@ func TestUnknownFieldOfAMessageIsSkippedUnlessRequired(t *testing.T) {
 func TestUnknownKindOfRequestCanBeAnswered(t *testing.T) {
 	var request Request
 	encoded := append(testDescriptor.Sequence.Append(append([]byte{100}, testDescriptor.ID[:]...)), "later fields"...)
-	err := request.Decode(encoded, 5)
+	err := request.Decode(encoded, 5, nil)
 	if err != nil || request.Kind != KindUnknown || request.KeyQuery.ID != testDescriptor.ID || request.KeyQuery.Sequence != testDescriptor.Sequence {
 		t.Fatalf("decoded %+v with error %v", request, err)
 	}
@@ -90,7 +90,7 @@ func TestUnknownAnswerIsNotFinalAndHidesNoOther(t *testing.T) {
 func TestDecodeRejectsInconsistentMessages(t *testing.T) {
 	valid := newTestMessage()
 	var request Request
-	if err := request.Decode(valid.Append(nil), 5); err != nil || !reflect.DeepEqual(request.Message, valid) {
+	if err := request.Decode(valid.Append(nil), 5, nil); err != nil || !reflect.DeepEqual(request.Message, valid) {
 		t.Fatalf("decoded %+v with error %v, expected %+v", request.Message, err, valid)
 	}
 	for name, damage := range map[string]func(*Message){
@@ -102,11 +102,11 @@ func TestDecodeRejectsInconsistentMessages(t *testing.T) {
 		"oversized body":        func(m *Message) { m.Content = append(m.Content, make([]byte, message.MaxBodySize)...) },
 	} {
 		damaged := newTestMessage()
-		if damage(&damaged); request.Decode(damaged.Append(nil), 5) == nil {
+		if damage(&damaged); request.Decode(damaged.Append(nil), 5, nil) == nil {
 			t.Errorf("%s: Decode returned no error", name)
 		}
 	}
-	if request.Decode(AppendCancels(nil, KindCancel, slices.Repeat([]Descriptor{testDescriptor}, MaxCancels+1)), 5) == nil {
+	if request.Decode(AppendCancels(nil, KindCancel, slices.Repeat([]Descriptor{testDescriptor}, MaxCancels+1)), 5, nil) == nil {
 		t.Error("Decode accepted more than MaxCancels cancels")
 	}
 }
@@ -124,7 +124,7 @@ func FuzzRequest(f *testing.F) {
 	f.Add(AppendCancels(nil, KindCancel, []Descriptor{testDescriptor, testDescriptor}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Request
-		if first.Decode(data, 5) != nil || first.Kind == KindUnknown || first.Message.IsUnsupported {
+		if first.Decode(data, 5, nil) != nil || first.Kind == KindUnknown || first.Message.IsUnsupported {
 			return
 		}
 		encoded := first.Message.Append(nil)
@@ -136,7 +136,7 @@ func FuzzRequest(f *testing.F) {
 		case KindKeyQuery:
 			encoded = first.KeyQuery.Append(nil)
 		}
-		if err := second.Decode(encoded, 5); err != nil || !reflect.DeepEqual(first, second) {
+		if err := second.Decode(encoded, 5, nil); err != nil || !reflect.DeepEqual(first, second) {
 			t.Fatalf("%+v became %+v with error %v", first, second, err)
 		}
 	})

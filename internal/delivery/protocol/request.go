@@ -1,8 +1,10 @@
 package protocol
 
 import (
+	"cmp"
 	"encoding/binary"
 
+	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/wire"
@@ -107,16 +109,19 @@ type Request struct {
 	Message   Message
 	Ephemeral Ephemeral
 	Cancels   []Descriptor
+
+	unpacked []byte // backs a Message.Content with packed recipients
 }
 
-// Decode decodes and validates a request that arrived in the epoch numbered epochNumber.
-// The contents and Transfer.Records alias data.
-func (r *Request) Decode(data []byte, epochNumber uint64) error {
+// Decode decodes and validates a request that arrived in the epoch numbered epochNumber, which is held unless that is nil.
+// The contents and Transfer.Records alias data or r.
+func (r *Request) Decode(data []byte, epochNumber uint64, held *epoch.Epoch) error {
 	reader := wire.NewReader(data)
 	r.Kind, r.Cancels = Kind(reader.Uint8()), r.Cancels[:0]
 	switch r.Kind {
 	case KindMessage, KindTentative:
 		r.Message.read(&reader, r.Kind, epochNumber)
+		return cmp.Or(reader.Finish(), r.completeMessage(held))
 	case KindEphemeral:
 		r.Ephemeral.read(&reader)
 	case KindTransfer:
@@ -141,6 +146,15 @@ func (r *Request) Decode(data []byte, epochNumber uint64) error {
 		reader.Rest()
 	}
 	return reader.Finish()
+}
+
+func (r *Request) completeMessage(held *epoch.Epoch) (err error) {
+	m := &r.Message
+	if m.packedRecipients != nil {
+		r.unpacked, err = unpackRecipients(r.unpacked[:0], m.Content, m.packedRecipients, held)
+		m.Content, m.packedRecipients = r.unpacked, nil
+	}
+	return cmp.Or(err, m.checkContent())
 }
 
 func readValidDescriptor(reader *wire.Reader, epochNumber uint64) (descriptor Descriptor) {

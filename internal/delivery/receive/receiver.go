@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"errors"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -190,10 +191,14 @@ func (r *Receiver) openRequest(now clock.Instant, from *Source, sealed sealing.S
 		return
 	}
 	plaintext, err := r.sealer.OpenRequest(from.route.key, from.route.binding, sealed)
-	switch request := &r.request; {
-	case err != nil:
+	if err != nil {
 		r.counters.unauthentic.Increment()
-	case request.Decode(plaintext, from.epochNumber) != nil:
+		return
+	}
+	request := &r.request
+	switch err := request.Decode(plaintext, from.epochNumber, r.epochs.FindByNumber(from.epochNumber)); {
+	case errors.Is(err, protocol.ErrEpochDropped): // while it waited for its key
+	case err != nil:
 		r.counters.malformed.Increment()
 	case request.Kind == protocol.KindUnknown:
 		r.counters.unsupported.Increment()

@@ -29,6 +29,7 @@ type transmitter struct {
 	// The arguments of local are kept here, so that they are not allocated.
 	source  receive.Source
 	attempt protocol.Message
+	packer  protocol.RecipientPacker
 }
 
 // channel is how a conversation reaches its recipient in one epoch.
@@ -142,6 +143,9 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 		t.source = receive.NewLocalSource(&c.channel.local.Account, c.sender.ID(), pinned.Snapshot.Handle(c.channel.binding.Sender), pinned.Number, c)
 		t.local.ReceiveMessage(now, &t.source, &t.attempt)
 	} else {
+		if sent.FanOut().IsShared() {
+			t.packer.PackRecipients(&t.attempt, pinned)
+		}
 		t.Buffers.Plaintext = t.attempt.Append(t.Buffers.Plaintext[:0])
 		packet := t.sealRequest(c)
 		if isDeferrable {
