@@ -240,3 +240,37 @@ func TestCheckOfOneSubmitterRefusesWhatWouldHarmTheFullImport(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedExportLeavesTheSnapshotOfTheNextImport(t *testing.T) {
+	const flags = "--previous graph.snapshot"
+	createRecords(t)
+	complete := tables{follows: formatFollows("%s,%s", "abcd")}
+	importAndSign := func(input tables, flags string) error {
+		_, err := importTables(t, input, flags)
+		if err == nil {
+			_, err = runPublisherCommand(t, "epoch sign --snapshot graph.snapshot --out epoch.json")
+		}
+		return err
+	}
+	readAddresses := func() []byte {
+		mustRunCommand(t, "embed graph.snapshot --csv addresses.csv")
+		addresses, err := os.ReadFile("addresses.csv")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return addresses
+	}
+	if err := importAndSign(complete, ""); err != nil {
+		t.Fatal(err)
+	}
+	expected := readAddresses()
+	if err := importAndSign(tables{follows: formatFollows("%s,%s", "ab")}, flags); err == nil || !strings.Contains(err.Error(), "--allow-shrink") {
+		t.Fatalf("the truncated export ended with %v, expected a refusal that names --allow-shrink", err)
+	}
+	if err := importAndSign(complete, flags); err != nil {
+		t.Fatal(err)
+	}
+	if !bytes.Equal(readAddresses(), expected) {
+		t.Error("the addresses have changed, although the graph has not")
+	}
+}

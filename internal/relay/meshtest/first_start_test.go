@@ -1,6 +1,7 @@
 package meshtest
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -192,4 +193,45 @@ func TestLostKeyIsNotReplacedBesideAnyTraceOfItsUse(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The directory was prepared on a workstation, and only a copy of it has run.
+func TestUnstartedOriginalCatchesUpBeforeItAnswers(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		peers, users := mesh.Start(3)
+		home := mesh.AddRelay()
+		var created client.Enrolment
+		relaytest.Check(json.Unmarshal([]byte(relaytest.Must(home.RunCommand("account", "create", "carol", "--force", "--json"))), &created))
+		keys, data := home.Keys.BackUp(), home.Data.BackUp()
+		confirmFirstStart(t, home)
+		mesh.Graph.SetEntry("carol", relaytest.GraphEntry{Handle: "carol", Enrolment: created.Record})
+		mesh.PublishEpoch()
+		revoked := users[0].At(home).WithHandle("carol").WithToken(created.Token)
+		revoked.ID = created.ID
+		users[0].Deliver(revoked, "unread")
+		carol := revoked.AddToken()
+		revoked.Revoke()
+		home.WaitForReplicas(2)
+		home.Kill()
+		keys.RestoreImage()
+		data.RestoreImage()
+
+		newcomers := []*relaytest.Relay{mesh.AddRelay(), mesh.AddRelay()}
+		for _, newcomer := range newcomers {
+			newcomer.Restart()
+		}
+		for _, peer := range peers {
+			peer.Pause()
+		}
+		home.SetBootstrap(newcomers...)
+		home.Start()
+		time.Sleep(time.Minute)
+		carol.ExpectReadRefusal(client.CodeNotReady)
+		revoked.ExpectReadRefusal(client.CodeNotReady)
+		for _, peer := range peers {
+			peer.Resume()
+		}
+		carol.WaitForBodiesWithin(time.Minute, "unread")
+		revoked.ExpectReadRefusal(client.CodeUnauthorized)
+	})
 }

@@ -144,3 +144,41 @@ func reissueVoidTokens(accounts ...*relaytest.Account) {
 		}
 	}
 }
+
+func TestShardThatIsAddedAgainAfterADataLossRegainsItsEarlierLog(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(9)
+		home := relays[1]
+		home.SetLimits("process.accounts_per_shard=1", "process.max_shards=2")
+		home.Restart()
+		loss := prepareLogLoss(mesh, home)
+		home.CreateAccount("second")
+		home.WaitForShards(2)
+		home.Restart()
+		home.WaitForShards(2)
+		carol := home.CreateAccountOnShard(1)
+		mesh.PublishEpoch()
+		users[0].Deliver(carol, "before")
+		time.Sleep(5 * time.Second)
+		replicas := slices.DeleteFunc(slices.Clone(relays), func(relay *relaytest.Relay) bool {
+			return !slices.Contains(home.ListHolders(0), relay) && !slices.Contains(home.ListHolders(1), relay)
+		})
+		home.Kill()
+		home.ChangeAddress()
+		loss.restoreWithout(replicas...)
+		home.CreateAccount("dave")
+		home.WaitForShards(2)
+		for _, replica := range replicas {
+			replica.SetBootstrap(home)
+			replica.Start()
+		}
+		// Shard 1 restores its whole log if the replicas return during its start. Otherwise that log is a late tail.
+		relaytest.WaitUntil("carol returns", func() bool {
+			if relaytest.GetError(home.RunCommand("quarantine", "apply", carol.ID)) == nil {
+				carol.ReissueToken()
+			}
+			page, err := carol.ReadEvents("", client.EventMessage)
+			return err == nil && slices.ContainsFunc(page.Events, func(event client.Event) bool { return event.Body == "before" })
+		})
+	})
+}
