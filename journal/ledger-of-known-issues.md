@@ -10,7 +10,7 @@ its row in [the promises](../docs/promises.md). The tests were not mutated again
 | `key-before-first-replica-is-on-one-disk`; `recent-original-serves-empty-log` | [No identity before a replica](first-start.md) | `TestNoAccountIsConfirmedFromOneDisk`; `TestNoEarlyImageServesAnEmptyLogUnderTheSameID` |
 | `undetected-rollback-revokes-issued-token`, `restored-memory-without-data-revokes-issued-token` | [Only a command revokes](token-issue.md) | The second script, and `TestRepeatedTokenRequestAddsExactlyOneTokenAcrossCrashes` |
 | `superseded-account-drops-late-key`, `merged-tail-revives-token-after-unknown-loss`, `lost-accounts-revoked-token-returns` | [Void tokens](void-tokens-and-quarantine.md) | `TestTailsOfTwoLossesReviveNoTokenAndDropNoKey`, `TestLateTailsGiveTheSameSetsInAnyOrder` |
-| `retire-force-takes-only-unconfirmed-export` | The same | The script, and `TestForcedRedirectRevivesNoTokenAndLosesNoMessage` |
+| `retire-force-takes-only-unconfirmed-export` | The same | `TestForcedRetirementRevivesNoTokenOfAnUnconfirmedExport`, `TestForcedRedirectRevivesNoTokenAndLosesNoMessage` |
 | `common-reboot-with-clock-step-delays-notice`, `peers-step-back-in-transit-delays-notice`, `restart-after-common-step-back-delays-notice`, `departed-peers-delay-notice-after-move` | [Two timers](two-timers.md) | `TestNoticeIsInTimeAndMessageArrivesWhateverTheClocks` |
 | `manifest-from-restarted-peer-resolves-passed-handle` | [Only an ID identifies](recipient-ids.md) | `TestLaggingRelayGivesNoAnswerOfItsOldEpoch` |
 | `upgrade-silent-peers-hide-shard` | [An inconclusive search asks](inconclusive-shard-search.md) | The script |
@@ -52,7 +52,7 @@ its row in [the promises](../docs/promises.md). The tests were not mutated again
 | Issuing tokens; deduplication | `TestRepeatedTokenRequestAddsExactlyOneTokenAcrossCrashes`; `TestRepetitionWithItsFirstTokenAddsNoCopy` |
 | Starts | Package `replica/model`, which begins after the first membership, and `TestEveryConfirmedAccountOutlastsTheDiskOfAnInterruptedFirstStart` |
 | The search for shards | `TestSearchForShardsEndsOnlyOnceEveryRelayHasAnswered` |
-| Ambiguous input | `TestLossyProxyNeverGetsAnotherLineConfirmed`, `TestDistortedExportGivesThePlainSnapshotOrAnError` |
+| Ambiguous input | `TestLossyProxyNeverGetsAnotherLineConfirmed`. The importer has a table of distortions, and no seeds. |
 
 First starts and the search had only tables, and got their seeded tests in this check. Those seed the faults, but not the keys. With a search that ignores absent relays, 6 of 12 seeds fail.
 The test of first starts was not run against a mutant.

@@ -239,11 +239,12 @@ refuses another body under that pin whatever its checksum. A port that repeats a
 
 | Reason | Scripts |
 |---|---|
-| The script fails under a mutant that the port survives. The first two ports are deleted. | `unblock-reports-superseded`, `moved-relay-is-named-twice`, `revocations-exhaust-full-disk-reserve` |
-| Neither the port nor the script fails under the mutant that was tried, so a later rule may cover the bug twice. | `renamed-accounts-stall-follower`, `resumed-stream-reorders-handle-and-id`, `cancelled-move-lifts-suspension`, `finished-import-accepted-again`, `deleted-account-names-own-shard`, `late-tail-revives-account-of-other-shard`, `moved-to-names-earlier-lineage`, `superseded-shard-copy-takes-messages`, `kept-spool-drops-late-message-after-move`, `accepted-witness-loss-skips-live-primary`, `rolled-back-witness-skips-discovery`, `clock-step-delays-notice`, `message-arrives-after-early-notice`, `retire-force-takes-only-unconfirmed-export`, `padded-handle-takes-over-account` |
-| There is a port, but the faulty code is gone, and no mutant restores it. | `recreated-account-cannot-repeat-export`, `unsaved-answer-blocks-start`, `reboot-exhausts-full-disk-reserve` |
-| Their port was rejected in the first round. | The eight named above |
-| No port was written, although the harness may suffice. | `late-registry-entry-ignored`, `unstarted-original-serves-empty-log`, `repeated-token-request-leaves-one-token`, `old-data-directory-revokes-issued-token`, `refused-export-moves-accounts` |
+| The script fails under a mutant that its port survived. The ports are deleted. | `moved-relay-is-named-twice`, `revocations-exhaust-full-disk-reserve` |
+| Neither the port nor the script fails under the mutant that was tried, so a later rule may cover the bug twice. | `renamed-accounts-stall-follower`, `late-tail-revives-account-of-other-shard`, `moved-to-names-earlier-lineage`, `kept-spool-drops-late-message-after-move` |
+| There is a port, but the faulty code is gone, and no mutant restores it. | `unsaved-answer-blocks-start`, `reboot-exhausts-full-disk-reserve` |
+| Their port was rejected in the first round, and four of them again in [the third](#the-third-round). | The eight named above, except `revocation-during-restore-gets-404` |
+| Its port, `TestShardThatIsAddedAgainAfterADataLossRegainsItsEarlierLog`, fails without one half of the fix, but already in its set-up. | `late-registry-entry-ignored` |
+| No port was written, because the faulty code is gone. | `old-data-directory-revokes-issued-token` |
 
 The others need [what only real processes have](../docs/testing.md#scenarios), or are expected failures. Their 29 harness files, in which `require` had three definitions and `move_account` and `start_relay` two meanings each,
 became the package `scenarios/harness`.
@@ -382,3 +383,31 @@ became the package `scenarios/harness`.
 | unsigned-exponent-changes-account | command.TestDistortedExportGivesThePlainSnapshotOrAnError | An exponent needs its sign | not run |
 | user-row-looks-like-second-header | command.TestUsersValuesThatLookLikeAHeaderStopNoImport | `findError` in graph/importer/stray_header.go: `!c.ordinaryValues[candidate.name] && (!isListed(handles[0]) \|\| !isList…` is true | yes |
 | zoneless-submitted-revives-replaced-key | command.TestDistortedExportGivesThePlainSnapshotOrAnError | A time without a zone is UTC | not run |
+
+## The third round
+
+Most surviving ports guarded a bug that two rules now prevent, so these mutants remove both, or put the historical fault back. Each was compiled with `go test -overlay`, and its port failed three runs of three at its
+own assertion. The scripts were not run under them.
+
+| Script | Port | Mutation |
+|---|---|---|
+| clock-step-delays-notice | TestClockSetBackAcrossARestartNeitherDelaysNorHalvesTheTimeout | The calendar alone sets both timers |
+| message-arrives-after-early-notice | TestMessageArrivesAndIsSettledAfterAnEarlyNotice | Attempts end with the notice |
+| retire-force-takes-only-unconfirmed-export | TestForcedRetirementRevivesNoTokenOfAnUnconfirmedExport | A forced redirect voids no token |
+| padded-handle-takes-over-account | command.TestCheckOfOneSubmitterRefusesWhatWouldHarmTheFullImport | A quoted handle is trimmed, and both checks of its spelling are off |
+| resumed-stream-reorders-handle-and-id | TestResumedStreamKeepsTheOrderOfHandleAndID | `predecessor_refused` suspends no pair |
+| cancelled-move-lifts-suspension | TestCancelledMoveKeepsASuspension | A cancellation keeps only the policy of an export |
+| finished-import-accepted-again | TestFinishedImportIsRefusedByEveryShard | The first shard that knows the account decides alone |
+| deleted-account-names-own-shard | TestDeletedAccountIsNotSaidToHaveMovedToAnotherShard | Shard 0 is not recorded as the last, and any shard's `moved_to` counts |
+| superseded-shard-copy-takes-messages | TestSupersededCopyOnAShardTakesNoMessageOfItsNeighbours | Neither the reconciliation nor a later home's claim supersedes |
+| accepted-witness-loss-skips-live-primary | TestLossAcceptedForAWitnessStillWaitsForARestartingPrimary | The override ignores `OfferedEnd` |
+| rolled-back-witness-skips-discovery | TestWitnessRolledBackToBeforeItsOwnersArrivalDoesNotShortenDiscovery | A relay without a membership causes no discovery |
+| recreated-account-cannot-repeat-export | TestOwnerRepeatsTheExportOfAKeyThatIsNotListedYet | A listed key that the export lacks counts as an import |
+| refused-export-moves-accounts | command.TestRefusedExportLeavesTheSnapshotOfTheNextImport | The import does not check for a shrink |
+| repeated-token-request-leaves-one-token | TestCommandThatOutlastsAKillLeavesOnlyItsPrintedToken, TestRepeatedPutAfterAnUnknownOutcomeAddsOneToken | Each attempt has a new token (the first test) |
+| unstarted-original-serves-empty-log | TestUnstartedOriginalCatchesUpBeforeItAnswers | A key without a term counts as new |
+| unblock-reports-superseded | TestMessageThatABlockRefusedDoesNotFailAsSuperseded | The sender forgets the discarded answer |
+| revocation-during-restore-gets-404 | TestRevocationDuringARestoreReachesAnAccountThatIsNewerThanTheBackup | The search answers `not_found` before the logs are read |
+
+Five new ports were deleted again. Those of `restore-on-new-address-loses-shard` and `restore-recreates-shard-empty` pass without the shard registry and without the report of a replica's dial, and that of
+`create-after-restore-splits-account` without the wait for the logs. The port of `restart-during-late-wait-repeats-message` failed one run of three, and that of the revocations on a full disk none.

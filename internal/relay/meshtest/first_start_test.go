@@ -203,7 +203,11 @@ func TestUnstartedOriginalCatchesUpBeforeItAnswers(t *testing.T) {
 		var created client.Enrolment
 		relaytest.Check(json.Unmarshal([]byte(relaytest.Must(home.RunCommand("account", "create", "carol", "--force", "--json"))), &created))
 		keys, data := home.Keys.BackUp(), home.Data.BackUp()
-		confirmFirstStart(t, home)
+		home.Start()
+		relaytest.WaitUntil("the copy is ready", func() bool {
+			_, _ = home.RunCommand("confirm-first-start") // it is refused unless the start waits for it
+			return home.IsReady()
+		})
 		mesh.Graph.SetEntry("carol", relaytest.GraphEntry{Handle: "carol", Enrolment: created.Record})
 		mesh.PublishEpoch()
 		revoked := users[0].At(home).WithHandle("carol").WithToken(created.Token)

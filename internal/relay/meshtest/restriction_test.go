@@ -93,3 +93,26 @@ func TestRestartRefundsNoRetry(t *testing.T) {
 		expectSendRefusal(sender, client.CodeOverloaded)
 	})
 }
+
+// The answer to the first attempt is so slow that a second one leaves, and the block has ended when that arrives.
+func TestMessageThatABlockRefusedDoesNotFailAsSuperseded(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(5)
+		sender, recipient := users[1], users[2]
+		sender.Deliver(recipient, "probe")
+		relaytest.Check(recipient.API().SetBlocked(t.Context(), sender.Handle, true))
+		relays[2].SetRoundTrip(3 * time.Second)
+		var ids []string
+		for index := range 6 {
+			ids = append(ids, sender.Send(recipient, fmt.Sprint("text ", index)).ID)
+		}
+		relaytest.WaitUntil("an attempt is blocked", func() bool { return relays[2].GetStatus().Counters["delivery_packets_rejected.blocked"] > 0 })
+		relaytest.Check(recipient.API().SetBlocked(t.Context(), sender.Handle, false))
+		for _, id := range ids {
+			relaytest.WaitUntil("the message has an outcome", func() bool { return sender.GetMessageStatus(id).State != client.StatePending })
+			if status := sender.GetMessageStatus(id); status.State != client.StateDelivered && status.Reason != "blocked" {
+				t.Errorf("the status is %+v, expected a delivery or the reason blocked", status)
+			}
+		}
+	})
+}

@@ -4,6 +4,7 @@ package meshtest
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -151,5 +152,32 @@ func TestForcedRedirectRevivesNoTokenAndLosesNoMessage(t *testing.T) {
 				t.Errorf("the messages are %s, expected %q once", bodies, body)
 			}
 		}
+	})
+}
+
+func TestRevocationDuringARestoreReachesAnAccountThatIsNewerThanTheBackup(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, _ := mesh.Start(4)
+		home := relays[1]
+		home.SetLimits("process.accounts_per_shard=1", "process.max_shards=2")
+		home.Restart()
+		keys := prepareLogLoss(mesh, home).keys
+		home.CreateAccount("second")
+		home.WaitForShards(2)
+		newest := home.CreateAccountOnShard(1)
+		mesh.PublishEpoch()
+		revoked := newest.AddToken()
+		home.Kill()
+		home.Data.Wipe()
+		keys.Restore()
+		home.Start()
+		for start := time.Now(); time.Since(start) < 90*time.Second; time.Sleep(2 * time.Millisecond) { // so that one meets each step of the restore
+			err := home.Admin.RevokeToken(t.Context(), newest.Handle, relaytest.GetTokenID(revoked.Token))
+			if relaytest.GetRefusal(err).Status != http.StatusServiceUnavailable {
+				break
+			}
+		}
+		home.WaitForShards(2)
+		revoked.ExpectReadRefusal(client.CodeUnauthorized)
 	})
 }
