@@ -32,6 +32,8 @@ then brings the second creation's messages. [The first fix](void-tokens-and-quar
    A mark among the merged stamps, which move with the account, makes that happen once.
 3. Every deletion in the tails counts, and covers the events that its own log had: those since that log's latest loss.
 
+A lost deletion without a new creation stays the operator's decision. The quarantine omitted it once the account had moved, again because of the move counter. A deletion now names its lineage, and is listed at any counter.
+
 A former home gains little by forging one. It applies only to an account with a data loss, and removes only events from before that loss or from late tails. That home could already revoke tokens.
 
 ## What failed on the way

@@ -258,7 +258,7 @@ func (h *AccountManager) removeAccount(now clock.Instant, id identity.AccountID,
 		h.markChanged(now, owner)
 		h.discardAccount(now, owner, editHome(owner))
 		if owner.Home().Phase == record.PhaseDiscarded && owner.FindDestination() == 0 {
-			h.recordDeletion(now, owner, record.Deletion{Origin: start, FirstGeneration: h.Log.DataLossGeneration()})
+			h.recordDeletion(now, owner, record.Deletion{Origin: start, FirstGeneration: h.Log.DataLossGeneration(), Lineage: owner.Home().Lineage})
 		}
 		h.events.AwaitCommit(now, core.Completion{Done: done})
 	}

@@ -174,7 +174,7 @@ func (q *quarantine) applyRestriction(now clock.Instant, owner *core.Account, pl
 		q.resolveEntries(now, owner, done)
 		return
 	}
-	done(message.Refuse(message.CodeConflict, "this relay is not the home of account %s; repeat the listed settings at its home, and then discard them here", owner.ID()))
+	done(message.Refuse(message.CodeConflict, "this relay is not the home of account %s; repeat the listed changes at its home, and then discard them here", owner.ID()))
 }
 
 // restoreHome adds the keys of late, and serves the account unless this log has a state of it that late does not follow.

@@ -13,14 +13,15 @@ type Deletion struct {
 	Origin
 	// FirstGeneration is that of the latest data loss before it. The deleting log had every record from then on.
 	FirstGeneration uint64
+	Lineage         identity.Lineage
 }
 
 func (d Deletion) append(buffer []byte) []byte {
-	return binary.AppendUvarint(d.Origin.append(buffer), d.FirstGeneration)
+	return binary.LittleEndian.AppendUint32(binary.AppendUvarint(d.Origin.append(buffer), d.FirstGeneration), uint32(d.Lineage))
 }
 
 func readDeletion(reader *wire.Reader) Deletion {
-	return Deletion{readOrigin(reader), reader.Uvarint()}
+	return Deletion{readOrigin(reader), reader.Uvarint(), identity.Lineage(reader.Uint32())}
 }
 
 // Replacement says that lost records end Lineage, which a backup has revived, and create Successor. It is stored only as

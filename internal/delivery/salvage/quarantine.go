@@ -74,7 +74,16 @@ func IsResumedBy(a *state.Account, late record.Home) bool {
 	return a.Home().HasDestination() && late.MoveCounter > a.Home().MoveCounter || a.Home().Phase == record.PhaseImporting && late.MoveCounter >= a.Home().MoveCounter
 }
 
-// isEndedBy reports whether late shows the deletion or the move of the account that is served here.
+// isEndedBy reports whether late shows the move of the account that is served here, or its deletion. A deletion also
+// counts if the revived account has moved since, and so has a higher move counter.
 func isEndedBy(a *state.Account, late record.Home) bool {
-	return a.IsServed() && late.Lineage == a.Home().Lineage && late.MoveCounter >= a.Home().MoveCounter && (late.HasDestination() || late.Phase == record.PhaseDiscarded)
+	if late.Lineage != a.Home().Lineage || !late.HasDestination() && late.Phase != record.PhaseDiscarded {
+		return false
+	}
+	deletion := a.MoveState().Deletion
+	isDeleted := late.Phase == record.PhaseDiscarded && deletion != record.Deletion{} && deletion.Lineage == late.Lineage
+	if a.IsServed() {
+		return isDeleted || late.MoveCounter >= a.Home().MoveCounter
+	}
+	return isDeleted && a.FindDestinationOf(a.Home()) != 0
 }

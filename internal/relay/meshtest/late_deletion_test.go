@@ -247,3 +247,29 @@ func TestSecondCopyOfALostImportRemovesNoMessage(t *testing.T) {
 		imported.ExpectBodies("kept")
 	})
 }
+
+func TestQuarantineListsTheLostDeletionOfAnAccountThatHasMoved(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"away": false, "returned": true}, func(t *testing.T, mesh *relaytest.Mesh, hasReturned bool) {
+		relays, users := mesh.Start(8)
+		home, revived := relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		revived.Delete()
+		replicas := loss.acceptLoss()
+		revived.ReissueToken()
+		if revived.Move(findRunningUser(mesh, users, home).Home); hasReturned {
+			revived.Move(home)
+			revived.ReissueToken() // the import is in the epoch of the loss
+		}
+		loss.returnTail(replicas)
+		expectQuarantine(t.Context(), home, client.QuarantinedAccount{Account: revived.Handle, Deleted: true})
+		_, err := home.RunCommand("quarantine", "apply", revived.Handle)
+		if hasReturned {
+			relaytest.Check(err)
+			revived.ExpectReadRefusal(client.CodeForbidden)
+		} else {
+			expectErrorText(t, err, "at its home")
+			relaytest.Must(home.RunCommand("quarantine", "discard", revived.Handle, "--yes"))
+		}
+		expectQuarantine(t.Context(), home)
+	})
+}

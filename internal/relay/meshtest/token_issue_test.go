@@ -72,7 +72,9 @@ func TestRepeatedPutAfterAnUnknownOutcomeAddsOneToken(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(4)
 		owner, token := users[1], client.GenerateToken(false)
-		putToken := func() error { return relaytest.GetError(owner.API().PutDevice(t.Context(), client.HashToken(token), "")) }
+		putToken := func() error {
+			return relaytest.GetError(owner.API().PutDevice(t.Context(), client.HashToken(token), ""))
+		}
 		mesh.Partition(relays[1])
 		if refusal := relaytest.GetRefusal(putToken()); refusal.Code != client.CodeUnavailable && refusal.Code != client.CodeNotReady {
 			t.Fatalf("the refusal is %+v, expected one with status 503", refusal)
