@@ -197,7 +197,7 @@ func TestLostKeyIsNotReplacedBesideAnyTraceOfItsUse(t *testing.T) {
 
 // The directory was prepared on a workstation, and only a copy of it has run.
 func TestUnstartedOriginalCatchesUpBeforeItAnswers(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		peers, users := mesh.Start(3)
 		home := mesh.AddRelay()
 		var created client.Enrolment
