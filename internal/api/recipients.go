@@ -116,7 +116,8 @@ func appendRecipients(output []byte, named *message.NamedRecipients) []byte {
 }
 
 func encodeRecipients(named *message.NamedRecipients) []byte {
-	var names, ids []byte
+	capacity := len(named.Names) * len(`,"0123456789abcdef0123456789abcdef"`)
+	names, ids := make([]byte, 0, capacity), make([]byte, 0, capacity)
 	for index, id := range named.IDs.All() {
 		names = fastjson.AppendEscape(append(names, ','), named.Names[index], 0)
 		ids = append(hex.AppendEncode(append(ids, `,"`...), id[:]), '"')

@@ -93,14 +93,14 @@ func (r *eventReader) ReadEvents(session message.Session, after message.Cursor, 
 		if len(page.Events)-firstIndex >= limit {
 			break
 		}
-		if page.StopsAtDisk && !isOmitted(page, &item) {
-			page.Load = r.events.FindEventLoad(item.Position)
-		}
+		stored, err := r.readItem(page, &item)
 		if page.Load != nil {
 			break
 		}
-		after = r.formatCursor(owner, item.Cursor)
-		if err := r.appendToPage(page, owner, session.Token, &item, after); err != nil {
+		if after = r.formatCursor(owner, item.Cursor); err == nil {
+			err = r.appendToPage(page, owner, session.Token, &item, stored, after)
+		}
+		if err != nil {
 			page.Events = page.Events[:firstIndex]
 			return "", message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
 		}
@@ -129,14 +129,23 @@ func (r *eventReader) IsTokenDormant(session message.Session) bool {
 	return err == nil && r.IsDormant(owner, session.Token)
 }
 
-func (r *eventReader) appendToPage(page *message.Page, owner *core.Account, reader message.TokenHash, item *mailbox.Item, cursor message.Cursor) error {
-	if isOmitted(page, item) {
+// readItem returns nil for an event whose details page omits, and if it sets page.Load.
+func (r *eventReader) readItem(page *message.Page, item *mailbox.Item) (stored *record.Event, err error) {
+	switch {
+	case page.OmitsSentDetails && item.Class == mailbox.ClassSent:
+	case page.StopsAtDisk:
+		stored, page.Load, err = r.events.ReadLoadedEvent(item.Position)
+	default:
+		stored, err = r.events.ReadEvent(item.Position)
+	}
+	return stored, err
+}
+
+// appendToPage takes the result of readItem.
+func (r *eventReader) appendToPage(page *message.Page, owner *core.Account, reader message.TokenHash, item *mailbox.Item, stored *record.Event, cursor message.Cursor) error {
+	if stored == nil {
 		page.Events = append(page.Events, message.Event{Cursor: cursor, Type: message.EventSent})
 		return nil
-	}
-	stored, err := r.events.ReadEvent(item.Position)
-	if err != nil {
-		return err
 	}
 	if stored.Roles&record.RoleLate != 0 && item.Cursor.BeforeLoss.Covers(stored.LostStamp) || stored.Token != nil && stored.Token.Hash == reader {
 		return nil
@@ -257,8 +266,4 @@ func (r *eventReader) AcknowledgeLazily(now clock.Instant, session message.Sessi
 		r.events.Commits.AcknowledgedEnd = r.events.AppendToken(now, owner, token, false) + 1
 	}
 	return nil
-}
-
-func isOmitted(page *message.Page, item *mailbox.Item) bool {
-	return page.OmitsSentDetails && item.Class == mailbox.ClassSent
 }

@@ -249,6 +249,21 @@ func TestCompactionKeepsOneCopyOfALiveContentAndNoneOfADeadOne(t *testing.T) {
 	expectEqual(t, "copies of the dead body", home.countRecordsWith("dead body")+sender.home.countRecordsWith("live body"), 0)
 	expectBetween(t, "checkpoints", home.getCount("checkpoints"), 1, 1000)
 	home.restart()
+	for range 30 { // so that both records are cold
+		sender.deliverEach(w.users[7], fmt.Sprint("single", w.now))
+	}
+	clear(home.log.loaded)
+	home.log.coldReadCount = 0
+	page, readCount := message.Page{StopsAtDisk: true}, 0
+	for ; len(page.Events) == 0; readCount++ {
+		if page.Load != nil {
+			page.Load()
+		}
+		page.Reset()
+		_, err := home.engine.ReadEvents(unread[0].session, "", 1, &page)
+		w.check(err)
+	}
+	expectEqual(t, "reads of the event, and those that waited for the disk", [2]int{readCount, home.log.coldReadCount}, [2]int{3, 0})
 	for _, reader := range unread {
 		reader.expectBodies("live body")
 	}

@@ -17,7 +17,7 @@ type EpochSet struct {
 	Active *epoch.Epoch
 	EpochStatus
 
-	recipientNames *recipientNameCache // nil until it is needed
+	recipientNames recipientNameCache
 }
 
 // ErrOutdatedEpoch refuses a request that a later epoch may allow.

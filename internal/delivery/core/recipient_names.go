@@ -2,15 +2,19 @@ package core
 
 import (
 	"bytes"
-	"hash/crc32"
 
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// recipientNameCache spares the events of one message the lookups of its recipients' handles.
-type recipientNameCache [32]struct {
-	epochNumber uint64
-	named       *message.NamedRecipients
+// maxNamedRecipients bounds each generation of a recipientNameCache to about 2 MiB with usual handles.
+const maxNamedRecipients = 1 << 14
+
+// recipientNameCache spares the events of a message, and the later messages of its conversation, the lookup and the
+// encoding of their recipients' handles. Those would cost more than all else in reading an event.
+type recipientNameCache struct {
+	epochNumber       uint64
+	current, previous map[string]*message.NamedRecipients // by their IDs
+	recipientCount    int                                 // in current
 }
 
 // NameRecipients returns recipients with the result of GetName for each, or nil if there are none.
@@ -18,19 +22,26 @@ func (s *EpochSet) NameRecipients(recipients message.RecipientList) *message.Nam
 	if len(recipients) == 0 {
 		return nil
 	}
-	var epochNumber uint64
+	cache, epochNumber := &s.recipientNames, uint64(0)
 	if s.Active != nil {
 		epochNumber = s.Active.Number
 	}
-	if s.recipientNames == nil {
-		s.recipientNames = &recipientNameCache{}
+	if cache.current == nil || cache.epochNumber != epochNumber {
+		*cache = recipientNameCache{epochNumber: epochNumber, current: map[string]*message.NamedRecipients{}}
 	}
-	cached := &s.recipientNames[crc32.ChecksumIEEE(recipients)%uint32(len(s.recipientNames))]
-	if cached.named == nil || cached.epochNumber != epochNumber || !bytes.Equal(cached.named.IDs, recipients) {
-		cached.epochNumber, cached.named = epochNumber, &message.NamedRecipients{IDs: bytes.Clone(recipients), Names: make([]string, recipients.Len())}
+	if named := cache.current[string(recipients)]; named != nil {
+		return named
+	}
+	named := cache.previous[string(recipients)]
+	if named == nil {
+		named = &message.NamedRecipients{IDs: bytes.Clone(recipients), Names: make([]string, recipients.Len())}
 		for index, id := range recipients.All() {
-			cached.named.Names[index] = s.GetName(id)
+			named.Names[index] = s.GetName(id)
 		}
 	}
-	return cached.named
+	if cache.recipientCount += recipients.Len(); cache.recipientCount > maxNamedRecipients {
+		cache.current, cache.previous, cache.recipientCount = map[string]*message.NamedRecipients{}, cache.current, recipients.Len()
+	}
+	cache.current[string(recipients)] = named
+	return named
 }

@@ -101,6 +101,23 @@ func (l *EventLog) FindEventLoad(position store.Position) (load func()) {
 	return nil
 }
 
+// ReadLoadedEvent is ReadEvent, but returns the result of FindEventLoad instead if there is one. It decodes the record only once.
+func (l *EventLog) ReadLoadedEvent(position store.Position) (event *record.Event, load func(), err error) {
+	if load = l.Log.FindLoad(position); load != nil {
+		return nil, load, nil
+	}
+	if err := l.readRecord(position, record.KindEvent, &l.Buffers.Read, &l.Buffers.Record); err != nil {
+		return nil, nil, err
+	}
+	event = &l.Buffers.Record.Event
+	if contentPosition, needsRead := l.locateUncached(event); needsRead {
+		if load = l.Log.FindLoad(contentPosition); load != nil {
+			return nil, load, nil
+		}
+	}
+	return event, nil, l.ResolveContent(event)
+}
+
 // AwaitEventLoad is Log.AwaitLoad for ReadEvent. It invalidates the result of an earlier read.
 func (l *EventLog) AwaitEventLoad(position store.Position) (isLoaded bool) {
 	if !l.Log.AwaitLoad(position) {
@@ -117,7 +134,11 @@ func (l *EventLog) locateContent(eventPosition store.Position) (position store.P
 	if l.State.Contents.Len() == 0 || l.readRecord(eventPosition, record.KindEvent, &l.Buffers.Read, stored) != nil {
 		return 0, false
 	}
-	if reference := stored.Event.SharedContent; !reference.IsZero() && reference.Key != l.getContentCache().latest.Key {
+	return l.locateUncached(&stored.Event)
+}
+
+func (l *EventLog) locateUncached(event *record.Event) (position store.Position, needsRead bool) {
+	if reference := &event.SharedContent; !reference.IsZero() && reference.Key != l.getContentCache().latest.Key {
 		return l.State.Contents.FindPosition(reference.Key)
 	}
 	return 0, false
