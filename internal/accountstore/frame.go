@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
@@ -96,19 +97,19 @@ func scanFrames(input io.Reader, visit func(frame) error) (end int64, err error)
 		return 0, errors.Join(errors.New("the file is not an account store of format version 1 or 2"), ignoreEOF(err))
 	}
 	_, _ = reader.Discard(len(magic)) // Peek has buffered it
-	var buffer bytes.Buffer
+	var buffer []byte
 	for end = int64(len(magic)); ; {
 		prefix, _ := reader.Peek(headerSize) // checkTail reports a read error
 		parsed, isValid := parseHeader(prefix)
 		if !isValid {
 			return end, checkTail(reader, end)
 		}
-		buffer.Reset()
 		size := headerSize + int64(parsed.payloadSize)
-		if _, err := io.CopyN(&buffer, reader, size); err != nil {
+		buffer = slices.Grow(buffer[:0], int(size))[:size]
+		if _, err := io.ReadFull(reader, buffer); err != nil {
 			return end, ignoreEOF(err)
 		}
-		payload := buffer.Bytes()[headerSize:]
+		payload := buffer[headerSize:]
 		state := parsed.classifyPayload(payload)
 		if state == frameDamaged {
 			if following, _ := reader.Peek(scanBufferSize); !containsBatchStart(following) {
@@ -141,7 +142,7 @@ func containsBatchStart(data []byte) bool {
 }
 
 func ignoreEOF(err error) error {
-	if errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil
 	}
 	return err

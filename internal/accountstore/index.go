@@ -1,6 +1,7 @@
 package accountstore
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"io"
@@ -64,36 +65,35 @@ func readContents(input io.Reader, size int64) (read contents, err error) {
 	const typicalFrameSize, maxPreallocatedCount = 140, 1 << 21
 	count := min(size/typicalFrameSize, maxPreallocatedCount)
 	read.frames, read.latest = make([]location, 0, count), make(map[identity.AccountID]int32, count)
-	byFrame := make([]Record, 0, count) // a damaged frame has no keys
-	read.end, err = scanFrames(input, func(scanned frame) (err error) {
-		record, handleHash := Record{ID: scanned.id}, uint32(0)
-		switch _, exists := read.latest[scanned.id]; {
-		case scanned.state == frameLive:
-			record, err = decodePayload(scanned.id, scanned.payload)
-			handleHash = hashHandle(record.Handle)
-		case scanned.state == frameDamaged: // harmless if a later frame replaces it
+	var decoder recordDecoder
+	read.end, err = scanFrames(input, func(scanned frame) error {
+		var handleHash uint32
+		switch scanned.state {
+		case frameLive:
+			handleHash = hashHandle(string(readHandle(scanned.payload)))
+		case frameDamaged: // harmless if a later frame replaces it
 			handleHash = hashHandle("")
-		case exists:
-			read.unerased = append(read.unerased, int32(len(read.frames)))
-		}
-		if err != nil {
-			return fmt.Errorf("the record of account %s at offset %d: %w", scanned.id, scanned.offset, err)
+		default:
+			if _, exists := read.latest[scanned.id]; exists {
+				read.unerased = append(read.unerased, int32(len(read.frames)))
+			}
 		}
 		read.addFrame(scanned.id, scanned.offset, handleHash)
-		byFrame = append(byFrame, record)
+		decoder.addFrame(scanned)
 		return nil
 	})
-	if err != nil {
+	byFrame, decodeError := decoder.finishDecoding()
+	if err = cmp.Or(decodeError, err); err != nil {
 		return read, err
 	}
-	read.records = byFrame[:0]
+	read.records = make([]Record, 0, len(read.latest))
 	for number, record := range byFrame {
 		switch located := read.frames[number]; {
 		case located.handleHash == 0:
 		case len(record.Keys) == 0:
 			return read, fmt.Errorf("the record of account %s at offset %d is damaged; restore the keys directory from a backup", record.ID, located.offset)
 		default:
-			read.records = append(read.records, record)
+			read.records = append(read.records, *record)
 		}
 	}
 	return read, nil

@@ -53,6 +53,12 @@ func (r *Record) appendPayload(buffer []byte) []byte {
 	return buffer
 }
 
+// readHandle returns the first field of payload, or nothing if that is malformed.
+func readHandle(payload []byte) []byte {
+	reader := wire.NewReader(payload)
+	return reader.Bytes()
+}
+
 func decodePayload(id identity.AccountID, payload []byte) (Record, error) {
 	reader := wire.NewReader(payload)
 	record := Record{
