@@ -18,6 +18,9 @@ const (
 	// From maxGradualMemberCount members on, a relay has enough peers to route lookups in a few
 	// hops, and the next round takes all others (journal/overlay-joining.md).
 	maxGradualMemberCount = 32
+	// A join leaves one open task for every membersPerOpenTask to the background. Of hundreds of lookups, one or two
+	// are lost and take seconds to time out, and a relay of that size is always repairing as many slots.
+	membersPerOpenTask = 2048
 )
 
 // joiner links members into a view's own ring: each is looked up, and then published.
@@ -59,6 +62,10 @@ func (j *joiner) publishFirstMember() {
 
 // isIdle reports whether no work on nearest neighbours is queued or running.
 func (j *joiner) isIdle() bool { return j.slots.pendingCount == 0 && j.group.runningCount == 0 }
+
+func (j *joiner) isNearlyIdle() bool {
+	return j.slots.pendingCount+j.group.runningCount <= len(j.members.accounts)/membersPerOpenTask
+}
 
 func (j *joiner) hasStartedAll() bool { return j.startedCount == len(j.members.accounts) }
 
@@ -110,7 +117,7 @@ func (j *joiner) advance() (isFinished bool) {
 		j.startedCount, j.startedAt = j.startedCount+1, j.now
 		j.tasks.startTask(&j.group, state.runStep)
 	}
-	return j.group.runningCount == 0 && j.finishRound()
+	return (j.group.runningCount == 0 || j.isNearlyIdle()) && j.finishRound()
 }
 
 // isRejoined reports whether a slot is confirmed, and the exchanges with former peers vouch for that.
@@ -121,7 +128,7 @@ func (j *joiner) isRejoined(id slotID) bool {
 // finishRound reports whether the last round has ended.
 func (j *joiner) finishRound() bool {
 	isOverdue := j.pollTimer(j.startedAt.Add(maxRoundDuration)) && (!j.hasStartedAll() || j.slots.queue.Len() == 0)
-	if !j.isIdle() && !isOverdue {
+	if !j.isNearlyIdle() && !isOverdue {
 		return false
 	}
 	if j.advertisedCount < j.startedCount {
