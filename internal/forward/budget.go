@@ -12,6 +12,8 @@ import (
 const (
 	busyPeriod     = time.Second // how long one busy notice holds
 	minRequestCost = 512         // bytes; stands for the processing cost of a small request
+	// A peer whose silence has ended is probably saturated or catching up, and too slow to say so.
+	busyPeriodAfterSilence = 10 * time.Second
 )
 
 // Limits bound the work that a relay does for other relays' accounts.
@@ -62,6 +64,11 @@ func (f *Forwarder) admitResponse(now clock.Instant, size int) bool {
 	}
 	f.transitBudget.Charge(now, float64(size))
 	return true
+}
+
+func (f *Forwarder) markBusy(peer link.Peer, until clock.Instant) {
+	state := f.getPeerState(peer)
+	state.busyUntil = max(state.busyUntil, until)
 }
 
 func (f *Forwarder) isBusy(now clock.Instant, peer link.Peer) bool {

@@ -61,6 +61,20 @@ func TestSilentRelayIsBypassedAndItsLateCopyIsDropped(t *testing.T) {
 	assertEqual(t, "dropped copies", []uint64{mesh.getCount(7, "forward_dropped.repeated_attempt")}, 1)
 }
 
+func TestRelayIsBypassedForTenSecondsAfterItsSilence(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), diamond...)
+	mesh.relays[5].Pause()
+	mesh.sendRequest(0, Request{Target: 7})
+	mesh.relays[5].Resume()
+	var bypassCounts []uint64
+	for _, delay := range []time.Duration{2 * time.Second, busyPeriodAfterSilence} {
+		mesh.RunFor(delay)
+		mesh.sendRequest(0, Request{Target: 7})
+		bypassCounts = append(bypassCounts, mesh.getCount(4, "forward_transits.delivery"))
+	}
+	assertEqual(t, "requests through relay 4, after the detour", bypassCounts, 2, 2)
+}
+
 func TestRequestsForASilentHostAreReportedAsQueued(t *testing.T) {
 	mesh := newTestMesh(t, DefaultLimits(), diamond...)
 	mesh.relays[7].Pause()

@@ -86,7 +86,7 @@ type Forwarder struct {
 }
 
 type peerState struct {
-	busyUntil       clock.Instant // the peer asked to be routed around
+	busyUntil       clock.Instant // the peer is routed around until then
 	nextBusyNotice  clock.Instant // when this relay may ask the same of the peer again
 	detouredThrough uint64        // position of the last unacknowledged frame already detoured
 	isClosing       bool          // during HandlePeerDown, when the route tables may still name the peer
@@ -161,6 +161,7 @@ func (f *Forwarder) HandlePeerSilent(now clock.Instant, peer link.Peer, silent b
 		f.detourUnacknowledged(now, peer, false)
 	} else {
 		f.watchList.isStale = true
+		f.markBusy(peer, now.Add(busyPeriodAfterSilence))
 	}
 }
 
@@ -181,7 +182,7 @@ func (f *Forwarder) HandleFrame(now clock.Instant, peer link.Peer, frame []byte)
 	case kindWatch, kindRelease:
 		f.receiveWatch(now, kind, body)
 	case kindBusy:
-		f.getPeerState(peer).busyUntil = now.Add(busyPeriod)
+		f.markBusy(peer, now.Add(busyPeriod))
 	case 0:
 		f.counters.malformed.Increment()
 	default: // a later release may add kinds

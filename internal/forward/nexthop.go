@@ -29,7 +29,7 @@ func (f *Forwarder) forward(now clock.Instant, held *epoch.Epoch, packet request
 	}
 	packet.progress = progress
 	if !f.transmit(now, entry.Peer, &packet) {
-		f.getPeerState(entry.Peer).busyUntil = now.Add(busyPeriod)
+		f.markBusy(entry.Peer, now.Add(busyPeriod))
 		return FailureOverloaded
 	}
 	if entry.Account == packet.target && isSlowPeer(f.links.Info(entry.Peer)) {

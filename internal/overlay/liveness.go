@@ -18,6 +18,8 @@ const (
 	// A peer whose last silence has ended within flapMemory is probably overloaded, and each repair around it would add
 	// lookups to its load. It is suspected only after maxStallDuration.
 	flapMemory = 30 * time.Second
+	// An overloaded relay cannot tell a peer's silence from its own loss or delay, so it suspects one only after this.
+	overloadedSuspicionDelay = 30 * time.Second
 )
 
 // Failures are correlated, so each suspicion pings other peers, and more of them if a ping or keepalive
@@ -82,6 +84,10 @@ func (d *failureDetector) suspectPeers(silences *deque.Deque[silence], delay tim
 		oldest := silences.Front()
 		if oldest.peer.isClosed || oldest.peer.silentSince != oldest.since {
 			continue
+		}
+		if d.isOverloaded() && d.now.Sub(oldest.since) < overloadedSuspicionDelay {
+			d.wakeAt(d.now.Add(batchInterval))
+			break
 		}
 		if !d.pollTimer(oldest.since.Add(delay + suspicionQueueDelays*d.getQueueDelay())) {
 			break

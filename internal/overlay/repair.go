@@ -112,7 +112,7 @@ func (r *repairer) recheckSlot(id slotID) {
 	candidate, gap, exists := r.slots.findCandidate(id)
 	switch {
 	case exists && r.slots.hasAgreed(id, candidate):
-	case exists && gap == 1 && r.isReturningInBulk(candidate):
+	case exists && gap == 1 && r.isReturningNeighbour(candidate):
 		r.nearest.confirmSilently(id, candidate)
 	case current.flags&slotDeferred != 0 && r.members.isBulk(): // keeps its back-off
 	case exists && current.account != noAccount && current.flags&slotDeferred == 0 && !current.hasRedirected && r.canBridge(id, candidate, gap):
@@ -155,9 +155,13 @@ func (r *repairer) isOnFailedBulkRelay(entry route.Entry) bool {
 	return owner.isBulk() && r.peers.findRelay(owner.address.relay) == nil
 }
 
-// isReturningInBulk reports whether candidate is a former neighbour, and one of so many between two
-// relays that a request for each would take long.
-func (r *repairer) isReturningInBulk(candidate route.Entry) bool {
-	return getEntryKind(candidate) == entryNearest &&
-		(r.members.isBulk() || r.table.getHost(candidate).isBulk())
+// isReturningNeighbour reports whether candidate is a former neighbour whose return needs no request. Either its
+// link has outlasted a silence, so that both ends have kept their entries, or two relays share so many
+// that a request for each would take long.
+func (r *repairer) isReturningNeighbour(candidate route.Entry) bool {
+	if getEntryKind(candidate) != entryNearest {
+		return false
+	}
+	owner := r.table.getHost(candidate)
+	return r.members.isBulk() || owner.isBulk() || owner.peer.answeredAt != 0
 }

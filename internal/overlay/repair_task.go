@@ -115,7 +115,7 @@ func (r *repairTask) requestLink(running *task, candidate contact) bool {
 // startSearch looks up the member, for the accounts inside the slot's gap, if a lookup is worth it.
 func (r *repairTask) startSearch(running *task, candidate route.Entry, gap int) bool {
 	isRetry := r.slots.slots[r.id].failureCount > 0
-	if gap == 1 || !isRetry && candidate.Host != route.Self && r.selector.isGapWalkable(gap) {
+	if gap == 1 || isRetry && r.hasSilentNeighbour() || !isRetry && candidate.Host != route.Self && r.selector.isGapWalkable(gap) {
 		return false
 	}
 	if r.isBuilt && !r.searchBudget.Take(r.now, 1) {

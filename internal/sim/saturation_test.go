@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +13,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 )
+
+var saturationSeed = flag.Uint64("saturation-seed", 1, "seed of the test of saturation with little spare capacity")
 
 var printsSaturation = flag.Bool("saturation-timeline", false, "log the counters of the saturated machine in the tests of saturation")
 
@@ -201,29 +202,14 @@ func TestSaturatedMachineRecovers(t *testing.T) {
 	}
 }
 
-// This is an expected failure: every check must hold, but not every case meets its limit on recovery. Some are near it, and pass
-// or miss it with any change of timing. Those must recover well before the trace ends. See journal/saturated-peers.md.
-func TestSaturatedMachineWithLittleSpareCapacityRecoversLate(t *testing.T) {
+// The steady load alone takes two thirds of the machine, so a reaction that doubles it never ends. See journal/saturated-peers.md.
+func TestSaturatedMachineWithLittleSpareCapacityRecovers(t *testing.T) {
 	requireLongSimulations(t)
 	t.Parallel()
-	var lateCount, runCount atomic.Int32
-	t.Cleanup(func() {
-		if lateCount.Load() == 0 && int(runCount.Load()) == len(saturationFaults) {
-			t.Error("all cases passed; move them to TestSaturatedMachineRecovers, and update docs/known-issues.md")
-		}
-	})
 	for name, fault := range saturationFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runCount.Add(1)
-			recovery := runSaturation(t, saturationMesh{120, 8, 1.5}, fault, 1)
-			if recovery > fault.maxRecovery {
-				lateCount.Add(1)
-				t.Logf("expected failure: recovery is %v, expected at most %v", recovery, fault.maxRecovery)
-			}
-			if name == "delay" || name == "starvation" {
-				expectAtMost(t, "recovery", recovery, 2*fault.maxRecovery+5*time.Second)
-			}
+			expectAtMost(t, "recovery", runSaturation(t, saturationMesh{120, 8, 1.5}, fault, *saturationSeed), fault.maxRecovery)
 		})
 	}
 }

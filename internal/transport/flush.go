@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
 // flushLink sends everything that the link may send now, in as few datagrams as possible.
@@ -12,14 +13,35 @@ func (t *Transport) flushLink(now clock.Instant, s *session) {
 		s.congestion.RestartIfIdle(now)
 	}
 	s.congestion.RefillPacer(now, s.roundTrip.Smoothed())
-	if s.pendingFlags != 0 || s.isAckDue(now) || s.canSendFrames() {
+	isCoalescing := t.isCoalescing(now, s)
+	if isCoalescing {
+		t.monitor.PostponeDecay(now) // the frames would have been samples
+	}
+	if s.pendingFlags != 0 || s.isAckDue(now) || s.canSendFrames() && !isCoalescing {
 		t.sendPackets(now, s)
 	}
-	s.congestion.EndFlush(s.hasSendableBytes(streamControl) || s.hasSendableBytes(streamBulk))
+	s.congestion.EndFlush(!isCoalescing && (s.hasSendableBytes(streamControl) || s.hasSendableBytes(streamBulk)))
 	if w := s.sender; w != nil {
 		w.peakFlightBytes = max(w.peakFlightBytes, w.getFlightBytes())
 		t.releaseSenderIfEmpty(s)
 	}
+}
+
+const (
+	// longQueueDelay shows a saturated relay. A slow uplink that log data fills has less.
+	longQueueDelay = 4 * ratelimit.CongestedDelay
+	// maxCoalescedBytes, sent or not, exempts a busy link. Its datagrams are full, and the last of each batch must not wait.
+	maxCoalescedBytes = 4 << 10
+)
+
+// isCoalescing reports whether new frames wait for an acknowledgement or a probe, as in Nagle's algorithm (RFC 896). They do
+// while either end is saturated, so that a longer queue gets fewer datagrams from every link and protocol.
+// See journal/saturated-peers.md.
+func (t *Transport) isCoalescing(now clock.Instant, s *session) bool {
+	if s.waitingSince == 0 || s.sender == nil || s.sender.getQueuedSize() > maxCoalescedBytes || s.sender.hasLostSegments() {
+		return false
+	}
+	return now < s.queuedUntil || t.GetQueueDelay(now) >= longQueueDelay || t.monitor.IsLossHeavy()
 }
 
 func (t *Transport) sendPackets(now clock.Instant, s *session) {
@@ -52,7 +74,11 @@ func (s *session) canSendStream(id streamID) bool {
 }
 
 func (s *session) canSendFrames() bool {
-	return s.sender != nil && (s.sender.unreliable.getSize() > 0 || s.canSendStream(streamControl) || s.canSendStream(streamBulk))
+	return s.hasUnreliableFrames() || s.canSendStream(streamControl) || s.canSendStream(streamBulk)
+}
+
+func (s *session) hasUnreliableFrames() bool {
+	return s.sender != nil && s.sender.unreliable.getSize() > 0
 }
 
 func (s *session) getHeldFlag() packetFlags {

@@ -11,15 +11,17 @@ import (
 )
 
 const (
-	// A link ends after downTimeout without an acknowledgement, but not before minProbeCount
+	// A link ends after downTimeout without an acknowledgement or any other packet, but not before minProbeCount
 	// probes: a relay that was itself paused must not drop its peers on resuming.
 	downTimeout      = 10 * time.Second
 	minProbeCount    = 4
 	maxProbeInterval = 1500 * time.Millisecond
-	// congestedDownTimeout applies during congestion. Replacing a link costs far more packets than keeping it.
+	// congestedDownTimeout applies during congestion, and to a peer that only fails to acknowledge.
+	// Replacing a link costs far more packets than keeping it.
 	congestedDownTimeout = time.Minute
-	// dormantDownTimeout applies to a link that becomes dormant instead of ending; see AllowDormancy.
-	dormantDownTimeout = 2 * time.Minute
+	// A link that serves only routes becomes dormant instead, with its keys and streams, and ends after dormantDownTimeout.
+	// A peer that is only saturated then needs no handshake. See AllowDormancy for the longer timeout.
+	dormantDownTimeout, longDormantDownTimeout = 30 * time.Second, 2 * time.Minute
 	// rareProbeInterval replaces maxProbeInterval in both cases.
 	rareProbeInterval = 4 * time.Second
 
@@ -58,7 +60,8 @@ func (t *Transport) resumeLinks(pause time.Duration) {
 	for peer := range t.Peers() {
 		s := t.peers[peer]
 		s.congestion.DiscountPause(pause)
-		if s.allowsDormancy && pause < dormantDownTimeout {
+		isNeighbour := s.keepalives[link.ProtocolOverlay] > 0 && pause >= downTimeout
+		if (s.allowsDormancy || isNeighbour) && pause < longDormantDownTimeout {
 			s.pendingFlags |= flagPing
 			t.queueFlush(s)
 		}
@@ -85,7 +88,7 @@ func (t *Transport) restoreWindow(now clock.Instant, s *session) {
 	}
 }
 
-// AllowDormancy lets a link outlast downTimeout as a dormant one, with its keys and streams. A relay with thousands
+// AllowDormancy lets a link stay dormant until longDormantDownTimeout. A relay with thousands
 // of links then needs no handshake after a pause or a partition.
 func (t *Transport) AllowDormancy(peer link.Peer) {
 	if s := t.getOpenLink(peer); s != nil {
@@ -93,8 +96,18 @@ func (t *Transport) AllowDormancy(peer link.Peer) {
 	}
 }
 
-// canBeDormant is false if the link serves anything but routes. A replica must redial a restored owner within its discovery timeout.
-func (s *session) canBeDormant() bool { return s.allowsDormancy && s.servesOnlyRoutes() }
+// getDormancyTimeout is 0 if the link serves anything but routes. A replica must redial a restored owner within its discovery timeout.
+func (s *session) getDormancyTimeout() time.Duration {
+	switch {
+	case !s.servesOnlyRoutes():
+		return 0
+	case s.allowsDormancy:
+		return longDormantDownTimeout
+	case s.holders == 0:
+		return 0
+	}
+	return dormantDownTimeout
+}
 
 func (s *session) servesOnlyRoutes() bool {
 	const routeHolders = 1<<link.ProtocolOverlay | 1<<link.ProtocolShortcut | 1<<link.ProtocolChannel
@@ -179,13 +192,14 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 	if t.GetCongestion(now).IsPresent() {
 		maxWait, maxInterval = congestedDownTimeout, rareProbeInterval
 	}
+	maxWait = min(maxWait+max(s.lastHeard.Sub(s.waitingSince), 0), congestedDownTimeout)
 	if wait := now.Sub(s.waitingSince); s.probeCount >= minProbeCount && wait >= maxWait {
-		if !s.canBeDormant() || wait >= dormantDownTimeout {
+		if wait >= s.getDormancyTimeout() {
 			t.timedOut.Put(s.localIndex, hintBackoff{}, maxTimedOutSessions)
 			t.closeLink(s, t.counters.closedTimeout)
 			return
 		}
-		s.isDormant, maxInterval = true, rareProbeInterval
+		s.isDormant, maxWait, maxInterval = true, s.getDormancyTimeout(), rareProbeInterval
 	}
 	// The gateway's link carries all others, so its failure looks like a stall.
 	if s.role != roleGateway && !t.monitor.AdmitProbe(now, s.waitingSince, s.isSilent) {

@@ -79,18 +79,72 @@ func TestCongestedRelayCombinesAcknowledgementsOfDuplicates(t *testing.T) {
 	sender.expectCount(t, "silences", 1)
 }
 
-func TestSilentLinkThatServesOnlyRoutesGetsFewerProbesAndEndsOnTime(t *testing.T) {
-	for holder, maxProbeCount := range map[link.Protocol]int{link.ProtocolOverlay: 6, link.ProtocolReplica: 10} {
+func TestSilentLinkThatServesOnlyRoutesGetsFewerProbesAndEndsLater(t *testing.T) {
+	for holder, test := range map[link.Protocol]struct {
+		lifetime      time.Duration
+		maxProbeCount int
+	}{link.ProtocolOverlay: {30 * time.Second, 12}, link.ProtocolReplica: {10 * time.Second, 10}} {
 		network, sender, receiver := newLinkedPair(t, 1, 80*time.Millisecond)
 		expectExchange(t, network, sender, receiver)
-		sender.Transport.Hold(sender.Now(), sender.FindPeer(receiver.Relay), holder, 0)
+		network.RunFor(time.Second) // for the last acknowledgements
+		peer := sender.FindPeer(receiver.Relay)
+		sender.Transport.Hold(sender.Now(), peer, holder, 0)
 		receiver.Pause()
 		sender.sendTo(receiver, makeFrame(0, 100))
-		network.RunFor(11500 * time.Millisecond)
-		if probeCount := sender.getCount("probes_sent"); probeCount > maxProbeCount || probeCount < maxProbeCount-2 {
-			t.Errorf("holder %d: %d probes, expected %d to %d", holder, probeCount, maxProbeCount-2, maxProbeCount)
+		other := addRelay(network) // or the sender would look for a gateway
+		other.ConnectTo(sender.Relay)
+		for range test.lifetime / time.Second {
+			other.sendTo(sender, makeFrame(0, 100))
+			network.RunFor(990 * time.Millisecond)
 		}
+		sender.expectCount(t, "closed.timeout", 0)
+		if isDormant := sender.Transport.Info(peer).Dormant; isDormant != (holder == link.ProtocolOverlay) {
+			t.Errorf("holder %d: Dormant = %t before the link's end", holder, isDormant)
+		}
+		network.RunFor(2 * time.Second)
 		sender.expectCount(t, "closed.timeout", 1)
+		if probeCount := sender.getCount("probes_sent"); probeCount > test.maxProbeCount || probeCount < test.maxProbeCount-2 {
+			t.Errorf("holder %d: %d probes, expected %d to %d", holder, probeCount, test.maxProbeCount-2, test.maxProbeCount)
+		}
+	}
+}
+
+func TestLinkEndsTenSecondsAfterThePeersLastPacket(t *testing.T) {
+	network, sender, receiver := newLinkedPair(t, 1, 80*time.Millisecond)
+	expectExchange(t, network, sender, receiver)
+	network.RunFor(time.Second) // for the last acknowledgements
+	network.Cut(sender.Host, receiver.Host)
+	sender.sendTo(receiver, makeFrame(0, 100))
+	network.RunFor(8 * time.Second)
+	receiver.Transport.SendUnreliable(receiver.Now(), receiver.FindPeer(sender.Relay), makeFrame(0, 100))
+	network.RunFor(9 * time.Second)
+	sender.expectCount(t, "closed.timeout", 0)
+	network.RunFor(3 * time.Second)
+	sender.expectCount(t, "closed.timeout", 1)
+}
+
+func TestLinkBehindALongQueueSendsOneDatagramARoundTrip(t *testing.T) {
+	const frameCount, spacing = 40, 100 * time.Millisecond
+	for latency, expected := range map[time.Duration][2]int{40 * time.Millisecond: {frameCount, frameCount}, 500 * time.Millisecond: {4, 6}} {
+		network, sender, receiver := newLinkedPair(t, 1, 80*time.Millisecond)
+		expectExchange(t, network, sender, receiver)
+		network.Conditions.Latency = latency
+		sender.sendTo(receiver, makeFrame(0, 20))
+		network.RunFor(3 * latency)
+		receiver.frames = nil
+		initialCount := sender.getCount("datagrams_sent")
+		for number := range frameCount {
+			if number%2 == 0 {
+				sender.sendTo(receiver, makeFrame(number, 20))
+			} else {
+				sender.Transport.SendUnreliable(sender.Now(), sender.FindPeer(receiver.Relay), makeFrame(number, 20))
+			}
+			network.RunFor(spacing)
+		}
+		network.RunFor(4 * latency)
+		if count := sender.getCount("datagrams_sent") - initialCount; count < expected[0] || count > expected[1] || len(receiver.frames) != frameCount {
+			t.Errorf("latency %v: %d datagrams carried %d frames, expected %d to %d and %d", latency, count, len(receiver.frames), expected[0], expected[1], frameCount)
+		}
 	}
 }
 

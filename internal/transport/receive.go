@@ -63,7 +63,7 @@ func (t *Transport) handlePacket(stamp packetStamp, s *session, flags packetFlag
 		t.handleAcknowledgement(now, s, ack)
 	}
 	if isDuplicate := t.handleRecords(stamp, s, flags, reader); isDuplicate {
-		s.scheduleAck(stamp, t.monitor.GetDuplicateAckDelay())
+		s.scheduleAck(stamp, t.monitor.GetDuplicateAckDelay(now))
 	} else if flags&flagPing != 0 {
 		s.scheduleAck(stamp, 0)
 	}
@@ -77,7 +77,7 @@ func (t *Transport) handlePacket(stamp packetStamp, s *session, flags packetFlag
 	case flags&flagIdle != 0 && s.holders == 0 && s.sender == nil:
 		t.closeLink(s, t.counters.closedIdle)
 	case s.isFlushQueued:
-	case s.isAckDue(now) || s.hasSendableBytes(streamControl) || s.hasSendableBytes(streamBulk):
+	case s.isAckDue(now) || s.hasSendableBytes(streamControl) || s.hasSendableBytes(streamBulk) || s.hasUnreliableFrames():
 		t.queueFlush(s)
 	default:
 		t.scheduleLink(s)
@@ -124,8 +124,6 @@ func (t *Transport) handleStreamRecord(stamp packetStamp, s *session, st *stream
 	var ackDelay time.Duration
 	switch {
 	case offset != st.receivedOffset || len(st.reassembly.ranges) > 0 || s.bytesSinceAck >= ackThreshold:
-	case t.monitor.GetAckDelay(stamp.at) > 0:
-		ackDelay = t.monitor.GetAckDelay(stamp.at)
 	case flags&flagAwaitsReply != 0:
 		ackDelay = maxReplyDelay
 	case s.replies.isReplyLikely(s.roundTrip.Minimum()):

@@ -48,6 +48,9 @@ func (t *Transport) sampleDelay(now clock.Instant, s *session, sentAt clock.Inst
 		s.roundTrip, s.hasRoundTripSample = newRoundTripEstimator(sample), false
 	}
 	t.monitor.AddQueueDelay(now, sample-s.roundTrip.Minimum())
+	if s.queuedUntil = 0; sample-s.roundTrip.Minimum() >= longQueueDelay {
+		s.queuedUntil = now.Add(2 * sample)
+	}
 	if s.hasRoundTripSample {
 		s.roundTrip.AddSample(min(sample, maxRoundTrip))
 	} else { // the handshake's sample includes key agreement and retransmissions

@@ -22,6 +22,10 @@ func (w *sender) getQueuedSize() int {
 	return w.queues[streamControl].frames.getSize() + w.queues[streamBulk].frames.getSize() + w.unreliable.getSize()
 }
 
+func (w *sender) hasLostSegments() bool {
+	return w.queues[streamControl].lostCount+w.queues[streamBulk].lostCount > 0
+}
+
 // queueProbe has the oldest segment of the first stream with one retransmitted.
 func (w *sender) queueProbe() {
 	for id := range w.queues {

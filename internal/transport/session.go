@@ -82,6 +82,7 @@ type session struct {
 	ackAt        clock.Instant // when the delayed acknowledgement is due; 0 if none is owed
 	waitingSince clock.Instant // start of the wait for an acknowledgement; 0 if none is awaited
 	revivedAt    clock.Instant // when the link last stopped being dormant
+	queuedUntil  clock.Instant // the peer counts as saturated until then; see isCoalescing
 	probeAt      clock.Instant // valid while waitingSince is set
 	keepalives   [link.ProtocolLimit]time.Duration
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/replica/host"
 	"mosaiccommons.example/hypermesh/internal/replica/protocol"
 	"mosaiccommons.example/hypermesh/internal/replica/sealedlog"
@@ -57,7 +56,6 @@ type Pipeline struct {
 
 	throughput                throughputMeter
 	nextCommitAt              clock.Instant // see Limits.MinCommitInterval
-	nextSmallCommitAt         clock.Instant // see smallCommitSize
 	flushAt, streamAt, markAt clock.Instant
 	isSyncDue                 bool // see ScheduleSync
 }
@@ -214,24 +212,7 @@ func (p *Pipeline) getFlushDeadline() clock.Instant {
 	if p.isSyncDue {
 		return p.nextCommitAt
 	}
-	if p.committed < p.flushed && p.records.GetEnd()-p.flushed < smallCommitSize {
-		return max(p.flushAt, p.nextCommitAt, p.nextSmallCommitAt)
-	}
 	return max(p.flushAt, p.nextCommitAt)
-}
-
-// Replication is half of a typical relay's datagrams. So while its links are congested, a commit of under smallCommitSize
-// waits for the previous one, as in Nagle's algorithm, but at most for their queueing delay and maxSmallCommitDelay.
-const smallCommitSize, maxSmallCommitDelay = 16 << 10, time.Second
-
-func (p *Pipeline) getSmallCommitDelay(now clock.Instant) time.Duration {
-	if p.env.GetQueueDelay == nil {
-		return 0
-	}
-	if delay := p.env.GetQueueDelay(now); delay >= ratelimit.CongestedDelay {
-		return min(delay, maxSmallCommitDelay)
-	}
-	return 0
 }
 
 // Advance is the data path. It follows SetPlan.
@@ -239,7 +220,7 @@ func (p *Pipeline) Advance(now clock.Instant) {
 	p.streamAt = clock.Never
 	if now >= p.getFlushDeadline() {
 		p.records.SealBundle(now, p.committed)
-		p.nextCommitAt, p.nextSmallCommitAt = now.Add(p.env.Limits.MinCommitInterval.Duration), now.Add(p.getSmallCommitDelay(now))
+		p.nextCommitAt = now.Add(p.env.Limits.MinCommitInterval.Duration)
 		if now >= p.flushAt {
 			p.dueEnd, p.flushAt = p.log.End(), clock.Never
 		}

@@ -97,26 +97,3 @@ func TestCommitNeedsExactlyTheRequiredFollowers(t *testing.T) {
 		}
 	}
 }
-
-func TestSmallCommitWaitsForThePreviousOneOnlyDuringCongestion(t *testing.T) {
-	for _, test := range []struct {
-		queueDelay time.Duration
-		size       int
-		isDelayed  bool
-	}{{0, 100, false}, {time.Second, 100, true}, {time.Second, smallCommitSize, false}} {
-		f := newFixture(t)
-		f.env.GetQueueDelay = func(clock.Instant) time.Duration { return test.queueDelay }
-		primary := f.followers[0]
-		plan := Plan{Required: []*Follower{primary}}
-		f.AppendRecord(testTime, []byte("unacknowledged"), true)
-		f.runPlan(plan)
-		position := f.AppendRecord(testTime, make([]byte, test.size), true)
-		if f.runPlan(plan); primary.stream.sent <= position != test.isDelayed {
-			t.Errorf("%+v: the record at %d is sent up to %d", test, position, primary.stream.sent)
-		}
-		f.runPlan(plan, primary)
-		if f.runPlan(plan, primary); f.GetPublishedEnd() <= position {
-			t.Errorf("%+v: after the acknowledgements, the record at %d is committed up to %d", test, position, f.GetPublishedEnd())
-		}
-	}
-}

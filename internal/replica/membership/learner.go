@@ -8,6 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/replica/protocol"
 )
 
@@ -82,6 +83,16 @@ func (p *Placer) DescribeSpace() (areReplicasFull bool, refusalCount int) {
 	return p.areReplicasFull, refusalCount
 }
 
+// getCongestionPause separates the attempts while the links are congested. Every member then looks failed, and
+// each attempt announces a membership to all named relays.
+func (p *Placer) getCongestionPause(now clock.Instant) time.Duration {
+	const queueDelayCount, maxPause = 8, 8 * time.Second
+	if p.env.GetQueueDelay == nil || p.env.GetQueueDelay(now) < ratelimit.CongestedDelay {
+		return 0
+	}
+	return min(queueDelayCount*p.env.GetQueueDelay(now), maxPause)
+}
+
 // chooseLearner returns a peer to add: to replace a member, or because it is much better than one.
 func (p *Placer) chooseLearner(now clock.Instant, g memberGroups) (learner protocol.Member, found bool) {
 	if learner, found = p.confirmer.chooseSoleConfirmer(now); found {
@@ -90,7 +101,7 @@ func (p *Placer) chooseLearner(now clock.Instant, g memberGroups) (learner proto
 	s := &p.search
 	s.isActive = p.countExpectedMembers(now, g) < protocol.ReplicaCount || p.isCopyAwaited(nil)
 	switch {
-	case s.isActive && p.timer.PollDeadline(now, s.attemptAt):
+	case s.isActive && p.timer.PollDeadline(now, s.attemptAt.Add(p.getCongestionPause(now))):
 		learner, found = p.chooseCandidate(now, cost{penalty: penaltyLimit}, protocol.NoRelay)
 	case !s.isActive && g.acceptsUpgrade() && p.timer.PollDeadline(now, p.env.OverloadedUntil):
 		learner, found = p.chooseUpgrade(now, p.findWorstMember(slices.Concat(g.caughtUp, g.catchingUp)))

@@ -101,19 +101,12 @@ func (m *Monitor) GetTimeoutMargin() time.Duration { return 4 * m.queueDelay }
 // GetDuplicateAckDelay returns how long the acknowledgement of a retransmitted segment that had already arrived may wait.
 // Behind a long queue the first acknowledgement is probably still queued, and one for each probe of each peer would
 // keep that queue full. The bound leaves a peer whose acknowledgement was lost the time to keep its link.
-func (m *Monitor) GetDuplicateAckDelay() time.Duration {
-	if m.queueDelay < ratelimit.CongestedDelay {
+func (m *Monitor) GetDuplicateAckDelay(now clock.Instant) time.Duration {
+	switch {
+	case m.IsStalled(now): // the queue is too long for any sample to have returned
+		return maxQueueDelay
+	case m.queueDelay < ratelimit.CongestedDelay:
 		return 0
 	}
 	return min(m.GetTimeoutMargin(), maxQueueDelay)
-}
-
-// GetAckDelay returns how long the acknowledgement of a few new bytes may wait for a datagram to share, or 0 for the usual delay.
-// Bare acknowledgements are a third of what a saturated relay sends, and half of its queueing delay adds little to a round trip.
-func (m *Monitor) GetAckDelay(now clock.Instant) time.Duration {
-	const minDelay, maxDelay = 200 * time.Millisecond, time.Second
-	if delay := m.GetLevel(now).AsDelay() / 2; delay >= minDelay {
-		return min(delay, maxDelay)
-	}
-	return 0
 }
