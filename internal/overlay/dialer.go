@@ -129,6 +129,7 @@ func (d *dialer) recordTimeout(lost *host) {
 		d.lost = slices.Delete(d.lost, index, index+1)
 	}
 	d.lost = append(d.lost, lostRelay{lost.address, d.now})
+	d.redialAt = min(d.redialAt, d.scheduleRedial()) // the first loss of a partition has set the longest interval
 	for d.lostNeighbours.Len() > 0 && (d.lostNeighbours.Front().isForgotten || d.lostNeighbours.Front().peer != nil) {
 		d.lostNeighbours.PopFront()
 	}
@@ -161,6 +162,10 @@ func (d *dialer) advance() {
 	if len(d.lost) > 0 && d.pollTimer(d.redialAt) {
 		lost := d.lost[d.random.IntN(len(d.lost))]
 		d.links.Connect(d.now, lost.endpoint, lost.relay)
-		d.redialAt = d.startTimer(d.addJitter(redialInterval * time.Duration(min(1+d.peers.count/len(d.lost), maxRedialFactor))))
+		d.redialAt = d.scheduleRedial()
 	}
+}
+
+func (d *dialer) scheduleRedial() clock.Instant {
+	return d.startTimer(d.addJitter(redialInterval * time.Duration(min(1+d.peers.count/len(d.lost), maxRedialFactor))))
 }
