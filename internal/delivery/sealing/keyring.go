@@ -55,15 +55,17 @@ func (p Pair) deriveKeyFrom(remote identity.MontgomeryKey) Key {
 	return key
 }
 
-// pairName is a Pair without a pointer.
-type pairName struct {
-	local  [16]byte // a prefix of the public key
-	remote identity.PublicKey
-}
+// pairName is a hash of a Pair's public keys. It is cryptographic, because anyone can choose a remote key.
+type pairName [16]byte
 
-func (p Pair) getName() pairName {
+func (p Pair) computeName() pairName {
+	const localPrefixSize = 16 // so that the input is one block
+	var input [localPrefixSize + len(p.Remote)]byte
 	local := p.Local.Public()
-	return pairName{[16]byte(local[:]), p.Remote}
+	copy(input[:localPrefixSize], local[:])
+	copy(input[localPrefixSize:], p.Remote[:])
+	digest := sha256.Sum256(input[:])
+	return pairName(digest[:])
 }
 
 // Keyring caches pair keys and schedules key agreements. The agreements that it cannot afford
@@ -119,11 +121,12 @@ func (k *Keyring) Len() int { return k.keys.Len() }
 // GetKey returns pair.DeriveKey() if it is cached or affordable inline. Otherwise ready is false,
 // and the caller can use AwaitKey.
 func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
-	key, ready = k.keys.Current.Find(pair.getName())
+	name := pair.computeName()
+	key, ready = k.keys.Current.Find(name)
 	if ready {
 		return key, true
 	}
-	key, ready = k.keys.Previous.Find(pair.getName())
+	key, ready = k.keys.Previous.Find(name)
 	if !ready {
 		// An inline agreement must not overtake earlier requests that await the same key.
 		if k.jobs[pair] != nil || !k.admitInline(now) {
@@ -143,14 +146,14 @@ func (k *Keyring) GetQueueDelay() time.Duration {
 
 // HasKey reports whether the pair's key is cached.
 func (k *Keyring) HasKey(pair Pair) bool {
-	_, isCached := k.keys.Find(pair.getName())
+	_, isCached := k.keys.Find(pair.computeName())
 	return isCached
 }
 
 // PrefetchKeys loads the cached keys of pairs into the processor's cache.
 func (k *Keyring) PrefetchKeys(pairs []Pair) {
 	for index := range pairs {
-		k.keys.Prefetch(pairs[index].getName())
+		k.keys.Prefetch(pairs[index].computeName())
 	}
 }
 
@@ -244,5 +247,5 @@ func (k *Keyring) storeKey(now clock.Instant, pair Pair, key Key) {
 		k.keys.Rotate()
 		k.rotatedAt = now
 	}
-	k.keys.Current.Put(pair.getName(), key)
+	k.keys.Current.Put(pair.computeName(), key)
 }
