@@ -69,7 +69,7 @@ func readHistory[Page any](ctx context.Context, a *Account, subpath string, quer
 }
 
 // maxHistoryResponseSize is above the size at which a relay ends a page.
-const maxHistoryResponseSize = 8 << 20
+const maxHistoryResponseSize = 4 << 20
 
 // ListConversations returns a page of the conversations that the account keeps for its Preferences.HistoryDays.
 func (a *Account) ListConversations(ctx context.Context, query HistoryQuery) (ConversationPage, error) {

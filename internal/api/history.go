@@ -15,11 +15,14 @@ import (
 const (
 	defaultHistoryLimit = 50
 	maxHistoryLimit     = 1000
+	historyReadTimeout  = requestTimeout * 2 / 3
+	// maxHistoryResponseBytes ends a page before its limit.
+	maxHistoryResponseBytes = 1 << 20
 	// historyLoadConcurrency bounds the reads of the disk for one request.
 	historyLoadConcurrency = 8
 )
 
-var errHistoryTimeout = message.RefuseTemporarily(message.CodeNotReady, "the history could not be read from the disk within %v", requestTimeout)
+var errHistoryTimeout = message.RefuseTemporarily(message.CodeNotReady, "the history could not be read within %v", historyReadTimeout)
 
 // historyCauses has the name of each message.HistoryCause.
 var historyCauses = [message.HistoryCauseCount]client.HistoryCause{client.HistoryDisabled, client.HistoryExpired, client.HistoryStorage, client.HistoryDeleted}
@@ -46,7 +49,7 @@ func (h *Handler) readHistory(r *http.Request, account caller) (*message.History
 	conversation, idError := parseConversationID(r)
 	limit, limitError := parseLimit(r.URL.Query(), defaultHistoryLimit, maxHistoryLimit)
 	read := &message.HistoryRead{Conversation: conversation, Before: message.Cursor(r.URL.Query().Get("before")), Limit: limit}
-	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout*2/3)
+	ctx, cancel := context.WithTimeout(r.Context(), historyReadTimeout)
 	defer cancel()
 	err := cmp.Or(idError, limitError)
 	for err == nil && !read.IsComplete {
@@ -105,7 +108,7 @@ func (h *Handler) writeHistory(w http.ResponseWriter, r *http.Request, account c
 			output = append(output, ',')
 		}
 		output = appendItem(output, &events[index])
-		if len(output) >= maxResponseBytes && index+1 < len(events) { // escapes and names of recipients can exceed the content
+		if len(output) >= maxHistoryResponseBytes && index+1 < len(events) { // escapes and names of recipients can exceed the content
 			events, read.HasMore = events[:index+1], true
 			break
 		}
@@ -114,6 +117,9 @@ func (h *Handler) writeHistory(w http.ResponseWriter, r *http.Request, account c
 		output = appendOptionalString(output, `,"next":`, string(events[len(events)-1].Cursor))
 	} else {
 		output = appendValue(append(output, `,"end":`...), client.HistoryEnd{Cause: historyCauses[read.End.Cause], Time: read.End.Time})
+	}
+	if !account.reservation.tryAddCharge(cap(output)) { // a client that does not read retains it
+		return message.RefuseTemporarily(message.CodeOverloaded, "the open requests of account %q have reached the limit of %d bytes", account.handle, maxRequestBytesPerAccount)
 	}
 	extendDeadlines(w, requestTimeout)
 	writeEncoded(w, http.StatusOK, append(output, '}'))

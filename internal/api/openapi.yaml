@@ -1162,7 +1162,7 @@ components:
   parameters:
     Conversation: {name: conversation, in: path, required: true, schema: {type: string}, description: The ID of a conversation.}
     Before: {name: before, in: query, schema: {type: string}, description: "The previous page's next, or the cursor of an event or a conversation."}
-    HistoryLimit: {name: limit, in: query, schema: {type: integer, minimum: 1, default: 50}, description: "Capped at 1,000, and about 4 MiB."}
+    HistoryLimit: {name: limit, in: query, schema: {type: integer, minimum: 1, default: 50}, description: "Capped at 1,000, and about 1 MiB."}
     Account: {name: account, in: path, required: true, schema: {type: string}, description: A handle or a hexadecimal account ID.}
     Caller: {name: account, in: query, required: true, schema: {type: string}, description: The account that the bearer token opens.}
     Handle: {name: handle, in: path, required: true, schema: {type: string}}

@@ -41,6 +41,7 @@ var (
 	agingSeed         = flag.Uint64("aging-seed", 1, "seed of its graph and trace")
 	agingLimits       = flag.String("aging-limits", "{}", "its delivery limits that differ from the defaults, in JSON")
 	agingDirectory    = flag.String("aging-directory", "", "directory for its log, which is kept; a later run with the same flags continues there")
+	agingHistoryDays  = flag.Uint("aging-history-days", 0, "the history_days of all its accounts")
 	agingTimeLimit    = flag.Duration("aging-time-limit", 24*time.Hour, "real time after which the load stops early")
 	agingHeapProfile  = flag.String("aging-heap-profile", "", "file for a heap profile at the end of its load")
 )
@@ -247,6 +248,9 @@ func BenchmarkAgedShard(b *testing.B) {
 	firstRow, _ := strconv.Atoi(string(progress))
 	shard.now = shard.now.Add(time.Duration(load.Trace[max(0, firstRow-1)].OffsetMS) * time.Millisecond)
 	shard.start(path)
+	if *agingHistoryDays > 0 {
+		shard.setHistoryDays(uint16(*agingHistoryDays))
+	}
 	trace := load.Trace[:shard.runTrace(load.Trace, firstRow, baseHeap)]
 	shard.check(os.WriteFile(progressPath, []byte(strconv.Itoa(len(trace))), 0o600))
 	shard.runStep()

@@ -101,7 +101,7 @@ func (k *transcriptKeeper) scanAccounts(now clock.Instant) {
 // shortenTranscript deletes the expired items, or else some of the excess.
 func (k *transcriptKeeper) shortenTranscript(now clock.Instant, owner *core.Account) {
 	items, log := owner.Transcript().Items(), &k.events.Transcripts
-	if len(items) == 0 {
+	if len(items) == 0 || k.storage.CheckSettingSpace() != nil { // the last space of a disk is for notices and acknowledgements
 		return
 	}
 	count, cause := 0, message.HistoryExpired

@@ -31,6 +31,12 @@ func drawSkewed(random *rand.Rand, count int) func() int {
 	return func() int { return int(zipf.Uint64()) }
 }
 
+func (s *agedShard) setHistoryDays(dayCount uint16) {
+	for _, session := range s.sessions {
+		s.SetPreferences(s.now, session, message.Preferences{HistoryDays: dayCount}, []message.PolicyField{message.FieldHistoryDays}, s.check)
+	}
+}
+
 // writeHistories appends the chunks that packing would leave, in random order of their accounts. Bodies have 100 to 400 bytes.
 // An account has up to 200 conversations, and four of five messages continue the previous one's. It returns each account's event count.
 func (s *agedShard) writeHistories(random *rand.Rand) (eventCounts []int, totalCount int) {
@@ -135,9 +141,7 @@ func BenchmarkLargeHistory(b *testing.B) {
 	}
 	path, baseHeap := b.TempDir(), measureLiveHeap()
 	shard.start(path)
-	for _, session := range shard.sessions {
-		shard.SetPreferences(shard.now, session, message.Preferences{HistoryDays: 30}, []message.PolicyField{message.FieldHistoryDays}, shard.check)
-	}
+	shard.setHistoryDays(30)
 	emptyHeap := shard.restartCold("empty histories", path, baseHeap)
 	eventCounts, totalCount := shard.writeHistories(random)
 	shard.log.close(shard.now)

@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxHistoryPageBytes ends a page before its limit.
-	maxHistoryPageBytes = 4 << 20
+	maxHistoryPageBytes = 1 << 20
 	// historyStepCost bounds one call to about a millisecond, in the unit of compactionStepCost.
 	historyStepCost = 4 * compactionStepCost
 	// maxHistoryLoads is the number of records that a read has loaded together.

@@ -33,7 +33,7 @@ func (l *EventLog) AllowAnswer(now clock.Instant, sender *Account, recipient ide
 		sender.GetRelation(recipient) != record.RelationNone || l.isFollowing(sender, recipient) {
 		return
 	}
-	change := &l.Buffers.Emitted
+	change := &l.peerListRecord
 	change.Kind, change.PeerList = record.KindPeerList, record.PeerListChange{List: record.ListWrittenTo, KeptCount: keptCount, Peers: append(change.PeerList.Peers[:0], prefix)}
 	l.AppendSetting(now, sender, change, false)
 }

@@ -21,8 +21,9 @@ type EventLog struct {
 	Generation  uint64
 	TickedAt    clock.Instant // see AppendTickIfDue
 
-	rows     graph.RowReader
-	RunStart store.Position // the log's end at the promotion
+	rows           graph.RowReader
+	peerListRecord record.Record  // scratch space
+	RunStart       store.Position // the log's end at the promotion
 
 	contents *contentCache // nil until it is needed
 }

@@ -173,3 +173,37 @@ func TestNextCreationSeesNoHistory(t *testing.T) {
 		expectHistory(ctx, created, []string{"for the new account"})
 	})
 }
+
+func TestHistoryRefusesNothingOnASmallLog(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		const roundCount = 120 // of 160 KB each
+		mesh.AddRelay("replica.max_log_bytes=8388608")
+		relays, users := mesh.Start(3)
+		owner, sender, padding := users[1], users[2], strings.Repeat("x", 16000)
+		keepHistory(owner)
+		receiveRounds := func(count int) {
+			for round := range count {
+				last := sender.SendAll(slices.Repeat([]client.Message{{To: owner.Handle, Body: fmt.Sprint(round, padding)}}, 10)...)[9]
+				relaytest.FinishWithin(5*time.Second, func() { sender.WaitForState(last.ID, client.StateDelivered) })
+				owner.AcknowledgeEvents()
+				sender.AcknowledgeEvents()
+			}
+		}
+		expectNewest := func(round int) {
+			bodies := listHistory(t.Context(), owner)[0]
+			end := relaytest.Must(owner.API().ListConversations(t.Context(), client.HistoryQuery{})).End
+			if len(bodies) < 50 || len(bodies) > 200 || bodies[0] != fmt.Sprint(round, padding) || end.Cause != client.HistoryStorage {
+				t.Errorf("the history has %d messages from %.3q on and the end %+v, expected about 1.5 MiB from round %d on", len(bodies), bodies[0], end, round)
+			}
+		}
+		receiveRounds(roundCount)
+		owner.Move(relays[0]) // with a history of twice that log's capacity
+		time.Sleep(10 * time.Second)
+		expectNewest(roundCount - 1)
+		receiveRounds(roundCount / 2)
+		expectNewest(roundCount/2 - 1)
+		if count := relays[0].GetStatus().Counters["delivery_packets_rejected.storage_full"]; count > 0 {
+			t.Errorf("%d messages were refused for lack of space, expected none", count)
+		}
+	})
+}
