@@ -19,7 +19,7 @@ const (
 	// maxHistoryResponseBytes ends a page before its limit.
 	maxHistoryResponseBytes = 1 << 20
 	// historyLoadConcurrency bounds the reads of the disk for one request.
-	historyLoadConcurrency = 8
+	historyLoadConcurrency = 16
 )
 
 var errHistoryTimeout = message.RefuseTemporarily(message.CodeNotReady, "the history could not be read within %v", historyReadTimeout)
@@ -64,7 +64,7 @@ func (h *Handler) readHistory(r *http.Request, account caller) (*message.History
 // runHistoryLoads returns once loads have, or ctx has ended.
 func runHistoryLoads(ctx context.Context, loads []func()) error {
 	var running sync.WaitGroup
-	for part := range slices.Chunk(loads, len(loads)/historyLoadConcurrency+1) {
+	for part := range slices.Chunk(loads, max(1, (len(loads)+historyLoadConcurrency-1)/historyLoadConcurrency)) {
 		running.Go(func() {
 			for _, load := range part {
 				load()
@@ -118,7 +118,7 @@ func (h *Handler) writeHistory(w http.ResponseWriter, r *http.Request, account c
 	} else {
 		output = appendValue(append(output, `,"end":`...), client.HistoryEnd{Cause: historyCauses[read.End.Cause], Time: read.End.Time})
 	}
-	if !account.reservation.tryAddCharge(cap(output)) { // a client that does not read retains it
+	if !account.tryAddCharge(cap(output)) { // a client that does not read retains it
 		return message.RefuseTemporarily(message.CodeOverloaded, "the open requests of account %q have reached the limit of %d bytes", account.handle, maxRequestBytesPerAccount)
 	}
 	extendDeadlines(w, requestTimeout)

@@ -65,13 +65,13 @@ func (s *agedShard) writeHistories(random *rand.Rand) (eventCounts []int, totalC
 	return eventCounts, totalCount
 }
 
-// timePage reads 50 items as the API does, with 8 concurrent loads.
+// timePage reads 50 items as the API does, with 16 concurrent loads.
 func (s *agedShard) timePage(index int, conversation message.ConversationID, before message.Cursor) (*message.HistoryRead, time.Duration) {
 	read, startedAt := &message.HistoryRead{Conversation: conversation, Before: before, Limit: 50}, time.Now()
 	for !read.IsComplete {
 		s.check(s.ReadHistory(s.sessions[index], s.Wall(s.now), read))
 		var loading sync.WaitGroup
-		for part := range slices.Chunk(read.Loads, len(read.Loads)/8+1) {
+		for part := range slices.Chunk(read.Loads, max(1, (len(read.Loads)+15)/16)) {
 			loading.Go(func() {
 				for _, load := range part {
 					load()

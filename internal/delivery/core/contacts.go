@@ -25,16 +25,17 @@ func (l *EventLog) ChangeRelation(now clock.Instant, owner *Account, peer identi
 // AllowAnswer must precede the record of a message from sender to recipient, and shares its commit. It appends a record only
 // for a stranger, or an entry that is halfway to being dropped. So the list has at least its last half of recipients.
 func (l *EventLog) AllowAnswer(now clock.Instant, sender *Account, recipient identity.AccountID) {
-	keptCount, prefix, list := record.MaxPeerListLength, record.NewPeerPrefix(recipient), sender.GetPeerList(record.ListWrittenTo)
+	keptCount := record.MaxPeerListLength
 	if sender.Policy().Accept == message.AcceptAnyone {
 		keptCount = openWrittenToLength
 	}
-	if slices.Contains(list[max(0, len(list)-keptCount/2):], prefix) || recipient == sender.ID() ||
+	if sender.HasWrittenTo(recipient, keptCount/2) || recipient == sender.ID() ||
 		sender.GetRelation(recipient) != record.RelationNone || l.isFollowing(sender, recipient) {
 		return
 	}
 	change := &l.peerListRecord
-	change.Kind, change.PeerList = record.KindPeerList, record.PeerListChange{List: record.ListWrittenTo, KeptCount: keptCount, Peers: append(change.PeerList.Peers[:0], prefix)}
+	change.Kind, change.PeerList.List, change.PeerList.KeptCount = record.KindPeerList, record.ListWrittenTo, keptCount
+	change.PeerList.Peers = append(change.PeerList.Peers[:0], record.NewPeerPrefix(recipient))
 	l.AppendSetting(now, sender, change, false)
 }
 

@@ -2,7 +2,6 @@ package receive
 
 import (
 	"cmp"
-	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
@@ -18,7 +17,7 @@ const maxScannedEntries = 1 << 14
 // isStranger reports whether the recipient neither follows the sender, nor has allowed it or written to it.
 func (r *Receiver) isStranger(from *Source) bool {
 	recipient, sender := from.recipient, from.sender
-	return sender != recipient.ID() && !slices.Contains(recipient.GetPeerList(record.ListWrittenTo), record.NewPeerPrefix(sender)) &&
+	return sender != recipient.ID() && !recipient.HasWrittenTo(sender, record.MaxPeerListLength) &&
 		recipient.GetRelation(sender) != record.RelationAllowed && !r.isFollowed(from)
 }
 

@@ -47,6 +47,7 @@ type accountData struct {
 	mailbox      mailbox.Mailbox
 	usage        quota.Usage
 	tokens       []record.Token
+	writtenTo    []record.PeerPrefix                         // record.ListWrittenTo, which nearly every active account has
 	blocked      []identity.AccountID                        // sorted
 	blockedIn    map[identity.AccountID]protocol.Incarnation // may be nil
 	settings     *accountSettings                            // may be nil
@@ -95,9 +96,11 @@ func (a *Account) HasData() bool { return a.data != &noData }
 // PrefetchData loads the account's data into the processor's cache. It should follow a load of the Account itself.
 func (a *Account) PrefetchData() { prefetch.Object(a.data) }
 
-// PrefetchTokensAndEvents loads the tokens and the newest events. It should follow PrefetchData.
+// PrefetchTokensAndEvents loads the tokens, the newest events and the latest recipients. It should follow PrefetchData.
 func (a *Account) PrefetchTokensAndEvents() {
+	const prefixesPerLine = 8
 	prefetch.Slice(a.data.tokens)
+	prefetch.Slice(a.data.writtenTo[max(0, len(a.data.writtenTo)-2*prefixesPerLine):])
 	a.data.mailbox.PrefetchEnd()
 }
 
@@ -229,7 +232,7 @@ func (s *State) purgeAccount(owner *Account) {
 	s.charge(owner, quota.ClassRetained, -data.getRelationBytes())
 	s.Transcripts.charge(owner, -1)
 	data.mailbox, data.tokens, data.checkedToken = mailbox.Mailbox{}, nil, message.TokenHash{}
-	data.blocked, data.blockedIn, data.settings = nil, nil, nil
+	data.writtenTo, data.blocked, data.blockedIn, data.settings = nil, nil, nil, nil
 	if data.rare != nil {
 		data.rare.gaps.ResetLineage()
 	}

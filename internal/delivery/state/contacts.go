@@ -34,7 +34,21 @@ func (a *Account) GetBlockedIn(peer identity.AccountID) protocol.Incarnation {
 
 // GetPeerList returns a list of recent peers, oldest first. It can have one several times.
 func (a *Account) GetPeerList(name record.PeerListName) []record.PeerPrefix {
-	return a.data.readSettings().peerLists[name]
+	if name == record.ListWrittenTo {
+		return a.data.writtenTo
+	}
+	return a.data.readSettings().requests
+}
+
+// HasWrittenTo reports whether peer is among the last count entries of record.ListWrittenTo.
+func (a *Account) HasWrittenTo(peer identity.AccountID, count int) bool {
+	list, prefix := a.data.writtenTo, record.NewPeerPrefix(peer)
+	for _, listed := range slices.Backward(list[max(0, len(list)-count):]) { // most messages continue a recent exchange
+		if listed == prefix {
+			return true
+		}
+	}
+	return false
 }
 
 // OperatorBlocks is the senders that the operator blocks for all accounts of the log, sorted.
@@ -93,7 +107,10 @@ func (s *State) applyBlock(owner *Account, applied *record.Record) {
 }
 
 func (d *accountData) changePeerList(change *record.PeerListChange) {
-	list, added := &d.getSettings().peerLists[change.List], change.Peers[max(0, len(change.Peers)-change.KeptCount):]
+	list, added := &d.writtenTo, change.Peers[max(0, len(change.Peers)-change.KeptCount):]
+	if change.List == record.ListRequests {
+		list = &d.getSettings().requests
+	}
 	*list = append(slices.Delete(*list, 0, max(0, len(*list)+len(added)-change.KeptCount)), added...)
 }
 
@@ -116,8 +133,8 @@ func (a *Account) emitContacts(blockedIn map[identity.AccountID]protocol.Incarna
 }
 
 func (a *Account) estimateContactBytes() (byteCount int64) {
-	for _, peers := range a.data.readSettings().peerLists {
-		if len(peers) > 0 {
+	for name := range record.PeerListCount {
+		if peers := a.GetPeerList(name); len(peers) > 0 {
 			byteCount += SettingSize + 8*int64(len(peers))
 		}
 	}

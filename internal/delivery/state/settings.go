@@ -16,9 +16,9 @@ const maxUnblockedCount = 256
 type accountSettings struct {
 	policy     record.Policy
 	devices    []record.Device
-	transcript *transcript.Index                         // may be nil
-	allowed    []identity.AccountID                      // sorted
-	peerLists  [record.PeerListCount][]record.PeerPrefix // oldest first
+	transcript *transcript.Index    // may be nil
+	allowed    []identity.AccountID // sorted
+	requests   []record.PeerPrefix  // record.ListRequests
 
 	// Compaction restates these returns to a default, because a late tail that it has trimmed must still show them.
 	hasPolicyRecord bool
