@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"mosaiccommons.example/hypermesh/internal/exportframe"
 )
@@ -110,6 +111,12 @@ func (c *Client) downloadExport(ctx context.Context, r request, move Move, outpu
 		}
 	}()
 	r.query = url.Values{"to": {move.To}, "redirect": {strconv.FormatBool(move.Redirect)}}
+	if len(move.URLs) > 0 {
+		r.query.Set("urls", strings.Join(move.URLs, " "))
+	}
+	if move.Adoption {
+		r.query.Set("adoption", "true")
+	}
 	if move.Force {
 		r.query.Set("force", "true")
 	}

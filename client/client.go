@@ -66,6 +66,7 @@ type Options struct {
 // Client is a connection pool to one relay. It is safe for concurrent use.
 type Client struct {
 	baseURL      string
+	options      Options
 	machines     *machineSet
 	http         *http.Client
 	sendTimeout  time.Duration
@@ -110,6 +111,7 @@ func New(baseURL string, options Options) (*Client, error) {
 	stopRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	c := &Client{
 		baseURL:     urls[0],
+		options:     options,
 		http:        &http.Client{Transport: transport, CheckRedirect: stopRedirect},
 		sendTimeout: cmp.Or(options.SendTimeout, DefaultSendTimeout),
 		minTimeout:  options.MinResponseTimeout,

@@ -39,6 +39,8 @@ type Error struct {
 	RetryAfterMillis int64  `json:"retry_after_ms,omitzero"`
 	// MovedTo is the start of the ID of the relay that the account has moved to, if that is the cause.
 	MovedTo string `json:"moved_to,omitzero"`
+	// MovedToURLs has that relay's URLs, if the export named them. See Account.FollowMove.
+	MovedToURLs []string `json:"moved_to_urls,omitzero"`
 	// NoticesFor is the ID of that account while a poll of its events on this relay may still return a failure notice.
 	NoticesFor string `json:"notices_for,omitzero"`
 }

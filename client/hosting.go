@@ -68,6 +68,11 @@ type Enrolment struct {
 type Move struct {
 	// To is the ID of the only relay that will import the export, or its first 16 digits.
 	To string
+	// URLs are those of that relay. The old home tells them to the account's devices; see Client.DescribeMove.
+	URLs []string
+	// Adoption is for a relay of the same operator, and needs URLs and the admin token. The restriction and the push
+	// subscriptions move too, and the old home forwards the account's requests once it has discarded its copy.
+	Adoption bool
 	// Redirect replaces the destination of an earlier export, once that relay has confirmed that it never imported it.
 	Redirect bool
 	// Force makes a Redirect without that confirmation. If the earlier export was imported, messages can be repeated, reordered or left there.

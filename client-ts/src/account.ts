@@ -1,10 +1,12 @@
-import { type RelayError, SendError } from "./errors.js";
+import { captureError, RelayError, SendError } from "./errors.js";
 import { EventFeed } from "./events.js";
 import { Outbox, type OutboxEntry } from "./outbox.js";
 import type { Relay } from "./relay.js";
 import type { ConversationPage, HistoryPage, HistoryQuery, Message, MessageStatus, Preferences, Saved } from "./types.js";
 
 const formatHistoryQuery = ({ before = "", limit }: HistoryQuery) => new URLSearchParams({ before, limit: limit?.toString() ?? "" }).toString();
+
+const maxFollowedMoves = 8;
 
 /** What one token can do. Relay.signIn returns one. */
 export class Account {
@@ -95,6 +97,21 @@ export class Account {
 
   async listBlocked(): Promise<string[]> {
     return (await this.getResource<{ blocked: string[] }>("/blocks")).blocked;
+  }
+
+  /**
+   * Takes an error with movedToURLs, and returns the account at its new home once that accepts the token; store its relay's url.
+   * Cursors and idempotency keys stay valid. A rejection is temporary, as before the import, so keep the old home and try again.
+   */
+  async followMove(error: RelayError): Promise<Account> {
+    for (let moveCount = 0, relay = this.relay; error.movedToURLs.length > 0 && moveCount < maxFollowedMoves; moveCount++) {
+      relay = await relay.connectNewHome(error);
+      const moved = new Account(relay, this.name, this.token, this.tokenID);
+      const [, refusal] = await captureError(moved.getResource("/preferences"));
+      if (!refusal) return moved;
+      error = refusal;
+    }
+    throw new RelayError("No new home serves the account, perhaps not yet.", {}, error);
   }
 
   /** Reads a path below the account's own. */

@@ -10,6 +10,8 @@ export class RelayError extends Error {
   readonly retryAfterMillis: number | undefined;
   /** The start of the ID of the relay that the account has moved to. */
   readonly movedTo: string | undefined;
+  /** That relay's URLs, if the export named them. See Account.followMove. */
+  readonly movedToURLs: string[];
   /** The account has moved, but its old home may still give it a failure notice. */
   readonly mayGiveNotice: boolean;
 
@@ -19,6 +21,7 @@ export class RelayError extends Error {
     this.code = refusal.code;
     this.retryAfterMillis = refusal.retry_after_ms;
     this.movedTo = refusal.moved_to;
+    this.movedToURLs = refusal.moved_to_urls ?? [];
     this.mayGiveNotice = Boolean(refusal.notices_for);
   }
 

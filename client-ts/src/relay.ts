@@ -6,6 +6,7 @@ import { generateToken, hashToken } from "./tokens.js";
 import type { Address, Home, Identity, Refusal, SignedUp } from "./types.js";
 
 const requestTimeoutMillis = 15000;
+const maxMoveURLs = 8;
 const signUpTimeoutMillis = 45000;
 
 export interface RelayOptions {
@@ -33,14 +34,19 @@ function normalizeURL(url: string): string {
 
 /** The client of one relay, which may be a group of machines. */
 export class Relay {
+  /** The URL that the client was created with. */
+  readonly url: string;
+  readonly #probeIntervalMillis: number;
   readonly #fetch: NonNullable<RelayOptions["fetch"]>;
   readonly #machines: MachineSet;
   #clockOffsetMillis = 0;
 
   constructor(url: string, { otherURLs = [], probeIntervalMillis = 1000, fetch = (...values) => globalThis.fetch(...values) }: RelayOptions = {}) {
     const fetchHome = (machineURL: string) => this.#exchangeJSON<Home>(`${machineURL}/v1/home`, {}, probeIntervalMillis, new AbortController());
+    this.url = normalizeURL(url);
+    this.#probeIntervalMillis = probeIntervalMillis;
     this.#fetch = fetch;
-    this.#machines = new MachineSet(normalizeURL(url), otherURLs.map(normalizeURL), probeIntervalMillis, fetchHome);
+    this.#machines = new MachineSet(this.url, otherURLs.map(normalizeURL), probeIntervalMillis, fetchHome);
   }
 
   /** Returns the account that token opens. */
@@ -62,6 +68,25 @@ export class Relay {
       if (!isTemporary(error) || Date.now() > deadline) throw error;
       await sleep(error.retryAfterMillis ?? 1000);
     }
+  }
+
+  /** Returns the URLs of a new home that are safe to use: without credentials or a query, and encrypted if this relay's is. */
+  listNewHomeURLs({ movedToURLs }: RelayError): string[] {
+    const pattern = this.url.startsWith("https:") ? /^https:\/\/[^/@?#\s\\]+(\/[^?#\s]*)?$/i : /^https?:\/\/[^/@?#\s\\]+(\/[^?#\s]*)?$/i;
+    return movedToURLs.slice(0, maxMoveURLs).filter((url) => pattern.test(url) && URL.canParse(url)).map(normalizeURL);
+  }
+
+  /** Returns the new home that error names, at the first of its URLs to answer as that relay. It sends no token. */
+  connectNewHome(error: RelayError): Promise<Relay> {
+    const connect = async (url: string) => {
+      const candidate = new Relay(url, { fetch: this.#fetch, probeIntervalMillis: this.#probeIntervalMillis });
+      const home = await candidate.call<Home>("GET", "/v1/home");
+      if (!error.movedTo || !home.relay_id.startsWith(error.movedTo)) throw new Error(`${url} belongs to another relay`);
+      return candidate;
+    };
+    return Promise.any(this.listNewHomeURLs(error).map(connect)).catch((cause: unknown) => {
+      throw new RelayError("The account has moved, and its new home does not answer.", {}, cause);
+    });
   }
 
   /** Looks up any account of the active epoch, by its handle or ID. */

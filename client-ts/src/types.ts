@@ -169,6 +169,7 @@ export interface Refusal {
   status: number;
   retry_after_ms?: number;
   moved_to?: string;
+  moved_to_urls?: string[];
   notices_for?: string;
 }
 

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createHash } from "node:crypto";
-import { Outbox, Relay, type OutboxEntry, SendError } from "../src/index.js";
+import { Account, Outbox, Relay, RelayError, type OutboxEntry, SendError } from "../src/index.js";
 import { bobID, FakeGroup, refuse, useVirtualTime } from "./fake_group.js";
 
 const listBodies = (group: FakeGroup) => group.saved.map(({ body }) => body);
@@ -123,4 +123,21 @@ await test("a sign-up is repeated with the hash of one token", async () => {
   const { token } = await new Relay("https://a", { fetch }).signUp("bob", "invitation");
   const expected = createHash("sha256").update(token).digest("hex");
   assert.deepEqual(hashes, [expected, expected]);
+});
+
+await test("a move is followed only to the named relay, over TLS, and once it serves the account", async () => {
+  const hostsWithToken = new Set<string>();
+  let isImported = false;
+  const fetch = (url: string, { headers }: RequestInit) => {
+    const { host, pathname } = new URL(url);
+    if (new Headers(headers).has("Authorization")) hostsWithToken.add(host);
+    if (pathname === "/v1/home") return Promise.resolve(Response.json({ relay_id: host === "impostor" ? "ff" : "ab12", urls: [] }));
+    return Promise.resolve(isImported ? Response.json({}) : refuse(401, "unauthorized"));
+  };
+  const account = new Account(new Relay("https://old", { fetch }), bobID, "token");
+  const moved = new RelayError("moved", { moved_to: "ab", moved_to_urls: ["http://plain", "https://user@credentials", "javascript:1", "https://impostor", "https://new/"] });
+  await assert.rejects(account.followMove(moved), { status: undefined });
+  isImported = true;
+  assert.equal((await account.followMove(moved)).relay.url, "https://new");
+  assert.deepEqual([...hostsWithToken], ["new"]);
 });

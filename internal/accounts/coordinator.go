@@ -21,7 +21,8 @@ type Config struct {
 	// RelayIDs has the ID of every shard that the relay can have, by index. The first is the relay's own.
 	RelayIDs   []identity.RelayID
 	Limits     Limits
-	PoolSecret []byte // the same in every run, and at every machine of a group
+	PushSigner [32]byte // see message.Move
+	PoolSecret []byte   // the same in every run, and at every machine of a group
 	// Store is nil in a group. Each of its shards has a Coordinator, for which it is the only one, and IsOwnAccount.
 	Store        Store
 	IsOwnAccount func(identity.AccountID) bool

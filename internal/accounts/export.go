@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"io"
+	"strings"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -66,6 +67,15 @@ func (c *Coordinator) validateMove(t *Task, record accountstore.Record, requeste
 	if requested.Force && !requested.Redirect {
 		return move, replaced, message.Refuse(message.CodeInvalid, "force is valid only with redirect")
 	}
+	if len(requested.URLs) > client.MaxMoveURLs || requested.Adoption && len(requested.URLs) == 0 {
+		return move, replaced, message.Refuse(message.CodeInvalid, "urls has %d URLs, expected at most %d, and one for an adoption", len(requested.URLs), client.MaxMoveURLs)
+	}
+	for _, url := range requested.URLs {
+		if err := client.CheckMoveURL(url); err != nil {
+			return move, replaced, message.Refuse(message.CodeInvalid, "urls: %v", err)
+		}
+	}
+	move.URLs, move.IsAdoption, move.PushSigner = strings.Join(requested.URLs, " "), requested.Adoption, c.config.PushSigner
 	move.IsCancellation = move.Destination == c.shards.getFirst().tag
 	home := c.shards.getHome(record)
 	replaced = home.findExport(record.ID)

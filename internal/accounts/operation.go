@@ -47,7 +47,7 @@ func (table operationTable) begin(t *Task, id identity.AccountID, next operation
 }
 
 func refuseTransferring(id identity.AccountID) error {
-	return message.RefuseTemporarily(message.CodeNotReady, "account %s is being imported, or moved between shards", id)
+	return message.RefuseTemporarily(message.CodeNotReady, "account %s is being imported, or moved between shards or relays", id)
 }
 
 // beginUnlessTransferring is begin, but returns false at once if the account is in a transfer.

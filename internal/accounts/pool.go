@@ -2,7 +2,6 @@ package accounts
 
 import (
 	"bytes"
-	"crypto/rand"
 	"maps"
 	"slices"
 	"strings"
@@ -25,8 +24,6 @@ import (
 //
 // Each transition is decided and appended in one step of the account's shard. Wherever an account continues without
 // records that may have been committed, all its tokens become void. So no account or invitation is handed out twice.
-
-const invitationPrefix = "hm_invite_"
 
 // Pool issues and redeems the invitations of one Coordinator.
 type Pool struct {
@@ -182,8 +179,11 @@ func (p *Pool) noteHosted(id identity.AccountID) {
 	}
 }
 
-// fill creates accounts until one more than Limits.SignUpPool are free or being created.
-func (p *Pool) fill(t *Task) error {
+// Fill creates accounts until one more than Limits.SignUpPool are free or being created.
+func (p *Pool) Fill(t *Task) error {
+	if err := p.prepareIndex(t); err != nil {
+		return err
+	}
 	c := p.coordinator
 	missingCount := max(0, c.config.Limits.SignUpPool+1-len(p.free)-p.creationCount)
 	p.creationCount += missingCount
@@ -201,7 +201,7 @@ func (p *Pool) fill(t *Task) error {
 	})
 }
 
-// generateAccount draws keys until the ID is one that the Coordinator can host. In a group, the first shard has the whole pool.
+// generateAccount draws keys until the ID is one that the Coordinator can host.
 func (p *Pool) generateAccount() (*identity.PrivateKey, identity.AccountID) {
 	for {
 		key := generateKey(p.coordinator.config.Random)
@@ -218,22 +218,17 @@ type invitation struct {
 }
 
 func parseInvitation(invite string) (invitation, error) {
-	invite = strings.TrimSpace(invite)
-	digits, _, _ := strings.Cut(strings.TrimPrefix(invite, invitationPrefix), "_")
-	id, isID := identity.ParseAccountID(digits)
-	if !isID || !id.IsPooled() || !strings.HasPrefix(invite, invitationPrefix) {
+	id, isValid := message.ParseInvitation(invite)
+	if !isValid {
 		return invitation{}, message.ErrInvalidInvitation
 	}
-	return invitation{id, message.PlaceholderInvitation.DeriveHash([]byte(invite), nil)}, nil
+	return invitation{id, message.PlaceholderInvitation.DeriveHash([]byte(strings.TrimSpace(invite)), nil)}, nil
 }
 
 // CreateInvitation binds a new invitation to a free account. A relay has no pool until its first one.
 func (p *Pool) CreateInvitation(t *Task) (client.Invitation, error) {
 	for {
-		if err := p.prepareIndex(t); err != nil {
-			return client.Invitation{}, err
-		}
-		if err := p.fill(t); err != nil {
+		if err := p.Fill(t); err != nil {
 			return client.Invitation{}, err
 		}
 		if !t.waitUntil(noTimeout, func() bool { return len(p.free) > 0 || p.creationCount == 0 }) {
@@ -252,7 +247,7 @@ func (p *Pool) CreateInvitation(t *Task) (client.Invitation, error) {
 
 // inviteTo returns the zero Invitation if the account is not free.
 func (p *Pool) inviteTo(t *Task, id identity.AccountID) (client.Invitation, error) {
-	invite := invitationPrefix + id.String() + "_" + rand.Text()
+	invite := message.GenerateInvitation(id)
 	parsed, _ := parseInvitation(invite)
 	return commitResult(t, p.coordinator.shards.chooseShard(id), func(now clock.Instant, n *node.Node, done func(client.Invitation, error)) {
 		account := inspectPooledAccount(n, id)

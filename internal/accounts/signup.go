@@ -83,7 +83,7 @@ func (p *Pool) refuseInvitation(t *Task, id identity.AccountID) error {
 	c := p.coordinator
 	if _, isPlaced := c.placement.FindByID(id); !isPlaced {
 		return message.ErrInvalidInvitation
-	} else if c.operations[id].isTransfer() || c.placement.isMoving(id) {
+	} else if c.operations[id].isTransfer() || c.placement.isMoving(id) || c.shards.chooseShard(id).findExport(id).Destination != 0 {
 		return refuseTransferring(id)
 	} else if err := c.shards.chooseShard(id).checkCommits(t); err != nil {
 		return err

@@ -93,6 +93,7 @@ func (h *Handler) acknowledgeBatch(w http.ResponseWriter, r *http.Request, accou
 	if err != nil {
 		return err
 	}
+	h.forwardAcknowledgements(r, decoded, failures)
 	results := client.AcknowledgementResults{Failures: []client.AcknowledgementFailure{}}
 	for index, failure := range failures {
 		if failure != nil {

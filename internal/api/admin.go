@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -158,10 +159,17 @@ func (t *transfer) Write(data []byte) (int, error) {
 }
 
 func (h *Handler) exportAccount(w http.ResponseWriter, r *http.Request) error {
-	return h.writeExport(w, r, r.PathValue("account"))
+	isAdoption, err := parseFlag(r.URL.Query(), "adoption")
+	if isAdoption {
+		err = h.checkAdopter(r)
+	}
+	if err != nil {
+		return err
+	}
+	return h.writeExport(w, r, r.PathValue("account"), isAdoption)
 }
 
-func (h *Handler) writeExport(w http.ResponseWriter, r *http.Request, account string) error {
+func (h *Handler) writeExport(w http.ResponseWriter, r *http.Request, account string, isAdoption bool) error {
 	redirect, err := parseFlag(r.URL.Query(), "redirect")
 	if err != nil {
 		return err
@@ -172,7 +180,7 @@ func (h *Handler) writeExport(w http.ResponseWriter, r *http.Request, account st
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	body := &transfer{response: w, request: r}
-	move := client.Move{To: r.URL.Query().Get("to"), Redirect: redirect, Force: force}
+	move := client.Move{To: r.URL.Query().Get("to"), URLs: strings.Fields(r.URL.Query().Get("urls")), Adoption: isAdoption, Redirect: redirect, Force: force}
 	err = h.config.Administration.ExportAccount(r.Context(), account, move, body)
 	if err != nil && body.hasWritten {
 		h.config.Logger.Warn("account export was interrupted", "error", err)

@@ -12,6 +12,7 @@ import (
 type caller struct {
 	handle       string
 	session      message.Session
+	bearer       string // the token itself, if the request is for many accounts, whose lines an adopter may need it for
 	shard        *shardQueue
 	isRemote     bool // it has opened its stream on another shard of a group, and this is a substream
 	*reservation      // nil until the request is admitted
@@ -27,12 +28,16 @@ func (c *caller) selectToken(token string) message.TokenHash {
 	return message.HashToken(token)
 }
 
-func hashBearerToken(r *http.Request) (message.TokenHash, error) {
+func readBearerToken(r *http.Request) string {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		token = findSubprotocolToken(r)
 	}
-	token = strings.TrimSpace(token)
+	return strings.TrimSpace(token)
+}
+
+func hashBearerToken(r *http.Request) (message.TokenHash, error) {
+	token := readBearerToken(r)
 	if token == "" {
 		return message.TokenHash{}, message.Refuse(message.CodeUnauthorized, `the header "Authorization: Bearer TOKEN" is missing`)
 	}
@@ -68,6 +73,14 @@ func (h *Handler) requireAccount(handle accountHandlerFunc) handlerFunc {
 func (h *Handler) requireAccountFor(kind requestKind, handle accountHandlerFunc) handlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		account, err := h.authenticateAccount(r)
+		if isForManyAccounts(r) {
+			if err != nil {
+				account, err = h.authenticateAdoptedOpener(r, err)
+			}
+			account.bearer = readBearerToken(r)
+		} else if err != nil && r.ContentLength != 0 {
+			return h.forwardIfAdopted(w, r, err)
+		}
 		if err != nil {
 			return err
 		}

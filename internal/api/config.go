@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/dial"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/webpush"
 )
 
@@ -64,7 +66,11 @@ type Config struct {
 	CountReservedDescriptors func(shardCount int) int
 	// CheckNotImported, unless it is nil, returns a refusal unless the export of account is known not to have been imported.
 	CheckNotImported func(ctx context.Context, account identity.AccountID) error
-	Logger           *slog.Logger
+	// FindAdopter, unless it is nil, returns a relay that has adopted accounts of this one, or zero. Dial connects to it.
+	FindAdopter func() message.Destination
+	Dial        dial.Func
+	PushSigner  [32]byte // the private key of PushKey
+	Logger      *slog.Logger
 	Settings
 }
 

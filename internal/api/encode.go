@@ -114,6 +114,9 @@ func appendRefused(output []byte, index uint64, refusal *client.Error) []byte {
 		output = strconv.AppendInt(append(output, `,"retry_after_ms":`...), refusal.RetryAfterMillis, 10)
 	}
 	output = appendOptionalString(output, `,"moved_to":`, refusal.MovedTo)
+	if len(refusal.MovedToURLs) > 0 {
+		output = appendValue(append(output, `,"moved_to_urls":`...), refusal.MovedToURLs)
+	}
 	return append(appendOptionalString(output, `,"notices_for":`, refusal.NoticesFor), '}')
 }
 

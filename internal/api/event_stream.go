@@ -39,6 +39,7 @@ type eventStream struct {
 	parts    []*eventStreamPart              // by shard index
 	waiting  map[string]*waitingSubscription // by handle; nil unless retryUntilEmpty runs
 	applying sync.WaitGroup
+	adopted  adoptedEvents
 }
 
 // eventStreamPart is the state of an eventStream in one shard.
@@ -63,6 +64,7 @@ func (h *Handler) newEventStream(r *http.Request, opener caller) (*eventStream, 
 	if h.remote != nil && !opener.isRemote {
 		s.remote = &remoteEvents{owner: s, query: r.URL.Query().Encode(), subscribedShards: map[uint64]uint8{}}
 	}
+	s.adopted.query = r.URL.Query()
 	s.sendsInitialCursor, err = parseFlag(r.URL.Query(), "initial_cursor")
 	return s, err
 }
@@ -243,6 +245,9 @@ func (s *eventStream) applyCommands() error {
 // applyUnmatched tries the waiting subscriptions, and then the other shards: after a rename, a
 // subscription's handle no longer leads to its shard.
 func (s *eventStream) applyUnmatched(searched *eventStreamPart, command *streamCommand) {
+	if s.adopted.forwardCommand(s, command) {
+		return
+	}
 	isMatched, failure := s.deferCommand(command), errNoSubscription
 	if command.Operation == client.OperationSubscribe {
 		failure = errShardNotReady

@@ -88,11 +88,15 @@ func (h *Handler) chooseShard(r *http.Request) (shardIndex int, err error) {
 func (h *Handler) searchShard(r *http.Request, name string, isOperation bool) (shardIndex int, err error) {
 	token, _ := hashBearerToken(r) // the shard refuses a request without one
 	switch isOperator := h.authenticateAdmin(r) == nil; {
+	case r.Pattern == "POST /v1/signup":
+		return h.findSignUpShard(r), nil
 	case token == message.TokenHash{} || isOperation && !isOperator:
 	case isOperation && name != "":
 		return h.locateAccount(r.Context(), name)
 	case name != "" || r.Pattern == "GET /v1/whoami":
 		return h.locateToken(r.Context(), tokenProbe{name, token})
+	case r.Pattern == "POST /v1/admin/invites":
+		return int(h.invitationCount.Add(1) % uint32(h.config.ShardMap.ShardCount())), nil
 	case r.Pattern == "POST /v1/admin/imports":
 		var start bytes.Buffer
 		shardIndex = h.config.ShardMap.FindImportShard(io.TeeReader(r.Body, &start))

@@ -27,6 +27,9 @@ type Handler struct {
 	refusals   refusalCounts
 	tickets    ticketSealer
 	pumps      pumpRunner
+	adopters   adopterSet
+
+	invitationCount atomic.Uint32 // that this machine of a group has routed
 
 	limits       processLimits
 	connections  connectionTable
@@ -115,6 +118,7 @@ func NewHandler(config Config) (*Handler, error) {
 		mux: http.NewServeMux(), refusals: newRefusalCounts(), tickets: tickets,
 		limits: limits, handshakes: handshakeQueue{getSlotCount: countProcessors}, serverLog: newServerLog(config.Logger),
 	}
+	h.adopters.dial = config.Dial
 	h.leases, _ = config.Backend.(Leases)
 	h.running, h.stopStreams = context.WithCancelCause(context.Background())
 	h.draining, h.stopDraining = context.WithCancel(context.Background())
@@ -132,7 +136,7 @@ func NewHandler(config Config) (*Handler, error) {
 func (h *Handler) registerRoutes() {
 	methodsByPath := map[string][]string{}
 	for _, route := range h.listRoutes() {
-		handle := h.requireLease(route.handle)
+		handle := h.forwardAdopted(h.requireLease(route.handle))
 		if h.config.Group != nil && isForShard(route.path) {
 			handle = h.routeRequest
 		}

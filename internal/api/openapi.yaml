@@ -412,6 +412,7 @@ paths:
           required: true
           description: The ID of the only relay that will import the file, or its first 16 digits.
           schema: {type: string}
+        - {name: urls, in: query, schema: {type: string}, description: "Up to 8 URLs of that relay, separated by spaces, which the account's devices get as moved_to_urls."}
         - name: redirect
           in: query
           description: Replace the destination of an earlier export, once that relay has confirmed that it never imported it.
@@ -809,6 +810,8 @@ paths:
           required: true
           description: The ID of the only relay that will import the file, or its first 16 digits.
           schema: {type: string}
+        - {name: adoption, in: query, schema: {type: boolean}, description: 'For "hypermesh group adopt": the restriction and push subscriptions move too, and this relay forwards the requests of the account to urls.'}
+        - {name: urls, in: query, schema: {type: string}, description: "Up to 8 URLs of that relay, separated by spaces, which the account's devices get as moved_to_urls."}
         - name: redirect
           in: query
           description: Replace the destination of an earlier export, once that relay has confirmed that it never imported it.
@@ -1196,6 +1199,7 @@ components:
         status: {type: integer, format: int64}
         retry_after_ms: {type: integer, format: int64}
         moved_to: {type: string, description: The start of the ID of the relay that the account has moved to.}
+        moved_to_urls: {type: array, items: {type: string}, description: "That relay's URLs, if the export named them. Check one with /v1/home before it gets a token."}
         notices_for: {type: string, description: "That account's ID, while a poll of its events on this relay may still return a failed event."}
     Identity:
       type: object

@@ -8,6 +8,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -112,6 +113,9 @@ func (h *Handler) subscribePush(w http.ResponseWriter, r *http.Request, account 
 		return err
 	}
 	subscription, err := h.config.Push.ParseSubscription(request.Endpoint, request.Keys.PublicKey, request.Keys.AuthSecret)
+	if signer := r.Header.Get(pushSignerHeader); signer != "" && err == nil {
+		err = identity.DecodeHex(subscription.Signer[:], []byte(signer), pushSignerHeader)
+	}
 	if err != nil {
 		return message.Refuse(message.CodeInvalid, "%v", err)
 	}
@@ -202,7 +206,7 @@ func (h *Handler) exportOwnAccount(w http.ResponseWriter, r *http.Request) error
 		return err
 	}
 	return h.serveAccount(w, r, account, streamRequest, func(w http.ResponseWriter, r *http.Request, account caller) error {
-		return h.writeExport(w, r, account.session.Account.String())
+		return h.writeExport(w, r, account.session.Account.String(), false)
 	})
 }
 

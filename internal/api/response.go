@@ -69,10 +69,10 @@ func (h *Handler) reportError(err error) *client.Error {
 		Code: client.Code(refusal.Code), Message: refusal.Detail,
 		Status: statusByCode[refusal.Code], RetryAfterMillis: refusal.RetryAfter.Milliseconds(),
 	}
-	if refusal.MovedTo != 0 {
-		reported.MovedTo = refusal.MovedTo.String()
+	if refusal.MovedTo != 0 && !refusal.NewHome.IsAdoption {
+		reported.MovedTo, reported.MovedToURLs = refusal.MovedTo.String(), refusal.NewHome.ListURLs()
 	}
-	if refusal.NoticesFor != (identity.AccountID{}) {
+	if refusal.NoticesFor != (identity.AccountID{}) && reported.MovedTo != "" {
 		reported.NoticesFor = refusal.NoticesFor.String()
 	}
 	if reported.IsTemporary() && reported.RetryAfterMillis <= 0 {

@@ -23,7 +23,7 @@ type sendResult struct {
 	saved    message.Saved
 	err      error
 	complete func(message.Saved, error) // allocated once, and reused with the batch
-	// remoteMembers is the JSON after the index, if a remote shard has answered.
+	// remoteMembers is the JSON after the index, if a remote shard or an adopter has answered.
 	remoteMembers []byte
 }
 

@@ -1,8 +1,12 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,6 +19,7 @@ import (
 // Pool is the relay's accounts for sign-ups. accounts.Pool has the same methods, and documents them.
 type Pool interface {
 	CreateInvitation(ctx context.Context) (client.Invitation, error)
+	Fill(ctx context.Context) error
 	ListRequests(ctx context.Context) ([]client.SignUpRequest, error)
 	Redeem(ctx context.Context, request client.SignUp) (status client.HandleStatus, needsCreation bool, err error)
 	FinishRedemption(ctx context.Context, request client.SignUp, isSpent bool) error
@@ -26,7 +31,7 @@ func (h *Handler) listSignUpRoutes() []route {
 	if h.config.Pool == nil {
 		return nil
 	}
-	s := signUpService{h.config.Pool, h.config.Administration, h.backend}
+	s := signUpService{h.config.Pool, h.config.Administration, h}
 	return []route{
 		{http.MethodPost, "/v1/admin/invites", h.requireAdmin(s.createInvitation)},
 		{http.MethodGet, "/v1/admin/signup-requests", h.requireAdmin(s.listRequests)},
@@ -39,16 +44,51 @@ func (h *Handler) listSignUpRoutes() []route {
 type signUpService struct {
 	pool    Pool
 	admin   Administration
-	backend Backend
+	handler *Handler
+}
+
+// Each shard of a group has a pool. Invitations come from each in turn, and a sign-up goes to the shard of its invitation.
+const (
+	callListRequests ShardCall[bool, []client.SignUpRequest]   = "list-signup-requests"
+	callFillPool     ShardCall[bool, bool]                     = "fill-pool"
+	callFindSignUp   ShardCall[client.SignUp, client.SignedUp] = "find-signup"
+)
+
+func (h *Handler) listSignUpHandlers() []ShardHandler {
+	s := signUpService{h.config.Pool, h.config.Administration, h}
+	return []ShardHandler{
+		callListRequests.Bind(func(ctx context.Context, _ bool) ([]client.SignUpRequest, error) { return s.pool.ListRequests(ctx) }),
+		callFillPool.Bind(func(ctx context.Context, _ bool) (bool, error) { return true, s.pool.Fill(ctx) }),
+		callFindSignUp.Bind(s.findOwnAccount),
+	}
+}
+
+// findSignUpShard reads the start of r, and leaves it to be read again. It returns NoShard if the request is malformed.
+func (h *Handler) findSignUpShard(r *http.Request) int {
+	var start bytes.Buffer
+	var request client.SignUp
+	_ = json.NewDecoder(io.TeeReader(io.LimitReader(r.Body, maxRequestSize), &start)).Decode(&request) // its shard refuses it
+	r.Body = io.NopCloser(io.MultiReader(&start, r.Body))
+	id, _ := message.ParseInvitation(request.Invite)
+	shardIndexes := []int{NoShard}
+	h.config.ShardMap.FindShards([]string{id.String()}, shardIndexes)
+	return shardIndexes[0]
 }
 
 func (s signUpService) createInvitation(w http.ResponseWriter, r *http.Request) error {
 	invitation, err := s.pool.CreateInvitation(r.Context())
+	if remote := s.handler.remote; remote != nil && err == nil && !invitation.Ready { // so that one epoch lists all pools; a shard that fails fills its own later
+		callFillPool.InvokeAll(r.Context(), remote.front, remote.ownIndex, true)
+	}
 	return writeResult(w, invitation, err)
 }
 
 func (s signUpService) listRequests(w http.ResponseWriter, r *http.Request) error {
 	requests, err := s.pool.ListRequests(r.Context())
+	if remote := s.handler.remote; remote != nil && err == nil {
+		others, failures := callListRequests.InvokeAll(r.Context(), remote.front, remote.ownIndex, true)
+		requests, err = append(requests, slices.Concat(others...)...), cmp.Or(failures...)
+	}
 	return writeResult(w, client.SignUpRequestList{Requests: replaceNil(requests)}, err)
 }
 
@@ -59,7 +99,7 @@ func (s signUpService) signUp(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	var token string
+	original, token := request, ""
 	if request.TokenSHA256 == "" {
 		token = message.GenerateAccountToken(true)
 		request.TokenSHA256 = client.HashToken(token).SHA256
@@ -72,6 +112,11 @@ func (s signUpService) signUp(w http.ResponseWriter, r *http.Request) error {
 		result, err = s.createListedAccount(context.WithoutCancel(r.Context()), request, token == "")
 	case errors.Is(err, message.ErrInvalidInvitation) && token == "":
 		result, err = s.findCreatedAccount(r.Context(), request)
+	}
+	if errors.Is(err, message.ErrInvalidInvitation) {
+		body := appendValue(nil, original)
+		r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+		return s.handler.forwardIfUnknown(w, r, err)
 	}
 	result.Token = token
 	return writeResult(w, result, err)
@@ -94,18 +139,37 @@ func (s signUpService) createListedAccount(ctx context.Context, request client.S
 
 // findCreatedAccount answers the repetition of a request for which createListedAccount has succeeded.
 func (s signUpService) findCreatedAccount(ctx context.Context, request client.SignUp) (client.SignedUp, error) {
-	var tokens []client.Token
-	listed, err := s.backend.GetAddress(strings.TrimSpace(request.Handle))
-	if err == nil {
-		tokens, err = s.admin.ListTokens(ctx, listed.ID)
+	listed, err := s.handler.backend.GetAddress(strings.TrimSpace(request.Handle))
+	if isTemporary(err) {
+		return client.SignedUp{}, err
+	} else if err != nil {
+		return client.SignedUp{}, message.ErrInvalidInvitation
 	}
+	var found client.SignedUp
+	request.Handle = listed.ID
+	if remote := s.handler.remote; remote != nil {
+		shardIndexes := []int{NoShard}
+		remote.routeNames([]string{listed.ID}, shardIndexes)
+		found, err = callFindSignUp.Invoke(ctx, remote.front, shardIndexes[0], request)
+	} else {
+		found, err = s.findOwnAccount(ctx, request)
+	}
+	if err == nil && found.ID == "" {
+		err = message.ErrInvalidInvitation
+	}
+	return found, err
+}
+
+// findOwnAccount returns the account whose ID is request.Handle if the request's token opens it, and otherwise zero.
+func (s signUpService) findOwnAccount(ctx context.Context, request client.SignUp) (client.SignedUp, error) {
+	tokens, err := s.admin.ListTokens(ctx, request.Handle)
 	if isTemporary(err) {
 		return client.SignedUp{}, err
 	}
 	if !slices.ContainsFunc(tokens, func(token client.Token) bool { return !token.Void && strings.HasPrefix(request.TokenSHA256, token.ID) }) {
-		return client.SignedUp{}, message.ErrInvalidInvitation
+		return client.SignedUp{}, nil
 	}
-	created, err := s.admin.SignEnrolment(ctx, listed.ID)
+	created, err := s.admin.SignEnrolment(ctx, request.Handle)
 	return describeEnrolment(created), err
 }
 

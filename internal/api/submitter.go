@@ -31,11 +31,13 @@ type submitter struct {
 	queued           sync.WaitGroup
 	placementVersion uint64 // of the latest batch
 	suspended        suspendedPairs
+	adopted          adoptedSends
 	remote           *remoteSends // nil unless it splits its lines among the shards of a group
 }
 
 // requestLine is a decoded line. Its strings alias the text of its lineBatch.
 type requestLine struct {
+	text        []byte
 	request     client.SocketRequest
 	submission  message.Submission
 	token       message.TokenHash
@@ -59,6 +61,7 @@ var lineBatchPool = sync.Pool{New: func() any { return new(lineBatch) }}
 // newSubmitter returns a submitter whose results output writes.
 func (h *Handler) newSubmitter(opener caller, output *pump) *submitter {
 	s := &submitter{handler: h, opener: opener, openerID: opener.session.Account.String(), stream: output.stream}
+	s.adopted.owner = s
 	s.suspended.accountCount = &opener.usage.suspendedPairCount
 	s.results.notify, s.results.accountWindow = output.notify, opener.usage.unansweredLines
 	s.results.windowSize = h.getWindowSize()
@@ -125,6 +128,7 @@ func (s *submitter) close() {
 	s.queued.Wait()
 	s.suspended.release()
 	_ = s.results.window.Acquire(s.handler.draining, s.results.windowSize)
+	s.adopted.close()
 	if s.remote != nil {
 		s.remote.close()
 	}
@@ -173,7 +177,7 @@ func (b *lineBatch) routeLines(backend Backend) (version uint64) {
 func (l *requestLine) decode(text []byte, opener *caller, hasOperation bool) {
 	request := &l.request
 	*request = client.SocketRequest{}
-	l.resultIndex = 0
+	l.text, l.resultIndex = text, 0
 	if hasOperation {
 		l.err = decodeSend(text, request, &request.Message)
 	} else {
@@ -240,13 +244,15 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 		session, err = authenticateLocked(service, line.request.From, line.token)
 	}
 	isOrdered := !line.request.Ephemeral // an ephemeral line neither waits for a resend nor causes one
-	if isOrdered && !suspended.admitLine(service, &line.request.SendRequest) && err == nil {
-		err = errPredecessorRefused
-	}
-	result.err = nil
-	if err == nil {
+	isAdmitted := !isOrdered || suspended.admitLine(service, &line.request.SendRequest)
+	switch result.err = nil; {
+	case err == nil && isAdmitted:
 		service.Submit(now, session, &line.submission, result.complete)
-	} else {
+	case err == nil:
+		result.complete(message.Saved{}, errPredecessorRefused)
+	case isAdmitted && b.owner.adopted.forwardLine(line, err, result):
+		return
+	default:
 		result.complete(message.Saved{}, err)
 	}
 	// Submit refuses during the call. A later CodeUnavailable concerns a message that is in the log in order.

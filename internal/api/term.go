@@ -31,7 +31,7 @@ func (h *Handler) NewTerm(config Config, shardIndex int, shardHandlers ...ShardH
 		return nil, err
 	}
 	handler.refusals, handler.remote, accounts.handler = h.refusals, &remoteShards{config.ShardMap, h, shardIndex}, handler
-	return &Term{handler: handler, shardHandlers: slices.Concat(shardHandlers, handler.listSubstreamHandlers(), accounts.listHandlers(), []ShardHandler{
+	return &Term{handler: handler, shardHandlers: slices.Concat(shardHandlers, handler.listSubstreamHandlers(), accounts.listHandlers(), handler.listSignUpHandlers(), []ShardHandler{
 		callProbeTokens.Bind(handler.probeTokens), callAcknowledge.Bind(handler.serveAcknowledgements),
 	})}, nil
 }

@@ -29,7 +29,7 @@ type waitingSubscription struct {
 }
 
 func (w *waitingSubscription) measureSize() int64 {
-	return int64(waitingOverhead + len(w.subscribe.Account) + len(w.subscribe.Cursor) + len(w.acknowledged))
+	return int64(waitingOverhead + len(w.subscribe.Account) + len(w.subscribe.Cursor) + len(w.subscribe.Token) + len(w.acknowledged))
 }
 
 // takeWaiting removes the waiting subscription of account, and returns it or nil.
@@ -47,7 +47,7 @@ func (s *eventStream) deferCommand(command *streamCommand) bool {
 	entry := s.takeWaiting(command.Account)
 	switch {
 	case command.Operation == client.OperationSubscribe:
-		position := client.AccountCursor{Account: strings.Clone(command.Account), Cursor: strings.Clone(command.Cursor)}
+		position := client.AccountCursor{Account: strings.Clone(command.Account), Cursor: strings.Clone(command.Cursor), Token: strings.Clone(command.Token)}
 		entry = &waitingSubscription{subscribe: streamCommand{client.StreamCommand{Operation: client.OperationSubscribe, AccountCursor: position}, command.tokenHash}}
 	case entry == nil:
 		return false

@@ -16,8 +16,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/progress"
 )
 
-const moveExample = `  hypermesh account export carol --to 3712f9aef5c7bee5 --out carol.export   # on the old relay
-  hypermesh account import carol.export   # on relay 3712f9aef5c7bee5
+const moveExample = `  hypermesh account export carol --to https://new.example.org --out carol.export   # on the old relay
+  hypermesh account import carol.export   # on the new relay
   hypermesh account discard carol         # on the old relay`
 
 const forceRedirectUsage = "redirect without that confirmation, as after a mistyped ID; if the file was imported, messages can be repeated, reordered or left there"
@@ -55,7 +55,7 @@ type exportFlags struct {
 func addExportFlags(command *cobra.Command) *exportFlags {
 	export := &exportFlags{command: command}
 	command.Flags().StringVar(&export.path, "out", "", "the `file` to create")
-	command.Flags().StringVar(&export.move.To, "to", "", "`ID` of the only relay that will import the file, as its \"status\" shows it")
+	command.Flags().StringVar(&export.move.To, "to", "", destinationUsage)
 	command.Flags().BoolVar(&export.move.Redirect, "redirect", false, "replace the destination of an earlier export, if that relay confirms that it never imported it")
 	command.Flags().BoolVar(&export.move.Force, "force", false, forceRedirectUsage)
 	cli.RequireFlags(command, "to", "out")
@@ -65,6 +65,9 @@ func addExportFlags(command *cobra.Command) *exportFlags {
 func (e *exportFlags) writeFile(account string, download func(io.Writer) error) (movedAccount, error) {
 	if _, err := os.Lstat(e.path); err == nil || e.path == "" {
 		return movedAccount{}, fmt.Errorf("--out is %q, expected a file that does not exist", e.path)
+	}
+	if err := resolveDestination(e.command.Context(), e.command, &e.move); err != nil {
+		return movedAccount{}, err
 	}
 	meter := progress.NewMeter(e.command.ErrOrStderr(), "exporting", 0)
 	defer meter.Close()

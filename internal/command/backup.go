@@ -27,6 +27,9 @@ To restore it, unpack it into the parent of the keys directory, and start the re
 			summary, err := backup.WriteFile(config.Directory(directory), outputPath)
 			return printOutcome(command, summary, err, func(output io.Writer, summary backup.Summary) {
 				fmt.Fprintf(output, "Wrote %d files to %s. Keep it secret, and on another machine.\n", summary.FileCount, summary.Path)
+				if group, _ := config.Directory(directory).ReadGroup(); group != nil {
+					fmt.Fprintln(output, "This is a machine of a group, so the file has no accounts. Only a copy of its data directory, made while it is stopped, has those.")
+				}
 			})
 		},
 	}

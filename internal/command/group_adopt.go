@@ -30,7 +30,7 @@ type adoptionResult struct {
 // adopter moves the accounts of source to group. It has no durable state: the source lists an account until the last step.
 type adopter struct {
 	source, group *client.Admin
-	groupID       string
+	move          client.Move
 
 	mutex  sync.Mutex // guards the fields below
 	result adoptionResult
@@ -41,8 +41,8 @@ func newGroupAdoptCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "adopt (--from-dir DIRECTORY | --from-url URL --from-token TOKEN)",
 		Short: "Move all accounts of a running relay to a group",
-		Long: `Export each account, import it to the group, and delete it at the relay. Tokens, cursors, messages and
-restrictions move with it, and so do the operator's blocks; push subscriptions do not. From its move on, only the group's URLs serve it.
+		Long: `Export each account, import it to the group, and delete it at the relay. Tokens, cursors, messages, restrictions
+and push subscriptions move with it. From then on, the relay forwards its requests to the group's public URLs.
 If the command is interrupted, run it again at once: up to 1,024 accounts are offline until then.`,
 		Example: "  hypermesh group adopt --from-url https://old.example.org --from-token \"$OLD_ADMIN_TOKEN\"   # on a machine of the group",
 		Args:    cobra.NoArgs,
@@ -65,7 +65,7 @@ If the command is interrupted, run it again at once: up to 1,024 accounts are of
 		}
 		return a.result, err
 	}, func(output io.Writer, result adoptionResult) {
-		fmt.Fprintf(output, "Accounts moved: %d. Point the relay's URL at the group, and then run \"hypermesh retire\" on the relay.\n", result.MovedAccounts)
+		fmt.Fprintf(output, "Accounts moved: %d. The relay forwards their requests. Once its URL points at the group, run \"hypermesh retire\" on the relay.\n", result.MovedAccounts)
 		if result.SkippedAccounts > 0 {
 			fmt.Fprintf(output, "Accounts skipped, because they are exported elsewhere or partly imported: %d.\n", result.SkippedAccounts)
 		}
@@ -97,7 +97,10 @@ func (a *adopter) adoptAccounts(ctx context.Context, messages io.Writer) error {
 	} else if source.RelayID == group.RelayID {
 		return fmt.Errorf("the source is group %s itself, expected another relay", abbreviateID(group.RelayID))
 	}
-	a.groupID, a.meter = group.RelayID, progress.NewMeter(messages, "moving accounts", int64(source.Accounts))
+	if a.move, err = a.group.DescribeAdoption(ctx); err != nil {
+		return err
+	}
+	a.meter = progress.NewMeter(messages, "moving accounts", int64(source.Accounts))
 	defer a.meter.Close()
 	moves, running := errgroup.WithContext(ctx)
 	moves.SetLimit(adoptionConcurrency + 1)
@@ -134,7 +137,7 @@ func (a *adopter) startMoves(ctx context.Context, moves *errgroup.Group) error {
 
 func (a *adopter) adoptAccount(ctx context.Context, account client.HostedAccount) error {
 	count := &a.result.MovedAccounts
-	if account.State == client.AccountRetired && account.ExportedTo != abbreviateID(a.groupID) {
+	if account.State == client.AccountRetired && account.ExportedTo != abbreviateID(a.move.To) {
 		count = &a.result.SkippedAccounts
 	} else if err := a.moveAccount(ctx, account); err != nil {
 		return fmt.Errorf("account %q: %w", account.Account, err)
@@ -152,13 +155,7 @@ func (a *adopter) moveAccount(ctx context.Context, account client.HostedAccount)
 	if importError != nil && !isConflict(importError) { // an earlier import also causes a conflict
 		return importError
 	}
-	var err error
-	if account.Restriction != (client.Restriction{}) {
-		err = retryStep(ctx, func() error { return a.group.SetRestriction(ctx, account.ID, account.Restriction) })
-	}
-	if err == nil {
-		err = retryStep(ctx, func() error { return discardAccount(ctx, a.source, account.ID, importError == nil) })
-	}
+	err := retryStep(ctx, func() error { return discardAccount(ctx, a.source, account.ID, importError == nil) })
 	if refusal, isRefusal := errors.AsType[*client.Error](err); err == nil || isRefusal && refusal.Code == client.CodeNotFound && importError == nil {
 		return nil // the response to an earlier attempt may have been lost
 	}
@@ -169,7 +166,7 @@ func (a *adopter) transferAccount(ctx context.Context, id string) error {
 	reader, writer := io.Pipe()
 	exported := make(chan error, 1)
 	go func() {
-		err := a.source.ExportAccount(ctx, id, client.Move{To: a.groupID}, writer)
+		err := a.source.ExportAccount(ctx, id, a.move, writer)
 		exported <- err
 		writer.CloseWithError(err)
 	}()

@@ -68,12 +68,11 @@ func (o *inboxOptions) showEvents(command *cobra.Command, _ []string) error {
 		o.query.Types = []client.EventType{client.EventMessage, client.EventFailed, client.EventSettled, client.EventTokenCreated}
 	}
 	if o.follow {
-		follower := account.Follow(client.FollowOptions{
-			Accounts: []client.AccountCursor{{Account: handle, Cursor: o.query.After}}, Types: o.query.Types, OnRetry: newRetryReporter(command.ErrOrStderr()),
-		})
-		return errors.Join(o.followEvents(command, follower), follower.Close())
+		return o.followEvents(command, account, handle)
 	}
-	page, err := account.ReadEvents(command.Context(), o.query)
+	page, account, err := callAcrossMove(command, account, func(account *client.Account) (client.EventPage, error) {
+		return account.ReadEvents(command.Context(), o.query)
+	})
 	var writeError error
 	err = printOutcome(command, newPrintedPage(page), err, func(output io.Writer, _ printedPage) {
 		for _, event := range page.Events {

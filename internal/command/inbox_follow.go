@@ -14,6 +14,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/cli"
+	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
 // newRetryReporter returns a function that prints why a connection failed, at most once in 30 s.
@@ -24,21 +25,49 @@ func newRetryReporter(output io.Writer) func(error) {
 	}
 }
 
-func (o *inboxOptions) followEvents(command *cobra.Command, follower *client.Follower) error {
-	ctx, output := command.Context(), command.OutOrStdout()
+func (o *inboxOptions) followEvents(command *cobra.Command, account *client.Account, handle string) error {
+	output := command.OutOrStdout()
 	switch {
 	case o.jsonLines:
-		return o.copyEvents(ctx, follower, func(event client.Event) error { return json.NewEncoder(output).Encode(newPrintedEvent(event)) })
+		return o.followAcrossMoves(command, account, handle, func(event client.Event) error { return json.NewEncoder(output).Encode(newPrintedEvent(event)) })
 	case cli.IsJSON(command):
 		page := pageWriter{output: output, cursor: o.query.After}
-		err := o.copyEvents(ctx, follower, page.writeEvent)
+		err := o.followAcrossMoves(command, account, handle, page.writeEvent)
 		if err != nil && !page.hasEvents {
 			return err
 		}
 		cli.MarkResultPrinted(command)
 		return cmp.Or(err, page.writeEnd())
 	}
-	return o.copyEvents(ctx, follower, func(event client.Event) error { return writeEvent(output, event) })
+	return o.followAcrossMoves(command, account, handle, func(event client.Event) error { return writeEvent(output, event) })
+}
+
+// followAcrossMoves continues at the account's new home, after the last event that it has written.
+func (o *inboxOptions) followAcrossMoves(command *cobra.Command, account *client.Account, handle string, write func(client.Event) error) error {
+	ctx, cursor, reportRetry := command.Context(), o.query.After, newRetryReporter(command.ErrOrStderr())
+	for {
+		follower := account.Follow(client.FollowOptions{Accounts: []client.AccountCursor{{Account: handle, Cursor: cursor}}, Types: o.query.Types, OnRetry: reportRetry})
+		cause := o.copyEvents(ctx, follower, func(event client.Event) error {
+			cursor = event.Cursor
+			return write(event)
+		})
+		if closeError := follower.Close(); !namesNewHome(cause) {
+			return errors.Join(cause, closeError)
+		}
+		moved, err := followMove(command, account, cause)
+		for ; err != nil; moved, err = followMove(command, account, cause) {
+			if reportRetry(err); !clock.Sleep(ctx, importPollInterval) {
+				return nil
+			}
+			if _, latest := account.GetPreferences(ctx); namesNewHome(latest) { // it may have been redirected
+				cause = latest
+			} else if latest == nil || isFinalRefusal(latest) { // or cancelled; the next follower reports a refusal
+				moved = account
+				break
+			}
+		}
+		account = moved
+	}
 }
 
 // copyEvents returns nil when ctx is cancelled. It acknowledges an event only after write has succeeded.

@@ -21,7 +21,7 @@ func runOwnerCall[T any](connection *connectionFlags, call func(context.Context,
 		if err != nil {
 			return err
 		}
-		result, err := call(command.Context(), account, arguments)
+		result, _, err := callAcrossMove(command, account, func(account *client.Account) (T, error) { return call(command.Context(), account, arguments) })
 		return printOutcome(command, result, err, writeText)
 	}
 }
@@ -103,13 +103,18 @@ func newLeaveCommand() *cobra.Command {
 The operator of the new relay, who can be you, imports it with "hypermesh account import". Agree on
 that first: a message to the account waits up to 265 s, and then fails. Until the import, the command can be
 repeated if the new relay answers. Otherwise, as after a mistyped ID, only the old relay's operator can export.`,
-		Example: "  hypermesh leave carol --url https://old.example --to 3712f9aef5c7bee5 --out carol.export",
+		Example: "  hypermesh leave carol --url https://old.example --to https://new.example --out carol.export",
 		Args:    cobra.ExactArgs(1),
 	}
 	connection, export := addConnectionFlags(command), addExportFlags(command)
-	command.RunE = runOwnerCall(connection, func(ctx context.Context, account *client.Account, arguments []string) (movedAccount, error) {
-		return export.writeFile(arguments[0], func(output io.Writer) error { return account.Export(ctx, export.move, output) })
-	}, export.writeInstructions)
+	command.RunE = func(command *cobra.Command, arguments []string) error { // it follows no move, or a repetition would export from the new home
+		account, err := connection.connectAccount(arguments[0])
+		if err != nil {
+			return err
+		}
+		moved, err := export.writeFile(arguments[0], func(output io.Writer) error { return account.Export(command.Context(), export.move, output) })
+		return printOutcome(command, moved, err, export.writeInstructions)
+	}
 	return command
 }
 

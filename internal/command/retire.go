@@ -51,7 +51,7 @@ to one of the accounts waits up to 265 s, and then fails. An interrupted run can
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.move.To, "to", "", "`ID` of the relay that will import the accounts, as its \"status\" shows it")
+	flags.StringVar(&options.move.To, "to", "", destinationUsage)
 	flags.StringVar(&options.outputDirectory, "out", "", "`directory` for the export files")
 	flags.BoolVar(&options.move.Redirect, "redirect", false, "replace the destination of all earlier exports, if that relay confirms that it never imported them")
 	flags.BoolVar(&options.move.Force, "force", false, forceRedirectUsage)
@@ -59,6 +59,9 @@ to one of the accounts waits up to 265 s, and then fails. An interrupted run can
 	flags.BoolVar(&options.abandonsLogs, "abandon-logs", false, "succeed although absent relays may need this relay's copies of their logs")
 	command.MarkFlagsRequiredTogether("to", "out")
 	command.RunE = runAdminCall(addConnectionFlags(command), func(ctx context.Context, admin *client.Admin, _ []string) (retirement, error) {
+		if err := resolveDestination(ctx, command, &options.move); err != nil {
+			return retirement{}, err
+		}
 		result, err := retireRelay(ctx, admin, options, command.ErrOrStderr())
 		if err == nil {
 			err = waitForStatus(ctx, admin, checkResidualAccounts)

@@ -128,7 +128,7 @@ func (o *sendOptions) sendMessage(command *cobra.Command, words []string) error 
 		o.message.AcceptBy = new(account.FetchRelayTime(ctx).Add(time.Until(acceptBy)))
 	}
 	status := client.MessageStatus{State: client.StatePending}
-	status.Saved, err = account.Send(ctx, o.message)
+	status.Saved, account, err = callAcrossMove(command, account, func(account *client.Account) (client.Saved, error) { return account.Send(ctx, o.message) })
 	saved := status.Saved // a status lacks its recipients
 	switch {
 	case err != nil:
@@ -205,7 +205,9 @@ func newCancelCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		status, err := account.CancelMessage(command.Context(), arguments[0])
+		status, _, err := callAcrossMove(command, account, func(account *client.Account) (client.MessageStatus, error) {
+			return account.CancelMessage(command.Context(), arguments[0])
+		})
 		if status.State == client.StateFailed {
 			fmt.Fprintln(command.ErrOrStderr(), cli.EscapeText(describeFailure(status)))
 		}

@@ -126,6 +126,9 @@ func (s *settings) SetPushSubscription(now clock.Instant, session message.Sessio
 		return
 	}
 	stored := owner.GetDevice(session.Token)
+	if push.Endpoint != "" && push.Endpoint == stored.Push.Endpoint { // the push service has bound it to that key
+		push.Signer = stored.Push.Signer
+	}
 	stored.Push, stored.Push.Endpoint = push, strings.Clone(push.Endpoint)
 	s.events.AppendDevice(now, owner, stored, true)
 	s.events.AwaitCommit(now, core.Completion{Done: done})

@@ -2,12 +2,16 @@ package delivery
 
 import (
 	"errors"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
+
+const adoptionRetryDelay = 100 * time.Millisecond
 
 // sessions finds the account of a client's or an operator's request, or the reason to refuse it.
 type sessions struct {
@@ -117,8 +121,8 @@ func (s *sessions) refuseAccount(id identity.AccountID, refusal *message.Refusal
 	if s.isOnOtherShard != nil && s.isOnOtherShard(id) {
 		return errOtherShard
 	}
-	if destination := s.FindAccount(id).FindDestination(); destination != 0 {
-		return newMovedError(destination)
+	if owner := s.FindAccount(id); owner.FindDestination() != 0 {
+		return newMovedError(owner)
 	}
 	return refusal
 }
@@ -167,9 +171,17 @@ func (s *sessions) CheckUnrestricted(session message.Session) error {
 	return nil
 }
 
-func newMovedError(destination identity.RelayTag) *message.Refusal {
+// newMovedError is temporary after an adoption, because the API forwards the request's repetition.
+func newMovedError(owner *core.Account) *message.Refusal {
+	destination := owner.FindDestination()
 	refusal := message.Refuse(message.CodeForbidden, "this relay is not the home of the account any more: it has moved to relay %s", destination)
-	refusal.MovedTo = destination
+	if refusal.MovedTo = destination; owner.MoveState().Destination.Relay == destination {
+		refusal.NewHome = owner.MoveState().Destination
+	}
+	if refusal.NewHome.IsAdoption {
+		refusal.Code, refusal.RetryAfter, refusal.Detail = message.CodeNotReady, adoptionRetryDelay, "the account is moving to another machine of this operator; repeat the request"
+		refusal.CanForward = owner.Home().Phase == record.PhaseDiscarded || hosting.IsImportConfirmed(owner)
+	}
 	return refusal
 }
 

@@ -12,6 +12,11 @@ const MaxExportPieceSize = exportframe.MaxPayloadSize
 // Move names the only relay that may import an export.
 type Move struct {
 	Destination identity.RelayTag
+	// URLs and IsAdoption are those of the type Destination. A repetition without URLs keeps the earlier ones.
+	URLs       string
+	IsAdoption bool
+	// PushSigner is PushSubscription.Signer for this relay's own key.
+	PushSigner [32]byte
 	// Redirect replaces the destination of an earlier export. The new one has a higher move counter.
 	Redirect bool
 	// IsForced marks a Redirect whose earlier destination may have imported the account.

@@ -26,6 +26,8 @@ type PushSubscription struct {
 	Endpoint   string
 	PublicKey  [65]byte // an uncompressed point of P-256
 	AuthSecret [16]byte
+	// Signer is the private key of the adopted relay that the device subscribed with, or zero for this relay's own.
+	Signer [32]byte
 }
 
 // WakeUp asks for a push message to a device that has unacknowledged events.

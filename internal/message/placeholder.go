@@ -3,7 +3,11 @@ package message
 import (
 	"bytes"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
+	"strings"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // Placeholder is a kind of entry in an account's tokens that no bearer token matches. Sign-up keeps its state in such entries,
@@ -43,3 +47,18 @@ func (h TokenHash) GetPlaceholderName() string {
 
 // IsPlaceholder reports whether h is not the hash of a token.
 func (h TokenHash) IsPlaceholder() bool { return h.GetPlaceholderName() != "" }
+
+const invitationPrefix = "hm_invite_"
+
+// GenerateInvitation returns a new secret that names the pooled account id.
+func GenerateInvitation(id identity.AccountID) string {
+	return invitationPrefix + id.String() + "_" + rand.Text()
+}
+
+// ParseInvitation returns the account that a result of GenerateInvitation names. It ignores surrounding white space.
+func ParseInvitation(invite string) (id identity.AccountID, isValid bool) {
+	rest, hasPrefix := strings.CutPrefix(strings.TrimSpace(invite), invitationPrefix)
+	digits, _, _ := strings.Cut(rest, "_")
+	id, isID := identity.ParseAccountID(digits)
+	return id, hasPrefix && isID && id.IsPooled()
+}

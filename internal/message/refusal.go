@@ -35,9 +35,12 @@ type Refusal struct {
 	Detail     string
 	RetryAfter time.Duration      // positive if the same request can succeed later
 	MovedTo    identity.RelayTag  // the account's new home, if that is the cause; otherwise 0
+	NewHome    Destination        // what the export has said about MovedTo
 	NoticesFor identity.AccountID // the moved account, while this relay may have a failure notice for it; otherwise zero
 	// IsForToken means that no account has the request's name, and that MovedTo is the home of the token's account.
 	IsForToken bool
+	// CanForward means that NewHome has adopted the account, and has confirmed the import.
+	CanForward bool
 }
 
 // Refuse returns a Refusal with a formatted Detail.

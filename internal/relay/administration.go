@@ -1,15 +1,21 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/accounts"
 	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/node"
 )
+
+// adopterDialTimeout bounds the wait for a machine that has failed silently.
+const adopterDialTimeout = 3 * time.Second
 
 // administration implements api.Administration with the commands of an accounts.Coordinator.
 type administration struct {
@@ -109,6 +115,14 @@ func (a administration) ExportAccount(ctx context.Context, account string, move 
 
 func (a administration) ImportAccount(ctx context.Context, export io.Reader) (client.HostedAccount, error) {
 	return runQueryWith(ctx, a.accountDriver, a.coordinator.ImportAccount, export)
+}
+
+// findAdopter implements api.Config.FindAdopter.
+func (a administration) findAdopter() (adopter message.Destination) {
+	for _, s := range a.relay.listShards() {
+		s.ReadNode(func(n *node.Node) { adopter = cmp.Or(adopter, n.Delivery.Moves.GetAdopter()) })
+	}
+	return adopter
 }
 
 // checkNotImported implements api.Config.CheckNotImported.

@@ -17,6 +17,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/dial"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/linkconn"
@@ -163,8 +164,8 @@ func (r *Relay) configureAPI(key *identity.PrivateKey) api.Config {
 			return r.systemClock.readCalendar().Add(r.conditions.Load().ClockOffset.Duration)
 		},
 		ExchangeCount: &r.exchangeCount, CountReservedDescriptors: countReservedDescriptors,
-		CheckNotImported: admin.checkNotImported,
-		AdminToken:       r.adminToken, TicketSecret: seed[:], Logger: r.logger, Settings: r.settings.API.ResolvePaths(r.directory.Resolve),
+		CheckNotImported: admin.checkNotImported, FindAdopter: admin.findAdopter, PushSigner: webpush.DeriveSigner(seed[:]), Dial: dial.Select(r.running, &net.Dialer{Timeout: adopterDialTimeout}),
+		AdminToken: r.adminToken, TicketSecret: seed[:], Logger: r.logger, Settings: r.settings.API.ResolvePaths(r.directory.Resolve),
 	}
 }
 

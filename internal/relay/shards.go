@@ -15,6 +15,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/hostmemory"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/webpush"
 )
 
 // listShards returns the running shards by index. The slice is immutable, and a later one extends it.
@@ -60,6 +61,7 @@ func (r *Relay) createCoordinator(config accounts.Config) {
 	seed := r.key.Seed()
 	config.Network, config.Limits, config.Process, config.Destinations = r.network.ID(), r.limits.Process.Limits, shardProcess{r}, r.destinations
 	config.PoolSecret, config.Random, config.Wall, config.Logger = seed[:], rand.Reader, func(clock.Instant) time.Time { return time.Now() }, r.logger
+	config.PushSigner = webpush.DeriveSigner(seed[:])
 	r.accounts = newAccountDriver(config)
 	r.cleanups, r.placement = append(r.cleanups, r.accounts.coordinator.Close), r.accounts.coordinator.GetPlacement()
 }

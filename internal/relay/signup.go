@@ -15,6 +15,10 @@ func (p signUpPool) CreateInvitation(ctx context.Context) (client.Invitation, er
 	return runQuery(ctx, p.accountDriver, p.coordinator.Pool.CreateInvitation)
 }
 
+func (p signUpPool) Fill(ctx context.Context) error {
+	return p.runCommand(ctx, p.coordinator.Pool.Fill)
+}
+
 func (p signUpPool) ListRequests(ctx context.Context) ([]client.SignUpRequest, error) {
 	return runQuery(ctx, p.accountDriver, p.coordinator.Pool.ListRequests)
 }

@@ -177,7 +177,13 @@ func (p *Pusher) buildRequest(subscription *message.PushSubscription) (*http.Req
 	var salt [saltSize]byte
 	_, _ = rand.Read(salt[:]) // documented never to fail
 	body, bodyError := encryptPayload([]byte(Payload), subscription, ephemeral, salt)
-	authorization, signatureError := p.key.signAuthorization(endpoint.Scheme+"://"+endpoint.Host, cmp.Or(p.settings.Contact, placeholderContact), time.Now())
+	key := p.key
+	if subscription.Signer != [32]byte{} {
+		if key, err = parseServerKey(subscription.Signer); err != nil {
+			return nil, err
+		}
+	}
+	authorization, signatureError := key.signAuthorization(endpoint.Scheme+"://"+endpoint.Host, cmp.Or(p.settings.Contact, placeholderContact), time.Now())
 	request, requestError := http.NewRequestWithContext(p.running, http.MethodPost, subscription.Endpoint, bytes.NewReader(body))
 	if err := errors.Join(bodyError, signatureError, requestError); err != nil {
 		return nil, err

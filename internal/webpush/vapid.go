@@ -27,6 +27,7 @@ var encodeBase64 = base64.RawURLEncoding.EncodeToString
 
 // serverKey identifies the relay to push services (RFC 8292).
 type serverKey struct {
+	scalar  [32]byte
 	private *ecdsa.PrivateKey
 	public  string // the uncompressed point in base64url
 }
@@ -38,11 +39,25 @@ func deriveServerKey(secret []byte) (serverKey, error) {
 		if err != nil {
 			return serverKey{}, err
 		}
-		if private, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar); err == nil {
-			public, err := private.PublicKey.Bytes()
-			return serverKey{private, encodeBase64(public)}, err
+		if key, err := parseServerKey([32]byte(scalar)); err == nil {
+			return key, nil
 		}
 	}
+}
+
+// DeriveSigner returns the private key of a Pusher with that secret, as message.PushSubscription.Signer takes it.
+func DeriveSigner(secret []byte) [32]byte {
+	key, _ := deriveServerKey(secret) // New reports the same error
+	return key.scalar
+}
+
+func parseServerKey(scalar [32]byte) (serverKey, error) {
+	private, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar[:])
+	if err != nil {
+		return serverKey{}, err
+	}
+	public, err := private.PublicKey.Bytes()
+	return serverKey{scalar, private, encodeBase64(public)}, err
 }
 
 // signAuthorization returns the Authorization header for the push service at origin. The signature is

@@ -23,6 +23,13 @@ function pollRelay(refresh) {
   document.addEventListener("visibilitychange", refreshIfVisible);
 }
 
+// The page may connect only to its own relay, so the user signs in at the new home's console. The link carries no token.
+function showNewHome(error) {
+  const [url] = error?.movedToURLs ? relay.listNewHomeURLs(error) : [], link = findElement("#new-home");
+  if (url) link.href = `${url}/console/`;
+  setText(link, url ? `Your account has moved to ${url}` : "");
+}
+
 async function followAccount(account) {
   const dialog = new AccountDialog(account);
   try {
@@ -33,10 +40,14 @@ async function followAccount(account) {
         dialog.handleEvents(events);
       },
       handleGap: () => conversations?.handleGap(),
-      handleConnection: (error) => setProblem("stream", error && (error.mayGiveNotice ? "account moved" : "reconnecting")),
+      handleConnection: (error) => {
+        setProblem("stream", error && (error.mayGiveNotice ? "account moved" : "reconnecting"));
+        showNewHome(error);
+      },
     });
   } catch (error) {
     setProblem("session", "not receiving");
+    showNewHome(error);
     findElement("#sign-in-again").hidden = false;
     showAlert(`This tab no longer receives messages. ${error.message} Sign in again; what you have typed is kept.`);
   }
@@ -115,7 +126,10 @@ async function openSession({ handle, token, adminToken }) {
   startConsole({ id, tokenID, handle, token, adminToken });
 }
 
-handleSubmit("#sign-in", signIn);
+handleSubmit("#sign-in", (fields) => signIn(fields).then(() => showNewHome(), (error) => {
+  showNewHome(error);
+  throw error;
+}));
 handleSignUp(openSession);
 findElement("#show-sign-up").addEventListener("click", () => {
   findElement("#sign-in").hidden = true;

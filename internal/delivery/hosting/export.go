@@ -1,7 +1,9 @@
 package hosting
 
 import (
+	"cmp"
 	"math"
+	"unique"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/archive"
@@ -46,6 +48,8 @@ type Mover struct {
 	// relayLossEnd and relayVoidEnd are the highest GetLossEnd and GetVoidEnd of the relay's shards.
 	relayLossEnd, relayVoidEnd uint64
 
+	adopter message.Destination // see GetAdopter
+
 	transit       *transitNotifier
 	transferAgent *transferAgent
 }
@@ -62,6 +66,7 @@ type moveProgress struct {
 	// transcriptEnds follows the mailbox in sectionEvents. It has the Last of each item, because a trim may join items meanwhile.
 	transcriptEnds []protocol.Sequence
 	isLocal        bool               // the import is from another shard of this relay
+	isAdoption     bool               // see message.Destination
 	exportEpoch    uint64             // see MayHaveLostImport
 	nextOffset     uint64             // of the piece that an import expects
 	exportedAt     protocol.Timestamp // the latest epoch in an import's records, and the calendar time of their piece
@@ -73,8 +78,18 @@ func (m *Mover) Promote(now clock.Instant) {
 		if owner.Home().Phase == record.PhaseExported {
 			m.transit.trackExport(now, owner)
 		}
+		m.noteAdopter(owner)
 	}
 }
+
+func (m *Mover) noteAdopter(owner *core.Account) {
+	if destination := owner.MoveState().Destination; destination.IsAdoption && destination.Relay == owner.FindDestination() {
+		m.adopter = destination
+	}
+}
+
+// GetAdopter returns a relay that has adopted an account of this log, or zero.
+func (m *Mover) GetAdopter() message.Destination { return m.adopter }
 
 // BeginExport implements message.Mover.
 func (m *Mover) BeginExport(now clock.Instant, id identity.AccountID, move message.Move, done func(message.Export, error)) {
@@ -84,6 +99,7 @@ func (m *Mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 		done(message.Export{}, err)
 		return
 	}
+	m.recordDestination(now, owner, move, wasServed)
 	m.sender.UnbindAccount(now, owner) // also for a repetition after a crash
 	m.sender.SuspendAccount(owner)
 	progress := &moveProgress{
@@ -99,8 +115,15 @@ func (m *Mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 	if move.IsLocal && wasServed { // its import follows in this process, and so after every loss of the other shard
 		progress.exportEpoch = math.MaxUint64
 	}
-	encode(&record.Record{Kind: record.KindMoveState, Account: id, MoveState: record.MoveState{Loss: owner.MoveState().Loss, ExportEpoch: progress.exportEpoch}})
-	owner.EmitExportedSettings(!move.IsLocal, encode)
+	encode(&record.Record{Kind: record.KindMoveState, Account: id, MoveState: record.MoveState{
+		Loss: owner.MoveState().Loss, ExportEpoch: progress.exportEpoch, Destination: message.Destination{IsAdoption: move.IsAdoption},
+	}})
+	owner.EmitExportedSettings(!move.IsLocal && !move.IsAdoption, func(setting *record.Record) {
+		if device := setting.Device; move.IsAdoption && setting.Kind == record.KindDevice && device.Push.Endpoint != "" {
+			device.Push.Signer = cmp.Or(device.Push.Signer, move.PushSigner)
+		}
+		encode(setting)
+	})
 	for _, slot := range m.State.Pairs().ListSlots(owner.Index()) {
 		if pair := m.State.Pairs().At(slot); pair.AcceptedCount() > record.MaxAccepted || len(pair.GetReleased().Fingerprints) > record.MaxFingerprints {
 			m.State.EmitPair(pair, &m.Buffers.Emitted, encode)
@@ -112,6 +135,18 @@ func (m *Mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 	m.transit.trackExport(now, owner)
 	export := message.Export{Lineage: owner.Home().Lineage, MoveCounter: owner.Home().MoveCounter + 1}
 	m.events.AwaitCommit(now, core.Completion{Done: func(err error) { done(export, err) }})
+}
+
+// recordDestination stores what move says about the new home. A first export also ends what an earlier move has said.
+func (m *Mover) recordDestination(now clock.Instant, owner *core.Account, move message.Move, isFirstExport bool) {
+	updated := owner.MoveState()
+	if move.URLs != "" {
+		updated.Destination = message.Destination{Relay: move.Destination, URLs: unique.Make(move.URLs).Value(), IsAdoption: move.IsAdoption}
+	} else if isFirstExport {
+		updated.Destination = message.Destination{}
+	}
+	m.accounts.setMoveState(now, owner, updated)
+	m.noteAdopter(owner)
 }
 
 // retireAccount binds the account's next move counter to one destination, so that no two relays

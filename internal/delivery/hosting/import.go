@@ -2,6 +2,7 @@ package hosting
 
 import (
 	"cmp"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
@@ -99,6 +100,7 @@ func (m *Mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 	for index := range records {
 		progress.exportedAt.RaiseTo(protocol.Timestamp{Epoch: findLatestEpoch(&records[index]), UnixMicro: piece.WrittenAt})
 		m.adaptRecord(owner, &records[index])
+		m.keepExpiry(now, progress, &piece, &records[index])
 		m.importRecord(now, &records[index], index == len(records)-1)
 	}
 	progress.nextOffset = piece.Next
@@ -126,7 +128,8 @@ func (m *Mover) adaptRecord(owner *core.Account, imported *record.Record) {
 		imported.Freed = freed
 	case imported.Kind == record.KindMoveState:
 		loss := imported.MoveState.Loss
-		getMoveState(owner).progress.exportEpoch = imported.MoveState.ExportEpoch
+		progress := getMoveState(owner).progress
+		progress.exportEpoch, progress.isAdoption = imported.MoveState.ExportEpoch, imported.MoveState.Destination.IsAdoption
 		imported.MoveState = owner.MoveState()
 		imported.MoveState.Loss = loss
 	case imported.Kind == record.KindToken:
@@ -137,6 +140,18 @@ func (m *Mover) adaptRecord(owner *core.Account, imported *record.Record) {
 		imported.Account, imported.NotifiedGeneration, imported.VoidGeneration = owner.ID(), 0, 0
 	case imported.Kind == record.KindEvent && !getMoveState(owner).progress.isLocal:
 		event.BootExpiry = clock.BootTime{} // containers and cloned machines share a boot ID, but not its clock
+	}
+}
+
+// keepExpiry puts the expiry of an adopted account's pending message on this relay's clock, so that it gets no early notice.
+// An adoption streams the piece, and one operator's calendars agree, so they can show that its remaining time still holds.
+func (m *Mover) keepExpiry(now clock.Instant, progress *moveProgress, piece *record.Piece, imported *record.Record) {
+	event := &imported.Event
+	if !progress.isAdoption || imported.Kind != record.KindEvent || m.Wall(now).Sub(time.UnixMicro(piece.WrittenAt)).Abs() > m.Limits.GetNoticeMargin()/2 {
+		return
+	}
+	if remaining := event.RemainingTime - m.GetRetryPeriod(event.HasAutoRetry); remaining > 0 {
+		event.BootExpiry = m.Boot.ConvertToBootTime(now.Add(remaining))
 	}
 }
 

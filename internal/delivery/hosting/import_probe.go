@@ -29,20 +29,20 @@ type importProbe struct {
 	startedAt, dueAt clock.Instant
 }
 
-// isImportConfirmed reports whether the new home of the account's latest export has answered.
-func isImportConfirmed(a *core.Account) bool {
+// IsImportConfirmed reports whether the new home of the account's latest export has answered.
+func IsImportConfirmed(a *core.Account) bool {
 	return a.MoveState().ConfirmedMoveCounter == a.Home().MoveCounter+1
 }
 
 // IsImportConfirmed reports whether an account is exported, and its new home has answered at any time.
 func (h *AccountManager) IsImportConfirmed(id identity.AccountID) bool {
 	owner := h.FindAccount(id)
-	return owner != nil && owner.Home().Phase == record.PhaseExported && isImportConfirmed(owner)
+	return owner != nil && owner.Home().Phase == record.PhaseExported && IsImportConfirmed(owner)
 }
 
 // AwaitsImport reports whether the account is exported, and its new home has not answered.
 func AwaitsImport(a *core.Account) bool {
-	return a.Home().Phase == record.PhaseExported && !isImportConfirmed(a)
+	return a.Home().Phase == record.PhaseExported && !IsImportConfirmed(a)
 }
 
 func (h *AccountManager) setConfirmedMoveCounter(now clock.Instant, owner *core.Account, moveCounter uint32) {

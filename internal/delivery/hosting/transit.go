@@ -57,7 +57,7 @@ type transitNotifier struct {
 // trackExport starts the timers of an exported account's pending sends, unless they run or its new home has answered.
 func (n *transitNotifier) trackExport(now clock.Instant, owner *core.Account) {
 	n.prober.startProbes(now, owner)
-	if getMoveState(owner).transit != nil || isImportConfirmed(owner) {
+	if getMoveState(owner).transit != nil || IsImportConfirmed(owner) {
 		return
 	}
 	tracked, notices := &transit{probeAt: now.Add(urgentProbeInterval)}, n.listLatestNotices(owner)

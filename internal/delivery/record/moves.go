@@ -3,9 +3,11 @@ package record
 import (
 	"bytes"
 	"encoding/binary"
+	"unique"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -21,9 +23,11 @@ type MoveState struct {
 	ConfirmedMoveCounter uint32
 	// ExportEpoch is the epoch that was active when the latest export retired the account, or 0. No import precedes that epoch.
 	ExportEpoch uint64
+	// Destination is from the latest export that named URLs. It applies while the account's destination is its Relay.
+	Destination message.Destination
 	// Deletion is the latest one of the account, in this log or in a late tail.
 	Deletion Deletion
-	Loss     Loss // an export has only this field and ExportEpoch
+	Loss     Loss // an export has only this field, ExportEpoch and Destination.IsAdoption
 }
 
 // ImportCancellation bars the files of one export that were written before its old home had made RequestCount requests
@@ -59,7 +63,11 @@ func (s *MoveState) append(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, s.NotifiedGeneration), s.ChangedGeneration)
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.ConfirmedMoveCounter)
 	buffer = wire.AppendBool(binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt)), s.Loss.HasForcedRedirect)
-	return s.Deletion.append(binary.AppendUvarint(buffer, s.ExportEpoch))
+	buffer = s.Deletion.append(binary.AppendUvarint(buffer, s.ExportEpoch))
+	if s.Destination != (message.Destination{}) {
+		buffer = wire.AppendBool(wire.AppendBytes(binary.LittleEndian.AppendUint64(buffer, uint64(s.Destination.Relay)), s.Destination.URLs), s.Destination.IsAdoption)
+	}
+	return buffer
 }
 
 func readMoveState(reader *wire.Reader, foundVersion uint8) MoveState {
@@ -70,6 +78,10 @@ func readMoveState(reader *wire.Reader, foundVersion uint8) MoveState {
 	}
 	if foundVersion > 2 {
 		state.ExportEpoch, state.Deletion = reader.Uvarint(), readDeletion(reader)
+	}
+	if foundVersion > 2 && reader.Len() > 0 {
+		// The accounts of an adoption share one string.
+		state.Destination = message.Destination{Relay: identity.RelayTag(reader.Uint64()), URLs: unique.Make(string(reader.Bytes())).Value(), IsAdoption: reader.Bool()}
 	}
 	return state
 }

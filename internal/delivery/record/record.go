@@ -319,7 +319,7 @@ func (r *Record) Decode(data []byte) error {
 			r.Token.VoidGeneration = reader.Uvarint()
 		}
 	case KindDevice:
-		r.Device = readDevice(&reader)
+		r.Device = readDevice(&reader, found)
 	case KindPolicy:
 		r.Policy = readPolicy(&reader, found)
 	case KindBlock:

@@ -75,7 +75,7 @@ func listTestRecords() []Record {
 		{Kind: KindConfirmation, Account: account, Stamp: sequence, Peer: peer, Pair: dedup.State{Watermark: sequence, Accepted: []dedup.Accepted{{Sequence: sequence}}}},
 		{Kind: KindDiscard, Account: account, Stamp: sequence},
 		{Kind: KindKeyBinding, Account: account, KeyBinding: KeyBinding{Key: 5, IDs: []message.ID{{7}, {8}}}},
-		{Kind: KindMoveState, Account: account, MoveState: MoveState{ImportCancellation{5, 6, 7}, ImportCancellation{8, 9, 10}, 2, 1, 4, 3, Deletion{Origin{11, 12}, 10, 13}, Loss{sequence, 9, true}}},
+		{Kind: KindMoveState, Account: account, MoveState: MoveState{ImportCancellation{5, 6, 7}, ImportCancellation{8, 9, 10}, 2, 1, 4, 3, message.Destination{Relay: 7, URLs: "https://a https://b", IsAdoption: true}, Deletion{Origin{11, 12}, 10, 13}, Loss{sequence, 9, true}}},
 		{Kind: KindReplacement, Account: account, Replacement: Replacement{5, 6, 7, true}},
 		{Kind: KindGaps, NotifiedGeneration: 7, VoidGeneration: 5},
 		{Kind: KindToken, Account: account, Token: Token{Status: TokenReplaced, VoidGeneration: 5}},

@@ -48,10 +48,13 @@ func (d *Device) append(buffer []byte) []byte {
 	if d.Push.Endpoint != "" {
 		buffer = append(append(buffer, d.Push.PublicKey[:]...), d.Push.AuthSecret[:]...)
 	}
+	if d.Push.Signer != [32]byte{} {
+		buffer = append(buffer, d.Push.Signer[:]...)
+	}
 	return buffer
 }
 
-func readDevice(reader *wire.Reader) *Device {
+func readDevice(reader *wire.Reader, foundVersion uint8) *Device {
 	d := &Device{}
 	reader.Fill(d.Hash[:])
 	d.Name = string(reader.Bytes())
@@ -61,6 +64,9 @@ func readDevice(reader *wire.Reader) *Device {
 	if d.Push.Endpoint != "" {
 		reader.Fill(d.Push.PublicKey[:])
 		reader.Fill(d.Push.AuthSecret[:])
+	}
+	if foundVersion > 2 && reader.Len() > 0 {
+		reader.Fill(d.Push.Signer[:])
 	}
 	if len(d.Name) > message.MaxDeviceNameSize || len(d.Push.Endpoint) > message.MaxPushEndpointSize {
 		reader.Fail()

@@ -60,6 +60,7 @@ func TestGroupAdoptsARelayWhileEitherSideFails(t *testing.T) {
 
 		for _, account := range accounts {
 			account.At(followers[1]).WaitForBodies("before", "during")
+			account.WaitForBodies("before", "during") // at the old URL
 		}
 		outsider.At(followers[1]).Deliver(member, "after")
 		if actual := relaytest.Must(followers[1].Admin.GetRestriction(t.Context(), accounts[0].ID)); actual != restriction {

@@ -274,3 +274,33 @@ func TestGroupAdmitsOnlyEmptyRelaysWithAValidInvitation(t *testing.T) {
 		}
 	})
 }
+
+func TestGroupIsRestoredFromACopyOfOneStoppedMachine(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, member, outsider := startGroup(mesh)
+		_, followers := group.WaitForRedundancy()
+		copied := followers[0]
+		copied.Stop()
+		keys, data := copied.Keys.BackUp(), copied.Data.BackUp()
+		copied.Start()
+		group.WaitForRedundancy()
+		outsider.Deliver(member, "after the copy")
+		for _, machine := range group.Machines {
+			machine.LosePower()
+			machine.Data.Wipe()
+		}
+		keys.Restore()
+		data.Restore()
+		copied.Start()
+		relaytest.Retry(func() error { return relaytest.GetError(copied.RunCommand("accept-data-loss", "--yes")) })
+		member = member.At(copied)
+		group.AddMachine()
+		relaytest.ExpectRefusal(relaytest.GetError(member.ReadEvents("")), client.CodeUnauthorized)
+		member.ReissueToken()
+		outsider.Deliver(member, "second")
+		member.Deliver(outsider, "second")
+		if member.ExpectBodies("first", "second"); len(member.ListEvents(client.EventDataLoss)) != 1 {
+			t.Errorf("the events are %+v, expected one data_loss", member.ListEvents())
+		}
+	})
+}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/accounts"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
@@ -102,10 +104,9 @@ func TestSignedUpAccountWorksAtOnceAndGetsItsHandle(t *testing.T) {
 		relaytest.ExpectRefusal(relaytest.GetError(home.Client.SignUp(t.Context(), client.SignUp{Handle: "dana", Invite: first.Invite})), client.CodeNotReady)
 		publishChanges(mesh, "", home)
 		second := createInvitation(home)
-		if first.Ready || first.ID == second.ID {
-			t.Errorf("the invitations are %+v and %+v, expected two accounts, and the first not to be ready", first, second)
+		if first.Ready || !second.Ready || first.ID == second.ID {
+			t.Errorf("the invitations are %+v and %+v, expected two accounts, and only the second to be ready", first, second)
 		}
-		publishChanges(mesh, "", home)
 		for _, handle := range []string{"", "=1", first.ID, "new-" + first.ID[:20], strings.Repeat("x", 256)} {
 			newApplicant(handle, first).expectRefusal(home, client.CodeInvalid)
 		}
@@ -181,17 +182,19 @@ func TestSignUpIsRepeatedAfterACrashAtAnyStep(t *testing.T) {
 	}
 	relaytest.RunTable(t, faults, func(t *testing.T, mesh *relaytest.Mesh, current fault) {
 		var home, victim *relaytest.Relay
+		var invitation client.Invitation
 		if current.isGroup {
-			group, _, _ := startGroup(mesh, smallPool)
-			group.ShardIndex = 0 // which has the pool
+			group, member, _ := startGroup(mesh, smallPool)
+			invitation = createReadyInvitation(mesh, member.Home)
+			id, _ := identity.ParseAccountID(invitation.ID)
+			group.ShardIndex = int(accounts.HashToShard(id, 3))
 			leader, followers := group.WaitForRedundancy()
 			home, victim = followers[0], leader
 		} else {
 			home, _ = signUpHomes["one shard"](mesh)
+			invitation, victim = createReadyInvitation(mesh, home), home
 			home.SetRoundTrip(80 * time.Millisecond)
-			victim = home
 		}
-		invitation := createReadyInvitation(mesh, home)
 		first := newApplicant(current.handle, invitation)
 		go home.Client.SignUp(t.Context(), first.request) //nolint:errcheck // its response counts as lost
 		time.Sleep(current.delay)

@@ -27,12 +27,13 @@ type PushService struct {
 	mutex        sync.Mutex
 	status       int
 	requestTimes map[string][]time.Time // by account ID
+	keys         map[string]string      // the applicationServerKey of each account's latest wake-up
 }
 
 // AddPushService returns a service that accepts every wake-up.
 func (m *Mesh) AddPushService() *PushService {
 	listener := Must(m.AddDevice().process.ListenTCP(":80"))
-	s := &PushService{url: "http://" + listener.Addr().String() + "/", status: http.StatusCreated, requestTimes: map[string][]time.Time{}}
+	s := &PushService{url: "http://" + listener.Addr().String() + "/", status: http.StatusCreated, requestTimes: map[string][]time.Time{}, keys: map[string]string{}}
 	server := &http.Server{Handler: http.HandlerFunc(s.serveWakeUp), ReadHeaderTimeout: DefaultTimeout}
 	go func() { _ = server.Serve(listener) }() // it ends with the mesh
 	context.AfterFunc(m.t.Context(), func() { _ = server.Close() })
@@ -44,6 +45,7 @@ func (s *PushService) serveWakeUp(response http.ResponseWriter, request *http.Re
 	id := strings.TrimPrefix(request.URL.Path, "/")
 	s.mutex.Lock()
 	s.requestTimes[id] = append(s.requestTimes[id], time.Now())
+	_, s.keys[id], _ = strings.Cut(request.Header.Get("Authorization"), "k=")
 	status := s.status
 	s.mutex.Unlock()
 	if status == NoAnswer {
@@ -77,4 +79,11 @@ func (s *PushService) WaitForRequests(timeout time.Duration, account *Account, r
 	if !Poll(timeout, func() bool { return len(s.ListRequestTimes(account)) >= requestCount }) {
 		Failf("timeout after %v: %s has had %d wake-ups, expected %d", timeout, account, len(s.ListRequestTimes(account)), requestCount)
 	}
+}
+
+// GetLatestKey returns the public key that signed the account's latest wake-up.
+func (s *PushService) GetLatestKey(account *Account) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.keys[account.ID]
 }

@@ -1,7 +1,8 @@
-import { SendError } from "./errors.js";
+import { captureError, RelayError, SendError } from "./errors.js";
 import { EventFeed } from "./events.js";
 import { Outbox } from "./outbox.js";
 const formatHistoryQuery = ({ before = "", limit }) => new URLSearchParams({ before, limit: limit?.toString() ?? "" }).toString();
+const maxFollowedMoves = 8;
 /** What one token can do. Relay.signIn returns one. */
 export class Account {
     relay;
@@ -84,6 +85,21 @@ export class Account {
     }
     async listBlocked() {
         return (await this.getResource("/blocks")).blocked;
+    }
+    /**
+     * Takes an error with movedToURLs, and returns the account at its new home once that accepts the token; store its relay's url.
+     * Cursors and idempotency keys stay valid. A rejection is temporary, as before the import, so keep the old home and try again.
+     */
+    async followMove(error) {
+        for (let moveCount = 0, relay = this.relay; error.movedToURLs.length > 0 && moveCount < maxFollowedMoves; moveCount++) {
+            relay = await relay.connectNewHome(error);
+            const moved = new Account(relay, this.name, this.token, this.tokenID);
+            const [, refusal] = await captureError(moved.getResource("/preferences"));
+            if (!refusal)
+                return moved;
+            error = refusal;
+        }
+        throw new RelayError("No new home serves the account, perhaps not yet.", {}, error);
     }
     /** Reads a path below the account's own. */
     getResource(subpath) {

@@ -7,6 +7,8 @@ export class RelayError extends Error {
     retryAfterMillis;
     /** The start of the ID of the relay that the account has moved to. */
     movedTo;
+    /** That relay's URLs, if the export named them. See Account.followMove. */
+    movedToURLs;
     /** The account has moved, but its old home may still give it a failure notice. */
     mayGiveNotice;
     constructor(message, refusal = {}, cause) {
@@ -15,6 +17,7 @@ export class RelayError extends Error {
         this.code = refusal.code;
         this.retryAfterMillis = refusal.retry_after_ms;
         this.movedTo = refusal.moved_to;
+        this.movedToURLs = refusal.moved_to_urls ?? [];
         this.mayGiveNotice = Boolean(refusal.notices_for);
     }
     /** Whether the request certainly had no effect. */

@@ -4,6 +4,7 @@ import { MachineSet } from "./machines.js";
 import { sleep } from "./timers.js";
 import { generateToken, hashToken } from "./tokens.js";
 const requestTimeoutMillis = 15000;
+const maxMoveURLs = 8;
 const signUpTimeoutMillis = 45000;
 const createUnreachableError = (cause) => new RelayError("The relay cannot be reached. Check your connection.", {}, cause);
 function normalizeURL(url) {
@@ -13,13 +14,18 @@ function normalizeURL(url) {
 }
 /** The client of one relay, which may be a group of machines. */
 export class Relay {
+    /** The URL that the client was created with. */
+    url;
+    #probeIntervalMillis;
     #fetch;
     #machines;
     #clockOffsetMillis = 0;
     constructor(url, { otherURLs = [], probeIntervalMillis = 1000, fetch = (...values) => globalThis.fetch(...values) } = {}) {
         const fetchHome = (machineURL) => this.#exchangeJSON(`${machineURL}/v1/home`, {}, probeIntervalMillis, new AbortController());
+        this.url = normalizeURL(url);
+        this.#probeIntervalMillis = probeIntervalMillis;
         this.#fetch = fetch;
-        this.#machines = new MachineSet(normalizeURL(url), otherURLs.map(normalizeURL), probeIntervalMillis, fetchHome);
+        this.#machines = new MachineSet(this.url, otherURLs.map(normalizeURL), probeIntervalMillis, fetchHome);
     }
     /** Returns the account that token opens. */
     async signIn(token) {
@@ -41,6 +47,24 @@ export class Relay {
                 throw error;
             await sleep(error.retryAfterMillis ?? 1000);
         }
+    }
+    /** Returns the URLs of a new home that are safe to use: without credentials or a query, and encrypted if this relay's is. */
+    listNewHomeURLs({ movedToURLs }) {
+        const pattern = this.url.startsWith("https:") ? /^https:\/\/[^/@?#\s\\]+(\/[^?#\s]*)?$/i : /^https?:\/\/[^/@?#\s\\]+(\/[^?#\s]*)?$/i;
+        return movedToURLs.slice(0, maxMoveURLs).filter((url) => pattern.test(url) && URL.canParse(url)).map(normalizeURL);
+    }
+    /** Returns the new home that error names, at the first of its URLs to answer as that relay. It sends no token. */
+    connectNewHome(error) {
+        const connect = async (url) => {
+            const candidate = new Relay(url, { fetch: this.#fetch, probeIntervalMillis: this.#probeIntervalMillis });
+            const home = await candidate.call("GET", "/v1/home");
+            if (!error.movedTo || !home.relay_id.startsWith(error.movedTo))
+                throw new Error(`${url} belongs to another relay`);
+            return candidate;
+        };
+        return Promise.any(this.listNewHomeURLs(error).map(connect)).catch((cause) => {
+            throw new RelayError("The account has moved, and its new home does not answer.", {}, cause);
+        });
     }
     /** Looks up any account of the active epoch, by its handle or ID. */
     getAddress(name) {

@@ -1,0 +1,179 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/dial"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+const (
+	// minProbeInterval separates the searches for another machine of an adopter.
+	minProbeInterval = 250 * time.Millisecond
+	// maxIdleAdopterConnections is kept for each machine.
+	maxIdleAdopterConnections = 64
+)
+
+var errAdopterLost = &message.Refusal{
+	Code: message.CodeUnavailable, RetryAfter: time.Second,
+	Detail: "the connection to the machine that now hosts the account has failed, and the outcome is unknown; repeat the same request",
+}
+
+// adopter is a relay that has adopted accounts of this one. This relay reaches it as any client does, with its clients' tokens.
+// It implements MachineLink.
+type adopter struct {
+	destination message.Destination
+	transport   *http.Transport
+	running     context.Context
+
+	mutex    sync.Mutex // a probe does not hold it
+	baseURL  *url.URL   // of a machine that has answered as destination.Relay, or nil
+	probedAt time.Time
+	isStale  bool // a request to it has failed since
+}
+
+// adopterSet creates the adopters on their first use.
+type adopterSet struct {
+	dial dial.Func
+
+	mutex    sync.Mutex
+	adopters map[message.Destination]*adopter
+}
+
+func (s *adopterSet) getAdopter(running context.Context, destination message.Destination) *adopter {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.adopters[destination] == nil {
+		if s.adopters == nil {
+			s.adopters = map[message.Destination]*adopter{}
+		}
+		transport := &http.Transport{
+			DialContext: s.dial, TLSHandshakeTimeout: requestTimeout, DisableCompression: true,
+			MaxIdleConnsPerHost: maxIdleAdopterConnections, IdleConnTimeout: 45 * time.Second, // less than a relay's idle timeout
+		}
+		context.AfterFunc(running, transport.CloseIdleConnections)
+		s.adopters[destination] = &adopter{destination: destination, transport: transport, running: running}
+	}
+	return s.adopters[destination]
+}
+
+// selectMachine returns a URL at which the adopter has proved its ID. So no token goes to this relay's own name, or to a stranger.
+func (a *adopter) selectMachine() (*url.URL, error) {
+	a.mutex.Lock()
+	current := a.baseURL
+	needsProbe := current == nil || a.isStale && time.Since(a.probedAt) >= minProbeInterval
+	if needsProbe {
+		a.probedAt, a.isStale = time.Now(), false
+	}
+	a.mutex.Unlock()
+	if !needsProbe {
+		return current, nil
+	}
+	urls := a.destination.ListURLs()
+	home, err := client.New(urls[0], client.Options{Transport: a.transport})
+	if err == nil {
+		home, err = home.ConnectHome(a.running, a.destination.Relay.String(), urls)
+	}
+	if err == nil {
+		current, err = url.Parse(home.GetURL())
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err != nil {
+		a.isStale = true
+		return nil, message.RefuseTemporarily(message.CodeNotReady, "this relay cannot reach the one that adopts its accounts: %v", err)
+	}
+	a.baseURL = current
+	return current, nil
+}
+
+// GetLifetime implements MachineLink.
+func (a *adopter) GetLifetime() context.Context { return a.running }
+
+// RoundTrip sends the path and query of request to a machine of the adopter. This relay has checked its origin, and
+// has set the headers of every response.
+func (a *adopter) RoundTrip(request *http.Request) (*http.Response, error) {
+	base, err := a.selectMachine()
+	if err != nil {
+		return nil, err
+	}
+	request = request.Clone(request.Context())
+	if request.URL, err = url.Parse(base.String() + request.URL.RequestURI()); err != nil {
+		return nil, err
+	}
+	request.Host = ""
+	request.Header.Del("Origin")
+	response, err := a.transport.RoundTrip(request)
+	if err != nil || response.StatusCode >= http.StatusBadGateway {
+		a.mutex.Lock()
+		a.isStale = true
+		a.mutex.Unlock()
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range []string{client.GroupHeader, "Cache-Control", "X-Content-Type-Options"} {
+		response.Header.Del(name)
+	}
+	return response, nil
+}
+
+// openRequest returns the body of a successful response. Any error is a *message.Refusal.
+func (a *adopter) openRequest(ctx context.Context, method, target, token string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://adopter"+target, body)
+	if err != nil {
+		return nil, message.Refuse(message.CodeInvalid, "%v", err)
+	}
+	if !isValidHeaderValue(token) {
+		return nil, message.Refuse(message.CodeUnauthorized, "the token is not valid on this relay")
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := a.RoundTrip(request)
+	if refusal, isRefusal := errors.AsType[*message.Refusal](err); isRefusal {
+		return nil, refusal
+	} else if err != nil {
+		return nil, errAdopterLost
+	}
+	if response.StatusCode < http.StatusMultipleChoices {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	var refused client.ErrorResponse
+	if json.NewDecoder(io.LimitReader(response.Body, maxRequestSize)).Decode(&refused) != nil || refused.Error == nil { // as from a proxy
+		return nil, errAdopterLost
+	}
+	return nil, &message.Refusal{Code: message.Code(refused.Error.Code), Detail: refused.Error.Message, RetryAfter: refused.Error.RetryAfter()}
+}
+
+func isValidHeaderValue(text string) bool {
+	return !strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' })
+}
+
+// callJSON decodes the response into result. body is nil, or encoded as JSON.
+func (a *adopter) callJSON(ctx context.Context, method, target, token string, body, result any) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var encoded io.Reader
+	if body != nil {
+		encoded = bytes.NewReader(appendValue(nil, body))
+	}
+	response, err := a.openRequest(ctx, method, target, token, encoded)
+	if err != nil {
+		return err
+	}
+	defer response.Close()
+	if text, err := io.ReadAll(io.LimitReader(response, maxRequestSize)); err != nil || json.Unmarshal(text, result) != nil {
+		return errAdopterLost
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package meshtest
+
+// Invariant: a client follows a move only to the relay that the export named, and only once that serves the account.
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+func TestClientFollowsAChainOfMoves(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		ctx, account, first := t.Context(), users[0], *users[0]
+		follow := func() (*client.Account, error) {
+			return first.API().FollowMove(ctx, relaytest.GetError(first.ReadEvents("")))
+		}
+		for _, url := range []string{"relay.example", "https://user:secret@relay.example", "https://relay.example/?a", "javascript://x", "https://" + strings.Repeat("x", 200)} {
+			relaytest.ExpectRefusal(relaytest.GetError(account.TryExport(client.Move{To: relays[1].GetID(), URLs: []string{url}})), client.CodeInvalid)
+		}
+		relaytest.Must(account.TryExport(client.Move{To: relays[1].GetID(), URLs: []string{relays[2].GetURL()}}))
+		if _, err := follow(); err == nil || !strings.Contains(err.Error(), "is relay") {
+			t.Errorf("following the URL of another relay ends with %v, expected a refusal", err)
+		}
+		relaytest.Must(account.TryExport(relaytest.Must(relays[1].Client.DescribeMove(ctx))))
+		export := account.Export(relays[1]) // a repetition keeps the URLs
+		if _, err := follow(); err == nil || relaytest.GetRefusal(err).Code != "" {
+			t.Errorf("following before the import ends with %v, expected an error that is no refusal", err)
+		}
+		account.Import(relays[1], export)
+		relaytest.Must(relays[0].RunCommand("account", "discard", account.ID))
+		relays[0].Restart()
+		relays[0].WaitUntilReady()
+		relaytest.Must(relays[1].RunCommand("account", "export", account.ID, "--to", relays[2].GetURL(), "--out", mesh.GetPath("second.export")))
+		relaytest.Must(relays[2].RunCommand("account", "import", mesh.GetPath("second.export")))
+		if refusal := first.ExpectReadRefusal(client.CodeForbidden); !slices.Equal(refusal.MovedToURLs, []string{relays[1].GetURL()}) {
+			t.Errorf("the refusal is %+v, expected the URL of %s", refusal, relays[1])
+		}
+		if url := relaytest.Must(follow()).GetClient().GetURL(); url != relays[2].GetURL() {
+			t.Errorf("the account is at %s, expected %s", url, relays[2].GetURL())
+		}
+		relaytest.Must(mesh.RunCommand("send", "--url", relays[0].GetURL(), "--token", account.Token, "--from", account.Handle, "--to", "user3", "--wait", "followed"))
+		users[3].ExpectBodies("followed")
+		if _, err := mesh.RunCommand("leave", account.Handle, "--url", relays[0].GetURL(), "--token", account.Token, "--to", relays[3].GetID(), "--out", mesh.GetPath("x")); err == nil {
+			t.Error("leave has exported the account from another relay than the one that it names")
+		}
+
+		account.At(relays[2]).Move(relays[0])
+		account.At(relays[0]).Export(relays[1])
+		if refusal := first.ExpectReadRefusal(client.CodeForbidden); refusal.MovedToURLs != nil {
+			t.Errorf("the refusal is %+v, expected no URL of an earlier move", refusal)
+		}
+	})
+}
+
+func TestInboxFollowsAMoveWithoutRepeatingAnEvent(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		account := users[0]
+		inbox := mesh.AddDevice().StartCommand("inbox", account.Handle, "--follow", "--url", relays[0].GetURL(), "--token", account.Token)
+		users[2].Deliver(account, "before")
+		inbox.WaitForOutput(time.Minute, "before")
+		export := relaytest.Must(account.TryExport(relaytest.Must(relays[1].Client.DescribeMove(t.Context()))))
+		time.Sleep(10 * time.Second)
+		account.Import(relays[1], export)
+		users[2].Deliver(account, "after")
+		inbox.WaitForOutput(time.Minute, "after")
+		if strings.Count(inbox.ReadOutput(), "before") != 1 || !strings.Contains(inbox.ReadDiagnostics(), relays[1].GetURL()) {
+			t.Errorf("the output is %q and the diagnostics are %q, expected each message once, and the new URL", inbox.ReadOutput(), inbox.ReadDiagnostics())
+		}
+	})
+}
