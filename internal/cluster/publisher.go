@@ -24,7 +24,8 @@ import (
 
 const (
 	publisherLeadTime = time.Second
-	// minEpochInterval bounds the epochs that a relay holds at once, because it keeps each for 15 minutes.
+	// minEpochInterval bounds the epochs that a relay holds at once, because it keeps each for 15 minutes. A relay's
+	// first requests do not wait for it, because it has no pool until then.
 	minEpochInterval = 20 * time.Second
 	// Publisher.Watch asks each relay every minPollInterval, or less often if that is more than one request in pollSpacing.
 	minPollInterval, pollSpacing = time.Second, 20 * time.Millisecond
@@ -63,8 +64,8 @@ func (p *Publisher) listRunningMachines() []*Process {
 	return slices.DeleteFunc(slices.Clone(p.machines), func(machine *Process) bool { return machine.KeysDirectory.FindLockHolder() == 0 })
 }
 
-// collectRequests omits the relays that do not answer, which repeat their requests later.
-func (p *Publisher) collectRequests(ctx context.Context) []client.SignUpRequest {
+// collectRequests returns each relay's requests. One that does not answer repeats them later.
+func (p *Publisher) collectRequests(ctx context.Context) [][]client.SignUpRequest {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	relays := p.cluster.descriptor.Relays
@@ -77,7 +78,7 @@ func (p *Publisher) collectRequests(ctx context.Context) []client.SignUpRequest 
 		}
 		return nil
 	})
-	return slices.Concat(lists...)
+	return lists
 }
 
 // Publish hands the relays an epoch with all sign-up requests and the file of changes at changesPath, which may be empty.
@@ -93,7 +94,7 @@ func (p *Publisher) Publish(ctx context.Context, changesPath string) (number uin
 	if err != nil {
 		return 0, err
 	}
-	requests, requestsPath := p.collectRequests(ctx), c.GetScratchPath("requests.csv")
+	requests, requestsPath := slices.Concat(p.collectRequests(ctx)...), c.GetScratchPath("requests.csv")
 	if err := atomicfile.Write(requestsPath, 0o600, func(file *os.File) error { return importer.WriteRequests(file, requests) }); err != nil {
 		return 0, err
 	}
@@ -172,17 +173,25 @@ func (p *Publisher) Watch(ctx context.Context) error {
 	}
 	defer lock.Close()
 	pollInterval := max(minPollInterval, time.Duration(len(p.cluster.descriptor.Relays))*pollSpacing)
+	hasPool, publishedAt := map[int]bool{}, time.Time{}
 	for runningAt := time.Now(); clock.Sleep(ctx, pollInterval) && directory.FindLockHolder() == os.Getpid() && time.Since(runningAt) < abandonTimeout; {
 		if len(p.listRunningMachines()) == 0 {
 			continue
 		}
-		if runningAt = time.Now(); len(p.collectRequests(ctx)) == 0 {
+		runningAt = time.Now()
+		isDue := false
+		for index, requests := range p.collectRequests(ctx) {
+			if len(requests) > 0 && (!hasPool[index] || time.Since(publishedAt) >= minEpochInterval) {
+				isDue, hasPool[index] = true, true
+			}
+		}
+		if !isDue {
 			continue
 		}
 		if _, err := p.Publish(ctx, ""); err != nil && ctx.Err() == nil {
 			fmt.Fprintln(p.warnings, "cannot publish the sign-up requests:", err)
 		}
-		clock.Sleep(ctx, minEpochInterval-pollInterval)
+		publishedAt = time.Now()
 	}
 	return nil
 }
