@@ -108,6 +108,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [One Apply for a live relay, a restart and a follower](one-apply.md)
 - [Splitting the delivery engine into packages](delivery-packages.md)
 - [Creating accounts in batches, and listing them in pages](account-batches.md)
+- [Sign-up from a pool, with tokens as its only state](sign-up.md)
 - [The log is the authority for accounts, in a state machine](account-coordinator.md)
 
 ## Storage and replication
@@ -128,6 +129,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [A shard's log on Raft, with disks that can be rolled back](group-log.md)
 - [One relay on several machines](groups.md)
 - [How a client leaves a group's failed machine](client-failover.md)
+- [Following a move, and the URL of an adopted relay](adopted-urls.md)
 - [The TypeScript client, and the console on top of it](typescript-client.md)
 
 ## Starts and restores

@@ -51,7 +51,7 @@ The restriction had to enter the list of accounts, since an exported account doe
 
 An export and a discard each took about 400 ms, so the concurrency sets the rate. The last row extrapolates to 7 minutes for 600,000 idle accounts.
 
-Not built: the old relay does not forward requests for accounts that have moved, and push subscriptions and exact deadlines stay behind as in any move.
+[The old URL, push subscriptions and deadlines](adopted-urls.md) came later.
 
 ## What the tests found
 

@@ -214,10 +214,24 @@ type adoptedEvents struct {
 	query      url.Values
 	streams    map[message.Destination]io.Writer
 	subscribed map[string]io.Writer // by name
+
+	hasAdopter bool
+	checkedAt  time.Time
+}
+
+// mayForward spares the subscriptions that wait for a recovering shard a turn each at its mutex.
+func (a *adoptedEvents) mayForward(h *Handler) bool {
+	if !a.hasAdopter && h.config.FindAdopter != nil && time.Since(a.checkedAt) >= waitingRetryInterval {
+		a.hasAdopter, a.checkedAt = h.config.FindAdopter().IsAdoption, time.Now()
+	}
+	return a.hasAdopter
 }
 
 // forwardCommand takes a command that no shard has applied, and reports whether it was an adopted account's.
 func (a *adoptedEvents) forwardCommand(s *eventStream, command *streamCommand) bool {
+	if !a.mayForward(s.handler) {
+		return false
+	}
 	forwarded, requests := command.StreamCommand, a.subscribed[command.Account]
 	switch command.Operation {
 	case client.OperationSubscribe:

@@ -168,7 +168,7 @@ func escapeSegment(name string) string { return strings.ReplaceAll(url.PathEscap
 func (h *Handler) checkAdopter(r *http.Request) error {
 	destination := message.Destination{URLs: strings.Join(strings.Fields(r.URL.Query().Get("urls")), " "), IsAdoption: true}
 	if destination.Relay.UnmarshalText([]byte(r.URL.Query().Get("to"))) != nil || destination.URLs == "" {
-		return nil // the export refuses it
+		return message.Refuse(message.CodeInvalid, "an adoption needs the ID of a relay in to, and its URLs in urls")
 	}
 	_, err := h.getAdopter(destination).selectMachine()
 	return err

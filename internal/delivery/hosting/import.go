@@ -150,7 +150,10 @@ func (m *Mover) keepExpiry(now clock.Instant, progress *moveProgress, piece *rec
 	if !progress.isAdoption || imported.Kind != record.KindEvent || m.Wall(now).Sub(time.UnixMicro(piece.WrittenAt)).Abs() > m.Limits.GetNoticeMargin()/2 {
 		return
 	}
-	if remaining := event.RemainingTime - m.GetRetryPeriod(event.HasAutoRetry); remaining > 0 {
+	// RemainingTime is only an upper bound, as after a reboot of the old home. It is exact if it ends at the stored deadline.
+	remaining := event.RemainingTime - m.GetRetryPeriod(event.HasAutoRetry)
+	untilDeadline := time.Duration(event.Deadline-piece.WrittenAt) * time.Microsecond
+	if remaining > 0 && (untilDeadline-m.Limits.GetNoticeMargin()-remaining).Abs() <= m.Limits.GetNoticeMargin()/5 {
 		event.BootExpiry = m.Boot.ConvertToBootTime(now.Add(remaining))
 	}
 }

@@ -191,3 +191,21 @@ func TestAdoptionKeepsDeadlines(t *testing.T) {
 		}
 	})
 }
+
+func TestAdoptionAfterARebootGivesNoLateNotice(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, member, account := startGroup(mesh)
+		absent := mesh.Relays[2]
+		absent.Stop()
+		saved := account.SendMessage(client.Message{To: "user2", Body: "waits"})
+		time.Sleep(100 * time.Second)
+		account.Home.Reboot()
+		account.Home.Start()
+		account.Home.WaitUntilReady()
+		relaytest.Must(startAdoption(member.Home, account.Home).Wait())
+		time.Sleep(time.Until(saved.Deadline))
+		if outcomes := account.ListOutcomes(saved.ID); len(outcomes) == 0 {
+			t.Error("the message has no notice at its deadline")
+		}
+	})
+}
