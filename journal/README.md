@@ -86,6 +86,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Idempotency keys for an hour on a busy shard](idempotency-for-an-hour.md)
 - [Forwarding before the sender's commit](commit-before-forwarding.md) (*superseded*)
 - [A history of acknowledged messages](message-history.md)
+- [One message to several recipients](several-recipients.md)
 - [Notices while the log cannot commit](late-notices.md)
 - [Late notices on a saturated machine](late-notices-under-saturation.md)
 - [Notices in time on a starved relay](notice-lead.md)

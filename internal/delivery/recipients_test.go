@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/forward"
@@ -35,7 +36,7 @@ func (u *user) expectOutcomes(id message.ID, expected ...string) {
 	u.world.t.Helper()
 	var actual []string
 	for _, event := range u.readNewEvents() {
-		if event.Type != message.EventSent && event.Type != message.EventDataLoss {
+		if event.Peer != "" && event.Type != message.EventSent {
 			expectEqual(u.world.t, "ID of an outcome", event.ID, id)
 			actual = append(actual, strings.Join(strings.Fields(fmt.Sprintf("%s %s %s %s", event.Peer, event.Type, event.Reason, event.Outcome)), " "))
 		}
@@ -316,4 +317,42 @@ func TestLateTailHasEachDeliveryOnce(t *testing.T) {
 		w.runFor(5 * time.Second)
 		unreached.expectBodies("body")
 	}
+}
+
+func TestLateDeliveriesFollowAMovedAccount(t *testing.T) {
+	w, sender, first := newPair(t, nil)
+	formerHome, second := sender.home, w.users[4]
+	w.dropRequest = func(forward.Request) bool { return true }
+	saved := sender.sendToAll("body", first, second)
+	w.runFor(2 * time.Second)
+	tail := formerHome.loseTail(0)
+	w.dropRequest = nil
+	sender.moveTo(w.relays[2])
+	formerHome.receiveLateTail(tail)
+	sender.expectOutcomes(saved.ID, "u1 failed data_loss unknown", "u4 failed data_loss unknown", "u1 settled no", "u4 settled no")
+	sender.retry(saved.ID)
+	w.runFor(5 * time.Second)
+	first.expectBodies("body")
+	second.expectBodies("body")
+}
+
+func TestStaleCopyHandsOverEachPendingDelivery(t *testing.T) {
+	w, sender, first := newPair(t, nil)
+	stale, second, backupEnd := *sender, w.users[4], sender.home.log.end
+	sender.moveTo(w.relays[2])
+	moved := *sender
+	*sender = stale // for the keys directory
+	stale.home.loseTail(backupEnd)
+	w.dropRequest = func(forward.Request) bool { return true }
+	saved := sender.sendToAll("body", first, second)
+	w.runFor(2 * time.Second)
+	*sender = moved
+	stale.home.engine.Moves.HandleLaterHome(w.now, hosting.LaterHome{Account: stale.account.ID, Key: stale.account.Key.Public(), Relay: 2, MoveCounter: 1})
+	w.dropRequest = nil
+	w.runFor(time.Minute)
+	sender.expectOutcomes(saved.ID, "u1 failed data_loss unknown", "u4 failed data_loss unknown", "u1 settled no", "u4 settled no")
+	sender.retry(saved.ID)
+	w.runFor(5 * time.Second)
+	first.expectBodies("body")
+	second.expectBodies("body")
 }

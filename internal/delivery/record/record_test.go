@@ -94,6 +94,12 @@ func listTestRecords() []Record {
 			{mailbox.Entry{Stamp: sequence, Position: 1, Size: 2}, peer}, {mailbox.Entry{Class: mailbox.ClassFailed, RepeatsFailure: true}, identity.AccountID{}}, {Sender: peer},
 		}},
 		{Kind: KindCheckpoint, ReplayStart: 7},
+		{Kind: KindContent, Content: SharedContent{ContentKey{1}, []byte{0, 0}}},
+		{Kind: KindContentLocations, ContentLocations: []ContentLocation{{ContentKey{1}, 2, 2}, {ContentKey{3}, 4, 1 << 40}}},
+		{Kind: KindEvent, Account: account, Event: Event{
+			Type: TypeSent, Descriptor: protocol.Descriptor{FanOut: protocol.FanOut{LastIndex: 1}}, PeerHandle: []byte("peer"),
+			SharedContent: ContentReference{ContentKey{1}, 2}, Deliveries: DeliveryList(nil).Add(peer, 3).Add(account, 4),
+		}},
 	}
 }
 
