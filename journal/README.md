@@ -202,6 +202,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 
 - [Simulator](simulator.md)
 - [Whole relays in virtual time](virtual-time-relays.md)
+- [Tests within the default timeout on two cores](tests-on-two-cores.md)
 - [Judging a run from what its clients saw](history-checker.md)
 - [The launcher and the load generator](load-generator.md)
 - [A benchmark on 250 machines without a control channel](sharded-benchmark.md)

@@ -49,6 +49,7 @@ state of an idle account. The upgrade's own start took 6.0 s in one run, and the
 
 A coroutine has a goroutine's stack, so a driver must call `Close`, which unwinds each task as a crash would. Each `Advance` checks
 every waiting task. A node reports no change of its own state, so five waits still poll one, every 100 ms of the driver's time.
+Events were weighed again, and not built. Each of the five has its own condition, in the replication, the epochs or the delivery. They would need five callbacks, or a wake-up after every step of a shard, to replace one function of 8 lines.
 
 A shard's driver has no goroutine. This one needs a goroutine and a queue, because the Coordinator takes the shards' mutexes and its
 completions arise under them. The cost is that all commands wait while one waits for a busy shard's mutex. That was not measured.

@@ -57,6 +57,15 @@ its row in [the promises](../docs/promises.md). The tests were not mutated again
 First starts and the search had only tables, and got their seeded tests in this check. Those seed the faults, but not the keys. With a search that ignores absent relays, 6 of 12 seeds fail.
 The test of first starts was not run against a mutant.
 
+## The main job
+
+One run each at 91d7bc2f, on real processes of a machine with a load of 60 to 90.
+
+| Run | Result |
+|---|---|
+| `meshlab bench`: 24 Zipf relays at 80 ms, 500 messages a second for 120 s, with kills, pauses, a wipe, restarts, a partition and two epochs | All 55,108 saved messages were delivered. None was lost, repeated or reordered. Sends were refused in the partition, so the worst window's p99 is infinite. |
+| `scenarios/record`, seed 301: 12 relays, 82 faults, no group | 23,142 saved messages, and no violation outside the stated bounds |
+
 ## An outage that stays
 
 An export only to a destination that has answered was weighed again, and [the earlier argument](inconclusive-shard-search.md#two-bounds-of-moves) holds. Two relays with 100 random peers each, among 40,000, share one
