@@ -72,6 +72,7 @@ func (r *Replicator) Deadline() clock.Instant {
 
 // HandlePeerUp implements link.Handler.
 func (r *Replicator) HandlePeerUp(now clock.Instant, peer link.Peer) {
+	r.env.SetLinked(peer, true)
 	if saveKey := r.owner.config.SaveNewKey; saveKey != nil {
 		if r.env.Fail(saveKey()); r.env.Err != nil {
 			return
@@ -101,6 +102,7 @@ func (r *Replicator) HandlePeerSilent(now clock.Instant, peer link.Peer, silent 
 
 // HandlePeerDown implements link.Handler.
 func (r *Replicator) HandlePeerDown(now clock.Instant, peer link.Peer) {
+	r.env.SetLinked(peer, false)
 	if r.isOwnLogOpen() {
 		r.owner.roster.HandlePeerDown(peer)
 	}

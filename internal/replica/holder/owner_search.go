@@ -46,7 +46,7 @@ func (s *Service) searchForOwner(now clock.Instant, h *heldLog) {
 	}
 	interval := min(max(h.searchInterval+h.searchInterval/4, minOwnerSearchInterval), maxOwnerContactInterval)
 	h.ownerSearch = ownerSearch{now.Add(interval), interval, maxLocationDials}
-	s.RequestLocation(now, h.ownerID, func(id identity.RelayID) bool { return s.isNamedBy(h, id) })
+	s.RequestLocation(now, h.ownerID, s.listNamedRelays(h))
 	s.dialRelays(now, s.listNamedRelays(h))
 }
 

@@ -39,6 +39,8 @@ type Environment struct {
 	FreeBytes       int64         // on the data directory's disk, as the holder last measured it
 	OverloadedUntil clock.Instant // as the owner has detected it
 	Err             error         // the first argument of fail that was not nil
+
+	isLinked []bool // by link.Peer; see SetLinked
 }
 
 // Fail stops the state machine, unless err is nil. The first error is kept.

@@ -5,13 +5,19 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/dense"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/replica/protocol"
 )
 
-// locatePeerCount is how many peers are asked for an absent relay at each connection attempt.
-const locatePeerCount = 32
+const (
+	// locatePeerCount is how many peers are asked for an absent relay at each connection attempt.
+	locatePeerCount = 32
+	// maxCandidateCount bounds the peers that one choice examines. While a relay is missing, each new link causes
+	// a choice, so the start of a relay with 36,000 peers would otherwise take quadratic time.
+	maxCandidateCount = 256
+)
 
 // SendFrame sends a frame that was built in e.frame's memory, and keeps that memory for the next.
 func (e *Environment) SendFrame(now clock.Instant, peer link.Peer, frame []byte) bool {
@@ -55,10 +61,36 @@ func (e *Environment) ListPeers() iter.Seq2[link.Peer, link.Info] {
 	}
 }
 
-// SamplePeers returns up to count random peers that are eligible and not silent.
+// SetLinked records that peer has come up or gone down.
+func (e *Environment) SetLinked(peer link.Peer, isLinked bool) {
+	*dense.Locate(&e.isLinked, peer) = isLinked
+}
+
+// ListCandidates is ListPeers, but of many peers it yields maxCandidateCount consecutive ones from a random handle on.
+func (e *Environment) ListCandidates() iter.Seq2[link.Peer, link.Info] {
+	if len(e.isLinked) <= maxCandidateCount {
+		return e.ListPeers()
+	}
+	return func(yield func(link.Peer, link.Info) bool) {
+		start := int(e.Random.Uint64() % uint64(len(e.isLinked)))
+		for offset, count := 0, 0; offset < len(e.isLinked) && count < maxCandidateCount; offset++ {
+			peer := link.Peer((start + offset) % len(e.isLinked))
+			if !e.isLinked[peer] {
+				continue
+			}
+			if info := e.Links.Info(peer); !info.Silent {
+				if count++; !yield(peer, info) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// SamplePeers returns up to count random candidates that are eligible.
 func (e *Environment) SamplePeers(count int, isEligible func(link.Peer, link.Info) bool) (sample []link.Peer) {
 	eligibleCount := uint64(0)
-	for peer, info := range e.ListPeers() {
+	for peer, info := range e.ListCandidates() {
 		if !isEligible(peer, info) {
 			continue
 		}
@@ -73,10 +105,16 @@ func (e *Environment) SamplePeers(count int, isEligible func(link.Peer, link.Inf
 }
 
 // RequestLocation asks the named relays among the peers for the endpoint of relay, and a sample of the others.
-func (e *Environment) RequestLocation(now clock.Instant, relay identity.RelayID, isNamedRelay func(identity.RelayID) bool) {
-	isNamed := func(_ link.Peer, info link.Info) bool { return isNamedRelay(info.Relay) }
-	isUnnamed := func(peer link.Peer, info link.Info) bool { return !isNamed(peer, info) }
-	for _, peer := range append(e.SamplePeers(locatePeerCount, isNamed), e.SamplePeers(locatePeerCount, isUnnamed)...) {
+func (e *Environment) RequestLocation(now clock.Instant, relay identity.RelayID, named []protocol.Member) {
+	var asked []link.Peer
+	for _, member := range named {
+		if peer := e.FindPeer(member.ID); peer != link.NoPeer && !e.Links.Info(peer).Silent {
+			asked = append(asked, peer)
+		}
+	}
+	slices.Sort(asked)
+	asked = slices.Compact(asked)
+	for _, peer := range append(asked, e.SamplePeers(locatePeerCount, func(peer link.Peer, _ link.Info) bool { return !slices.Contains(asked, peer) })...) {
 		e.SendLocate(now, peer, relay)
 	}
 }

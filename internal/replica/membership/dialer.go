@@ -37,7 +37,7 @@ func (s *Roster) locateRelay(now clock.Instant, m protocol.Member, d *Dialer) {
 		s.env.Links.Connect(now, d.reportedEndpoint, m.ID)
 		d.reportedEndpoint = netip.AddrPort{}
 	}
-	s.env.RequestLocation(now, m.ID, s.current.HasRelay)
+	s.env.RequestLocation(now, m.ID, s.current.ListRelays())
 }
 
 // HandleLocation takes note of where a peer has a link to a named relay.

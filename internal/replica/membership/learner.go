@@ -166,7 +166,7 @@ func (p *Placer) chooseUpgrade(now clock.Instant, worst *Remote) (learner protoc
 func (p *Placer) chooseCandidate(now clock.Instant, bound cost, replaced identity.RelayID) (candidate protocol.Member, found bool) {
 	s, best, totalWeight, hasExcluded := &p.search, bound, uint64(0), false
 	acceptsLocal := p.acceptsLocalPeers()
-	for peer, info := range p.env.ListPeers() {
+	for peer, info := range p.env.ListCandidates() {
 		relay := protocol.NewMember(info)
 		switch c := p.getPeerCost(peer, info, replaced); {
 		case !c.isMuchBetterThan(bound) || p.roster.peers[peer].isDiskStalled || !acceptsLocal && p.env.IsLocal(relay) || p.duplicatesMember(relay) ||
