@@ -120,6 +120,9 @@ func (h *linkHolder) setRole(peer *peerState, isRingPeer bool, hold holdLevel) {
 		h.heldCount += delta
 		h.scheduleRebalancing()
 	}
+	if hold != holdKeepalive {
+		peer.keepaliveSeconds = 0
+	}
 	peer.isRingPeer, peer.hold = isRingPeer, hold
 }
 
@@ -130,10 +133,14 @@ func countTrue(condition bool) int {
 	return 0
 }
 
+// startKeepalive leaves a peer alone whose interval has not changed, as is true of all peers of a large relay.
 func (h *linkHolder) startKeepalive(peer *peerState) {
 	linkCount := min(2*h.accounts.countAccounts()+anchorCount, h.ringPeerCount)
 	interval := min(max(time.Duration(linkCount)*keepaliveSpacing, keepaliveInterval), maxKeepaliveInterval)
-	h.links.Hold(h.now, peer.handle, link.ProtocolOverlay, h.addJitter(interval))
+	if seconds := uint8(interval / time.Second); seconds != peer.keepaliveSeconds {
+		peer.keepaliveSeconds = seconds
+		h.links.Hold(h.now, peer.handle, link.ProtocolOverlay, h.addJitter(interval))
+	}
 }
 
 func (h *linkHolder) subscribeTo(peer *peerState) {

@@ -63,9 +63,10 @@ type peerState struct {
 	wasLost     bool // the previous link timed out, so this one may lead to another ring
 
 	// linkHolder
-	hold           holdLevel
-	requestedQuota int32 // of this relay's subscription
-	isRingPeer     bool  // has a ring entry or is pinned
+	hold             holdLevel
+	keepaliveSeconds uint8 // before jitter; 0 unless hold is holdKeepalive
+	requestedQuota   int32 // of this relay's subscription
+	isRingPeer       bool  // has a ring entry or is pinned
 
 	// claimChecker
 	pendingClaims []*pendingClaim
