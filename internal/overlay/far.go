@@ -21,8 +21,8 @@ const (
 	// before the next. Where exchanges have filled the table, the accounts that are left are absent.
 	toleratedMissCount = 4
 	maxSkipExponent    = 10
-	// passIntervalPerMember keeps the passes of a large relay to about 1% of a core.
-	passIntervalPerMember = time.Millisecond
+	// passIntervalPerMember keeps the passes of a large relay to about 1% of a core: a member takes 20 to 60 µs.
+	passIntervalPerMember = 4 * time.Millisecond
 	// overloadedFarInterval separates the tasks while links are overloaded, which may be for good.
 	overloadedFarInterval = time.Second
 
@@ -70,7 +70,7 @@ type farLinker struct {
 
 func (f *farLinker) schedulePass(delay time.Duration) {
 	if f.isBuilt {
-		earliest := f.startedAt.Add(time.Duration(f.members.countMembers()) * passIntervalPerMember)
+		earliest := f.startedAt.Add(f.scalePassInterval(time.Duration(f.members.countMembers()) * passIntervalPerMember))
 		f.startAt = min(f.startAt, f.startTimer(max(delay, earliest.Sub(f.now))))
 	}
 }

@@ -16,15 +16,12 @@ var (
 	keptCountFlag  = flag.Int("keep-largest", 0, "if positive, only that many of the largest relays run in BenchmarkSchedule")
 	bootstrapFlag  = flag.Duration("bootstrap-datagram-time", 0, "time that a bootstrap relay needs for a datagram")
 	rankOffsetFlag = flag.Float64("rank-offset", 2.6, "flattens the head of real placement; the default puts a tenth on the largest relay")
+	departureFlag  = flag.Float64("departure-share", 1.0/40_000, "share of the relays that departs in a second")
 	stagesFlag     = flag.String("stages", "offline,churn,epoch,churn,pause,kill", "stages of BenchmarkSchedule after the cold start")
 )
 
-const (
-	// routedRate is the rate of one account's messages that do not continue a conversation, per second.
-	routedRate = 0.015
-	// departureRate is the share of the relays that departs in a second.
-	departureRate = 1.0 / 40_000
-)
+// routedRate is the rate of one account's messages that do not continue a conversation, per second.
+const routedRate = 0.015
 
 // makeRealChooser gives each relay one account, and the rest by Zipf's law with exponent 1.25, the last
 // relay first. At 50 accounts a relay, the median relay then has 4.
@@ -141,7 +138,7 @@ func (s *schedule) runTraffic(duration time.Duration) {
 	const minRequestCount = 500
 	ring := listRing(s.active, s.listRunning())
 	for range duration / time.Second {
-		for s.churnCredit += departureRate * float64(len(s.relays)); s.churnCredit >= 1 && len(s.offline) > 0; s.churnCredit-- {
+		for s.churnCredit += *departureFlag * float64(len(s.relays)); s.churnCredit >= 1 && len(s.offline) > 0; s.churnCredit-- {
 			if departed := s.relays[3+s.Random.IntN(len(s.relays)-3)]; departed.IsRunning() {
 				departed.Kill()
 				s.offline[0].Restart()

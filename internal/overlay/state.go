@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"time"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -163,4 +165,14 @@ func (e *epochState) listContacts(target graph.Index) []contact {
 		}
 	}
 	return contacts
+}
+
+// scalePassInterval returns the least time between two routine passes over the table. They are rarer in an epoch
+// that carries only retries, or none.
+func (e *epochState) scalePassInterval(interval time.Duration) time.Duration {
+	const rarePassFactor = 8
+	if e.isReduced || e.role == roleSuperseded {
+		return rarePassFactor * interval
+	}
+	return interval
 }

@@ -11,7 +11,6 @@ import (
 const (
 	// sweepIntervalPerEntry keeps routine sweeps below 1% of a core: an entry of a large table takes 3 to 7 µs.
 	sweepIntervalPerEntry = time.Millisecond
-	reducedSweepFactor    = 8
 	entriesPerSweepStep   = 256
 	// maxCompactedEntries is the size of the largest table that one Advance can compact.
 	maxCompactedEntries = 1 << 16
@@ -43,10 +42,7 @@ type thinQuota struct{ keptCount, totalCount, credit int32 }
 
 // scheduleSweep starts a routine sweep after delay, or later in a large table.
 func (s *sweeper) scheduleSweep(delay time.Duration) {
-	interval := time.Duration(s.table.routes.Len()) * sweepIntervalPerEntry
-	if s.isReduced {
-		interval *= reducedSweepFactor
-	}
+	interval := s.scalePassInterval(time.Duration(s.table.routes.Len()) * sweepIntervalPerEntry)
 	if s.startAt == clock.Never {
 		s.startAt = s.startTimer(max(delay, s.endedAt.Add(interval).Sub(s.now)))
 	}
