@@ -52,11 +52,14 @@ type ZipfOptions struct {
 }
 
 func (o *ZipfOptions) validate() error {
-	unitCount := min(o.LargestShare/starRunLength, (1-o.LargestShare)/2) * float64(o.AccountCount) // a lower bound on listPlacementUnits
+	unitCount := (1 - o.LargestShare) * float64(o.AccountCount) // about that of listPlacementUnits
+	if !o.IsFullMesh {
+		unitCount *= o.getRunChance()
+	}
 	switch {
 	case o.PeerCount < minPeerCount || o.PeerCount > workload.MaxRelays:
 		return fmt.Errorf("peer count is %d, expected %d to %d", o.PeerCount, minPeerCount, workload.MaxRelays)
-	case o.AccountCount < 1 || !(unitCount >= 1.25*float64(o.PeerCount+meanAccountCount+medianAccountCount)):
+	case o.AccountCount < 1 || !(o.LargestShare > 0 && unitCount >= 1.1*float64(o.PeerCount+meanAccountCount+medianAccountCount)):
 		return fmt.Errorf("%d accounts with a largest share of %g are too few for %d peers", o.AccountCount, o.LargestShare, o.PeerCount)
 	case o.Rate < 1 || o.Duration <= 0 || o.EpochLead < 0:
 		return fmt.Errorf("rate %d and duration %v must be positive, and epoch lead %v must not be negative", o.Rate, o.Duration, o.EpochLead)
@@ -64,6 +67,19 @@ func (o *ZipfOptions) validate() error {
 		return fmt.Errorf("group count is %d, expected 0 or 1", o.Cluster.GroupCount)
 	}
 	return o.Cluster.Validate()
+}
+
+// getRunLength returns how many consecutive accounts relay 0 gets at a time.
+func (o *ZipfOptions) getRunLength() int {
+	if o.IsFullMesh {
+		return 1
+	}
+	return starRunLength
+}
+
+// getRunChance returns the probability that such a run starts at an account that is in none.
+func (o *ZipfOptions) getRunChance() float64 {
+	return o.LargestShare / (o.LargestShare + float64(o.getRunLength())*(1-o.LargestShare))
 }
 
 // zipfExperiment has the largest relay of a network and two small ones as processes. All others are peers.
@@ -141,15 +157,10 @@ func (z *zipfExperiment) generateEpochs(ctx context.Context) error {
 
 // listPlacementUnits sets hosted, and divides the other accounts into the groups that share a relay, shortest first.
 func (z *zipfExperiment) listPlacementUnits() (units [][]graph.Index) {
-	runLength := starRunLength
-	if z.IsFullMesh {
-		runLength = 1
-	}
-	runChance := z.LargestShare / (z.LargestShare + float64(runLength)*(1-z.LargestShare))
 	remainingLength, isInGap := 0, false
 	for rank := range z.AccountCount {
-		if remainingLength == 0 && z.random.Float64() < runChance {
-			remainingLength = runLength
+		if remainingLength == 0 && z.random.Float64() < z.getRunChance() {
+			remainingLength = z.getRunLength()
 		}
 		switch account := z.first.addresses.AccountAtRank(rank); {
 		case remainingLength > 0:
