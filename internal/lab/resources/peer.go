@@ -24,27 +24,22 @@ import (
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
-const (
-	// minTimerDelay keeps timers from starving the goroutines that wait for sockets.
-	minTimerDelay = 5 * time.Millisecond
-	// maxQueuedDatagrams stands for a socket's receive buffer.
-	maxQueuedDatagrams = 4096
-)
+// maxQueuedDatagrams stands for a socket's receive buffer.
+const maxQueuedDatagrams = 4096
 
-// peer is a relay inside this process: a node.Node in real time, with in-memory disks. An account's token is its handle.
+// peer is a relay inside this process: a node.Node with in-memory disks. An account's token is its handle.
 type peer struct {
 	network *peerNetwork
-	index   int       // in network
-	origin  time.Time // of clock.Instant
+	index   int // in network
 
 	queueMutex sync.Mutex
 	queue      []udp.Datagram
 
-	mutex  sync.Mutex
-	node   *node.Node
-	links  *channel.Switch
-	timer  *time.Timer
-	buffer [transport.MaxDatagramSize]byte
+	mutex   sync.Mutex
+	node    *node.Node
+	links   *channel.Switch
+	timerAt clock.Instant // of the earliest pending timer
+	buffer  [transport.MaxDatagramSize]byte
 }
 
 // getSparseLimits returns limits under which peers have few links to each other.
@@ -56,7 +51,7 @@ func getSparseLimits() node.Limits {
 }
 
 func startPeer(network *peerNetwork, index int, snapshot *graph.Snapshot, accounts []graph.Index) (*peer, error) {
-	p := &peer{network: network, index: index, origin: time.Now().Add(-time.Hour)} // the state machines treat instant 0 as long past
+	p := &peer{network: network, index: index, timerAt: clock.Never}
 	keys, err := p.createKeysDirectory()
 	if err != nil {
 		return nil, err
@@ -78,7 +73,7 @@ func startPeer(network *peerNetwork, index int, snapshot *graph.Snapshot, accoun
 		Key: key, Network: network.network, Advertise: endpoint, Bootstrap: network.bootstrap, Limits: network.limits, Loader: p,
 		Links: p.links.Attach(p.readClock(), attachment),
 		Keys:  keys, Data: disk.NewMemory(rand.Uint64(), p.scheduleInput),
-		Wall:    func(instant clock.Instant) time.Time { return p.origin.Add(time.Duration(instant)) },
+		Wall:    network.clock.readWallClock,
 		Offload: offload, Random: random, Counters: counters, Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, account := range accounts {
@@ -93,7 +88,7 @@ func startPeer(network *peerNetwork, index int, snapshot *graph.Snapshot, accoun
 	if p.node, err = node.New(p.readClock(), config); err != nil {
 		return nil, err
 	}
-	p.timer = time.AfterFunc(0, func() { p.runInput(func(clock.Instant) {}) })
+	p.setTimer(0)
 	network.peers[index].Store(p)
 	return p, nil
 }
@@ -111,7 +106,7 @@ func (p *peer) createKeysDirectory() (keys *disk.Memory, err error) {
 	return keys, err
 }
 
-func (p *peer) readClock() clock.Instant { return clock.Instant(time.Since(p.origin)) }
+func (p *peer) readClock() clock.Instant { return p.network.clock.readClock() }
 
 // runInput calls input and advances the node, unless the network is closed.
 func (p *peer) runInput(input func(clock.Instant)) {
@@ -123,7 +118,21 @@ func (p *peer) runInput(input func(clock.Instant)) {
 		p.node.Advance(now)
 		p.links.Advance(now)
 		p.node.Links.ReadAllInput(now)
-		p.timer.Reset(max(min(p.node.Deadline(), p.links.Deadline()).Sub(p.readClock()), minTimerDelay))
+		p.setTimer(min(p.node.Deadline(), p.links.Deadline()))
+	}
+}
+
+// setTimer leaves an earlier timer running, which then causes a needless step.
+func (p *peer) setTimer(deadline clock.Instant) {
+	if deadline < p.timerAt {
+		p.timerAt = deadline
+		p.network.clock.addTimer(deadline, func() {
+			p.runInput(func(clock.Instant) {
+				if p.timerAt == deadline {
+					p.timerAt = clock.Never
+				}
+			})
+		})
 	}
 }
 

@@ -36,6 +36,7 @@ type peerNetwork struct {
 	epochs    map[graph.Hash]embeddedSnapshot
 	logCount  int // the later peers take no part in replication, so they route but can save nothing
 
+	clock        *peerClock
 	sockets      []*ipv4.PacketConn
 	ports        []uint16               // of sockets
 	peers        []atomic.Pointer[peer] // nil from startedCount on
@@ -55,7 +56,7 @@ func embedSnapshot(ctx context.Context, snapshot *graph.Snapshot) (embeddedSnaps
 
 // openPeerNetwork returns a network with endpoints for peerCount peers, which can load any of snapshots.
 func openPeerNetwork(peerCount int, limits node.Limits, snapshots ...embeddedSnapshot) (*peerNetwork, error) {
-	n := &peerNetwork{limits: limits, logCount: peerCount, epochs: map[graph.Hash]embeddedSnapshot{}, peers: make([]atomic.Pointer[peer], peerCount)}
+	n := &peerNetwork{clock: newPeerClock(), limits: limits, logCount: peerCount, epochs: map[graph.Hash]embeddedSnapshot{}, peers: make([]atomic.Pointer[peer], peerCount)}
 	for _, embedded := range snapshots {
 		n.epochs[embedded.snapshot.Hash()] = embedded
 	}
@@ -70,6 +71,7 @@ func openPeerNetwork(peerCount int, limits node.Limits, snapshots ...embeddedSna
 			return nil, fmt.Errorf("open a socket for the peers: %w", err)
 		}
 	}
+	go n.clock.run(&n.isClosed)
 	for _, socket := range n.sockets {
 		go n.receiveDatagrams(socket)
 	}
