@@ -86,6 +86,7 @@ func (m *Member) tickTransfer(now clock.Instant) {
 		m.continueTransfer(now)
 	case m.state == StateLeader && now >= t.retryAt && !m.canLead(now):
 		if successors := m.listSuccessors(now); len(successors) > 0 {
+			m.config.Logger.Info("the member transfers its leadership", "disk_stalled", m.storage.isStalled(now), "draining", t.isDraining)
 			m.beginTransfer(now, slices.MaxFunc(successors, func(a, b MemberID) int { return int(m.getMatchIndex(a) - m.getMatchIndex(b)) }))
 		}
 	}
