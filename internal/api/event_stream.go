@@ -73,7 +73,9 @@ func (h *Handler) newEventStream(r *http.Request, opener caller) (*eventStream, 
 func (s *eventStream) close() {
 	s.retrying.Wait()
 	for _, part := range s.parts {
-		part.events.close()
+		if s.handler.running.Err() == nil { // otherwise the shard ends too, and a handover would wait 2 µs for each subscription
+			part.events.close()
+		}
 	}
 	if s.remote != nil {
 		s.remote.close()

@@ -87,6 +87,8 @@ const (
 	ringLatenessDivisor       = 2
 	backgroundLatenessDivisor = 8
 	maxLateness               = 64 * time.Millisecond
+	// maxPublishingTime covers about 100,000 members.
+	maxPublishingTime = 250 * time.Millisecond
 )
 
 // Overlay is the state machine that maintains links and route tables. It implements link.Handler,
@@ -112,7 +114,10 @@ func (o *Overlay) computeBudgets(now clock.Instant) (ringBudget, backgroundBudge
 	lateness := int(min(now.Sub(min(o.Deadline(), now)), maxLateness) / workUnit)
 	ringBudget, backgroundBudget = min(1+o.accounts.countAccounts()/accountsPerBudget, maxBudgetFactor)*workPerAdvance, workPerAdvance
 	switch active := o.views.active; {
-	case active != nil && active.isAnnounced && active.provisional.inherited != nil: // no message waits for the ring
+	case active != nil && active.provisional.inherited != nil: // messages wait only for the members to be published, and fail meanwhile
+		if ringBudget = max(workPerAdvance, lateness/backgroundLatenessDivisor); !active.isAnnounced {
+			ringBudget = int(maxPublishingTime / workUnit)
+		}
 	case active == nil || !active.isBuilt:
 		ringBudget += lateness / ringLatenessDivisor
 	case o.views.hasUrgentWork():
