@@ -62,6 +62,9 @@ With a new list for nearly every message, key agreements were 30% of the largest
 
 Of the 707 bytes that a delivery adds to the logs, about 305 are its own records, and the rest its share of 20 contents, which are mostly the list.
 
+**Single messages are no slower.** On 8 reserved cores, 8 Zipf relays at 80 ms and 30,000 messages a second took 103, 96, 98 and 104 µs a
+message at ce25592b, and in alternating runs 100, 95, 100 and 104 at 3ebebda7. Their p99 was 344 to 508 ms, and 324 to 467.
+
 ## Not built
 
 | Option | Estimate | Why not |
