@@ -175,7 +175,7 @@ func (a *groupAccounts) excludeUsedTokens(ctx context.Context, hashes []client.T
 	for index, hash := range hashes {
 		probes[index].Token, _ = message.ParseTokenDigest(hash.SHA256, hash.Unrestricted) // its own shard refuses a malformed one
 	}
-	answersByShard, _ := callProbeTokens.InvokeAll(ctx, a.handler.remote.front, NoShard, probes)
+	answersByShard, _ := a.handler.remote.front.probeShards(ctx, NoShard, probes)
 	for shardIndex, answers := range answersByShard {
 		for index, answer := range answers {
 			if answer.Refusal == nil && shardIndex != shardIndexes[index] {

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -36,6 +38,7 @@ type Handler struct {
 	handshakes   handshakeQueue
 	certificates certificateSource // nil without TLS
 	serverLog    *serverLog
+	probeSlots   *semaphore.Weighted
 	socketCount  atomic.Int64 // of the open WebSockets, which http.Server does not track
 
 	running      context.Context // ends when the streams must end
@@ -117,6 +120,7 @@ func NewHandler(config Config) (*Handler, error) {
 		config: config, backend: config.Backend, adminToken: message.HashToken(config.AdminToken),
 		mux: http.NewServeMux(), refusals: newRefusalCounts(), tickets: tickets,
 		limits: limits, handshakes: handshakeQueue{getSlotCount: countProcessors}, serverLog: newServerLog(config.Logger),
+		probeSlots: semaphore.NewWeighted(maxConcurrentProbes),
 	}
 	h.adopters.dial = config.Dial
 	h.leases, _ = config.Backend.(Leases)

@@ -64,6 +64,18 @@ type tokenProbe struct {
 
 const callProbeTokens ShardCall[[]tokenProbe, []outcome] = "probe-tokens"
 
+// maxConcurrentProbes bounds the connections between machines that clients without a valid token can occupy.
+const maxConcurrentProbes = 16
+
+// probeShards is callProbeTokens.InvokeAll for the Handler of a machine.
+func (h *Handler) probeShards(ctx context.Context, excludedIndex int, probes []tokenProbe) ([][]outcome, []error) {
+	if h.probeSlots.Acquire(ctx, 1) != nil {
+		return nil, []error{errAbandoned}
+	}
+	defer h.probeSlots.Release(1)
+	return callProbeTokens.InvokeAll(ctx, h, excludedIndex, probes)
+}
+
 // probeTokens waits for a read barrier, because the answers of all shards together deny a token.
 func (h *Handler) probeTokens(ctx context.Context, probes []tokenProbe) ([]outcome, error) {
 	if _, err := h.leases.AwaitReadBarrier(ctx, 0); err != nil {
@@ -91,7 +103,7 @@ func (r *remoteShards) mergeAnswers(ctx context.Context, refusals []*shardRefusa
 	for index, refusal := range refusals {
 		probes[index] = tokenProbe{refusal.name, refusal.token}
 	}
-	answersByShard, failures := callProbeTokens.InvokeAll(ctx, r.front, r.ownIndex, probes)
+	answersByShard, failures := r.front.probeShards(ctx, r.ownIndex, probes)
 	for _, answers := range answersByShard {
 		for index, answer := range answers {
 			refusals[index].mergeAnswer(answer.decodeError())
@@ -106,7 +118,7 @@ func (r *remoteShards) mergeAnswers(ctx context.Context, refusals []*shardRefusa
 
 // locateToken returns the shard that knows the token of probe, or NoShard.
 func (h *Handler) locateToken(ctx context.Context, probe tokenProbe) (shardIndex int, err error) {
-	answersByShard, failures := callProbeTokens.InvokeAll(ctx, h, NoShard, []tokenProbe{probe})
+	answersByShard, failures := h.probeShards(ctx, NoShard, []tokenProbe{probe})
 	shardIndex = NoShard
 	for index, answers := range answersByShard {
 		if len(answers) > 0 && (answers[0].Refusal == nil || shardIndex == NoShard && !isUnknownToken(answers[0].decodeError())) {
