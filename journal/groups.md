@@ -35,7 +35,7 @@ disk would create a second group with the same key.
 | Leaders on different machines | The only one that grows past a machine. Each stream must be split by account and merged again, and a token without an account must be asked of every leader before a 401. That is a second API router. |
 | **A log for each shard, all led by one machine** | Chosen as the step between them. The first shard's election decides, and the others drain towards it. |
 
-An account's shard is a hash of its ID, so a later router needs no table. Three machines therefore carry what one can, and six no more.
+An account's shard is a hash of its ID, so a later router needs no table. Three machines therefore carried what one can, until [the leaders were spread](group-scale-out.md).
 
 ## Adoption
 
