@@ -3,6 +3,7 @@ package meshtest
 // Invariant: a group spreads its shards' leaders and replicas over its machines, and a client that knows nothing of that gets the answers of a single relay.
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -179,7 +180,28 @@ func TestOneStreamAtAnyMachineCarriesTheAccountsOfAllShards(t *testing.T) {
 	})
 }
 
-func TestSenderAndFollowerKeepTheOrderWhileShardsMove(t *testing.T) {
+func TestListsAndEphemeralMessagesCrossMachinesOnOneStream(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, members, _ := startSpreadGroup(mesh, 3, 3)
+		opener, sender, recipient := members[0], members[1], members[2]
+		sender.Deliver(recipient, "first")
+		events, sends := opener.OpenStream(recipient), relaytest.Must(newPlainClient(mesh, opener).OpenSendStream(t.Context()))
+		defer sends.Close()
+		events.WaitForBody("first")
+		typing := client.SendRequest{From: sender.Handle, Token: sender.Token, Message: client.Message{To: recipient.Handle, Body: "typing", Ephemeral: true}}
+		list := client.SendRequest{From: sender.Handle, Token: sender.Token, Message: client.Message{Recipients: []string{opener.Handle, recipient.Handle}, Body: "both"}}
+		var results [2]client.SendResult
+		relaytest.Check(errors.Join(sends.Send(typing, list), sends.Receive(&results[0]), sends.Receive(&results[1])))
+		if !results[0].Ephemeral || results[1].Index != 1 || len(results[1].Recipients) != 2 {
+			t.Errorf("the results are %+v, expected an ephemeral one and one with two recipients", results)
+		}
+		events.WaitForEvent(time.Minute, "the ephemeral message", func(event client.Event) bool { return event.Type == client.EventEphemeral })
+		opener.WaitForBodies("both")
+		recipient.WaitForBodies("first", "both")
+	})
+}
+
+func TestSenderKeepsTheOrderWhileShardsMove(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		group, members, outsider := startSpreadGroup(mesh, 3, 3)
 		sender := newPlainClient(mesh, members[0].At(group.Machines[0])).NewSender()
