@@ -278,3 +278,27 @@ func TestChannelsKeepTheirContractUnderRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestAnnouncementToManyPeersIsPaced(t *testing.T) {
+	const peerCount, batchSize = 1200, 512
+	network := newNetwork(1)
+	large := addProcess(t, network, 1)
+	var peers []*testProcess
+	for range peerCount {
+		peers = append(peers, addProcess(t, network, 1))
+		large.shards[0].Connect(large.Now(), peers[len(peers)-1].Endpoint, peers[len(peers)-1].shards[0].id)
+	}
+	network.RunFor(5 * time.Second)
+	earlierCount := large.counters.Values()["link_datagrams_sent"]
+	added := large.attachShard(makeKey(0, 1), 1)
+	network.RunFor(time.Millisecond)
+	if count := large.counters.Values()["link_datagrams_sent"] - earlierCount; count != batchSize {
+		t.Errorf("%d datagrams left at once, expected %d", count, batchSize)
+	}
+	network.RunFor(roundTrip)
+	for index, peer := range peers {
+		if _, isKnown := peer.shards[0].FindProcess(added.id); !isKnown {
+			t.Fatalf("peer %d does not know the shard a round trip after its announcement", index)
+		}
+	}
+}

@@ -42,7 +42,7 @@ func (r *router) addPort(now clock.Instant, port *Port) {
 		r.removeShard(now, shard)
 		r.postponeShard(port, shard.link, shard.announcement)
 	}
-	r.broadcastFrame(now, port.announcementFrame) // there is no link yet if it has the first slot
+	r.transport.BroadcastFrame(now, port.announcementFrame) // there is no link yet if it has the first slot
 }
 
 func (r *router) removePort(now clock.Instant, port *Port) {
@@ -55,7 +55,7 @@ func (r *router) removePort(now clock.Instant, port *Port) {
 			}
 		}
 	}
-	r.broadcastFrame(now, beginFrame(nil, kindWithdrawal, port.slot))
+	r.transport.BroadcastFrame(now, beginFrame(nil, kindWithdrawal, port.slot))
 	for _, sibling := range r.ports {
 		if sibling.slot != firstSlot {
 			r.awaitShard(port.id.Tag(), 1<<sibling.index)
@@ -83,12 +83,6 @@ func (r *router) withdrawShard(now clock.Instant, l *processLink, withdrawn slot
 		if successor := port.successor; successor != nil && successor.link == l && successor.slot == withdrawn {
 			port.successor = nil
 		}
-	}
-}
-
-func (r *router) broadcastFrame(now clock.Instant, frame []byte) {
-	for peer := range r.transport.Peers() {
-		r.transport.QueueFrame(now, peer, transport.FrameControl, nil, frame)
 	}
 }
 

@@ -48,14 +48,15 @@ func (t *Transport) detectPause(now clock.Instant) {
 	}
 	if t.resumingUntil == 0 || now.Sub(t.resumingUntil) > downTimeout { // lateness that recurs is overload, which must not shut peers out
 		t.redialingUntil = now.Add(redialDuration)
-		t.resumeLinks(now.Sub(t.timers.Deadline()))
+		t.resumeLinks(now, now.Sub(t.timers.Deadline()))
 	}
 	t.resumingUntil = now.Add(resumeDuration)
 }
 
 // resumeLinks follows a pause of this relay, which says nothing about its paths. It pings the peers whose links
 // may be dormant, because most of their probes have overflowed the socket, and the next may be seconds away.
-func (t *Transport) resumeLinks(pause time.Duration) {
+func (t *Transport) resumeLinks(now clock.Instant, pause time.Duration) {
+	defer t.paceFlushes(now, len(t.flushQueue))
 	t.savedWindows = nil
 	for peer := range t.Peers() {
 		s := t.peers[peer]
@@ -121,6 +122,7 @@ func (t *Transport) reviveLink(now clock.Instant, s *session) {
 		return
 	}
 	t.nextRevivalAt = now.Add(rareProbeInterval)
+	defer t.paceFlushes(now, len(t.flushQueue))
 	for peer := range t.Peers() {
 		if other := t.peers[peer]; other.isDormant {
 			t.queueProbe(now, other)

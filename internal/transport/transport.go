@@ -68,6 +68,7 @@ type Transport struct {
 	resumingUntil  clock.Instant
 	redialingUntil clock.Instant
 	flushQueue     []*session // sessions with something to send in the next Advance
+	broadcasts     broadcastQueue
 
 	ciphers      cipherCache
 	buffers      bufferPool
@@ -188,6 +189,7 @@ func (t *Transport) Advance(now clock.Instant) {
 	t.runSizeTest(now, familyIPv6)
 	t.startQueuedHandshakes(now)
 	t.agreements.startSteps(now)
+	t.queueBroadcastBatch(now)
 	for i := 0; i < len(t.flushQueue); i++ { // HandlePeerDown can extend the queue
 		s := t.flushQueue[i]
 		t.flushQueue[i], s.isFlushQueued = nil, false
@@ -210,7 +212,7 @@ func (t *Transport) Deadline() clock.Instant {
 	if len(t.flushQueue) > 0 || t.agreements.isDue() {
 		return 0
 	}
-	return min(t.timers.Deadline(), t.getDialDeadline(), t.tunnel.checkAt, t.getSizeTestDeadline(familyIPv4), t.getSizeTestDeadline(familyIPv6))
+	return min(t.timers.Deadline(), t.getDialDeadline(), t.broadcasts.getDeadline(), t.tunnel.checkAt, t.getSizeTestDeadline(familyIPv4), t.getSizeTestDeadline(familyIPv6))
 }
 
 // CloseAll sends what the congestion windows allow, tells every peer that its link is closed and
