@@ -171,6 +171,7 @@ func (z *zipfExperiment) listPlacementUnits() (units [][]graph.Index) {
 			units, isInGap = append(units, []graph.Index{account}), true
 		}
 	}
+	z.random.Shuffle(len(z.hosted), func(a, b int) { z.hosted[a], z.hosted[b] = z.hosted[b], z.hosted[a] }) // shards take them in turn
 	z.random.Shuffle(len(units), func(a, b int) { units[a], units[b] = units[b], units[a] })
 	slices.SortStableFunc(units, func(a, b []graph.Index) int { return len(a) - len(b) })
 	return units
