@@ -8,6 +8,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 ## Start here
 
 - [Every run on separate machines](scale-runs.md)
+- [One relay with 36,000 peers, on one machine](many-peers.md)
 - [The baseline](baseline.md)
 - [The figures of 748df51](figures-of-748df51.md)
 - [The figures of version 0.1](figures-of-0.1.md) (*superseded*)
@@ -20,6 +21,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 
 - [Angles that greedy routing can use](embedding-quality.md)
 - [Embedding 2,000,000 accounts quickly](embedding-speed.md)
+- [Ten million accounts in 2 GiB](embedding-memory.md)
 - [The radius coefficient and the follow-link limit](radius-coefficient.md)
 - [An epoch that costs what changed](revision-cost.md)
 - [Snapshots and deltas](snapshots-and-deltas.md)
