@@ -16,3 +16,13 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
+
+// GetTickDelay returns the time until the calendar's next multiple of interval. Periodic tasks that use it share their wake-ups.
+func GetTickDelay(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
+}
+
+// SleepUntilTick is Sleep for GetTickDelay.
+func SleepUntilTick(ctx context.Context, interval time.Duration) bool {
+	return Sleep(ctx, GetTickDelay(interval))
+}

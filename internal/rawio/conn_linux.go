@@ -22,16 +22,23 @@ type rawListener struct{ net.Listener }
 
 func (l rawListener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
-	tcp, isTCP := accepted.(*net.TCPConn)
+	if err != nil {
+		return nil, err
+	}
+	return WrapConnection(accepted), nil
+}
+
+// WrapConnection makes an open TCP connection use raw system calls. It returns any other unchanged.
+func WrapConnection(opened net.Conn) net.Conn {
+	tcp, isTCP := opened.(*net.TCPConn)
 	if !isTCP {
-		return accepted, err
+		return opened
 	}
 	raw, err := tcp.SyscallConn()
 	if err != nil {
-		tcp.Close()
-		return nil, err
+		return opened
 	}
-	return &connection{tcp, newTransfer("read", unix.SYS_READ, raw.Read), newTransfer("write", unix.SYS_WRITE, raw.Write)}, nil
+	return &connection{tcp, newTransfer("read", unix.SYS_READ, raw.Read), newTransfer("write", unix.SYS_WRITE, raw.Write)}
 }
 
 type connection struct {

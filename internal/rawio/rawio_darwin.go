@@ -32,6 +32,9 @@ func ReadSeed() (seed [32]byte) {
 // WrapListener returns listener.
 func WrapListener(listener net.Listener) net.Listener { return listener }
 
+// WrapConnection returns opened.
+func WrapConnection(opened net.Conn) net.Conn { return opened }
+
 // Timer calls a function on its own goroutine after a delay. Reset and Close must be serialised.
 type Timer struct{ timer *time.Timer }
 

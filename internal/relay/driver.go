@@ -40,6 +40,7 @@ type driver struct {
 	conditions   *atomic.Pointer[conditions]
 	inputArrived chan struct{} // with a capacity of 1; see signalInput
 	workers      *parallel.Spawner
+	processors   *processorScaler
 	lease        lease
 
 	mutex       sync.Mutex
@@ -52,7 +53,6 @@ type driver struct {
 	inputReadAt clock.Instant
 	stopped     bool
 	hasSiblings bool
-	processors  processorScaler
 	batcher     batcher
 	hasFrame    bool // in this step
 
@@ -186,7 +186,7 @@ func (j *job) Run() {
 	j.work()
 	j.driver.postCompletion(func(now clock.Instant) {
 		j.done(now)
-		j.driver.processors.jobCount-- // after done, so that a job and its successor overlap
+		j.driver.processors.finishJob() // after done, so that a job and its successor overlap
 	})
 }
 

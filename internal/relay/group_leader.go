@@ -59,7 +59,7 @@ func (t *term) lead() (err error) {
 }
 
 func (t *term) watchHealth() {
-	for currentAt := t.systemClock.readClock(); clock.Sleep(t.running, termCheckInterval); {
+	for currentAt := t.systemClock.readClock(); clock.SleepUntilTick(t.running, termCheckInterval); {
 		if t.primary.isCurrent() {
 			currentAt = t.systemClock.readClock()
 		}

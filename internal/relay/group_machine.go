@@ -150,7 +150,7 @@ func (m *groupMachine) open(front *api.Handler, createsGroup bool) (err error) {
 
 // watchHost updates isHostCurrent. It also spares the operator the confirmation of a first start: the host's log has no account, so nothing can be lost.
 func (m *groupMachine) watchHost() {
-	for isRecovered := false; clock.Sleep(m.host.running, termCheckInterval); {
+	for isRecovered := false; clock.SleepUntilTick(m.host.running, termCheckInterval); {
 		if m.isHostCurrent.Store(m.host.primary.isCurrent()); isRecovered {
 			continue
 		}

@@ -34,14 +34,12 @@ type supervisor struct {
 }
 
 func (s *supervisor) superviseUntilStopped() {
-	ticker := time.NewTicker(termCheckInterval)
-	defer ticker.Stop()
 	for s.host.running.Err() == nil {
 		changed := s.changes.watch()
 		s.updateView()
 		select {
 		case <-changed:
-		case <-ticker.C:
+		case <-time.After(clock.GetTickDelay(termCheckInterval)):
 		case <-s.host.running.Done():
 		}
 	}

@@ -62,7 +62,6 @@ func (r *Relay) separateLinks() (err error) {
 		}
 	}
 	r.primary.ReadNode(func(*node.Node) {
-		r.primary.processors.useAll()
 		r.primary.awaitInput()
 		r.links.becomeIndependent(helpers)
 	})

@@ -3,6 +3,7 @@ package relay
 import (
 	"os"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -25,8 +26,9 @@ const (
 
 // processorScaler sets GOMAXPROCS to what the load needs. With a spare processor, the Go scheduler
 // wakes a second thread whenever a goroutine becomes runnable, so a quiet relay is cheapest with one.
-// It passes the same measurements to the collectorTuner. The zero value changes nothing.
+// It passes the same measurements to the collectorTuner. The zero value changes nothing. It is safe for concurrent use.
 type processorScaler struct {
+	mutex        sync.Mutex
 	count, limit int
 	collector    collectorTuner
 	sampledAt    clock.Instant
@@ -36,16 +38,19 @@ type processorScaler struct {
 	heldUntil    clock.Instant // count does not fall before it
 }
 
-// newProcessorScaler leaves GOMAXPROCS alone if the environment sets it.
-func newProcessorScaler() processorScaler {
-	if os.Getenv("GOMAXPROCS") != "" {
-		return processorScaler{collector: newCollectorTuner()}
+// start leaves GOMAXPROCS alone if the environment sets it.
+func (s *processorScaler) start() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.collector = newCollectorTuner(); os.Getenv("GOMAXPROCS") == "" {
+		s.count, s.limit = 1, runtime.GOMAXPROCS(1)
 	}
-	return processorScaler{count: 1, limit: runtime.GOMAXPROCS(1), collector: newCollectorTuner()}
 }
 
 // adjustCount is called whenever the relay is awake anyway, and so needs no timer.
 func (s *processorScaler) adjustCount(now clock.Instant, isBatching bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	elapsed := now.Sub(s.sampledAt)
 	if elapsed < usageSampleInterval {
 		return
@@ -78,6 +83,8 @@ func (s *processorScaler) addJob(now clock.Instant, isBatching bool) {
 	if isBatching {
 		delay = batchingBacklogDelay
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.jobCount++
 	if s.jobCount == 1 {
 		s.jobsSince = now
@@ -88,8 +95,16 @@ func (s *processorScaler) addJob(now clock.Instant, isBatching bool) {
 	}
 }
 
+func (s *processorScaler) finishJob() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.jobCount--
+}
+
 // useAll ends the scaling. Several shards are seldom all idle, and each needs a processor at once.
 func (s *processorScaler) useAll() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.limit > 1 {
 		s.setCount(s.limit)
 		s.limit = 0

@@ -46,6 +46,7 @@ type process struct {
 	epochs       *sharedEpochs
 	linkListener *linkconn.Listener
 
+	processors    processorScaler
 	exchangeCount atomic.Int64 // see api.Config
 }
 

@@ -45,6 +45,7 @@ func (r *Relay) newShard(index int) *shard {
 	s.links, s.conditions, s.inputArrived, s.deferredInputDone = r.links, &r.conditions, make(chan struct{}, 1), make(chan struct{}, 1)
 	s.workers = parallel.NewSpawner(r.limits.Delivery.AgreementWorkers, r.running.Done())
 	s.batcher = batcher{fullInterval: r.limits.Process.BatchInterval.Duration, countExchanges: r.countExchangesPerShard}
+	s.processors = &r.processors
 	s.stepDurations = s.counters.RegisterHistogram("shard_step_duration")
 	return s
 }

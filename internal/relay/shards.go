@@ -47,7 +47,7 @@ func (r *Relay) openAccounts() error {
 		return err
 	}
 	if r.platform.OwnsProcess { // only now, since reading many accounts needs several processors
-		r.primary.ReadNode(func(*node.Node) { r.primary.processors = newProcessorScaler() })
+		r.processors.start()
 	}
 	if err := r.startShards(hosted); err != nil {
 		return err
@@ -70,6 +70,9 @@ func (r *Relay) createCoordinator(config accounts.Config) {
 func (r *Relay) startShards(hosted [][]node.Account) error {
 	endpoints := r.getKnownEndpoints()
 	existing, added := r.listShards(), make([]*shard, len(hosted))
+	if len(existing)+len(added) > 1 || r.machine != nil && len(r.machine.shards) > 1 {
+		r.processors.useAll()
+	}
 	if len(existing)+len(added) > 1 || r.machine != nil {
 		if err := r.separateLinks(); err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/dial"
+	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
 const (
@@ -133,7 +134,7 @@ func dialTLS(ctx context.Context, address string, config *tls.Config) (*tls.Conn
 	if err != nil {
 		return nil, err
 	}
-	connection := tls.Client(dialled, config)
+	connection := tls.Client(rawio.WrapConnection(dialled), config)
 	if err := cmp.Or(connection.SetDeadline(time.Now().Add(handshakeTimeout)), connection.HandshakeContext(ctx)); err != nil {
 		dialled.Close()
 		return nil, err

@@ -25,6 +25,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/group/layout"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
 const (
@@ -193,7 +194,7 @@ func (n *Network) acceptConnections() {
 	for {
 		accepted, err := n.config.Listener.Accept()
 		if err == nil {
-			n.goroutines.Go(func() { n.serveConnection(tls.Server(accepted, serverConfig)) })
+			n.goroutines.Go(func() { n.serveConnection(tls.Server(rawio.WrapConnection(accepted), serverConfig)) })
 		} else if errors.Is(err, net.ErrClosed) || !clock.Sleep(n.running, redialInterval) { // other errors mean a lack of descriptors
 			return
 		}
@@ -262,7 +263,7 @@ func (n *Network) receiveFrames(connection *tls.Conn) error {
 
 // sendKeepalives also ends the connection of a machine that has vanished, once the kernel gives up on them.
 func (n *Network) sendKeepalives(connection *tls.Conn) {
-	for keepalive := appendFrame(nil, nil); clock.Sleep(n.running, keepaliveInterval); {
+	for keepalive := appendFrame(nil, nil); clock.SleepUntilTick(n.running, keepaliveInterval); {
 		if _, err := connection.Write(keepalive); err != nil {
 			return
 		}
