@@ -76,6 +76,7 @@ type peer struct {
 	heardAt     clock.Instant // any frame; 0 if there was none
 	respondedAt clock.Instant // a response to this member's Raft request
 	report      *report       // the last one, or nil
+	appendedAt  clock.Instant // when this member last sent it an append
 }
 
 // heldFrame is a frame that states something which is durable only once the file is synced up to syncedEnd.
@@ -186,7 +187,7 @@ func (m *Member) Advance(now clock.Instant) {
 	}
 	m.processOutput(now)
 	if now >= m.tickAt {
-		m.tickAt = now.Add(heartbeatInterval)
+		m.tickAt = now.Add(heartbeatInterval - time.Duration(now)%heartbeatInterval) // together with the machine's other members
 		m.sendQueries(now)
 		m.tickClock(now)
 		m.tickLeader(now)

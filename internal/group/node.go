@@ -167,6 +167,13 @@ func (m *Member) routeMessage(now clock.Instant, message *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		m.addCommitTerm(message)
 		m.sendFrame(now, to, frame{message: message})
+	case raftpb.MsgApp:
+		// The library makes an empty append for each commit, whose index the next append or heartbeat carries too.
+		// A follower needs one only to notice that the last append was lost.
+		if follower := m.getPeer(to); len(message.Entries) > 0 || !isRecent(now, follower.appendedAt, heartbeatInterval/2) {
+			follower.appendedAt = now
+			m.sendFrame(now, to, frame{message: message})
+		}
 	case raftpb.MsgSnap:
 		// A snapshot is one small frame. If it is lost, the next append is rejected and causes another.
 		m.sendFrame(now, to, frame{message: message})
