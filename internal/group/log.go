@@ -81,6 +81,7 @@ func (m *Member) OpenLog(now clock.Instant) *Log {
 func (m *Member) closeLog(err error) {
 	if l := m.log; l != nil {
 		m.log, l.err, l.pending = nil, err, nil
+		m.barriers.proposed.Clear()
 	}
 }
 
@@ -92,6 +93,7 @@ func (m *Member) updateLog() {
 	}
 	l.committed = s.getEndAt(s.commit)
 	if l.term != 0 {
+		m.barriers.passCommitted(s.commit)
 		return
 	}
 	// Until a Log leads, its member has proposed no record, and a leader's first commit covers all earlier ones.
@@ -286,6 +288,7 @@ func (m *Member) proposeRecords(now clock.Instant) {
 	}
 	if len(entries) > 0 {
 		m.proposeEntries(entries)
+		m.barriers.attach(m.storage.getLastIndex() + 1) // the first of them, which the library has not passed to storage yet
 	}
 	if l.pending = l.pending[:0]; cap(l.pending) > 2*lazyBatchBytes/bundle.MaxSize {
 		l.pending = nil // the buffers of a burst
