@@ -257,19 +257,30 @@ func TestFollowerThatCannotHearLeaderDeposesNobody(t *testing.T) {
 }
 
 func TestCutOffLeaderPassesNoBarrier(t *testing.T) {
-	w := newWorld(t, 1).startGroup(3)
-	leader := w.waitForLeader()
-	log := leader.log
-	var barrier BarrierID
-	leader.call(func() { barrier = log.StartBarrier() })
-	if log.HasPassed(barrier) {
-		t.Error("the barrier has passed before any round trip")
-	}
-	w.waitUntil("that the barrier passes", func() bool { return log.HasPassed(barrier) })
-	w.isolate(leader, true, true)
-	leader.call(func() { barrier = log.StartBarrier() })
-	if w.runUntil(5*time.Second, func() bool { return log.HasPassed(barrier) }) || !errors.Is(log.Err(), ErrDeposed) {
-		t.Errorf("the barrier has passed, or the log's error is %v, expected %v", log.Err(), ErrDeposed)
+	for name, hasProposal := range map[string]bool{"heartbeats": false, "proposal": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1).startGroup(3)
+			leader := w.waitForLeader()
+			log := leader.log
+			startBarrier := func() (barrier BarrierID) {
+				leader.call(func() {
+					if barrier = log.StartBarrier(); hasProposal {
+						leader.getStore().writeKey(0, 100, true)
+					}
+				})
+				return barrier
+			}
+			barrier := startBarrier()
+			if log.HasPassed(barrier) {
+				t.Error("the barrier has passed before any round trip")
+			}
+			w.waitUntil("that the barrier passes", func() bool { return log.HasPassed(barrier) })
+			w.isolate(leader, true, true)
+			barrier = startBarrier()
+			if w.runUntil(5*time.Second, func() bool { return log.HasPassed(barrier) }) || !errors.Is(log.Err(), ErrDeposed) {
+				t.Errorf("the barrier has passed, or the log's error is %v, expected %v", log.Err(), ErrDeposed)
+			}
+		})
 	}
 }
 
