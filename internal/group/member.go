@@ -77,6 +77,7 @@ type peer struct {
 	respondedAt clock.Instant // a response to this member's Raft request
 	report      *report       // the last one, or nil
 	appendedAt  clock.Instant // when this member last sent it an append
+	sentCommit  uint64        // the commit index in that append
 }
 
 // heldFrame is a frame that states something which is durable only once the file is synced up to syncedEnd.

@@ -168,10 +168,8 @@ func (m *Member) routeMessage(now clock.Instant, message *raftpb.Message) {
 		m.addCommitTerm(message)
 		m.sendFrame(now, to, frame{message: message})
 	case raftpb.MsgApp:
-		// The library makes an empty append for each commit, whose index the next append or heartbeat carries too.
-		// A follower needs one only to notice that the last append was lost.
-		if follower := m.getPeer(to); len(message.Entries) > 0 || !isRecent(now, follower.appendedAt, heartbeatInterval/2) {
-			follower.appendedAt = now
+		if follower := m.getPeer(to); m.isAppendNeeded(now, follower, message) {
+			follower.appendedAt, follower.sentCommit = now, message.GetCommit()
 			m.sendFrame(now, to, frame{message: message})
 		}
 	case raftpb.MsgSnap:
@@ -181,6 +179,13 @@ func (m *Member) routeMessage(now clock.Instant, message *raftpb.Message) {
 	default:
 		m.sendFrame(now, to, frame{message: message})
 	}
+}
+
+// isAppendNeeded is false for most of the empty appends with which the library announces each commit, because the next append or
+// heartbeat does that too. A follower needs one only to adopt a configuration at once, or to notice that the last append was lost.
+func (m *Member) isAppendNeeded(now clock.Instant, follower *peer, message *raftpb.Message) bool {
+	return len(message.Entries) > 0 || !isRecent(now, follower.appendedAt, heartbeatInterval/2) ||
+		follower.sentCommit < m.storage.getConfigurationAt(message.GetCommit()).Index
 }
 
 // applyCommit acts on the commit index. It runs after every step of the node, so a configuration is in effect before
