@@ -225,6 +225,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 
 ## Other decisions
 
+- [A group on real machines](groups-on-real-machines.md)
 - [A large relay's pause: dormant links, and sends that expire](dormant-links.md)
 - [A recorded check of groups and tentative messages](record-check-of-groups.md)
 - [A recorded check of the new rules](record-check-of-the-new-rules.md)
