@@ -86,7 +86,7 @@ func TestPreferencesAndRestrictionsStopMessages(t *testing.T) {
 func TestOmittedSettingsKeepTheirValues(t *testing.T) {
 	home := startShardedCluster(t).FindHome("alice")
 	for _, testCase := range []struct{ path, token, first, second, expected string }{
-		{"/v1/accounts/alice/preferences", home.Accounts["alice"], `{"stranger_quota":2}`, `{"accept":"followed"}`, `{"accept":"followed","stranger_quota":2}`},
+		{"/v1/accounts/alice/preferences", home.Accounts["alice"], `{"stranger_quota":2}`, `{"accept":"followed"}`, `{"accept":"followed","stranger_quota":2,"history_days":0}`},
 		{"/v1/admin/accounts/alice/restriction", home.AdminToken, `{"suspended":true}`, `{"messages_per_hour":3}`, `{"suspended":true,"messages_per_hour":3}`},
 	} {
 		var text []byte
