@@ -177,18 +177,28 @@ func (s *readStep) readItems() error {
 	return nil
 }
 
-// listLoads guesses the next records that the read needs.
+// listLoads guesses the next records that the read needs. A list needs only the newest chunk of each conversation.
 func (s *readStep) listLoads() {
-	examinedCount, loadLimit := 0, min(maxHistoryLoads, 1+s.read.Limit-len(s.read.Page.Events))
+	var assumed []message.ConversationID // in seen until the return
+	defer func() {
+		for _, conversation := range assumed {
+			delete(s.seen, conversation)
+		}
+	}()
+	examinedCount, missingCount := 0, 1+s.read.Limit-len(s.read.Page.Events)
 	for item, previous := range s.listItems {
-		if examinedCount++; examinedCount > maxExaminedCount || len(s.read.Loads) >= loadLimit {
+		if examinedCount++; examinedCount > maxExaminedCount || len(s.read.Loads) >= min(maxHistoryLoads, missingCount) || len(assumed) > 2*maxExaminedCount {
 			return
 		}
-		if !s.needsRead(item, previous) {
-			continue
+		if s.needsRead(item, previous) {
+			if load := s.events.Transcripts.FindLoad(item); load != nil {
+				s.read.Loads = append(s.read.Loads, load)
+			}
 		}
-		if load := s.events.Transcripts.FindLoad(item); load != nil {
-			s.read.Loads = append(s.read.Loads, load)
+		for conversation := range item.Conversations.All() {
+			if s.seen != nil && !s.seen[conversation] {
+				s.seen[conversation], assumed = true, append(assumed, conversation)
+			}
 		}
 	}
 }

@@ -259,7 +259,7 @@ func TestHistoryReadsNoColdRecordInAStep(t *testing.T) {
 	owner.setHistoryDays(1)
 	log := &owner.home.log
 	log.loaded = map[store.Position]bool{}
-	sender.sendNumbered(owner, "old", 500)
+	sender.sendNumbered(owner, "old", 5000)
 	w.runFor(5 * time.Second)
 	expected := owner.readKeptEvents()
 	clear(log.loaded)
@@ -267,9 +267,12 @@ func TestHistoryReadsNoColdRecordInAStep(t *testing.T) {
 	owner.acknowledge()
 	w.runFor(5 * time.Second)
 	clear(log.loaded)
+	owner.readHistory(message.ConversationID{}, 50, nil)
+	expectBetween(t, "loads for a list of one conversation", len(log.loaded), 1, 1+16) // one chunk, and the loose events
+	clear(log.loaded)
 	log.readCount = 0
 	owner.expectHistory(expected, 1000, nil)
-	expectBetween(t, "reads for 500 events", log.readCount, 2, 30)
+	expectBetween(t, "reads for 5,000 events", log.readCount, 2, 100)
 	clear(log.loaded)
 	owner.deleteHistory(expected[0].Conversation)
 	expectEqual(t, "reads that waited for the disk", log.coldReadCount, 0)

@@ -221,3 +221,21 @@ func TestGroupKeepsTheOperatorsBlocksThroughAFailover(t *testing.T) {
 		}
 	})
 }
+
+func TestLostAllowancesWaitInTheQuarantine(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		ctx, home, owner := t.Context(), relays[1], users[1]
+		relaytest.Check(owner.API().SetAllowed(ctx, "user6", true))
+		loss := prepareLogLoss(mesh, home)
+		relaytest.Check(owner.API().SetAllowed(ctx, "user6", false))
+		relaytest.Check(owner.API().SetAllowed(ctx, "user5", true))
+		loss.returnTail(loss.acceptLoss())
+		expectQuarantine(ctx, home, client.QuarantinedAccount{Account: "user1", Allowed: []string{"user5"}, Disallowed: []string{"user6"}})
+		relaytest.Must(home.RunCommand("quarantine", "apply", "user1"))
+		owner.ReissueToken()
+		if allowed := relaytest.Must(owner.API().ListAllowed(ctx)); !slices.Equal(allowed, []string{"user5"}) {
+			t.Errorf("the allow list is %q, expected only user5", allowed)
+		}
+	})
+}
