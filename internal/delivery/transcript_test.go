@@ -265,7 +265,7 @@ func TestHistoryReadsNoColdRecordInAStep(t *testing.T) {
 	clear(log.loaded)
 	log.coldReadCount = 0
 	owner.acknowledge()
-	w.runFor(5 * time.Second)
+	w.runFor(time.Minute) // packing waits for commits that are not urgent
 	clear(log.loaded)
 	owner.readHistory(message.ConversationID{}, 50, nil)
 	expectBetween(t, "loads for a list of one conversation", len(log.loaded), 1, 1+16) // one chunk, and the loose events
