@@ -91,6 +91,17 @@ func TestLongPathWithoutQueuesDoesNotLimitThroughput(t *testing.T) {
 	}
 }
 
+func TestTimeoutEndsWithTheCongestionThatExtendedIt(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	sender.home.congestion, w.dropRequest = 15, func(forward.Request) bool { return true }
+	sender.send(recipient, "a")
+	w.runFor(3 * time.Second)
+	expectEqual(t, "requests during the congestion", w.requestCount, 1)
+	sender.home.congestion, w.dropRequest = 0, nil
+	w.runFor(1500 * time.Millisecond)
+	recipient.expectBodies("a")
+}
+
 func TestFalseQueueReportOnlyPostponesTheRetry(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	w.dropRequest = func(request forward.Request) bool {

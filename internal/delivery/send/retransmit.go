@@ -15,6 +15,8 @@ const (
 	maxFastAttempts = 4
 	// minScanInterval keeps a long window from being scanned for each message in it.
 	minScanInterval = 10 * time.Millisecond
+	// maxScanInterval has a long timeout computed again, since it must not outlast the congestion that caused it.
+	maxScanInterval = time.Second
 )
 
 // lossEvidence is what the recipient's answers and other relays' reports say about the attempts in flight.
@@ -95,7 +97,7 @@ func (s *scheduler) detectLosses(now clock.Instant, c *conversation) {
 		s.failRequest(now, c, subject, sentAt)
 		return
 	default:
-		c.retryAt = timeoutAt
+		c.retryAt = min(timeoutAt, now.Add(maxScanInterval))
 	}
 	reorderingDelay := s.flow.GetRoundTrip(&c.flow) * 5 / 4
 	for index := range c.sentCount {
@@ -149,6 +151,10 @@ func (s *scheduler) restartRetryTimer(now clock.Instant, c *conversation) {
 		c.retryAt = clock.Never
 		s.flow.ReleaseAll(now, &c.flow)
 	case c.retryAt == clock.Never:
-		c.retryAt = now.Add(s.flow.GetTimeout(now, &c.flow))
+		s.startRetryTimer(now, c)
 	}
+}
+
+func (s *scheduler) startRetryTimer(now clock.Instant, c *conversation) {
+	c.retryAt = min(c.retryAt, now.Add(min(s.flow.GetTimeout(now, &c.flow), maxScanInterval)))
 }

@@ -145,7 +145,7 @@ func (s *scheduler) recordRequest(now clock.Instant, c *conversation, grant flow
 		s.Counters.Probes.Increment()
 	}
 	ticket := s.flow.RecordSend(now, grant, byteCount)
-	c.retryAt = min(c.retryAt, now.Add(s.flow.GetTimeout(now, &c.flow)))
+	s.startRetryTimer(now, c)
 	if result == sendRejected {
 		s.applyFailureReport(now, c, flow.FailureNoRoute)
 	}
