@@ -141,6 +141,23 @@ changes nothing below 877 MiB. The heap profile showed three more costs that gro
 `benchmarks/aging` ran to its end only at a small scale: 7,500 accounts, four peers, 270 s, a retention of two minutes, reduced limits and shared cores. The relay's memory was
 level at 83 to 87 MiB from 100 to 220 s, through 23 checkpoints and 107 runs. A restart took 3.5 s. All 251,892 saved messages arrived once and in order.
 
+## An hour on real processes
+
+One shard's 75,000 accounts with one peer of the same size at 80 ms, at e78fea87, on four cores of a saturated machine. Half of its sends stayed on the relay, which saves keys and pairs. The
+[resources page](../docs/reference/resources.md#a-large-relay-after-an-hour) has the figures; from minute 54 on, the memory stayed near 1,190 MiB. All four logs took 18 GiB.
+
+```sh
+meshlab generate --compact --accounts 150000 --relays 2 --placement zipf --largest-share 0.5 --focus 1 --hot-share 0 \
+    --conversation-share 0.8 --rate 11250 --duration 3930s --fault at=3900s,action=restart,relay=0 --seed 1 --out hour
+meshlab bench --workload hour --product-limits --rtt 80ms --warmup 10s --limit process.accounts_per_shard=80000
+```
+
+After 39 minutes the live heap was 520 MB, in samples of 8 MB: filters 97, pairs 80, pair keys 58, accounts' state about 70, write buffers 28 and subscriptions 24. No part dominates, so **no single
+change reaches 4 GiB**. Only the pair keys were cut: a slot's name is now a hash of 16 bytes, which saves 32 MiB a shard when both generations are full (calculated). The other large term is the collector's headroom,
+1.3 GiB for the whole relay; halving it costs about a quarter of a core (calculated), and was not done.
+
+A later start from that log, without load, took 3.1 s on the same machine. The replay was 0.8 s of CPU time, of which loading the runs' indexes was 0.3.
+
 ## Reads
 
 Kernel read-ahead is off, so that no step waits for it. The store now detects sequential reads, and has a goroutine advise up to 8 MiB ahead. The load of a single record

@@ -93,4 +93,15 @@ A later trace, in three runs of a shorter workload, confirmed that in part. Coun
 up to 148 of a shard's 600 lookups failed. Readiness came 5.8, 7.0 and 13.5 s after the kill, so 1.7 to 3.5 s pass before the start or after the join.
 Not waiting for the long gaps gives a join after 2.6 to 2.7 s and readiness after 5.3 to 7.3 s. But 4% of first attempts then fail just
 after the join in `TestRelayWithAPeerListRejoinsWithoutRequests`, so that was not adopted. In five of the six runs the last waiting message
-arrived 9 to 13 s after readiness, with a p99 under 1.8 s; the cause is unknown.
+arrived 9 to 13 s after readiness, with a p99 under 1.8 s; the cause is [below](#late-messages).
+
+## Late messages
+
+Each destination kept a list of its last events, and printed it when an answer came over 5 s after the first. That showed two causes at once.
+
+| Events | Cause | Rule |
+|---|---|---|
+| hint, probe, no route, *a pause as long as the outage*, probe, answer | A hint brought one probe forward, and that met a route still in repair. | A hint restarts the backoff. |
+| request, *10 s*, timeout, request, answer after 170 ms | The timeout was set during congestion, and outlasted it. | A running timeout is computed again every second. |
+
+Restarting the backoff at each deferral too was rejected: a stalled log then got 13,300 requests for 12,000 messages, instead of 10,400.

@@ -39,3 +39,29 @@ often run all of its 20 attempts and then fail. It is therefore an ordinary test
 
 What remains is visible in each run: the first 3 s deliver almost nothing, while the 7,000 messages of the first 300 ms pass each stage together. In one profile the relays had also left batching in the later seconds, since
 each had under three inputs an interval. Neither of these was measured: batching for as long as the links are congested, and a small start that applies only until a throughput is known.
+
+## Second attempt: the roofline of the first 2 s
+
+At 6b503134 the first 2 s were judged too, and `TestOverloadStartsBelowHalfOfTheCapacity` does so again. They have 1 to 4% of the capacity. `perf` on the relays' core shows that it is never idle:
+
+| Share of the core in the first | 2 s | 6 s, in another run |
+|---|---|---|
+| Reading, judging and answering sends, five sixths of them refused later on | 25% | 24% |
+| Garbage collection | 16% | 5% |
+| Key agreements | 12% | 9% |
+| The runtime's monitor threads | 10% | 7% |
+
+Half of the capacity in 2 s is C messages, about 6,500. Those need 0.6 s of key agreements and 0.7 s of ordinary work. The refusals take 0.5 s, and a message passes about eight stages, each of which waits for
+32 processes' turns: 0.4 s more are in flight at the end. That is 2.2 s without any collection (calculated). **So the limit cannot be met while the admitted messages are of new pairs,** and at the start all are.
+
+The two open ideas were measured, at 21,000 sends a second and one run each. The cores' speed varied by 1.4, so a thread on the same core timed X25519, and the counts are scaled to 50 µs an agreement.
+
+| Variant | Delivered in the first 2 s, unscaled | In 10 s, scaled |
+|---|---|---|
+| Unchanged | 565 | 38,300 |
+| New pairs are limited to half a second of work, also before any refusal while no throughput is known | 486 | 27,200 |
+| That, and a burst ends at a commit of 50 ms | 153 | 24,800 |
+| Batching never ends, and the collector leaves its quiet setting at the first sample | 106 | 30,800 |
+
+A shorter queue *lowers* the goodput. Senders without an active message are exempt, and nearly all of theirs are of new pairs that never recur; the limit only keeps out the busy senders, whose keys would
+be used again. Retransmissions were 0, so duplicates play no part here. Nothing was kept. What would help is a cheaper agreement, which [needs a maintained library](key-agreements.md#a-vector-ladder-reverted).

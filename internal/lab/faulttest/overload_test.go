@@ -72,25 +72,37 @@ func TestThreeTimesTheSustainableLoad(t *testing.T) {
 // other load, so CI does not run it. See journal/start-of-an-overload.md.
 func TestOverloadStartsWithHalfOfTheCapacity(t *testing.T) {
 	SkipUnlessFull(t)
-	if share := measureStartOfOverload(t); share < 0.5 {
+	if _, share := measureStartOfOverload(t); share < 0.5 {
 		t.Errorf("the goodput is %.0f%% of the capacity, expected at least half", 100*share)
 	}
 }
 
-// measureStartOfOverload returns the goodput of the first 10 s, as a share of the capacity. It only logs that of the
-// first 2 s, which include the first commits and key agreements whatever the admission does.
-func measureStartOfOverload(t *testing.T) float64 {
+// This is an expected failure: every promise must hold, but the first 2 s have under half of the capacity. The share depends on
+// the machine's speed and other load, so it takes several runs without the failure to show that it is gone.
+func TestOverloadStartsBelowHalfOfTheCapacity(t *testing.T) {
+	SkipUnlessFull(t)
+	const maxAttempts = 5
+	for range maxAttempts {
+		if startShare, windowShare := measureStartOfOverload(t); min(startShare, windowShare) < 0.5 {
+			t.Log("expected failure: expected at least half of the capacity")
+			return
+		}
+	}
+	t.Fatalf("expected a failure, but %d runs passed; update docs/known-issues.md", maxAttempts)
+}
+
+// measureStartOfOverload returns the goodputs of the first 2 s and the first 10 s, as shares of the capacity.
+func measureStartOfOverload(t *testing.T) (startShare, windowShare float64) {
 	const duration = 10 * time.Second
 	overload := Scenario{relayCPUs: *overloadCPUs}
 	capacity, _ := measureCapacity(t, overload)
 	rate := max(capacity, minMeasuredRate/10) // a stall in the first step would leave no traffic
 	overload.Phases = []workload.Phase{{Rate: 3 * rate, Duration: duration}, {Rate: rate / 10, Duration: ConditionTimeout}}
-	var startShare, windowShare float64
 	overload.RunScript(t, func(m *Mesh) {
 		windowShare, startShare = m.measureGoodput(0, duration)/capacity, m.measureGoodput(0, 2*time.Second)/capacity
 	})
 	t.Logf("the first 2 s had %.0f%% and the first %v %.0f%% of the capacity of %.0f messages a second", 100*startShare, duration, 100*windowShare, capacity)
-	return windowShare
+	return startShare, windowShare
 }
 
 func TestBurstBeyondTheSendQueueIsRefused(t *testing.T) {
