@@ -42,11 +42,11 @@ each had under three inputs an interval. Neither of these was measured: batching
 
 ## Second attempt: the roofline of the first 2 s
 
-At 6b503134 the first 2 s were judged too, and `TestOverloadStartsBelowHalfOfTheCapacity` does so again. They have 1 to 4% of the capacity. `perf` on the relays' core shows that it is never idle:
+At 6b503134 the first 2 s were judged too, and `TestOverloadStartsBelowHalfOfTheCapacity` does so again. They have at most 4% of the capacity. `perf` on the relays' core shows that it is never idle:
 
 | Share of the core in the first | 2 s | 6 s, in another run |
 |---|---|---|
-| Reading, judging and answering sends, five sixths of them refused later on | 25% | 24% |
+| Reading sends, and saving or refusing them | 26% | 25% |
 | Garbage collection | 16% | 5% |
 | Key agreements | 12% | 9% |
 | The runtime's monitor threads | 10% | 7% |
@@ -64,4 +64,6 @@ The two open ideas were measured, at 21,000 sends a second and one run each. The
 | Batching never ends, and the collector leaves its quiet setting at the first sample | 106 | 30,800 |
 
 A shorter queue *lowers* the goodput. Senders without an active message are exempt, and nearly all of theirs are of new pairs that never recur; the limit only keeps out the busy senders, whose keys would
-be used again. Retransmissions were 0, so duplicates play no part here. Nothing was kept. What would help is a cheaper agreement, which [needs a maintained library](key-agreements.md#a-vector-ladder-reverted).
+be used again. Nothing was kept. What would help is a cheaper agreement, which [needs a maintained library](key-agreements.md#a-vector-ladder-reverted).
+
+CI judges the first 10 s in the simulator, where they have 90% of the capacity. Its first 2 s have 46 to 57% over four seeds, although a key agreement costs nothing there, and are not judged.

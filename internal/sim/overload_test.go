@@ -222,23 +222,54 @@ func TestSlowDisksAddOnlyTheirOwnLatency(t *testing.T) {
 	})
 }
 
-// For 30 s the senders offer about three times what the machines can carry. What the relays admit must
-// arrive within the checker's recoveryTimeout.
+// overloadRate is about three times what the machines of newOverloadPlan can carry, in messages a second.
+const overloadRate = 2400
+
+func newOverloadPlan(t *testing.T, seed uint64, duration time.Duration) *Plan {
+	const relayCount = 8
+	content := epochtest.New(20*relayCount, 1)
+	scenario := workload.NewScenario(seed, relayCount, workload.Phase{Rate: overloadRate, Duration: duration})
+	scenario.BodySize = 900
+	load := generateWorkload(t, scenario, content)
+	load.Faults = []workload.Fault{{Action: Degrade}}
+	plan := newDegradedPlan(seed, load, content, simnet.Capacity{DatagramTime: time.Second / 2000, MaxDelay: 30 * time.Second}, 1)
+	plan.QuietAt = duration
+	return plan
+}
+
+// This is the deterministic form of the fault test of the same name. Only datagrams cost time here, and key agreements do not.
+func TestOverloadStartsWithHalfOfTheCapacity(t *testing.T) {
+	requireLongSimulations(t)
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		const capacity, duration = overloadRate / 3, 10 * time.Second
+		w, err := newWorld(newOverloadPlan(t, seed, duration), Options{})
+		if err != nil || !w.runStartup(t.Context()) {
+			t.Fatalf("the mesh did not start: %v", err)
+		}
+		defer w.closeCoordinators()
+		w.runTrace(t.Context())
+		receivedCount := 0
+		for _, saved := range w.checker.messages {
+			if saved.receiveCount > 0 && saved.receivedAt < duration {
+				receivedCount++
+			}
+		}
+		share := float64(receivedCount) / duration.Seconds() / capacity
+		if t.Logf("the first %v had %.0f%% of the capacity", duration, 100*share); share < 0.5 {
+			t.Error("expected at least half")
+		}
+	})
+}
+
+// What the relays admit in 30 s must arrive within the checker's recoveryTimeout.
 func TestOverloadIsRefusedAndKeepsTheGoodput(t *testing.T) {
 	requireLongSimulations(t)
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		const relayCount, offeredRate, duration = 8, 2400, 30 * time.Second
-		content := epochtest.New(20*relayCount, 1)
-		scenario := workload.NewScenario(seed, relayCount, workload.Phase{Rate: offeredRate, Duration: duration})
-		scenario.BodySize = 900
-		load := generateWorkload(t, scenario, content)
-		load.Faults = []workload.Fault{{Action: Degrade}}
-		plan := newDegradedPlan(seed, load, content, simnet.Capacity{DatagramTime: time.Second / 2000, MaxDelay: 30 * time.Second}, 1)
-		plan.QuietAt = duration
+		plan := newOverloadPlan(t, seed, 30*time.Second)
 		result := runAcceptancePlan(t, plan)
 		t.Logf("%.0f deliveries a second", result.DeliveredPerSecond)
-		if result.DeliveredPerSecond < offeredRate/4 || countOverloaded(result) == 0 {
-			t.Errorf("expected at least %d deliveries a second, and refusals", offeredRate/4)
+		if result.DeliveredPerSecond < overloadRate/4 || countOverloaded(result) == 0 {
+			t.Errorf("expected at least %d deliveries a second, and refusals", overloadRate/4)
 		}
 		expectAtMost(t, "number of failed messages", result.Failed, 0)
 	})
