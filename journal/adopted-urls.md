@@ -46,6 +46,9 @@ old relay it is only an upper bound, and the notice came late. Otherwise the rul
 | Accounts | Machine | Time | Sends | 503s | Slowest send | Missing, repeated or reordered |
 |---|---|---|---|---|---|---|
 | 20,000 | busy | 18 s | 1,327 | 0 | 1.2 s | 0 |
+| 600,000, at 4969a0bc | 20 shared cores, with a load average of 75 to 290 | 566 s | 55,975 | 4 | 1.9 s | 0 |
+
+Each is one run, with empty mailboxes except for those clients'. No idle machine was measured.
 
 ## A group's backup
 
