@@ -77,7 +77,7 @@ func New(dependencies core.Dependencies) *Engine {
 	e.OperatorBlocks = OperatorBlocks{e.settings}
 	e.eventReader = &eventReader{Environment: shared, events: events, sessions: e.sessions, settings: e.settings}
 	e.transcripts = &transcripts{Environment: shared, events: events, sessions: e.sessions, reader: e.eventReader, storage: e.storage}
-	e.keeper = &transcriptKeeper{Environment: shared, events: events, storage: e.storage}
+	e.keeper = &transcriptKeeper{pacer: pacer{Environment: shared, events: events}, storage: e.storage}
 	e.intake = &intake{receiver: e.receiver, sender: e.sender, mover: e.Moves}
 	e.sender.Connect(e.receiver, e.storage)
 	return e

@@ -52,12 +52,8 @@ func (p *pass) copyItems(owner *core.Account, start, needed int) error {
 			packed = packed[:index]
 		}
 	}
-	var load func()
-	for _, next := range p.events.Transcripts.AppendLoads(nil, packed) {
-		load = core.JoinLoads(load, next)
-	}
 	upcoming := slices.DeleteFunc(slices.Clone(items[:min(len(items), maxLooseCount)]), func(item transcript.Item) bool { return item.Position >= p.mark })
-	if p.startLoad(load, core.ListPositions(upcoming)) {
+	if p.startLoad(p.events.Transcripts.FindLoads(packed), core.ListPositions(upcoming)) {
 		return nil
 	}
 	p.budget -= readCost * len(packed)

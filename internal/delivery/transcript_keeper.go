@@ -24,14 +24,11 @@ const (
 
 // transcriptKeeper packs the loose items of transcripts, and deletes their oldest events once those have expired or no longer fit.
 type transcriptKeeper struct {
-	*core.Environment
-	events  *core.EventLog
+	pacer   // of the work on changed accounts, so that a large acknowledgement delays no message
 	storage *storage
 
-	resumeAt  clock.Instant // of the work on changed accounts; clock.Never during a load
 	scannedAt clock.Instant // when the latest scan of all accounts ended
 	scanIndex int           // of the next account in a scan, which is in progress unless this is 0
-	loadCount int           // for the first of the changed accounts, since it last made progress
 }
 
 // getBudget returns what all transcripts may take: the shared part of the storage that unread mail and pending messages leave.
@@ -61,7 +58,7 @@ func (k *transcriptKeeper) getScanDeadline() clock.Instant {
 
 func (k *transcriptKeeper) getDeadline() clock.Instant {
 	if k.events.Transcripts.Changed.Len() > 0 {
-		return min(k.resumeAt, k.getScanDeadline())
+		return min(k.stepAt, k.getScanDeadline())
 	}
 	return k.getScanDeadline()
 }
@@ -72,15 +69,15 @@ func (k *transcriptKeeper) advanceTranscripts(now clock.Instant) {
 		k.scanAccounts(now)
 	}
 	changed := &k.events.Transcripts.Changed
-	if changed.Len() == 0 || now < k.resumeAt {
+	if changed.Len() == 0 || now < k.stepAt {
 		return
 	}
-	k.resumeAt = now.Add(compactionStepInterval)
-	for budget, count := compactionStepCost, changed.Len(); budget > 0 && count > 0 && k.resumeAt != clock.Never; budget, count = budget-examineCost, count-1 {
+	k.addCredit(now)
+	k.stepAt, k.budget = now.Add(compactionStepInterval), compactionStepCost
+	for count := changed.Len(); k.budget > 0 && count > 0; k.budget, count = k.budget-examineCost, count-1 {
 		owner := k.events.Transcripts.TakeChanged()
-		if k.shortenTranscript(now, owner); owner.Transcript().Usage().LooseCount >= maxLooseCount {
-			budget -= k.packLooseItems(now, owner, budget)
-		}
+		k.shortenTranscript(now, owner)
+		k.packLooseItems(now, owner)
 	}
 }
 
@@ -125,32 +122,30 @@ func (k *transcriptKeeper) shortenTranscript(now clock.Instant, owner *core.Acco
 	}
 }
 
-// packLooseItems returns the cost of its work. It yields to messages: on a backlogged or full log, the items stay loose until
-// the next change, scan or trim.
-func (k *transcriptKeeper) packLooseItems(now clock.Instant, owner *core.Account, budget int) (cost int) {
+// packLooseItems yields to messages. On a full log, the items stay loose until the next change, scan or trim.
+func (k *transcriptKeeper) packLooseItems(now clock.Instant, owner *core.Account) {
 	log := &k.events.Transcripts
 	for owner.Transcript().Usage().LooseCount >= maxLooseCount && k.Log.HasFreeSpace() {
-		if k.Log.IsBacklogged(now) {
-			k.resumeAt, cost = now.Add(compactionBackoff), budget
+		if k.Log.IsBacklogged(now) || k.credit <= 0 {
+			k.stepAt, k.budget = now.Add(compactionBackoff), 0
+		}
+		if k.budget <= 0 {
+			log.MarkChanged(owner)
+			return
 		}
 		items := selectPackedItems(owner.Transcript())
-		if cost >= budget {
-			log.MarkChanged(owner)
-			break
+		if k.startLoad(log.FindLoads(items), core.ListPositions(nil)) {
+			log.ReturnChanged(owner)
+			return
 		}
-		if k.startLoads(owner, items) {
-			break
-		}
-		cost += readCost * len(items)
 		chunk, err := log.Pack(owner, items, nil)
 		if err != nil {
 			k.Logger.Error("cannot pack the history of an account", "account", owner.ID(), "error", err)
-			break
+			return
 		}
-		k.events.AppendRecord(now, chunk, false)
-		cost += len(chunk.Chunk.Events)
+		k.budget -= readCost * len(items)
+		k.appendCopy(now, chunk)
 	}
-	return cost
 }
 
 // selectPackedItems returns the first loose items that fit one chunk, after the last chunk if that has space for maxLooseCount of them.
@@ -160,20 +155,4 @@ func selectPackedItems(kept *transcript.View) []transcript.Item {
 		items = withChunk
 	}
 	return items[:core.CountPackable(items)]
-}
-
-// startLoads suspends the work if items are not in memory, and reports whether it did.
-func (k *transcriptKeeper) startLoads(owner *core.Account, items []transcript.Item) bool {
-	loads := k.events.Transcripts.AppendLoads(nil, items)
-	if len(loads) == 0 || k.loadCount == core.MaxEventLoads { // a load may have failed, and the read reports why
-		k.loadCount = 0
-		return false
-	}
-	for _, load := range loads {
-		k.Loader.RequestLoad(load, nil)
-	}
-	k.Loader.RequestLoad(func() {}, func(now clock.Instant) { k.resumeAt = now })
-	k.resumeAt, k.loadCount = clock.Never, k.loadCount+1
-	k.events.Transcripts.ReturnChanged(owner)
-	return true
 }

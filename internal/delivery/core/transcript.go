@@ -186,3 +186,11 @@ func (t *TranscriptLog) AppendLoads(loads []func(), items []transcript.Item) []f
 	}
 	return loads
 }
+
+// FindLoads returns one function that runs those of AppendLoads, or nil if there is none.
+func (t *TranscriptLog) FindLoads(items []transcript.Item) (load func()) {
+	for _, next := range t.AppendLoads(nil, items) {
+		load = JoinLoads(load, next)
+	}
+	return load
+}
