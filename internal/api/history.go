@@ -127,6 +127,9 @@ func (h *Handler) writeHistory(w http.ResponseWriter, r *http.Request, account c
 }
 
 func deleteHistory(w http.ResponseWriter, r *http.Request, account caller) error {
+	if r.URL.RawQuery != "" || r.ContentLength > 0 { // an ignored filter, such as before, would delete more than its sender meant
+		return message.Refuse(message.CodeInvalid, "a deletion of history takes no query and no body; it covers the conversation in its path, or else all")
+	}
 	conversation, err := parseConversationID(r)
 	for deletion := (&message.HistoryDeletion{Conversation: conversation}); err == nil && !deletion.IsComplete; {
 		extendDeadlines(w, requestTimeout)

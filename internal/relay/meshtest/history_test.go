@@ -5,6 +5,7 @@ package meshtest
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -112,6 +113,13 @@ func TestHistoryRefusesBadRequests(t *testing.T) {
 		relaytest.ExpectRefusal(relaytest.GetError(users[0].WithToken(users[1].Token).API().ListConversations(ctx, client.HistoryQuery{})), client.CodeUnauthorized)
 		for _, id := range []string{"user1", "0000000000000000"} {
 			relaytest.ExpectRefusal(owner.DeleteConversation(ctx, id), client.CodeNotFound)
+		}
+		header := http.Header{"Authorization": {"Bearer " + users[0].Token}}
+		for query, body := range map[string]string{"?before=" + relaytest.Must(users[0].ReadEvents("")).Cursor: "", "?id=0123456789abcdef": "", "": `{"id": "0123456789abcdef"}`} {
+			response := users[0].Home.SendRequest(ctx, http.MethodDelete, "/v1/accounts/user0/conversations"+query, header, body)
+			if response.Body.Close(); response.StatusCode != http.StatusBadRequest {
+				t.Errorf("a deletion with the query %q and the body %q has status %d, expected 400", query, body, response.StatusCode)
+			}
 		}
 		relaytest.Check(owner.SetPreferences(ctx, client.Preferences{Accept: client.AcceptAnyone}))
 		expectHistory(ctx, users[0], kept)
