@@ -87,6 +87,8 @@ type Token struct {
 	Name         string `json:"name,omitzero"`
 	Unrestricted bool   `json:"unrestricted,omitzero"`
 	Void         bool   `json:"void,omitzero"`
+	// Placeholder marks an entry that is no device's token: an invitation, or the membership in the sign-up pool.
+	Placeholder bool `json:"placeholder,omitzero"`
 }
 
 // TokenList is the response body that lists an account's tokens.

@@ -42,7 +42,7 @@ A former home gains little by forging one. It applies only to an account with a 
   Only a served account is now replaced; `TestSecondCopyOfALostImportRemovesNoMessage` fails without that.
 - The former trigger was the first sight of a lineage in the quarantine. A transfer can be repeated, so the mark has to be at the receiver.
 - If two losses each hide a creation of their own, the second replacement would remove the first's messages, which nobody deleted. It keeps recovered messages then, and both creations count as one owner,
-  as an account that is created again after its lost creation does. This was reasoned, and not run.
+  as an account that is created again after its lost creation does. [A later check](check-of-lost-recreations.md) ran it.
 
 `TestNoMessagePassesBetweenCreations` searches 21,196 states of one loss, with any prefix of the tail, moves and repeated transfers. Removing any of its seven rules gives a trace of 5 to 10 steps.
 Two losses are covered only by the mesh tests. `TestTwoLostDeletionsKeepLateMessagesOutOfTheFirstCreation` now also expects a void token, since a creation that was deleted again replaces too.

@@ -28,7 +28,10 @@ func (c *Coordinator) findDevices(t *Task, account string) (record accountstore.
 func (c *Coordinator) ListTokens(t *Task, account string) (tokens []client.Token, err error) {
 	_, devices, err := c.findDevices(t, account)
 	for _, device := range devices {
-		tokens = append(tokens, client.Token{ID: device.Token.FormatID(), Name: cmp.Or(device.Token.GetPlaceholderName(), device.Name), Unrestricted: device.Token.IsUnrestricted(), Void: device.IsVoid})
+		tokens = append(tokens, client.Token{
+			ID: device.Token.FormatID(), Name: cmp.Or(device.Token.GetPlaceholderName(), device.Name),
+			Unrestricted: device.Token.IsUnrestricted(), Void: device.IsVoid, Placeholder: device.Token.IsPlaceholder(),
+		})
 	}
 	return tokens, err
 }

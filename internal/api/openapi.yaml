@@ -1873,6 +1873,7 @@ components:
         name: {type: string, description: Only in a list.}
         unrestricted: {type: boolean, description: Only in a list.}
         void: {type: boolean, description: Only in a list. See Device.}
+        placeholder: {type: boolean, description: 'Only in a list. It is an invitation or the membership in the sign-up pool, and can be revoked but not replaced.'}
     QuarantineList:
       type: object
       required: [accounts]

@@ -33,7 +33,7 @@ func newTokenReissueCommand(connection *connectionFlags) *cobra.Command {
 		Long: `Tokens become void when an account continues without records that may have revoked them, as after
 "accept-data-loss" or a forced move. This command gives each such device a new token with the same name,
 rights and cursor. Push subscriptions end. Give the tokens to the account's owner, and never to the holder
-of the old token, which may have been revoked.
+of the old token, which may have been revoked. Void invitations and entries of the sign-up pool are revoked.
 
 It prints one line for each device: the account, the old token's ID, the new token and the device's name,
 separated by tabs, or with --json as one object. A line precedes its token's commit, so none is lost. After
@@ -99,6 +99,10 @@ func (r *tokenReissuer) reissueAccount(ctx context.Context, name, handle string)
 	tokens, err := r.admin.ListTokens(ctx, name)
 	for _, void := range tokens {
 		if err != nil || !void.Void {
+			continue
+		}
+		if void.Placeholder {
+			err = r.admin.RevokeToken(ctx, name, void.ID)
 			continue
 		}
 		secret := client.GenerateToken(void.Unrestricted)

@@ -42,6 +42,8 @@ func (s *settings) ReplaceToken(now clock.Instant, id identity.AccountID, tokenI
 		done(message.Refuse(message.CodeNotFound, "account %s has no token with ID %.40q", id, tokenID))
 	case !owner.IsVoid(held[index]):
 		done(message.Refuse(message.CodeConflict, "token %s is valid, expected a void one", tokenID))
+	case held[index].Hash.IsPlaceholder(): // a missing record may have given the account to anyone
+		done(message.Refuse(message.CodeConflict, "entry %s (%s) is not a device's token; revoke it instead", tokenID, held[index].Hash.GetPlaceholderName()))
 	case hash.IsUnrestricted() != held[index].Hash.IsUnrestricted():
 		done(message.Refuse(message.CodeInvalid, "the new token must start with %q if and only if token %s does", bearer.UnrestrictedPrefix, tokenID))
 	case !owner.AcceptsToken(hash) && s.checkNewToken(owner, hash) != nil: // a crash can have left both tokens

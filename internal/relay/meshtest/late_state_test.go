@@ -1,0 +1,149 @@
+package meshtest
+
+// Invariant: a late tail returns each confirmed message, and no owner of an account sees another's data. The expected failures violate it.
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+// The backup has an invitation and a free account, and the lost records give both accounts to other people.
+func TestReissueGivesNoTokenForAnInvitationOrThePool(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8, smallPool)
+		home, ctx := relays[1], t.Context()
+		early := createReadyInvitation(mesh, home)
+		loss := prepareLogLoss(mesh, home)
+		owners := []*relaytest.Account{newApplicant("dana", early).signUp(home), newApplicant("erin", createInvitation(home)).signUp(home)}
+		for _, owner := range owners {
+			users[0].Deliver(owner, "for the owner")
+		}
+		replicas := loss.acceptLoss()
+		_, err := home.Admin.ReplaceToken(ctx, early.ID, early.TokenID, client.HashToken(client.GenerateToken(false)))
+		relaytest.ExpectRefusal(err, client.CodeConflict)
+		if output := relaytest.Must(home.RunCommand("account", "token", "reissue", "--all")); strings.Count(output, "\n") != 1 {
+			t.Errorf("the reissued tokens are %q, expected only that of %s", output, users[1])
+		}
+		expectStatusText(home, "void tokens", false)
+		loss.returnTail(replicas)
+		for _, owner := range owners {
+			owner.ReissueToken()
+			owner.ExpectBodies("for the owner")
+			if tokens := relaytest.Must(owner.API().ListDevices(ctx)); len(tokens) != 1 {
+				t.Errorf("%s has the tokens %+v, expected only its owner's", owner, tokens)
+			}
+		}
+	})
+}
+
+func TestLostRecreationKeepsUnreadMessagesOutOfTheNextHistory(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"same home": false, "moved": true}, func(t *testing.T, mesh *relaytest.Mesh, isMoved bool) {
+		relays, users := mesh.Start(8)
+		home, account, ctx := relays[1], users[1], t.Context()
+		recipients := []string{account.Handle, home.CreateAccount("neighbour").Handle}
+		mesh.PublishEpoch()
+		sendShared := func(body string) {
+			users[0].WaitForState(users[0].SendMessage(client.Message{Recipients: recipients, Body: body}).ID, client.StateDelivered)
+		}
+		keepHistory(account)
+		account.Deliver(users[0], "sent, in the backup")
+		sendShared("unread, in the backup")
+		loss := prepareLogLoss(mesh, home)
+		sendShared("unread, in the tail")
+		replaceAccount(ctx, mesh, account)
+		sendShared("for the new account")
+		loss.keys = home.Keys.BackUp()
+		replicas := loss.acceptLoss()
+		if account.ReissueToken(); isMoved {
+			account.Move(findRunningUser(mesh, users, home).Home)
+		}
+		keepHistory(account)
+		loss.returnTail(replicas)
+		account.ReissueToken()
+		account.ExpectBodies("for the new account")
+		expectHistory(ctx, account, []string{"for the new account"})
+		account.AcknowledgeEvents()
+		account.Home.Restart()
+		expectHistory(ctx, account, []string{"for the new account"})
+	})
+}
+
+// This is an expected failure: a replacement removes events, but no relation and no retained send.
+func TestLostRecreationShowsTheFormerOwnersContacts(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		home, account, ctx := relays[1], users[1], t.Context()
+		relaytest.Check(account.API().SetAllowed(ctx, users[2].Handle, true))
+		relaytest.Check(account.API().SetBlocked(ctx, users[3].Handle, true))
+		loss := prepareLogLoss(mesh, home)
+		replaceAccount(ctx, mesh, account)
+		loss.returnTail(loss.acceptLoss())
+		relaytest.Must(home.RunCommand("quarantine", "apply", account.Handle))
+		account.ReissueToken()
+		contacts := slices.Concat(relaytest.Must(account.API().ListAllowed(ctx)), relaytest.Must(account.API().ListBlocked(ctx)))
+		if !slices.Equal(contacts, []string{users[2].Handle, users[3].Handle}) {
+			t.Errorf("the next creation lists %q, so the known issue has changed; require empty lists instead", contacts)
+		}
+	})
+}
+
+// This is an expected failure: no record deletes the second creation, so its message is kept for the third.
+func TestTwoLostRecreationsShareAMailbox(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(12)
+		home, account := relays[1], users[1]
+		users[0].Deliver(account, "first")
+		loseRecreation := func(body string) (replicas []*relaytest.Relay) {
+			loss := prepareLogLoss(mesh, home)
+			findRunningUser(mesh, users, home).Deliver(replaceAccount(t.Context(), mesh, account), body)
+			return loss.acceptLoss()
+		}
+		for _, replicas := range [][]*relaytest.Relay{loseRecreation("second"), loseRecreation("third")} {
+			logLoss{home: home}.returnTail(replicas)
+			expectVoidToken(account)
+			account.ReissueToken()
+		}
+		if bodies := account.ListBodies(); !slices.Equal(bodies, []string{"second", "third"}) {
+			t.Errorf("the mailbox has %q, so the known issue has changed; require the messages of one creation instead", bodies)
+		}
+	})
+}
+
+// This is an expected failure: the tail has only a reference to the content, which a trim has taken for dead.
+func TestLateMessageNeedsItsSharedContent(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"kept": false, "trimmed": true}, func(t *testing.T, mesh *relaytest.Mesh, isTrimmed bool) {
+		relays, users := mesh.Start(8, "delivery.compaction_slack_bytes=65536")
+		home, prompt, delayed := relays[1], users[1], relays[1].CreateAccount("delayed")
+		mesh.PublishEpoch()
+		delayed.SetStrangerQuota(1)
+		users[0].Deliver(delayed, "fills the quota")
+		saved := users[0].SendMessage(client.Message{Recipients: []string{prompt.Handle, delayed.Handle}, Body: "shared"})
+		prompt.WaitForBodies("shared")
+		loss := prepareLogLoss(mesh, home)
+		delayed.AcknowledgeEvents()
+		users[0].WaitForState(saved.ID, client.StateDelivered)
+		replicas := loss.acceptLoss()
+		prompt.ReissueToken()
+		delayed.ReissueToken()
+		expected := []string{"fills the quota", "shared"}
+		if isTrimmed {
+			expected = expected[:1]
+			for range 100 {
+				prompt.AcknowledgeEvents()
+				prompt.Deliver(prompt, strings.Repeat("x", 16000))
+				time.Sleep(time.Second)
+			}
+			home.Restart() // which empties its cache of the latest content
+			home.WaitUntilReady()
+		}
+		loss.returnTail(replicas)
+		if bodies := delayed.ListBodies(); !slices.Equal(bodies, expected) {
+			t.Errorf("the mailbox has %q, expected %q; if the known issue is gone, require the shared message after a trim too", bodies, expected)
+		}
+	})
+}

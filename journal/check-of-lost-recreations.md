@@ -1,0 +1,45 @@
+# Lost recreations with histories, contacts, shared bodies and the pool
+
+[The rule](replaced-creations.md) of 8f9e19ad, 32381627 and 2bc1dde8 had not been attacked, and four kinds of state are newer than it. A model that wrote none of that
+code read it, and ran these histories on whole relays in virtual time. None used a group or real processes. The tests are in `late_state_test.go`.
+
+| Attempt | Result |
+|---|---|
+| The first creation has a history, unread and sent messages, and messages to several recipients. The recreation is lost, with old or current keys, and with a move. | Held. Freeing an event does not put it into the next history, also after a restart: `TestLostRecreationKeepsUnreadMessagesOutOfTheNextHistory` |
+| A shorter copy of the tail returns first, with a message and a send of the first creation | No body passes. The send's `failed` and `settled` events stay. Run once. |
+| Tokens from before the loss, or reissued before the tail returns | Void, wherever a test asked |
+| Two sign-ups are lost, and the operator runs `account token reissue --all` | **Leak, fixed.** See below. |
+| The first creation has an allow, a block, `history_days` and a pending send with `auto_retry` | **Leak, open.** The next owner lists both contacts. The send is still delivered, and its outcomes name its recipient. |
+| Two losses each hide a recreation | **Leak, open**, as its author reasoned. The first creation's message goes, and the other two share the mailbox. |
+| A message's body precedes the tail, and one recipient's event is in it | **Loss, open.** |
+
+## Placeholders became tokens
+
+[Sign-up](sign-up.md) keeps its state as entries among the tokens, so that a loss voids it. But `reissue` took each void entry for a device, and printed a bearer token for every
+invitation and free account. The lost records had given two of those accounts away. When the tail returned, they had valid tokens that their owners had never made, and which also held their events.
+An operator who passes on the token named "invitation" can give it to the wrong person, if the lost records revoke that invitation and issue another.
+
+The rule is that a placeholder is never replaced. The relay refuses, and the command revokes it, so `status` stops reporting void tokens. Treating a void placeholder as not held
+would need no field in the API, but cursors, exports and late tails all depend on that predicate.
+
+A lost sign-up also loses its requested handle, without an entry in the quarantine. The account and its messages return. The recovery guide now says so.
+
+## The shared body
+
+A recipient whose stranger quota was full got the message after the backup, so its event is in the tail and the body is not. The other recipient acknowledges, compaction trims the
+body, and the tail returns. The sender has `delivered`; the recipient has only `data_loss`. Two attempts without a restart lost nothing, presumably because the cache of the latest content still had the body.
+
+None of these was built, because none is small:
+
+| Option | Cost |
+|---|---|
+| Share a body only within one bundle, which a tail has whole | The arrivals of one message can span bundles, so it gives up part of the saving. Not measured. |
+| At a loss, pin every body that the lost run could refer to | A tail can return at any time, so acknowledged and deleted text would stay for good. |
+| Fetch a replica's whole copy for its bodies, and not only its tail | Exact, since a copy is self-contained. It transfers the whole log, and needs a second pass to keep only the bodies that the tail names. |
+
+The last is the one to build.
+
+## Contacts
+
+A replacement could clear both lists as it clears the history. But it would also discard the blocks that were confirmed since the loss, and so let a blocked sender through.
+Telling them apart needs each relation's incarnation. Only blocks have one, and an export drops it. Ending the first creation's sends needs a record that removes them without a notice.
