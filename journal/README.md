@@ -227,6 +227,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 
 - [A group on real machines](groups-on-real-machines.md)
 - [A large relay's pause: dormant links, and sends that expire](dormant-links.md)
+- [A messenger written from the manual](client-from-the-manual.md)
 - [A recorded check of groups and tentative messages](record-check-of-groups.md)
 - [A recorded check of the new rules](record-check-of-the-new-rules.md)
 - [A relay that does not slow down with age](aging.md)
@@ -234,6 +235,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [A second attempt to break the rules](second-check-of-the-rules.md)
 - [Cache misses and wake-ups of busy relays](busy-relay-cache-misses.md)
 - [Disk calls that leave the runtime asleep](quiet-disk-calls.md)
+- [Lost recreations with histories, contacts, shared bodies and the pool](check-of-lost-recreations.md)
 - [Overlapping the sender's commit with forwarding](tentative-forwarding.md)
 - [What a phone's send costs after it is delivered](phone-checkpoints.md)
 - [Why a read still waits for a replica](read-barrier.md)
