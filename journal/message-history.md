@@ -50,3 +50,33 @@ Eviction is final. A disk that something else fills, or a small replica, shorten
 | A late tail has acknowledged messages | They stay out. Through the mailbox a device could see them twice, and by their old stamps they could undo a deletion since. |
 | A late tail shows that the account was created again | The whole history goes, because a recovered message of the former owner can be anywhere in it. |
 | The keys directory has another lineage than the log | It goes at that start, without waiting for a tail. The mailbox stays, as before. |
+
+## Measurements
+
+`BenchmarkLargeHistory`, one run each on four reserved cores and a disk that others were using. The chunks are written directly, as packing leaves them.
+
+| Commit | Restart: empty; with 10 GB, s | 100 largest accounts from the device, p50 and p99: list; page, ms |
+|---|---|---|
+| Before c92228fa | 0.20 to 0.21; 0.44 to 0.49 | 2.8, 8.2; 0.9, 8.1 |
+| 99046ded | 0.25 to 0.27; 0.62 to 0.63 | 3.1, 9.0; 0.9, 8.6 |
+| da0a7bd6 | 0.24 to 0.25; 0.58 to 0.74 | 4.6, 12.7; 1.7, 11.0 |
+
+**A start is slower by the index**, 50 MiB. At first that also counted five times towards the interval between checkpoints, which would have let a replay grow
+by 250 MiB. It now counts twice, so the longest replay stays at `checkpoint_bytes` for this shard. Loading the index after the start would remove the rest, but
+followers and acknowledgements would then need a state for an account whose index is absent.
+
+Real processes, over HTTP: one account with 183,600 messages in 60 conversations, compared whole after the fill, a restore from the replicas, and a move of
+3.4 to 4.7 s. Pages took 1.1 to 1.6 ms, with a p99 of 5 to 14.
+
+**The first list there took 58 to 136 ms, and later ones 3.** I blamed the busy disk, and doubled the concurrent loads, which changed nothing. The look-ahead
+loaded every chunk of a conversation that it had not yet read, 32 at a time. It now assumes each planned chunk's conversations, and the first list takes 13 to 26 ms.
+The benchmark had hidden it, because its conversations are mixed.
+
+| `BenchmarkAgedShard`, 7,500 accounts, the last 3 of 20 minutes | No history | All keep one |
+|---|---|---|
+| CPU a message, which is two events, µs | 29 | 118 |
+| Appended bytes a message | 1,282 | 3,511 |
+
+Packing is half of that CPU: each loose event is one random read, and asking whether it is in the page cache costs twice the read. `cachestat` would be one
+system call in place of three, but it counts a page that is still being read as present. On a completely full disk, the references also use up the
+acknowledgements' reserve sooner.
