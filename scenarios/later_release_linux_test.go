@@ -17,8 +17,8 @@ const laterReleaseScript = "later-release-works-with-this-one"
 var laterChanges = []struct{ path, old, new string }{
 	{"link/feature.go", "SupportedFeatures = FeatureReplication", "SupportedFeatures = FeatureReplication | 2"},
 	{"wire/extension.go", "if key.IsRequired() &&", "if key.IsRequired() && key != 101 &&"},
-	{"transport/advertisement.go", "return binary.LittleEndian.AppendUint64(payload, uint64(link.SupportedFeatures))",
-		`return append(binary.LittleEndian.AppendUint64(payload, uint64(link.SupportedFeatures)), "later"...)`},
+	{"transport/advertisement.go", "return binary.LittleEndian.AppendUint64(payload, uint64(t.offeredFeatures))",
+		`return append(binary.LittleEndian.AppendUint64(payload, uint64(t.offeredFeatures)), "later"...)`},
 	{"channel/port.go", "return p.sendFrame(peer, recordSend, frame)", `if len(frame) < link.MaxUnreliableFrameSize {
 			frame = append([]byte{link.ExtendedFrameMarker, 3, 100, 1, 42}, frame...)
 		}
