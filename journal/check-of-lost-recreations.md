@@ -11,7 +11,7 @@ code read it, and ran these histories on whole relays in virtual time. None used
 | Two sign-ups are lost, and the operator runs `account token reissue --all` | **Leak, fixed.** See below. |
 | The first creation has an allow, a block, `history_days` and a pending send with `auto_retry` | **Leak, open.** The next owner lists both contacts. The send is still delivered, and its outcomes name its recipient. |
 | Two losses each hide a recreation | **Leak, open**, as its author reasoned. The first creation's message goes, and the other two share the mailbox. |
-| A message's body precedes the tail, and one recipient's event is in it | **Loss, open.** |
+| A message's body precedes the tail, and one recipient's event is in it | **Loss, fixed.** See below. |
 
 ## Placeholders became tokens
 
@@ -29,15 +29,17 @@ A lost sign-up also loses its requested handle, without an entry in the quaranti
 A recipient whose stranger quota was full got the message after the backup, so its event is in the tail and the body is not. The other recipient acknowledges, compaction trims the
 body, and the tail returns. The sender has `delivered`; the recipient has only `data_loss`. Two attempts without a restart lost nothing, presumably because the cache of the latest content still had the body.
 
-None of these was built, because none is small:
+The options:
 
 | Option | Cost |
 |---|---|
-| Share a body only within one bundle, which a tail has whole | The arrivals of one message can span bundles, so it gives up part of the saving. Not measured. |
+| Share a body only within one bundle, which a tail has whole | A bundle has at most 4 KiB, and a list of 100 recipients nearly fills one. So it would give up nearly all of the saving. Not measured. |
 | At a loss, pin every body that the lost run could refer to | A tail can return at any time, so acknowledged and deleted text would stay for good. |
 | Fetch a replica's whole copy for its bodies, and not only its tail | Exact, since a copy is self-contained. It transfers the whole log, and needs a second pass to keep only the bodies that the tail names. |
 
-The last is the one to build.
+The last was built, with the passes in the other order. The relay fetches the tail, and notes the keys that it refers to and does not define. Only if there are any does it fetch the rest of that copy, and spool
+the bundles that define them. So the steady state costs nothing, and the spool stays about as large as the tail. The price is one transfer of the log from each replica with such a tail, during which that replica
+cannot be reused. The second fetch begins in the step that ends the first, so the merge cannot start between them. An abandoned branch reads its own log in the same way.
 
 ## Contacts
 

@@ -9,6 +9,18 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
+// ParseContentKey returns the key of the shared content that an encoded record defines, or that its event refers to.
+func ParseContentKey(data []byte) (key record.ContentKey, isDefinition, found bool) {
+	var parsed record.Record
+	switch {
+	case parsed.Decode(data) != nil:
+		return key, false, false
+	case parsed.Kind == record.KindContent:
+		return parsed.Content.Key, true, true
+	}
+	return parsed.Event.SharedContent.Key, false, !parsed.Event.SharedContent.IsZero()
+}
+
 // PreviewLateRecord should see all records of a late tail before HandleLateRecord does, because a message's
 // acknowledgement or deletion follows it. A message whose acknowledgement was not previewed is repeated.
 func (e *Engine) PreviewLateRecord(generation uint64, position store.Position, data []byte) {

@@ -2,8 +2,10 @@ package node
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
+	"mosaiccommons.example/hypermesh/internal/replica"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -33,6 +35,10 @@ func (h deliveryHost) CheckAdmission(now clock.Instant) *message.Refusal {
 
 func (h deliveryHost) GetCongestion(now clock.Instant) ratelimit.Congestion {
 	return h.node.Links.GetCongestion(now)
+}
+
+func (h deliveryHost) ParseSharedKey(data []byte) (key replica.SharedKey, isDefinition, found bool) {
+	return delivery.ParseContentKey(data)
 }
 
 func (h deliveryHost) PreviewLateRecord(generation uint64, position store.Position, data []byte) {

@@ -116,13 +116,9 @@ func (g *branchGuard) abandonBranch(now clock.Instant, other membership.Membersh
 		other = g.divergence.other
 	}
 	start = max(min(start, o.pipeline.GetRequiredEnd()), o.log.Start())
-	for position := start; position < o.pipeline.GetCommitted() && o.env.Err == nil; {
-		sealed, err := o.log.Read(position)
-		o.env.Fail(err)
-		if err == nil {
-			o.spool.appendEntry(now, position, sealed)
-			position = position.Next(sealed)
-		}
+	late := o.spool.newLateCopy()
+	if g.readEntries(now, start, o.pipeline.GetCommitted(), late.addTailEntry); late.hasMissingRecords() {
+		g.readEntries(now, o.log.Start(), start, late.addEarlierEntry)
 	}
 	if current := o.roster.GetCurrent(); other.Primary != current.Primary {
 		other.Number = max(other.Number, current.Number+2) // above one that is being saved
@@ -130,4 +126,17 @@ func (g *branchGuard) abandonBranch(now clock.Instant, other membership.Membersh
 	// Any other member may have received the local branch.
 	other.Members = slices.DeleteFunc(slices.Clone(other.Members), func(m protocol.Member) bool { return !other.IsRequired(m.ID) })
 	o.endRun(other, start, fmt.Errorf("%w; start the relay again", ErrRolledBack))
+}
+
+// readEntries passes the local entries [start, end) to add. A failed read stops the relay.
+func (g *branchGuard) readEntries(now clock.Instant, start, end store.Position, add func(clock.Instant, store.Position, []byte)) {
+	o := g.owner
+	for position := start; position < end && o.env.Err == nil; {
+		sealed, err := o.log.Read(position)
+		o.env.Fail(err)
+		if err == nil {
+			add(now, position, sealed)
+			position = position.Next(sealed)
+		}
+	}
 }

@@ -70,10 +70,16 @@ type HeldStatus = holder.HeldStatus
 // StampName is the file that identifies a directory. Every directory that has been in use has one.
 const StampName = host.StampName
 
+// SharedKey names a shared record, which is one that other records refer to.
+type SharedKey = [16]byte
+
 // LateTailHandler receives the records of a lost tail that a replica turns out to hold. generation and position are
 // those at which a record was written.
 type LateTailHandler interface {
-	// PreviewLateRecord receives all of a tail's records before HandleLateRecord receives any.
+	// ParseSharedKey returns the key of the shared record that record is, or refers to. It may be called before the log is ready.
+	ParseSharedKey(record []byte) (key SharedKey, isDefinition, found bool)
+	// PreviewLateRecord receives all of a tail's records, and the earlier shared records that they refer to, before
+	// HandleLateRecord receives any.
 	PreviewLateRecord(generation uint64, position store.Position, record []byte)
 	// HandleLateRecord receives them in order, and only while the log is ready. It may receive a record twice. The
 	// tail is kept until everything that these calls appended is committed.

@@ -453,6 +453,10 @@ type lateTailRecorder struct {
 	previewed map[uint64]bool
 }
 
+func (r lateTailRecorder) ParseSharedKey([]byte) (key SharedKey, isDefinition, found bool) {
+	return key, false, false
+}
+
 func (r lateTailRecorder) PreviewLateRecord(_ uint64, _ store.Position, record []byte) {
 	r.previewed[r.decodeRecord(record)] = true
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	// acknowledgements. It exceeds a replica's dial interval. A copy that arrives later only repeats read messages.
 	longerCopyTimeout = 20 * time.Second
 	spoolPollInterval = 100 * time.Millisecond // while late records are in transit
+	// flagPrecedesTail is set in the position of an entry that is spooled only for its shared records.
+	flagPrecedesTail = 1 << 63
 )
 
 // spool is a local queue of late records: each is its original position and its sealed form. It lets
@@ -61,7 +64,7 @@ func (s *spool) collectLateTail(now clock.Instant, r *membership.Remote) bool {
 	}
 	if r.Fetch == nil {
 		o.env.Logger.Warn("a replica holds records that this relay had lost", "replica", r.ID, "bytes", r.Report.End-start)
-		o.roster.BeginFetch(now, r, start, r.Report.End, s.acceptLateEntry)
+		s.beginFetch(now, r, start)
 	}
 	o.roster.ContinueFetch(now, r, s.log.Synced()+membership.FetchWindow >= s.log.End())
 	o.timer.ScheduleRun(now.Add(spoolPollInterval))
@@ -82,19 +85,29 @@ func (s *spool) recordDataLoss(lastTerm protocol.Term) {
 	}
 }
 
-// acceptLateEntry refuses an entry that belongs to the ancestry.
-func (s *spool) acceptLateEntry(now clock.Instant, position store.Position, sealed, _ []byte) bool {
-	ancestry, entryTerm := s.owner.roster.GetCurrent().Ancestry, sealedlog.ParseHeader(sealed).Term
-	if entryTerm == ancestry.GetTermAt(position) || ancestry.HasForgotten(entryTerm) {
-		return false
+// beginFetch transfers the tail of r's copy from start, and refuses an entry that belongs to the ancestry. If the tail lacks a
+// shared record, the rest of the copy follows in the same step, so drainRecords waits for both.
+func (s *spool) beginFetch(now clock.Instant, r *membership.Remote, start store.Position) {
+	roster, held, late := s.owner.roster, r.Report.Extent, s.newLateCopy()
+	acceptEarlierEntry := func(now clock.Instant, position store.Position, sealed, _ []byte) bool {
+		late.addEarlierEntry(now, position, sealed)
+		return true
 	}
-	s.appendEntry(now, position, sealed)
-	return true
+	roster.BeginFetch(now, r, start, held.End, func(now clock.Instant, position store.Position, sealed, _ []byte) bool {
+		ancestry, entryTerm := roster.GetCurrent().Ancestry, sealedlog.ParseHeader(sealed).Term
+		if entryTerm == ancestry.GetTermAt(position) || ancestry.HasForgotten(entryTerm) {
+			return false
+		}
+		if late.addTailEntry(now, position, sealed); position.Next(sealed) >= held.End && late.hasMissingRecords() {
+			roster.BeginFetch(now, r, held.Start, start, acceptEarlierEntry)
+		}
+		return true
+	})
 }
 
-func (s *spool) appendEntry(now clock.Instant, position store.Position, sealed []byte) {
+func (s *spool) appendEntry(now clock.Instant, flaggedPosition uint64, sealed []byte) {
 	if !sealedlog.ParseHeader(sealed).IsMarker() {
-		s.log.Append(append(protocol.AppendPosition(nil, position), sealed...))
+		s.log.Append(append(binary.AppendUvarint(nil, flaggedPosition), sealed...))
 		s.log.ScheduleSync(now)
 	}
 }
@@ -109,14 +122,22 @@ func (s *spool) drainRecords(now clock.Instant) {
 		s.dueAt = now.Add(longerCopyTimeout)
 	}
 	for limit := s.previewed + membership.FetchWindow; s.canRead(s.previewed, limit); {
-		previewed, generation := s.readBundle(&s.previewed)
+		previewed, generation, precedesTail := s.readBundle(&s.previewed)
 		for origin, record := range previewed.ListRecords() {
+			if precedesTail {
+				if _, isDefinition, _ := o.config.LateTails.ParseSharedKey(record); !isDefinition {
+					continue
+				}
+			}
 			o.config.LateTails.PreviewLateRecord(generation, origin, record)
 		}
 	}
 	isPreviewed := now >= s.dueAt && s.previewed == s.log.End() && !o.roster.HasRemote((*membership.Remote).IsFetching)
 	for limit := s.next + membership.FetchWindow; isPreviewed && o.pipeline.HasFreeSpace() && s.canRead(s.next, limit); {
-		handled, generation := s.readBundle(&s.next)
+		handled, generation, precedesTail := s.readBundle(&s.next)
+		if precedesTail {
+			continue
+		}
 		for origin, record := range handled.ListRecords() {
 			o.env.Counters.LateRecords.Increment()
 			o.config.LateTails.HandleLateRecord(now, generation, origin, record)
@@ -139,18 +160,18 @@ func (s *spool) canRead(position, limit store.Position) bool {
 
 // readBundle returns the bundle at *position, and the generation in which it was written.
 // It advances position unless the read fails.
-func (s *spool) readBundle(position *store.Position) (opened *commit.Bundle, generation uint64) {
+func (s *spool) readBundle(position *store.Position) (opened *commit.Bundle, generation uint64, precedesTail bool) {
 	entry, err := s.log.Read(*position)
 	if err != nil {
 		s.owner.env.Fail(fmt.Errorf("read a late record: %w", err))
-		return &commit.Bundle{}, 0
+		return &commit.Bundle{}, 0, false
 	}
 	*position = position.Next(entry)
 	reader := wire.NewReader(entry)
-	origin, sealed := protocol.ReadPosition(&reader), reader.Rest()
+	flaggedOrigin, sealed := reader.Uvarint(), reader.Rest()
 	header := sealedlog.ParseHeader(sealed)
 	if header.IsMarker() { // a control entry of version 0.2
-		return &commit.Bundle{}, 0
+		return &commit.Bundle{}, 0, false
 	}
-	return new(commit.OpenBundle(s.owner.keyring, nil, origin, sealed)), header.Term.GetGeneration()
+	return new(commit.OpenBundle(s.owner.keyring, nil, store.Position(flaggedOrigin&^flagPrecedesTail), sealed)), header.Term.GetGeneration(), flaggedOrigin&flagPrecedesTail != 0
 }

@@ -31,7 +31,7 @@ func (l *Salvager) PreviewRecord(late *record.Record, origin record.Origin, data
 	l.getSummary(late.Account).AddRecord(late, origin, data)
 }
 
-// PreviewContent keeps a late content for the events that refer to it, which a trim can have put before it.
+// PreviewContent keeps a content from the copy that has the tail, for the late events that refer to it.
 func (l *Salvager) PreviewContent(late record.SharedContent) {
 	l.lateContents[late.Key] = bytes.Clone(late.Encoded)
 }
@@ -42,7 +42,7 @@ func (l *Salvager) HandleRecord(now clock.Instant, late *record.Record, origin r
 	if content, found := l.lateContents[event.SharedContent.Key]; found {
 		event.Content, event.SharedContent = content, record.ContentReference{}
 	}
-	if err := l.events.ResolveContent(&event); err != nil { // it preceded the tail, and has been trimmed since
+	if err := l.events.ResolveContent(&event); err != nil { // the transfer of its copy was interrupted, and will be repeated
 		l.Logger.Warn("cannot use a message of a late log tail", "account", late.Account, "id", event.GetMessageID(), "error", err)
 		return
 	}

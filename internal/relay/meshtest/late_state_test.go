@@ -114,9 +114,9 @@ func TestTwoLostRecreationsShareAMailbox(t *testing.T) {
 	})
 }
 
-// This is an expected failure: the tail has only a reference to the content, which a trim has taken for dead.
-func TestLateMessageNeedsItsSharedContent(t *testing.T) {
-	relaytest.RunTable(t, map[string]bool{"kept": false, "trimmed": true}, func(t *testing.T, mesh *relaytest.Mesh, isTrimmed bool) {
+// The tail has only a reference to the content, which the relay's own log may trim before the tail returns.
+func TestLateMessageGetsItsSharedContentFromBeforeTheTail(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"kept": false, "trimmed": true}, func(_ *testing.T, mesh *relaytest.Mesh, isTrimmed bool) {
 		relays, users := mesh.Start(8, "delivery.compaction_slack_bytes=65536")
 		home, prompt, delayed := relays[1], users[1], relays[1].CreateAccount("delayed")
 		mesh.PublishEpoch()
@@ -130,9 +130,7 @@ func TestLateMessageNeedsItsSharedContent(t *testing.T) {
 		replicas := loss.acceptLoss()
 		prompt.ReissueToken()
 		delayed.ReissueToken()
-		expected := []string{"fills the quota", "shared"}
 		if isTrimmed {
-			expected = expected[:1]
 			for range 100 {
 				prompt.AcknowledgeEvents()
 				prompt.Deliver(prompt, strings.Repeat("x", 16000))
@@ -142,8 +140,9 @@ func TestLateMessageNeedsItsSharedContent(t *testing.T) {
 			home.WaitUntilReady()
 		}
 		loss.returnTail(replicas)
-		if bodies := delayed.ListBodies(); !slices.Equal(bodies, expected) {
-			t.Errorf("the mailbox has %q, expected %q; if the known issue is gone, require the shared message after a trim too", bodies, expected)
+		delayed.ExpectBodies("fills the quota", "shared")
+		if isTrimmed { // the content's entry also has this account's event, which is not part of the tail
+			prompt.ExpectBodies(strings.Repeat("x", 16000))
 		}
 	})
 }
