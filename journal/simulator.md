@@ -77,7 +77,7 @@ was the checker's error above, and passes after its correction. Seeds 1386 and 9
 "An exemption that was wrong". Earlier sweeps that hit a time limit lost the numbers of a few failed seeds; this run covers
 their ranges.
 
-All 10,000 passed at 24c9c1f and again at 1318f87. They missed the stalled pacer that the second commit fixes (`scale-runs.md`, run 15).
+All 10,000 passed at 24c9c1f and again at 1318f87. The last such sweep predates version 0.1.0, and had a slowest recovery of 28.9 s. They missed the stalled pacer that the second commit fixes (`scale-runs.md`, run 15).
 
 ## Limits of the evidence
 
