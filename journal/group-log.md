@@ -72,3 +72,25 @@ shard at 2,000 commits a second, the most that the 0.5 ms interval allows under 
 
 - **Cold reads.** Catch-up reads the leader's file synchronously, at most a window at a time. It should prefetch with `FindBatchLoad`. A start reads the whole file.
 - **Space.** The budget is one figure, the room at a majority. It has one test with full disks, and has not met the engine's quotas or `replica`'s full-disk scenarios.
+
+## Benchmarks of the log alone
+
+These were first recorded at 1961a03a, before commits stopped being announced by appends of their own. The flags are those of
+`go test ./internal/group`.
+
+Simulated time from a leader's fault to the next leader's first committed record, as median and maximum of 300 runs (`-bench Failover -benchtime 300x`).
+It excludes the engine's recovery and the links to other relays.
+
+| Fault | 2 ms round trip and sync | 80 ms round trip, 25 ms sync |
+|---|---|---|
+| Crash | 0.61, 0.62 s | 1.07, 1.34 s |
+| The leader cannot receive | 1.25, 1.31 s | 1.76, 2.16 s |
+| Stalled disk; commits continue until the transfer | 1.09, 1.25 s | 1.57, 1.71 s |
+| Drain | 0.015, 0.021 s | 0.49, 0.53 s |
+
+CPU time of all three members together for a record of 300 bytes, including the simulated disks and network and one read at each member
+(`-bench Commit -cpu 1`, three runs on a busy Xeon):
+
+| Records in a commit | 1 | 16 | 256 |
+|---|---|---|---|
+| Microseconds a record | 42 to 52 | 6.3 to 8.6 | 3.5 to 3.8 |
