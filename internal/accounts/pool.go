@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"strings"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/accountstore"
-	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/enrolment"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -37,59 +35,6 @@ type Pool struct {
 	isIndexing   bool
 
 	creationCount int // in progress
-}
-
-// pooledAccount is what a shard says about an account at one moment.
-type pooledAccount struct {
-	id           identity.AccountID
-	keys         []*identity.PrivateKey // empty unless the shard serves it
-	tokens       []message.Device
-	storedHandle string
-	listedHandle string // in the active epoch, or empty
-	listedKey    identity.PublicKey
-	isTaken      bool // the active epoch has an account with storedHandle
-}
-
-func inspectPooledAccount(n *node.Node, id identity.AccountID) pooledAccount {
-	account := pooledAccount{id: id}
-	if tokens, err := n.Delivery.ListAccountDevices(id); err == nil {
-		hosting := n.Delivery.Accounts.GetHosting(id)
-		account.keys, account.tokens, account.storedHandle = hosting.Keys, tokens, hosting.Handle
-	}
-	if active := n.Epochs.Active(); active != nil {
-		if index, found := active.Snapshot.FindID(id); found {
-			account.listedHandle, account.listedKey = active.Snapshot.Handle(index), active.Snapshot.PublicKey(index)
-		}
-		_, account.isTaken = active.Snapshot.FindHandle(account.storedHandle)
-	}
-	return account
-}
-
-// holds reports whether hash is a valid token or placeholder of the account.
-func (a pooledAccount) holds(hash message.TokenHash) bool {
-	return slices.ContainsFunc(a.tokens, func(token message.Device) bool { return token.Token == hash && !token.IsVoid })
-}
-
-// findListedKey returns nil unless the active epoch lists a key that the shard holds.
-func (a pooledAccount) findListedKey() *identity.PrivateKey {
-	if index := slices.IndexFunc(a.keys, func(key *identity.PrivateKey) bool { return key.Public() == a.listedKey }); index >= 0 {
-		return a.keys[index]
-	}
-	return nil
-}
-
-func (a pooledAccount) isProvisional() bool {
-	return a.id.IsPooled() && len(a.keys) > 0 && (a.listedHandle == "" || a.listedHandle == a.id.FormatProvisionalHandle())
-}
-
-func (a pooledAccount) describeHandle() client.HandleStatus {
-	status := client.HandleStatus{ID: a.id.String(), Account: a.listedHandle}
-	if a.listedHandle == "" {
-		status.Account = status.ID
-	} else if a.isProvisional() && a.storedHandle != a.listedHandle {
-		status.RequestedHandle, status.Taken = a.storedHandle, a.isTaken
-	}
-	return status
 }
 
 func (p *Pool) inspectAccount(id identity.AccountID) pooledAccount {
@@ -209,55 +154,6 @@ func (p *Pool) generateAccount() (*identity.PrivateKey, identity.AccountID) {
 			return key, id
 		}
 	}
-}
-
-// invitation is the parsed form of client.Invitation.Invite.
-type invitation struct {
-	account identity.AccountID
-	hash    message.TokenHash
-}
-
-func parseInvitation(invite string) (invitation, error) {
-	id, isValid := message.ParseInvitation(invite)
-	if !isValid {
-		return invitation{}, message.ErrInvalidInvitation
-	}
-	return invitation{id, message.PlaceholderInvitation.DeriveHash([]byte(strings.TrimSpace(invite)), nil)}, nil
-}
-
-// CreateInvitation binds a new invitation to a free account. A relay has no pool until its first one.
-func (p *Pool) CreateInvitation(t *Task) (client.Invitation, error) {
-	for {
-		if err := p.Fill(t); err != nil {
-			return client.Invitation{}, err
-		}
-		if !t.waitUntil(noTimeout, func() bool { return len(p.free) > 0 || p.creationCount == 0 }) {
-			return client.Invitation{}, errCancelled
-		}
-		if len(p.free) == 0 {
-			continue
-		}
-		id := p.free[0]
-		p.free = p.free[1:]
-		if issued, err := p.inviteTo(t, id); err != nil || issued.Invite != "" {
-			return issued, err
-		}
-	}
-}
-
-// inviteTo returns the zero Invitation if the account is not free.
-func (p *Pool) inviteTo(t *Task, id identity.AccountID) (client.Invitation, error) {
-	invite := message.GenerateInvitation(id)
-	parsed, _ := parseInvitation(invite)
-	return commitResult(t, p.coordinator.shards.chooseShard(id), func(now clock.Instant, n *node.Node, done func(client.Invitation, error)) {
-		account := inspectPooledAccount(n, id)
-		if !p.isFree(account) {
-			done(client.Invitation{}, nil)
-			return
-		}
-		issued := client.Invitation{Invite: invite, ID: id.String(), TokenID: parsed.hash.FormatID(), Ready: account.findListedKey() != nil}
-		n.Delivery.AddToken(now, id, parsed.hash, func(err error) { done(issued, err) })
-	})
 }
 
 // ListRequests returns the changes that the publishers have yet to make. It omits a claim of a handle that is taken.

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/ndjson"
 )
 
 // A substream carries the lines of a client's stream that concern one remote shard. That shard's Handler serves it as it
@@ -108,12 +109,7 @@ func (s *substream) exchangeLines(link MachineLink, request *http.Request, outpu
 	}()
 	lines := bufio.NewScanner(body)
 	lines.Buffer(make([]byte, initialSubstreamBufferSize), maxSubstreamLineSize)
-	lines.Split(func(data []byte, _ bool) (int, []byte, error) {
-		if size := bytes.LastIndexByte(data, '\n') + 1; size > 0 {
-			return size, data[:size], nil
-		}
-		return 0, nil, nil // a line that the end has cut off is dropped
-	})
+	lines.Split(ndjson.ScanCompleteLines)
 	for lines.Scan() {
 		if received := bytes.TrimLeft(lines.Bytes(), "\n"); len(received) > 0 { // not only keepalives
 			output.handleLines(received)

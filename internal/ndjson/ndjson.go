@@ -36,19 +36,25 @@ func NewSmallReader(source io.Reader) *Reader { return newReader(source, smallBu
 func newReader(source io.Reader, bufferSize int) *Reader {
 	scanner := bufio.NewScanner(source)
 	scanner.Buffer(make([]byte, bufferSize), MaxLineSize)
-	scanner.Split(splitAtLastNewline)
+	scanner.Split(scanAllLines)
 	return &Reader{scanner: scanner}
 }
 
-func splitAtLastNewline(data []byte, atEOF bool) (advance int, token []byte, err error) {
-	end := len(data)
-	if !atEOF {
-		end = bytes.LastIndexByte(data, '\n') + 1
-	}
+// ScanCompleteLines is a bufio.SplitFunc whose token is all complete lines in data. It drops a last line without a newline.
+func ScanCompleteLines(data []byte, _ bool) (advance int, token []byte, err error) {
+	end := bytes.LastIndexByte(data, '\n') + 1
 	if end == 0 {
 		return 0, nil, nil
 	}
 	return end, data[:end], nil
+}
+
+// scanAllLines is ScanCompleteLines, except that it returns a last line without a newline too.
+func scanAllLines(data []byte, atEOF bool) (advance int, token []byte, err error) {
+	if atEOF && len(data) > 0 {
+		return len(data), data, nil
+	}
+	return ScanCompleteLines(data, atEOF)
 }
 
 // HasBufferedLine reports whether ReadLine will return a line without reading from the source.

@@ -5,194 +5,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/url"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/group"
-	"mosaiccommons.example/hypermesh/internal/group/grouplink"
-	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/node"
 )
 
 const (
 	defaultInvitationLifetime, maxInvitationLifetime = time.Hour, 7 * 24 * time.Hour
 	// voterChangeTimeout bounds the wait for an earlier change of the voters, and for the commit of the next.
-	voterChangeTimeout                        = 10 * time.Second
-	firstMemberID                             = 1
-	defaultGroupShardCount, defaultVoterCount = 12, 3
+	voterChangeTimeout = 10 * time.Second
 )
 
-var (
-	// The causes for which Run starts the relay again, now as a machine of a group.
-	errGroupCreated = errors.New("the relay has created a group")
-	errGroupJoined  = errors.New("the relay has joined a group")
-
-	errNoGroup         = message.Refuse(message.CodeConflict, `the relay belongs to no group; see "hypermesh group create --help"`)
-	machineNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-)
+var errNoGroup = message.Refuse(message.CodeConflict, `the relay belongs to no group; see "hypermesh group create --help"`)
 
 // groupAdministration implements api.GroupAdministration, also for a relay that is no machine yet.
 type groupAdministration struct{ relay *Relay }
-
-// CreateGroup may be repeated if a crash has come before the group's first record.
-func (a groupAdministration) CreateGroup(ctx context.Context, creation client.GroupCreation) (client.GroupMembership, error) {
-	r := a.relay
-	if creation.ShardCount < 0 || creation.ShardCount > api.MaxShards {
-		return client.GroupMembership{}, message.Refuse(message.CodeInvalid, "shard_count is %d, expected 1 to %d", creation.ShardCount, api.MaxShards)
-	} else if creation.VoterCount = cmp.Or(creation.VoterCount, defaultVoterCount); !config.IsValidVoterCount(creation.VoterCount) {
-		return client.GroupMembership{}, message.Refuse(message.CodeInvalid, "voter_count is %d, expected 3 or 5", creation.VoterCount)
-	}
-	r.entryMutex.Lock()
-	defer r.entryMutex.Unlock()
-	created, err := r.prepareEntry(ctx, creation.GroupMachineSettings, func(m *groupMachine, status group.Status) bool {
-		return status.Configuration.Index == 0 && len(m.links.ListMachines()) == 1
-	})
-	if err != nil {
-		return client.GroupMembership{}, err
-	}
-	created.Seed, created.Self.ID = config.SecretSeed(identity.GeneratePrivateKey().Seed()), firstMemberID
-	created.Self.Name = cmp.Or(created.Self.Name, formatDefaultName(firstMemberID))
-	if created.ShardCount, created.VoterCount = cmp.Or(creation.ShardCount, defaultGroupShardCount), creation.VoterCount; r.machine != nil {
-		created.Seed = r.machine.settings.Seed
-	}
-	return r.enterGroup(created, r.adminToken, errGroupCreated)
-}
-
-// JoinGroup also accepts a machine that has been removed. It gets a new ID, and keeps its former log.
-func (a groupAdministration) JoinGroup(ctx context.Context, join client.GroupJoin) (client.GroupMembership, error) {
-	r := a.relay
-	r.entryMutex.Lock()
-	defer r.entryMutex.Unlock()
-	joined, err := r.prepareEntry(ctx, join.GroupMachineSettings, func(m *groupMachine, _ group.Status) bool { return m.view.Load().isRemoved })
-	if err != nil {
-		return client.GroupMembership{}, err
-	}
-	admission, err := grouplink.Join(ctx, join.Invitation, graph.Hash(r.network.ID()).String(), joined.Self)
-	if err != nil {
-		return client.GroupMembership{}, err
-	}
-	joined.Seed, joined.Self, joined.Others = config.SecretSeed(admission.Seed), admission.Self, admission.Others
-	joined.ShardCount, joined.VoterCount = admission.ShardCount, admission.VoterCount
-	return r.enterGroup(joined, admission.AdminToken, errGroupJoined)
-}
-
-// prepareEntry checks that the relay can become a machine with those settings. mayEnterAgain decides for one that already is.
-func (r *Relay) prepareEntry(ctx context.Context, settings client.GroupMachineSettings, mayEnterAgain func(*groupMachine, group.Status) bool) (config.Group, error) {
-	var isEmpty bool
-	r.pollUntil(ctx, func(_ clock.Instant, n *node.Node) bool {
-		isKnown := r.machine != nil || n.IsRecovered() || !n.Replication.IsVerifying() && !n.Replication.HasHistory()
-		isEmpty = isKnown && n.Delivery.Status().Accounts == 0
-		return isKnown
-	})
-	switch m := r.machine; {
-	case r.isRestarting:
-		return config.Group{}, message.Refuse(message.CodeConflict, "the relay has just created or joined a group")
-	case m != nil && !mayEnterAgain(m, m.roster.GetStatus()):
-		return config.Group{}, message.Refuse(message.CodeConflict, "the relay already is machine %q of a group", m.settings.Self.Name)
-	case m == nil && (!isEmpty || r.ShardCount() > 1):
-		return config.Group{}, message.Refuse(message.CodeConflict, `the relay has accounts, or has not recovered its log yet; a machine of a group starts from "hypermesh init" in a new directory`)
-	}
-	entry, err := describeMachine(settings, r.settings)
-	if err != nil {
-		return entry, err
-	}
-	entry.Self.RelayID = r.key.Public().String()
-	if r.machine != nil && r.machine.settings.Listen == entry.Listen {
-		return entry, nil
-	}
-	probe, err := r.platform.Network.ListenTCP(entry.Listen) // or the next start would fail
-	if err != nil {
-		return entry, message.Refuse(message.CodeConflict, "the group's port cannot be opened: %v", err)
-	}
-	return entry, probe.Close()
-}
-
-// describeMachine validates settings, and fills in the defaults that need no ID.
-func describeMachine(settings client.GroupMachineSettings, relay config.Settings) (config.Group, error) {
-	host, port, _ := net.SplitHostPort(settings.Address)
-	_, apiPort, _ := net.SplitHostPort(relay.APIListen)
-	defaultURL := url.URL{Scheme: "http", Host: net.JoinHostPort(host, apiPort)}
-	if relay.API.HasTLS() {
-		defaultURL.Scheme = "https"
-	}
-	entry := config.Group{
-		Listen: cmp.Or(settings.Listen, ":"+port),
-		Self:   grouplink.Machine{Name: settings.Name, Address: settings.Address, URL: strings.TrimRight(cmp.Or(settings.URL, defaultURL.String()), "/")},
-	}
-	parsed, urlError := url.Parse(entry.Self.URL)
-	switch {
-	case host == "" || net.ParseIP(host).IsUnspecified():
-		return entry, message.Refuse(message.CodeInvalid, "address is %.80q, expected the HOST:PORT at which the other machines reach this one", settings.Address)
-	case entry.Validate() != nil:
-		return entry, message.Refuse(message.CodeInvalid, "%v", entry.Validate())
-	case settings.Name != "" && !machineNamePattern.MatchString(settings.Name):
-		return entry, message.Refuse(message.CodeInvalid, "name is %.80q, expected up to 63 letters, digits, dots, hyphens and underscores", settings.Name)
-	case urlError != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || len(entry.Self.URL) > 256:
-		return entry, message.Refuse(message.CodeInvalid, "url is %.80q, expected http://HOST:PORT or https://HOST:PORT", entry.Self.URL)
-	}
-	return entry, nil
-}
-
-// enterGroup writes GroupFile last, so that a crash leaves a relay that can repeat the command.
-func (r *Relay) enterGroup(entry config.Group, adminToken string, cause error) (client.GroupMembership, error) {
-	var err error
-	if r.saveNewKey != nil {
-		err = r.saveNewKey()
-	}
-	if err == nil {
-		err = r.directory.WriteAdminToken(adminToken)
-	}
-	if err == nil {
-		err = r.directory.WriteGroup(entry)
-	}
-	if err != nil {
-		return client.GroupMembership{}, message.Refuse(message.CodeUnavailable, "cannot update the keys directory: %v; correct that and repeat the command", err)
-	}
-	r.isRestarting = true
-	r.stopServing(cause)
-	return client.GroupMembership{RelayID: identity.NewPrivateKey(identity.Seed(entry.Seed)).Public().String(), Machine: entry.Self.Name, AdminToken: adminToken}, nil
-}
-
-// admitMachine is grouplink.Config.HandleJoin. It discloses the group's key only once the machine's ID is committed.
-func (m *groupMachine) admitMachine(ctx context.Context, joining grouplink.Machine) (grouplink.Admission, error) {
-	m.admissionMutex.Lock()
-	defer m.admissionMutex.Unlock()
-	err := m.changeVoters(ctx, func(current group.Configuration) ([]group.MemberID, error) {
-		requested := joining
-		requested.ID = current.LastID + 1
-		for _, member := range m.listMachines(current.ListMembers()) {
-			switch {
-			case member.RelayID == joining.RelayID && !current.IsVoter(member.ID): // it has lost the response to an earlier request
-				requested.ID = member.ID
-			case member.Name == joining.Name || member.Address == joining.Address:
-				return nil, message.Refuse(message.CodeConflict, `machine %q of the group has the address %s; choose another name and address, or first run "hypermesh group remove %[1]s"`, member.Name, member.Address)
-			}
-		}
-		joining.ID = requested.ID
-		return append(slices.Clone(current.TargetVoters), joining.ID), nil
-	})
-	if errors.Is(err, api.ErrNotLeader) {
-		return grouplink.Admission{}, message.RefuseTemporarily(message.CodeNotReady, "%s", cmp.Or(m.explainRosterOutage(m.roster.GetStatus()), err.Error()))
-	} else if err != nil {
-		return grouplink.Admission{}, err
-	}
-	joining.Name = cmp.Or(joining.Name, formatDefaultName(joining.ID))
-	seed := m.shardKeys[0].Seed()
-	others := slices.DeleteFunc(m.links.ListMachines(), func(other grouplink.Machine) bool { return other.ID == joining.ID || m.isRemoved(other.ID) })
-	return grouplink.Admission{
-		Seed: seed[:], ShardCount: len(m.shards), VoterCount: m.settings.VoterCount, AdminToken: m.host.adminToken, Self: joining, Others: others,
-	}, m.links.AddMachine(joining)
-}
 
 // changeVoters returns once this machine, as the roster's leader, has committed the target that chooseTarget returns.
 func (m *groupMachine) changeVoters(ctx context.Context, chooseTarget func(current group.Configuration) ([]group.MemberID, error)) (err error) {

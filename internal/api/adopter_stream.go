@@ -1,0 +1,51 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/ndjson"
+)
+
+const (
+	// adopterSilenceTimeout is two keepalive intervals and a margin.
+	adopterSilenceTimeout = 2*responseKeepaliveInterval + 5*time.Second
+	// maxAdopterLineSize exceeds that of any event.
+	maxAdopterLineSize = 1 << 20
+)
+
+// openStream opens a stream as the account name, and returns its request body. It passes the adopter's lines, several at a
+// time, to handleLines, and then calls handleEnd. Both run on one goroutine. The stream ends with ctx.
+func (a *adopter) openStream(ctx context.Context, path string, query url.Values, name, token string, handleLines func([]byte), handleEnd func()) (io.Writer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	watchdog := time.AfterFunc(adopterSilenceTimeout, cancel)
+	reader, writer := io.Pipe()
+	context.AfterFunc(ctx, func() { reader.Close() })
+	query.Set("account", name)
+	response, err := a.openRequest(ctx, http.MethodPost, path+"?"+query.Encode(), token, io.MultiReader(strings.NewReader(strings.Repeat("\n", openingLineCount)), reader))
+	if err != nil {
+		watchdog.Stop()
+		cancel()
+		return nil, err
+	}
+	go func() {
+		defer handleEnd()
+		defer response.Close()
+		defer cancel()
+		defer watchdog.Stop()
+		lines := bufio.NewScanner(response)
+		lines.Buffer(nil, maxAdopterLineSize)
+		lines.Split(ndjson.ScanCompleteLines)
+		for lines.Scan() {
+			watchdog.Stop() // a slow client is not a silent adopter
+			handleLines(lines.Bytes())
+			watchdog.Reset(adopterSilenceTimeout)
+		}
+	}()
+	return writer, nil
+}
