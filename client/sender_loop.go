@@ -89,7 +89,7 @@ func (l *sendLoop) hasSocket() bool { return l.connection != nil && !l.usesBatch
 
 func (l *sendLoop) addUnanswered(pending *PendingMessage) {
 	l.opener.client.pins.applyPins(pending.keys, &pending.request.Message)
-	pending.queue = pending.queue.resolve()
+	pending.queue = pending.queue.followMerges()
 	pending.request.Resume = pending.queue.unansweredCount == 0
 	if l.currentOpener != l.opener {
 		pending.request.Token = l.getToken(pending) // a line without one would use that of currentOpener
@@ -123,7 +123,7 @@ func (l *sendLoop) handleResult(received receivedResult) {
 	}
 	l.reconnects = backoff{}
 	pending, refusal := l.unanswered.PopFront(), received.result.Error
-	queue := pending.queue.resolve()
+	queue := pending.queue.followMerges()
 	queue.unansweredCount--
 	if refusal != nil && refusal.IsTemporary() && queue.retryAt.IsZero() {
 		queue.isSuspended, queue.retryAt = true, time.Now()
@@ -192,7 +192,7 @@ func (l *sendLoop) hasFrontExpired(queue *pairQueue, now dualTime) bool {
 }
 
 func (l *sendLoop) failMessage(pending *PendingMessage) {
-	if pending.queue.resolve().unansweredCount > 0 {
+	if pending.queue.followMerges().unansweredCount > 0 {
 		pending.failure.Delivery = DeliveryUnknown
 	}
 	l.completeWithLastError(pending)

@@ -72,7 +72,7 @@ func newQueueIndex() queueIndex {
 func (l *sendLoop) assignFirstMessage(findQueue func(pair) *pairQueue) (queue *pairQueue) {
 	pending := l.unassigned.PopFront()
 	for _, key := range pending.keys {
-		queue = l.mergeQueues(queue, findQueue(key).resolve())
+		queue = l.mergeQueues(queue, findQueue(key).followMerges())
 	}
 	if queue == nil {
 		queue = &pairQueue{isSuspended: !l.hasSocket()}
@@ -88,8 +88,8 @@ func (l *sendLoop) assignFirstMessage(findQueue func(pair) *pairQueue) (queue *p
 	return queue
 }
 
-// resolve returns the queue that has the messages of q, which may be nil.
-func (q *pairQueue) resolve() *pairQueue {
+// followMerges returns the queue that has the messages of q, which may be nil.
+func (q *pairQueue) followMerges() *pairQueue {
 	for q != nil && q.mergedInto != nil {
 		q = q.mergedInto
 	}

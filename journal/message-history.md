@@ -77,6 +77,6 @@ The benchmark had hidden it, because its conversations are mixed.
 | CPU a message, which is two events, µs | 29 | 118 |
 | Appended bytes a message | 1,282 | 3,511 |
 
-Packing is half of that CPU: each loose event is one random read, and asking whether it is in the page cache costs twice the read. `cachestat` would be one
+Packing is half of that CPU: each unpacked event is one random read, and asking whether it is in the page cache costs twice the read. `cachestat` would be one
 system call in place of three, but it counts a page that is still being read as present. On a completely full disk, the references also use up the
 acknowledgements' reserve sooner.

@@ -38,14 +38,14 @@ func (p *Pool) CreateInvitation(t *Task) (client.Invitation, error) {
 		}
 		id := p.free[0]
 		p.free = p.free[1:]
-		if issued, err := p.inviteTo(t, id); err != nil || issued.Invite != "" {
+		if issued, err := p.issueInvitation(t, id); err != nil || issued.Invite != "" {
 			return issued, err
 		}
 	}
 }
 
-// inviteTo returns the zero Invitation if the account is not free.
-func (p *Pool) inviteTo(t *Task, id identity.AccountID) (client.Invitation, error) {
+// issueInvitation returns the zero Invitation if the account is not free.
+func (p *Pool) issueInvitation(t *Task, id identity.AccountID) (client.Invitation, error) {
 	invite := message.GenerateInvitation(id)
 	parsed, _ := parseInvitation(invite)
 	return commitResult(t, p.coordinator.shards.chooseShard(id), func(now clock.Instant, n *node.Node, done func(client.Invitation, error)) {

@@ -113,7 +113,7 @@ func (c *Coordinator) addKeys(t *Task, record accountstore.Record) error {
 func (c *Coordinator) hostAccount(record accountstore.Record) {
 	c.shards.getHome(record).addKeys(record)
 	c.placement.setShard(record.ID, record.Shard)
-	c.Pool.noteHosted(record.ID)
+	c.Pool.invalidateIndexIfNew(record.ID)
 	c.requestMaintenance()
 }
 

@@ -47,7 +47,7 @@ func (p *Pool) deriveMarker(id identity.AccountID) message.TokenHash {
 }
 
 func (p *Pool) isFree(account pooledAccount) bool {
-	return len(account.tokens) == 1 && account.isProvisional() && account.holds(p.deriveMarker(account.id))
+	return len(account.tokens) == 1 && account.isProvisional() && account.hasValidToken(p.deriveMarker(account.id))
 }
 
 // prepareIndex waits for the shards, and rebuilds the index once for each epoch.
@@ -117,8 +117,8 @@ func (p *Pool) classifyAccounts() {
 	p.free = append(p.free, unlisted...)
 }
 
-// noteHosted takes an account that has been created or imported.
-func (p *Pool) noteHosted(id identity.AccountID) {
+// invalidateIndexIfNew takes an account that has been created or imported.
+func (p *Pool) invalidateIndexIfNew(id identity.AccountID) {
 	if id.IsPooled() && !p.provisional[id] {
 		p.indexedEpoch = 0
 	}

@@ -35,8 +35,8 @@ func inspectPooledAccount(n *node.Node, id identity.AccountID) pooledAccount {
 	return account
 }
 
-// holds reports whether hash is a valid token or placeholder of the account.
-func (a pooledAccount) holds(hash message.TokenHash) bool {
+// hasValidToken reports whether hash is a valid token or placeholder of the account.
+func (a pooledAccount) hasValidToken(hash message.TokenHash) bool {
 	return slices.ContainsFunc(a.tokens, func(token message.Device) bool { return token.Token == hash && !token.IsVoid })
 }
 

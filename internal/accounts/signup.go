@@ -39,7 +39,7 @@ func (r redemption) derivePlaceholder() message.TokenHash {
 
 // isOpenTo reports whether the invitation is valid, and no request but r has begun to redeem it.
 func (r redemption) isOpenTo(account pooledAccount) bool {
-	return account.holds(r.hash) && !slices.ContainsFunc(account.tokens, func(held message.Device) bool {
+	return account.hasValidToken(r.hash) && !slices.ContainsFunc(account.tokens, func(held message.Device) bool {
 		return !message.PlaceholderPool.Matches(held.Token) && held.Token != r.hash && held.Token != r.derivePlaceholder()
 	})
 }
@@ -57,7 +57,7 @@ func (p *Pool) Redeem(t *Task, request client.SignUp) (status client.HandleStatu
 	if err != nil {
 		return status, false, err
 	}
-	if account := p.inspectAccount(r.account); !account.holds(r.token) {
+	if account := p.inspectAccount(r.account); !account.hasValidToken(r.token) {
 		if !r.isOpenTo(account) {
 			return status, false, p.refuseInvitation(t, r.account)
 		}
@@ -65,7 +65,7 @@ func (p *Pool) Redeem(t *Task, request client.SignUp) (status client.HandleStatu
 			return status, false, err
 		}
 		listedID, isListed := c.shards.findListedID(r.handle, (*graph.Snapshot).FindHandle)
-		if account.holds(r.derivePlaceholder()) || isListed && c.shards.findListedKey(listedID).IsZero() {
+		if account.hasValidToken(r.derivePlaceholder()) || isListed && c.shards.findListedKey(listedID).IsZero() {
 			return status, true, p.reserveInvitation(t, r)
 		}
 		if err := p.checkOwnable(t, r); err != nil {
@@ -120,9 +120,9 @@ func (p *Pool) checkHandle(id identity.AccountID, handle string) error {
 func (p *Pool) transferAccount(now clock.Instant, n *node.Node, account pooledAccount, r redemption) (err error) {
 	keepError := func(result error) { err = result } // a refusal comes at once; the caller awaits the commit
 	switch {
-	case account.holds(r.token) && !account.holds(r.hash):
+	case account.hasValidToken(r.token) && !account.hasValidToken(r.hash):
 		return nil
-	case !account.holds(r.token) && !r.isOpenTo(account):
+	case !account.hasValidToken(r.token) && !r.isOpenTo(account):
 		return message.ErrInvalidInvitation
 	}
 	for _, held := range account.tokens {
@@ -130,7 +130,7 @@ func (p *Pool) transferAccount(now clock.Instant, n *node.Node, account pooledAc
 			n.Delivery.RevokeToken(now, r.account, held.Token, func(error) {})
 		}
 	}
-	if n.Delivery.AddToken(now, r.account, r.token, keepError); !inspectPooledAccount(n, r.account).holds(r.token) {
+	if n.Delivery.AddToken(now, r.account, r.token, keepError); !inspectPooledAccount(n, r.account).hasValidToken(r.token) {
 		return err
 	}
 	n.Delivery.Accounts.SetHandle(now, r.account, r.handle)

@@ -46,16 +46,16 @@ func (q *commandQueue) pushBatch(batch *commandBatch) {
 	}
 }
 
-// takeRound waits for a batch, and returns all of them. It returns nil once the queue is closed and empty.
-func (q *commandQueue) takeRound() (round []*commandBatch) {
+// takeBatches waits for a batch, and returns all of them. It returns nil once the queue is closed and empty.
+func (q *commandQueue) takeBatches() (batches []*commandBatch) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for len(q.batches) == 0 && !q.isClosed {
 		q.changed.Wait()
 	}
-	round, q.batches, q.byteCount = q.batches, nil, 0
+	batches, q.batches, q.byteCount = q.batches, nil, 0
 	q.changed.Broadcast()
-	return round
+	return batches
 }
 
 func (q *commandQueue) close() {

@@ -21,12 +21,12 @@ func TestReadAheadGrowsWithTheSubscriptionsUpToItsLimit(t *testing.T) {
 				}
 			}()
 			synctest.Wait()
-			takenCount := len(queue.takeRound())
+			takenCount := len(queue.takeBatches())
 			if takenCount*batchBytes != expectedBytes {
-				t.Errorf("%d subscriptions: a round has %d bytes, expected %d", subscriptionCount, takenCount*batchBytes, expectedBytes)
+				t.Errorf("%d subscriptions: takeBatches returned %d bytes, expected %d", subscriptionCount, takenCount*batchBytes, expectedBytes)
 			}
-			for round := queue.takeRound(); round != nil; round = queue.takeRound() {
-				takenCount += len(round)
+			for batches := queue.takeBatches(); batches != nil; batches = queue.takeBatches() {
+				takenCount += len(batches)
 			}
 			if takenCount != 100 {
 				t.Errorf("%d subscriptions: the rounds have %d batches, expected 100", subscriptionCount, takenCount)

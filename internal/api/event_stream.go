@@ -122,15 +122,15 @@ func (s *eventStream) getPart(index int) *eventStreamPart {
 func (s *eventStream) getBatchSize() int { return maxBatchSize * s.handler.countShards() }
 
 // serveCommands applies request lines until one is malformed or the request ends. Lines are read
-// ahead while the shards apply earlier ones, so a round takes more of them the longer it lasts.
+// ahead while the shards apply earlier ones, so each pass takes more of them the longer it lasts.
 func (s *eventStream) serveCommands(reader *ndjson.Reader) error {
 	queue := newCommandQueue(s.handler.countShards())
 	var applier sync.WaitGroup
 	defer applier.Wait()
 	defer queue.close()
 	applier.Go(func() {
-		for round := queue.takeRound(); round != nil; round = queue.takeRound() {
-			_ = s.applyRound(round) // fails only once the stream has ended, which interrupts the reader
+		for batches := queue.takeBatches(); batches != nil; batches = queue.takeBatches() {
+			_ = s.applyBatches(batches) // fails only once the stream has ended, which interrupts the reader
 			queue.resize(s.handler.countShards(), s.countSubscriptions())
 		}
 	})
@@ -189,8 +189,8 @@ func (b *commandBatch) decodeCommands(texts [][]byte, firstNumber int, opener *c
 	return nil
 }
 
-// applyRound returns the batches to their pool.
-func (s *eventStream) applyRound(batches []*commandBatch) error {
+// applyBatches returns the batches to their pool.
+func (s *eventStream) applyBatches(batches []*commandBatch) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, batch := range batches {

@@ -76,11 +76,11 @@ func (q *shardQueue) Do(work func(now clock.Instant, service message.Service)) {
 	q.pushTask(funcTask(work))
 }
 
-func (q *shardQueue) pushTask(added task) { q.pushTo(&q.tasks, added) }
+func (q *shardQueue) pushTask(added task) { q.appendToQueue(&q.tasks, added) }
 
-func (q *shardQueue) pushCommands(added task) { q.pushTo(&q.commands, added) }
+func (q *shardQueue) pushCommands(added task) { q.appendToQueue(&q.commands, added) }
 
-func (q *shardQueue) pushTo(queue *deque.Deque[task], added task) {
+func (q *shardQueue) appendToQueue(queue *deque.Deque[task], added task) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	queue.PushBack(added)

@@ -75,14 +75,14 @@ func (c *Cluster) planGroup(planned *Relay, plan *relayPlan, ports *portPlan) {
 	for index := range c.options.getGroupSize() {
 		name, shardIndex := string(rune('a'+index)), shard.LocateMachine(planned.Index, index)
 		if index > 0 {
-			own = ports.takeFurther(portsPerRelay)
+			own = ports.takeGroupPorts(portsPerRelay)
 		}
 		host, localHost := c.options.getHost(shardIndex), loopbackHost
 		if shard.GetWidth() > 1 {
 			localHost = host
 		}
 		machine := c.planMachine(strconv.Itoa(planned.Index)+name, joinHostPort(host, own[0]), joinHostPort(localHost, own[1]))
-		machine.Name, machine.GroupAddress = name, joinHostPort(localHost, ports.takeFurther(1)[0])
+		machine.Name, machine.GroupAddress = name, joinHostPort(localHost, ports.takeGroupPorts(1)[0])
 		plan.group.Machines = append(plan.group.Machines, client.GroupMachineSettings{
 			Name: name, Address: machine.GroupAddress, Listen: getListenAddress(machine.GroupAddress), URL: machine.APIURL,
 		})

@@ -35,21 +35,21 @@ func getListenAddress(address string) string {
 
 // portPlan assigns ports to the relays of a block. With a base port, it does so alike in each of the block's shards.
 type portPlan struct {
-	ranks   map[int]int // by relay index
-	ports   []int       // portsPerRelay for each relay, by rank
-	further []int       // for the groups, which take them in the order of their indexes
+	ranks      map[int]int // by relay index
+	ports      []int       // portsPerRelay for each relay, by rank
+	groupPorts []int       // for the groups, which take them in the order of their indexes
 }
 
 func (c *Cluster) planPorts(relayCount int, groups map[int]bool) (_ *portPlan, err error) {
-	plan, furtherCount := &portPlan{ranks: map[int]int{}}, 0
+	plan, groupPortCount := &portPlan{ranks: map[int]int{}}, 0
 	for index := range relayCount {
 		if c.options.Shard.IsInBlock(index) {
 			if plan.ranks[index] = len(plan.ranks); groups[index] {
-				furtherCount += (portsPerRelay+1)*c.options.getGroupSize() - portsPerRelay
+				groupPortCount += (portsPerRelay+1)*c.options.getGroupSize() - portsPerRelay
 			}
 		}
 	}
-	ports := make([]int, portsPerRelay*len(plan.ranks)+furtherCount)
+	ports := make([]int, portsPerRelay*len(plan.ranks)+groupPortCount)
 	for offset := range ports {
 		ports[offset] = c.options.BasePort + offset
 	}
@@ -58,7 +58,7 @@ func (c *Cluster) planPorts(relayCount int, groups map[int]bool) (_ *portPlan, e
 			return nil, err
 		}
 	}
-	plan.ports, plan.further = ports[:len(ports)-furtherCount], ports[len(ports)-furtherCount:]
+	plan.ports, plan.groupPorts = ports[:len(ports)-groupPortCount], ports[len(ports)-groupPortCount:]
 	return plan, nil
 }
 
@@ -66,8 +66,8 @@ func (p *portPlan) getRelayPorts(relayIndex int) []int {
 	return p.ports[portsPerRelay*p.ranks[relayIndex]:]
 }
 
-func (p *portPlan) takeFurther(count int) (ports []int) {
-	ports, p.further = p.further[:count], p.further[count:]
+func (p *portPlan) takeGroupPorts(count int) (ports []int) {
+	ports, p.groupPorts = p.groupPorts[:count], p.groupPorts[count:]
 	return ports
 }
 

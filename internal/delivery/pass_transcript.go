@@ -25,7 +25,7 @@ func (p *pass) restateTranscript(owner *core.Account) (isComplete bool, err erro
 			p.referToItems(owner, kept.Items()[index:])
 			return false, nil
 		default:
-			return false, p.copyItems(owner, min(index, kept.FindFirstLoose()), index)
+			return false, p.copyItems(owner, min(index, kept.FindFirstUnpacked()), index)
 		}
 	}
 	return true, nil
@@ -52,7 +52,7 @@ func (p *pass) copyItems(owner *core.Account, start, needed int) error {
 			packed = packed[:index]
 		}
 	}
-	upcoming := slices.DeleteFunc(slices.Clone(items[:min(len(items), maxLooseCount)]), func(item transcript.Item) bool { return item.Position >= p.mark })
+	upcoming := slices.DeleteFunc(slices.Clone(items[:min(len(items), maxUnpackedCount)]), func(item transcript.Item) bool { return item.Position >= p.mark })
 	if p.startLoad(p.events.Transcripts.FindLoads(packed), core.ListPositions(upcoming)) {
 		return nil
 	}

@@ -39,7 +39,7 @@ func (t *transcripts) DeleteHistory(now clock.Instant, session message.Session, 
 	t.events.AwaitCommit(now, core.Completion{Done: done})
 }
 
-// rewriteItems replaces the next items that may have the conversation. It goes from the oldest on, so the loose items stay last.
+// rewriteItems replaces the next items that may have the conversation. It goes from the oldest on, so the unpacked items stay last.
 func (t *transcripts) rewriteItems(now clock.Instant, owner *core.Account, deletion *message.HistoryDeletion) error {
 	position, log := deletion.Position.(*deletionPosition), &t.events.Transcripts
 	isDeleted := func(event *record.KeptEvent) bool {
@@ -76,7 +76,7 @@ func (t *transcripts) rewriteItems(now clock.Instant, owner *core.Account, delet
 }
 
 func mayHaveConversation(item *transcript.Item, conversation message.ConversationID) bool {
-	return item.IsLoose() || item.Conversations.Find(conversation) >= 0
+	return item.IsUnpacked() || item.Conversations.Find(conversation) >= 0
 }
 
 // listDeletionLoads returns the loads of the first packedCount of items, and of later ones that may have the conversation.

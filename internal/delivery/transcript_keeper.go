@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxLooseCount loose items are packed. With more, an account takes more memory; with fewer, its last chunk is copied more often.
-	maxLooseCount = 16
+	// maxUnpackedCount unpacked items are packed. With more, an account takes more memory; with fewer, its last chunk is copied more often.
+	maxUnpackedCount = 16
 	// An account that exceeds its share loses at most this part of its transcript before the others have had their turn.
 	evictionDivisor = 16
 
@@ -22,7 +22,7 @@ const (
 	accountsPerScanStep = 4096
 )
 
-// transcriptKeeper packs the loose items of transcripts, and deletes their oldest events once those have expired or no longer fit.
+// transcriptKeeper packs the unpacked items of transcripts, and deletes their oldest events once those have expired or no longer fit.
 type transcriptKeeper struct {
 	pacer   // of the work on changed accounts, so that a large acknowledgement delays no message
 	storage *storage
@@ -40,7 +40,7 @@ func (k *transcriptKeeper) getBudget() int64 {
 // part. The result is what owner must give up for that.
 func (k *transcriptKeeper) countExcessBytes(owner *core.Account) int64 {
 	all, ownBytes, budget := &k.State.Transcripts, owner.Transcript().Usage().Bytes, k.getBudget()
-	allowance := max((budget-all.Usage().Bytes+ownBytes)/2, budget/int64(all.HolderCount()+1))
+	allowance := max((budget-all.Usage().Bytes+ownBytes)/2, budget/int64(all.CountNonEmpty()+1))
 	return ownBytes - min(allowance, k.Limits.MailboxBytes)
 }
 
@@ -77,7 +77,7 @@ func (k *transcriptKeeper) advanceTranscripts(now clock.Instant) {
 	for count := changed.Len(); k.budget > 0 && count > 0; k.budget, count = k.budget-examineCost, count-1 {
 		owner := k.events.Transcripts.TakeChanged()
 		k.shortenTranscript(now, owner)
-		k.packLooseItems(now, owner)
+		k.packUnpackedItems(now, owner)
 	}
 }
 
@@ -85,7 +85,7 @@ func (k *transcriptKeeper) scanAccounts(now clock.Instant) {
 	end := min(k.scanIndex+accountsPerScanStep, len(k.State.Accounts()))
 	for ; k.scanIndex < end; k.scanIndex++ {
 		if owner := k.GetAccount(k.scanIndex); len(owner.Transcript().Items()) > 0 {
-			if k.shortenTranscript(now, owner); owner.Transcript().Usage().LooseCount >= maxLooseCount {
+			if k.shortenTranscript(now, owner); owner.Transcript().Usage().UnpackedCount >= maxUnpackedCount {
 				k.events.Transcripts.MarkChanged(owner)
 			}
 		}
@@ -122,10 +122,10 @@ func (k *transcriptKeeper) shortenTranscript(now clock.Instant, owner *core.Acco
 	}
 }
 
-// packLooseItems yields to messages. On a full log, the items stay loose until the next change, scan or trim.
-func (k *transcriptKeeper) packLooseItems(now clock.Instant, owner *core.Account) {
+// packUnpackedItems yields to messages. On a full log, the items stay unpacked until the next change, scan or trim.
+func (k *transcriptKeeper) packUnpackedItems(now clock.Instant, owner *core.Account) {
 	log := &k.events.Transcripts
-	for owner.Transcript().Usage().LooseCount >= maxLooseCount && k.Log.HasFreeSpace() {
+	for owner.Transcript().Usage().UnpackedCount >= maxUnpackedCount && k.Log.HasFreeSpace() {
 		if k.Log.IsBacklogged(now) || k.credit <= 0 {
 			k.stepAt, k.budget = now.Add(compactionBackoff), 0
 		}
@@ -135,7 +135,7 @@ func (k *transcriptKeeper) packLooseItems(now clock.Instant, owner *core.Account
 		}
 		items := selectPackedItems(owner.Transcript())
 		if k.startLoad(log.FindLoads(items), core.ListPositions(nil)) {
-			log.ReturnChanged(owner)
+			log.RequeueChanged(owner)
 			return
 		}
 		chunk, err := log.Pack(owner, items, nil)
@@ -148,10 +148,10 @@ func (k *transcriptKeeper) packLooseItems(now clock.Instant, owner *core.Account
 	}
 }
 
-// selectPackedItems returns the first loose items that fit one chunk, after the last chunk if that has space for maxLooseCount of them.
+// selectPackedItems returns the first unpacked items that fit one chunk, after the last chunk if that has space for maxUnpackedCount of them.
 func selectPackedItems(kept *transcript.View) []transcript.Item {
-	items := kept.Items()[kept.FindFirstLoose():]
-	if withChunk := kept.Items()[max(0, kept.FindFirstLoose()-1):]; core.CountPackable(withChunk) > maxLooseCount {
+	items := kept.Items()[kept.FindFirstUnpacked():]
+	if withChunk := kept.Items()[max(0, kept.FindFirstUnpacked()-1):]; core.CountPackable(withChunk) > maxUnpackedCount {
 		items = withChunk
 	}
 	return items[:core.CountPackable(items)]

@@ -108,7 +108,7 @@ type readStep struct {
 }
 
 // listItems yields what can have events up to the bound, newest first, with the stamp that precedes those events. An event
-// that no token has acknowledged appears as a loose item.
+// that no token has acknowledged appears as an unpacked item.
 func (s *readStep) listItems(yield func(item *transcript.Item, previous protocol.Sequence) bool) {
 	bound, kept, visible := s.bound, s.owner.Transcript(), s.owner.Mailbox().Visible.Events
 	if bound.Less(visible) {
@@ -136,7 +136,7 @@ func (s *readStep) listItems(yield func(item *transcript.Item, previous protocol
 // needsRead reports whether the index cannot tell what item adds to the page or to the seen conversations.
 func (s *readStep) needsRead(item *transcript.Item, previous protocol.Sequence) bool {
 	switch {
-	case item.IsLoose():
+	case item.IsUnpacked():
 		return true
 	case s.seen == nil:
 		return item.Conversations.Find(s.read.Conversation) >= 0

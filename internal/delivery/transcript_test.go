@@ -268,7 +268,7 @@ func TestHistoryReadsNoColdRecordInAStep(t *testing.T) {
 	w.runFor(time.Minute) // packing waits for commits that are not urgent
 	clear(log.loaded)
 	owner.readHistory(message.ConversationID{}, 50, nil)
-	expectBetween(t, "loads for a list of one conversation", len(log.loaded), 1, 1+16) // one chunk, and the loose events
+	expectBetween(t, "loads for a list of one conversation", len(log.loaded), 1, 1+16) // one chunk, and the unpacked events
 	clear(log.loaded)
 	log.readCount = 0
 	owner.expectHistory(expected, 1000, nil)

@@ -24,8 +24,8 @@ type proposedBarrier struct {
 	index uint64
 }
 
-// attach takes the index of an entry that this step has proposed.
-func (b *barriers) attach(index uint64) {
+// attachToProposal takes the index of an entry that this step has proposed.
+func (b *barriers) attachToProposal(index uint64) {
 	if b.started < b.requested {
 		b.started = b.requested
 		b.proposed.PushBack(proposedBarrier{b.started, index})

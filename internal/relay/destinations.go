@@ -21,7 +21,7 @@ type destinations struct {
 
 func newDestinations(r *Relay) *destinations {
 	d := &destinations{relay: r}
-	d.cancelImports, d.answerQueries = d.answerWith((*accounts.Coordinator).CancelImports), d.answerWith((*accounts.Coordinator).AnswerImportQueries)
+	d.cancelImports, d.answerQueries = d.newAnswerFunc((*accounts.Coordinator).CancelImports), d.newAnswerFunc((*accounts.Coordinator).AnswerImportQueries)
 	d.service = importcancel.New(importcancel.Config{
 		SendFrame: d.sendFrame, BroadcastFrame: d.broadcastFrame, FindKey: d.findListedKey, Go: r.background.Go,
 		CancelImports: func(subjects []importcancel.Subject) []importcancel.Answer { return d.cancelImports(subjects) },
@@ -30,8 +30,8 @@ func newDestinations(r *Relay) *destinations {
 	return d
 }
 
-// answerWith returns a function that runs command, and has no answers once the relay has stopped.
-func (d *destinations) answerWith(command func(*accounts.Coordinator, *accounts.Task, []importcancel.Subject) []importcancel.Answer) importcancel.AnswerFunc {
+// newAnswerFunc returns a function that runs command, and has no answers once the relay has stopped.
+func (d *destinations) newAnswerFunc(command func(*accounts.Coordinator, *accounts.Task, []importcancel.Subject) []importcancel.Answer) importcancel.AnswerFunc {
 	return func(subjects []importcancel.Subject) []importcancel.Answer {
 		answers, _ := runQuery(d.relay.running, d.relay.accounts, func(t *accounts.Task) ([]importcancel.Answer, error) {
 			return command(d.relay.accounts.coordinator, t, subjects), nil

@@ -42,8 +42,8 @@ func (t *TranscriptLog) TakeChanged() *Account {
 	return owner
 }
 
-// ReturnChanged makes owner, a result of TakeChanged, the first account of Changed again.
-func (t *TranscriptLog) ReturnChanged(owner *Account) {
+// RequeueChanged makes owner, a result of TakeChanged, the first account of Changed again.
+func (t *TranscriptLog) RequeueChanged(owner *Account) {
 	if owner.Volatile.hasChangedTranscript {
 		t.Changed.Remove(t.Changed.RIndex(func(changed *Account) bool { return changed == owner }))
 	}
@@ -99,7 +99,7 @@ func (t *TranscriptLog) Clear(now clock.Instant, owner *Account, cause message.H
 
 // FindLoad is Log.FindLoad for ReadEvents.
 func (t *TranscriptLog) FindLoad(item *transcript.Item) func() {
-	if item.IsLoose() {
+	if item.IsUnpacked() {
 		return t.log.FindEventLoad(item.Position)
 	}
 	return t.log.Log.FindLoad(item.Position)
@@ -107,8 +107,8 @@ func (t *TranscriptLog) FindLoad(item *transcript.Item) func() {
 
 // ReadEvents returns the events of item that follow the transcript's floor, oldest first. They are valid until the next call.
 func (t *TranscriptLog) ReadEvents(owner *Account, item *transcript.Item) (events []record.KeptEvent, err error) {
-	if item.IsLoose() {
-		t.events, err = t.appendLooseEvent(t.events[:0], owner, item)
+	if item.IsUnpacked() {
+		t.events, err = t.appendUnpackedEvent(t.events[:0], owner, item)
 	} else if err = t.log.readRecord(item.Position, record.KindTranscriptChunk, &t.data, &t.read); err == nil {
 		t.events, err = t.read.Chunk.AppendEvents(t.events[:0])
 	}
@@ -119,7 +119,7 @@ func (t *TranscriptLog) ReadEvents(owner *Account, item *transcript.Item) (event
 	return slices.DeleteFunc(t.events, func(event record.KeptEvent) bool { return !floor.Less(event.Stamp) }), nil
 }
 
-func (t *TranscriptLog) appendLooseEvent(events []record.KeptEvent, owner *Account, item *transcript.Item) ([]record.KeptEvent, error) {
+func (t *TranscriptLog) appendUnpackedEvent(events []record.KeptEvent, owner *Account, item *transcript.Item) ([]record.KeptEvent, error) {
 	stored, err := t.log.ReadEvent(item.Position)
 	if err != nil {
 		return events, err

@@ -78,11 +78,11 @@ func (m *Mover) Promote(now clock.Instant) {
 		if owner.Home().Phase == record.PhaseExported {
 			m.transit.trackExport(now, owner)
 		}
-		m.noteAdopter(owner)
+		m.updateAdopter(owner)
 	}
 }
 
-func (m *Mover) noteAdopter(owner *core.Account) {
+func (m *Mover) updateAdopter(owner *core.Account) {
 	if destination := owner.MoveState().Destination; destination.IsAdoption && destination.Relay == owner.FindDestination() {
 		m.adopter = destination
 	}
@@ -146,7 +146,7 @@ func (m *Mover) recordDestination(now clock.Instant, owner *core.Account, move m
 		updated.Destination = message.Destination{}
 	}
 	m.accounts.setMoveState(now, owner, updated)
-	m.noteAdopter(owner)
+	m.updateAdopter(owner)
 }
 
 // retireAccount binds the account's next move counter to one destination, so that no two relays

@@ -230,7 +230,7 @@ func (s *State) purgeAccount(owner *Account) {
 	s.freeEntries(owner, protocol.Sequence{Incarnation: math.MaxUint64, Counter: math.MaxUint64})
 	data := owner.getData()
 	s.charge(owner, quota.ClassRetained, -data.getRelationBytes())
-	s.Transcripts.charge(owner, -1)
+	s.Transcripts.updateUsage(owner, -1)
 	data.mailbox, data.tokens, data.checkedToken = mailbox.Mailbox{}, nil, message.TokenHash{}
 	data.writtenTo, data.blocked, data.blockedIn, data.settings = nil, nil, nil, nil
 	if data.rare != nil {

@@ -37,7 +37,7 @@ func (c *Contents) FindPosition(key record.ContentKey) (position store.Position,
 // LocationsFrom yields the contents at or after start, in order of position.
 func (c *Contents) LocationsFrom(start store.Position) func(yield func(record.ContentLocation) bool) {
 	return func(yield func(record.ContentLocation) bool) {
-		for _, stored := range c.byPosition[c.search(start):] {
+		for _, stored := range c.byPosition[c.findRecordIndex(start):] {
 			if entry, exists := c.byKey[stored.key]; exists && entry.position == stored.position &&
 				!yield(record.ContentLocation{Key: stored.key, Position: entry.position, ReferencedAt: entry.referencedAt}) {
 				return
@@ -48,7 +48,7 @@ func (c *Contents) LocationsFrom(start store.Position) func(yield func(record.Co
 
 // DropBefore forgets the contents that precede start, so that no new event refers to them.
 func (c *Contents) DropBefore(start store.Position) {
-	count := c.search(start)
+	count := c.findRecordIndex(start)
 	for _, dropped := range c.byPosition[:count] {
 		if c.byKey[dropped.key].position == dropped.position {
 			delete(c.byKey, dropped.key)
@@ -57,8 +57,8 @@ func (c *Contents) DropBefore(start store.Position) {
 	c.byPosition = c.byPosition[count:]
 }
 
-// search returns the index in byPosition of the first record at or after position.
-func (c *Contents) search(position store.Position) int {
+// findRecordIndex returns the index in byPosition of the first record at or after position.
+func (c *Contents) findRecordIndex(position store.Position) int {
 	if c.isUnsorted {
 		slices.SortFunc(c.byPosition, func(a, b contentRecord) int { return cmp.Compare(a.position, b.position) })
 		c.isUnsorted = false

@@ -11,8 +11,8 @@ import (
 
 // Transcripts adds up those of all accounts. They count against no account's quota.Usage, so they cause no refusal.
 type Transcripts struct {
-	usage       transcript.Usage
-	holderCount int
+	usage         transcript.Usage
+	nonEmptyCount int
 }
 
 // noTranscript is shared, and never written.
@@ -26,18 +26,18 @@ func (a *Account) Transcript() *transcript.View {
 // Usage returns the size of all transcripts.
 func (t *Transcripts) Usage() transcript.Usage { return t.usage }
 
-// HolderCount returns the number of transcripts that have an item.
-func (t *Transcripts) HolderCount() int { return t.holderCount }
+// CountNonEmpty returns the number of transcripts that have an item.
+func (t *Transcripts) CountNonEmpty() int { return t.nonEmptyCount }
 
-// charge adds the transcript of owner to the sums if sign is 1, and removes it if sign is -1.
-func (t *Transcripts) charge(owner *Account, sign int) {
+// updateUsage adds the transcript of owner to the sums if sign is 1, and removes it if sign is -1.
+func (t *Transcripts) updateUsage(owner *Account, sign int) {
 	t.usage.Add(owner.Transcript().Usage(), sign)
-	t.holderCount += sign * min(1, len(owner.Transcript().Items()))
+	t.nonEmptyCount += sign * min(1, len(owner.Transcript().Items()))
 }
 
 // applyRecord keeps an item whose record was trimmed, because a later record replaces or deletes it.
 func (t *Transcripts) applyRecord(owner *Account, applied *record.Record, position store.Position, size int) {
-	t.charge(owner, -1)
+	t.updateUsage(owner, -1)
 	owner.settingsPosition = min(owner.settingsPosition, position) // of the bounds
 	settings := owner.getData().getSettings()
 	if settings.transcript == nil {
@@ -56,7 +56,7 @@ func (t *Transcripts) applyRecord(owner *Account, applied *record.Record, positi
 	default:
 		index.Replace(chunk.First, chunk.Last, &transcript.Item{Last: chunk.Last, Position: position, Conversations: chunk.Conversations, KeptAt: chunk.KeptAt, Size: uint16(size)})
 	}
-	t.charge(owner, 1)
+	t.updateUsage(owner, 1)
 }
 
 func (a *Account) emitTranscriptBounds(scratch *record.Record, emit Emit) {
@@ -74,7 +74,7 @@ func (c *comparison) compareTranscripts(live, replayed *Account) {
 	}
 }
 
-// checkTranscripts recomputes the sums, and checks that the loose items come last.
+// checkTranscripts recomputes the sums, and checks that the unpacked items come last.
 func (c *comparison) checkTranscripts(name string, s *State) {
 	var expected Transcripts
 	for _, owner := range s.accounts {
@@ -83,11 +83,11 @@ func (c *comparison) checkTranscripts(name string, s *State) {
 		for index := range items {
 			usage.Add(items[index].Measure(), 1)
 		}
-		if c.checkEqual(owner.id, name+" transcript's usage and its recomputation", owner.Transcript().Usage(), usage); usage.LooseCount > 0 {
-			c.checkEqual(owner.id, name+" first loose item and its recomputation", owner.Transcript().FindFirstLoose(),
-				slices.IndexFunc(items, func(item transcript.Item) bool { return item.IsLoose() }))
+		if c.checkEqual(owner.id, name+" transcript's usage and its recomputation", owner.Transcript().Usage(), usage); usage.UnpackedCount > 0 {
+			c.checkEqual(owner.id, name+" first unpacked item and its recomputation", owner.Transcript().FindFirstUnpacked(),
+				slices.IndexFunc(items, func(item transcript.Item) bool { return item.IsUnpacked() }))
 		}
-		expected.charge(owner, 1)
+		expected.updateUsage(owner, 1)
 	}
 	c.checkEqual("the relay", name+" sum of transcripts and its recomputation", s.Transcripts, expected)
 }

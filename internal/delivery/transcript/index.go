@@ -21,13 +21,13 @@ type Seconds uint32
 type Item struct {
 	Last          protocol.Sequence
 	Position      store.Position
-	Conversations ConversationSet // empty for a loose item
+	Conversations ConversationSet // empty for an unpacked item
 	KeptAt        Seconds         // when its newest event was added; it does not decrease from one item to the next
 	Size          uint16          // of the record, in bytes
 }
 
-// IsLoose reports whether the record at Position is an event, and not a chunk.
-func (i *Item) IsLoose() bool { return i.Conversations == "" }
+// IsUnpacked reports whether the record at Position is an event, and not a chunk.
+func (i *Item) IsUnpacked() bool { return i.Conversations == "" }
 
 // GetCharge returns what the item counts against the storage, in bytes.
 func (i *Item) GetCharge() int64 { return int64(i.Size) + itemOverhead }
@@ -43,22 +43,22 @@ type Bounds struct {
 
 // Usage is the size of one or more transcripts.
 type Usage struct {
-	Bytes      int64 // the charges of the items
-	IndexBytes int64 // about their size in a checkpoint
-	LooseCount int
+	Bytes         int64 // the charges of the items
+	IndexBytes    int64 // about their size in a checkpoint
+	UnpackedCount int
 }
 
 // Add adds other to u if sign is 1, and subtracts it if sign is -1.
 func (u *Usage) Add(other Usage, sign int) {
-	u.Bytes, u.IndexBytes, u.LooseCount = u.Bytes+int64(sign)*other.Bytes, u.IndexBytes+int64(sign)*other.IndexBytes, u.LooseCount+sign*other.LooseCount
+	u.Bytes, u.IndexBytes, u.UnpackedCount = u.Bytes+int64(sign)*other.Bytes, u.IndexBytes+int64(sign)*other.IndexBytes, u.UnpackedCount+sign*other.UnpackedCount
 }
 
 // Measure returns the usage of the item alone.
 func (i *Item) Measure() Usage {
 	const fixedIndexBytes = 24
 	usage := Usage{Bytes: i.GetCharge(), IndexBytes: fixedIndexBytes + int64(len(i.Conversations))}
-	if i.IsLoose() {
-		usage.LooseCount = 1
+	if i.IsUnpacked() {
+		usage.UnpackedCount = 1
 	}
 	return usage
 }
@@ -73,7 +73,7 @@ type View struct {
 	usage  Usage
 }
 
-// Items returns the items in order of stamp, which is read-only. Outside a replay, the loose ones come last.
+// Items returns the items in order of stamp, which is read-only. Outside a replay, the unpacked ones come last.
 func (v *View) Items() []Item { return v.items }
 
 // Bounds returns the ends of the transcript.
@@ -82,8 +82,8 @@ func (v *View) Bounds() Bounds { return v.bounds }
 // Usage returns the size of the transcript.
 func (v *View) Usage() Usage { return v.usage }
 
-// FindFirstLoose returns the index of the first loose item, or the number of items.
-func (v *View) FindFirstLoose() int { return len(v.items) - v.usage.LooseCount }
+// FindFirstUnpacked returns the index of the first unpacked item, or the number of items.
+func (v *View) FindFirstUnpacked() int { return len(v.items) - v.usage.UnpackedCount }
 
 // FindItem returns the index of the only item that can have the event at stamp, or the number of items.
 func (v *View) FindItem(stamp protocol.Sequence) int {

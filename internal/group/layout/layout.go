@@ -127,21 +127,21 @@ func ChooseSuccessors(shards []Leadership) []MachineID {
 	return successors
 }
 
-// BalanceLeaders is EvacuateLeaders, followed by moves until no machine could lead one shard more to relieve one that leads two more than it.
+// BalanceLeaders is EvacuateLeaders, followed by moves until no machine can take a shard from one that leads two more than it.
 func BalanceLeaders(shards []Leadership) []MachineID {
 	leaders := EvacuateLeaders(shards)
 	for hasMoved := true; hasMoved; {
 		sources := slices.Compact(slices.SortedFunc(slices.Values(leaders), func(a, b MachineID) int {
 			return cmp.Or(CountShards(leaders, b)-CountShards(leaders, a), cmp.Compare(a, b))
 		}))
-		hasMoved = slices.ContainsFunc(sources, func(source MachineID) bool { return source != 0 && relieveMachine(shards, leaders, source) })
+		hasMoved = slices.ContainsFunc(sources, func(source MachineID) bool { return source != 0 && shiftLeadership(shards, leaders, source) })
 	}
 	return leaders
 }
 
-// relieveMachine searches breadth-first for a chain of handovers from source to a machine that leads at least two shards
+// shiftLeadership searches breadth-first for a chain of handovers from source to a machine that leads at least two shards
 // fewer, and applies it to leaders. The chain is longer than one if the two machines share no shard.
-func relieveMachine(shards []Leadership, leaders []MachineID, source MachineID) (isRelieved bool) {
+func shiftLeadership(shards []Leadership, leaders []MachineID, source MachineID) (hasShifted bool) {
 	gainedShards := map[MachineID]int{source: -1}
 	for queue := []MachineID{source}; len(queue) > 0; queue = queue[1:] {
 		for index, shard := range shards {
