@@ -11,10 +11,10 @@
 | Random placement, with only nearest entries at the peers | 900 KB and 70 ms of CPU for each: 32 GB and 42 CPU-minutes. 9,000 peers started, and **collapsed when the large relay was restarted**. That process then grew to 76 GB and ignored SIGTERM, because it closed its peers one by one while the rest repaired their rings. |
 | Each gap between the large relay's accounts on one peer | 530 KB and 48 ms. Backups and witnesses still made 30 links a peer. |
 | **Four accounts of the large relay between two gaps, and logs on only 4,000 peers** | 350 KB resident and 14 ms. All 36,000 link in 62 to 76 s on 8 cores. |
-| That, through an epoch with a lead of 15 s; a restart; a group's takeover | Each collapsed: not done after 45 to 95 s, with the large relay's shards under a quarter busy. The peers shared 7 cores, took their own queue for each other's failure, and repaired around it. |
+| That, through an epoch with a lead of 15 s; a restart; a group's takeover | Each collapsed: not done after one to two minutes, while the large relay was mostly idle. The peers shared 7 cores, took their own queue for each other's failure, and repaired around it. |
 | **The peers' clock stops while they wait for processors** | The restart ends. |
 
-So the default is a star. It has the large relay's links, channels and entries, but its peers have few routes, so it says nothing about greedy success. Their gossip all goes to the large relay,
+So the default is a star. It has the large relay's links, channels and entries, but its peers have few routes, so it says nothing about greedy success. Much of their gossip goes to the large relay,
 which raises its idle traffic. There is no delay, NAT or churn, and a time is an upper bound that includes the peers' work. `--full-mesh` is the real shape, at 2 MB a peer.
 
 ## What did not fit
@@ -26,7 +26,7 @@ which raises its idle traffic. There is no delay, NAT or churn, and a time is an
 | Whenever a peer came or went, each shard renewed all its keepalives 20 s later. | 15% of the idle relay in a profile that met such a pass, on both threads | An unchanged interval is left alone. | Not measured alone |
 | A follower renewed all its holds for each changed list, every 8 s with churn. | Reading | Only the difference | Not measured |
 | A shard's announcement, and the pings after a pause, left for all links in one step. That takes about 0.2 s, in which the socket is not read, and it holds under a third of the answers. | Calculation; the star's peers answer too slowly to show it | 512 links every 8 ms | Not measured |
-| A pass over the far entries took 20 to 60 µs an account, not 10, and ran in the previous epoch too. | Profiles of the 1,000 largest relays | A quarter as often, and an eighth of that in a superseded epoch | See below |
+| A pass over the far entries took an estimated 20 to 60 µs an account, not 10, and ran in the previous epoch too. | Profiles of the 1,000 largest relays | A quarter as often, and an eighth of that in a superseded epoch | See below |
 
 The last was simulated once (`go test ./internal/overlay -run '^$' -bench Schedule -relays 400 -accounts 100000 -placement real -departure-share 0.001 -limits '{"advertised_entries":2000}' -stages offline,churn,churn,churn,epoch,churn`), both versions side by side.
 Over the six stages a bulk relay's overlay took 5.5, 8.1, 8.9, 5.2, 7.2 and 3.9 ms a second before, and 4.3, 5.8, 7.3, 3.8, 6.0 and 3.3 after. That includes the keepalives' change, but only relays above 2,500 accounts gain.
@@ -57,7 +57,7 @@ A profile of 32 quiet relays at 4 messages a second each was as flat as [before]
 
 ## A cold start in the simulator
 
-`meshlab simulate --product-limits --warmup 5s`, with 50 accounts a relay in Zipf placement, one seed. Nothing grows faster than the network but the links, slightly.
+`meshlab simulate --product-limits --warmup 5s`, with 50 accounts a relay in Zipf placement, one seed. Nothing grows faster than the network but the links, slightly, and the simulator itself, which ran near its memory limit.
 
 | Relays | 1,000 | 2,000 | 4,000 |
 |---|---|---|---|
