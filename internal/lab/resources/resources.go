@@ -99,7 +99,7 @@ func (e *experiment) waitForStatus(ctx context.Context, condition func(*client.R
 	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
 	for clock.Sleep(ctx, statusInterval) {
-		status, err := e.relay.Client.Admin(e.relay.AdminToken).GetStatus(ctx)
+		status, err := e.relay.QueryStatus(ctx)
 		if err != nil || condition(&status) {
 			return err
 		}
