@@ -203,6 +203,7 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 		}
 		s.isDormant, maxWait, maxInterval = true, s.getDormancyTimeout(), rareProbeInterval
 	}
+	t.monitor.SetLinkCount(len(t.byTag))
 	// The gateway's link carries all others, so its failure looks like a stall.
 	if s.role != roleGateway && !t.monitor.AdmitProbe(now, s.waitingSince, s.isSilent) {
 		t.counters.probesDeferred.Increment()

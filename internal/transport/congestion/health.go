@@ -11,6 +11,9 @@ const (
 	// The budget is a tenth of a typical relay's datagrams, and one probe for every second acknowledgement.
 	probesPerSecond, probeBurst = 4, 16
 	probesPerAcknowledgement    = 0.5
+	// Beyond typicalLinkCount, the rate and the burst are added again for every linksPerBudget. Deferred probes are
+	// retried together, so the burst bounds their rate however many acknowledgements arrive.
+	typicalLinkCount, linksPerBudget = 2048, 512
 
 	// A stall lasts for stallHoldTime after its latest deferred probe, which is retried sooner than that.
 	stallHoldTime = 4 * ProbeDeferral
@@ -28,6 +31,7 @@ const ProbeDeferral = 250 * time.Millisecond
 type localHealth struct {
 	acknowledgedSentAt clock.Instant // of the latest packet that any peer has acknowledged
 	spentProbes        float64
+	extraBudgets       float64
 	refilledAt         clock.Instant
 	// The relay is stalled while probes are deferred for waits that began after acknowledgedSentAt.
 	stalledSince, stalledUntil clock.Instant
@@ -44,12 +48,18 @@ func (h *localHealth) isStalled(now clock.Instant) bool {
 
 // takeProbe leaves half of the burst to links that are not silent, so that dead peers do not delay their repairs.
 func (h *localHealth) takeProbe(now clock.Instant, isSilent bool) bool {
-	h.spentProbes, h.refilledAt = max(h.spentProbes-now.Sub(h.refilledAt).Seconds()*probesPerSecond, 0), now
-	if h.spentProbes+1 > probeBurst || isSilent && h.spentProbes+1 > probeBurst/2 {
+	rate, burst := probesPerSecond*(1+h.extraBudgets), probeBurst*(1+h.extraBudgets)
+	h.spentProbes, h.refilledAt = max(h.spentProbes-now.Sub(h.refilledAt).Seconds()*rate, 0), now
+	if h.spentProbes = min(h.spentProbes, burst); h.spentProbes+1 > burst || isSilent && h.spentProbes+1 > burst/2 {
 		return false
 	}
 	h.spentProbes++
 	return true
+}
+
+// SetLinkCount scales the probe budget of a large relay.
+func (m *Monitor) SetLinkCount(count int) {
+	m.health.extraBudgets = float64(max(count-typicalLinkCount, 0) / linksPerBudget)
 }
 
 // IsStalled reports whether probes are deferred because no peer answers.

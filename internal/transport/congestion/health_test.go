@@ -30,3 +30,15 @@ func TestProbesAreBudgetedUntilALaterPacketIsAcknowledged(t *testing.T) {
 		t.Errorf("%d probes at level %v after the acknowledgement, expected 100 at level 0", count, m.GetLevel(now))
 	}
 }
+
+func TestProbeBudgetGrowsOnlyBeyondTypicalLinkCount(t *testing.T) {
+	for linkCount, factor := range map[int]int{typicalLinkCount: 1, typicalLinkCount + 4*linksPerBudget: 5} {
+		var m Monitor
+		m.SetLinkCount(linkCount)
+		now := clock.Instant(time.Minute)
+		burst, rate := countAdmittedProbes(&m, now, now, false), countAdmittedProbes(&m, now.Add(time.Second), now, false)
+		if burst != factor*probeBurst || rate != factor*probesPerSecond {
+			t.Errorf("%d links got %d probes at once and %d a second later, expected %d and %d", linkCount, burst, rate, factor*probeBurst, factor*probesPerSecond)
+		}
+	}
+}
