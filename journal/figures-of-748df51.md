@@ -356,3 +356,82 @@ on 2 shared cores.
 
 None of 1,882,046 saved messages was lost, repeated or reordered. The p99 was 170 ms, and 606 ms in the worst 10 s, [without the sender's commit](tentative-forwarding.md). 2,208 failed with a notice,
 when their two relays were down in turn for longer than the shortened `message_timeout`.
+
+## Route quality in uneven networks
+
+These offline simulations are of 748df51 or earlier. [Route quality](../docs/reference/route-quality.md) has the method and the default graph.
+
+### Skewed placement and crashes
+
+Skewed placement (`generate --placement skewed`, then `--placement w/placement.csv`) puts 80% of the accounts on 1% of the relays.
+There are 50 accounts a relay on average, and 4,000 or 10,000 pairs a row.
+
+| Condition | `greedy_success` | Delivered | Mean hops |
+|---|---|---|---|
+| Default, no follow entries, as just after a cold start | 99.88% | 100% | 3.26 |
+| Default, `--crash-hubs 200 --crash-share 0.3` | 99.5% | 99.65% | 2.78 |
+| Skewed default | 99.90% | 100% | 2.69 |
+| The same with `--crash-hubs 200`, whose relays host 27% of the accounts | 98.4% | 99.3% | 2.79 |
+| The same after repair: a placement without those relays | 99.88% | 100% | 2.60 |
+| Skewed `communities`; `preferential` | 99.90%; 99.88% | 100% | 2.79; 2.82 |
+| Skewed Nostr; Slashdot | 99.95%; 100% | 100% | 1.58; 1.16 |
+| Skewed S1; wiki-Vote | 100% | 100% | 0.88; 0.39 |
+| Skewed Nostr; Slashdot, `--crash-hubs 20` | 99.4%; 99.8% | 99.6%; 99.8% | 1.59; 1.17 |
+| Skewed S1; wiki-Vote, `--crash-hubs 20`. They have only four large relays, and one. | 73%; 91% | 75%; 92% | 2.65; 1.65 |
+
+A running mesh [repairs its ring](../docs/design/overlay.md#failures-and-returns) within seconds, and retries.
+
+### Zipf placement
+
+This network is a fifth of the full size, with tables scaled to match. Each row has 6,000 pairs, and all were delivered.
+
+```sh
+meshlab generate --accounts 400000 --relays 8000 --placement zipf --largest-share 0.1 --out z
+hypermesh graph import --follows z/follows.csv --accounts z/accounts.csv --out z.snapshot
+hypermesh embed z.snapshot --out z.table
+meshlab route-eval z.snapshot --table z.table --relays 8000 --placement z/placement.csv --pairs 6000 \
+    --advertised-entries 9830 --follow-entries 1638
+```
+
+| `--follow-entries` | `greedy_success` | Hops: mean, p99 | Busiest relay |
+|---|---|---|---|
+| 0 | 99.93% | 2.34, 4 | 8.4% |
+| 1,638 | 99.97% | 2.22, 4 | 7.0% |
+
+### A hot recipient
+
+Routes to one account converge on its ring neighbours, until its followers have linked to it. With `--to-hub 1 --pairs 1000`, on
+the default model with `--seed 7`:
+
+| `--follow-entries`; a relay gains one in about 4 s | 0 to 64 | 128 | 256 |
+|---|---|---|---|
+| Share of the account's messages through the busiest transit relay | 27% | 15% | 5.5% |
+| Mean hops | 3.09 | 2.86 | 2.41 |
+
+Nearly every relay hosts a follower of that account. `route-eval` lets all of them link to it, whereas its relay accepts only
+`max_inbound_links`. While the account is offline, every probe for it ends at one ring neighbour.
+
+## Addresses after 144 epochs
+
+This offline simulation is of 748df51 or earlier.
+
+**144 epochs** of 1% change, with sign-ups, deletions, renames and new keys, and no new base. Each cell has the revised addresses,
+then a fresh embedding of the last graph. [Route quality](../docs/reference/route-quality.md) defines the measures.
+
+```sh
+meshlab drift graph.snapshot --sign-up-share 0.002 --edited-share 0.0005 --relays 10000 --pairs 20000
+```
+
+| Graph | Change | Mean hops | `greedy_success` | `account_greedy_success` |
+|---|---|---|---|---|
+| `geometric` | `relocate` | 2.42; 2.42 | 99.89%; 99.92% | 63%; 88% |
+| | `replace` | 2.45; 2.45 | 99.88%; 99.88% | 53%; 84% |
+| `communities` | `relocate` | 2.44; 2.41 | 99.92%; 99.97% | 38%; 75% |
+| `preferential` | `relocate` | 2.50; 2.47 | 99.84%; 99.90% | 22%; 78% |
+| Nostr | `replace` | 2.21; 2.17 | 99.46%; 99.31% | 44%; 54% |
+| Slashdot | `relocate` | 2.84; 2.82 | 99.68%; 99.63% | 29%; 63% |
+| | `replace` | 2.88; 2.88 | 99.69%; 99.69% | 33%; 58% |
+| Default, on 40,000 relays; 0.1% sign-ups, no deletions ([method](revision-cost.md#a-long-history)) | `relocate` | 2.88; 2.88 | 99.77%; 99.92% | 65%; 89% |
+
+Relays route as well as before, because they also have ring links. Routing along follows alone, which the last column measures,
+decays until the next base.
