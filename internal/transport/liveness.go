@@ -24,6 +24,7 @@ const (
 	dormantDownTimeout, longDormantDownTimeout = 30 * time.Second, 2 * time.Minute
 	// rareProbeInterval replaces maxProbeInterval in both cases.
 	rareProbeInterval = 4 * time.Second
+	quietTimeout      = downTimeout / 2 // see pingIdleLinks
 
 	// An end that does not hold a link offers to close it after idleTimeout. If the peer holds the
 	// link, the offer only detects a dead peer, and waits for heldIdleTimeout.
@@ -131,6 +132,27 @@ func (t *Transport) reviveLink(now clock.Instant, s *session) {
 	}
 }
 
+// pingIdleLinks tests every idle link if no peer has been heard for quietTimeout. An idle link is never
+// silent, so until its next keepalive it would hide that the relay is isolated.
+func (t *Transport) pingIdleLinks(now clock.Instant) {
+	if now < t.nextIdlePingAt {
+		return
+	}
+	t.nextIdlePingAt = now.Add(time.Second)
+	for peer := range t.Peers() {
+		if now.Sub(t.peers[peer].lastHeard) < quietTimeout {
+			return
+		}
+	}
+	defer t.paceFlushes(now, len(t.flushQueue))
+	for peer := range t.Peers() {
+		if s := t.peers[peer]; s.waitingSince == 0 {
+			s.pendingFlags |= flagPing
+			t.queueFlush(s)
+		}
+	}
+}
+
 // handlePeerActivity follows an authenticated packet. If it is the first on a dormant link, a probe need not wait for its timer.
 func (t *Transport) handlePeerActivity(now clock.Instant, s *session) {
 	if s.isDormant && now.Sub(s.lastHeard) >= rareProbeInterval {
@@ -190,6 +212,9 @@ func (t *Transport) runLinkTimers(now clock.Instant, s *session) {
 // probeLink handles a retransmission timeout. It resends one segment only: the acknowledgement
 // of the probe shows which others were lost.
 func (t *Transport) probeLink(now clock.Instant, s *session) {
+	if now.Sub(s.waitingSince) >= quietTimeout && s.probeCount > 0 {
+		t.pingIdleLinks(now)
+	}
 	maxWait, maxInterval := downTimeout, maxProbeInterval
 	if t.GetCongestion(now).IsPresent() {
 		maxWait, maxInterval = congestedDownTimeout, rareProbeInterval

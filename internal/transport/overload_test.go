@@ -254,3 +254,21 @@ func TestStalledRelaySendsFewProbesAndRecoversAtOnce(t *testing.T) {
 		t.Errorf("congestion = %v after the stall, expected under 1", congestion)
 	}
 }
+
+func TestIdleLinkBecomesSilentWhenNoPeerIsHeard(t *testing.T) {
+	network, sender, receiver := newLinkedPair(t, 1, 80*time.Millisecond)
+	idle := addRelay(network)
+	idle.ConnectTo(sender.Relay)
+	expectExchange(t, network, sender, receiver)
+	network.RunFor(time.Second)
+	idlePeer := sender.FindPeer(idle.Relay)
+	sender.Transport.Hold(sender.Now(), idlePeer, link.ProtocolOverlay, time.Minute)
+	network.RunFor(time.Second)
+	receiver.Pause()
+	idle.Pause()
+	sender.sendTo(receiver, makeFrame(0, 100))
+	network.RunFor(9 * time.Second)
+	if !sender.Transport.Info(idlePeer).Silent {
+		t.Error("Silent = false for the idle link, 9 s after the last packet of any peer")
+	}
+}

@@ -65,6 +65,7 @@ type Transport struct {
 	monitor        congestion.Monitor
 	savedWindows   map[netip.AddrPort]congestion.Controller // of the links that ended in the latest pause
 	nextRevivalAt  clock.Instant                            // see reviveLink
+	nextIdlePingAt clock.Instant                            // see pingIdleLinks
 	resumingUntil  clock.Instant
 	redialingUntil clock.Instant
 	flushQueue     []*session // sessions with something to send in the next Advance
