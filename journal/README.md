@@ -237,6 +237,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Cache misses and wake-ups of busy relays](busy-relay-cache-misses.md)
 - [Disk calls that leave the runtime asleep](quiet-disk-calls.md)
 - [Lost recreations with histories, contacts, shared bodies and the pool](check-of-lost-recreations.md)
+- [One budget for the probes of a shard](probe-budget.md)
 - [Overlapping the sender's commit with forwarding](tentative-forwarding.md)
 - [What a phone's send costs after it is delivered](phone-checkpoints.md)
 - [Why a read still waits for a replica](read-barrier.md)

@@ -53,6 +53,7 @@ type Controller struct {
 
 	roundTrip relayRoundTrip
 	outages   outageSet
+	probes    probeBudget
 }
 
 // New returns a Controller without flows.
@@ -138,11 +139,13 @@ func (c *Controller) updateDestination(now clock.Instant, d *Destination) {
 	case !d.canSend(now):
 		d.node.unlink()
 		sendAt = d.getSendTime()
+	case d.state != StateOpen && !c.probes.requestPermit(now, d):
 	case d.state != StateOpen && d.queue.front.item.isUrgent(now):
 		c.urgent.pushBack(&d.queue.popFront().node)
 		fallthrough
 	default:
-		if d.node.list == nil {
+		if d.node.list != &c.ready {
+			d.node.unlink()
 			c.ready.pushBack(&d.node)
 		}
 	}
@@ -159,7 +162,7 @@ type Grant struct {
 
 // Deadline returns when Next or TakePresenceCheck has a result or other work to do.
 func (c *Controller) Deadline() clock.Instant {
-	timerAt := min(c.outages.timers.Deadline(), c.outages.presence.getDeadline())
+	timerAt := min(c.outages.timers.Deadline(), c.outages.presence.getDeadline(), c.probes.getDeadline())
 	switch {
 	case !c.urgent.isEmpty() || c.canSendAwaited():
 		return 0
@@ -188,6 +191,10 @@ func (c *Controller) Next(now clock.Instant) (grant Grant, isGranted bool) {
 		c.Enqueue(now, f)
 	case c.outages.timers.Deadline() <= now:
 		c.updateDestination(now, c.outages.timers.PopEarliest())
+	case c.probes.getDeadline() <= now:
+		d := c.probes.waiting.popFront()
+		c.probes.takePermit(now, d)
+		c.updateDestination(now, d)
 	case !c.ready.isEmpty() && c.window.hasSpace() && now >= c.pausedUntil:
 		d := c.ready.popFront()
 		if d.queue.isEmpty() {

@@ -32,7 +32,7 @@ const (
 type Destination struct {
 	state State
 	queue list[Flow]        // flows with a scheduled request or a probe to send
-	node  node[Destination] // in Controller.ready while the front of queue needs only the relay's window
+	node  node[Destination] // in Controller.ready while the front of queue needs only the relay's window, or in probeBudget.waiting
 
 	timer clock.Timer // runs until the next probe or the end of a deferral, while queue is not empty
 
@@ -68,6 +68,7 @@ type outage struct {
 	isAudited         bool          // see maxAuditHalvings
 	isCrowded         bool          // that report was FailureCrowded
 	isHinted          bool          // a return hint has come since probedAt
+	hasPermit         bool          // for the next probe; see probeBudget
 	probeCount        int           // since backoffAt
 	deflection        deflectionSchedule
 	hintedFlow        *Flow       // has used the return hint, and the next probe is for another flow

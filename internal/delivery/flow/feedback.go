@@ -19,7 +19,10 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 	d, roundTrip := f.destination, now.Sub(answer.SentAt)
 	f.failureCount, d.answeredSentAt = 0, max(d.answeredSentAt, answer.SentAt)
 	if d.state != StateOpen {
+		c.probes.addCredit(now, returnCredit)
 		c.endOutage(now, d, answer.SentAt)
+	} else if !answer.IsLocal {
+		c.probes.addCredit(now, answerCredit)
 	}
 	d.queueReport, d.deferralCount = reportNone, 0
 	if answer.IsSample {

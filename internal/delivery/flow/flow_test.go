@@ -244,3 +244,41 @@ func TestReturnHintRestartsTheBackoff(t *testing.T) {
 		expectBetween(t, "probes in the next 10 s", countProbes(10*time.Second, failure), 0, 5)
 	}
 }
+
+func TestProbesOfAllDestinationsAreBoundedByAnswers(t *testing.T) {
+	const destinationCount, roundTrip = 50_000, 10 * time.Millisecond
+	r := newTestRelay()
+	r.window.size = maxRelayWindowBytes
+	for range destinationCount {
+		f := r.openBacklog(new(Sender))
+		for f.destination.state == StateOpen {
+			r.RecordFailure(r.now, f, r.now, FailureNoRoute)
+		}
+	}
+	probeCount := 0
+	for range time.Minute / roundTrip {
+		r.sendGranted()
+		r.now, probeCount = r.now.Add(roundTrip), probeCount+len(r.inFlight)
+		for _, request := range r.inFlight {
+			r.RecordFailure(r.now, request.flow, request.sentAt, FailureNoRoute)
+		}
+		r.inFlight = nil
+	}
+	expectBetween(t, "probes in a minute without an answer", probeCount, 29_000, 33_000)
+
+	renewed := r.probes.waiting.back.item.queue.front.item
+	r.RecordNewMessage(r.now, renewed)
+	r.Enqueue(r.now, renewed)
+	r.now = r.now.Add(probeCost)
+	expectBetween(t, "probes for a new message", r.sendGranted()[renewed], 1, 1)
+
+	for range 100 {
+		for _, request := range r.inFlight {
+			r.Dequeue(r.now, request.flow)
+			r.RecordAnswer(r.now, request.flow, &request.ticket, Answer{SentAt: request.sentAt})
+		}
+		r.now, r.inFlight = r.now.Add(roundTrip), nil
+		r.sendGranted()
+	}
+	expectBetween(t, "probes that wait after 100 round trips with answers", r.probes.getDeadline(), clock.Never, clock.Never)
+}

@@ -153,7 +153,7 @@ func (c *Controller) recordProbe(now clock.Instant, grant Grant) {
 		d.outage.hintedFlow = grant.Flow
 		return
 	}
-	d.outage.probedAt, d.outage.isHinted, d.outage.hintedFlow = now, false, nil
+	d.outage.probedAt, d.outage.isHinted, d.outage.hintedFlow, d.outage.hasPermit = now, false, nil, false
 	d.outage.deflection.recordProbe(now)
 	d.outage.probeCount++
 	if d.outage.probeCount > initialProbeCount || c.isLongBackoff(now, d) {
