@@ -12,7 +12,7 @@ The tests of late tails and restores, and the scripts that were only ported to v
 | `TestNoticeIsInTimeAndMessageArrivesWhateverTheClocks`, which replaces 31 scripts | It skipped all its checks of arrival if one status request failed for any reason. Only one of its ten interruptions should. | That interruption says so. All 60 cases pass. |
 | `TestMoveToANewShardKeepsADeadlineAmongSeveralWrongClocks` | The table that replaced it has no rebalance, which is the one import that keeps an exact expiry. Only the engine's test had it. | `TestRebalanceKeepsADeadlineAmongWrongClocks` |
 | `upgrade-earlier-release-imports-later-export` | It was deleted as checking no stored data, but an export is stored data, and its refusal needs no link. The file's version is still that of 6b503134, so only the records' version stops that release. | `upgrade-earlier-release-refuses-later-export`, from 748df51 and 6b503134. It also imports the refused file after the upgrade. |
-| `upgrade-restart-returns-to-left-epoch`; `meshtest.TestLaggingRelayGivesNoAnswerOfItsOldEpoch` | The first had a slow relay return to an epoch with a passed handle. The others now accept the earlier epoch because its changed handles are refused, but change none. | `TestSlowClockResolvesNoHandleInALeftEpoch` |
+| `upgrade-restart-returns-to-left-epoch`; `meshtest/timing.TestLaggingRelayGivesNoAnswerOfItsOldEpoch` | The first had a slow relay return to an epoch with a passed handle. The others now accept the earlier epoch because its changed handles are refused, but change none. | `TestSlowClockResolvesNoHandleInALeftEpoch` |
 | `TestConsoleShowsANoticeInTransit` | Two authors repaired one failure, one in the relay and one in the expectation, so the test failed again. | It has its original assertion again. |
 
 ## As strict, or stricter
@@ -23,7 +23,7 @@ The tests of late tails and restores, and the scripts that were only ported to v
 | The delivery model | Stricter: half of the timeout after a move or a stepped reboot, instead of all. Its seeds are unchanged. It runs half as often, because the mode without clock samples is gone. |
 | Four engine tests that got a boot ID | They mean a restart, and keep their assertions. The property test covers reboots. |
 | `internal/sim/checker.go` | It only adds a violation. The arrival is still required, and only `auto_retry` excuses a later epoch. |
-| `meshtest.TestOneFastPeerMakesNoRestartedRelayActivateEarly`, and the replies with a recipient's ID | Each adds an assertion. |
+| `meshtest/timing.TestOneFastPeerMakesNoRestartedRelayActivateEarly`, and the replies with a recipient's ID | Each adds an assertion. |
 | Five scripts of unissued tokens | The replacement has their kills, lost data and 503, and requires the exact set of tokens. It no longer requires that a `POST` leaves none, which is the rule's stated cost. Two triggers concerned only the markers. |
 | `restored-memory-without-data-revokes-issued-token` | It still requires a snapshot from within the request, and is no longer an expected failure. |
 | Four scripts of first starts, and the set-ups that gained `--force` or a confirmation | The original is no longer aged, and images of three stages must each occur. The set-ups follow the documented upgrade step. |

@@ -65,7 +65,7 @@ func TestStoredCursorGetsDataLossAndThenOnlyUnreadLateMessages(t *testing.T) {
 		account, sender, loss := startBeforeLoss(mesh)
 		home := account.Home
 		if isNewAccount {
-			account = addResidents(mesh, home, 1)[0]
+			account = relaytest.AddResidents(mesh, home, 1)[0]
 		}
 		sender.Deliver(account, "read")
 		cursor := relaytest.Must(account.ReadEvents("")).Cursor
@@ -134,9 +134,9 @@ func TestKeyThatExpiredBeforeADataLossArrivesOrFailsWithANotice(t *testing.T) {
 		mesh.AddRelay()
 		mesh.AddRelay("delivery.message_timeout=15s", "delivery.retention=30s") // the recipient's retention is longer
 		sender, recipient, loss := startBeforeLoss(mesh)
-		id := deliverWithKey(sender, recipient, "heartbeat").ID
+		id := relaytest.DeliverWithKey(sender, recipient, "heartbeat").ID
 		sender.Deliver(recipient, "probe")
-		expireKey(t, sender, id)
+		relaytest.ExpireKey(t, sender, id)
 		loss.acceptLoss()
 		sender.ReissueToken()
 		var messages []client.Message
@@ -202,7 +202,7 @@ func TestDataLossOfAnEarlierLineageDoesNotAffectCursors(t *testing.T) {
 		others := mesh.ListRunningRelays(home, sender.Home)
 		former.Move(others[0])
 		relaytest.Must(others[0].RunCommand("account", "delete", former.Handle, "--yes"))
-		account := recreateAccount(mesh, former, others[1])
+		account := relaytest.RecreateAccount(mesh, former, others[1])
 		sender.Deliver(account, "first")
 		account.Move(home)
 		sender.Deliver(account, "second")
@@ -220,7 +220,7 @@ func TestDataLossOfAnEarlierLineageDoesNotAffectCursors(t *testing.T) {
 func TestNoticeInTransitDoesNotRewindTheCursorToADataLoss(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		mesh.AddRelay()
-		mesh.AddRelay(shortMessageTimeout)
+		mesh.AddRelay(relaytest.ShortMessageTimeout)
 		account, sender, loss := startBeforeLoss(mesh)
 		loss.acceptLoss()
 		account.ReissueToken()
@@ -233,7 +233,7 @@ func TestNoticeInTransitDoesNotRewindTheCursorToADataLoss(t *testing.T) {
 		var page client.EventPage
 		relaytest.WaitUntil("the former home shows the notice", func() bool {
 			page, _ = account.API().ReadEvents(t.Context(), client.EventQuery{})
-			return slices.ContainsFunc(page.Events, isFailure)
+			return slices.ContainsFunc(page.Events, relaytest.IsFailure)
 		})
 		relaytest.ExpectRefusal(relaytest.GetError(account.API().ReadEvents(t.Context(), client.EventQuery{After: page.Cursor})), client.CodeForbidden)
 		account.Import(destination, export)
@@ -246,7 +246,7 @@ func TestNoticeInTransitDoesNotRewindTheCursorToADataLoss(t *testing.T) {
 func TestRestoredFormerHomeTakesNoMessageForAMovedAccount(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(8)
-		home, moved := relays[1], addResidents(mesh, relays[1], 1)[0]
+		home, moved := relays[1], relaytest.AddResidents(mesh, relays[1], 1)[0]
 		loss := prepareLogLoss(mesh, home)
 		users[0].Deliver(moved, "before")
 		moved.Move(mesh.FindNonReplica(home))
@@ -288,7 +288,7 @@ func TestMailboxWithoutItsKeyIsAResidualAccount(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		former, sender, loss := startBeforeLoss(mesh)
 		home := former.Home
-		sender.Deliver(addResidents(mesh, home, 1)[0], "unread")
+		sender.Deliver(relaytest.AddResidents(mesh, home, 1)[0], "unread")
 		loss.returnTail(loss.acceptLoss())
 		if status := home.GetStatus(); status.ResidualAccounts != 2 || !home.HasProblem(problem.AccountKeysMissing) {
 			t.Errorf("the status has %d residual accounts and the problems %q, expected one in the quarantine and one without keys", status.ResidualAccounts, status.Problems)
@@ -347,7 +347,7 @@ func TestRepeatedKeysAddNoCopyAfterALostImportAndARestart(t *testing.T) {
 		export := sender.Export(home)
 		sender.Import(home, export)
 		for _, key := range keys[:3] {
-			deliverWithKey(sender, recipient, key)
+			relaytest.DeliverWithKey(sender, recipient, key)
 		}
 		loss.acceptLoss()
 		home.Restart()
@@ -364,7 +364,7 @@ func TestRepeatedKeysAddNoCopyAfterALostImportAndARestart(t *testing.T) {
 func loseRecreation(mesh *relaytest.Mesh, prepare func(account, correspondent *relaytest.Account)) (account, correspondent *relaytest.Account, returnTail func()) {
 	former, correspondent, loss := startBeforeLoss(mesh)
 	former.Delete()
-	account = recreateAccount(mesh, former, former.Home)
+	account = relaytest.RecreateAccount(mesh, former, former.Home)
 	loss.keys = account.Home.Keys.BackUp()
 	replicas := account.Home.ListReplicas()
 	prepare(account, correspondent)
@@ -418,7 +418,7 @@ func TestTailOfASecondLossFollowsItsAccountPastAKeptSpool(t *testing.T) {
 func TestKeptSpoolGivesWayToSends(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		owner, sender, loss := startBeforeLoss(mesh)
-		fillMailbox(sender, owner, 750)
+		relaytest.FillMailbox(sender, owner, 750)
 		owner.AcknowledgeEvents()
 		loss.returnTail(loss.acceptLoss()[:1])
 		owner.ReissueToken()

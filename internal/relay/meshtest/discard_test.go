@@ -79,7 +79,7 @@ func TestRetirementDoesNotTrustAHomeWithoutTheRotatedKey(t *testing.T) {
 		home.Stop()
 		account.ForceRedirect(relays[1], relays[1])
 		home.Restart()
-		waitForForeignClaim(home)
+		relaytest.WaitForForeignClaim(home)
 		account.At(home).RotateKey()
 		expectRetirementToWait(mesh, home, relays[3], account.Handle)
 	})
@@ -89,7 +89,7 @@ func TestDiscardThatWaitsBehindAnExportIsRefused(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(4)
 		home, account := relays[2], users[2]
-		fillMailbox(users[0], account, 100)
+		relaytest.FillMailbox(users[0], account, 100)
 		home.CreateAccount("other")
 		peers := mesh.ListRunningRelays(home)
 		for _, peer := range peers {

@@ -34,7 +34,7 @@ func TestEphemeralMessageReachesOnlyOpenReads(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		push := mesh.AddPushService()
 		relays, users := mesh.Start(3)
-		sender, recipient, neighbour := users[0], users[1], addResidents(mesh, relays[1], 1)[0]
+		sender, recipient, neighbour := users[0], users[1], relaytest.AddResidents(mesh, relays[1], 1)[0]
 		push.Subscribe(recipient)
 		sendEphemeral(sender, recipient, "offline")
 		stream, other := recipient.OpenStream(), users[2].OpenStream()

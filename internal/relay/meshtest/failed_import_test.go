@@ -29,7 +29,7 @@ func TestCreationAfterAFailedImportServesTheAccount(t *testing.T) {
 		export := users[4].Export(relays[1])
 		relays[4].Stop()
 		failImport(relays[1], export[:len(export)-20])
-		created := recreateAccount(mesh, users[4], relays[1])
+		created := relaytest.RecreateAccount(mesh, users[4], relays[1])
 		created.DeliverAtOnce(users[0], "before the restart")
 		relays[1].Restart()
 		created.DeliverAtOnce(users[0], "after the restart")
@@ -58,12 +58,12 @@ func TestTruncatedCancellationKeepsTheMailbox(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(4)
 		account := users[3]
-		fillMailbox(users[0], account, 100)
+		relaytest.FillMailbox(users[0], account, 100)
 		account.Export(relays[1])
 		cancellation := relaytest.Must(account.TryExport(client.Move{To: account.Home.GetID(), Redirect: true}))
 		failImport(account.Home, cancellation[:len(cancellation)/2])
 		cancelMove(account)
-		expectCopyCount(account, largeBody, 100)
+		relaytest.ExpectCopyCount(account, relaytest.LargeBody, 100)
 	})
 }
 
@@ -77,11 +77,11 @@ func TestFailedReturnLeavesNoDataThatBlocksARetirement(t *testing.T) {
 		if current.losesDataBefore {
 			loss := prepareLogLoss(mesh, formerHome)
 			formerHome.Restart()
-			startRelays(loss.acceptLoss()...)
+			relaytest.StartRelays(loss.acceptLoss()...)
 			account.ReissueToken()
 		}
 		account.Import(home, account.Export(home))
-		fillMailbox(users[0], account, 200)
+		relaytest.FillMailbox(users[0], account, 200)
 		export := account.Export(formerHome)
 		if current.isKilled {
 			formerHome.SetRoundTrip(400 * time.Millisecond)
@@ -94,7 +94,7 @@ func TestFailedReturnLeavesNoDataThatBlocksARetirement(t *testing.T) {
 		}
 		loss := logLoss{mesh, formerHome, formerHome.Keys.BackUp(), formerHome.Data.BackUp()}
 		if formerHome.Restart(); current.losesDataAfter {
-			startRelays(loss.acceptLoss()...)
+			relaytest.StartRelays(loss.acceptLoss()...)
 		}
 		hasLostData := current.losesDataBefore || current.losesDataAfter // the former home then cannot cancel the import
 		account.Import(home, relaytest.Must(account.TryExport(client.Move{To: home.GetID(), Redirect: true, Force: hasLostData})))
@@ -136,7 +136,7 @@ func TestImportOfAnEarlierLineageDoesNotPreventACancellation(t *testing.T) {
 		relays, users := mesh.Start(5)
 		users[3].Move(relays[1])
 		users[3].Delete()
-		exportAndCancel(recreateAccount(mesh, users[3], relays[2]), relays[1])
+		exportAndCancel(relaytest.RecreateAccount(mesh, users[3], relays[2]), relays[1])
 	})
 }
 

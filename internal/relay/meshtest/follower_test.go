@@ -88,7 +88,7 @@ func TestFollowerAcknowledgesAfterARenameOnEveryShard(t *testing.T) {
 func TestFollowerAcknowledgesAfterItsOpenerHasLeft(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(3)
-		opener, recipient := users[1], addResidents(mesh, relays[1], 1)[0]
+		opener, recipient := users[1], relaytest.AddResidents(mesh, relays[1], 1)[0]
 		follow(t, mesh.AddDevice(), nil, opener, recipient)
 		expectAcknowledgements(users[2], recipient)
 		opener.Import(relays[0], opener.Export(relays[0]))
@@ -144,7 +144,7 @@ func sendToAll(sender *relaytest.Account, body string, recipients []*relaytest.A
 func TestRenamedAccountsDelayNoOtherAccountOfAFollower(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(3)
-		followed, device := addResidents(mesh, relays[1], 200), mesh.AddDevice()
+		followed, device := relaytest.AddResidents(mesh, relays[1], 200), mesh.AddDevice()
 		listEvents := follow(t, device, nil, followed...)
 		sendToAll(users[0], "before", followed)
 		waitForBodyCount(time.Minute, listEvents, "before", len(followed))
@@ -159,7 +159,7 @@ func TestRenamedAccountsDelayNoOtherAccountOfAFollower(t *testing.T) {
 func TestFollowerServesMoreCancelledMovesThanAnAccountHasStreams(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(4)
-		opener, moved := users[1], addResidents(mesh, relays[1], 300)
+		opener, moved := users[1], relaytest.AddResidents(mesh, relays[1], 300)
 		users[2].Delete()
 		listEvents := follow(t, mesh.AddDevice(), nil, append([]*relaytest.Account{opener}, moved...)...)
 		for _, account := range moved {
@@ -201,7 +201,7 @@ func TestFollowerWithoutAnEventOutlastsOtherReadersAcknowledgements(t *testing.T
 		}
 		users[3].Home.Stop()
 		account.Save(client.Message{To: "user3", Body: "fails"})
-		relaytest.WaitWithin(time.Minute, "the follower has the notice", func() bool { return slices.ContainsFunc(listEvents(), isFailure) })
+		relaytest.WaitWithin(time.Minute, "the follower has the notice", func() bool { return slices.ContainsFunc(listEvents(), relaytest.IsFailure) })
 	})
 }
 
@@ -299,7 +299,7 @@ func TestFollowerOfAnEmptyMailboxEndsItsTokensDormancy(t *testing.T) {
 			return slices.ContainsFunc(relaytest.Must(phone.API().ListDevices(t.Context())), func(device client.Device) bool { return device.Dormant })
 		}
 		for _, step := range []time.Duration{0, 24 * time.Hour} {
-			stepClocks(step, relays...)
+			relaytest.StepClocks(step, relays...)
 			users[0].Deliver(phone, "while the laptop is away")
 			phone.AcknowledgeEvents()
 		}
@@ -348,7 +348,7 @@ func TestStoredCursorSkipsNoMessageOfARecreatedAccount(t *testing.T) {
 		cursor := users[1].ListEvents()[4].Cursor
 		users[1].AcknowledgeEvents()
 		users[1].Delete()
-		account := recreateAccount(mesh, users[1], relays[2])
+		account := relaytest.RecreateAccount(mesh, users[1], relays[2])
 		for range 8 {
 			users[0].Deliver(account, "new")
 		}

@@ -15,8 +15,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
-const mediumMessageTimeout = "delivery.message_timeout=40s"
-
 // expectMovedTo checks that a read is refused with the ID of destination.
 func expectMovedTo(account *relaytest.Account, destination *relaytest.Relay) {
 	refusal := relaytest.ExpectRefusal(relaytest.GetError(account.ReadEvents("")), client.CodeForbidden)
@@ -27,8 +25,8 @@ func expectMovedTo(account *relaytest.Account, destination *relaytest.Relay) {
 
 func TestFormerHomeGivesTheNoticeOnlyOfAnAccountInTransit(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		relays, users := mesh.Start(6, mediumMessageTimeout)
-		home, destination, late, prompt := relays[1], relays[3], users[1], addResidents(mesh, relays[1], 1)[0]
+		relays, users := mesh.Start(6, relaytest.MediumMessageTimeout)
+		home, destination, late, prompt := relays[1], relays[3], users[1], relaytest.AddResidents(mesh, relays[1], 1)[0]
 		relays[2].Stop()
 		pending := client.Message{To: "user2", Body: "pending", IdempotencyKey: "key"}
 		prompt.Save(pending)
@@ -56,7 +54,7 @@ func TestFormerHomeGivesTheNoticeOnlyOfAnAccountInTransit(t *testing.T) {
 
 func TestRestartOfAFormerHomeDoesNotReopenTheMailbox(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		relays, users := mesh.Start(5, mediumMessageTimeout)
+		relays, users := mesh.Start(5, relaytest.MediumMessageTimeout)
 		account, formerHome := users[1], relays[1]
 		device := relaytest.Must(formerHome.Admin.CreateToken(t.Context(), account.Handle))
 		users[0].Deliver(account, "private")
@@ -110,7 +108,7 @@ func supersedeHome(account *relaytest.Account, origin, home, destination *relayt
 
 func TestSupersededHomeHandsOverASendThatExpiredWhileItWasDown(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
-		relays, users := mesh.Start(7, mediumMessageTimeout)
+		relays, users := mesh.Start(7, relaytest.MediumMessageTimeout)
 		account, recipient := users[0], users[6]
 		account.Import(relays[1], account.Export(relays[1]))
 		recipient.Home.Stop()
@@ -118,7 +116,7 @@ func TestSupersededHomeHandsOverASendThatExpiredWhileItWasDown(t *testing.T) {
 		relays[1].Kill()
 		supersedeHome(account, relays[0], relays[1], relays[2], users[4], 42*time.Second)
 		recipient.Home.Restart()
-		relaytest.WaitWithin(time.Minute, "the send arrives or has a notice", func() bool { return len(recipient.ListBodies()) > 0 || hasNotice(account) })
+		relaytest.WaitWithin(time.Minute, "the send arrives or has a notice", func() bool { return len(recipient.ListBodies()) > 0 || relaytest.HasNotice(account) })
 	})
 }
 
@@ -130,7 +128,7 @@ func TestSupersededHomeHandsOverARetry(t *testing.T) {
 		id := account.Save(client.Message{To: recipient.Handle, Body: "original"}).ID
 		account.WaitForOutcome(id)
 		recipient.Home.Restart()
-		expectLastOutcome(account.WaitForFinalOutcome(id), client.EventSettled, client.DeliveryNo)
+		relaytest.ExpectLastOutcome(account.WaitForFinalOutcome(id), client.EventSettled, client.DeliveryNo)
 		account.Import(relays[1], account.Export(relays[1]))
 		recipient.Home.Stop()
 		retry := account.RetryMessage(id)
@@ -162,7 +160,7 @@ func TestFollowerGetsTheNoticeOfAnAccountInTransit(t *testing.T) {
 		relaytest.Must(follower.Next(ctx)) // the sent event
 		var reads sync.WaitGroup
 		relaytest.Go(t, &reads, func() {
-			if event := relaytest.Must(follower.Next(ctx)); !isFailure(event) || event.Reason == client.ReasonRelayUnreachable {
+			if event := relaytest.Must(follower.Next(ctx)); !relaytest.IsFailure(event) || event.Reason == client.ReasonRelayUnreachable {
 				t.Errorf("the follower has read %+v, expected the relay's notice", event)
 			}
 		})

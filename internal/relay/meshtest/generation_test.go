@@ -21,7 +21,7 @@ func TestDataLossWithoutAWitnessLowersNoGeneration(t *testing.T) {
 		home, sender := relays[1], users[1]
 		witnesses := mesh.ListRunningRelays(home)
 		keys := prepareLogLoss(mesh, home).keys
-		restartWithClockStep(offsets.lostRun, home)
+		relaytest.RestartWithClockStep(offsets.lostRun, home)
 		for range 3 { // each start raises the generation beyond the backup's
 			home.WaitUntilReady()
 			home.Restart()

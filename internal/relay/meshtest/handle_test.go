@@ -73,12 +73,12 @@ func TestLateRelayTellsAnInvalidTokenFromAPassedHandle(t *testing.T) {
 			mesh.AddRelay()
 		}
 		_, hosted, spare := startWithTwoShards(mesh)
-		delayEpochs(spare.Home)
+		relaytest.DelayEpochs(spare.Home)
 		firstHandle := hosted[0].Handle
 		hosted[0].Rename(hosted[1].Handle)
 		hosted[1].Rename(firstHandle)
 		mesh.PublishEpoch(mesh.ListRunningRelays(spare.Home)...)
-		relaytest.WaitUntil("the relay knows that it is late", func() bool { return hasProblem(spare.Home, "Most peers use an epoch") })
+		relaytest.WaitUntil("the relay knows that it is late", func() bool { return relaytest.HasProblem(spare.Home, "Most peers use an epoch") })
 		for _, subject := range append(hosted, spare, spare.WithHandle("unlisted")) {
 			expectRefusalStatus(t, spare, subject.WithToken("hm_invalid"), http.StatusUnauthorized)
 		}
@@ -90,7 +90,7 @@ func TestLateRelayTellsAnInvalidTokenFromAPassedHandle(t *testing.T) {
 
 func TestFormerHandleOfAnExportedAccountGetsItsNoticeAndItsNewHome(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		users, hosted, spare := startWithTwoShards(mesh, shortMessageTimeout)
+		users, hosted, spare := startWithTwoShards(mesh, relaytest.ShortMessageTimeout)
 		destination := users[0].Home
 		users[1].Delete()
 		for index, stale := range renameAll(mesh, hosted...) {
@@ -134,7 +134,7 @@ func TestSubscriptionToAPassedHandleReplacesThatOfItsFormerHolder(t *testing.T) 
 func TestRepeatedKeyIsConfirmedAfterItsRecipientIsRenamed(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(3, "epoch.retention=20s", "epoch.message_lifetime=10s", "delivery.message_timeout=10s")
-		saved := deliverWithKey(users[0], users[1], "once")
+		saved := relaytest.DeliverWithKey(users[0], users[1], "once")
 		renameAll(mesh, users[1])
 		for _, heldCount := range []int{2, 1} {
 			relaytest.WaitUntil(fmt.Sprint(heldCount, " epochs are held"), func() bool { return len(relays[0].GetStatus().HeldEpochs) == heldCount })
@@ -189,7 +189,7 @@ func TestForcedRedirectFindsTheHomeOfAnAccountWithAHexadecimalHandle(t *testing.
 		mesh.PublishEpoch()
 		account.Import(relays[1], account.Export(relays[1]))
 		users[0].Deliver(account.WithHandle(account.ID), "at the first destination")
-		expectErrorText(t, relaytest.GetError(account.At(relays[0]).TryExport(client.Move{To: relays[2].GetID(), Redirect: true, Force: true})), "already hosts")
+		relaytest.ExpectErrorText(t, relaytest.GetError(account.At(relays[0]).TryExport(client.Move{To: relays[2].GetID(), Redirect: true, Force: true})), "already hosts")
 	})
 }
 

@@ -50,13 +50,13 @@ func saveForAbsentUser(sender *relaytest.Account, key, body string) client.Saved
 
 func TestSupersededHomeHandsOverAPendingSend(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
-		users, account, absent := startWithMovedAccount(mesh, func(*relaytest.Account) {}, mediumMessageTimeout)
+		users, account, absent := startWithMovedAccount(mesh, func(*relaytest.Account) {}, relaytest.MediumMessageTimeout)
 		deadline := account.Save(client.Message{To: absent.Handle, Body: "pending", IdempotencyKey: "key"}).Deadline
 		restoreHome := redirectFromKilledHome(mesh, account)
 		users[4].Deliver(account, "probe")
 		restoreHome()
 		absent.Home.Restart()
-		relaytest.WaitWithin(time.Until(deadline)+time.Minute, "the send arrives or has a notice", func() bool { return len(absent.ListBodies()) > 0 || hasNotice(account) })
+		relaytest.WaitWithin(time.Until(deadline)+time.Minute, "the send arrives or has a notice", func() bool { return len(absent.ListBodies()) > 0 || relaytest.HasNotice(account) })
 	})
 }
 
@@ -74,10 +74,10 @@ func TestSupersededHomeHandsOverLaterStatesOfKnownMessages(t *testing.T) {
 		restoreHome()
 		waitForHandover(mesh.Relays[1])
 		account.Home.Stop()
-		startRelays(absent.Home, account.Home)
+		relaytest.StartRelays(absent.Home, account.Home)
 		absent.WaitForBodies("retried", "at the second home")
 		if cancelled, retried, outcomes := account.GetMessageStatus(cancelledID), account.GetMessageStatus(retriedID), account.ListOutcomes(conflictingID); cancelled.Reason != "cancelled" ||
-			!retried.Deadline.Equal(retry.Deadline) || !slices.ContainsFunc(outcomes, isFailure) {
+			!retried.Deadline.Equal(retry.Deadline) || !slices.ContainsFunc(outcomes, relaytest.IsFailure) {
 			t.Errorf("the messages have %+v, %+v and %v, expected a cancellation, the deadline %v and a notice", cancelled, retried, outcomes, retry.Deadline)
 		}
 	})

@@ -267,7 +267,7 @@ func TestQuarantineListsTheLostDeletionOfAnAccountThatHasMoved(t *testing.T) {
 			relaytest.Check(err)
 			revived.ExpectReadRefusal(client.CodeForbidden)
 		} else {
-			expectErrorText(t, err, "at its home")
+			relaytest.ExpectErrorText(t, err, "at its home")
 			relaytest.Must(home.RunCommand("quarantine", "discard", revived.Handle, "--yes"))
 		}
 		expectQuarantine(t.Context(), home)

@@ -60,7 +60,7 @@ func TestRebalanceEndsWithoutTheAccountsThatHaveQuarantinedChanges(t *testing.T)
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(8)
 		home := relays[1]
-		owners := append(addResidents(mesh, home, 1), users[1])
+		owners := append(relaytest.AddResidents(mesh, home, 1), users[1])
 		loss := prepareLogLoss(mesh, home)
 		for _, owner := range owners {
 			relaytest.Check(owner.API().SetBlocked(t.Context(), "user3", true))
@@ -87,12 +87,12 @@ func TestAccountWithQuarantinedChangesDoesNotMove(t *testing.T) {
 		loss.returnTail(loss.acceptLoss())
 
 		_, err := home.RunCommand("retire", "--to", destination.GetID(), "--out", mesh.GetPath("exports"), "--timeout", "10s")
-		expectErrorText(t, err, "quarantine list")
+		relaytest.ExpectErrorText(t, err, "quarantine list")
 		if state := home.ListAccounts()[unchanged.Handle].State; state != client.AccountActive {
 			t.Errorf("after the refused retire, the state of %s is %s, expected active", unchanged, state)
 		}
 		for _, account := range []*relaytest.Account{owner, deleted} {
-			expectErrorText(t, relaytest.GetError(account.TryExport(client.Move{To: destination.GetID()})), "quarantine apply")
+			relaytest.ExpectErrorText(t, relaytest.GetError(account.TryExport(client.Move{To: destination.GetID()})), "quarantine apply")
 		}
 		relaytest.Must(home.RunCommand("quarantine", "apply", owner.Handle))
 		owner.Move(destination)

@@ -277,7 +277,7 @@ func TestExportThatALostImportMayHaveUsedRevivesNoToken(t *testing.T) {
 		export := account.Export(home)
 		account.Import(home, export)
 		relaytest.Check(home.Admin.RevokeToken(t.Context(), account.Handle, relaytest.GetTokenID(account.Token)))
-		startRelays(loss.acceptLoss()...)
+		relaytest.StartRelays(loss.acceptLoss()...)
 		if time.Sleep(time.Minute); isRedirected {
 			relaytest.WaitUntil("the first destination declines to renounce the export", func() bool {
 				_, err := account.At(former).TryExport(client.Move{To: former.GetID(), Redirect: true})
@@ -309,7 +309,7 @@ func TestRebalanceInTheEpochOfALossKeepsValidAndVoidTokens(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		home := mesh.AddRelay("process.accounts_per_shard=2", "process.max_shards=1")
 		_, users := mesh.Start(8)
-		accounts := append(addResidents(mesh, home, 5), users[0])
+		accounts := append(relaytest.AddResidents(mesh, home, 5), users[0])
 		loss := prepareLogLoss(mesh, home)
 		users[1].Deliver(users[0], "lost")
 		loss.returnTail(loss.acceptLoss())

@@ -3,9 +3,7 @@ package meshtest
 // Invariant: two copies of an account never replace or strand each other. The operator can always choose the one that continues.
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,16 +11,12 @@ import (
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
-func waitForForeignClaim(home *relaytest.Relay) {
-	relaytest.WaitUntil(fmt.Sprint(home, " has seen another home's claim"), func() bool { return strings.Contains(home.ReadLog(), "another relay proved") })
-}
-
 // startWithTwoLineages creates user1 again on relay 2 while relay 1, which has a message for it, is down. Relay 1 then returns.
 func startWithTwoLineages(mesh *relaytest.Mesh) (users []*relaytest.Account, former, current *relaytest.Account) {
 	relays, users := mesh.Start(4)
 	users[0].Deliver(users[1], "unread")
 	relays[1].Stop()
-	current = recreateAccount(mesh, users[1], relays[2])
+	current = relaytest.RecreateAccount(mesh, users[1], relays[2])
 	relays[1].Start()
 	relays[1].WaitForEpoch(2)
 	return users, users[1], current
@@ -68,7 +62,7 @@ func TestRotatedKeyReclaimsASupersededAccount(t *testing.T) {
 		home.Stop()
 		account.At(relays[1]).ForceRedirect(relays[1], relays[1])
 		home.Restart()
-		waitForForeignClaim(home)
+		relaytest.WaitForForeignClaim(home)
 		account.RotateKey()
 		time.Sleep(5 * time.Second)
 		mesh.PublishEpoch()
@@ -116,7 +110,7 @@ func TestAccountRecreatedOnAFormerHomeShowsNoUncommittedEvent(t *testing.T) {
 		users[2].Import(home, users[2].Export(home))
 		relaytest.Must(home.RunCommand("account", "delete", "user2", "--yes"))
 		home.Restart()
-		recipient := recreateAccount(mesh, users[2], home)
+		recipient := relaytest.RecreateAccount(mesh, users[2], home)
 		sender.Deliver(recipient, "probe")
 		time.Sleep(5 * time.Second)
 		for _, peer := range mesh.ListRunningRelays(home) {

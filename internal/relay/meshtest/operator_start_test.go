@@ -107,7 +107,7 @@ func TestInterruptedStartsLeaveTheKeysDirectoryTrusted(t *testing.T) {
 		}
 		home.Kill()
 		home.SetRoundTrip(600 * time.Millisecond)
-		interruptStart(func() bool { return hasProblem(home, "one replica hold the log") })
+		interruptStart(func() bool { return relaytest.HasProblem(home, "one replica hold the log") })
 		state := readState()
 		interruptStart(func() bool { return !bytes.Equal(readState(), state) })
 		home.SetRoundTrip(0)
@@ -191,7 +191,7 @@ func TestNewShardWithoutAReplicaBlocksNoAccountCommand(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		peer, home := mesh.AddRelay("replica.max_held_logs=1"), mesh.AddRelay("process.accounts_per_shard=2", "process.max_shards=2")
 		_, users := mesh.Start(2)
-		resident := addResidents(mesh, home, 1)[0]
+		resident := relaytest.AddResidents(mesh, home, 1)[0]
 		home.CreateAccount("third")
 		relaytest.WaitUntil("a shard is added", func() bool { return len(home.ListShardSizes()) == 2 })
 		time.Sleep(10 * time.Second)
@@ -241,7 +241,7 @@ func TestRefusedStartSaysHowToGoOnWithoutKeys(t *testing.T) {
 		home.Keys.Wipe()
 		home.Initialize()
 		home.Start()
-		expectErrorText(t, home.WaitForExit(), "move "+home.Data.Path+" ")
+		relaytest.ExpectErrorText(t, home.WaitForExit(), "move "+home.Data.Path+" ")
 		home.Data.Wipe()
 		relaytest.FinishWithin(time.Minute, home.Restart)
 	})
@@ -256,7 +256,7 @@ func TestSecondRelayInOneDataDirectoryIsRefused(t *testing.T) {
 		}
 		first.Start()
 		second.Start()
-		expectErrorText(t, second.WaitForExit(), "in use by another")
+		relaytest.ExpectErrorText(t, second.WaitForExit(), "in use by another")
 	})
 }
 

@@ -17,26 +17,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
-var largeBody = strings.Repeat("x", 16000)
-
 const movesLargeAccounts = "process.max_rebalanced_account_bytes=1073741824"
-
-// fillMailbox delivers messageCount messages with largeBody.
-func fillMailbox(sender, recipient *relaytest.Account, messageCount int) {
-	for batch := range slices.Chunk(slices.Repeat([]client.Message{{To: recipient.Handle, Body: largeBody}}, messageCount), 50) {
-		sender.WaitForState(sender.SendAll(batch...)[len(batch)-1].ID, client.StateDelivered)
-		sender.AcknowledgeEvents()
-	}
-}
-
-// addResidents creates and publishes accountCount accounts on home.
-func addResidents(mesh *relaytest.Mesh, home *relaytest.Relay, accountCount int) (residents []*relaytest.Account) {
-	for index := range accountCount {
-		residents = append(residents, home.CreateAccount(fmt.Sprint("resident", index)))
-	}
-	mesh.PublishEpoch()
-	return residents
-}
 
 // findMoving returns the first of accounts that is between two shards, or nil.
 func findMoving(accounts []*relaytest.Account) *relaytest.Account {
@@ -60,20 +41,13 @@ func expectShardSizes(home *relaytest.Relay, expected ...int) {
 	}
 }
 
-func hasNotice(account *relaytest.Account) bool {
-	page, _ := account.ReadEvents("", client.EventFailed)
-	return len(page.Events) > 0
-}
-
-func isFailure(event client.Event) bool { return event.Type == client.EventFailed }
-
 // startSlowRebalance returns while one of two residents of relay 1 is being moved. Each has mailboxSize messages, and a pending send.
 func startSlowRebalance(mesh *relaytest.Mesh, mailboxSize int, messageTimeout string) (sender, moving *relaytest.Account, residents []*relaytest.Account) {
 	relays, users := mesh.Start(4)
 	home := relays[1]
-	residents = append(addResidents(mesh, home, 1), users[1])
+	residents = append(relaytest.AddResidents(mesh, home, 1), users[1])
 	for _, resident := range residents {
-		fillMailbox(users[0], resident, mailboxSize)
+		relaytest.FillMailbox(users[0], resident, mailboxSize)
 	}
 	home.AddShards(2, movesLargeAccounts, "delivery.message_timeout="+messageTimeout, "replica.min_commit_interval=300ms") // each piece takes a commit
 	relays[3].Stop()
@@ -93,7 +67,7 @@ func TestStalledMoveShowsNoticesAndAFailedOneReturnsItsAccount(t *testing.T) {
 		for _, peer := range peers {
 			peer.Pause()
 		}
-		relaytest.WaitWithin(40*time.Second, "the moving account shows its notice", func() bool { return hasNotice(moving) })
+		relaytest.WaitWithin(40*time.Second, "the moving account shows its notice", func() bool { return relaytest.HasNotice(moving) })
 		home.Data.KeepFull()
 		for _, peer := range peers {
 			peer.Resume()
@@ -101,7 +75,7 @@ func TestStalledMoveShowsNoticesAndAFailedOneReturnsItsAccount(t *testing.T) {
 		relaytest.WaitUntil("the account is served on the full disk", func() bool {
 			return findMoving(residents) == nil && relaytest.GetError(moving.ReadEvents("", client.EventSent)) == nil
 		})
-		expectCopyCount(moving, largeBody, mailboxSize)
+		relaytest.ExpectCopyCount(moving, relaytest.LargeBody, mailboxSize)
 
 		home.Data.SetFreeBytes(1 << 40)
 		for _, resident := range residents {
@@ -113,7 +87,7 @@ func TestStalledMoveShowsNoticesAndAFailedOneReturnsItsAccount(t *testing.T) {
 		expectShardSizes(home, 1, 1)
 		for _, resident := range residents {
 			sender.Deliver(resident, "after")
-			resident.ExpectBodies(append(slices.Repeat([]string{largeBody}, mailboxSize), "resumed", "after")...)
+			resident.ExpectBodies(append(slices.Repeat([]string{relaytest.LargeBody}, mailboxSize), "resumed", "after")...)
 		}
 	})
 }
@@ -152,9 +126,9 @@ func TestRebalanceWithoutFreeSpaceKeepsServingItsAccounts(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(5, "replica.max_segment_bytes=16777216")
 		home := relays[1]
-		residents := append(addResidents(mesh, home, 3), users[1])
+		residents := append(relaytest.AddResidents(mesh, home, 3), users[1])
 		for _, resident := range residents {
-			fillMailbox(users[0], resident, 1000)
+			relaytest.FillMailbox(users[0], resident, 1000)
 		}
 		home.AddShards(2, movesLargeAccounts, "delivery.message_timeout=20s")
 		relays[4].Stop()
@@ -171,24 +145,16 @@ func TestRebalanceWithoutFreeSpaceKeepsServingItsAccounts(t *testing.T) {
 			if notices := resident.ListEvents(client.EventFailed); len(notices) != 1 {
 				t.Errorf("%s has the notices %+v, expected one", resident, notices)
 			}
-			relaytest.Check(acknowledgeOneEvent(t, resident))
+			relaytest.Check(relaytest.AcknowledgeOneEvent(t, resident))
 		}
 	})
 }
 
-func acknowledgeOneEvent(t *testing.T, account *relaytest.Account) error {
-	page, err := account.API().ReadEvents(t.Context(), client.EventQuery{Limit: 1})
-	if err != nil {
-		return err
-	}
-	return account.API().Acknowledge(t.Context(), page.Cursor)
-}
-
 func TestRebalanceWithoutReplicasShowsNoticesOnPollsAndStreams(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		relays, users := mesh.Start(5, shortMessageTimeout)
+		relays, users := mesh.Start(5, relaytest.ShortMessageTimeout)
 		home := relays[4]
-		residents := append(addResidents(mesh, home, 3), users[4])
+		residents := append(relaytest.AddResidents(mesh, home, 3), users[4])
 		home.AddShards(2)
 		relays[3].Stop()
 		time.Sleep(5 * time.Second)
@@ -199,10 +165,10 @@ func TestRebalanceWithoutReplicasShowsNoticesOnPollsAndStreams(t *testing.T) {
 		home.StartRebalance()
 		time.Sleep(35 * time.Second)
 		for _, resident := range residents {
-			if !hasNotice(resident) {
+			if !relaytest.HasNotice(resident) {
 				t.Errorf("a poll of %s shows no notice 15 s after the deadline", resident)
 			}
-			relaytest.FinishWithin(12*time.Second, func() { resident.OpenStream().WaitForEvent(12*time.Second, "a notice", isFailure) })
+			relaytest.FinishWithin(12*time.Second, func() { resident.OpenStream().WaitForEvent(12*time.Second, "a notice", relaytest.IsFailure) })
 		}
 	})
 }
@@ -211,9 +177,9 @@ func TestRebalanceLeavesLargeAccountsUntilTheLimitIsRaised(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(4)
 		home := relays[1]
-		large := addResidents(mesh, home, 3)
+		large := relaytest.AddResidents(mesh, home, 3)
 		for _, resident := range large {
-			fillMailbox(users[0], resident, 200)
+			relaytest.FillMailbox(users[0], resident, 200)
 		}
 		home.AddShards(2)
 		home.SetRoundTrip(400 * time.Millisecond)
@@ -239,7 +205,7 @@ func TestQueuedSendsGetNoPermanentRefusalDuringARebalance(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(4)
 		home := relays[3]
-		residents := append(addResidents(mesh, home, 4), users[3])
+		residents := append(relaytest.AddResidents(mesh, home, 4), users[3])
 		home.AddShards(2)
 		for _, relay := range relays {
 			relay.SetRoundTrip(80 * time.Millisecond)
@@ -247,7 +213,7 @@ func TestQueuedSendsGetNoPermanentRefusalDuringARebalance(t *testing.T) {
 		var senders sync.WaitGroup
 		for _, resident := range residents {
 			relaytest.Go(t, &senders, func() {
-				for _, result := range resident.TrySendAll(slices.Repeat([]client.Message{{To: "user0", Body: largeBody}}, 60)...) {
+				for _, result := range resident.TrySendAll(slices.Repeat([]client.Message{{To: "user0", Body: relaytest.LargeBody}}, 60)...) {
 					if result.Error != nil && !result.Error.IsTemporary() {
 						relaytest.Failf("a send of %s is refused permanently: %v", resident, result.Error)
 					}
@@ -265,7 +231,7 @@ func TestRebalancedAccountGetsDefiniteAnswersAndFollowsItsNoticeAfterAnExport(t 
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(3, "delivery.message_timeout=30s")
 		home := relays[2]
-		residents := append(addResidents(mesh, home, 3), users[2])
+		residents := append(relaytest.AddResidents(mesh, home, 3), users[2])
 		home.AddShards(2)
 		relaytest.Must(relays[1].RunCommand("account", "delete", "user1", "--yes"))
 		var devices []client.Device
@@ -305,7 +271,7 @@ func abandonRebalance(mesh *relaytest.Mesh) (moved []*relaytest.Account, keys re
 	_, users := mesh.Start(4)
 	residents := keepOnlySecondShard(mesh, home, 3, 4)
 	for _, resident := range residents { // so that a move has several pieces
-		resident.SendAll(slices.Repeat([]client.Message{{To: "user0", Body: largeBody}}, 100)...)
+		resident.SendAll(slices.Repeat([]client.Message{{To: "user0", Body: relaytest.LargeBody}}, 100)...)
 		users[0].Deliver(resident, "kept")
 	}
 	keys = home.Keys.BackUp()
@@ -384,7 +350,7 @@ func keepOnlySecondShard(mesh *relaytest.Mesh, home *relaytest.Relay, shardCount
 // startBeforeRebalance returns the four accounts of relay 2, whose second shard is empty.
 func startBeforeRebalance(mesh *relaytest.Mesh) (users, residents []*relaytest.Account) {
 	relays, users := mesh.Start(3)
-	residents = append(addResidents(mesh, relays[2], 3), users[2])
+	residents = append(relaytest.AddResidents(mesh, relays[2], 3), users[2])
 	relays[2].AddShards(2)
 	return users, residents
 }

@@ -121,7 +121,7 @@ func TestRepeatedKeyConfirmsNoSendToAnotherRecipientID(t *testing.T) {
 // A relay that restarts with a slow clock can return to the earlier epoch until the adoption. Its handles must not.
 func TestSlowClockResolvesNoHandleInALeftEpoch(t *testing.T) {
 	for name, slowIndexes := range map[string][]int{"one relay": {1}, "all relays": {0, 1, 2, 3}} {
-		runSubtest(t, name, func(t *testing.T, mesh *relaytest.Mesh) {
+		relaytest.RunSubtest(t, name, func(t *testing.T, mesh *relaytest.Mesh) {
 			relays, users := mesh.Start(4)
 			swapHandles(users[2], users[3])
 			mesh.ImportGraph()

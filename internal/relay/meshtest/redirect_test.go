@@ -69,7 +69,7 @@ func TestOwnersExportToASilentRelayCanBeRepeatedAndTakenBack(t *testing.T) {
 		const mistypedID = "3712f9aef5c7bee5"
 		relays, users := mesh.Start(3)
 		home, account, fileCount := relays[1], users[1], 0
-		fillMailbox(users[0], account, 600) // more than a connection buffers
+		relaytest.FillMailbox(users[0], account, 600) // more than a connection buffers
 		leave := func(destinationID string, flags ...string) error {
 			fileCount++
 			return relaytest.GetError(mesh.RunCommand(append([]string{
@@ -106,7 +106,7 @@ func TestOwnersExportToASilentRelayCanBeRepeatedAndTakenBack(t *testing.T) {
 func TestOwnersRepeatAndRedirectTheirExportsConcurrently(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, _ := mesh.Start(4)
-		owners := addResidents(mesh, relays[1], 40)
+		owners := relaytest.AddResidents(mesh, relays[1], 40)
 		for _, relay := range relays {
 			relay.SetRoundTrip(60 * time.Millisecond)
 		}

@@ -38,7 +38,7 @@ func TestCancelledMoveKeepsASuspension(t *testing.T) {
 func TestAccountThatReturnsIsRestrictedAgain(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(3)
-		home, restricted := relays[1], addResidents(mesh, relays[1], 2)
+		home, restricted := relays[1], relaytest.AddResidents(mesh, relays[1], 2)
 		restrictAccount(restricted[0], "--suspended")
 		restrictAccount(restricted[1], "--messages-per-hour", "1")
 		restricted[1].Send(users[0], "the only one")

@@ -47,7 +47,7 @@ func TestForcedRetirementRefusesToChooseAmongUnconfirmedDestinations(t *testing.
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(8)
 		oldHome, newHome, successor := relays[1], relays[2], relays[3]
-		owner, staying := users[1], addResidents(mesh, oldHome, 1)[0]
+		owner, staying := users[1], relaytest.AddResidents(mesh, oldHome, 1)[0]
 		export := leaveAsOwner(t, owner, newHome)
 		oldHome.Stop()
 		relaytest.Retry(func() error { return newHome.TryImport(export) })
@@ -72,7 +72,7 @@ func TestForcedRetirementSkipsAnAccountWhoseImportIsConfirmed(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(6)
 		oldHome, newHome, successor := relays[1], relays[2], relays[3]
-		owner, staying := users[1], addResidents(mesh, oldHome, 1)[0]
+		owner, staying := users[1], relaytest.AddResidents(mesh, oldHome, 1)[0]
 		users[0].Deliver(owner, "before")
 		owner.Import(newHome, leaveAsOwner(t, owner, newHome))
 		relaytest.WaitUntil("the old home has recorded the import", func() bool { return oldHome.ListAccounts()[owner.Handle].ImportConfirmed })
@@ -147,7 +147,7 @@ func TestRetirementAfterARestoreMovesRebalancedAccounts(t *testing.T) {
 		home, destination := relays[3], relays[1]
 		home.SetLimits("process.accounts_per_shard=3", "process.max_shards=2")
 		home.Restart()
-		residents := append(addResidents(mesh, home, 2), users[3])
+		residents := append(relaytest.AddResidents(mesh, home, 2), users[3])
 		keys := home.Keys.BackUp()
 		residents = append(residents, home.CreateAccount("fourth"))
 		home.WaitForShards(2)

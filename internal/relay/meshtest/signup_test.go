@@ -87,7 +87,7 @@ var signUpHomes = map[string]func(*relaytest.Mesh) (*relaytest.Relay, *relaytest
 	},
 	"three shards": func(mesh *relaytest.Mesh) (*relaytest.Relay, *relaytest.Account) {
 		relays, users := mesh.Start(4, smallPool)
-		addResidents(mesh, relays[1], 2)
+		relaytest.AddResidents(mesh, relays[1], 2)
 		relays[1].AddShards(3, smallPool)
 		return relays[1], users[2]
 	},

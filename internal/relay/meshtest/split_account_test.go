@@ -22,7 +22,7 @@ type splitTrial struct {
 // startWithShardedHome returns relay 1, which has residentCount+1 accounts on the first of two shards, and its backup.
 func startWithShardedHome(mesh *relaytest.Mesh, residentCount int) (logLoss, []*relaytest.Account) {
 	relays, users := mesh.Start(9)
-	residents := append(addResidents(mesh, relays[1], residentCount), users[1])
+	residents := append(relaytest.AddResidents(mesh, relays[1], residentCount), users[1])
 	relays[1].AddShards(2)
 	return prepareLogLoss(mesh, relays[1]), residents
 }
@@ -130,7 +130,7 @@ func TestSupersededCopyOnAShardTakesNoMessageOfItsNeighbours(t *testing.T) {
 				for _, recipient := range residents {
 					body := fmt.Sprint(phase, sender.Handle)
 					sender.Deliver(recipient, body)
-					expectCopyCount(recipient, body, 1)
+					relaytest.ExpectCopyCount(recipient, body, 1)
 				}
 			}
 		}

@@ -183,7 +183,7 @@ func TestOperatorBlocksASenderOnEveryShard(t *testing.T) {
 		if output, expected := relaytest.Must(home.RunCommand("block", sender.Handle)), "blocked  user0\n"; output != expected {
 			t.Errorf("block printed %q, expected %q", output, expected)
 		}
-		addResidents(mesh, home, 1)
+		relaytest.AddResidents(mesh, home, 1)
 		home.AddShards(2)
 		recipients := []*relaytest.Account{users[1], home.CreateAccountOnShard(1)}
 		mesh.PublishEpoch()

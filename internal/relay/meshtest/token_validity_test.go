@@ -38,7 +38,7 @@ func TestCheckpointsKeepVoidTokensDeletionsAndTheQuarantine(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(8, smallCheckpoints)
 		ctx, home, owner := t.Context(), relays[1], users[1]
-		others := addResidents(mesh, home, 2)
+		others := relaytest.AddResidents(mesh, home, 2)
 		filler, deleted, stolen := others[0], others[1], owner.AddToken()
 		users[0].Deliver(owner, "in the backup")
 		loss := prepareLogLoss(mesh, home)
@@ -72,7 +72,7 @@ func TestGroupsAcceptedLossRevivesNoTokenOfAnyShard(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		group, filler, immigrant := startGroup(mesh, smallCheckpoints)
 		leader, followers := group.WaitForRedundancy()
-		members, survivor := addResidents(mesh, leader, 8), followers[0]
+		members, survivor := relaytest.AddResidents(mesh, leader, 8), followers[0]
 		forceCheckpoints(filler.At(leader))
 		survivor.Kill()
 		export := immigrant.Export(leader)

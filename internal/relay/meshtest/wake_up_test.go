@@ -126,7 +126,7 @@ func TestRevocationEndsTheRetriesOfAWakeUp(t *testing.T) {
 func TestSilentPushServiceDelaysNoOther(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(3)
-		others := addResidents(mesh, relays[2], 400)
+		others := relaytest.AddResidents(mesh, relays[2], 400)
 		healthy, silent := subscribeAll(mesh, users[2]), subscribeAll(mesh, others...)
 		silent.SetStatus(relaytest.NoAnswer)
 		sendToAll(users[0], "hello", others)

@@ -7,4 +7,4 @@
 - **Cost.** 16 bytes of memory for each pair, and a commit at each end for each fence. Messages pass a fence only after their sender has committed the refused one's outcome. Earlier recipients count each request as malformed, and their messages stay bound.
 - **What failed.** Unbinding on the recipient's answer alone, with no bar: delayed copies arrived under the old key, and both tests with such copies failed. The floor cannot be the only way past a fence, because a retry at the end of the queue holds it.
 - **Limit.** The oldest message is the probe, and so always in flight. For such a message the sender gets the same inputs whether the request or the receipt was lost, and the only record is lost with the key: no fix exists. A recipient with a full disk or a gap sets no fence, and a fence is dropped with its idle pair.
-- **Test.** `meshtest.TestMessagesBehindAFullMailboxReachARecreatedRecipient` and `fence_test.go`.
+- **Test.** `meshtest/timing.TestMessagesBehindAFullMailboxReachARecreatedRecipient` and `fence_test.go`.

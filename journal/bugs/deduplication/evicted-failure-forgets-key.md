@@ -5,4 +5,4 @@
 - **Cause.** An evicted failure kept its idempotency key only if it might have arrived.
 - **Fix.** Every evicted failure keeps its key.
 - **Cost.** One entry of the history for each, for an hour.
-- **Test.** `meshtest.TestEvictedDenialKeepsItsIdempotencyKey`.
+- **Test.** `meshtest/timing.TestEvictedDenialKeepsItsIdempotencyKey`.

@@ -6,4 +6,4 @@
 - **Fix.** An equal ID is a repetition only while its key cannot have expired. Each attempt states the sender's retention, and the recipient measures it on its monotonic clock, within one run. A retry matches only the sends from its origin on. Calendar times count only if the sender [may have lost the key](sender-data-loss-repeats-key.md), which includes the last sends of a version that forwarded before its commit.
 - **Rejected.** Expiry by stored age: a replay underestimates ages, so a restart of the recipient would still drop messages. Matching only after a reported loss failed `TestMessageThatTheSenderForgotIsReceivedOnce`, whose loss is unnoticed.
 - **Cost.** A remembered ID takes 48 bytes of memory instead of 32. An attempt is up to 6 bytes longer if `retention` is below an hour. After a loss that the sender has not noticed, a recipient that has restarted or moved no longer recognises its last keys.
-- **Test.** `meshtest.TestPeriodicKeyArrivesEachTimeAfterARestart`, which now requires every message, and `TestExpiredKeyGivesANewMessageDespiteAClockStep`. `scenarios/upgrade-repeats-uncommitted-key` checks the match that must remain.
+- **Test.** `meshtest/timing.TestPeriodicKeyArrivesEachTimeAfterARestart`, which now requires every message, and `TestExpiredKeyGivesANewMessageDespiteAClockStep`. `scenarios/upgrade-repeats-uncommitted-key` checks the match that must remain.

@@ -6,4 +6,4 @@
 - **Fix.** The recipient keeps an 8-byte fingerprint of each such ID for one to two hours, through restarts and moves, and answers "delivered" when a later lineage repeats one.
 - **Rejected.** Refusing every send with a key for an hour would have cut a recovered account off from its correspondents. A lineage in the ID would only have hidden the copy.
 - **Cost and limits.** 8 bytes of memory and live log for each message but a pair's last, and a record of kind 19. The effect on throughput was not measured. A pair keeps 65,536, which is as many as can be pending; an older key of a busier pair is not recognised.
-- **Test.** `meshtest.TestRecreatedSendersRepeatedKeyAddsNoCopy`, which fails at 748df51, and `TestKeyRepeatedByASenderThatWasCreatedAgainAddsNoCopy`. [The recipient's side](retry-repeats-in-recreated-account.md) is a separate bug.
+- **Test.** `meshtest/timing.TestRecreatedSendersRepeatedKeyAddsNoCopy`, which fails at 748df51, and `TestKeyRepeatedByASenderThatWasCreatedAgainAddsNoCopy`. [The recipient's side](retry-repeats-in-recreated-account.md) is a separate bug.

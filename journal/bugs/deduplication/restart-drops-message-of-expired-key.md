@@ -5,4 +5,4 @@
 - **Cause.** The fix of [repeated keys after a data loss](sender-data-loss-repeats-key.md) compared every later incarnation with fingerprints that outlive the key.
 - **Fix.** That fix was undone. Its replacement compares only the sends of a relay that has lost keys.
 - **Cost.** That of [the replacement](sender-data-loss-repeats-key.md).
-- **Test.** `meshtest.TestExpiredKeyIsANewMessageAfterARestart`.
+- **Test.** `meshtest/timing.TestExpiredKeyIsANewMessageAfterARestart`.

@@ -7,5 +7,5 @@
 - **Cost.** A round trip and a commit for a message with `auto_retry`: on five real processes at 80 ms, the median of 30 single messages rose from 204 to 373 ms. An unbound backlog waits while its relay cannot commit. It still drains from a full disk (40 messages from a full tmpfs). 16 bytes of log for each binding.
 - **Limit.** A message that was in flight when the key was lost still ends as `forgotten`, as do those that were bound in advance if their sender stopped at that moment too. The sender gets the same inputs whether the request or the receipt was lost, and the only record is lost with the key.
 - **What failed.** Taking a replayed record with `Attempts` 0 as never transmitted: an attempt writes no record, so two messages that had been read were seen again. A record without the ping would have spared all but the oldest message.
-- **Test.** `meshtest.TestUntransmittedMessagesReachARecreatedRecipientAfterRestartsAndAMove`, with a restart, a crash and a move, and `keybinding_test.go`.
-- **Changed set-ups.** Some tests assumed that such a message leaves at its 202. `meshtest.TestRecreatedRecipientNeitherDeniesNorRepeatsAMessage`, `meshtest.TestMessageCancelledBeforeItsReceiptHasNoRetryUntil` and `uncommitted-receipt-gives-no-wake-up` now wait for the transmission, and `frozen-floor-stops-backlog` gets its unknown outcome from an idempotency key. Each still fails on a program from before its fix. Seven unit tests drop replies from the transmission on, and one expects two messages' `settled` events in the other order.
+- **Test.** `meshtest/timing.TestUntransmittedMessagesReachARecreatedRecipientAfterRestartsAndAMove`, with a restart, a crash and a move, and `keybinding_test.go`.
+- **Changed set-ups.** Some tests assumed that such a message leaves at its 202. `meshtest/timing.TestRecreatedRecipientNeitherDeniesNorRepeatsAMessage`, `meshtest/timing.TestMessageCancelledBeforeItsReceiptHasNoRetryUntil` and `uncommitted-receipt-gives-no-wake-up` now wait for the transmission, and `frozen-floor-stops-backlog` gets its unknown outcome from an idempotency key. Each still fails on a program from before its fix. Seven unit tests drop replies from the transmission on, and one expects two messages' `settled` events in the other order.

@@ -5,4 +5,4 @@
 - **Cause.** The message took the key of its first attempt in memory only, so after the restart it named the first home's key again.
 - **Fix.** If the key differs, the message's record is appended again with it, and committed before the attempt.
 - **Cost.** After a recipient's change of key, its untransmitted backlog is written once more, with one commit for every 64 messages. With a full disk it keeps the former key, so a recipient that has lost that key refuses it.
-- **Test.** `meshtest.TestAutomaticRetryUnderAnInterimKeyIsNotRepeatedAtTheFirstHome`. `TestOverdueBacklogDrainsAfterAKeyRotation` covers the ordinary case.
+- **Test.** `meshtest/timing.TestAutomaticRetryUnderAnInterimKeyIsNotRepeatedAtTheFirstHome`. `TestOverdueBacklogDrainsAfterAKeyRotation` covers the ordinary case.

@@ -7,4 +7,4 @@
 - **What failed.** Without the wait for the receipts' commit, 2 to 62 still were.
 - **Cost.** A shutdown with such messages takes a round trip and a commit longer, and at most 5 s.
 - **Limit.** After a crash, or a shutdown on a full disk, the log does not say which bound messages left. No record can, since a transmission follows its record. They count as in flight.
-- **Test.** `meshtest.TestShutdownUnbindsTheBacklogFromTheRecipientsKey` and `TestMessagesBoundInAdvanceAreUnboundWhenTheirSenderStops`.
+- **Test.** `meshtest/timing.TestShutdownUnbindsTheBacklogFromTheRecipientsKey` and `TestMessagesBoundInAdvanceAreUnboundWhenTheirSenderStops`.

@@ -6,4 +6,4 @@
 - **Fix.** An expiry is recorded. A replay also subtracts the uptime that the log's ticks prove, so frequent restarts keep no settled failure for ever.
 - **Cost.** About 100 bytes of log for each failure, with no commit of their own.
 - **Limit.** A full disk omits the record, and a compaction or a move restarts the age of a failure that has not expired. The retention is then longer.
-- **Test.** `meshtest.TestRestartDoesNotReviveAnExpiredFailure` and `TestFailureExpiresAfterAnHourOfUptimeAcrossRestarts`.
+- **Test.** `meshtest/timing.TestRestartDoesNotReviveAnExpiredFailure` and `TestFailureExpiresAfterAnHourOfUptimeAcrossRestarts`.

@@ -5,4 +5,4 @@
 - **Cause.** The new home cannot know what the former one received. It guessed its own age from its first request, accepted older messages all the same, and the retry dropped its timestamp.
 - **Fix.** A message names the recipient's key that it was first sealed for, and a retry keeps that and its timestamp. A home that never held the key answers `forgotten`; any other knows the outcome. The tag is in bits that earlier programs ignore.
 - **Cost.** About 4 bytes in each record and request. A retry that would have been the first copy is refused too; its sender must send a new message.
-- **Test.** `meshtest.TestRecreatedRecipientNeitherDeniesNorRepeatsAMessage`, whose script failed at 748df51, `meshtest.TestRecreatedRecipientNeitherDeniesNorRepeatsAMessage`, `meshtest.TestUnknownOutcomeIsSettledAfterAnEpochChange`, and the tests of created accounts in `hosting_test.go` and `dataloss_test.go`. Automatic retries were [fixed later](auto-retry-repeats-in-recreated-account.md).
+- **Test.** `meshtest/timing.TestRecreatedRecipientNeitherDeniesNorRepeatsAMessage`, whose script failed at 748df51, `meshtest/timing.TestRecreatedRecipientNeitherDeniesNorRepeatsAMessage`, `meshtest/timing.TestUnknownOutcomeIsSettledAfterAnEpochChange`, and the tests of created accounts in `hosting_test.go` and `dataloss_test.go`. Automatic retries were [fixed later](auto-retry-repeats-in-recreated-account.md).

@@ -6,7 +6,7 @@
 - **Fix.** No message is transmitted, or handed to a local recipient, before its record is committed. The key agreement still overlaps the commit. The checker's exception is gone.
 - **Cost.** Every message takes one more commit. On real processes at 80 ms, in three alternating runs, the p50 rose from 154 to 254 ms and the p99 from 303 to 401 ms; with no added delay, from 30 to 50 and from 54 to 73 ms. CPU rose by 0 to 13%. In the simulator, at a round trip of 80 ms, the p50 of a conversation rose from 122 to 203 ms, and the p99 with syncs of 25 ms from 182 to 303 ms. The limits of those two latency tests rose by that round trip.
 - **What failed.** Behind a burst on a 5 Mbit/s uplink, a message now waits for the log's backlog and then for the link. The other accounts' p99 passed its limit of 2 s in 4 of 20 seeds. Halving a sender's share of a commit did not help (3 of 20 with a backlog of 96 KiB). A minimum backlog of 64 instead of 128 KiB did: 1.2 to 1.5 s in all 20.
-- **Test.** `meshtest.TestSendDoesNotArriveBeforeItsCommit`, whose script failed at 748df51, and `TestUnsavedSendNeverArrivesAndItsRepetitionHasOneEpoch`. Four unit tests whose set-up needed an uncommitted message to leave were ported.
+- **Test.** `meshtest/timing.TestSendDoesNotArriveBeforeItsCommit`, whose script failed at 748df51, and `TestUnsavedSendNeverArrivesAndItsRepetitionHasOneEpoch`. Four unit tests whose set-up needed an uncommitted message to leave were ported.
 
 ## Independent check of the ported tests
 

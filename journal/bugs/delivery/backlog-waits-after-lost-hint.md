@@ -12,4 +12,4 @@
 | Each hop remembers the watches behind its next peer, and reports that link's end | Not built. A crash shows only on a link with keepalives, which cost more than the checks. |
 | Watches on disk | Not built. They would not survive a relay that stays away. |
 
-- **Test.** `meshtest.TestBacklogResumesSoonAlthoughTheWatchesOfItsRecipientAreLost`, whose script failed at 748df51, and `TestPresenceCheckReplacesALostHintWithin30Seconds`. No existing test's limit changed.
+- **Test.** `meshtest/timing.TestBacklogResumesSoonAlthoughTheWatchesOfItsRecipientAreLost`, whose script failed at 748df51, and `TestPresenceCheckReplacesALostHintWithin30Seconds`. No existing test's limit changed.

@@ -5,4 +5,4 @@
 - **Cause.** While a receipt was not committed, the status of every message with `auto_retry` had that field, since a restart would resume its retries. That is false once they have ended.
 - **Fix.** A receipt that settles a failure adds no `retry_until`, and keeps the failure's reason.
 - **Cost.** Each event that awaits its commit has one more field in memory. Not measured.
-- **Test.** `meshtest.TestMessageCancelledBeforeItsReceiptHasNoRetryUntil`, which fails without the fix.
+- **Test.** `meshtest/timing.TestMessageCancelledBeforeItsReceiptHasNoRetryUntil`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause.** The dead pair's small part of the second share was counted in bytes, and each later sender halved the allowance that it was compared with.
 - **Fix.** A charge also counts as a fraction of the allowance at its admission, and a send is judged by the smaller of the two measures.
 - **Cost.** An early sender can hold more bytes than its present allowance, and each pair in a second share takes 8 more bytes of memory.
-- **Test.** `meshtest.TestDeadRecipientLeavesItsSendersTheirOtherConversations`, which fails without the fix. `TestDeadRecipientsRefuseNoOtherConversation` now has nine senders.
+- **Test.** `meshtest/storage.TestDeadRecipientLeavesItsSendersTheirOtherConversations`, which fails without the fix. `TestDeadRecipientsRefuseNoOtherConversation` now has nine senders.

@@ -5,4 +5,4 @@
 - **Cause.** If the recipient's key had changed, the sender asked only about the key, which was still held.
 - **Fix.** The two questions are independent. A new verdict, epoch dropped, tells the sender which reason to report.
 - **Cost.** Two queries for such a repetition, because an earlier version discards one that names an epoch.
-- **Test.** `meshtest.TestMessageOfADroppedEpochDoesNotBlockItsPair`, which fails without the fix.
+- **Test.** `meshtest/timing.TestMessageOfADroppedEpochDoesNotBlockItsPair`, which fails without the fix.

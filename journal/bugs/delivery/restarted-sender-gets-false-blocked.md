@@ -5,4 +5,4 @@
 - **Cause.** That home takes a recent attempt 1 for the only copy, and a restart resets the count of attempts.
 - **Fix.** A message from before a restart or a move starts at attempt 2 in its requests. The sender also ignores `blocked` for attempt 1 once a later attempt has left, and waits for that one's answer; no test covers this race.
 - **Cost.** Such a message does not tell its recipient of a shortcut to the sender. No format changes.
-- **Test.** `meshtest.TestRestartedSenderIsNotToldBlockedOfWhatAnotherHomeReceived`.
+- **Test.** `meshtest/timing.TestRestartedSenderIsNotToldBlockedOfWhatAnotherHomeReceived`.

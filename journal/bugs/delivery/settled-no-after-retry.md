@@ -5,4 +5,4 @@
 - **Cause.** A retry has no event, and outcomes named no send.
 - **Fix.** `failed` and `settled` carry the `deadline` of their send, as the 202 does.
 - **Cost and limits.** Clients must compare the two. A changed clock [shifted the deadline](../deadlines/outcome-names-other-deadline.md) at first.
-- **Test.** `meshtest.TestSettlementBeforeARetryNamesTheEarlierSend`, whose script failed at 748df51, and `TestOutcomeNamesTheDeadlineOfItsSend`.
+- **Test.** `meshtest/timing.TestSettlementBeforeARetryNamesTheEarlierSend`, whose script failed at 748df51, and `TestOutcomeNamesTheDeadlineOfItsSend`.

@@ -5,4 +5,4 @@
 - **Cause.** The waiting message needs the active epoch, so it was never transmitted, and [selective cancel requests](../../../docs/design/delivery.md#deduplication) followed only a full mailbox.
 - **Fix.** They also follow each deferral of a message that cannot be transmitted. After the retention and three more requests, the outcome is settled as `forgotten`.
 - **Cost.** Up to eight requests with each such deferral, while outcomes are unknown.
-- **Test.** `meshtest.TestUnknownOutcomeIsSettledAfterAnEpochChange`.
+- **Test.** `meshtest/timing.TestUnknownOutcomeIsSettledAfterAnEpochChange`.

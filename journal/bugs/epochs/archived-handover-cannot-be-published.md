@@ -5,4 +5,4 @@
 - **Cause.** A relay took no manifest without its snapshot.
 - **Fix.** A relay takes a handover's manifest alone if the publisher has no snapshot. Always taking it first [made a failed upload replace the keys](failed-publish-still-hands-over.md).
 - **Cost.** Forgetting `--snapshot` replaces the publishers' keys although the epoch cannot activate. The command says so.
-- **Test.** `meshtest.TestArchivedHandoverLetsTheSuccessorsPublishAfterItsOnlyRelayLostIt`, which fails without the fix.
+- **Test.** `meshtest/timing.TestArchivedHandoverLetsTheSuccessorsPublishAfterItsOnlyRelayLostIt`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause.** The time since the successor's adoption came from the calendar, or from a survey of one answer. A dropped epoch is never fetched again.
 - **Fix.** After a start, the saved epochs stay for one `message_lifetime`, which needs no calendar. A relay that returns after a long absence thus reloads up to a few epochs in vain, after the newest and without delaying its accounts.
 - **Cost.** After a start, expired epochs take CPU time and memory for 5 minutes. Not measured.
-- **Test.** `meshtest.TestOwnFastClockDropsNoEpochOfAWaitingMessage` and `meshtest.TestOnePeersClockMakesNoRelayDropTheEpochOfAWaitingMessage`, which fail without the fix.
+- **Test.** `meshtest/timing.TestOwnFastClockDropsNoEpochOfAWaitingMessage` and `meshtest/timing.TestOnePeersClockMakesNoRelayDropTheEpochOfAWaitingMessage`, which fail without the fix.

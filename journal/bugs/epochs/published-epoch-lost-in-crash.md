@@ -5,4 +5,4 @@
 - **Cause.** Every relay, the first too, saves a new manifest after a random delay.
 - **Fix.** The relay that takes a publication writes its manifests before it answers. If that write fails it still answers, since the manifest spreads.
 - **Cost.** `epoch publish` waits for one more write to the relay's disk. Not measured.
-- **Test.** `meshtest.TestPublishedEpochOutlastsAKillOfEveryRelay`, which fails at 748df51.
+- **Test.** `meshtest/timing.TestPublishedEpochOutlastsAKillOfEveryRelay`, which fails at 748df51.

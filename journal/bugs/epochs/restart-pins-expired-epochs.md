@@ -5,4 +5,4 @@
 - **Cause.** The start pinned every saved epoch, and a pinned epoch did not yield its slot.
 - **Fix.** The pin covers only the `max_epochs` highest numbers, so a new manifest ends that of the oldest.
 - **Cost.** With every slot taken, the oldest epoch can be dropped within 5 minutes of a start, although a message waits in it.
-- **Test.** `meshtest.TestExpiredEpochsDoNotBlockTheNextAfterARestart`, which fails without the fix.
+- **Test.** `meshtest/timing.TestExpiredEpochsDoNotBlockTheNextAfterARestart`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause.** Once the keys were replaced, it no longer counted as a handover, and was stored as an ordinary epoch. After a restart it was read first.
 - **Fix.** A second handover by one generation of keys is a conflict, from a publisher or a peer.
 - **Cost.** Once a relay knows a handover, the same keys cannot correct it with another.
-- **Test.** `meshtest.TestLateHandoverStrandsNoRestartedRelay`, which fails at 748df51.
+- **Test.** `meshtest/timing.TestLateHandoverStrandsNoRestartedRelay`, which fails at 748df51.

@@ -5,4 +5,4 @@
 - **Cause.** Only epochs from the saved state were pinned, and a relay with an empty data directory has none.
 - **Fix.** The pin depends on the time since the start, wherever the manifest came from.
 - **Cost.** In its first 5 minutes, a relay with an empty disk can download and load expired epochs. Not measured.
-- **Test.** `meshtest.TestOnePeersClockMakesNoRelayDropTheEpochOfAWaitingMessage`, which fails without the fix.
+- **Test.** `meshtest/timing.TestOnePeersClockMakesNoRelayDropTheEpochOfAWaitingMessage`, which fails without the fix.

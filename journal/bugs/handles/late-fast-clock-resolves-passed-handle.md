@@ -5,4 +5,4 @@
 - **Cause.** Reported activations counted only for an epoch that was not due. This one was due on arrival, and the minute in which holding it counts had passed.
 - **Fix.** An epoch that most surveyed peers have activated always counts as theirs. A relay that does not hold an epoch updates its survey when a peer announces its activation.
 - **Cost.** Three more gossip rounds on a late relay, if the publication was delayed.
-- **Test.** `meshtest.TestLaggingRelayGivesNoAnswerOfItsOldEpoch`.
+- **Test.** `meshtest/timing.TestLaggingRelayGivesNoAnswerOfItsOldEpoch`.

@@ -5,4 +5,4 @@
 - **Cause.** Only adoptions made the active epoch count as outdated.
 - **Fix.** The rule for [a slightly slow clock](slightly-slow-clock-without-manifests-uses-old-epoch.md) covers it: the send gets 503 once most surveyed peers have activated a later epoch. The relay stays ready until the adoption.
 - **Cost.** An unknown name gets 503 instead of 404 during that time.
-- **Test.** `meshtest.TestLaggingRelayGivesNoAnswerOfItsOldEpoch`.
+- **Test.** `meshtest/timing.TestLaggingRelayGivesNoAnswerOfItsOldEpoch`.

@@ -6,4 +6,4 @@
 - **Fix.** The check begins at the activation. A handle needs an answer from the last 8 idle gossip intervals, 2 minutes, and after half of that the relay asks several peers. By reading, it also covers an epoch that peers load over a minute late, and a manifest that arrives over a minute after its adoption.
 - **Cost.** A relay that has reached no peer for 2 minutes, instead of 10, takes operators' arguments only as IDs. After a pause of that length, sends to a handle get 503 for one round trip. A relay with a fast clock refuses a changing handle early.
 - **Limits.** A relay cannot know of an epoch that none of the peers which it reaches has, nor of one that is published and activated within those 2 minutes while it is paused or cut off. If peers load an overdue epoch, it learns that by polling. That lag did not show in 11 runs of 7 to 14 relays.
-- **Test.** `scenarios/late-relay-resolves-handle-just-after-activation` and `meshtest.TestResumedRelayResolvesNoHandleUntilAPeerHasAnswered`, which fail without the fix.
+- **Test.** `scenarios/late-relay-resolves-handle-just-after-activation` and `meshtest/timing.TestResumedRelayResolvesNoHandleUntilAPeerHasAnswered`, which fail without the fix.

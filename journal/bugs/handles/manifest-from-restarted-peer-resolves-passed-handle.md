@@ -7,4 +7,4 @@ This was open at commit 6b503134. [Only an ID identifies a recipient](../../reci
 - **Cause.** A restart resets the age that a relay reports for a manifest. It keeps the unclamped age only in its saved state.
 - **Why it is open.** It was found too late to test a change of the gossip. Reporting the unclamped age is the fix to try.
 - **Cost.** None, as nothing changed.
-- **Test.** `meshtest.TestLaggingRelayGivesNoAnswerOfItsOldEpoch`, an expected failure.
+- **Test.** `meshtest/timing.TestLaggingRelayGivesNoAnswerOfItsOldEpoch`, an expected failure.

@@ -6,4 +6,4 @@
 - **Fix.** That refusal is 503 once most surveyed peers report a later active epoch.
 - **Cost.** A right clock among fast peers answers 503 instead of 404 for as long, and closes the gap of a data loss that much later. Peers of earlier versions report no activation, so among them the 404 remains until the adoption.
 - **Open.** The send is still saved in the earlier epoch. A right clock whose peers are fast [has the same inputs](slow-clock-resolves-passed-handle.md), and must neither activate early nor refuse sends. Following the peers was tried, and [did both](restart-follows-one-fast-clock.md).
-- **Test.** `meshtest.TestLaggingRelayGivesNoAnswerOfItsOldEpoch`; `meshtest.TestLaggingRelayGivesNoAnswerOfItsOldEpoch`, an expected failure.
+- **Test.** `meshtest/timing.TestLaggingRelayGivesNoAnswerOfItsOldEpoch`; `meshtest/timing.TestLaggingRelayGivesNoAnswerOfItsOldEpoch`, an expected failure.

@@ -5,4 +5,4 @@
 - **Cause.** The resumed account kept its knowledge from before the export that no copy had left.
 - **Fix.** Whenever an account is resumed, its pending messages count as possibly transmitted, as after a restart or an import.
 - **Cost.** Their outcome is `unknown` until the recipient answers, even if the export was never imported.
-- **Test.** `meshtest.TestOldHomeDoesNotDenyWhatItsSuccessorSent`.
+- **Test.** `meshtest/timing.TestOldHomeDoesNotDenyWhatItsSuccessorSent`.

@@ -12,4 +12,4 @@
 - **Cost.** For messages from before the next epoch, such an account answers `forgotten` instead of `no` or `blocked`, even if the export was never imported.
 - **Promise.** `no` covers the message again. Only a `retry` with a later `deadline` can deliver it, which 748df51 allowed as well.
 - **Limit.** A first destination that keeps running unseen into later epochs needed [another fix](hidden-home-of-later-epoch-gives-false-no.md).
-- **Test.** In the table's order, `meshtest.TestForcedRedirectOfRecipientDeniesNothingThatTheFirstDestinationReceived`, `meshtest.TestOldHomeDoesNotSettleAsNoWhatItsSuccessorRetried` and `meshtest.TestOldHomeWithdrawsADenialThatItsSuccessorMayHaveRetried`. For a reclaim, `meshtest.TestReclaimingHomeDeniesNothingThatTheOtherHomeReceived`, which fails without this fix even in one epoch.
+- **Test.** In the table's order, `meshtest/timing.TestForcedRedirectOfRecipientDeniesNothingThatTheFirstDestinationReceived`, `meshtest/timing.TestOldHomeDoesNotSettleAsNoWhatItsSuccessorRetried` and `meshtest/timing.TestOldHomeWithdrawsADenialThatItsSuccessorMayHaveRetried`. For a reclaim, `meshtest/timing.TestReclaimingHomeDeniesNothingThatTheOtherHomeReceived`, which fails without this fix even in one epoch.

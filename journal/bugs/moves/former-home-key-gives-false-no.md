@@ -5,4 +5,4 @@
 - **Cause.** The import kept the stored keys whatever their lineage, and a recipient takes a key that it holds as proof that it knows all that arrived under it.
 - **Fix.** An import keeps only the stored keys of its own lineage.
 - **Cost.** None.
-- **Test.** `meshtest.TestFormerHomeDoesNotAnswerWithAKeyOfAnEarlierLineage`.
+- **Test.** `meshtest/timing.TestFormerHomeDoesNotAnswerWithAKeyOfAnEarlierLineage`.

@@ -6,4 +6,4 @@
 - **Fix.** The timeout restarts with each read of the file and each answer to `/healthz`. The probes cover the data in socket buffers or a proxy. An import, a cancellation or a rebalance excludes only the commands for its own accounts, which wait 15 s and then get 503.
 - **Other transfers**, by reading: an export has no total timeout, `epoch publish` and `retire` have `--timeout`, and that of a snapshot download doubles on expiry, up to an hour.
 - **Cost.** One probe every 5 s. An import is no faster: it commits 256 KiB for each round trip.
-- **Test.** `meshtest.TestSlowImportFinishesAndBlocksNoOtherAccount` and `meshtest.TestTransferWithAPausedRelayTimesOut`. `meshtest.TestDiscardThatWaitsBehindAnExportIsRefused` held the mutex with a slow import. It now does so with a deletion that waits for paused replicas, and still fails without its own fix.
+- **Test.** `meshtest/storage.TestSlowImportFinishesAndBlocksNoOtherAccount` and `meshtest/storage.TestTransferWithAPausedRelayTimesOut`. `meshtest.TestDiscardThatWaitsBehindAnExportIsRefused` held the mutex with a slow import. It now does so with a deletion that waits for paused replicas, and still fails without its own fix.

@@ -5,4 +5,4 @@
 - **Cause.** The download of an export had no timeout, for the response header or the body.
 - **Fix.** It has the watchdog of an import: it ends after 30 s with neither a byte of the export nor an answer from `/healthz`. The error says that the relay may still retire the account.
 - **Cost.** A health request every 5 s during an export. An export must be repeated after an outage of over 30 s. Behind a proxy that hides `/healthz`, so must one that stalls for that long.
-- **Test.** `meshtest.TestTransferWithAPausedRelayTimesOut`. `TestExportTimesOutOnlyIfTheRelayIsSilent` covers slow exports.
+- **Test.** `meshtest/storage.TestTransferWithAPausedRelayTimesOut`. `TestExportTimesOutOnlyIfTheRelayIsSilent` covers slow exports.

@@ -5,4 +5,4 @@
 - **Cause.** That refusal did not ask the log for larger replicas, as the others do.
 - **Fix.** It does, and so does a rebalance that finds no room.
 - **Cost.** None.
-- **Test.** `meshtest.TestImportReplacesReplicasThatAreTooSmall`.
+- **Test.** `meshtest/storage.TestImportReplacesReplicasThatAreTooSmall`.

@@ -6,4 +6,4 @@
 - **Fix.** The blocked write of a node's own log, which ends its readiness, is reported to its peers too.
 - **Cost.** A stall of the keys directory alone also has the held logs copied elsewhere.
 - **Limit.** By reading, a relay or shard with no write in progress detects no stall, even if a sibling shard does.
-- **Test.** `meshtest.TestStalledSecondReplicaIsReplacedAndDelaysNoStart`.
+- **Test.** `meshtest/storage.TestStalledSecondReplicaIsReplacedAndDelaysNoStart`.

@@ -5,4 +5,4 @@
 - **Cause.** A stalled relay keeps its links. The owner awaits no answer to lazy records or announcements, and a quiet log never lags enough to count as slow.
 - **Fix.** A relay tells every peer when a write for another relay has taken 10 s, and when it ends. Owners then replace it, and do not choose it. The cost is a new frame kind, which earlier versions count as malformed and never send, and a copy of each log that the relay held.
 - **Failed attempt.** The owner also awaited each lazy sync, from a second after its request. With that, `TestSaturatedMachineRecovers` took 25.5 s against a limit of 25 s, and `TestReplacementOfTheSecondReplicaIsPaced` failed. It was removed.
-- **Test.** `meshtest.TestStalledSecondReplicaIsReplacedAndDelaysNoStart`, and `TestStalledWitnessIsReplacedAndLaterEligibleAgain` in simulation.
+- **Test.** `meshtest/storage.TestStalledSecondReplicaIsReplacedAndDelaysNoStart`, and `TestStalledWitnessIsReplacedAndLaterEligibleAgain` in simulation.

@@ -5,4 +5,4 @@
 - **Cause.** `RenewLease` replaced every error with that text.
 - **Fix.** A failed renewal names the full disk or the full primary, if there is one.
 - **Cost.** None; only the text of the 503 changes.
-- **Test.** `meshtest.TestSettingsAndDenialsLeaveSpaceForAcknowledgementsAndAStart`, which fail without the fix.
+- **Test.** `meshtest/storage.TestSettingsAndDenialsLeaveSpaceForAcknowledgementsAndAStart`, which fail without the fix.

@@ -5,4 +5,4 @@
 - **Cause.** Only the owner allocated the reserve, and settings checked only the owner's disk.
 - **Fix.** The owner tells its replicas the size of the due notices whenever that has changed by over 256 KiB. Each keeps that allocated, up to half of its room for the log. Settings and denials leave the primary the notices' room and 128 KiB.
 - **Cost.** Up to 696 bytes of each replica's disk for a pending message, and a new frame. A replica of an earlier release counts that as malformed and allocates nothing. Acknowledgements got their reserve [later](acks-exhaust-full-primary.md).
-- **Test.** `meshtest.TestNoticesOfAdmittedMessagesFitOnAFullDisk` and `meshtest.TestSettingsAndDenialsLeaveSpaceForAcknowledgementsAndAStart`, which fail without the fix.
+- **Test.** `meshtest/storage.TestNoticesOfAdmittedMessagesFitOnAFullDisk` and `meshtest/storage.TestSettingsAndDenialsLeaveSpaceForAcknowledgementsAndAStart`, which fail without the fix.

@@ -5,4 +5,4 @@
 - **Cause.** Every start that lacked the acknowledgements' reserve gave them a quarter of the remaining room.
 - **Fix.** The rule has no state: acknowledgements leave the notices' room if the notices fit, and otherwise only the starts'.
 - **Cost.** Where the notices' estimate does not fit, acknowledgements can take room that some of them would have had. Those are then [shown without a commit](../upgrades/upgrade-notices-exceed-full-disk.md).
-- **Test.** `meshtest.TestRestartsDoNotGiveAcknowledgementsTheSpaceOfNotices`, which fails without the fix.
+- **Test.** `meshtest/storage.TestRestartsDoNotGiveAcknowledgementsTheSpaceOfNotices`, which fails without the fix.

@@ -68,11 +68,11 @@ Three testers checked these as they landed, and a developer who wrote none of th
 | `TestDeadlineThatARebootHasConverted…` | The states are checked 2 s apart instead of 10. |
 | `TestImportIsRepeatedAfterCrashBeforeActivation`, `TestRollbackRepeatsNoKeyAndNonce` | The same assertions. The set-up changed so that it still reaches the intended state. |
 | `scenario_linux_test.go` | An upgrade script can be an expected failure. Only two new scripts skip the first release. |
-| `meshtest.TestRecreatedRecipientNeitherDeniesNorRepeatsAMessage`, `meshtest.TestReturningExportIsNotTakenForACancellation`, `meshtest.TestStalledMoveShowsNoticesAndAFailedOneReturnsItsAccount` | Stricter: a final outcome, no pass by a refusal, and one more delivery |
+| `meshtest/timing.TestRecreatedRecipientNeitherDeniesNorRepeatsAMessage`, `meshtest.TestReturningExportIsNotTakenForACancellation`, `meshtest.TestStalledMoveShowsNoticesAndAFailedOneReturnsItsAccount` | Stricter: a final outcome, no pass by a refusal, and one more delivery |
 | `meshtest.TestExportOfAnEarlierLineageIsRefusedAndCanBeCancelled` | `retire` rightly waits for an import now, so it has a timeout. Its result was never asserted. |
 | `scenarios/upgrade-on-full-disk-refuses-acks` | All relays are upgraded, as the first release requires. The assertion is the same. |
 | `meshtest.TestForcedRedirectSupersedesAHomeThatHasRaisedItsMoveCounter` | One more account, and 60 s to arrive instead of 80. A refused send is repeated; the bug was an arrival at the wrong home. |
-| `meshtest.TestFailedImportLeavesTheLogUsable`, `meshtest.TestNoticeInTransitWakesADevice` | Longer timeouts in the set-up only, and a shared function |
+| `meshtest/storage.TestFailedImportLeavesTheLogUsable`, `meshtest.TestNoticeInTransitWakesADevice` | Longer timeouts in the set-up only, and a shared function |
 
 Independent tests of later fixes checked the tests that those changed, mostly by reading. They found three weaker, and each was then corrected: `upgrade-auto-retry-outlasts-epoch` never left its first epoch,
 `TestOnePeerKeepsTheDeadlineThroughARebootWithAFarWrongClock` was given its measurement at every start, and the overload's expected failure compared with a floor instead of the measured capacity.
@@ -88,7 +88,7 @@ The independent tests of the fixes read each changed test. Two that had stopped 
 | Test | Change |
 |---|---|
 | The scenarios of late tails | A merge may take 48 s instead of 8, since it [waits for the last primary](../../late-settings.md). |
-| `upgrade-earlier-sender-repeats-key`, `meshtest.TestRestartDoesNotReviveAnExpiredFailure` | Twice the timeouts of their first versions |
+| `upgrade-earlier-sender-repeats-key`, `meshtest/timing.TestRestartDoesNotReviveAnExpiredFailure` | Twice the timeouts of their first versions |
 | `meshtest.TestStalledMoveShowsNoticesAndAFailedOneReturnsItsAccount` | A send on a relay that has just resumed from a pause is repeated if it is refused. That step had failed once, within 0.2 s. |
 | `old-data-directory-revokes-issued-token` | It repeats a set-up that is refused. The assertion is the same, and it still fails without its fix. |
 | Two Go tests of notices, and `TestStreamsKeepEachAccountsOrderAcrossShards` | They accept the [checkpoint after an omitted event](../api/filtered-stream-holds-stranger-quota.md). The third bounds their number. |
