@@ -33,7 +33,7 @@ func (s *settings) SetPreferences(now clock.Instant, session message.Session, pr
 func (s *settings) saveFields(now clock.Instant, owner *core.Account, source *record.Policy, fields []message.PolicyField, done func(error)) {
 	policy := owner.Policy()
 	for _, field := range fields {
-		policy.SetField(field, source)
+		policy.SetField(field, source, s.events.GetIncarnation(owner))
 	}
 	s.events.AppendPolicy(now, owner, policy)
 	s.events.AwaitCommit(now, core.Completion{Done: done})

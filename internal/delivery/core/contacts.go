@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -13,9 +14,15 @@ import (
 // every active account has such a list, so its length counts for a large relay's memory.
 const openWrittenToLength = 2 * message.MaxRecipients
 
-// ChangeRelation sets BlockedIn only where a later home may exist: after a move or a data loss.
+// ChangeRelation is RestoreRelation for a choice that is made now.
 func (l *EventLog) ChangeRelation(now clock.Instant, owner *Account, peer identity.AccountID, relation record.Relation) {
-	change := record.Record{Kind: record.KindBlock, Peer: peer, Relation: relation}
+	l.RestoreRelation(now, owner, peer, relation, l.GetIncarnation(owner))
+}
+
+// RestoreRelation applies a choice from the incarnation setIn. It sets BlockedIn only where a later home may exist: after
+// a move or a data loss.
+func (l *EventLog) RestoreRelation(now clock.Instant, owner *Account, peer identity.AccountID, relation record.Relation, setIn protocol.Incarnation) {
+	change := record.Record{Kind: record.KindBlock, Peer: peer, Relation: relation, SetIn: setIn}
 	if relation == record.RelationBlocked && (owner.Home().MoveCounter > 0 || l.Log.DataLossGeneration() > 0) {
 		change.BlockedIn = l.GetIncarnation(owner)
 	}

@@ -119,7 +119,7 @@ func (l *Salvager) mergeTransferred(now clock.Instant, owner *core.Account, late
 	case late.Kind == record.KindToken && owner.HoldsToken(late.Token.Hash):
 		l.endLateToken(now, owner, late.Token.Hash, record.TokenRevoked)
 	case late.Kind == record.KindBlock && late.Relation == record.RelationBlocked && len(owner.Blocked()) < l.Limits.BlockedPerAccount:
-		l.events.ChangeRelation(now, owner, late.Peer, record.RelationBlocked)
+		l.events.RestoreRelation(now, owner, late.Peer, record.RelationBlocked, late.SetIn)
 	case late.Kind == record.KindReplacement:
 		l.applyReplacement(now, owner, late.Replacement)
 	case late.Kind != record.KindEvent:

@@ -110,7 +110,7 @@ func (h *AccountManager) queueCancellations(now clock.Instant, owner *core.Accou
 func (h *AccountManager) queueBlocks(now clock.Instant, owner *core.Account) {
 	for _, peer := range owner.Blocked() {
 		if blockedIn := owner.GetBlockedIn(peer); blockedIn != 0 && owner.IsExclusive(protocol.Sequence{Incarnation: blockedIn, Counter: math.MaxUint64}) {
-			block := record.Record{Kind: record.KindBlock, Peer: peer, Relation: record.RelationBlocked}
+			block := record.Record{Kind: record.KindBlock, Peer: peer, Relation: record.RelationBlocked, SetIn: owner.GetRelationSetIn(peer)}
 			h.transfers.queueRecord(now, owner, &block)
 			h.events.AppendSetting(now, owner, &block, true)
 		}

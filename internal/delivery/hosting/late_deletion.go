@@ -38,9 +38,9 @@ func (l *Salvager) mergeDeletions(now clock.Instant, owner *core.Account, late *
 	}
 }
 
-// applyReplacement prepares a mailbox that a backup has revived for the events of a later lineage. It removes the events
-// that precede that lineage, and voids the tokens, which may have been reissued to the former owner. An account without a
-// data loss was never revived.
+// applyReplacement prepares an account that a backup has revived for a later lineage. It has the effect of the lost deletion
+// on all that the account first wrote before that lineage. What has no incarnation to tell goes too: the tokens, which may
+// have been reissued to the former owner, the history and the recent peers. An account without a data loss was never revived.
 func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, replacement record.Replacement) {
 	// A repetition would remove the successor's messages. No event has this stamp, and it moves with the account.
 	marker := protocol.Sequence{Incarnation: math.MaxUint64, Counter: uint64(replacement.Successor)}
@@ -48,20 +48,59 @@ func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, repl
 	if replacement.Lineage != owner.Home().Lineage || lossStamp.IsZero() || owner.IsMerged(marker) {
 		return
 	}
+	isDeleted := func(firstStamp protocol.Sequence) bool {
+		return replacement.Covers(firstStamp.Incarnation) && firstStamp.Less(lossStamp)
+	}
 	l.events.VoidAccountTokens(now, owner)
+	l.deleteSettings(now, owner, replacement)
 	l.events.Transcripts.Clear(now, owner, message.HistoryDeleted) // whole, because a recovered message can be anywhere in it
+	l.sender.DeleteSends(now, owner, isDeleted)
 	home := owner.NewHomeRecord()
 	for _, entry := range slices.Clone(owner.Entries()) {
-		if entry.Stamp.Incarnation <= replacement.Through && entry.Stamp.Less(lossStamp) {
+		if isDeleted(entry.Stamp) {
 			home.Freed = entry.Stamp
-		} else if entry.Pair != 0 && !replacement.KeepsRecovered {
-			// A failed read has already stopped the relay.
-			if event, err := l.events.ReadEvent(entry.Position); err == nil && event.Roles&record.RoleLate != 0 && event.LostStamp.Incarnation <= replacement.Through {
-				l.events.AppendSetting(now, owner, &record.Record{Kind: record.KindDiscard, Stamp: entry.Stamp}, true)
-			}
+		} else if event, err := l.events.ReadEvent(entry.Position); err == nil && isLeftOver(event, replacement, isDeleted) { // a failed read has stopped the relay
+			l.events.AppendSetting(now, owner, &record.Record{Kind: record.KindDiscard, Stamp: entry.Stamp}, true)
 		}
 	}
 	l.events.AppendSetting(now, owner, home, true)
 	l.appendMergedStamp(now, owner, marker)
 	l.Logger.Warn("late records delete an account and create it again, so its tokens are void", "account", owner.ID())
+}
+
+// isLeftOver reports whether an event since the loss shows something that replacement deletes.
+func isLeftOver(event *record.Event, replacement record.Replacement, isDeleted func(protocol.Sequence) bool) bool {
+	switch {
+	case event.Type == record.TypeMessage:
+		return event.Roles&record.RoleLate != 0 && replacement.Covers(event.LostStamp.Incarnation) && !replacement.KeepsRecovered
+	case event.IsAboutMessage():
+		return isDeleted(event.Origin)
+	}
+	return event.Type == record.TypeTokenCreated
+}
+
+// deleteSettings is the part of applyReplacement for what the owner has chosen. The operator's restriction outlasts a deletion.
+func (l *Salvager) deleteSettings(now clock.Instant, owner *core.Account, replacement record.Replacement) {
+	for _, peer := range slices.Concat(owner.Blocked(), owner.Allowed()) {
+		if replacement.Covers(owner.GetRelationSetIn(peer)) {
+			l.events.ChangeRelation(now, owner, peer, record.RelationNone)
+		}
+	}
+	policy := owner.Policy()
+	for field, setIn := range policy.SetIn {
+		if replacement.Covers(setIn) {
+			policy.SetField(message.PolicyField(field), &record.Policy{}, 0)
+		}
+	}
+	if policy != owner.Policy() {
+		l.events.AppendPolicy(now, owner, policy)
+	}
+	for name := range record.PeerListCount {
+		l.events.AppendSetting(now, owner, &record.Record{Kind: record.KindPeerList, PeerList: record.PeerListChange{List: name}}, true)
+	}
+	for _, device := range slices.Clone(owner.Devices()) {
+		if !device.Hash.IsPlaceholder() {
+			l.events.AppendDevice(now, owner, record.Device{Hash: device.Hash}, true)
+		}
+	}
 }

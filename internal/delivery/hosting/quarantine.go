@@ -68,7 +68,7 @@ func (q *quarantine) addSummary(now clock.Instant, owner *core.Account, summary 
 				}
 			}
 			entry.Late.Credentials.Keys = keys[max(0, len(keys)-record.MaxKeys):]
-		case late.Kind == record.KindDevice && isLater && owner.HoldsToken(late.Device.Hash):
+		case late.Kind == record.KindDevice && isLater && owner.HoldsToken(late.Device.Hash) && !summary.WasDeletedAfter(&owner.Account, entry.Origin):
 			// A name grants nothing, and that of a valid token is the later one.
 			if renamed := owner.GetDevice(late.Device.Hash); renamed.Name != late.Device.Name && owner.IsVoid(owner.GetToken(renamed.Hash)) {
 				renamed.Name = late.Device.Name
@@ -150,9 +150,9 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 	}
 	for _, late := range plan.Settings {
 		if late.Kind == record.KindBlock {
-			q.events.ChangeRelation(now, owner, late.Peer, late.Relation)
+			q.events.RestoreRelation(now, owner, late.Peer, late.Relation, late.SetIn)
 		} else {
-			q.events.AppendPolicy(now, owner, record.Policy{Preferences: late.Policy.Preferences, Restriction: late.Policy.Restriction})
+			q.events.AppendPolicy(now, owner, record.Policy{Preferences: late.Policy.Preferences, Restriction: late.Policy.Restriction, SetIn: late.Policy.SetIn})
 		}
 	}
 	if plan.Ending != nil {

@@ -28,10 +28,13 @@ func readDeletion(reader *wire.Reader) Deletion {
 // a PendingTransfer.
 type Replacement struct {
 	Lineage, Successor identity.Lineage
-	Through            protocol.Incarnation // the events that were first written up to this one precede Successor
+	Through            protocol.Incarnation // see Covers
 	// KeepsRecovered exempts the messages from late tails, because another loss has hidden a successor of its own.
 	KeepsRecovered bool
 }
+
+// Covers reports whether what an account first wrote in that incarnation precedes Successor, and so ends with Lineage.
+func (r *Replacement) Covers(incarnation protocol.Incarnation) bool { return incarnation <= r.Through }
 
 func (r *Replacement) append(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(r.Lineage)), uint32(r.Successor))

@@ -42,7 +42,7 @@ const (
 	KindHistory                      // History: delivered messages of any accounts
 	KindGaps                         // Gaps of the account; or without one, Gaps of the relay, NotifiedGeneration and VoidGeneration
 	KindToken                        // Token, Freed
-	KindBlock                        // Peer, Relation, BlockedIn
+	KindBlock                        // Peer, Relation, BlockedIn, SetIn
 	KindHome                         // Home, Freed, Credentials
 	KindPurge                        // deletes the account's events, outgoing messages, tokens and settings
 	KindMergedStamps                 // MergedStamps
@@ -133,6 +133,7 @@ type Record struct {
 	MergedStamps       []protocol.Sequence // stamps of messages that a late log tail must not add
 	Relation           Relation
 	BlockedIn          protocol.Incarnation // of a block that a later home may lack, or 0
+	SetIn              protocol.Incarnation // in which the owner chose Relation, or 0; see Replacement.Covers
 	MoveState          MoveState
 	PendingTransfer    PendingTransfer
 	Quarantine         Quarantine
@@ -213,7 +214,7 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = r.Policy.append(buffer)
 	case KindBlock:
 		buffer = append(append(buffer, r.Peer[:]...), byte(r.Relation))
-		buffer = binary.AppendUvarint(buffer, uint64(r.BlockedIn))
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(r.BlockedIn)), uint64(r.SetIn))
 	case KindPeerList:
 		buffer = r.PeerList.append(buffer)
 	case KindOperatorBlocks:
@@ -324,9 +325,12 @@ func (r *Record) Decode(data []byte) error {
 		r.Policy = readPolicy(&reader, found)
 	case KindBlock:
 		reader.Fill(r.Peer[:])
-		r.Relation, r.BlockedIn = readEnum(&reader, relationLimit), 0
+		r.Relation, r.BlockedIn, r.SetIn = readEnum(&reader, relationLimit), 0, 0
 		if reader.Len() > 0 {
 			r.BlockedIn = protocol.Incarnation(reader.Uvarint())
+		}
+		if found > 2 && reader.Len() > 0 {
+			r.SetIn = protocol.Incarnation(reader.Uvarint())
 		}
 	case KindPeerList:
 		r.PeerList.read(&reader)

@@ -52,7 +52,8 @@ func listTestRecords() []Record {
 		{Kind: KindGaps, Account: account, Gaps: dedup.Gaps{SharedKey: 9}},
 		{Kind: KindToken, Account: account, Freed: sequence, Token: Token{message.TokenHash{4}, TokenAdded, mailbox.Cursor{Events: sequence}, 0}},
 		{Kind: KindBlock, Account: account, Peer: peer, Relation: RelationBlocked},
-		{Kind: KindBlock, Account: account, Peer: peer, Relation: RelationBlocked, BlockedIn: 1 << 33},
+		{Kind: KindBlock, Account: account, Peer: peer, Relation: RelationBlocked, BlockedIn: 1 << 33, SetIn: 1 << 34},
+		{Kind: KindPolicy, Account: account, Policy: Policy{SetIn: [...]protocol.Incarnation{1, 0, 1 << 34}}},
 		{Kind: KindHome, Account: account, Freed: sequence, Home: Home{0, 2, PhaseExported, 7}},
 		{Kind: KindHome, Account: account, Home: Home{Lineage: 8}, Credentials: &Credentials{
 			Handle: "alice",

@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/binary"
 
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/wire"
@@ -23,10 +24,18 @@ type Policy struct {
 	message.Preferences
 	message.Restriction
 	MovedTo identity.RelayTag // the destination of the export after which the account was discarded, or 0
+	// SetIn has the incarnation in which the owner chose each field of Preferences, or 0. See Replacement.Covers.
+	SetIn [preferenceCount]protocol.Incarnation
 }
 
-// SetField gives field its value in source.
-func (p *Policy) SetField(field message.PolicyField, source *Policy) {
+// The fields of message.Preferences precede those of message.Restriction.
+const preferenceCount = message.FieldIsSuspended
+
+// SetField gives field its value in source, as chosen in setIn.
+func (p *Policy) SetField(field message.PolicyField, source *Policy, setIn protocol.Incarnation) {
+	if field < preferenceCount {
+		p.SetIn[field] = setIn
+	}
 	switch field {
 	case message.FieldAccept:
 		p.Accept = source.Accept
@@ -77,7 +86,11 @@ func readDevice(reader *wire.Reader, foundVersion uint8) *Device {
 func (p *Policy) append(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, byte(p.Accept)), p.StrangerQuota)
 	buffer = binary.LittleEndian.AppendUint32(wire.AppendBool(buffer, p.IsSuspended), p.MessagesPerHour)
-	return binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(buffer, uint64(p.MovedTo)), p.HistoryDays)
+	buffer = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(buffer, uint64(p.MovedTo)), p.HistoryDays)
+	for _, setIn := range p.SetIn {
+		buffer = binary.AppendUvarint(buffer, uint64(setIn))
+	}
+	return buffer
 }
 
 func readPolicy(reader *wire.Reader, foundVersion uint8) (p Policy) {
@@ -86,6 +99,11 @@ func readPolicy(reader *wire.Reader, foundVersion uint8) (p Policy) {
 	p.MovedTo = identity.RelayTag(reader.Uint64())
 	if foundVersion > 2 && reader.Len() > 0 {
 		p.HistoryDays = reader.Uint16()
+	}
+	if foundVersion > 2 && reader.Len() > 0 {
+		for field := range p.SetIn {
+			p.SetIn[field] = protocol.Incarnation(reader.Uvarint())
+		}
 	}
 	return p
 }

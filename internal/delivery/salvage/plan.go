@@ -18,7 +18,8 @@ func MakePlan(a *state.Account) (plan Plan) {
 	for _, entry := range ListEntries(a) {
 		late := entry.Late
 		if late.Kind == record.KindPolicy && plan.Ending != nil && plan.Ending.Phase == record.PhaseDiscarded {
-			plan.Ending.Destination, late.Policy.Preferences = late.Policy.MovedTo, a.Policy().Preferences // a discard keeps only these
+			plan.Ending.Destination = late.Policy.MovedTo // a discard keeps only this and the restriction
+			late.Policy.Preferences, late.Policy.SetIn = a.Policy().Preferences, a.Policy().SetIn
 		}
 		switch isPending := entry.IsPending && DiffersFrom(a, late); {
 		case late.Kind == record.KindPurge:

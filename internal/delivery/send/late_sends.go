@@ -100,3 +100,20 @@ func (s *Sender) MergeReceipt(now clock.Instant, sender *core.Account, id messag
 		s.outbox.settleMessage(now, failed.conversation, &protocol.Answer{ID: id, Sequence: failed.Sequence(), Verdict: protocol.VerdictDelivered})
 	}
 }
+
+// DeleteSends ends and forgets those of owner's pending and failed messages whose Origin satisfies isDeleted. The caller
+// removes their outcomes from the mailbox, including those that this call appends.
+func (s *Sender) DeleteSends(now clock.Instant, owner *core.Account, isDeleted func(origin protocol.Sequence) bool) {
+	for _, deleted := range s.outbox.listOwnMessages(owner) {
+		if !isDeleted(deleted.Origin()) {
+			continue
+		}
+		if deleted.IsPending() {
+			s.outbox.abortMessage(now, deleted, record.ReasonCancelled)
+		}
+		if deleted.IsRetained() {
+			s.outbox.stopSettling(deleted)
+			s.outbox.appendExpiry(now, deleted)
+		}
+	}
+}

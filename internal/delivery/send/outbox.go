@@ -220,6 +220,10 @@ func (o *outbox) expireFailure(now clock.Instant, expired *outgoing) {
 		o.State.EvictFailure(now, &expired.Message, false)
 		return
 	}
+	o.appendExpiry(now, expired)
+}
+
+func (o *outbox) appendExpiry(now clock.Instant, expired *outgoing) {
 	event := record.Event{Roles: record.RoleExpired, Type: record.TypeSettled, Outcome: expired.Outcome(), Descriptor: expired.describe()}
 	o.events.AppendRecord(now, &record.Record{Kind: record.KindEvent, Account: expired.sender.ID(), Event: event}, false)
 }

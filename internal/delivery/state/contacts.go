@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
@@ -30,6 +31,11 @@ func (a *Account) GetRelation(peer identity.AccountID) record.Relation {
 // GetBlockedIn returns the record.Record.BlockedIn of the block of peer.
 func (a *Account) GetBlockedIn(peer identity.AccountID) protocol.Incarnation {
 	return a.data.blockedIn[peer]
+}
+
+// GetRelationSetIn returns the record.Record.SetIn of the block or allowance of peer.
+func (a *Account) GetRelationSetIn(peer identity.AccountID) protocol.Incarnation {
+	return a.data.readSettings().relationSetIn[peer]
 }
 
 // GetPeerList returns a list of recent peers, oldest first. It can have one several times.
@@ -100,6 +106,12 @@ func (s *State) applyBlock(owner *Account, applied *record.Record) {
 	settings.unblocked = slices.DeleteFunc(settings.unblocked, func(peer identity.AccountID) bool { return peer == applied.Peer })
 	if applied.Relation == record.RelationNone {
 		settings.unblocked = append(settings.unblocked[max(0, len(settings.unblocked)+1-maxUnblockedCount):], applied.Peer)
+		delete(settings.relationSetIn, applied.Peer)
+	} else {
+		if settings.relationSetIn == nil {
+			settings.relationSetIn = map[identity.AccountID]protocol.Incarnation{}
+		}
+		settings.relationSetIn[applied.Peer] = cmp.Or(applied.SetIn, applied.BlockedIn) // earlier versions have only the latter
 	}
 	data.blocked = setMembership(data.blocked, applied.Peer, applied.Relation == record.RelationBlocked)
 	settings.allowed = setMembership(settings.allowed, applied.Peer, applied.Relation == record.RelationAllowed)
@@ -117,11 +129,11 @@ func (d *accountData) changePeerList(change *record.PeerListChange) {
 // emitContacts restates the block list, the allow list and the lists of recent peers.
 func (a *Account) emitContacts(blockedIn map[identity.AccountID]protocol.Incarnation, scratch *record.Record, emit Emit) {
 	for _, peer := range a.data.blocked {
-		*scratch = record.Record{Kind: record.KindBlock, Account: a.id, Peer: peer, Relation: record.RelationBlocked, BlockedIn: blockedIn[peer]}
+		*scratch = record.Record{Kind: record.KindBlock, Account: a.id, Peer: peer, Relation: record.RelationBlocked, BlockedIn: blockedIn[peer], SetIn: a.GetRelationSetIn(peer)}
 		emit(scratch)
 	}
 	for _, peer := range a.Allowed() {
-		*scratch = record.Record{Kind: record.KindBlock, Account: a.id, Peer: peer, Relation: record.RelationAllowed}
+		*scratch = record.Record{Kind: record.KindBlock, Account: a.id, Peer: peer, Relation: record.RelationAllowed, SetIn: a.GetRelationSetIn(peer)}
 		emit(scratch)
 	}
 	for name := range record.PeerListCount {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/transcript"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -14,11 +15,12 @@ const maxUnblockedCount = 256
 
 // accountSettings is the data that most accounts do not have.
 type accountSettings struct {
-	policy     record.Policy
-	devices    []record.Device
-	transcript *transcript.Index    // may be nil
-	allowed    []identity.AccountID // sorted
-	requests   []record.PeerPrefix  // record.ListRequests
+	policy        record.Policy
+	devices       []record.Device
+	transcript    *transcript.Index                           // may be nil
+	allowed       []identity.AccountID                        // sorted
+	requests      []record.PeerPrefix                         // record.ListRequests
+	relationSetIn map[identity.AccountID]protocol.Incarnation // of the blocked and the allowed; may be nil
 
 	// Compaction restates these returns to a default, because a late tail that it has trimmed must still show them.
 	hasPolicyRecord bool

@@ -142,7 +142,7 @@ func (a *Account) EmitExportedSettings(leavesRelay bool, emit Emit) {
 func (a *Account) emitOwnerSettings(leavesRelay bool, emit Emit) {
 	policy := a.Policy()
 	if leavesRelay {
-		policy = record.Policy{Preferences: policy.Preferences}
+		policy = record.Policy{Preferences: policy.Preferences, SetIn: policy.SetIn}
 	}
 	if policy != (record.Policy{}) {
 		emit(&record.Record{Kind: record.KindPolicy, Account: a.id, Policy: policy})

@@ -3,6 +3,7 @@ package meshtest
 // Invariant: a late tail returns each confirmed message, and no owner of an account sees another's data. The expected failures violate it.
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -73,22 +74,92 @@ func TestLostRecreationKeepsUnreadMessagesOutOfTheNextHistory(t *testing.T) {
 	})
 }
 
-// This is an expected failure: a replacement removes events, but no relation and no retained send.
-func TestLostRecreationShowsTheFormerOwnersContacts(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+func TestLostRecreationDeletesOnlyTheFormerOwnersSettings(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"same home": false, "moved": true}, func(t *testing.T, mesh *relaytest.Mesh, isMoved bool) {
 		relays, users := mesh.Start(8)
 		home, account, ctx := relays[1], users[1], t.Context()
 		relaytest.Check(account.API().SetAllowed(ctx, users[2].Handle, true))
 		relaytest.Check(account.API().SetBlocked(ctx, users[3].Handle, true))
+		relaytest.Check(account.API().SetBlocked(ctx, users[4].Handle, true))
+		relaytest.Check(account.API().RenameDevice(ctx, relaytest.GetTokenID(account.Token), "former phone"))
+		keepHistory(account)
+		account.SetStrangerQuota(3)
 		loss := prepareLogLoss(mesh, home)
 		replaceAccount(ctx, mesh, account)
-		loss.returnTail(loss.acceptLoss())
-		relaytest.Must(home.RunCommand("quarantine", "apply", account.Handle))
+		loss.keys = home.Keys.BackUp()
+		replicas := loss.acceptLoss()
 		account.ReissueToken()
-		contacts := slices.Concat(relaytest.Must(account.API().ListAllowed(ctx)), relaytest.Must(account.API().ListBlocked(ctx)))
-		if !slices.Equal(contacts, []string{users[2].Handle, users[3].Handle}) {
-			t.Errorf("the next creation lists %q, so the known issue has changed; require empty lists instead", contacts)
+		relaytest.Check(account.API().SetBlocked(ctx, users[4].Handle, true))
+		relaytest.Check(account.API().SetAllowed(ctx, users[5].Handle, true))
+		if account.SetStrangerQuota(7); isMoved {
+			account.Move(findRunningUser(mesh, users, home).Home)
 		}
+		account.Home.Restart()
+		loss.returnTail(replicas)
+		expectVoidToken(account)
+		account.ReissueToken()
+		for range 2 {
+			contacts := slices.Concat(relaytest.Must(account.API().ListBlocked(ctx)), relaytest.Must(account.API().ListAllowed(ctx)))
+			if expected := []string{users[4].Handle, users[5].Handle}; !slices.Equal(contacts, expected) {
+				t.Errorf("the next creation lists %q, expected only those since the loss: %q", contacts, expected)
+			}
+			if preferences := relaytest.Must(account.API().GetPreferences(ctx)); preferences.HistoryDays != 0 || preferences.StrangerQuota != 7 {
+				t.Errorf("the next creation has %+v, expected no history and the quota since the loss", preferences)
+			}
+			if devices := relaytest.Must(account.API().ListDevices(ctx)); strings.Contains(fmt.Sprint(devices), "former") {
+				t.Errorf("the next creation has the devices %+v, expected no name of the former owner's", devices)
+			}
+			account.Home.Restart()
+			account.Home.WaitUntilReady()
+		}
+	})
+}
+
+// One send ends before the tail returns, and the other is still pending then.
+func TestLostRecreationDeletesOnlyTheFormerOwnersSends(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"same home": false, "moved": true}, func(t *testing.T, mesh *relaytest.Mesh, isMoved bool) {
+		relays, users := mesh.Start(8)
+		home, account, ctx := relays[1], users[1], t.Context()
+		early, late := home.CreateAccount("early"), home.CreateAccount("late")
+		mesh.PublishEpoch()
+		var former []string
+		for _, recipient := range []*relaytest.Account{early, late} {
+			recipient.SetStrangerQuota(1)
+			account.Deliver(recipient, "fills the quota")
+			former = append(former, account.SendMessage(client.Message{To: recipient.Handle, Body: "former", AutoRetry: true}).ID)
+		}
+		loss := prepareLogLoss(mesh, home)
+		relaytest.Must(home.RunCommand("account", "delete", account.ID, "--yes", "--force"))
+		home.CreateAccount(account.Handle)
+		mesh.PublishEpoch()
+		loss.keys = home.Keys.BackUp()
+		replicas := loss.acceptLoss()
+		for _, user := range []*relaytest.Account{account, early, late} {
+			user.ReissueToken()
+		}
+		early.AcknowledgeEvents()
+		account.WaitForState(former[0], client.StateDelivered)
+		kept := account.SendMessage(client.Message{To: late.Handle, Body: "since the loss", AutoRetry: true})
+		if isMoved {
+			account.Move(findRunningUser(mesh, users, home).Home)
+		}
+		loss.returnTail(replicas)
+		expectVoidToken(account)
+		account.ReissueToken()
+		for range 2 {
+			late.AcknowledgeEvents()
+			account.WaitForState(kept.ID, client.StateDelivered)
+			for _, event := range account.ListEvents() {
+				if event.To != "" && event.ID != kept.ID {
+					t.Errorf("the next creation has the event %+v, expected only those of message %s", event, kept.ID)
+				}
+			}
+			_, err := account.API().GetMessageStatus(ctx, former[1])
+			relaytest.ExpectRefusal(err, client.CodeNotFound)
+			account.Home.Restart()
+			account.Home.WaitUntilReady()
+		}
+		late.ExpectBodies()
 	})
 }
 
