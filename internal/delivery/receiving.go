@@ -78,8 +78,8 @@ func (h receiverHost) ShowEphemeral(now clock.Instant, recipient *state.Account,
 	h.engine.ShowEphemeral(now, core.ToAccount(recipient), received, arrival)
 }
 
-func (h receiverHost) ReceiveTransfer(now clock.Instant, from *receive.Source, transfer *protocol.Transfer) {
-	h.engine.Moves.ReceiveTransfer(now, from, transfer)
+func (h receiverHost) ReceiveTransfer(now clock.Instant, from receive.Source, transfer *protocol.Transfer) {
+	h.engine.Moves.ReceiveTransfer(now, &from, transfer)
 }
 
 // moveHost implements hosting.Host.

@@ -42,7 +42,7 @@ func (f *Forwarder) Send(now clock.Instant, request Request) bool {
 		return true
 	}
 	if request.Scatter {
-		if first := f.pickFirstHop(now, request.Epoch, &packet); first != link.NoPeer && f.transmit(now, first, &packet) {
+		if first := f.pickFirstHop(now, request.Epoch, packet); first != link.NoPeer && f.transmit(now, first, &packet) {
 			return true
 		}
 	}

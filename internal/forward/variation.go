@@ -51,8 +51,9 @@ func (f *Forwarder) findDeflection(now clock.Instant, held *epoch.Epoch, packet 
 // pickFirstHop returns a pseudorandom peer at which a scattered attempt starts, or link.NoPeer. A peer
 // without accounts has no entry, but may be the only one that reaches the target. Such peers get every
 // second deflecting pair of variations, and all attempts if no entry is usable.
-func (f *Forwarder) pickFirstHop(now clock.Instant, held *epoch.Epoch, packet *requestPacket) link.Peer {
-	entry, found := f.pickRandomEntry(held, packet, func(peer link.Peer) bool { return f.isBusy(now, peer) })
+// packet is a copy, because a pointer would move the packet of every Send to the heap.
+func (f *Forwarder) pickFirstHop(now clock.Instant, held *epoch.Epoch, packet requestPacket) link.Peer {
+	entry, found := f.pickRandomEntry(held, &packet, func(peer link.Peer) bool { return f.isBusy(now, peer) })
 	const emptyPeerBits = VariationDeflects | 2
 	if packet.flags&flagVaried == 0 || found && packet.attempt&emptyPeerBits != emptyPeerBits {
 		return entry.Peer
@@ -60,7 +61,7 @@ func (f *Forwarder) pickFirstHop(now clock.Instant, held *epoch.Epoch, packet *r
 	chosen, highestScore, scannedCount := entry.Peer, uint64(0), 0
 	for peer := range f.links.Peers() {
 		score := fixed.Hash(packet.attempt&variationMask ^ uint64(f.links.Info(peer).Relay.Tag()))
-		if score > highestScore && f.topology.IsEmptyPeer(peer) && f.isUsable(peer, packet) && !f.isBusy(now, peer) {
+		if score > highestScore && f.topology.IsEmptyPeer(peer) && f.isUsable(peer, &packet) && !f.isBusy(now, peer) {
 			chosen, highestScore = peer, score
 		}
 		if scannedCount++; scannedCount == maxScannedPeers {

@@ -93,8 +93,9 @@ type Host interface {
 	HandleLocalAnswer(now clock.Instant, conversation any, watermark protocol.Sequence, answer protocol.Answer)
 	// ShowEphemeral is that of core.Environment.
 	ShowEphemeral(now clock.Instant, recipient *state.Account, received *protocol.Ephemeral, arrival message.Event)
-	// ReceiveTransfer takes the records of a former home, and may call Receiver.ConfirmTransfer.
-	ReceiveTransfer(now clock.Instant, from *Source, transfer *protocol.Transfer)
+	// ReceiveTransfer takes the records of a former home, and may call Receiver.ConfirmTransfer. from is a copy, because
+	// a pointer would move the Source of every request to the heap.
+	ReceiveTransfer(now clock.Instant, from Source, transfer *protocol.Transfer)
 }
 
 // Epochs is the epochs that the relay holds.

@@ -208,7 +208,7 @@ func (r *Receiver) openRequest(now clock.Instant, from *Source, sealed sealing.S
 	case request.Kind == protocol.KindEphemeral:
 		r.ReceiveEphemeral(now, from, &request.Ephemeral)
 	case request.Kind == protocol.KindTransfer:
-		r.host.ReceiveTransfer(now, from, &request.Transfer)
+		r.host.ReceiveTransfer(now, *from, &request.Transfer)
 	case request.Kind == protocol.KindCutoff:
 		r.ReceiveCutoff(now, from, &request.Cancels[0])
 	case request.Kind == protocol.KindCancel || request.Kind == protocol.KindSelectiveCancel:
