@@ -17,7 +17,7 @@ func (s *Switch) executeRecords(now clock.Instant, port *Port) {
 	if port.output.isEmpty() {
 		return
 	}
-	for r, data := range port.output.takeRecords() {
+	for r, data := range port.output.takeBatch().listRecords() {
 		switch c, reader := r.channel, wire.NewReader(data); {
 		case r.kind == recordConnect:
 			expected := identity.RelayID(reader.Next(len(identity.RelayID{})))

@@ -68,7 +68,7 @@ func (p *Port) ReadInput(now clock.Instant, takesMore func(link.Peer) bool) (has
 	isInTime := true
 	p.readAt = now
 	if !p.input.isEmpty() {
-		for r, frame := range p.input.takeRecords() {
+		for r, frame := range p.input.takeBatch().listRecords() {
 			if isInTime && p.turns.Len() == 0 {
 				isInTime = takesMore(p.handleRecord(now, r.channel, r.kind, frame))
 			} else {

@@ -90,12 +90,13 @@ func (q *queue) push(c *channel, kind recordKind, data []byte) (wasEmpty bool) {
 
 func (q *queue) isEmpty() bool { return q.size.Load() == 0 }
 
-// takeRecords yields the waiting records, whose data is valid until the next call.
-func (q *queue) takeRecords() iter.Seq2[record, []byte] {
+// takeBatch returns the waiting records, which are valid until the next call. It returns no iterator, because
+// it cannot be inlined, and each loop would then allocate its variables.
+func (q *queue) takeBatch() *batch {
 	q.taken.reset()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.waiting, q.taken = q.taken, q.waiting
 	q.size.Store(0)
-	return q.taken.listRecords()
+	return &q.taken
 }
