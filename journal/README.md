@@ -240,4 +240,5 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [One budget for the probes of a shard](probe-budget.md)
 - [Overlapping the sender's commit with forwarding](tentative-forwarding.md)
 - [What a phone's send costs after it is delivered](phone-checkpoints.md)
+- [What a small group costs](small-groups.md)
 - [Why a read still waits for a replica](read-barrier.md)

@@ -3,3 +3,44 @@
 **Questions.** Do six 8-core machines carry 90,000 sends and as many arrivals a second? With their peers and clients they need about 70 cores, so one machine cannot say.
 And does a group keep what it has confirmed when its machines lose their unsynced writes? A killed process keeps the page cache. The smallest cluster for both has
 the group's six machines, and twelve for its 60 peers in two other sites.
+
+All runs are single ones of `235b8744`, on 8-core virtual machines, with 1,500-byte packets, 2 ms within the group's site and 80 ms between sites. Each machine of the group also runs its share of
+the clients, and a tunnel. Those take two to three cores, and the host withheld up to three more.
+
+```sh
+meshlab generate --compact --accounts 2000000 --follows-per-account 6 --relays 40000 --placement zipf --conversation-share 0.8 --largest-share 0.3 \
+    --keep-largest 61 --focus 1 --hot-share 0 --seed 3201 --phase 100000:5s --phase 200000:15s --phase 300000:25s --out six
+meshlab prepare --workload six --shard I/18:1x6 --groups 1 --group-size 6 --group-shards 12 --product-limits ...
+```
+
+## Throughput
+
+| Machines | Sends, and as many arrivals, a second | p50, ms | p99, ms | The relay's cores on a machine |
+|---|---|---|---|---|
+| 3 | 45,000 | 139 | 520 | 2.8 |
+| 6 | 60,000 | 115 | 504 | 2.0 to 3.1 |
+| 6 | 90,000, for 25 s | 158 to 191 | 6,554 to 14,680 | 2.1 to 3.2 |
+
+Nothing was refused or lost. At 90,000 the median stayed low, and a tail grew while one machine lost 2.4 to 3 cores to its host. Each machine led two shards, and a shard has one thread.
+
+## Failover at peak
+
+On three machines at 45,000, the leader of most shards was killed at second 35, and another paused at 70. Sends were saved again 2.0 to 2.7 s after the kill, and then the group **collapsed**: the p99 was two minutes,
+and the backlog ended 100 s after the load. All 6,255,219 messages were delivered once and in order. On one host the same failover had taken 2 s, because the survivors had idle cores there.
+
+| Each second | Before | In the collapse |
+|---|---|---|
+| Deliveries | 72,000 | 5,000 to 15,000 |
+| Probes | 0 | 105,000 |
+| Transits | 9,000 | 320,000 |
+| Requests refused by a full link | 0 | 130,000 |
+
+Each waiting pair probed on its own timer, by three hops because its shortcut had ended with the leader. The new leaders' rings needed 30 to 70 s, since their lookups shared those links, and leaders were
+rebalanced in the middle of it.
+
+## Power loss
+
+100,000 accounts on 13 relays, half of them on a group of three with six shards, and 10,000 messages a second for 100 s. Each machine of the group lost power in turn, then all three together, and then every machine of the network.
+A loss dropped the unsynced writes, and I deleted the volatile marks as a reboot would. The boot ID stayed. The clients of a machine stopped with it, and resumed from their history.
+
+All 920,035 saved messages were delivered once and in order, no cursor was refused, and no relay reported a data loss or needed an operator. Of the 79,965 other sends, 74,442 fell due while their client was down.

@@ -290,3 +290,39 @@ Four machines and scaled tables, beside runs 26 and 27 in one cluster: the colum
 **Question.** The 60 largest relays fill a 32-core machine at a third of the network's load. So one machine cannot show whether shared links, overlapping commits and the new
 recovery hold with 1,000 peers at the whole load, nor what 500 groups cost when each has its machines on three hosts. Run 29 has 40 machines, like the study's run of 6b503134.
 Run 30 needs blocks of three in four sites, and so 48.
+
+The workload is `benchmarks/generate largest workload --seed 3101`: 126,000 messages a second, on 8-core machines in four sites. The clients set `--accept-within 2s`.
+The tunnel and the load generator take two to three cores of each machine, and its host up to three more.
+
+### 29. Single relays at `0dfb223d`: correct, and slower through faults than before
+
+All 36,360,408 saved messages were delivered once and in order.
+
+| Seconds | Events | p50, ms | p99, ms | Worst 10 s, ms | CPU, µs | The study's 6b503134: p99; CPU |
+|---|---|---|---|---|---|---|
+| 0-40 | | 83 | 188 | 219 | 507 | 299; 739 |
+| 40-70 | An epoch spreads | 95 | 8,520 | 39,846 | 713 | 242; 817 |
+| 70-110 | The largest relay pauses | 118 | 11,403 | infinite | 926 | 10,486; 1,009 |
+| 110-160 | It drains | 87 | 909 | 4,850 | 506 | 9,306; 715 |
+| 170-230 | Another epoch | 102 | 10,879 | infinite | 786 | 227; 803 |
+| 230-300 | An eighth are down for 30 s | 108 | infinite | infinite | 826 | 496 to 573; 951 to 1,020 |
+
+**Each epoch saturated every shared machine.** I first suspected the overlay, whose counters showed 4 million changes of neighbours. Those were only slots being confirmed. A small
+relay's profile showed the cause: every shard looked up all 2,000,000 handles to find the renamed accounts, 1.9 CPU-seconds, and again at each start. That rule came with the check of
+passed handles, and no test had a large graph, many relays and an epoch together. On one base, only the accounts that a revision names can differ (`9a45dc19` and its parent).
+
+A restart took a median of 21 s, and 27 s for the largest relay, whose log was ready after 3. Fourteen messages were still pending 55 s after it.
+
+### 30. 500 groups at `9a45dc19`: collapse
+
+A first start was my mistake, and is not a result: the launcher had not put the host names in `api.allowed_hosts`, so the groups refused their clients. My test on one machine had used IP addresses.
+
+The second was overloaded from its first second, with a median of 0.4 to 0.6 s and no idle time to speak of. Of 37,939,298 sends, 24,856,974 were saved. 24,274,961 were delivered
+and 582,013 failed with a notice. None was lost, duplicated or reordered, and no notice was late. About 4,400 notices of `unknown` were not yet settled at the end.
+
+| Cause | Evidence | Answer |
+|---|---|---|
+| A small group cost four times a single relay | 147 cores against 61, at fewer deliveries | [Fewer wake-ups and frames](small-groups.md) |
+| The hot account's relay shared a saturated machine, and got half a core | 40,000 to 170,000 datagrams a second overflowed receive buffers | Later runs pass `--exempt-hot-relay`, as the runs at full size gave it a machine. |
+| Probes and retransmissions kept the machines saturated after the load had ended | The backlog needed over 100 s | The same as on [three machines](groups-on-real-machines.md) |
+| `claimChecker.isUnacknowledged` scans a link's whole queue for each request | 11 to 18% of the CPU time in the collapse; 131 bans of correct peers | Not changed. It is a consequence of the long queues. |
