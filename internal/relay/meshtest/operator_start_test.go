@@ -167,9 +167,10 @@ func TestNewRelayIsNotReadyWhileItDependsOnItsFirstPeer(t *testing.T) {
 		mesh.UploadEpoch(bootstrap)
 		relaytest.WaitUntil("the relay has joined", func() bool { return strings.Contains(home.ReadLog(), "joined the mesh") })
 		mesh.Heal()
-		for deadline := time.Now().Add(relaytest.DefaultTimeout); time.Now().Before(deadline) && (third.GetStatus().Peers < 2 || !home.IsReady()); {
-			time.Sleep(100 * time.Millisecond)
-		}
+		// A relay that is asked while it has one peer is ready for good, so its end of the new link must be up first.
+		relaytest.WaitUntil("the third relay has both peers", func() bool { return third.GetStatus().Peers == 2 })
+		time.Sleep(100 * time.Millisecond)
+		relaytest.WaitUntil("the relay is ready", home.IsReady)
 		bootstrap.Kill()
 		relaytest.FinishWithin(30*time.Second, func() { users[1].Save(client.Message{To: "user2", Body: "probe"}) })
 	})
