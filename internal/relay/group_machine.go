@@ -283,10 +283,31 @@ func (m *groupMachine) awaitSuccessors(ctx context.Context) (areReplaced bool) {
 	return areReplaced
 }
 
+// awaitService lets the successors take the requests that wait here for them. It waits for no shard that has an outage.
+func (m *groupMachine) awaitService(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	isStarting := func(viewed shardView) bool {
+		return !viewed.IsServing && viewed.ID != 0 && (viewed.Outage == nil || viewed.Outage.Cause == group.CauseElection)
+	}
+	for ctx.Err() == nil {
+		changed := m.viewChanges.watch()
+		if !slices.ContainsFunc(m.view.Load().shards, isStarting) {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // drain precedes the end of the process.
 func (m *groupMachine) drain(ctx context.Context) {
 	m.setDraining(true)
-	m.awaitSuccessors(ctx)
+	if m.awaitSuccessors(ctx) {
+		m.awaitService(ctx)
+	}
 	var drains sync.WaitGroup
 	for _, current := range m.listServingTerms() {
 		drains.Go(func() {

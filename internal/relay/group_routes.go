@@ -30,7 +30,9 @@ func (m groupRoutes) FindRoute(shardIndex int) (route api.Route, changed <-chan 
 		viewed := &view.shards[shardIndex]
 		leader, routedAt = cmp.Or(viewed.detour, viewed.leader), viewed.routedAt
 	}
-	if link := m.links.FindLink(leader); link != nil && !view.isRemoved {
+	if view.isRemoved { // no wait would help
+		return api.Route{OutageDuration: api.RouteTimeout}, changed
+	} else if link := m.links.FindLink(leader); link != nil {
 		return api.Route{Leader: link}, changed
 	}
 	return api.Route{OutageDuration: m.host.systemClock.readClock().Sub(routedAt)}, changed
