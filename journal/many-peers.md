@@ -26,16 +26,38 @@ which raises its idle traffic. There is no delay, NAT or churn, and a time is an
 | Whenever a peer came or went, each shard renewed all its keepalives 20 s later. | 15% of the idle relay in a profile that met such a pass, on both threads | An unchanged interval is left alone. | Not measured alone |
 | A follower renewed all its holds for each changed list, every 8 s with churn. | Reading | Only the difference | Not measured |
 | A shard's announcement, and the pings after a pause, left for all links in one step. That takes about 0.2 s, in which the socket is not read, and it holds under a third of the answers. | Calculation; the star's peers answer too slowly to show it | 512 links every 8 ms | Not measured |
+| After a takeover about 2,000 links had lost a datagram. Their probes left at 150 a second, and each answer to one kept the relay congested, for 9 s. Deferred probes are retried together, so the burst of 16 was the limit. | Counters, read every second | The budget grows with the links beyond 2,048. | The ring after 10.6 s instead of 17.5 and 18.4. One run, in which the socket dropped nothing; it had dropped 4,445 datagrams in one of the others, and none in the other. |
 | A pass over the far entries took an estimated 20 to 60 µs an account, not 10, and ran in the previous epoch too. | Profiles of the 1,000 largest relays | A quarter as often, and an eighth of that in a superseded epoch | See below |
 
 The last was simulated once (`go test ./internal/overlay -run '^$' -bench Schedule -relays 400 -accounts 100000 -placement real -departure-share 0.001 -limits '{"advertised_entries":2000}' -stages offline,churn,churn,churn,epoch,churn`), both versions side by side.
 Over the six stages a bulk relay's overlay took 5.5, 8.1, 8.9, 5.2, 7.2 and 3.9 ms a second before, and 4.3, 5.8, 7.3, 3.8, 6.0 and 3.3 after. That includes the keepalives' change, but only relays above 2,500 accounts gain.
 Greedy success differed by at most 0.2 points where it was above 99%, and was 0.3 and 0.7 points better in the two other stages.
 
-**Wrong guess: the limit of 4,000 inbound handshakes a second.** It does not bind. A restarting relay dials its peers itself, at four times that rate, and 5 initiations met the limit.
+**Wrong guess: the limit of 4,000 inbound handshakes a second.** It does not bind. A restarting relay dials its peers itself, at four times that rate, and 5 to 40 initiations met the limit.
 In a cold start the peers need longer than its 9 s to find the relay. It stays, because anyone can spend it.
 
 The link thread is the next limit. A restart took it 4.6 CPU-seconds, 140 µs a peer, with no function above 14%: that is the expansion of AES keys, of which 4,096 are cached.
+
+## Runs
+
+About 198,000 accounts and 36,002 links. Only the first two and the fifth had cores of their own; the others shared 20 at a load average of 50 to 100, so their durations do not compare.
+No two versions ran alternately. In the second and third, two of the four shards had nearly all peers, because the benchmark dealt its accounts in ring order.
+
+| Version | All peers join: s; CPU-s | Idle, % of a core | Messages a second; µs each | After the kill: s; CPU-s | Highest private memory, MiB |
+|---|---|---|---|---|---|
+| e78fea87, five shards | 64; 57 | 20 | 4,000; 248 | (its epoch collapsed first) | 955 |
+| e78fea87 | 62; 49 | 15 | 4,000; 229 | The peers collapsed. | 892 |
+| With the first fixes and the stopping clock | 68; 55 | 21 | 4,000; 363 | 10.5; 28 | 883 |
+| 64ab277d | 101; 67 | 15 | 6,000; 203 | 22.9; 33 | 1,041 |
+| A group, all three machines together, before the probe budget's change | 58; 106 | 37 | 4,000; 897 | 17.5; 19 | 1,048 each |
+| The same | 47; 100 | 26 | 4,000; 696 | 18.4; 22 | 1,077 each |
+| With that change | 127; 127 | 46 | 4,000; 609 | 10.6; 14 | 1,039 each |
+
+So nothing shows that the fixes lowered the idle time, which is mostly datagrams: 700 to 5,600 a second, depending on how far the peers have got with their advertisements.
+
+**A restart misses 5 s at this size**, and it is unknown by how much on an idle machine. The link thread was busy for 71% of both, waits for a core included. The logs were ready only after 3 to 7 s, behind the dials.
+The socket dropped 8,000 and 12,000 datagrams meanwhile, and 11,000 more in the seconds after one, although its buffer had 4 MiB. Next, dial the former peers no faster than the link thread reads their answers.
+A takeover needs no handshake, but its exchanges with 17,000 peers a shard took 9 s, in which the peers used 6 cores. A follower dials 640 peers a second, so its links are warm only a minute after its start.
 
 ## A small relay's idle time
 
