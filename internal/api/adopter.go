@@ -148,11 +148,10 @@ func (a *adopter) openRequest(ctx context.Context, method, target, token string,
 		return response.Body, nil
 	}
 	defer response.Body.Close()
-	var refused client.ErrorResponse
-	if json.NewDecoder(io.LimitReader(response.Body, maxRequestSize)).Decode(&refused) != nil || refused.Error == nil { // as from a proxy
-		return nil, errAdopterLost
+	if refusal := readRefusal(io.LimitReader(response.Body, maxRequestSize)); refusal != nil {
+		return nil, refusal
 	}
-	return nil, &message.Refusal{Code: message.Code(refused.Error.Code), Detail: refused.Error.Message, RetryAfter: refused.Error.RetryAfter()}
+	return nil, errAdopterLost
 }
 
 func isValidHeaderValue(text string) bool {

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -118,12 +117,19 @@ func requestShard(link MachineLink, request *http.Request) (io.ReadCloser, error
 		return response.Body, nil
 	}
 	defer response.Body.Close()
-	var refused client.ErrorResponse
-	if json.NewDecoder(response.Body).Decode(&refused) != nil || refused.Error == nil || refused.Error.Code == client.CodeUnavailable {
-		return nil, errNotForwarded
+	if refusal := readRefusal(response.Body); refusal != nil && refusal.Code != message.CodeUnavailable {
+		return nil, refusal
 	}
-	reported := refused.Error
-	return nil, &message.Refusal{Code: message.Code(reported.Code), Detail: reported.Message, RetryAfter: time.Duration(reported.RetryAfterMillis) * time.Millisecond}
+	return nil, errNotForwarded
+}
+
+// readRefusal decodes another relay's error response. It returns nil for any other body, such as a proxy's.
+func readRefusal(body io.Reader) *message.Refusal {
+	var refused client.ErrorResponse
+	if isDecoded := json.NewDecoder(body).Decode(&refused) == nil; !isDecoded || refused.Error == nil {
+		return nil
+	}
+	return &message.Refusal{Code: message.Code(refused.Error.Code), Detail: refused.Error.Message, RetryAfter: refused.Error.RetryAfter()}
 }
 
 // outcome is an error within the response of a ShardCall.
