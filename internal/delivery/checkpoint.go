@@ -26,6 +26,7 @@ const (
 
 type checkpointState struct {
 	replayStart store.Position // of the latest complete checkpoint, or 0
+	completedAt store.Position // the log's end after that checkpoint, or 0 after a start
 	repeatedAt  store.Position // of the latest record of KindCheckpoint
 }
 
@@ -48,13 +49,16 @@ func (c *compactor) measureReplay() int64 {
 }
 
 func (c *compactor) beginCheckpoint(now clock.Instant, start store.Position) (hasBegun bool) {
-	if c.measureReplay() < c.getCheckpointInterval() || !c.hasSpaceFor(start, c.estimateCheckpointBytes()) {
+	// A checkpoint that is larger than its estimate must not make the next one due: no trim would start between them.
+	interval := c.getCheckpointInterval()
+	if c.measureReplay() < interval || int64(c.Log.End()-c.checkpoints.completedAt) < interval/4 || !c.hasSpaceFor(start, c.estimateCheckpointBytes()) {
 		return false
 	}
 	mark := c.appendCheckpointRecord(now) // Log.End need not be the position of a record
 	c.job = c.newPass(mark, true, func(now clock.Instant, _ store.Position) {
 		c.checkpoints.replayStart = mark
 		c.appendCheckpointRecord(now)
+		c.checkpoints.completedAt = c.Log.End()
 		c.Counters.Checkpoints.Increment()
 	})
 	c.beginJob(now, c.estimateCheckpointBytes())

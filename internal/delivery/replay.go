@@ -125,7 +125,7 @@ func (r *replayer) applyRecord(now clock.Instant, replayed *record.Record, posit
 	}
 	switch references := replayed.EventReferences; {
 	case replayed.Kind == record.KindCheckpoint:
-		r.compactor.checkpoints = checkpointState{replayed.ReplayStart, position}
+		r.compactor.checkpoints = checkpointState{replayStart: replayed.ReplayStart, repeatedAt: position}
 	case replayed.Kind == record.KindEventReferences && len(references) > 0:
 		r.InternAccount(replayed.Account).Mailbox().Visible.Events.RaiseTo(references[len(references)-1].Stamp)
 	}
