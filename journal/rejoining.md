@@ -95,6 +95,11 @@ Not waiting for the long gaps gives a join after 2.6 to 2.7 s and readiness afte
 after the join in `TestRelayWithAPeerListRejoinsWithoutRequests`, so that was not adopted. In five of the six runs the last waiting message
 arrived 9 to 13 s after readiness, with a p99 under 1.8 s; the cause is [below](#late-messages).
 
+Two parts were then shortened. The account store is decoded in parallel (`BenchmarkStore/Open`, 4 cores: 0.58 s before, 0.31 s after). And a join
+may end with one open task for every 2,048 members, because a single lost lookup cost 4 s. With 210,000 accounts on a shared machine, five runs were then ready after 2.7 to 3.8 s,
+and two after 5.2 and 13.05 s. The size of 600,000 was not measured again. A larger budget for the overlay gave no clear gain.
+Once all shards have joined, after 2 to 3 s, readiness waits for the reconciliation of the keys directory with the logs, usually 0.5 to 1 s. That is the suspected cause of the slowest run.
+
 ## Late messages
 
 Each destination kept a list of its last events, and printed it when an answer came over 5 s after the first. That showed two causes at once.
