@@ -326,3 +326,8 @@ and 582,013 failed with a notice. None was lost, duplicated or reordered, and no
 | The hot account's relay shared a saturated machine, and got half a core | 40,000 to 170,000 datagrams a second overflowed receive buffers | Later runs pass `--exempt-hot-relay`, as the runs at full size gave it a machine. |
 | Probes and retransmissions kept the machines saturated after the load had ended | The backlog needed over 100 s | The same as on [three machines](groups-on-real-machines.md) |
 | `claimChecker.isUnacknowledged` scans a link's whole queue for each request | 11 to 18% of the CPU time in the collapse; 131 bans of correct peers | Not changed. It is a consequence of the long queues. |
+
+## 31 and 32. The same after those fixes
+
+**Question.** Do the cheap comparison of handles, the probe budget and the cheaper groups end the collapses of runs 29 and 30, and that of [three machines](groups-on-real-machines.md)? None of those showed on one host.
+The groups get 60 machines, since 48 had no idle time. Meanwhile the 20 that single relays do not need repeat the run of three.
