@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -125,12 +127,14 @@ func (m *groupMachine) open(front *api.Handler, createsGroup bool) (err error) {
 		return err
 	}
 	host.cleanups = append(host.cleanups, m.roster.close)
+	var openers errgroup.Group // each reads and verifies a whole log
 	for _, shard := range m.shards {
 		host.cleanups = append(host.cleanups, shard.closeMember)
 		shard.peers.Store(new(readPeerList(shard.getPeerListPath())))
-		if err := shard.openStoredMember(); err != nil {
-			return err
-		}
+		openers.Go(shard.openStoredMember)
+	}
+	if err := openers.Wait(); err != nil {
+		return err
 	}
 	host.cleanups = append(host.cleanups, m.links.Close)
 	if err := m.createGroupIfRequested(createsGroup); err != nil {
