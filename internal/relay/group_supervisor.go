@@ -14,7 +14,10 @@ const (
 	// balanceDelay is how long the leaders must have been uneven, among the same machines, before they are moved. A handover
 	// rebuilds a ring, so it should follow neither a failover nor the return of a machine that fails again.
 	balanceDelay = 10 * time.Second
-	// balanceRequestLifetime is how long "group rebalance" waives that.
+	// unreadyBalanceDelay applies instead while a shard is not ready, as when a backlog delays its ring. It is finite
+	// because the uneven leaders may be the cause.
+	unreadyBalanceDelay = 2 * time.Minute
+	// balanceRequestLifetime is how long "group rebalance" waives both.
 	balanceRequestLifetime = 5 * time.Second
 	// settlingTime is how long no leader must have changed, so that all machines plan from the same reports.
 	settlingTime = 200 * time.Millisecond
@@ -116,7 +119,7 @@ func trackRemoval(now clock.Instant, member *groupMember, own group.Status, view
 
 // planLeaders sets each nextLeader, and isBalanced.
 func (s *supervisor) planLeaders(now clock.Instant, view *groupView) {
-	leaderships, servingLeaders, delay := make([]layout.Leadership, len(view.shards)), view.listLeaders(), balanceDelay
+	leaderships, servingLeaders, delay := make([]layout.Leadership, len(view.shards)), view.listLeaders(), chooseBalanceDelay(view)
 	view.isBalanced = true
 	for index := range view.shards {
 		viewed := &view.shards[index]
@@ -124,11 +127,6 @@ func (s *supervisor) planLeaders(now clock.Instant, view *groupView) {
 			servingLeaders[index] = 0
 		}
 		view.isBalanced = view.isBalanced && viewed.isSettled(view.reports)
-	}
-	for _, report := range view.reports {
-		if report.RequestsBalance {
-			delay = settlingTime
-		}
 	}
 	if !slices.Contains(servingLeaders, 0) { // during a failover, the choice stays as it was
 		s.preferSuccessors(view, layout.ChooseSuccessors(leaderships))
@@ -148,6 +146,18 @@ func (s *supervisor) planLeaders(now clock.Instant, view *groupView) {
 		view.shards[index].nextLeader = leader
 	}
 	view.isBalanced = view.isBalanced && isEven
+}
+
+func chooseBalanceDelay(view *groupView) time.Duration {
+	for _, report := range view.reports {
+		if report.RequestsBalance {
+			return settlingTime
+		}
+	}
+	if slices.ContainsFunc(view.shards, func(viewed shardView) bool { return viewed.Refusal != "" }) {
+		return unreadyBalanceDelay
+	}
+	return balanceDelay
 }
 
 func isChangingLeader(viewed shardView) bool {
