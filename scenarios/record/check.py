@@ -3,6 +3,8 @@
 
 A finding is a VIOLATION, which gives exit status 1, unless a row of that page states it as a bound. BOUNDS names those rows."""
 import collections, json, math, sys
+sys.dont_write_bytecode = True
+from deliveries import split_deliveries
 
 BOUNDS = {
     "sender_relay_down": "The sender's relay is down, or is still waiting for its peers after a start",
@@ -15,8 +17,10 @@ BOUNDS = {
     "retry_epoch": "A message is retried after a `failed` event, by request or with `auto_retry`",
 }
 NOTICE_TYPES, CONTENT_TYPES = ("delivered", "failed", "settled"), ("message", "sent")
-STOP_ACTIONS = ("kill", "term", "reboot", "stall", "wipe", "rollback", "pause")
+RESTART_ACTIONS = ("kill", "term", "reboot", "power", "stall", "wipe", "rollback")
+STOP_ACTIONS = (*RESTART_ACTIONS, "pause")
 NOTICE_MARGIN = 30  # seconds beyond message_timeout, as between the default 270 s and P1's 5 minutes
+ELECTION_MARGIN = 2  # seconds in which a machine may not yet know that its leader is gone
 REPORTED_COUNTERS = ("delivery_tentative", "delivery_checkpoints", "delivery_archived_runs", "delivery_restored_pairs")
 
 
@@ -44,7 +48,7 @@ class Checker:
 
     def __init__(self, records):
         self.findings, self.statistics = collections.defaultdict(list), collections.Counter()
-        self.rows = rows = group_by(records, lambda row: row["kind"])
+        self.rows = rows = group_by(split_deliveries(records, self.report), lambda row: row["kind"])
         self.timeout, self.homes = rows["options"][0]["message_timeout"], group_by(rows["home"], lambda row: row["account"])
         self.messages, self.sends = {row["name"]: row for row in rows["message"]}, group_by(rows["send"], lambda row: row["name"])
         self.retries, self.cancels, self.statuses = (group_by(rows[kind], lambda row: row["id"]) for kind in ("retry", "cancel", "status"))
@@ -52,22 +56,26 @@ class Checker:
         self.events = [event for account in self.homes for event in self.streams[account, 0]]
         self.arrivals, self.sent_events = (group_by((event for event in self.events if event["type"] == kind), lambda event: event["name"]) for kind in CONTENT_TYPES)
         self.notices = group_by((event for event in self.events if event["type"] in NOTICE_TYPES), lambda event: event["id"])
-        self.retried_names = set()
+        self.retried_names, self.group_count = set(), rows["options"][0]["groups"]
         self.check_reads()
         for message in self.messages.values():
             self.check_message(message)
         self.check_order()
+        self.check_histories()
+        self.check_ephemeral_messages()
+        self.check_sign_ups()
+        self.check_outages()
         self.check_tokens()
         self.check_relays()
 
     def report(self, name, *details, bound=None):
         self.findings[name, bound or None].append(" ".join(map(str, details)))
 
-    def list_faults(self, account, start, end):
-        """Returns the faults of account and of its homes between start and end. A group counts as up through those of one machine."""
+    def list_faults(self, account, start, end, includes_groups=False):
+        """Returns the faults of account and of its homes between start and end. Those of one machine of a group count only with includes_groups."""
         moves = self.homes[account]
         hosts = {row["relay"] for row in moves if start < row["time"] <= end} | {[row["relay"] for row in moves if row["time"] <= start][-1]}
-        return [fault for fault in self.rows["fault"] if fault["start"] <= end and fault["time"] >= start and (fault.get("account") == account or fault.get("relay") in hosts and not fault.get("is_group"))]
+        return [fault for fault in self.rows["fault"] if fault["start"] <= end and fault["time"] >= start and (fault.get("account") == account or fault.get("relay") in hosts and (includes_groups or not fault.get("is_group")))]
 
     def check_reads(self):
         complete = set(map(get_reader, self.rows["read_complete"]))
@@ -120,7 +128,7 @@ class Checker:
         attempts = [row for row in self.sends[name] if row["hash"] == message["hash"]]
         saved = [row for row in attempts if row["status"] == 202]
         ids = {row["reply"]["id"] for row in saved} | {event["id"] for event in seen + own}
-        self.statistics.update(messages=1, saved=bool(saved), seen=bool(seen), repeated_keys=len(saved) > 1)
+        self.statistics.update(messages=1, in_arrays="recipients" in message, saved=bool(saved), seen=bool(seen), repeated_keys=len(saved) > 1)
         for row in self.sends[name]:
             self.statistics[f"send_{row['status']}"] += 1
             if row["hash"] != message["hash"] and row["status"] == 202:
@@ -158,6 +166,8 @@ class Checker:
         if min(event["time"] for event in notices + seen) > due_at:
             is_down = any(fault["action"] in STOP_ACTIONS for fault in self.list_faults(sender, due_at - 2 * NOTICE_MARGIN, due_at))
             self.report("late_notice", name, round(notices[0]["time"] - saved_at), bound=is_down and "sender_relay_down")
+        if sum(map(is_delivered, notices)) > 1:
+            self.report("delivered_twice", name)
         if any(map(is_delivered, notices)):
             if not seen:
                 self.report("false_delivered", name)
@@ -201,11 +211,18 @@ class Checker:
             if not self.cancels[notice["id"]]:
                 self.report("cancelled_without_request", name)
         elif reason in ("blocked", "superseded"):  # the latter if the refusal was lost, and the block has ended
-            if not any((fault.get("sender"), fault.get("recipient")) == (sender, recipient) and fault["start"] <= notice["time"] for fault in self.rows["fault"]):
+            if notice["delivery"] != "no" or not any((fault.get("sender"), fault.get("recipient")) == (sender, recipient) and fault["start"] <= notice["time"]
+                                                     and (fault["time"] >= message["time"] or not fault["has_ended"]) for fault in self.rows["fault"]):
                 self.report(reason + "_without_block", name)
-        elif reason == "storage_error":  # a receipt that the sender cannot commit
-            if notice["delivery"] != "unknown" or not self.arrivals[name] or not (faults or is_partitioned):
+            elif reason == "superseded" and not (is_partitioned or any(self.list_faults(account, message["time"], notice["time"], includes_groups=True) for account in (sender, recipient))):
+                self.report("superseded_without_fault", name)
+        elif reason == "storage_error":  # a receipt that the sender cannot commit by the deadline; no partition between homes splits a group
+            is_cut_off = any(fault["action"] in ("isolate", "stall", "loss") or "machines" in fault for fault in faults)
+            is_single = any(row["relay"] >= self.group_count for row in self.homes[sender])
+            if notice["delivery"] != "unknown" or not self.arrivals[name] or not (is_cut_off or is_partitioned and is_single):
                 self.report("failed_storage_error", name)
+        elif reason == "epoch_unavailable" and not any(fault["action"] in (*RESTART_ACTIONS, "move") for fault in faults + self.list_faults(recipient, message["time"], notice["time"])):
+            self.report("failed_epoch_unavailable", name)
         elif reason in ("data_loss", "key_unusable") or reason == "epoch_unavailable" and "retry_until" not in notice:
             self.report("failed_" + reason, name)
         elif message["auto_retry"] and "retry_until" not in notice and reason != "forgotten":
@@ -213,7 +230,7 @@ class Checker:
         elif not (faults or is_partitioned or self.list_faults(recipient, message["time"], notice["time"])):
             self.report("failed_without_outage", name, reason)
         if "retry_until" in notice and not message["auto_retry"]:
-            has_rebooted = any(fault["action"] in ("reboot", "move") or fault.get("variant") == "image" or fault.get("stops_group") for fault in faults)
+            has_rebooted = any(fault["action"] in ("reboot", "power", "move") or fault.get("variant") == "image" or fault.get("stops_group") for fault in faults)
             has_stepped = any(fault["action"] in STOP_ACTIONS for fault in faults) and any(fault["action"] == "clock" for fault in faults)
             self.report("provisional_notice", name, bound=has_rebooted and "rebooted_or_moved" or has_stepped and "calendar_stepped")
 
@@ -222,7 +239,7 @@ class Checker:
         abandoned = {row["name"] for row in self.rows["abandon"]}
         events = [event for event in self.events if event["type"] in CONTENT_TYPES and event["name"] in self.messages]
         sent_indexes = {event["name"]: index for index, event in enumerate(events) if event["type"] == "sent"}
-        for (event_type, _), rows in group_by(events, lambda event: (event["type"], self.messages[event["name"]]["pair"])).items():
+        for (event_type, *_), rows in group_by(events, lambda event: (event["type"], *map(self.messages[event["name"]].get, ("pair", "recipient")))).items():
             highest_number, highest_index = 0, 0
             for name in (event["name"] for event in rows):
                 number, index = self.messages[name]["number"], sent_indexes.get(name, highest_index)
@@ -232,6 +249,62 @@ class Checker:
                 if index < highest_index:
                     self.report("order_differs_from_sent", name, bound=retry_bound)
                 highest_number, highest_index = max(highest_number, number), max(highest_index, index)
+
+    def check_histories(self):
+        """A conversation must have its account's message and sent events in mailbox order, at least up to the last that was read before."""
+        final_ids, reads = {row["account"]: row["ids"] for row in self.rows["conversations"]}, group_by(self.rows["history"], lambda row: row["account"])
+
+        def get_conversation_key(event):
+            return event.get("thread") or frozenset((event["owner"], event.get("from", event["owner"]), *(event.get("recipients") or [event.get("to", event["owner"])])))
+
+        def list_contents(events):
+            return [(event["type"], event["id"], event["hash"]) for event in events]
+
+        for account in (row["account"] for row in self.rows["history_enabled"]):
+            events = [event for event in self.streams[account, 0] if event["type"] in CONTENT_TYPES]
+            conversations = group_by(events, lambda event: event.get("conversation"))
+            if not len(conversations) == len(set(map(get_conversation_key, events))) == len({(event.get("conversation"), get_conversation_key(event)) for event in events}):
+                self.report("wrong_conversation", account)
+            if final_ids.get(account) != list(dict.fromkeys(event.get("conversation") for event in reversed(events)))[::-1]:
+                self.report("conversations_differ", account)
+            if set(conversations) - {row["conversation"] for row in reads[account] if row["is_final"]}:
+                self.report("history_unreadable_at_end", account)
+            for row in reads[account]:
+                expected = conversations.get(row["conversation"], [])
+                min_count = sum(row["is_final"] or event["time"] < row["start"] for event in expected)
+                self.statistics.update(history_reads=1, history_events=len(row["events"]))
+                if list_contents(row["events"]) != list_contents(expected[:max(min_count, len(row["events"]))]):
+                    self.report("history_differs", account, row["conversation"], row["time"], len(row["events"]), "of", min_count)
+
+    def check_ephemeral_messages(self):
+        sends = {row["name"]: row for row in self.rows["ephemeral"]}
+        for reader, events in self.streams.items():
+            for name, copies in group_by((event for event in events if event["type"] == "ephemeral"), lambda event: event["name"]).items():
+                self.statistics["ephemeral_seen"] += 1
+                send = sends.get(name)  # the run can end before the reply
+                if len(copies) > 1 or send and (send["sender"], send["recipient"]) != (copies[0]["from"], reader[0]):
+                    self.report("wrong_ephemeral_message", name, reader)
+
+    def check_sign_ups(self):
+        granted = [row for row in self.rows["sign_up"] if row["status"] == 200]
+        self.statistics.update(invitations=len(self.rows["invitation"]), sign_ups=len(granted))
+        for finding, rows, key in (("account_invited_twice", self.rows["invitation"], "account_id"), ("account_granted_twice", granted, "account_id"), ("invitation_used_twice", granted, "invitation")):
+            for value in (value for value, uses in group_by(rows, lambda row: row[key]).items() if len(uses) > 1):
+                self.report(finding, value)
+        for invitation, rows in group_by(self.rows["sign_up"], lambda row: row["invitation"]).items():
+            if any(row["status"] not in (200, 403) for row in rows) or len(rows) == 3 and all(row["status"] == 403 for row in rows):
+                self.report("invitation_lost", invitation, [row["error"] for row in rows])
+
+    def check_outages(self):
+        """A group in which no shard has a majority must refuse each send, and name the cause."""
+        for outage in self.rows["no_majority"]:
+            for row in self.rows["send"]:
+                if row["relay"] == outage["relay"] and outage["start"] < row["start"] and row["time"] < outage["time"]:
+                    self.statistics[f"without_majority_{row['status']}"] += 1
+                    if row["status"] == 202:
+                        self.report("saved_without_majority", row["name"])
+                    elif row["status"] == 503 and row["start"] > outage["start"] + ELECTION_MARGIN and "majority" not in row["reply"]["error"]["message"]:
+                        self.report("refused_without_cause", row["name"], row["reply"]["error"]["message"])
 
     def check_tokens(self):
         for row in self.rows["token_probe"]:
@@ -270,7 +343,7 @@ def print_timeline(records, name):
 
     message = next(row for row in records if row["kind"] == "message" and row["name"] == name)
     ids = {get_id(row) for row in records if name in (row.get("name"), row.get("event", {}).get("name"))} - {None}
-    accounts = {message["sender"], message["recipient"]}
+    accounts = {message["sender"], *(message.get("recipients") or [message["recipient"]])}
     hosts = {row["relay"] for row in records if row["kind"] == "home" and row["account"] in accounts}
     for row in records:
         if row.get("name") == name or get_id(row) in ids and not row.get("reader") or row["kind"] in ("home", "fault") and row.get("account") in accounts \
@@ -286,7 +359,7 @@ def load_records(path):
 if __name__ == "__main__":
     records = load_records(sys.argv[1])
     for message_name in sys.argv[2:]:
-        print_timeline(records, message_name)
+        print_timeline(records, message_name.split("/")[0])
     if len(sys.argv) == 2:
         checker = Checker(records)
         print(" ".join(f"{key}={int(value)}" for key, value in sorted(checker.statistics.items())))

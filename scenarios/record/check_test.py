@@ -15,12 +15,12 @@ baseline = Checker(records)
 def is_plain(message):
     """Reports whether message arrived after one send, and no fault or request concerns it."""
     arrivals = baseline.arrivals[message["name"]]
-    return arrivals and len(baseline.sends[message["name"]]) == 1 and not message["auto_retry"] and [notice["type"] for notice in baseline.notices[arrivals[0]["id"]]] == ["delivered"] \
+    return arrivals and "recipients" not in message and len(baseline.sends[message["name"]]) == 1 and not message["auto_retry"] and [notice["type"] for notice in baseline.notices[arrivals[0]["id"]]] == ["delivered"] \
         and not any(baseline.list_faults(message[role], message["time"], message["time"] + 2 * baseline.timeout) for role in ("sender", "recipient"))
 
 
 first, second = next([baseline.arrivals[row["name"]][0] for row in (message, following)] for message in baseline.messages.values()
-                     if (following := baseline.messages.get(f"{message['pair']}.{message['number'] + 1}")) and is_plain(message) and is_plain(following))
+                     if (following := baseline.messages.get(f"{message['pair']}.{message['number'] + 1}")) and following["recipient"] == message["recipient"] and is_plain(message) and is_plain(following))
 reader = {"account": first["owner"], "reader": 0}
 
 
@@ -40,6 +40,24 @@ def delay_event(row):
     return [{**row, "time": row["time"] + 4000}]
 
 
+def edit_array_events(event_type, edit):
+    """Edits the events of one delivery of a message that has reached several recipients."""
+    return [result for row in records for result in (edit(row) if (event := row.get("event", {})).get("id") == array_id and event["type"] == event_type
+                                                      and array_recipient in (event.get("to"), row["account"]) else [row])]
+
+
+def edit_histories(edit):
+    return [{**row, "events": edit(row["events"])} if row["kind"] == "history" and row["is_final"] else row for row in records]
+
+
+def fail_delivery(reason, delivery, *faults):
+    return edit_events(("delivered",), set_fields(type="failed", delivery=delivery, reason=reason)) + [{"kind": "fault", **fault} for fault in faults]
+
+
+array_id, array_recipient = next(events[0]["id"].split("/") for name, events in baseline.arrivals.items() if events and len(events[0].get("recipients", ())) > 1
+                                 and [notice["type"] for notice in baseline.notices[events[0]["id"]]] == ["delivered"] and events[0]["owner"] != events[0]["from"])
+block = {"action": "block", "sender": first["from"], "recipient": first["owner"], "start": 0, "time": 1, "has_ended": True}
+sign_up = {"kind": "sign_up", "status": 200, "invitation": "a", "account_id": "a", "error": None}
 swapped = {first["id"]: second, second["id"]: first}
 cases = {
     "lost": edit_events(("message", "delivered"), lambda row: []),
@@ -64,7 +82,22 @@ cases = {
     "acknowledgement_lost": records + [{"kind": "ack", **reader, "time": 3000}, {"kind": "first_unacknowledged", **reader, "start": 3001, "time": 3002, "type": "message", "id": first["id"]}],
     "revoked_token_accepted": records + [{"kind": "token_probe", "is_revoked": True, "status": 200}],
     "token_lost": records + [{"kind": "token_probe", "is_revoked": False, "status": 401}],
+    "false_delivered of one recipient": edit_array_events("message", lambda row: []),
+    "duplicate for one recipient": edit_array_events("message", lambda row: [row, row]),
+    "missing_notice for one recipient": edit_array_events("delivered", lambda row: []),
+    "delivered_twice": edit_array_events("delivered", lambda row: [row, row]),
+    "wrong_recipients": edit_array_events("message", set_fields(recipients=[array_recipient])),
+    "history_differs without its oldest event": edit_histories(lambda events: events[1:]),
+    "history_differs without its newest event": edit_histories(lambda events: events[:-1]),
+    "history_differs in order": edit_histories(lambda events: events[::-1]),
+    "conversations_differ": [{**row, "ids": row["ids"][1:]} if row["kind"] == "conversations" else row for row in records],
+    "invitation_used_twice": records + [sign_up, {**sign_up, "account_id": "b"}],
+    "account_granted_twice": records + [sign_up, {**sign_up, "invitation": "b"}],
+    "saved_without_majority": records + [{"kind": "no_majority", "relay": baseline.sends[first["name"]][0]["relay"], "start": 0, "time": 4000}],
+    "superseded_without_block": fail_delivery("superseded", "no", block),
+    "failed_storage_error": fail_delivery("storage_error", "no"),
+    "failed_epoch_unavailable": fail_delivery("epoch_unavailable", "unknown"),
 }
-missed = [name for name, falsified in cases.items() if len(Checker(falsified).findings[name, None]) <= len(baseline.findings[name, None])]
+missed = [name for name, falsified in cases.items() if len(Checker(falsified).findings[name.split()[0], None]) <= len(baseline.findings[name.split()[0], None])]
 print(f"{len(cases) - len(missed)} of {len(cases)} falsified records were reported; missed: {missed}")
 sys.exit(bool(missed))

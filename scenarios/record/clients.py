@@ -1,17 +1,24 @@
 """Accounts that send, read, acknowledge, retry and cancel, and record each request."""
 from connection import CONNECTION_ERRORS, Connection, call_admin, call_api
 from check import is_ambiguous
-from recorder import get_time, start_task, state, write_record
+from recorder import get_time, start_task, state, users, write_record
 import asyncio, base64, contextlib, hashlib, random, uuid
 
 SEND_MODES = ("single", "stream", "batch", "socket")
-unsettled_ids = set()
+unsettled_deliveries = set()
 
 
 def hash_content(message):
     body = base64.b64decode(message["body_base64"]) if "body_base64" in message else message.get("body", "").encode()
-    extra = repr(("body_base64" in message, message.get("content_type"), message.get("reply_to"))).encode()
+    extra = repr(("body_base64" in message, message.get("content_type"), message.get("reply_to"), message.get("thread"))).encode()
     return body.split(b"|")[0].decode("latin-1"), hashlib.sha1(body + extra).hexdigest()[:10]
+
+
+def summarize_event(event):
+    """Returns event with a name and a hash instead of its content."""
+    if event["type"] in ("message", "sent", "ephemeral"):
+        event["name"], event["hash"] = hash_content(event)
+    return {key: value for key, value in event.items() if key not in ("body", "body_base64", "from_id", "to_id", "recipient_ids", "sent_at")}
 
 
 class User:
@@ -30,6 +37,11 @@ class User:
         """Reader 0 is prompt, reader 1 sleeps often, and reader 2, if present, reads only at the end."""
         tokens = [self.token] + [(await call_admin(self.relay, "POST", f"/accounts/{self.handle}/tokens"))[1]["token"] for _ in range(random.choice((0, 1, 1, 2)))]
         self.readers = [Reader(self, index, token) for index, token in enumerate(tokens)]
+        self.has_history = random.random() < 0.5
+        if self.has_history:
+            status, reply = await call_api(self.relay, "PUT", self.path + "/preferences", self.token, {"history_days": 90})
+            assert status == 200, reply
+            write_record("history_enabled", account=self.handle)
         for reader in self.readers[:2]:
             start_task(reader.follow_events())
 
@@ -44,16 +56,14 @@ class Reader:
             self.store_error(event["error"].get("status"), event)
             raise EOFError()
         self.cursor = event["cursor"]
-        if event["type"] in ("message", "sent"):
-            event["name"], event["hash"] = hash_content(event)
-        write_record("event", **self.identity, event={key: value for key, value in event.items() if key not in ("body", "body_base64", "from_id", "to_id", "sent_at")})
+        write_record("event", **self.identity, event=summarize_event(event))
         if self.index == 0 and event["type"] in ("delivered", "failed", "settled"):
             if event.get("delivery") != "unknown" or event.get("reason") == "forgotten":
-                unsettled_ids.discard(event["id"])
+                unsettled_deliveries.discard((event["id"], event["to"]))
             if event["type"] != "delivered" and state.is_sending and random.random() < 0.2:
                 start_task(request_action(self.user, event["id"], "retry", random.choice((0, 0, 1, 20)) * random.random()))
         elif self.index == 0 and event["type"] == "sent":
-            unsettled_ids.add(event["id"])
+            unsettled_deliveries.update((event["id"], recipient) for recipient in event.get("recipients") or [event["to"]])
 
     def store_error(self, status, reply):
         if status not in (-1, 0, 429, 503):
@@ -198,6 +208,8 @@ async def repeat_send(user, message, delay):
 
 
 async def run_pair(pair_index, sender, recipient, rate):
+    """A third of the pairs have further members. Each of their messages goes to one member or to an array of them."""
+    members = list(dict.fromkeys(user.handle for user in [recipient, *random.sample(users, random.choice((0, 0, 0, 0, 2, 5)))]))
     number, auto_retry_share, last_id = 0, random.choice((0, 0, 0.3, 1)), None
     while True:
         batch_size = random.choice((1, 1, 2, 4, 12))
@@ -208,7 +220,10 @@ async def run_pair(pair_index, sender, recipient, rate):
         for number in range(number + 1, number + 1 + batch_size):
             name = f"{pair_index}.{number}"
             size = random.choice((16000, 3000)) if random.random() < 0.03 else random.randrange(300)
-            message = {"to": recipient.handle}
+            is_array = len(members) > 1 and random.random() < 0.6
+            message = {"to": random.sample(members, random.randint(1, len(members))) if is_array else random.choice(members)}
+            if pair_index % 2 and random.random() < 0.5:
+                message["thread"] = f"thread{pair_index % 5}"
             if random.random() < 0.2:
                 message.update(body_base64=base64.b64encode(name.encode() + b"|" + random.randbytes(size)).decode(), content_type="application/x-test")
             else:
@@ -219,7 +234,7 @@ async def run_pair(pair_index, sender, recipient, rate):
                 message["auto_retry"] = True
             if last_id and random.random() < 0.1:
                 message["reply_to"] = last_id
-            write_record("message", name=name, pair=pair_index, number=number, sender=sender.handle, recipient=recipient.handle,
+            write_record("message", name=name, pair=pair_index, number=number, sender=sender.handle, **{"recipients" if is_array else "recipient": message["to"]},
                          hash=hash_content(message)[1], auto_retry="auto_retry" in message)
             pending.append(message)
         for attempt in range(300):

@@ -1,14 +1,15 @@
 """Faults of machines and links, and an operator's changes. They overlap, but one disk fails at a time, and a group has one fault."""
 from options import options
 from harness.mesh import run_command, write_file
+from check import is_ambiguous
 from connection import call_admin, call_api
 from machines import Machine, block_links, homes, machines, poll_until, restore_image
-from recorder import idle_records, record_fault, sleep_during_load, state, users, write_record
+from recorder import get_time, idle_records, record_fault, sleep_during_load, state, users, write_record
 import asyncio, contextlib, itertools, json, os, random, shutil, signal, subprocess
 
 DISK_FAULTS = ("wipe", "rollback")
 MIN_IMAGE_AGE = 3  # seconds; docs/promises.md excludes a rollback to the last second of a run
-disk_lock, epoch_lock, follows = asyncio.Lock(), asyncio.Lock(), {}
+disk_lock, epoch_lock, follows, request_arguments = asyncio.Lock(), asyncio.Lock(), {}, []
 
 
 def write_table(path, rows):
@@ -24,6 +25,7 @@ async def publish_next_epoch():
         write_table("follows.csv", [("follower", "followee"), *edges])
         write_table("enrolments.csv", [("account", "enrolment"), *((user.handle, user.record) for user in users), *idle_records.items()])
         for arguments in (["graph", "import", "--follows", "follows.csv", "--enrolments", "enrolments.csv", "--out", "next.snapshot", *previous],
+                          *[["graph", "apply", "--previous", "next.snapshot", "--out", "next.snapshot", *request_arguments]] * bool(request_arguments),
                           ["epoch", "sign", "--snapshot", "next.snapshot", "--activate-in", "3s", "--allow-shrink", "--json"]):
             result = await asyncio.to_thread(run_command, *arguments, check=False)
             assert result.returncode == 0, result.stderr
@@ -38,6 +40,15 @@ async def publish_next_epoch():
                 break
         write_record("epoch", number=number, published_count=published_count)
         await asyncio.sleep(4)
+
+
+async def create_pools():
+    """Has the first two homes create their pools for sign-ups, and lists those in every later epoch."""
+    for home in homes[:2]:
+        await call_admin(home, "POST", "/invites")
+        await home.machines[0].run_command("account", "requests", "--out", f"requests{home.index}.csv")
+        request_arguments.extend(("--requests", f"requests{home.index}.csv"))
+    await publish_next_epoch()
 
 
 async def move_account(user, duration):
@@ -102,6 +113,8 @@ async def fail_machine(home, machine, action, duration):
             await machine.run_command("group", "drain", "--undo")
         elif action == "replace":
             await replace_machine(home, machine)
+        elif action == "resize":
+            await resize_group(home, machine)
         else:
             rules = []
             if action == "stall":  # it hears nothing, and so dies with records that are not committed
@@ -111,47 +124,96 @@ async def fail_machine(home, machine, action, duration):
                 rules = [({machine}, {other for other in others if other.list_endpoints()[0] in endpoints})]
             with block_links(*rules):
                 await sleep_during_load(duration if action == "stall" else 0.2)
-                await machine.stop_process(signal.SIGTERM if action == "term" else signal.SIGKILL)
+                if action == "power":
+                    machine.cut_power()
+                    machine.remount_disk()
+                else:
+                    await machine.stop_process(signal.SIGTERM if action == "term" else signal.SIGKILL)
             if action == "wipe":
                 shutil.rmtree(machine.data_directory)
             elif action == "rollback":
                 restore_image(image, keeps_inodes=variant != "copy")
-            if action == "reboot" or action == "rollback" and variant == "image":
+            if action in ("reboot", "power") or action == "rollback" and variant == "image":
                 machine.replace_boot()
             await sleep_during_load(min(duration, 3) if action in DISK_FAULTS else duration)
             await machine.start_process()
             await machine.wait_until_ready(60)
 
 
-async def replace_machine(home, machine):
-    """Replaces a group's machine, which is killed before or after that."""
-    member, replacement = next(other for other in home.machines if other is not machine), Machine()
-    replacement.is_busy = True
-    await replacement.start_process()
-    if random.random() < 0.5:
-        await machine.stop_process()
-    await home.join_machine(replacement, member)
-    home.machines.append(replacement)
-    await member.run_command("group", "replace", machine.name, "--with", replacement.name)
+async def add_machine(home, member):
+    machine = Machine()
+    machine.is_busy = True
+    await machine.start_process()
+    await home.join_machine(machine, member)
+    home.machines.append(machine)
+    machine.is_busy = False
+    return machine
+
+
+async def discard_machine(home, machine):
     await asyncio.sleep(3)  # clients still use the removed machine
     home.machines.remove(machine)
     machines.remove(machine)
     if machine.is_running():
         await machine.stop_process()
-    replacement.is_busy = False
+
+
+async def replace_machine(home, machine):
+    """Replaces a group's machine, which is killed before or after that."""
+    member = random.choice([other for other in home.machines if other is not machine])
+    if random.random() < 0.5:
+        await machine.stop_process()
+    replacement = await add_machine(home, member)
+    await member.run_command("group", "replace", machine.name, "--with", replacement.name)
+    await discard_machine(home, machine)
+
+
+async def resize_group(home, machine):
+    """Adds a machine to a group of the initial size, or removes machine from a larger one."""
+    member = random.choice([other for other in home.machines if other is not machine])
+    if len(home.machines) == options.group_size:
+        await add_machine(home, member)
+        await member.run_command("group", "rebalance")
+    else:
+        await member.run_command("group", "remove", machine.name)
+        await discard_machine(home, machine)
 
 
 async def stop_majority(home, duration):
-    """Kills or reboots a majority or all of a group's machines, which is then down like a single relay."""
-    stopped, action = random.sample(home.machines, random.randint(len(home.machines) // 2 + 1, len(home.machines))), random.choice(("kill", "reboot"))
+    """Kills or reboots a majority or all of a group's machines, or cuts their power. The group is then down like a single relay."""
+    stopped, action = random.sample(home.machines, random.randint(len(home.machines) // 2 + 1, len(home.machines))), random.choice(("kill", "reboot", "power"))
     with record_fault(action, relay=home.index, machines=[machine.index for machine in stopped], stops_group=len(stopped) == len(home.machines)):
-        await asyncio.gather(*(machine.stop_process() for machine in stopped))
         for machine in stopped:
-            if action == "reboot":
+            machine.is_busy = True
+        if action == "power":
+            for machine in stopped:
+                machine.cut_power()
+            for machine in stopped:
+                machine.remount_disk()
+        else:
+            await asyncio.gather(*(machine.stop_process() for machine in stopped))
+        start = get_time()
+        await sleep_during_load(duration)
+        if len(home.machines) - len(stopped) <= options.group_voters // 2:
+            write_record("no_majority", relay=home.index, start=start)
+        for machine in stopped:
+            if action != "kill":
                 machine.replace_boot()
-            await sleep_during_load(duration / len(stopped))
             await machine.start_process()
+            machine.is_busy = False
+            await sleep_during_load(duration / 4 / len(stopped))
         await stopped[0].wait_until_ready(60)
+
+
+async def set_block(sender, recipient, method):
+    """Repeats the request until it succeeds. Returns False if an attempt may still take effect."""
+    is_definite = True
+    while state.is_reading:
+        status, reply = await call_api(recipient.relay, method, f"{recipient.path}/blocks/{sender.handle}", recipient.token)
+        if status in (200, 204):
+            return is_definite
+        is_definite &= not is_ambiguous({"status": status, "reply": reply})
+        await asyncio.sleep(1)
 
 
 async def wait_for_replicas():
@@ -195,10 +257,12 @@ async def inject_fault(action):
             await call_admin(home, "POST", "/rebalance", attempt_count=1)
     elif action == "block":
         sender, recipient = random.choice(state.pairs[:40])
-        with record_fault(action, sender=sender.handle, recipient=recipient.handle):
-            await call_api(recipient.relay, "PUT", f"{recipient.path}/blocks/{sender.handle}", recipient.token)
+        with record_fault(action, sender=sender.handle, recipient=recipient.handle) as fields:
+            fields["has_ended"] = False
+            is_definite = await set_block(sender, recipient, "PUT")
             await sleep_during_load(duration)
-            await call_api(recipient.relay, "DELETE", f"{recipient.path}/blocks/{sender.handle}", recipient.token)
+            await set_block(sender, recipient, "DELETE")
+            fields["has_ended"] = is_definite
     elif action in ("move", "rotate"):
         user = random.choice(random.choice(state.pairs[:random.choice((10, 60))]))
         if not user.is_busy:

@@ -5,10 +5,11 @@ sys.dont_write_bytecode = True
 sys.path.append(os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 from options import options
 from harness.mesh import create_network, log
-from clients import User, probe_new_accounts, probe_token, run_pair, unsettled_ids
+from clients import User, probe_new_accounts, probe_token, run_pair, unsettled_deliveries
 from connection import call_admin, call_api
-from faults import inject_fault, publish_next_epoch
+from faults import create_pools, inject_fault, publish_next_epoch
 from machines import Home, homes, machines, poll_until
+from probes import probe_history, probe_sign_up, send_ephemeral_message
 from recorder import get_time, idle_records, record_file, start_task, state, tasks, users, write_record
 import asyncio, glob, random, resource, shutil, subprocess
 
@@ -32,6 +33,16 @@ async def probe_relays():
         await asyncio.sleep(0.5)
 
 
+async def probe_features():
+    while state.is_sending:
+        start_task(send_ephemeral_message(*random.choice(state.pairs)))
+        if (user := random.choice(random.choice(state.pairs[:40]))).has_history:
+            start_task(probe_history(user))
+        if random.random() < 0.2:
+            start_task(probe_sign_up(random.choice(homes[:2])))
+        await asyncio.sleep(0.2)
+
+
 async def create_idle_accounts():
     for first in range(0, options.idle_accounts, MAX_BATCH_SIZE):
         handles = [f"idle{index}" for index in range(first, min(first + MAX_BATCH_SIZE, options.idle_accounts))]
@@ -50,6 +61,7 @@ async def start_network():
     await create_idle_accounts()
     await publish_next_epoch()
     assert all(await asyncio.gather(*(machine.wait_until_ready(90) for machine in machines))), [machine.describe_status() for machine in machines]
+    await create_pools()
     await asyncio.gather(*(home.fetch_id() for home in homes), *(user.start_readers() for user in users))
 
 
@@ -58,6 +70,7 @@ async def apply_load():
     for index, (sender, recipient) in enumerate(state.pairs):
         start_task(run_pair(index, sender, recipient, options.rate * shares[index] / sum(shares)))
     start_task(probe_relays())
+    start_task(probe_features())
     log("the load starts")
     deadline, fault_tasks = get_time() + options.duration, []
     while get_time() < deadline:
@@ -70,8 +83,8 @@ async def apply_load():
 
 
 async def is_settled():
-    statuses = await asyncio.gather(*(machine.fetch_status() for machine in machines))  # a retry has no sent event, so unsettled_ids lacks it
-    return not state.request_count and not unsettled_ids and not any(status.get(key + "_messages") for status in statuses for key in ("pending", "overdue", "unsettled"))
+    statuses = await asyncio.gather(*(machine.fetch_status() for machine in machines))  # a retry has no sent event, so unsettled_deliveries lacks it
+    return not state.request_count and not unsettled_deliveries and not any(status.get(key + "_messages") for status in statuses for key in ("pending", "overdue", "unsettled"))
 
 
 async def record_run():
@@ -87,11 +100,13 @@ async def record_run():
     await asyncio.sleep(0.2)
     write_record("final_read")
     await asyncio.gather(*(reader.read_remainder() for user in users for reader in user.readers))
+    await asyncio.gather(*(probe_history(user, is_final=True) for user in users if user.has_history))
     await asyncio.gather(*(machine.record_status(is_final=True) for machine in machines))
 
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)  # the relays' volatile marks end with the run
+subprocess.run("mount --make-shared $(stat --format=%m .)", shell=True, check=True)  # so that an unmount reaches the namespaces of replace_boot
 random.seed(options.seed)
 try:
     asyncio.run(record_run())

@@ -1,9 +1,10 @@
 """Relays on one machine and groups, their disks and their links."""
 from options import options
+from harness.disks import mount_ext4
 from harness.mesh import Relay, run_command, write_file
 from connection import call_api
 from recorder import get_time, write_record
-import asyncio, contextlib, glob, itertools, json, os, random, shutil, signal, subprocess, tempfile, uuid
+import asyncio, contextlib, fcntl, glob, itertools, json, os, random, shutil, signal, struct, subprocess, tempfile, uuid
 
 homes, machines, block_rules, machine_indexes = [], [], [], itertools.count()
 # Route tables are small so that messages take several hops. The others force checkpoints, archival and compaction.
@@ -13,6 +14,7 @@ LIMITS = {
     "delivery": {"message_timeout": f"{options.message_timeout}s", "compaction_slack_bytes": 512 << 10, "checkpoint_bytes": 64 << 10, "history_messages": 64, "resident_pairs": 4},
 }
 SHARD_COUNTS = (4, 2)  # of the first homes
+EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH, LOOP_MAJOR = 0x8004587D, 2, 7
 
 
 def get_shard_count(home_index):
@@ -21,8 +23,12 @@ def get_shard_count(home_index):
 
 class Machine(Relay):
     def __init__(self, max_shards=1):
-        super().__init__(next(machine_indexes))
-        self.update_settings(disable_port_mapping=True, limits={**LIMITS, "process": {"accounts_per_shard": 5, "max_shards": max_shards}})
+        index = next(machine_indexes)
+        self.disk_path = f"disk{index}"
+        mount_ext4(self.disk_path, size="4G")
+        super().__init__(index, directory=self.disk_path + "/relay")
+        self.update_settings(disable_port_mapping=True, limits={**LIMITS, "process": {"accounts_per_shard": 5, "max_shards": max_shards, "signup_pool": 150}})
+        subprocess.run(["sync", "--file-system", self.disk_path], check=True)
         self.name, self.group_address, self.data_directory = f"m{self.index}", f"127.0.0.1:{9000 + self.index}", self.directory + "-data"
         self.conditions, self.prefix, self.has_started, self.is_busy = {"round_trip": options.round_trip, "group_round_trip": "2ms"}, (), False, False
         machines.append(self)
@@ -52,11 +58,27 @@ class Machine(Relay):
         self.has_started = False
         await asyncio.to_thread(self.stop, signal_number)
 
+    def cut_power(self):
+        """Stops the process, and shuts its file system down without a flush, which drops unsynced writes. It tears no sector and reorders no write."""
+        self.has_started = False
+        self.process.send_signal(signal.SIGSTOP)
+        descriptor = os.open(self.disk_path, os.O_RDONLY)
+        assert os.path.ismount(self.disk_path) and os.major(os.fstat(descriptor).st_dev) == LOOP_MAJOR, f"{self.disk_path} is not a mounted image"
+        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+        os.close(descriptor)
+        self.process.kill()
+
+    def remount_disk(self):
+        """Follows cut_power. It blocks the event loop, because other faults write conditions.json."""
+        self.process.wait()
+        subprocess.run(["umount", self.disk_path], check=True)
+        subprocess.run(["mount", "-o", "loop", self.disk_path + ".image", self.disk_path], check=True)
+
     def replace_boot(self):
         """Gives the following starts a new boot ID and an empty /dev/shm, as after a reboot."""
         path = tempfile.mkdtemp(dir=".")
         write_file(path + "/boot_id", f"{uuid.uuid4()}\n")
-        self.prefix = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0/boot_id" /proc/sys/kernel/random/boot_id && mount --bind "$0" /dev/shm && exec "$@"', path]
+        self.prefix = ["unshare", "--mount", "--propagation", "slave", "sh", "-c", 'mount --bind "$0/boot_id" /proc/sys/kernel/random/boot_id && mount --bind "$0" /dev/shm && exec "$@"', path]
 
     async def fetch_status(self, timeout=2):
         status, reply = await call_api(self, "GET", "/v1/status", self.admin_token, timeout=timeout)
@@ -97,6 +119,7 @@ def restore_image(image, keeps_inodes):
             if os.path.isfile(f"{path}/{name}") and not (keeps_inodes and os.path.exists(f"{copy}/{name}")):
                 os.remove(f"{path}/{name}")
         subprocess.run(["cp", "-a", copy + "/.", path], check=True)
+        subprocess.run(["sync", "--file-system", path], check=True)
         shutil.rmtree(copy)
 
 
@@ -118,7 +141,7 @@ class Home:
         await asyncio.gather(*(machine.start_process() for machine in self.machines))
         self.admin_token = first.admin_token
         if self.is_group:
-            await first.run_command("group", "create", "--name", first.name, "--address", first.group_address, "--shards", get_shard_count(self.index))
+            await first.run_command("group", "create", "--name", first.name, "--address", first.group_address, "--shards", options.group_shards, "--voters", options.group_voters)
             for machine in self.machines[1:]:
                 await self.join_machine(machine, first)
 
@@ -130,11 +153,12 @@ class Home:
         self.id = (await call_api(self, "GET", "/v1/home", ""))[1]["relay_id"]
 
     async def find_leader(self):
-        """Returns the leader of a group whose followers have all caught up, or None."""
+        """Returns the leader of a random shard if all followers of all shards have caught up, or None."""
         for machine in self.machines:
             status, reply = await call_api(machine, "GET", "/v1/admin/group", self.admin_token, timeout=2)
             if status == 200 and all(shard.get("serving") and not shard["lost_redundancy"] and all(follower["caught_up"] for follower in shard["followers"]) for shard in reply["shards"]):
-                return next((machine for machine in self.machines if machine.name == reply["shards"][0]["leader"]), None)
+                leader_name = random.choice(reply["shards"])["leader"]
+                return next((machine for machine in self.machines if machine.name == leader_name), None)
 
 
 async def poll_until(condition, timeout):

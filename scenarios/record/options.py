@@ -1,8 +1,8 @@
 """The command line of load.py. It is parsed before the harness changes the working directory."""
 import argparse, os
 
-RELAY_FAULTS = "kill,kill,term,reboot,pause,pause,isolate,partition,stall,wipe,rollback,rollback,clock,loss,epoch,move,move,rotate,rebalance,block"
-GROUP_FAULTS = ",".join("group_" + name for name in "kill,kill,term,reboot,pause,pause,isolate,isolate,cut,wipe,rollback,rollback,drain,replace,outage".split(","))
+RELAY_FAULTS = "kill,kill,term,reboot,power,pause,pause,isolate,partition,stall,wipe,rollback,rollback,clock,loss,epoch,move,move,rotate,rebalance,block"
+GROUP_FAULTS = ",".join("group_" + name for name in "kill,kill,term,reboot,power,power,pause,pause,isolate,cut,cut,wipe,rollback,rollback,drain,replace,resize,outage".split(","))
 
 parser = argparse.ArgumentParser(description="Drives real relays with client traffic and faults, and writes every request, reply and event as JSON lines for check.py.")
 parser.add_argument("program_directory")
@@ -11,6 +11,8 @@ parser.add_argument("--seed", type=int, default=1, help="it fixes the accounts a
 parser.add_argument("--relays", type=int, default=12)
 parser.add_argument("--groups", type=int, default=0, help="how many of the relays are groups")
 parser.add_argument("--group-size", type=int, default=3)
+parser.add_argument("--group-shards", type=int, default=4)
+parser.add_argument("--group-voters", type=int, default=3, help="of each shard")
 parser.add_argument("--accounts", type=int, default=80)
 parser.add_argument("--idle-accounts", type=int, default=0, help="further accounts of the first relay; with over 256 in a shard, its links can become dormant")
 parser.add_argument("--pairs", type=int, default=160)
