@@ -333,6 +333,7 @@ class Checker:
         for kind in ("unexpected_exit", "group_degraded", "harness_error", "protocol_error"):
             for row in self.rows[kind]:
                 self.report(kind, json.dumps(row)[-600:])
+        self.statistics.update(dropped_writes=sum(row["has_dropped_write"] for row in self.rows["remount"]), remounts=len(self.rows["remount"]))
         self.statistics.update(new_accounts=sum(len(row["confirmed"]) for row in self.rows["new_accounts"]), faults=len(self.rows["fault"]), epochs=len(self.rows["epoch"]))
         self.statistics.update("fault_" + "group_" * row.get("is_group", False) + row["action"] for row in self.rows["fault"])
 

@@ -42,8 +42,11 @@ def delay_event(row):
 
 def edit_array_events(event_type, edit):
     """Edits the events of one delivery of a message that has reached several recipients."""
-    return [result for row in records for result in (edit(row) if (event := row.get("event", {})).get("id") == array_id and event["type"] == event_type
-                                                      and array_recipient in (event.get("to"), row["account"]) else [row])]
+    def is_selected(row):
+        event = row.get("event", {})
+        return (event.get("id"), event.get("type")) == (array_id, event_type) and array_recipient in (event.get("to"), row["account"])
+
+    return [result for row in records for result in (edit(row) if is_selected(row) else [row])]
 
 
 def edit_histories(edit):

@@ -59,8 +59,11 @@ class Machine(Relay):
         await asyncio.to_thread(self.stop, signal_number)
 
     def cut_power(self):
-        """Stops the process, and shuts its file system down without a flush, which drops unsynced writes. It tears no sector and reorders no write."""
+        """Stops the process, and shuts its file system down without a flush, which drops the page cache and the uncommitted journal.
+
+        The device has no volatile cache, so a direct write to an allocated block stays, and no sector is torn."""
         self.has_started = False
+        write_file(self.disk_path + "/unsynced", "a power loss must drop this")
         self.process.send_signal(signal.SIGSTOP)
         descriptor = os.open(self.disk_path, os.O_RDONLY)
         assert os.path.ismount(self.disk_path) and os.major(os.fstat(descriptor).st_dev) == LOOP_MAJOR, f"{self.disk_path} is not a mounted image"
@@ -73,6 +76,9 @@ class Machine(Relay):
         self.process.wait()
         subprocess.run(["umount", self.disk_path], check=True)
         subprocess.run(["mount", "-o", "loop", self.disk_path + ".image", self.disk_path], check=True)
+        with open(self.disk_path + "/unsynced", "a") as file:
+            write_record("remount", machine=self.index, has_dropped_write=not file.tell())
+        os.remove(self.disk_path + "/unsynced")
 
     def replace_boot(self):
         """Gives the following starts a new boot ID and an empty /dev/shm, as after a reboot."""
