@@ -8,6 +8,7 @@ from recorder import get_time, idle_records, record_fault, sleep_during_load, st
 import asyncio, contextlib, itertools, json, os, random, shutil, signal, subprocess
 
 DISK_FAULTS = ("wipe", "rollback")
+MAX_GROUP_SIZE = 7
 MIN_IMAGE_AGE = 3  # seconds; docs/promises.md excludes a rollback to the last second of a run
 disk_lock, epoch_lock, follows, request_arguments = asyncio.Lock(), asyncio.Lock(), {}, []
 
@@ -111,9 +112,9 @@ async def fail_machine(home, machine, action, duration):
             await machine.run_command("group", "drain")
             await sleep_during_load(duration)
             await machine.run_command("group", "drain", "--undo")
-        elif action == "replace":
+        elif action == "replace" and len(home.machines) < MAX_GROUP_SIZE:
             await replace_machine(home, machine)
-        elif action == "resize":
+        elif action in ("replace", "resize"):
             await resize_group(home, machine)
         else:
             rules = []
@@ -171,7 +172,7 @@ async def replace_machine(home, machine):
 async def resize_group(home, machine):
     """Adds a machine to a group of the initial size, or removes machine from a larger one."""
     member = random.choice([other for other in home.machines if other is not machine])
-    if len(home.machines) == options.group_size:
+    if len(home.machines) < min(options.group_size + 1, MAX_GROUP_SIZE):
         await add_machine(home, member)
         await member.run_command("group", "rebalance")
     else:
