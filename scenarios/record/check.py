@@ -20,6 +20,8 @@ NOTICE_TYPES, CONTENT_TYPES = ("delivered", "failed", "settled"), ("message", "s
 RESTART_ACTIONS = ("kill", "term", "reboot", "power", "stall", "wipe", "rollback")
 STOP_ACTIONS = (*RESTART_ACTIONS, "pause")
 NOTICE_MARGIN = 30  # seconds beyond message_timeout, as between the default 270 s and P1's 5 minutes
+NOTICE_LEAD = 6  # seconds before message_timeout at which a message can expire
+OUTAGE_CAUSES = ("has no majority", "no machine that has a copy", "cannot trust its copy")
 ELECTION_MARGIN = 2  # seconds in which a machine may not yet know that its leader is gone
 REPORTED_COUNTERS = ("delivery_tentative", "delivery_checkpoints", "delivery_archived_runs", "delivery_restored_pairs")
 
@@ -149,7 +151,9 @@ class Checker:
         for finding in filter(conditions.get, conditions):
             self.report(finding, name)
         if saved or own:
-            self.check_outcomes(message, min(ids), min(row["time"] for row in saved + own), {row["reply"]["epoch"] for row in saved} | {event["epoch"] for event in seen + own})
+            # The reply to a repetition of an array can have the epoch of another recipient's retry.
+            replies = [row["reply"] for row in saved if "recipients" not in message or row is attempts[0]]
+            self.check_outcomes(message, min(ids), min(row["time"] for row in saved + own), {fields["epoch"] for fields in replies + seen + own})
 
     def check_outcomes(self, message, message_id, saved_at, epochs):
         name, sender, recipient = message["name"], message["sender"], message["recipient"]
@@ -223,7 +227,7 @@ class Checker:
                 self.report("failed_storage_error", name)
         elif reason == "epoch_unavailable" and not any(fault["action"] in (*RESTART_ACTIONS, "move") for fault in faults + self.list_faults(recipient, message["time"], notice["time"])):
             self.report("failed_epoch_unavailable", name)
-        elif reason in ("data_loss", "key_unusable") or reason == "epoch_unavailable" and "retry_until" not in notice:
+        elif reason in ("data_loss", "key_unusable") or reason == "epoch_unavailable" and "retry_until" not in notice and notice["time"] < saved_at + self.timeout - NOTICE_LEAD:
             self.report("failed_" + reason, name)
         elif message["auto_retry"] and "retry_until" not in notice and reason != "forgotten":
             self.report("auto_retry_ignored", name)
@@ -303,7 +307,7 @@ class Checker:
                     self.statistics[f"without_majority_{row['status']}"] += 1
                     if row["status"] == 202:
                         self.report("saved_without_majority", row["name"])
-                    elif row["status"] == 503 and row["start"] > outage["start"] + ELECTION_MARGIN and "majority" not in row["reply"]["error"]["message"]:
+                    elif row["status"] == 503 and row["start"] > outage["start"] + ELECTION_MARGIN and not any(cause in row["reply"]["error"]["message"] for cause in OUTAGE_CAUSES):
                         self.report("refused_without_cause", row["name"], row["reply"]["error"]["message"])
 
     def check_tokens(self):
