@@ -230,6 +230,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [A large relay's pause: dormant links, and sends that expire](dormant-links.md)
 - [A messenger written from the manual](client-from-the-manual.md)
 - [A recorded check of groups and tentative messages](record-check-of-groups.md)
+- [A recorded check of spread groups, arrays, histories and sign-up](record-check-of-spread-groups.md)
 - [A recorded check of the new rules](record-check-of-the-new-rules.md)
 - [A relay that does not slow down with age](aging.md)
 - [A restart without rebuilding the ring](rejoining.md)

@@ -65,6 +65,7 @@ class Checker:
         self.check_order()
         self.check_histories()
         self.check_ephemeral_messages()
+        self.check_strangers()
         self.check_sign_ups()
         self.check_outages()
         self.check_tokens()
@@ -288,6 +289,16 @@ class Checker:
                 send = sends.get(name)  # the run can end before the reply
                 if len(copies) > 1 or send and (send["sender"], send["recipient"]) != (copies[0]["from"], reader[0]):
                     self.report("wrong_ephemeral_message", name, reader)
+
+    def check_strangers(self):
+        """A sender to whom the recipient has written before is no stranger. The relay remembers only writes to strangers, which omits former followees."""
+        follows = {tuple(edge) for row in self.rows["epoch"] for edge in row["follows"]}
+        written_at = {(event["owner"], event["to"]): event["time"] for event in reversed(self.events) if event["type"] == "sent" and (event["owner"], event["to"]) not in follows}
+        for event in self.events:
+            if event["type"] == "message" and written_at.get((event["owner"], event["from"]), math.inf) < self.messages.get(event["name"], {}).get("time", 0):
+                self.statistics["replies"] += 1
+                if event.get("stranger"):
+                    self.report("false_stranger", event["name"])
 
     def check_sign_ups(self):
         granted = [row for row in self.rows["sign_up"] if row["status"] == 200]

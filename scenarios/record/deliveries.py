@@ -8,9 +8,7 @@ def add_suffix(value, recipient):
 def split_reply(row, recipients, report):
     """Yields a status, cancel or retry row for each of recipients."""
     reply = row["reply"]
-    if len(recipients) == 1 and row["status"] in (200, 202) and not {"recipient_count", "recipients"} & set(reply):
-        if row["status"] == 200:
-            report("status_of_array_lacks_counts", row["id"])
+    if len(recipients) == 1:  # openapi.yaml has the counts only for several recipients
         yield {**row, "id": add_suffix(row["id"], recipients[0])}
         return
     undelivered = {status["to"]: status for status in reply.get("undelivered") or ()}

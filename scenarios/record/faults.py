@@ -39,7 +39,7 @@ async def publish_next_epoch():
                 published_count += result.returncode == 0
             if published_count == 2:
                 break
-        write_record("epoch", number=number, published_count=published_count)
+        write_record("epoch", number=number, published_count=published_count, follows=[edge for edge in edges if edge[0] not in idle_records])
         await asyncio.sleep(4)
 
 
