@@ -16,7 +16,7 @@ from other programs, so no time here is a benchmark. **No run lost, repeated or 
 Not checked: deletions and expiry of histories, `accept` and quotas, adoption, and accepted data losses.
 
 New faults are a group that grows and shrinks, and a **power loss** of one machine, a majority or all. Each machine has an ext4 image, which `EXT4_IOC_SHUTDOWN` stops without a flush; the next start has a new
-boot ID. A file that is written just before was dropped in all 72 losses that probed it. The device has no volatile cache, so a direct write that lacks its sync survives, and no sector is torn.
+boot ID. A file that is written just before was dropped in all 72 losses that probed it in the first eleven runs. The device has no volatile cache, so a direct write that lacks its sync survives, and no sector is torn.
 
 ## Runs
 
@@ -33,8 +33,11 @@ boot ID. A file that is written just before was dropped in all 72 losses that pr
 | 39 | bc7b133d | 2 x 5, 6 | Also single relays' faults, and partitions | 80 | 24,018 | 10,263 |
 | 40 | bc7b133d | Single relays | 33 power losses, 34 moves | 143 | 26,070 | 12,479 |
 | 41 | 36ed9fbe | 3 x 3, 6 | 62 pauses, 67 cuts, 25 power losses | 185 | 23,939 | 9,641 |
+| 41 | ce6c86df | 3 x 3, 6 | All faults of groups | 131 | 18,869 | Not counted |
+| 37 | ce6c86df | 2 x 6, 12 | All faults of groups | 89 | 20,129 | Not counted |
+| 40 | ce6c86df | Single relays | As above | 122 | 17,828 | Not counted |
 
-Where only groups failed, no message failed except by a cancellation or a block. These were the findings, as of those commits:
+In the first eleven runs, no message failed where only groups did, except by a cancellation or a block. These were the findings, as of those commits:
 
 | Finding | Cause |
 |---|---|
@@ -46,6 +49,7 @@ Where only groups failed, no message failed except by a cancellation or a block.
 | Seed 33: an answer was marked as a stranger's after an unfollow | Only writes to strangers are remembered, which the reference's definition omitted. The rule now skips former followees. |
 | Seed 40: a repeated array's 202 had the epoch of one recipient's retry | The checker was wrong. It takes an array's epoch from the first request and the events. |
 | Seed 39: a final `epoch_unavailable` with `unknown`, settled as `yes` | The checker was wrong: the sender's majority had just rebooted at the deadline, and the reason is that of the last wait. |
+| Seed 41 at ce6c86df: `superseded` and `no` without a block | The checker was wrong. A leader that was cut off from its group answered a `cancel` with `unavailable`, but the recipient barred the message. The outcome is true and was requested, so a `cancel` without a definite reply now excuses that reason. |
 
 ## The three relaxed rules
 

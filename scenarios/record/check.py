@@ -215,6 +215,8 @@ class Checker:
         if reason == "cancelled":
             if not self.cancels[notice["id"]]:
                 self.report("cancelled_without_request", name)
+        elif (reason, notice["delivery"]) == ("superseded", "no") and any(is_ambiguous(row) and row["start"] < notice["time"] for row in self.cancels[notice["id"]]):
+            self.statistics["uncommitted_cancellations"] += 1  # it has reached the recipient, but not the sender's log
         elif reason in ("blocked", "superseded"):  # the latter if the refusal was lost, and the block has ended
             if notice["delivery"] != "no" or not any((fault.get("sender"), fault.get("recipient")) == (sender, recipient) and fault["start"] <= notice["time"]
                                                      and (fault["time"] >= message["time"] or not fault["has_ended"]) for fault in self.rows["fault"]):
