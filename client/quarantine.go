@@ -13,6 +13,7 @@ type QuarantinedAccount struct {
 	Keys        bool         `json:"keys,omitzero"`     // it was created, imported or taken back
 	Deleted     bool         `json:"deleted,omitzero"`  // as its last change
 	MovedTo     string       `json:"moved_to,omitzero"` // the ID of a relay, as its last change
+	Withheld    int          `json:"withheld,omitzero"` // the number of messages of an earlier creation, whose owner may be another
 	Blocked     []string     `json:"blocked,omitzero"`
 	Unblocked   []string     `json:"unblocked,omitzero"`
 	Allowed     []string     `json:"allowed,omitzero"`

@@ -9,8 +9,8 @@ code read it, and ran these histories on whole relays in virtual time. None used
 | A shorter copy of the tail returns first, with a message and a send of the first creation | No body passes. The send's `failed` and `settled` events stay. Run once. |
 | Tokens from before the loss, or reissued before the tail returns | Void, wherever a test asked |
 | Two sign-ups are lost, and the operator runs `account token reissue --all` | **Leak, fixed.** See below. |
-| The first creation has an allow, a block, `history_days` and a pending send with `auto_retry` | **Leak, open.** The next owner lists both contacts. The send is still delivered, and its outcomes name its recipient. |
-| Two losses each hide a recreation | **Leak, open**, as its author reasoned. The first creation's message goes, and the other two share the mailbox. |
+| The first creation has an allow, a block, `history_days` and a pending send with `auto_retry` | **Leak, fixed.** The next owner listed both contacts. The send was still delivered, and its outcomes named its recipient. |
+| Two losses each hide a recreation | **Leak, fixed.** The first creation's message went, and the other two shared the mailbox. |
 | A message's body precedes the tail, and one recipient's event is in it | **Loss, fixed.** See below. |
 
 ## Placeholders became tokens
@@ -44,4 +44,26 @@ cannot be reused. The second fetch begins in the step that ends the first, so th
 ## Contacts
 
 A replacement could clear both lists as it clears the history. But it would also discard the blocks that were confirmed since the loss, and so let a blocked sender through.
-Telling them apart needs each relation's incarnation. Only blocks have one, and an export drops it. Ending the first creation's sends needs a record that removes them without a notice.
+
+So each relation and each preference now has the incarnation in which it was chosen, also in an export, and one test decides for events, sends, outcomes and settings: was it first written up to the tail's
+generation? A block's existing `BlockedIn` would not do, because a handover clears it. A setting that the operator applies from the quarantine keeps its incarnation. A send is cancelled and expired with the
+existing records, and the sweep of the mailbox then removes its outcomes by their `Origin`. The history, the recent peers and the devices' names have no incarnation, and go whole.
+
+Settings since the loss stay, as messages do, although the former owner may have made them with a reissued token. The alternative drops a confirmed block.
+
+## Two hidden creations
+
+Nobody deleted the second creation, so its messages may not go. Its owner may differ from the third's, so they may not stay.
+
+| Option | Result |
+|---|---|
+| The later deletion covers them | It discards confirmed messages, which `TestEachOfTwoLostDeletionsCoversItsOwnTail` forbids. |
+| The first tail to return gets the mailbox | The result depends on the order, and the reissued token goes to the present owner, who may be the other. |
+| **The latest creation gets the mailbox, and the other's messages go to the quarantine** | Chosen. A replacement moves those that were recovered, and later ones go there directly. |
+
+The same test covers a single loss after which the operator deletes the account and creates it again. That had mixed two mailboxes too, and was in no list.
+`TestHiddenCreationsShareNoMailboxAndLoseNoMessage` searches three losses in any order. Moves are covered only by the mesh test.
+
+Wrong guess: `apply` at a former home would send the messages on. It first restored the lost creation there, which then took them. With withheld messages it now only sends those, and refuses the rest.
+
+If the earlier tail returns first, the later replacement also deletes that creation's applied settings and its recovered sends, whose failure notices may be unread. Only its messages are withheld.

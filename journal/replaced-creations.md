@@ -42,7 +42,7 @@ A former home gains little by forging one. It applies only to an account with a 
   Only a served account is now replaced; `TestSecondCopyOfALostImportRemovesNoMessage` fails without that.
 - The former trigger was the first sight of a lineage in the quarantine. A transfer can be repeated, so the mark has to be at the receiver.
 - If two losses each hide a creation of their own, the second replacement would remove the first's messages, which nobody deleted. It keeps recovered messages then, and both creations count as one owner,
-  as an account that is created again after its lost creation does. [A later check](check-of-lost-recreations.md) ran it.
+  as an account that is created again after its lost creation does. [A later check](check-of-lost-recreations.md#two-hidden-creations) ran it, and replaced this rule.
 
 `TestNoMessagePassesBetweenCreations` searches 21,196 states of one loss, with any prefix of the tail, moves and repeated transfers. Removing any of its seven rules gives a trace of 5 to 10 steps.
 Two losses are covered only by the mesh tests. `TestTwoLostDeletionsKeepLateMessagesOutOfTheFirstCreation` now also expects a void token, since a creation that was deleted again replaces too.
@@ -52,4 +52,4 @@ Two losses are covered only by the mesh tests. `TestTwoLostDeletionsKeepLateMess
 Until the records return, nothing shows the deletion. They reach a later home only under a key that both homes have and the epoch lists. After `rotate-key` there, the former home must have no authority, so neither
 the replacement nor a late message arrives, as if the tail had never returned. The former home's `status` lists the pending transfers, and its quarantine the second creation.
 
-The first creation's blocks, and the statuses of its sends, stay. They have no content.
+The first creation's blocks and sends stayed too, until [that check](check-of-lost-recreations.md#contacts).

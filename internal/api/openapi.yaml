@@ -1889,6 +1889,7 @@ components:
               keys: {type: boolean, description: 'The account was created, imported or taken back.'}
               deleted: {type: boolean}
               moved_to: {type: string}
+              withheld: {type: integer, description: 'The number of messages of an earlier creation, whose owner may be another.'}
               blocked: {type: array, items: {type: string}}
               unblocked: {type: array, items: {type: string}}
               allowed: {type: array, items: {type: string}}

@@ -18,7 +18,8 @@ func newQuarantineCommand() *cobra.Command {
 	command := newCommandGroup("quarantine", "Review the changes that turned up after a data loss")
 	command.Long = `Records that turn up after "accept-data-loss" can create, delete or move accounts, and change blocks,
 preferences and restrictions. A record that is still missing may have undone any of that, so the relay
-keeps these changes until they are applied or discarded. Their messages are delivered regardless.`
+keeps these changes until they are applied or discarded. Their messages are delivered regardless, except
+those of an account that has since been deleted and created again.`
 	connection := addConnectionFlags(command)
 	apply := newQuarantineDecisionCommand(connection, "apply", "applied", (*client.Admin).ApplyQuarantine)
 	apply.Short = "Apply an account's quarantined changes"
@@ -26,7 +27,7 @@ keeps these changes until they are applied or discarded. Their messages are deli
 tokens; see "account token reissue". A deleted or moved one stops being served, and keeps its data until
 "account delete" or "account discard".`
 	discard := newQuarantineDecisionCommand(connection, "discard", "discarded", (*client.Admin).DiscardQuarantine)
-	discard.Short = "Delete an account's quarantined changes and keys"
+	discard.Short = "Delete an account's quarantined changes, keys and messages"
 	isConfirmed := discard.Flags().Bool("yes", false, "confirm that the changes are deleted for good")
 	discard.PreRunE = func(*cobra.Command, []string) error {
 		if !*isConfirmed {
@@ -98,6 +99,9 @@ func writeQuarantine(output io.Writer, list client.QuarantineList) {
 func describeQuarantined(account client.QuarantinedAccount) (changes []string) {
 	if account.Keys {
 		changes = append(changes, "created or imported")
+	}
+	if account.Withheld > 0 {
+		changes = append(changes, fmt.Sprintf("%d messages of an earlier creation, to be applied only if that had the same owner", account.Withheld))
 	}
 	if len(account.Blocked) > 0 {
 		changes = append(changes, fmt.Sprintf("blocked %q", account.Blocked))

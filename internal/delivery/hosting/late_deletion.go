@@ -9,6 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -60,6 +61,9 @@ func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, repl
 		if isDeleted(entry.Stamp) {
 			home.Freed = entry.Stamp
 		} else if event, err := l.events.ReadEvent(entry.Position); err == nil && isLeftOver(event, replacement, isDeleted) { // a failed read has stopped the relay
+			if event.Type == record.TypeMessage && replacement.WithholdsRecovered {
+				l.withholdEvent(now, owner, event, record.Origin{Generation: l.events.Generation, Position: uint64(l.Log.End())})
+			}
 			l.events.AppendSetting(now, owner, &record.Record{Kind: record.KindDiscard, Stamp: entry.Stamp}, true)
 		}
 	}
@@ -72,7 +76,7 @@ func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, repl
 func isLeftOver(event *record.Event, replacement record.Replacement, isDeleted func(protocol.Sequence) bool) bool {
 	switch {
 	case event.Type == record.TypeMessage:
-		return event.Roles&record.RoleLate != 0 && replacement.Covers(event.LostStamp.Incarnation) && !replacement.KeepsRecovered
+		return event.Roles&record.RoleLate != 0 && replacement.Covers(event.LostStamp.Incarnation)
 	case event.IsAboutMessage():
 		return isDeleted(event.Origin)
 	}
@@ -102,5 +106,28 @@ func (l *Salvager) deleteSettings(now clock.Instant, owner *core.Account, replac
 		if !device.Hash.IsPlaceholder() {
 			l.events.AppendDevice(now, owner, record.Device{Hash: device.Hash}, true)
 		}
+	}
+}
+
+// withholdEvent puts a message or a send of a creation that a loss has hidden into the quarantine, once. If another copy
+// of its tail has added it to the mailbox, a replacement withholds it from there.
+func (l *Salvager) withholdEvent(now clock.Instant, owner *core.Account, event *record.Event, origin record.Origin) {
+	withheld := &record.Record{Kind: record.KindEvent, Account: owner.ID(), Event: *event}
+	_, isKnown := owner.FindQuarantineEntry(state.FindQuarantineSubject(withheld, origin))
+	if !isKnown && (event.Roles&record.RoleLate != 0 || !owner.IsMerged(event.Stamp)) {
+		l.appendEntry(now, owner, salvage.Entry{Quarantine: record.Quarantine{Origin: origin}, Late: withheld}, true)
+	}
+}
+
+// releaseEvent merges a withheld event, here or at the account's present home.
+func (l *Salvager) releaseEvent(now clock.Instant, owner *core.Account, withheld *record.Record) {
+	switch event := &withheld.Event; {
+	case !owner.IsServed():
+		l.accounts.transfers.queueRecord(now, owner, withheld)
+	case event.Roles&record.RoleLate != 0: // its pair and the merged stamps have it from the first merge
+		l.mergeReceived(now, owner, event, mergeMode{isOwnArrival: true})
+	default:
+		l.notifyAccount(now, owner)
+		l.mergeEvent(now, owner, event, mergeMode{trustsPair: true})
 	}
 }

@@ -64,6 +64,8 @@ func (l *Salvager) handleSelfContainedRecord(now clock.Instant, late *record.Rec
 		l.events.AppendSetting(now, owner, late, true)
 	case late.Kind != record.KindEvent || !isMergeable(event) || summary.IsDiscarded(event):
 	case salvage.WasPurgedAfter(&owner.Account, origin) || summary.WasDeletedAfter(&owner.Account, origin):
+	case event.HasContent() && summary.PrecedesRecreation(origin) && !summary.IsAcknowledged(event):
+		l.withholdEvent(now, owner, event, origin)
 	case owner.Home().Phase == record.PhaseActive:
 		l.notifyAccount(now, owner)
 		l.mergeEvent(now, owner, event, mergeMode{isAcknowledged: summary.IsAcknowledged(event), trustsPair: true})
@@ -106,6 +108,7 @@ func (l *Salvager) mergeSummary(now clock.Instant, owner *core.Account, late *sa
 		}
 	}
 	l.addSummary(now, owner, late)
+	late.NoteRecreations(&owner.Account)
 }
 
 // mergeKeys adds the lost keys of the lineage that this log has, and raises the move counter to the one that peers have seen.

@@ -51,7 +51,7 @@ func New(config Config) Parts {
 		summaries:    map[identity.AccountID]*salvage.Summary{},
 		lateContents: map[record.ContentKey][]byte{},
 	}
-	salvager.quarantine.notifyAccount = salvager.notifyAccount
+	salvager.quarantine.notifyAccount, salvager.quarantine.releaseEvent = salvager.notifyAccount, salvager.releaseEvent
 	agent := &transferAgent{
 		Environment: shared, queue: transfers, losses: salvager, receiver: config.Receiver,
 		network: config.Network, sealer: config.Sealer, byCorrelationID: map[uint64]*core.Account{},

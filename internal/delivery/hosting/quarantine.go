@@ -8,6 +8,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
@@ -16,7 +17,8 @@ import (
 )
 
 // quarantine keeps the confirmed changes of late tails that a later record may have undone: creations, deletions and
-// moves of accounts, blocks, preferences and restrictions. Only the operator applies or discards them.
+// moves of accounts, blocks, preferences and restrictions. It also keeps the events that package salvage calls withheld.
+// Only the operator applies or discards them.
 //
 // An account has one entry for each subject, the one with the latest origin. An entry stays after the operator's
 // decision, so that another copy of its tail changes nothing. Entries are log records, and so are replicated, but no
@@ -27,6 +29,7 @@ type quarantine struct {
 	accounts      *AccountManager
 	mover         *Mover
 	notifyAccount func(clock.Instant, *core.Account) // see Salvager
+	releaseEvent  func(clock.Instant, *core.Account, *record.Record)
 }
 
 // Quarantined is how the late tails differ from an account's present state.
@@ -36,6 +39,7 @@ type Quarantined struct {
 	HasKeys             bool              // it was created, imported or taken back
 	IsDeleted           bool              // as its last change
 	MovedTo             identity.RelayTag // as its last change, or 0
+	WithheldCount       int               // of messages and sends of a creation that another has followed
 	Blocked, Unblocked  []string
 	Allowed, Disallowed []string
 	Preferences         *message.Preferences
@@ -47,6 +51,9 @@ func (q *quarantine) appendEntry(now clock.Instant, owner *core.Account, entry s
 		departures := entry.Late.Credentials.Departures
 		entry.Late = salvage.NewDiscardedHome(entry.Late.Home.Lineage)
 		entry.Late.Credentials.Departures = departures
+	}
+	if event := &entry.Late.Event; !isPending && entry.Late.Kind == record.KindEvent { // only its subject stays
+		entry.Late = &record.Record{Kind: record.KindEvent, Event: record.Event{Type: record.TypeDataLoss, Stamp: event.Stamp, Descriptor: protocol.Descriptor{ID: event.ID}}}
 	}
 	stored := record.Quarantine{Origin: entry.Origin, IsPending: isPending, Record: entry.Late.Append(nil)}
 	q.events.AppendSetting(now, owner, &record.Record{Kind: record.KindQuarantine, Quarantine: stored}, true)
@@ -93,7 +100,7 @@ func (q *quarantine) ListQuarantine() iter.Seq[Quarantined] {
 }
 
 func (q *quarantine) describePlan(owner *core.Account, plan salvage.Plan) Quarantined {
-	described := Quarantined{Account: owner.ID(), Name: q.Epochs.GetName(owner.ID()), HasKeys: len(plan.Restored) > 0}
+	described := Quarantined{Account: owner.ID(), Name: q.Epochs.GetName(owner.ID()), HasKeys: len(plan.Restored) > 0, WithheldCount: len(plan.Withheld)}
 	if plan.Ending != nil {
 		described.IsDeleted, described.MovedTo = plan.Ending.Destination == 0, plan.Ending.Destination
 	}
@@ -141,7 +148,11 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 	}
 	owner := q.FindAccount(id)
 	plan := salvage.MakePlan(&owner.Account)
-	if len(plan.Restored) == 0 && !owner.IsServed() {
+	sendsWithheld := isElsewhere(owner) && len(plan.Withheld) > 0 // a restored home would keep them from the present one
+	if sendsWithheld {
+		q.releaseWithheld(now, owner, plan)
+	}
+	if sendsWithheld || len(plan.Restored) == 0 && !owner.IsServed() {
 		q.applyRestriction(now, owner, plan, done)
 		return
 	}
@@ -155,11 +166,20 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 			q.events.AppendPolicy(now, owner, record.Policy{Preferences: late.Policy.Preferences, Restriction: late.Policy.Restriction, SetIn: late.Policy.SetIn})
 		}
 	}
+	q.releaseWithheld(now, owner, plan)
 	if plan.Ending != nil {
 		q.mover.SupersedeAccount(now, id, plan.Ending.Destination)
 	}
 	q.accounts.outdated = append(q.accounts.outdated, id)
 	q.resolveEntries(now, owner, done) // last, so that a crash leaves the rest to be repeated
+}
+
+func (q *quarantine) releaseWithheld(now clock.Instant, owner *core.Account, plan salvage.Plan) {
+	for _, entry := range plan.Withheld {
+		released := *entry.Late // a merge changes its stamp
+		q.releaseEvent(now, owner, &released)
+		q.appendEntry(now, owner, entry, false)
+	}
 }
 
 // applyRestriction is ApplyQuarantine for an account that has left. Only the restriction stays on this relay, for its return.

@@ -29,8 +29,9 @@ func readDeletion(reader *wire.Reader) Deletion {
 type Replacement struct {
 	Lineage, Successor identity.Lineage
 	Through            protocol.Incarnation // see Covers
-	// KeepsRecovered exempts the messages from late tails, because another loss has hidden a successor of its own.
-	KeepsRecovered bool
+	// WithholdsRecovered sends the messages from late tails to the quarantine, because another loss has hidden a
+	// successor of its own, which nobody has deleted.
+	WithholdsRecovered bool
 }
 
 // Covers reports whether what an account first wrote in that incarnation precedes Successor, and so ends with Lineage.
@@ -38,7 +39,7 @@ func (r *Replacement) Covers(incarnation protocol.Incarnation) bool { return inc
 
 func (r *Replacement) append(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(r.Lineage)), uint32(r.Successor))
-	return wire.AppendBool(binary.AppendUvarint(buffer, uint64(r.Through)), r.KeepsRecovered)
+	return wire.AppendBool(binary.AppendUvarint(buffer, uint64(r.Through)), r.WithholdsRecovered)
 }
 
 func readReplacement(reader *wire.Reader) Replacement {

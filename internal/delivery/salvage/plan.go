@@ -9,6 +9,7 @@ import (
 type Plan struct {
 	Restored []*record.Record // of KindHome, oldest first
 	Settings []*record.Record
+	Withheld []Entry // of KindEvent, oldest first
 	// Ending is the latest home if that is a deletion or a move, and the account is served once Restored is applied.
 	Ending *record.Home
 }
@@ -31,6 +32,8 @@ func MakePlan(a *state.Account) (plan Plan) {
 			if isPending && (isEndedBy(a, late.Home) || late.Home.HasDestination() && len(a.Keys()) == 0) {
 				plan.Ending = &late.Home
 			}
+		case isPending && late.Kind == record.KindEvent:
+			plan.Withheld = append(plan.Withheld, entry)
 		case isPending:
 			plan.Settings = append(plan.Settings, late)
 		}
@@ -43,7 +46,7 @@ func MakePlan(a *state.Account) (plan Plan) {
 
 // IsEmpty reports whether the plan changes nothing.
 func (p Plan) IsEmpty() bool {
-	return len(p.Restored) == 0 && len(p.Settings) == 0 && p.Ending == nil
+	return len(p.Restored) == 0 && len(p.Settings) == 0 && len(p.Withheld) == 0 && p.Ending == nil
 }
 
 // HasChanges reports whether the account's quarantine would change it.

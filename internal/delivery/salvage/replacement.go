@@ -46,7 +46,7 @@ func (s *Summary) ListReplacements(owner *state.Account) (replacements []record.
 		moveCounter := min(departure.MoveCounter, owner.MoveState().Loss.Stamp.Incarnation.GetMoveCounter())
 		replacements = append(replacements, record.Replacement{
 			Lineage: home.Lineage, Successor: successor, Through: protocol.NewIncarnation(moveCounter, late.origin.Generation),
-			KeepsRecovered: slices.ContainsFunc(ListEntries(owner), func(entry Entry) bool {
+			WithholdsRecovered: slices.ContainsFunc(ListEntries(owner), func(entry Entry) bool {
 				_, hasEnded := late.findDeparture(entry.Late.Home.Lineage)
 				return entry.Late.Kind == record.KindHome && entry.Late.Home.Lineage != successor && !hasEnded
 			}),

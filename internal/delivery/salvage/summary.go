@@ -20,7 +20,8 @@ type Summary struct {
 	Latest    map[state.QuarantineSubject]record.Quarantine // by record.Origin
 	Deletions []record.Deletion                             // in the order of their origins
 
-	successions map[identity.Lineage]succession
+	successions      map[identity.Lineage]succession
+	latestRecreation record.Origin // of the deletion that precedes it; see NoteRecreations
 
 	IsMerged bool // no record was added since the caller has set it
 }
@@ -54,17 +55,24 @@ func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []by
 	case late.Kind == record.KindQuarantine: // of an earlier loss
 		if entry, err := DecodeEntry(late.Quarantine); err == nil && entry.IsPending {
 			s.AddRecord(entry.Late, entry.Origin, entry.Record)
+			s.addLatest(entry.Late, entry.Origin, entry.Record) // also a withheld event
 		} else if err == nil { // its replacement is lost with this tail
 			s.addSuccession(entry.Late, entry.Origin)
 		}
 	}
 	s.addSuccession(late, origin)
+	if late.Kind != record.KindEvent {
+		s.addLatest(late, origin, data)
+	}
+	s.IsMerged = false
+}
+
+func (s *Summary) addLatest(late *record.Record, origin record.Origin, data []byte) {
 	if subject := state.FindQuarantineSubject(late, origin); subject != "" {
 		if known, found := s.Latest[subject]; !found || known.Origin.Compare(origin) < 0 {
 			s.Latest[subject] = record.Quarantine{Origin: origin, Record: slices.Clone(data)}
 		}
 	}
-	s.IsMerged = false
 }
 
 func (s *Summary) addDeletion(deletion record.Deletion) {

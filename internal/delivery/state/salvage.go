@@ -101,7 +101,7 @@ func (s *pendingTransfers) addKey(key record.TransferKey) {
 // QuarantineSubject is a record's kind, followed by what tells it from the account's other records of that kind.
 type QuarantineSubject string
 
-// FindQuarantineSubject returns "" unless late belongs in the quarantine.
+// FindQuarantineSubject returns "" unless late can be in the quarantine.
 func FindQuarantineSubject(late *record.Record, origin record.Origin) QuarantineSubject {
 	subject := []byte{byte(late.Kind)}
 	switch {
@@ -113,6 +113,8 @@ func FindQuarantineSubject(late *record.Record, origin record.Origin) Quarantine
 		return QuarantineSubject(append(subject, late.Peer[:]...))
 	case late.Kind == record.KindDevice:
 		return QuarantineSubject(append(subject, late.Device.Hash[:]...))
+	case late.Kind == record.KindEvent: // one that is withheld
+		return QuarantineSubject(append(late.Event.Stamp.Append(subject), late.Event.ID[:]...))
 	case late.Kind == record.KindPolicy:
 		return QuarantineSubject(subject)
 	}

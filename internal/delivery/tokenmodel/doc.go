@@ -9,4 +9,7 @@
 // In the second a late message never joins the messages or tokens of an earlier creation, and none is removed that
 // nothing has deleted. The lost tail deletes and creates the account up to twice. The account then moves and returns,
 // while any prefix of the tail turns up, and transfers are repeated. It omits a second loss, and rotated keys.
+//
+// In the third each of three losses hides a creation, and their tails return in any order. The mailbox has messages only
+// of the latest known creation, and the quarantine has all others. It omits moves.
 package tokenmodel

@@ -1,6 +1,6 @@
 package meshtest
 
-// Invariant: a late tail returns each confirmed message, and no owner of an account sees another's data. The expected failures violate it.
+// Invariant: a late tail returns each confirmed message, and no owner of an account sees another's data.
 
 import (
 	"fmt"
@@ -163,24 +163,73 @@ func TestLostRecreationDeletesOnlyTheFormerOwnersSends(t *testing.T) {
 	})
 }
 
-// This is an expected failure: no record deletes the second creation, so its message is kept for the third.
-func TestTwoLostRecreationsShareAMailbox(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+// No record deletes the second creation, and only the operator can know whether the third has the same owner.
+func TestMessagesOfAHiddenCreationWaitInTheQuarantine(t *testing.T) {
+	type history struct{ isThirdLost, isLaterTailFirst, isMoved, isSameOwner bool }
+	relaytest.RunTable(t, map[string]history{
+		"two losses": {isThirdLost: true}, "two losses, same owner": {isThirdLost: true, isSameOwner: true},
+		"later tail first": {isThirdLost: true, isLaterTailFirst: true}, "later tail first, same owner": {true, true, false, true},
+		"moved": {true, false, true, true}, "moved, later tail first": {true, true, true, true},
+		"one loss": {}, "one loss, same owner": {isSameOwner: true},
+	}, func(t *testing.T, mesh *relaytest.Mesh, h history) {
 		relays, users := mesh.Start(12)
-		home, account := relays[1], users[1]
+		home, account, ctx := relays[1], users[1], t.Context()
 		users[0].Deliver(account, "first")
 		loseRecreation := func(body string) (replicas []*relaytest.Relay) {
 			loss := prepareLogLoss(mesh, home)
-			findRunningUser(mesh, users, home).Deliver(replaceAccount(t.Context(), mesh, account), body)
+			findRunningUser(mesh, users, home).Deliver(replaceAccount(ctx, mesh, account), body)
+			loss.keys = home.Keys.BackUp()
 			return loss.acceptLoss()
 		}
-		for _, replicas := range [][]*relaytest.Relay{loseRecreation("second"), loseRecreation("third")} {
+		tails := [][]*relaytest.Relay{loseRecreation("second")}
+		if h.isThirdLost {
+			tails = append(tails, loseRecreation("third"))
+		} else {
+			account = replaceAccount(ctx, mesh, account)
+			findRunningUser(mesh, users, home).Deliver(account, "third")
+		}
+		if h.isLaterTailFirst {
+			slices.Reverse(tails)
+		}
+		if h.isMoved {
+			account.ReissueToken()
+			account.Move(findRunningUser(mesh, users, home).Home)
+		}
+		for _, replicas := range tails {
 			logLoss{home: home}.returnTail(replicas)
-			expectVoidToken(account)
+		}
+		if h.isThirdLost {
 			account.ReissueToken()
 		}
-		if bodies := account.ListBodies(); !slices.Equal(bodies, []string{"second", "third"}) {
-			t.Errorf("the mailbox has %q, so the known issue has changed; require the messages of one creation instead", bodies)
+		account.ExpectBodies("third")
+		holder := account.Home
+		if h.isLaterTailFirst {
+			holder = home
+		}
+		holder.Restart()
+		holder.WaitUntilReady()
+		if listed := relaytest.Must(holder.RunCommand("quarantine", "list")); !strings.Contains(listed, "1 messages of an earlier creation") {
+			t.Errorf("the quarantine lists %q, expected one withheld message", listed)
+		}
+		expected := []string{"third"}
+		if h.isSameOwner {
+			expected = append(expected, "second")
+			if _, err := holder.RunCommand("quarantine", "apply", account.Handle); holder == account.Home {
+				relaytest.Check(err)
+			} else { // a former home sends the message on, and refuses the other changes
+				relaytest.ExpectErrorText(t, err, "at its home")
+			}
+		} else {
+			relaytest.Must(holder.RunCommand("quarantine", "discard", account.Handle, "--yes"))
+		}
+		for range 2 {
+			time.Sleep(time.Minute)
+			account.ExpectBodies(expected...)
+			holder.Restart()
+			holder.WaitUntilReady()
+		}
+		if listed := relaytest.Must(holder.RunCommand("quarantine", "list")); strings.Contains(listed, "messages") {
+			t.Errorf("the quarantine lists %q after the decision, expected no message", listed)
 		}
 	})
 }
