@@ -111,6 +111,6 @@ meshlab bench --workload peak --groups 1 --product-limits --rtt 80ms --warmup 12
 The checker counts a saved message without an outcome as lost, and did so in the second and third runs. Cutting the drain to 30 s was a mistake, since a notice may take 5 minutes:
 those runs neither show a loss nor exclude one. The fourth was made to settle that, and lost nothing, but it is not the same run.
 
-The backlog is not profiled. In the first run the relays used only 11 to 12 of the 32 cores while it drained, so the limit there is not the machine. Candidates are the ring's rebuild, the
+[A later entry](failover-at-peak.md) repeats those runs, and has the causes. At the time, the backlog was not profiled. In the first run the relays used only 11 to 12 of the 32 cores while it drained, so the limit there is not the machine. Candidates are the ring's rebuild, the
 empty cache of pair keys, the subscriptions of 600,000 accounts that all start again, and the one thread of the links. In the fourth run the first leader also handed over within a second
 of its election, without a fault.
