@@ -74,6 +74,7 @@ func TestCommitsOfBothBranchesSurviveAndALossIsReported(t *testing.T) {
 	owner, original := restoreWithMemory(t, func(n *node) { n.commitRecords(5) })
 	members := owner.listMembers()
 	applyToNodes((*node).start, slices.DeleteFunc(slices.Clone(owner.cluster.nodes[1:]), func(n *node) bool { return slices.Contains(members, n) }))
+	owner.sharedSerial = 2 // which precedes both branches
 	owner.commitRecords(3)
 	owner.cluster.RunFor(5 * time.Second)
 	applyToNodes((*node).start, members)

@@ -61,6 +61,7 @@ type node struct {
 	committed          []modelRecord // and not trimmed
 	lost               []modelRecord // committed, but absent after an accepted data loss
 	lateRecords        map[uint64]int
+	sharedSerial       uint64 // of the record that all others refer to, or 0
 	trims              []modelTrim
 	committedSerial    uint64 // the highest
 	lastSerial         uint64
@@ -453,8 +454,8 @@ type lateTailRecorder struct {
 	previewed map[uint64]bool
 }
 
-func (r lateTailRecorder) ParseSharedKey([]byte) (key SharedKey, isDefinition, found bool) {
-	return key, false, false
+func (r lateTailRecorder) ParseSharedKey(record []byte) (key SharedKey, isDefinition, found bool) {
+	return key, r.decodeRecord(record) == r.sharedSerial, r.sharedSerial != 0
 }
 
 func (r lateTailRecorder) PreviewLateRecord(_ uint64, _ store.Position, record []byte) {
@@ -464,6 +465,9 @@ func (r lateTailRecorder) PreviewLateRecord(_ uint64, _ store.Position, record [
 func (r lateTailRecorder) HandleLateRecord(_ clock.Instant, _ uint64, _ store.Position, record []byte) {
 	if r.Advance(0); !r.previewed[r.decodeRecord(record)] {
 		r.failTest("late record %d was not previewed", r.decodeRecord(record))
+	}
+	if r.sharedSerial != 0 && !r.previewed[r.sharedSerial] {
+		r.failTest("shared record %d was not previewed", r.sharedSerial)
 	}
 	r.lateRecords[r.decodeRecord(record)]++
 	r.appendRecord(false)

@@ -175,6 +175,7 @@ func TestOverrideReportsDataLossAndHandsOverALateTail(t *testing.T) {
 	if owner.waitUntilRecovered(); len(owner.lost) != 3 || owner.dataLossGeneration != owner.generation {
 		t.Fatalf("lost %d records in generation %d, expected 3 in generation %d", len(owner.lost), owner.dataLossGeneration, owner.generation)
 	}
+	owner.sharedSerial = 10 // which precedes the tail, and is trimmed next
 	owner.commitRecords(200)
 	owner.trimRecords(210)
 	owner.commitRecords(1)
