@@ -56,7 +56,8 @@ At de691c13 on 32 cores, with a cut-off at 8 s, a kill at 28 s, a pause at 48 s 
 | 2,110 and 1,053 CPU-s withheld | Both hit the timeout of 420 s, and printed nothing. They neither show a loss nor exclude one. |
 | The load for 12 cores, while other programs saturated the host | A collapse: 1.55 million messages pending at the end of the trace, and 167,000 when the run was stopped 180 s later. No result either. |
 
-Those builds had no aggregate budget for probes, and balanced the leaders during a backlog. Both came later.
+Those builds had no aggregate budget for probes, and balanced the leaders during a backlog. With both (0939e398), the load for 12 cores delivered all 2,053,475 once and in order. Sends were saved again after
+1.0 to 1.1 s, and the worst p99 of a second was 2.6, 2.3, 4.3 and 2.6 s, and 8.3 s after the wiped machine's return. That run had its cores, so it does not show that the collapse is cured.
 
 **The wiped machine.** Its lost entries end each leader's term, by the last [rejoin rule](../docs/design/group-log.md#the-rejoin-rule). The deposed leader has the best log and is elected again, but must
 replay it, so it passes the leadership on. Five shards then moved at once. The cure is to keep that term, by giving the returning disk a new member ID. It is not built.
@@ -74,5 +75,12 @@ for adding and publishing them in the overlay, and their subscriptions take anot
 | Peak; one shard and everything else on 4 cores; two runs | two drains each | 2.0 to 2.8; no refusal |
 
 A join and a replacement at peak completed on 12 cores in 30 and 19 s, with no message pending afterwards, but my script lost that run's latencies, and its repetition on 32 cores timed out.
+
+## One hop between groups
+
+`meshlab generate --accounts 30000 --relays 6 --conversation-share 0.8 --hot-share 0 --rate R --duration 10s`, and `bench --groups 6 --product-limits --rtt 80ms`. The p50 of the
+continuations is 50 ms at a rate of 200 on 12 cores, 65 and 67 ms at 2,000, and 68 to 72 ms at 2,000 on 4 cores. The probable cause of the difference is the batch interval of 7 ms at both ends. I did not vary it.
+
+## Starts
 
 A start still reads each log whole, because its index of entries is only in memory. The shards now do that in parallel.
