@@ -155,6 +155,7 @@ func TestDeadOrBlockingRecipientDelaysNoOtherAndIsRetriedAlone(t *testing.T) {
 	dead.home.start()
 	w.runFor(time.Minute)
 	sender.expectOutcomes(saved.ID, "u2 settled no")
+	sender.home.readingDrift = time.Microsecond
 	retried := sender.retry(saved.ID)
 	w.runFor(time.Minute)
 	expectEqual(t, "ID and recipients of the retry", fmt.Sprint(retried.ID, retried.Recipients.Names), fmt.Sprint(saved.ID, []string{"u2", "u4"}))

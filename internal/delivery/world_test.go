@@ -66,7 +66,8 @@ type testRelay struct {
 	log            fakeLog
 	counters       *counter.Set
 	clockSkew      time.Duration
-	bootID         uint32 // 0 makes every start a reboot
+	readingDrift   time.Duration // added to clockSkew by each reading of the calendar
+	bootID         uint32        // 0 makes every start a reboot
 	startedAt      clock.Instant
 	startSkew      time.Duration
 	offloadDelay   time.Duration
@@ -258,6 +259,7 @@ func (r *testRelay) schedule(delay time.Duration, run func()) {
 }
 
 func (r *testRelay) readClock(now clock.Instant) time.Time {
+	r.clockSkew += r.readingDrift
 	return time.Unix(1_800_000_000, int64(now)).Add(r.clockSkew)
 }
 

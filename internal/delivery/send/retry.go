@@ -22,12 +22,13 @@ func (s *submitter) retryMessage(now clock.Instant, sender *core.Account, id mes
 		return
 	}
 	// Clients order a message's sends by deadline, a browser in whole milliseconds, and the clock may have been set back.
-	minDeadline := slices.MaxFunc(deliveries, compareDeadlines).Deadline + time.Millisecond.Microseconds()
+	// All deliveries get the same one, although two readings of the calendar can differ.
+	deadline := max(s.Wall(now).Add(s.Limits.MessageTimeout.Duration).UnixMicro(), slices.MaxFunc(deliveries, compareDeadlines).Deadline+time.Millisecond.Microseconds())
 	formerEnd := s.events.Commits.UrgentEnd
 	for index, saved := range deliveries {
 		var refusal error
 		if retained := s.outbox.findMessage(sender, saved.ID); retained != nil {
-			deliveries[index], refusal = s.saveRetry(now, retained, minDeadline)
+			deliveries[index], refusal = s.saveRetry(now, retained, deadline)
 		}
 		err = cmp.Or(err, refusal)
 	}
@@ -35,7 +36,7 @@ func (s *submitter) retryMessage(now clock.Instant, sender *core.Account, id mes
 		s.events.Commits.NoteChange(core.ChangeSubject{Account: sender.ID(), ID: id})
 	}
 	latest := slices.MaxFunc(deliveries, compareDeadlines)
-	if err != nil && latest.Deadline < minDeadline {
+	if err != nil && latest.Deadline < deadline {
 		done(message.Saved{}, err)
 		return
 	}
@@ -70,14 +71,14 @@ func addSavedDetails(done func(message.Saved, error), recipient string, hasAutoR
 	}
 }
 
-// saveRetry returns the summary of the delivery afterwards. A retry announces minDeadline or a later one.
-func (s *submitter) saveRetry(now clock.Instant, failed *outgoing, minDeadline int64) (history.Entry, error) {
+// saveRetry returns the summary of the delivery afterwards. A retry announces deadline.
+func (s *submitter) saveRetry(now clock.Instant, failed *outgoing, deadline int64) (history.Entry, error) {
 	sender, saved := failed.sender, failed.summarize()
 	if !s.events.AwaitEventLoad(failed.Position()) {
 		return saved, core.ErrDiskStalled
 	}
 	if failed.IsPending() && !failed.hasProvisionalNotice() {
-		err := s.recordPendingRetry(now, failed, minDeadline)
+		err := s.recordPendingRetry(now, failed, deadline)
 		return failed.summarize(), err
 	}
 	recipient, err := s.validateRetry(sender, failed.Recipient())
@@ -100,7 +101,7 @@ func (s *submitter) saveRetry(now clock.Instant, failed *outgoing, minDeadline i
 	if err != nil {
 		return saved, message.RefuseTemporarily(message.CodeNotReady, "%v", err)
 	}
-	event := record.Event{Roles: record.RoleState, Content: stored.Content, AnnouncedDeadline: minDeadline}
+	event := record.Event{Roles: record.RoleState, Content: stored.Content, AnnouncedDeadline: deadline}
 	event.ID, event.FanOut, event.RecipientKey, event.HasAutoRetry = failed.ID(), failed.FanOut(), deliveries[0].recipientKey, failed.HasAutoRetry()
 	mayHaveArrived := failed.Outcome() != record.OutcomeNo
 	event.NeedsKeyBinding = failed.HasAutoRetry() && !mayHaveArrived
@@ -126,14 +127,13 @@ func (s *submitter) saveRetry(now clock.Instant, failed *outgoing, minDeadline i
 
 // recordPendingRetry changes nothing unless another home or a lost record may have cancelled pending.
 // It then gets a later deadline, so that such a cancellation does not end it.
-func (s *submitter) recordPendingRetry(now clock.Instant, pending *outgoing, minDeadline int64) error {
+func (s *submitter) recordPendingRetry(now clock.Instant, pending *outgoing, deadline int64) error {
 	if pending.sender.MoveState().Loss == (record.Loss{}) || pending.sender.IsExclusive(pending.Sequence()) {
 		return nil
 	}
 	if _, err := s.storage.CheckStorage(now, pending.sender, pending.Recipient(), pending.Size(), false); err != nil {
 		return err
 	}
-	deadline := max(s.Wall(now).Add(s.Limits.MessageTimeout.Duration).UnixMicro(), minDeadline)
 	if err := s.outbox.restateMessage(now, pending, deadline, false); err != nil {
 		return message.RefuseTemporarily(message.CodeNotReady, "%v", err)
 	}

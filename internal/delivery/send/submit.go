@@ -159,14 +159,14 @@ func (s *submitter) saveSubmission(now clock.Instant, added *submission, done fu
 }
 
 // appendSend pins a message to the active epoch and appends it to the log. The caller has set the event's Roles, ID, RecipientKey,
-// Content and any Deliveries, and for a retry what it keeps of the Descriptor and the lowest AnnouncedDeadline.
+// Content and any Deliveries, and for a retry what it keeps of the Descriptor and its AnnouncedDeadline.
 // The result is nil with Deliveries.
 func (s *submitter) appendSend(now clock.Instant, sender *core.Account, event *record.Event, deliveries []delivery) *state.Message {
 	savedAt := s.Wall(now).UnixMicro()
 	s.peerHandle = append(s.peerHandle[:0], deliveries[0].handle...)
 	event.Type, event.Epoch, event.Peer, event.PeerHandle = record.TypeSent, s.Epochs.Active.Number, deliveries[0].recipient, s.peerHandle
 	deadline := savedAt + s.Limits.MessageTimeout.Microseconds()
-	event.SetDeadlines(deadline, max(deadline, event.AnnouncedDeadline))
+	event.SetDeadlines(deadline, cmp.Or(event.AnnouncedDeadline, deadline))
 	event.BootExpiry = s.Boot.ConvertToBootTime(now.Add(s.Limits.GetLifetime()))
 	event.Sequence = s.events.AllocateSequence(sender)
 	for range deliveries[1:] {
