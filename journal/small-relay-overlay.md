@@ -24,6 +24,19 @@ Times are wall time on a busy machine, and only large ratios count.
 Mean hops rose from 1.96 to 2.01. A keepalive every 4 s failed `TestMassFailureIsDetected…`: 13% of dead links were left after 30 s, against 6% at 2 s.
 That test is near its limit by construction, since one relay in eight there has no dead nearest link from which to start.
 
+783cdb4d then moved its seed from 13 to 15 of 144 links, over the limit of a tenth. That commit was not the cause: over seeds 0 to 7, the mean
+was no lower without it. A lost ping now causes 32 more instead of 24.
+
+| Variant, simulated | Dead links that look live after 30 s, of 139 to 155, by seed | Mean |
+|---|---|---|
+| 24 pings, without 783cdb4d's idle pings | 13, 20, 7, 15, 14, 15, 17, 19 | 10.3% |
+| 24 pings | 15, 20, 3, 14, 13, 18, 15, 16 | 9.8% |
+| 24 pings, a keepalive every 1.5 s | 12, 17, 4, 9, 15, 16, 16, 12 | 8.6% |
+| **32 pings** | 6, 13, 1, 14, 10, 15, 14, 18 | 7.8% |
+| 48 pings | 5, 13, 1, 11, 3, 15, 9, 16 | 6.2% |
+
+With 32, three of those seeds still exceed a tenth. 48 would double the pings after every single departure, and neither was measured at scale.
+
 ## Cold start
 
 | 1,500 Zipf relays | Last join, s | Datagrams of a relay with under 10 accounts; with 10 to 255; bulk |

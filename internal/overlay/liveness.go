@@ -27,7 +27,7 @@ const (
 // them have failed. Otherwise each dead link would be found by a message, at the cost of a detour.
 const (
 	pingsPerSuspicion  = 2
-	pingsPerFailedPing = 24
+	pingsPerFailedPing = 32
 
 	minPingInterval      = time.Second // for one peer
 	minSweepPingInterval = keepaliveInterval / 2
