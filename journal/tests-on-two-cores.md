@@ -12,4 +12,15 @@ The cost is that their harnesses now export their names.
 | `lab/faulttest` and `lab/faulttest/network`, together on the same two | 211 s and 194 s | 191 s and 193 s |
 | `lab/faulttest/storage` | 114 s | 116 s |
 
-The mesh tests then took 363 s of CPU time, and are the next to split. The whole command was not run on two cores.
+At 0a03c671, `relay/meshtest` and `sim` took 496 s and 499 s side by side on two cores that other work also used, with 424 s and 432 s of CPU time.
+7e73b8d7 split them too. The group, move and late-tail tests stayed together, because they share most of their setup.
+
+| Package, at 7e73b8d7 | On two reserved cores, one run | CPU time |
+|---|---|---|
+| `relay/meshtest` | 127 s | 219 s |
+| `relay/meshtest/timing` and `relay/meshtest/storage`, together | 75 s and 80 s | 73 s and 80 s |
+| `sim/sweeptest` | 131 s | 238 s |
+| `sim` and `replica`, together | 119 s and 155 s | 116 s and 169 s |
+
+All packages together take about 2,500 s of CPU time. `console/browsertest` is now the nearest to the timeout: it took 530 s beside
+other packages on two cores of a machine with a load of about 100. Every package has run on two cores, but not all in one command.
