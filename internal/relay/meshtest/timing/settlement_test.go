@@ -222,7 +222,7 @@ func TestMessageCancelledBeforeItsReceiptHasNoRetryUntil(t *testing.T) {
 		sender.Home.SetRoundTrip(time.Second)
 		users[2].Home.SetRoundTrip(400 * time.Millisecond)
 		id := sender.Save(client.Message{To: "user2", Body: "cancelled", AutoRetry: true}).ID
-		stream.WaitForBody("cancelled")
+		time.Sleep(600 * time.Millisecond) // the message has arrived, and its receipt needs another 100 ms or more
 		statuses := make([]client.MessageStatus, 21)
 		statuses[0] = sender.CancelMessage(id)
 		var reads sync.WaitGroup
@@ -231,6 +231,7 @@ func TestMessageCancelledBeforeItsReceiptHasNoRetryUntil(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		reads.Wait()
+		stream.WaitForBody("cancelled")
 		if statuses[0].Reason != "cancelled" || slices.ContainsFunc(statuses, func(status client.MessageStatus) bool { return !status.RetryUntil.IsZero() }) {
 			t.Errorf("the statuses are %+v, expected a cancellation and no retry_until", statuses)
 		}
