@@ -165,6 +165,7 @@ func TestNextCreationSeesNoHistory(t *testing.T) {
 			replicas := loss.acceptLoss()
 			if replacements := deleted.ReissueToken(); h.hasCurrentKeys {
 				created.Token = replacements[relaytest.GetTokenID(created.Token)]
+				keepHistory(created)        // its own preference is lost, and the replacement deletes the former owner's
 				expectHistory(ctx, created) // even if the tail never returns
 			}
 			if h.isMoved {
