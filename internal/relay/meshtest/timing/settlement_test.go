@@ -221,19 +221,29 @@ func TestMessageCancelledBeforeItsReceiptHasNoRetryUntil(t *testing.T) {
 		stream := users[2].OpenStream()
 		sender.Home.SetRoundTrip(time.Second)
 		users[2].Home.SetRoundTrip(400 * time.Millisecond)
-		id := sender.Save(client.Message{To: "user2", Body: "cancelled", AutoRetry: true}).ID
-		time.Sleep(600 * time.Millisecond) // the message has arrived, and its receipt needs another 100 ms or more
-		statuses := make([]client.MessageStatus, 21)
-		statuses[0] = sender.CancelMessage(id)
-		var reads sync.WaitGroup
-		for index := 1; index < len(statuses); index++ {
-			relaytest.Go(t, &reads, func() { statuses[index] = sender.GetMessageStatus(id) })
-			time.Sleep(100 * time.Millisecond)
-		}
-		reads.Wait()
-		stream.WaitForBody("cancelled")
-		if statuses[0].Reason != "cancelled" || slices.ContainsFunc(statuses, func(status client.MessageStatus) bool { return !status.RetryUntil.IsZero() }) {
-			t.Errorf("the statuses are %+v, expected a cancellation and no retry_until", statuses)
+		// The cancellation races with the receipt, and loses in about one mesh of 200. Every message is checked, and one must be cancelled.
+		for receivedCount, isCancelled := uint64(1), false; !isCancelled; receivedCount++ {
+			if receivedCount > 5 {
+				t.Fatal("5 receipts arrived before their cancellations, expected one to arrive later")
+			}
+			body := fmt.Sprint("message ", receivedCount)
+			id := sender.Save(client.Message{To: "user2", Body: body, AutoRetry: true}).ID
+			relaytest.WaitUntil("the message has arrived", func() bool {
+				return users[2].Home.GetStatus().Counters["delivery_messages_received"] > receivedCount
+			})
+			statuses := make([]client.MessageStatus, 21)
+			statuses[0] = sender.CancelMessage(id)
+			var reads sync.WaitGroup
+			for index := 1; index < len(statuses); index++ {
+				relaytest.Go(t, &reads, func() { statuses[index] = sender.GetMessageStatus(id) })
+				time.Sleep(100 * time.Millisecond)
+			}
+			reads.Wait()
+			stream.WaitForBody(body)
+			if slices.ContainsFunc(statuses, func(status client.MessageStatus) bool { return !status.RetryUntil.IsZero() }) {
+				t.Errorf("the statuses are %+v, expected no retry_until", statuses)
+			}
+			isCancelled = statuses[0].Reason == "cancelled"
 		}
 	})
 }
