@@ -51,7 +51,7 @@ func Open(name string, options Options, visit func(position Position, record []b
 		l.Close()
 		return nil, fmt.Errorf("open %s: %w", name, err)
 	}
-	l.isActive, l.hasWork = false, false
+	l.isActive, l.hasWork, l.allocator.freeBytes = false, false, l.measureFreeBytes()
 	return l, nil
 }
 

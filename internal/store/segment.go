@@ -72,7 +72,7 @@ func (l *Log) AllocatedBytes() int64 {
 	return int64(l.getAllocatedEnd() - l.segments[0].start)
 }
 
-// GetFreeBytes returns the disk's free space, as measured after the last write or while HasFreeSpace is false.
+// GetFreeBytes returns the disk's free space, as measured at Open, after the last write or while HasFreeSpace is false.
 func (l *Log) GetFreeBytes() int64 { return l.allocator.freeBytes }
 
 // GetWritableBytes returns how many more bytes can be written if new segments may take freeBytes of the disk.
@@ -171,13 +171,18 @@ func (l *Log) chooseSegmentSize(now clock.Instant) int64 {
 	return disk.AlignUp(max(size, l.options.MinSegmentBytes))
 }
 
+// measureFreeBytes takes an unknown free space to be unlimited, because a lack of space deletes histories.
+func (l *Log) measureFreeBytes() int64 {
+	if freeBytes, err := l.options.Directory.FreeBytes(); err == nil {
+		return min(freeBytes, int64(MaxPosition))
+	}
+	return int64(MaxPosition)
+}
+
 // checkFreeSpace updates isLow. If the free space is unknown, only a failed allocation sets it.
 func (l *Log) checkFreeSpace(now clock.Instant) {
 	a := &l.allocator
-	a.isLow, a.hasFailed, a.checkAt, a.freeBytes = false, a.hasFailed && l.lacksReserve(), now.Add(spaceCheckInterval), int64(MaxPosition)
-	if freeBytes, err := l.options.Directory.FreeBytes(); err == nil {
-		a.freeBytes = min(freeBytes, a.freeBytes)
-	}
+	a.isLow, a.hasFailed, a.checkAt, a.freeBytes = false, a.hasFailed && l.lacksReserve(), now.Add(spaceCheckInterval), l.measureFreeBytes()
 	if a.hasFailed || a.isEnabled && a.freeBytes < l.getLowSpaceThreshold() {
 		l.reportLowSpace(now)
 	}

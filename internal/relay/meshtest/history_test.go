@@ -145,6 +145,22 @@ func TestGroupKeepsTheHistoryThroughFailovers(t *testing.T) {
 	})
 }
 
+func TestRestartedFollowersEvictNoHistory(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, member, outsider := startGroup(mesh)
+		keepHistory(member)
+		expected := append(exchangeMessages(member, outsider, 18), "first", "first")
+		time.Sleep(5 * time.Second)
+		leader, followers := group.WaitForRedundancy()
+		for _, follower := range followers {
+			follower.Kill()
+			follower.Start()
+			time.Sleep(2 * time.Second)
+		}
+		expectHistory(t.Context(), member.At(leader), expected)
+	})
+}
+
 func TestNextCreationSeesNoHistory(t *testing.T) {
 	type history struct{ isLost, hasCurrentKeys, isMoved bool }
 	relaytest.RunTable(t, map[string]history{
