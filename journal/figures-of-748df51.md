@@ -36,6 +36,28 @@ Each column is that schedule at the same load for each relay (`RELAYS=4000 bench
 
 With one machine in each site, every replica of the smallest run is 80 ms away, which raises its median.
 
+### The 1,000 largest relays
+
+These are the largest of 40,000 relays with Zipf placement, from 200,000 accounts down, at their real load of 126,000 messages/s.
+80% of the messages continue a conversation. Of 44 machines, the eight largest relays each have their own (`--shard I/44:8`,
+`--epoch-lead 120s`).
+
+| Seconds | Events | p50, ms | p99, ms | Worst 10 s, ms | Greedy | CPU, µs |
+|---|---|---|---|---|---|---|
+| 0-70 | An epoch spreads | 61 | 178 | 266 | 99.96% | 558 |
+| 70-230 | The largest relay pauses for 30 s; the epoch activates, and another spreads | 65 | **1,376** | **13,238** | 99.8% | 630 |
+| 230-300 | An eighth of the relays, the largest among them, are down for 30 s | 88 | **14,680** | **27,525** | **99.0%** | 916 |
+| 0-300 | | 67 | **5,571** | **27,525** | 99.65% | 679 |
+
+All 36,573,276 saved messages were delivered, once and in order. Of 35,298,261 sends between live relays, **8,521** were refused.
+99% of a conversation's later messages took one hop. A message put **3,398 bytes** on the wire, two thirds of them for
+replication; the target is 3,000. The targets for latency are 400 ms, and 1 s in the worst window.
+
+They are missed when the largest relay returns. It needs 5 of its machine's 8 cores with the tunnel and the load generator, so
+30 s of waiting messages take 20 s or more to drain, and a pair's new messages wait behind its old ones. After its restart it also
+rebuilds its ring, and is ready only after **28 s**; the median relay takes 9.5 s. While the eighth is down, no second has a p99
+above 1.4 s.
+
 ### Zipf placement and a cut-off site
 
 3,840 relays on 25 machines have Zipf placement, from 19,200 accounts down, and carry 14,400 messages/s, 80% of them in conversations. The schedule is that of the

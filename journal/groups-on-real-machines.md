@@ -44,3 +44,17 @@ rebalanced in the middle of it.
 A loss dropped the unsynced writes, and I deleted the volatile marks as a reboot would. The boot ID stayed. The clients of a machine stopped with it, and resumed from their history.
 
 All 920,035 saved messages were delivered once and in order, no cursor was refused, and no relay reported a data loss or needed an operator. Of the 79,965 other sends, 74,442 fell due while their client was down.
+
+## The failover again, at `cdbdd59e`
+
+The same workload, on other machines whose hosts withheld less, with [one probe budget for each shard](probe-budget.md) and no balancing while a shard is not ready. I did not measure those apart.
+
+| | `235b8744` | `cdbdd59e` |
+|---|---|---|
+| Before the faults: p50; p99, ms | 139; 520 | 92; 207 |
+| Saved again after the kill, at each machine's clients, s | 2.0 to 2.7 | 1.5 to 1.6 |
+| After the pause | 55 to 71 | 2.5 to 4.1 |
+| Worst 10 s, s | 124 | 4.1 |
+| The last delivery after the load's end, s | about 100 | 9 |
+
+The first row differs without any fault, so part of the gain is the machines'. The probes never exceeded 3,300 a second, so this run does not show that the budget ends a collapse once one has begun.

@@ -331,3 +331,26 @@ and 582,013 failed with a notice. None was lost, duplicated or reordered, and no
 
 **Question.** Do the cheap comparison of handles, the probe budget and the cheaper groups end the collapses of runs 29 and 30, and that of [three machines](groups-on-real-machines.md)? None of those showed on one host.
 The groups get 60 machines, since 48 had no idle time. Meanwhile the 20 that single relays do not need repeat the run of three.
+
+### 31. Single relays at `cdbdd59e`
+
+[The manual](../docs/performance.md#the-1000-largest-relays) has the table. The epochs hardly show: their p99 fell from 8.5 and 10.9 s to 356 and 426 ms, and the sends that were refused as overloaded from 111,175 to 1,328.
+The two returns of the largest relay are no better than in run 29. After the pause, the first second's p99 rose from 11.4 to 17.3 s, and I do not know whether the probe budget is the cause. After the restart, 173,617 sends
+were refused as `not_ready`, and the median relay needed 17 s, against about 10 at 748df51. The largest relay's log was ready long before its ring in run 29, so that wait is the next thing to examine.
+
+### 32. 500 groups at `cdbdd59e`
+
+A first start lacked 15 of the 60 shards. Two of my preparations had copied the program at the same time, and I had cut their output to four characters. I noticed only at the end, and repeated the run.
+
+No collapse and no violation: 37,912,748 messages were saved and delivered, and none was pending 10 s after the load. 26,550 sends were refused, nearly all on single relays that were down.
+
+| Seconds | Events | p50, ms | p99, ms | Worst 10 s, ms | CPU, µs |
+|---|---|---|---|---|---|
+| 0-40 | | 80 | 4,522 | 6,554 | 1,111 |
+| 40-70 | An epoch spreads | 84 | 2,228 | 5,046 | 1,114 |
+| 70-110 | A machine of the largest group pauses from 75 to 105 | 86 | 6,488 | 20,709 | 1,113 |
+| 110-160 | | 92 | 10,879 | 18,612 | 1,099 |
+| 170-230 | Another epoch | 86 | 1,622 | 2,818 | 1,268 |
+| 230-300 | An eighth of the relays lose a machine, or are down | 87 | 1,983 | 9,044 | 1,217 |
+
+The pause itself cost 2.2 s for one second. Its end cost 28 s, falling for 25 s. Seconds 22 to 50 were slow without any fault. I have not explained either. Restarts took a median of 6.5 s, against 17 s among single relays.
