@@ -242,6 +242,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Lost recreations with histories, contacts, shared bodies and the pool](check-of-lost-recreations.md)
 - [One budget for the probes of a shard](probe-budget.md)
 - [Overlapping the sender's commit with forwarding](tentative-forwarding.md)
+- [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [The three speed targets that remain missed](remaining-speed-targets.md)
 - [What a phone's send costs after it is delivered](phone-checkpoints.md)
 - [What a small group costs](small-groups.md)

@@ -8,5 +8,8 @@ The recorded run has no counter from that term, so that it had this cause is an 
 
 **Rule.** A log measures its free space when it is opened, and an unknown value is unlimited everywhere. A single relay's local capacity uses the same figure.
 
+**The same cause elsewhere.** Four of 2,500 simulator seeds with spread groups (21474836839, 21474838071, 21474838187, 21474838209) refused sends as "full or behind" long after their last fault, and in one a shard
+stayed so. With the rule they pass, as do all 5,000 seeds with groups. Three more recorded runs at 208cde53, seed 141 among them, had 340 faults, 58,794 saved messages and no violation.
+
 **Not built.** Eviction still trusts one reading of the capacity. A relay whose replicas are replaced by small ones may delete history before it has found larger ones; I have not run that. Requiring
 a shortage to last 30 s would cover it, but lets a history cause refusals for that long, and `TestHistoryRefusesNothingOnASmallLog` allows 10.

@@ -1,0 +1,13 @@
+# Tests that failed by chance
+
+**Problem.** CI failed on a commit that had passed it. Mesh tests are not seeded, so each run has other keys, replicas and ring order. One pass of a new test says little.
+
+**Method.** Each new mesh test runs 30 times before it is merged, and the whole suite runs 20 to 30 times at idle priority.
+
+| Test | Rate | Cause | Change |
+|---|---|---|---|
+| `TestUnsavedSendThatALaterRestoreConfirmsIsSeenOnce` | 19 of 200 | It wipes two relays, and one was the other's primary. The restore rightly waited. | It takes a pair of which neither is the other's replica. |
+| `TestNewRelayIsNotReadyWhileItDependsOnItsFirstPeer` | 1 of about 340 | Inferred: it asked for readiness when only the other end of the new link was up, and a relay with one peer is ready for good. | It waits 100 ms more. Polling the relay's own status instead failed every run, because that asks too. |
+| `TestMessageCancelledBeforeItsReceiptHasNoRetryUntil` | 2 of about 20 | The receipt arrived before the cancellation. | It waits for the recipient's counter, and repeats the race up to five times. A fixed delay cancelled before the confirmation, and failed every run; I merged that by mistake for five minutes. |
+| `new-shard-of-ipv6-only-relay-finds-no-peer` | 4 of 120 | Its set-up kills the bootstrap relay, which can be both the gateway and the primary. The first sends then got 503 after about 12 s, instead of 202 after 2 to 4. | The set-up sends a second round. **The relay's delay is not explained.** e78fea87 had it in 0 of 70 runs, so it may be a regression from the [dormant links](saturated-machines.md). |
+| `TestStartDoesNotWaitForTheFormerDisksOfWitnesses/old_keys` | 1 of about 950 | Unknown; its log was not kept. | None |
