@@ -11,3 +11,8 @@
 | `TestMessageCancelledBeforeItsReceiptHasNoRetryUntil` | 2 of about 20 | The receipt arrived before the cancellation. | It waits for the recipient's counter, and repeats the race up to five times. A fixed delay cancelled before the confirmation, and failed every run; I merged that by mistake for five minutes. |
 | `new-shard-of-ipv6-only-relay-finds-no-peer` | 4 of 120 | Its set-up kills the bootstrap relay, which can be both the gateway and the primary. The first sends then got 503 after about 12 s, instead of 202 after 2 to 4. | The set-up sends a second round. **The relay's delay is not explained.** e78fea87 had it in 0 of 70 runs, so it may be a regression from the [dormant links](saturated-machines.md). |
 | `TestStartDoesNotWaitForTheFormerDisksOfWitnesses/old_keys` | 1 of about 950 | Unknown; its log was not kept. | None |
+
+**A second reading** found these changes as strict as before, once the scenarios' second round was limited to 503s. It restored one check in `TestNextCreationSeesNoHistory`, and left two weaknesses:
+
+- The test of the cancellation passes, as its earlier form did, with the condition that it should guard in `send/status.go` replaced by `true`.
+- The simulator's checker allows for a group's calendar skew in every send's deadline (84d0cdfe), where only a repeated send needs that. A message that was saved late can therefore skip the check of its arrival.

@@ -210,7 +210,8 @@ def require_delivery(relays):
 
 def require_delivery_after_gateway_loss(relays):
     """A relay refuses sends with a temporary 503 if it must replace its gateway and its primary replica together, which takes about 12 s."""
-    if probe_pairs(list_pairs(relays), 45):
+    if undelivered := probe_pairs(list_pairs(relays), 45):
+        require(all(state.get("state") == "HTTP 503" for state in undelivered.values()), "a saved message was not delivered before the trigger")
         require_delivery(relays)
 
 

@@ -172,6 +172,7 @@ func TestNextCreationSeesNoHistory(t *testing.T) {
 		exchangeMessages(deleted, users[0], 20)
 		loss := prepareLogLoss(mesh, home)
 		created := replaceAccount(ctx, mesh, deleted)
+		expectHistory(ctx, created)
 		keepHistory(created)
 		users[0].Deliver(created, "for the new account")
 		if h.hasCurrentKeys {
@@ -181,6 +182,7 @@ func TestNextCreationSeesNoHistory(t *testing.T) {
 			replicas := loss.acceptLoss()
 			if replacements := deleted.ReissueToken(); h.hasCurrentKeys {
 				created.Token = replacements[relaytest.GetTokenID(created.Token)]
+				expectHistory(ctx, created)
 				keepHistory(created)        // its own preference is lost, and the replacement deletes the former owner's
 				expectHistory(ctx, created) // even if the tail never returns
 			}
