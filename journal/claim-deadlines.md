@@ -55,3 +55,12 @@ On a link with a backlog, the reply to a repeated request is now also sent unrel
 Recovery is unchanged. The cost is one more frame for each repeated request on such a link, whose second copy counts as `unsolicited_reply`. A ban now needs all 16 replies to be lost.
 Dropping the ban altogether was rejected: a peer that ignores requests would keep its 64 of the 4,096 pending claims for good.
 `TestReplyToARepeatedClaimRequestPassesTheBacklog` covers it, and the saturation test now accepts only a late recovery.
+
+## The ban is gone
+
+In [run 30](scale-runs.md) 131 correct peers were banned all the same. A saturated relay's link thread acknowledges a request that its shard handles much later, and a link with a full
+send buffer refuses both forms of the reply. The asker cannot tell that from a peer that ignores it, and a ban closes the link of the whole process, its replicas' streams included.
+So the seventeenth request now only ends the peer's other pending requests, and blocks new ones. That answers the objection above: such a peer holds one of the 4,096, and stays distrusted.
+
+In that run 11 to 18% of the CPU time searched link queues of up to 4 MiB for unacknowledged requests, each once a second. A request is now located once, and later checks compare its position with the
+oldest unacknowledged frame's. Neither change was measured on many machines.

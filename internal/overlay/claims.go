@@ -21,11 +21,10 @@ const (
 	maxPendingClaimsPerPeer = 64
 
 	// A claim is overdue after overdueRequestCount requests that the peer has acknowledged, on any number
-	// of links. After banRequestCount the peer is banned, but only for overdueBanDuration, since the
-	// reply of a correct relay can wait that long on a saturated uplink.
+	// of links. After ignoredRequestCount it is the only claim that the peer is asked for, which frees its share
+	// of maxPendingClaims. There is no ban, since a saturated relay also acknowledges and does not answer.
 	overdueRequestCount = 3
-	banRequestCount     = 16
-	overdueBanDuration  = time.Minute
+	ignoredRequestCount = 16
 
 	// A peer's first probationClaimCount nearest entries are checked at once. Other entries are checked
 	// when a message uses them, as far as these budgets go, and ring entries also by the ringVerifier.
@@ -69,9 +68,14 @@ type pendingClaim struct {
 	deadline     clock.Instant
 	requestCount int
 	isSuspended  bool // the peer says that it lacks the epoch, so its entries there are dormant
+
+	// Once isLocated, framePosition is that of the latest request on its link, or 0 if that was already acknowledged.
+	isLocated     bool
+	framePosition uint64
 }
 
 func (p *pendingClaim) isOverdue() bool { return p.requestCount > overdueRequestCount }
+func (p *pendingClaim) isIgnored() bool { return p.requestCount > ignoredRequestCount }
 
 // trustRecord is what a relay had against it when its link ended. A new link does not erase it.
 type trustRecord struct {
@@ -119,7 +123,8 @@ func (c *claimChecker) admitCheck(peer *peerState, reason checkReason) bool {
 
 // requestClaim asks for the claim behind key, unless it is pending or too many are.
 func (c *claimChecker) requestClaim(key claimKey) {
-	if !c.isPending(key) && len(key.peer.pendingClaims) < maxPendingClaimsPerPeer && c.timeouts.Len() < maxPendingClaims {
+	hasSpace := len(key.peer.pendingClaims) < maxPendingClaimsPerPeer && c.timeouts.Len() < maxPendingClaims
+	if hasSpace && !c.isPending(key) && !slices.ContainsFunc(key.peer.pendingClaims, (*pendingClaim).isIgnored) {
 		c.startRequest(&pendingClaim{claimKey: key})
 	}
 }
@@ -141,6 +146,7 @@ func (c *claimChecker) transmitRequest(pending *pendingClaim) {
 	isResponsive := !pending.isSuspended && peer.silentSince == 0 && !c.isUnacknowledged(pending)
 	if isResponsive && c.announcer.transmitFrame(peer, claimRequest{pending.ring.epoch.Tag, pending.account, pending.requestCount > 0}) {
 		pending.requestCount++
+		pending.isLocated = false
 	}
 }
 
@@ -165,24 +171,37 @@ func (c *claimChecker) enforceDeadline(pending *pendingClaim) {
 		peer.host.hasOverdueClaim = true
 		c.handleTrustChange(peer)
 	}
-	if pending.requestCount > banRequestCount {
-		pending.requestCount = overdueRequestCount // the next link has as long again
-		c.peers.banPeerFor(peer, c.counters.unansweredClaim, overdueBanDuration)
+	if pending.isIgnored() {
+		peer.pendingClaims = []*pendingClaim{pending}
 	}
 }
 
+// isUnacknowledged searches the link's queue, which can hold megabytes, only once for each request.
 func (c *claimChecker) isUnacknowledged(pending *pendingClaim) bool {
 	if pending.requestCount == 0 {
 		return false
 	}
-	request := encodeFrame(nil, claimRequest{pending.ring.epoch.Tag, pending.account, pending.requestCount > 1})
-	for _, frame := range c.links.Unacknowledged(pending.peer.handle) {
-		c.spendBudget(1)
-		if bytes.Equal(frame, request) {
-			return true
+	if !pending.isLocated {
+		pending.isLocated, pending.framePosition = true, c.findRequestFrame(pending)
+	}
+	if pending.framePosition != 0 {
+		for oldestPosition := range c.links.Unacknowledged(pending.peer.handle) {
+			return oldestPosition <= pending.framePosition
 		}
 	}
 	return false
+}
+
+// findRequestFrame returns the position of the latest request of pending among its link's unacknowledged frames, or 0.
+func (c *claimChecker) findRequestFrame(pending *pendingClaim) uint64 {
+	request := encodeFrame(nil, claimRequest{pending.ring.epoch.Tag, pending.account, pending.requestCount > 1})
+	for position, frame := range c.links.Unacknowledged(pending.peer.handle) {
+		c.spendBudget(1)
+		if bytes.Equal(frame, request) {
+			return position
+		}
+	}
+	return 0
 }
 
 func (c *claimChecker) startRequestTimer(pending *pendingClaim) {

@@ -283,7 +283,14 @@ func runFalseClaims(t *testing.T, scenario falseClaimScenario) {
 		}
 	}
 	isBanned := slices.ContainsFunc(correct, func(subject *testRelay) bool { return subject.overlay.counters.bans.Value > 0 })
-	if expected := scenario.response != responseDeny; isBanned != expected {
+	if expected := scenario.response == responseForge; isBanned != expected {
 		t.Errorf("banned is %t, expected %t", isBanned, expected)
+	}
+	isLimited := slices.ContainsFunc(correct, func(subject *testRelay) bool {
+		peer := subject.overlay.peers.findRelay(claimant.ID)
+		return peer != nil && peer.host.isDistrusted() && len(peer.pendingClaims) == 1 && peer.pendingClaims[0].isIgnored()
+	})
+	if expected := scenario.response == responseIgnore || scenario.response == responseReconnect; isLimited != expected {
+		t.Errorf("limited to one request is %t, expected %t", isLimited, expected)
 	}
 }

@@ -154,15 +154,11 @@ func (s *peerSet) findRelay(relay identity.RelayID) *peerState {
 
 // banPeer ends the link of a peer that sent what no correct relay sends.
 func (s *peerSet) banPeer(peer *peerState, cause *counter.Counter) {
-	s.banPeerFor(peer, cause, banDuration)
-}
-
-func (s *peerSet) banPeerFor(peer *peerState, cause *counter.Counter, duration time.Duration) {
 	cause.Increment()
 	if !peer.isBanned && !peer.isClosed {
 		peer.isBanned = true
 		s.counters.bans.Increment()
 		s.logger.Warn("peer banned", "relay", s.links.Info(peer.handle).Relay, "cause", cause.Cause)
-		s.links.Close(s.now, peer.handle, duration)
+		s.links.Close(s.now, peer.handle, banDuration)
 	}
 }

@@ -125,17 +125,17 @@ func TestFalseStatementsAreRejected(t *testing.T) {
 	}
 }
 
-func TestUnansweredClaimOutlastsItsLinkAndEndsInABan(t *testing.T) {
+func TestUnansweredClaimOutlastsItsLink(t *testing.T) {
 	t.Parallel()
 	peer := newFaultyPeer(t)
 	subject, start := peer.subject, peer.Now()
-	for subject.overlay.counters.bans.Value == 0 {
+	for !slices.ContainsFunc(subject.overlay.peers.findPeer(subject.FindPeer(peer.Relay)).pendingClaims, (*pendingClaim).isIgnored) {
 		peer.advertiseAccount(peer.unhosted)
 		peer.subject.forwarder.Send(peer.Now(), forward.Request{Epoch: peer.view.epoch, Target: peer.unhosted})
 		peer.mesh.RunFor(400 * time.Millisecond)
 		elapsed := peer.Now().Sub(start)
 		if _, exists := peer.view.table.getEntry(peer.unhosted); exists && elapsed > 3*time.Second || elapsed > 30*time.Second {
-			t.Fatalf("after %v the peer is not banned; it has its false entry: %t", elapsed, exists)
+			t.Fatalf("after %v the peer's claim does not count as ignored; it has its false entry: %t", elapsed, exists)
 		}
 		peer.Transport.Close(peer.Now(), peer.FindPeer(subject.Relay), 0)
 		peer.mesh.RunFor(10 * time.Millisecond)
@@ -188,14 +188,14 @@ func TestDisowningAnEpochDoesNotEndAClaimRequest(t *testing.T) {
 }
 
 // A restarted relay may load the epoch of the request only after its first hello.
-func TestRelayThatKeepsCrashingIsNotBanned(t *testing.T) {
+func TestRelayThatKeepsCrashingIsNotDistrusted(t *testing.T) {
 	t.Parallel()
 	for _, loadsEpochLate := range []bool{false, true} {
 		peer := newFaultyPeer(t)
 		peer.advertiseAccount(peer.unhosted)
 		peer.Kill()
 		peer.subject.overlay.claims.requestClaim(peer.view.makeClaimKey(peer.subject.overlay.peers.findPeer(peer.subject.FindPeer(peer.Relay)), peer.unhosted))
-		for range 2 * banRequestCount {
+		for range 2 * ignoredRequestCount {
 			peer.Restart()
 			subject := peer.ConnectTo(peer.subject.Relay)
 			if loadsEpochLate {
@@ -206,8 +206,8 @@ func TestRelayThatKeepsCrashingIsNotBanned(t *testing.T) {
 			peer.Kill()
 			peer.mesh.RunFor(time.Second)
 		}
-		if count := peer.subject.overlay.counters.bans.Value; count > 0 {
-			t.Errorf("loadsEpochLate=%t: the relay was banned %d times", loadsEpochLate, count)
+		if count := peer.subject.overlay.counters.unansweredClaim.Value; count > 0 {
+			t.Errorf("loadsEpochLate=%t: %d claims of the relay were overdue", loadsEpochLate, count)
 		}
 	}
 }
@@ -227,6 +227,10 @@ func TestLateClaimRestoresTrust(t *testing.T) {
 	m.RunFor(time.Second)
 	if count := owner.entryCounts.sumAll(); count > entryCount/8 {
 		t.Errorf("the distrusted peer keeps %d of its %d entries", count, entryCount)
+	}
+	m.RunFor(time.Minute) // a saturated relay can be that late
+	if owner.peer == nil || len(owner.peer.pendingClaims) != 1 || subject.overlay.counters.bans.Value > 0 {
+		t.Fatalf("the peer is %+v after %d bans, expected a link with one pending claim", owner.peer, subject.overlay.counters.bans.Value)
 	}
 	isAnswering = true
 	m.RunFor(30 * time.Second)

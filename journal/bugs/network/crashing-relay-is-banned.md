@@ -5,4 +5,4 @@
 - **Cause.** A claim request is suspended while the peer lacks its epoch, and each return counted as an ignored request, although none was sent. A relay loads its older epochs after its first hello, so each start counted.
 - **Fix.** A return repeats the request at once. Like any other, it counts only if the peer acknowledges it. A peer that disowns the epoch to evade the request is still distrusted.
 - **Cost.** One frame for each return.
-- **Test.** `TestRelayThatKeepsCrashingIsNotBanned`, whose new case fails without the fix, and the three seeds in `TestRegressionSeedsKeepEveryPromise`, which run whole nodes.
+- **Test.** `TestRelayThatKeepsCrashingIsNotDistrusted`, whose new case fails without the fix, and the three seeds in `TestRegressionSeedsKeepEveryPromise`, which run whole nodes.
