@@ -235,10 +235,10 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [A recorded check of the new rules](record-check-of-the-new-rules.md)
 - [A relay that does not slow down with age](aging.md)
 - [A restart without rebuilding the ring](rejoining.md)
-- [A rolling restart deleted a group's histories](history-and-free-space.md)
 - [A second attempt to break the rules](second-check-of-the-rules.md)
 - [Cache misses and wake-ups of busy relays](busy-relay-cache-misses.md)
 - [Disk calls that leave the runtime asleep](quiet-disk-calls.md)
+- [Histories and free space](history-and-free-space.md)
 - [Lost recreations with histories, contacts, shared bodies and the pool](check-of-lost-recreations.md)
 - [One budget for the probes of a shard](probe-budget.md)
 - [Overlapping the sender's commit with forwarding](tentative-forwarding.md)

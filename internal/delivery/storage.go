@@ -31,6 +31,7 @@ type storage struct {
 	*core.Environment
 	sender    *send.Sender
 	compactor *compactor
+	eviction  evictionLimit
 }
 
 // getTotalLimit gives live data half of the log's capacity, so that compaction has space and copies a byte about once.
@@ -104,7 +105,10 @@ func (s *storage) checkTokenEventSpace(owner *core.Account) error {
 func (s *storage) reclaimSpace(now clock.Instant) {
 	s.Log.RequestCapacity()
 	s.sender.ExpireOutcomes(now)
-	s.compactor.checkCompaction(now)
+	if s.compactor.checkCompaction(now); s.compactor.isIdle() && !s.Log.HasFreeSpace() {
+		s.updateEvictionLimit()
+		s.eviction.recordRefusal(now)
+	}
 }
 
 func (s *storage) getMailboxLimit() int64 { return min(s.Limits.MailboxBytes, s.getAllowance()) }

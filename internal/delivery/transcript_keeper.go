@@ -31,15 +31,10 @@ type transcriptKeeper struct {
 	scanIndex int           // of the next account in a scan, which is in progress unless this is 0
 }
 
-// getBudget returns what all transcripts may take: the shared part of the storage that unread mail and pending messages leave.
-func (k *transcriptKeeper) getBudget() int64 {
-	return max(0, k.storage.getTotalLimit()/4*3-k.State.TotalUsage().Sum())
-}
-
 // countExcessBytes applies the rule of package quota: an account may hold no more than what is still free, or else an equal
 // part. The result is what owner must give up for that.
 func (k *transcriptKeeper) countExcessBytes(owner *core.Account) int64 {
-	all, ownBytes, budget := &k.State.Transcripts, owner.Transcript().Usage().Bytes, k.getBudget()
+	all, ownBytes, budget := &k.State.Transcripts, owner.Transcript().Usage().Bytes, k.storage.getTranscriptBudget()
 	allowance := max((budget-all.Usage().Bytes+ownBytes)/2, budget/int64(all.CountNonEmpty()+1))
 	return ownBytes - min(allowance, k.Limits.MailboxBytes)
 }
@@ -50,7 +45,7 @@ func (k *transcriptKeeper) getScanDeadline() clock.Instant {
 		return 0
 	case byteCount == 0:
 		return clock.Never
-	case byteCount > k.getBudget():
+	case byteCount > k.storage.getTranscriptBudget():
 		return k.scannedAt.Add(budgetScanInterval)
 	}
 	return k.scannedAt.Add(expiryScanInterval)
@@ -65,6 +60,7 @@ func (k *transcriptKeeper) getDeadline() clock.Instant {
 
 // advanceTranscripts does at most as much work as a step of compaction.
 func (k *transcriptKeeper) advanceTranscripts(now clock.Instant) {
+	k.storage.updateEvictionLimit()
 	if now >= k.getScanDeadline() {
 		k.scanAccounts(now)
 	}

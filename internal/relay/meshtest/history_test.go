@@ -234,3 +234,83 @@ func TestHistoryRefusesNothingOnASmallLog(t *testing.T) {
 		}
 	})
 }
+
+// smallSegmentLimits keep a log from allocating much more than it has written.
+var smallSegmentLimits = []string{"replica.min_segment_bytes=262144", "replica.max_segment_bytes=262144"}
+
+// fillHistory gives owner a history of about 4 MB, and returns its conversations.
+func fillHistory(ctx context.Context, owner, sender *relaytest.Account) [][]string {
+	keepHistory(owner)
+	for round := range 24 {
+		last := sender.SendAll(slices.Repeat([]client.Message{{To: owner.Handle, Body: fmt.Sprint(round, strings.Repeat("x", 16000))}}, 10)...)[9]
+		sender.WaitForState(last.ID, client.StateDelivered)
+		owner.AcknowledgeEvents()
+		sender.AcknowledgeEvents()
+	}
+	return listHistory(ctx, owner)
+}
+
+func TestLowCapacityWithoutDemandEvictsNoHistory(t *testing.T) {
+	const freeBytes = 4 << 20
+	limits := append([]string{"replica.min_free_bytes=1048576"}, smallSegmentLimits...)
+	type shortage struct{ isGroup, isOwnDisk, restartsHome bool }
+	relaytest.RunTable(t, map[string]shortage{
+		"own disk": {isOwnDisk: true}, "replicas": {}, "replicas at a start": {restartsHome: true}, "leader": {isGroup: true, isOwnDisk: true}, "followers": {isGroup: true},
+	}, func(t *testing.T, mesh *relaytest.Mesh, s shortage) {
+		var machines []*relaytest.Relay
+		var owner, sender *relaytest.Account
+		if s.isGroup {
+			group, member, outsider := startGroup(mesh, limits...)
+			machines, owner, sender = group.Machines, member.At(group.WaitForLeader()), outsider
+		} else {
+			relays, users := mesh.Start(3, limits...)
+			machines, owner, sender = relays, users[0], users[1]
+		}
+		expected := fillHistory(t.Context(), owner, sender)
+		for _, machine := range machines {
+			if (machine == owner.Home) == s.isOwnDisk {
+				machine.Data.SetFreeBytes(freeBytes)
+			}
+		}
+		if s.restartsHome {
+			owner.Home.Restart()
+		}
+		for index := range 10 { // a log measures its disk after a write
+			time.Sleep(3 * time.Second)
+			expected[0] = slices.Insert(expected[0], 0, fmt.Sprint(index))
+			sender.Deliver(owner, expected[0][0])
+			owner.AcknowledgeEvents()
+		}
+		for _, shard := range owner.Home.GetStatus().Shards {
+			if shard.HistoryBytes > 0 && shard.HistoryBytes < shard.StorageLimitBytes/8*3 {
+				t.Errorf("history_bytes is %d, expected more than one account's share of storage_limit_bytes %d", shard.HistoryBytes, shard.StorageLimitBytes)
+			}
+		}
+		if actual := listHistory(t.Context(), owner); !slices.EqualFunc(actual, expected, slices.Equal) {
+			t.Errorf("the history has %d messages, expected %d", len(slices.Concat(actual...)), len(expected[0]))
+		}
+	})
+}
+
+func TestHistoryYieldsToMessagesThatAFullDiskRefuses(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(3, append([]string{"replica.min_free_bytes=2097152"}, smallSegmentLimits...)...)
+		owner, sender := users[0], users[1]
+		fillHistory(t.Context(), owner, sender)
+		// Each round takes the space that the last one has freed. At first, the log has dead records to discard.
+		for round := 0; owner.Home.GetStatus().Shards[0].HistoryBytes > 3<<20; round++ {
+			if round == 20 {
+				t.Fatalf("the shards are %+v, expected a shorter history", owner.Home.GetStatus().Shards)
+			}
+			owner.Home.Data.SetFreeBytes(3 << 19)
+			for _, body := range []string{"written before the disk is measured", "refused until the log is shorter"} {
+				sender.WaitForState(sender.SendMessage(client.Message{To: owner.Handle, Body: body}).ID, client.StateDelivered)
+				time.Sleep(20 * time.Second)
+			}
+		}
+		end := relaytest.Must(owner.API().ListConversations(t.Context(), client.HistoryQuery{})).End
+		if count := len(listHistory(t.Context(), owner)[0]); end.Cause != client.HistoryStorage || count < 50 {
+			t.Errorf("the history has %d of over 240 messages and the end %+v, expected at least 50 and the cause storage", count, end)
+		}
+	})
+}
