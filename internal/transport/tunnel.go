@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -100,14 +101,25 @@ func (t *Transport) canBeGateway(s *session) bool {
 	return s.advertised.Addr().Is4() || t.workingFamilies == familyIPv6 && !t.isDialable() || t.usesStreams() && t.reachedFamilies == familyIPv6
 }
 
-func (t *Transport) chooseGateway(requiresIPv6 bool) (nearest *session) {
+// isPreferredGateway reports whether the direct path of s is likely to work.
+func (t *Transport) isPreferredGateway(s *session) bool {
+	if t.usesStreams() {
+		return !t.prefersIPv6Streams() || !t.getStreamEndpoint(s).Addr().Is4()
+	}
+	return t.canSendTo(s.endpoint) || t.canSendTo(s.getAlternative())
+}
+
+// chooseGateway falls back on any direct path, even a suspected one, because every other path needs a gateway.
+func (t *Transport) chooseGateway() *session {
+	var nearest, fallback *session
 	count := 0
 	for s := range t.listLinksFromRandom() {
-		hasDirectPath := t.canSendTo(s.endpoint) || t.canSendTo(s.getAlternative()) || t.usesStreams()
+		hasDirectPath := t.canSendTo(s.endpoint) || t.canSendTo(s.getIPv6Endpoint()) || t.usesStreams()
 		if s.role != roleNone || s.hasRefusedTunnel || !hasDirectPath || !t.canBeGateway(s) || s.isSilent && t.canSendTo(s.endpoint) {
 			continue
 		}
-		if requiresIPv6 && t.getStreamEndpoint(s).Addr().Is4() {
+		if !t.isPreferredGateway(s) {
+			fallback = cmp.Or(fallback, s)
 			continue
 		}
 		if nearest == nil || s.roundTrip.Smoothed() < nearest.roundTrip.Smoothed() {
@@ -118,15 +130,11 @@ func (t *Transport) chooseGateway(requiresIPv6 bool) (nearest *session) {
 			break
 		}
 	}
-	return nearest
+	return cmp.Or(nearest, fallback)
 }
 
 func (t *Transport) requestTunnel(now clock.Instant) {
-	prefersIPv6 := t.usesStreams() && t.prefersIPv6Streams()
-	s := t.chooseGateway(prefersIPv6)
-	if s == nil && prefersIPv6 {
-		s = t.chooseGateway(false)
-	}
+	s := t.chooseGateway()
 	if s == nil {
 		t.tunnel.checkAt = now.Add(retryInterval)
 		for refuser := range t.listLinksFromRandom() {
@@ -142,7 +150,7 @@ func (t *Transport) askForTunnel(now clock.Instant, s *session) {
 	case t.usesStreams():
 		t.moveToStream(now, s)
 	case !t.canSendTo(s.endpoint):
-		t.changeEndpoint(now, s, s.getAlternative())
+		t.changeEndpoint(now, s, s.getIPv6Endpoint())
 	}
 	s.role, t.tunnel.candidate, t.tunnel.requestedAt = roleGateway, s, now
 	t.Hold(now, s.peer, protocolLink, gatewayKeepalive)

@@ -225,3 +225,26 @@ func TestProbeThroughANewGatewayTriesTheForwardedPort(t *testing.T) {
 	network.RunFor(3 * time.Second)
 	expectExchange(t, network, client, peer)
 }
+
+// Early losses on the direct IPv6 path have moved the client's only other link to its gateway.
+func TestIPv6OnlyClientTakesAGatewayOnASuspectedPath(t *testing.T) {
+	network := newSlowNetwork()
+	first, second := addGateway(network), addGateway(network)
+	client := joinThrough(network, simnet.IPv6Only, first)
+	network.Cut(client.Host, second.Host)
+	client.dialAdvertised(t, network, second)
+	network.Cut(first.Host, second.Host)
+	client.sendTo(second, makeFrame(0, 100))
+	network.RunFor(2 * time.Second)
+	network.Heal()
+	network.RunFor(20 * time.Second)
+	if endpoint := client.Transport.Info(client.FindPeer(second.Relay)).Endpoint; len(second.frames) != 1 || endpoint != second.Endpoint {
+		t.Fatalf("%d frames arrived and the link uses %v, expected 1 and the IPv4 endpoint", len(second.frames), endpoint)
+	}
+
+	first.Kill()
+	if !network.RunUntil(3*time.Second, func() bool { return client.Transport.GetOwnEndpoint() == second.Endpoint }) {
+		t.Fatalf("3 s after the loss of its gateway the client is reached %v", client.Transport.GetReachability())
+	}
+	expectExchange(t, network, client, second)
+}

@@ -208,13 +208,6 @@ def require_delivery(relays):
         sys.exit(2)
 
 
-def require_delivery_after_gateway_loss(relays):
-    """A relay refuses sends with a temporary 503 if it must replace its gateway and its primary replica together, which takes about 12 s."""
-    if undelivered := probe_pairs(list_pairs(relays), 45):
-        require(all(state.get("state") == "HTTP 503" for state in undelivered.values()), "a saved message was not delivered before the trigger")
-        require_delivery(relays)
-
-
 def finish_with_probe(relays, context):
     pairs = list_pairs(relays)
     undelivered = probe_pairs(pairs, DELIVERY_TIMEOUT)
