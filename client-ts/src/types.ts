@@ -152,6 +152,15 @@ export interface Home {
   leader_url?: string;
 }
 
+export interface Invitation {
+  invite: string;
+  /** The account to which it leads. Revoking that account's token `token_id` cancels the invitation. */
+  id: string;
+  token_id: string;
+  /** The publishers have listed the account. Until then, a sign-up with a new handle is refused temporarily. */
+  ready: boolean;
+}
+
 /** The result of a sign-up. Name the account by `id`, which works at once and never changes. */
 export interface SignedUp {
   id: string;

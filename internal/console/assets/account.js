@@ -1,20 +1,17 @@
 // The account's dialog: new tokens and strangers, preferences, the allow and block lists, and the history.
 
-import { createElement, findElement, setText } from "./dom.js";
+import { Dialog, createRow } from "./dialog.js";
+import { createElement } from "./dom.js";
 import { History } from "./history.js";
 import { resolvePathName } from "./peers.js";
 
 const maxNotices = 100;
 const acceptLabels = { anyone: "Accept them", requests: "Accept 10 as a request", followed: "Refuse them" };
 
-const createRow = (text, actions = {}) => createElement("li", {}, createElement("span", { dir: "auto" }, text),
-  ...Object.entries(actions).map(([label, click]) => createElement("button", { click }, label)));
-
 export class AccountDialog {
   #account;
   #notices = new Map(); // the event of each stranger and new token, by its ID
-  #button = findElement("#open-account");
-  #error = createElement("p", { class: "hint warning", role: "alert", hidden: "" });
+  #dialog = new Dialog("account", "Account", () => this.#refreshAll());
   #noticeList = createElement("ul", { id: "notices" });
   #contactList = createElement("ul", { id: "contacts" });
   #history;
@@ -22,23 +19,15 @@ export class AccountDialog {
 
   constructor(account) {
     this.#account = account;
-    this.#history = new History(account, (action) => this.#runAction(action));
-    this.#form = createElement("form", { id: "preferences", submit: (event) => { event.preventDefault(); this.#runAction(() => this.#savePreferences()); } },
+    this.#history = new History(account, (action) => this.#dialog.runAction(action));
+    this.#form = createElement("form", { id: "preferences", submit: (event) => { event.preventDefault(); this.#dialog.runAction(() => this.#savePreferences()); } },
       createElement("label", {}, "Strangers' messages", createElement("select", { name: "accept" },
         ...Object.entries(acceptLabels).map(([value, label]) => createElement("option", { value }, label)))),
       createElement("label", {}, "Days of history", createElement("input", { name: "historyDays", type: "number", min: 0, max: 36500, required: "" })),
       createElement("button", { class: "primary" }, "Save"));
-    const dialog = createElement("dialog", { id: "account", class: "panel", "aria-label": "Account" },
-      createElement("header", {}, createElement("h2", {}, "Account"), createElement("button", { click: () => dialog.close() }, "Close")),
-      this.#error, this.#noticeList, this.#form,
+    this.#dialog.append(this.#noticeList, this.#form,
       createElement("label", { class: "hint" }, createElement("input", { id: "show-typing", type: "checkbox" }), "Tell the recipient while I type in this tab"),
       this.#contactList, this.#history.element);
-    document.body.append(dialog);
-    this.#button.hidden = false;
-    this.#button.addEventListener("click", () => {
-      dialog.showModal();
-      this.#runAction(() => this.#refreshAll());
-    });
   }
 
   handleEvents(events) {
@@ -48,12 +37,6 @@ export class AccountDialog {
       else if (event.type === "message" && event.stranger && this.#notices.size < maxNotices) this.#notices.set(event.from_id, event);
     }
     if (this.#notices.size > formerSize) this.#renderNotices();
-  }
-
-  // The dialog covers the page's alert, so it has its own.
-  async #runAction(action) {
-    setText(this.#error, "");
-    await action().catch((error) => setText(this.#error, error.message));
   }
 
   async #refreshAll() {
@@ -77,7 +60,7 @@ export class AccountDialog {
 
   // Returns the listener of a button that calls method, setAllowed or setBlocked, for the account with that name.
   #createChange(method, name, isMember) {
-    return () => this.#runAction(async () => {
+    return () => this.#dialog.runAction(async () => {
       await this.#account[method](await resolvePathName(name), isMember);
       this.#dismissNotice(name);
       await this.#refreshContacts();
@@ -97,7 +80,7 @@ export class AccountDialog {
   }
 
   #renderNotices() {
-    this.#button.textContent = this.#notices.size > 0 ? `Account (${this.#notices.size})` : "Account";
+    this.#dialog.button.textContent = this.#notices.size > 0 ? `Account (${this.#notices.size})` : "Account";
     this.#noticeList.replaceChildren(...[...this.#notices].map(([id, { token, from }]) => {
       const Dismiss = () => this.#dismissNotice(id);
       if (!token) return createRow(`${from}, a stranger, has written to you`, { Allow: this.#createChange("setAllowed", id, true), Block: this.#createChange("setBlocked", id, true), Dismiss });

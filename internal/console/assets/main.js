@@ -1,11 +1,12 @@
 // Sign-in, and the wiring of the console's panels.
 
 import { AccountDialog } from "./account.js";
-import { Account, isTemporary, relay } from "./api.js";
+import { Account, isTemporary, Operator, relay } from "./api.js";
 import { Conversations } from "./conversations.js";
 import { renderDisk } from "./disk.js";
 import { findElement, handleSubmit, runAction, setText, showAlert } from "./dom.js";
 import { markFiguresAsFresh, refreshReadiness, renderHealth, setProblem, watchFigureAge } from "./health.js";
+import { OperatorDialog } from "./operator.js";
 import { resolvePathName } from "./peers.js";
 import { handleSignUp, refreshHandle } from "./signup.js";
 import { StoredValue, transferValues } from "./storage.js";
@@ -101,6 +102,7 @@ function startConsole({ id, tokenID, handle, token, adminToken }) {
   handleSubmit("#trace", (fields) => traceRoute(fields.handle.value.trim()));
   pollRelay(refreshView);
   watchFigureAge(2 * refreshIntervalMillis);
+  if (adminToken) new OperatorDialog(new Operator(relay, adminToken));
   if (token) {
     const account = new Account(relay, id, token, tokenID);
     conversations = new Conversations(account, traceRoute);
