@@ -132,7 +132,7 @@ func (c *checker) recordRetry(retrier *client, name deliveryName, failure *messa
 	c.retried = append(c.retried, m)
 }
 
-func (w *world) recordSaved(offset time.Duration, number history.Number, saved message.Saved) {
+func (w *world) recordSaved(offset time.Duration, number history.Number, saved message.Saved, isRepeated bool) {
 	m := w.checker.getMessage(w.nameRow(saved.ID, number))
 	if m.isRetried { // a repeated send was answered after the retry, so the reply describes the second life
 		return
@@ -144,7 +144,7 @@ func (w *world) recordSaved(offset time.Duration, number history.Number, saved m
 	remaining := saved.Deadline.Sub(sender.Wall(w.traceStart.Add(offset)))
 	m.number, m.savedAt = number, offset
 	attemptedUntil := offset + remaining - w.plan.Limits.Delivery.MessageTimeout.Duration + minMessageLifetime
-	if sender.machine != nil { // the deadline is on the calendar of whichever machine has saved it, and no save precedes the row
+	if isRepeated && sender.machine != nil { // the deadline is on the calendar of whichever machine has saved it, and no save precedes the row
 		skew := sender.machine.group.findLargestSkew() - sender.ClockSkew
 		attemptedUntil = max(attemptedUntil-skew, min(attemptedUntil, w.plan.Workload.Trace[number].Offset()+minMessageLifetime))
 	}

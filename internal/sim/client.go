@@ -225,7 +225,7 @@ func (c *client) handleReply(s *send, saved message.Saved, err error) {
 			if name := w.nameRow(saved.ID, number); c.noticeDueAt != nil && c.noticeDueAt[name] == 0 {
 				c.noticeDueAt[name] = c.relay.Now().Add(history.NoticeDeadline)
 			}
-			c.relay.recordObservation(func(offset time.Duration) { w.recordSaved(offset, number, saved) })
+			c.relay.recordObservation(func(offset time.Duration) { w.recordSaved(offset, number, saved, s.attemptCount > 1) })
 		}
 	case c.profile.RepeatsUnconfirmed && (code == message.CodeUnavailable || s.attemptCount > 1 && code.IsTemporary()):
 		c.scheduleInput(repeatInterval, func(now clock.Instant) {
