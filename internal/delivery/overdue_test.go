@@ -128,6 +128,42 @@ func TestAutoRetryEndsWhenCancelledOrAfterItsPeriod(t *testing.T) {
 	sender.expectEvents("settled no", "settled yes")
 }
 
+// Until its commit, a restart would undo the cancellation and resume the automatic retries.
+func TestCancelledMessageHasRetryUntilOnlyWhileItsCancellationIsUncommitted(t *testing.T) {
+	for _, hasAutoRetry := range []bool{false, true} {
+		w, sender, recipient := newPair(t, nil)
+		home, send := sender.home, sender.send
+		if hasAutoRetry {
+			send = sender.sendWithAutoRetry
+		}
+		saved := send(recipient, "cancelled")
+		for home.getCount("attempts.first") == 0 { // with auto_retry, a ping precedes it
+			w.runFor(time.Millisecond)
+		}
+		recipient.home.isCutOff = true
+		expectStatus := func(phase string, outcome message.Outcome, hasRetryUntil bool) {
+			t.Helper()
+			status := sender.getStatus(saved.ID)
+			expectEqual(t, "outcome "+phase, status.Outcome, outcome)
+			expectEqual(t, "presence of retry_until "+phase, !status.RetryUntil.IsZero(), hasRetryUntil)
+		}
+		w.runFor(time.Second)
+		home.log.isReplicaStalled = true
+		home.engine.Cancel(w.now, sender.session, saved.ID, func(error) {})
+		w.runFor(time.Second)
+		expectStatus("before the cancellation's commit", message.OutcomeUnknown, hasAutoRetry)
+		home.log.resumeReplica()
+		w.runFor(time.Second)
+		expectStatus("after the cancellation's commit", message.OutcomeUnknown, false)
+		home.log.isReplicaStalled, recipient.home.isCutOff = true, false
+		w.runFor(time.Minute)
+		expectStatus("before the settlement's commit", message.OutcomeUnknown, false)
+		home.log.resumeReplica()
+		w.runFor(time.Second)
+		expectStatus("after the settlement's commit", message.OutcomeNo, false)
+	}
+}
+
 func TestOverdueMessagesLeaveSpaceForOthers(t *testing.T) {
 	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.TotalMailboxBytes, limits.PendingMessages = 8<<20, 400 })
 	recipient.home.crash()
