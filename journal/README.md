@@ -235,6 +235,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [A recorded check of the new rules](record-check-of-the-new-rules.md)
 - [A relay that does not slow down with age](aging.md)
 - [A restart without rebuilding the ring](rejoining.md)
+- [A review of relaxed checks, and a second attack on late tails](review-of-relaxed-checks.md)
 - [A second attempt to break the rules](second-check-of-the-rules.md)
 - [Cache misses and wake-ups of busy relays](busy-relay-cache-misses.md)
 - [Disk calls that leave the runtime asleep](quiet-disk-calls.md)

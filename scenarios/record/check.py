@@ -4,7 +4,7 @@
 A finding is a VIOLATION, which gives exit status 1, unless a row of that page states it as a bound. BOUNDS names those rows."""
 import collections, json, math, sys
 sys.dont_write_bytecode = True
-from deliveries import split_deliveries
+from deliveries import add_suffix, split_deliveries
 
 BOUNDS = {
     "sender_relay_down": "The sender's relay is down, or is still waiting for its peers after a start",
@@ -66,6 +66,7 @@ class Checker:
         self.check_histories()
         self.check_ephemeral_messages()
         self.check_strangers()
+        self.check_moves()
         self.check_sign_ups()
         self.check_outages()
         self.check_tokens()
@@ -79,6 +80,9 @@ class Checker:
         moves = self.homes[account]
         hosts = {row["relay"] for row in moves if start < row["time"] <= end} | {[row["relay"] for row in moves if row["time"] <= start][-1]}
         return [fault for fault in self.rows["fault"] if fault["start"] <= end and fault["time"] >= start and (fault.get("account") == account or fault.get("relay") in hosts and (includes_groups or not fault.get("is_group")))]
+
+    def list_partitions(self, start, end):
+        return [fault for fault in self.rows["fault"] if fault["action"] == "partition" and fault["start"] <= end and fault["time"] >= start]
 
     def check_reads(self):
         complete = set(map(get_reader, self.rows["read_complete"]))
@@ -152,9 +156,14 @@ class Checker:
         for finding in filter(conditions.get, conditions):
             self.report(finding, name)
         if saved or own:
-            # The reply to a repetition of an array can have the epoch of another recipient's retry.
-            replies = [row["reply"] for row in saved if "recipients" not in message or row is attempts[0]]
+            replies = [row["reply"] for row in saved if not self.has_other_retry(message, row)]
             self.check_outcomes(message, min(ids), min(row["time"] for row in saved + own), {fields["epoch"] for fields in replies + seen + own})
+
+    def has_other_retry(self, message, send):
+        """Reports whether the reply to send, which then repeats an array, can have the epoch of another recipient's retry."""
+        ids = [add_suffix(send["reply"]["id"].split("/")[0], recipient) for recipient in message.get("recipients", ()) if recipient != message["recipient"]]
+        return any(row["start"] < send["time"] for other in ids for row in self.retries[other]) \
+            or message["auto_retry"] and any("retry_until" in notice for other in ids for notice in self.notices[other])
 
     def check_outcomes(self, message, message_id, saved_at, epochs):
         name, sender, recipient = message["name"], message["sender"], message["recipient"]
@@ -204,6 +213,16 @@ class Checker:
             if reply["state"] != "delivered" and any(is_delivered(notice) and notice["time"] < row["start"] for notice in notices):
                 self.report("status_regressed", name)
 
+    def may_be_uncommitted(self, account, request):
+        """Reports whether a fault of account's home can have kept request out of its log."""
+        return is_ambiguous(request) and bool(self.list_faults(account, request["start"] - ELECTION_MARGIN, request["time"], includes_groups=True) or self.list_partitions(request["start"], request["time"]))
+
+    def may_lose_ages(self, fault):
+        """Reports whether fault is a reboot or a move. For a group, that takes the processes of all voters of a shard."""
+        if "machines" in fault:
+            return len(fault["machines"]) >= self.rows["options"][0]["group_voters"]
+        return fault["action"] in ("reboot", "power", "move") or fault.get("variant") == "image"
+
     def check_notice(self, message, notice, saved_at):
         name, sender, recipient, reason = message["name"], message["sender"], message["recipient"], notice.get("reason")
         if (notice["owner"], notice["to"]) != (sender, recipient):
@@ -211,11 +230,11 @@ class Checker:
         if notice["type"] != "failed":
             return
         faults = self.list_faults(sender, message["time"], notice["time"])
-        is_partitioned = any(fault["action"] == "partition" and fault["start"] <= notice["time"] and fault["time"] >= message["time"] for fault in self.rows["fault"])
+        is_partitioned = bool(self.list_partitions(message["time"], notice["time"]))
         if reason == "cancelled":
             if not self.cancels[notice["id"]]:
                 self.report("cancelled_without_request", name)
-        elif (reason, notice["delivery"]) == ("superseded", "no") and any(is_ambiguous(row) and row["start"] < notice["time"] for row in self.cancels[notice["id"]]):
+        elif (reason, notice["delivery"]) == ("superseded", "no") and any(self.may_be_uncommitted(sender, row) and row["start"] < notice["time"] for row in self.cancels[notice["id"]]):
             self.statistics["uncommitted_cancellations"] += 1  # it has reached the recipient, but not the sender's log
         elif reason in ("blocked", "superseded"):  # the latter if the refusal was lost, and the block has ended
             if notice["delivery"] != "no" or not any((fault.get("sender"), fault.get("recipient")) == (sender, recipient) and fault["start"] <= notice["time"]
@@ -237,7 +256,7 @@ class Checker:
         elif not (faults or is_partitioned or self.list_faults(recipient, message["time"], notice["time"])):
             self.report("failed_without_outage", name, reason)
         if "retry_until" in notice and not message["auto_retry"]:
-            has_rebooted = any(fault["action"] in ("reboot", "power", "move") or fault.get("variant") == "image" or fault.get("stops_group") for fault in faults)
+            has_rebooted = any(map(self.may_lose_ages, faults))
             has_stepped = any(fault["action"] in STOP_ACTIONS for fault in faults) and any(fault["action"] == "clock" for fault in faults)
             self.report("provisional_notice", name, bound=has_rebooted and "rebooted_or_moved" or has_stepped and "calendar_stepped")
 
@@ -289,18 +308,41 @@ class Checker:
             for name, copies in group_by((event for event in events if event["type"] == "ephemeral"), lambda event: event["name"]).items():
                 self.statistics["ephemeral_seen"] += 1
                 send = sends.get(name)  # the run can end before the reply
-                if len(copies) > 1 or send and (send["sender"], send["recipient"]) != (copies[0]["from"], reader[0]):
+                if len(copies) > 1 or send and ((send["sender"], send["recipient"]) != (copies[0]["from"], reader[0]) or 400 <= send["status"] < 500):
                     self.report("wrong_ephemeral_message", name, reader)
+                if copies[0]["time"] > self.rows["final_read"][0]["time"]:
+                    self.report("stored_ephemeral_message", name, reader)
 
     def check_strangers(self):
-        """A sender to whom the recipient has written before is no stranger. The relay remembers only writes to strangers, which omits former followees."""
-        follows = {tuple(edge) for row in self.rows["epoch"] for edge in row["follows"]}
-        written_at = {(event["owner"], event["to"]): event["time"] for event in reversed(self.events) if event["type"] == "sent" and (event["owner"], event["to"]) not in follows}
-        for event in self.events:
-            if event["type"] == "message" and written_at.get((event["owner"], event["from"]), math.inf) < self.messages.get(event["name"], {}).get("time", 0):
-                self.statistics["replies"] += 1
+        """A sender is a stranger unless the recipient follows it, or has written to it while it was one. Epochs change within seconds, so an event stands for three."""
+        follows = {row["number"]: set(map(tuple, row["follows"])) for row in self.rows["epoch"]}
+
+        def list_follow_states(event, peer):
+            return [(event["owner"], peer) in follows[number] for number in range(event["epoch"] - 1, event["epoch"] + 2) if number in follows]
+
+        remembered_at = {(event["owner"], event["to"]): event["time"] for event in reversed(self.events) if event["type"] == "sent" and not any(list_follow_states(event, event["to"]))}
+        attempted_at = {(row["sender"], row["recipient"]): row["time"] for row in reversed(self.messages.values())}
+        for event in (event for event in self.events if event["type"] == "message" and event["name"] in self.messages and event["from"] != event["owner"]):
+            pair = event["owner"], event["from"]
+            later_states = [pair in edges for number, edges in follows.items() if number >= event["epoch"] - 1]
+            if all(later_states) or remembered_at.get(pair, math.inf) < self.messages[event["name"]]["time"]:
+                self.statistics["from_known_senders"] += 1
                 if event.get("stranger"):
                     self.report("false_stranger", event["name"])
+            elif not any(later_states) and attempted_at.get(pair, math.inf) > event["time"]:
+                self.statistics["from_strangers"] += 1
+                if not event.get("stranger"):
+                    self.report("unmarked_stranger", event["name"])
+
+    def check_moves(self):
+        """moved_to must name a relay to which the account has been exported, from the one that answers if the row names that."""
+        relay_ids, moves = {row["relay"]: row["id"] for row in self.rows["relay_id"]}, group_by(self.rows["export"], lambda row: row["account"])
+        for row in (row for kind in ("send", "status", "cancel", "retry", "read_error") for row in self.rows[kind]):
+            if moved_to := row["reply"].get("error", {}).get("moved_to"):
+                account = row.get("account") or self.messages[row["name"]]["sender"]
+                self.statistics["moved_to"] += 1
+                if not any(move["time"] < row["time"] and move["source"] == row.get("relay", move["source"]) and relay_ids[move["target"]][:16] == moved_to for move in moves[account]):
+                    self.report("wrong_moved_to", account, row["time"], moved_to)
 
     def check_sign_ups(self):
         granted = [row for row in self.rows["sign_up"] if row["status"] == 200]

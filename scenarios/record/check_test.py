@@ -53,12 +53,17 @@ def edit_histories(edit):
     return [{**row, "events": edit(row["events"])} if row["kind"] == "history" and row["is_final"] else row for row in records]
 
 
+def set_stranger_marks(is_marked):
+    return [set_fields(stranger=is_marked)(row)[0] if row["kind"] == "event" else row for row in records]
+
+
 def fail_delivery(reason, delivery, *faults):
     return edit_events(("delivered",), set_fields(type="failed", delivery=delivery, reason=reason)) + [{"kind": "fault", **fault} for fault in faults]
 
 
 array_id, array_recipient = next(events[0]["id"].split("/") for name, events in baseline.arrivals.items() if events and len(events[0].get("recipients", ())) > 1
                                  and [notice["type"] for notice in baseline.notices[events[0]["id"]]] == ["delivered"] and events[0]["owner"] != events[0]["from"])
+array_send = next(row for row in records if row["kind"] == "send" and row["status"] == 202 and row["reply"]["id"] == array_id)
 block = {"action": "block", "sender": first["from"], "recipient": first["owner"], "start": 0, "time": 1, "has_ended": True}
 sign_up = {"kind": "sign_up", "status": 200, "invitation": "a", "account_id": "a", "error": None}
 swapped = {first["id"]: second, second["id"]: first}
@@ -98,6 +103,15 @@ cases = {
     "account_granted_twice": records + [sign_up, {**sign_up, "invitation": "b"}],
     "saved_without_majority": records + [{"kind": "no_majority", "relay": baseline.sends[first["name"]][0]["relay"], "start": 0, "time": 4000}],
     "superseded_without_block": fail_delivery("superseded", "no", block),
+    "superseded_without_block after a cancellation without a fault": [row for row in fail_delivery("superseded", "no") if row["kind"] != "fault"]
+    + [{"kind": "cancel", "id": first["id"], "start": baseline.messages[first["name"]]["time"], "time": first["time"], "status": 0, "reply": {}}],
+    "epoch_differs in the reply to a repeated array": records + [{**array_send, "reply": {**array_send["reply"], "epoch": 99}}],
+    "provisional_notice after a majority's reboot": edit_events(("delivered",), set_fields(type="failed", delivery="unknown", reason="no_route", retry_until=""))
+    + [{"kind": "fault", "action": "reboot", "account": first["from"], "machines": [0, 1], "start": 0, "time": 4000}],
+    "false_stranger": set_stranger_marks(True),
+    "unmarked_stranger": set_stranger_marks(False),
+    "wrong_moved_to": records + [{"kind": "read_error", **reader, "time": 4000, "status": 403, "reply": {"error": {"moved_to": "0" * 16}}}],
+    "stored_ephemeral_message": records + [{"kind": "event", **reader, "time": 4000, "event": {"type": "ephemeral", "name": "late", "from": first["from"]}}],
     "failed_storage_error": fail_delivery("storage_error", "no"),
     "failed_epoch_unavailable": fail_delivery("epoch_unavailable", "unknown"),
 }

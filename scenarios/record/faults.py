@@ -56,6 +56,7 @@ async def move_account(user, duration):
     path, source = "/accounts/" + user.handle, user.relay
     target = random.choice([home for home in homes + homes[:2] * 4 if home is not source])
     with record_fault("move", account=user.handle, source=source.index, target=target.index):
+        write_record("export", account=user.handle, source=source.index, target=target.index)
         status, export = await call_admin(source, "POST", f"{path}/export?to={target.id}")
         assert status == 200, export
         await sleep_during_load(random.choice((0, duration)))

@@ -157,6 +157,7 @@ class Home:
 
     async def fetch_id(self):
         self.id = (await call_api(self, "GET", "/v1/home", ""))[1]["relay_id"]
+        write_record("relay_id", relay=self.index, id=self.id)
 
     async def find_leader(self):
         """Returns the leader of a random shard if all followers of all shards have caught up, or None."""

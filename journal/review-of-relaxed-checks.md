@@ -1,0 +1,62 @@
+# A review of relaxed checks, and a second attack on late tails
+
+The author of this page wrote no product code. The starting commit is b09d2f08.
+
+## Three fixes of late tails
+
+All attempts ran on whole relays in virtual time, with one accepted loss.
+
+| Fix | Attempt | Result |
+|---|---|---|
+| c8147eb7, shared bodies | The account moves first; only one replica returns; 40 bodies of 15 KB; the delivery is a `retry`; the replica has trimmed the body too; the relay restarts after the fetch, and the replicas leave | Held |
+| 78097663, sends and settings | A relay with two shards; the next creation repeats the former's idempotency keys | Held. The keys last for their hour, as they do after a deletion that was not lost. |
+| aa044fc1, hidden creations | The tail returns between the operator's `delete` and `create`, instead of after both | **Leak.** The hidden owner's message waited as a pending transfer, and the next creation took it. |
+| The same | An account is only in the tail. The operator runs `quarantine discard`, and later `account create`. | **Leak**, by the same path |
+| The same | The former owner has a device in the tail | **Leak.** The new creation listed it as a void token, with its name, and `token reissue` printed a valid one for it. |
+
+The tests are `TestNewCreationGetsNothingFromALateTail` and `TestDiscardedCreationLeavesNoMessageForTheNext`.
+
+## Rules that had been relaxed
+
+Each relaxation was justified by a real run, but four excused more than that run needed.
+
+| Rule | It excused | Now it needs |
+|---|---|---|
+| An array's epoch | Every reply but the first | A retry of another recipient |
+| `superseded` after a `cancel` | Any `cancel` without a definite reply | Also a fault of the sender's home, or a partition, during that request |
+| An answer is no stranger's | Any pair with a follow in any epoch, also a later one | A follow within one epoch of the write |
+| A provisional notice of a group | A reboot of any majority | As many stopped machines as a shard has voters |
+| A final `epoch_unavailable` | A restart or move of either home, at the deadline | Unchanged: the reason is that of the last wait, which can be long before the deadline. |
+| Three texts for a missing majority | | Unchanged: each names the machines that are needed. |
+| The simulator's allowance for a group's calendars (84d0cdfe) | Every send | A repeated send, since only that can have another machine's deadline. 500 seeds of each kind of group pass. |
+
+`TestMessageCancelledBeforeItsReceiptHasNoRetryUntil` guards a receipt that awaits its commit, and not a cancellation or settlement that does. The seeded
+`TestCancelledMessageHasRetryUntilOnlyWhileItsCancellationIsUncommitted` does, and fails with each of three mutations of that condition.
+
+## What the record covers
+
+| Promise | Rules of `check.py` | Left to other tests |
+|---|---|---|
+| P1, for single relays and groups | `lost`, `missing_notice`, `late_notice`, `false_delivered`, `false_no`, `never_settled`, `refused_but_sent` | The real deadline: the runs use 40 s. |
+| P2 | `duplicate`, `two_ids`, `reordered_message`, `corrupted`, `misdelivered`, `reads_differ`, `stale_read` | The expiry of keys |
+| P3, P4 | `addresses_differ`, `digests_differ`, `epoch_differs`, `loop` | A false address; other processors |
+| P5 | `failed_without_outage`, `saved_without_majority`, `refused_without_cause` | Full queues and disks |
+| P6 | Relays get only three bootstrap endpoints. | The size of route tables |
+| P7 | `data_loss`, `acknowledgement_lost`, `token_lost`, `revoked_token_accepted` | Accepted losses; damaged sectors |
+| Several recipients | All of the above for each delivery; `wrong_recipients`, `inconsistent_status` | Over six recipients |
+| History | `history_differs`, `conversations_differ`, `wrong_conversation` | Deletion, expiry and eviction |
+| Sign-up | `invitation_used_twice`, `account_granted_twice`, `invitation_lost` | The new account's first message |
+| Strangers | `false_stranger`; new: `unmarked_stranger` | `accept`, allowances and quotas |
+| Ephemeral messages | `wrong_ephemeral_message`, now also after a refusal; new: `stored_ephemeral_message` | Their rate limit |
+| `moved_to` | New: `wrong_moved_to`. Before, any value excused a 403. | `moved_to_urls` |
+
+## Recorded runs
+
+Each is 130 s of load on real processes, on a machine with a load of 50 to 200.
+
+| Commit | Seed | Shape | Faults | Saved deliveries | Violations |
+|---|---|---|---|---|---|
+| b09d2f08 | 101 | 3 groups of 3 | 147 | 18,516 | 0 |
+| b09d2f08 | 102 | 2 groups of 6 | 107 | 19,092 | 0 |
+| b09d2f08 | 103 | 10 single relays | 98 | 17,272 | 0 |
+| b09d2f08 | 104 | 2 groups and 6 single relays, with outages past the deadline | 58 | 16,898 | 0 |
