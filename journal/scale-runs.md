@@ -354,3 +354,9 @@ No collapse and no violation: 37,912,748 messages were saved and delivered, and 
 | 230-300 | An eighth of the relays lose a machine, or are down | 87 | 1,983 | 9,044 | 1,217 |
 
 The pause itself cost 2.2 s for one second. Its end cost 28 s, falling for 25 s. Seconds 22 to 50 were slow without any fault. I have not explained either. Restarts took a median of 6.5 s, against 17 s among single relays.
+
+## 33. A rehearsal with 4,000 relays
+
+**Question.** Does the full-size schedule work with groups at all: a cold start of groups among thousands of small relays, a host's power loss with a new boot ID, and a cut-off site
+under the rule of three named relays? And how many cores does a host with 165 small relays and six machines of groups need? One host holds a twentieth of that.
+24 machines are the fewest with two blocks in each of four sites.

@@ -77,6 +77,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.Float64Var(&scenario.UnhostedShare, "unhosted-share", 0, "share of messages to accounts without a relay; they fail after minutes")
 	flags.BoolVar(&scenario.OnePair, "one-pair", false, "send every message from one account to one other")
 	flags.Float64Var(&scenario.OfflineShare, "offline-share", 0, "share of relays that are down at any time")
+	flags.IntVar(&scenario.StableRelayCount, "stable-relays", 0, "leave the first `N` relays out of --offline-share and --churn")
 	flags.Float64Var(&scenario.DeparturesPerSecond, "churn", 0, "relays killed a second, each in exchange for one that is down")
 	flags.Func("fault", "`RULE` of at=TIME,action=ACTION[,for=DURATION] with hubs=N, share=F, relay=N, shard=I/N or base=true; repeatable", options.addFault)
 	_, _ = command.MarkFlagRequired("relays"), command.MarkFlagRequired("out")

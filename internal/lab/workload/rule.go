@@ -138,7 +138,7 @@ func (g *generator) selectRelays(rule *FaultRule, ruleIndex int) []int {
 }
 
 // generateChurn keeps a constant number of relays offline, at least one: each departure kills a
-// random relay and restarts a random offline one. Churn avoids the relays that another fault
+// random relay and restarts a random offline one. Churn avoids the stable relays, those that another fault
 // stops, and the hot recipient's, without which a run would silently lose its hot spot.
 func (g *generator) generateChurn() {
 	isExempt := make([]bool, g.load.RelayCount)
@@ -149,8 +149,8 @@ func (g *generator) generateChurn() {
 		}
 	}
 	random := g.newRandom(streamChurn, 0)
-	relays := slices.DeleteFunc(random.Perm(g.load.RelayCount), func(relay int) bool { return isExempt[relay] })
-	offlineCount := min(countShare(g.OfflineShare, g.load.RelayCount), len(relays)) // relays[:offlineCount] are offline
+	relays := slices.DeleteFunc(random.Perm(g.load.RelayCount), func(relay int) bool { return isExempt[relay] || relay < g.StableRelayCount })
+	offlineCount := min(countShare(g.OfflineShare, g.load.RelayCount-g.StableRelayCount), len(relays)) // relays[:offlineCount] are offline
 	add := func(offset time.Duration, action Action, relays ...int) {
 		g.load.Faults = append(g.load.Faults, Fault{Offset: offset, Action: action, Relays: slices.Sorted(slices.Values(relays))})
 	}

@@ -41,6 +41,7 @@ type Scenario struct {
 
 	OfflineShare        float64     `json:"offline_share"` // of relays, killed at the start
 	DeparturesPerSecond float64     `json:"departures_per_second"`
+	StableRelayCount    int         `json:"stable_relays,omitzero"` // from relay 0 on, which the two above leave out
 	Faults              []FaultRule `json:"faults"`
 }
 
@@ -85,6 +86,9 @@ func (s *Scenario) Validate() error {
 	}
 	if !IsShare(s.DeparturesPerSecond / 1000) {
 		return fmt.Errorf("%v departures a second is not from 0 to 1000", s.DeparturesPerSecond)
+	}
+	if s.StableRelayCount < 0 || s.StableRelayCount > s.countRunningRelays() {
+		return fmt.Errorf("stable relay count %d is not from 0 to %d", s.StableRelayCount, s.countRunningRelays())
 	}
 	rowCount := 0.0
 	for _, phase := range s.Phases {
