@@ -360,3 +360,6 @@ The pause itself cost 2.2 s for one second. Its end cost 28 s, falling for 25 s.
 **Question.** Does the full-size schedule work with groups at all: a cold start of groups among thousands of small relays, a host's power loss with a new boot ID, and a cut-off site
 under the rule of three named relays? And how many cores does a host with 165 small relays and six machines of groups need? One host holds a twentieth of that.
 24 machines are the fewest with two blocks in each of four sites.
+
+**Question of a short repetition.** After the cut, the largest group's leader was saturated for 40 s at 11,000 datagrams a second, until it was killed. What did it spend its time on?
+Earlier healing faults did not show with fewer peers, and 4,000 relays need more cores than one host has. The repetition has only the cut, and profiles.
