@@ -62,6 +62,11 @@ func (g *groupClient) findShard(account workload.Account) int {
 func (g *groupClient) divideAccounts(ctx context.Context) {
 	r := g.relay.run
 	home, err := g.relay.Client.GetHome(ctx)
+	for _, url := range g.relay.RemoteURLs { // the machine of a shard that has just resumed does not listen yet
+		if err != nil {
+			home, err = g.relay.NewClientAt(url).GetHome(ctx)
+		}
+	}
 	if err != nil || len(home.URLs) == 0 {
 		r.monitor.addProblem(fmt.Errorf("relay %d has not listed its machines: %w", g.relay.Index, err))
 		g.parts = []*groupPart{{g.relay.Client, g.relay.accounts}}
