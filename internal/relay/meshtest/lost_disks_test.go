@@ -162,6 +162,8 @@ func TestStartDoesNotWaitForTheFormerDisksOfWitnesses(t *testing.T) {
 		}
 		for _, witness := range witnesses {
 			relaytest.WaitUntil("no log stays on the home", func() bool { return !slices.Contains(witness.ListReplicas(), home) })
+			// Until it commits, a relay can report the copy on the first witness's erased disk as caught up.
+			users[witness.Index].Deliver(users[witness.Index], "commit")
 			witness.WaitForReplicas(2)
 			witness.Kill()
 			witness.Data.Wipe()
