@@ -1,0 +1,54 @@
+package meshtest
+
+// Invariant: an account gets no message, token or device name from another creation unless the operator applies it.
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+// After a loss the operator deletes the revived account and creates it again. The tail returns after or between the two commands.
+func TestNewCreationGetsNothingFromALateTail(t *testing.T) {
+	type history struct{ isRecreationLost, isTailBeforeCreation bool }
+	relaytest.RunTable(t, map[string]history{
+		"tail last": {}, "tail before the creation": {isTailBeforeCreation: true},
+		"lost recreation, tail last": {isRecreationLost: true}, "lost recreation, tail before the creation": {true, true},
+	}, func(t *testing.T, mesh *relaytest.Mesh, h history) {
+		relays, users := mesh.Start(8)
+		home, former, ctx := relays[1], users[1], t.Context()
+		loss := prepareLogLoss(mesh, home)
+		if h.isRecreationLost {
+			former = replaceAccount(ctx, mesh, former)
+		}
+		relaytest.Must(former.API().CreateDevice(ctx, client.NewDevice{Name: "former phone"}))
+		users[0].Deliver(former, "for the former owner")
+		replicas := loss.acceptLoss()
+		relaytest.Retry(func() error { return home.Admin.DeleteAccount(ctx, former.Handle) })
+		if h.isTailBeforeCreation {
+			loss.returnTail(replicas)
+		}
+		created := home.CreateAccount(former.Handle)
+		if mesh.PublishEpoch(); !h.isTailBeforeCreation {
+			loss.returnTail(replicas)
+		}
+		for range 2 {
+			time.Sleep(time.Minute)
+			if bodies := created.ListBodies(); len(bodies) > 0 {
+				t.Errorf("the new creation has the messages %q, expected none", bodies)
+			}
+			// "account token reissue" would replace a void token with a valid one, for the former owner's device.
+			if devices := relaytest.Must(created.API().ListDevices(ctx)); len(devices) != 1 {
+				t.Errorf("the new creation has the devices %+v, expected only its own", devices)
+			}
+			if listed := relaytest.Must(home.RunCommand("quarantine", "list")); strings.Contains(listed, "1 messages of an earlier creation") != h.isRecreationLost {
+				t.Errorf("the quarantine lists %q, expected the presence of a withheld message to be %t", listed, h.isRecreationLost)
+			}
+			home.Restart()
+			home.WaitUntilReady()
+		}
+	})
+}
