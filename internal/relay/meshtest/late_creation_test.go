@@ -52,3 +52,20 @@ func TestNewCreationGetsNothingFromALateTail(t *testing.T) {
 		}
 	})
 }
+
+func TestDiscardedCreationLeavesNoMessageForTheNext(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		home := relays[1]
+		loss := prepareLogLoss(mesh, home)
+		discarded := home.CreateAccount("newcomer")
+		mesh.PublishEpoch()
+		users[0].Deliver(discarded, "for the discarded creation")
+		loss.returnTail(loss.acceptLoss())
+		relaytest.Must(home.RunCommand("quarantine", "discard", discarded.Handle, "--yes"))
+		created := home.CreateAccount(discarded.Handle)
+		mesh.PublishEpoch()
+		time.Sleep(time.Minute)
+		created.ExpectBodies()
+	})
+}
