@@ -67,3 +67,23 @@ The same test covers a single loss after which the operator deletes the account 
 Wrong guess: `apply` at a former home would send the messages on. It first restored the lost creation there, which then took them. With withheld messages it now only sends those, and refuses the rest.
 
 If the earlier tail returns first, the later replacement also deletes that creation's applied settings and its recovered sends, whose failure notices may be unread. Only its messages are withheld.
+
+## A creation that is only in the quarantine
+
+A third attempt, again by a model that wrote none of the code, found two leaks. Its tests are in `late_creation_test.go`.
+
+| History | Leak |
+|---|---|
+| The tail returns while the relay has no key of the account, because that was deleted or never known. Then the operator creates it, even after `quarantine discard`. | The keys waited in the quarantine, but the messages waited among the pending transfers, or in a mailbox without keys. The next creation took both. |
+| The tail returns after a deletion and a new creation. | Its tokens were added as void ones, with their names. `reissue` then gave the former owner's device the new mailbox. |
+
+**Rule.** All of a creation waits in one place: while its keys are only in the quarantine, so are its events and tokens. And a token passes the same tests as an event, by the origin of its latest record.
+An entry stays after the decision, so another copy of the tail cannot bring that event or token into the next creation.
+
+| Rejected | Why |
+|---|---|
+| Clear the transfers and the mailbox when a new lineage begins | It deletes confirmed messages that nobody has discarded, and an account that has only lost its key must keep its mailbox. |
+| Withhold every lineage whose keys the served account lacks, so that a creation without a deletion is covered too | Events do not name their lineage. With the tails of two losses, the present creation's events would be withheld with the other's. `promises.md` has that row. |
+
+The first version set a token's name only in the step that added it. `TestLateTailsGiveTheSameSetsInAnyOrder` crashed the relay between the two records in 16 of 100 seeds.
+`TestMailboxWithoutItsKeyIsAResidualAccount` got its mailbox without keys from the unread message. It now also acknowledges one, and its assertion is unchanged.

@@ -9,7 +9,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
-	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -109,12 +108,11 @@ func (l *Salvager) deleteSettings(now clock.Instant, owner *core.Account, replac
 	}
 }
 
-// withholdEvent puts a message or a send of a creation that a loss has hidden into the quarantine, once. If another copy
+// withholdEvent puts an event of a creation that a loss has hidden into the quarantine, once. If another copy
 // of its tail has added it to the mailbox, a replacement withholds it from there.
 func (l *Salvager) withholdEvent(now clock.Instant, owner *core.Account, event *record.Event, origin record.Origin) {
 	withheld := &record.Record{Kind: record.KindEvent, Account: owner.ID(), Event: *event}
-	_, isKnown := owner.FindQuarantineEntry(state.FindQuarantineSubject(withheld, origin))
-	if !isKnown && (event.Roles&record.RoleLate != 0 || !owner.IsMerged(event.Stamp)) {
+	if !isInQuarantine(owner, withheld, origin) && (event.Roles&record.RoleLate != 0 || !owner.IsMerged(event.Stamp)) {
 		l.appendEntry(now, owner, salvage.Entry{Quarantine: record.Quarantine{Origin: origin}, Late: withheld}, true)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -64,7 +65,8 @@ func (l *Salvager) handleSelfContainedRecord(now clock.Instant, late *record.Rec
 		l.events.AppendSetting(now, owner, late, true)
 	case late.Kind != record.KindEvent || !isMergeable(event) || summary.IsDiscarded(event):
 	case salvage.WasPurgedAfter(&owner.Account, origin) || summary.WasDeletedAfter(&owner.Account, origin):
-	case event.HasContent() && summary.PrecedesRecreation(origin) && !summary.IsAcknowledged(event):
+	case isInQuarantine(owner, late, origin):
+	case !summary.IsAcknowledged(event) && (event.HasContent() && summary.PrecedesRecreation(origin) || summary.IsOnlyInQuarantine(&owner.Account)):
 		l.withholdEvent(now, owner, event, origin)
 	case owner.Home().Phase == record.PhaseActive:
 		l.notifyAccount(now, owner)
@@ -72,9 +74,15 @@ func (l *Salvager) handleSelfContainedRecord(now clock.Instant, late *record.Rec
 		if owner.LacksKeys() && !slices.Contains(l.accounts.keyless, owner) {
 			l.accounts.keyless = append(l.accounts.keyless, owner)
 		}
-	case !summary.IsAcknowledged(event) && (isElsewhere(owner) || summary.HasLineageThatRemains(&owner.Account)):
+	case !summary.IsAcknowledged(event) && isElsewhere(owner):
 		l.accounts.transfers.queueRecord(now, owner, late)
 	}
+}
+
+// isInQuarantine reports whether the account has an entry for the subject of late, even one that is decided.
+func isInQuarantine(owner *core.Account, late *record.Record, origin record.Origin) bool {
+	_, found := owner.FindQuarantineEntry(state.FindQuarantineSubject(late, origin))
+	return found
 }
 
 // isElsewhere reports whether the account has a home, or is about to, that is not this log.
@@ -93,13 +101,12 @@ func (l *Salvager) mergeSummary(now clock.Instant, owner *core.Account, late *sa
 	}
 	l.mergeDeletions(now, owner, late)
 	l.mergeKeys(now, owner, late)
+	l.addSummary(now, owner, late)
+	late.NoteRecreations(&owner.Account)
 	hashes := slices.SortedFunc(maps.Keys(late.Tokens), func(a, b message.TokenHash) int { return bytes.Compare(a[:], b[:]) })
-	if late.HasLineageThatRemains(&owner.Account) || len(late.Lineages) == 0 && len(owner.Keys()) > 0 {
-		for _, hash := range hashes { // before the revocations, which free events
-			if late.Tokens[hash] == record.TokenVoid && !owner.HoldsToken(hash) && !owner.GetToken(hash).HasEnded() {
-				// The lost cursor may pass events since the loss, so the device starts at the oldest one.
-				l.events.AppendToken(now, owner, record.Token{Hash: hash, Status: record.TokenVoid}, true)
-			}
+	for _, hash := range hashes { // before the revocations, which free events
+		if late.Tokens[hash] == record.TokenVoid {
+			l.mergeVoidToken(now, owner, late, hash)
 		}
 	}
 	for _, hash := range hashes {
@@ -107,8 +114,18 @@ func (l *Salvager) mergeSummary(now clock.Instant, owner *core.Account, late *sa
 			l.endLateToken(now, owner, hash, status)
 		}
 	}
-	l.addSummary(now, owner, late)
-	late.NoteRecreations(&owner.Account)
+}
+
+// mergeVoidToken applies the rules of events to a token, because reissuing it gives its device the present mailbox.
+func (l *Salvager) mergeVoidToken(now clock.Instant, owner *core.Account, summary *salvage.Summary, hash message.TokenHash) {
+	origin, late := summary.GetTokenOrigin(hash), &record.Record{Kind: record.KindToken, Token: record.Token{Hash: hash, Status: record.TokenVoid}}
+	switch {
+	case summary.WasDeletedAfter(&owner.Account, origin) || summary.PrecedesRecreation(origin) || isInQuarantine(owner, late, origin):
+	case summary.IsOnlyInQuarantine(&owner.Account):
+		l.appendEntry(now, owner, salvage.Entry{Quarantine: record.Quarantine{Origin: origin}, Late: late}, true)
+	case summary.HasLineageThatRemains(&owner.Account) || len(summary.Lineages) == 0 && len(owner.Keys()) > 0:
+		l.addVoidToken(now, owner, hash)
+	}
 }
 
 // mergeKeys adds the lost keys of the lineage that this log has, and raises the move counter to the one that peers have seen.

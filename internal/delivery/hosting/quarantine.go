@@ -59,7 +59,28 @@ func (q *quarantine) appendEntry(now clock.Instant, owner *core.Account, entry s
 	q.events.AppendSetting(now, owner, &record.Record{Kind: record.KindQuarantine, Quarantine: stored}, true)
 }
 
-// addSummary follows the unions of mergeSummary.
+// addVoidToken adds a token that only late records have, with its name. The lost cursor may pass events since the loss,
+// so the device starts at the oldest one.
+func (q *quarantine) addVoidToken(now clock.Instant, owner *core.Account, hash message.TokenHash) {
+	if !owner.HoldsToken(hash) && !owner.GetToken(hash).HasEnded() {
+		q.events.AppendToken(now, owner, record.Token{Hash: hash, Status: record.TokenVoid}, true)
+	}
+	subject := state.FindQuarantineSubject(&record.Record{Kind: record.KindDevice, Device: &record.Device{Hash: hash}}, record.Origin{})
+	if stored, found := owner.FindQuarantineEntry(subject); found && owner.HoldsToken(hash) && owner.GetDevice(hash).Name == "" { // also after a crash between the two
+		entry, _ := salvage.DecodeEntry(stored) // State.Apply has checked it
+		q.renameVoidToken(now, owner, entry.Late.Device)
+	}
+}
+
+// renameVoidToken leaves a valid token its name, which is the later one. A name grants nothing.
+func (q *quarantine) renameVoidToken(now clock.Instant, owner *core.Account, late *record.Device) {
+	if renamed := owner.GetDevice(late.Hash); renamed.Name != late.Name && owner.IsVoid(owner.GetToken(late.Hash)) {
+		renamed.Name = late.Name
+		q.events.AppendDevice(now, owner, renamed, true)
+	}
+}
+
+// addSummary follows the deletions and keys of mergeSummary.
 func (q *quarantine) addSummary(now clock.Instant, owner *core.Account, summary *salvage.Summary) {
 	for _, subject := range slices.Sorted(maps.Keys(summary.Latest)) {
 		entry, _ := salvage.DecodeEntry(summary.Latest[subject]) // PreviewLateRecord has checked it
@@ -76,11 +97,7 @@ func (q *quarantine) addSummary(now clock.Instant, owner *core.Account, summary 
 			}
 			entry.Late.Credentials.Keys = keys[max(0, len(keys)-record.MaxKeys):]
 		case late.Kind == record.KindDevice && isLater && owner.HoldsToken(late.Device.Hash) && !summary.WasDeletedAfter(&owner.Account, entry.Origin):
-			// A name grants nothing, and that of a valid token is the later one.
-			if renamed := owner.GetDevice(late.Device.Hash); renamed.Name != late.Device.Name && owner.IsVoid(owner.GetToken(renamed.Hash)) {
-				renamed.Name = late.Device.Name
-				q.events.AppendDevice(now, owner, renamed, true)
-			}
+			q.renameVoidToken(now, owner, late.Device)
 		}
 		if isLater {
 			q.appendEntry(now, owner, entry, salvage.DiffersFrom(&owner.Account, entry.Late))
@@ -100,7 +117,7 @@ func (q *quarantine) ListQuarantine() iter.Seq[Quarantined] {
 }
 
 func (q *quarantine) describePlan(owner *core.Account, plan salvage.Plan) Quarantined {
-	described := Quarantined{Account: owner.ID(), Name: q.Epochs.GetName(owner.ID()), HasKeys: len(plan.Restored) > 0, WithheldCount: len(plan.Withheld)}
+	described := Quarantined{Account: owner.ID(), Name: q.Epochs.GetName(owner.ID()), HasKeys: len(plan.Restored) > 0, WithheldCount: salvage.CountForeignMessages(&owner.Account, plan)}
 	if plan.Ending != nil {
 		described.IsDeleted, described.MovedTo = plan.Ending.Destination == 0, plan.Ending.Destination
 	}
@@ -158,6 +175,11 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 	}
 	for _, late := range plan.Restored {
 		q.restoreHome(now, owner, late)
+	}
+	if len(plan.Restored) > 0 {
+		for _, hash := range plan.Tokens {
+			q.addVoidToken(now, owner, hash)
+		}
 	}
 	for _, late := range plan.Settings {
 		if late.Kind == record.KindBlock {

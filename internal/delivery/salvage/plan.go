@@ -1,15 +1,19 @@
 package salvage
 
 import (
+	"slices"
+
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // Plan is an account's pending entries that would still change it.
 type Plan struct {
 	Restored []*record.Record // of KindHome, oldest first
 	Settings []*record.Record
-	Withheld []Entry // of KindEvent, oldest first
+	Withheld []Entry             // of KindEvent, oldest first
+	Tokens   []message.TokenHash // of Restored
 	// Ending is the latest home if that is a deletion or a move, and the account is served once Restored is applied.
 	Ending *record.Home
 }
@@ -32,6 +36,8 @@ func MakePlan(a *state.Account) (plan Plan) {
 			if isPending && (isEndedBy(a, late.Home) || late.Home.HasDestination() && len(a.Keys()) == 0) {
 				plan.Ending = &late.Home
 			}
+		case entry.IsPending && late.Kind == record.KindToken:
+			plan.Tokens = append(plan.Tokens, late.Token.Hash)
 		case isPending && late.Kind == record.KindEvent:
 			plan.Withheld = append(plan.Withheld, entry)
 		case isPending:
@@ -46,7 +52,8 @@ func MakePlan(a *state.Account) (plan Plan) {
 
 // IsEmpty reports whether the plan changes nothing.
 func (p Plan) IsEmpty() bool {
-	return len(p.Restored) == 0 && len(p.Settings) == 0 && len(p.Withheld) == 0 && p.Ending == nil
+	hasContent := func(entry Entry) bool { return entry.Late.Event.HasContent() }
+	return len(p.Restored) == 0 && len(p.Settings) == 0 && !slices.ContainsFunc(p.Withheld, hasContent) && p.Ending == nil
 }
 
 // HasChanges reports whether the account's quarantine would change it.

@@ -20,6 +20,7 @@ type Summary struct {
 	Latest    map[state.QuarantineSubject]record.Quarantine // by record.Origin
 	Deletions []record.Deletion                             // in the order of their origins
 
+	tokenOrigins     map[message.TokenHash]record.Origin // of the latest record of each of Tokens
 	successions      map[identity.Lineage]succession
 	latestRecreation record.Origin // of the deletion that precedes it; see NoteRecreations
 
@@ -37,6 +38,7 @@ func NewSummary() *Summary {
 	return &Summary{
 		freed: map[protocol.Incarnation]uint64{}, discarded: map[protocol.Sequence]bool{}, Tokens: map[message.TokenHash]record.TokenStatus{},
 		Lineages: map[identity.Lineage]Lineage{}, Latest: map[state.QuarantineSubject]record.Quarantine{}, successions: map[identity.Lineage]succession{},
+		tokenOrigins: map[message.TokenHash]record.Origin{},
 	}
 }
 
@@ -45,9 +47,9 @@ func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []by
 	s.freed[late.Freed.Incarnation] = max(s.freed[late.Freed.Incarnation], late.Freed.Counter)
 	switch {
 	case late.Kind == record.KindToken:
-		s.addToken(late.Token)
+		s.addToken(late.Token, origin)
 	case late.Kind == record.KindHome && late.Credentials != nil && len(late.Credentials.Keys) > 0:
-		s.addCredentials(late.Home, late.Credentials)
+		s.addCredentials(late.Home, late.Credentials, origin)
 	case late.Kind == record.KindMoveState:
 		s.addDeletion(late.MoveState.Deletion)
 	case late.Kind == record.KindDiscard:
@@ -55,13 +57,15 @@ func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []by
 	case late.Kind == record.KindQuarantine: // of an earlier loss
 		if entry, err := DecodeEntry(late.Quarantine); err == nil && entry.IsPending {
 			s.AddRecord(entry.Late, entry.Origin, entry.Record)
-			s.addLatest(entry.Late, entry.Origin, entry.Record) // also a withheld event
+			if entry.Late.Kind == record.KindEvent { // which is withheld
+				s.addLatest(entry.Late, entry.Origin, entry.Record)
+			}
 		} else if err == nil { // its replacement is lost with this tail
 			s.addSuccession(entry.Late, entry.Origin)
 		}
 	}
 	s.addSuccession(late, origin)
-	if late.Kind != record.KindEvent {
+	if late.Kind != record.KindEvent && late.Kind != record.KindToken {
 		s.addLatest(late, origin, data)
 	}
 	s.IsMerged = false
@@ -82,7 +86,10 @@ func (s *Summary) addDeletion(deletion record.Deletion) {
 	}
 }
 
-func (s *Summary) addToken(token record.Token) {
+func (s *Summary) addToken(token record.Token, origin record.Origin) {
+	if s.tokenOrigins[token.Hash].Compare(origin) < 0 {
+		s.tokenOrigins[token.Hash] = origin
+	}
 	switch known := s.Tokens[token.Hash]; {
 	case token == record.Token{Hash: token.Hash}, token.Status == record.TokenRevoked: // the former is a forgotten revocation
 		s.Tokens[token.Hash] = record.TokenRevoked
@@ -93,9 +100,9 @@ func (s *Summary) addToken(token record.Token) {
 	}
 }
 
-func (s *Summary) addCredentials(home record.Home, credentials *record.Credentials) {
+func (s *Summary) addCredentials(home record.Home, credentials *record.Credentials, origin record.Origin) {
 	for _, hash := range credentials.InitialTokens {
-		s.addToken(record.Token{Hash: hash, Status: record.TokenAdded})
+		s.addToken(record.Token{Hash: hash, Status: record.TokenAdded}, origin)
 	}
 	lineage := s.Lineages[home.Lineage]
 	lineage.Keys = UniteKeys(lineage.Keys, credentials.Keys)
@@ -104,6 +111,9 @@ func (s *Summary) addCredentials(home record.Home, credentials *record.Credentia
 	}
 	s.Lineages[home.Lineage] = lineage
 }
+
+// GetTokenOrigin takes a key of Tokens.
+func (s *Summary) GetTokenOrigin(hash message.TokenHash) record.Origin { return s.tokenOrigins[hash] }
 
 // IsAcknowledged reports whether event is a message that every token had acknowledged.
 func (s *Summary) IsAcknowledged(event *record.Event) bool {

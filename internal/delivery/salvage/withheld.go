@@ -9,7 +9,26 @@ import (
 
 // A mailbox belongs to the account's latest creation. A loss can hide an earlier one from the log that then deleted the
 // account and created it again. Nobody has deleted that creation's events, and its owner may or may not be the present
-// one. So they are withheld: they wait in the quarantine.
+// one. So they are withheld: they wait in the quarantine. So do the events and tokens of a creation whose keys are only
+// there, because the operator may yet discard it, or create another.
+
+// IsOnlyInQuarantine reports whether the tails have a creation of owner, which has neither keys here nor another home.
+func (s *Summary) IsOnlyInQuarantine(owner *state.Account) bool {
+	return len(owner.Keys()) == 0 && owner.Home().Phase != record.PhaseImporting && owner.FindDestinationOf(owner.Home()) == 0 && s.HasLineageThatRemains(owner)
+}
+
+// CountForeignMessages returns how many messages and sends of plan.Withheld may have had another owner than the account
+// that applying plan leaves. That excludes those of a creation that plan itself brings back.
+func CountForeignMessages(owner *state.Account, plan Plan) (count int) {
+	var known Summary
+	known.NoteRecreations(owner)
+	for _, entry := range plan.Withheld {
+		if entry.Late.Event.HasContent() && (len(owner.Keys()) > 0 || len(plan.Restored) != 1 || known.PrecedesRecreation(entry.Origin)) {
+			count++
+		}
+	}
+	return count
+}
 
 // NoteRecreations prepares PrecedesRecreation. The quarantine must already have the lineages of the tails.
 func (s *Summary) NoteRecreations(owner *state.Account) {

@@ -113,6 +113,8 @@ func FindQuarantineSubject(late *record.Record, origin record.Origin) Quarantine
 		return QuarantineSubject(append(subject, late.Peer[:]...))
 	case late.Kind == record.KindDevice:
 		return QuarantineSubject(append(subject, late.Device.Hash[:]...))
+	case late.Kind == record.KindToken: // one that is withheld
+		return QuarantineSubject(append(subject, late.Token.Hash[:]...))
 	case late.Kind == record.KindEvent: // one that is withheld
 		return QuarantineSubject(append(late.Event.Stamp.Append(subject), late.Event.ID[:]...))
 	case late.Kind == record.KindPolicy:

@@ -288,7 +288,10 @@ func TestMailboxWithoutItsKeyIsAResidualAccount(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		former, sender, loss := startBeforeLoss(mesh)
 		home := former.Home
-		sender.Deliver(relaytest.AddResidents(mesh, home, 1)[0], "unread")
+		resident := relaytest.AddResidents(mesh, home, 1)[0]
+		sender.Deliver(resident, "acknowledged") // its pair and a data_loss event stay outside the quarantine
+		resident.AcknowledgeEvents()
+		sender.Deliver(resident, "unread")
 		loss.returnTail(loss.acceptLoss())
 		if status := home.GetStatus(); status.ResidualAccounts != 2 || !home.HasProblem(problem.AccountKeysMissing) {
 			t.Errorf("the status has %d residual accounts and the problems %q, expected one in the quarantine and one without keys", status.ResidualAccounts, status.Problems)

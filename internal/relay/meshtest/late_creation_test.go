@@ -53,6 +53,40 @@ func TestNewCreationGetsNothingFromALateTail(t *testing.T) {
 	})
 }
 
+// The account exists only in the tail, whose copies return one by one.
+func TestLostCreationLeavesNothingForTheNextUnlessItIsApplied(t *testing.T) {
+	type history struct{ isDiscarded, isApplied bool }
+	relaytest.RunTable(t, map[string]history{"discarded": {isDiscarded: true}, "undecided": {}, "applied": {isApplied: true}}, func(t *testing.T, mesh *relaytest.Mesh, h history) {
+		relays, users := mesh.Start(8)
+		home, ctx := relays[1], t.Context()
+		loss := prepareLogLoss(mesh, home)
+		lost := home.CreateAccount("newcomer")
+		mesh.PublishEpoch()
+		relaytest.Must(lost.API().CreateDevice(ctx, client.NewDevice{Name: "former phone"}))
+		users[0].Deliver(lost, "for the lost creation")
+		replicas := loss.acceptLoss()
+		if loss.returnTail(replicas[:1]); h.isDiscarded {
+			relaytest.Must(home.RunCommand("quarantine", "discard", lost.Handle, "--yes"))
+		}
+		created := home.CreateAccount(lost.Handle)
+		loss.returnTail(replicas[1:])
+		mesh.PublishEpoch()
+		if listed := relaytest.Must(home.RunCommand("quarantine", "list")); strings.Contains(listed, "1 messages of an earlier creation") == h.isDiscarded {
+			t.Errorf("the quarantine lists %q, expected the presence of a withheld message to be %t", listed, !h.isDiscarded)
+		}
+		expectedBodies, expectedDeviceCount := []string(nil), 1
+		if h.isApplied {
+			relaytest.Must(home.RunCommand("quarantine", "apply", lost.Handle))
+			expectedBodies, expectedDeviceCount = []string{"for the lost creation"}, 3
+		}
+		time.Sleep(time.Minute)
+		created.ExpectBodies(expectedBodies...)
+		if devices := relaytest.Must(created.API().ListDevices(ctx)); len(devices) != expectedDeviceCount {
+			t.Errorf("the new creation has the devices %+v, expected %d", devices, expectedDeviceCount)
+		}
+	})
+}
+
 func TestDiscardedCreationLeavesNoMessageForTheNext(t *testing.T) {
 	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(8)
