@@ -17,6 +17,8 @@ const (
 	heartbeatInterval = 100 * time.Millisecond
 	// leaderTimeout is the silence after which a follower campaigns, and a leader steps down.
 	leaderTimeout = 600 * time.Millisecond
+	// reelectionTimeout is how long a leading Log waits for its member to be elected again.
+	reelectionTimeout = leaderTimeout
 	// campaignStagger separates the campaigns of successive voters, so that they rarely split a vote.
 	campaignStagger = 150 * time.Millisecond
 	// diskStallTimeout is how long a write may take before its member gives up leadership.

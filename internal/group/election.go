@@ -40,6 +40,7 @@ func (m *Member) becomeFollower(now clock.Instant) {
 }
 
 func (m *Member) followLeader(now clock.Instant, leader MemberID) {
+	m.closeLeadingLog() // before any entry of that leader is stored
 	m.election.leader, m.election.leaderHeardAt = leader, now
 	m.postponeCampaign(now)
 }
@@ -109,6 +110,7 @@ func (m *Member) changeRole(now clock.Instant, role raft.StateType) {
 	case role == raft.StateLeader && !m.state.isLeading():
 		m.setState(StateElected)
 		m.ensureClock(now)
+		m.barriers.started = m.barriers.passed // the end of a term discards its ReadIndex
 		m.election.leader, m.election.leaderHeardAt = m.config.ID, now
 	case role == raft.StateFollower:
 		if m.state == StateTransferring {
@@ -128,7 +130,7 @@ func (m *Member) isResponsive(now clock.Instant, id MemberID) bool {
 	return id == m.config.ID || isRecent(now, m.getPeer(id).respondedAt, leaderTimeout)
 }
 
-// tickLeader does a leader's periodic work. One that hears no majority steps down, which silences its engine.
+// tickLeader does a leader's periodic work. One that hears no majority steps down.
 func (m *Member) tickLeader(now clock.Instant) {
 	if !m.state.isLeading() {
 		return

@@ -26,7 +26,7 @@ const (
 
 // The reasons for which a Log ends. Its user discards everything that it derived from that Log, and opens another.
 var (
-	// ErrDeposed means that the member no longer leads, so the records from Committed on may or may not survive.
+	// ErrDeposed means that another member may lead, so the records from Committed on may or may not survive.
 	ErrDeposed = errors.New("the member has lost its leadership")
 	// ErrReplaced means that the member fell behind the trim point or its era ended, or that OpenLog was called again.
 	ErrReplaced = errors.New("the log was replaced")
@@ -40,11 +40,15 @@ var (
 //   - Leading (IsLeading): the log has all earlier commits. The engine replays the rest, and may then append.
 //   - Ended (Err): nothing changes, reads fail, and appended records are discarded.
 //
-// So an engine serves in at most one term. The member keeps all records from Start on, until FollowTrim.
+// A leading Log outlasts its term if the same member wins the next election without having followed another. No other Log
+// has led in between, because that needs a commit, and no member is elected without all commits. Records and barriers wait meanwhile.
+//
+// The member keeps all records from Start on, until FollowTrim.
 type Log struct {
 	member *Member
 	err    error
-	term   uint64 // in which it leads; 0 while following
+	term   uint64        // in which it began to lead; 0 while following
+	ledAt  clock.Instant // when its member was last the leader
 
 	start, committed, end store.Position
 
@@ -82,6 +86,23 @@ func (m *Member) closeLog(err error) {
 	if l := m.log; l != nil {
 		m.log, l.err, l.pending = nil, err, nil
 		m.barriers.proposed.Clear()
+	}
+}
+
+func (m *Member) closeLeadingLog() {
+	if m.log != nil && m.log.term != 0 {
+		m.closeLog(ErrDeposed)
+	}
+}
+
+// checkReelectionTimeout ends the Log of a former leader that has heard no successor, so that its clients try another machine.
+func (m *Member) checkReelectionTimeout(now clock.Instant) {
+	switch l := m.log; {
+	case l == nil:
+	case m.state.isLeading():
+		l.ledAt = now
+	case !isRecent(now, l.ledAt, reelectionTimeout):
+		m.closeLeadingLog()
 	}
 }
 

@@ -151,13 +151,13 @@ func (m *Member) stop(err error) {
 	}
 }
 
-// setState is the only transition between states. Leaving leadership invalidates the Log that was appended to.
+// setState is the only transition between states.
 func (m *Member) setState(next State) {
 	if next == m.state {
 		return
 	}
-	if m.state.isLeading() && !next.isLeading() && m.log != nil && m.log.term != 0 {
-		m.closeLog(ErrDeposed)
+	if m.state == StateTransferring && !next.isLeading() {
+		m.closeLeadingLog()
 	}
 	m.config.Logger.Info("the member's state has changed", "from", m.state, "to", next, "term", m.storage.term)
 	m.state = next

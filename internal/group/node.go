@@ -100,6 +100,7 @@ func (m *Member) processOutput(now clock.Instant) {
 		default:
 			m.updateMark()
 			m.continueTransfer(now)
+			m.checkReelectionTimeout(now)
 			return
 		}
 	}

@@ -45,6 +45,7 @@ func (m *Member) ForceRecovery(now clock.Instant) (Recovery, error) {
 	if err != nil {
 		return Recovery{}, err
 	}
+	m.closeLeadingLog()
 	// A removal that was in progress stays in effect, unless it is this member's.
 	others := slices.DeleteFunc(slices.Clone(survivors), func(id MemberID) bool {
 		return id == m.config.ID || !slices.Contains(s.newest.TargetVoters, id)

@@ -216,7 +216,7 @@ func (m *Member) completeRound(now clock.Instant) {
 
 // A leader never forgets what a follower has acknowledged. It would not send those entries again after a rollback,
 // and its heartbeats would have the follower commit whatever is at their indexes. So a heartbeat names the term of the
-// entry at its commit index, and a follower that lacks that entry ends the leader's term.
+// entry at its commit index, and a follower that lacks that entry ends the leader's term. That leader campaigns at once, and keeps its Log.
 
 func (m *Member) addCommitTerm(heartbeat *raftpb.Message) {
 	term, err := m.storage.Term(heartbeat.GetCommit())

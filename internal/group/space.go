@@ -63,7 +63,7 @@ func (l *Log) getBulkSpace() int64 { return (l.getSpace() - l.space.ackBytes) / 
 func (l *Log) HasFreeSpace() bool {
 	limits, file := &l.member.config.Limits, l.member.storage.file
 	backlogBytes := int64(max(l.end-l.committed, file.End()-file.Synced()))
-	return l.IsLeading() && l.member.state == StateLeader && l.getBulkSpace() > l.space.copyBytes+limits.MinFreeBytes &&
+	return l.IsLeading() && l.member.state != StateTransferring && l.getBulkSpace() > l.space.copyBytes+limits.MinFreeBytes &&
 		int64(l.end-l.start) < limits.MaxLogBytes && backlogBytes < limits.MaxUncommittedBytes
 }
 

@@ -46,7 +46,7 @@ func (t *term) lead() (err error) {
 	t.maintenance.Go(admin.maintainBlocks)
 	for {
 		changed := m.viewChanges.watch()
-		if viewed := &m.view.Load().shards[t.owner.index]; viewed.Term == t.number && viewed.nextLeader != viewed.leader {
+		if viewed := &m.view.Load().shards[t.owner.index]; viewed.Term >= t.number && viewed.leader == m.settings.Self.ID && viewed.nextLeader != viewed.leader {
 			t.handOver(layout.FindMember(viewed.Configuration.ListMembers(), viewed.nextLeader))
 			return nil
 		}

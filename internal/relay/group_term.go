@@ -46,7 +46,7 @@ type term struct {
 	isReplayed, isLeading atomic.Bool // as of the latest batch, while it follows
 	replayChanges         broadcast   // of those
 
-	number        uint64 // of the Raft term in which it leads
+	number        uint64 // of the Raft term in which it began to lead
 	front         *api.Handler
 	api           *api.Term // nil until it leads
 	exchangeCount atomic.Int64

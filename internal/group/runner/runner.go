@@ -5,6 +5,7 @@ package runner
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -43,7 +44,7 @@ type Runner struct {
 	member   *group.Member // nil unless it is open
 	log      *Log          // the latest one
 	deadline clock.Instant // that timer is set to
-	leader   group.MemberID
+	leader   atomic.Uint64 // a group.MemberID, which changes under the mutex
 }
 
 // Open reads the member's log, and starts it.
@@ -101,11 +102,7 @@ func (r *Runner) SetDraining(isDraining bool) {
 }
 
 // GetLeader returns the leader that the member hears, or 0.
-func (r *Runner) GetLeader() group.MemberID {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.leader
-}
+func (r *Runner) GetLeader() group.MemberID { return group.MemberID(r.leader.Load()) }
 
 func (r *Runner) postCompletion(completion func(now clock.Instant)) {
 	r.mutex.Lock()
@@ -129,8 +126,8 @@ func (r *Runner) advance(now clock.Instant) {
 		r.member.Advance(now)
 	}
 	r.notifyLog()
-	if leader := r.member.GetLeader(now); leader != r.leader {
-		r.leader = leader
+	if leader := r.member.GetLeader(now); leader != r.GetLeader() {
+		r.leader.Store(uint64(leader))
 		r.config.HandleLeaderChange()
 	}
 	if err := r.member.Err(); errors.Is(err, group.ErrClosed) {

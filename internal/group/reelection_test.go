@@ -1,0 +1,63 @@
+package group
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestLogOutlastsReelectionOfItsMember(t *testing.T) {
+	for name, injectFault := range map[string]func(w *world, followers []*machine){
+		"a follower's disk is emptied": func(_ *world, followers []*machine) {
+			followers[0].losePower()
+			followers[0].disk.Erase()
+			followers[0].start()
+		},
+		"one follower is down, and the other stalls": func(w *world, followers []*machine) {
+			followers[0].kill()
+			followers[1].isPaused = true
+			w.schedule(leaderTimeout+reelectionTimeout/2, followers[1].resume)
+			w.schedule(2*time.Second, followers[0].start)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1).startGroup(3)
+			w.commitRecords(keyCount, 100)
+			w.runFor(time.Second)
+			leader := w.waitForLeader()
+			log, term := leader.log, leader.member.storage.term
+			injectFault(w, w.listFollowers())
+			w.waitUntil("the end of the term", func() bool { return !leader.member.state.isLeading() })
+			var barrier BarrierID
+			leader.call(func() { barrier = log.StartBarrier() })
+			position := leader.getStore().writeKey(1, 100, true)
+			if !log.HasFreeSpace() || log.HasPassed(barrier) {
+				t.Errorf("between the terms HasFreeSpace is %v and HasPassed %v, expected true and false", log.HasFreeSpace(), log.HasPassed(barrier))
+			}
+			w.waitUntil("the record's commit and the barrier", func() bool { return log.Committed() > position && log.HasPassed(barrier) })
+			w.waitForConvergence()
+			if w.checkError(log.Err()); leader.member.storage.term == term {
+				t.Errorf("the term is still %d, expected an election", term)
+			}
+		})
+	}
+}
+
+func TestLogEndsOnceItsMemberHearsAnotherLeader(t *testing.T) {
+	w := newWorld(t, 1).startGroup(3)
+	w.runFor(time.Second)
+	deposed := w.waitForLeader()
+	log := deposed.log
+	w.isolate(deposed, true, true)
+	deposed.call(func() { deposed.getStore().writeKey(1, 100, true) })
+	w.waitUntil("another leader", func() bool { return w.findLeader() != nil && w.findLeader() != deposed })
+	w.commitRecords(1, 10)
+	w.checkError(log.Err())
+	committed := log.Committed()
+	clear(w.isCut)
+	w.runFor(heartbeatInterval + w.roundTrip)
+	if !errors.Is(log.Err(), ErrDeposed) || log.Committed() != committed {
+		t.Errorf("the log has the error %v and Committed %d, expected %v and %d", log.Err(), log.Committed(), ErrDeposed, committed)
+	}
+	w.waitForConvergence()
+}
