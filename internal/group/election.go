@@ -141,6 +141,9 @@ func (m *Member) tickLeader(now clock.Instant) {
 	}
 	m.election.leaderHeardAt = now
 	m.node.Tick()
+	for _, follower := range m.peers {
+		m.releaseAppends(now, follower, 1)
+	}
 	m.barriers.started = m.barriers.passed // a change of the voters can leave a ReadIndex unanswered
 	m.processOutput(now)
 	m.tickTransfer(now)

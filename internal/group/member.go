@@ -61,12 +61,13 @@ type Member struct {
 	peers  []*peer // ascending by ID
 	tickAt clock.Instant
 
-	election election
-	rejoin   rejoin
-	transfer transfer
-	barriers barriers
-	clock    groupClock
-	log      *Log // nil until OpenLog
+	election    election
+	rejoin      rejoin
+	transfer    transfer
+	barriers    barriers
+	clock       groupClock
+	commitTimer commitTimer
+	log         *Log // nil until OpenLog
 }
 
 // peer is what a member has last heard from another.
@@ -78,6 +79,7 @@ type peer struct {
 	report      *report       // the last one, or nil
 	appendedAt  clock.Instant // when this member last sent it an append
 	sentCommit  uint64        // the commit index in that append
+	paced       pacedAppends
 }
 
 // heldFrame is a frame that states something which is durable only once the file is synced up to syncedEnd.
@@ -158,6 +160,12 @@ func (m *Member) setState(next State) {
 	}
 	if m.state == StateTransferring && !next.isLeading() {
 		m.closeLeadingLog()
+	}
+	if m.state.isLeading() && !next.isLeading() {
+		m.commitTimer = commitTimer{}
+		for _, follower := range m.peers {
+			follower.paced = pacedAppends{}
+		}
 	}
 	m.config.Logger.Info("the member's state has changed", "from", m.state, "to", next, "term", m.storage.term)
 	m.state = next

@@ -64,6 +64,9 @@ func (m *Member) handleMessage(now clock.Instant, sender *peer, message *raftpb.
 		if isCurrent {
 			sender.respondedAt = now
 		}
+		if isCurrent && message.GetType() == raftpb.MsgAppResp {
+			m.paceAppends(now, sender, message)
+		}
 	case raftpb.MsgHeartbeat:
 		if isCurrent && m.endTermIfEntriesAreLost(message) {
 			isCurrent = false
@@ -130,6 +133,7 @@ func (m *Member) handleReady(now clock.Instant, ready *raft.Ready) {
 	}
 	m.checkFloor()
 	m.applyCommit()
+	m.commitTimer.recordCommit(now, m.storage.commit)
 }
 
 // storeReady writes the term before the entries and the snapshot of that term.
@@ -171,7 +175,7 @@ func (m *Member) routeMessage(now clock.Instant, message *raftpb.Message) {
 	case raftpb.MsgApp:
 		if follower := m.getPeer(to); m.isAppendNeeded(now, follower, message) {
 			follower.appendedAt, follower.sentCommit = now, message.GetCommit()
-			m.sendFrame(now, to, frame{message: message})
+			m.sendAppend(now, follower, message)
 		}
 	case raftpb.MsgSnap:
 		// A snapshot is one small frame. If it is lost, the next append is rejected and causes another.

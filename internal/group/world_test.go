@@ -36,6 +36,7 @@ type world struct {
 	jitter              time.Duration // reorders frames
 	lossRate            float64
 	replayRate          float64 // of frames that arrive again, up to maxReplayDelay later
+	uplinkRate          int64   // in bytes a second, shared by a machine's links; 0 is unlimited
 	isCut               map[[2]MemberID]bool
 	traceHash           uint32              // of every frame and its time
 	reportCounts        map[[2]MemberID]int // on each link since countedFrom
@@ -58,10 +59,11 @@ type machine struct {
 	disk  *disk.Memory
 	mark  Mark
 
-	member      *Member // nil while the process is down
-	log         *Log
-	application application
-	wakeAt      clock.Instant
+	member       *Member // nil while the process is down
+	log          *Log
+	application  application
+	wakeAt       clock.Instant
+	uplinkIdleAt clock.Instant
 
 	isPaused bool
 	deferred []func() // until the pause ends
@@ -256,10 +258,20 @@ func (w *world) sendFrame(from, to MemberID, frame []byte) {
 			}
 		})
 	}
-	w.schedule(w.roundTrip/2+w.drawDuration(w.jitter), deliver)
+	w.schedule(w.getMachine(from).queueOnUplink(len(frame))+w.roundTrip/2+w.drawDuration(w.jitter), deliver)
 	if w.random.Float64() < w.replayRate {
 		w.schedule(w.drawDuration(maxReplayDelay), deliver)
 	}
+}
+
+// queueOnUplink returns the time until byteCount more bytes have left the machine.
+func (m *machine) queueOnUplink(byteCount int) time.Duration {
+	w := m.world
+	if w.uplinkRate == 0 {
+		return 0
+	}
+	m.uplinkIdleAt = max(m.uplinkIdleAt, w.now).Add(time.Duration(byteCount) * time.Second / time.Duration(w.uplinkRate))
+	return m.uplinkIdleAt.Sub(w.now)
 }
 
 // checkReportRate detects members that answer each other's answers. A Raft frame can also cause a report, and
