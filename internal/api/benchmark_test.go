@@ -88,6 +88,8 @@ func (s *nullShard) Do(work func(clock.Instant, message.Service)) {
 
 func (s *nullShard) DoInBatch(work func(clock.Instant, message.Service)) { s.Do(work) }
 
+func (s *nullShard) DefersInput() bool { return false }
+
 func (s *nullShard) Authenticate(handle string, _ message.TokenHash) (session message.Session, _ error) {
 	copy(session.Account[:], handle)
 	if s.accounts[session.Account] == nil {

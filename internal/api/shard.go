@@ -31,6 +31,8 @@ type Shard interface {
 	// DoInBatch is Do, but waits for the shard's next batch if there is one. Its packets and log writes
 	// would wait for that anyway. One goroutine at a time may call it.
 	DoInBatch(work func(now clock.Instant, service message.Service))
+	// DefersInput reports whether DoInBatch can wait for a batch.
+	DefersInput() bool
 	// Query is Do for work that causes no packet and no log write.
 	Query(work func(service message.Service))
 }

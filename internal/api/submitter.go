@@ -111,9 +111,9 @@ func (s *submitter) submitLines(texts [][]byte) (err error) {
 
 // canDecodeInParallel is false for one shard on one processor. Decoding ahead of the shard would then only
 // allocate batches, and in overload keep the processor from the datagrams that complete earlier messages.
-// A shard beside others, or beside a group's host, takes its input only once a batch, and so needs all that is decoded by then.
+// But a shard that takes its input only once a batch needs all that is decoded by then.
 func (s *submitter) canDecodeInParallel() bool {
-	return s.handler.backend.ShardCount() > 1 || s.handler.remote != nil || runtime.GOMAXPROCS(0) > 1
+	return s.handler.backend.ShardCount() > 1 || s.handler.backend.GetShard(0).DefersInput() || runtime.GOMAXPROCS(0) > 1
 }
 
 // refuseLine gives the next line the result err.

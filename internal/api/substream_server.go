@@ -141,6 +141,8 @@ func (s refusingShard) Do(work func(clock.Instant, message.Service)) {
 
 func (s refusingShard) DoInBatch(work func(clock.Instant, message.Service)) { s.Do(work) }
 
+func (refusingShard) DefersInput() bool { return false }
+
 func (s refusingShard) Query(work func(message.Service)) {
 	s.shard.Query(func(service message.Service) { work(refusingService{service, s.cause}) })
 }

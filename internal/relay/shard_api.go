@@ -38,6 +38,9 @@ func (s *shard) DoInBatch(work func(now clock.Instant, service message.Service))
 	s.runInBatch(func(now clock.Instant) { s.serveClients(now, work) })
 }
 
+// DefersInput implements api.Shard. A shard's links have their own driver if it has siblings, or a group's host beside it.
+func (s *shard) DefersInput() bool { return s.links.isIndependent.Load() }
+
 func (s *shard) serveClients(now clock.Instant, work func(now clock.Instant, service message.Service)) {
 	s.node.DetectResume(now) // before the sends of the pause are admitted
 	work(now, s.node.Delivery)

@@ -271,6 +271,9 @@ func (service) PrefetchSessions([]*message.Session)          {}
 // DoInBatch implements api.Shard.
 func (b *Backend) DoInBatch(work func(clock.Instant, message.Service)) { b.Do(work) }
 
+// DefersInput implements api.Shard.
+func (b *Backend) DefersInput() bool { return false }
+
 // HasUncommittedChange is false, because a Backend has no restarts.
 func (service) HasUncommittedChange(identity.AccountID, message.ID) bool { return false }
 
