@@ -61,3 +61,17 @@ func TestLogEndsOnceItsMemberHearsAnotherLeader(t *testing.T) {
 	}
 	w.waitForConvergence()
 }
+
+func TestDrainingLeaderChoosesAnotherSuccessorIfTheFirstDeclines(t *testing.T) {
+	w := newWorld(t, 1).startGroup(3)
+	leader, followers := w.waitForLeader(), w.listFollowers()
+	w.runFor(time.Second)
+	followers[0].member.SetDraining(true) // the leader has not heard of that yet
+	leader.call(func() {
+		w.checkError(leader.member.TransferLeadership(w.now, followers[0].id))
+		leader.member.SetDraining(true)
+	})
+	if !w.runUntil(2*heartbeatInterval, func() bool { return w.findLeader() == followers[1] }) {
+		w.failf("member %d does not lead after %v", followers[1].id, 2*heartbeatInterval)
+	}
+}

@@ -77,6 +77,9 @@ func (m *Member) getMatchIndex(id MemberID) (index uint64) {
 }
 
 func (m *Member) tickTransfer(now clock.Instant) {
+	if m.state == StateTransferring && !m.getPeer(m.transfer.successor).canLead { // it ignores the signal, so a draining member tries another
+		m.setState(StateLeader)
+	}
 	switch t := &m.transfer; {
 	case m.state == StateTransferring && now >= t.expiresAt:
 		t.retryAt = now.Add(transferRetryInterval)

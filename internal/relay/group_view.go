@@ -150,11 +150,15 @@ func findDetour(self layout.MachineID, index int, reports map[layout.MachineID]m
 	return 0
 }
 
+// describeLeadership omits the followers that are about to leave the shard, unless the leader must move and has no other.
 func (v *shardView) describeLeadership() layout.Leadership {
 	described := layout.Leadership{Leader: v.leader, MustMove: v.MustMove}
+	isUrgent := v.MustMove && !slices.ContainsFunc(v.Followers, func(follower group.FollowerStatus) bool {
+		return follower.CanLead && slices.Contains(v.assigned, layout.GetMachine(follower.ID))
+	})
 	for _, follower := range v.Followers {
-		if follower.CanLead {
-			described.Successors = append(described.Successors, layout.GetMachine(follower.ID))
+		if machine := layout.GetMachine(follower.ID); follower.CanLead && (isUrgent || slices.Contains(v.assigned, machine)) {
+			described.Successors = append(described.Successors, machine)
 		}
 	}
 	return described
