@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -83,7 +84,10 @@ func (b machineBackend) GetStatus() client.RelayStatus {
 	m, host := b.machine, b.Relay.GetStatus()
 	described, status := m.describeGroup(), host
 	status.Problems, status.ProblemDetails, status.Replicas = nil, nil, nil
-	if terms := m.listServingTerms(); len(terms) > 0 {
+	m.formerCounters.mutex.Lock()
+	terms, formerCounts := m.listServingTerms(), maps.Clone(m.formerCounters.values)
+	m.formerCounters.mutex.Unlock()
+	if len(terms) > 0 {
 		status = b.combineTerms(terms).GetStatus()
 		status.Reached, status.HeldLogs, status.VerifyingHeldLogs = host.Reached, host.HeldLogs, host.VerifyingHeldLogs
 		status.Links, status.LinkBusySeconds = host.Links, host.LinkBusySeconds
@@ -94,6 +98,9 @@ func (b machineBackend) GetStatus() client.RelayStatus {
 			other.pusher.AddCounters(status.Counters)
 			api.AddProblems(&status, other.pusher.ListProblems()...)
 		}
+	}
+	for name, count := range formerCounts {
+		status.Counters[name] += count
 	}
 	status.Counters["group_log_syncs"] += m.roster.countSyncs()
 	for _, shard := range m.shards {

@@ -76,7 +76,17 @@ func (t *term) updateHealth(isOutdated bool) {
 }
 
 func (s *groupShard) setServing(serving *term) {
-	s.serving.Store(serving)
+	totals := &s.machine.formerCounters
+	totals.mutex.Lock()
+	defer totals.mutex.Unlock()
+	if former := s.serving.Swap(serving); former != nil {
+		former.pusher.AddCounters(totals.values)
+		former.primary.ReadNode(func(*node.Node) {
+			for count := range former.primary.counters.All() {
+				totals.values[count.Key()] += count.Value
+			}
+		})
+	}
 	s.machine.changes.notify()
 }
 

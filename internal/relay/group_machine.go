@@ -53,6 +53,13 @@ type groupMachine struct {
 	viewChanges       broadcast
 
 	admissionMutex commitMutex // held while a machine is added
+	formerCounters counterTotals
+}
+
+// counterTotals has the counts of the terms that have ceased to serve, so that a machine's counters never fall.
+type counterTotals struct {
+	mutex  sync.Mutex // precedes those of the shards, and is held while a term starts or ceases to serve
+	values map[string]uint64
 }
 
 // broadcast wakes any number of goroutines. The zero value is valid.
@@ -84,6 +91,7 @@ func newGroupMachine(host *Relay, settings config.Group) *groupMachine {
 	m := &groupMachine{
 		host: host, settings: settings, shardKeys: deriveShardKeys(identity.NewPrivateKey(identity.Seed(settings.Seed)))[:settings.ShardCount],
 		sharedKeys: sealing.NewSharedKeys(), reports: reportExchange{received: map[layout.MachineID]machineReport{}},
+		formerCounters: counterTotals{values: map[string]uint64{}},
 	}
 	now := host.systemClock.readClock()
 	initial := &groupView{rosterLedAt: now}

@@ -434,3 +434,16 @@ func TestEveryShardAnswersForItsOwnImports(t *testing.T) {
 		}
 	})
 }
+
+func TestCountersOfAMachineDoNotFallWhenItsShardsMove(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, members, _ := startSpreadGroup(mesh, 3, 3)
+		drained := group.Machines[0]
+		deliverInRing(members, drained, "counted")
+		before := drained.GetStatus().Counters["delivery_messages_saved"]
+		relaytest.Must(drained.RunCommand("group", "drain"))
+		if after := drained.GetStatus().Counters["delivery_messages_saved"]; before == 0 || after != before {
+			t.Errorf("delivery_messages_saved is %d before the drain and %d after it, expected the same positive count", before, after)
+		}
+	})
+}
