@@ -205,7 +205,7 @@ func (m *Member) Advance(now clock.Instant) {
 	if now >= m.getProposalDeadline() {
 		m.proposeRecords(now)
 	}
-	m.startReadIndex()
+	m.startReadIndex(now)
 	m.processOutput(now)
 	if m.state != StateStopped {
 		m.trimStorage()

@@ -21,7 +21,7 @@ type GroupLog interface {
 	IsLeading() bool
 	GetCommittedTrim() store.Position
 	FollowTrim(before store.Position)
-	StartBarrier() group.BarrierID
+	StartBarrier(deadline clock.Instant) group.BarrierID
 	HasPassed(barrier group.BarrierID) bool
 }
 
