@@ -131,10 +131,13 @@ func (s *groupShard) reconcileVoters(assigned []layout.MachineID) (described lay
 		return described, false
 	}
 	current, r := &status.Configuration, leader.machine.relay
+	isOutdated := leader.term.checkOutdated(r.Now())
 	described = layout.Leadership{Leader: leader.machine.id, MustMove: !slices.Contains(assigned, leader.machine.id)}
 	for _, follower := range status.Followers {
 		if follower.CanLead {
-			described.Successors = append(described.Successors, layout.GetMachine(follower.ID))
+			successor := s.group.machines[layout.GetMachine(follower.ID)-1]
+			described.Successors = append(described.Successors, successor.id)
+			described.MustMove = described.MustMove || isOutdated && successor.relay.IsRunning() && successor.relay.node.IsCurrent(successor.relay.Now())
 		}
 	}
 	if target := layout.ChooseTarget(current, assigned, leader.id); !slices.Equal(target, current.TargetVoters) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -23,6 +24,21 @@ type term struct {
 	node    *node.Node // nil while it follows
 
 	hasBeenReady bool
+	currentAt    clock.Instant // of the last check at which it had no node, or a current one
+}
+
+// outdatedTimeout is that of package relay, after which a leader that reaches no peer or lacks their epoch hands over.
+const outdatedTimeout = 2 * time.Second
+
+// checkOutdated accepts a nil t.
+func (t *term) checkOutdated(now clock.Instant) bool {
+	if t == nil {
+		return false
+	}
+	if t.node == nil || t.currentAt == 0 || t.node.IsCurrent(now) {
+		t.currentAt = now
+	}
+	return now.Sub(t.currentAt) > outdatedTimeout
 }
 
 // directLog is a node.GroupLog whose member runs in the same steps.
