@@ -8,7 +8,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
-	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
@@ -23,8 +22,6 @@ const (
 	// second. So a batch has one agreement for every turnaroundPerAgreement that the previous one took to return.
 	minBatchSize, maxBatchSize = 32, 2048
 	turnaroundPerAgreement     = 200 * time.Microsecond
-	// A key that is unused for one to two rotation intervals leaves the cache.
-	rotationInterval = 10 * time.Minute
 )
 
 // Offload runs work on any goroutine, and afterwards done inside the state machine.
@@ -74,9 +71,7 @@ func (p Pair) computeName() pairName {
 type Keyring struct {
 	offload      Offload
 	shared       *SharedKeys
-	capacity     int
-	keys         flatmap.Generations[pairName, Key] // a hit in the previous generation is promoted
-	rotatedAt    clock.Instant
+	keys         keyCache
 	inlineBudget ratelimit.Bucket
 	agreements   *counter.Counter
 
@@ -103,7 +98,7 @@ type jobQueue struct{ first, last *job }
 func NewKeyring(capacity, workerCount int, offload Offload, agreements *counter.Counter) *Keyring {
 	return &Keyring{
 		offload:      offload,
-		capacity:     capacity,
+		keys:         newKeyCache(capacity),
 		inlineBudget: ratelimit.NewBucket(inlinePerSecond, inlineBurst),
 		agreements:   agreements,
 		jobs:         map[Pair]*job{},
@@ -116,26 +111,22 @@ func NewKeyring(capacity, workerCount int, offload Offload, agreements *counter.
 func (k *Keyring) ShareKeys(shared *SharedKeys) { k.shared = shared }
 
 // Len returns the number of cache entries.
-func (k *Keyring) Len() int { return k.keys.Len() }
+func (k *Keyring) Len() int { return k.keys.count }
 
 // GetKey returns pair.DeriveKey() if it is cached or affordable inline. Otherwise ready is false,
 // and the caller can use AwaitKey.
 func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
 	name := pair.computeName()
-	key, ready = k.keys.Current.Find(name)
-	if ready {
+	if key, ready = k.keys.findKey(name); ready {
 		return key, true
 	}
-	key, ready = k.keys.Previous.Find(name)
-	if !ready {
-		// An inline agreement must not overtake earlier requests that await the same key.
-		if k.jobs[pair] != nil || !k.admitInline(now) {
-			return Key{}, false
-		}
-		key = pair.DeriveKey()
-		k.agreements.Increment()
+	// An inline agreement must not overtake earlier requests that await the same key.
+	if k.jobs[pair] != nil || !k.admitInline(now) {
+		return Key{}, false
 	}
-	k.storeKey(now, pair, key)
+	key = pair.DeriveKey()
+	k.agreements.Increment()
+	k.keys.addKey(now, name, key)
 	return key, true
 }
 
@@ -146,14 +137,14 @@ func (k *Keyring) GetQueueDelay() time.Duration {
 
 // HasKey reports whether the pair's key is cached.
 func (k *Keyring) HasKey(pair Pair) bool {
-	_, isCached := k.keys.Find(pair.computeName())
+	_, isCached := k.keys.findKey(pair.computeName())
 	return isCached
 }
 
 // PrefetchKeys loads the cached keys of pairs into the processor's cache.
 func (k *Keyring) PrefetchKeys(pairs []Pair) {
 	for index := range pairs {
-		k.keys.Prefetch(pairs[index].computeName())
+		k.keys.prefetchKey(pairs[index].computeName())
 	}
 }
 
@@ -235,17 +226,9 @@ func (k *Keyring) finishBatch(now clock.Instant, batch []*job, turnaround time.D
 	k.agreements.Add(len(batch))
 	for _, finished := range batch {
 		delete(k.jobs, finished.pair)
-		k.storeKey(now, finished.pair, finished.key)
+		k.keys.addKey(now, finished.pair.computeName(), finished.key)
 		for _, done := range finished.waiters {
 			done(now, finished.key)
 		}
 	}
-}
-
-func (k *Keyring) storeKey(now clock.Instant, pair Pair, key Key) {
-	if k.keys.Current.Len() >= k.capacity/2 || now.Sub(k.rotatedAt) >= rotationInterval {
-		k.keys.Rotate()
-		k.rotatedAt = now
-	}
-	k.keys.Current.Put(pair.computeName(), key)
 }

@@ -173,3 +173,48 @@ func TestSecondEndOfAPairGetsTheSharedKeyWithoutAnAgreement(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyCacheFollowsItsLoad(t *testing.T) {
+	const capacity, busyCount, quietCount = 4096, 1000, 10
+	cache, random := newKeyCache(capacity), rand.NewChaCha8([32]byte{})
+	addKeys := func(now clock.Instant, count int) (names []pairName) {
+		for range count {
+			var name pairName
+			_, _ = random.Read(name[:])
+			cache.addKey(now, name, Key{name[0], name[1], 1})
+			names = append(names, name)
+		}
+		return names
+	}
+	expectHits := func(stage string, names []pairName, expectedCount int) {
+		hitCount := 0
+		for _, name := range names {
+			if key, exists := cache.findKey(name); exists && key != (Key{name[0], name[1], 1}) {
+				t.Fatalf("%s: name %x has the key of another", stage, name)
+			} else if exists {
+				hitCount++
+			}
+		}
+		if hitCount < expectedCount {
+			t.Errorf("%s: %d of %d names have a key, expected at least %d", stage, hitCount, len(names), expectedCount)
+		}
+	}
+	names := addKeys(1, busyCount)
+	expectHits("after growth", names, busyCount*95/100)
+	now := clock.Instant(1)
+	for range 3 {
+		now = now.Add(sizingInterval)
+		addKeys(now, 1)
+		expectHits("with hits alone", names, busyCount*95/100)
+	}
+	if addKeys(now, 3*capacity); cache.count > capacity || cache.count < capacity*95/100 {
+		t.Errorf("a full cache has %d keys, expected nearly %d", cache.count, capacity)
+	}
+	for range 3 {
+		now = now.Add(sizingInterval)
+		names = addKeys(now, quietCount)
+	}
+	if expectHits("after shrinking", names, quietCount); len(cache.sets)*wayCount > 8*quietCount {
+		t.Errorf("a quiet cache has %d sets, expected at most %d entries", len(cache.sets), 8*quietCount)
+	}
+}
