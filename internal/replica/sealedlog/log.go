@@ -18,7 +18,7 @@ type Log struct {
 	Committed store.Position   // see extent
 	// The owner's log lists the position of every entry from indexStart on, in order to find the bundle of a record.
 	isOwn      bool
-	entries    []store.Position
+	entries    store.PositionList
 	indexStart store.Position // the end of the summary that Open has used, or 0
 
 	isLoading bool
@@ -42,7 +42,7 @@ func Open(name string, options store.Options) (*Log, error) {
 
 func (l *Log) indexRecord(position store.Position, sealed []byte) {
 	if l.isOwn {
-		l.entries = append(l.entries, position)
+		l.entries.Append(position)
 	}
 	header := ParseHeader(sealed)
 	if header.Term > l.History.GetLastTerm() {
@@ -81,22 +81,22 @@ func (l *Log) FindEntryStart(position store.Position) store.Position {
 	if position >= l.Start() && position < l.indexStart {
 		return l.SearchEntryStart(position, maxSharedEntrySize)
 	}
-	if count := countPositionsBefore(l.entries, position+1); count > 0 && position < l.End() {
-		return l.entries[count-1]
+	if count := l.entries.CountBefore(position + 1); count > 0 && position < l.End() {
+		return l.entries.At(count - 1)
 	}
 	return min(position, l.End())
 }
 
 // BoundEntry returns a range that contains the entry of the record at position. It does not read the disk.
 func (l *Log) BoundEntry(position store.Position) (from, to store.Position) {
-	count := countPositionsBefore(l.entries, position+1)
+	count := l.entries.CountBefore(position + 1)
 	switch {
 	case count == 0:
 		return max(l.Start(), position-min(position, maxSharedEntrySize)), position + store.MaxEntrySize
-	case count == len(l.entries):
-		return l.entries[count-1], l.End()
+	case count == l.entries.Len():
+		return l.entries.At(count - 1), l.End()
 	}
-	return l.entries[count-1], l.entries[count]
+	return l.entries.At(count - 1), l.entries.At(count)
 }
 
 func countPositionsBefore(ascending []store.Position, position store.Position) int {
@@ -126,7 +126,8 @@ func (l *Log) Trim(before store.Position) {
 
 func (l *Log) trimIndex(before store.Position) {
 	l.History = l.History[max(0, l.History.CountSpansBefore(before+1)-1):]
-	l.markers, l.entries = l.markers[countPositionsBefore(l.markers, before):], l.entries[countPositionsBefore(l.entries, before):]
+	l.markers = l.markers[countPositionsBefore(l.markers, before):]
+	l.entries.DropFirst(l.entries.CountBefore(before))
 }
 
 // Truncate is store.Log.Truncate, and updates the index.
@@ -134,7 +135,8 @@ func (l *Log) Truncate(end store.Position) error {
 	if err := l.Log.Truncate(end); err != nil {
 		return err
 	}
-	l.markers, l.entries = l.markers[:countPositionsBefore(l.markers, end)], l.entries[:countPositionsBefore(l.entries, end)]
+	l.markers = l.markers[:countPositionsBefore(l.markers, end)]
+	l.entries.Truncate(l.entries.CountBefore(end))
 	l.History, l.Committed = l.History[:l.History.CountSpansBefore(end)], min(l.Committed, end)
 	l.indexStart = min(l.indexStart, end)
 	return nil
@@ -143,7 +145,7 @@ func (l *Log) Truncate(end store.Position) error {
 // Reset is store.Log.Reset, and updates the index.
 func (l *Log) Reset(start store.Position) {
 	l.Log.Reset(start)
-	l.History, l.markers, l.entries, l.Committed, l.indexStart = nil, nil, nil, 0, 0
+	l.History, l.markers, l.entries, l.Committed, l.indexStart = nil, nil, store.PositionList{}, 0, 0
 }
 
 // PrepareBatch reports whether ReadBatch at position from will not wait for the disk. Otherwise a load is in
