@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -44,7 +43,8 @@ func (s *checkpointState) recordCursor() {
 func (p *pump) appendCheckpoints(batch *eventBatch, run eventRun) {
 	source := run.source
 	appendCheckpoint := func(cursor message.Cursor) {
-		batch.output = p.stream.format.appendControl(batch.output, client.Event{Type: client.EventCheckpoint, Account: source.handle, Cursor: string(cursor)})
+		format := p.stream.format
+		batch.output = append(appendCheckpointEvent(format.appendPrefix(batch.output, cursor), source.handle, cursor), format.suffix...)
 	}
 	if source.needsInitialCursor {
 		source.needsInitialCursor = false

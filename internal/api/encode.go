@@ -126,6 +126,12 @@ func appendValue(output []byte, value any) []byte {
 	return append(output, encoded...)
 }
 
+// appendCheckpointEvent is appendValue for a client.Event of client.EventCheckpoint, without an allocation.
+func appendCheckpointEvent(output []byte, account string, cursor message.Cursor) []byte {
+	output = appendOptionalString(append(output, `{"type":"`+client.EventCheckpoint+`"`...), `,"account":`, account)
+	return append(appendOptionalString(output, `,"cursor":`, string(cursor)), '}')
+}
+
 func appendOptionalString(output []byte, prefix, value string) []byte {
 	if value == "" {
 		return output

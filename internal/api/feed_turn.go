@@ -22,6 +22,7 @@ const (
 type turnSizer struct {
 	endedAt, waitingSince time.Time
 	usedUnitCount         int        // by the latest turn
+	hasManySubscriptions  bool       // so that any turn may be the largest
 	isClientPrompt        bool       // it took the previous batch in less time than the shard took to grant this turn
 	lag                   *readerLag // nil unless the feed is a stream's
 }
@@ -31,6 +32,7 @@ func (s *turnSizer) startWait() { s.waitingSince = time.Now() }
 // startTurnLocked returns the number of units that the feed may read.
 func (s *turnSizer) startTurnLocked(subscriptionCount int) int {
 	now, maxCount := time.Now(), max(subscriptionCount, 1)
+	s.hasManySubscriptions = subscriptionCount >= maxUnitsPerTurn
 	if s.isClientPrompt = s.waitingSince.Sub(s.endedAt) < now.Sub(s.waitingSince); s.isClientPrompt {
 		maxCount = max(maxCount, 2*s.usedUnitCount)
 	}
@@ -56,7 +58,7 @@ func (l *readerLag) getCallLimitLocked() int {
 	return maxCallsPerStep
 }
 
-func (s *turnSizer) wasLarge() bool { return s.usedUnitCount > 1 }
+func (s *turnSizer) needsLargeBatch() bool { return s.usedUnitCount > 1 || s.hasManySubscriptions }
 
 // countUnits rounds to the nearest unit, because one body can exceed maxPageBytes.
 func countUnits(eventCount, byteCount int) int {
@@ -76,8 +78,9 @@ func allocateEventBatch(isLarge bool) *eventBatch {
 	return eventBatchPool.Get().(*eventBatch)
 }
 
-func releaseEventBatch(batch *eventBatch) {
-	if countUnits(cap(batch.page.Events), cap(batch.page.Buffer)) > 2 { // append can double the capacity
+// releaseEventBatch takes the argument of allocateEventBatch. A feed that took from one pool and returned to the other would allocate in every turn.
+func releaseEventBatch(batch *eventBatch, isLarge bool) {
+	if isLarge || countUnits(cap(batch.page.Events), cap(batch.page.Buffer)) > 2 { // append can double the capacity
 		largeEventBatchPool.Put(batch)
 	} else {
 		eventBatchPool.Put(batch)

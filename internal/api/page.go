@@ -86,7 +86,7 @@ func (p *pageWriter) writeAvailable() (err error) {
 	batch.output = append(batch.output, pageStart...)
 	defer func() {
 		batch.output = batch.output[:0]
-		releaseEventBatch(batch)
+		releaseEventBatch(batch, false)
 	}()
 	for hasMore := true; hasMore && err == nil && !p.isFull(); {
 		p.events.readBatch(batch, p.limit-p.eventCount)

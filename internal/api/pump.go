@@ -43,11 +43,12 @@ func (p *pump) attachFeed(queue *shardQueue, filter typeFilter) {
 
 func (p *pump) run() {
 	for count := p.notificationCount.Load(); count > 0; count = p.notificationCount.Add(-count) {
-		batch := allocateEventBatch(p.events != nil && p.events.turns.wasLarge())
+		isLarge := p.events != nil && p.events.turns.needsLargeBatch()
+		batch := allocateEventBatch(isLarge)
 		p.writeMutex.Lock()
 		p.writeAvailable(batch)
 		p.writeMutex.Unlock()
-		releaseEventBatch(batch)
+		releaseEventBatch(batch, isLarge)
 	}
 }
 

@@ -79,6 +79,7 @@ func (c *compactor) planHistoryRun() (planned *archival, byteCount int64) {
 		return nil, 0
 	}
 	a, number := &archival{compactor: c, run: record.Run{Table: record.TableHistory, ReplacesBefore: replacesBefore}, newestAt: -clock.Never}, uint64(0)
+	a.builder.Grow(entryCount, entryCount*historyEntrySize/2)
 	a.collectItem = func(now clock.Instant) bool {
 		first, _ := history.GetChunkRange()
 		if number = max(number, first); number >= end {
@@ -91,7 +92,7 @@ func (c *compactor) planHistoryRun() (planned *archival, byteCount int64) {
 	return a, int64(entryCount) * historyEntrySize
 }
 
-// planPairRun takes the pairs that have been idle for longest, until half of Limits.ResidentPairs are left, and the
+// planPairRun takes the pairs that have been idle for longest, until three quarters of Limits.ResidentPairs are left, and the
 // fingerprints of the busy ones.
 func (c *compactor) planPairRun(now clock.Instant) (planned *archival, byteCount int64) {
 	pairs, maxCount := c.State.Pairs(), c.Limits.ResidentPairs
@@ -104,12 +105,13 @@ func (c *compactor) planPairRun(now clock.Instant) (planned *archival, byteCount
 	selection := state.PairSelection{
 		IdleSince: now.Add(-minPairIdleTime), Cutoff: protocol.Timestamp{Epoch: c.Epochs.GetActive().Number, UnixMicro: c.Wall(now).Add(maxClockLead).UnixMicro()},
 	}
-	count := c.State.PairArchive().NarrowSelection(&selection, pairs.Len()-maxCount/2)
-	if count <= maxCount/4 && !hasExcessFingerprints { // not worth a run
+	count := c.State.PairArchive().NarrowSelection(&selection, pairs.Len()-maxCount*3/4)
+	if count <= maxCount/8 && !hasExcessFingerprints { // not worth a run
 		return nil, 0
 	}
 	a, slot := &archival{compactor: c, run: record.Run{Table: record.TablePairs}, selection: selection}, dedup.Slot(0)
 	maxBytes := min(c.getMaxRunBytes(), archive.MaxRunBytes-maxPairBytes)
+	a.builder.Grow(2*count, min(maxBytes, 2*count*pairSize))
 	a.collectItem = func(now clock.Instant) bool {
 		if slot++; slot >= pairs.SlotLimit() || a.builder.Size() > maxBytes {
 			return true

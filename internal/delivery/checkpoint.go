@@ -15,8 +15,8 @@ import (
 // one the replay begins at the log's start. See journal/aging.md.
 
 const (
-	// checkpointIntervalFactor makes the checkpoints of a large state take at most a fifth of the log.
-	checkpointIntervalFactor = 5
+	// checkpointIntervalFactor makes the checkpoints of a large state take at most a third of the log, and usually a fifth.
+	checkpointIntervalFactor = 3
 	// The record is repeated this many times in each Limits.CheckpointBytes, but no more often than minRepetitionBytes.
 	checkpointRepetitionCount = 128
 	minRepetitionBytes        = 2 << 10

@@ -19,9 +19,9 @@ const (
 	busyDelay  = time.Second
 	quietDelay = 10 * time.Second
 
-	// A busy relay's heap may grow by at most baseHeadroomBytes and an eighth of its live size. See journal/aging.md.
-	baseHeadroomBytes = 768 << 20
-	percentStep       = 5
+	// A busy relay's heap may grow by at most maxHeadroomBytes, or by quietGCPercent if that is more. See journal/aging.md.
+	maxHeadroomBytes = 512 << 20
+	percentStep      = 5
 
 	// heapProfileRate is the bytes allocated for each sample of the heap profile. At Go's default of 512 KiB,
 	// the profile's hash table becomes 1.4 MiB of resident memory.
@@ -73,7 +73,7 @@ func (t *collectorTuner) updatePercent(now clock.Instant, cores float64, isBatch
 
 // limitPercent returns the GOGC for a heap of liveBytes.
 func limitPercent(percent int, liveBytes uint64) int {
-	limit := 100 * (baseHeadroomBytes + liveBytes/8) / max(liveBytes, 1)
+	limit := 100 * maxHeadroomBytes / max(liveBytes, 1)
 	return max(quietGCPercent, int(min(uint64(percent), limit/percentStep*percentStep)))
 }
 

@@ -45,7 +45,7 @@ func TestCollectorFollowsOnlyLastingChangesOfLoad(t *testing.T) {
 }
 
 func TestLargeHeapsGetLessHeadroom(t *testing.T) {
-	for liveMiB, expected := range map[uint64]int{0: 100, 850: 100, 2600: 40, 4096: 30, 400_000: quietGCPercent} {
+	for liveMiB, expected := range map[uint64]int{0: 100, 512: 100, 1024: 50, 2048: 25, 3300: quietGCPercent, 400_000: quietGCPercent} {
 		if percent := limitPercent(busyGCPercent, liveMiB<<20); percent != expected {
 			t.Errorf("percent for %d MiB is %d, expected %d", liveMiB, percent, expected)
 		}

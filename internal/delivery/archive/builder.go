@@ -23,6 +23,11 @@ type pendingItem struct {
 	start, end uint32 // of its value
 }
 
+// Grow allocates space for itemCount more items with valueBytes in all, which repeated growth would allocate five times over.
+func (b *Builder) Grow(itemCount, valueBytes int) {
+	b.items, b.values = slices.Grow(b.items, itemCount), slices.Grow(b.values, valueBytes)
+}
+
 // Len returns the number of items.
 func (b *Builder) Len() int { return len(b.items) }
 

@@ -97,10 +97,10 @@ func DefaultLimits() Limits {
 		MailboxBytes:          4 << 30,
 		TotalMailboxBytes:     16 << 30,
 		Pairs:                 1 << 23,
-		ResidentPairs:         3 << 16,
+		ResidentPairs:         1 << 17,
 		EarlyBytes:            32 << 20,
 		UnopenedBytes:         32 << 20,
-		PairKeys:              700_000, // each generation nearly fills a table of 2^19 slots, which takes 44 MB
+		PairKeys:              400_000,
 		AgreementWorkers:      4,
 		TokensPerAccount:      64,
 		DormantTokenDays:      30,

@@ -13,7 +13,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// retainedCapacity is the largest array that is reused, not abandoned, when entries are freed.
+// retainedCapacity is the largest array that is reused, not abandoned, when entries are freed. About half of
+// it must have been in use, or every account would in time keep the array of its largest burst.
 const retainedCapacity = 16
 
 // Entry locates one event. It holds no pointer and takes 32 bytes.
@@ -209,7 +210,7 @@ func (m *Mailbox) FreeThrough(stamp protocol.Sequence, release func(Entry)) {
 	// While events remain, a later acknowledgement can still free the array.
 	isBusy := len(remaining) > 0 && len(remaining) <= len(m.entries)/2 && cap(m.entries) <= 4*len(m.entries)
 	switch {
-	case isBusy || cap(m.entries) <= retainedCapacity:
+	case isBusy || cap(m.entries) <= min(retainedCapacity, 2*len(m.entries)+2):
 		m.entries = append(m.entries[:0], remaining...)
 	case len(remaining) <= max(retainedCapacity, len(m.entries)/2):
 		m.entries = append([]Entry(nil), remaining...)

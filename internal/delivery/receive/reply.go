@@ -118,6 +118,7 @@ func (r *replier) flushAnswers(now clock.Instant) {
 		return
 	}
 	r.final.SetBaseCap(min(r.final.Cap(), retainedAnswerCount))
+	r.interim.SetBaseCap(min(r.interim.Cap(), retainedAnswerCount))
 	for r.hasCommittedAnswer() {
 		if queued := r.final.PopFront(); queued.hiddenBy != nil && queued.hiddenBy.stage != stageEnded {
 			queued.hiddenBy.hiddenReceipts = append(queued.hiddenBy.hiddenReceipts, queued)
