@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -35,6 +36,8 @@ type Config struct {
 	Key [32]byte
 	// Send transmits frame, of at most MaxFrameSize bytes, or drops it. It must not retain frame, block, or call the Member.
 	Send func(to MemberID, frame []byte)
+	// Offload runs work on any goroutine, and then done like a completion of Directory.
+	Offload func(work func(), done func(now clock.Instant))
 	// Marks lets a restarted process skip the rejoin. If it is nil, every start needs all other voters.
 	Marks MarkStore
 	// Random must be seeded differently at every start, and unpredictably outside tests: it supplies nonces.
@@ -84,8 +87,8 @@ func (c *Config) validate() error {
 	switch l := c.Limits; {
 	case c.ID == 0 || c.ID > maxMemberID:
 		return fmt.Errorf("member ID is %d, expected 1 to %d", c.ID, maxMemberID)
-	case c.Name == "" || c.Directory == nil || c.Send == nil || c.Random == nil || c.Logger == nil || c.Syncs == nil:
-		return errors.New("the fields Name, Directory, Send, Random, Logger and Syncs must be set")
+	case c.Name == "" || c.Directory == nil || c.Send == nil || c.Offload == nil || c.Random == nil || c.Logger == nil || c.Syncs == nil:
+		return errors.New("the fields Name, Directory, Send, Offload, Random, Logger and Syncs must be set")
 	case l.MaxLogBytes <= 0 || l.MaxUncommittedBytes <= 0 || l.MinFreeBytes < 0 || l.CacheBytes < 0:
 		return fmt.Errorf("limits are %+v, expected a positive MaxLogBytes and MaxUncommittedBytes, and none negative", l)
 	case l.MinSegmentBytes < disk.BlockSize || l.MaxSegmentBytes < l.MinSegmentBytes || l.MaxSegmentBytes > 1<<30:

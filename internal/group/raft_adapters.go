@@ -32,7 +32,7 @@ func (s *storage) Term(index uint64) (uint64, error) {
 	case index > s.getLastIndex():
 		return 0, raft.ErrUnavailable
 	}
-	return s.locations[index-s.firstIndex].term, nil
+	return s.getEntryTerm(index), nil
 }
 
 // Entries implements raft.Storage. The library panics on a read error, so an unreadable entry is returned
@@ -45,7 +45,7 @@ func (s *storage) Entries(low, high, maxBytes uint64) (entries []*raftpb.Entry, 
 	for index := low; index < high; index++ {
 		entry, readErr := s.readEntry(index)
 		if readErr != nil {
-			entry = &raftpb.Entry{Term: new(s.locations[index-s.firstIndex].term), Index: new(index)}
+			entry = &raftpb.Entry{Term: new(s.getEntryTerm(index)), Index: new(index)}
 		}
 		if byteCount += uint64(len(entry.Data)) + maxEntryOverhead; byteCount > maxBytes && index > low {
 			break

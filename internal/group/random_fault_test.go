@@ -19,7 +19,7 @@ var seedCount = flag.Uint64("seeds", 200, "number of runs of TestRandomFaults")
 type faultInjector struct {
 	*world
 	backups map[MemberID][]disk.Backup
-	damaged *machine // until it has completed its rejoin, or learned of its removal
+	damaged *machine // until it has verified its log and completed its rejoin, or learned of its removal
 }
 
 func TestRandomFaults(t *testing.T) {
@@ -51,7 +51,24 @@ func TestRunsAreDeterministic(t *testing.T) {
 	}
 }
 
+// With the smallest segments, many starts use a summary, which machine.start compares with a scan.
+func TestRandomFaultsWithSummaries(t *testing.T) {
+	summaryCount := 0
+	for seed := range *seedCount / 5 {
+		summaryCount += runFaultsInWorld(t, seed, func(w *world) {
+			w.limits.MinSegmentBytes, w.limits.MaxSegmentBytes = 2*disk.BlockSize, 2*disk.BlockSize
+		}).summaryCount
+	}
+	if t.Logf("%d starts from a summary", summaryCount); summaryCount < int(*seedCount/5) {
+		t.Errorf("%d starts used a summary, expected at least one for each run", summaryCount)
+	}
+}
+
 func runRandomFaults(t *testing.T, seed uint64) *world {
+	return runFaultsInWorld(t, seed, func(*world) {})
+}
+
+func runFaultsInWorld(t *testing.T, seed uint64, configure func(*world)) *world {
 	defer func() {
 		if cause := recover(); cause != nil {
 			t.Fatalf("panic: %v\n%s", cause, debug.Stack())
@@ -61,6 +78,8 @@ func runRandomFaults(t *testing.T, seed uint64) *world {
 	if seed%3 == 0 {
 		w.roundTrip, w.syncTime = 80*time.Millisecond, 25*time.Millisecond
 	}
+	w.isSupervised = true
+	configure(w)
 	w.startGroup(3 + int(seed%2)*2).startLoad(40 * time.Millisecond)
 	f := faultInjector{world: w, backups: map[MemberID][]disk.Backup{}}
 	f.runFaults(40)
@@ -155,7 +174,8 @@ func (f *faultInjector) setDraining(m *machine, isDraining bool) {
 
 func (f *faultInjector) damageDisk(m *machine) {
 	if d := f.damaged; d != nil && d != m {
-		if d.member == nil || d.member.state != StateRemoved && d.mark.Timeline != d.member.storage.timeline {
+		if d.member == nil || d.member.storage.file.UnverifiedBytes() > 0 || d.member.state == StateStopped ||
+			d.member.state != StateRemoved && d.mark.Timeline != d.member.storage.timeline {
 			m = d
 		}
 	}

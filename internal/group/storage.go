@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/gammazero/deque"
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,11 +27,15 @@ type storage struct {
 	buffer []byte
 	err    error // of a read; nothing that was derived from that read may leave the member
 
-	firstIndex     uint64          // snapshot.last.index + 1, except while the file is scanned
-	locations      []entryLocation // of the entries from firstIndex on
+	locationList
 	end            store.Position  // follows the last record
 	configurations []Configuration // of those entries
 	trims          []trimRequest   // likewise
+
+	// These are for the summary.
+	blocks         []locationBlock // that list any of the entries
+	blockLength    uint64
+	lastCheckpoint []byte // the plaintext of the last such record
 
 	cache      deque.Deque[*raftpb.Entry] // the last entries
 	cacheBytes int64
@@ -43,12 +46,6 @@ type storage struct {
 
 	synced       store.Position // file.Synced at the last advance
 	waitingSince clock.Instant  // for synced to move; Never if all is durable
-}
-
-type entryLocation struct {
-	term   uint64
-	start  store.Position // of its records
-	offset store.Position // in the file
 }
 
 type trimRequest struct {
@@ -63,10 +60,12 @@ func openStorage(config *Config) (*storage, error) {
 		return nil, err
 	}
 	s := &storage{cipher: recordCipher{aead: aead, random: config.Random}, waitingSince: clock.Never}
+	s.blockLength = uint64(min(max(config.Limits.MaxSegmentBytes/bytesPerBlockEntry, minBlockLength), maxBlockLength))
 	var scanErr error
 	s.file, err = store.Open(config.Name, store.Options{
 		Directory: config.Directory, Syncs: config.Syncs, MaxBytes: math.MaxInt64, MinFreeBytes: config.Limits.MinFreeBytes,
 		MinSegmentBytes: config.Limits.MinSegmentBytes, MaxSegmentBytes: config.Limits.MaxSegmentBytes,
+		Summarizer: (*summarizer)(s), Offload: config.Offload, HandleDamage: func(_ store.Position, err error) { s.err = cmp.Or(s.err, err) },
 	}, func(offset store.Position, sealed []byte) {
 		if scanErr == nil {
 			scanErr = s.scanRecord(offset, sealed)
@@ -105,7 +104,10 @@ func (s *storage) scanRecord(offset store.Position, sealed []byte) (err error) {
 	case kindCheckpoint:
 		var discardsEntries bool
 		s.checkpoint, discardsEntries = readCheckpoint(&reader)
+		s.lastCheckpoint = append(s.lastCheckpoint[:0], s.buffer...)
 		s.dropTrimmedEntries(discardsEntries)
+	case kindLocations:
+		s.scanBlock(&reader, offset)
 	default:
 		reader.Fail()
 	}
@@ -121,7 +123,7 @@ func (s *storage) indexEntry(entry *storedEntry, offset store.Position) {
 	if index <= s.getLastIndex() {
 		s.dropEntriesFrom(index)
 	}
-	s.locations = append(s.locations, entryLocation{entry.id.term, entry.start, offset})
+	s.appendLocation(entryLocation{entry.id.term, entry.start, offset})
 	s.end, s.commit = entry.start+getEntrySpan(entry.data), max(s.commit, entry.commit)
 	switch getEntryKind(entry.data) {
 	case entryConfiguration:
@@ -134,7 +136,8 @@ func (s *storage) indexEntry(entry *storedEntry, offset store.Position) {
 }
 
 func (s *storage) dropEntriesFrom(index uint64) {
-	s.locations, s.loaded = s.locations[:index-s.firstIndex], nil
+	s.dropLocationsFrom(index)
+	s.loaded, s.blocks = nil, slices.DeleteFunc(s.blocks, func(b locationBlock) bool { return b.endIndex > index })
 	s.configurations = slices.DeleteFunc(s.configurations, func(c Configuration) bool { return c.Index >= index })
 	s.trims = slices.DeleteFunc(s.trims, func(t trimRequest) bool { return t.index >= index })
 	for s.cache.Len() > 0 && s.cache.Back().GetIndex() >= index {
@@ -146,15 +149,21 @@ func (s *storage) dropEntriesFrom(index uint64) {
 func (s *storage) dropTrimmedEntries(dropsAll bool) {
 	last := s.snapshot.last.index
 	switch {
-	case dropsAll || len(s.locations) == 0 || last >= s.getLastIndex():
+	case dropsAll || s.countEntries() == 0 || last >= s.getLastIndex():
 		s.dropEntriesFrom(s.firstIndex)
 		s.firstIndex, s.end = last+1, s.snapshot.end
 	case last >= s.firstIndex:
-		s.locations, s.firstIndex = s.locations[last+1-s.firstIndex:], last+1
-		s.configurations = slices.DeleteFunc(s.configurations, func(c Configuration) bool { return c.Index <= last })
-		s.trims = slices.DeleteFunc(s.trims, func(t trimRequest) bool { return t.index <= last })
-		s.evictEntries(last, 0)
+		s.forgetEntriesBefore(last + 1)
 	}
+}
+
+// forgetEntriesBefore requires the index of a stored entry.
+func (s *storage) forgetEntriesBefore(index uint64) {
+	s.dropLocationsBefore(index)
+	s.configurations = slices.DeleteFunc(s.configurations, func(c Configuration) bool { return c.Index < index })
+	s.trims = slices.DeleteFunc(s.trims, func(t trimRequest) bool { return t.index < index })
+	s.blocks = slices.DeleteFunc(s.blocks, func(b locationBlock) bool { return b.endIndex <= index })
+	s.evictEntries(index-1, 0)
 }
 
 // Writing.
@@ -167,8 +176,11 @@ func (s *storage) appendRecord(plaintext []byte) store.Position {
 }
 
 // saveCheckpoint appends the present values of s.checkpoint.
-func (s *storage) saveCheckpoint() {
-	s.appendRecord(appendCheckpoint(s.buffer[:0], &s.checkpoint, false))
+func (s *storage) saveCheckpoint() { s.appendCheckpointRecord(false) }
+
+func (s *storage) appendCheckpointRecord(discardsEntries bool) store.Position {
+	s.lastCheckpoint = appendCheckpoint(s.lastCheckpoint[:0], &s.checkpoint, discardsEntries)
+	return s.appendRecord(append(s.buffer[:0], s.lastCheckpoint...))
 }
 
 // appendEntry stores entry in place of any with its index or a later one. commit is the member's commit index.
@@ -178,6 +190,7 @@ func (s *storage) appendEntry(entry *raftpb.Entry, commit uint64) {
 	s.indexEntry(&stored, s.appendRecord(appendStoredEntry(s.buffer[:0], &stored)))
 	s.cache.PushBack(entry)
 	s.cacheBytes += getCachedSize(entry)
+	s.appendDueBlock()
 }
 
 // replaceEntries atomically discards all entries, and continues after replacement.
@@ -200,10 +213,10 @@ func (s *storage) trimEntries(before store.Position, maxIndex uint64) {
 
 func (s *storage) saveSnapshot(saved snapshot, discardsEntries bool) {
 	s.snapshot = saved
-	s.trimmableBefore = s.appendRecord(appendCheckpoint(s.buffer[:0], &s.checkpoint, discardsEntries))
+	s.trimmableBefore = s.appendCheckpointRecord(discardsEntries)
 	s.trimmableAfter = s.file.End()
-	if s.dropTrimmedEntries(discardsEntries); len(s.locations) > 0 {
-		s.trimmableBefore = s.locations[0].offset
+	if s.dropTrimmedEntries(discardsEntries); s.countEntries() > 0 {
+		s.trimmableBefore = s.getOffset(s.firstIndex)
 	}
 }
 
@@ -229,8 +242,6 @@ func (s *storage) getError() error { return cmp.Or(s.err, s.file.Err()) }
 
 // Reading.
 
-func (s *storage) getLastIndex() uint64 { return s.firstIndex + uint64(len(s.locations)) - 1 }
-
 func (s *storage) getLastID() entryID {
 	term, _ := s.Term(s.getLastIndex())
 	return entryID{term, s.getLastIndex()}
@@ -249,7 +260,7 @@ func (s *storage) getEndAt(index uint64) store.Position {
 	if index < s.firstIndex {
 		return s.snapshot.end
 	}
-	return s.locations[index+1-s.firstIndex].start
+	return s.getStart(index + 1)
 }
 
 // findEntry returns the index of the bundle that contains position, which must not precede snapshot.end.
@@ -258,7 +269,7 @@ func (s *storage) findEntry(position store.Position) uint64 {
 	if position >= s.end {
 		return s.getLastIndex() + 1
 	}
-	return s.firstIndex + uint64(sort.Search(len(s.locations), func(index int) bool { return s.locations[index].start > position })) - 1
+	return s.firstIndex + uint64(s.starts.CountBefore(position+1)) - 1
 }
 
 // getConfigurationAt returns the last configuration at or before index. It is valid until the entries change.
@@ -293,10 +304,6 @@ func (s *storage) getCachedEntry(index uint64) *raftpb.Entry {
 		return s.loaded
 	}
 	return nil
-}
-
-func (s *storage) getOffset(index uint64) store.Position {
-	return s.locations[index-s.firstIndex].offset
 }
 
 // readEntry returns the entry with index, which must exist. An error also sets s.err.

@@ -15,7 +15,7 @@ import (
 
 // Each record of a member's store.Log is
 //
-//	storageVersion (1) | nonce (24) | XChaCha20-Poly1305 of: kind (1) | storedEntry or checkpoint
+//	storageVersion (1) | nonce (24) | XChaCha20-Poly1305 of: kind (1) | storedEntry, checkpoint or locations
 //
 // with its position in the file as associated data. The nonce is random, because a rollback repeats positions.
 const (
@@ -23,6 +23,8 @@ const (
 
 	kindEntry      = 1
 	kindCheckpoint = 2
+	kindLocations  = 3
+	kindSummary    = 4 // not in the file; see summarizer
 
 	sealedHeaderSize = 1 + chacha20poly1305.NonceSizeX
 )

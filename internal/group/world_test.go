@@ -3,6 +3,7 @@ package group
 import (
 	"container/heap"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"hash/crc32"
@@ -15,6 +16,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 var logsTransitions = flag.Bool("transitions", false, "log every fault and every member's transitions")
@@ -28,6 +30,10 @@ type world struct {
 	random *rand.Rand
 	events eventQueue
 	limits Limits
+	// summaryCount is the number of starts that checkSummary has verified.
+	summaryCount int
+	// isSupervised restarts a member that has stopped because it has found damage.
+	isSupervised bool
 
 	machines []*machine
 	lastID   MemberID
@@ -308,6 +314,7 @@ func (m *machine) buildConfig() Config {
 	return Config{
 		ID: m.id, Name: "shard", Directory: m.disk, Marks: m, Random: rand.NewChaCha8(seed), Logger: logger,
 		Syncs: new(counter.Counter), Limits: w.limits, Send: func(to MemberID, frame []byte) { w.sendFrame(m.id, to, frame) },
+		Offload: func(work func(), done func(clock.Instant)) { work(); done(w.now) },
 	}
 }
 
@@ -316,7 +323,9 @@ func (m *machine) start() {
 	if m.member != nil {
 		return
 	}
-	member, err := Open(m.world.now, m.buildConfig())
+	config := m.buildConfig()
+	m.world.checkSummary(config)
+	member, err := Open(m.world.now, config)
 	m.world.checkError(err)
 	m.member, m.log, m.wakeAt = member, nil, clock.Never
 	m.call(func() {})
@@ -364,6 +373,14 @@ func (m *machine) call(run func()) {
 			m.openLog()
 		}
 		deadline = min(m.application.advance(), m.member.Deadline())
+	}
+	if stopped := m.member; w.isSupervised && errors.Is(stopped.Err(), store.ErrDamaged) {
+		w.schedule(0, func() {
+			if m.member == stopped {
+				m.kill()
+				m.start()
+			}
+		})
 	}
 	if deadline < m.wakeAt || m.wakeAt <= w.now {
 		if m.wakeAt = deadline; deadline != clock.Never {

@@ -87,11 +87,11 @@ func (m *machine) openMember(shardIndex int, id group.MemberID) (err error) {
 		m.members[shardIndex] = nil
 	}
 	r, limits, name := m.relay, group.DefaultLimits(), fmt.Sprintf(logNameFormat, shardIndex, id)
-	limits.MinSegmentBytes = r.world.plan.Limits.Replica.MinSegmentBytes
+	limits.MinSegmentBytes, limits.MaxSegmentBytes = r.world.plan.Limits.Replica.MinSegmentBytes, r.world.plan.Limits.Replica.MaxSegmentBytes
 	m.marks[name] = cmp.Or(m.marks[name], &mark{relay: r})
 	opened := &member{machine: m, shard: m.group.shards[shardIndex], id: id}
 	opened.Member, err = group.Open(r.Now(), group.Config{
-		ID: id, Name: name, Directory: r.shards[0].data, Send: opened.sendFrame, Marks: m.marks[name],
+		ID: id, Name: name, Directory: r.shards[0].data, Send: opened.sendFrame, Marks: m.marks[name], Offload: r.Offload,
 		Random: r.NewRandom(), Logger: r.logger, Syncs: new(counter.Counter), Limits: limits,
 	})
 	if err == nil {

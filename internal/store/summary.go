@@ -15,12 +15,15 @@ const (
 
 // Summarizer keeps what the visitor of Open learns from a log's records, so that Open need not read the old ones.
 type Summarizer interface {
-	// Summarize returns what the records before end have shown.
+	// Summarize returns what the records before end, which is Log.End, have shown.
 	Summarize(end Position) []byte
 	// RestoreSummary replaces the visits of the records from start to end. summary may also cover earlier records.
-	// next is the record at end. RestoreSummary changes nothing if it returns false.
-	RestoreSummary(start, end Position, summary, next []byte) (isValid bool)
+	// There is a valid record at end. RestoreSummary changes nothing if it returns false.
+	RestoreSummary(start, end Position, summary []byte, readRecord RecordReader) (isValid bool)
 }
+
+// RecordReader returns the record at position, which is valid until the next call.
+type RecordReader func(position Position) (record []byte, isValid bool)
 
 // summary describes the records from start to end. It is only a cache: it has no effect unless the log still has the
 // record that ends at end, and it is deleted once a read finds damage, so that the next Open verifies every record.
@@ -45,7 +48,7 @@ func decodeSummary(encoded []byte) (decoded summary, isValid bool) {
 
 type summaryState struct {
 	register *Register // nil without a Summarizer
-	next     summary   // the end and fingerprint of the one to be saved next; zero if none is chosen
+	next     summary   // the one to be saved next, without its start; zero if there is none
 	isSaving bool
 	// damagedEnd follows the lowest position at which a read has failed, or is 0. No summary exists while the log has that position.
 	damagedEnd Position
@@ -62,8 +65,8 @@ func (l *Log) restoreSummary(encoded []byte) Position {
 			return l.start
 		}
 	}
-	next, isValid := l.readEntry(saved.end)
-	if !isValid || l.ReadFingerprint(saved.end) != saved.fingerprint || !l.options.Summarizer.RestoreSummary(l.start, saved.end, saved.content, next) {
+	_, isValid = l.readEntry(saved.end)
+	if !isValid || l.ReadFingerprint(saved.end) != saved.fingerprint || !l.options.Summarizer.RestoreSummary(l.start, saved.end, saved.content, l.readEntry) {
 		return l.start
 	}
 	return saved.end
@@ -73,15 +76,15 @@ func (l *Log) restoreSummary(encoded []byte) Position {
 func (l *Log) advanceSummary() {
 	s := &l.summary
 	if s.register == nil || s.isSaving || s.damagedEnd > l.start || int64(l.synced-l.start) < l.options.MaxSegmentBytes ||
-		int64(l.synced-s.next.end) < l.options.MaxSegmentBytes/summariesPerSegment || l.synced < l.tail.start+fingerprintSpan {
+		int64(l.synced-s.next.end) < l.options.MaxSegmentBytes/summariesPerSegment || l.end < l.tail.start+fingerprintSpan {
 		return
 	}
 	saved := s.next
-	s.next = summary{end: l.synced, fingerprint: l.ReadFingerprint(l.synced)}
+	s.next = summary{end: l.end, fingerprint: l.ReadFingerprint(l.end), content: l.options.Summarizer.Summarize(l.end)}
 	if saved.end <= l.start {
 		return
 	}
-	saved.start, saved.content, s.isSaving = l.start, l.options.Summarizer.Summarize(saved.end), true
+	saved.start, s.isSaving = l.start, true
 	s.register.Write(saved.encode(), func(clock.Instant, error) {
 		s.isSaving, l.hasWork = false, true
 		l.deleteSummaryIfDamaged()

@@ -21,7 +21,7 @@ func (f *summarizedFixture) Summarize(end Position) []byte {
 	return binary.AppendUvarint(nil, uint64(end))
 }
 
-func (f *summarizedFixture) RestoreSummary(_, end Position, summary, _ []byte) bool {
+func (f *summarizedFixture) RestoreSummary(_, end Position, summary []byte, _ RecordReader) bool {
 	if !slices.Equal(summary, f.Summarize(end)) {
 		f.t.Errorf("the summary for position %d is %v", end, summary)
 	}

@@ -21,7 +21,7 @@ type Timer interface {
 
 // Config is what a Runner needs. The functions that handle an event run under its mutex, and must not block.
 type Config struct {
-	// Member lacks only its Directory, which OpenDirectory opens at Path.
+	// Member lacks only Offload and its Directory, which OpenDirectory opens at Path.
 	Member        group.Config
 	Path          string
 	OpenDirectory disk.Opener
@@ -59,6 +59,7 @@ func Open(config Config) (_ *Runner, err error) {
 		go r.releaseDirectory() // it waits for completions, which need the mutex
 		return nil, err
 	}
+	config.Member.Offload = r.offload
 	if r.member, err = group.Open(config.ReadClock(), config.Member); err != nil {
 		go r.releaseResources()
 		return nil, err
@@ -113,6 +114,13 @@ func (r *Runner) postCompletion(completion func(now clock.Instant)) {
 		r.member.Advance(now) // the frames that waited for a write have no deadline
 		r.advance(now)
 	}
+}
+
+func (r *Runner) offload(work func(), done func(now clock.Instant)) {
+	go func() {
+		work()
+		r.postCompletion(done)
+	}()
 }
 
 func (r *Runner) handleTimer() (suspend bool) {

@@ -28,7 +28,8 @@ func (s *summarizer) Summarize(end store.Position) []byte {
 	return summary
 }
 
-func (s *summarizer) RestoreSummary(start, end store.Position, summary, next []byte) (isValid bool) {
+func (s *summarizer) RestoreSummary(start, end store.Position, summary []byte, readRecord store.RecordReader) (isValid bool) {
+	next, _ := readRecord(end)
 	reader := wire.NewReader(summary)
 	history := make(protocol.History, reader.Count(2))
 	for index := range history {
