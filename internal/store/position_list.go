@@ -1,9 +1,6 @@
 package store
 
-import (
-	"slices"
-	"sort"
-)
+import "slices"
 
 // PositionList is a sequence of positions that never descends. It takes 4 bytes for each, because
 // a busy shard's log has 2 million entries. The zero value is empty.
@@ -36,7 +33,17 @@ func (l *PositionList) countSpansBefore(index int) int {
 
 // CountBefore returns the number of positions below position.
 func (l *PositionList) CountBefore(position Position) int {
-	return sort.Search(l.Len(), func(index int) bool { return l.At(index) >= position })
+	end := l.Len()
+	for _, span := range slices.Backward(l.spans) {
+		if position>>32 > span.base>>32 {
+			break
+		} else if position >= span.base {
+			count, _ := slices.BinarySearch(l.lowHalves[span.index:end], uint32(position))
+			return span.index + count
+		}
+		end = span.index
+	}
+	return end
 }
 
 // Append adds position, which must not precede the last one.

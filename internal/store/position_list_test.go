@@ -27,6 +27,10 @@ func TestPositionListEqualsASlice(t *testing.T) {
 		if list.Len() != len(expected) {
 			t.Fatalf("step %d: Len is %d, expected %d", step, list.Len(), len(expected))
 		}
+		other := Position(random.Uint64N(uint64(last) + 1<<33))
+		if count, _ := slices.BinarySearch(expected, other); list.CountBefore(other) != count {
+			t.Fatalf("step %d: CountBefore(%d) is %d, expected %d", step, other, list.CountBefore(other), count)
+		}
 		for index, position := range expected {
 			if count, _ := slices.BinarySearch(expected, position); list.At(index) != position || list.CountBefore(position) != count {
 				t.Fatalf("step %d: At(%d) is %d and CountBefore %d, expected %d and %d", step, index, list.At(index), list.CountBefore(position), position, count)
