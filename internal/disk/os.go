@@ -6,6 +6,8 @@ import (
 	"hash/fnv"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -150,11 +152,21 @@ func (f *osFile) ReadAt(buffer []byte, offset int64) (size int, err error) {
 func (f *osFile) FindLoad(offset int64, size int) (load func()) {
 	_ = f.file.use(func(file *os.File) error {
 		if !isInPageCache(file, offset, size) {
-			load = func() { _, _ = f.ReadAt(make([]byte, size), offset) }
+			load = func() { f.loadRange(offset, size) }
 		}
 		return nil
 	})
 	return load
+}
+
+// loadBuffers are for the loads of a busy shard, which has about a thousand a second.
+var loadBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (f *osFile) loadRange(offset int64, size int) {
+	buffer := loadBuffers.Get().(*[]byte)
+	defer loadBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], size)
+	_, _ = f.ReadAt((*buffer)[:size], offset)
 }
 
 // StartLoad uses a goroutine, because even advice blocks while the device's request queue is full.
