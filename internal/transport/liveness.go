@@ -243,10 +243,8 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 	}
 	s.probeCount++
 	s.suspectPath()
-	if s.probeCount == minProbeCount {
-		s.congestion.HandleOutage()
-	}
 	if s.probeCount >= minProbeCount {
+		s.congestion.HandleOutage(s.sentNumber + 1)
 		t.handlePathTimeout(now, s.endpoint)
 	}
 	s.probeAt = now.Add(max(timeout, min(timeout<<min(s.probeCount, 8), maxInterval)))

@@ -286,3 +286,32 @@ func checkWindowAfterPause(t *testing.T, cause string) {
 		t.Errorf("%d bytes arrived within 1.5 s of the resume, expected at least 4 MB", receivedBytes)
 	}
 }
+
+// The segments that an outage has lost are no sign of congestion, which would end slow start at the least window.
+func TestLinkSlowStartsAfterAnOutage(t *testing.T) {
+	for _, outage := range []time.Duration{3 * time.Second, 8 * time.Second, 30 * time.Second} {
+		network, a, b := newLinkedPair(t, 1, 80*time.Millisecond)
+		for _, ends := range [][2]*testRelay{{a, b}, {b, a}} {
+			own, peer := ends[0], ends[0].FindPeer(ends[1].Relay)
+			own.Transport.Hold(own.Now(), peer, link.ProtocolOverlay, time.Second)
+			own.Transport.AllowDormancy(peer)
+			other := addRelay(network) // or the relay would conclude that UDP has failed
+			other.ConnectTo(own.Relay)
+			other.Transport.Hold(other.Now(), other.FindPeer(own.Relay), link.ProtocolOverlay, time.Second)
+		}
+		receivedBytes, frame := 0, makeFrame(0, 4000)
+		b.onFrame = func(_ link.Peer, frame []byte) { receivedBytes += len(frame) }
+		a.fillSendBuffer(b, frame)
+		network.RunFor(300 * time.Millisecond)
+		network.Cut(a.Host, b.Host)
+		network.Cut(b.Host, a.Host)
+		network.RunFor(outage)
+		network.Heal()
+		receivedBytes = 0
+		network.RunUntil(10*time.Second, func() bool { return !a.Transport.Info(a.FindPeer(b.Relay)).Silent })
+		network.RunFor(time.Second)
+		if t.Logf("%v: %d bytes", outage, receivedBytes); receivedBytes < 1e6 {
+			t.Errorf("after an outage of %v, %d bytes arrived within 1 s of the first acknowledgement, expected at least 1 MB", outage, receivedBytes)
+		}
+	}
+}

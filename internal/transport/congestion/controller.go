@@ -93,9 +93,10 @@ func (c *Controller) RestartIfIdle(now clock.Instant) {
 
 // HandleOutage starts again from the least window, as after persistent congestion in RFC 9002. A
 // thousand peers with a backlog would otherwise overflow the socket of a relay that has just resumed.
-func (c *Controller) HandleOutage() {
+// The outage explains the loss of the packets up to probeNumber, so that does not end the slow start.
+func (c *Controller) HandleOutage(probeNumber uint64) {
 	c.Restart()
-	c.window = minWindow
+	c.window, c.recoveryNumber = minWindow, probeNumber
 }
 
 // Window returns the number of bytes that may be in flight.
