@@ -6,3 +6,6 @@ package mmap
 func MakeHugeSlice[T any](count int) []T { return make([]T, count) }
 
 func adviseHugePages([]byte) {}
+
+// CollapseCode returns 0.
+func CollapseCode() (byteCount int) { return 0 }

@@ -23,6 +23,9 @@ const (
 	maxHeadroomBytes = 512 << 20
 	percentStep      = 5
 
+	// Much of a collection's cost is independent of the heap's size, so even a small one may grow by minHeadroomBytes.
+	minHeadroomBytes = 2 << 20
+
 	// heapProfileRate is the bytes allocated for each sample of the heap profile. At Go's default of 512 KiB,
 	// the profile's hash table becomes 1.4 MiB of resident memory.
 	heapProfileRate = 8 << 20
@@ -35,7 +38,8 @@ type collectorTuner struct {
 	percent         int
 	busyAt, quietAt clock.Instant // when it last was busy, and when a sample last was below busyCores
 	applied         int           // percent, after limitPercent
-	wasBatching     bool          // in the previous sample
+	appliedAt       clock.Instant
+	wasBatching     bool // in the previous sample
 }
 
 // setHeapProfileRate leaves the rate alone if the environment sets it.
@@ -77,14 +81,21 @@ func limitPercent(percent int, liveBytes uint64) int {
 	return max(quietGCPercent, int(min(uint64(percent), limit/percentStep*percentStep)))
 }
 
+// raisePercent returns the GOGC that leaves a heap of liveBytes at least minHeadroomBytes, up to busyGCPercent.
+func raisePercent(percent int, liveBytes uint64) int {
+	return max(percent, int(min(100*minHeadroomBytes/max(liveBytes, 1), busyGCPercent))/percentStep*percentStep)
+}
+
 // applyPercent follows updatePercent. It also returns the memory of a busy period that has ended to the operating system.
-func (t *collectorTuner) applyPercent(hasChanged bool) {
-	percent := t.percent
-	if percent == busyGCPercent {
-		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-		metrics.Read(samples)
-		percent = limitPercent(percent, samples[0].Value.Uint64())
+func (t *collectorTuner) applyPercent(now clock.Instant, hasChanged bool) {
+	if t.percent == 0 || t.percent == quietGCPercent && !hasChanged && now.Sub(t.appliedAt) < quietDelay {
+		return
 	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	liveBytes := samples[0].Value.Uint64()
+	percent := raisePercent(limitPercent(t.percent, liveBytes), liveBytes)
+	t.appliedAt = now
 	if percent != t.applied {
 		t.applied = percent
 		debug.SetGCPercent(percent)

@@ -51,3 +51,11 @@ func TestLargeHeapsGetLessHeadroom(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallQuietHeapKeepsMinimumHeadroom(t *testing.T) {
+	for liveMiB, expected := range map[uint64]int{0: 100, 1: 100, 4: 50, 10: 20, 18: 15, 4096: 15} {
+		if percent := raisePercent(quietGCPercent, liveMiB<<20); percent != expected {
+			t.Errorf("GOGC for %d MiB is %d, expected %d", liveMiB, percent, expected)
+		}
+	}
+}

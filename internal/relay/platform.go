@@ -33,7 +33,7 @@ type Platform struct {
 	EpochWorkerCommand []string
 	// WatchConditions sends to signals whenever the file of a test network's conditions has changed.
 	WatchConditions func(signals chan<- os.Signal) (stop func())
-	// OwnsProcess lets the relay set GOMAXPROCS and GOGC by its load.
+	// OwnsProcess lets the relay set GOMAXPROCS and GOGC by its load, and remap its code.
 	OwnsProcess bool
 }
 

@@ -58,7 +58,7 @@ func (s *processorScaler) adjustCount(now clock.Instant, isBatching bool) {
 	cpuTime := readCPUTime()
 	cores := (cpuTime - s.cpuTime).Seconds() / elapsed.Seconds()
 	s.sampledAt, s.cpuTime = now, cpuTime
-	s.collector.applyPercent(s.collector.updatePercent(now, cores, isBatching))
+	s.collector.applyPercent(now, s.collector.updatePercent(now, cores, isBatching))
 	if s.limit <= 1 {
 		return
 	}

@@ -14,6 +14,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/hostmemory"
+	"mosaiccommons.example/hypermesh/internal/mmap"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/webpush"
 )
@@ -48,6 +49,7 @@ func (r *Relay) openAccounts() error {
 	}
 	if r.platform.OwnsProcess { // only now, since reading many accounts needs several processors
 		r.processors.start()
+		go func() { r.logger.Debug("mapped the code with huge pages", "bytes", mmap.CollapseCode()) }()
 	}
 	if err := r.startShards(hosted); err != nil {
 		return err
