@@ -45,6 +45,9 @@ func TestPromisesHoldUnderRandomFaultsWithSeveralRecipients(t *testing.T) {
 			if m.hasFollowers = seed%4 < 2; seed%2 == 0 {
 				m.enableTentativeMessages()
 			}
+			if seed%5 < 3 { // moves make them stale
+				m.enableShortcuts()
+			}
 			m.jitter, m.replicaDelay = 60*time.Millisecond, time.Duration(1+m.random.IntN(150))*time.Millisecond
 			m.lossRate, m.duplicationRate = m.random.Float64()*0.2, m.random.Float64()*0.2
 			for range 600 {

@@ -357,3 +357,58 @@ func TestStaleCopyHandsOverEachPendingDelivery(t *testing.T) {
 	first.expectBodies("body")
 	second.expectBodies("body")
 }
+
+// newListWorld has accounts u0 to u(3*countPerHome-1) on three relays, which know each other's homes and keys.
+func newListWorld(t *testing.T, countPerHome int) (w *world, sender *user, remote []*user) {
+	w = newWorld(t, 1, 3, 3*countPerHome, nil)
+	w.enableShortcuts()
+	sender = w.users[0]
+	remote = slices.DeleteFunc(slices.Clone(w.users), func(u *user) bool { return u.home == sender.home })
+	sender.sendToAll("derives the keys", remote...)
+	w.runFor(time.Second)
+	for _, recipient := range remote {
+		recipient.expectBodies("derives the keys")
+	}
+	sender.readNewEvents()
+	return w, sender, remote
+}
+
+func TestBodyCrossesTheNetworkOnceForEachHome(t *testing.T) {
+	w, sender, recipients := newListWorld(t, 5)
+	body, bodyCount := strings.Repeat("x", 1000), 0
+	w.dropRequest = func(request forward.Request) bool {
+		bodyCount += len(request.Payload) / len(body)
+		return false
+	}
+	sender.sendToAll(body, recipients...)
+	w.runFor(time.Second)
+	for _, recipient := range recipients {
+		recipient.expectBodies(body)
+	}
+	expectEqual(t, "requests with the body", bodyCount, 2)
+}
+
+func TestLostBodyCostsTheOtherRecipientsOfItsHomeOneRoundTrip(t *testing.T) {
+	w, sender, recipients := newListWorld(t, 3)
+	unreached := recipients[0]
+	w.dropRequest = func(request forward.Request) bool {
+		return request.Epoch.Snapshot.ID(request.Target) == unreached.account.ID
+	}
+	sender.sendToAll("first", recipients...)
+	sender.sendToAll("second", recipients...)
+	w.runFor(3*w.latency + 3*w.replicaDelay)
+	for _, recipient := range recipients[1:] {
+		recipient.expectBodies("first", "second")
+	}
+	expectEqual(t, "missing contents", unreached.home.getCount("packets_rejected.content_missing"), 4)
+
+	w.runFor(30 * time.Second) // until it counts as absent
+	sender.sendToAll("third", recipients...)
+	w.runFor(w.latency + 3*w.replicaDelay)
+	for _, recipient := range recipients[1:] {
+		recipient.expectBodies("third")
+	}
+	w.dropRequest = nil
+	w.runFor(time.Minute)
+	unreached.expectBodies("first", "second", "third")
+}

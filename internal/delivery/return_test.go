@@ -1,6 +1,7 @@
 package delivery_test
 
 import (
+	"cmp"
 	"strconv"
 	"testing"
 	"time"
@@ -57,9 +58,23 @@ func TestBacklogStopsGrowingOnceItQueues(t *testing.T) {
 }
 
 // fakeShortcuts has one link to the home of every account, or none.
-type fakeShortcuts struct{ peer link.Peer }
+type fakeShortcuts struct {
+	peer  link.Peer
+	homes map[identity.AccountID]link.Peer // override peer
+}
 
-func (s *fakeShortcuts) FindPeer(identity.AccountID) link.Peer                        { return s.peer }
+// enableShortcuts tells every relay the present home of every account.
+func (w *world) enableShortcuts() {
+	homes := map[identity.AccountID]link.Peer{}
+	for _, hosted := range w.users {
+		homes[hosted.account.ID] = link.Peer(1 + hosted.home.index)
+	}
+	for _, relay := range w.relays {
+		relay.homeLink.homes = homes
+	}
+}
+
+func (s *fakeShortcuts) FindPeer(id identity.AccountID) link.Peer                     { return cmp.Or(s.homes[id], s.peer) }
 func (*fakeShortcuts) DescribeHome(bool) shortcut.Home                                { return shortcut.Home{} }
 func (*fakeShortcuts) RecordReceipt(clock.Instant, identity.AccountID, shortcut.Home) {}
 func (*fakeShortcuts) PrefetchHome(identity.AccountID)                                {}

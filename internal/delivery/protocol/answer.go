@@ -27,7 +27,7 @@ const (
 	VerdictCutOff                          // retry later, with Message.OldestPending
 	VerdictEpochDropped                    // the answer to a KeyQuery with an Epoch that the recipient's relay has dropped
 	VerdictUnknownKind                     // the answer to KindUnknown, which has changed nothing
-	VerdictDiscarded                       // retry once the message is committed: the tentative attempt has left no trace
+	VerdictDiscarded                       // retry once the message is committed: the attempt was tentative or omitted its content, and has left no trace
 	verdictLimit
 )
 

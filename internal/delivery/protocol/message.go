@@ -19,6 +19,7 @@ const (
 	fieldForgery          wire.ExtensionKey = 4
 	fieldOldestPending    wire.ExtensionKey = 6
 	fieldPackedRecipients wire.ExtensionKey = 7
+	fieldOmitsContent     wire.ExtensionKey = 9 // empty
 )
 
 // Message is one attempt to deliver a message.
@@ -44,6 +45,8 @@ type Message struct {
 	// IsUnsupported is set by Request.Decode if the attempt or its content has a required field that this
 	// program does not know. Such a message must not be shown, since its meaning would be lost.
 	IsUnsupported bool
+	// OmitsContent says that Content is empty, because an attempt to another recipient has just carried it. See ContentCache.
+	OmitsContent bool
 
 	packedRecipients []byte // see RecipientPacker
 }
@@ -80,6 +83,9 @@ func (m *Message) encodeExtensions() (extensions wire.Extensions) {
 	if m.packedRecipients != nil {
 		extensions = extensions.Add(fieldPackedRecipients, m.packedRecipients)
 	}
+	if m.OmitsContent {
+		extensions = extensions.Add(fieldOmitsContent, nil)
+	}
 	return extensions
 }
 
@@ -94,10 +100,14 @@ func (m *Message) read(reader *wire.Reader, kind Kind, epochNumber uint64) {
 	m.Previous, m.Floor = ReadSequence(reader), ReadSequence(reader)
 	m.Attempt, m.FollowsKeyExpiry, m.Home = uint32(reader.Uvarint()), reader.Bool(), shortcut.ReadHome(reader)
 	extensions := reader.Extensions()
-	m.Content, m.IsUnsupported = reader.Rest(), !extensions.IsSupported(fieldPackedRecipients)
-	if m.decodeExtensions(extensions) != nil || !m.isOrdered() {
+	m.Content, m.IsUnsupported = reader.Rest(), !extensions.IsSupported(fieldPackedRecipients, fieldOmitsContent)
+	if m.decodeExtensions(extensions) != nil || !m.isOrdered() || m.OmitsContent && !m.canOmitContent() {
 		reader.Fail()
 	}
+}
+
+func (m *Message) canOmitContent() bool {
+	return m.FanOut.IsShared() && len(m.Content) == 0 && m.packedRecipients == nil
 }
 
 func (m *Message) checkContent() error {
@@ -111,7 +121,7 @@ func (m *Message) checkContent() error {
 }
 
 func (m *Message) decodeExtensions(extensions wire.Extensions) error {
-	m.KeyRetention, m.Forgery, m.OldestPending, m.packedRecipients = MaxKeyRetention, nil, Sequence{}, nil
+	m.KeyRetention, m.Forgery, m.OldestPending, m.packedRecipients, m.OmitsContent = MaxKeyRetention, nil, Sequence{}, nil, false
 	for key, value := range extensions.All() {
 		reader := wire.NewReader(value)
 		switch key {
@@ -123,6 +133,8 @@ func (m *Message) decodeExtensions(extensions wire.Extensions) error {
 			m.OldestPending = ReadSequence(&reader)
 		case fieldPackedRecipients:
 			m.packedRecipients = value
+		case fieldOmitsContent:
+			m.OmitsContent = true
 		}
 		if err := reader.Err(); err != nil {
 			return err

@@ -150,6 +150,9 @@ func (r *Request) Decode(data []byte, epochNumber uint64, held *epoch.Epoch) err
 
 func (r *Request) completeMessage(held *epoch.Epoch) (err error) {
 	m := &r.Message
+	if m.OmitsContent { // ContentCache.CompleteMessage checks it
+		return nil
+	}
 	if m.packedRecipients != nil {
 		r.unpacked, err = unpackRecipients(r.unpacked[:0], m.Content, m.packedRecipients, held)
 		m.Content, m.packedRecipients = r.unpacked, nil

@@ -11,9 +11,9 @@ type counters struct {
 	ephemeralDropped *counter.Counter
 
 	// The causes of rejections.
-	malformed, unauthentic, unsupported, notHosted, notReady, unknownNonce          *counter.Counter
-	deferred, unopenedFull, logStalled, pairsFull, earlyFull, answersFull, noSpace  *counter.Counter
-	duplicate, barred, blocked, forgotten, belowFloor, strangerQuota, mailboxIsFull *counter.Counter
+	malformed, unauthentic, unsupported, notHosted, notReady, unknownNonce, contentMissing *counter.Counter
+	deferred, unopenedFull, logStalled, pairsFull, earlyFull, answersFull, noSpace         *counter.Counter
+	duplicate, barred, blocked, forgotten, belowFloor, strangerQuota, mailboxIsFull        *counter.Counter
 }
 
 func registerCounters(config *Config) counters {
@@ -28,6 +28,7 @@ func registerCounters(config *Config) counters {
 		tentativeHeld:      set.RegisterCause("delivery_tentative_messages", "held"),
 		tentativeDiscarded: set.Register("delivery_tentative_discards"),
 		unknownNonce:       registerRejection("unknown_confirmation"),
+		contentMissing:     registerRejection("content_missing"),
 		strangerQuota:      registerRejection("stranger_quota"),
 		belowFloor:         registerRejection("below_floor"),
 		notHosted:          registerRejection("not_hosted"),

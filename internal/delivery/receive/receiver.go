@@ -30,6 +30,7 @@ type Receiver struct {
 	isStarted           bool
 	deferrals           deferralGate
 	early               earlyBuffer
+	contents            protocol.ContentCache
 	unopenedBytes       int64
 	unopenedByRecipient map[*state.Account]int64
 
@@ -213,14 +214,25 @@ func (r *Receiver) openRequest(now clock.Instant, from *Source, sealed sealing.S
 		r.ReceiveCutoff(now, from, &request.Cancels[0])
 	case request.Kind == protocol.KindCancel || request.Kind == protocol.KindSelectiveCancel:
 		r.ReceiveCancels(now, from, request.Kind, request.Cancels)
-	case !request.Message.IsAddressedTo(from.recipient.ID()):
-		r.counters.malformed.Increment()
-	case request.Kind == protocol.KindTentative:
-		r.learnSenderHome(now, from, &request.Message)
-		r.receiveTentative(now, from, &request.Message)
 	default:
-		r.learnSenderHome(now, from, &request.Message)
-		r.ReceiveMessage(now, from, &request.Message)
+		r.receiveAttempt(now, from, &request.Message)
+	}
+}
+
+// receiveAttempt takes the decoded message of a sealed request.
+func (r *Receiver) receiveAttempt(now clock.Instant, from *Source, attempt *protocol.Message) {
+	switch err := r.contents.CompleteMessage(from.sender, attempt); {
+	case errors.Is(err, protocol.ErrContentMissing):
+		r.counters.contentMissing.Increment()
+		r.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: attempt.ID, Sequence: attempt.Sequence, Attempt: attempt.Attempt, Verdict: protocol.VerdictDiscarded})
+	case err != nil || !attempt.IsAddressedTo(from.recipient.ID()):
+		r.counters.malformed.Increment()
+	case attempt.Nonce != 0:
+		r.learnSenderHome(now, from, attempt)
+		r.receiveTentative(now, from, attempt)
+	default:
+		r.learnSenderHome(now, from, attempt)
+		r.ReceiveMessage(now, from, attempt)
 	}
 }
 

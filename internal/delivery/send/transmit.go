@@ -25,6 +25,7 @@ type transmitter struct {
 	local     *receive.Receiver // of this log
 
 	confirmations confirmationBatch
+	sentContents  sentContents
 
 	// The arguments of local are kept here, so that they are not allocated.
 	source  receive.Source
@@ -142,19 +143,9 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	if c.channel.local != nil {
 		t.source = receive.NewLocalSource(&c.channel.local.Account, c.sender.ID(), pinned.Snapshot.Handle(c.channel.binding.Sender), pinned.Number, c)
 		t.local.ReceiveMessage(now, &t.source, &t.attempt)
-	} else {
-		if sent.FanOut().IsShared() {
-			t.packer.PackRecipients(&t.attempt, pinned)
-		}
-		t.Buffers.Plaintext = t.attempt.Append(t.Buffers.Plaintext[:0])
-		packet := t.sealRequest(c)
-		if isDeferrable {
-			sealing.MarkDeferrable(packet)
-		}
-		if !t.sendPacket(now, c, pinned, sent, sent.attempts > 1, packet) {
-			sent.nonce = 0
-			return sendRejected
-		}
+	} else if !t.sendAttempt(now, c, pinned, sent, isDeferrable) {
+		sent.nonce = 0
+		return sendRejected
 	}
 	sent.mayHaveArrived, sent.isKeyUnbound = true, false
 	if sent.attempts == 1 {
@@ -163,6 +154,30 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 		t.Counters.Retransmissions.Increment()
 	}
 	return sendStarted
+}
+
+// sendAttempt seals and sends t.attempt. A retry always carries the content, so delivery never depends on another recipient.
+func (t *transmitter) sendAttempt(now clock.Instant, c *conversation, pinned *epoch.Epoch, sent *outgoing, isDeferrable bool) bool {
+	t.choosePath(now, c, sent, sent.attempts > 1)
+	attempt, id := &t.attempt, t.attempt.GetMessageID()
+	switch {
+	case !sent.FanOut().IsShared():
+	case sent.attempts == 1 && t.sentContents.hasContent(now, id, sent.home):
+		attempt.Content, attempt.OmitsContent = nil, true
+	default:
+		t.packer.PackRecipients(attempt, pinned)
+	}
+	t.Buffers.Plaintext = attempt.Append(t.Buffers.Plaintext[:0])
+	packet := t.sealRequest(c)
+	if isDeferrable {
+		sealing.MarkDeferrable(packet)
+	}
+	isSent := t.sendPacket(now, c, pinned, sent, packet)
+	// A home may not open a deferrable request, or one for a recipient that has stopped answering.
+	if mayBeUnopened := isDeferrable || !c.destination.isOpen(); isSent && sent.FanOut().IsShared() && !attempt.OmitsContent && !mayBeUnopened {
+		t.sentContents.addContent(now, id, sent.home)
+	}
+	return isSent
 }
 
 // chooseEpoch returns the epoch of a message's next attempt, or nil if the relay does not hold it. One that was saved before
@@ -206,15 +221,16 @@ func (t *transmitter) startLoad(c *conversation, sent *outgoing) bool {
 
 // sendRequest seals and sends buffers.plaintext, which is about subject.
 func (t *transmitter) sendRequest(now clock.Instant, c *conversation, held *epoch.Epoch, subject *outgoing, isRetry bool) bool {
-	return t.sendPacket(now, c, held, subject, isRetry, t.sealRequest(c))
+	t.choosePath(now, c, subject, isRetry)
+	return t.sendPacket(now, c, held, subject, t.sealRequest(c))
 }
 
 func (t *transmitter) sealRequest(c *conversation) []byte {
 	return t.sealer.SealRequest(c.channel.key, c.channel.binding, t.Buffers.Plaintext)
 }
 
-func (t *transmitter) sendPacket(now clock.Instant, c *conversation, held *epoch.Epoch, subject *outgoing, isRetry bool, packet []byte) bool {
-	t.choosePath(now, c, subject, isRetry)
+// sendPacket follows choosePath.
+func (t *transmitter) sendPacket(now clock.Instant, c *conversation, held *epoch.Epoch, subject *outgoing, packet []byte) bool {
 	request := newRequest(held, c.channel.binding.Recipient, subject.home, subject.variation)
 	request.RequestID, request.Payload = c.flow.CorrelationID(), packet
 	request.Unreliable = c.destination.flow.IsDeflectionDue(now) // nearly all such probes only confirm an absence
