@@ -9,16 +9,19 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// ParseContentKey returns the key of the shared content that an encoded record defines, or that its event refers to.
-func ParseContentKey(data []byte) (key record.ContentKey, isDefinition, found bool) {
+// ParseContentKeys returns the key of the shared content that an encoded record defines, or those that its event refers to.
+func ParseContentKeys(data []byte) (keys [][len(record.ContentKey{})]byte, isDefinition bool) {
 	var parsed record.Record
 	switch {
 	case parsed.Decode(data) != nil:
-		return key, false, false
+		return nil, false
 	case parsed.Kind == record.KindContent:
-		return parsed.Content.Key, true, true
+		return append(keys, parsed.Content.Key), true
 	}
-	return parsed.Event.SharedContent.Key, false, !parsed.Event.SharedContent.IsZero()
+	for part := range parsed.Event.SharedParts {
+		keys = append(keys, part.Key)
+	}
+	return keys, false
 }
 
 // PreviewLateRecord should see all records of a late tail before HandleLateRecord does, because a message's

@@ -37,8 +37,8 @@ func (h deliveryHost) GetCongestion(now clock.Instant) ratelimit.Congestion {
 	return h.node.Links.GetCongestion(now)
 }
 
-func (h deliveryHost) ParseSharedKey(data []byte) (key replica.SharedKey, isDefinition, found bool) {
-	return delivery.ParseContentKey(data)
+func (h deliveryHost) ParseSharedKeys(data []byte) (keys []replica.SharedKey, isDefinition bool) {
+	return delivery.ParseContentKeys(data)
 }
 
 func (h deliveryHost) PreviewLateRecord(generation uint64, position store.Position, data []byte) {

@@ -76,8 +76,9 @@ type SharedKey = [16]byte
 // LateTailHandler receives the records of a lost tail that a replica turns out to hold. generation and position are
 // those at which a record was written.
 type LateTailHandler interface {
-	// ParseSharedKey returns the key of the shared record that record is, or refers to. It may be called before the log is ready.
-	ParseSharedKey(record []byte) (key SharedKey, isDefinition, found bool)
+	// ParseSharedKeys returns the key of the shared record that record is, or those that it refers to. It may be called before
+	// the log is ready.
+	ParseSharedKeys(record []byte) (keys []SharedKey, isDefinition bool)
 	// PreviewLateRecord receives all of a tail's records, and the earlier shared records that they refer to, before
 	// HandleLateRecord receives any.
 	PreviewLateRecord(generation uint64, position store.Position, record []byte)

@@ -454,8 +454,11 @@ type lateTailRecorder struct {
 	previewed map[uint64]bool
 }
 
-func (r lateTailRecorder) ParseSharedKey(record []byte) (key SharedKey, isDefinition, found bool) {
-	return key, r.decodeRecord(record) == r.sharedSerial, r.sharedSerial != 0
+func (r lateTailRecorder) ParseSharedKeys(record []byte) (keys []SharedKey, isDefinition bool) {
+	if r.sharedSerial == 0 {
+		return nil, false
+	}
+	return []SharedKey{{}}, r.decodeRecord(record) == r.sharedSerial
 }
 
 func (r lateTailRecorder) PreviewLateRecord(_ uint64, _ store.Position, record []byte) {

@@ -53,7 +53,7 @@ func (c *lateCopy) markDefined(key SharedKey) {
 	}
 }
 
-// listKeys yields the results of LateTailHandler.ParseSharedKey for the records of an entry.
+// listKeys yields the results of LateTailHandler.ParseSharedKeys for the records of an entry.
 func (c *lateCopy) listKeys(position store.Position, sealed []byte) func(yield func(key SharedKey, isDefinition bool) bool) {
 	return func(yield func(SharedKey, bool) bool) {
 		if sealedlog.ParseHeader(sealed).IsMarker() {
@@ -62,8 +62,11 @@ func (c *lateCopy) listKeys(position store.Position, sealed []byte) func(yield f
 		o := c.spool.owner
 		opened := commit.OpenBundle(o.keyring, nil, position, sealed)
 		for _, record := range opened.ListRecords() {
-			if key, isDefinition, found := o.config.LateTails.ParseSharedKey(record); found && !yield(key, isDefinition) {
-				return
+			keys, isDefinition := o.config.LateTails.ParseSharedKeys(record)
+			for _, key := range keys {
+				if !yield(key, isDefinition) {
+					return
+				}
 			}
 		}
 	}

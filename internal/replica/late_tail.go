@@ -125,7 +125,7 @@ func (s *spool) drainRecords(now clock.Instant) {
 		previewed, generation, precedesTail := s.readBundle(&s.previewed)
 		for origin, record := range previewed.ListRecords() {
 			if precedesTail {
-				if _, isDefinition, _ := o.config.LateTails.ParseSharedKey(record); !isDefinition {
+				if _, isDefinition := o.config.LateTails.ParseSharedKeys(record); !isDefinition {
 					continue
 				}
 			}

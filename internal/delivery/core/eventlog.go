@@ -46,13 +46,12 @@ func (l *EventLog) AppendRecord(now clock.Instant, appended *record.Record, urge
 }
 
 func (l *EventLog) appendAndApply(now clock.Instant, appended *record.Record, urgent bool) (store.Position, state.Effect) {
-	if appended.Kind == record.KindEvent {
-		l.shareContent(now, &appended.Event)
+	if appended.Kind == record.KindEvent && hasSharedContent(&appended.Event) {
+		appended = l.shareContent(now, appended.Account, &appended.Event)
 	}
 	l.Buffers.Write = appended.Append(l.Buffers.Write[:0])
 	position := l.appendEncoded(now, l.Buffers.Write, urgent)
 	effect := l.State.Apply(now, appended, position, len(l.Buffers.Write))
-	appended.Event.SharedContent = record.ContentReference{}
 	l.State.SortMailboxes()
 	return position, effect
 }
@@ -85,11 +84,12 @@ func (l *EventLog) AppendEvent(now clock.Instant, owner *Account, event *record.
 	if event.Type == record.TypeMessage {
 		l.RequirePair(now, &owner.Account, event.Peer)
 	}
-	l.shareContent(now, event)
+	if hasSharedContent(event) {
+		event = &l.shareContent(now, owner.ID(), event).Event
+	}
 	l.Buffers.Write = event.Append(l.Buffers.Write[:0], owner.ID())
 	position := l.appendEncoded(now, l.Buffers.Write, event.Type != record.TypeDelivered)
 	effect := l.State.ApplyEvent(now, &owner.Account, event, position, len(l.Buffers.Write))
-	event.SharedContent = record.ContentReference{}
 	l.State.SortMailboxes()
 	if event.Roles&record.RoleMailbox == 0 {
 		return position, effect
@@ -113,7 +113,7 @@ func (l *EventLog) ReadEvent(position store.Position) (*record.Event, error) {
 	event := &l.Buffers.Record.Event
 	err := l.readRecord(position, record.KindEvent, &l.Buffers.Read, &l.Buffers.Record)
 	if err == nil {
-		err = l.ResolveContent(event)
+		err = l.ResolveContent(event, nil)
 	}
 	if err != nil {
 		return nil, err

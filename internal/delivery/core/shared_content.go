@@ -3,21 +3,54 @@ package core
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/flatmap"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// The events of a message with several recipients refer to one record of its content. Only EventLog knows that: its
-// callers append and read events with their Content, so exports and transfers are self-contained.
+// The content of a message with several recipients has up to two shared parts, each a record of record.KindContent. A long
+// list of recipients is stored once for all messages of its conversation, and the rest once for all events of the message.
+// Only EventLog knows that: its callers append and read events with their Content, so exports and transfers are self-contained.
 
-// contentCache is the shared content that was last appended or read. The events of one message come in a burst.
+const (
+	// minSharedListLength keeps a list in its content unless a reference saves more than a list without a second use wastes.
+	minSharedListLength = 8
+	// listsPerGeneration bounds contentCache.lists to 2 MiB.
+	listsPerGeneration = 256
+)
+
+// contentCache spares the events of one message, which come in a burst, the hashing and the reading of their content.
 type contentCache struct {
-	latest record.SharedContent
-	read   []byte
-	record record.Record
+	appended splitContent
+	resolved splitContent // has only encoded and the references
+	// lists has those of recent events. Their records may be days old, and no longer in memory.
+	lists flatmap.Generations[record.ContentKey, *cachedList]
+
+	// Scratch space.
+	read          []byte
+	record, event record.Record
+}
+
+// splitContent is a content and its parts. No slice is ever modified, so readers may keep them.
+type splitContent struct {
+	encoded       []byte
+	list          *cachedList
+	rest          []byte // encoded without what listReference stands for
+	listReference record.ListReference
+	restReference record.ContentReference
+}
+
+type cachedList struct {
+	recipients message.RecipientList
+	// servesSeveral is the result of servesSeveralRecipients when the log had hostedCount accounts.
+	servesSeveral bool
+	hostedCount   int
 }
 
 func (l *EventLog) getContentCache() *contentCache {
@@ -27,58 +60,142 @@ func (l *EventLog) getContentCache() *contentCache {
 	return l.contents
 }
 
-// shareContent sets event.SharedContent if other events of this log can have its content, and appends that unless this
-// run already has. An earlier run may have begun to trim its own record, on a replica if not here.
-func (l *EventLog) shareContent(now clock.Instant, event *record.Event) {
-	if !event.FanOut.IsShared() || !event.HasContent() {
-		return
-	}
+func hasSharedContent(event *record.Event) bool { return event.FanOut.IsShared() && event.HasContent() }
+
+// shareContent returns the record to store for event, which is valid until the next call. It first appends the parts
+// that other events of this log can have too, unless this run already has.
+func (l *EventLog) shareContent(now clock.Instant, account identity.AccountID, event *record.Event) *record.Record {
 	cache := l.getContentCache()
-	if !bytes.Equal(cache.latest.Encoded, event.Content) {
-		cache.latest = record.SharedContent{Key: record.ComputeContentKey(event.Content), Encoded: bytes.Clone(event.Content)}
+	if cache.appended.list == nil || !bytes.Equal(cache.appended.encoded, event.Content) {
+		cache.appended = cache.splitContent(event.Content)
 	}
-	if position, exists := l.State.Contents.FindPosition(cache.latest.Key); !exists || position < l.RunStart {
-		if event.Type == record.TypeMessage && !l.servesSeveralRecipients(event.Content) {
-			return
+	split, stored := &cache.appended, &cache.event
+	stored.Kind, stored.Account, stored.Event = record.KindEvent, account, *event
+	stored.Event.Content, stored.Event.SharedList = split.rest, split.listReference
+	if !split.listReference.IsZero() {
+		l.appendPart(now, split.listReference.Key, split.list.recipients)
+	}
+	if event.Type == record.TypeSent || l.servesSeveralRecipients(split.list) {
+		if split.restReference.IsZero() {
+			split.restReference = newContentReference(split.rest)
 		}
-		cache.record.Kind, cache.record.Content = record.KindContent, cache.latest
-		l.appendAndApply(now, &cache.record, false) // the event follows
+		l.appendPart(now, split.restReference.Key, split.rest)
+		stored.Event.SharedContent = split.restReference
 	}
-	event.SharedContent = record.ContentReference{Key: cache.latest.Key, Size: uint16(len(event.Content))}
+	return stored
 }
 
-func (l *EventLog) servesSeveralRecipients(encoded []byte) bool {
-	content, _ := protocol.DecodeContent(encoded)
-	servedCount := 0
-	for _, recipient := range content.Recipients.All() {
-		if l.FindAccount(recipient).IsServed() {
-			if servedCount++; servedCount > 1 {
-				return true
+func newContentReference(part []byte) record.ContentReference {
+	return record.ContentReference{Key: record.ComputeContentKey(part), Size: uint16(len(part))}
+}
+
+func (c *contentCache) splitContent(encoded []byte) splitContent {
+	split := splitContent{encoded: bytes.Clone(encoded)}
+	recipients, offset := protocol.LocateRecipients(split.encoded)
+	if recipients.Len() < minSharedListLength {
+		split.list, split.rest = &cachedList{recipients: recipients}, split.encoded
+		return split
+	}
+	split.listReference = record.ListReference{ContentReference: newContentReference(recipients), Offset: uint16(offset)}
+	split.list, split.rest = c.internList(split.listReference.Key, recipients), slices.Concat(encoded[:offset], encoded[offset+len(recipients):])
+	return split
+}
+
+func (c *contentCache) internList(key record.ContentKey, recipients message.RecipientList) *cachedList {
+	list, isCached := c.lists.Find(key)
+	if !isCached {
+		list = &cachedList{recipients: bytes.Clone(recipients)}
+	}
+	c.lists.Put(key, list, listsPerGeneration)
+	return list
+}
+
+// appendPart ignores a record of an earlier run, which may have begun to trim it, on a replica if not here.
+func (l *EventLog) appendPart(now clock.Instant, key record.ContentKey, encoded []byte) {
+	if position, exists := l.State.Contents.FindPosition(key); !exists || position < l.RunStart {
+		part := &l.contents.record
+		part.Kind, part.Content = record.KindContent, record.SharedContent{Key: key, Encoded: encoded}
+		l.appendAndApply(now, part, false) // the event follows
+	}
+}
+
+// servesSeveralRecipients may be out of date after moves, which only costs space.
+func (l *EventLog) servesSeveralRecipients(list *cachedList) bool {
+	if list.hostedCount != l.State.HostedCount() {
+		servedCount := 0
+		for _, recipient := range list.recipients.All() {
+			if l.FindAccount(recipient).IsServed() {
+				if servedCount++; servedCount > 1 {
+					break
+				}
 			}
 		}
+		list.servesSeveral, list.hostedCount = servedCount > 1, l.State.HostedCount()
 	}
-	return false
+	return list.servesSeveral
 }
 
-// ResolveContent replaces the SharedContent of event by its Content, which is read-only.
-func (l *EventLog) ResolveContent(event *record.Event) error {
-	if event.SharedContent.IsZero() {
+// ResolveContent replaces the shared parts of event by its whole Content, which is read-only. It looks for each in
+// lateParts, which may be nil, before it reads the log.
+func (l *EventLog) ResolveContent(event *record.Event, lateParts map[record.ContentKey][]byte) (err error) {
+	if event.SharedContent.IsZero() && event.SharedList.IsZero() {
 		return nil
 	}
 	cache := l.getContentCache()
-	if key := event.SharedContent.Key; cache.latest.Key != key {
-		position, exists := l.State.Contents.FindPosition(key)
-		if !exists {
-			return fmt.Errorf("the log has no content with key %x", key)
-		}
-		stored, err := l.ReadContent(position)
-		if err != nil {
+	encoded := cache.findWhole(event)
+	if encoded == nil {
+		if encoded, err = l.joinParts(event, lateParts); err != nil {
 			return err
 		}
-		cache.latest = record.SharedContent{Key: key, Encoded: bytes.Clone(stored.Content.Encoded)}
+		cache.resolved = splitContent{encoded: encoded, listReference: event.SharedList, restReference: event.SharedContent}
 	}
-	event.Content, event.SharedContent = cache.latest.Encoded, record.ContentReference{}
+	event.Content, event.SharedContent, event.SharedList = encoded, record.ContentReference{}, record.ListReference{}
 	return nil
+}
+
+// findWhole returns nil unless the whole content of event is cached.
+func (c *contentCache) findWhole(event *record.Event) []byte {
+	for _, cached := range [...]*splitContent{&c.resolved, &c.appended} {
+		if !event.SharedContent.IsZero() && cached.restReference == event.SharedContent && cached.listReference == event.SharedList {
+			return cached.encoded
+		}
+	}
+	return nil
+}
+
+func (l *EventLog) joinParts(event *record.Event, lateParts map[record.ContentKey][]byte) (encoded []byte, err error) {
+	var recipients []byte
+	if key := event.SharedList.Key; !event.SharedList.IsZero() {
+		if list, isCached := l.contents.lists.Find(key); isCached {
+			recipients = list.recipients
+		} else if recipients, err = l.readPart(key, lateParts); err != nil {
+			return nil, err
+		}
+		recipients = l.contents.internList(key, recipients).recipients
+	}
+	rest, offset := event.Content, int(event.SharedList.Offset)
+	if !event.SharedContent.IsZero() {
+		if rest, err = l.readPart(event.SharedContent.Key, lateParts); err != nil {
+			return nil, err
+		}
+	}
+	if offset > len(rest) {
+		return nil, fmt.Errorf("the list of recipients has offset %d in a content of %d bytes", offset, len(rest))
+	}
+	return slices.Concat(rest[:offset], recipients, rest[offset:]), nil
+}
+
+// readPart returns a slice that is valid until the next read or append.
+func (l *EventLog) readPart(key record.ContentKey, lateParts map[record.ContentKey][]byte) ([]byte, error) {
+	if part, isLate := lateParts[key]; isLate {
+		return part, nil
+	}
+	position, exists := l.State.Contents.FindPosition(key)
+	if !exists {
+		return nil, fmt.Errorf("the log has no content with key %x", key)
+	}
+	stored, err := l.ReadContent(position)
+	return stored.Content.Encoded, err
 }
 
 // ReadContent reads the record of record.KindContent at position. The result is valid until the next read or append.
@@ -87,7 +204,7 @@ func (l *EventLog) ReadContent(position store.Position) (*record.Record, error) 
 	return &cache.record, l.readRecord(position, record.KindContent, &cache.read, &cache.record)
 }
 
-// MaxEventLoads is how often FindEventLoad can have a result for one event: for its record, and then for its content.
+// MaxEventLoads is how often FindEventLoad can have a result for one event: for its record, and then for its shared parts.
 const MaxEventLoads = 2
 
 // FindEventLoad is Log.FindLoad for ReadEvent. It invalidates the result of an earlier read.
@@ -95,10 +212,7 @@ func (l *EventLog) FindEventLoad(position store.Position) (load func()) {
 	if load = l.Log.FindLoad(position); load != nil {
 		return load
 	}
-	if contentPosition, needsRead := l.locateContent(position); needsRead {
-		return l.Log.FindLoad(contentPosition)
-	}
-	return nil
+	return l.findPartsLoad(l.peekEvent(position))
 }
 
 // ReadLoadedEvent is ReadEvent, but returns the result of FindEventLoad instead if there is one. It decodes the record only once.
@@ -110,12 +224,10 @@ func (l *EventLog) ReadLoadedEvent(position store.Position) (event *record.Event
 		return nil, nil, err
 	}
 	event = &l.Buffers.Record.Event
-	if contentPosition, needsRead := l.locateUncached(event); needsRead {
-		if load = l.Log.FindLoad(contentPosition); load != nil {
-			return nil, load, nil
-		}
+	if load = l.findPartsLoad(event); load != nil {
+		return nil, load, nil
 	}
-	return event, nil, l.ResolveContent(event)
+	return event, nil, l.ResolveContent(event, nil)
 }
 
 // AwaitEventLoad is Log.AwaitLoad for ReadEvent. It invalidates the result of an earlier read.
@@ -123,23 +235,42 @@ func (l *EventLog) AwaitEventLoad(position store.Position) (isLoaded bool) {
 	if !l.Log.AwaitLoad(position) {
 		return false
 	}
-	contentPosition, needsRead := l.locateContent(position)
-	return !needsRead || l.Log.AwaitLoad(contentPosition)
+	for partPosition := range l.locateUncachedParts(l.peekEvent(position)) {
+		if !l.Log.AwaitLoad(partPosition) {
+			return false
+		}
+	}
+	return true
 }
 
-// locateContent returns the position of the second record that ReadEvent would read for the event at eventPosition.
-// It leaves errors to that call.
-func (l *EventLog) locateContent(eventPosition store.Position) (position store.Position, needsRead bool) {
-	stored := &l.Buffers.Record
-	if l.State.Contents.Len() == 0 || l.readRecord(eventPosition, record.KindEvent, &l.Buffers.Read, stored) != nil {
-		return 0, false
+// peekEvent returns the unresolved event at position, or nil if the log has no shared parts. It leaves errors to ReadEvent.
+func (l *EventLog) peekEvent(position store.Position) *record.Event {
+	if l.State.Contents.Len() == 0 || l.readRecord(position, record.KindEvent, &l.Buffers.Read, &l.Buffers.Record) != nil {
+		return nil
 	}
-	return l.locateUncached(&stored.Event)
+	return &l.Buffers.Record.Event
 }
 
-func (l *EventLog) locateUncached(event *record.Event) (position store.Position, needsRead bool) {
-	if reference := &event.SharedContent; !reference.IsZero() && reference.Key != l.getContentCache().latest.Key {
-		return l.State.Contents.FindPosition(reference.Key)
+func (l *EventLog) findPartsLoad(event *record.Event) (load func()) {
+	for position := range l.locateUncachedParts(event) {
+		load = JoinLoads(load, l.Log.FindLoad(position))
 	}
-	return 0, false
+	return load
+}
+
+// locateUncachedParts yields the positions of the records that ResolveContent would read for event, which may be nil.
+func (l *EventLog) locateUncachedParts(event *record.Event) func(yield func(store.Position) bool) {
+	return func(yield func(store.Position) bool) {
+		if event == nil || !event.FanOut.IsShared() || l.getContentCache().findWhole(event) != nil {
+			return
+		}
+		for part := range event.SharedParts {
+			if _, isCached := l.contents.lists.Find(part.Key); isCached {
+				continue
+			}
+			if position, exists := l.State.Contents.FindPosition(part.Key); exists && !yield(position) {
+				return
+			}
+		}
+	}
 }

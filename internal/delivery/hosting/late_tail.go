@@ -40,10 +40,7 @@ func (l *Salvager) PreviewContent(late record.SharedContent) {
 // HandleRecord merges or quarantines a previewed record.
 func (l *Salvager) HandleRecord(now clock.Instant, late *record.Record, origin record.Origin) {
 	event := late.Event
-	if content, found := l.lateContents[event.SharedContent.Key]; found {
-		event.Content, event.SharedContent = content, record.ContentReference{}
-	}
-	if err := l.events.ResolveContent(&event); err != nil { // the transfer of its copy was interrupted, and will be repeated
+	if err := l.events.ResolveContent(&event, l.lateContents); err != nil { // the transfer of its copy was interrupted, and will be repeated
 		l.Logger.Warn("cannot use a message of a late log tail", "account", late.Account, "id", event.GetMessageID(), "error", err)
 		return
 	}

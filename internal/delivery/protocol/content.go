@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"unicode/utf8"
 
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -84,6 +85,12 @@ func readContentExtensions(extensions wire.Extensions, content *message.Content)
 		}
 	}
 	return len(content.Thread) <= message.MaxThreadSize && (content.Recipients == nil || content.Recipients.IsValid())
+}
+
+// LocateRecipients returns the list of recipients of an encoded content, which it aliases, and its offset there.
+func LocateRecipients(encoded []byte) (recipients message.RecipientList, offset int) {
+	content, _ := DecodeContent(encoded)
+	return content.Recipients, bytes.Index(encoded, content.Recipients)
 }
 
 // IsValidText reports whether the text fields of content are valid UTF-8.

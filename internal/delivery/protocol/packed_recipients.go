@@ -33,13 +33,12 @@ type packedList struct {
 
 // PackRecipients changes how m is encoded for an attempt in held, until the next call. m.Content is then incomplete.
 func (p *RecipientPacker) PackRecipients(m *Message, held *epoch.Epoch) {
-	content, _ := DecodeContent(m.Content)
-	indexes := p.findIndexes(content.Recipients, held)
+	recipients, offset := LocateRecipients(m.Content)
+	indexes := p.findIndexes(recipients, held)
 	if len(indexes) == 0 {
 		return
 	}
-	offset := bytes.Index(m.Content, content.Recipients)
-	p.content = append(append(p.content[:0], m.Content[:offset]...), m.Content[offset+len(content.Recipients):]...)
+	p.content = append(append(p.content[:0], m.Content[:offset]...), m.Content[offset+len(recipients):]...)
 	p.encoded = append(binary.AppendUvarint(p.encoded[:0], uint64(offset)), indexes...)
 	m.Content, m.packedRecipients = p.content, p.encoded
 }

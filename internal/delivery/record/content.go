@@ -14,13 +14,14 @@ const MaxContentLocations = 512
 // ContentKey names a content by its hash, so a reference stays valid when compaction moves the content.
 type ContentKey [16]byte
 
-// ComputeContentKey returns the key of a result of protocol.AppendContent.
+// ComputeContentKey returns the key of a SharedContent.Encoded.
 func ComputeContentKey(content []byte) ContentKey {
 	digest := sha256.Sum256(content)
 	return ContentKey(digest[:])
 }
 
-// SharedContent is the content of a message with several recipients, which a log stores once for all of its events.
+// SharedContent is a part of the content of a message with several recipients, which a log stores once for all events that
+// have it: the list of recipients, or the rest.
 type SharedContent struct {
 	Key     ContentKey
 	Encoded []byte
@@ -43,6 +44,28 @@ func (r *ContentReference) read(reader *wire.Reader) {
 	reader.Fill(r.Key[:])
 	if r.Size = reader.Uint16(); r.IsZero() || r.Size > MaxSize {
 		reader.Fail()
+	}
+}
+
+// ListReference stands for the recipients' IDs that are cut out of an event's content. The zero value is none.
+type ListReference struct {
+	ContentReference
+	Offset uint16 // in the rest of the content
+}
+
+func (r *ListReference) append(buffer []byte) []byte {
+	return binary.AppendUvarint(r.ContentReference.append(buffer), uint64(r.Offset))
+}
+
+func (r *ListReference) read(reader *wire.Reader) {
+	r.ContentReference.read(reader)
+	r.Offset = uint16(min(reader.Uvarint(), MaxSize))
+}
+
+// SharedParts yields those of the event's SharedList and SharedContent that are present.
+func (e *Event) SharedParts(yield func(*ContentReference) bool) {
+	if (e.SharedList.IsZero() || yield(&e.SharedList.ContentReference)) && !e.SharedContent.IsZero() {
+		yield(&e.SharedContent)
 	}
 }
 

@@ -41,6 +41,7 @@ const (
 
 // These flags share the byte of the Type.
 const (
+	flagSharedList    = 0x20
 	flagDeliveries    = 0x40
 	flagSharedContent = 0x80
 )
@@ -151,6 +152,7 @@ type Event struct {
 	Attempts          uint32                // other types
 	Content           []byte                // TypeMessage and TypeSent: encoded by protocol.AppendContent
 	SharedContent     ContentReference      // replaces Content, but only within a log: core.EventLog sets and resolves it
+	SharedList        ListReference         // likewise replaces the list of recipients in Content or SharedContent
 	Deliveries        DeliveryList          // a new TypeSent with several recipients
 }
 
@@ -203,6 +205,9 @@ func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 	if len(e.Deliveries) > 0 {
 		buffer = wire.AppendBytes(buffer, e.Deliveries)
 	}
+	if !e.SharedList.IsZero() {
+		buffer = e.SharedList.append(buffer)
+	}
 	if !e.SharedContent.IsZero() {
 		return e.SharedContent.append(buffer)
 	}
@@ -224,6 +229,9 @@ func (e *Event) encodeType() byte {
 	encoded := byte(e.Type)
 	if len(e.Deliveries) > 0 {
 		encoded |= flagDeliveries
+	}
+	if !e.SharedList.IsZero() {
+		encoded |= flagSharedList
 	}
 	if !e.SharedContent.IsZero() {
 		encoded |= flagSharedContent
@@ -253,7 +261,7 @@ func (e *Event) HasContent() bool { return e.Type == TypeMessage || e.Type == Ty
 
 func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
 	flags, typeFlags := reader.Uint8(), reader.Uint8()
-	roles, eventType := Roles(flags&^(flagNeedsKeyBinding|flagAnnouncedDeadline|flagBootExpiry)), Type(typeFlags&^(flagDeliveries|flagSharedContent))
+	roles, eventType := Roles(flags&^(flagNeedsKeyBinding|flagAnnouncedDeadline|flagBootExpiry)), Type(typeFlags&^(flagSharedList|flagDeliveries|flagSharedContent))
 	if roles >= roleLimit || eventType >= typeLimit {
 		reader.Fail()
 		eventType = 0
@@ -301,6 +309,9 @@ func (e *Event) readContent(reader *wire.Reader, typeFlags byte) {
 		if e.Deliveries = reader.Bytes(); !e.hasValidDeliveries() {
 			reader.Fail()
 		}
+	}
+	if typeFlags&flagSharedList != 0 && e.HasContent() {
+		e.SharedList.read(reader)
 	}
 	switch {
 	case !e.HasContent():

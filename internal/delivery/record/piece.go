@@ -83,7 +83,7 @@ func (r *Record) IsExportOf(account identity.AccountID) bool {
 		return r.Account == account && r.Chunk.isExportOf(account)
 	case r.Kind == KindEvent && r.Event.HasContent():
 		_, err := protocol.DecodeContent(r.Event.Content)
-		return err == nil && r.Account == account && len(r.Event.Deliveries) == 0
+		return err == nil && r.Account == account && len(r.Event.Deliveries) == 0 && r.Event.SharedList.IsZero()
 	}
 	return !slices.Contains(localKinds, r.Kind) && r.Account == account
 }

@@ -80,9 +80,9 @@ func (s *State) Apply(now clock.Instant, applied *record.Record, position store.
 // ApplyEvent is Apply for a record of record.KindEvent. It spares a message's path the lookup of owner and a record.Record.
 func (s *State) ApplyEvent(now clock.Instant, owner *Account, event *record.Event, position store.Position, size int) (effect Effect) {
 	now, s.applied = s.uptime.readClock(now), position
-	if !event.SharedContent.IsZero() {
-		s.Contents.applyReference(event.SharedContent.Key, position)
-		size += int(event.SharedContent.Size) // an export has a copy for each event
+	for part := range event.SharedParts {
+		s.Contents.applyReference(part.Key, position)
+		size += int(part.Size) // an export has a copy for each event
 	}
 	changesState := event.Roles&record.RoleState != 0
 	isNewEntry := event.Roles&record.RoleMailbox != 0 && !owner.getData().mailbox.Relocate(event.Stamp, position)
