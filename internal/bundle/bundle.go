@@ -2,7 +2,8 @@
 //
 //	Version (1) | records, each preceded by its size (2)
 //
-// A record's offset is the sum of the sizes of the earlier records and of their prefixes.
+// A record's offset is the sum of the stored sizes of the earlier records and of their prefixes. One that resembles an
+// earlier record may be stored as a patch: see AppendSimilar.
 package bundle
 
 import (
@@ -36,13 +37,26 @@ func AppendRecord(encoded, record []byte) []byte {
 // GetEndOffset returns the offset that the next record of encoded would have.
 func GetEndOffset(encoded []byte) int { return len(encoded) - 1 }
 
-// GetRecord returns the record at offset, which aliases encoded, and the offset that follows it.
-// The error is wire.ErrMalformed if the record would extend beyond the bundle.
-func GetRecord(encoded []byte, offset int) (record []byte, next int, err error) {
+// GetRecord returns the record at offset, and the offset that follows it. The record aliases encoded, or buffer if it is
+// stored as a patch. The error is wire.ErrMalformed if no whole record can start there.
+func GetRecord(buffer, encoded []byte, offset int) (record []byte, next int, err error) {
+	record, isPatch, err := getItem(encoded, offset)
+	if next = offset + PrefixSize + len(record); isPatch && err == nil {
+		record, err = applyPatch(buffer, encoded[:1+offset], record)
+	}
+	return record, next, err
+}
+
+// getItem returns the stored bytes of the record or patch at offset.
+func getItem(encoded []byte, offset int) (item []byte, isPatch bool, err error) {
 	reader := wire.NewReader(encoded)
 	reader.Next(1 + offset)
-	record = reader.Next(int(reader.Uint16()))
-	return record, offset + PrefixSize + len(record), reader.Err()
+	size := int(reader.Uint16())
+	if isPatch = size > MaxRecordSize; isPatch {
+		size -= MaxRecordSize
+	}
+	item = reader.Next(size)
+	return item, isPatch, reader.Err()
 }
 
 // IsValid reports whether encoded has the current Version and consists of one or more whole records.
@@ -51,8 +65,9 @@ func IsValid(encoded []byte) bool {
 		return false
 	}
 	var err error
+	var buffer [maxPatchedSize]byte
 	for offset := 0; offset < GetEndOffset(encoded) && err == nil; {
-		_, offset, err = GetRecord(encoded, offset)
+		_, offset, err = GetRecord(buffer[:], encoded, offset)
 	}
 	return err == nil
 }

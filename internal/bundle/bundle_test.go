@@ -9,7 +9,7 @@ func TestRecordsAreReadAtTheirOffsets(t *testing.T) {
 	}
 	offset := 0
 	for _, expected := range []string{"ab", "", "c"} {
-		record, next, err := GetRecord(encoded, offset)
+		record, next, err := GetRecord(nil, encoded, offset)
 		if err != nil || string(record) != expected {
 			t.Fatalf("record at offset %d is %q with error %v, expected %q", offset, record, err, expected)
 		}

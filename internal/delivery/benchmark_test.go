@@ -43,7 +43,7 @@ func (l *ringLog) HasFreeSpace() bool     { return l.end-l.start < ringSize*9/10
 
 func (l *ringLog) Trim(_ clock.Instant, before store.Position) { l.start = before }
 
-func (l *ringLog) Append(_ clock.Instant, data []byte, _ bool) store.Position {
+func (l *ringLog) AppendSimilar(_ clock.Instant, data []byte, _ bool, _ store.Position) store.Position {
 	position := l.end
 	binary.LittleEndian.PutUint16(l.data[position%ringSize:], uint16(len(data)))
 	l.end += store.Position(2 + copy(l.data[position%ringSize+2:], data))

@@ -50,7 +50,7 @@ func (l *fakeLog) GetCompactionBudget(store.Position) int64 {
 	return cmp.Or(l.compactionBudget, 1<<40)
 }
 
-func (l *fakeLog) Append(_ clock.Instant, data []byte, urgent bool) store.Position {
+func (l *fakeLog) AppendSimilar(_ clock.Instant, data []byte, urgent bool, _ store.Position) store.Position {
 	position := l.end
 	l.positions, l.records = append(l.positions, position), append(l.records, lateRecord{l.generation, position, slices.Clone(data)})
 	l.end += store.Position(len(data) + fakeRecordOverhead)

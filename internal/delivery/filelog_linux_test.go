@@ -68,9 +68,9 @@ func (l *fileLog) Read(position store.Position, buffer []byte) ([]byte, store.Po
 	return l.records.ReadRecord(position, buffer)
 }
 
-func (l *fileLog) Append(now clock.Instant, data []byte, _ bool) store.Position {
+func (l *fileLog) AppendSimilar(now clock.Instant, data []byte, _ bool, similar store.Position) store.Position {
 	l.bytesByKind[record.PeekKind(data)] += len(data)
-	return l.records.AppendRecord(now, data, l.committed)
+	return l.records.AppendRecord(now, data, similar, l.committed)
 }
 
 func (l *fileLog) Trim(_ clock.Instant, before store.Position) {

@@ -42,8 +42,8 @@ func (h receiverHost) AppendMessage(now clock.Instant, recipient *state.Account,
 	return effect.Pair
 }
 
-func (h receiverHost) AppendConfirmation(now clock.Instant, recipient *state.Account, confirmation *record.Record) store.Position {
-	return h.engine.events.AppendConfirmation(now, core.ToAccount(recipient), confirmation)
+func (h receiverHost) AppendConfirmation(now clock.Instant, recipient *state.Account, confirmation *record.Record, subject *protocol.Descriptor) store.Position {
+	return h.engine.events.AppendConfirmation(now, core.ToAccount(recipient), confirmation, subject)
 }
 
 func (h receiverHost) RestorePair(now clock.Instant, recipient *state.Account, sender identity.AccountID) error {

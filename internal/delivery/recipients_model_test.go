@@ -69,6 +69,9 @@ func (m *listModel) sendList() {
 	for _, index := range m.random.Perm(len(m.users))[:2+m.random.IntN(len(m.users)-1)] {
 		tracked.recipients = append(tracked.recipients, m.users[index])
 	}
+	if len(m.lists)%4 == 0 { // a list that is long enough to be stored once, and recurs
+		tracked.recipients = m.users
+	}
 	tracked.submission = newListSubmission(strconv.Itoa(len(m.lists)), tracked.recipients...)
 	tracked.submission.AutoRetry, m.lists = m.random.IntN(4) == 0, append(m.lists, tracked)
 	if tracked.request = from.submit(tracked.submission); tracked.request.err == nil {

@@ -412,3 +412,40 @@ func TestLostBodyCostsTheOtherRecipientsOfItsHomeOneRoundTrip(t *testing.T) {
 	w.runFor(time.Minute)
 	unreached.expectBodies("first", "second", "third")
 }
+
+func encodeIDs(users []*user) (encoded string) {
+	for _, listed := range users {
+		encoded += string(listed.account.ID[:])
+	}
+	return encoded
+}
+
+func TestListOfRecipientsIsStoredOnceForItsConversationWhileAnEventNeedsIt(t *testing.T) {
+	w := newWorld(t, 1, 3, 30, func(limits *delivery.Limits) { limits.CompactionSlackBytes, limits.CheckpointBytes = 16<<10, 8<<10 })
+	sender, home, unread := w.users[0], w.relays[1], w.users[1]
+	ended, continued := w.users[20:], w.users[1:11]
+	sender.sendToAll("ended", ended...)
+	for _, body := range []string{"first", "second", "third"} {
+		sender.sendToAll(body, continued...)
+		w.runFor(time.Second)
+	}
+	for _, relay := range w.relays {
+		expectEqual(t, "copies of the list", relay.countRecordsWith(encodeIDs(continued)), 1)
+	}
+	readAndAcknowledge(w.users[2:]...)
+	for round := range 300 {
+		sender.deliverEach(w.users[4], fmt.Sprint(round, strings.Repeat("x", 100)))
+		readAndAcknowledge(sender, w.users[4])
+	}
+	expectEqual(t, "copies of the unused list", home.countRecordsWith(encodeIDs(ended)), 0)
+	expectBetween(t, "copies of the list of unread messages", home.countRecordsWith(encodeIDs(continued)), 1, 2) // a trim may be in progress
+	home.restart()
+	unread.expectBodies("first", "second", "third")
+	for _, event := range unread.events {
+		expectEqual(t, "recipients", string(event.Recipients), encodeIDs(continued))
+	}
+	sender.sendToAll("resumed", ended...)
+	w.runFor(time.Minute)
+	home.restart()
+	w.users[22].expectBodies("resumed")
+}

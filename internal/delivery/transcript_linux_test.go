@@ -60,7 +60,7 @@ func (s *agedShard) writeHistories(random *rand.Rand) (eventCounts []int, totalC
 		}
 		chunk.First = chunk.Last
 		encoded = (&record.Record{Kind: record.KindTranscriptChunk, Account: owner, Chunk: chunk}).Append(encoded[:0])
-		s.log.Append(s.now, encoded, false)
+		s.log.AppendSimilar(s.now, encoded, false, store.MaxPosition)
 	}
 	return eventCounts, totalCount
 }

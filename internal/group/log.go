@@ -166,18 +166,30 @@ func (l *Log) VoidGeneration() uint64 { return l.DataLossGeneration() }
 // Append copies record to the log and returns its position. An urgent record is committed at once, with all earlier
 // ones; any other within about a second. It panics if the Log is following, or record exceeds MaxRecordSize.
 func (l *Log) Append(now clock.Instant, record []byte, urgent bool) store.Position {
+	return l.AppendSimilar(now, record, urgent, store.MaxPosition)
+}
+
+// AppendSimilar is Append for a record that resembles the one at similar. It takes less space if both are in one bundle.
+func (l *Log) AppendSimilar(now clock.Instant, record []byte, urgent bool, similar store.Position) store.Position {
 	if l.term == 0 && l.err == nil || len(record) > MaxRecordSize {
 		panic(fmt.Sprintf("group: append of %d bytes in term %d, expected at most %d bytes and a leading log", len(record), l.term, MaxRecordSize))
 	}
 	position := l.end
-	if l.end += store.Position(bundle.PrefixSize + len(record)); l.err != nil {
+	if l.err != nil {
+		l.end += store.Position(bundle.PrefixSize + len(record))
 		return position
 	}
 	last := len(l.pending) - 1
 	if last < 0 || getEntryKind(l.pending[last].data) != entryBundle || !bundle.CanAppend(l.pending[last].data, record) {
 		last = l.addPendingEntry(position, bundle.New(nil))
 	}
-	l.pending[last].data = bundle.AppendRecord(l.pending[last].data, record)
+	entry := &l.pending[last]
+	if entry.start <= similar && similar < position {
+		entry.data = bundle.AppendSimilar(entry.data, record, int(similar-entry.start))
+	} else {
+		entry.data = bundle.AppendRecord(entry.data, record)
+	}
+	l.end = entry.start + getEntrySpan(entry.data)
 	if urgent || l.end-l.pending[0].start >= lazyBatchBytes {
 		l.ScheduleCommit(now)
 	} else {
@@ -225,7 +237,7 @@ func (l *Log) Read(position store.Position, buffer []byte) (record []byte, next 
 	if err != nil {
 		return nil, 0, err
 	}
-	record, nextOffset, err := bundle.GetRecord(data, int(position-start))
+	record, nextOffset, err := bundle.GetRecord(buffer, data, int(position-start))
 	if err != nil {
 		return nil, 0, fmt.Errorf("no record starts at position %d: %w", position, err)
 	}

@@ -59,7 +59,12 @@ func (l *Log) Committed() store.Position { return l.pipeline.GetPublishedEnd() }
 // Append copies record, of at most MaxRecordSize bytes, to the log and returns its position.
 // An urgent record is committed at once, with all earlier ones; any other within about a second.
 func (l *Log) Append(now clock.Instant, record []byte, urgent bool) store.Position {
-	return l.pipeline.AppendRecord(now, record, urgent)
+	return l.AppendSimilar(now, record, urgent, store.MaxPosition)
+}
+
+// AppendSimilar is Append for a record that resembles the one at similar. It takes less space if both are in one bundle.
+func (l *Log) AppendSimilar(now clock.Instant, record []byte, urgent bool, similar store.Position) store.Position {
+	return l.pipeline.AppendRecord(now, record, urgent, similar)
 }
 
 // ScheduleCommit has the records appended so far committed from deadline on, or earlier.

@@ -26,10 +26,36 @@ type EventLog struct {
 	RunStart       store.Position // the log's end at the promotion
 
 	contents *contentCache // nil until it is needed
+
+	// The latest record with a similarityKey.
+	similarKey      similarityKey
+	similarPosition store.Position
 }
 
-func (l *EventLog) appendEncoded(now clock.Instant, encoded []byte, urgent bool) store.Position {
-	position := l.Log.Append(now, encoded, urgent)
+// similarityKey is equal for the records of one step of one message's deliveries, which differ in little but their
+// recipients. It is zero for all other records.
+type similarityKey struct {
+	id        message.ID
+	kind      record.Kind
+	eventType record.Type
+}
+
+func newSimilarityKey(subject *protocol.Descriptor, kind record.Kind, eventType record.Type) similarityKey {
+	if !subject.FanOut.IsShared() {
+		return similarityKey{}
+	}
+	return similarityKey{subject.GetMessageID(), kind, eventType}
+}
+
+func (l *EventLog) appendEncoded(now clock.Instant, encoded []byte, urgent bool, key similarityKey) store.Position {
+	similar, hasKey := store.MaxPosition, key != similarityKey{}
+	if hasKey && key == l.similarKey {
+		similar = l.similarPosition
+	}
+	position := l.Log.AppendSimilar(now, encoded, urgent, similar)
+	if hasKey {
+		l.similarKey, l.similarPosition = key, position
+	}
 	if urgent {
 		l.Commits.UrgentEnd = position + 1
 		l.Load.RecordAppend(now, position+1)
@@ -42,15 +68,15 @@ func (l *EventLog) AppendRecord(now clock.Instant, appended *record.Record, urge
 	if sender, concernsPair := appended.GetPairSender(); concernsPair {
 		l.RequirePair(now, l.State.InternAccount(appended.Account), sender)
 	}
-	return l.appendAndApply(now, appended, urgent)
+	return l.appendAndApply(now, appended, urgent, similarityKey{})
 }
 
-func (l *EventLog) appendAndApply(now clock.Instant, appended *record.Record, urgent bool) (store.Position, state.Effect) {
+func (l *EventLog) appendAndApply(now clock.Instant, appended *record.Record, urgent bool, key similarityKey) (store.Position, state.Effect) {
 	if appended.Kind == record.KindEvent && hasSharedContent(&appended.Event) {
 		appended = l.shareContent(now, appended.Account, &appended.Event)
 	}
 	l.Buffers.Write = appended.Append(l.Buffers.Write[:0])
-	position := l.appendEncoded(now, l.Buffers.Write, urgent)
+	position := l.appendEncoded(now, l.Buffers.Write, urgent, key)
 	effect := l.State.Apply(now, appended, position, len(l.Buffers.Write))
 	l.State.SortMailboxes()
 	return position, effect
@@ -60,11 +86,11 @@ func (l *EventLog) appendAndApply(now clock.Instant, appended *record.Record, ur
 // an eviction. Any other restates what memory has, and applying it would only make a pair or its fingerprints younger.
 func (l *EventLog) AppendCopy(now clock.Instant, copied *record.Record) store.Position {
 	if kind := copied.Kind; kind == record.KindEvent || kind == record.KindContent || kind == record.KindTranscriptChunk || kind == record.KindRun || kind == record.KindEvictions {
-		position, _ := l.appendAndApply(now, copied, false)
+		position, _ := l.appendAndApply(now, copied, false, similarityKey{})
 		return position
 	}
 	l.Buffers.Write = copied.Append(l.Buffers.Write[:0])
-	return l.appendEncoded(now, l.Buffers.Write, false)
+	return l.appendEncoded(now, l.Buffers.Write, false, similarityKey{})
 }
 
 // AppendSetting appends a record about owner's tokens, block list or home.
@@ -88,7 +114,7 @@ func (l *EventLog) AppendEvent(now clock.Instant, owner *Account, event *record.
 		event = &l.shareContent(now, owner.ID(), event).Event
 	}
 	l.Buffers.Write = event.Append(l.Buffers.Write[:0], owner.ID())
-	position := l.appendEncoded(now, l.Buffers.Write, event.Type != record.TypeDelivered)
+	position := l.appendEncoded(now, l.Buffers.Write, event.Type != record.TypeDelivered, newSimilarityKey(&event.Descriptor, record.KindEvent, event.Type))
 	effect := l.State.ApplyEvent(now, &owner.Account, event, position, len(l.Buffers.Write))
 	l.State.SortMailboxes()
 	if event.Roles&record.RoleMailbox == 0 {
@@ -101,9 +127,10 @@ func (l *EventLog) AppendEvent(now clock.Instant, owner *Account, event *record.
 	return position, effect
 }
 
-// AppendConfirmation appends and applies a record of record.KindConfirmation. Its commit is not urgent.
-func (l *EventLog) AppendConfirmation(now clock.Instant, owner *Account, confirmation *record.Record) store.Position {
-	position, _ := l.AppendRecord(now, confirmation, false)
+// AppendConfirmation appends and applies a record of record.KindConfirmation, which is about subject. Its commit is not urgent.
+func (l *EventLog) AppendConfirmation(now clock.Instant, owner *Account, confirmation *record.Record, subject *protocol.Descriptor) store.Position {
+	l.RequirePair(now, &owner.Account, confirmation.Peer)
+	position, _ := l.appendAndApply(now, confirmation, false, newSimilarityKey(subject, record.KindConfirmation, record.TypeMessage))
 	l.WakeUps.noteEvent(now, owner, confirmation.Stamp)
 	return position
 }

@@ -44,9 +44,9 @@ type Reader interface {
 
 // Appender changes a Log. A Standby calls none of its methods.
 type Appender interface {
-	// Append copies record to the end of the log and returns its position. An urgent record is
-	// committed at once; any other shares a later commit.
-	Append(now clock.Instant, record []byte, urgent bool) store.Position
+	// AppendSimilar copies record to the end of the log and returns its position. An urgent record is committed at once;
+	// any other shares a later commit. It may take less space if it resembles the record at similar, unless that is store.MaxPosition.
+	AppendSimilar(now clock.Instant, record []byte, urgent bool, similar store.Position) store.Position
 	// ScheduleCommit starts to commit the records appended so far at deadline, or earlier.
 	ScheduleCommit(deadline clock.Instant)
 	// IsBacklogged reports whether a record appended now would wait long behind uncommitted ones.
@@ -58,7 +58,7 @@ type Appender interface {
 // SpaceBudget divides the space of a Log, on the disk and on the replicas, among new messages, the records that those
 // will cause, and compaction.
 type SpaceBudget interface {
-	// HasFreeSpace reports whether new messages may be appended. Append works regardless.
+	// HasFreeSpace reports whether new messages may be appended. AppendSimilar works regardless.
 	HasFreeSpace() bool
 	// GetCompactionBudget returns how many bytes may be appended in order to trim the records that precede before.
 	// More might never be committed.

@@ -73,8 +73,8 @@ type Host interface {
 	AppendRecord(now clock.Instant, appended *record.Record)
 	// AppendMessage gives the event of a received message its stamp, appends and applies it, and returns its pair.
 	AppendMessage(now clock.Instant, recipient *state.Account, event *record.Event) *dedup.Pair
-	// AppendConfirmation appends and applies a record of record.KindConfirmation, which is not urgent.
-	AppendConfirmation(now clock.Instant, recipient *state.Account, confirmation *record.Record) store.Position
+	// AppendConfirmation appends and applies a record of record.KindConfirmation about subject. It is not urgent.
+	AppendConfirmation(now clock.Instant, recipient *state.Account, confirmation *record.Record, subject *protocol.Descriptor) store.Position
 	// RestorePair brings a pair back into memory if it is only in the archive. It waits briefly for the disk.
 	RestorePair(now clock.Instant, recipient *state.Account, sender identity.AccountID) error
 	// RequestLoad runs a result of Log.FindLoad on another goroutine, and then done as an input.

@@ -113,7 +113,7 @@ func (r *Receiver) confirmLogged(now clock.Instant, confirmed *tentative) *dedup
 	key, attempt := confirmed.getPairKey(), &confirmed.attempt
 	r.record.Kind, r.record.Account, r.record.Peer, r.record.Stamp = record.KindConfirmation, confirmed.from.recipient.ID(), key.Sender, confirmed.stamp
 	r.record.Pair = state.DescribeAcceptance(&attempt.Descriptor, attempt.Floor, &r.accepted)
-	confirmed.syncedEnd = r.host.AppendConfirmation(now, confirmed.from.recipient, &r.record) + 1
+	confirmed.syncedEnd = r.host.AppendConfirmation(now, confirmed.from.recipient, &r.record, &attempt.Descriptor) + 1
 	r.replier.confirmationEnd = confirmed.syncedEnd
 	r.localLog.ScheduleSync()
 	if confirmed.next == nil {

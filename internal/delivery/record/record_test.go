@@ -99,7 +99,8 @@ func listTestRecords() []Record {
 		{Kind: KindContentLocations, ContentLocations: []ContentLocation{{ContentKey{1}, 2, 2}, {ContentKey{3}, 4, 1 << 40}}},
 		{Kind: KindEvent, Account: account, Event: Event{
 			Type: TypeSent, Descriptor: protocol.Descriptor{FanOut: protocol.FanOut{LastIndex: 1}}, PeerHandle: []byte("peer"),
-			SharedContent: ContentReference{ContentKey{1}, 2}, Deliveries: DeliveryList(nil).Add(peer, 3).Add(account, 4),
+			SharedContent: ContentReference{ContentKey{1}, 2}, SharedList: ListReference{ContentReference{ContentKey{2}, 32}, 300},
+			Deliveries: DeliveryList(nil).Add(peer, 3).Add(account, 4),
 		}},
 	}
 }

@@ -116,8 +116,12 @@ func (l *Log) GetDueTrim() store.Position             { return l.shared.GetDueTr
 func (l *Log) RequestCapacity()                       { l.shared.RequestCapacity() }
 
 func (l *Log) Append(now clock.Instant, record []byte, urgent bool) store.Position {
+	return l.AppendSimilar(now, record, urgent, store.MaxPosition)
+}
+
+func (l *Log) AppendSimilar(now clock.Instant, record []byte, urgent bool, similar store.Position) store.Position {
 	defer l.lock().unlockAfterInput()
-	return l.shared.Append(now, record, urgent)
+	return l.shared.AppendSimilar(now, record, urgent, similar)
 }
 
 func (l *Log) ScheduleCommit(deadline clock.Instant) {

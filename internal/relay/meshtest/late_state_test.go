@@ -234,15 +234,16 @@ func TestMessagesOfAHiddenCreationWaitInTheQuarantine(t *testing.T) {
 	})
 }
 
-// The tail has only a reference to the content, which the relay's own log may trim before the tail returns.
+// The tail has only references to the content and its list of recipients, which the relay's own log may trim before the tail returns.
 func TestLateMessageGetsItsSharedContentFromBeforeTheTail(t *testing.T) {
 	relaytest.RunTable(t, map[string]bool{"kept": false, "trimmed": true}, func(_ *testing.T, mesh *relaytest.Mesh, isTrimmed bool) {
 		relays, users := mesh.Start(8, "delivery.compaction_slack_bytes=65536")
 		home, prompt, delayed := relays[1], users[1], relays[1].CreateAccount("delayed")
 		mesh.PublishEpoch()
+		recipients := append(listHandles(users[1:]), delayed.Handle)
 		delayed.SetStrangerQuota(1)
 		users[0].Deliver(delayed, "fills the quota")
-		saved := users[0].SendMessage(client.Message{Recipients: []string{prompt.Handle, delayed.Handle}, Body: "shared"})
+		saved := users[0].SendMessage(client.Message{Recipients: recipients, Body: "shared"})
 		prompt.WaitForBodies("shared")
 		loss := prepareLogLoss(mesh, home)
 		delayed.AcknowledgeEvents()

@@ -32,19 +32,23 @@ func (b *Bundle) containsPosition(position store.Position) bool {
 	return b.start <= position && position < b.end
 }
 
-func (b *Bundle) appendRecord(record []byte) store.Position {
+func (b *Bundle) appendRecord(record []byte, similar store.Position) store.Position {
 	position := b.end
-	b.plaintext = bundle.AppendRecord(b.plaintext, record)
+	if b.containsPosition(similar) {
+		b.plaintext = bundle.AppendSimilar(b.plaintext, record, int(similar-b.start))
+	} else {
+		b.plaintext = bundle.AppendRecord(b.plaintext, record)
+	}
 	b.end = b.start + store.Position(bundle.GetEndOffset(b.plaintext))
 	return position
 }
 
-// getRecord returns the record at position, and the position of the next one or b.end.
-func (b *Bundle) getRecord(position store.Position) (record []byte, next store.Position) {
+// getRecord returns the record at position, which aliases b or buffer, and the position of the next one or b.end.
+func (b *Bundle) getRecord(buffer []byte, position store.Position) (record []byte, next store.Position) {
 	if len(b.plaintext) == 0 || b.plaintext[0] != bundle.Version {
 		return b.plaintext, b.end
 	}
-	record, offset, err := bundle.GetRecord(b.plaintext, int(position-b.start))
+	record, offset, err := bundle.GetRecord(buffer, b.plaintext, int(position-b.start))
 	if err != nil || offset == bundle.GetEndOffset(b.plaintext) {
 		return record, b.end
 	}
@@ -55,7 +59,7 @@ func (b *Bundle) getRecord(position store.Position) (record []byte, next store.P
 func (b *Bundle) ListRecords() iter.Seq2[store.Position, []byte] {
 	return func(yield func(store.Position, []byte) bool) {
 		for position := b.start; position < b.end; {
-			record, next := b.getRecord(position)
+			record, next := b.getRecord(nil, position)
 			if !yield(position, record) {
 				return
 			}

@@ -138,8 +138,9 @@ func (p *Pipeline) FindCommittedEntry(limit store.Position) store.Position {
 }
 
 // AppendRecord copies record to the log. An urgent one is committed at once, with all earlier ones; any other within about a second.
-func (p *Pipeline) AppendRecord(now clock.Instant, record []byte, isUrgent bool) store.Position {
-	position := p.records.AppendRecord(now, record, p.committed)
+// For similar, see Records.AppendRecord.
+func (p *Pipeline) AppendRecord(now clock.Instant, record []byte, isUrgent bool, similar store.Position) store.Position {
+	position := p.records.AppendRecord(now, record, similar, p.committed)
 	if isUrgent || p.records.GetEnd()-p.flushed >= LazyBatchSize {
 		p.flushAt = 0
 	} else if p.flushAt == clock.Never {

@@ -91,7 +91,7 @@ func TestCommitNeedsExactlyTheRequiredFollowers(t *testing.T) {
 		{"both primaries", Plan{Required: []*Follower{first, second}}, []*Follower{first, second}, true},
 		{"a suspended plan", Plan{Required: []*Follower{first}, IsSuspended: true}, f.followers, false},
 	} {
-		position := f.AppendRecord(testTime, []byte(step.name), true)
+		position := f.AppendRecord(testTime, []byte(step.name), true, store.MaxPosition)
 		if f.runPlan(step.plan, step.acknowledgers...); f.GetPublishedEnd() > position != step.isCommitted {
 			t.Errorf("%s: the record at %d is committed up to %d, expected a commit: %t", step.name, position, f.GetPublishedEnd(), step.isCommitted)
 		}

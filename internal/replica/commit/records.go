@@ -47,14 +47,15 @@ func (l *Records) appendEntry(commitLag uint32, plaintext []byte) {
 }
 
 // AppendRecord adds record to the unsealed bundle. If that is full, it is sealed first, with committed in its header.
-func (l *Records) AppendRecord(now clock.Instant, record []byte, committed store.Position) store.Position {
+// similar is the position of a record that it resembles, or store.MaxPosition.
+func (l *Records) AppendRecord(now clock.Instant, record []byte, similar, committed store.Position) store.Position {
 	if !bundle.CanAppend(l.unsealed.plaintext, record) {
 		l.SealBundle(now, committed)
 	}
 	if l.unsealed.isEmpty() {
 		l.unsealed = Bundle{start: l.log.End(), end: l.log.End(), plaintext: bundle.New(l.unsealed.plaintext)}
 	}
-	return l.unsealed.appendRecord(record)
+	return l.unsealed.appendRecord(record, similar)
 }
 
 // SealBundle appends the unsealed records, if any, to the log. The entry's header states committed.
@@ -105,7 +106,7 @@ func (l *Records) ReadRecord(position store.Position, buffer []byte) (record []b
 	if err != nil {
 		return nil, 0, err
 	}
-	record, next = found.getRecord(position)
+	record, next = found.getRecord(buffer, position)
 	return append(buffer[:0], record...), l.log.SkipMarkers(next), nil
 }
 
