@@ -80,8 +80,7 @@ func (c *compactor) repeatCheckpointRecord(now clock.Instant, start store.Positi
 	}
 }
 
-// findReplayStart returns the position from which a replay up to end yields the whole state. It takes the candidate
-// marks of the part that the replay skips.
+// findReplayStart returns the position from which a replay up to end yields the whole state.
 func (c *compactor) findReplayStart(start, end store.Position) (replayStart store.Position, err error) {
 	if int64(end-start) <= c.Limits.CheckpointBytes {
 		return start, nil
@@ -90,9 +89,6 @@ func (c *compactor) findReplayStart(start, end store.Position) (replayStart stor
 		from := c.Log.FindRecord(end - min(end-start, count*c.getRepetitionInterval()))
 		replayStart, err = c.searchCheckpointRecords(from, searched)
 		searched = from
-	}
-	for position := start + c.getTrimSpan(end-start); position < replayStart; position += c.getTrimSpan(end - start) {
-		c.offerMark(start, c.Log.FindRecord(position))
 	}
 	return max(start, replayStart), err
 }

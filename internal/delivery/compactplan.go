@@ -20,6 +20,11 @@ func (c *compactor) planTrim(start, end, span store.Position) (mark store.Positi
 			mark = candidate
 		}
 	}
+	if mark > start+2*span { // a start has no marks in the part of the log that its replay skips
+		if found := c.Log.FindRecord(start + span); found > start {
+			mark = found
+		}
+	}
 	// A record can be copied twice: as an event, and as a message or into a transcript. A run can extend beyond the mark.
 	// One record can save many deliveries, which are copied one by one.
 	recordBytes := 2*int64(mark-start) + int64(c.State.MessageCounts().Shared)*deliverySize

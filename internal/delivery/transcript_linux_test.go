@@ -119,7 +119,7 @@ func (s *agedShard) restartCold(label, path string, baseHeap float64) (heap floa
 		measureLiveHeap()
 		opening, replay, promotion := s.start(path)
 		heap = measureLiveHeap() - baseHeap
-		fmt.Printf("%s: restart %.2f s, %d MiB replayed, heap %.0f MiB\n", label, (opening + replay + promotion).Seconds(), s.Status().ReplayBytes>>20, heap)
+		fmt.Printf("%s: restart %.3f s, of which %.3f s open the log; %d MiB replayed, heap %.0f MiB\n", label, (opening + replay + promotion).Seconds(), opening.Seconds(), s.Status().ReplayBytes>>20, heap)
 	}
 	return heap
 }
