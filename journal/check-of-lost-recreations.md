@@ -80,6 +80,9 @@ A third attempt, again by a model that wrote none of the code, found two leaks. 
 **Rule.** All of a creation waits in one place: while its keys are only in the quarantine, so are its events and tokens. And a token passes the same tests as an event, by the origin of its latest record.
 An entry stays after the decision, so another copy of the tail cannot bring that event or token into the next creation.
 
+**A neighbour of it leaked too.** The account moves after the loss, is deleted at its new home, and is then created or imported again at the former one, which knows of no deletion. In all four orders the
+new mailbox got the late message. So a lineage that follows one that has moved away first puts the pending transfers into the quarantine, and leaves a marker with its origin, which withholds earlier events as a deletion does.
+
 | Rejected | Why |
 |---|---|
 | Clear the transfers and the mailbox when a new lineage begins | It deletes confirmed messages that nobody has discarded, and an account that has only lost its key must keep its mailbox. |

@@ -36,10 +36,11 @@ type Hosting struct {
 // AccountManager adds and deletes accounts, and says which the log hosts.
 type AccountManager struct {
 	*core.Environment
-	events    *core.EventLog
-	sender    *send.Sender
-	receiver  *receive.Receiver
-	transfers *transferQueue
+	events     *core.EventLog
+	sender     *send.Sender
+	receiver   *receive.Receiver
+	transfers  *transferQueue
+	quarantine *quarantine
 
 	listings   []listing // from AddAccount until Promote
 	backfill   credentialBackfill
@@ -139,6 +140,7 @@ func (h *AccountManager) mergeListing(now clock.Instant, owner *core.Account, li
 		return nil
 	}
 	if owner.Home().Phase == record.PhaseDiscarded {
+		h.withholdFormerCreation(now, owner, listed.Lineage)
 		h.clearHistory(now, owner)
 	}
 	change := describeListing(owner, listed, isLogged)

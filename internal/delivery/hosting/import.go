@@ -30,6 +30,7 @@ func (m *Mover) BeginImport(now clock.Instant, id identity.AccountID, export mes
 	m.accounts.markChanged(now, owner)
 	m.accounts.clearHistory(now, owner)                    // the export has the account's own
 	m.accounts.discardAccount(now, owner, editHome(owner)) // the export lists every valid token
+	m.accounts.withholdFormerCreation(now, owner, export.Lineage)
 	importing := editHome(owner)
 	if export.Lineage != importing.Lineage {
 		importing.beginLineage(export.Lineage, export.MoveCounter)

@@ -9,6 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -20,6 +21,27 @@ func (h *AccountManager) recordDeletion(now clock.Instant, owner *core.Account, 
 	if raised := owner.MoveState(); raised.Deletion.Compare(deletion.Origin) < 0 {
 		raised.Deletion = deletion
 		h.setMoveState(now, owner, raised)
+	}
+}
+
+// withholdFormerCreation precedes a change to lineage. If the present one has moved away, what this log has or will get for
+// it goes to the quarantine.
+func (h *AccountManager) withholdFormerCreation(now clock.Instant, owner *core.Account, lineage identity.Lineage) {
+	if lineage == owner.Home().Lineage || owner.Home().Phase != record.PhaseDiscarded || owner.FindDestination() == 0 {
+		return
+	}
+	appendEntry := func(late *record.Record, isPending bool) {
+		origin := record.Origin{Generation: h.Log.Generation(), Position: uint64(h.Log.End())}
+		h.quarantine.appendEntry(now, owner, salvage.Entry{Quarantine: record.Quarantine{Origin: origin}, Late: late}, isPending)
+	}
+	for _, stored := range owner.PendingTransfers() {
+		if late := new(record.Record); late.Decode([]byte(stored.Content)) == nil && late.Kind == record.KindEvent && isMergeable(&late.Event) {
+			appendEntry(late, true)
+		}
+	}
+	h.transfers.releaseTransfers(now, owner, owner.NextTransferIndex())
+	if h.Log.DataLossGeneration() > 0 {
+		appendEntry(salvage.NewRecreationMarker(), false)
 	}
 }
 

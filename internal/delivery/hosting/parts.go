@@ -51,6 +51,7 @@ func New(config Config) Parts {
 		summaries:    map[identity.AccountID]*salvage.Summary{},
 		lateContents: map[record.ContentKey][]byte{},
 	}
+	accounts.quarantine = salvager.quarantine
 	salvager.quarantine.notifyAccount, salvager.quarantine.releaseEvent = salvager.notifyAccount, salvager.releaseEvent
 	agent := &transferAgent{
 		Environment: shared, queue: transfers, losses: salvager, receiver: config.Receiver,

@@ -65,7 +65,7 @@ func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []by
 		}
 	}
 	s.addSuccession(late, origin)
-	if late.Kind != record.KindEvent && late.Kind != record.KindToken {
+	if late.Kind != record.KindEvent && late.Kind != record.KindToken { // which have an entry only if they are withheld
 		s.addLatest(late, origin, data)
 	}
 	s.IsMerged = false

@@ -30,9 +30,17 @@ func CountForeignMessages(owner *state.Account, plan Plan) (count int) {
 	return count
 }
 
+// NewRecreationMarker returns the record of an entry whose origin is where this log began a creation, after the former one
+// had moved away. Only another relay can know whether that was deleted.
+func NewRecreationMarker() *record.Record { return &record.Record{Kind: record.KindReplacement} }
+
 // NoteRecreations prepares PrecedesRecreation. The quarantine must already have the lineages of the tails.
 func (s *Summary) NoteRecreations(owner *state.Account) {
 	entries := ListEntries(owner)
+	marker, _ := owner.FindQuarantineEntry(state.FindQuarantineSubject(NewRecreationMarker(), record.Origin{}))
+	if _, isRepeated := s.Lineages[owner.Home().Lineage]; !isRepeated && s.latestRecreation.Compare(marker.Origin) < 0 { // else the tails have this very creation
+		s.latestRecreation = marker.Origin
+	}
 	for _, deletion := range append(slices.Clone(s.Deletions), owner.MoveState().Deletion) {
 		hasEnded := func(departure record.Departure) bool { return departure.Lineage == deletion.Lineage }
 		isRecreated := slices.ContainsFunc(owner.Departures(), hasEnded) || slices.ContainsFunc(entries, func(entry Entry) bool {
@@ -44,7 +52,7 @@ func (s *Summary) NoteRecreations(owner *state.Account) {
 	}
 }
 
-// PrecedesRecreation reports whether any log has deleted the account after origin, and created it again.
+// PrecedesRecreation reports whether the account has ended in any log after origin, and was then created again.
 func (s *Summary) PrecedesRecreation(origin record.Origin) bool {
 	return origin.Compare(s.latestRecreation) < 0
 }

@@ -103,3 +103,42 @@ func TestDiscardedCreationLeavesNoMessageForTheNext(t *testing.T) {
 		created.ExpectBodies()
 	})
 }
+
+// The account moves after the loss, and is deleted at its new home. Its former home knows of no deletion.
+func TestNewCreationAtAFormerHomeGetsNothingFromALateTail(t *testing.T) {
+	type history struct{ isTailBeforeCreation, isImported bool }
+	relaytest.RunTable(t, map[string]history{
+		"tail last": {}, "tail first": {isTailBeforeCreation: true}, "imported, tail last": {isImported: true}, "imported, tail first": {true, true},
+	}, func(t *testing.T, mesh *relaytest.Mesh, h history) {
+		relays, users := mesh.Start(8)
+		home, former, ctx := relays[1], users[1], t.Context()
+		loss := prepareLogLoss(mesh, home)
+		relaytest.Must(former.API().CreateDevice(ctx, client.NewDevice{Name: "former phone"}))
+		users[0].Deliver(former, "for the former owner")
+		replicas := loss.acceptLoss()
+		former.ReissueToken()
+		former.Move(findRunningUser(mesh, users, home).Home)
+		relaytest.Retry(func() error { return former.Home.Admin.DeleteAccount(ctx, former.Handle) })
+		if h.isTailBeforeCreation {
+			loss.returnTail(replicas)
+		}
+		creator := home
+		if h.isImported {
+			creator = former.Home
+		}
+		created := creator.CreateAccount(former.Handle)
+		if mesh.PublishEpoch(mesh.ListRunningRelays()...); h.isImported {
+			created.Move(home)
+		}
+		if !h.isTailBeforeCreation {
+			loss.returnTail(replicas)
+		}
+		time.Sleep(time.Minute)
+		created.ExpectBodies()
+		if devices := relaytest.Must(created.API().ListDevices(ctx)); len(devices) != 1 {
+			t.Errorf("the new creation has the devices %+v, expected only its own", devices)
+		}
+		relaytest.Must(home.RunCommand("quarantine", "apply", created.Handle))
+		created.WaitForBodies("for the former owner")
+	})
+}
