@@ -32,7 +32,7 @@ func (c *conversation) listMessagesBehindCutoff() (messages []*outgoing) {
 	key := c.queue.Front().Descriptor().RecipientKey
 	for index := 1; index < c.queue.Len() && key != 0; index++ {
 		queued := c.queue.At(index)
-		isBound := queued.IsPending() && queued.HasAutoRetry() && !queued.isKeyUnbound && queued.Descriptor().RecipientKey == key
+		isBound := queued.IsPending() && queued.HasAutoRetry() && queued.keyBinding == keyFinal && queued.Descriptor().RecipientKey == key
 		if isBound && !queued.IsRetry() && !queued.Descriptor().MayRepeatLostSend && !c.sender.MayLackBinding(queued.Sequence()) {
 			messages = append(messages, queued)
 		}

@@ -16,13 +16,27 @@ import (
 // a message with auto-retry leaves only after the holder of a key has answered, and a committed record has bound
 // the message to that key. Until then it can take any key, also after a restart or a move.
 
+// keyBindingState says whether the RecipientKey of a pending message can still change.
+//
+//	             bindMessages                    first transmission
+//	keyUnbound <--------------> keyBoundInAdvance ----------------> keyFinal
+//	     ^      another key, a stall or a stop                         |
+//	     +-------------------------- a cutoff -------------------------+
+type keyBindingState uint8
+
+const (
+	keyFinal          keyBindingState = iota // it has no auto-retry, or a copy may have left
+	keyUnbound                               // the log may say that no copy has left, so none may leave
+	keyBoundInAdvance                        // no copy has left, so another binding may replace this one
+)
+
 // minBindingLookahead is how many messages beyond a conversation's window are bound in advance, so that a
 // backlog does not wait for each commit.
 const minBindingLookahead = 256
 
 // awaitsKeyBinding reports whether the message at index must wait for an answer to an earlier one.
 func (c *conversation) awaitsKeyBinding(index int) bool {
-	return index > 0 && c.queue.At(index).IsPending() && c.queue.At(index).needsKeyBinding
+	return index > 0 && c.queue.At(index).IsPending() && c.queue.At(index).keyBinding == keyUnbound
 }
 
 // sendsOnlyOldest reports whether an outage or a deferral limits the window to one message.
@@ -46,7 +60,7 @@ func (c *conversation) findRecipientKey(held *epoch.Epoch) protocol.KeyTag {
 // requestKeyBinding is the attempt of the message at index, which needs a binding. c.channel must be open for pinned.
 func (t *transmitter) requestKeyBinding(now clock.Instant, c *conversation, index int, pinned *epoch.Epoch) sendResult {
 	unbound := c.queue.At(index)
-	unbound.needsKeyBinding, c.boundCount = true, min(c.boundCount, index)
+	unbound.keyBinding, c.boundCount = keyUnbound, min(c.boundCount, index)
 	switch {
 	case c.awaitsKeyBinding(index):
 		return sendAwaited
@@ -74,7 +88,7 @@ func (t *transmitter) hasBindingSpace() bool { return t.Log.GetSpareBytes() > 0 
 
 // applyPingAnswer binds the oldest message if the ping was for its sequence.
 func (d *dispatcher) applyPingAnswer(now clock.Instant, c *conversation, sequence protocol.Sequence, attempt uint32) {
-	if c.findPending(sequence) != 0 || !c.queue.Front().needsKeyBinding {
+	if c.findPending(sequence) != 0 || c.queue.Front().keyBinding != keyUnbound {
 		return
 	}
 	unbound := c.queue.Front()
@@ -101,16 +115,16 @@ func (t *transmitter) bindMessages(now clock.Instant, c *conversation) {
 	arrival, isInWindow := arrivalRestored, false
 	for ; c.boundCount < min(end, c.queue.Len()) && len(binding.IDs) < record.MaxBindingIDs; c.boundCount++ {
 		queued := c.queue.At(c.boundCount)
-		if !queued.IsPending() || !queued.isKeyUnbound {
+		if !queued.IsPending() || queued.keyBinding == keyFinal {
 			continue
 		}
 		binding.Key = c.findRecipientKey(t.Epochs.FindByTag(c.channel.binding.Epoch))
 		if binding.Key == 0 || binding.Key != c.findRecipientKey(t.chooseEpoch(queued)) || !t.hasBindingSpace() {
 			break
 		}
-		queued.needsKeyBinding, isInWindow = false, isInWindow || c.boundCount < c.sentCount
+		queued.keyBinding, isInWindow = keyBoundInAdvance, isInWindow || c.boundCount < c.sentCount
 		if c.sender.MayLackBinding(queued.Sequence()) {
-			queued.isKeyUnbound = false
+			queued.keyBinding = keyFinal
 			continue
 		}
 		if !queued.IsOverdue() && c.boundCount == 0 && !queued.class.IsWaiting() {
@@ -148,7 +162,7 @@ func (t *transmitter) unbindMessages(now clock.Instant, c *conversation) {
 }
 
 func (m *outgoing) isBoundInAdvance() bool {
-	return m.IsPending() && m.isKeyUnbound && !m.needsKeyBinding
+	return m.IsPending() && m.keyBinding == keyBoundInAdvance
 }
 
 // appendUnbindings unbinds messages of c, of which no copy has arrived or can arrive.
@@ -156,7 +170,7 @@ func (t *transmitter) appendUnbindings(now clock.Instant, c *conversation, messa
 	for batch := range slices.Chunk(messages, record.MaxBindingIDs) {
 		var binding record.KeyBinding
 		for _, unbound := range batch {
-			unbound.needsKeyBinding, unbound.isKeyUnbound, binding.IDs = true, true, append(binding.IDs, unbound.ID())
+			unbound.keyBinding, binding.IDs = keyUnbound, append(binding.IDs, unbound.ID())
 		}
 		t.appendKeyBinding(now, c, binding)
 	}

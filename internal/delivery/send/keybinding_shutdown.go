@@ -14,7 +14,7 @@ type bindingShutdown struct {
 }
 
 func (m *outgoing) isBoundInFlight() bool {
-	return m.HasAutoRetry() && !m.isKeyUnbound && m.state != attemptNone && !m.conversation.sendsOnlyOldest()
+	return m.HasAutoRetry() && m.keyBinding == keyFinal && m.state != attemptNone && !m.conversation.sendsOnlyOldest()
 }
 
 // unbindUntransmitted unbinds those of messages that are bound in advance, while the log has space. It returns the end of its records, or 0.

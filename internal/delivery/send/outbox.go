@@ -43,12 +43,11 @@ type outgoing struct {
 	state               attemptState
 	loadCount           uint8 // how often the loader has been asked for its next attempt's records
 	release             earlyRelease
+	keyBinding          keyBindingState
 	class               admission.Class // while it is pending
 
 	mayHaveArrived   bool // some copy may have left this relay, in this run or an earlier one
 	wasBlocked       bool // attempt 1 got protocol.VerdictBlocked after a later one had left
-	isKeyUnbound     bool // it has auto-retry and no copy has left, so a binding may replace RecipientKey
-	needsKeyBinding  bool // the log may say so too, so no copy may leave: see keybinding.go
 	hasPingAnswer    bool // the next transmission belongs to the same attempt as that ping
 	isPastRetention  bool // it is kept only for its last cancel requests
 	followsKeyExpiry bool // see protocol.Message; a retry does not have it
@@ -76,7 +75,9 @@ func toOutgoing(durable *state.Message) *outgoing {
 func initializeMessage(durable *state.Message) *outgoing {
 	m, latest := toOutgoing(durable), durable.LatestRecord()
 	m.sender, m.deadline, m.attempts, m.savedEnd = core.ToAccount(m.Sender()), latest.Deadline, latest.Attempts, m.Position()+1
-	m.mayHaveArrived, m.isKeyUnbound, m.needsKeyBinding = true, m.IsLoggedAsUnbound(), m.IsLoggedAsUnbound()
+	if m.mayHaveArrived, m.keyBinding = true, keyFinal; m.IsLoggedAsUnbound() {
+		m.keyBinding = keyUnbound
+	}
 	return m
 }
 
@@ -233,7 +234,7 @@ func (o *outbox) emitMessage(now clock.Instant, retained *outgoing, emit state.E
 	event, err := o.events.ReadMessage(&retained.Message)
 	if err == nil {
 		event.Roles, event.Outcome, event.Reason, event.Attempts = record.RoleState, retained.Outcome(), retained.Reason(), retained.attempts
-		event.RecipientKey, event.NeedsKeyBinding = retained.Descriptor().RecipientKey, retained.needsKeyBinding
+		event.RecipientKey, event.NeedsKeyBinding = retained.Descriptor().RecipientKey, retained.keyBinding == keyUnbound
 		if retained.IsPending() {
 			storeTimers(now, retained, event)
 		}

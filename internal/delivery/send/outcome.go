@@ -143,7 +143,9 @@ func (o *outbox) suspendMessage(suspended *outgoing) {
 		o.stopSettling(suspended)
 		return
 	}
-	suspended.needsKeyBinding = suspended.isKeyUnbound // so that an export does not count it as transmitted
+	if suspended.keyBinding == keyBoundInAdvance { // so that an export does not count it as transmitted
+		suspended.keyBinding = keyUnbound
+	}
 	o.scheduler.detachMessage(suspended)
 	c.rewindWindow()
 	c.queue.Clear()

@@ -112,7 +112,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 		sent.release = releaseNone
 		return sendAwaited
 	}
-	if sent.needsKeyBinding || sent.isKeyUnbound && sent.Descriptor().RecipientKey != c.findRecipientKey(pinned) {
+	if sent.keyBinding == keyUnbound || sent.keyBinding == keyBoundInAdvance && sent.Descriptor().RecipientKey != c.findRecipientKey(pinned) {
 		return t.requestKeyBinding(now, c, index, pinned)
 	}
 	if t.startLoad(c, sent) {
@@ -147,7 +147,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 		sent.nonce = 0
 		return sendRejected
 	}
-	sent.mayHaveArrived, sent.isKeyUnbound = true, false
+	sent.mayHaveArrived, sent.keyBinding = true, keyFinal
 	if sent.attempts == 1 {
 		t.Counters.FirstAttempts.Increment()
 	} else {
