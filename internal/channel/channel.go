@@ -69,9 +69,10 @@ type remoteShard struct {
 // processLink is the link to one process, or stands for none between two Ports.
 type processLink struct {
 	// The Switch publishes these for the Ports. info is immutable, and lacks the fields that change with each packet.
-	info      atomic.Pointer[link.Info]
-	roundTrip atomic.Int64
-	lastHeard atomic.Int64
+	info       atomic.Pointer[link.Info]
+	roundTrip  atomic.Int64
+	lastHeard  atomic.Int64
+	sendWindow atomic.Int32
 	// backlogs has the unacknowledged bytes of the control and the bulk stream, those in the Ports' queues included.
 	backlogs [streamCount]atomic.Int32
 	// deferredBytes counts the received frames that Ports have had no time for.
@@ -95,7 +96,8 @@ const (
 func (l *processLink) publishInfo(info link.Info) {
 	l.roundTrip.Store(int64(info.RoundTrip))
 	l.lastHeard.Store(int64(info.LastHeard))
-	info.RoundTrip, info.LastHeard, info.Silent = 0, 0, false
+	l.sendWindow.Store(int32(info.SendWindow))
+	info.RoundTrip, info.LastHeard, info.SendWindow, info.Silent = 0, 0, 0, false
 	if published := l.info.Load(); published == nil || *published != info {
 		l.info.Store(new(info))
 	}
@@ -104,6 +106,7 @@ func (l *processLink) publishInfo(info link.Info) {
 func (l *processLink) readInfo() link.Info {
 	info := *l.info.Load()
 	info.RoundTrip, info.LastHeard = time.Duration(l.roundTrip.Load()), clock.Instant(l.lastHeard.Load())
+	info.SendWindow = int(l.sendWindow.Load())
 	return info
 }
 

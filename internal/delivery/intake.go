@@ -75,6 +75,14 @@ func (i *intake) handlePackets(now clock.Instant) {
 	i.requests, i.replies, i.payloads = i.requests[:0], i.replies[:0], i.payloads[:0]
 }
 
+// GetDeferralReply is forward.Config.GetDeferralReply.
+func GetDeferralReply(payload []byte) []byte {
+	if len(payload) == 0 || !sealing.IsDeferrable(payload) {
+		return nil
+	}
+	return sealing.NewDeferralReply()
+}
+
 // ParseSender is forward.Config.ParseSender.
 func ParseSender(payload []byte) (graph.Index, error) {
 	sender, _, err := sealing.ParseRequest(payload)

@@ -21,7 +21,7 @@ type counters struct {
 	arrivals                                                              [route.Recovery + 1]*counter.Counter // of deliveries, by final mode
 	failures                                                              [failureLimit]*counter.Counter
 	shortcuts, detours, deflections, busyNotices, revisits, watchListFull *counter.Counter
-	siblingHandoffs, skippedFrames                                        *counter.Counter
+	siblingHandoffs, skippedFrames, deferrals                             *counter.Counter
 
 	malformed, forgedPath, repeatedAttempt, brokenReturnPath, responseOverBudget *counter.Counter
 }
@@ -32,6 +32,7 @@ func registerCounters(set *counter.Set) counters {
 		detours:            set.Register("forward_detours"),
 		deflections:        set.Register("forward_deflections"),
 		busyNotices:        set.Register("forward_busy_notices"),
+		deferrals:          set.Register("forward_deferrals"),
 		siblingHandoffs:    set.Register("forward_sibling_handoffs"),
 		skippedFrames:      set.Register("forward_frames_skipped"),
 		revisits:           set.Register("forward_revisits"),

@@ -53,6 +53,8 @@ type Config struct {
 	GetCongestion func(clock.Instant) ratelimit.Congestion
 	// ParseSender returns the sender of a ServiceDelivery payload. Without it, no target is watched.
 	ParseSender func(payload []byte) (graph.Index, error)
+	// GetDeferralReply, if set, returns the reply that refuses a ServiceDelivery payload for now, or nil if a user waits for it.
+	GetDeferralReply func(payload []byte) []byte
 	// HandleRouteChange, if set, receives the untrusted hint that follows FailureTargetAbsent when
 	// another attempt may succeed.
 	HandleRouteChange func(now clock.Instant, held *epoch.Epoch, target graph.Index)

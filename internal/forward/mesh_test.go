@@ -86,6 +86,7 @@ func newTestMesh(tb testing.TB, limits Limits, edges ...[2]int) *testMesh {
 				Self: host.ID, Links: host.Transport, Limits: limits, Random: host.Random, Counters: host.Counters,
 				GetCongestion:     host.Transport.GetCongestion,
 				ParseSender:       func([]byte) (graph.Index, error) { return 0, nil },
+				GetDeferralReply:  getTestDeferralReply,
 				HandleRouteChange: func(_ clock.Instant, _ *epoch.Epoch, target graph.Index) { relay.hints = append(relay.hints, target) },
 			})
 			relay.forwarder.SetTopology(relay)

@@ -27,12 +27,15 @@ func (f *Forwarder) forward(now clock.Instant, held *epoch.Epoch, packet request
 	if near, nearProgress, exists := f.findNearAlternative(now, held, &packet, entry, progress); exists {
 		entry, progress = near, nearProgress
 	}
+	if f.deferRequest(now, entry.Peer, &packet) {
+		return 0
+	}
 	packet.progress = progress
 	if !f.transmit(now, entry.Peer, &packet) {
 		f.markBusy(entry.Peer, now.Add(busyPeriod))
 		return FailureOverloaded
 	}
-	if entry.Account == packet.target && isSlowPeer(f.links.Info(entry.Peer)) {
+	if entry.Account == packet.target && f.isSlowPeer(entry.Peer) {
 		f.reportQueued(now, &packet)
 	}
 	if entry.Flags&route.Verified == 0 && packet.service != ServiceLookup { // a lookup's result is verified instead
@@ -117,9 +120,12 @@ func (p *requestPacket) excludesPeer(peer link.Info) bool {
 
 // sendToHome makes the last hop to peer. If peer does not host the target, it routes the request on.
 func (f *Forwarder) sendToHome(now clock.Instant, peer link.Peer, packet requestPacket) bool {
+	if f.deferRequest(now, peer, &packet) {
+		return true
+	}
 	packet.progress.Bound = 0
 	isSent := f.transmit(now, peer, &packet)
-	if isSent && isSlowPeer(f.links.Info(peer)) {
+	if isSent && f.isSlowPeer(peer) {
 		f.reportQueued(now, &packet)
 	}
 	return isSent

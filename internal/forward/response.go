@@ -34,9 +34,32 @@ func (f *Forwarder) fail(now clock.Instant, packet *requestPacket, failure Failu
 }
 
 // isSlowPeer reports whether an origin would probably retry before a reply through peer reaches it.
-func isSlowPeer(peer link.Info) bool {
+func (f *Forwarder) isSlowPeer(peer link.Peer) bool {
 	const slowRoundTrip = 500 * time.Millisecond
-	return peer.Silent || peer.RoundTrip > slowRoundTrip
+	info := f.links.Info(peer)
+	return info.Silent || info.RoundTrip > slowRoundTrip || f.hasQueue(peer)
+}
+
+// hasQueue reports whether a further frame would wait for over a round trip before it leaves for peer.
+func (f *Forwarder) hasQueue(peer link.Peer) bool {
+	const minQueueBytes = 32 << 10 // two of the largest messages
+	backlog := f.links.Backlog(peer)
+	return backlog > minQueueBytes && backlog > 2*f.links.Info(peer).SendWindow
+}
+
+// deferRequest refuses a delivery that no user waits for, if the link to peer has a queue. New messages, lookups and
+// the replicas' handshakes would otherwise wait behind megabytes of a backlog. It reports whether it did.
+func (f *Forwarder) deferRequest(now clock.Instant, peer link.Peer, packet *requestPacket) bool {
+	if packet.service != ServiceDelivery || f.config.GetDeferralReply == nil {
+		return false
+	}
+	reply := f.config.GetDeferralReply(packet.payload)
+	if reply == nil || !f.hasQueue(peer) {
+		return false
+	}
+	f.counters.deferrals.Increment()
+	f.sendResponse(now, responsePacket{service: packet.service, requestID: packet.requestID, path: packet.path, payload: reply})
+	return true
 }
 
 // reportQueued tells the origin of a delivery, with an empty reply, that it waits on the link to the

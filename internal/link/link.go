@@ -78,6 +78,7 @@ type Info struct {
 
 	Features   Features      // that both ends support
 	RoundTrip  time.Duration // smoothed; measured from the handshake onwards
+	SendWindow int           // the bytes that congestion control admits in one round trip
 	LastHeard  clock.Instant
 	Sibling    bool // the peer runs in this process
 	Indirect   bool // the peer's packets pass a gateway, and no direct path is known

@@ -167,8 +167,9 @@ func (n *Node) buildMesh(config Config, accountCount int) {
 	n.Links.RaiseLimits(n.linkLimits.scale())
 	n.Forwarder = forward.New(forward.Config{
 		Self: self, Links: n.Links, Limits: config.Limits.Forward, Random: config.Random, Counters: config.Counters,
-		GetCongestion: n.Links.GetCongestion,
-		ParseSender:   delivery.ParseSender,
+		GetCongestion:    n.Links.GetCongestion,
+		ParseSender:      delivery.ParseSender,
+		GetDeferralReply: delivery.GetDeferralReply,
 		HandleRouteChange: func(now clock.Instant, held *epoch.Epoch, target graph.Index) {
 			n.Delivery.HandleRouteChange(now, held, target)
 		},

@@ -146,7 +146,7 @@ func (t *Transport) Info(peer link.Peer) link.Info {
 	return link.Info{
 		Relay: s.relay, Process: s.relay, Endpoint: s.endpoint, Advertised: s.advertised, Alternative: t.findAlternative(s), Server: t.findServer(s),
 		RoundTrip: s.roundTrip.Smoothed(), Indirect: s.gatewayCounts.received > 0 && !s.hasFreshDirectPath(s.lastHeard),
-		HasGateway: s.advertisement.kind == advertisesGateway, Features: s.features,
+		HasGateway: s.advertisement.kind == advertisesGateway, Features: s.features, SendWindow: s.congestion.Window(),
 		LastHeard: s.lastHeard, Inbound: s.isInbound, Silent: s.isSilent, Dormant: s.isDormant, Held: s.holders != 0 || s.isHeldByPeer,
 	}
 }

@@ -200,7 +200,8 @@ func (c *Controller) Next(now clock.Instant) (grant Grant, isGranted bool) {
 		if d.queue.isEmpty() {
 			break
 		}
-		grant = Grant{Flow: d.queue.popFront(), IsDeferrable: true}
+		grant = Grant{Flow: d.queue.popFront()}
+		grant.IsDeferrable = now >= grant.Flow.awaitedUntil
 		if !d.queue.isEmpty() {
 			c.ready.pushBack(&d.node)
 		}

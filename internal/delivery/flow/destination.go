@@ -64,6 +64,7 @@ type outage struct {
 	startedAt         clock.Instant
 	backoffAt         clock.Instant // startedAt, or the time of the latest return hint
 	probedAt, probeAt clock.Instant // of the latest and the next probe
+	timeoutAt         clock.Instant // of the latest probe, unless that has failed. An earlier successor would only be a copy.
 	absentAt          clock.Instant // of the latest report of absence
 	isAudited         bool          // see maxAuditHalvings
 	isCrowded         bool          // that report was FailureCrowded
@@ -113,7 +114,7 @@ func (d *Destination) canSend(now clock.Instant) bool {
 func (d *Destination) getSendTime() clock.Instant {
 	switch {
 	case d.state != StateOpen:
-		return d.outage.probeAt
+		return max(d.outage.probeAt, d.outage.timeoutAt)
 	case d.window.hasSpace():
 		return d.deferredUntil
 	}

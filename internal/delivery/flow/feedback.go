@@ -103,6 +103,9 @@ func (c *Controller) RecordReport(now clock.Instant, f *Flow) time.Duration {
 func (c *Controller) RecordQueueReport(now clock.Instant, f *Flow, byteCount int64, report QueueReport) {
 	f.destination.queueReport, f.destination.queueReportAt = report, now
 	f.failureCount = max(f.failureCount, 1)
+	if outage := &f.destination.outage; report == ReportQueued {
+		outage.timeoutAt = outage.probedAt.Add(c.GetTimeout(now, f))
+	}
 	c.window.shrink(min(byteCount, f.scheduledBytes)*3/4, c.getMinWindowBytes())
 }
 
@@ -126,7 +129,7 @@ func (c *Controller) RecordFailure(now clock.Instant, f *Flow, sentAt clock.Inst
 	}
 	wasBusy := d.isBusy()
 	if failure != FailureTimeout {
-		d.queueReport = reportNone
+		d.queueReport, f.awaitedUntil = reportNone, min(f.awaitedUntil, f.urgentUntil)
 	}
 	switch {
 	case d.state != StateOpen:

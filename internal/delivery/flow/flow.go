@@ -28,7 +28,7 @@ type Flow struct {
 	node          node[Flow] // in Controller.urgent, Controller.awaited or Destination.queue while it has a request to send
 
 	urgentBytes, scheduledBytes int64 // in flight
-	urgentUntil                 clock.Instant
+	urgentUntil, awaitedUntil   clock.Instant
 	urgentCredit                int32  // requests
 	awaitedBytes                int32  // see RecordAwaitedBacklog
 	ticketSerial                uint16 // see ReleaseAll

@@ -282,3 +282,41 @@ func TestProbesOfAllDestinationsAreBoundedByAnswers(t *testing.T) {
 	}
 	expectBetween(t, "probes that wait after 100 round trips with answers", r.probes.getDeadline(), clock.Never, clock.Never)
 }
+
+func TestProbeIsNotRepeatedBeforeItsTimeout(t *testing.T) {
+	r := newTestRelay()
+	f := r.openBacklog(new(Sender))
+	r.failRequests(f, FailureAbsent)
+	r.failRequests(f, FailureAbsent)
+	countProbes := func(duration time.Duration) (count int) {
+		for end := r.now.Add(duration); r.now < end; r.now = r.now.Add(50 * time.Millisecond) {
+			r.RecordReturnHint(r.now, f.destination)
+			count += r.sendGranted()[f]
+		}
+		return count
+	}
+	expectBetween(t, "probes within a timeout of the first", countProbes(minTimeout), 1, 1)
+	r.RecordQueueReport(r.now, f, requestBytes, ReportQueued)
+	expectBetween(t, "probes after a report of a queue", countProbes(time.Second), 0, 0)
+	r.RecordFailure(r.now, f, r.now, FailureNoRoute)
+	expectBetween(t, "probes just after a failure", countProbes(50*time.Millisecond), 1, 1)
+}
+
+func TestNewMessageIsNotDeferrableUnlessItsDestinationIsUnreachable(t *testing.T) {
+	for failure, expected := range map[Failure]bool{FailureTimeout: false, FailureNoRoute: true, FailureAbsent: true} {
+		r := newTestRelay()
+		f := r.openBacklog(new(Sender))
+		r.RecordNewMessage(r.now, f)
+		r.RecordAwaitedBacklog(r.now, f, 3)
+		r.failRequests(f, failure)
+		r.now = r.now.Add(2 * urgentDuration)
+		r.Enqueue(r.now, f)
+		grant, isGranted := r.Next(r.now)
+		for !isGranted && r.Deadline() <= r.now {
+			grant, isGranted = r.Next(r.now)
+		}
+		if !isGranted || grant.IsDeferrable != expected {
+			t.Errorf("after failure %d, isGranted is %t and IsDeferrable %t, expected true and %t", failure, isGranted, grant.IsDeferrable, expected)
+		}
+	}
+}

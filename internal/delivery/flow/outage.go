@@ -95,6 +95,7 @@ func selectState(failure Failure) State {
 // recordProbeFailure keeps an early probe that advanceProbe has scheduled, unless the state changes.
 // A hint can overtake the failure of an earlier probe, and no second hint would follow.
 func (c *Controller) recordProbeFailure(now clock.Instant, d *Destination, failure Failure, wasBusy bool) {
+	d.outage.timeoutAt = 0
 	if d.state == StateProbing && wasBusy && failure == FailureNoRoute {
 		// The previous probe reached the relay, so this one's varied path is at fault, not the destination.
 		c.advanceProbe(now, d, minProbeInterval)
@@ -154,6 +155,7 @@ func (c *Controller) recordProbe(now clock.Instant, grant Grant) {
 		return
 	}
 	d.outage.probedAt, d.outage.isHinted, d.outage.hintedFlow, d.outage.hasPermit = now, false, nil, false
+	d.outage.timeoutAt = now.Add(c.GetFirstTimeout(now, grant.Flow))
 	d.outage.deflection.recordProbe(now)
 	d.outage.probeCount++
 	if d.outage.probeCount > initialProbeCount || c.isLongBackoff(now, d) {
@@ -190,7 +192,7 @@ func (d *Destination) getMinAbsentInterval() time.Duration {
 // request was queued, d is not busy any more, and its next probe need not wait for the queue.
 func (c *Controller) RecordLateReport(now clock.Instant, d *Destination) {
 	if d.state != StateOpen && d.isBusy() {
-		d.queueReport = reportNone
+		d.queueReport, d.outage.timeoutAt = reportNone, 0
 		c.advanceProbe(now, d, c.AddJitter(c.config.ProbeInterval))
 	}
 }
@@ -199,6 +201,9 @@ func (c *Controller) RecordLateReport(now clock.Instant, d *Destination) {
 // audit: other routes to d are still being repaired, so the next probes may fail or be reported as absent.
 func (c *Controller) RecordReturnHint(now clock.Instant, d *Destination) {
 	if d.state != StateOpen {
+		if d.outage.backoffAt == d.outage.startedAt { // the first hint explains why the latest probe has had no answer
+			d.outage.timeoutAt = 0
+		}
 		c.outages.setState(d, StateProbing)
 		d.outage.isHinted, d.outage.isAudited, d.outage.backoffAt, d.outage.probeCount = true, true, now, 0
 		c.advanceProbe(now, d, minProbeInterval)

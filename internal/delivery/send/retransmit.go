@@ -17,6 +17,8 @@ const (
 	minScanInterval = 10 * time.Millisecond
 	// maxScanInterval has a long timeout computed again, since it must not outlast the congestion that caused it.
 	maxScanInterval = time.Second
+	// Other paths end at the same congested home. Some attempts take one all the same, in case the shortcut is wrong.
+	deferralsPerRoutedAttempt = 4
 )
 
 // lossEvidence is what the recipient's answers and other relays' reports say about the attempts in flight.
@@ -79,6 +81,9 @@ func (s *scheduler) applyDeferralReport(now clock.Instant, c *conversation) {
 	if subject, _ := c.findOldestRequest(); subject != nil && c.sentCount > 0 && s.flow.RecordDeferral(now, &c.flow) {
 		c.reason = record.ReasonRecipientBusy
 		c.destination.path.recordLoss(subject.variation)
+		if subject.variation == shortcutPath && s.Random.IntN(deferralsPerRoutedAttempt) != 0 {
+			subject.variation = shortestPath // so that the next attempt takes the shortcut again
+		}
 		c.rewindWindow()
 		s.markReady(c)
 	}

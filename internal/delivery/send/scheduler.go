@@ -109,10 +109,10 @@ func (s *scheduler) enqueueMessage(now clock.Instant, c *conversation, added *ou
 func (s *scheduler) releaseMessage(now clock.Instant, c *conversation, arrival arrivalKind) {
 	if arrival == arrivalNew {
 		s.flow.RecordNewMessage(now, &c.flow)
-		s.flow.RecordAwaitedBacklog(&c.flow, c.pending.CountWaiting())
 		if c.destination.flow.NeedsReturnHint(now) && s.Shortcuts.FindPeer(c.destination.id) != link.NoPeer { // its home answers again
 			s.applyReturnHint(now, c.destination.id)
 		}
+		s.flow.RecordAwaitedBacklog(now, &c.flow, c.pending.CountWaiting())
 	}
 	s.markReady(c)
 }
