@@ -2,7 +2,11 @@
 
 package rawio
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
 
 // ReadFileSystemStatus is unix.Statfs.
 func ReadFileSystemStatus(path Path, status *unix.Statfs_t) error {
@@ -11,6 +15,12 @@ func ReadFileSystemStatus(path Path, status *unix.Statfs_t) error {
 
 // TruncateFile is unix.Truncate.
 func TruncateFile(path Path, size int64) error { return unix.Truncate(path.String(), size) }
+
+// OverwriteFile writes data at the start of file.
+func OverwriteFile(file *os.File, data []byte) error {
+	_, err := file.WriteAt(data, 0)
+	return err
+}
 
 // ReadOwner returns the owner and the mode of a file. It follows no symbolic link.
 func ReadOwner(path Path) (userID int, mode uint32, err error) {

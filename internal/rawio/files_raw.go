@@ -3,6 +3,7 @@
 package rawio
 
 import (
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,16 @@ func ReadFileSystemStatus(path Path, status *unix.Statfs_t) error {
 func TruncateFile(path Path, size int64) error {
 	_, _, errno := unix.RawSyscall(unix.SYS_TRUNCATE, uintptr(path.getPointer()), uintptr(size), 0)
 	return convertErrno(errno)
+}
+
+// OverwriteFile writes data at the start of file, which must be on a memory file system and stay open meanwhile.
+func OverwriteFile(file *os.File, data []byte) error {
+	size, _, errno := unix.RawSyscall6(unix.SYS_PWRITE64, file.Fd(), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), 0, 0, 0)
+	if errno == 0 && int(size) == len(data) {
+		return nil
+	}
+	_, err := file.WriteAt(data, 0) // it retries after EINTR, and reports any other error
+	return err
 }
 
 // ReadOwner returns the owner and the mode of a file on a memory file system. It follows no symbolic link.

@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"mosaiccommons.example/hypermesh/internal/group"
+	"mosaiccommons.example/hypermesh/internal/rawio"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -33,7 +34,7 @@ func (m *MarkFile) StoreMark(mark group.Mark) {
 	var encoded [markSize]byte
 	binary.LittleEndian.PutUint64(encoded[:], mark.Timeline)
 	binary.LittleEndian.PutUint64(encoded[8:], uint64(mark.Synced))
-	if _, err := m.file.WriteAt(encoded[:], 0); err != nil {
+	if rawio.OverwriteFile(m.file, encoded[:]) != nil {
 		_ = os.Remove(m.file.Name()) // an outdated mark would hide a rollback
 	}
 }
