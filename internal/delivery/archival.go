@@ -111,6 +111,7 @@ func (c *compactor) planPairRun(now clock.Instant) (planned *archival, byteCount
 	}
 	a, slot := &archival{compactor: c, run: record.Run{Table: record.TablePairs}, selection: selection}, dedup.Slot(0)
 	maxBytes := min(c.getMaxRunBytes(), archive.MaxRunBytes-maxPairBytes)
+	a.evictions = make([]plannedEviction, 0, 2*count)
 	a.builder.Grow(2*count, min(maxBytes, 2*count*pairSize))
 	a.collectItem = func(now clock.Instant) bool {
 		if slot++; slot >= pairs.SlotLimit() || a.builder.Size() > maxBytes {

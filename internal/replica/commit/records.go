@@ -3,21 +3,11 @@ package commit
 import (
 	"fmt"
 	"sort"
-	"time"
-
-	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/bundle"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/replica/sealedlog"
 	"mosaiccommons.example/hypermesh/internal/store"
-)
-
-// Nearly every record is read just after its commit, so the latest bundles stay in memory as plaintext. Their
-// number covers that lifetime at the 16 MB/s of a saturated node, where each miss would add to the overload.
-const (
-	recentBundleLifetime = 500 * time.Millisecond
-	maxRecentBundles     = 2048
 )
 
 // Records is the plaintext view of the owner's local log: it bundles and seals records, and reads them back.
@@ -27,9 +17,9 @@ type Records struct {
 	header  sealedlog.Header // of this run's entries
 	scratch []byte
 
-	unsealed Bundle              // follows the log's last entry
-	recent   deque.Deque[Bundle] // the log's last entries
-	loaded   Bundle              // the last other entry that was read
+	unsealed Bundle // follows the log's last entry
+	recent   recentBundles
+	loaded   Bundle // the last other entry that was read
 }
 
 // NewRecords returns the view of a log without a Pipeline. header is that of the entries that it appends.
@@ -65,17 +55,8 @@ func (l *Records) SealBundle(now clock.Instant, committed store.Position) {
 	}
 	l.appendEntry(uint32(min(l.log.End()-committed, sealedlog.MaxCommitLag)), l.unsealed.plaintext)
 	l.unsealed.end, l.unsealed.sealedAt = l.log.End(), now
-	l.recent.PushBack(l.unsealed)
-	l.unsealed = Bundle{plaintext: l.expireRecent(now)}
-}
-
-// expireRecent returns the buffer of a bundle that has expired, or nil. At a steady rate, exactly
-// one expires for each that is sealed.
-func (l *Records) expireRecent(now clock.Instant) (buffer []byte) {
-	for lifetime := recentBundleLifetime; l.recent.Len() > maxRecentBundles || now.Sub(l.recent.Front().sealedAt) > lifetime; {
-		buffer, lifetime = l.recent.PopFront().plaintext, 2*recentBundleLifetime
-	}
-	return buffer
+	l.recent.addBundle(l.unsealed)
+	l.unsealed = Bundle{plaintext: l.unsealed.plaintext[:0]}
 }
 
 // findBundle returns the bundle that contains position. It is valid until the next read or append.

@@ -3,6 +3,7 @@ package commit
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -57,6 +58,27 @@ func TestSimilarRecordsTakeLessSpaceAndAreReadFromAnyBundle(t *testing.T) {
 	for index := range recordCount {
 		if record, position, err = reopened.ReadRecord(position, record); err != nil || !bytes.Equal(record, newRecord(index)) {
 			t.Fatalf("record %d is %q with error %v", index, record, err)
+		}
+	}
+}
+
+func TestRecentBundlesKeepTheirPlaintextsThroughBursts(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var recent recentBundles
+	var added Bundle
+	for step := range 20_000 {
+		size := 1 + random.IntN([]int{100, 4000, 4000, 60_000}[random.IntN(4)])
+		pause := []time.Duration{100 * time.Microsecond, 10 * time.Millisecond, time.Second}[step/2000%3]
+		added = Bundle{start: added.end, end: added.end + store.Position(size), sealedAt: added.sealedAt.Add(pause)}
+		added.plaintext = bytes.Repeat([]byte{byte(added.start)}, size)
+		recent.addBundle(added)
+		for _, kept := range []Bundle{recent.Front(), recent.At(random.IntN(recent.Len()))} {
+			if bytes.Count(kept.plaintext, []byte{byte(kept.start)}) != int(kept.end-kept.start) {
+				t.Fatalf("step %d: the plaintext at position %d was overwritten", step, kept.start)
+			}
+		}
+		if span := added.end - recent.Front().start; recent.ringSize > min(maxRecentBytes, ringShrinkFactor*(span+1)) {
+			t.Fatalf("step %d: the ring has %d bytes for bundles of %d", step, recent.ringSize, span)
 		}
 	}
 }
