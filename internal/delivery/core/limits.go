@@ -100,7 +100,7 @@ func DefaultLimits() Limits {
 		ResidentPairs:         1 << 17,
 		EarlyBytes:            32 << 20,
 		UnopenedBytes:         32 << 20,
-		PairKeys:              400_000,
+		PairKeys:              500_000,
 		AgreementWorkers:      4,
 		TokensPerAccount:      64,
 		DormantTokenDays:      30,
