@@ -209,7 +209,7 @@ async def repeat_send(user, message, delay):
 
 async def run_pair(pair_index, sender, recipient, rate):
     """A third of the pairs have further members. Each of their messages goes to one member or to an array of them."""
-    members = list(dict.fromkeys(user.handle for user in [recipient, *random.sample(users, random.choice((0, 0, 0, 0, 2, 5)))]))
+    members = list(dict.fromkeys(user.handle for user in [recipient, *random.sample(users, random.choices((0, 2, 5, 24), (20, 5, 4, 1))[0])]))
     number, auto_retry_share, last_id = 0, random.choice((0, 0, 0.3, 1)), None
     while True:
         batch_size = random.choice((1, 1, 2, 4, 12))

@@ -9,7 +9,7 @@ import asyncio, contextlib, fcntl, glob, itertools, json, os, random, shutil, si
 homes, machines, block_rules, machine_indexes = [], [], [], itertools.count()
 # Route tables are small so that messages take several hops. The others force checkpoints, archival and compaction.
 LIMITS = {
-    "replica": {"allow_same_machine": True},
+    "replica": {"allow_same_machine": True, "min_segment_bytes": 64 << 10, "max_segment_bytes": 256 << 10},  # so that starts use summaries
     "overlay": {"ring_offsets": [1, 4], "min_ring_entries": 0, "follow_entries": 0, "advertised_entries": 2},
     "delivery": {"message_timeout": f"{options.message_timeout}s", "compaction_slack_bytes": 512 << 10, "checkpoint_bytes": 64 << 10, "history_messages": 64, "resident_pairs": 4},
 }
