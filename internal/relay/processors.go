@@ -43,7 +43,8 @@ func (s *processorScaler) start() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.collector = newCollectorTuner(); os.Getenv("GOMAXPROCS") == "" {
-		s.count, s.limit = 1, runtime.GOMAXPROCS(1)
+		s.count, s.limit = 1, coreCount // a relay that starts again in its process finds the count of its last run
+		runtime.GOMAXPROCS(1)
 	}
 }
 

@@ -21,3 +21,14 @@ func TestBacklogOfJobsAddsProcessorsAndLeavesOneFree(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayThatStartsAgainInItsProcessCanUseAllProcessors(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	t.Setenv("GOMAXPROCS", "")
+	var first, second processorScaler
+	first.start()
+	second.start()
+	if second.useAll(); runtime.GOMAXPROCS(0) != coreCount {
+		t.Errorf("GOMAXPROCS = %d, expected %d", runtime.GOMAXPROCS(0), coreCount)
+	}
+}
