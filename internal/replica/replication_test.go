@@ -308,6 +308,22 @@ func TestSecondReplicaCostsOneExchangeASecond(t *testing.T) {
 	}
 }
 
+// The syncs of all second replicas coincide, so a short queue can drop their acknowledgements every time.
+func TestLostAcknowledgementsDoNotMakeTheSecondReplicaSlow(t *testing.T) {
+	c := startCluster(t, 4)
+	owner := c.nodes[0]
+	second := owner.listMembers()[1]
+	c.Filter = func(from *simnet.Host, to netip.AddrPort, _ []byte) bool {
+		sinceSync := protocol.LazySyncInterval - (c.Now() + 1).RoundUp(protocol.LazySyncInterval).Sub(c.Now())
+		return from != second.Host || to != owner.Endpoint || sinceSync > 100*time.Millisecond
+	}
+	owner.maxRecordSize, owner.writeInterval = 1000, 50*time.Millisecond
+	c.RunFor(time.Minute)
+	if count := owner.replicator.env.Counters.SlowMembers.Value; count > 0 {
+		t.Errorf("%d members counted as slow, expected none", count)
+	}
+}
+
 func TestLostAcknowledgementOfTheSecondReplicaIsRepeated(t *testing.T) {
 	c := startCluster(t, 3)
 	owner := c.nodes[0]

@@ -103,13 +103,15 @@ func (p *Pipeline) sendPaced(now clock.Instant, f *Follower) {
 func (p *Pipeline) sendLazily(now clock.Instant, f *Follower) {
 	s := &f.stream
 	if s.lazyAt != 0 && now >= s.lazyAt {
+		isAckMissing := s.lazyUrgency == protocol.UrgencyCommit && s.acknowledged < min(s.lazyEnd, s.sent)
 		s.lazyUrgency = protocol.UrgencyLazy
 		if now >= s.lazyAt.RoundUp(protocol.LazySyncInterval) {
 			s.lazyUrgency = protocol.UrgencyCommit
 		}
 		s.lazyEnd, s.lazyAt = p.flushed, 0
-		if s.lazyUrgency == protocol.UrgencyCommit && s.sent == p.flushed {
-			p.sendAppend(now, f, protocol.UrgencyProbe, s.sent) // the acknowledgement may have been lost
+		// The acknowledgement may have been lost. Without it f would count as slow, and the log be copied to another relay.
+		if isAckMissing || s.lazyUrgency == protocol.UrgencyCommit && s.sent == p.flushed {
+			p.sendAppend(now, f, protocol.UrgencyProbe, s.sent)
 		}
 	}
 	if s.lazyAt == 0 {
