@@ -142,3 +142,25 @@ func TestNewCreationAtAFormerHomeGetsNothingFromALateTail(t *testing.T) {
 		created.WaitForBodies("for the former owner")
 	})
 }
+
+// The tail has another creation, and returns to the former home while the account is elsewhere.
+func TestNewCreationAtAFormerHomeGetsNoTokenOfALostCreation(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		home, ctx := relays[1], t.Context()
+		loss := prepareLogLoss(mesh, home)
+		former := replaceAccount(ctx, mesh, users[1])
+		relaytest.Must(former.API().CreateDevice(ctx, client.NewDevice{Name: "former phone"}))
+		loss.keys = home.Keys.BackUp()
+		replicas := loss.acceptLoss()
+		former.ReissueToken()
+		former.Move(findRunningUser(mesh, users, home).Home)
+		loss.returnTail(replicas)
+		relaytest.Retry(func() error { return former.Home.Admin.DeleteAccount(ctx, former.Handle) })
+		created := home.CreateAccount(former.Handle)
+		mesh.PublishEpoch()
+		if devices := relaytest.Must(created.API().ListDevices(ctx)); len(devices) != 1 {
+			t.Errorf("the new creation has the devices %+v, expected only its own", devices)
+		}
+	})
+}
