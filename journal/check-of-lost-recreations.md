@@ -82,6 +82,7 @@ An entry stays after the decision, so another copy of the tail cannot bring that
 
 **A neighbour of it leaked too.** The account moves after the loss, is deleted at its new home, and is then created or imported again at the former one, which knows of no deletion. In all four orders the
 new mailbox got the late message. So a lineage that follows one that has moved away first puts the pending transfers into the quarantine, and leaves a marker with its origin, which withholds earlier events as a deletion does.
+The re-attack found that such a former home still took a late creation's tokens, so an account without keys now takes none, wherever it has gone. No message leaked in its 40 orders with a move.
 
 | Rejected | Why |
 |---|---|

@@ -118,10 +118,10 @@ func (l *Salvager) mergeVoidToken(now clock.Instant, owner *core.Account, summar
 	origin, late := summary.GetTokenOrigin(hash), &record.Record{Kind: record.KindToken, Token: record.Token{Hash: hash, Status: record.TokenVoid}}
 	switch {
 	case summary.WasDeletedAfter(&owner.Account, origin) || summary.PrecedesRecreation(origin) || isInQuarantine(owner, late, origin):
-	case summary.IsOnlyInQuarantine(&owner.Account):
-		l.appendEntry(now, owner, salvage.Entry{Quarantine: record.Quarantine{Origin: origin}, Late: late}, true)
-	case summary.HasLineageThatRemains(&owner.Account) || len(summary.Lineages) == 0 && len(owner.Keys()) > 0:
+	case len(owner.Keys()) > 0 && (len(summary.Lineages) == 0 || summary.HasLineageThatRemains(&owner.Account)):
 		l.addVoidToken(now, owner, hash)
+	case summary.HasLineageThatRemains(&owner.Account): // an account without keys would pass it to its next creation
+		l.appendEntry(now, owner, salvage.Entry{Quarantine: record.Quarantine{Origin: origin}, Late: late}, true)
 	}
 }
 
