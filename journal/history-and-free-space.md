@@ -40,4 +40,7 @@ With a steady capacity the limit equals it, so `TestHistoryYieldsToUnreadMail` a
 A log that is already full takes no new bytes, so a refusal is demand too, once compaction can free nothing: the limit then halves in 20 s. In
 `TestHistoryYieldsToMessagesThatAFullDiskRefuses` the refused message arrived after 31 to 34 s of virtual time, and about half of the history stayed. That delay is the price: eviction used to begin at once.
 
+`TestLowCapacityWithoutDemandEvictsNoHistory` first left the replicas 4 MiB, and later failed 6 of 60 runs. Its set-up was wrong: with the other relays' logs on that disk, the replica really refused the
+next message, so the eviction was due. It now leaves 12 MiB, still requires the history to exceed its share, and passed 102 of 102 runs.
+
 **What remains.** A shortage under traffic is real, however short: a history shrinks once new messages of a sixteenth of its size have arrived during one, or after about 12 s of refusals.

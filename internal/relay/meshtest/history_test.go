@@ -251,7 +251,6 @@ func fillHistory(ctx context.Context, owner, sender *relaytest.Account) [][]stri
 }
 
 func TestLowCapacityWithoutDemandEvictsNoHistory(t *testing.T) {
-	const freeBytes = 4 << 20
 	limits := append([]string{"replica.min_free_bytes=1048576"}, smallSegmentLimits...)
 	type shortage struct{ isGroup, isOwnDisk, restartsHome bool }
 	relaytest.RunTable(t, map[string]shortage{
@@ -267,6 +266,10 @@ func TestLowCapacityWithoutDemandEvictsNoHistory(t *testing.T) {
 			machines, owner, sender = relays, users[0], users[1]
 		}
 		expected := fillHistory(t.Context(), owner, sender)
+		freeBytes := int64(4 << 20)
+		if !s.isGroup && !s.isOwnDisk {
+			freeBytes = 12 << 20 // a replica keeps a third of the size of its held logs free, and below that refuses messages
+		}
 		for _, machine := range machines {
 			if (machine == owner.Home) == s.isOwnDisk {
 				machine.Data.SetFreeBytes(freeBytes)
