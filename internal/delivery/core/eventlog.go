@@ -72,7 +72,7 @@ func (l *EventLog) AppendRecord(now clock.Instant, appended *record.Record, urge
 }
 
 func (l *EventLog) appendAndApply(now clock.Instant, appended *record.Record, urgent bool, key similarityKey) (store.Position, state.Effect) {
-	if appended.Kind == record.KindEvent && hasSharedContent(&appended.Event) {
+	if appended.Kind == record.KindEvent && l.hasSharedContent(&appended.Event) {
 		appended = l.shareContent(now, appended.Account, &appended.Event)
 	}
 	l.Buffers.Write = appended.Append(l.Buffers.Write[:0])
@@ -110,7 +110,7 @@ func (l *EventLog) AppendEvent(now clock.Instant, owner *Account, event *record.
 	if event.Type == record.TypeMessage {
 		l.RequirePair(now, &owner.Account, event.Peer)
 	}
-	if hasSharedContent(event) {
+	if l.hasSharedContent(event) {
 		event = &l.shareContent(now, owner.ID(), event).Event
 	}
 	l.Buffers.Write = event.Append(l.Buffers.Write[:0], owner.ID())

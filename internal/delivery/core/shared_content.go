@@ -18,12 +18,8 @@ import (
 // list of recipients is stored once for all messages of its conversation, and the rest once for all events of the message.
 // Only EventLog knows that: its callers append and read events with their Content, so exports and transfers are self-contained.
 
-const (
-	// minSharedListLength keeps a list in its content unless a reference saves more than a list without a second use wastes.
-	minSharedListLength = 8
-	// listsPerGeneration bounds contentCache.lists to 2 MiB.
-	listsPerGeneration = 256
-)
+// listsPerGeneration bounds contentCache.lists to 2 MiB.
+const listsPerGeneration = 256
 
 // contentCache spares the events of one message, which come in a burst, the hashing and the reading of their content.
 type contentCache struct {
@@ -40,15 +36,15 @@ type contentCache struct {
 // splitContent is a content and its parts. No slice is ever modified, so readers may keep them.
 type splitContent struct {
 	encoded       []byte
-	list          *cachedList
-	rest          []byte // encoded without what listReference stands for
+	list          *cachedList // nil unless it is long
+	rest          []byte      // encoded without what listReference stands for
 	listReference record.ListReference
 	restReference record.ContentReference
 }
 
 type cachedList struct {
 	recipients message.RecipientList
-	// servesSeveral is the result of servesSeveralRecipients when the log had hostedCount accounts.
+	// servesSeveral is the result of servesSeveralRecipients when the log had hostedCount accounts. A stale one only costs space.
 	servesSeveral bool
 	hostedCount   int
 }
@@ -60,22 +56,35 @@ func (l *EventLog) getContentCache() *contentCache {
 	return l.contents
 }
 
-func hasSharedContent(event *record.Event) bool { return event.FanOut.IsShared() && event.HasContent() }
+// hasSharedContent reports whether other events of this log can have a part of the content of event.
+func (l *EventLog) hasSharedContent(event *record.Event) bool {
+	if !event.FanOut.IsShared() || !event.HasContent() {
+		return false
+	}
+	if event.Type == record.TypeSent || event.FanOut.HasLongList() {
+		return true
+	}
+	content, _ := protocol.DecodeContent(event.Content)
+	return l.servesSeveralRecipients(content.Recipients)
+}
 
 // shareContent returns the record to store for event, which is valid until the next call. It first appends the parts
 // that other events of this log can have too, unless this run already has.
 func (l *EventLog) shareContent(now clock.Instant, account identity.AccountID, event *record.Event) *record.Record {
 	cache := l.getContentCache()
-	if cache.appended.list == nil || !bytes.Equal(cache.appended.encoded, event.Content) {
-		cache.appended = cache.splitContent(event.Content)
+	if !bytes.Equal(cache.appended.encoded, event.Content) {
+		cache.appended = cache.splitContent(event)
 	}
 	split, stored := &cache.appended, &cache.event
 	stored.Kind, stored.Account, stored.Event = record.KindEvent, account, *event
 	stored.Event.Content, stored.Event.SharedList = split.rest, split.listReference
-	if !split.listReference.IsZero() {
-		l.appendPart(now, split.listReference.Key, split.list.recipients)
+	if list := split.list; list != nil {
+		l.appendPart(now, split.listReference.Key, list.recipients)
+		if list.hostedCount != l.State.HostedCount() {
+			list.servesSeveral, list.hostedCount = l.servesSeveralRecipients(list.recipients), l.State.HostedCount()
+		}
 	}
-	if event.Type == record.TypeSent || l.servesSeveralRecipients(split.list) {
+	if event.Type == record.TypeSent || split.list == nil || split.list.servesSeveral {
 		if split.restReference.IsZero() {
 			split.restReference = newContentReference(split.rest)
 		}
@@ -89,13 +98,13 @@ func newContentReference(part []byte) record.ContentReference {
 	return record.ContentReference{Key: record.ComputeContentKey(part), Size: uint16(len(part))}
 }
 
-func (c *contentCache) splitContent(encoded []byte) splitContent {
-	split := splitContent{encoded: bytes.Clone(encoded)}
-	recipients, offset := protocol.LocateRecipients(split.encoded)
-	if recipients.Len() < minSharedListLength {
-		split.list, split.rest = &cachedList{recipients: recipients}, split.encoded
+func (c *contentCache) splitContent(event *record.Event) splitContent {
+	encoded := bytes.Clone(event.Content)
+	split := splitContent{encoded: encoded, rest: encoded}
+	if !event.FanOut.HasLongList() {
 		return split
 	}
+	recipients, offset := protocol.LocateRecipients(encoded)
 	split.listReference = record.ListReference{ContentReference: newContentReference(recipients), Offset: uint16(offset)}
 	split.list, split.rest = c.internList(split.listReference.Key, recipients), slices.Concat(encoded[:offset], encoded[offset+len(recipients):])
 	return split
@@ -119,20 +128,16 @@ func (l *EventLog) appendPart(now clock.Instant, key record.ContentKey, encoded 
 	}
 }
 
-// servesSeveralRecipients may be out of date after moves, which only costs space.
-func (l *EventLog) servesSeveralRecipients(list *cachedList) bool {
-	if list.hostedCount != l.State.HostedCount() {
-		servedCount := 0
-		for _, recipient := range list.recipients.All() {
-			if l.FindAccount(recipient).IsServed() {
-				if servedCount++; servedCount > 1 {
-					break
-				}
+func (l *EventLog) servesSeveralRecipients(recipients message.RecipientList) bool {
+	servedCount := 0
+	for _, recipient := range recipients.All() {
+		if l.FindAccount(recipient).IsServed() {
+			if servedCount++; servedCount > 1 {
+				return true
 			}
 		}
-		list.servesSeveral, list.hostedCount = servedCount > 1, l.State.HostedCount()
 	}
-	return list.servesSeveral
+	return false
 }
 
 // ResolveContent replaces the shared parts of event by its whole Content, which is read-only. It looks for each in

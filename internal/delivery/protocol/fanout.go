@@ -11,6 +11,9 @@ type FanOut struct {
 // IsShared reports whether the message has other recipients too.
 func (f FanOut) IsShared() bool { return f.LastIndex > 0 }
 
+// HasLongList reports whether the IDs of the recipients are worth shortening, in attempts and in logs.
+func (f FanOut) HasLongList() bool { return f.CountRecipients() >= 8 }
+
 // CountRecipients returns the number of the message's deliveries.
 func (f FanOut) CountRecipients() int { return int(f.LastIndex) + 1 }
 

@@ -161,10 +161,9 @@ func (t *transmitter) sendAttempt(now clock.Instant, c *conversation, pinned *ep
 	t.choosePath(now, c, sent, sent.attempts > 1)
 	attempt, id := &t.attempt, t.attempt.GetMessageID()
 	switch {
-	case !sent.FanOut().IsShared():
-	case sent.attempts == 1 && t.sentContents.hasContent(now, id, sent.home):
+	case sent.FanOut().IsShared() && sent.attempts == 1 && t.sentContents.hasContent(now, id, sent.home):
 		attempt.Content, attempt.OmitsContent = nil, true
-	default:
+	case sent.FanOut().HasLongList():
 		t.packer.PackRecipients(attempt, pinned)
 	}
 	t.Buffers.Plaintext = attempt.Append(t.Buffers.Plaintext[:0])
