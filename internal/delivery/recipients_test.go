@@ -250,6 +250,7 @@ func TestCompactionKeepsOneCopyOfALiveContentAndNoneOfADeadOne(t *testing.T) {
 	expectBetween(t, "copies of the live body", home.countRecordsWith("live body"), 1, 2) // a trim may be in progress
 	expectEqual(t, "copies of the dead body", home.countRecordsWith("dead body")+sender.home.countRecordsWith("live body"), 0)
 	expectBetween(t, "checkpoints", home.getCount("checkpoints"), 1, 1000)
+	w.limits.CompactionSlackBytes = 1 << 30 // another trim would copy both records, and leave the content in the cache
 	home.restart()
 	for range 30 { // so that both records are cold
 		sender.deliverEach(w.users[7], fmt.Sprint("single", w.now))
