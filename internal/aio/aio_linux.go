@@ -2,6 +2,7 @@ package aio
 
 import (
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -59,6 +60,14 @@ func (c Context) PollEvents(events []Event) []Event {
 			return events[:max(int(count), 0)]
 		}
 	}
+}
+
+// AwaitEvents is PollEvents, but waits up to timeout until it can fill events. It keeps its processor meanwhile.
+func (c Context) AwaitEvents(events []Event, timeout time.Duration) []Event {
+	converted := unix.NsecToTimespec(int64(max(timeout, 0)))
+	count, _, _ := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, uintptr(c), uintptr(len(events)), uintptr(len(events)),
+		uintptr(unsafe.Pointer(&events[0])), uintptr(unsafe.Pointer(&converted)), 0)
+	return events[:max(int(count), 0)]
 }
 
 // awaitResult blocks until the only request in progress completes.

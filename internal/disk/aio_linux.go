@@ -28,6 +28,7 @@ const (
 type writeQueue struct {
 	hasStarted, isSynchronous bool
 	submitter                 *aio.Submitter // nil if the kernel has refused the queue, or it is closed
+	context                   aio.Context
 	eventFile                 *os.File
 	slots                     [aioSlotCount]pendingWrite // keeps each buffer alive until its write completes
 	requests                  [aioSlotCount]aio.Request
@@ -73,6 +74,7 @@ func (q *writeQueue) start(post Post) {
 		q.eventFile.Close()
 		return
 	}
+	q.context = context
 	go q.collectEvents(context, q.submitter, post)
 }
 
@@ -141,6 +143,28 @@ func (q *writeQueue) collectEvents(context aio.Context, submitter *aio.Submitter
 	}
 	context.Close()
 	q.eventFile.Close()
+}
+
+func (q *writeQueue) countWrites() (count int) {
+	for index := range q.slots {
+		if q.submitter != nil && q.slots[index].done != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// awaitWrites takes the events that collectEvents would. If that has some already, it waits for the whole timeout.
+func (q *writeQueue) awaitWrites(timeout time.Duration, beginStep func() clock.Instant) {
+	var buffer [aioSlotCount]aio.Event
+	var events []aio.Event
+	if count := q.countWrites(); count > 0 {
+		events = q.context.AwaitEvents(buffer[:count], timeout)
+	}
+	now := beginStep()
+	for _, event := range events {
+		q.completeWrite(now, event)
+	}
 }
 
 // completeRefusal gives up the queue on a file system that lacks RWF_NOWAIT. It writes inside io_submit, so

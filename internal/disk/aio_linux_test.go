@@ -2,6 +2,7 @@ package disk
 
 import (
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -33,6 +34,28 @@ func TestEachWriteCompletesOnce(t *testing.T) {
 	}
 	if len(d.completions) > 0 || completionCount != 100 {
 		t.Errorf("100 writes had %d completions, or a further event", completionCount)
+	}
+}
+
+func TestAwaitWritesCompletesEachWriteOnce(t *testing.T) {
+	d := newOSDriver(t, t.TempDir())
+	file, err := d.createFile("a", aioMinFileSize)
+	if err != nil {
+		t.Fatal(err)
+	}
+	directory, completionCount := file.(*osFile).directory, 0
+	for round := range 50 {
+		for index := range 2 {
+			file.Write([][]byte{fillBuffer(BlockSize, 1)}, int64(index)*BlockSize, func(clock.Instant, error) { completionCount++ })
+		}
+		stepCount := 0
+		directory.AwaitWrites(time.Duration(round%5-1)*time.Millisecond, func() clock.Instant { stepCount++; return 1 })
+		for completionCount < 2*(round+1) { // those that were late, or that the poller has taken
+			(<-d.completions)(1)
+		}
+		if stepCount != 1 || completionCount != 2*(round+1) || directory.HasQueuedWrites() {
+			t.Fatalf("round %d: %d steps and %d completions, expected 1 and %d, and no queued write", round, stepCount, completionCount, 2*(round+1))
+		}
 	}
 }
 

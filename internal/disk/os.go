@@ -54,6 +54,15 @@ func (d *OS) Close() {
 	_ = d.names.awaitRemovals() // the file then remains, as after a crash
 }
 
+// HasQueuedWrites reports whether AwaitWrites would wait. The caller must hold the mutex of Post.
+func (d *OS) HasQueuedWrites() bool { return d.queue.countWrites() > 0 }
+
+// AwaitWrites blocks its thread and processor until the queued writes have finished, for at most timeout. It then calls
+// beginStep once, and the completions of the finished writes with its result. The caller must hold the mutex of Post.
+func (d *OS) AwaitWrites(timeout time.Duration, beginStep func() clock.Instant) {
+	d.queue.awaitWrites(timeout, beginStep)
+}
+
 // List implements Directory.
 func (d *OS) List() ([]string, error) { return d.names.listRegularFiles(), nil }
 

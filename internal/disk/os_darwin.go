@@ -2,8 +2,11 @@ package disk
 
 import (
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
 func disableAccessTime(*os.File) {}
@@ -32,6 +35,10 @@ func (*OS) openDirect(string) *cachedFile { return nil }
 type writeQueue struct{}
 
 func (writeQueue) submit(pendingWrite) bool { return false }
+
+func (writeQueue) countWrites() int { return 0 }
+
+func (writeQueue) awaitWrites(_ time.Duration, beginStep func() clock.Instant) { beginStep() }
 
 func (writeQueue) close() {}
 

@@ -3,7 +3,6 @@ package rawio
 import (
 	"os"
 	"runtime"
-	"runtime/metrics"
 	"time"
 	"unsafe"
 
@@ -25,7 +24,7 @@ type Timer struct {
 
 	// Owned by the goroutine that calls expire.
 	isSuspending, wasInterrupted bool
-	runnable                     [1]metrics.Sample
+	runQueue                     RunQueue
 }
 
 // NewTimer returns a stopped timer that calls expire each time it runs out.
@@ -64,18 +63,9 @@ func (t *Timer) handleReadiness(descriptor uintptr) (done bool) {
 	}
 	t.isSuspending = t.expire()
 	if t.isSuspending {
-		runtime.Gosched()
-		t.wasInterrupted = !t.wasInterrupted && !t.hasRunnableGoroutines() && t.suspend(descriptor) == unix.EINTR
+		t.wasInterrupted = t.runQueue.Yield() && !t.wasInterrupted && t.suspend(descriptor) == unix.EINTR
 	}
 	return false
-}
-
-// hasRunnableGoroutines is needed because Gosched returns after at most 61 other goroutines have run.
-// The rest would wait for the end of the suspension, however busy the process is.
-func (t *Timer) hasRunnableGoroutines() bool {
-	t.runnable[0].Name = "/sched/goroutines/runnable:goroutines"
-	metrics.Read(t.runnable[:])
-	return t.runnable[0].Value.Uint64() > 0
 }
 
 // awaitReadable blocks the thread and its processor.

@@ -11,6 +11,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/parallel"
@@ -42,6 +43,8 @@ type driver struct {
 	workers      *parallel.Spawner
 	processors   *processorScaler
 	lease        lease
+	logDirectory *disk.OS       // nil unless the logs are in one; see finishBatch
+	runQueue     rawio.RunQueue // used by the timer's goroutine
 
 	mutex       sync.Mutex
 	node        *node.Node
@@ -54,6 +57,7 @@ type driver struct {
 	stopped     bool
 	hasSiblings bool
 	batcher     batcher
+	nextBatchAt clock.Instant
 	hasFrame    bool // in this step
 
 	// See runInBatch. defersInput changes under the mutex.
@@ -261,8 +265,10 @@ func (d *driver) advance(now clock.Instant) {
 	if hasInputBacklog || !d.batcher.active && d.node.Links.HasInput() {
 		d.advanceAt, deadline = now, now
 	} else if d.batcher.active && deadline > now {
-		deadline = now.Add(d.batcher.interval)
-		d.advanceAt = deadline
+		if now >= d.nextBatchAt {
+			d.nextBatchAt = now.Add(d.batcher.interval)
+		}
+		d.advanceAt, deadline = d.nextBatchAt, d.nextBatchAt
 	}
 	d.setDeadline(deadline)
 	d.lease.extend(now, d.advanceAt, d.node)
@@ -278,16 +284,46 @@ func (d *driver) setDeadline(deadline clock.Instant) {
 // handleTimer advances the node. It returns true if the process should sleep until the next batch:
 // input that arrives meanwhile then stays in the kernel and wakes nothing.
 func (d *driver) handleTimer() (suspend bool) {
+	suspend, isWriting := d.advanceOnTimer()
+	if isWriting && d.runQueue.Yield() {
+		d.finishBatch()
+	}
+	return suspend
+}
+
+func (d *driver) advanceOnTimer() (suspend, isWriting bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.deadline = clock.Never
 	// The end of an emulated delay is no event of the node, just as on a real network.
 	if now := d.readClock(); now < d.advanceAt && !d.batcher.active && !d.stopped && !d.hasSiblings {
 		d.setDeadline(min(d.advanceAt, d.links.sendDelayed(now)))
-		return false
+		return false, false
 	}
 	now := d.beginStep()
 	defer d.endStep(now)
 	d.advance(now)
-	return d.batcher.active && !d.stopped && !d.hasSiblings && runtime.GOMAXPROCS(0) == 1
+	suspend = d.batcher.active && !d.stopped && !d.hasSiblings && runtime.GOMAXPROCS(0) == 1
+	return suspend, suspend && d.logDirectory != nil && d.logDirectory.HasQueuedWrites()
+}
+
+// finishBatch begins the sleep between two batches with a wait for the first one's writes, and then sends what depends on
+// them. That takes an interval off each sync on a message's path. The input stays in the kernel, so no further write starts.
+func (d *driver) finishBatch() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.stopped {
+		return
+	}
+	var now clock.Instant
+	d.logDirectory.AwaitWrites(d.deadline.Sub(d.readClock()), func() clock.Instant {
+		now = d.beginStep()
+		return now
+	})
+	defer d.endStep(now)
+	d.batcher.recordCompletion()
+	d.batcher.recordStep()
+	if now < d.deadline { // otherwise the next batch follows at once
+		d.advance(now)
+	}
 }

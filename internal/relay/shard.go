@@ -57,6 +57,7 @@ func (r *Relay) openShard(s *shard, hosted []node.Account, endpoints knownEndpoi
 	if err := errors.Join(keysError, dataError, r.openDriver(s)); err != nil {
 		return err
 	}
+	s.logDirectory, _ = data.(*disk.OS)
 	config := r.configureNode(s, hosted, endpoints)
 	config.Keys, config.Data, config.Machine, config.MayHaveRunElsewhere = keys, data, r.identifyMachine(data), r.mayHaveRunElsewhere(s.index)
 	config.Links, config.FormerPeers = r.attachShard(s, channel.Attachment{}), readPeerList(r.getPeerListPath(s.index))
