@@ -2,7 +2,6 @@ package rawio
 
 import (
 	"os"
-	"runtime"
 	"time"
 	"unsafe"
 
@@ -59,7 +58,7 @@ func (t *Timer) handleReadiness(descriptor uintptr) (done bool) {
 		return false
 	}
 	if t.isSuspending {
-		runtime.Gosched() // to the goroutines whose input arrived meanwhile
+		t.runQueue.Yield() // to the goroutines whose input arrived meanwhile
 	}
 	t.isSuspending = t.expire()
 	if t.isSuspending {
