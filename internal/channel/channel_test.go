@@ -227,6 +227,32 @@ func TestOverloadedShardSlowsOnlyThePeerThatFloodsIt(t *testing.T) {
 	}
 }
 
+// Refused segments are no sign of a slow path, on which the window would regrow by a few kilobytes a second.
+func TestLinkRegainsItsRateOnceTheShardHasCaughtUp(t *testing.T) {
+	network := newNetwork(1)
+	receiver, sender := addProcess(t, network, 2).shards[1], addProcess(t, network, 1).shards[0]
+	sender.connectTo(receiver)
+	network.RunFor(time.Second)
+	countFrames := func(duration time.Duration) int {
+		initial := receiver.countReceived(sender)
+		for range duration / (10 * time.Millisecond) {
+			for peer, isSent := sender.findPeer(receiver), true; isSent && sender.Backlog(peer) < 1<<20; {
+				isSent = sender.sendFrame(peer, 500)
+			}
+			network.RunFor(10 * time.Millisecond)
+		}
+		return int(receiver.countReceived(sender) - initial)
+	}
+	countFrames(time.Second)
+	receiver.frameCost = 5 * time.Millisecond
+	countFrames(3 * time.Second)
+	receiver.frameCost = 0
+	count := countFrames(2 * time.Second)
+	if t.Logf("%d frames", count); count < 10_000 {
+		t.Errorf("%d frames arrived within 2 s of the overload's end, expected at least 10,000", count)
+	}
+}
+
 // The harness checks the contract throughout. Afterwards every pair of shards must be able to connect.
 func TestChannelsKeepTheirContractUnderRandomFaults(t *testing.T) {
 	for seed := range uint64(20) {

@@ -75,6 +75,7 @@ const (
 	flagClose                   // the sender has closed the link
 	flagBulkAck                 // the acknowledgement covers the bulk stream too
 	flagAwaitsReply             // the acknowledgement may wait for maxReplyDelay
+	flagRefused                 // since its last acknowledgement, the sender has dropped a segment for want of a receive window
 )
 
 // Record types.

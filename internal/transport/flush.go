@@ -101,7 +101,10 @@ func (t *Transport) sendPacket(now clock.Instant, s *session, to path) (hasMore 
 		ack := s.makeAcknowledgement(now)
 		flags |= ack.getFlags()
 		packet = ack.appendTo(packet)
-		s.ackAt, s.bytesSinceAck = 0, 0
+		if s.hasRefused {
+			flags |= flagRefused
+		}
+		s.ackAt, s.bytesSinceAck, s.hasRefused = 0, 0, false
 	}
 	streamSize := 0
 	if s.sender != nil {

@@ -60,6 +60,9 @@ func (t *Transport) handlePacket(stamp packetStamp, s *session, flags packetFlag
 			t.closeLink(s, t.counters.closedViolation)
 			return
 		}
+		if flags&flagRefused != 0 {
+			s.refusedNumber = max(s.refusedNumber, ack.packetNumber)
+		}
 		t.handleAcknowledgement(now, s, ack)
 	}
 	if isDuplicate := t.handleRecords(stamp, s, flags, reader); isDuplicate {
@@ -132,6 +135,8 @@ func (t *Transport) handleStreamRecord(stamp packetStamp, s *session, st *stream
 	s.scheduleAck(stamp, ackDelay)
 	if t.hasReceiveWindow(s, true) {
 		t.handleSegment(stamp.at, s, st, offset, data)
+	} else {
+		s.hasRefused = true
 	}
 	return false
 }
@@ -160,7 +165,7 @@ func (t *Transport) handleAcknowledgement(now clock.Instant, s *session, ack ack
 	isNewPacket := ack.packetNumber > s.ackedNumber
 	feedback := congestion.Feedback{
 		AckedNumber: ack.packetNumber, SentNumber: s.sentNumber, LostNumber: outcome.lostNumber,
-		AckedBytes: outcome.ackedBytes, LostBytes: outcome.lostBytes,
+		AckedBytes: outcome.ackedBytes, LostBytes: outcome.lostBytes, IsRefused: outcome.lostNumber <= s.refusedNumber,
 	}
 	if s.isDormant && (isNewPacket || outcome.ackedBytes > 0) {
 		t.reviveLink(now, s)

@@ -60,17 +60,19 @@ type session struct {
 	isFlushQueued      bool
 	hasRoundTripSample bool // roundTrip no longer comes from the handshake
 
-	keys         sessionKeys
-	replay       replayWindow
-	roundTrip    rtt.Estimator
-	congestion   congestion.Controller
-	sentNumber   uint64      // of the latest packet; the first is 1
-	ackedNumber  uint64      // the highest that the peer acknowledged
-	lastEliciter packetStamp // the latest sent packet that elicits an acknowledgement
+	keys          sessionKeys
+	replay        replayWindow
+	roundTrip     rtt.Estimator
+	congestion    congestion.Controller
+	sentNumber    uint64      // of the latest packet; the first is 1
+	ackedNumber   uint64      // the highest that the peer acknowledged
+	refusedNumber uint64      // the latest that the peer acknowledged with flagRefused
+	lastEliciter  packetStamp // the latest sent packet that elicits an acknowledgement
 
 	receivedEliciter packetStamp // the highest received packet that elicits an acknowledgement
 	replies          replyPredictor
 	bytesSinceAck    int
+	hasRefused       bool // see flagRefused
 
 	openedAt     clock.Instant // before that, when the handshake began
 	lastHeard    clock.Instant

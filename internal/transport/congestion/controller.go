@@ -48,6 +48,7 @@ type Feedback struct {
 	LostNumber  uint64 // the latest packet newly found lost, or 0
 	AckedBytes  int
 	LostBytes   int
+	IsRefused   bool // LostBytes reached the peer, which had no time for them
 	// PeakFlightBytes is the most that has been in flight since the link last had nothing to send.
 	PeakFlightBytes int
 	Sample          time.Duration // the round trip of packet AckedNumber, or 0
@@ -58,6 +59,7 @@ type Controller struct {
 	window, slowStartLimit float32 // in bytes
 	renoWindow             float32 // what Reno would have reached since the last reduction
 	plateau                float32 // the window that CUBIC returns to; W_max in RFC 9438
+	refusedWindow          float32 // the largest that refusals have reduced since the path last did
 	mayRefill              bool
 	plateauAt              clock.Instant
 	lastAckAt              clock.Instant
@@ -112,6 +114,10 @@ func (c *Controller) HandleFeedback(now clock.Instant, feedback Feedback, roundT
 	if feedback.LostNumber <= c.recoveryNumber {
 		feedback.LostBytes = 0
 	}
+	if feedback.LostBytes > 0 && feedback.IsRefused {
+		c.yieldToPeer(feedback.SentNumber)
+		return true
+	}
 	c.detector.addFeedback(now, feedback, c.window)
 	isWindowUsed := c.Window() < 2*feedback.PeakFlightBytes
 	switch {
@@ -125,12 +131,21 @@ func (c *Controller) HandleFeedback(now clock.Instant, feedback Feedback, roundT
 		c.window = min(c.window+float32(feedback.AckedBytes)/refillDivisor, maxWindow)
 	case c.isInSlowStart():
 		c.window = min(c.window+float32(feedback.AckedBytes), maxWindow)
-	case c.mayRefill && c.detector.isPathEmpty(roundTrip.Minimum()): // the delay was a stall of either relay
+	case c.window < c.refusedWindow, c.mayRefill && c.detector.isPathEmpty(roundTrip.Minimum()): // the delay was a stall of either relay
 		c.window = min(c.window+float32(feedback.AckedBytes)/refillDivisor, maxWindow)
 	default:
 		c.growWindow(now, float64(feedback.AckedBytes), roundTrip.Smoothed())
 	}
 	return false
+}
+
+// yieldToPeer halves the window of a link whose peer is short of CPU time. That says nothing about the path, so the
+// window refills within a few rounds. On the cubic curve, a second's overload would slow the busiest links for ten more.
+func (c *Controller) yieldToPeer(sentNumber uint64) {
+	c.refusedWindow = max(c.refusedWindow, c.window)
+	c.window = max(c.window/2, minWindow)
+	c.slowStartLimit, c.recoveryNumber = c.window, sentNumber
+	c.detector.resetBaseline(sentNumber)
 }
 
 // isYieldingDue reports whether the window should shrink although nothing was lost.
@@ -151,7 +166,7 @@ func (c *Controller) reduceWindow(now clock.Instant, sentNumber uint64) {
 		beta = slowLineBeta
 	}
 	c.window = max(c.window*beta, minWindow)
-	c.slowStartLimit, c.renoWindow, c.recoveryNumber = c.window, c.window, sentNumber
+	c.slowStartLimit, c.renoWindow, c.refusedWindow, c.recoveryNumber = c.window, c.window, 0, sentNumber
 	c.plateauAt = now.Add(time.Duration(math.Cbrt(float64(c.plateau-c.window)/cubicScale) * float64(time.Second)))
 	c.detector.resetBaseline(sentNumber)
 }
