@@ -37,6 +37,7 @@ func (w *world) startSteadyLoad(leader *machine) (slowestCommit *time.Duration) 
 func startLaggingFollower(t *testing.T, roundTrip time.Duration, uplinkRate int64) (w *world, leader *machine, followers []*machine, slowestCommit *time.Duration) {
 	w = newWorld(t, 1)
 	w.limits, w.roundTrip, w.uplinkRate = DefaultLimits(), roundTrip, uplinkRate
+	w.limits.CacheBytes = 1 << 20 // so that most of the catch-up comes from the disk
 	leader, followers = w.startGroup(3).waitForLeader(), w.listFollowers()
 	followers[0].kill()
 	slowestCommit = w.startSteadyLoad(leader)
@@ -82,5 +83,15 @@ func TestCatchUpEndsDespiteLostAndReorderedFrames(t *testing.T) {
 	w, leader, followers, _ := startLaggingFollower(t, 2*time.Millisecond, 20e6)
 	w.lossRate, w.replayRate, w.jitter = 0.05, 0.05, time.Millisecond
 	w.waitUntil("the end of the catch-up", func() bool { return leader.member.isCaughtUp(followers[0].id) })
+	w.waitForConvergence()
+}
+
+func TestCatchUpReadsTheDiskOnlyInOffloadedJobs(t *testing.T) {
+	w, leader, followers, _ := startLaggingFollower(t, 2*time.Millisecond, 100e6)
+	loaded := leader.member.storage.loaded
+	w.waitUntil("the end of the catch-up", func() bool { return leader.member.isCaughtUp(followers[0].id) })
+	if read := leader.member.storage.loaded; read != loaded {
+		t.Errorf("the leader has read entry %d within a step, expected none", read.GetIndex())
+	}
 	w.waitForConvergence()
 }

@@ -67,7 +67,8 @@ type Member struct {
 	barriers    barriers
 	clock       groupClock
 	commitTimer commitTimer
-	log         *Log // nil until OpenLog
+	readAhead   *readAhead // another one in each leadership
+	log         *Log       // nil until OpenLog
 }
 
 // peer is what a member has last heard from another.
@@ -99,7 +100,7 @@ func Open(now clock.Instant, config Config) (*Member, error) {
 		return nil, err
 	}
 	config.Logger = config.Logger.With("log", config.Name, "member", config.ID)
-	m := &Member{config: config, storage: opened, election: election{leaderHeardAt: now, campaignAt: clock.Never}}
+	m := &Member{config: config, storage: opened, readAhead: new(readAhead), election: election{leaderHeardAt: now, campaignAt: clock.Never}}
 	if opened.file.Health() == store.Damaged {
 		config.Logger.Warn("the log is damaged, and continues from its last readable record")
 	}
@@ -162,7 +163,7 @@ func (m *Member) setState(next State) {
 		m.closeLeadingLog()
 	}
 	if m.state.isLeading() && !next.isLeading() {
-		m.commitTimer = commitTimer{}
+		m.commitTimer, m.readAhead = commitTimer{}, new(readAhead)
 		for _, follower := range m.peers {
 			follower.paced = pacedAppends{}
 		}

@@ -25,7 +25,7 @@ const maxInflightAppends = 1024
 func (m *Member) openNode() {
 	s := m.storage
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: uint64(m.config.ID), Storage: s, Applied: s.commit, Logger: raftLogger{m.config.Logger},
+		ID: uint64(m.config.ID), Storage: nodeStorage{s, m}, Applied: s.commit, Logger: raftLogger{m.config.Logger},
 		// Only a leader ticks, for its heartbeats. The other timers are in election.go.
 		HeartbeatTick: 1, ElectionTick: math.MaxInt32,
 		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: 1 << 20,

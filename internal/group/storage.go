@@ -295,6 +295,8 @@ func (s *storage) getCommittedTrim() store.Position {
 	return before
 }
 
+func (s *storage) getFirstCachedIndex() uint64 { return s.getLastIndex() + 1 - uint64(s.cache.Len()) }
+
 // getCachedEntry returns nil unless the entry with index is in memory.
 func (s *storage) getCachedEntry(index uint64) *raftpb.Entry {
 	if distance := s.getLastIndex() - index; distance < uint64(s.cache.Len()) {
@@ -311,19 +313,26 @@ func (s *storage) readEntry(index uint64) (*raftpb.Entry, error) {
 	if entry := s.getCachedEntry(index); entry != nil {
 		return entry, nil
 	}
-	record, err := s.file.Read(s.getOffset(index))
+	sealed, err := s.file.Read(s.getOffset(index))
 	if err == nil {
-		record, err = s.cipher.openRecord(nil, s.getOffset(index), record)
+		s.loaded, err = s.cipher.openEntry(s.getOffset(index), sealed)
 	}
+	if err != nil {
+		s.err = fmt.Errorf("read entry %d: %w", index, err)
+		return nil, s.err
+	}
+	return s.loaded, nil
+}
+
+func (c *recordCipher) openEntry(offset store.Position, sealed []byte) (*raftpb.Entry, error) {
+	record, err := c.openRecord(nil, offset, sealed)
 	reader := wire.NewReader(record)
 	reader.Uint8()
 	stored := readStoredEntry(&reader)
 	if err = cmp.Or(err, reader.Finish()); err != nil {
-		s.err = fmt.Errorf("read entry %d: %w", index, err)
-		return nil, s.err
+		return nil, err
 	}
-	s.loaded = &raftpb.Entry{Term: &stored.id.term, Index: &stored.id.index, Data: stored.data}
-	return s.loaded, nil
+	return &raftpb.Entry{Term: &stored.id.term, Index: &stored.id.index, Data: stored.data}, nil
 }
 
 // evictEntries shrinks the cache to maxBytes, but keeps the entries after maxIndex.

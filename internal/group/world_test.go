@@ -314,8 +314,21 @@ func (m *machine) buildConfig() Config {
 	return Config{
 		ID: m.id, Name: "shard", Directory: m.disk, Marks: m, Random: rand.NewChaCha8(seed), Logger: logger,
 		Syncs: new(counter.Counter), Limits: w.limits, Send: func(to MemberID, frame []byte) { w.sendFrame(m.id, to, frame) },
-		Offload: func(work func(), done func(clock.Instant)) { work(); done(w.now) },
+		Offload: m.offload,
 	}
+}
+
+// offload drops the job if the process ends first.
+func (m *machine) offload(work func(), done func(clock.Instant)) {
+	w, member := m.world, m.member
+	w.schedule(w.syncTime, func() {
+		m.call(func() {
+			if m.member == member {
+				work()
+				done(w.now)
+			}
+		})
+	})
 }
 
 // start starts the process unless it is running.

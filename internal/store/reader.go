@@ -210,6 +210,24 @@ func (l *Log) ReadBatch(buffer []byte, from, to Position) (extended []byte, next
 	return buffer[:len(buffer)+int(next-from)], next, nil
 }
 
+// PrepareBatchRead returns a function that reads the entries in [from, to), which must be record boundaries within the log.
+// That may run on any goroutine. Its Batch is empty if an entry is damaged, or has been trimmed meanwhile.
+func (l *Log) PrepareBatchRead(from, to Position) func() Batch {
+	diskEnd := min(to, max(from, l.tail.start))
+	parts, tail := slices.Collect(l.iterateFileRanges(from, to)), make([]byte, to-diskEnd)
+	l.copyBytes(tail, diskEnd)
+	return func() Batch {
+		entries, size := make([]byte, to-from), 0
+		for _, part := range parts {
+			_, _ = part.file.ReadAt(entries[size:][:part.size], part.offset) // ParseBatch notices what is missing
+			size += part.size
+		}
+		copy(entries[diskEnd-from:], tail)
+		batch, _ := ParseBatch(from, entries)
+		return batch
+	}
+}
+
 // ReadFingerprint returns the last 8 bytes of the record that ends at position end, or 0 if the log
 // does not have them.
 func (l *Log) ReadFingerprint(end Position) uint64 {
