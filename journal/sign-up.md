@@ -70,3 +70,20 @@ would let any user block another's rotation, by submitting a copy of their recor
 
 On a test cluster of a group and two relays, on a busy machine, a sign-up with a ready invitation took 10 to 30 ms, and 20 to 530 ms until a message had passed each way.
 A relay's first invitation took 3.1 s, with the epoch. A second relay's first took 19 s, because the cluster's publisher waited 20 s between epochs; a first pool now does not wait.
+
+## In the simulator
+
+Mesh tests had covered a crash at each step and two restores, but no random order of them. The simulator's operator now issues 4 to 11 invitations from a pool of 3, around the wipes, bit flips, restored
+backups and rollbacks of that relay, a third of the time with three shards and a rebalance. Two applicants race for each, and a third comes a minute or two later. The publishers list what `ListRequests` returns.
+An invitation's secret had to come from the coordinator's random source, or a seed would not replay.
+
+600 seeds had 4,478 sign-ups and 4,731 interrupted commands, and no violation. Each of these defects was then added alone:
+
+| Defect | Seeds of 60 that fail |
+|---|---|
+| An account with an invitation counts as free | 42 |
+| The shard's step does not check the invitation again | 59 |
+| An invitation is returned before its commit | 7 |
+| `changeHandle` does not await the commit | 0; it goes on to update the account store, and I did not find out whether that hides the defect |
+
+Groups, accepted data losses and accounts that the graph lists without a key are still only in mesh tests.

@@ -33,7 +33,7 @@ type Config struct {
 	Post func(input func())
 	// Offload calls work on any goroutine, and then done as an input.
 	Offload func(work func(), done func())
-	Random  io.Reader // of keys; it must not fail
+	Random  io.Reader // of keys and invitations; it must not fail
 	Wall    clock.Wall
 	Logger  *slog.Logger
 }

@@ -46,7 +46,7 @@ func (p *Pool) CreateInvitation(t *Task) (client.Invitation, error) {
 
 // issueInvitation returns the zero Invitation if the account is not free.
 func (p *Pool) issueInvitation(t *Task, id identity.AccountID) (client.Invitation, error) {
-	invite := message.GenerateInvitation(id)
+	invite := message.GenerateInvitation(id, p.coordinator.config.Random)
 	parsed, _ := parseInvitation(invite)
 	return commitResult(t, p.coordinator.shards.chooseShard(id), func(now clock.Instant, n *node.Node, done func(client.Invitation, error)) {
 		account := inspectPooledAccount(n, id)

@@ -3,8 +3,10 @@ package message
 import (
 	"bytes"
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base32"
+	"fmt"
+	"io"
 	"strings"
 
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -50,9 +52,13 @@ func (h TokenHash) IsPlaceholder() bool { return h.GetPlaceholderName() != "" }
 
 const invitationPrefix = "hm_invite_"
 
-// GenerateInvitation returns a new secret that names the pooled account id.
-func GenerateInvitation(id identity.AccountID) string {
-	return invitationPrefix + id.String() + "_" + rand.Text()
+// GenerateInvitation returns a new secret that names the pooled account id. random must be a secure source that does not fail.
+func GenerateInvitation(id identity.AccountID, random io.Reader) string {
+	var secret [16]byte
+	if _, err := io.ReadFull(random, secret[:]); err != nil {
+		panic(fmt.Sprint("read the secret of an invitation: ", err))
+	}
+	return invitationPrefix + id.String() + "_" + base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(secret[:])
 }
 
 // ParseInvitation returns the account that a result of GenerateInvitation names. It ignores surrounding white space.

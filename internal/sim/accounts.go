@@ -83,6 +83,9 @@ func (w *world) scheduleAccountChanges() {
 	for index, creation := range w.plan.Creations {
 		w.scheduleCreation(fmt.Sprint("created", index), creation)
 	}
+	for index, invitation := range w.plan.Invitations {
+		w.scheduleInvitation(fmt.Sprint("applicant", index), invitation)
+	}
 	for index, change := range w.plan.TokenChanges {
 		w.scheduleTokenChange(message.HashToken(fmt.Sprint("token", index)), change)
 	}

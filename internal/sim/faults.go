@@ -240,6 +240,10 @@ func (w *world) publishNextEpoch(leadTime time.Duration) {
 	if w.manifest != nil {
 		content = w.plan.Epochs[w.manifest.Number]
 	}
+	w.publishEpoch(content, leadTime)
+}
+
+func (w *world) publishEpoch(content *epoch.Epoch, leadTime time.Duration) {
 	issuedAt := simnet.StartTime.Add(w.network.Now().Sub(simnet.StartInstant))
 	w.manifest = w.publisher.SignNext(content, issuedAt, leadTime)
 	manifest := w.manifest

@@ -54,6 +54,7 @@ type Plan struct {
 	Rebalances   []Rebalance
 	Creations    []Creation
 	TokenChanges []TokenChange
+	Invitations  []Invitation
 
 	// QuietAt, if positive, is the offset by which every fault has ended and every relay has had
 	// time to embed the last epoch. It enables the liveness checks.

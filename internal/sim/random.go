@@ -49,6 +49,8 @@ func NewRandomPlan(seed uint64) *Plan {
 	g.drawEnvironment()
 	g.scaleLimits()
 	switch {
+	case seed >= FirstSignUpSeed:
+		g.addSignUpFaults()
 	case seed >= FirstGroupSeed:
 		g.addGroupFaults()
 	case seed >= FirstShardSeed:

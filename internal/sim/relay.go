@@ -165,8 +165,8 @@ func (r *relay) startProcess() {
 		r.bootID = bootID
 	}
 	r.hosting, r.coordinator = new(node.HostingIndex), accounts.New(accounts.Config{
-		Network: w.publisher.Network.ID(), RelayIDs: r.shardIDs, Store: r.keyFiles.accounts, Process: r,
-		Limits:  accounts.Limits{AccountsPerShard: 1, MaxShards: len(r.shards), MaxRebalancedAccountBytes: math.MaxInt64},
+		Network: w.publisher.Network.ID(), RelayIDs: r.shardIDs, Store: r.keyFiles.accounts, Process: r, PoolSecret: r.shardIDs[0][:],
+		Limits:  accounts.Limits{AccountsPerShard: 1, MaxShards: len(r.shards), MaxRebalancedAccountBytes: math.MaxInt64, SignUpPool: signUpPoolSize},
 		Post:    func(input func()) { r.After(0, func() { r.hasInput = true; input() }) },
 		Offload: func(work func(), done func()) { r.Offload(work, func(clock.Instant) { r.hasInput = true; done() }) },
 		Random:  r.NewRandom(), Wall: r.Wall, Logger: r.logger,

@@ -38,7 +38,7 @@ type SeedFailure struct {
 }
 
 // RunSweep runs the random scenarios of seedCount seeds from firstSeed on, a quarter as many that change
-// accounts and clocks, a quarter each with shards and with a group, and a tenth as many with auto-retry. A fifth of those
+// accounts and clocks, a quarter each with shards and with a group, and a tenth each with auto-retry and with sign-ups. A fifth of those
 // run again with several recipients. It uses only the Workers and Progress of options.
 func RunSweep(ctx context.Context, firstSeed uint64, seedCount int, options Options) (*Sweep, error) {
 	sweep := &Sweep{Failures: []SeedFailure{}, Counters: map[string]uint64{}}
@@ -73,7 +73,7 @@ func listSeeds(first uint64, count int) (seeds []uint64) {
 			seeds = append(seeds, FirstAccountSeed+seed/4, FirstShardSeed+seed/4, FirstGroupSeed+seed/4, FirstSpreadGroupSeed+seed/4)
 		}
 		if seed%10 == 0 && seed < FirstAccountSeed {
-			seeds = append(seeds, FirstAutoRetrySeed+seed/10)
+			seeds = append(seeds, FirstAutoRetrySeed+seed/10, FirstSignUpSeed+seed/10)
 		}
 	}
 	for _, seed := range seeds {

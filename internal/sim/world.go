@@ -53,6 +53,7 @@ type world struct {
 	traceStart      clock.Instant // 0 until then
 	isDegraded      bool
 	pendingCommands []*command
+	invitations     []*issuedInvitation
 	recorder        *history.Recorder
 	checker         checker
 	result          Result
@@ -188,6 +189,7 @@ func (w *world) runTrace(ctx context.Context) {
 	w.checkMessages()
 	w.checkTokens(true)
 	w.checkHistories()
+	w.checkSignUps()
 	for _, r := range w.relays {
 		r.checkReplay()
 		r.checkAccounts()

@@ -41,6 +41,7 @@ type Change struct {
 	Seed         uint64
 	RewiredShare float64                // share of accounts that replace all their follows; some of them move
 	Add          []string               // handles of new accounts, which follow random accounts
+	Reserve      []graph.Account        // new accounts with their own IDs and keys, and no follows
 	Remove       []graph.Index          // accounts that disappear
 	Rename       map[graph.Index]string // new handles; the IDs stay
 	Rekey        []graph.Index          // accounts that get another key, or a first one
@@ -65,6 +66,9 @@ func Next(previous *epoch.Epoch, change Change) *epoch.Epoch {
 		id := identity.DeriveAccountID(handle)
 		added := graph.Account{ID: id, Handle: handle, PublicKey: deriveKey(id, 0).Public(), Stake: 100}
 		followRandomAccounts(builder.AddAccount(added), followsPerAccount)
+	}
+	for _, reserved := range change.Reserve {
+		builder.AddAccount(reserved)
 	}
 	for index, follower := range ordinals {
 		followees := previous.Snapshot.Follows(graph.Index(index))

@@ -27,7 +27,7 @@ func TestRandomScenariosKeepEveryPromise(t *testing.T) {
 	}
 	for _, key := range []string{
 		"forward_detours", "forward_transits.delivery", "replica_failovers", "link_closed.replaced", "delivery_overdue_messages_delivered",
-		"sim_accounts_moved_to_added_shards", "sim_commands_interrupted",
+		"sim_accounts_moved_to_added_shards", "sim_commands_interrupted", "sim_sign_ups",
 	} {
 		if sweep.Counters[key] == 0 {
 			t.Errorf("counter %s is 0: the scenarios do not exercise it", key)
