@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -52,11 +53,10 @@ func (a pooledAccount) isProvisional() bool {
 	return a.id.IsPooled() && len(a.keys) > 0 && (a.listedHandle == "" || a.listedHandle == a.id.FormatProvisionalHandle())
 }
 
+// describeHandle also reports the request while a restarted relay is in an epoch from before the account's listing.
 func (a pooledAccount) describeHandle() client.HandleStatus {
-	status := client.HandleStatus{ID: a.id.String(), Account: a.listedHandle}
-	if a.listedHandle == "" {
-		status.Account = status.ID
-	} else if a.isProvisional() && a.storedHandle != a.listedHandle {
+	status := client.HandleStatus{ID: a.id.String(), Account: cmp.Or(a.listedHandle, a.id.String())}
+	if a.isProvisional() && a.storedHandle != a.id.FormatProvisionalHandle() {
 		status.RequestedHandle, status.Taken = a.storedHandle, a.isTaken
 	}
 	return status
