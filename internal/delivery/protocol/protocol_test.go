@@ -118,6 +118,8 @@ func FuzzRequest(f *testing.F) {
 	f.Add(seed.Append(nil))
 	seed.OldestPending = seed.Previous
 	f.Add(seed.Append(nil))
+	seed.FanOut.LastIndex, seed.Content, seed.OmitsContent = 1, nil, true
+	f.Add(seed.Append(nil))
 	f.Add(AppendCancels(nil, KindCutoff, []Descriptor{testDescriptor}))
 	f.Add((&KeyQuery{ID: seed.ID, Sequence: seed.Sequence}).Append(nil))
 	f.Add(AppendCancels(nil, KindSelectiveCancel, []Descriptor{testDescriptor}))
@@ -135,6 +137,8 @@ func FuzzRequest(f *testing.F) {
 			encoded = first.Transfer.Append(nil)
 		case KindKeyQuery:
 			encoded = first.KeyQuery.Append(nil)
+		case KindEphemeral:
+			encoded = first.Ephemeral.Append(nil)
 		}
 		if err := second.Decode(encoded, 5, nil); err != nil || !reflect.DeepEqual(first, second) {
 			t.Fatalf("%+v became %+v with error %v", first, second, err)
