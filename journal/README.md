@@ -89,6 +89,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Forwarding before the sender's commit](commit-before-forwarding.md) (*superseded*)
 - [A history of acknowledged messages](message-history.md)
 - [One message to several recipients](several-recipients.md)
+- [What the recipients of one message can share](sharing-between-recipients.md)
 - [Strangers, requests and ephemeral messages](strangers.md)
 - [Notices while the log cannot commit](late-notices.md)
 - [Late notices on a saturated machine](late-notices-under-saturation.md)

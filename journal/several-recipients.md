@@ -5,6 +5,7 @@ for all or none, one ID, one stored body on each relay, and no delay from a dead
 1 s to the last, at half the CPU and a third of the log bytes of 100 sends.
 
 **Result.** The function and the latency are there. The log takes 0.70 with usual bodies and 0.17 with 4 KiB. The CPU time is about 1.1, not 0.5.
+The first two options under "Not built" were [built later](sharing-between-recipients.md).
 
 ## A delivery is the old message
 
