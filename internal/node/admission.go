@@ -124,7 +124,7 @@ func (n *Node) CheckReady(now clock.Instant) error {
 		return refusal
 	case n.Epochs.IsBehind(now):
 		return refusalBehind
-	case !n.Overlay.IsJoined():
+	case !n.Overlay.IsRoutable():
 		return refusalJoining
 	case n.awaitsSecondRelay(now):
 		return refusalSoleReplica

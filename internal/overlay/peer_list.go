@@ -36,11 +36,18 @@ func appendChecksum(data []byte) []byte {
 	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
+// openChecksummed returns a reader of what follows the first byte in a result of appendChecksum.
+func openChecksummed(data []byte, version byte) (reader wire.Reader, isIntact bool) {
+	body := data[:max(len(data)-crc32.Size, 0)]
+	reader = wire.NewReader(body)
+	isIntact = reader.Uint8() == version && binary.LittleEndian.Uint32(data[len(body):]) == crc32.ChecksumIEEE(body)
+	return reader, isIntact
+}
+
 // UnmarshalBinary implements encoding.BinaryUnmarshaler. After an error the list is unchanged.
 func (l *PeerList) UnmarshalBinary(data []byte) error {
-	body := data[:max(len(data)-crc32.Size, 0)]
-	reader := wire.NewReader(body)
-	if reader.Uint8() != peerListVersion || binary.LittleEndian.Uint32(data[len(body):]) != crc32.ChecksumIEEE(body) {
+	reader, isIntact := openChecksummed(data, peerListVersion)
+	if !isIntact {
 		return errors.New("the peer list is damaged, or has an unknown version")
 	}
 	decoded := make(PeerList, reader.Count(len(identity.RelayID{})))

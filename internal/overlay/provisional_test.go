@@ -45,6 +45,9 @@ func TestFirstAttemptsArriveBeforeASuccessorHasRebuiltItsRing(t *testing.T) {
 	if m.requireDelivery(m.active, m.relays); large.overlay.IsJoined() {
 		t.Fatal("the relay has joined, expected only provisional routes")
 	}
+	if !large.overlay.IsRoutable() {
+		t.Error("IsRoutable is false although all first attempts arrive")
+	}
 	m.waitForRing(m.active, joinerGracePeriod+5*time.Second)
 	m.RunFor(provisionalLifetime)
 	for _, r := range m.relays {
@@ -53,6 +56,20 @@ func TestFirstAttemptsArriveBeforeASuccessorHasRebuiltItsRing(t *testing.T) {
 		}
 	}
 	m.requireDelivery(m.active, m.relays)
+}
+
+func TestSavedRoutesAloneMakeNoRelayRoutable(t *testing.T) {
+	t.Parallel()
+	m, large := newMeshWithGaps(t, 1)
+	saveRoutes(t, large)
+	for _, r := range m.relays[len(m.relays)/4:] {
+		r.Kill()
+	}
+	large.Kill()
+	large.Restart()
+	if m.RunUntil(time.Second, large.overlay.IsRoutable) {
+		t.Error("IsRoutable is true although most former peers are down")
+	}
 }
 
 func TestRingBecomesExactAfterARejoinWithOutdatedRoutes(t *testing.T) {

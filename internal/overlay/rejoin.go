@@ -99,6 +99,17 @@ func (f *formerPeers) haveMostExchanged() bool {
 	return f.totalCount > 0 && 4*f.unexchangedCount <= f.totalCount
 }
 
+// areMostLinked is like haveMostExchanged for a link alone.
+func (f *formerPeers) areMostLinked() bool {
+	var unlinkedCount uint64
+	for relay, nearestCount := range f.unexchanged {
+		if f.peers.findRelay(relay) == nil {
+			unlinkedCount += uint64(nearestCount)
+		}
+	}
+	return f.totalCount > 0 && 4*unlinkedCount <= f.totalCount
+}
+
 // finish follows the join. Peers that link later are treated like any other.
 func (f *formerPeers) finish() { f.unexchanged, f.totalCount, f.unexchangedCount = nil, 0, 0 }
 

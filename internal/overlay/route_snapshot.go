@@ -36,6 +36,14 @@ func (o *Overlay) GetRouteRevision() RouteRevision {
 	return RouteRevision{}
 }
 
+// SnapshotChangedRoutes returns a snapshot and its revision, or nil and known if there is no other to take.
+func (o *Overlay) SnapshotChangedRoutes(known RouteRevision) (*RouteSnapshot, RouteRevision) {
+	if revision := o.GetRouteRevision(); revision != known && revision != (RouteRevision{}) {
+		return o.SnapshotRoutes(), revision
+	}
+	return nil, known
+}
+
 // SnapshotRoutes returns Config.FormerRoutes for a successor, in about 10 ns an entry. GetRouteRevision must not be zero.
 func (o *Overlay) SnapshotRoutes() *RouteSnapshot {
 	v := o.views.active
@@ -92,14 +100,14 @@ func (s *RouteSnapshot) MarshalBinary() ([]byte, error) {
 	for _, tag := range s.hosts {
 		data = binary.LittleEndian.AppendUint64(data, uint64(tag))
 	}
-	return append(data, s.entries...), nil
+	return appendChecksum(append(data, s.entries...)), nil
 }
 
 // ParseRouteSnapshot returns a snapshot that refers to data.
 func ParseRouteSnapshot(data []byte) (*RouteSnapshot, error) {
-	reader := wire.NewReader(data)
-	if reader.Uint8() != routeSnapshotVersion {
-		return nil, errors.New("the route snapshot has an unknown version")
+	reader, isIntact := openChecksummed(data, routeSnapshotVersion)
+	if !isIntact {
+		return nil, errors.New("the route snapshot is damaged, or has an unknown version")
 	}
 	parsed := &RouteSnapshot{epoch: heldEpoch{tag: epoch.Tag(reader.Uint64()), digest: reader.Uint64()}}
 	parsed.hosts = make([]identity.RelayTag, reader.Count(8))

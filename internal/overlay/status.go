@@ -36,6 +36,13 @@ type EpochStatus struct {
 // It stays true from then on.
 func (o *Overlay) IsJoined() bool { return o.holder.isJoined }
 
+// IsRoutable reports whether messages from and to the hosted accounts have routes: those of the ring, or
+// provisional ones while that is rebuilt, which takes many seconds on a saturated relay.
+func (o *Overlay) IsRoutable() bool {
+	v := o.views.active
+	return o.IsJoined() || v != nil && v.isAnnounced && v.provisional.inherited != nil && o.formerPeers.areMostLinked()
+}
+
 // Status takes time in proportion to the number of epochs.
 func (o *Overlay) Status() Status {
 	status := Status{Joined: o.IsJoined(), Endpoint: o.links.GetOwnEndpoint(), Anchors: len(o.discovery.anchors), RingPeers: o.holder.ringPeerCount}

@@ -88,10 +88,9 @@ func (t *term) shareRoutes() {
 	sharing.mutex.Lock()
 	defer sharing.mutex.Unlock()
 	t.primary.ReadNode(func(n *node.Node) {
-		revision := n.Overlay.GetRouteRevision()
-		if hasChanged = revision != sharing.routeRevision && revision != (overlay.RouteRevision{}); hasChanged {
-			sharing.routeRevision = revision
-			t.owner.routes.Store(n.Overlay.SnapshotRoutes())
+		if routes, revision := n.Overlay.SnapshotChangedRoutes(sharing.routeRevision); routes != nil {
+			sharing.routeRevision, hasChanged = revision, true
+			t.owner.routes.Store(routes)
 		}
 	})
 	if routes := t.owner.routes.Load(); routes != nil {

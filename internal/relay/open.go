@@ -22,7 +22,8 @@ const (
 	defaultCacheDirectory = "cache"
 	manifestsFile         = "manifests"
 	endpointsFile         = "endpoints.json"
-	peerListFile          = "peers" // of each shard
+	peerListFile          = "peers"  // of each shard
+	routeSnapshotFile     = "routes" // likewise
 )
 
 // open acquires the relay's resources and starts its shards.

@@ -60,7 +60,8 @@ func (r *Relay) openShard(s *shard, hosted []node.Account, endpoints knownEndpoi
 	s.logDirectory, _ = data.(*disk.OS)
 	config := r.configureNode(s, hosted, endpoints)
 	config.Keys, config.Data, config.Machine, config.MayHaveRunElsewhere = keys, data, r.identifyMachine(data), r.mayHaveRunElsewhere(s.index)
-	config.Links, config.FormerPeers = r.attachShard(s, channel.Attachment{}), readPeerList(r.getPeerListPath(s.index))
+	config.Links, config.FormerPeers = r.attachShard(s, channel.Attachment{}), readPeerList(r.getShardFilePath(s.index, peerListFile))
+	config.FormerRoutes = readRouteSnapshot(r.getShardFilePath(s.index, routeSnapshotFile))
 	config.Loader, config.EpochState = r.epochs.newLoader(s.postCompletion), r.distribution.State()
 	if r.machine != nil {
 		config.IsOwnMachine = r.machine.isOwnMachine

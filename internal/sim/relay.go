@@ -83,8 +83,9 @@ func (f keyFiles) cloneFiles() keyFiles { return keyFiles{maps.Clone(f.accounts)
 type driverFiles struct {
 	epochState []byte
 	remembered []netip.AddrPort
-	peerLists  map[int]overlay.PeerList // by shard index; replaced and never modified, because backups share it
-	shardCount int                      // that have a directory
+	peerLists  map[int]overlay.PeerList       // by shard index; replaced and never modified, because backups share it
+	routes     map[int]*overlay.RouteSnapshot // likewise
+	shardCount int                            // that have a directory
 }
 
 func newRelay(w *world) *relay {
@@ -230,12 +231,17 @@ func (r *relay) stopProcess() {
 func (r *relay) savePeerLists() {
 	lists := map[int]overlay.PeerList{}
 	maps.Copy(lists, r.files.peerLists)
+	routes := map[int]*overlay.RouteSnapshot{}
+	maps.Copy(routes, r.files.routes)
 	for _, s := range r.running {
 		if list := s.node.Overlay.ListPeers(); len(list) > 0 {
 			lists[s.index] = list
 		}
+		if snapshot, _ := s.node.Overlay.SnapshotChangedRoutes(overlay.RouteRevision{}); snapshot != nil {
+			routes[s.index] = snapshot
+		}
 	}
-	r.files.peerLists = lists
+	r.files.peerLists, r.files.routes = lists, routes
 }
 
 // handleExit restarts a process that stopped itself, which only a disk fault justifies.

@@ -60,9 +60,9 @@ func (s *shard) openNode(hosted []node.Account) (err error) {
 	s.counters = new(counter.Set)
 	config := node.Config{
 		Key: s.key, Network: w.publisher.Network, Accounts: hosted, Limits: w.plan.Limits, Remembered: r.files.remembered, FormerPeers: r.files.peerLists[s.index],
-		Bootstrap: r.listBootstrap(),
-		Links:     r.links.Attach(r.Now(), channel.Attachment{Key: s.key, Counters: s.counters, SignalInput: s.scheduleInput}),
-		Keys:      s.keys, Data: s.data, Loader: &r.loader, ListRenamed: r.loader.ListRenamed, Offload: r.Offload,
+		Bootstrap: r.listBootstrap(), FormerRoutes: r.files.routes[s.index],
+		Links: r.links.Attach(r.Now(), channel.Attachment{Key: s.key, Counters: s.counters, SignalInput: s.scheduleInput}),
+		Keys:  s.keys, Data: s.data, Loader: &r.loader, ListRenamed: r.loader.ListRenamed, Offload: r.Offload,
 		EpochState: r.files.epochState,
 		Wall:       r.Wall, Random: r.NewRandom(), Counters: s.counters, Logger: r.logger,
 	}
