@@ -265,14 +265,10 @@ func (d *driver) advance(now clock.Instant) {
 	if hasInputBacklog || !d.batcher.active && d.node.Links.HasInput() {
 		d.advanceAt, deadline = now, now
 	} else if d.batcher.active && deadline > now {
-		deadline = d.nextBatchAt
-		if now.Add(time.Millisecond) >= d.nextBatchAt {
+		if now >= d.nextBatchAt {
 			d.nextBatchAt = now.Add(d.batcher.interval)
-			if deadline = d.nextBatchAt; d.logDirectory != nil && d.logDirectory.HasQueuedWrites() {
-				deadline = d.readClock().Add(800 * time.Microsecond)
-			}
 		}
-		d.advanceAt = deadline
+		d.advanceAt, deadline = d.nextBatchAt, d.nextBatchAt
 	}
 	d.setDeadline(deadline)
 	d.lease.extend(now, d.advanceAt, d.node)
@@ -308,7 +304,7 @@ func (d *driver) advanceOnTimer() (suspend, isWriting bool) {
 	defer d.endStep(now)
 	d.advance(now)
 	suspend = d.batcher.active && !d.stopped && !d.hasSiblings && runtime.GOMAXPROCS(0) == 1
-	return suspend, false
+	return suspend, suspend && d.logDirectory != nil && d.logDirectory.HasQueuedWrites()
 }
 
 // finishBatch begins the sleep between two batches with a wait for the first one's writes, and then sends what depends on
