@@ -69,7 +69,7 @@ A message waits half an interval at each of four reads, and a whole one for each
 | That, at 5 ms | −16 | +26% |
 | **That at 7 ms, and yield twice** | −14 | +14% |
 
-The prototypes are the commit "Compare two ways to notice a batch's writes early". Finishing had been [dropped twice](remaining-speed-targets.md#latency-finishing-a-batch-and-an-exact-delay), when the emulation hid that it reaches the target.
+The second batch is the commit "Start a second batch after each that writes". Finishing had been [dropped twice](remaining-speed-targets.md#latency-finishing-a-batch-and-an-exact-delay), when the emulation hid that it reaches the target.
 **It is not free**, but it costs half of what a shorter interval does. A third of that is the sleep itself, and the rest a tenth more datagrams and a second pass over the machines. On `dense` it costs 3%.
 Only a relay on one processor does it, which by definition has CPU to spare. It holds the driver's mutex while it waits, which blocks nothing, because it also keeps the only processor, as the sleep between batches always did.
 The wait ends with the interval, so a slow disk causes no further wake-up.
