@@ -247,6 +247,6 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [The three speed targets that remain missed](remaining-speed-targets.md)
 - [What a phone's send costs after it is delivered](phone-checkpoints.md)
-- [What a wake-up costs, and the last milliseconds of a batch](cold-wake-ups.md)
 - [What a small group costs](small-groups.md)
+- [What a wake-up costs, and the last milliseconds of a batch](cold-wake-ups.md)
 - [Why a read still waits for a replica](read-barrier.md)
