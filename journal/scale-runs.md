@@ -363,3 +363,33 @@ under the rule of three named relays? And how many cores does a host with 165 sm
 
 **Question of a short repetition.** After the cut, the largest group's leader was saturated for 40 s at 11,000 datagrams a second, until it was killed. What did it spend its time on?
 Earlier healing faults did not show with fewer peers, and 4,000 relays need more cores than one host has. The repetition has only the cut, and profiles.
+
+### The rehearsal, at `b09d2f08`
+
+`RELAYS=4000 BLOCKS=8:0 benchmarks/generate full workload --seed 4101`, with 50 groups. Of 7,050,000 sends, 6,809,508 were saved: 6,741,821 were delivered, and 67,687 failed with a notice.
+None was lost, duplicated, reordered or looped, and no notice was late. All relays were ready after 23 s.
+
+| Seconds | Events | p50, ms | p99, ms | Worst 10 s, ms | CPU, µs |
+|---|---|---|---|---|---|
+| 20-40 | | 59 | 145 | 152 | 2,820 |
+| 40-140 | An epoch spreads | 60 | 426 | 967 | 2,673 |
+| 140-170 | It activates, and the hubs' relays pause | 65 | 2,654 | 3,768 | 3,247 |
+| 170-210 | They return | 58 | 158 | 295 | 2,507 |
+| 210-270 | A host loses power, and gets a new boot ID | 58 | 125 | 158 | 3,020 |
+| 270-300 | A site is cut off | 63 | 655 | 811 | 5,446 |
+| 300-340 | It returns | 70 | 36,700 | 44,040 | 2,973 |
+| 340-370 | The largest group loses a machine | 64 | 6,619 | 8,651 | 2,942 |
+| 370-430 | Twice the rate | 63 | 135 | 154 | 1,739 |
+
+- I first blamed the epoch for seconds 40 to 140. The slow recipients were all in one block, whose hosts withheld 3.9 and 2.0 of 8 cores.
+- The rebooted host's 170 relays all started without an operator. Its load generator asked its own machine of each group for the shards before that listened, and reported three problems. It now asks the others too.
+- 220 s after the offline relays had returned, no relay had a pending message, but about 90 notices of `unknown` were not yet settled. So a run can end when the relays' `pending_messages` are 0.
+- After the cut, the largest group's leader dropped up to 32,000 datagrams a second in its receive buffer, and refused 100,000 sends, which the clients repeated. Only the scheduled loss of that machine ended it.
+
+The repetition had `8595924e`, which removes the scan of a link's queue for each claim request, and no epoch. The saturation did not recur: the worst window was 8.5 s, and that leader used 0.77 cores in the first 5 s, with a flat profile.
+Either difference may be the reason. I stopped that run 5 s after its trace, so it says nothing about losses.
+
+## 34. Full size
+
+**Question.** Only this size has a group with 36,000 real peers, a cold start of 41,000 processes, and a cut that separates 10,000 relays from 30,000. Are the promises kept, and which targets are met?
+The rehearsal's hosts were busy with up to 6.2 cores when the cut ended, so each needs 8. The eight largest groups have hosts of their own, and a group has a shard for each 16,000 accounts, up to the default of 12.
