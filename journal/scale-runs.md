@@ -393,3 +393,35 @@ Either difference may be the reason. I stopped that run 5 s after its trace, so 
 
 **Question.** Only this size has a group with 36,000 real peers, a cold start of 41,000 processes, and a cut that separates 10,000 relays from 30,000. Are the promises kept, and which targets are met?
 The rehearsal's hosts were busy with up to 6.2 cores when the cut ended, so each needs 8. The eight largest groups have hosts of their own, and a group has a shard for each 16,000 accounts, up to the default of 12.
+
+### Full size at `529653de`: collapse
+
+`benchmarks/generate full workload --seed 4102` on 252 machines, with 500 groups: 41,000 processes. It cost 665 core-hours. **It met no target.**
+
+| Seconds | What happened |
+|---|---|
+| Cold start | The median host was ready after 52 s. The largest group needed 139 s, and the second was not balanced in time. Both held elections without pause from the moment that their shards were first handed over. |
+| 20-70 | The other groups and the single relays worked, with a p50 of 120 to 170 ms. The largest group saved few sends, so the p99 was infinite from the start. |
+| 70-90 | Every host downloaded the epoch's delta of 30 MB. Most large groups began to hold elections, about 100 a minute in the third largest. Datagrams rose from 2 M to 5 M a second, and the p50 to 15 s. |
+| 140-430 | The scheduled faults hit a network that had already collapsed. The p50 was 50 to 120 s, at 6 to 8 M datagrams a second. |
+| 430-520 | The load had ended, and the elections went on. |
+
+Of 70,500,000 sends, 60,156,709 were saved. When I stopped the run, 43,254,501 had been delivered and 7,514,302 had failed with a notice. 22% of all sends arrived within 1 s, greedy success was 94%, and a message took 8,240 µs.
+
+| Promise | Result |
+|---|---|
+| Duplicated, reordered, looped; digests for each epoch | 0; 1 |
+| Late notices | **138,221**, up to 7 min 49 s. The examples are all on the largest groups, whose shards often had no leader. |
+| Lost | **Unknown.** I stopped 90 s after the trace, because the clients' backlog of millions was not draining and the machine time could not cover it. The checker therefore counts 9,387,906 messages as lost, 1,309,051 as without a notice and 93,580 as reported but not seen. Pending and unread messages would look the same. |
+
+**Cause.** A follower campaigned after 600 ms of silence, whatever the past had shown. Two things made such silences common:
+
+- A host's tunnel saturates at about 45,000 packets a second each way. A group's TCP links share its queue, and had round trips of 75 to 280 ms with losses, within one site.
+- At any time a tenth of the hosts lost 4 to 5.5 of their 8 cores.
+
+A false election is a whole takeover. The new leader of one of the largest shards announced itself to 15,000 peers, and joined the mesh 35 s later. One machine opened 10,700 channels and sent 33,000 datagrams a second, which kept its
+network saturated and caused the next election. The handovers that even out the leaders added more: one began 9 ms after its member's election. Each takeover also cost the peers lookups, probes and redialling, and so spread the saturation to their hosts.
+
+**Why nothing smaller had shown it.** With 1,000 peers (run 32) or 4,000 (run 33), a takeover is over in a few seconds and saturates no host. `meshlab zipf` had 36,000 peers, but on loopback, which does not saturate.
+Run 32's unexplained slow seconds were a warning, and I started this run before they were fixed. My choice of 12 shards instead of 4 for the largest group probably made it worse, since each shard announces itself to most of the same peers.
+I also misread 1,650 open TCP connections as the product's; they were the tunnel's.
