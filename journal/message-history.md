@@ -60,10 +60,22 @@ Eviction is final, so it follows [demand, and not one reading of the capacity](h
 | Before c92228fa | 0.20 to 0.21; 0.44 to 0.49 | 2.8, 8.2; 0.9, 8.1 |
 | 99046ded | 0.25 to 0.27; 0.62 to 0.63 | 3.1, 9.0; 0.9, 8.6 |
 | da0a7bd6 | 0.24 to 0.25; 0.58 to 0.74 | 4.6, 12.7; 1.7, 11.0 |
+| b09d2f08 | 0.16 to 0.17; 0.33 to 0.39 | 2.3, 6.1; 0.8, 6.5 |
+| cb8d53a9 | 0.18 to 0.21; 0.34 to 0.36 | 3.1, 4.8; 1.0, 4.8 |
 
 **A start is slower by the index**, 50 MiB. At first that also counted five times towards the interval between checkpoints, which would have let a replay grow
 by 250 MiB. It now counts twice, so the longest replay stays at `checkpoint_bytes` for this shard. Loading the index after the start would remove the rest, but
 followers and acknowledgements would then need a state for an account whose index is absent.
+
+The last two rows ran one after the other, so the gain over da0a7bd6 is not from the changes below, but probably a quieter disk. Two changes came from a profile with 5 GB, six restarts each:
+
+| Change | Restart, s | Verdict |
+|---|---|---|
+| None | 0.33 to 0.41 | |
+| A start no longer searches the skipped log for a trim's marks, which was one cold read for each 32 MiB | 0.26 to 0.34 | Kept, as a slow disk pays a seek for each. At 10 GB the gain is within the noise. |
+| With that, one allocation for a record's conversations, and one for its items | 0.30 to 0.33, and 3 MiB more heap | Dropped |
+
+What remains is 0.03 s in opening the log, and 0.13 s in reading, decrypting and applying the index, at about 400 MB/s. Only loading it after the start would remove that.
 
 Real processes, over HTTP: one account with 183,600 messages in 60 conversations, compared whole after the fill, a restore from the replicas, and a move of
 3.4 to 4.7 s. Pages took 1.1 to 1.6 ms, with a p99 of 5 to 14.
