@@ -151,10 +151,10 @@ func (c *Cluster) WaitReady(ctx context.Context, processes []*Process) error {
 	for _, process := range processes {
 		group.Go(func() error {
 			defer readyCount.Add(1)
-			if err := process.WaitReady(ctx); err != nil || !process.IsInGroup() {
-				return err
+			if process.IsInGroup() {
+				return process.waitUntilBalanced(ctx)
 			}
-			return process.waitUntilBalanced(ctx)
+			return process.WaitReady(ctx)
 		})
 	}
 	var reporter sync.WaitGroup

@@ -103,18 +103,22 @@ func (p *Process) NewClientAt(url string) *client.Client {
 	return created
 }
 
-// waitUntilBalanced waits until the machine's group has spread its shards, all of which its creator leads at first, and is ready again.
+// waitUntilBalanced waits until the machine is ready and its group has spread its shards, all of which its creator leads at
+// first. It has them spread at once, because a shard that has joined the mesh must join again after a handover.
 func (p *Process) waitUntilBalanced(ctx context.Context) error {
 	const pollInterval = 100 * time.Millisecond
 	for admin := p.getMachineClient().Admin(p.AdminToken); p.IsRunning(); {
 		status, err := admin.GetGroupStatus(ctx)
-		if err == nil && status.Balanced {
-			break
-		} else if err = cmp.Or(err, admin.RebalanceGroup(ctx)); !clock.Sleep(ctx, pollInterval) {
-			return fmt.Errorf("the group of relay %d is not balanced: %w; its log is %s", p.Index, cmp.Or(err, context.Cause(ctx)), p.LogFile)
+		if err != nil || !status.Balanced {
+			err = cmp.Or(err, admin.RebalanceGroup(ctx))
+		} else if err = p.getMachineClient().CheckReady(ctx); err == nil {
+			return nil
+		}
+		if !clock.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("the group of relay %d is not ready and balanced: %w; its log is %s", p.Index, cmp.Or(err, context.Cause(ctx)), p.LogFile)
 		}
 	}
-	return p.WaitReady(ctx)
+	return p.WaitReady(ctx) // which describes the exit
 }
 
 // FindLeader returns the process that leads the most shards of a group, as the first of machines that knows a leader says.
