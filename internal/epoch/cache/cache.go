@@ -35,6 +35,8 @@ type Cache struct {
 	WorkerCommand []string `json:"-"`
 	// EmbedWorkers is embed.Options.Workers.
 	EmbedWorkers int
+	// IsUrgent runs a worker at the priority of this process instead of workerNiceness.
+	IsUrgent bool `json:"-"`
 }
 
 func (c Cache) getPath(hash graph.Hash, suffix string) string {

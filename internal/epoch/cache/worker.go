@@ -122,7 +122,9 @@ func (c Cache) runTask(ctx context.Context, t task) error {
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start worker: %w", err)
 	}
-	_ = unix.Setpriority(unix.PRIO_PGRP, command.Process.Pid, workerNiceness) // fails if already lower
+	if !c.IsUrgent {
+		_ = unix.Setpriority(unix.PRIO_PGRP, command.Process.Pid, workerNiceness) // fails if already lower
+	}
 	raiseOOMScore(command.Process.Pid)
 	_ = json.NewEncoder(input).Encode(t) // Wait reports an early exit
 	if err := command.Wait(); err != nil {

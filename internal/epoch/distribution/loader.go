@@ -12,15 +12,24 @@ import (
 
 var errNoSource = errors.New("no peer has offered the snapshot yet")
 
+// getLoadingCache returns the cache for work that an epoch waits for. A relay without any epoch has no messages
+// for that work to yield to, and on a saturated machine its start would take ten times as long.
+func (s *Service) getLoadingCache() cache.Cache {
+	loading := s.cache
+	loading.IsUrgent = len(s.entries) == 0
+	return loading
+}
+
 // FetchSnapshot implements epoch.Loader.
 func (s *Service) FetchSnapshot(request epoch.FetchRequest, done func(clock.Instant, error)) {
 	var download func() error
 	if sources := s.listSources(request); len(sources) > 0 {
 		download = func() error { return s.downloadSnapshot(request, sources) }
 	}
+	loading := s.getLoadingCache()
 	s.startGoroutine(func() {
 		s.ensureReadableCache()
-		err := s.cache.FetchSnapshot(s.ctx, request.Manifest.Snapshot, download)
+		err := loading.FetchSnapshot(s.ctx, request.Manifest.Snapshot, download)
 		if errors.Is(err, cache.ErrNoSnapshot) {
 			err = errNoSource
 		}
@@ -30,11 +39,11 @@ func (s *Service) FetchSnapshot(request epoch.FetchRequest, done func(clock.Inst
 
 // LoadEpoch implements epoch.Loader.
 func (s *Service) LoadEpoch(manifest *epoch.Manifest, done func(clock.Instant, *epoch.Epoch, error)) {
-	discardDisputed := s.prepareDiscard(manifest)
+	discardDisputed, loading := s.prepareDiscard(manifest), s.getLoadingCache()
 	s.startGoroutine(func() {
 		s.ensureReadableCache()
 		discardDisputed()
-		entry, err := s.cache.OpenEpoch(s.ctx, s.config.Network, manifest)
+		entry, err := loading.OpenEpoch(s.ctx, s.config.Network, manifest)
 		if err != nil {
 			s.collectGarbage() // the disk may be full
 		}
