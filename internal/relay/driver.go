@@ -284,27 +284,31 @@ func (d *driver) setDeadline(deadline clock.Instant) {
 // handleTimer advances the node. It returns true if the process should sleep until the next batch:
 // input that arrives meanwhile then stays in the kernel and wakes nothing.
 func (d *driver) handleTimer() (suspend bool) {
-	suspend, isWriting := d.advanceOnTimer()
-	if isWriting && d.runQueue.Yield() {
+	if awaitsWrites := d.advanceOnTimer(); awaitsWrites && d.runQueue.Yield() {
 		d.finishBatch()
 	}
-	return suspend
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.canSuspend() // any advance can end the batching
 }
 
-func (d *driver) advanceOnTimer() (suspend, isWriting bool) {
+func (d *driver) canSuspend() bool {
+	return d.batcher.active && !d.stopped && !d.hasSiblings && runtime.GOMAXPROCS(0) == 1
+}
+
+func (d *driver) advanceOnTimer() (awaitsWrites bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.deadline = clock.Never
 	// The end of an emulated delay is no event of the node, just as on a real network.
 	if now := d.readClock(); now < d.advanceAt && !d.batcher.active && !d.stopped && !d.hasSiblings {
 		d.setDeadline(min(d.advanceAt, d.links.sendDelayed(now)))
-		return false, false
+		return false
 	}
 	now := d.beginStep()
 	defer d.endStep(now)
 	d.advance(now)
-	suspend = d.batcher.active && !d.stopped && !d.hasSiblings && runtime.GOMAXPROCS(0) == 1
-	return suspend, suspend && d.logDirectory != nil && d.logDirectory.HasQueuedWrites()
+	return d.canSuspend() && d.logDirectory != nil && d.logDirectory.HasQueuedWrites()
 }
 
 // finishBatch begins the sleep between two batches with a wait for the first one's writes, and then sends what depends on
@@ -312,7 +316,7 @@ func (d *driver) advanceOnTimer() (suspend, isWriting bool) {
 func (d *driver) finishBatch() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.stopped {
+	if !d.canSuspend() {
 		return
 	}
 	var now clock.Instant
