@@ -87,6 +87,6 @@ func (m *Member) releaseAppends(now clock.Instant, follower *peer, count int) {
 
 // mustCatchUpYield is false if commits wait for a lagging follower itself.
 func (m *Member) mustCatchUpYield(now clock.Instant) bool {
-	return m.commitTimer.isDelayed(now) && !m.storage.isStalled(now) &&
+	return m.commitTimer.isDelayed(now) && !m.isDiskStalled(now) &&
 		m.active.isQuorum(func(id MemberID) bool { return m.isResponsive(now, id) && m.isCaughtUp(id) })
 }

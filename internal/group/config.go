@@ -38,6 +38,8 @@ type Config struct {
 	Send func(to MemberID, frame []byte)
 	// Offload runs work on any goroutine, and then done like a completion of Directory.
 	Offload func(work func(), done func(now clock.Instant))
+	// ScaleTimeout lengthens the timeouts that suspect a member, while the members are slow. It must not block, and may be nil.
+	ScaleTimeout func(time.Duration) time.Duration
 	// Marks lets a restarted process skip the rejoin. If it is nil, every start needs all other voters.
 	Marks MarkStore
 	// Random must be seeded differently at every start, and unpredictably outside tests: it supplies nonces.

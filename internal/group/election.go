@@ -23,7 +23,7 @@ func (m *Member) GetLeader(now clock.Instant) MemberID {
 	switch e := &m.election; {
 	case m.state.isLeading():
 		return m.config.ID
-	case m.state == StateFollower && e.leader != m.config.ID && isRecent(now, e.leaderHeardAt, leaderTimeout):
+	case m.state == StateFollower && e.leader != m.config.ID && isRecent(now, e.leaderHeardAt, m.scaleTimeout(leaderTimeout)):
 		return e.leader
 	}
 	return 0
@@ -64,7 +64,7 @@ func (m *Member) getCampaignDelay() time.Duration {
 			slot++
 		}
 	}
-	return leaderTimeout + time.Duration(slot)*campaignStagger
+	return m.scaleTimeout(leaderTimeout + time.Duration(slot)*campaignStagger)
 }
 
 // canCampaign excludes a member that is still replaying older configurations. Their quorums, such as a sole voter's,
@@ -77,8 +77,12 @@ func (m *Member) campaignIfDue(now clock.Instant) {
 	if m.state != StateFollower && m.state != StateCandidate || now < m.election.campaignAt {
 		return
 	}
+	if m.GetLeader(now) != 0 { // the timeout has grown since the leader was heard
+		m.election.campaignAt = m.election.leaderHeardAt.Add(m.getCampaignDelay())
+		return
+	}
 	jitter := time.Duration(m.config.Random.Uint64() % uint64(campaignStagger))
-	m.election.campaignAt = now.Add(campaignStagger + jitter)
+	m.election.campaignAt = now.Add(m.scaleTimeout(campaignStagger + jitter))
 	if m.held.Len() > 0 { // a vote may be among them
 		return
 	}
@@ -102,7 +106,7 @@ func (m *Member) canSupportCandidate(now clock.Instant, candidate MemberID, requ
 	}
 	leader := m.GetLeader(now)
 	return request.GetType() == raftpb.MsgVote || leader == 0 || leader == candidate ||
-		leader != m.config.ID && !isRecent(now, m.election.leaderHeardAt, leaderTimeout-heartbeatInterval)
+		leader != m.config.ID && !isRecent(now, m.election.leaderHeardAt, m.scaleTimeout(leaderTimeout-heartbeatInterval))
 }
 
 func (m *Member) changeRole(now clock.Instant, role raft.StateType) {
@@ -127,7 +131,7 @@ func (m *Member) changeRole(now clock.Instant, role raft.StateType) {
 
 // isResponsive reports whether a leader has had a response from id within leaderTimeout.
 func (m *Member) isResponsive(now clock.Instant, id MemberID) bool {
-	return id == m.config.ID || isRecent(now, m.getPeer(id).respondedAt, leaderTimeout)
+	return id == m.config.ID || isRecent(now, m.getPeer(id).respondedAt, m.scaleTimeout(leaderTimeout))
 }
 
 // tickLeader does a leader's periodic work. One that hears no majority steps down.

@@ -101,7 +101,7 @@ func (m *Member) checkReelectionTimeout(now clock.Instant) {
 	case l == nil:
 	case m.state.isLeading():
 		l.ledAt = now
-	case !isRecent(now, l.ledAt, reelectionTimeout):
+	case !isRecent(now, l.ledAt, m.scaleTimeout(reelectionTimeout)):
 		m.closeLeadingLog()
 	}
 }

@@ -272,6 +272,17 @@ func (m *Member) getPeer(id MemberID) *peer {
 	return m.peers[index]
 }
 
+func (m *Member) scaleTimeout(timeout time.Duration) time.Duration {
+	if m.config.ScaleTimeout == nil {
+		return timeout
+	}
+	return m.config.ScaleTimeout(timeout)
+}
+
+func (m *Member) isDiskStalled(now clock.Instant) bool {
+	return m.storage.isStalled(now, diskStallTimeout) && m.storage.isStalled(now, m.scaleTimeout(diskStallTimeout))
+}
+
 // isRecent reports whether the event at instant, where 0 means never, is less than timeout old.
 func isRecent(now, instant clock.Instant, timeout time.Duration) bool {
 	return instant != 0 && now.Sub(instant) < timeout

@@ -87,12 +87,12 @@ func (m *Member) listSurvivors(now clock.Instant) ([]MemberID, error) {
 		return nil, fmt.Errorf("member %d is %v", m.config.ID, m.state)
 	case s.snapshot.last.index == 0:
 		return nil, fmt.Errorf("member %d has an empty log", m.config.ID)
-	case m.state.isLeading() || isRecent(now, m.election.leaderHeardAt, recoveryDelay):
-		return nil, fmt.Errorf("member %d has had a leader or started within the last %v", m.config.ID, recoveryDelay)
+	case m.state.isLeading() || isRecent(now, m.election.leaderHeardAt, m.scaleTimeout(recoveryDelay)):
+		return nil, fmt.Errorf("member %d has had a leader or started within the last %v", m.config.ID, m.scaleTimeout(recoveryDelay).Round(time.Second))
 	}
 	survivors := []MemberID{m.config.ID}
 	for _, p := range m.peers {
-		if p.report == nil || !isRecent(now, p.heardAt, leaderTimeout) || !s.newest.isMember(p.id) {
+		if p.report == nil || !isRecent(now, p.heardAt, m.scaleTimeout(leaderTimeout)) || !s.newest.isMember(p.id) {
 			continue
 		}
 		if s.getLastID().isBehind(p.report.last) {

@@ -94,7 +94,7 @@ func (m *Member) sendQueries(now clock.Instant) {
 	// An empty disk knows no member, and an old one may know only removed ones. So ask everyone who has made contact.
 	contacts := mergeIDs(m.storage.newest.ListMembers(), m.listRequiredVoters())
 	for _, p := range m.peers {
-		if isRecent(now, p.heardAt, leaderTimeout) {
+		if isRecent(now, p.heardAt, m.scaleTimeout(leaderTimeout)) {
 			contacts = mergeIDs(contacts, []MemberID{p.id})
 		}
 	}

@@ -95,7 +95,7 @@ func (m *Member) GetStatus(now clock.Instant) Status {
 	s := m.storage
 	status := Status{
 		State: m.state, Term: s.term, Leader: m.GetLeader(now), Configuration: s.newest,
-		Start: s.snapshot.end, Committed: s.getEndAt(s.commit), IsDiskStalled: s.isStalled(now),
+		Start: s.snapshot.end, Committed: s.getEndAt(s.commit), IsDiskStalled: m.isDiskStalled(now),
 	}
 	if status.Leader == 0 {
 		status.Outage = m.diagnoseOutage(now)
@@ -120,7 +120,7 @@ func (m *Member) diagnoseOutage(now clock.Instant) *Outage {
 	newest := &m.storage.newest
 	isAvailable := func(id MemberID) bool {
 		p := m.getPeer(id)
-		return id == m.config.ID || isRecent(now, p.heardAt, leaderTimeout) && (p.report == nil || !p.report.isRejoining)
+		return id == m.config.ID || isRecent(now, p.heardAt, m.scaleTimeout(leaderTimeout)) && (p.report == nil || !p.report.isRejoining)
 	}
 	awaited := slices.DeleteFunc(newest.listVoters(), isAvailable)
 	switch {

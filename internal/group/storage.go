@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/gammazero/deque"
 	"go.etcd.io/raft/v3/raftpb"
@@ -234,8 +235,8 @@ func (s *storage) advance(now clock.Instant) {
 	}
 }
 
-func (s *storage) isStalled(now clock.Instant) bool {
-	return s.waitingSince <= now.Add(-diskStallTimeout)
+func (s *storage) isStalled(now clock.Instant, timeout time.Duration) bool {
+	return s.waitingSince <= now.Add(-timeout)
 }
 
 func (s *storage) getError() error { return cmp.Or(s.err, s.file.Err()) }

@@ -57,7 +57,7 @@ func (m *Member) TransferLeadership(now clock.Instant, successor MemberID) error
 
 // canLead reports whether the member would accept leadership, and keep it.
 func (m *Member) canLead(now clock.Instant) bool {
-	return m.canCampaign() && !m.transfer.isDraining && !m.storage.isStalled(now) && slices.Contains(m.active.TargetVoters, m.config.ID)
+	return m.canCampaign() && !m.transfer.isDraining && !m.isDiskStalled(now) && slices.Contains(m.active.TargetVoters, m.config.ID)
 }
 
 func (m *Member) listSuccessors(now clock.Instant) []MemberID {
@@ -89,7 +89,7 @@ func (m *Member) tickTransfer(now clock.Instant) {
 		m.continueTransfer(now)
 	case m.state == StateLeader && now >= t.retryAt && !m.canLead(now):
 		if successors := m.listSuccessors(now); len(successors) > 0 {
-			m.config.Logger.Info("the member transfers its leadership", "disk_stalled", m.storage.isStalled(now), "draining", t.isDraining)
+			m.config.Logger.Info("the member transfers its leadership", "disk_stalled", m.isDiskStalled(now), "draining", t.isDraining)
 			m.beginTransfer(now, slices.MaxFunc(successors, func(a, b MemberID) int { return int(m.getMatchIndex(a) - m.getMatchIndex(b)) }))
 		}
 	}
@@ -101,7 +101,7 @@ func (m *Member) beginTransfer(now clock.Instant, successor MemberID) {
 		return
 	}
 	t := &m.transfer
-	t.successor, t.isSignaled, t.expiresAt = successor, false, now.Add(leaderTimeout)
+	t.successor, t.isSignaled, t.expiresAt = successor, false, now.Add(m.scaleTimeout(leaderTimeout))
 	m.setState(StateTransferring)
 	m.continueTransfer(now)
 }

@@ -63,7 +63,7 @@ func (t *term) watchHealth() {
 		if t.primary.isCurrent() {
 			currentAt = t.systemClock.readClock()
 		}
-		t.updateHealth(t.systemClock.readClock().Sub(currentAt) > admissionTimeout)
+		t.updateHealth(t.systemClock.readClock().Sub(currentAt) > t.machine.links.ScaleTimeout(admissionTimeout))
 	}
 }
 
@@ -178,7 +178,7 @@ func (t *term) handOver(successor group.MemberID) {
 		_ = member.TransferLeadership(now, successor) // without it, the next term's log makes the member step down
 		member.SetDraining(true)
 	})
-	ctx, cancel := context.WithTimeout(t.member.lifetime, handoverTimeout)
+	ctx, cancel := context.WithTimeout(t.member.lifetime, t.machine.links.ScaleTimeout(handoverTimeout))
 	defer cancel()
 	t.member.waitUntil(ctx, func(status group.Status) bool { return status.Leader != t.member.id })
 }

@@ -55,8 +55,9 @@ func (m *groupMachine) openMember(index int, id group.MemberID) (_ *groupMember,
 	limits.MinSegmentBytes, limits.MaxSegmentBytes = shared.MinSegmentBytes, shared.MaxSegmentBytes
 	configured := group.Config{
 		ID: id, Name: "log-" + name, Key: grouplink.DeriveKey(m.shardKeys[0].Seed(), "log "+name),
-		Send:   func(to group.MemberID, frame []byte) { m.links.Send(id, to, index, frame) },
-		Random: rand.NewChaCha8(rawio.ReadSeed()), Logger: host.logger, Syncs: &opened.syncs, Limits: limits,
+		Send:         func(to group.MemberID, frame []byte) { m.links.Send(id, to, index, frame) },
+		ScaleTimeout: m.links.ScaleTimeout,
+		Random:       rand.NewChaCha8(rawio.ReadSeed()), Logger: host.logger, Syncs: &opened.syncs, Limits: limits,
 	}
 	if opened.marks, err = m.openMarks(name, id); err != nil {
 		opened.marks = nil

@@ -73,7 +73,7 @@ func (s *supervisor) updateView() {
 		*viewed = viewShard(self, index, view.reports)
 		if viewed.assigned, viewed.routedAt = assigned[index], former.shards[index].routedAt; own.Members[index].IsServing || s.links.FindLink(viewed.leader) != nil {
 			viewed.routedAt = now
-		} else if now.Sub(viewed.routedAt) > detourDelay {
+		} else if now.Sub(viewed.routedAt) > s.links.ScaleTimeout(detourDelay) {
 			viewed.detour = findDetour(self, index, view.reports)
 		}
 		if member := shard.member.Load(); member != nil && member.id == own.Members[index].ID {
@@ -119,7 +119,7 @@ func trackRemoval(now clock.Instant, member *groupMember, own group.Status, view
 
 // planLeaders sets each nextLeader, and isBalanced.
 func (s *supervisor) planLeaders(now clock.Instant, view *groupView) {
-	leaderships, servingLeaders, delay := make([]layout.Leadership, len(view.shards)), view.listLeaders(), chooseBalanceDelay(view)
+	leaderships, servingLeaders, delay := make([]layout.Leadership, len(view.shards)), view.listLeaders(), s.links.ScaleTimeout(chooseBalanceDelay(view))
 	view.isBalanced = true
 	for index := range view.shards {
 		viewed := &view.shards[index]

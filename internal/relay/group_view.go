@@ -79,7 +79,7 @@ func (m *groupMachine) exchangeReports(now clock.Instant, own machineReport) map
 		if link := m.links.FindLink(other.ID); link != nil {
 			links = append(links, link)
 			e.mutex.Lock()
-			if report, exists := e.received[other.ID]; exists && now.Sub(report.receivedAt) < reportLifetime {
+			if report, exists := e.received[other.ID]; exists && now.Sub(report.receivedAt) < m.links.ScaleTimeout(reportLifetime) {
 				current[other.ID] = report
 			}
 			e.mutex.Unlock()

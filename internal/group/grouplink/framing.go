@@ -25,6 +25,8 @@ const (
 	kindMemberFrame  frameKind = iota
 	kindDocumentPart           // further parts follow
 	kindDocumentEnd
+	// kindPing has the milliseconds until its sender's backoff ends, in 4 bytes. It is answered at once.
+	kindPing
 )
 
 // The body of a kindMemberFrame starts with the IDs of the sending and the receiving member, in 8 bytes each.

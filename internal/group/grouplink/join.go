@@ -144,7 +144,7 @@ func Join(ctx context.Context, text, network string, joining Machine) (Admission
 }
 
 func requestAdmission(ctx context.Context, address string, parsed invitation, joining Machine) (response joinResponse, err error) {
-	connection, err := dialTLS(ctx, address, newClientConfig(protocolJoin, parsed.PublicKey))
+	connection, err := dialTLS(ctx, address, newClientConfig(protocolJoin, parsed.PublicKey), func(timeout time.Duration) time.Duration { return timeout })
 	if err != nil {
 		return response, err
 	}

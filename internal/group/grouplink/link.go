@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +36,8 @@ type peer struct {
 	machine      atomic.Pointer[Machine]
 	link         atomic.Pointer[Link] // nil while it is down
 	inboundCount atomic.Int32         // of its connections to this machine
+	// unanswered outlasts a link that has fallen silent, whose successor then shows how long the silence was.
+	unanswered atomic.Pointer[ping]
 }
 
 func newPeer(network *Network, machine Machine) *peer {
@@ -79,7 +83,7 @@ func (l *Link) queueFrames(kind frameKind, shardIndex int, prefix, body []byte) 
 	const maxBodySize = maxFrameSize - frameHeaderSize
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.queue) >= maxQueuedBytes {
+	if len(l.queue) >= maxQueuedBytes && kind != kindPing {
 		return
 	}
 	for ; len(body) > maxBodySize; body = body[maxBodySize:] {
@@ -128,14 +132,14 @@ func (p *peer) maintainLink() {
 	}
 }
 
-func dialTLS(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
+func dialTLS(ctx context.Context, address string, config *tls.Config, scaleTimeout func(time.Duration) time.Duration) (*tls.Conn, error) {
 	// A new attempt comes sooner than the kernel's second retransmission of a lost SYN.
-	dialled, err := dial.Select(ctx, &net.Dialer{Timeout: silenceTimeout * 3 / 2})(ctx, "tcp", address)
+	dialled, err := dial.Select(ctx, &net.Dialer{Timeout: scaleTimeout(silenceTimeout * 3 / 2)})(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	connection := tls.Client(rawio.WrapConnection(dialled), config)
-	if err := cmp.Or(connection.SetDeadline(time.Now().Add(handshakeTimeout)), connection.HandshakeContext(ctx)); err != nil {
+	if err := cmp.Or(connection.SetDeadline(time.Now().Add(scaleTimeout(handshakeTimeout))), connection.HandshakeContext(ctx)); err != nil {
 		dialled.Close()
 		return nil, err
 	}
@@ -147,7 +151,7 @@ func (n *Network) dialMachine(ctx context.Context, address, protocol string) (*t
 	if _, isBlocked := n.config.GetConditions(address); isBlocked {
 		return nil, errBlocked
 	}
-	return dialTLS(ctx, address, newClientConfig(protocol, n.credentials.publicKey, n.credentials.certificate))
+	return dialTLS(ctx, address, newClientConfig(protocol, n.credentials.publicKey, n.credentials.certificate), n.ScaleTimeout)
 }
 
 func (p *peer) openConnection(expected Machine) (*tls.Conn, frameReader, error) {
@@ -188,17 +192,40 @@ func (p *peer) runLink(machine Machine, connection *tls.Conn, reader frameReader
 		return delay
 	}}
 	n.goroutines.Go(func() { end(link.writeFrames(output)) })
+	p.recordAnswer()
+	var pinger sync.WaitGroup
+	pinger.Go(func() { p.sendPings(link) })
 	p.setLink(link)
-	defer p.setLink(nil)
 	for lifetime.Err() == nil {
-		_ = connection.SetReadDeadline(time.Now().Add(silenceTimeout)) // a failure shows in the read
-		if _, err := reader.readFrame(); err != nil {
+		_ = connection.SetReadDeadline(time.Now().Add(n.ScaleTimeout(silenceTimeout))) // a failure shows in the read
+		if frame, err := reader.readFrame(); err != nil {
 			end(err)
 		} else if _, isBlocked := n.config.GetConditions(machine.Address); isBlocked {
 			end(errBlocked)
+		} else if len(frame) > 0 {
+			p.recordAnswer()
 		}
 	}
+	p.setLink(nil)
+	if pinger.Wait(); !errors.Is(context.Cause(lifetime), os.ErrDeadlineExceeded) { // the process has ended, and was not slow
+		p.unanswered.Store(nil)
+	}
 	return context.Cause(lifetime)
+}
+
+func (p *peer) sendPings(link *Link) {
+	for clock.SleepUntilTick(link.lifetime, keepaliveInterval) {
+		now := time.Now()
+		if sent := (&ping{now, p.network.backoff.getRemaining(now)}); p.unanswered.CompareAndSwap(nil, sent) {
+			link.queueFrames(kindPing, 0, nil, binary.LittleEndian.AppendUint32(nil, uint32(sent.remaining.Milliseconds())))
+		}
+	}
+}
+
+func (p *peer) recordAnswer() {
+	if answered := p.unanswered.Swap(nil); answered != nil {
+		p.network.backoff.recordAnswer(time.Now(), *answered)
+	}
 }
 
 func (p *peer) setLink(link *Link) {

@@ -2,7 +2,7 @@
 // have the group's key, except a new machine, which presents an invitation to get it. The port carries three protocols:
 //
 //   - Frames. Each machine dials every other, names itself, and sends its frames on that connection. The other end
-//     only returns keepalives, so a sender knows within silenceTimeout that its link is down.
+//     only returns keepalives and the answers to pings, so a sender knows within silenceTimeout that its link is down.
 //   - The HTTP API, for the requests that a machine forwards.
 //   - Joining.
 package grouplink
@@ -19,6 +19,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -34,6 +35,9 @@ const (
 	handshakeTimeout  = 3 * time.Second
 	redialInterval    = 100 * time.Millisecond
 )
+
+// pingAnswer differs from a keepalive in not being empty.
+var pingAnswer = appendKindFrame(nil, kindPing, 0, nil, nil)
 
 // Machine is what a machine says about itself.
 type Machine struct {
@@ -79,6 +83,7 @@ type Network struct {
 	goroutines  sync.WaitGroup
 	forwarded   chan net.Conn
 	loopback    *Link
+	backoff     backoff
 
 	savingMutex sync.Mutex // precedes mutex
 	mutex       sync.Mutex
@@ -204,7 +209,7 @@ func (n *Network) acceptConnections() {
 func (n *Network) serveConnection(connection *tls.Conn) {
 	closeConnection := func() { connection.NetConn().Close() } // without an alert, whose write could block
 	defer context.AfterFunc(n.running, closeConnection)()
-	err := cmp.Or(connection.SetDeadline(time.Now().Add(handshakeTimeout)), connection.Handshake())
+	err := cmp.Or(connection.SetDeadline(time.Now().Add(n.ScaleTimeout(handshakeTimeout))), connection.Handshake())
 	switch protocol := connection.ConnectionState().NegotiatedProtocol; {
 	case err != nil:
 	case protocol == protocolFrames:
@@ -240,7 +245,8 @@ func (n *Network) receiveFrames(connection *tls.Conn) error {
 	source := n.findPeer(sender.ID)
 	source.inboundCount.Add(1)
 	defer source.inboundCount.Add(-1)
-	n.goroutines.Go(func() { n.sendKeepalives(connection) })
+	var hasAnswered atomic.Bool
+	n.goroutines.Go(func() { n.sendKeepalives(connection, &hasAnswered) })
 	for document := []byte(nil); ; {
 		switch frame, err := reader.readFrame(); {
 		case err != nil:
@@ -252,6 +258,12 @@ func (n *Network) receiveFrames(connection *tls.Conn) error {
 			members := frame[frameHeaderSize:]
 			from, to := group.MemberID(binary.LittleEndian.Uint64(members)), group.MemberID(binary.LittleEndian.Uint64(members[8:]))
 			n.config.HandleFrame(from, to, int(frame[1]), members[memberHeaderSize:])
+		case frameKind(frame[0]) == kindPing && len(frame) >= frameHeaderSize+4:
+			n.backoff.extend(time.Now(), time.Duration(binary.LittleEndian.Uint32(frame[frameHeaderSize:]))*time.Millisecond)
+			hasAnswered.Store(true)
+			if _, err := connection.Write(pingAnswer); err != nil {
+				return err
+			}
 		case frameKind(frame[0]) == kindDocumentPart:
 			document = append(document, frame[frameHeaderSize:]...)
 		case frameKind(frame[0]) == kindDocumentEnd:
@@ -262,8 +274,12 @@ func (n *Network) receiveFrames(connection *tls.Conn) error {
 }
 
 // sendKeepalives also ends the connection of a machine that has vanished, once the kernel gives up on them.
-func (n *Network) sendKeepalives(connection *tls.Conn) {
+// An answer to a ping replaces the next one.
+func (n *Network) sendKeepalives(connection *tls.Conn, hasAnswered *atomic.Bool) {
 	for keepalive := appendFrame(nil, nil); clock.SleepUntilTick(n.running, keepaliveInterval); {
+		if hasAnswered.Swap(false) {
+			continue
+		}
 		if _, err := connection.Write(keepalive); err != nil {
 			return
 		}

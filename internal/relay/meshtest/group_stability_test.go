@@ -1,0 +1,59 @@
+package meshtest
+
+// Invariant: a group whose machines are slow, but alive, soon stops changing its leaders.
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+func sumTerms(machine *relaytest.Relay) (sum uint64) {
+	for _, shard := range machine.GetOwnGroupStatus().Shards {
+		sum += shard.Term
+	}
+	return sum
+}
+
+func setGroupRoundTrip(machine *relaytest.Relay, roundTrip time.Duration) {
+	var conditions config.Conditions
+	conditions.GroupRoundTrip.Duration = roundTrip
+	machine.SetConditions(conditions)
+}
+
+func TestSlowGroupStopsElecting(t *testing.T) {
+	// Each function slows a machine for duration.
+	relaytest.RunTable(t, map[string]func(machine *relaytest.Relay, duration time.Duration){
+		"stalled processes": func(machine *relaytest.Relay, duration time.Duration) {
+			machine.Pause()
+			time.Sleep(duration)
+			machine.Resume()
+		},
+		"delayed frames": func(machine *relaytest.Relay, duration time.Duration) {
+			setGroupRoundTrip(machine, 2*duration)
+			time.Sleep(duration)
+			setGroupRoundTrip(machine, 0)
+		},
+	}, func(t *testing.T, mesh *relaytest.Mesh, slowMachine func(*relaytest.Relay, time.Duration)) {
+		group, members, _ := startSpreadGroup(mesh, 3, 3)
+		random, asked := rand.New(rand.NewPCG(1, 0)), group.Machines[0]
+		slowMachines := func(count int) {
+			for range count {
+				slowMachine(group.Machines[random.IntN(3)], 500*time.Millisecond+time.Duration(random.Int64N(int64(2*time.Second))))
+				time.Sleep(500 * time.Millisecond)
+			}
+		}
+		first := sumTerms(asked)
+		slowMachines(6)
+		settled := sumTerms(asked)
+		slowMachines(20)
+		last := sumTerms(asked)
+		if t.Logf("%d terms began during the first 6 delays, and %d during the next 20", settled-first, last-settled); last-settled > 1 {
+			t.Error("expected at most one of the latter, to balance the leaders")
+		}
+		deliverInRing(members, asked, "slow")
+	})
+}
