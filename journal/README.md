@@ -10,6 +10,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Every run on separate machines](scale-runs.md)
 - [One relay with 36,000 peers, on one machine](many-peers.md)
 - [The baseline](baseline.md)
+- [Superseded figures of the components](superseded-figures.md)
 - [The figures of 748df51](figures-of-748df51.md)
 - [The figures of version 0.1](figures-of-0.1.md) (*superseded*)
 - [One owner for the decision to send](flow-control.md)

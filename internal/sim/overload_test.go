@@ -16,7 +16,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 )
 
-// These are the acceptance tests of flow control and admission. docs/reference/component-performance.md has their results.
+// These are the acceptance tests of flow control and admission. docs/reference/component-performance.md lists them.
 
 var flowSeedCount = flag.Uint64("flow-seeds", 2, "number of seeds in each acceptance test of flow control")
 
