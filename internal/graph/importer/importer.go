@@ -113,7 +113,7 @@ func Import(ctx context.Context, options Options) (*graph.Snapshot, error) {
 		return nil, err
 	}
 	if len(m.ordinals) >= largeAccountCount {
-		fmt.Fprintf(options.Log, "sorting the follows of %d accounts\n", len(m.ordinals))
+		fmt.Fprintf(m.options.Log, "sorting the follows of %d accounts\n", len(m.ordinals))
 	}
 	m.ordinals = nil
 	if options.OutputPath == "" {

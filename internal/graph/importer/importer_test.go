@@ -233,3 +233,13 @@ func FuzzImport(f *testing.F) {
 		}
 	})
 }
+
+func TestLargeImportNeedsNoLog(t *testing.T) {
+	var follows strings.Builder
+	for index := range largeAccountCount {
+		fmt.Fprintf(&follows, "%d %d\n", index, index+1)
+	}
+	if count := mustImport(t, input{follows: follows.String()}.writeFiles(t)).AccountCount(); count != largeAccountCount+1 {
+		t.Errorf("AccountCount() = %d, expected %d", count, largeAccountCount+1)
+	}
+}
