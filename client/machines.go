@@ -20,6 +20,8 @@ const GroupHeader = "Hypermesh-Group"
 // DefaultProbeInterval is the default of Options.ProbeInterval.
 const DefaultProbeInterval = 500 * time.Millisecond
 
+const maxTimeoutFactor = 16
+
 var errMachineFailed = errors.New("the relay's machine has stopped serving, and the next request goes to another")
 
 // Home says where a relay serves its API.
@@ -32,6 +34,8 @@ type Home struct {
 	// ShardURLs has that of each shard's leader, or "". A stream is not forwarded if it is opened there, and has only
 	// accounts of that shard: those whose ID's first four bytes, little-endian, are its index modulo the number of shards.
 	ShardURLs []string `json:"shard_urls,omitzero"`
+	// TimeoutFactor is how many times longer than usual a group's machines wait for each other, from 1 to 16, because they have lately been slow.
+	TimeoutFactor float64 `json:"timeout_factor,omitzero"`
 }
 
 // GetHome asks the machine at the client's own URL.
@@ -55,11 +59,12 @@ type machineSet struct {
 	isGroup       atomic.Bool
 	reviews       singleflight.Group
 
-	mutex      sync.Mutex
-	current    *machine
-	givenURLs  []string
-	listedURLs []string // by the latest Home
-	relayID    string   // of the first Home
+	mutex         sync.Mutex
+	current       *machine
+	givenURLs     []string
+	listedURLs    []string // by the latest Home
+	relayID       string   // of the first Home
+	timeoutFactor float64  // of the latest Home
 }
 
 // machine is one period in which a machineSet uses a URL.
@@ -209,11 +214,17 @@ func (s *machineSet) startReview(m *machine) <-chan singleflight.Result {
 // reviewMachine replaces m if it has failed.
 func (s *machineSet) reviewMachine(m *machine) {
 	lastHeard := m.lastHeard.Load()
-	isServing, err := s.probeMachine(m.usable, m.url)
+	isServing, err := s.probeMachine(m.usable, m.url, 1)
 	if isServing || m.usable.Err() != nil {
 		return
 	}
 	replacement, isFound := s.findServingMachine(m.url)
+	// The group keeps a slow machine as its leader, so leaving that one would only add to its work.
+	if factor := s.getTimeoutFactor(); isFound && factor > 1 && errors.Is(err, context.DeadlineExceeded) {
+		if isServing, err = s.probeMachine(m.usable, m.url, factor-1); isServing {
+			return
+		}
+	}
 	isOnlySlow := errors.Is(err, context.DeadlineExceeded) && m.lastHeard.Load() != lastHeard
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -221,6 +232,12 @@ func (s *machineSet) reviewMachine(m *machine) {
 		s.current = newMachine(replacement)
 		m.abort()
 	}
+}
+
+func (s *machineSet) getTimeoutFactor() float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return min(s.timeoutFactor, maxTimeoutFactor)
 }
 
 // findServingMachine returns the first machine other than excludedURL whose probe succeeds.
@@ -234,7 +251,7 @@ func (s *machineSet) findServingMachine(excludedURL string) (url string, isFound
 	results := make(chan string, len(candidates))
 	for _, candidate := range candidates {
 		go func() {
-			if isServing, _ := s.probeMachine(ctx, candidate); !isServing {
+			if isServing, _ := s.probeMachine(ctx, candidate, 1); !isServing {
 				candidate = ""
 			}
 			results <- candidate
@@ -250,8 +267,8 @@ func (s *machineSet) findServingMachine(excludedURL string) (url string, isFound
 
 // probeMachine reports whether url belongs to the same relay as before and knows a leader, and then learns the other
 // machines from it. A probe carries no token, and an https client learns no http URL.
-func (s *machineSet) probeMachine(ctx context.Context, url string) (isServing bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, s.probeInterval*3/2)
+func (s *machineSet) probeMachine(ctx context.Context, url string, timeoutFactor float64) (isServing bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(1.5*timeoutFactor*float64(s.probeInterval)))
 	defer cancel()
 	home, err := s.fetchHome(ctx, url)
 	s.mutex.Lock()
@@ -259,7 +276,7 @@ func (s *machineSet) probeMachine(ctx context.Context, url string) (isServing bo
 	if err != nil || s.relayID != "" && s.relayID != home.RelayID {
 		return false, err
 	}
-	s.relayID, s.listedURLs = home.RelayID, nil
+	s.relayID, s.timeoutFactor, s.listedURLs = home.RelayID, home.TimeoutFactor, nil
 	for _, listed := range home.URLs {
 		if normalized, err := normalizeURL(listed); err == nil && (!s.requiresTLS || strings.HasPrefix(normalized, "https:")) {
 			s.listedURLs = append(s.listedURLs, normalized)

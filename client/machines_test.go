@@ -31,6 +31,8 @@ const (
 type fakeGroup struct {
 	urls []string // empty for a single relay
 
+	timeoutFactor float64
+
 	mutex    sync.Mutex
 	states   map[string]machineState // by host; the default is stateServing
 	requests []string                // "HOST PATH"
@@ -71,7 +73,7 @@ func (g *fakeGroup) RoundTrip(request *http.Request) (*http.Response, error) {
 	case state == stateOtherRelay && isHome:
 		body = Home{RelayID: "other", LeaderURL: "http://other"}
 	case isHome:
-		body = Home{RelayID: "group", URLs: g.urls, LeaderURL: g.urls[0]}
+		body = Home{RelayID: "group", URLs: g.urls, LeaderURL: g.urls[0], TimeoutFactor: g.timeoutFactor}
 	case request.URL.Path == "/v1/streams/events":
 		response.Body, _ = io.Pipe() // a stream without events
 		return response, nil
@@ -114,6 +116,19 @@ func TestSendLeavesAFailedMachine(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestClientOfASlowGroupWaitsLongerForASilentMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group, account := connectToGroup(t, "http://a", "http://a", "http://b")
+		group.timeoutFactor = 8
+		group.setState("a", stateFrozen)
+		startedAt, expected := time.Now(), DefaultProbeInterval+8*DefaultProbeInterval*3/2
+		saved, err := account.Send(t.Context(), Message{To: "bob", Body: "second"})
+		if duration := time.Since(startedAt); err != nil || saved.ID != "b" || duration < expected || duration > expected+minRetryDelay {
+			t.Errorf("machine %q saved the message after %s with error %v, expected b after %s", saved.ID, duration, err, expected)
+		}
+	})
 }
 
 func TestStreamEndsOnlyWhenItsMachineHasAReplacement(t *testing.T) {

@@ -1649,6 +1649,7 @@ components:
         urls: {type: array, items: {type: string}, description: One for each machine of a group. It is empty for a relay on one machine.}
         leader_url: {type: string, description: That of the machine that leads the most shards.}
         shard_urls: {type: array, items: {type: string}, description: "That of each shard's leader, or empty. An account's shard is the first four bytes of its ID, little-endian, modulo their number."}
+        timeout_factor: {type: number, description: "How many times longer than usual a group's machines wait for each other, from 1 to 16, because they have lately been slow. A client should wait as much longer before it leaves a silent one."}
     GroupMachineSettings:
       type: object
       required: [address]

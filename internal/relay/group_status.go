@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/group"
@@ -18,6 +19,7 @@ func (r *Relay) getHome() client.Home {
 	}
 	view := m.view.Load()
 	home, leaders, mostShards := client.Home{RelayID: m.getRelayID().String(), ShardURLs: make([]string, len(view.shards))}, view.listLeaders(), 0
+	home.TimeoutFactor = m.links.ScaleTimeout(time.Second).Round(10 * time.Millisecond).Seconds()
 	for _, machine := range m.listMachines(view.roster.Configuration.ListMembers()) {
 		if machine.URL != "" {
 			home.URLs = append(home.URLs, machine.URL)
