@@ -137,6 +137,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [A group's shards on different machines](group-scale-out.md)
 - [A group's failover at peak](failover-at-peak.md)
 - [What the return of a group's machine costs](returning-machines.md)
+- [Timeouts of a group on slow machines](slow-groups.md)
 - [How a client leaves a group's failed machine](client-failover.md)
 - [Following a move, and the URL of an adopted relay](adopted-urls.md)
 - [The TypeScript client, and the console on top of it](typescript-client.md)

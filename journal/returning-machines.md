@@ -61,7 +61,7 @@ A test then got `unavailable` where it expected `not_ready`, because a new reque
 ## Seconds 22 to 50 of that run
 
 Two shared machines lost 3.3 to 5.6 of their 8 cores to their hosts from second 19 on. The groups began 18 terms in those 20 s, and the receive buffers dropped 100,000 datagrams. So the elections followed from the
-starvation, and were not false in the sense that a longer timeout would have kept those leaders useful. I left the timeout alone.
+starvation. I took them for harmless and left the timeout alone, [which was wrong](slow-groups.md).
 
 ## Found on the way
 

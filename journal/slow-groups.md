@@ -1,0 +1,32 @@
+# Timeouts of a group on slow machines
+
+**Problem.** At [full size](scale-runs.md), the large groups elected without end: one had 278 elections in the minutes of its log. Their hosts' networks were saturated, round trips within a site took 75 to 280 ms with losses, and a tenth
+of the hosts lost half of their cores. A heartbeat that was 600 ms late caused a takeover, and its announcements to 15,000 peers made the next heartbeats later. A silence of 1 s also ended the TCP link, and with it every forwarded stream.
+
+I had seen the beginning of this in [an earlier run](returning-machines.md#seconds-22-to-50-of-that-run), and wrongly decided that a longer timeout would not help. I had judged each election alone, and not what it costs the others.
+
+| Option | Assessment |
+|---|---|
+| A longer fixed timeout | Every real failover pays for it, and no value suits both a zone and a starved host. |
+| Double it after each false election | It learns only from damage, a member cannot tell a false election from a handover that it has missed, and each of twelve shards would learn alone. |
+| Follow the gaps between keepalives | They pass the queue of frames, in which the heartbeats wait. |
+| A timeout for each pair of machines | A leader whose uplink is full still hears the others promptly, so it would step down first. |
+| **One factor for the group, from pings that queue behind the frames** | Chosen. It rises with delays that are still too short to cause an election. Each ping carries it to the other machine. |
+
+Doubling at each slow answer failed `TestGroupSavesAgainSoonAfterItsLeaderFails`, whose third pause in a row then took 3.8 s. The steps are now 1.4, 2, 4 and 16: two pauses leave a failover under 2.5 s, and a lasting delay reaches the limit as soon as before.
+
+| | Fixed timeouts | With the factor |
+|---|---|---|
+| `TestSlowGroupStopsElecting`, in virtual time: terms begun during the first 6 delays of 0.5 to 2.5 s; during the next 20 | 7 to 9; 15 to 17 | 4; 0, in all 60 runs |
+| Real processes, 30,000 accounts in six shards; each machine is stopped for a mean of 0.7 s every 3 s, for a minute: takeovers | 33 | 5 |
+| Ended links | 32 | 2 |
+| p99, and the slowest message, s | 2.1; 4.9 | 3.4; 12.3 |
+
+The real runs are single ones, on a saturated host, and without the change of the client. **The latency was worse with the factor.** A takeover is cheap at that size, so leaving a stopped leader was quicker than waiting for it. The factor pays where
+a takeover costs more than the stall, and that needs thousands of peers.
+
+## Not done
+
+- A killed process closes its connections, so its shards could fail over at once whatever the factor.
+- The simulator has no links between machines, and so keeps the factor at 1.
+- The TypeScript client does not read `timeout_factor`.
