@@ -25,8 +25,9 @@ Doubling at each slow answer failed `TestGroupSavesAgainSoonAfterItsLeaderFails`
 The real runs are single ones, on a saturated host, and without the change of the client. **The latency was worse with the factor.** A takeover is cheap at that size, so leaving a stopped leader was quicker than waiting for it. The factor pays where
 a takeover costs more than the stall, and that needs thousands of peers.
 
+A killed process closes its links, so its followers campaign after the unscaled timeout.
+
 ## Not done
 
-- A killed process closes its connections, so its shards could fail over at once whatever the factor.
 - The simulator has no links between machines, and so keeps the factor at 1.
 - The TypeScript client does not read `timeout_factor`.

@@ -49,6 +49,14 @@ func (m *Member) postponeCampaign(now clock.Instant) {
 	m.election.campaignAt = now.Add(m.getCampaignDelay())
 }
 
+// SuspectLeader waives Config.ScaleTimeout for the present leader, because its process is known to have ended.
+func (m *Member) SuspectLeader(now clock.Instant) {
+	if e := &m.election; m.state == StateFollower && m.GetLeader(now) != 0 && !isRecent(now, e.leaderHeardAt, leaderTimeout) {
+		e.leaderHeardAt = now.Add(-m.scaleTimeout(leaderTimeout))
+		e.campaignAt = min(e.campaignAt, e.leaderHeardAt.Add(m.getCampaignDelay()+campaignStagger)) // the other voters learn of it a little later
+	}
+}
+
 // PreferSuccessor names the voter that campaigns first if the leader fails, or 0. Voters that disagree may split a vote, which costs one more campaign.
 func (m *Member) PreferSuccessor(id MemberID) { m.election.preferred = id }
 

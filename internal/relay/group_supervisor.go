@@ -50,6 +50,7 @@ func (s *supervisor) superviseUntilStopped() {
 
 func (s *supervisor) updateView() {
 	now, self, former := s.host.systemClock.readClock(), s.settings.Self.ID, s.view.Load()
+	s.suspectEndedLeader(s.roster)
 	view := &groupView{roster: s.roster.GetStatus(), shards: make([]shardView, len(s.shards)), rosterLedAt: former.rosterLedAt}
 	if view.roster.Leader != 0 {
 		view.rosterLedAt = now
@@ -60,6 +61,7 @@ func (s *supervisor) updateView() {
 	own := machineReport{IsDraining: s.isDraining.Load(), RequestsBalance: now < clock.Instant(s.balanceRequestEnd.Load()), Members: map[int]memberReport{}}
 	for index, shard := range s.shards {
 		if member := shard.member.Load(); member != nil {
+			s.suspectEndedLeader(member)
 			report := shard.reportMember(member)
 			report.MustMove = report.IsServing && (report.MustMove || own.IsDraining || isRosterCurrent && !slices.Contains(assigned[index], self))
 			if own.Members[index] = report; view.roster.Leader != 0 && report.State == group.StateLeader {
@@ -83,6 +85,13 @@ func (s *supervisor) updateView() {
 	s.planLeaders(now, view)
 	s.view.Store(view)
 	s.viewChanges.notify()
+}
+
+// suspectEndedLeader keeps the failover after a crash fast in a slow group.
+func (s *supervisor) suspectEndedLeader(member *groupMember) {
+	if s.links.HasEndedWithin(layout.GetMachine(member.GetLeader()), s.links.ScaleTimeout(detourDelay)) {
+		member.RunStep(func(now clock.Instant, member *group.Member) { member.SuspectLeader(now) })
+	}
 }
 
 func (s *groupShard) reportMember(member *groupMember) memberReport {

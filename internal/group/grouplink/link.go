@@ -38,6 +38,7 @@ type peer struct {
 	inboundCount atomic.Int32         // of its connections to this machine
 	// unanswered outlasts a link that has fallen silent, whose successor then shows how long the silence was.
 	unanswered atomic.Pointer[ping]
+	endedAt    atomic.Pointer[time.Time] // when its process last closed a link; nil if it has not
 }
 
 func newPeer(network *Network, machine Machine) *peer {
@@ -209,6 +210,7 @@ func (p *peer) runLink(machine Machine, connection *tls.Conn, reader frameReader
 	p.setLink(nil)
 	if pinger.Wait(); !errors.Is(context.Cause(lifetime), os.ErrDeadlineExceeded) { // the process has ended, and was not slow
 		p.unanswered.Store(nil)
+		p.endedAt.Store(new(time.Now()))
 	}
 	return context.Cause(lifetime)
 }

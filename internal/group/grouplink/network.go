@@ -194,6 +194,15 @@ func (n *Network) FindLink(id group.MemberID) *Link {
 	return nil
 }
 
+// HasEndedWithin reports whether a machine has closed its link within duration, as it does when its process ends.
+func (n *Network) HasEndedWithin(id group.MemberID, duration time.Duration) bool {
+	if found := n.findPeer(id); found != nil {
+		endedAt := found.endedAt.Load()
+		return endedAt != nil && time.Since(*endedAt) < duration
+	}
+	return false
+}
+
 func (n *Network) acceptConnections() {
 	serverConfig := n.credentials.newServerConfig()
 	for {

@@ -4,6 +4,7 @@ package meshtest
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,5 +56,15 @@ func TestSlowGroupStopsElecting(t *testing.T) {
 			t.Error("expected at most one of the latter, to balance the leaders")
 		}
 		deliverInRing(members, asked, "slow")
+
+		leader := group.WaitForLeader()
+		survivor := group.Machines[(slices.Index(group.Machines, leader)+1)%3]
+		timeout := time.Duration(relaytest.Must(survivor.Client.GetHome(t.Context())).TimeoutFactor * float64(600*time.Millisecond))
+		leader.Kill()
+		failedAt := time.Now()
+		deliverInRing(members, survivor, "killed")
+		if elapsed := time.Since(failedAt); timeout < 3*time.Second || elapsed > timeout*3/4 {
+			t.Errorf("the failover after a kill took %v at a timeout of %v, expected at most three quarters of one of 3s or more", elapsed, timeout)
+		}
 	})
 }
