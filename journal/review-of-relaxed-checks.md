@@ -14,7 +14,26 @@ All attempts ran on whole relays in virtual time, with one accepted loss.
 | The same | An account is only in the tail. The operator runs `quarantine discard`, and later `account create`. | **Leak**, by the same path |
 | The same | The former owner has a device in the tail | **Leak.** The new creation listed it as a void token, with its name, and `token reissue` printed a valid one for it. |
 
-The tests are `TestNewCreationGetsNothingFromALateTail` and `TestDiscardedCreationLeavesNoMessageForTheNext`.
+The tests are `TestNewCreationGetsNothingFromALateTail` and `TestDiscardedCreationLeavesNoMessageForTheNext`, and ca96508b is the fix. That held in 90 random orders of two returning copies, `delete`, `create`,
+`discard`, `apply` and restarts, with three kinds of tail. In 40 more the account moved first. No message passed, but the former home gave a lost creation's void tokens to the next: 8889eb30 and
+`TestNewCreationAtAFormerHomeGetsNoTokenOfALostCreation`. Writing single cases had found neither leak, so start with random orders.
+
+Two paths remain, and each needs an operator's command. A replacement leaves the deleted creation's token void, so `token reissue` prints one for it. And `quarantine apply` gives a later creation the former's contacts.
+
+Wrong guess: a home could complete an attempt that omits its content with that of an earlier message, once their idempotency key has expired. The ID also has a hash of the content, so it cannot.
+
+## Election storms
+
+[The full-size run](scale-runs.md) was stopped undrained during one. The fault `group_elections` pauses every machine of a group for 0.6 to 1.8 s, every 1.7 to 4.2 s on average and independently. Three runs at 1c49dd94
+had 2,561 elections and 84,370 saved deliveries, and were drained. **None was lost, repeated or reordered, and no outcome was false.** The deadline was 40 s, and a third of the deliveries of the worst run missed it.
+
+| Finding | Cause | Checker |
+|---|---|---|
+| 27 deliveries failed as `superseded`, with `no`, after at least half of the timeout | Inferred: pauses count as starvation, so a leader expired the message early. It had the recipient bar it, and was deposed before the commit. | Excused after half of the timeout, during that fault |
+| 5 with `auto_retry` arrived in a later epoch, and had no `failed` event | Inferred: likewise, since the next attempt does not wait for that event's commit. | The same. The bound now says so. |
+| `epoch_unavailable` and `storage_error`, with `unknown` | A new leader's start; no majority | As for a restart |
+| 11 notices were 7 s late | The shard had no leader. | A stated bound |
+| `delivery_log_read_errors` | All 298 of an instrumented run were reads of a log whose term had ended. Such a log discards records and passes no barrier, so they can only cause a 503 or an `unknown`. | |
 
 ## Rules that had been relaxed
 
@@ -60,3 +79,7 @@ Each is 130 s of load on real processes, on a machine with a load of 50 to 200.
 | b09d2f08 | 102 | 2 groups of 6 | 107 | 19,092 | 0 |
 | b09d2f08 | 103 | 10 single relays | 98 | 17,272 | 0 |
 | b09d2f08 | 104 | 2 groups and 6 single relays, with outages past the deadline | 58 | 16,898 | 0 |
+| 9476c4c2 | 111 to 113 | The first three shapes | 312 | 51,977 | 0 |
+| 9476c4c2 | 121 to 123 | The same; from here on with segments of 256 KiB, and arrays of up to 25 | 329 | 67,120 | 0 |
+| 529653de | 131 to 133 | The same | 349 | 64,091 | 0 |
+| 1c49dd94 | 141 to 143 | The same | 392 | 66,937 | 0 |

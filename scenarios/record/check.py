@@ -17,7 +17,7 @@ BOUNDS = {
     "retry_epoch": "A message is retried after a `failed` event, by request or with `auto_retry`",
 }
 NOTICE_TYPES, CONTENT_TYPES = ("delivered", "failed", "settled"), ("message", "sent")
-RESTART_ACTIONS = ("kill", "term", "reboot", "power", "stall", "wipe", "rollback")
+RESTART_ACTIONS = ("kill", "term", "reboot", "power", "stall", "wipe", "rollback", "elections")
 STOP_ACTIONS = (*RESTART_ACTIONS, "pause")
 NOTICE_MARGIN = 30  # seconds beyond message_timeout, as between the default 270 s and P1's 5 minutes
 NOTICE_LEAD = 6  # seconds before message_timeout at which a message can expire
@@ -173,7 +173,8 @@ class Checker:
         if retries and any(notice["type"] == "failed" and not (message["auto_retry"] and "retry_until" in notice) for notice in notices):
             self.retried_names.add(name)
         if len(epochs) > 1:
-            self.report("epoch_differs", name, bound=(retries or message["auto_retry"] and any("retry_until" in notice for notice in notices)) and "retry_epoch")
+            is_overdue = any("retry_until" in notice for notice in notices) or any(self.may_have_expired_early(message, event) for event in seen)
+            self.report("epoch_differs", name, bound=(retries or message["auto_retry"] and is_overdue) and "retry_epoch")
         if not notices:
             return self.report("missing_notice" if seen else "lost", name)
         due_at = saved_at + self.timeout + NOTICE_MARGIN
@@ -217,6 +218,11 @@ class Checker:
         """Reports whether a fault of account's home can have kept request out of its log."""
         return is_ambiguous(request) and bool(self.list_faults(account, request["start"] - ELECTION_MARGIN, request["time"], includes_groups=True) or self.list_partitions(request["start"], request["time"]))
 
+    def may_have_expired_early(self, message, event):
+        """Reports whether a paused leader of the sender can have failed message before event, and its successor lack that record. Pauses count as starvation."""
+        earliest_time = message["time"] + self.timeout / 2
+        return event["time"] >= earliest_time and any(fault["action"] == "elections" for fault in self.list_faults(message["sender"], earliest_time, event["time"]))
+
     def may_lose_ages(self, fault):
         """Reports whether fault is a reboot or a move. For a group, that takes the processes of all voters of a shard."""
         if "machines" in fault:
@@ -236,6 +242,8 @@ class Checker:
                 self.report("cancelled_without_request", name)
         elif (reason, notice["delivery"]) == ("superseded", "no") and any(self.may_be_uncommitted(sender, row) and row["start"] < notice["time"] for row in self.cancels[notice["id"]]):
             self.statistics["uncommitted_cancellations"] += 1  # it has reached the recipient, but not the sender's log
+        elif (reason, notice["delivery"]) == ("superseded", "no") and not message["auto_retry"] and self.may_have_expired_early(message, notice):
+            self.statistics["uncommitted_expiries"] += 1
         elif reason in ("blocked", "superseded"):  # the latter if the refusal was lost, and the block has ended
             if notice["delivery"] != "no" or not any((fault.get("sender"), fault.get("recipient")) == (sender, recipient) and fault["start"] <= notice["time"]
                                                      and (fault["time"] >= message["time"] or not fault["has_ended"]) for fault in self.rows["fault"]):
@@ -243,13 +251,14 @@ class Checker:
             elif reason == "superseded" and not (is_partitioned or any(self.list_faults(account, message["time"], notice["time"], includes_groups=True) for account in (sender, recipient))):
                 self.report("superseded_without_fault", name)
         elif reason == "storage_error":  # a receipt that the sender cannot commit by the deadline; no partition between homes splits a group
-            is_cut_off = any(fault["action"] in ("isolate", "stall", "loss") or "machines" in fault for fault in faults)
+            is_cut_off = any(fault["action"] in ("isolate", "stall", "loss", "elections") or "machines" in fault for fault in faults)
             is_single = any(row["relay"] >= self.group_count for row in self.homes[sender])
             if notice["delivery"] != "unknown" or not self.arrivals[name] or not (is_cut_off or is_partitioned and is_single):
                 self.report("failed_storage_error", name)
         elif reason == "epoch_unavailable" and not any(fault["action"] in (*RESTART_ACTIONS, "move") for fault in faults + self.list_faults(recipient, message["time"], notice["time"])):
             self.report("failed_epoch_unavailable", name)
-        elif reason in ("data_loss", "key_unusable") or reason == "epoch_unavailable" and "retry_until" not in notice and notice["time"] < saved_at + self.timeout - NOTICE_LEAD:
+        elif reason in ("data_loss", "key_unusable") or reason == "epoch_unavailable" and "retry_until" not in notice and notice["time"] < saved_at + self.timeout - NOTICE_LEAD \
+                and not self.may_have_expired_early(message, notice):
             self.report("failed_" + reason, name)
         elif message["auto_retry"] and "retry_until" not in notice and reason != "forgotten":
             self.report("auto_retry_ignored", name)

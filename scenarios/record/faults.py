@@ -207,6 +207,20 @@ async def stop_majority(home, duration):
         await stopped[0].wait_until_ready(60)
 
 
+async def cause_elections(home, duration):
+    """Pauses each machine of a group for about an election timeout, at random times. The pauses overlap, so a majority is often absent."""
+    async def pause_repeatedly(machine, deadline, mean_interval):
+        while state.is_sending and get_time() < deadline:
+            await asyncio.sleep(random.uniform(0, 2 * mean_interval))
+            machine.process.send_signal(signal.SIGSTOP)
+            await asyncio.sleep(random.uniform(0.6, 1.8))
+            machine.process.send_signal(signal.SIGCONT)
+
+    mean_interval = random.choice((0.5, 1.5, 3))
+    with record_fault("elections", relay=home.index, mean_interval=mean_interval):
+        await asyncio.gather(*(pause_repeatedly(machine, get_time() + duration, mean_interval) for machine in home.machines))
+
+
 async def set_block(sender, recipient, method):
     """Repeats the request until it succeeds. Returns False if an attempt may still take effect."""
     is_definite = True
@@ -239,7 +253,10 @@ async def inject_machine_fault(action, is_group, duration):
         if is_group:
             machine = random.choice([await home.find_leader() or machine] * 4 + home.machines)
         machine.is_busy = True
-        await (stop_majority(home, duration) if action == "outage" else fail_machine(home, machine, action, duration))
+        if action in ("outage", "elections"):
+            await (stop_majority if action == "outage" else cause_elections)(home, duration)
+        else:
+            await fail_machine(home, machine, action, duration)
         machine.is_busy = False
         if is_group and not await poll_until(home.find_leader, 60):
             return write_record("group_degraded", relay=home.index, statuses=[await other.fetch_status() for other in home.machines])

@@ -2,7 +2,7 @@
 import argparse, os
 
 RELAY_FAULTS = "kill,kill,term,reboot,power,pause,pause,isolate,partition,stall,wipe,rollback,rollback,clock,loss,epoch,move,move,rotate,rebalance,block"
-GROUP_FAULTS = ",".join("group_" + name for name in "kill,kill,term,reboot,power,power,pause,pause,isolate,cut,cut,wipe,rollback,rollback,drain,replace,resize,outage".split(","))
+GROUP_FAULTS = ",".join("group_" + name for name in "kill,kill,term,reboot,power,power,pause,pause,isolate,cut,cut,wipe,rollback,rollback,drain,replace,resize,outage,elections".split(","))
 
 parser = argparse.ArgumentParser(description="Drives real relays with client traffic and faults, and writes every request, reply and event as JSON lines for check.py.")
 parser.add_argument("program_directory")
