@@ -41,7 +41,9 @@ func (e *Environment) readRecord(position store.Position, expectedKind record.Ki
 		err = fmt.Errorf("record has kind %d, expected %d", decoded.Kind, expectedKind)
 	}
 	if err != nil {
-		e.Counters.readErrors.Increment()
+		if !message.HasCode(err, message.CodeUnavailable) { // by which a group's log says that its term has ended
+			e.Counters.readErrors.Increment()
+		}
 		return fmt.Errorf("read log position %d: %w", position, err)
 	}
 	return nil
