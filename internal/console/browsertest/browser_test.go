@@ -169,6 +169,7 @@ func (b *browser) typeKeys(text string) {
 func (b *browser) reloadPage() {
 	b.t.Helper()
 	b.waitForExpression(`dispatchEvent(new Event("beforeunload", {cancelable: true}))`)
+	b.evaluateExpression(`window.fetch = () => new Promise(() => {})`) // blocked URLs may not apply to the old page during the navigation
 	b.loadPage("Page.reload", nil)
 }
 
