@@ -37,3 +37,6 @@ The last three rows include 4 s more of idle time, from the first mistake below.
 
 A group still costs 2.3 times a single relay. The rest is mostly TCP, three syncs and their wake-ups for each commit. A receipt states only what is committed, so it needs no barrier, which would save a
 third of the remaining frames. But replies are opaque where the barrier is, and I did not want to weaken that rule without a model.
+
+Later I let a reply's barrier wait up to 25 ms for the next commit, which needs no weaker rule (`bd8b1f1c`). In three alternating runs a message cost 1,891, 1,712 and 1,902 µs, against 1,954, 1,646 and 1,930.
+That is no gain, so I reverted it.

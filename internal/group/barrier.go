@@ -15,7 +15,6 @@ type BarrierID uint64
 // a ReadIndex. Either shows that a majority was in this term after the round began. No lease and no clock is involved.
 type barriers struct {
 	requested, started, passed BarrierID
-	startAt                    clock.Instant                // of the next round, if no proposal leaves earlier
 	proposed                   deque.Deque[proposedBarrier] // of the current Log
 }
 
@@ -42,14 +41,10 @@ func (b *barriers) passCommitted(commitIndex uint64) {
 
 // StartBarrier starts a read barrier. It passes once a majority has confirmed, after this call, that the Log
 // still leads. Committed then covers every record that any member committed before this call.
-// Until deadline it waits for a proposal, whose commit saves it a round of its own.
-func (l *Log) StartBarrier(deadline clock.Instant) BarrierID {
+func (l *Log) StartBarrier() BarrierID {
 	b := &l.member.barriers
 	if !l.IsLeading() {
 		return ^BarrierID(0)
-	}
-	if b.started == b.requested || deadline < b.startAt {
-		b.startAt = deadline
 	}
 	b.requested++
 	return b.requested
@@ -70,16 +65,13 @@ func (l *Log) GetPassedBarrier() BarrierID {
 
 func (b *barriers) getDeadline() clock.Instant {
 	if b.started < b.requested {
-		return b.startAt
+		return 0
 	}
 	return clock.Never
 }
 
-// repeatRound starts the barriers that have not passed again.
-func (b *barriers) repeatRound() { b.started, b.startAt = b.passed, 0 }
-
-func (m *Member) startReadIndex(now clock.Instant) {
-	if b := &m.barriers; now >= b.getDeadline() && (m.state == StateLeader || m.state == StateTransferring) {
+func (m *Member) startReadIndex() {
+	if b := &m.barriers; b.started < b.requested && (m.state == StateLeader || m.state == StateTransferring) {
 		b.started = b.requested
 		m.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, uint64(b.started)))
 	}

@@ -122,7 +122,7 @@ func (m *Member) changeRole(now clock.Instant, role raft.StateType) {
 	case role == raft.StateLeader && !m.state.isLeading():
 		m.setState(StateElected)
 		m.ensureClock(now)
-		m.barriers.repeatRound() // the end of a term discards its ReadIndex
+		m.barriers.started = m.barriers.passed // the end of a term discards its ReadIndex
 		m.election.leader, m.election.leaderHeardAt = m.config.ID, now
 	case role == raft.StateFollower:
 		if m.state == StateTransferring {
@@ -156,7 +156,7 @@ func (m *Member) tickLeader(now clock.Instant) {
 	for _, follower := range m.peers {
 		m.releaseAppends(now, follower, 1)
 	}
-	m.barriers.repeatRound() // a change of the voters can leave a ReadIndex unanswered
+	m.barriers.started = m.barriers.passed // a change of the voters can leave a ReadIndex unanswered
 	m.processOutput(now)
 	m.tickTransfer(now)
 	m.reconcileVoters(now)

@@ -206,7 +206,7 @@ func (m *Member) Advance(now clock.Instant) {
 	if now >= m.getProposalDeadline() {
 		m.proposeRecords(now)
 	}
-	m.startReadIndex(now)
+	m.startReadIndex()
 	m.processOutput(now)
 	if m.state != StateStopped {
 		m.trimStorage()

@@ -264,7 +264,7 @@ func TestCutOffLeaderPassesNoBarrier(t *testing.T) {
 			log := leader.log
 			startBarrier := func() (barrier BarrierID) {
 				leader.call(func() {
-					if barrier = log.StartBarrier(w.now); hasProposal {
+					if barrier = log.StartBarrier(); hasProposal {
 						leader.getStore().writeKey(0, 100, true)
 					}
 				})

@@ -29,7 +29,7 @@ func TestLogOutlastsReelectionOfItsMember(t *testing.T) {
 			injectFault(w, w.listFollowers())
 			w.waitUntil("the end of the term", func() bool { return !leader.member.state.isLeading() })
 			var barrier BarrierID
-			leader.call(func() { barrier = log.StartBarrier(w.now) })
+			leader.call(func() { barrier = log.StartBarrier() })
 			position := leader.getStore().writeKey(1, 100, true)
 			if !log.HasFreeSpace() || log.HasPassed(barrier) {
 				t.Errorf("between the terms HasFreeSpace is %v and HasPassed %v, expected true and false", log.HasFreeSpace(), log.HasPassed(barrier))

@@ -111,9 +111,7 @@ func (s *keyValueStore) applyNextRecord() {
 }
 
 func (s *keyValueStore) startRead() {
-	w := s.machine.world
-	deadline := w.now.Add(time.Duration(w.history.readCount%2) * heartbeatInterval / 2)
-	s.reads = append(s.reads, pendingRead{s.log.StartBarrier(deadline), w.history.acknowledged})
+	s.reads = append(s.reads, pendingRead{s.log.StartBarrier(), s.machine.world.history.acknowledged})
 }
 
 func (s *keyValueStore) writeKey(key, paddingSize int, isUrgent bool) store.Position {

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -13,9 +11,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/shortcut"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
-
-// maxReplyBarrierDelay is how long a reply waits to share its barrier with a commit. Unlike a read, it delays no recipient.
-const maxReplyBarrierDelay = 25 * time.Millisecond
 
 // groupReplication is the Replication and the Log of a group's shard. It is also the engine's forward.Sender and
 // delivery.Shortcuts, because the engine is older than the node's other parts.
@@ -82,11 +77,7 @@ func (g *groupReplication) Deadline() clock.Instant {
 // Advance implements Replication.
 func (g *groupReplication) Advance(now clock.Instant) {
 	if !g.open.isEmpty() {
-		deadline := now
-		if len(g.open.readers) == 0 {
-			deadline = now.Add(maxReplyBarrierDelay)
-		}
-		g.open.barrier = g.StartBarrier(deadline)
+		g.open.barrier = g.StartBarrier()
 		g.awaiting.PushBack(g.open)
 		g.open, g.spare = g.spare, barrierBatch{}
 	}

@@ -21,7 +21,7 @@ type GroupLog interface {
 	IsLeading() bool
 	GetCommittedTrim() store.Position
 	FollowTrim(before store.Position)
-	StartBarrier(deadline clock.Instant) group.BarrierID
+	StartBarrier() group.BarrierID
 	HasPassed(barrier group.BarrierID) bool
 }
 

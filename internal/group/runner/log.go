@@ -139,9 +139,9 @@ func (l *Log) FollowTrim(before store.Position) {
 	l.shared.FollowTrim(before)
 }
 
-func (l *Log) StartBarrier(deadline clock.Instant) group.BarrierID {
+func (l *Log) StartBarrier() group.BarrierID {
 	defer l.lock().unlockAfterInput()
-	return l.shared.StartBarrier(deadline)
+	return l.shared.StartBarrier()
 }
 
 func (l *Log) Read(position store.Position, buffer []byte) (record []byte, next store.Position, err error) {
