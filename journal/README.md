@@ -202,6 +202,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [The CPU of a quiet relay](quiet-relay-cpu.md)
 - [A quiet relay after the redesign for large relays](quiet-relay-regression.md)
 - [Keeping a relay within 30 MiB for weeks](resources.md)
+- [Where an aged relay's memory goes](memory-of-an-aged-relay.md)
 - [CPU per message with 1,000 relays on one machine](saturated-machines.md)
 - [The p99 of 1,000 relays at 30,000 messages/s](sparse-latency.md)
 - [The p99 at 80 ms on a saturated machine](wide-area-batching.md)

@@ -180,5 +180,5 @@ The read after a restart is slower because the start no longer leaves the whole 
 - After a start, finding the entry at a trim's mark can read 4 KiB inside the step.
 - An account is charged only for the runs of which it has at least 1/4,096.
 - If a checkpoint falls just before an archival, a replay can hold that run's keys twice, until they expire.
-- A group's log has no summary yet, so a member's start still reads all of it.
+- A group's log had no summary. [A later entry](memory-of-an-aged-relay.md) adds it, and changes several limits of this one.
 - The first start after an upgrade replays everything, and holds all keys in memory until they are archived.

@@ -135,7 +135,7 @@ func (m *groupMachine) open(front *api.Handler, createsGroup bool) (err error) {
 		return err
 	}
 	host.cleanups = append(host.cleanups, m.roster.close)
-	var openers errgroup.Group // each reads and verifies a whole log
+	var openers errgroup.Group // each waits for the disk
 	for _, shard := range m.shards {
 		host.cleanups = append(host.cleanups, shard.closeMember)
 		shard.peers.Store(new(readPeerList(shard.getPeerListPath())))
