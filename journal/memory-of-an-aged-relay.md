@@ -13,14 +13,14 @@ peers, the others [the hour's run](#the-hour) with one, which precedes the ring 
 | Filters and indexes of the archive | 18 | 25 | 120 | 4.4 a key or archived pair |
 | Resident pairs, their table and fingerprints | 73 | 52 | 54 | about 400 |
 | Pair keys | 52 | 18 | 18 | 48 |
-| Accounts: state, keys, tokens, mailboxes and subscriptions | 105 | 105 | 110 | about 1,500 |
+| Accounts: state, keys, tokens, mailboxes and subscriptions | 102 | 104 | 110 | about 1,500 |
 | Lists of strangers that an account has written to | 4 | 4 | 23 | 8 |
 | Buffers of the log and the links | 62 | 53 | 55 | |
 | All, with the overlay and smaller parts | 388 | 331 | 455 | |
 
 Private memory was a third above the live heap: 15% of headroom, 8% of partly used spans, and free pages that the runtime retains. Mapped epochs do not count.
 
-**The floor.** An hour has 20 million keys and about 6 million archived states of pairs. A filter that names one of 150 runs, and errs once in 55,000 lookups,
+**The floor.** An hour has 20 million keys and about 7 million archived states of pairs. A filter that names one of 150 runs, and errs once in 55,000 lookups,
 needs 7.2 + 15.7 + 1.4 bits for each, which is 3.0 bytes against the present 4.4. An account needs about 400 bytes of keys, tokens, cursors and routes (estimated), against 1,500. With the
 caches at their present sizes, the floor is about 210 MiB a shard.
 
