@@ -84,3 +84,15 @@ One shard of 50,000 accounts at its peak rate, on a busy host. The worst p99 of 
 | 540 to 600 | Their read barriers have passed, and the events flow. |
 
 Every stage stretches with the rebuild's steps, so the full size takes about twice as long. Postponing the rebuild would delay the arrivals that need the ring. I changed nothing here.
+
+## At peak, on one host
+
+The load of [the manual](../docs/performance.md#a-group), on 32 idle cores. Each cell has the seconds until every shard saves again, and the worst p99 of a second at the fault and at the return.
+
+| Build | Kill | Pause | Wipe | Shards move back | Slowest message |
+|---|---|---|---|---|---|
+| de691c13, 8 shards | 1.0; 2.6 | 1.5; 2.9 | 1.1; 2.8; 13.0 | 1.7 | 21 |
+| d8dcdd0a, 12 shards | 1.1; 2.1; 0.9 | 1.5; 3.2; 0.9 | 1.0; 2.2; 0.7 | 2.0 to 2.3 | 13 |
+
+`benchmarks/group-changes` with 200,000 accounts in four shards on 12 cores (`--accounts 667000 --relays 13340 --keep-largest 16 --phase 25000:3s --phase 50000:77s`), at bf117bdb:
+the worst p99 was 279 ms without a command, 762 in a drain, 737 in a rebalance, 770 in a join and 860 in a replacement. No command took over 3 s.
