@@ -80,6 +80,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Recovery from a returning backlog](overload-recovery.md)
 - [A hot recipient's neighbours](hot-recipient.md)
 - [The return of a paused hub](hub-return.md)
+- [Why a large relay's return took 17 s](slow-returns.md)
 - [A saturated relay takes its peers for dead](local-health.md)
 - [Restoring the tests that the new flow control had weakened](restored-flow-tests.md)
 

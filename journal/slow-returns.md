@@ -1,0 +1,64 @@
+# Why a large relay's return took 17 s
+
+**Problem.** On [the 1,000 largest relays](scale-runs.md#31-single-relays-at-cdbdd59e), new messages waited up to 17 s after the largest had paused for 30 s, and the median relay was ready
+17 s after a mass restart. With nine relays on one host the pause had cost 1.3 s. The p99 fell by one second every second, so some messages all waited for one moment: a starved class, not a queue.
+
+## Reproduction
+
+The 150 largest relays show both on 12 cores, with only the largest's traffic, at 40% of its rate. It has 2 cores, and a backlog of 150,000 messages.
+The commands are [below](#alternating-runs). A temporary build logged each slow conversation's events, and the window and backlog of each busy link four times a second.
+The counters had shown only symptoms. Every cause was found in those two logs. Figures are single runs of real processes unless they say otherwise.
+
+## The pause and the cut
+
+| Cause | Evidence | Rule | Its own gain |
+|---|---|---|---|
+| **The first acknowledgement after an outage declared its segments lost, and that counted as congestion.** Slow start ended at 4,800 bytes. | The link between the two largest relays grew by 6 KB a second, with 300 KB waiting. | The outage explains those losses (9476c4c2). | 3.9 MB instead of 120 KB in the first second, in virtual time |
+| Backlogs filled the largest senders' links to 4 MiB, in front of new messages, lookups and replicas' frames. | 1.2 million refusals by full send buffers in the large run | A link with a queue defers a deferrable request, at the origin or in transit (d608a2d5). | With the next two: see the next table |
+| A probe was repeated every 250 ms while the first waited in a queue, on ever longer paths. | One duplicate for every four messages | A probe in flight waits for its failure or timeout. | |
+| A new message became deferrable after 2 s, and then waited until the whole backlog was gone. | Its attempts were deferred up to six times. | It stays awaited for 15 s, unless its destination is reported as unreachable. | |
+| **A shard that is behind drops a busy link's segments, and the sender took that for a slow line.** | Five reductions in 2 s, from 385 KB to 38, and ten seconds below 120 KB at a round trip of 100 ms. Meanwhile small peers' backlogs had the shard. | The acknowledgement says that they were refused. The window halves, and regrows by a quarter each round (ad0f3774). | 22,371 frames instead of 1,027 in the 2 s after an overload, in virtual time |
+
+| Pause of the largest | p99 of the first second, s | Seconds until it is under 1 s | Duplicates |
+|---|---|---|---|
+| b09d2f08 | 18.1 | 23 | 103,000 |
+| The three rules of d608a2d5, without the transport's | 15.1 | 16 | 47,000 |
+| All | 7.7 | 7 | 12,000 |
+| That, and 192 KiB of deferred frames for each link instead of 64, on a quieter host (not adopted) | 7.0 | 6 | |
+
+A cut of a quarter of 100 relays for 30 s, on shared cores with a load average of 130, gave the backlog a p99 of 18.4 s at b09d2f08, 6.2 s with the first rule, and 2.9 s with the first four.
+The three runs overlapped but did not have equal loads, so trust only their order.
+
+**What remains is mostly CPU.** The relay now takes the backlog and the new messages at about 25,000 a second on its 2 cores, which is 7 s. The first second's messages wait behind roughly a quarter of
+that backlog, so even a perfect order would need about 2 s. The order is still not perfect: for about 4 s the busiest links have windows of 12 to 80 KB, while other peers' backlogs are admitted.
+Deferring backlogs whenever a shard has deferred frames is the next thing to try.
+
+**Wrong guesses.** The probe budget was suspected, but no trace showed a wait that needs it as an explanation. My own first change was to the senders' priorities, and gained least.
+The windows of the links had not been in any counter, and nine relays never starve one.
+
+## The restart
+
+Sends were never refused for the ring: only `/readyz` waited for it. Without load, 15 of 120 relays restart together in 2.2 s. Under load the stages were, in seconds from the start:
+
+| | Log ready | Sends accepted | Joined |
+|---|---|---|---|
+| The largest relay | 2 to 5 | 2.5 to 8 | 13 to 35 |
+| Relays with 1,400 to 4,000 accounts | 2 to 5 | 2 to 7 | 8 to 17 |
+
+| Cause | Rule | Its own gain |
+|---|---|---|
+| The largest relay's exchanges need about a CPU-second a shard, and compete with its backlog. Every other relay's join waits for its exchange with that one. Until then first attempts find no route. | A bulk relay saves the route snapshot that a group's new leader already uses, and forwards with it. It is ready once the hosts of three quarters of its former nearest entries are linked (8fff96d6). | Median readiness 3.6 s, in a run whose median join took 9 s |
+| A start verifies the snapshot and the addresses if nobody has in the last 2 minutes, which is true of every real start and of no short benchmark. The worker had a niceness of 10, and all relays that share a cache wait for it. In one run that held 19 relays for 5 s. | A relay without an epoch runs it at its own priority (65382c37). | 1.4, 1.8 and 1.4 s instead of 4.3, 4.8 and 4.3, for a small relay with 2,000,000 accounts in the graph, on a core with three busy loops |
+
+[The peer list's entry](rejoining.md) rejected a saved table, because an agreement could rest on an outdated entry. A provisional route carries none, so that objection does not apply.
+**Part of the gain in readiness is a new definition.** The join is no faster, and after a long absence the peers have no dormant entries, so messages to the relay can still wait for the exchanges when it is ready.
+A relay with under 256 accounts still waits for its join.
+
+## A failure that the change uncovered
+
+One seed of `TestSaturatedMachineRecovers` then had a late message 56 s after its fault. Second replicas all sync on the same multiples of 5 s, and acknowledge unreliably. It seems that a short queue dropped
+one's acknowledgements repeatedly: it had acknowledged nothing for about 15 s. It counted as slow, and the copy to its successor saturated the machine. Doubling the expected lag changed nothing. A missing acknowledgement is now requested again
+after a second, reliably (0b6c5f3f).
+
+## Alternating runs
+
