@@ -62,3 +62,17 @@ after a second, reliably (0b6c5f3f).
 
 ## Alternating runs
 
+```sh
+G="meshlab generate --compact --seed 3101 --follows-per-account 6 --accounts 2000000 --relays 40000 --keep-largest 150 --focus 1 --placement zipf --largest-share 0.1 --conversation-share 0.8"
+$G --phase 60000:90s --fault at=6s,action=pause,relay=0,for=30s --fault at=58s,action=kill,shard=0/8,for=15s --out returns
+meshlab bench --workload returns --rtt 80ms --product-limits --accept-within 2s --hot-relay-cpus 0-1 --relay-cpus 2-11
+```
+
+One run of each on reserved cores of a busy guest, 14 minutes apart. A relay's messages count only once it is ready, so the earlier readiness adds its backlog's seconds to the last row.
+
+| | b09d2f08 | 65382c37 |
+|---|---|---|
+| Pause: p99 of the first second, s | 20.4 | 9.0 |
+| Pause: seconds until it is under 1 s | over 21, when the next fault came | 8 |
+| Restart: ready after, median and last, s | 8.4; 21.6 | 4.4; 7.1 |
+| Restart: highest p99 of a second, s | 4.8 | 7.4 |
