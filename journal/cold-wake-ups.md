@@ -76,6 +76,9 @@ The wait ends with the interval, so a slow disk causes no further wake-up.
 
 `Gosched` does not let 61 goroutines run. It returns at the scheduler's next multiple of 61 switches, which can be the first. So an estimated tenth of the batches began before their input was read, or were not finished.
 
+**The first version had a bug**, which only the phones showed: a p99 of 60 to 75 ms in most seconds, against about 20. The advance that finishes a batch can end the batching, and the timer then still
+suspended the process, for up to its limit of 50 ms. The decision now follows the last advance (68c71fe2). No test covers that, because the emulated platform neither suspends nor has AIO. The tables of this section precede the fix.
+
 An interval that grows with the load was rejected without a run. The busiest Zipf relay is as busy as one of `dense`, and carries two fifths of the messages, so no threshold separates the two loads.
 
 | 40 Zipf relays, one run each on 8 reserved cores | p50, ms | p99, ms | CPU, µs |
@@ -91,3 +94,43 @@ An interval that grows with the load was rejected without a run. The busiest Zip
 
 Both profiles are as flat as [before](remaining-speed-targets.md#profile-and-roofline). In `dense`, the largest items are `memmove` (4.4%), prefetching (3.2%) and the link's cipher (4.4%). For phones, the clients' socket
 calls are 13%, the log's writes with their thread and completions 19%, and no other item has 6%. Nothing was built for either.
+
+## Final figures
+
+[The manual](../docs/performance.md#the-unreleased-version) has the runs of 68c71fe2. On a seed that nothing was tuned to, the Zipf p50 **misses by 1 to 3 ms**, and the p99 is met. An interval of 6 ms meets both.
+The default stays at 7 ms, because the 60 largest relays are at 0.51 of 6b503134's CPU, where the target is 0.5, and most of them would pay for it. Quiet relays are at 0.89, 0.90 and 0.98, and about 1.0 with `--rtt`.
+In 3 of their 6 runs the p99 is 287 ms, which is a fifth hop, and in none of 6b503134's. The cause was not sought.
+
+The same workloads on 8 reserved cores of a saturated guest, with the external delay, were worse:
+
+| | p50, ms | p99, ms | CPU, µs |
+|---|---|---|---|
+| Zipf, 68c71fe2 | 207, 143, 143 | 729, 287, 324 | 572, 550, 615 |
+| Zipf, 6b503134 | 258, 254, 258 | 455, 397, 401 | 468, 493, 568 |
+| Quiet, 68c71fe2 | 126, 128, 125 | 287, 287, 256 | 2,441, 2,546, 2,643 |
+| Quiet, 6b503134 | 207, 205, 207 | 332, 328, 332 | 2,324, 1,940, 2,565 |
+
+There, `dense` at 436c1f25 took 54, 59 and 57 µs, 6b503134 56, 55 and 54, and NATS 61, 58 and 45. Its p50 was 28 to 32 ms, against 61 for 6b503134. Phones took 273, 269 and 244 µs, and Centrifugo 435, 457 and 320.
+
+`meshlab footprint --duration 40s --preload 1m`, side by side on that guest, idled at 0.32% of a core against 0.57% for 6b503134. b09d2f08 had 0.44% on reserved cores, so the earlier 1.3% was mostly that day's host.
+
+The highest rate, as the p99 in ms of every run. The servers had four cores. The guest was the idle one before the semicolon, and the saturated one, at 436c1f25, after it.
+
+| Messages/s | hypermesh | NATS |
+|---|---|---|
+| 48,000 | ; 207, 303 | ; 195, 195 |
+| 56,000 | 139, 137, 127; 95, 229 | 620, 717, 182; 314, 154 |
+| 64,000 | 352, 178, 205; 143, 172 | 1,225, 845, 261; 198, 995 |
+| 72,000 | 512, 203, 174; 73,577 and 60,355 refused | 377, 5,385, 220; 966, 377 |
+| 80,000 | 983, 190, 401 | 4,293, 424, 325 |
+
+So the ratio lies between 1 and about 1.4, and is not 2.
+
+```sh
+meshlab generate --accounts 200 --relays 4 --body-bytes 400 --phase 26666:3s --phase 96000:8s --seed 4102 --out warm   # 72,000/s once local rows are dropped, as benchmarks/run does
+meshlab bench --workload warm --relay-cpus 0-3 --drain 2s
+GOGC=800 go run -C benchmarks/nats . -rate 72000 -duration 8s -server-cpus 0-3 -publish-interval 25ms -streams 6
+```
+
+The manual's former figures: the 60 largest relays at 208cde53 took 350, 292 and 285 µs against 641, 613 and 666; `dense` at 8f9e19ad took 52, 78 and 68 µs, 6b503134 51, 83 and 68, and NATS 63 and 80.
+The others are in [tentative-forwarding](tentative-forwarding.md), [remaining-speed-targets](remaining-speed-targets.md) and [figures-of-748df51](figures-of-748df51.md).
