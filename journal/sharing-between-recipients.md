@@ -101,6 +101,7 @@ It was not built. With fewer logs the batches are larger and the sharing shows m
 
 **Short lists cost more than separate sends**, in single runs 7 to 20% with three recipients. A quarter of the difference is the JSON of the
 send, which is parsed three times so that single sends need no field of two types. 7142626b stopped packing and copying lists of under eight.
+Afterwards the medians of [three noisy runs](../docs/performance.md#several-recipients) were 124 against 135 µs with three recipients, and 137 against 111 with ten.
 
 ## The message and its deliveries
 
