@@ -15,8 +15,9 @@ import (
 
 // termHealth is what a leader reports about its node. The supervisor reads it without the node's mutex.
 type termHealth struct {
-	refusal    string // why it is not ready
-	isOutdated bool   // it has reached no peer, or lacked their epoch, for admissionTimeout
+	refusal      string // why it is not ready
+	isOutdated   bool   // it has reached no peer, or lacked their epoch, for admissionTimeout
+	isOverloaded bool   // its links have lately been congested for most of the time
 }
 
 // lead starts the node, and serves until the term ends. It returns nil after a handover.
@@ -37,7 +38,7 @@ func (t *term) lead() (err error) {
 	t.waitUntil(admissionTimeout, func(now clock.Instant, n *node.Node) bool {
 		return n.IsAdmitting(now) && t.placement.CheckServable() == nil
 	})
-	t.updateHealth(false)
+	t.updateHealth(termHealth{})
 	if t.running.Err() == nil {
 		t.owner.setServing(t)
 		t.logger.Info("this machine serves a shard", "group_shard", t.owner.index)
@@ -59,20 +60,25 @@ func (t *term) lead() (err error) {
 }
 
 func (t *term) watchHealth() {
-	for currentAt := t.systemClock.readClock(); clock.SleepUntilTick(t.running, termCheckInterval); {
-		if t.primary.isCurrent() {
-			currentAt = t.systemClock.readClock()
-		}
-		t.updateHealth(t.systemClock.readClock().Sub(currentAt) > t.machine.links.ScaleTimeout(admissionTimeout))
+	currentAt, congestedShare := t.systemClock.readClock(), 0.0
+	for checkedAt := currentAt; clock.SleepUntilTick(t.running, termCheckInterval); {
+		var now clock.Instant
+		t.primary.ReadNode(func(n *node.Node) {
+			if now = t.systemClock.readClock(); n.IsCurrent(now) {
+				currentAt = now
+			}
+			congestedShare = updateAverage(congestedShare, min(1, float64(n.Links.GetCongestion(now))), now.Sub(checkedAt))
+		})
+		checkedAt = now
+		t.updateHealth(termHealth{isOutdated: now.Sub(currentAt) > t.machine.links.ScaleTimeout(admissionTimeout), isOverloaded: congestedShare > 0.5})
 	}
 }
 
-func (t *term) updateHealth(isOutdated bool) {
-	health := &termHealth{isOutdated: isOutdated}
+func (t *term) updateHealth(health termHealth) {
 	if err := t.CheckReady(); err != nil {
 		health.refusal = err.Error()
 	}
-	t.health.Store(health)
+	t.health.Store(&health)
 }
 
 func (s *groupShard) setServing(serving *term) {
@@ -166,7 +172,8 @@ func (t *term) finishRequests() {
 
 // handOver refuses no request. The successor sends the messages that are still pending again.
 func (t *term) handOver(successor group.MemberID) {
-	t.logger.Info("this machine hands a shard over", "group_shard", t.owner.index, "successor", layout.GetMachine(successor))
+	t.logger.Info("this machine hands a shard over", "group_shard", t.owner.index, "successor", layout.GetMachine(successor),
+		"overloaded", t.health.Load().isOverloaded, "stolen_percent", t.machine.stolenPercent.Load())
 	t.sharePeerList()
 	t.finishRequests()
 	t.waitUntil(handoverTimeout, func(now clock.Instant, n *node.Node) bool {

@@ -48,6 +48,7 @@ type groupMachine struct {
 	view              atomic.Pointer[groupView]
 	isDraining        atomic.Bool
 	isHostCurrent     atomic.Bool  // see node.Node.IsCurrent
+	stolenPercent     atomic.Int32 // see watchStolenShare
 	balanceRequestEnd atomic.Int64 // a clock.Instant
 	changes           broadcast    // of what view is computed from
 	viewChanges       broadcast
@@ -153,6 +154,9 @@ func (m *groupMachine) open(front *api.Handler, createsGroup bool) (err error) {
 	host.maintenance.Go(supervising.superviseUntilStopped)
 	host.maintenance.Go(m.maintainPeerLists)
 	host.maintenance.Go(m.watchHost)
+	if host.platform.OwnsProcess {
+		host.maintenance.Go(m.watchStolenShare)
+	}
 	for _, shard := range m.shards {
 		host.maintenance.Go(func() { shard.runMembers(front) })
 	}

@@ -59,6 +59,7 @@ func (s *supervisor) updateView() {
 	isRosterCurrent := view.roster.Leader != 0 || view.roster.State == group.StateRemoved
 	assigned := layout.AssignVoters(view.roster.Configuration.TargetVoters, len(s.shards), s.settings.VoterCount)
 	own := machineReport{IsDraining: s.isDraining.Load(), RequestsBalance: now < clock.Instant(s.balanceRequestEnd.Load()), Members: map[int]memberReport{}}
+	own.StolenPercent = s.stolenPercent.Load()
 	for index, shard := range s.shards {
 		if member := shard.member.Load(); member != nil {
 			s.suspectEndedLeader(member)
@@ -98,7 +99,7 @@ func (s *groupShard) reportMember(member *groupMember) memberReport {
 	report := memberReport{Status: member.GetStatus(), ID: member.id}
 	if serving := s.serving.Load(); serving != nil && report.Leader == member.id {
 		health := serving.health.Load()
-		report.IsServing, report.MustMove, report.Refusal = true, health.isOutdated, health.refusal
+		report.IsServing, report.MustMove, report.IsOverloaded, report.Refusal = true, health.isOutdated, health.isOverloaded, health.refusal
 	}
 	return report
 }
@@ -132,7 +133,7 @@ func (s *supervisor) planLeaders(now clock.Instant, view *groupView) {
 	view.isBalanced = true
 	for index := range view.shards {
 		viewed := &view.shards[index]
-		if leaderships[index] = viewed.describeLeadership(); !viewed.IsServing {
+		if leaderships[index] = viewed.describeLeadership(view.reports); !viewed.IsServing {
 			servingLeaders[index] = 0
 		}
 		view.isBalanced = view.isBalanced && viewed.isSettled(view.reports)

@@ -22,6 +22,7 @@ const reportInterval, reportLifetime = 500 * time.Millisecond, 1500 * time.Milli
 type machineReport struct {
 	IsDraining      bool
 	RequestsBalance bool
+	StolenPercent   int32                // of the CPU time that it has lately needed
 	Members         map[int]memberReport // by shard
 
 	receivedAt clock.Instant
@@ -30,15 +31,16 @@ type machineReport struct {
 // memberReport is a machine's state in one shard. The fields from IsServing on are a leader's.
 type memberReport struct {
 	group.Status
-	ID        group.MemberID
-	IsServing bool
-	MustMove  bool   // see layout.Leadership
-	Refusal   string // why it is not ready
+	ID           group.MemberID
+	IsServing    bool
+	MustMove     bool // see layout.Leadership
+	IsOverloaded bool
+	Refusal      string // why it is not ready
 }
 
 // omitProgress returns the report without the figures that every commit changes.
 func (r machineReport) omitProgress() machineReport {
-	r.Members = maps.Clone(r.Members)
+	r.Members, r.StolenPercent = maps.Clone(r.Members), 0
 	for index, member := range r.Members {
 		member.Start, member.Committed, member.Followers = 0, 0, slices.Clone(member.Followers)
 		for position := range member.Followers {
@@ -150,18 +152,31 @@ func findDetour(self layout.MachineID, index int, reports map[layout.MachineID]m
 	return 0
 }
 
-// describeLeadership omits the followers that are about to leave the shard, unless the leader must move and has no other.
-func (v *shardView) describeLeadership() layout.Leadership {
-	described := layout.Leadership{Leader: v.leader, MustMove: v.MustMove}
-	isUrgent := v.MustMove && !slices.ContainsFunc(v.Followers, func(follower group.FollowerStatus) bool {
-		return follower.CanLead && slices.Contains(v.assigned, layout.GetMachine(follower.ID))
-	})
+// describeLeadership omits the followers that are about to leave the shard or are starved, unless the leader must move and has no other.
+// An overloaded leader must also move if it is starved beside a follower.
+func (v *shardView) describeLeadership(reports map[layout.MachineID]machineReport) layout.Leadership {
+	var able, suitable, faster []layout.MachineID
 	for _, follower := range v.Followers {
-		if machine := layout.GetMachine(follower.ID); follower.CanLead && (isUrgent || slices.Contains(v.assigned, machine)) {
-			described.Successors = append(described.Successors, machine)
+		machine := layout.GetMachine(follower.ID)
+		if !follower.CanLead {
+			continue
+		}
+		report, hasReport := reports[machine]
+		able = append(able, machine)
+		if !slices.Contains(v.assigned, machine) || isStarved(report.StolenPercent, reports[v.leader].StolenPercent) {
+			continue
+		}
+		if suitable = append(suitable, machine); hasReport && isStarved(reports[v.leader].StolenPercent, report.StolenPercent) {
+			faster = append(faster, machine)
 		}
 	}
-	return described
+	switch {
+	case v.IsOverloaded && len(faster) > 0:
+		return layout.Leadership{Leader: v.leader, MustMove: true, Successors: faster}
+	case v.MustMove && len(suitable) == 0:
+		return layout.Leadership{Leader: v.leader, MustMove: true, Successors: able}
+	}
+	return layout.Leadership{Leader: v.leader, MustMove: v.MustMove, Successors: suitable}
 }
 
 // isSettled reports whether the shard is served by its assigned machines, of which all that run and do not drain could lead.
