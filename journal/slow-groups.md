@@ -27,7 +27,21 @@ a takeover costs more than the stall, and that needs thousands of peers.
 
 A killed process closes its links, so its followers campaign after the unscaled timeout.
 
+## A starved leader
+
+With the factor, a run of 10,000 relays had no storm of elections. But a leader on a host that withheld 70% of its CPU time then kept its shard for minutes, beside two machines with idle cores.
+
+| Signal | Assessment |
+|---|---|
+| Overload alone, with a backoff | Under plain overload every move costs a takeover, and gains nothing. |
+| The lateness of a machine's timers | It rises with the leader's own load, so it follows the shard to the next machine. |
+| **Overload, and a share of steal time of at least a half and twice a follower's** | Chosen. That share hardly depends on who leads. It misses a machine that is slow for another reason. |
+
+I stopped the leader of one shard with 50,000 accounts for 80% of the time, and added the corresponding steal time to its readings. It handed over after 10 s; the worst p99 of a second was 12.7 s, and then 0.22 s again.
+Without those readings it reached 25.7 s, and the backlog lasted as long as the load. These are single runs.
+
 ## Not done
 
 - The simulator has no links between machines, and so keeps the factor at 1.
+- Balancing counts shards and not capacity, so a machine with two starved followers keeps all that it leads.
 - The TypeScript client does not read `timeout_factor`.
