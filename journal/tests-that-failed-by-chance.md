@@ -11,7 +11,8 @@
 | `TestMessageCancelledBeforeItsReceiptHasNoRetryUntil` | 2 of about 20 | The receipt arrived before the cancellation. | It waits for the recipient's counter, and repeats the race up to five times. A fixed delay cancelled before the confirmation, and failed every run; I merged that by mistake for five minutes. |
 | `new-shard-of-ipv6-only-relay-finds-no-peer` | 4 of 120 | Its set-up kills the bootstrap relay, which can be both the gateway and the primary. The first sends then got 503 after about 12 s, instead of 202 after 2 to 4. | A second round of sends hid it for a while. It was [a bug in the choice of a gateway](bugs/network/suspected-ipv6-paths-leave-no-gateway.md), and the set-up is strict again. |
 | `TestStartDoesNotWaitForTheFormerDisksOfWitnesses/old_keys` | 1 of about 950; then 3 of several thousand | It wipes two relays 150 ms apart. The first had just become the second's primary, and had not dialled it since its restart, so the second still reported the erased copy as `caught_up`. Its restore rightly waited. Choosing such pairs on purpose did not fail in 321 runs; logging both relays' links showed it. | Each relay commits a message before it is wiped, which needs a primary that really has the log. |
-| `TestConsoleRepeatsNoUnconfirmedMessageWithAnotherToken` | 1 of 2 on two cores | Chromium's blocked URLs do not hold for the old page during a reload, so its retry was saved. A page that posted every millisecond got through in 8 of 12 reloads, and never between them. | `reloadPage` first replaces the old page's `fetch`. |
+| `TestConsoleRepeatsNoUnconfirmedMessageWithAnotherToken` | 1 of 3 on two cores | Chromium's blocked URLs do not hold for the old page during a reload, so its retry was saved. A page that posted every millisecond got through in 8 of 12 reloads, and never between them. | `reloadPage` first replaces the old page's `fetch`. |
+| `TestRelayIsNotReadyOutsideTheNetworksEpoch` | 1 of 3 on two cores | One relay loads the epoch 10 s late, and must notice within that time. On two busy cores the others' embedding, which has a low priority, left it 4.6 s. | That half is a mesh test with the same relays and delay, where computing takes no time; 150 runs passed. The boot in 1970 stays on real processes. |
 
 **A second reading** found these changes as strict as before, once the scenarios' second round was limited to 503s. It restored one check in `TestNextCreationSeesNoHistory`, and left two weaknesses:
 

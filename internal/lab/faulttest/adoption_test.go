@@ -63,21 +63,19 @@ func TestOrphanedEpochRetiresNothing(t *testing.T) {
 	})
 }
 
-func TestRelayIsNotReadyOutsideTheNetworksEpoch(t *testing.T) {
+func TestRelayThatBootsIn1970ActivatesTheNetworksEpoch(t *testing.T) {
 	t.Parallel()
-	const late, booted = 4, 5
+	const recipient, booted = 4, 5
 	Scenario{}.RunScript(t, func(m *Mesh) {
-		m.updateConditions(late, func(c *config.Conditions) { c.EpochDelay.Duration = getEpochLead() + 9*time.Second })
 		m.InjectFault(workload.Kill, booted)
 		m.ReplaceGraph()
 		m.PublishEpoch(0, nil)
-		m.WaitForStatus([]int{late}, "unready in epoch 1", func(status *client.RelayStatus) bool { return status.Epoch == 1 && !status.Ready })
 		m.WaitForEpoch(m.ListRelaysExcept(booted))
 
 		RequireNoError(t, m.Cluster.Processes[booted].UpdateConditions(func(c *config.Conditions) { c.ClockOffset.Duration = -time.Since(time.Unix(30, 0)) }))
 		m.RestartRelays(booted)
 		m.WaitForEpoch([]int{booted})
 		m.updateConditions(booted, func(c *config.Conditions) { c.ClockOffset.Duration = 0 })
-		m.GetProbe(booted).SendMessage(m.GetProbe(late)).WaitForDelivery()
+		m.GetProbe(booted).SendMessage(m.GetProbe(recipient)).WaitForDelivery()
 	})
 }
