@@ -39,6 +39,8 @@ that version's.
 | `SlowUplink`: one account sends or receives 16 MB at once over 5 Mbit/s | The relay's other accounts keep a p99 of 0.5 to 1.4 s. |
 | `ThreeTimes`: 32 relays on one core get three times their capacity | Goodput is 49 to 91% of the capacity in the first 10 s (`OverloadStarts`, 12 runs on an idle machine), and **23 to 76%** on a busy one (8 runs). It needs half, and **3 of those 20 runs failed**. |
 
+At ad0f3774, on a guest whose host withheld little, three runs of `peak` for 12 s refused 1.9, 0.2 and 0.3% of their sends. Their p99 was infinite, 311 and 344 ms, at 146 to 156 µs a message.
+
 ## Components
 
 These were measured at 6b503134 or earlier, except for the simulated failovers, starts and partitions, and the slow download.
