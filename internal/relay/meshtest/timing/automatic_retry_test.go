@@ -73,7 +73,10 @@ func TestShutdownUnbindsTheBacklogFromTheRecipientsKey(t *testing.T) {
 		sender.SendAll(slices.Repeat([]client.Message{{To: recipient.Handle, Body: strings.Repeat("x", 8000), AutoRetry: true}}, backlogCount)...)
 		recipient.Home.SetRoundTrip(300 * time.Millisecond)
 		recipient.Home.Restart()
-		relaytest.WaitUntil("the backlog drains", func() bool { return len(recipient.ListBodies()) > 2 })
+		relaytest.WaitUntil("the backlog drains", func() bool { // a read of the recipient's events can outlast the whole backlog
+			status := sender.Home.GetStatus()
+			return status.PendingMessages+status.OverdueMessages <= backlogCount-30
+		})
 		sender.Home.Stop()
 		relaytest.Must(recipient.Home.RunCommand("account", "delete", recipient.Handle, "--yes"))
 		sender.Home.Restart()
