@@ -76,3 +76,20 @@ One run of each on reserved cores of a busy guest, 14 minutes apart. A relay's m
 | Pause: seconds until it is under 1 s | over 21, when the next fault came | 8 |
 | Restart: ready after, median and last, s | 8.4; 21.6 | 4.4; 7.1 |
 | Restart: highest p99 of a second, s | 4.8 | 7.4 |
+
+Then three alternating runs on an idle guest with 32 cores, with seed 4107 and `--phase 60000:52s`. The two faults ran side by side as separate workloads, each with 2 cores for the largest relay and 12 for the others:
+`at=6s,action=pause,relay=0,for=30s` and `at=20s,action=kill,shard=0/8,for=15s`. No message was lost, duplicated or reordered.
+
+| | b09d2f08 | 6890a28a |
+|---|---|---|
+| Pause: worst 10 s, s | 6.8, 6.1, 4.7 | 4.8, 4.8, 5.6 |
+| Pause: seconds until the p99 is under 1 s | 9, 9, 5 | 5, 5, 5 |
+| Pause: backlog p99, s | 9.3, 9.0, 6.9 | 7.5, 7.3, 7.7 |
+| Restart: median readiness, s | 9.8, 9.9, 8.5 | 3.2, 3.4, 3.4 |
+| Restart: last readiness, s | 21.2, 14.8, 10.6 | 6.7, 9.0, 9.2 |
+| Restart: worst 10 s, s | 2.4, 4.0, 2.4 | 3.8, 1.5, 1.8 |
+| Restart: sends refused as `not_ready` | 25,276, 23,571, 26,566 | 29,373, 20,306, 21,700 |
+| Restart: all sends seen within 1 s | 47, 53, 59% | 57, 57, 57% |
+
+**There the old code did not stall, and the ranges of the pause overlap.** So the changes remove the long stall that slower cores or more peers cause, and hardly move the floor of about 5 s.
+Of the restart, only readiness is clearly better, and that is partly its definition. The run on 1,000 relays was not repeated for this entry.
