@@ -83,3 +83,27 @@ Each is 130 s of load on real processes, on a machine with a load of 50 to 200.
 | 9476c4c2 | 121 to 123 | The same; from here on with segments of 256 KiB, and arrays of up to 25 | 329 | 67,120 | 0 |
 | 529653de | 131 to 133 | The same | 349 | 64,091 | 0 |
 | 1c49dd94 | 141 to 143 | The same | 392 | 66,937 | 0 |
+| e4410126 | 161 to 164 | The same, and election storms | 423 | 83,321 | 0 |
+| **57ed0c7f** | 171 | 3 groups of 3 | 155 | 26,059 | 0 |
+| **57ed0c7f** | 172 | 2 groups of 6 | 126 | 22,177 | 0 |
+| **57ed0c7f** | 173 | 10 single relays | 119 | 23,040 | 0 |
+| **57ed0c7f** | 174 | Election storms | 20 | 20,380 | 0 |
+
+With the timeouts of b2876d70, the same storms caused about 90 elections a run, and in seed 164 no message missed its deadline. So the evidence about frequent elections is that of 1c49dd94.
+The checker reports all of 44 falsified records. At 57ed0c7f the 58 upgrade scenarios from 2d12b00, 748df51 and 6b503134 had their expected results; three of them are known failures.
+
+## Changed tests, from b09d2f08 to 57ed0c7f
+
+These were read, and not mutated.
+
+| Change | Verdict |
+|---|---|
+| `TestRelayIsNotReadyOutsideTheNetworksEpoch` is a mesh test | The same relays, delay and assertion. It no longer shows that real processes notice within 10 s. |
+| `TestShutdownUnbindsTheBacklogFromTheRecipientsKey` watches the sender | The same limits, and it stops after 30 receipts instead of 3 arrivals. The slow read that made it fail is a known issue, without a cause or a test. |
+| A group's `TestRandomFaults` damages no second disk until the first has verified its log | The same rule of one disk at a time, for a log that is now verified after its start. The variant with summaries and the delayed `Offload` are stricter. |
+| The simulator's leader hands over when it reaches no peer; its groups have small segments; lists recur; sign-ups | The first is the product's rule, which the simulator lacked. The others add cases. No check changed. |
+| `TestLateMessageGetsItsSharedContentFromBeforeTheTail` has eight recipients | It now needs the shared list too. Six variations with two recipients also pass at 57ed0c7f. |
+| `TestCompactionKeepsOneCopyOfALiveContentAndNoneOfADeadOne`, `TestMailboxWithoutItsKeyIsAResidualAccount`, `TestStartDoesNotWaitForTheFormerDisksOfWitnesses` | The same assertions. Each set-up now ensures what it had assumed. |
+| `TestLowCapacityWithoutDemandEvictsNoHistory` leaves replicas 12 MiB, not 4 | A milder shortage, since the former refused messages, which is demand. |
+| The tests of unanswered claims expect no ban | The promise changed on purpose. They require the distrust and the limit of one request instead. |
+| Two IPv6 scenarios tolerate no 503 | Stricter |
