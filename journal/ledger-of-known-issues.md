@@ -66,6 +66,8 @@ One run each at 91d7bc2f, on real processes of a machine with a load of 60 to 90
 | `meshlab bench`: 24 Zipf relays at 80 ms, 500 messages a second for 120 s, with kills, pauses, a wipe, restarts, a partition and two epochs | All 55,108 saved messages were delivered. None was lost, repeated or reordered. Sends were refused in the partition, so the worst window's p99 is infinite. |
 | `scenarios/record`, seed 301: 12 relays, 82 faults, no group | 23,142 saved messages, and no violation outside the stated bounds |
 
+At 57ed0c7f, a like benchmark of 100 s, in which three of the 24 relays were groups, delivered all 48,388 saved messages without a violation. [The recorded runs](review-of-relaxed-checks.md#recorded-runs) had none either.
+
 ## An outage that stays
 
 An export only to a destination that has answered was weighed again, and [the earlier argument](inconclusive-shard-search.md#two-bounds-of-moves) holds. Two relays with 100 random peers each, among 40,000, share one

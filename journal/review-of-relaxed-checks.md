@@ -94,12 +94,12 @@ The checker reports all of 44 falsified records. At 57ed0c7f the 58 upgrade scen
 
 ## Changed tests, from b09d2f08 to 57ed0c7f
 
-These were read, and not mutated.
+These were read, and only the second was mutated.
 
 | Change | Verdict |
 |---|---|
 | `TestRelayIsNotReadyOutsideTheNetworksEpoch` is a mesh test | The same relays, delay and assertion. It no longer shows that real processes notice within 10 s. |
-| `TestShutdownUnbindsTheBacklogFromTheRecipientsKey` watches the sender | The same limits, and it stops after 30 receipts instead of 3 arrivals. The slow read that made it fail is a known issue, without a cause or a test. |
+| `TestShutdownUnbindsTheBacklogFromTheRecipientsKey` watches the sender | The same limits, and it stops after 30 receipts instead of 3 arrivals. Without the unbinding it fails 5 of 5 runs. The slow read that made it fail is a known issue, without a cause or a test. |
 | A group's `TestRandomFaults` damages no second disk until the first has verified its log | The same rule of one disk at a time, for a log that is now verified after its start. The variant with summaries and the delayed `Offload` are stricter. |
 | The simulator's leader hands over when it reaches no peer; its groups have small segments; lists recur; sign-ups | The first is the product's rule, which the simulator lacked. The others add cases. No check changed. |
 | `TestLateMessageGetsItsSharedContentFromBeforeTheTail` has eight recipients | It now needs the shared list too. Six variations with two recipients also pass at 57ed0c7f. |
