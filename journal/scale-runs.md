@@ -425,3 +425,8 @@ network saturated and caused the next election. The handovers that even out the 
 **Why nothing smaller had shown it.** With 1,000 peers (run 32) or 4,000 (run 33), a takeover is over in a few seconds and saturates no host. `meshlab zipf` had 36,000 peers, but on loopback, which does not saturate.
 Run 32's unexplained slow seconds were a warning, and I started this run before they were fixed. My choice of 12 shards instead of 4 for the largest group probably made it worse, since each shard announces itself to most of the same peers.
 I also misread 1,650 open TCP connections as the product's; they were the tunnel's.
+
+## 35. A quarter of that, with timeouts that back off
+
+**Question.** Does [the timeout factor](slow-groups.md) end the elections on real, saturable networks and starved hosts? One host has neither packet loss nor a tunnel. The remaining machine time allows one run of 10,000 relays on 72 machines,
+and no control with the former code. It keeps what triggered the collapse as far as that size can: the graph of 2,000,000 accounts with its delta of 30 MB, and a largest group of 200,000 accounts in 12 shards, at its full load.
