@@ -58,3 +58,8 @@ The same workload, on other machines whose hosts withheld less, with [one probe 
 | The last delivery after the load's end, s | about 100 | 9 |
 
 The first row differs without any fault, so part of the gain is the machines'. The probes never exceeded 3,300 a second, so this run does not show that the budget ends a collapse once one has begun.
+
+## Again, at `c6f7213e`
+
+**Question.** Do six machines carry 90,000 sends a second with 16 shards instead of 12, and what does a failover at peak cost with [the timeout factor](slow-groups.md)? Six machines at that load do not fit on one host.
+The machines and commands are those above, with `--group-shards 16` for six and new seeds.
