@@ -63,3 +63,5 @@ The first row differs without any fault, so part of the gain is the machines'. T
 
 **Question.** Do six machines carry 90,000 sends a second with 16 shards instead of 12, and what does a failover at peak cost with [the timeout factor](slow-groups.md)? Six machines at that load do not fit on one host.
 The machines and commands are those above, with `--group-shards 16` for six and new seeds.
+
+Both collapsed, and the failover had not at `cdbdd59e`. **Next question:** is that the code or the hosts, which withheld more? Three commits take turns on the same 15 machines, with one kill.
