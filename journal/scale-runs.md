@@ -430,3 +430,7 @@ I also misread 1,650 open TCP connections as the product's; they were the tunnel
 
 **Question.** Does [the timeout factor](slow-groups.md) end the elections on real, saturable networks and starved hosts? One host has neither packet loss nor a tunnel. The remaining machine time allows one run of 10,000 relays on 72 machines,
 and no control with the former code. It keeps what triggered the collapse as far as that size can: the graph of 2,000,000 accounts with its delta of 30 MB, and a largest group of 200,000 accounts in 12 shards, at its full load.
+
+## 36. The rehearsal again, on the last commit
+
+**Question.** Does a starved leader now leave its host when real hosts withhold CPU time, which one host can only imitate? And what are the rehearsal's figures after all changes? The machines and the schedule are those of run 33, with a new seed.
