@@ -65,3 +65,23 @@ The first row differs without any fault, so part of the gain is the machines'. T
 The machines and commands are those above, with `--group-shards 16` for six and new seeds.
 
 Both collapsed, and the failover had not at `cdbdd59e`. **Next question:** is that the code or the hosts, which withheld more? Three commits take turns on the same 15 machines, with one kill.
+
+| Run, at `c6f7213e` | Result | Cores that the hosts withheld |
+|---|---|---|
+| Six machines, 60,000 and then 90,000 | Behind from second 8 on: p50 1.5 s, p99 71 s. The backlog ended 60 s after the load. | 3.7, 3.3 and 2.0 in the group; about 4 on five peers' machines |
+| Three at 45,000, before the faults | p99 434 to 590 ms | up to 1.5 in the group; about 4 on four peers' machines |
+| A kill, and a pause 35 s later | Saved again after 3.0 to 3.7 s, and 10 to 12.5 s. The worst window had a p99 of 98 s. | |
+
+All 13,051,753 messages were delivered once and in order, and none was refused to its client for good.
+
+The comparison had one run of each commit, in this order, with the kill at second 20 for 10 s. I stopped each 21 s after the load, so they say nothing about losses or the p99.
+
+| Commit | Saved again, s | p50 of second 50, s | Pending on the group's machines at second 60 | CPU, µs |
+|---|---|---|---|---|
+| `496134e9` | 3.4 to 4.8 | 10.9 | 801,000 | 448 |
+| `b09d2f08` | 2.3 to 3.5 | 18.6 | 828,000 | 468 |
+| `e82e3965` | 3.8 to 4.9 | 24.4 | 1,003,000 | 504 |
+
+So the later commits did not cause it, and the good run of `cdbdd59e` owed more to its hosts than I had assumed. The two survivors had 6 to 6.8 busy cores, of which the tunnel and the clients took two to three.
+They fall behind during the takeover. Retransmissions and probes then raise the cost of a message by over half, so the group does not catch up while the load lasts, even once the third machine is back.
+**Three such machines carry 45,000 sends a second, but not through the loss of one.** The later commit notices the kill about a second later, in one run each.

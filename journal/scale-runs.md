@@ -334,7 +334,7 @@ The groups get 60 machines, since 48 had no idle time. Meanwhile the 20 that sin
 
 ### 31. Single relays at `cdbdd59e`
 
-[The manual](../docs/performance.md#the-1000-largest-relays) has the table. The epochs hardly show: their p99 fell from 8.5 and 10.9 s to 356 and 426 ms, and the sends that were refused as overloaded from 111,175 to 1,328.
+[The superseded figures](superseded-figures.md#the-1000-largest-relays) have the table. The epochs hardly show: their p99 fell from 8.5 and 10.9 s to 356 and 426 ms, and the sends that were refused as overloaded from 111,175 to 1,328.
 The two returns of the largest relay are no better than in run 29. After the pause, the first second's p99 rose from 11.4 to 17.3 s, and I do not know whether the probe budget is the cause. After the restart, 173,617 sends
 were refused as `not_ready`, and the median relay needed 17 s, against about 10 at 748df51. The largest relay's log was ready long before its ring in run 29, so that wait is the next thing to examine.
 
@@ -430,6 +430,32 @@ I also misread 1,650 open TCP connections as the product's; they were the tunnel
 
 **Question.** Does [the timeout factor](slow-groups.md) end the elections on real, saturable networks and starved hosts? One host has neither packet loss nor a tunnel. The remaining machine time allows one run of 10,000 relays on 72 machines,
 and no control with the former code. It keeps what triggered the collapse as far as that size can: the graph of 2,000,000 accounts with its delta of 30 MB, and a largest group of 200,000 accounts in 12 shards, at its full load.
+
+### 10,000 relays at `bf117bdb`: correct, and stable, but two groups were minutes behind
+
+`RELAYS=10000 BLOCKS=24:4 benchmarks/generate full workload --seed 4103 --accounts 2000000 --hosted-share 0.25 --largest-share 0.4`, with 125 groups and 37,500 messages a second. Since most follows
+lead to accounts without a relay, 68% of the messages are between strangers.
+
+Of 17,625,000 sends, 17,363,499 were saved: 17,267,274 were delivered, and 96,225 failed with a notice. None was lost, duplicated, reordered or looped, and no notice was late. All relays were ready after 35 s.
+**The elections did not return.** The largest group's machines began to serve a shard 34 times in the whole run, 22 of them at the start; at full size it was 194 times in the first five minutes. The backlog was gone 105 s after the load.
+
+| Seconds | Events | p50, ms | p99, s | Greedy | CPU, µs |
+|---|---|---|---|---|---|
+| 20-40 | | 90 | 2.8 | 99.8% | 2,257 |
+| 40-140 | An epoch spreads | 90 | 147 | 99.5% | 2,901 |
+| 140-170 | It activates, and the hubs' relays pause | 1,147 | 281 | 98.2% | 3,547 |
+| 170-210 | They return | 406 | 258 | 98.5% | 2,129 |
+| 210-270 | A host loses power | 91 | 218 | 99.6% | 2,345 |
+| 270-300 | A site is cut off | 130 | 176 | 99.7% | 4,164 |
+| 300-340 | It returns | 111 | 147 | 98.8% | 2,560 |
+| 340-370 | The largest group loses a machine | 197 | 113 | 99.5% | 2,473 |
+| 370-430 | Twice the rate, on that group's two other machines | 1,966 | 83 | 99.2% | 1,937 |
+
+Only 67% of all sends arrived within 1 s. The bottleneck had moved: the second and the fifth largest group each led on a host that withheld 4.7 to 5.9 of its 8 cores throughout. The longer timeouts kept such a leader in place.
+It refused over 1,000 sends a second as congested, which its clients repeated, and dropped datagrams. The second group's other machines had five idle cores; the fifth had one more starved machine and one with 2 to 5 idle cores.
+So [a starved leader now hands over](slow-groups.md#a-starved-leader). The largest group was also near its limit, with one or two idle cores on each of two machines after the hubs' pause.
+
+This run does not show that full size now works. Its largest group had a quarter of the peers, and there was no control.
 
 ## 36. The rehearsal again, on the last commit
 

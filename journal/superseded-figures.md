@@ -407,3 +407,82 @@ Every command that reads a snapshot checks all its revisions, so expect `epoch p
 
 Measured again at d35c9b15, it was within 0.04 hop of 748df51, except for Nostr on 18,353 relays: 2.84 hops then, and 2.93 now. The cause was not looked for.
 [Uneven networks](figures-of-748df51.md#route-quality-in-uneven-networks) were not repeated.
+
+## Many machines
+
+The workload `even` was that of `benchmarks/generate` at 748df51. [Later runs](scale-runs.md#33-a-rehearsal-with-4000-relays) have real relay sizes and groups.
+
+### 40,000 relays
+
+This is of 748df51. 2,000,000 accounts are placed evenly, with 160 relays on each of 250 machines. One account is sent 5% of all messages, and its
+relay has a 251st machine (`--shard I/251:1`, `--epoch-lead 255s`). A tenth of the relays are offline, and one leaves every
+second. Of 3,205 replicas sampled on ten machines, none was on its owner's machine.
+
+![Latency through the faults at 40,000 relays](images/latency-40000.svg)
+
+| Seconds | Messages/s | Events | p50, ms | p99, ms | Worst 10 s, ms | Greedy | CPU, µs |
+|---|---|---|---|---|---|---|---|
+| 40-170 | 150,000 | An epoch spreads; 10% of accounts change their follows | 74 | 193 | 207 | 99.85% | 4,336 |
+| 170-300 | 150,000 | Three machines lose power, and their 480 relays restart | 63 | 332 | 836 | 99.84% | 4,680 |
+| 300-340 | 150,000 | The epoch activates, and the 200 hubs' relays go silent | 62 | 303 | 393 | 99.94% | 5,153 |
+| 40-340 | 150,000 | All five minutes | 68 | 215 | 836 | 99.86% | 4,587 |
+| 340-360 | 150,000 | The hubs return | 71 | **4,653** | **7,668** | 99.54% | 3,780 |
+| 360-420 | 300,000 | | 76 | 266 | 295 | 99.94% | 2,902 |
+
+The targets are a p99 of 500 ms, and 1 s in the worst window. The whole run had a p99 of 262 ms. At 300,000 messages/s, the median
+machine had 1.6 idle cores. Two groups of messages were slow:
+
+- When the hubs return, a new message to the hot account waits behind its sender's earlier ones. The last of those arrived 22 s
+  later.
+- The three machines that had restarted all their relays stayed saturated for up to two minutes. They receive 1.2% of all
+  messages, with a median of 1 to 3 s meanwhile.
+
+| Check | Result |
+|---|---|
+| Messages | Of 66,000,000 sends, 59,378,394 were saved: 57,933,424 were delivered, and 1,444,970 failed with a notice. None was lost, duplicated, reordered or looped, and no notice was late. |
+| Refusals | 6.6 M on relays that were down, 28,180 on relays that were not ready, 3,394 timeouts and 657 for overload. Of 53,245,264 messages between live relays, 278 were refused or failed. |
+| Cold start from 8 bootstrap endpoints | The median machine was ready after 45 s, and the last after 61 s. |
+| Epoch | Every machine had the addresses 34 s after the publication. One digest for each epoch. |
+
+The power losses dropped unsynced writes but kept the boot ID, so they did not exercise the
+[wait after a reboot](../docs/design/durability.md#what-a-start-waits-for). Zipf placement has not run at this size.
+
+### The 1,000 largest relays
+
+These are the largest of 40,000 relays with Zipf placement, from 200,000 accounts down, at their real load of 126,000 messages/s, at cdbdd59e.
+80% of the messages continue a conversation. Of 40 machines, the eight largest relays each have their own (`--seed 3101`, `--shard I/40:8`,
+`--epoch-lead 120s`, `--exempt-hot-relay`, `--accept-within 2s`). The targets are 300 ms, and 1 s in the worst window.
+
+![Latency through the faults on the 1,000 largest relays](images/latency-largest.svg)
+
+| Seconds | Events | p50, ms | p99, ms | Worst 10 s, ms | Greedy | CPU, µs |
+|---|---|---|---|---|---|---|
+| 0-40 | | 88 | 231 | 299 | 99.96% | 506 |
+| 40-70 | An epoch spreads | 93 | **356** | 393 | 99.98% | 546 |
+| 70-110 | The largest relay pauses from 75 to 105 | 95 | **3,080** | **12,714** | 99.8% | 704 |
+| 110-160 | Its backlog drains | 92 | **2,163** | **9,437** | 99.3% | 510 |
+| 170-230 | That epoch is active, and another spreads | 91 | **426** | 655 | 99.98% | 572 |
+| 230-300 | An eighth of the relays, the largest among them, are down for 30 s | 113 | **infinite** | **infinite** | **98.6%** | 784 |
+| 0-300 | | 95 | **3,047** | **infinite** | 99.5% | 607 |
+
+All 36,491,412 saved messages were delivered, once and in order. After the pause, a pair's new messages wait up to **17 s** behind its old ones.
+After the restart the median relay is ready in **17 s** and the last in **39 s**, where the run allows 10. Until then they refuse sends.
+
+With `--groups 500` on 60 machines (`--shard I/60:2x3`, without `--accept-within`), each fault hits only one machine of a group. All 37,912,748 saved messages were delivered, and
+96.4% of all sends within 1 s. The p50 was 86 ms, the p99 **4.5 s** and the worst window **23 s**, at 1,123 µs a message. Slow seconds occurred without any fault too.
+The worst followed the return of the largest group's paused machine. A failover took a median of 1.1 s, and at most **6.7 s**.
+
+### A group on real machines
+
+The group has 600,000 accounts and 12 shards, and twelve other machines run its 60 peers ([commands](groups-on-real-machines.md)).
+No run refused, lost or repeated a message.
+
+| Machines | Sends, and as many arrivals, a second | Commit | Result | Target |
+|---|---|---|---|---|
+| 3 | 45,000 | cdbdd59e | p99 of 207 ms | 300 ms |
+| 3 | The same; one is killed, returns, and another is paused | cdbdd59e | Saved again after 1.6 s, and **4.1 s**; worst 10 s 4.1 s | 2.5 s; 5 s |
+| 6 | 60,000 | 235b8744 | p99 of **504 ms** | |
+| 6 | 90,000 | 235b8744 | p50 of 158 to 191 ms, p99 of **6.6 to 14.7 s**, while a host withheld three cores | 300 ms |
+
+At 235b8744 and 10,000 messages a second, each machine of a group lost power, then all three, and then the whole network. All 920,035 saved messages were
+delivered once and in order, with no operator. The losses dropped unsynced writes, and kept the boot ID.
