@@ -97,7 +97,18 @@ calls are 13%, the log's writes with their thread and completions 19%, and no ot
 
 ## Final figures
 
-[The manual](../docs/performance.md#the-unreleased-version) has the runs of 68c71fe2. On a seed that nothing was tuned to, the Zipf p50 **misses by 1 to 3 ms**, and the p99 is met. An interval of 6 ms meets both.
+These are the runs of 68c71fe2. [The manual](../docs/performance.md#the-unreleased-version) has later ones, in which the Zipf relays took 1.24 to 1.34 times the CPU time of 6b503134, and the quiet ones 0.92 to 1.27.
+
+| Load | Version | p50, ms | p99, ms | CPU, µs | Target |
+|---|---|---|---|---|---|
+| The 60 largest relays, about 43,000 messages/s | 68c71fe2 | 164, 162, 164 | 291, 279, 270 | 343, 330, 334 | half the CPU |
+| | 6b503134 | 315, 307, 320 | 541, 496, 582 | 667, 650, 645 | |
+| 40 Zipf relays, 5,000 messages/s | 68c71fe2 | 141, 141, 143 | 279, 279, 279 | 585, 624, 629 | 140 and 280 ms |
+| | 6b503134 | 254, 254, 254 | 393, 393, 389 | 543, 569, 544 | |
+| 32 quiet relays, 128 messages/s | 68c71fe2 | 124, 124, 124 | 248, 287, 287 | 2,064, 2,337, 2,402 | 0.6 of the CPU |
+| | 6b503134 | 205, 205, 205 | 328, 328, 328 | 2,324, 2,591, 2,461 | |
+
+On a seed that nothing was tuned to, the Zipf p50 **misses by 1 to 3 ms**, and the p99 is met. An interval of 6 ms meets both.
 The default stays at 7 ms, because the 60 largest relays are at 0.51 of 6b503134's CPU, where the target is 0.5, and most of them would pay for it. Quiet relays are at 0.89, 0.90 and 0.98, and about 1.0 with `--rtt`.
 In 3 of their 6 runs the p99 is 287 ms, which is a fifth hop, and in none of 6b503134's. The cause was not sought.
 

@@ -460,3 +460,20 @@ This run does not show that full size now works. Its largest group had a quarter
 ## 36. The rehearsal again, on the last commit
 
 **Question.** Does a starved leader now leave its host when real hosts withhold CPU time, which one host can only imitate? And what are the rehearsal's figures after all changes? The machines and the schedule are those of run 33, with a new seed.
+
+### The rehearsal at `b1ec62a3`
+
+[The manual](../docs/performance.md#4000-relays) has the table. There was no violation, and all relays were ready after 27 s.
+
+| | Run 33 | Run 36 |
+|---|---|---|
+| p99 of the whole run, s | 13.1 | 0.48 |
+| Worst window after the cut, s | 44 | 7.3 |
+| p99 of the backlog, from the end of its fault, s | 45 | 9.4 |
+| The largest group saves again after its loss, s | 7.6 to 9.7 | 1.1 |
+| CPU a message, µs | 2,784 | 2,707 |
+
+These are single runs on different hosts, and the largest group had two shards instead of one. The rule for starved leaders fired at least three times, at steal shares of 55 to 69%, and I saw no move back.
+The CPU time is unchanged, although side-by-side runs had shown gains of 8% for small relays and 15% for small groups.
+
+A full-size run of this code is the next thing to do. Its first question is whether a takeover with 15,000 peers a shard ends before it causes another.
