@@ -35,6 +35,8 @@ had 2,561 elections and 84,370 saved deliveries, and were drained. **None was lo
 | 11 notices were 7 s late | The shard had no leader. | A stated bound |
 | `delivery_log_read_errors` | All 298 of an instrumented run were reads of a log whose term had ended. Such a log discards records and passes no barrier, so they can only cause a 503 or an `unknown`. | |
 
+A second reader checked these exceptions. Each needs that fault at the sender's home, and none concerns a loss, a duplicate or the order. The inferred causes remain untraced.
+
 ## Rules that had been relaxed
 
 Each relaxation was justified by a real run, but four excused more than that run needed.
