@@ -18,6 +18,9 @@ The tests are `TestNewCreationGetsNothingFromALateTail` and `TestDiscardedCreati
 `discard`, `apply` and restarts, with three kinds of tail. In 40 more the account moved first. No message passed, but the former home gave a lost creation's void tokens to the next: 8889eb30 and
 `TestNewCreationAtAFormerHomeGetsNoTokenOfALostCreation`. Writing single cases had found neither leak, so start with random orders.
 
+Another reader then ran 300 seeded orders against 8889eb30, 192 of them with a completed move. No message, token or token name passed, and 55 leaked without that fix. Each order had one loss, and deleted the account before
+creating it. Contacts and sends were not asserted, and the test was not kept.
+
 Two paths remain, and each needs an operator's command. A replacement leaves the deleted creation's token void, so `token reissue` prints one for it. And `quarantine apply` gives a later creation the former's contacts.
 
 Wrong guess: a home could complete an attempt that omits its content with that of an earlier message, once their idempotency key has expired. The ID also has a hash of the content, so it cannot.
