@@ -37,6 +37,13 @@ var messageTypes = [...]raftpb.MessageType{
 	6: raftpb.MsgPreVote, 7: raftpb.MsgPreVoteResp, 8: raftpb.MsgVote, 9: raftpb.MsgVoteResp, 10: raftpb.MsgTimeoutNow,
 }
 
+// CarriesLogData reports whether an encoded frame has entries or a snapshot, or must stay in order with those that do.
+// All others are small and urgent, and should not wait behind these.
+func CarriesLogData(encoded []byte) bool {
+	kind := int(encoded[1])
+	return kind < len(messageTypes) && (messageTypes[kind] == raftpb.MsgApp || messageTypes[kind] == raftpb.MsgSnap)
+}
+
 // frameHeader describes the sender.
 type frameHeader struct {
 	era        uint64

@@ -17,6 +17,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
@@ -62,6 +63,8 @@ type Config struct {
 
 	// IsOwnMachine, if set, reports whether a peer is a machine of this node's group. Those do not show that it reaches the mesh.
 	IsOwnMachine func(identity.RelayID) bool
+	// GetRecordVersion is that of delivery.Dependencies.
+	GetRecordVersion func() record.Version
 
 	Links          *channel.Port // of Key; the driver passes its input to the node
 	Keys, Data     disk.Directory
@@ -251,8 +254,9 @@ func (n *Node) buildDelivery(now clock.Instant, config Config, sender forward.Se
 		Sender: sender, Shortcuts: shortcuts, Log: n.Log, LocalLog: localLog, Offload: config.Offload, Limits: config.Limits.Delivery,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		Epochs: deliveryHost{n}, Admission: deliveryHost{n},
-		IsOnOtherShard: config.IsOnOtherShard,
-		WakeDevice:     config.WakeDevice,
+		IsOnOtherShard:   config.IsOnOtherShard,
+		WakeDevice:       config.WakeDevice,
+		GetRecordVersion: config.GetRecordVersion,
 	})
 	n.initialAccounts = make([]identity.AccountID, 0, len(config.Accounts))
 	for _, account := range config.Accounts {

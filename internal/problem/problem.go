@@ -30,7 +30,8 @@ const (
 	ReplicationWarning   Code = "replication_warning"
 	MachineUnidentified  Code = "machine_unidentified"
 
-	GroupDegraded Code = "group_degraded"
+	GroupDegraded     Code = "group_degraded"
+	GroupReplayFailed Code = "group_replay_failed"
 
 	EpochUnknown    Code = "epoch_unknown"
 	EpochLate       Code = "epoch_late"

@@ -114,6 +114,11 @@ func (b machineBackend) GetStatus() client.RelayStatus {
 			api.AddProblems(&status, problem.Problem{Code: problem.Code(listed.Code), Message: listed.Message})
 		}
 	}
+	for _, shard := range m.shards {
+		if failure := shard.failure.Load(); failure != nil && shard.member.Load() != nil {
+			api.AddProblems(&status, problem.New(problem.GroupReplayFailed, "This machine stores shard %d, but cannot lead it: %v. Install the latest release that any machine runs.", shard.index, *failure))
+		}
+	}
 	if outage := described.FindOutage(); outage != "" {
 		api.AddProblems(&status, problem.New(problem.NotReady, "Not ready: %s.", outage))
 	} else if slices.ContainsFunc(described.Shards, func(shard client.GroupShard) bool { return shard.LostRedundancy }) {

@@ -14,6 +14,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/group/grouplink"
@@ -97,7 +98,7 @@ func (r *Relay) prepareEntry(ctx context.Context, settings client.GroupMachineSe
 	if err != nil {
 		return entry, err
 	}
-	entry.Self.RelayID = r.key.Public().String()
+	entry.Self.RelayID, entry.Self.RecordVersion = r.key.Public().String(), uint8(record.LatestVersion)
 	if r.machine != nil && r.machine.settings.Listen == entry.Listen {
 		return entry, nil
 	}
@@ -156,6 +157,9 @@ func (r *Relay) enterGroup(entry config.Group, adminToken string, cause error) (
 
 // admitMachine is grouplink.Config.HandleJoin. It discloses the group's key only once the machine's ID is committed.
 func (m *groupMachine) admitMachine(ctx context.Context, joining grouplink.Machine) (grouplink.Admission, error) {
+	if err := m.checkRecordVersion(joining); err != nil {
+		return grouplink.Admission{}, err
+	}
 	m.admissionMutex.Lock()
 	defer m.admissionMutex.Unlock()
 	err := m.changeVoters(ctx, func(current group.Configuration) ([]group.MemberID, error) {

@@ -15,6 +15,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/group/grouplink"
@@ -120,7 +121,7 @@ func (m *groupMachine) openLinks() error {
 		return fmt.Errorf("%s: %w", config.GroupFile, err)
 	}
 	host.closeLater(listener)
-	m.settings.Self.RelayID = host.key.Public().String()
+	m.settings.Self.RelayID, m.settings.Self.RecordVersion = host.key.Public().String(), uint8(record.LatestVersion)
 	m.links, err = grouplink.New(host.running, grouplink.Config{
 		Seed: m.shardKeys[0].Seed(), Self: m.settings.Self, Others: m.settings.Others, Listener: listener, Logger: host.logger,
 		HandleFrame: m.handleFrame, HandleDocument: m.handleDocument, HandleJoin: m.admitMachine, HandleLinkChange: m.changes.notify, SaveMachines: m.saveMachines,

@@ -107,6 +107,7 @@ type groupShard struct {
 	serving atomic.Pointer[term]                  // which also takes requests
 	peers   atomic.Pointer[overlay.PeerList]      // of the latest leader
 	routes  atomic.Pointer[overlay.RouteSnapshot] // likewise; may be nil
+	failure atomic.Pointer[error]                 // of the latest term, until another has replayed the log; see suspendTerms
 	// addressedID is the highest member ID that a frame has had for this machine. A higher one than the member's
 	// proves that the shard has removed that member, and has added the machine again.
 	addressedID atomic.Uint64

@@ -104,7 +104,7 @@ func (t *term) sendToNewLinks(sent []*grouplink.Link, hasChanged bool, document 
 	for _, other := range t.machine.links.ListMachines() {
 		if link := t.machine.links.FindLink(other.ID); link != nil && !slices.Contains(sent, link) {
 			encoded, _ := document.MarshalBinary() // never fails
-			link.SendDocument(t.owner.index, encoded)
+			link.SendDocument(grouplink.LaneBulk, t.owner.index, encoded)
 			sent = append(sent, link)
 		}
 	}

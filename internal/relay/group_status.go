@@ -52,11 +52,10 @@ func (m *groupMachine) formatNames(members ...group.MemberID) string {
 func (m *groupMachine) describeGroup() client.GroupStatus {
 	view, self := m.view.Load(), m.settings.Self
 	described := client.GroupStatus{RelayID: m.getRelayID().String(), Machine: self.Name, Draining: m.isDraining.Load(), Machines: []client.GroupMachine{}, Balanced: view.isBalanced}
-	members := view.roster.Configuration.ListMembers()
 	for index := range view.shards {
-		described.Shards, members = append(described.Shards, m.describeShard(view, index)), append(members, view.shards[index].Configuration.ListMembers()...)
+		described.Shards = append(described.Shards, m.describeShard(view, index))
 	}
-	for _, machine := range m.listMachines(layout.ListMachines(members)) {
+	for _, machine := range m.listMachines(view.listMachineIDs()) {
 		described.Machines = append(described.Machines, client.GroupMachine{
 			ID: uint64(machine.ID), Name: machine.Name, Address: machine.Address, URL: machine.URL, Role: view.getRole(machine.ID),
 			Reachable: machine.ID == self.ID || m.links.FindLink(machine.ID) != nil, Draining: view.reports[machine.ID].IsDraining,

@@ -83,6 +83,7 @@ func (s *supervisor) updateView() {
 			view.isRemoved = trackRemoval(now, member, own.Members[index].Status, viewed) && view.isRemoved
 		}
 	}
+	view.recordVersion = findRecordVersion(s.listMachines(view.listMachineIDs()))
 	s.planLeaders(now, view)
 	s.view.Store(view)
 	s.viewChanges.notify()

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/accounts"
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/api"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/group/runner"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -29,6 +32,8 @@ const (
 	termPollInterval = 5 * time.Millisecond
 	// termCheckInterval separates the checks of the conditions that cause no event.
 	termCheckInterval = 100 * time.Millisecond
+	// termRetryInterval separates a failed term from the next, which replays the whole log again.
+	termRetryInterval = 10 * time.Second
 )
 
 // term is one shard of the group on one machine, for the life of one group.Log. It follows the log, leads if that does, and
@@ -70,9 +75,20 @@ func (s *groupShard) runTerms(member *groupMember, front *api.Handler) {
 		case errors.Is(t.log.Err(), group.ErrRemoved):
 			return
 		case t.log.Err() == nil && err != nil && member.lifetime.Err() == nil:
-			s.machine.host.fail(err)
+			s.suspendTerms(member, err)
 		}
 	}
+}
+
+// suspendTerms waits after a term has failed although its log is intact, as at a record that the engine cannot apply. Every
+// machine may meet that record, so the process goes on: the member stores entries and votes, and leaves the leadership to others.
+func (s *groupShard) suspendTerms(member *groupMember, cause error) {
+	if s.failure.Swap(&cause) == nil {
+		s.machine.host.logger.Error("this machine cannot lead a shard, and only stores its log", "group_shard", s.index, "error", cause)
+	}
+	member.SetDraining(true)
+	member.OpenLog() // which steps down
+	clock.Sleep(member.lifetime, termRetryInterval)
 }
 
 // openTerm returns a term that must be closed, also after an error.
@@ -107,6 +123,7 @@ func (t *term) configureNode(endpoints knownEndpoints) node.Config {
 	m, configured := t.machine, t.Relay.configureNode(t.primary, t.hosted, endpoints)
 	configured.ShardIndex, configured.ShardIDs, configured.Hosting = t.owner.index, m.shardIDs, &m.hosting
 	configured.IsOwnMachine, configured.Logger = m.isOwnMachine, t.logger.With("group_shard", t.owner.index)
+	configured.GetRecordVersion = m.getRecordVersion
 	return configured
 }
 
@@ -146,8 +163,14 @@ func (t *term) followLog() error {
 	}
 }
 
-// replayLog ends the term at an error.
+// replayLog ends the term at an error. So does a panic, which affects only the engine that is then discarded.
 func (t *term) replayLog(ctx context.Context) {
+	defer func() {
+		if value := recover(); value != nil {
+			t.logger.Error("the replay of a log has panicked", "group_shard", t.owner.index, "stack", string(debug.Stack()))
+			t.fail(fmt.Errorf("replay the log: %v", value))
+		}
+	}()
 	for ctx.Err() == nil {
 		isComplete, err := t.standby.ReplayRecords(t.systemClock.readClock())
 		if err != nil {
@@ -159,6 +182,7 @@ func (t *term) replayLog(ctx context.Context) {
 			t.replayChanges.notify()
 		}
 		if isComplete {
+			t.owner.failure.Store(nil)
 			select {
 			case <-t.log.Changes():
 			case <-ctx.Done():

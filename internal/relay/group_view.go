@@ -10,6 +10,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/group/grouplink"
 	"mosaiccommons.example/hypermesh/internal/group/layout"
@@ -91,7 +92,7 @@ func (m *groupMachine) exchangeReports(now clock.Instant, own machineReport) map
 		e.sent, e.sentAt, e.sentLinks = stable, now, links
 		encoded, _ := json.Marshal(own) // this type always encodes
 		for _, link := range links {
-			link.SendDocument(api.RosterIndex, encoded)
+			link.SendDocument(grouplink.LaneControl, api.RosterIndex, encoded)
 		}
 	}
 	return current
@@ -105,8 +106,9 @@ type groupView struct {
 	// rosterLedAt is when the roster last had a leader.
 	rosterLedAt clock.Instant
 	// isRemoved is set once the machine has left the roster and all shards.
-	isRemoved  bool
-	isBalanced bool // see client.GroupStatus
+	isRemoved     bool
+	isBalanced    bool           // see client.GroupStatus
+	recordVersion record.Version // see findRecordVersion
 }
 
 // shardView has the report of the shard's leader, or else that of this machine, or else any. It is zero if there is none.
@@ -187,6 +189,15 @@ func (v *shardView) isSettled(reports map[layout.MachineID]machineReport) bool {
 			report, isRunning := reports[layout.GetMachine(follower.ID)]
 			return isRunning && !report.IsDraining && !follower.CanLead
 		})
+}
+
+// listMachineIDs returns the machines of the roster, and those that have left it but not yet every shard.
+func (v *groupView) listMachineIDs() []layout.MachineID {
+	members := v.roster.Configuration.ListMembers()
+	for index := range v.shards {
+		members = append(members, v.shards[index].Configuration.ListMembers()...)
+	}
+	return layout.ListMachines(members)
 }
 
 func (v *groupView) listLeaders() []layout.MachineID {

@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
@@ -32,7 +33,9 @@ type Dependencies struct {
 	IsOnOtherShard func(identity.AccountID) bool
 	// WakeDevice, unless it is nil, sends a push message. It must not block.
 	WakeDevice func(message.WakeUp)
-	Limits     Limits
+	// GetRecordVersion returns the latest version that every machine which replays Log reads. It is nil if only this one does.
+	GetRecordVersion func() record.Version
+	Limits           Limits
 }
 
 // EpochStatus says how the Engine's epochs relate to those of the network.

@@ -34,7 +34,8 @@ type Environment struct {
 	Offload    func(work func(), done func(now clock.Instant))
 	Buffers    Buffers
 
-	archiveBuffers *archiveBuffers // nil until it is needed
+	getRecordVersion func() record.Version
+	archiveBuffers   *archiveBuffers // nil until it is needed
 }
 
 // Buffers is scratch space. No content is valid across calls of the Engine.
@@ -64,6 +65,12 @@ const (
 // IsPromoted reports whether the role is Active or Draining.
 func (e *Environment) IsPromoted() bool { return e.Role != Standby }
 
+// CanAppend reports whether every machine that replays the log reads the records of that kind. In a group, it is false
+// for a kind after record.BaseVersion until the last machine has been upgraded.
+func (e *Environment) CanAppend(kind record.Kind) bool {
+	return e.getRecordVersion == nil || kind.GetVersion() <= e.getRecordVersion()
+}
+
 // StepsPerAdvance bounds the timers, conversations and requests that one Advance handles, each to about
 // a millisecond. After a pause all of them are due, and must not keep the driver from its sockets.
 const StepsPerAdvance = 256
@@ -74,7 +81,7 @@ func NewEnvironment(dependencies Dependencies) *Environment {
 		Shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}), LocalLog: cmp.Or[LocalLog](dependencies.LocalLog, noLocalLog{}),
 		Log: dependencies.Log, Random: rand.New(dependencies.Random), Wall: dependencies.Wall,
 		Offload: dependencies.Offload, Loader: Loader{offload: dependencies.Offload}, Logger: dependencies.Logger, Limits: dependencies.Limits, Counters: registerCounters(dependencies.Counters),
-		Epochs: EpochSet{EpochStatus: dependencies.Epochs},
+		Epochs: EpochSet{EpochStatus: dependencies.Epochs}, getRecordVersion: dependencies.GetRecordVersion,
 	}
 }
 

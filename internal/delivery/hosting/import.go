@@ -2,6 +2,7 @@ package hosting
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -91,6 +92,8 @@ func (m *Mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 	case piece.Account != id || piece.MoveCounter != owner.Home().MoveCounter || piece.Offset != progress.nextOffset:
 		err = message.Refuse(message.CodeInvalid, "export piece has account %s, move counter %d and offset %#x, expected %s, %d and %#x",
 			piece.Account, piece.MoveCounter, piece.Offset, id, owner.Home().MoveCounter, progress.nextOffset)
+	case slices.ContainsFunc(records, func(imported record.Record) bool { return !m.CanAppend(imported.Kind) }):
+		err = message.Refuse(message.CodeConflict, "the export has records that a machine of this group cannot read; upgrade all machines, and repeat the import")
 	default:
 		err = m.host.CheckImportSpace(now, owner, measureRequiredBytes(encoded, records))
 	}

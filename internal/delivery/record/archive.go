@@ -171,7 +171,7 @@ func (p *ArchivedPair) Decode(value []byte) error {
 	for range acceptedCount {
 		reader.Uvarint()
 	}
-	if p.Sender = readPair(&reader, &p.State, version); len(p.Accepted) != acceptedCount {
+	if p.Sender = readPair(&reader, &p.State, uint8(BaseVersion)); len(p.Accepted) != acceptedCount {
 		reader.Fail()
 	}
 	for index := range p.Accepted {

@@ -31,7 +31,7 @@ func (p *Piece) AddRecord(encoded []byte) { p.Records = wire.AppendBytes(p.Recor
 
 // Encode returns the encoding of p.
 func (p *Piece) Encode() []byte {
-	buffer := binary.LittleEndian.AppendUint32(append([]byte{version}, p.Account[:]...), p.MoveCounter)
+	buffer := binary.LittleEndian.AppendUint32(append([]byte{byte(BaseVersion)}, p.Account[:]...), p.MoveCounter)
 	for _, field := range [...]uint64{p.Offset, p.Next, uint64(p.WrittenAt)} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, field)
 	}
@@ -48,7 +48,7 @@ func DecodePiece(data []byte) (piece Piece, records []Record, err error) {
 	}
 	reader := wire.NewReader(data[:size])
 	found := reader.Uint8()
-	if found < 1 || found > version || len(data) > message.MaxExportPieceSize {
+	if found < 1 || Version(found) > BaseVersion || len(data) > message.MaxExportPieceSize {
 		reader.Fail()
 	}
 	reader.Fill(piece.Account[:])

@@ -23,9 +23,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-// version is that of new records and pieces. Those of earlier versions are still read.
-const version = 3
-
 // MaxSize is the size limit of a record, in bytes.
 const MaxSize = 32 << 10
 
@@ -272,8 +269,8 @@ func (r *Record) Decode(data []byte) error {
 	}
 	reader := wire.NewReader(data)
 	found := reader.Uint8()
-	if found < 1 || found > version {
-		return fmt.Errorf("record has format version %d, this software reads versions 1 to %d", found, version)
+	if found < 1 || Version(found) > LatestVersion {
+		return fmt.Errorf("record has format version %d, this software reads versions 1 to %d", found, LatestVersion)
 	}
 	r.Kind = readEnum(&reader, kindLimit)
 	reader.Fill(r.Account[:])
@@ -408,7 +405,7 @@ func (r *Record) readHistory(reader *wire.Reader) {
 }
 
 func appendHeader(buffer []byte, kind Kind, account identity.AccountID) []byte {
-	return append(append(buffer, version, byte(kind)), account[:]...)
+	return append(append(buffer, byte(kind.GetVersion()), byte(kind)), account[:]...)
 }
 
 func readEnum[T ~uint8](reader *wire.Reader, limit T) T {

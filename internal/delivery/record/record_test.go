@@ -168,7 +168,7 @@ func FuzzPiece(f *testing.F) {
 	f.Add(encoded[:len(encoded)-crc32.Size])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		data = binary.LittleEndian.AppendUint32(slices.Clone(data), crc32.ChecksumIEEE(data))
-		if piece, _, err := DecodePiece(data); err == nil && data[0] == version && !bytes.Equal(piece.Encode(), data) {
+		if piece, _, err := DecodePiece(data); err == nil && Version(data[0]) == BaseVersion && !bytes.Equal(piece.Encode(), data) {
 			t.Fatalf("piece %+v does not encode to its input", piece)
 		}
 	})

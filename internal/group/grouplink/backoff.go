@@ -8,7 +8,7 @@ import (
 
 // A takeover loads the network and the processors, so one that a mere delay has caused makes the next more likely.
 // All timeouts by which a group suspects a machine are therefore multiplied by one factor, which follows the round
-// trips of pings. Those wait behind the frames, and for both processes. Each carries its sender's factor to the receiver.
+// trips of pings. Those wait behind the frames of LaneControl, and for both processes. Each carries its sender's factor to the receiver.
 const (
 	// calmRoundTrip is the longest round trip at a factor of 1. It is a third of the time after which a follower campaigns.
 	calmRoundTrip = 200 * time.Millisecond

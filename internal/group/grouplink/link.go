@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os"
@@ -15,14 +14,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/dial"
 	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
 const (
-	// maxQueuedBytes is several times what a leader has in flight to one follower.
-	maxQueuedBytes = 32 << 20
 	// Forwarding keeps up to maxIdleConnections for idleTimeout, which is less than the API's.
 	maxIdleConnections = 256
 	idleTimeout        = 45 * time.Second
@@ -47,18 +46,15 @@ func newPeer(network *Network, machine Machine) *peer {
 	return p
 }
 
-// Link is one connection to another machine, from its handshake until it fails or falls silent.
+// Link is the connections to another machine, from their handshakes until one fails or falls silent.
 type Link struct {
 	lifetime  context.Context
 	transport *http.Transport
-
-	mutex     sync.Mutex
-	queue     []byte        // frames
-	hasFrames chan struct{} // with a capacity of 1
+	queues    [laneCount]*frameQueue
 }
 
 func newLink(lifetime context.Context, dialAPI func() (net.Conn, error)) *Link {
-	return &Link{lifetime: lifetime, hasFrames: make(chan struct{}, 1), transport: &http.Transport{
+	return &Link{lifetime: lifetime, queues: [...]*frameQueue{newFrameQueue(), newFrameQueue()}, transport: &http.Transport{
 		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true,
 		DialContext: func(context.Context, string, string) (net.Conn, error) { return dialAPI() },
 	}}
@@ -73,43 +69,9 @@ func (l *Link) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 // SendDocument queues up to 16 MiB for the other machine's Config.HandleDocument, or drops them. It does not block.
-func (l *Link) SendDocument(shardIndex int, document []byte) {
+func (l *Link) SendDocument(lane Lane, shardIndex int, document []byte) {
 	if len(document) <= maxDocumentSize {
-		l.queueFrames(kindDocumentEnd, shardIndex, nil, document)
-	}
-}
-
-// queueFrames splits body if it exceeds one frame. The last part has kind and prefix.
-func (l *Link) queueFrames(kind frameKind, shardIndex int, prefix, body []byte) {
-	const maxBodySize = maxFrameSize - frameHeaderSize
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.queue) >= maxQueuedBytes && kind != kindPing {
-		return
-	}
-	for ; len(body) > maxBodySize; body = body[maxBodySize:] {
-		l.queue = appendKindFrame(l.queue, kindDocumentPart, shardIndex, nil, body[:maxBodySize])
-	}
-	l.queue = appendKindFrame(l.queue, kind, shardIndex, prefix, body)
-	select {
-	case l.hasFrames <- struct{}{}:
-	default:
-	}
-}
-
-func (l *Link) writeFrames(output io.Writer) error {
-	for batch := []byte(nil); ; {
-		select {
-		case <-l.hasFrames:
-		case <-l.lifetime.Done():
-			return nil
-		}
-		l.mutex.Lock()
-		batch, l.queue = l.queue, batch[:0]
-		l.mutex.Unlock()
-		if _, err := output.Write(batch); err != nil {
-			return err
-		}
+		l.queues[lane].addFrames(kindDocumentEnd, shardIndex, nil, document)
 	}
 }
 
@@ -121,10 +83,10 @@ func (p *peer) maintainLink() {
 		if n.config.IsRemoved(machine.ID) && p.inboundCount.Load() == 0 {
 			continue
 		}
-		connection, reader, err := p.openConnection(machine)
+		lanes, err := p.openLanes(machine)
 		if err == nil {
 			n.config.Logger.Info("linked to a machine of the group", "machine", machine.Name)
-			wasUp, err = true, p.runLink(machine, connection, reader)
+			wasUp, err = true, p.runLink(machine, lanes)
 		}
 		if wasUp && n.running.Err() == nil {
 			n.config.Logger.Warn("a machine of the group is unreachable", "machine", machine.Name, "address", machine.Address, "error", err)
@@ -155,11 +117,41 @@ func (n *Network) dialMachine(ctx context.Context, address, protocol string) (*t
 	return dialTLS(ctx, address, newClientConfig(protocol, n.credentials.publicKey, n.credentials.certificate), n.ScaleTimeout)
 }
 
-func (p *peer) openConnection(expected Machine) (*tls.Conn, frameReader, error) {
+// laneConnection is the connection of one Lane.
+type laneConnection struct {
+	*tls.Conn
+	reader frameReader
+}
+
+// openLanes returns the connections of all lanes, or none.
+func (p *peer) openLanes(expected Machine) (lanes [laneCount]laneConnection, err error) {
+	var dials errgroup.Group
+	for lane := range lanes {
+		dials.Go(func() (err error) {
+			lanes[lane], err = p.openConnection(expected)
+			return err
+		})
+	}
+	if err = dials.Wait(); err != nil {
+		closeLanes(lanes)
+	}
+	return lanes, err
+}
+
+func closeLanes(lanes [laneCount]laneConnection) {
+	for _, connection := range lanes {
+		if connection.Conn != nil {
+			connection.NetConn().Close()
+		}
+	}
+}
+
+// openConnection returns a connection that must be closed unless it is zero, also after an error.
+func (p *peer) openConnection(expected Machine) (laneConnection, error) {
 	n := p.network
 	connection, err := n.dialMachine(n.running, expected.Address, protocolFrames)
 	if err != nil {
-		return nil, frameReader{}, err
+		return laneConnection{}, err
 	}
 	defer context.AfterFunc(n.running, func() { connection.NetConn().Close() })()
 	reader, answering := newFrameReader(connection), Machine{}
@@ -169,17 +161,15 @@ func (p *peer) openConnection(expected Machine) (*tls.Conn, frameReader, error) 
 	if err == nil && answering.ID != expected.ID {
 		err = fmt.Errorf("machine %d answers, expected machine %d", answering.ID, expected.ID)
 	}
-	if err != nil {
-		connection.NetConn().Close()
-	}
-	return connection, reader, err
+	return laneConnection{connection, reader}, err
 }
 
 // runLink returns why the link has ended.
-func (p *peer) runLink(machine Machine, connection *tls.Conn, reader frameReader) error {
+func (p *peer) runLink(machine Machine, lanes [laneCount]laneConnection) error {
 	n := p.network
 	lifetime, end := context.WithCancelCause(n.running)
-	context.AfterFunc(lifetime, func() { connection.NetConn().Close() })
+	defer end(nil)
+	context.AfterFunc(lifetime, func() { closeLanes(lanes) })
 	link := newLink(lifetime, func() (net.Conn, error) {
 		dialled, err := n.dialMachine(lifetime, machine.Address, protocolAPI)
 		if err != nil {
@@ -188,38 +178,47 @@ func (p *peer) runLink(machine Machine, connection *tls.Conn, reader frameReader
 		return dialled, dialled.SetDeadline(time.Time{})
 	})
 	defer link.transport.CloseIdleConnections()
-	output := &delayingWriter{lifetime: lifetime, output: connection, getDelay: func() time.Duration {
+	getDelay := func() time.Duration {
 		delay, _ := n.config.GetConditions(machine.Address)
 		return delay
-	}}
-	n.goroutines.Go(func() { end(link.writeFrames(output)) })
-	p.recordAnswer()
-	var pinger sync.WaitGroup
-	pinger.Go(func() { p.sendPings(link) })
-	p.setLink(link)
-	for lifetime.Err() == nil {
-		_ = connection.SetReadDeadline(time.Now().Add(n.ScaleTimeout(silenceTimeout))) // a failure shows in the read
-		if frame, err := reader.readFrame(); err != nil {
-			end(err)
-		} else if _, isBlocked := n.config.GetConditions(machine.Address); isBlocked {
-			end(errBlocked)
-		} else if len(frame) > 0 {
-			p.recordAnswer()
-		}
 	}
+	p.recordAnswer()
+	var workers sync.WaitGroup
+	for lane, connection := range lanes {
+		output := &delayingWriter{lifetime: lifetime, output: connection, getDelay: getDelay}
+		n.goroutines.Go(func() { end(link.queues[lane].writeFrames(lifetime, output)) })
+		workers.Go(func() { end(p.readAnswers(machine, connection)) })
+	}
+	workers.Go(func() { p.sendPings(link) })
+	p.setLink(link)
+	<-lifetime.Done()
 	p.setLink(nil)
-	if pinger.Wait(); !errors.Is(context.Cause(lifetime), os.ErrDeadlineExceeded) { // the process has ended, and was not slow
+	if workers.Wait(); !errors.Is(context.Cause(lifetime), os.ErrDeadlineExceeded) { // the process has ended, and was not slow
 		p.unanswered.Store(nil)
 		p.endedAt.Store(new(time.Now()))
 	}
 	return context.Cause(lifetime)
 }
 
+// readAnswers reads keepalives and the answers to pings, until the connection fails or falls silent.
+func (p *peer) readAnswers(machine Machine, connection laneConnection) error {
+	for n := p.network; ; {
+		_ = connection.SetReadDeadline(time.Now().Add(n.ScaleTimeout(silenceTimeout))) // a failure shows in the read
+		if frame, err := connection.reader.readFrame(); err != nil {
+			return err
+		} else if _, isBlocked := n.config.GetConditions(machine.Address); isBlocked {
+			return errBlocked
+		} else if len(frame) > 0 {
+			p.recordAnswer()
+		}
+	}
+}
+
 func (p *peer) sendPings(link *Link) {
 	for clock.SleepUntilTick(link.lifetime, keepaliveInterval) {
 		now := time.Now()
 		if sent := (&ping{now, p.network.backoff.getRemaining(now)}); p.unanswered.CompareAndSwap(nil, sent) {
-			link.queueFrames(kindPing, 0, nil, binary.LittleEndian.AppendUint32(nil, uint32(sent.remaining.Milliseconds())))
+			link.queues[LaneControl].addFrames(kindPing, 0, nil, binary.LittleEndian.AppendUint32(nil, uint32(sent.remaining.Milliseconds())))
 		}
 	}
 }

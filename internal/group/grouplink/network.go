@@ -1,8 +1,8 @@
 // Package grouplink connects the machines of a group, over TLS 1.3 on one TCP port of each. Both ends prove that they
 // have the group's key, except a new machine, which presents an invitation to get it. The port carries three protocols:
 //
-//   - Frames. Each machine dials every other, names itself, and sends its frames on that connection. The other end
-//     only returns keepalives and the answers to pings, so a sender knows within silenceTimeout that its link is down.
+//   - Frames. Each machine dials every other once for each Lane, names itself, and sends its frames on those connections. The
+//     other end only returns keepalives and the answers to pings, so a sender knows within silenceTimeout that its link is down.
 //   - The HTTP API, for the requests that a machine forwards.
 //   - Joining.
 package grouplink
@@ -47,6 +47,8 @@ type Machine struct {
 	URL     string           `json:"url"`     // of its API, for clients
 	// RelayID is that of the machine's own node, in hexadecimal.
 	RelayID string `json:"relay_id"`
+	// RecordVersion is the latest version of the log's records that it reads, or 0 if it has not said.
+	RecordVersion uint8 `json:"record_version,omitzero"`
 }
 
 // Config is what a Network needs. Its functions may be called on any goroutine.
@@ -169,7 +171,11 @@ func (n *Network) Send(from, to group.MemberID, shardIndex int, frame []byte) {
 		var members [memberHeaderSize]byte
 		binary.LittleEndian.PutUint64(members[:], uint64(from))
 		binary.LittleEndian.PutUint64(members[8:], uint64(to))
-		link.queueFrames(kindMemberFrame, shardIndex, members[:], frame)
+		lane := LaneControl
+		if group.CarriesLogData(frame) {
+			lane = LaneBulk
+		}
+		link.queues[lane].addFrames(kindMemberFrame, shardIndex, members[:], frame)
 	}
 }
 

@@ -1,0 +1,64 @@
+package grouplink
+
+import (
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/group"
+	"mosaiccommons.example/hypermesh/internal/group/layout"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// startMachines returns machines 1 and 2, once the first is linked to the second.
+func startMachines(t *testing.T, handleFrame func(from, to group.MemberID, shardIndex int, frame []byte)) (networks [2]*Network) {
+	t.Helper()
+	var machines [2]Machine
+	var listeners [2]net.Listener
+	for index := range machines {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		machines[index], listeners[index] = Machine{ID: layout.MachineID(index + 1), Address: listener.Addr().String()}, listener
+	}
+	linkChanges := make(chan struct{}, 100)
+	for index := range networks {
+		network, err := New(t.Context(), Config{
+			Seed: identity.Seed{1}, Self: machines[index], Others: []Machine{machines[1-index]}, Listener: listeners[index], Logger: slog.New(slog.DiscardHandler),
+			HandleFrame: handleFrame, HandleLinkChange: func() { linkChanges <- struct{}{} }, SaveMachines: func([]Machine) error { return nil },
+			IsRemoved: func(group.MemberID) bool { return false }, GetConditions: func(string) (time.Duration, bool) { return 0, false },
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		networks[index] = network
+		network.Start()
+		t.Cleanup(network.Close)
+	}
+	for networks[0].FindLink(2) == nil {
+		<-linkChanges
+	}
+	return networks
+}
+
+func TestControlFramesOvertakeLogData(t *testing.T) {
+	// These are the version and the kind of a frame; see docs/design/group-log.md.
+	appendFrame, responseFrame := []byte{1, 1}, []byte{1, 2}
+	responses := make(chan struct{}, 1)
+	networks := startMachines(t, func(_, _ group.MemberID, _ int, frame []byte) {
+		if frame[1] == responseFrame[1] {
+			responses <- struct{}{}
+		} else {
+			<-t.Context().Done()
+		}
+	})
+	networks[0].Send(1, 2, 0, appendFrame)
+	networks[0].Send(1, 2, 0, responseFrame)
+	select {
+	case <-responses:
+	case <-time.After(time.Minute):
+		t.Fatal("the response waits behind an append that its receiver does not finish")
+	}
+}
