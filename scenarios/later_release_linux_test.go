@@ -9,12 +9,22 @@ import (
 	"testing"
 )
 
-// laterReleaseScript mixes the tested programs with those of buildLaterRelease, which LATER_PROGRAMS names.
-const laterReleaseScript = "later-release-works-with-this-one"
+// A script with laterReleasePrefix mixes the tested programs with those of buildLaterRelease, which LATER_PROGRAMS names.
+const laterReleasePrefix = "later-release-"
 
 // laterChanges use every extension point of the wire format, as a later release might. Key 100 is an
 // optional field, and key 101 a required one, which a message gets if its body starts with "required".
+// They also add a version and a kind of record, which precedes each event.
 var laterChanges = []struct{ path, old, new string }{
+	{"delivery/record/record.go", "\tkindLimit\n", "\tKindLater\n\tkindLimit\n"},
+	{"delivery/record/version.go", "LatestVersion Version = ", "LatestVersion Version = 1 + "},
+	{"delivery/record/version.go", "GetVersion() Version {", "GetVersion() Version { if k == KindLater { return LatestVersion }\n"},
+	{"delivery/core/eventlog.go", "import (", `import ("os"`},
+	{"delivery/core/eventlog.go", "func (l *EventLog) AppendTickIfDue(now clock.Instant) {", `func (l *EventLog) AppendTickIfDue(now clock.Instant) {
+		if l.CanAppend(record.KindLater) || os.Getenv("LATER_IGNORES_VERSION") != "" {
+			l.Logger.Warn("appending a later record")
+			l.appendEncoded(now, (&record.Record{Kind: record.KindLater}).Append(nil), false, similarityKey{})
+		}`},
 	{"link/feature.go", "SupportedFeatures = FeatureReplication", "SupportedFeatures = FeatureReplication | 2"},
 	{"wire/extension.go", "if key.IsRequired() &&", "if key.IsRequired() && key != 101 &&"},
 	{"transport/advertisement.go", "return binary.LittleEndian.AppendUint64(payload, uint64(t.offeredFeatures))",

@@ -33,7 +33,7 @@ const (
 // A script with upgradePrefix starts with the programs of a release, which RELEASED_PROGRAMS names.
 const upgradePrefix = "upgrade-"
 
-var releaseCommits = []string{"2d12b00", "748df51", "6b503134"}
+var releaseCommits = []string{"2d12b00", "748df51", "6b503134", "dc4c931b"}
 
 // readDirective returns the arguments of a script's line "# scenario: NAME ARGUMENT...". The names are
 // "expected-failure", for a script that shows a known issue, and "releases", which replaces releaseCommits.
@@ -142,13 +142,20 @@ func TestScenarios(t *testing.T) {
 			runUpgrades(t, commit, programDirectory)
 		})
 	}
-	t.Run(laterReleaseScript, func(t *testing.T) {
+	t.Run("to-later-release", func(t *testing.T) {
 		t.Parallel()
-		checkScript(t, laterReleaseScript, programDirectory, "LATER_PROGRAMS="+buildLaterRelease(t))
+		laterDirectory := buildLaterRelease(t)
+		names, _ := filepath.Glob(laterReleasePrefix + "*") // the pattern is valid
+		for _, name := range names {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				checkScript(t, name, programDirectory, "LATER_PROGRAMS="+laterDirectory)
+			})
+		}
 	})
 	for _, entry := range entries {
 		name := entry.Name()
-		if entry.IsDir() || strings.Contains(name, ".") || strings.HasPrefix(name, upgradePrefix) || name == laterReleaseScript {
+		if entry.IsDir() || strings.Contains(name, ".") || strings.HasPrefix(name, upgradePrefix) || strings.HasPrefix(name, laterReleasePrefix) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {

@@ -6,6 +6,7 @@ from .administration import *
 from .clients import *
 from .data_loss import *
 from .disks import *
+from .groups import *
 from .mesh import *
 from .messages import *
 from .network import *
