@@ -85,7 +85,7 @@ and give those the handles that their owners chose. A row that does not fit the 
 
 func addOutputFlags(command *cobra.Command, options *importer.Options) {
 	flags := command.Flags()
-	flags.BoolVar(&options.AllowShrink, "allow-shrink", false, "overwrite the --previous file although accounts, keys or follows fell by more than 10%")
+	flags.BoolVar(&options.AllowShrink, "allow-shrink", false, "overwrite a snapshot although accounts, keys, sign-ups or follows fell by more than 10%")
 	flags.BoolVar(&options.Strict, "strict", false, "fail at a row that would be skipped")
 	flags.StringVar(&options.OutputPath, "out", "", "snapshot `file` to write")
 	cli.RequireFlags(command, "out")

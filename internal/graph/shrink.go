@@ -20,12 +20,27 @@ func (s Summary) CheckShrink(previous Summary, origin string) error {
 		{"enrolled accounts", previous.EnrolledCount, s.EnrolledCount},
 		{"follows", previous.FollowCount, s.FollowCount},
 	} {
-		if 100*int64(total.before-total.after) > maxShrinkPercent*int64(total.before) {
+		if hasShrunk(total.before, total.after) {
 			return fmt.Errorf("snapshot has %d %s, down from %d in %s: %w", total.after, total.name, total.before, origin, errShrunk)
 		}
 	}
 	if s.AccountCount == 0 {
 		return fmt.Errorf("snapshot has no accounts: %w", errShrunk)
 	}
+	if s.RevisionCount > 0 { // a revision loses a pooled account only by the publisher's own change
+		return nil
+	}
+	return CheckPooledCount(s.PooledCount, previous.PooledCount, origin)
+}
+
+// CheckPooledCount refuses a new base that looks like the result of an import without the previous snapshot, which alone lists the sign-ups.
+func CheckPooledCount(count, previousCount int, origin string) error {
+	if hasShrunk(previousCount, count) {
+		return fmt.Errorf("snapshot has %d accounts from sign-ups, down from %d in %s: import with --previous to keep them, or pass --allow-shrink to remove them", count, previousCount, origin)
+	}
 	return nil
+}
+
+func hasShrunk(before, after int) bool {
+	return 100*int64(before-after) > maxShrinkPercent*int64(before)
 }

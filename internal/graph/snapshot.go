@@ -223,7 +223,8 @@ func compareIDs(a, b identity.AccountID) int { return bytes.Compare(a[:], b[:]) 
 type Summary struct {
 	Hash          Hash `json:"hash"`
 	AccountCount  int  `json:"accounts"`
-	EnrolledCount int  `json:"enrolled"` // accounts with a public key
+	EnrolledCount int  `json:"enrolled"`        // accounts with a public key
+	PooledCount   int  `json:"pooled,omitzero"` // accounts from sign-ups, which no export need list
 	FollowCount   int  `json:"follows"`
 	// RevisionCount is 0 for a base.
 	RevisionCount int `json:"revisions"`
@@ -235,6 +236,9 @@ func (s *Snapshot) Summarize() Summary {
 	for account := range Index(s.AccountCount()) {
 		if !s.PublicKey(account).IsZero() {
 			summary.EnrolledCount++
+		}
+		if s.ID(account).IsPooled() && !s.IsRemoved(account) {
+			summary.PooledCount++
 		}
 	}
 	return summary

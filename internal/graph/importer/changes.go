@@ -107,6 +107,9 @@ func (a *applier) applyFiles(ctx context.Context) error {
 
 func (a *applier) readChanges(ctx context.Context, path string, apply func(change) error) error {
 	return a.readTable(ctx, path, changeSchema, func(row row) error {
+		if !row.hasColumn(valueColumn) && row.layout.fieldCount > changeSchema.requiredCount { // without its value, a row means something else
+			return fmt.Errorf(`the header %.80q has an unknown column, and none called "value"`, row.layout.header)
+		}
 		read := change{
 			path: path, lineNumber: row.lineNumber, kind: strings.ToLower(string(row.values[kindColumn])), handle: normalizeHandle(row.values[subjectColumn]),
 			value: string(row.values[valueColumn]), otherHandle: normalizeHandle(row.fields[valueColumn].getHandle()),

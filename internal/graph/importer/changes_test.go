@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -133,7 +134,7 @@ func TestRequestsChangeOnlyTheirOwnPooledAccounts(t *testing.T) {
 }
 
 func TestPooledAccountOutlastsExportsAndYieldsItsHandle(t *testing.T) {
-	export, id := input{follows: "follower,followee\na,b\ndana,a\n", accounts: "account\na\nb\n"}, derivePooledID(1)
+	export, id := input{follows: "follower,followee\na,b\n", accounts: "account\na\nb\n"}, derivePooledID(1)
 	changed := newPublication(t, input{follows: "follower,followee\na,b\n"})
 	checkHandle := func(snapshot *graph.Snapshot, handle string) {
 		t.Helper()
@@ -147,6 +148,13 @@ func TestPooledAccountOutlastsExportsAndYieldsItsHandle(t *testing.T) {
 	checkHandle(changed.importFiles(input{follows: "a,b\n", accounts: "account,id\ndora," + id.String()}), "dora")
 	checkHandle(changed.importFiles(input{follows: "a,b\n", accounts: "account\ndora\n"}), id.FormatProvisionalHandle())
 	checkHandle(changed.applyChanges("", claim), "dana")
+	for _, accounts := range []string{"", "account\na\nb\n"} {
+		displaced := changed.importFiles(input{follows: "follower,followee\na,dana\n" + id.FormatProvisionalHandle() + ",b\n", accounts: accounts})
+		if checkHandle(displaced, id.FormatProvisionalHandle()); findAccount(t, displaced, "dana").ID != identity.DeriveAccountID("dana") || displaced.FollowCount() != 2 {
+			t.Errorf("dana is %v with the follows %q, expected the export's own account", findAccount(t, displaced, "dana"), formatFollows(displaced))
+		}
+		checkHandle(changed.applyChanges("remove,dana\n", claim), "dana")
+	}
 	checkHandle(changed.applyChanges("rename,a,dana\n", claim), id.FormatProvisionalHandle())
 }
 
@@ -191,4 +199,43 @@ func TestReusedHandleOfADeletedAccountStopsNoImport(t *testing.T) {
 	if !findAccount(t, snapshot, "a").PublicKey.IsZero() || findAccount(t, snapshot, "b").PublicKey != deriveKey(2).Public() {
 		t.Error("the new holder of the handle has a key, or the other account has none")
 	}
+}
+
+func TestChangeFileWithAnUnknownThirdColumnChangesNothing(t *testing.T) {
+	changed := newPublication(t, input{follows: "follower,followee\na,b\n"})
+	for content, isValid := range map[string]bool{"action,account,target\nremove,a,b\n": false, "change,account,id\nadd,c,7\n": false, "change,account\nadd,c\n": true} {
+		path := input{follows: content}.writeFiles(t).FollowsPath
+		if _, err := Apply(t.Context(), changed.completeOptions(Options{}), ChangeFiles{ChangesPath: path}); (err == nil) != isValid || err != nil && !strings.Contains(err.Error(), `none called "value"`) {
+			t.Errorf("%q: got error %v, expected it to be valid: %t", content, err, isValid)
+		}
+	}
+}
+
+func TestRequestsFileThatIsCutAnywhereIsSkipped(t *testing.T) {
+	changed, compressed := newPublication(t, input{follows: "follower,followee\na,b\n"}), compressText(changeHeader+formatReservation(1))
+	for size := range len(compressed) {
+		if _, err := changed.tryChanges("", compressed[:size]); err != nil || len(changed.skippedLines) == 0 {
+			t.Errorf("%d bytes: got error %v and the skipped lines %v, expected a skipped line", size, err, changed.skippedLines)
+		}
+	}
+}
+
+func TestImportWithoutThePreviousSnapshotRemovesNoSignUpUnasked(t *testing.T) {
+	export := input{follows: "follower,followee\n"}
+	for index := range 20 {
+		export.follows += fmt.Sprintf("a,fan%d\n", index)
+	}
+	changed := newPublication(t, export)
+	published := changed.applyChanges("", changeHeader+formatReservation(1)).Summarize()
+	published.EnrolledCount = 0 // as in a network with many other keys
+	options := export.writeFiles(t)
+	if err := mustImport(t, options).Summarize().CheckShrink(published, "epoch 1"); err == nil || !strings.Contains(err.Error(), "sign-ups") {
+		t.Errorf("a signer gets the error %v, expected one about sign-ups", err)
+	}
+	options.OutputPath = changed.path
+	if _, err := Import(t.Context(), options); err == nil || !strings.Contains(err.Error(), "--previous") || changed.applyChanges("").Summarize().PooledCount != 1 {
+		t.Errorf("got error %v, expected one about --previous, and an unchanged file", err)
+	}
+	options.AllowShrink = true
+	mustImport(t, options)
 }

@@ -229,6 +229,9 @@ func selectLatest(handle string, own []*submission) (latest []*submission, err e
 		case current.isInteger != own[0].isInteger:
 			return nil, lineError{current.lineNumber, fmt.Errorf("submitted of account %q is an integer and a time, here and in line %d, "+
 				"so the order of its records is unknown; export one form in all rows", handle, own[0].lineNumber)}
+		case current.isInteger && slices.ContainsFunc(own, func(other *submission) bool { return haveDifferentTimeUnits(current.submitted, other.submitted) }):
+			return nil, lineError{current.lineNumber, fmt.Errorf("submitted of account %q looks like Unix times in different units, such as seconds and milliseconds, "+
+				"so the order of its records is unknown; export one unit in all rows", handle)}
 		case len(latest) == 0 || current.submitted > latest[0].submitted:
 			latest = []*submission{current}
 		case current.submitted == latest[0].submitted:

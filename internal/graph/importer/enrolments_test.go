@@ -110,3 +110,12 @@ func TestIntegerAndTimeOfOneAccountAreNotCompared(t *testing.T) {
 		t.Errorf("got error %v, expected one about an integer and a time", err)
 	}
 }
+
+func TestUnixTimesInDifferentUnitsAreNotCompared(t *testing.T) {
+	for rows, isValid := range map[string]bool{formatRow("1799000000000", 1) + formatRow("1805565731", 3): false, formatRow("999999999", 1) + formatRow("1000000000", 3): true} {
+		options := input{follows: "a,b\n", enrolments: "account,enrolment,submitted\n" + rows}.writeFiles(t)
+		if _, err := Import(t.Context(), options); (err == nil) != isValid || err != nil && !strings.Contains(err.Error(), "different units") {
+			t.Errorf("%q: got error %v, expected it to be valid: %t", rows, err, isValid)
+		}
+	}
+}

@@ -46,9 +46,10 @@ type Options struct {
 }
 
 type importer struct {
-	options  Options
-	builder  graph.Builder
-	ordinals map[string]int32 // by handle
+	options        Options
+	builder        graph.Builder
+	ordinals       map[string]int32 // by handle
+	claimedHandles []claimedHandle  // see keepPooledAccounts
 	// unlistedStake is the stake of an account that appears only in the follows.
 	unlistedStake uint64
 	// commentedWords maps the words of tableReader.commentedWords to their locations.
@@ -104,7 +105,7 @@ func Import(ctx context.Context, options Options) (*graph.Snapshot, error) {
 		defer previous.Close()
 		m.builder.Previous, m.builder.RefusesShrink = previous, options.replacesPrevious() && !options.AllowShrink
 	}
-	for _, readInput := range []func(context.Context) error{m.readAccounts, m.keepPooledAccounts, m.readFollows, m.readEnrolments} {
+	for _, readInput := range []func(context.Context) error{m.readAccounts, m.checkReplacedOutput, m.keepPooledAccounts, m.readFollows, m.restoreClaimedHandles, m.readEnrolments} {
 		if err := readInput(ctx); err != nil {
 			return nil, err
 		}

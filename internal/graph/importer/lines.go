@@ -52,7 +52,7 @@ func newLineReader(input io.Reader) (*lineReader, error) {
 	if magic, _ := buffered.Peek(len(gzipMagic)); string(magic) == gzipMagic {
 		decompressed, err := gzip.NewReader(buffered)
 		if err != nil {
-			return nil, err
+			return nil, lineError{1, fmt.Errorf("the gzip header is damaged or truncated: %w", err)}
 		}
 		input = decompressed
 	}

@@ -19,8 +19,8 @@ import (
 
 const formatDisplacement = "the handle %q has passed to another account, so the account %s of a sign-up is called %q again"
 
-// keepPooledAccounts adds the pooled accounts of the previous snapshot that the accounts file lacks, and the keys of those
-// that it lists without one.
+// keepPooledAccounts adds the pooled accounts of the previous snapshot that the accounts file lacks, under their provisional
+// handles, and the keys of those that it lists without one.
 func (m *importer) keepPooledAccounts(context.Context) error {
 	previous := m.builder.Previous
 	if previous == nil {
@@ -43,17 +43,55 @@ func (m *importer) keepPooledAccounts(context.Context) error {
 			}
 			continue
 		}
+		claim := claimedHandle{handle: account.Handle}
+		account.Handle = account.ID.FormatProvisionalHandle()
 		if _, isTaken := m.ordinals[account.Handle]; isTaken {
-			provisional := account.ID.FormatProvisionalHandle()
-			if _, isTaken := m.ordinals[provisional]; isTaken {
-				return fmt.Errorf("%s: %q is the provisional handle of a sign-up; give it the id %s, or delete the row", describePath(m.options.AccountsPath), provisional, account.ID)
-			}
-			m.logf(m.options.AccountsPath, formatDisplacement, account.Handle, account.ID, provisional)
-			account.Handle = provisional
+			return fmt.Errorf("%s: %q is the provisional handle of a sign-up; give it the id %s, or delete the row", describePath(m.options.AccountsPath), account.Handle, account.ID)
 		}
-		m.addAccount(account)
+		if claim.ordinal = m.addAccount(account); claim.handle != account.Handle {
+			m.claimedHandles = append(m.claimedHandles, claim)
+		}
 	}
 	return nil
+}
+
+// claimedHandle is the handle that the previous snapshot has granted to a pooled account.
+type claimedHandle struct {
+	ordinal int32
+	handle  string
+}
+
+// restoreClaimedHandles follows the files that can name an account. Only its ID identifies a pooled account there, so a handle
+// that they use is another account's.
+func (m *importer) restoreClaimedHandles(context.Context) error {
+	for _, claim := range m.claimedHandles {
+		account := &m.builder.Accounts()[claim.ordinal]
+		if _, isTaken := m.ordinals[claim.handle]; isTaken {
+			m.logf(m.options.PreviousPath, formatDisplacement, claim.handle, account.ID, account.Handle)
+		} else {
+			account.Handle, m.ordinals[claim.handle] = claim.handle, claim.ordinal
+		}
+	}
+	return nil
+}
+
+// checkReplacedOutput refuses an import that would replace the only listing of sign-ups with a snapshot that lacks them.
+func (m *importer) checkReplacedOutput(context.Context) error {
+	if m.builder.Previous != nil || m.options.AllowShrink {
+		return nil
+	}
+	replaced, err := graph.Open(m.options.OutputPath)
+	if err != nil {
+		return nil //nolint:nilerr // there is no snapshot to lose
+	}
+	defer replaced.Close()
+	pooledCount := 0
+	for _, account := range m.builder.Accounts() {
+		if account.ID.IsPooled() {
+			pooledCount++
+		}
+	}
+	return graph.CheckPooledCount(pooledCount, replaced.Summarize().PooledCount, m.options.OutputPath)
 }
 
 // displacePooledAccount frees handle for the account id, if a pooled account has claimed it.

@@ -37,6 +37,21 @@ func isInteger(text string) bool {
 	return err == nil
 }
 
+// findTimeUnit returns the number of units in a second if number is a Unix time of the years 2001 to 2096, and otherwise 0.
+func findTimeUnit(number int64) int64 {
+	for _, unitCount := range []int64{1, 1e3, 1e6, 1e9} {
+		if seconds := number / unitCount; seconds >= 1e9 && seconds < 4e9 {
+			return unitCount
+		}
+	}
+	return 0
+}
+
+func haveDifferentTimeUnits(first, second int64) bool {
+	firstUnit, secondUnit := findTimeUnit(first), findTimeUnit(second)
+	return firstUnit != 0 && secondUnit != 0 && firstUnit != secondUnit
+}
+
 // parseSubmitted returns a serial number, or a time in microseconds. defaultZone applies to a time without a zone. If it
 // is empty, such a time is an error: local times repeat when daylight saving ends, so a replaced key could win.
 func parseSubmitted(text, defaultZone string) (int64, error) {
