@@ -198,7 +198,7 @@ func (r *eventReader) appendStored(page *message.Page, owner *core.Account, stor
 		if owner.Policy().HistoryDays > 0 {
 			event.Conversation = transcript.IdentifyConversation(owner.ID(), stored.Peer, &event.Content)
 		}
-		event.NamedRecipients = r.Epochs.NameRecipients(event.Recipients)
+		event.NamedRecipients = r.Epochs.SelectNames(stored.Epoch).NameRecipients(event.Recipients)
 		if stored.Type == record.TypeSent && stored.FanOut.IsShared() {
 			event.Peer, event.PeerID = "", identity.AccountID{}
 		}
@@ -213,7 +213,7 @@ func (r *eventReader) getPeerName(stored *record.Event) string {
 	case active != nil && active.Number == stored.Epoch && len(stored.PeerHandle) > 0:
 		return r.strings.copyString(stored.PeerHandle)
 	}
-	return r.Epochs.GetName(stored.Peer)
+	return r.Epochs.SelectNames(stored.Epoch).GetName(stored.Peer)
 }
 
 func (r *eventReader) formatCursor(owner *core.Account, cursor mailbox.Cursor) message.Cursor {

@@ -49,9 +49,10 @@ func (e *Environment) ShowEphemeral(now clock.Instant, recipient *Account, recei
 	}
 	copy(state.recentIDs[1:], state.recentIDs[:])
 	state.recentIDs[0] = received.ID
-	arrival.Type, arrival.ID, arrival.SentAt, arrival.Peer = message.EventEphemeral, received.ID, time.UnixMicro(received.SentAt).UTC(), e.Epochs.GetName(arrival.PeerID)
+	names := e.Epochs.SelectNames(arrival.Epoch)
+	arrival.Type, arrival.ID, arrival.SentAt, arrival.Peer = message.EventEphemeral, received.ID, time.UnixMicro(received.SentAt).UTC(), names.GetName(arrival.PeerID)
 	arrival.Content, _ = protocol.DecodeContent(bytes.Clone(received.Content)) // its sender or Request.Decode has checked it
-	if arrival.NamedRecipients = e.Epochs.NameRecipients(arrival.Recipients); recipient.Policy().HistoryDays > 0 {
+	if arrival.NamedRecipients = names.NameRecipients(arrival.Recipients); recipient.Policy().HistoryDays > 0 {
 		arrival.Conversation = transcript.IdentifyConversation(recipient.ID(), arrival.PeerID, &arrival.Content)
 	}
 	for _, watcher := range recipient.Volatile.Watchers {

@@ -89,6 +89,15 @@ func (s *EpochSet) ResolveName(name string) (id identity.AccountID, found bool) 
 	return identity.ParseAccountID(name)
 }
 
+// SelectNames returns the set that names the accounts in an event of the epoch with that number. A relay that is late accepts messages
+// of an epoch before it activates that, and by then a handle of its active epoch may be another account's.
+func (s *EpochSet) SelectNames(number uint64) *EpochSet {
+	if s.Active == nil || number <= s.Active.Number {
+		return s
+	}
+	return &EpochSet{Active: s.FindByNumber(number)}
+}
+
 // GetName is the inverse of ResolveName. A former handle is never shown, because it may belong to
 // another account by now.
 func (s *EpochSet) GetName(id identity.AccountID) string {

@@ -18,7 +18,8 @@ type ephemeralSender struct {
 	transmitter *transmitter
 }
 
-// submitEphemeral succeeds without sending while the relay is congested, so that no client repeats the request.
+// submitEphemeral drops a message that a stored one would wait for: while the relay is congested, or the epoch
+// does not list the sender's key. It succeeds even then, so that no client repeats the request.
 func (s ephemeralSender) submitEphemeral(now clock.Instant, sender *core.Account, request *message.Submission) error {
 	if err := s.validateEphemeral(now, sender, request); err != nil {
 		return err
@@ -38,7 +39,7 @@ func (s ephemeralSender) submitEphemeral(now clock.Instant, sender *core.Account
 	for offset, recipient := range s.addressed {
 		switch {
 		case slices.Contains(s.addressed[:offset], recipient):
-		case s.Load.HasSpareCapacity(now):
+		case sender.Locate(s.Epochs.Active).Key != nil && s.Load.HasSpareCapacity(now):
 			s.transmitEphemeral(now, sender, recipient, &sent)
 		default:
 			s.Counters.EphemeralDropped.Increment()
