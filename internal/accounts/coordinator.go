@@ -26,8 +26,10 @@ type Config struct {
 	// Store is nil in a group. Each of its shards has a Coordinator, for which it is the only one, and IsOwnAccount.
 	Store        Store
 	IsOwnAccount func(identity.AccountID) bool
-	Process      Process
-	Destinations Destinations // only a redirect and CheckNotImported use it
+	// QueryOtherPools, in a group, returns the highest Pool.FindHandleUse of the other shards. It may block.
+	QueryOtherPools func(handle string) HandleUse
+	Process         Process
+	Destinations    Destinations // only a redirect and CheckNotImported use it
 
 	// Post queues an input, after which the driver calls Advance. It never blocks, and may be called on any goroutine.
 	Post func(input func())
@@ -116,7 +118,7 @@ func New(config Config) *Coordinator {
 		shards: c.shards, placement: c.placement, process: config.Process, load: &c.load, limits: config.Limits, logger: config.Logger, requestMaintenance: c.requestMaintenance,
 	}
 	c.rebalancer = &rebalancer{shards: c.shards, placement: c.placement, index: c.index, operations: c.operations, load: &c.load, limits: config.Limits, logger: config.Logger}
-	c.Pool = &Pool{coordinator: c, provisional: map[identity.AccountID]bool{}}
+	c.Pool = &Pool{coordinator: c, provisional: map[identity.AccountID]bool{}, markedHandles: map[string]bool{}}
 	c.StartTask(c.runMaintenance)
 	return c
 }

@@ -34,7 +34,8 @@ type Pool struct {
 	indexedEpoch uint64 // 0 if the index must be rebuilt
 	isIndexing   bool
 
-	creationCount int // in progress
+	markedHandles map[string]bool // see markHandle
+	creationCount int             // in progress
 }
 
 func (p *Pool) inspectAccount(id identity.AccountID) pooledAccount {

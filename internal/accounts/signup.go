@@ -5,7 +5,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/enrolment"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -71,6 +70,10 @@ func (p *Pool) Redeem(t *Task, request client.SignUp) (status client.HandleStatu
 		if err := p.checkOwnable(t, r); err != nil {
 			return status, false, err
 		}
+		if err := p.markHandle(t, r.account, r.handle); err != nil {
+			return status, false, err
+		}
+		defer delete(p.markedHandles, r.handle)
 	}
 	status, err = p.changeHandle(t, r.account, func(now clock.Instant, n *node.Node, account pooledAccount) error {
 		return p.transferAccount(now, n, account, r)
@@ -101,18 +104,6 @@ func (p *Pool) checkOwnable(t *Task, r redemption) error {
 			`the relay's operator sends them the output of "hypermesh account requests"`)
 	}
 	return p.coordinator.shards.checkTokenUnused(r.account, r.token)
-}
-
-// checkHandle refuses a handle that the account id cannot get, as far as this relay knows.
-func (p *Pool) checkHandle(id identity.AccountID, handle string) error {
-	if err := enrolment.CheckClaimedHandle(handle); err != nil {
-		return message.Refuse(message.CodeInvalid, "%v", err)
-	}
-	_, isTaken := p.coordinator.shards.findListedID(handle, (*graph.Snapshot).FindHandle)
-	if rival, found := p.requested[handle]; isTaken || found && rival != id && p.inspectAccount(rival).describeHandle().RequestedHandle == handle {
-		return message.Refuse(message.CodeConflict, "the handle %q is taken; choose another", handle)
-	}
-	return nil
 }
 
 // transferAccount appends the records of a sign-up. After a crash between any two, the account is not free, and the
@@ -201,11 +192,12 @@ func (p *Pool) RequestHandle(t *Task, id identity.AccountID, handle string) (cli
 		err = p.prepareIndex(t)
 	}
 	if err == nil {
-		err = p.checkHandle(id, normalized.Account)
+		err = p.markHandle(t, id, normalized.Account)
 	}
 	if err != nil {
 		return client.HandleStatus{}, err
 	}
+	defer delete(p.markedHandles, normalized.Account)
 	return p.changeHandle(t, id, func(now clock.Instant, n *node.Node, account pooledAccount) error {
 		if !account.isProvisional() {
 			return message.Refuse(message.CodeConflict, "account %s has no provisional handle; only the publishing network can rename it", id)

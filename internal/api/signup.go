@@ -104,6 +104,11 @@ func (s signUpService) signUp(w http.ResponseWriter, r *http.Request) error {
 		token = message.GenerateAccountToken(true)
 		request.TokenSHA256 = client.HashToken(token).SHA256
 	}
+	if listed, err := s.handler.backend.GetAddress(strings.TrimSpace(request.Handle)); err == nil {
+		if _, err := s.findListedAccount(r.Context(), request, listed.ID); isTemporary(err) { // before the invitation is reserved for this token
+			return err
+		}
+	}
 	var result client.SignedUp
 	var needsCreation bool
 	result.HandleStatus, needsCreation, err = s.pool.Redeem(r.Context(), request)
@@ -123,7 +128,7 @@ func (s signUpService) signUp(w http.ResponseWriter, r *http.Request) error {
 }
 
 // createListedAccount spends a reserved invitation on an account that the graph has. While a repetition may still create
-// that account, the invitation stays reserved for it.
+// that account, the invitation stays reserved for it, and the refusal tells the client to keep its token.
 func (s signUpService) createListedAccount(ctx context.Context, request client.SignUp, isRepeatable bool) (client.SignedUp, error) {
 	created, err := s.admin.CreateAccount(ctx, client.NewAccount{Account: request.Handle, TokenSHA256: request.TokenSHA256})
 	switch {
@@ -131,8 +136,10 @@ func (s signUpService) createListedAccount(ctx context.Context, request client.S
 		return describeEnrolment(created), s.pool.FinishRedemption(ctx, request, true)
 	case message.HasCode(err, message.CodeConflict):
 		err = message.Refuse(message.CodeConflict, "this relay already hosts account %q, or another with that token; if it is yours, ask the operator for a token", request.Handle)
-	case isRepeatable || !message.HasCode(err, message.CodeNotReady):
+	case !message.HasCode(err, message.CodeNotReady):
 		return client.SignedUp{}, err
+	case isRepeatable:
+		return client.SignedUp{}, message.RefuseTemporarily(message.CodeUnavailable, "the invitation is reserved for this token_sha256; repeat the same request: %v", err)
 	}
 	return client.SignedUp{}, errors.Join(s.pool.FinishRedemption(ctx, request, false), err)
 }
@@ -145,11 +152,15 @@ func (s signUpService) findCreatedAccount(ctx context.Context, request client.Si
 	} else if err != nil {
 		return client.SignedUp{}, message.ErrInvalidInvitation
 	}
-	var found client.SignedUp
-	request.Handle = listed.ID
+	return s.findListedAccount(ctx, request, listed.ID)
+}
+
+// findListedAccount is findOwnAccount at the shard of the account with that ID. It returns ErrInvalidInvitation in place of zero.
+func (s signUpService) findListedAccount(ctx context.Context, request client.SignUp, id string) (found client.SignedUp, err error) {
+	request.Handle = id
 	if remote := s.handler.remote; remote != nil {
 		shardIndexes := []int{NoShard}
-		remote.routeNames([]string{listed.ID}, shardIndexes)
+		remote.routeNames([]string{id}, shardIndexes)
 		found, err = callFindSignUp.Invoke(ctx, remote.front, shardIndexes[0], request)
 	} else {
 		found, err = s.findOwnAccount(ctx, request)
@@ -166,7 +177,8 @@ func (s signUpService) findOwnAccount(ctx context.Context, request client.SignUp
 	if isTemporary(err) {
 		return client.SignedUp{}, err
 	}
-	if !slices.ContainsFunc(tokens, func(token client.Token) bool { return !token.Void && strings.HasPrefix(request.TokenSHA256, token.ID) }) {
+	hash, err := message.ParseTokenDigest(request.TokenSHA256, true)
+	if err != nil || !slices.ContainsFunc(tokens, func(token client.Token) bool { return !token.Void && token.ID == hash.FormatID() }) {
 		return client.SignedUp{}, nil
 	}
 	created, err := s.admin.SignEnrolment(ctx, request.Handle)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"unicode"
 
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/wire"
@@ -64,6 +65,11 @@ func ParseClaim(text string) (claim Claim, err error) {
 	return claim, nil
 }
 
+// isInvisible reports whether character lets a handle look like another. It excepts the joiners, which some scripts need.
+func isInvisible(character rune) bool {
+	return unicode.In(character, unicode.Cf, unicode.Zl, unicode.Zp, unicode.Other_Default_Ignorable_Code_Point) && !unicode.Is(unicode.Join_Control, character)
+}
+
 // CheckClaimedHandle returns why no pooled account may have handle, which is otherwise valid, or nil.
 func CheckClaimedHandle(handle string) error {
 	_, isID := identity.ParseAccountID(handle)
@@ -73,6 +79,8 @@ func CheckClaimedHandle(handle string) error {
 		return fmt.Errorf("handle %q has the form of an account's ID or provisional handle", handle)
 	case strings.TrimSpace(handle) != handle:
 		return fmt.Errorf("handle %q starts or ends with white space", handle)
+	case strings.ContainsFunc(handle, isInvisible):
+		return fmt.Errorf("handle %+q has a character that is invisible or changes the direction of the text", handle)
 	case strings.IndexAny(handle, "=+-@#%") == 0: // a formula or a comment in the publishers' files
 		return fmt.Errorf("handle %q starts with %q, expected none of = + - @ # %%", handle, handle[:1])
 	}

@@ -95,6 +95,7 @@ func (s *groupShard) suspendTerms(member *groupMember, cause error) {
 func (s *groupShard) openTerm(member *groupMember, front *api.Handler) (*term, error) {
 	m, loaded := s.machine, s.machine.host.configuration
 	loaded.key, loaded.limits.Process.MaxShards = m.shardKeys[0], 1
+	loaded.limits.Process.SignUpPool = dividePool(loaded.limits.Process.SignUpPool, len(m.shards))
 	running, fail := context.WithCancelCause(member.lifetime)
 	r := newRelay(running, fail, loaded, m.host.process)
 	member.SetDraining(true)
@@ -102,7 +103,9 @@ func (s *groupShard) openTerm(member *groupMember, front *api.Handler) (*term, e
 	t.close = sync.OnceFunc(t.releaseResources)
 	r.shardKeys, r.shardIDs = m.shardKeys[s.index:s.index+1], m.shardIDs[s.index:s.index+1]
 	r.primary.listedIndex, r.primary.batcher.countExchanges = s.index, t.exchangeCount.Load
-	r.createCoordinator(accounts.Config{RelayIDs: m.shardIDs, IsOwnAccount: func(id identity.AccountID) bool { return t.shardMap.findShard(id) == s.index }})
+	r.createCoordinator(accounts.Config{
+		RelayIDs: m.shardIDs, QueryOtherPools: t.queryOtherPools, IsOwnAccount: func(id identity.AccountID) bool { return t.shardMap.findShard(id) == s.index },
+	})
 	t.shardMap = shardMap{r.placement, len(m.shards)}
 	var initial []accountstore.Record
 	for _, record := range m.initialAccounts {

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -107,7 +109,7 @@ func TestSignedUpAccountWorksAtOnceAndGetsItsHandle(t *testing.T) {
 		if first.Ready || !second.Ready || first.ID == second.ID {
 			t.Errorf("the invitations are %+v and %+v, expected two accounts, and only the second to be ready", first, second)
 		}
-		for _, handle := range []string{"", "=1", first.ID, "new-" + first.ID[:20], strings.Repeat("x", 256)} {
+		for _, handle := range []string{"", "=1", first.ID, "new-" + first.ID[:20], strings.Repeat("x", 256), "dana\u202egnp", "da\u200bna"} {
 			newApplicant(handle, first).expectRefusal(home, client.CodeInvalid)
 		}
 		newApplicant(friend.Handle, first).expectRefusal(home, client.CodeConflict)
@@ -313,5 +315,81 @@ func TestSignUpWithoutATokenHashCannotBeRepeated(t *testing.T) {
 				t.Errorf("the status is %d, expected %d", response.StatusCode, expected)
 			}
 		}
+	})
+}
+
+func TestOneSignUpGetsEachHandle(t *testing.T) {
+	relaytest.RunTable(t, signUpHomes, func(t *testing.T, mesh *relaytest.Mesh, start func(*relaytest.Mesh) (*relaytest.Relay, *relaytest.Account)) {
+		home, _ := start(mesh)
+		invitations, tasks := make([]client.Invitation, 9), sync.WaitGroup{}
+		for index := range invitations {
+			invitations[index] = createInvitation(home)
+		}
+		publishChanges(mesh, "", home)
+		newApplicant("dana", invitations[0]).signUp(home)
+		var successCount atomic.Int32
+		for _, invitation := range invitations[1:3] {
+			newApplicant("dana", invitation).expectRefusal(home, client.CodeConflict)
+		}
+		erin := newApplicant("erin", invitations[1]).signUp(home)
+		relaytest.ExpectRefusal(relaytest.GetError(erin.API().RequestHandle(t.Context(), "dana")), client.CodeConflict)
+		for _, invitation := range invitations[2:] {
+			relaytest.Go(t, &tasks, func() {
+				if _, err := newApplicant("frank", invitation).trySignUp(home); err == nil {
+					successCount.Add(1)
+				} else {
+					relaytest.ExpectRefusal(err, client.CodeConflict)
+				}
+			})
+		}
+		if tasks.Wait(); successCount.Load() != 1 {
+			t.Errorf("%d concurrent sign-ups have one handle, expected 1", successCount.Load())
+		}
+	})
+}
+
+func TestPoolSizeAppliesToTheWholeGroup(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, member, _ := startGroup(mesh, "process.signup_pool=30")
+		createInvitation(member.Home)
+		if count := len(relaytest.Must(member.Home.Admin.ListSignUpRequests(t.Context()))); count != 30+3 {
+			t.Errorf("the group reserves %d accounts, expected 30 and one for each of 3 shards", count)
+		}
+	})
+}
+
+func TestSignUpWithAnUppercaseHashIsRepeated(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		home, _ := signUpHomes["one shard"](mesh)
+		listed := newApplicant("filler1", createInvitation(home))
+		listed.request.TokenSHA256 = strings.ToUpper(listed.request.TokenSHA256)
+		listed.signUp(home)
+		listed.signUp(home)
+	})
+}
+
+func TestRefusedSignUpLeavesItsInvitationValid(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		const shardCount, handle = 5, "filler1"
+		group, _, _ := startSpreadGroup(mesh, 5, shardCount)
+		group.ShardIndex = int(accounts.HashToShard(identity.DeriveAccountID(handle), shardCount))
+		home, failed := group.WaitForRedundancy()
+		shards := home.GetOwnGroupStatus().Shards
+		var invitation client.Invitation
+		for isIndependent := false; !isIndependent; {
+			invitation = createInvitation(home)
+			id, _ := identity.ParseAccountID(invitation.ID)
+			voters := shards[accounts.HashToShard(id, shardCount)].Voters
+			isIndependent = !slices.Contains(voters, failed[0].String()) || !slices.Contains(voters, failed[1].String())
+		}
+		for _, machine := range failed {
+			machine.Kill()
+		}
+		time.Sleep(10 * time.Second)
+		relaytest.ExpectRefusal(relaytest.GetError(home.Client.SignUp(t.Context(), client.SignUp{Handle: handle, Invite: invitation.Invite})), client.CodeNotReady)
+		for _, machine := range failed {
+			machine.Start()
+		}
+		newApplicant(handle, invitation).signUp(home)
 	})
 }
