@@ -211,3 +211,30 @@ func TestLeaderAndFollowerArchiveAndExpireAlike(t *testing.T) {
 		t.Error("the log was never trimmed")
 	}
 }
+
+// The leader has seen the keys only in a checkpoint, and one run is too small for them.
+func TestRunKeepsTheKeysOfAReplayFromAnEarlierStart(t *testing.T) {
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CheckpointBytes, limits.HistoryMessages = 2<<10, 64 })
+	home := sender.home
+	home.log.capacity = 200 << 10
+	w.startFollowers()
+	var bodies []string
+	deliver := func(count int) {
+		for range count {
+			bodies = append(bodies, fmt.Sprint(len(bodies)))
+			sender.deliverEach(recipient, bodies[len(bodies)-1])
+			readAndAcknowledge(sender, recipient)
+		}
+	}
+	deliver(64)
+	follower := home.follower
+	w.hasFollowers, home.follower = false, nil
+	home.restart()
+	home.follower = follower
+	deliver(4)
+	expectBetween(t, "runs", home.getCount("archived_runs"), 1, 4)
+	home.restart()
+	expectEqual(t, "history size", home.engine.Status().HistoryMessages, len(bodies))
+	sender.deliverEach(recipient, bodies...)
+	expectEqual(t, "repeated submissions", home.getCount("submissions_repeated"), len(bodies))
+}

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxRunEntries of the history make 150 runs on a shard at its peak. With more entries, each checkpoint restates more of
-	// them; with more runs, an export reads more pages.
-	maxRunEntries = 1 << 17
+	// A run for each maxResidentEntries of the history makes 150 on a shard at its peak. With more entries, each checkpoint
+	// restates more of them; with more runs, an export reads more pages.
+	maxResidentEntries = 1 << 17
 	// A run takes at most this part of the log's capacity, because a trim must have space to copy it whole.
 	runCapacityDivisor = 128
 	// A pair stays in memory for minPairIdleTime after its last use, which covers its requests in flight.
@@ -23,7 +23,7 @@ const (
 	pairSamplingInterval = time.Second
 	// maxClockLead is how far ahead the clock of a pair's sender may be, and so delay the expiry of its run.
 	maxClockLead = time.Minute
-	// maxPairBytes bounds the items of one pair, which has up to 65,536 fingerprints.
+	// maxPairBytes bounds the items of one pair, which has up to 65,536 fingerprints, and so those of one chunk of the history.
 	maxPairBytes = 2 << 20
 	collectCost  = 128 // of adding one item to a run, relative to copying one byte
 )
@@ -34,12 +34,13 @@ const (
 type archival struct {
 	*compactor
 	// collectItem adds the next items to builder, unless it has all.
-	collectItem func(now clock.Instant) (isDone bool)
-	builder     archive.Builder
-	content     *archive.Content // nil until it is built
-	run         record.Run
-	newestAt    clock.Instant // from which the run's age counts
-	isAppended  bool
+	collectItem  func(now clock.Instant) (isDone bool)
+	builder      archive.Builder
+	content      *archive.Content // nil until it is built
+	run          record.Run
+	newestAt     clock.Instant // from which the run's age counts
+	isAppended   bool
+	continuation *archival // the job that follows at once, or nil
 
 	selection state.PairSelection
 	evictions []plannedEviction // that have yet to be appended
@@ -50,46 +51,55 @@ type plannedEviction struct {
 	slot dedup.Slot
 }
 
+// getMaxRunBytes returns the archive.Builder.Size above which a run takes no further pair or chunk.
 func (c *compactor) getMaxRunBytes() int {
-	return int(min(archive.MaxRunBytes, c.Log.GetCapacity()/runCapacityDivisor))
+	return int(min(archive.MaxRunBytes-maxPairBytes, c.Log.GetCapacity()/runCapacityDivisor))
 }
 
 // beginArchival starts a run of the history or of the pairs, if too many are in memory.
 func (c *compactor) beginArchival(now clock.Instant, start store.Position) (hasBegun bool) {
-	planned, byteCount := c.planHistoryRun()
-	if planned == nil {
-		planned, byteCount = c.planPairRun(now)
+	var planned *archival
+	var byteCount int64
+	if history := c.State.History(); history.ResidentCount() > min(c.Limits.HistoryMessages, maxResidentEntries) {
+		if byteCount = int64(history.ResidentCount()) * historyEntrySize; c.hasSpaceFor(start, byteCount) {
+			replacesBefore := c.appendCheckpointRecord(now)
+			first, end := history.GetChunkRange()
+			planned = c.planHistoryRun(first, end, replacesBefore)
+		}
 	}
-	if planned == nil || !c.hasSpaceFor(start, byteCount) {
-		return false
+	if planned == nil {
+		if planned, byteCount = c.planPairRun(now); planned == nil || !c.hasSpaceFor(start, byteCount) {
+			return false
+		}
 	}
 	c.job = planned
 	c.beginJob(now, byteCount)
 	return true
 }
 
-func (c *compactor) planHistoryRun() (planned *archival, byteCount int64) {
-	history := c.State.History()
-	if history.ResidentCount() <= min(c.Limits.HistoryMessages, maxRunEntries) {
-		return nil, 0
-	}
-	entryCount := min(history.ResidentCount(), maxRunEntries, c.getMaxRunBytes()/historyEntrySize)
-	end, replacesBefore := history.PlanRun(entryCount)
-	if replacesBefore == 0 {
-		return nil, 0
-	}
-	a, number := &archival{compactor: c, run: record.Run{Table: record.TableHistory, ReplacesBefore: replacesBefore}, newestAt: -clock.Never}, uint64(0)
+// planHistoryRun takes the chunks from number to end, which have all entries of the records before replacesBefore. No smaller
+// part can be named by a position, because the order of restated entries depends on where a replay began. So if they need
+// several runs, only the last replaces them.
+func (c *compactor) planHistoryRun(number, end uint64, replacesBefore store.Position) *archival {
+	history, maxBytes := c.State.History(), c.getMaxRunBytes()
+	a := &archival{compactor: c, run: record.Run{Table: record.TableHistory}, newestAt: -clock.Never}
+	entryCount := min(history.ResidentCount(), maxBytes/historyEntrySize)
 	a.builder.Grow(entryCount, entryCount*historyEntrySize/2)
-	a.collectItem = func(now clock.Instant) bool {
+	a.collectItem = func(now clock.Instant) (isDone bool) {
 		first, _ := history.GetChunkRange()
-		if number = max(number, first); number >= end {
-			return true
+		switch number = max(number, first); {
+		case number >= end:
+			a.run.ReplacesBefore = replacesBefore
+		case a.builder.Size() > maxBytes:
+			a.continuation = c.planHistoryRun(number, end, replacesBefore)
+		default:
+			a.newestAt = max(a.newestAt, history.CollectChunk(now, number, &a.builder))
+			number++
+			return false
 		}
-		a.newestAt = max(a.newestAt, history.CollectChunk(now, number, &a.builder))
-		number++
-		return false
+		return true
 	}
-	return a, int64(entryCount) * historyEntrySize
+	return a
 }
 
 // planPairRun takes the pairs that have been idle for longest, until three quarters of Limits.ResidentPairs are left, and the
@@ -110,7 +120,7 @@ func (c *compactor) planPairRun(now clock.Instant) (planned *archival, byteCount
 		return nil, 0
 	}
 	a, slot := &archival{compactor: c, run: record.Run{Table: record.TablePairs}, selection: selection}, dedup.Slot(0)
-	maxBytes := min(c.getMaxRunBytes(), archive.MaxRunBytes-maxPairBytes)
+	maxBytes := c.getMaxRunBytes()
 	a.evictions = make([]plannedEviction, 0, 2*count)
 	a.builder.Grow(2*count, min(maxBytes, 2*count*pairSize))
 	a.collectItem = func(now clock.Instant) bool {
@@ -134,6 +144,8 @@ func (a *archival) collectPair(now clock.Instant, pair *dedup.Pair) {
 
 func (a *archival) runItem(now clock.Instant) (isDone bool, err error) {
 	switch itemCount := a.builder.Len(); {
+	case a.isAppended && a.continuation != nil:
+		a.job = a.continuation
 	case a.isAppended:
 		a.evictPairs(now)
 		return len(a.evictions) == 0, nil

@@ -83,8 +83,13 @@ func (c *compactor) visitLiveItems(visit func(position store.Position, byteCount
 			visit(pair.Position(), pairSize+int64(pair.AcceptedCount())*state.AcceptedSize)
 		}
 	}
+	hasVisited := map[*state.SharedMessage]bool{}
 	for retained := range c.State.Messages {
-		visit(retained.Position(), state.RecordOverhead+int64(retained.Size()))
+		size := retained.RecordSize()
+		if shared := retained.Shared(); shared != nil && !hasVisited[shared] {
+			size, hasVisited[shared] = retained.Size(), true
+		}
+		visit(retained.Position(), state.RecordOverhead+int64(size))
 	}
 	for number, endNumber := c.State.History().GetChunkRange(); number < endNumber; number++ {
 		position, entryCount := c.State.History().DescribeChunk(number)

@@ -166,36 +166,6 @@ func TestDeadOrBlockingRecipientDelaysNoOtherAndIsRetriedAlone(t *testing.T) {
 	expectEqual(t, "status", summarizeDeliveries(sender.getStatus(saved.ID)), "failed, 2 of 3, u4 failed")
 }
 
-func TestDeadRecipientAtItsLimitFailsAloneAtOnce(t *testing.T) {
-	for name, adjust := range map[string]func(*delivery.Limits){
-		"queue":   func(limits *delivery.Limits) { limits.PendingPerDestination = 16 },
-		"storage": func(limits *delivery.Limits) { limits.TotalMailboxBytes = 1 << 20 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, sender, live := newPair(t, adjust)
-			dead := w.users[2]
-			dead.home.crash()
-			sender.send(dead, "probe")
-			w.runFor(30 * time.Second)
-			for count := 0; sender.send(dead, fmt.Sprint(count)).err == nil; count++ {
-				w.runFor(20 * time.Millisecond)
-				readAndAcknowledge(sender)
-			}
-			for count := range 300 {
-				body := fmt.Sprint("list", count)
-				saved := sender.sendToAll(body, dead, live)
-				w.runFor(2 * time.Second / 3)
-				w.check(saved.err)
-				live.expectBodies(body)
-				expectEqual(t, "failure for the dead recipient", slices.ContainsFunc(sender.readNewEvents(), func(event message.Event) bool {
-					return event.Type == message.EventFailed && event.ID == saved.ID && event.Peer == dead.handle
-				}), true)
-				readAndAcknowledge(sender, live)
-			}
-		})
-	}
-}
-
 func TestHourlyLimitCountsRecipients(t *testing.T) {
 	w, sender, _ := newPair(t, nil)
 	sender.setRestriction(message.Restriction{MessagesPerHour: 4})
@@ -220,7 +190,7 @@ func TestKeyOfAListLastsAsLongAsAnyDelivery(t *testing.T) {
 	expectCode(t, sender.send(live, "body").err, message.CodeConflict)
 	w.runFor(2 * time.Hour)
 	w.users[3].deliverEach(w.users[4], "expires the history")
-	expectEqual(t, "status", summarizeDeliveries(sender.getStatus(saved.ID))[:6], "failed")
+	expectEqual(t, "status", summarizeDeliveries(sender.getStatus(saved.ID)), "failed, 1 of 2, u2 failed")
 	expectEqual(t, "ID of a repetition", sender.submit(submission).ID, saved.ID)
 
 	index, _ := w.epochs[0].Snapshot.FindHandle(live.handle)

@@ -7,10 +7,11 @@ import (
 )
 
 // Another process can fill the disk at any time. So the log keeps space allocated for what its records will
-// cause: each event that a message's outcome still needs, and one acknowledgement for each event.
+// cause: each event that a message's outcome still needs, the record that ends its retention, and one acknowledgement for each event.
 
 const (
 	noticeSize = state.RecordOverhead + state.OutcomeEventCharge - state.ChargeOverhead
+	expirySize = state.RecordOverhead + 120
 	ackSize    = state.RecordOverhead + 88
 	// maxReservedAcks bounds the reserve of large mailboxes, whose clients acknowledge many events at once.
 	maxReservedAcks = 1 << 17
@@ -27,7 +28,7 @@ func (s *storage) getDueAckBytes() int64 {
 
 func (s *storage) reserveDueSpace() {
 	if s.IsPromoted() {
-		s.Log.ReserveDueSpace(int64(s.State.MessageCounts().DueEvents)*noticeSize, s.getDueAckBytes())
+		s.Log.ReserveDueSpace(int64(s.State.MessageCounts().DueEvents)*noticeSize+int64(s.State.MessageCount())*expirySize, s.getDueAckBytes())
 	}
 }
 
@@ -51,3 +52,6 @@ func (s *storage) CheckSettingSpace() error {
 	}
 	return nil
 }
+
+// GetRefusalLimit implements send.Storage.
+func (s *storage) GetRefusalLimit() int64 { return s.getAllowance() / 2 }

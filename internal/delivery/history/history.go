@@ -49,8 +49,9 @@ type Chunk struct {
 	entries  []Entry
 	previous []uint32      // for each entry, the serial of its account's preceding one
 	addedAt  clock.Instant // History.getUptime when the newest entry was delivered
-	// The first and the last entry were added by the records at these positions, or just after those.
-	firstAdded, lastAdded store.Position
+	// lastStated is the position of the latest record that has added or restated one of the entries.
+	lastStated store.Position
+	isSealed   bool // it takes no more entries
 }
 
 // Entries returns the entries, which are read-only.
@@ -165,16 +166,25 @@ func (h *History) MeasureAge(now clock.Instant, chunk *Chunk) time.Duration {
 	return max(0, h.getUptime(now).Sub(chunk.addedAt))
 }
 
-// Add inserts entry unless it is present. The records from position on rebuild it, and the latest record that the
-// caller has applied is at applied.
-func (h *History) Add(deliveredAt clock.Instant, entry Entry, position, applied store.Position) {
-	if existing, _ := h.Find(entry.Account, entry.ID); existing == entry {
+// findEqual returns the chunk that has entry, or nil.
+func (h *History) findEqual(entry Entry) *Chunk {
+	selected, hash := h.selectIndex(h.GetKey(entry.Account, entry.ID))
+	for _, serial := range selected.appendSerials(make([]uint32, 0, 4), hash, h.getLiveSerials()) {
+		if chunk := h.chunks.At(h.getChunkOffset(serial)); chunk.entries[serial%ChunkSize] == entry {
+			return chunk
+		}
+	}
+	return nil
+}
+
+// Add inserts entry, which the record at position states, unless it is present.
+func (h *History) Add(deliveredAt clock.Instant, entry Entry, position store.Position) {
+	if existing := h.findEqual(entry); existing != nil {
+		existing.lastStated = position
 		return
 	}
-	if length := h.config.ChunkLength; h.chunks.Len() == 0 || len(h.chunks.Back().entries) == length {
-		h.chunks.PushBack(&Chunk{
-			Position: position, entries: make([]Entry, 0, length), previous: make([]uint32, 0, length), addedAt: h.getUptime(deliveredAt), firstAdded: applied,
-		})
+	if length := h.config.ChunkLength; h.chunks.Len() == 0 || h.chunks.Back().isSealed || len(h.chunks.Back().entries) == length {
+		h.chunks.PushBack(&Chunk{Position: position, entries: make([]Entry, 0, length), previous: make([]uint32, 0, length), addedAt: h.getUptime(deliveredAt)})
 	}
 	chunk, live := h.chunks.Back(), h.getLiveSerials()
 	serial := live.first + live.count - ChunkSize + uint32(len(chunk.entries))
@@ -182,7 +192,7 @@ func (h *History) Add(deliveredAt clock.Instant, entry Entry, position, applied 
 	selected.insertSlot(slot{hash, serial}, live)
 	list := dense.Locate(&h.accounts, entry.Account)
 	chunk.entries, chunk.previous = append(chunk.entries, entry), append(chunk.previous, list.newest)
-	chunk.Position, chunk.lastAdded, chunk.addedAt = min(chunk.Position, position), applied, max(chunk.addedAt, h.getUptime(deliveredAt))
+	chunk.Position, chunk.lastStated, chunk.addedAt = min(chunk.Position, position), position, max(chunk.addedAt, h.getUptime(deliveredAt))
 	list.newest = serial
 	list.count++
 	h.entryCount++
@@ -197,24 +207,21 @@ func (h *History) AddRecord(now clock.Instant, age time.Duration, entries []Entr
 		h.PrefetchKey(h.GetKey(entries[index].Account, entries[index].ID))
 	}
 	for _, entry := range entries {
-		h.Add(now.Add(-age), entry, position, position)
+		h.Add(now.Add(-age), entry, position)
 	}
 }
 
-// PlanRemoval selects the oldest chunks, up to the number end, with at most maxCount entries. They have every entry that a record
-// before position has added. Once they are stored elsewhere, RemoveBefore(position) is safe, also in a History whose
-// chunks are aligned differently. position is 0 if that would remove nothing.
-func (h *History) PlanRemoval(maxCount int) (end uint64, position store.Position) {
-	count := min(maxCount/h.config.ChunkLength, h.chunks.Len()-1)
-	if count <= 0 || h.chunks.Front().lastAdded >= h.chunks.At(count).firstAdded {
-		return h.firstChunk, 0
+// SealChunk makes the next entry start a chunk, so that RemoveBefore the present position is exact however the chunks are aligned.
+func (h *History) SealChunk() {
+	if h.chunks.Len() > 0 {
+		h.chunks.Back().isSealed = true
 	}
-	return h.firstChunk + uint64(count), h.chunks.At(count).firstAdded
 }
 
-// RemoveBefore drops the chunks whose entries were all added by records before position.
+// RemoveBefore drops the oldest chunks, as long as no record from position on has stated one of their entries. The first
+// record of an entry would not do: a History that was rebuilt from a later start has seen only the restatement.
 func (h *History) RemoveBefore(position store.Position) {
-	for h.chunks.Len() > 0 && h.chunks.Front().lastAdded < position {
+	for h.chunks.Len() > 0 && h.chunks.Front().lastStated < position {
 		h.removeOldestChunk()
 	}
 }

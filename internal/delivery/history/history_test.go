@@ -28,8 +28,8 @@ func TestHistoryMatchesMapWhileChunksExpireAndSerialsWrap(t *testing.T) {
 			if found, _ := actual.Find(entry.Account, entry.ID); found != expected[key] {
 				t.Fatalf("serial %d: found %v, expected %v", serial, found, expected[key])
 			}
-			actual.Add(0, entry, 0, 0)
-			actual.Add(0, entry, 0, 0)
+			actual.Add(0, entry, 0)
+			actual.Add(0, entry, 0)
 			expected[key] = entry
 			if actual.chunks.Len() > 12 && actual.ExpireChunk(clock.Instant(1)) {
 				maps.DeleteFunc(expected, func(_ Key, stored Entry) bool { return stored.Epoch/chunkLength < actual.firstChunk-firstChunk })
@@ -47,36 +47,55 @@ func TestHistoryMatchesMapWhileChunksExpireAndSerialsWrap(t *testing.T) {
 	}
 }
 
-// Records have several entries, and the follower has started later, so no two boundaries need agree.
-func TestRemovalLosesNoEntryInAHistoryWithOtherChunks(t *testing.T) {
-	const chunkLength = 8
-	leader, follower := New(Config{ChunkLength: chunkLength}), New(Config{ChunkLength: chunkLength})
-	random, archived, count := rand.New(rand.NewPCG(1, 2)), map[Entry]bool{}, uint64(0)
-	for position := store.Position(1); position < 3000; position++ {
-		for range 1 + random.IntN(12) {
-			count++
-			if leader.Add(0, newEntry(0, count, 1), position, position); count > 3 {
-				follower.Add(0, newEntry(0, count, 1), position, position)
+// The follower has seen the first records of the entries, and the leader only their restatement. dc4c931b wrote runs that
+// end within that.
+func TestRemovalKeepsAnEntryThatWasRestatedFromItsPositionOn(t *testing.T) {
+	const entryCount, restatedAt = 40, 100
+	for before := store.Position(restatedAt); before <= restatedAt+entryCount; before++ {
+		follower := New(Config{ChunkLength: 8})
+		for _, start := range []store.Position{0, restatedAt} {
+			for key := range uint64(entryCount) {
+				follower.Add(0, newEntry(0, key, 1), start+store.Position(key))
 			}
 		}
-		if end, before := leader.PlanRemoval(random.IntN(10 * chunkLength)); before != 0 {
-			for number, _ := leader.GetChunkRange(); number < end; number++ {
-				for _, entry := range leader.FindChunk(number).Entries() {
-					archived[entry] = true
-				}
+		follower.RemoveBefore(before)
+		archivedCount := int(before - restatedAt)
+		for key := archivedCount; key < entryCount; key++ {
+			if _, exists := follower.Find(0, newEntry(0, uint64(key), 1).ID); !exists {
+				t.Fatalf("RemoveBefore(%d) has removed entry %d, which was not archived", before, key)
 			}
-			leader.RemoveBefore(before)
-			follower.RemoveBefore(before)
+		}
+		if expected := entryCount - archivedCount/8*8; follower.Len() != expected {
+			t.Errorf("RemoveBefore(%d) has left %d entries, expected %d", before, follower.Len(), expected)
 		}
 	}
-	for name, checked := range map[string]*History{"leader": leader, "follower": follower} {
-		for key := uint64(4); key <= count; key++ {
-			if _, exists := checked.Find(0, newEntry(0, key, 1).ID); !exists && !archived[newEntry(0, key, 1)] {
-				t.Fatalf("the %s has removed entry %d, which was not archived", name, key)
+}
+
+// Records have several entries, and the follower has started later, so only the sealed boundaries agree.
+func TestRemovalAtASealIsExactInAHistoryWithOtherChunks(t *testing.T) {
+	leader, follower := New(Config{ChunkLength: 8}), New(Config{ChunkLength: 8})
+	random, count, sealedCount, sealedAt := rand.New(rand.NewPCG(1, 2)), uint64(0), uint64(0), store.Position(0)
+	for position := store.Position(1); position < 3000; position++ {
+		if position%10 == 3 {
+			leader.SealChunk()
+			follower.SealChunk()
+			sealedCount, sealedAt = count, position
+			continue
+		}
+		for range 1 + random.IntN(12) {
+			count++
+			if leader.Add(0, newEntry(0, count, 1), position); count > 1 {
+				follower.Add(0, newEntry(0, count, 1), position)
 			}
 		}
-		if checked.Len() > 20*chunkLength {
-			t.Errorf("the %s has %d entries left", name, checked.Len())
+		if position%10 != 7 {
+			continue
+		}
+		for name, checked := range map[string]*History{"leader": leader, "follower": follower} {
+			checked.RemoveBefore(sealedAt)
+			if _, exists := checked.Find(0, newEntry(0, sealedCount+1, 1).ID); !exists || checked.Len() != int(count-sealedCount) {
+				t.Fatalf("the %s has %d entries, expected the %d after position %d", name, checked.Len(), count-sealedCount, sealedAt)
+			}
 		}
 	}
 }

@@ -3,6 +3,8 @@ package record
 import (
 	"encoding/binary"
 	"iter"
+	"math"
+	"math/bits"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -47,4 +49,42 @@ func (e *Event) SplitDeliveries() iter.Seq[Event] {
 
 func (e *Event) hasValidDeliveries() bool {
 	return e.Type == TypeSent && e.FanOut.Index == 0 && len(e.Deliveries) == e.FanOut.CountRecipients()*listedDeliverySize
+}
+
+// DeliverySet is a set of protocol.FanOut.Index.
+type DeliverySet [(math.MaxUint8 + 1) / 8]byte
+
+// Add adds index.
+func (s *DeliverySet) Add(index uint8) { s[index/8] |= 1 << (index % 8) }
+
+// Merge adds the members of other.
+func (s *DeliverySet) Merge(other DeliverySet) {
+	for offset := range s {
+		s[offset] |= other[offset]
+	}
+}
+
+// Count returns the number of members.
+func (s *DeliverySet) Count() (count int) {
+	for _, members := range s {
+		count += bits.OnesCount8(members)
+	}
+	return count
+}
+
+// An event of TypeSent without RoleMailbox is never shown, so no version reads its PeerHandle. That field holds the
+// deliveries of its message that have arrived, after deliveredSetPrefix, with which no handle starts.
+const deliveredSetPrefix = 0
+
+// GetDeliveredSet returns the deliveries that are known to have arrived before an event of TypeSent.
+func (e *Event) GetDeliveredSet() (delivered DeliverySet) {
+	if len(e.PeerHandle) > 0 && e.PeerHandle[0] == deliveredSetPrefix {
+		copy(delivered[:], e.PeerHandle[1:])
+	}
+	return delivered
+}
+
+// SetDeliveredSet sets the result of GetDeliveredSet. The event must not have RoleMailbox.
+func (e *Event) SetDeliveredSet(delivered DeliverySet) {
+	e.PeerHandle = append([]byte{deliveredSetPrefix}, delivered[:e.FanOut.LastIndex/8+1]...)
 }

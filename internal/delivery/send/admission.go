@@ -1,13 +1,11 @@
 package send
 
 import (
-	"cmp"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
-	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -19,8 +17,7 @@ const (
 	admitted admissionResult = iota
 	admittedToSecondShare
 	// A stalled recipient must not stop a message to others, so a delivery beyond its limits is saved, and fails at once.
-	refusedByQueues
-	refusedByStorage // it is forgotten too, since it does not fit its sender's share
+	refused
 )
 
 // admitMessage returns an error if the relay cannot take one more message of size bytes from sender. Otherwise it sets
@@ -37,11 +34,11 @@ func (s *submitter) admitMessage(now clock.Instant, sender *core.Account, delive
 	for index := range deliveries {
 		added := &deliveries[index]
 		var err error
-		if added.admitted, err = s.admitDelivery(now, sender, added.recipient, size*len(deliveries), hasAutoRetry); err == nil {
+		if added.admitted, err = s.admitDelivery(now, sender, added.recipient, size+(len(deliveries)-1)*state.ChargeOverhead, hasAutoRetry); err == nil {
 			continue
 		}
 		refusedCount++
-		if _, _, isStalled := s.scheduler.findPairState(sender, added.recipient); !isStalled || refusedCount == len(deliveries) {
+		if _, _, isStalled := s.scheduler.findPairState(sender, added.recipient); !isStalled || refusedCount == len(deliveries) || !s.fitsRefusal(sender) {
 			return err
 		}
 	}
@@ -52,26 +49,15 @@ func (s *submitter) admitMessage(now clock.Instant, sender *core.Account, delive
 func (s *submitter) admitDelivery(now clock.Instant, sender *core.Account, recipient identity.AccountID, totalSize int, hasAutoRetry bool) (admissionResult, error) {
 	isInSecondShare, err := s.storage.CheckStorage(now, sender, recipient, totalSize, hasAutoRetry)
 	if err != nil {
-		return refusedByStorage, err
+		return refused, err
 	}
 	if err := s.checkQueues(now, sender, recipient); err != nil {
-		return refusedByQueues, err
+		return refused, err
 	}
 	if isInSecondShare {
 		return admittedToSecondShare, nil
 	}
 	return admitted, nil
-}
-
-// failIfRefused follows startDelivery.
-func (s *submitter) failIfRefused(now clock.Instant, started *outgoing, result admissionResult) {
-	if result < refusedByQueues {
-		return
-	}
-	s.outbox.abortMessage(now, started, cmp.Or(started.conversation.getReason(), record.ReasonNoAnswer))
-	if result == refusedByStorage && started.IsRetained() {
-		s.outbox.forgetFailure(now, started)
-	}
 }
 
 // findPairState returns the recipient's destination and conversation, of which either may be nil, and

@@ -37,6 +37,7 @@ func (s *Sender) MergeSent(now clock.Instant, sender *core.Account, late *record
 // failLateSend retains late in place of any message with its ID, as unknown and to be settled.
 func (s *Sender) failLateSend(now clock.Instant, sender *core.Account, late *record.Event) {
 	late.Roles, late.Outcome, late.Reason = record.RoleState, record.OutcomeUnknown, record.ReasonDataLoss
+	s.State.FillDeliveredSet(&sender.Account, late)
 	_, effect := s.events.AppendEvent(now, sender, late, 0)
 	s.outbox.reportFailure(now, s.scheduler.openConversation(sender, late.Peer), initializeMessage(effect.Message), late.Outcome, late.Reason)
 	s.Counters.LateRecords.Increment()

@@ -4,7 +4,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
-	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -15,8 +14,7 @@ var lostKeysID = message.ID([]byte("hm-lost-keys-v1\x00"))
 // RecordLostKeys records that sender may have used idempotency keys that this log lacks.
 func (s *Sender) RecordLostKeys(now clock.Instant, sender *core.Account) {
 	entry := history.Entry{ID: lostKeysID, Deadline: s.Wall(now).UnixMicro(), Account: sender.Index(), Attempts: history.StatusDropped}
-	stored := record.Record{Kind: record.KindHistory, History: []record.HistoryEntry{{Sender: sender.ID(), Entry: entry}}}
-	s.events.AppendRecord(now, &stored, true)
+	s.outbox.appendHistoryEntry(now, sender, entry, true)
 	s.outbox.uncommittedSendsUntil = now.Add(s.Limits.Retention.Duration)
 }
 

@@ -39,6 +39,7 @@ type outgoing struct {
 	nonce               protocol.Nonce // of its tentative attempt, or 0
 	home                link.Peer      // to which its latest attempt or cancel request has taken a shortcut
 	attempts            uint32
+	refusedCharge       int32     // its part of outbox.refusedBytes
 	variation           variation // of the latest attempt or cancel request
 	state               attemptState
 	loadCount           uint8 // how often the loader has been asked for its next attempt's records
@@ -117,6 +118,7 @@ type outbox struct {
 
 	spareMessages freeList[outgoing]
 	secondShares  secondShares
+	refusedBytes  map[*core.Account]int64 // see failRefused
 
 	unsettledCount int
 
@@ -184,46 +186,66 @@ func (o *outbox) ReleaseMessage(durable *state.Message) {
 		return
 	}
 	o.secondShares.updateCharge(released)
+	o.releaseRefused(released)
 	o.stopSettling(released)
 }
 
 // expireOutbox forgets old failed and delivered messages. It runs when a message is resolved, so
 // an idle relay needs no timer for it.
 func (o *outbox) expireOutbox(now clock.Instant) {
-	failures := &o.failures
-	for failures.Len() > o.Limits.FailedMessages || failures.Len() > 0 && failures.Front().expiresAt <= now {
-		if expired := failures.PopFront(); expired.IsRetained() && expired.sender.Home().Phase == record.PhaseActive {
-			if expired.conversation != nil && failures.Len() < o.Limits.FailedMessages { // see abandonSettlements
-				expired.isPastRetention, expired.expiresAt = true, now.Add(o.Limits.Retention.Duration)
-				failures.PushBack(expired)
-				continue
-			}
-			o.forgetFailure(now, expired)
+	for failures := &o.failures; failures.Len() > 0; {
+		isExcess := failures.Len() > o.Limits.FailedMessages && o.Log.HasFreeSpace() // a full log takes no further message
+		if !isExcess && failures.Front().expiresAt > now {
+			break
+		}
+		switch oldest := failures.PopFront(); {
+		case !oldest.IsRetained() || oldest.sender.Home().Phase != record.PhaseActive:
+		case isExcess:
+			o.dropFailure(now, oldest)
+		case oldest.conversation != nil || o.hasLastingSibling(now, oldest): // see abandonSettlements
+			oldest.isPastRetention, oldest.expiresAt = true, now.Add(o.Limits.Retention.Duration)
+			failures.PushBack(oldest)
+		default:
+			o.expireFailures(now, oldest)
 		}
 	}
 	o.State.History().ExpireOldest(now)
 }
 
-func (o *outbox) forgetFailure(now clock.Instant, failed *outgoing) {
-	if failed.conversation != nil {
-		o.abandonSettlement(now, failed)
+// dropFailure forgets a failed message beyond Limits.FailedMessages, except for an idempotency key that has not expired.
+func (o *outbox) dropFailure(now clock.Instant, dropped *outgoing) {
+	if dropped.conversation != nil {
+		o.abandonSettlement(now, dropped)
 	}
-	if failed.expiresAt > now { // its idempotency key must stay
-		o.State.EvictFailure(now, &failed.Message, true)
-	} else {
-		o.expireFailure(now, failed)
+	if dropped.expiresAt > now {
+		o.appendHistoryEntry(now, dropped.sender, dropped.Summarize(history.StatusDropped), false)
+	}
+	o.appendExpiry(now, dropped)
+}
+
+// hasLastingSibling reports whether failed must stay for the status of its message, which lasts as long as any of its deliveries.
+func (o *outbox) hasLastingSibling(now clock.Instant, failed *outgoing) bool {
+	shared := failed.Shared()
+	return shared != nil && (shared.HasUnresolved() || shared.IsResolvedAfter(now.Add(o.Limits.GetNoticeMargin()-o.Limits.Retention.Duration)))
+}
+
+// expireFailures forgets expired and the other failed deliveries of its message. Its client may then use the idempotency key again.
+func (o *outbox) expireFailures(now clock.Instant, expired *outgoing) {
+	sender, fanOut, shared := expired.sender, expired.FanOut(), expired.Shared()
+	messageID := fanOut.ConvertID(expired.ID())
+	for index := range fanOut.CountRecipients() {
+		fanOut.Index = uint8(index)
+		if failed := o.findMessage(sender, fanOut.ConvertID(messageID)); failed != nil && failed.Shared() == shared {
+			o.appendExpiry(now, failed)
+		}
 	}
 }
 
-// expireFailure forgets a failed message durably, because its client may then use the idempotency key again.
-func (o *outbox) expireFailure(now clock.Instant, expired *outgoing) {
-	if !o.Log.HasFreeSpace() {
-		o.State.EvictFailure(now, &expired.Message, false)
-		return
-	}
-	o.appendExpiry(now, expired)
+func (o *outbox) appendHistoryEntry(now clock.Instant, sender *core.Account, entry history.Entry, isUrgent bool) {
+	o.events.AppendRecord(now, &record.Record{Kind: record.KindHistory, History: []record.HistoryEntry{{Sender: sender.ID(), Entry: entry}}}, isUrgent)
 }
 
+// appendExpiry uses the log's reserve if there is no other space.
 func (o *outbox) appendExpiry(now clock.Instant, expired *outgoing) {
 	event := record.Event{Roles: record.RoleExpired, Type: record.TypeSettled, Outcome: expired.Outcome(), Descriptor: expired.describe()}
 	o.events.AppendRecord(now, &record.Record{Kind: record.KindEvent, Account: expired.sender.ID(), Event: event}, false)
@@ -241,6 +263,7 @@ func (o *outbox) emitMessage(now clock.Instant, retained *outgoing, emit state.E
 		if retained.IsPending() && retained.IsOverdue() {
 			event.Roles |= record.RoleOverdue
 		}
+		o.State.FillDeliveredSet(retained.Sender(), event)
 		emit(&o.Buffers.Record)
 	}
 	return err

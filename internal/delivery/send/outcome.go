@@ -23,6 +23,9 @@ func (o *outbox) appendOutcome(now clock.Instant, c *conversation, resolved *out
 	case eventType != record.TypeDelivered:
 		event.Outcome = outcome
 	}
+	if outcome == record.OutcomeYes {
+		o.recordCompletion(now, resolved)
+	}
 	o.State.ExpectOutcome(&resolved.Message)
 	position, _ := o.events.AppendEvent(now, c.sender, &event, c.flow.CorrelationID())
 	c.outcomeEnd, resolved.outcomeEnd = position+1, position+1

@@ -115,12 +115,12 @@ func (o *outbox) abortMessage(now clock.Instant, pending *outgoing, reason recor
 
 // Cancel is message.Service.Cancel for an authenticated sender.
 func (s *Sender) Cancel(now clock.Instant, sender *core.Account, id message.ID, done func(error)) {
-	deliveries, _, err := s.outbox.findDeliveries(sender, id)
+	found, err := s.outbox.findDeliveries(sender, id)
 	if err != nil {
 		done(err)
 		return
 	}
-	for _, saved := range deliveries {
+	for _, saved := range found.entries {
 		if cancelled := s.outbox.findMessage(sender, saved.ID); cancelled != nil && cancelled.IsPending() {
 			s.outbox.abortMessage(now, cancelled, record.ReasonCancelled)
 			s.events.Commits.NoteChange(core.ChangeSubject{Account: sender.ID(), ID: id})

@@ -78,16 +78,14 @@ func (s *submitter) findKeyedDelivery(sender *core.Account, id message.ID, count
 }
 
 // matchListRepetition reports whether request, which has Addressees, repeats the message whose delivery at index has deliveryID.
-// recipients is nil if only their names match, as after a rename.
+// recipients is nil if only their names and expected IDs match, as after a rename.
 func (s *submitter) matchListRepetition(sender *core.Account, deliveryID message.ID, index uint8, request *message.Submission) (messageID message.ID, recipients message.RecipientList, isSame bool) {
 	var accounts []identity.AccountID
-	expectsAll := true
 	for _, named := range request.Addressees {
 		resolved, _ := s.Epochs.ResolveName(named.To)
 		if recipient := cmp.Or(named.ExpectedID, resolved); !slices.Contains(accounts, recipient) {
 			accounts, recipients = append(accounts, recipient), append(recipients, recipient[:]...)
 		}
-		expectsAll = expectsAll && named.ExpectedID != identity.AccountID{}
 	}
 	id, _ := s.encodeListSubmission(sender, recipients, request)
 	messageID = protocol.FanOut{Index: index, LastIndex: uint8(len(accounts) - 1)}.ConvertID(deliveryID)
@@ -96,7 +94,7 @@ func (s *submitter) matchListRepetition(sender *core.Account, deliveryID message
 	}
 	copy(id[:protocol.StableIDSize], messageID[:])
 	fanOut, hasSameNames := protocol.InferFanOut(id, deliveryID)
-	return id, nil, hasSameNames && fanOut.CountRecipients() <= len(request.Addressees) && !expectsAll
+	return id, nil, hasSameNames && fanOut.CountRecipients() <= len(request.Addressees) && countExpectedIDs(request) < len(request.Addressees)
 }
 
 // answerInvalidRepetition is answerRepetition for a request whose validation returned cause. A refusal that

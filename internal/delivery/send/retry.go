@@ -16,11 +16,12 @@ import (
 
 // retryMessage retries each failed delivery that it can. It is refused only if one is, and none is saved.
 func (s *submitter) retryMessage(now clock.Instant, sender *core.Account, id message.ID, done func(message.Saved, error)) {
-	deliveries, recipientCount, err := s.outbox.findDeliveries(sender, id)
+	found, err := s.outbox.findDeliveries(sender, id)
 	if err != nil {
 		done(message.Saved{}, err)
 		return
 	}
+	deliveries := found.entries
 	// Clients order a message's sends by deadline, a browser in whole milliseconds, and the clock may have been set back.
 	// All deliveries get the same one, although two readings of the calendar can differ.
 	deadline := max(s.Wall(now).Add(s.Limits.MessageTimeout.Duration).UnixMicro(), slices.MaxFunc(deliveries, compareDeadlines).Deadline+time.Millisecond.Microseconds())
@@ -49,7 +50,7 @@ func (s *submitter) retryMessage(now clock.Instant, sender *core.Account, id mes
 			recipients = append(recipients, recipient[:]...)
 		}
 	}
-	if recipientCount > 1 {
+	if found.recipientCount > 1 {
 		done = s.addRecipients(done, recipients)
 	}
 	if len(recipients) > 0 {

@@ -34,9 +34,14 @@ type secondShareUsage struct {
 	fraction float64
 }
 
+// getChargeWithContent returns what m would be charged as the last delivery of its message.
+func (m *outgoing) getChargeWithContent() int64 {
+	return m.GetQuotaCharge() + int64(m.Size()-m.RecordSize())
+}
+
 // addMessage counts added in its sender's second share.
 func (s *secondShares) addMessage(added *outgoing) {
-	added.secondShareCharge = added.GetQuotaCharge()
+	added.secondShareCharge = added.getChargeWithContent()
 	s.addCharge(added.sender, added.Recipient(), added.secondShareCharge)
 }
 
@@ -47,7 +52,7 @@ func (s *secondShares) updateCharge(changed *outgoing) {
 	}
 	var charge int64
 	if changed.IsRetained() {
-		charge = changed.GetQuotaCharge()
+		charge = changed.getChargeWithContent()
 	}
 	if charge != changed.secondShareCharge {
 		s.addCharge(changed.sender, changed.Recipient(), charge-changed.secondShareCharge)

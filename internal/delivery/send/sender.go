@@ -30,6 +30,8 @@ type Config struct {
 // Storage decides whether an account may store one more message, and whether that counts in its second share.
 type Storage interface {
 	CheckStorage(now clock.Instant, owner *core.Account, recipient identity.AccountID, size int, hasAutoRetry bool) (isInSecondShare bool, err error)
+	// GetRefusalLimit returns how many bytes of deliveries that have failed at once an account may store.
+	GetRefusalLimit() int64
 }
 
 // Saved messages get a turn in proportion to the time since the last. Between two turns a saturated shard takes
@@ -55,7 +57,7 @@ type Sender struct {
 func New(config Config) *Sender {
 	shared, events := config.Environment, config.Events
 	scheduler := newScheduler(shared)
-	outbox := &outbox{Environment: shared, events: events, scheduler: scheduler}
+	outbox := &outbox{Environment: shared, events: events, scheduler: scheduler, refusedBytes: map[*core.Account]int64{}}
 	transmitter := &transmitter{
 		Environment: shared, events: events, scheduler: scheduler, outbox: outbox,
 		network: config.Network, sealer: config.Sealer, keyring: config.Keyring,

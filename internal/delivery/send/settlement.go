@@ -92,8 +92,9 @@ func (o *outbox) abandonSettlements(now clock.Instant, c *conversation, maxCount
 	c.settlement.finalRequestCount = 0
 	for ; maxCount > 0 && c.unsettled[0].isPastRetention; maxCount-- {
 		abandoned := c.unsettled[0]
-		o.abandonSettlement(now, abandoned)
-		o.expireFailure(now, abandoned)
+		if o.abandonSettlement(now, abandoned); !o.hasLastingSibling(now, abandoned) {
+			o.expireFailures(now, abandoned)
+		}
 	}
 }
 

@@ -18,36 +18,79 @@ func refuseUnknownMessage(id message.ID) error {
 	return message.Refuse(message.CodeNotFound, "this account sent no message %s, or its status is no longer retained", id)
 }
 
-// findDeliveries returns those deliveries of the message id whose status is retained, and how many it has in all.
-// Unless one is pending or failed, it requires all: a forgotten one may have failed.
-func (o *outbox) findDeliveries(sender *core.Account, id message.ID) (deliveries []history.Entry, recipientCount int, err error) {
+// getCompletionID returns the ID of the history entry which says that all recipients have the message id. It has
+// the idempotency key of no delivery.
+func getCompletionID(id message.ID) message.ID {
+	id[1] ^= 0xff
+	return id
+}
+
+// recordCompletion precedes the receipt of delivered. If that is the last of its message and is late, then the history
+// entries of the others expire earlier, so one more entry stands for them.
+func (o *outbox) recordCompletion(now clock.Instant, delivered *outgoing) {
+	shared, fanOut := delivered.Shared(), delivered.FanOut()
+	if shared == nil || shared.IsSavedAfter(now.Add(-o.Limits.GetNoticeMargin())) {
+		return
+	}
+	all := shared.Delivered()
+	if all.Add(fanOut.Index); all.Count() == fanOut.CountRecipients() {
+		o.appendHistoryEntry(now, delivered.sender, history.Entry{ID: getCompletionID(fanOut.ConvertID(delivered.ID())), Attempts: history.StatusDropped}, false)
+	}
+}
+
+// foundDeliveries is what the outbox knows of a message.
+type foundDeliveries struct {
+	entries        []history.Entry // of the deliveries whose own status is retained; not empty
+	recipientCount int
+	expiredCount   int // of the other deliveries, those that are known to have arrived
+}
+
+// findDeliveries requires a delivery that is pending or failed, or else proof that all have arrived: a forgotten one may have failed.
+func (o *outbox) findDeliveries(sender *core.Account, id message.ID) (result foundDeliveries, err error) {
+	var listed, delivered record.DeliverySet
 	hasUndelivered, lastIndex := false, math.MaxUint8
 	for index := 0; index <= lastIndex; index++ {
 		saved, found, err := o.findSaved(sender, protocol.FanOut{Index: uint8(index)}.ConvertID(id))
 		if err != nil {
-			return nil, 0, err
+			return result, err
 		}
 		fanOut, isOwn := protocol.InferFanOut(id, saved.ID)
 		retained := o.findMessage(sender, saved.ID)
-		if found && isOwn && saved.Attempts != history.StatusDropped && (retained == nil || retained.FanOut() == fanOut) {
-			deliveries, hasUndelivered, lastIndex = append(deliveries, saved), hasUndelivered || retained != nil, int(fanOut.LastIndex)
+		if !found || !isOwn || saved.Attempts == history.StatusDropped || retained != nil && retained.FanOut() != fanOut {
+			continue
+		}
+		result.entries, hasUndelivered, lastIndex = append(result.entries, saved), hasUndelivered || retained != nil, int(fanOut.LastIndex)
+		if listed.Add(fanOut.Index); retained != nil && fanOut.IsShared() {
+			delivered = retained.Shared().Delivered()
 		}
 	}
-	if !hasUndelivered && len(deliveries) <= lastIndex {
-		return nil, 0, refuseUnknownMessage(id)
+	result.recipientCount = lastIndex + 1
+	switch {
+	case len(result.entries) == 0:
+		return result, refuseUnknownMessage(id)
+	case hasUndelivered || len(result.entries) == result.recipientCount:
+		delivered.Merge(listed)
+		result.expiredCount = delivered.Count() - listed.Count()
+		return result, nil
 	}
-	return deliveries, lastIndex + 1, nil
+	result.expiredCount = result.recipientCount - len(result.entries)
+	completion, isComplete, err := o.findSaved(sender, getCompletionID(id))
+	if err == nil && (!isComplete || completion.ID != getCompletionID(id)) {
+		err = refuseUnknownMessage(id)
+	}
+	return result, err
 }
 
 func (o *outbox) describeMessage(sender *core.Account, id message.ID) (message.Status, error) {
-	deliveries, recipientCount, err := o.findDeliveries(sender, id)
+	found, err := o.findDeliveries(sender, id)
 	if err != nil {
 		return message.Status{}, err
 	}
-	if recipientCount == 1 {
+	deliveries := found.entries
+	if found.recipientCount == 1 {
 		return o.describeDelivery(sender, deliveries[0]), nil
 	}
-	summary, statuses := &message.DeliverySummary{RecipientCount: recipientCount}, make([]message.Status, len(deliveries))
+	summary, statuses := &message.DeliverySummary{RecipientCount: found.recipientCount, DeliveredCount: found.expiredCount}, make([]message.Status, len(deliveries))
 	for index, saved := range deliveries {
 		status := o.describeDelivery(sender, saved)
 		if statuses[index] = status; status.State == message.StateDelivered {
@@ -82,7 +125,7 @@ func (o *outbox) findRecipient(sender *core.Account, id message.ID) identity.Acc
 	return identity.AccountID{}
 }
 
-// describeDelivery takes a result of findDeliveries.
+// describeDelivery takes one of foundDeliveries.entries.
 func (o *outbox) describeDelivery(sender *core.Account, saved history.Entry) message.Status {
 	status := message.Status{State: message.StatePending, Attempts: int(saved.Attempts), Saved: core.DescribeSaved(&saved)}
 	switch retained := o.findMessage(sender, saved.ID); {

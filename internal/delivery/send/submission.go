@@ -38,7 +38,7 @@ type delivery struct {
 }
 
 func (s *submission) getCharge() int64 {
-	return int64(len(s.deliveries)) * state.ComputeCharge(len(s.content))
+	return int64(len(s.deliveries)*state.ChargeOverhead + len(s.content))
 }
 
 // prepareSubmission validates and encodes request. The result's slices are valid until the next call.
@@ -167,7 +167,8 @@ func (s *submitter) encodeSubmission(sender *core.Account, recipient identity.Ac
 }
 
 // encodeListSubmission is encodeSubmission for a request with Addressees. The content has the recipients' IDs, and the last
-// four bytes of the ID have their names in place of those.
+// four bytes of the ID have their names in place of those. If only some names have an ExpectedID, a repetition after a
+// rename cannot be checked against the IDs, so those bytes cover each ExpectedID too.
 func (s *submitter) encodeListSubmission(sender *core.Account, recipients message.RecipientList, request *message.Submission) (id message.ID, content []byte) {
 	listed := request.Content
 	listed.Recipients = recipients
@@ -181,13 +182,25 @@ func (s *submitter) encodeListSubmission(sender *core.Account, recipients messag
 	digest := sha256.Sum256(hashed)
 	copy(id[history.KeyPrefixSize:protocol.StableIDSize], digest[:])
 	s.Buffers.Content = append(hashed, byte(len(request.Addressees)))
+	expectedCount := countExpectedIDs(request)
 	for _, named := range request.Addressees {
-		s.Buffers.Content = wire.AppendBytes(s.Buffers.Content, named.To)
+		if s.Buffers.Content = wire.AppendBytes(s.Buffers.Content, named.To); 0 < expectedCount && expectedCount < len(request.Addressees) {
+			s.Buffers.Content = append(s.Buffers.Content, named.ExpectedID[:]...)
+		}
 	}
 	s.Buffers.Content = protocol.AppendContent(s.Buffers.Content, &request.Content)
 	digest = sha256.Sum256(s.Buffers.Content[len(hashed):])
 	copy(id[protocol.StableIDSize:], digest[:])
 	return id, hashed[contentStart:]
+}
+
+func countExpectedIDs(request *message.Submission) (count int) {
+	for _, named := range request.Addressees {
+		if named.ExpectedID != (identity.AccountID{}) {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *submitter) drawRandomID() (id message.ID) {

@@ -145,13 +145,17 @@ func (s *submitter) saveSubmission(now clock.Instant, added *submission, done fu
 	}
 	saved := s.appendSend(now, added.sender, &event, added.deliveries)
 	summary := history.Entry{ID: added.id, Epoch: event.Epoch, Deadline: event.GetAnnouncedDeadline()}
+	hasRefusal := false
 	for index := range added.deliveries {
 		if event.FanOut.Index = uint8(index); event.FanOut.IsShared() {
 			saved = s.State.FindMessage(&added.sender.Account, event.FanOut.ConvertID(added.id))
 		}
 		started := s.startDelivery(now, saved, &added.deliveries[index], added.arrival)
 		started.mayHaveArrived, started.followsKeyExpiry = added.mayHaveArrived, added.followsKeyExpiry
-		s.failIfRefused(now, started, added.deliveries[index].admitted)
+		if added.deliveries[index].admitted == refused {
+			s.outbox.failRefused(now, started, !hasRefusal)
+			hasRefusal = true
+		}
 	}
 	if done != nil {
 		s.confirmSaved(now, summary, added.deliveries[0].recipient, done)
@@ -175,6 +179,7 @@ func (s *submitter) appendSend(now clock.Instant, sender *core.Account, event *r
 	event.Stamp, event.Lineage = event.Sequence, sender.Home().Lineage
 	event.Origin = cmp.Or(event.Origin, event.Sequence)
 	event.SavedAt = cmp.Or(event.SavedAt, protocol.Timestamp{Epoch: event.Epoch, UnixMicro: savedAt})
+	s.State.FillDeliveredSet(&sender.Account, event)
 	_, effect := s.events.AppendEvent(now, sender, event, 0)
 	return effect.Message
 }

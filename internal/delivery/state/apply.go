@@ -62,7 +62,9 @@ func (s *State) Apply(now clock.Instant, applied *record.Record, position store.
 		s.Transcripts.applyRecord(s.InternAccount(applied.Account), applied, position, size)
 	case record.KindShard:
 		s.shards[applied.ShardIndex] = applied.ShardMembership
-	case record.KindClock, record.KindPage, record.KindCheckpoint: // obsolete, or read only where another record or a replay looks for it
+	case record.KindCheckpoint: // a record.Run.ReplacesBefore may name it
+		s.history.resident.SealChunk()
+	case record.KindClock, record.KindPage: // obsolete, or read only where another record refers to it
 	case record.KindGaps:
 		if applied.Account == NoAccount {
 			s.pairs.Gaps.ApplyUpdate(applied.Gaps)
@@ -80,6 +82,7 @@ func (s *State) Apply(now clock.Instant, applied *record.Record, position store.
 // ApplyEvent is Apply for a record of record.KindEvent. It spares a message's path the lookup of owner and a record.Record.
 func (s *State) ApplyEvent(now clock.Instant, owner *Account, event *record.Event, position store.Position, size int) (effect Effect) {
 	now, s.applied = s.uptime.readClock(now), position
+	recordSize := size
 	for part := range event.SharedParts {
 		s.Contents.applyReference(part.Key, position)
 		size += int(part.Size) // an export has a copy for each event
@@ -101,12 +104,14 @@ func (s *State) ApplyEvent(now clock.Instant, owner *Account, event *record.Even
 	case event.Type == record.TypeMessage:
 		change := DescribeAcceptance(&event.Descriptor, event.Floor, new([1]dedup.Accepted))
 		s.pairs.Merge(now, effect.Pair, &change)
-	case len(event.Deliveries) > 0:
+	case len(event.Deliveries) > 0 && event.FanOut.IsShared():
 		for selected := range event.SplitDeliveries() {
-			s.applySend(owner, &selected, position, size-len(event.Deliveries))
+			s.applySend(owner, &selected, position, recordSize-len(event.Deliveries))
 		}
+		shared := s.findShared(owner, &event.Descriptor) // it can be older: dc4c931b forgot failures without a record
+		shared.delivered, shared.savedAt = record.DeliverySet{}, s.uptime.getLiveInstant(now)
 	case event.Type == record.TypeSent:
-		effect.Message = s.applySend(owner, event, position, size)
+		effect.Message = s.applySend(owner, event, position, recordSize)
 	default:
 		s.applyOutcome(now, owner, event, position)
 	}

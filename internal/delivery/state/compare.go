@@ -125,6 +125,7 @@ func subtractSorted(facts, removed []string) []string {
 func (m *Message) describe() Message {
 	described := *m
 	described.Container, described.sender, described.older, described.newer, described.tickCount, described.size = nil, nil, nil, nil, 0, 0
+	described.shared = nil
 	described.latest.RemainingTime = 0 // its encoding is rounded
 	described.isOverdue = m.isOverdue && m.IsPending()
 	return described
@@ -241,6 +242,10 @@ func (c *comparison) checkDerivedState(name string, s *State) {
 	for m := range s.Messages {
 		usages[m.sender.index][quota.ClassRetained] += m.GetQuotaCharge()
 		counts.add(m, 1)
+	}
+	for key, shared := range s.sharedMessages {
+		usages[key.sender][quota.ClassRetained] += int64(shared.contentSize)
+		counts.RecordBytes += int64(shared.contentSize)
 	}
 	var total quota.Usage
 	eventCount := 0

@@ -129,11 +129,6 @@ func (h *History) RelocateChunk(now clock.Instant, number uint64, position store
 	h.EmitEntries(entries, emitted, emit)
 }
 
-// PlanRun selects the chunks for a run, up to the number end, and returns its record.Run.ReplacesBefore. That is 0 if there are none.
-func (h *History) PlanRun(maxEntryCount int) (end uint64, replacesBefore store.Position) {
-	return h.resident.PlanRemoval(maxEntryCount)
-}
-
 // CollectChunk adds the entries of a chunk in GetChunkRange to builder, and returns when the newest was delivered.
 func (h *History) CollectChunk(now clock.Instant, number uint64, builder *archive.Builder) (deliveredAt clock.Instant) {
 	chunk, value := h.resident.FindChunk(number), make([]byte, 0, 64)

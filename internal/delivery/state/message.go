@@ -25,7 +25,8 @@ type Message struct {
 	Container any
 
 	sender       *Account
-	older, newer *Message // in State.byPosition
+	shared       *SharedMessage // nil unless it has other recipients too
+	older, newer *Message       // in State.byPosition
 
 	descriptor        protocol.Descriptor
 	recipient         identity.AccountID
@@ -34,7 +35,7 @@ type Message struct {
 	position          store.Position
 	latest            LatestRecord
 	tickCount         uint32 // see State.GetMinAge
-	size              uint16 // of the first record that was applied, so that its charge is constant
+	size              uint16 // of the first record that was applied, without a shared content, so that its charge is constant
 
 	outcome         record.Outcome
 	reason          record.Reason
@@ -91,8 +92,19 @@ func (m *Message) Position() store.Position { return m.position }
 // LatestRecord returns more of the record at Position.
 func (m *Message) LatestRecord() LatestRecord { return m.latest }
 
-// Size returns about the size of the record at Position, in bytes.
-func (m *Message) Size() int { return int(m.size) }
+// Shared returns what m has in common with the other deliveries of its message, or nil if there is only one recipient.
+func (m *Message) Shared() *SharedMessage { return m.shared }
+
+// RecordSize returns about the size of the record at Position, in bytes.
+func (m *Message) RecordSize() int { return int(m.size) }
+
+// Size returns RecordSize with the size of a shared content.
+func (m *Message) Size() int {
+	if m.shared == nil {
+		return int(m.size)
+	}
+	return int(m.size) + m.shared.ContentSize()
+}
 
 // Outcome returns what is known about the arrival of m.
 func (m *Message) Outcome() record.Outcome { return m.outcome }

@@ -70,15 +70,6 @@ func (a *Account) HasMessages() bool {
 	return a.data.usage[quota.ClassRetained] > int64(len(a.data.blocked))*SettingSize
 }
 
-// EvictFailure forgets a failed message without a record, so a replay may restore it. If keepsKey, its idempotency key
-// stays in the history.
-func (s *State) EvictFailure(now clock.Instant, failed *Message, keepsKey bool) {
-	if keepsKey {
-		s.history.resident.Add(now, failed.Summarize(history.StatusDropped), failed.position, s.applied)
-	}
-	s.removeMessage(failed)
-}
-
 // isRestatedBy reports whether event is a copy of the record of m, and not a later send with its idempotency key. A
 // failed send from a late tail can have the sequence of m, but then has a later deadline.
 func (m *Message) isRestatedBy(event *record.Event) bool {
@@ -92,7 +83,7 @@ func (m *Message) isRestatedBy(event *record.Event) bool {
 }
 
 // applySend adds a message in place of any with its idempotency key. A restatement keeps the Message, so that its
-// attempts are not disturbed.
+// attempts are not disturbed. size omits the shared parts of the content.
 func (s *State) applySend(sender *Account, event *record.Event, position store.Position, size int) *Message {
 	key := s.history.GetKey(sender.index, event.ID)
 	sent := s.messages.Get(key)
@@ -100,13 +91,17 @@ func (s *State) applySend(sender *Account, event *record.Event, position store.P
 		s.chargeMessage(sent, -1)
 		s.byPosition.remove(sent)
 	} else {
+		sender.getData()
+		shared := s.retainShared(sender, event) // first, so that it outlasts the replaced delivery
 		if sent != nil {
 			s.removeMessage(sent)
 		}
-		sender.getData()
 		sent = s.host.AllocateMessage()
-		sent.sender, sent.size, sent.isRetained = sender, uint16(size), true
+		sent.sender, sent.shared, sent.size, sent.isRetained = sender, shared, uint16(size), true
 		s.messages.Put(key, sent)
+	}
+	if sent.shared != nil {
+		sent.shared.delivered.Merge(event.GetDeliveredSet())
 	}
 	sent.descriptor, sent.recipient, sent.epoch, sent.announcedDeadline = event.Descriptor, event.Peer, event.Epoch, event.GetAnnouncedDeadline()
 	sent.position, sent.tickCount = position, s.uptime.tickCount
@@ -131,7 +126,11 @@ func (s *State) applyOutcome(now clock.Instant, sender *Account, event *record.E
 	switch {
 	case event.Type == record.TypeDelivered || event.Outcome == record.OutcomeYes:
 		entry := history.Entry{ID: event.ID, Epoch: event.Epoch, Deadline: event.GetAnnouncedDeadline(), Account: sender.index, Attempts: event.Attempts}
-		s.history.resident.Add(now, entry, position, position)
+		s.history.resident.Add(now, entry, position)
+		if shared := s.findShared(sender, &event.Descriptor); shared != nil {
+			shared.delivered.Add(event.FanOut.Index)
+			s.noteResolution(now, shared)
+		}
 		if resolved != nil {
 			s.removeMessageWithOutcome(resolved, record.OutcomeYes)
 		}
@@ -145,6 +144,9 @@ func (s *State) applyOutcome(now clock.Instant, sender *Account, event *record.E
 			resolved.isOverdue = resolved.isOverdue || resolved.IsPending()
 		case resolved.IsPending():
 			resolved.outcome, resolved.tickCount = event.Outcome, s.uptime.tickCount
+			if resolved.shared != nil {
+				s.noteResolution(now, resolved.shared)
+			}
 		default:
 			resolved.outcome = event.Outcome
 		}
@@ -171,6 +173,7 @@ func (s *State) removeMessageWithOutcome(removed *Message, outcome record.Outcom
 	s.messages.Delete(s.history.GetKey(removed.sender.index, removed.descriptor.ID))
 	s.byPosition.remove(removed)
 	s.chargeMessage(removed, -1)
+	s.releaseShared(removed)
 	removed.outcome, removed.isRetained = outcome, false
 	s.host.ReleaseMessage(removed)
 }

@@ -66,10 +66,10 @@ func classifyEntry(entry mailbox.Entry) quota.Class {
 // MessageCounts are sums over the pending and failed messages.
 type MessageCounts struct {
 	Failed      int
-	Overdue     int // pending after a failure notice
-	DueEvents   int // that their outcomes can still cause
-	Shared      int // of messages with several recipients
-	RecordBytes int64
+	Overdue     int   // pending after a failure notice
+	DueEvents   int   // that their outcomes can still cause
+	Shared      int   // of messages with several recipients
+	RecordBytes int64 // with each shared content once
 }
 
 // MessageCounts returns the sums over all pending and failed messages.
@@ -88,7 +88,7 @@ func (m *Message) countDueEvents() int {
 	return 0
 }
 
-// GetQuotaCharge returns what the sender is charged for m and its due events.
+// GetQuotaCharge returns what the sender is charged for m and its due events. A shared content is charged separately, once.
 func (m *Message) GetQuotaCharge() int64 {
 	return ComputeCharge(int(m.size)) + int64(m.countDueEvents())*OutcomeEventCharge
 }
@@ -97,6 +97,9 @@ func (m *Message) GetQuotaCharge() int64 {
 // outcome lies between a removal and an addition.
 func (s *State) chargeMessage(retained *Message, sign int) {
 	s.counts.add(retained, sign)
+	if retained.shared != nil && retained.countDueEvents() > 0 {
+		retained.shared.unresolvedCount += sign
+	}
 	s.charge(retained.sender, quota.ClassRetained, int64(sign)*retained.GetQuotaCharge())
 }
 

@@ -60,6 +60,7 @@ type State struct {
 
 	messages       flatmap.Map[history.Key, *Message]
 	byPosition     messageList
+	sharedMessages map[sharedKey]*SharedMessage
 	counts         MessageCounts
 	expected       *Message // see ExpectOutcome
 	history        History
@@ -79,6 +80,7 @@ func New(config Config) *State {
 	s := &State{
 		host: config.Host, pairs: dedup.NewTable(config.Retention + TickInterval),
 		tokens: tokenIndex{owners: map[tokenID]uint32{}}, shards: map[uint8][]byte{}, tentative: map[TentativeMessage]struct{}{},
+		sharedMessages: map[sharedKey]*SharedMessage{},
 	}
 	s.history = History{
 		state: s, archived: &s.archive.tables[record.TableHistory], retention: config.Retention,

@@ -60,7 +60,19 @@ func (s *State) StartClock(now clock.Instant) {
 }
 
 // GetMinAge returns the uptime that the replayed ticks prove since the latest record of a pending message, or since the
-// failure of a failed one.
+// failure of a failed one, or since a later outcome of another delivery of that.
 func (s *State) GetMinAge(stored *Message) time.Duration {
-	return time.Duration(max(0, int64(s.uptime.tickCount)-int64(stored.tickCount)-1)) * TickInterval
+	tickCount := stored.tickCount
+	if stored.shared != nil && !stored.IsPending() {
+		tickCount = max(tickCount, stored.shared.tickCount)
+	}
+	return time.Duration(max(0, int64(s.uptime.tickCount)-int64(tickCount)-1)) * TickInterval
+}
+
+// getLiveInstant returns now, or -clock.Never while the clock is stopped.
+func (u *uptime) getLiveInstant(now clock.Instant) clock.Instant {
+	if u.isRunning {
+		return now
+	}
+	return -clock.Never
 }
