@@ -230,18 +230,15 @@ func TestLateRelayNamesAccountsInTheEpochOfTheirEvent(t *testing.T) {
 		recipient, sender, other := users[0], users[1], users[2]
 		stream := recipient.OpenStream()
 		sender.Deliver(recipient, "first")
-		relays[0].StepClock(-time.Minute)
+		relays[1].StepClock(40 * time.Second) // so it activates the epoch before the others
 		sender.Rename("user2")
 		other.Rename("user1")
 		mesh.ImportGraph()
-		number := mesh.SignEpoch("--activate-in", "30s")
+		number := mesh.SignEpoch("--activate-in", "2m")
 		mesh.UploadEpoch(relays[1])
-		time.Sleep(20 * time.Second)
-		relays[0].Pause()
+		time.Sleep(time.Minute)
 		relays[1].WaitForEpoch(number)
 		sender.Save(client.Message{Recipients: []string{recipient.ID, other.ID}, Body: "late"})
-		time.Sleep(100 * time.Millisecond)
-		relays[0].Resume()
 		if event := stream.WaitForBody("late"); event.Epoch != number || event.From != "user2" || !slices.Equal(event.Recipients, []string{"user0", "user1"}) {
 			t.Errorf("the event is %+v, expected one of epoch %d from user2 to user0 and user1", event, number)
 		}
