@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"sync"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -61,9 +62,14 @@ type acknowledgement struct {
 // applyAcknowledgements returns the error of each entry.
 func (h *Handler) applyAcknowledgements(ctx context.Context, entries []acknowledgement) ([]error, error) {
 	failures, completed := make([]error, len(entries)), make(chan struct{}, len(entries))
+	gates, numbers := make([]*gate, len(entries)), map[*gate]uint64{}
 	for index, entry := range entries {
-		h.findShard(entry.Account).Do(func(now clock.Instant, service message.Service) {
-			acknowledgeEntry(now, service, entry, func(err error) {
+		queue := h.findShard(entry.Account)
+		if gates[index] = &queue.gate; numbers[&queue.gate] == 0 {
+			numbers[&queue.gate] = queue.gate.beginWrite()
+		}
+		queue.Do(func(now clock.Instant, service message.Service) {
+			queue.gate.startWriteLocked(service, func(done func(error)) { acknowledgeEntry(now, service, entry, done) }, func(err error) {
 				failures[index] = err
 				completed <- struct{}{}
 			})
@@ -76,8 +82,33 @@ func (h *Handler) applyAcknowledgements(ctx context.Context, entries []acknowled
 			return nil, errAbandoned
 		}
 	}
+	var confirming sync.WaitGroup
+	for g, number := range numbers {
+		confirming.Go(func() { g.confirmEntries(ctx, number, gates, failures) })
+	}
+	confirming.Wait()
 	h.resolveRefusals(len(failures), func(index int) error { return failures[index] })
 	return failures, nil
+}
+
+// confirmEntries passes the answers whose element of gates is g, and replaces those that it refuses. number is that of their write.
+func (g *gate) confirmEntries(ctx context.Context, number uint64, gates []*gate, answers []error) {
+	kind, refusal := ungatedAnswer, error(nil)
+	for index := range gates {
+		if gates[index] == g {
+			kind = max(kind, classifyAnswer(answers[index]))
+		}
+	}
+	if kind == successAnswer {
+		refusal = g.confirmWrite(ctx, number)
+	} else {
+		refusal = g.awaitConfirmation(ctx, kind, nil)
+	}
+	for index := range gates {
+		if gates[index] == g && refusal != nil {
+			answers[index] = replaceAnswer(answers[index], refusal)
+		}
+	}
 }
 
 func (h *Handler) acknowledgeBatch(w http.ResponseWriter, r *http.Request, account caller) error {

@@ -79,7 +79,7 @@ func (h *Handler) forwardAdopted(handle handlerFunc) handlerFunc {
 		switch err := handle(w, r); {
 		case err == nil || r.ContentLength != 0 || isForManyAccounts(r):
 			return err
-		case r.Pattern == "GET /v1/whoami":
+		case r.Pattern == whoamiPattern:
 			return h.forwardIfUnknown(w, r, err)
 		default:
 			return h.forwardIfAdopted(w, r, err)
@@ -118,6 +118,7 @@ func (h *Handler) forwardIfUnknown(w http.ResponseWriter, r *http.Request, cause
 
 // forwardToAdopter tries another machine if the first had no effect.
 func (h *Handler) forwardToAdopter(w http.ResponseWriter, r *http.Request, target *adopter) error {
+	w = removeGate(w)
 	err := h.forwardRequest(w, r, target)
 	if errors.Is(err, errNotForwarded) && clock.Sleep(r.Context(), minProbeInterval) {
 		err = h.forwardRequest(w, r, target)

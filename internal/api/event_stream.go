@@ -111,9 +111,6 @@ func (s *eventStream) getPart(index int) *eventStreamPart {
 		part := &eventStreamPart{pump: pump{stream: s.response}, applying: &s.applying}
 		part.attachFeed(s.handler.getShard(len(s.parts)), s.filter)
 		part.events.sendsInitialCursor = s.sendsInitialCursor
-		if leases := s.handler.leases; leases != nil {
-			part.events.gate = &leaseGate{leases: leases, shardIndex: len(s.parts), events: part.events, streaming: s.response.ctx}
-		}
 		s.parts = append(s.parts, part)
 	}
 	return s.parts[index]
@@ -275,8 +272,9 @@ func (s *eventStream) applyUnmatched(searched *eventStreamPart, command *streamC
 }
 
 var (
-	errNoSubscription = message.Refuse(message.CodeInvalid, "ack needs a subscription of the account on this stream")
-	errShardNotReady  = message.Refuse(message.CodeNotReady, "the account's shard is not ready, and too many subscriptions wait for it")
+	errNoSubscription       = message.Refuse(message.CodeInvalid, "ack needs a subscription of the account on this stream")
+	errTooManySubscriptions = message.Refuse(message.CodeTooLarge, "the stream has the limit of %d subscriptions", client.MaxSubscriptions)
+	errShardNotReady        = message.Refuse(message.CodeNotReady, "the account's shard is not ready, and too many subscriptions wait for it")
 )
 
 func (s *eventStream) waitForFailuresToDrain(ctx context.Context) error {
@@ -320,29 +318,28 @@ func (f *feed) hasFailureBacklogLocked() bool {
 }
 
 // applyCommandLocked returns false if the command needs a subscription that this feed lacks, or is a
-// subscription for which the shard is not ready, or which it would refuse without a lease.
+// subscription for which the shard is not ready.
 func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, command *streamCommand) (isMatched bool) {
 	existing := f.subscriptions[command.Account]
 	switch {
 	case command.Operation == client.OperationSubscribe:
 		session, err := authenticateLocked(service, command.Account, command.tokenHash)
-		if err == nil && existing == nil && len(f.subscriptions) >= client.MaxSubscriptions {
-			err = message.Refuse(message.CodeTooLarge, "the stream has the limit of %d subscriptions", client.MaxSubscriptions)
-		}
 		f.endLocked(service, existing)
 		switch {
+		case message.HasCode(err, message.CodeNotReady):
+			return false
+		case len(f.subscriptions) >= client.MaxSubscriptions:
+			f.enqueueFailureLocked(command.Account, errTooManySubscriptions)
 		case err == nil:
 			f.subscribeLocked(service, command.Account, session, message.Cursor(command.Cursor))
-		case message.HasCode(err, message.CodeNotReady) || !f.gate.admitDenialLocked():
-			return false
 		default:
-			f.enqueueFailureLocked(command.Account, err)
+			f.refuseSubscriptionLocked(command.Account, err)
 		}
 	case existing == nil:
 		return false
 	case command.Operation == client.OperationUnsubscribe:
 		f.endLocked(service, existing)
-	default:
+	case existing.failure == nil:
 		if err := acknowledgeLazily(now, service, existing.session, command.Cursor); err != nil {
 			existing.failure = err
 			f.enqueueLocked(existing)

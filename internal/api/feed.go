@@ -59,6 +59,7 @@ type subscription struct {
 	isEnded  bool
 	// awaitedRenewal is the one until which the feed's leaseGate holds the subscription.
 	awaitedRenewal uint64
+	failureState   failureState
 	ephemeral      []*message.Event // not yet in a batch
 	checkpointState
 }
@@ -177,7 +178,19 @@ func (f *feed) enqueueLocked(source *subscription) {
 }
 
 func (f *feed) enqueueFailureLocked(handle string, failure error) {
-	f.enqueueLocked(&subscription{handle: strings.Clone(handle), failure: failure})
+	f.enqueueLocked(&subscription{handle: strings.Clone(handle), failure: failure, failureState: failureConfirmed})
+}
+
+// refuseSubscriptionLocked is enqueueFailureLocked for a failure that must pass the gate. Until then it counts as the
+// subscription of handle, which a later command replaces.
+func (f *feed) refuseSubscriptionLocked(handle string, failure error) {
+	if f.gate == nil {
+		f.enqueueFailureLocked(handle, failure)
+		return
+	}
+	refused := &subscription{owner: f, handle: strings.Clone(handle), failure: failure}
+	f.subscriptions[refused.handle] = refused
+	f.enqueueLocked(refused)
 }
 
 func (f *feed) endLocked(service message.Service, source *subscription) {
@@ -187,6 +200,7 @@ func (f *feed) endLocked(service message.Service, source *subscription) {
 	source.isEnded = true
 	if f.gate != nil {
 		delete(f.gate.held, source)
+		delete(f.gate.failed, source)
 	}
 	delete(f.stalled, source)
 	delete(f.subscriptions, source.handle)
@@ -289,6 +303,9 @@ func (f *feed) readRunLocked(service message.Service, source *subscription) {
 			f.addLoadLocked(pendingLoad{source, page.Load})
 			page.Load, hasMore = nil, false
 		}
+	}
+	if f.gate.holdFailureLocked(source) {
+		return
 	}
 	f.batch.runs = append(f.batch.runs, eventRun{source, start, len(page.Events), source.cursor, source.failure})
 	if isTemporary(source.failure) && f.subscriptions[source.handle] == source {

@@ -1,32 +1,10 @@
 package api
 
 import (
-	"cmp"
-	"context"
 	"net/http"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/message"
 )
-
-// maxReadRenewalWait is half of the time in which the Go client expects a stream to open. A relay
-// with a full disk takes a whole commit timeout to refuse a renewal.
-const maxReadRenewalWait = 5 * time.Second
-
-// ErrUnconfirmed is the refusal of a request that needs a lease.
-var ErrUnconfirmed = message.RefuseTemporarily(message.CodeNotReady, "no replica has confirmed that the relay's state is the latest")
-
-// Leases is a Backend that knows whether a shard's state is the latest, which that of a VM restored with
-// its memory is not. Its methods take the index of a shard, and are safe for concurrent use.
-type Leases interface {
-	// HasLease reports whether the shard has run without a pause since it last knew that. It takes no shard's mutex.
-	HasLease(shardIndex int) bool
-	// RenewLease returns nil once a replica has confirmed the shard's state, and otherwise a *message.Refusal.
-	RenewLease(shardIndex int) error
-	// AwaitReadBarrier reports whether the shard has a lease, and a replica has confirmed its state or all have
-	// proved unreachable. It writes nothing, and returns a *message.Refusal only if a later state is known.
-	AwaitReadBarrier(ctx context.Context, shardIndex int) (isConfirmed bool, err error)
-}
 
 // readAccountName returns the account that the path or the query names, or "".
 func readAccountName(r *http.Request) string {
@@ -36,25 +14,25 @@ func readAccountName(r *http.Request) string {
 	return r.URL.Query().Get("account")
 }
 
-// requireLease keeps a relay from answering an account's request from an old state. A pause may have been a
-// restore, so it ends the lease. A restore can also leave no trace, so a denial always waits for a renewal, and
-// a read for the read barrier.
+// requireLease passes the answer to a request through the gate of the account that it names. On a relay without a group, a
+// request that names none is exempt, so that the operator can repair a relay without replicas.
 func (h *Handler) requireLease(handle handlerFunc) handlerFunc {
 	if h.leases == nil {
 		return handle
 	}
 	return func(w http.ResponseWriter, r *http.Request) error {
 		name := readAccountName(r)
-		if name == "" {
+		if name == "" && (h.remote == nil || r.Pattern == whoamiPattern) {
 			return handle(w, r)
 		}
-		shardIndex := h.findRequestShard(r, name).index
-		hasLease, err := h.admitRequest(r, shardIndex)
-		if err == nil {
-			err = handle(w, r)
-			if isDenial(err) || err != nil && !hasLease {
-				err = cmp.Or(h.leases.RenewLease(shardIndex), err)
-			}
+		g := &h.findRequestShard(r, name).gate
+		hasLease, err := h.leases.HasLease(g.queue.index), h.admitRequest(r, g)
+		switch {
+		case err != nil:
+		case isRead(r) || isForManyAccounts(r): // each line or entry passes the gate of its own account
+			err = g.confirmRefusal(r.Context(), handle(w, r))
+		default:
+			err = g.serveWrite(w, r, handle)
 		}
 		if err != nil && !hasLease {
 			w.Header().Set("Connection", "close") // otherwise net/http first waits for the end of a streamed body
@@ -63,32 +41,76 @@ func (h *Handler) requireLease(handle handlerFunc) handlerFunc {
 	}
 }
 
-// admitRequest returns the refusal of r, if it has one.
-func (h *Handler) admitRequest(r *http.Request, shardIndex int) (isConfirmed bool, err error) {
-	switch {
-	case r.Method == http.MethodGet || r.Method == http.MethodHead:
-		return h.admitRead(r.Context(), shardIndex, func() bool { return h.isReadingFailure(r) })
-	case r.Pattern == "POST /v1/streams/events": // leaseGate admits each subscription
-		return h.leases.AwaitReadBarrier(r.Context(), shardIndex)
-	case h.leases.HasLease(shardIndex):
-		return true, nil
-	case r.Pattern == "POST /v1/accounts/{account}/events/tickets": // admitRead applies to the ticket's reads
-		return false, nil
-	}
-	err = h.leases.RenewLease(shardIndex)
-	return err == nil, err
+const whoamiPattern, ticketPattern = "GET /v1/whoami", "POST /v1/accounts/{account}/events/tickets"
+
+// isRead reports whether r passes the gate before it is served.
+func isRead(r *http.Request) bool {
+	return r.Method == http.MethodGet || r.Method == http.MethodHead || r.Pattern == ticketPattern
 }
 
-// admitRead refuses a read unless the read barrier or a renewal passes, or hasFailure. A failure notice is due
-// within 5 minutes also on a relay that reaches no replica.
-func (h *Handler) admitRead(ctx context.Context, shardIndex int, hasFailure func() bool) (isConfirmed bool, err error) {
-	if isConfirmed, err = h.leases.AwaitReadBarrier(ctx, shardIndex); isConfirmed || err != nil || hasFailure() {
-		return isConfirmed, err
+// admitRequest returns the refusal of r, if it has one. A failure notice is due within 5 minutes also on a relay that reaches no
+// replica. A pause may have been a restore, so no write takes effect before the lease is renewed.
+func (h *Handler) admitRequest(r *http.Request, g *gate) error {
+	switch {
+	case r.Pattern == ticketPattern || r.Pattern == "POST /v1/streams/events": // each of their reads passes the gate
+		return g.awaitConfirmation(r.Context(), successAnswer, func() bool { return true })
+	case isRead(r):
+		return g.awaitConfirmation(r.Context(), successAnswer, func() bool { return h.isReadingFailure(r) })
+	case h.leases.HasLease(g.queue.index):
+		return nil
 	}
-	if err = h.renewLeaseForRead(shardIndex); err != nil && hasFailure() {
-		return false, nil
+	return h.leases.RenewLease(g.queue.index)
+}
+
+// serveWrite calls handle, and passes its response or its error through g.
+func (g *gate) serveWrite(w http.ResponseWriter, r *http.Request, handle handlerFunc) error {
+	gated := &gatedResponse{ResponseWriter: w, gate: g, request: r, number: g.beginWrite()}
+	err := handle(gated, r)
+	if gated.refusal != nil {
+		return gated.refusal
 	}
-	return err == nil, err
+	return g.confirmRefusal(r.Context(), err)
+}
+
+// gatedResponse confirms a write before the first byte of its response, and discards the response if that fails.
+type gatedResponse struct {
+	http.ResponseWriter
+	gate      *gate
+	request   *http.Request
+	number    uint64 // of the write
+	isDecided bool
+	refusal   error
+}
+
+func (w *gatedResponse) awaitDecision() error {
+	if !w.isDecided {
+		w.isDecided, w.refusal = true, w.gate.confirmWrite(w.request.Context(), w.number)
+	}
+	return w.refusal
+}
+
+func (w *gatedResponse) WriteHeader(status int) {
+	if w.awaitDecision() == nil {
+		w.ResponseWriter.WriteHeader(status)
+	}
+}
+
+func (w *gatedResponse) Write(data []byte) (int, error) {
+	if err := w.awaitDecision(); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// Unwrap serves http.ResponseController.
+func (w *gatedResponse) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// removeGate returns the writer for a response that has passed the gate of another relay.
+func removeGate(w http.ResponseWriter) http.ResponseWriter {
+	if gated, isGated := w.(*gatedResponse); isGated {
+		return gated.ResponseWriter
+	}
+	return w
 }
 
 // requireLeaseOfToken is requireLease for a read that names its account only by the token.
@@ -113,27 +135,19 @@ func (h *Handler) requireLeaseOfToken(handle handlerFunc) handlerFunc {
 				})
 				return found
 			}
-			if _, err := h.admitRead(r.Context(), owner.shard.index, hasFailure); err != nil {
+			if err := owner.shard.gate.awaitConfirmation(r.Context(), successAnswer, hasFailure); err != nil {
 				return err
 			}
 		}
-		err = handle(w, r)
-		for index := 0; index < h.backend.ShardCount() && isDenial(err); index++ {
-			err = cmp.Or(h.leases.RenewLease(index), err)
+		if err = handle(w, r); !isDenial(err) {
+			return err
+		}
+		for index := range h.backend.ShardCount() {
+			if refusal := h.getShard(index).gate.awaitConfirmation(r.Context(), denialAnswer, nil); refusal != nil {
+				return refusal
+			}
 		}
 		return err
-	}
-}
-
-// renewLeaseForRead is RenewLease with maxReadRenewalWait as its timeout.
-func (h *Handler) renewLeaseForRead(shardIndex int) error {
-	result := make(chan error, 1)
-	go func() { result <- h.leases.RenewLease(shardIndex) }()
-	select {
-	case err := <-result:
-		return err
-	case <-time.After(maxReadRenewalWait):
-		return ErrUnconfirmed
 	}
 }
 
@@ -152,10 +166,4 @@ func (h *Handler) isReadingFailure(r *http.Request) (hasFailure bool) {
 
 func (f typeFilter) leadsToFailure(service message.Service, session message.Session, after message.Cursor) bool {
 	return f.acceptsType(message.EventFailed) && service.HasFailureAfter(session, after)
-}
-
-// isDenial reports whether err says that the relay does not know a token, a cursor or a message. A client
-// acts on that for good: it signs out, reads its events again, or sends the message anew.
-func isDenial(err error) bool {
-	return message.HasCode(err, message.CodeUnauthorized) || message.HasCode(err, message.CodeCursorExpired) || message.HasCode(err, message.CodeNotFound)
 }

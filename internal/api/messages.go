@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"net/http"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -74,17 +75,34 @@ func (h *Handler) retryMessage(w http.ResponseWriter, r *http.Request, account c
 	})
 }
 
+// cancelMessage also reads the status in the step of the cancellation, because the account may leave during its commit.
 func (h *Handler) cancelMessage(w http.ResponseWriter, r *http.Request, account caller) error {
 	id, err := parseMessageID(r)
-	if err == nil {
-		err = AwaitCommit(r.Context(), account.shard, func(now clock.Instant, service message.Service, done func(error)) {
-			service.Cancel(now, account.session, id, done)
-		})
-	}
 	if err != nil {
 		return err
 	}
-	return h.getMessageStatus(w, r, account)
+	cancelled, err := AwaitResult(r.Context(), account.shard, func(now clock.Instant, service message.Service, done func(*message.Status, error)) {
+		var status *message.Status // stays nil if there is nothing to commit, or a receipt is yet to be committed
+		service.Cancel(now, account.session, id, func(err error) { done(status, err) })
+		if read, err := service.GetStatus(account.session, id); err == nil && read.State != message.StatePending {
+			status = &read
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if err = h.getMessageStatus(w, r, account); err != nil && cancelled != nil {
+		return writeJSON(w, http.StatusOK, convertStatus(cancelled))
+	}
+	return reportLateRefusal(err)
+}
+
+// reportLateRefusal takes the error of a request that has already taken effect. Any code but CodeUnavailable would deny that.
+func reportLateRefusal(err error) error {
+	if refusal, isRefusal := errors.AsType[*message.Refusal](err); isRefusal {
+		return message.RefuseTemporarily(message.CodeUnavailable, "the request has taken effect, but could not be completed; repeat it: %s", refusal.Detail)
+	}
+	return err
 }
 
 // writeSaved answers 202 once save has made a message durable.

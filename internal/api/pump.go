@@ -39,6 +39,9 @@ func (p *pump) attachFeed(queue *shardQueue, filter typeFilter) {
 		p.notify()
 	})
 	p.events.isStream, p.events.turns.lag = true, &queue.readerLag
+	if queue.gate.leases != nil {
+		p.events.gate = &leaseGate{gate: &queue.gate, events: p.events, streaming: p.stream.ctx, hasSingleAccount: p.stream.format.hasSingleAccount}
+	}
 }
 
 func (p *pump) run() {

@@ -93,14 +93,18 @@ func convertAddressee(name, expectedID string) (message.Addressee, error) {
 	return message.Addressee{To: name, ExpectedID: id}, nil
 }
 
-// listRecipientNames yields the names in the "to" of request, as far as a valid request can have them.
-func listRecipientNames(request *client.Message) iter.Seq[string] {
-	return func(yield func(string) bool) {
+// listRecipients yields the names in the "to" of request, as far as a valid request can have them, each with its "to_id" or "".
+func listRecipients(request *client.Message) iter.Seq2[string, string] {
+	return func(yield func(name, expectedID string) bool) {
 		if len(request.Recipients) == 0 {
-			yield(request.To)
+			yield(request.To, request.ToID)
 		}
-		for _, name := range request.Recipients[:min(len(request.Recipients), message.MaxRecipients)] {
-			if !yield(name) {
+		for index, name := range request.Recipients[:min(len(request.Recipients), message.MaxRecipients)] {
+			expectedID := ""
+			if index < len(request.RecipientIDs) {
+				expectedID = request.RecipientIDs[index]
+			}
+			if !yield(name, expectedID) {
 				return
 			}
 		}

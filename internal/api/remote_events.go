@@ -55,7 +55,7 @@ func (s *remoteEvents) forwardCommands(batch *commandBatch, texts [][]byte) erro
 
 // routeCommand takes the shard that the active epoch gives the command's account.
 func (s *remoteEvents) routeCommand(command *streamCommand, listedIndex int) (shardIndex int, err error) {
-	if _, isID := identity.ParseAccountID(command.Account); isID {
+	if _, isID := identity.ParseAccountID(command.Account); isID && listedIndex != NoShard {
 		return listedIndex, nil
 	}
 	key, chargedBytes := maphash.String(pairSeed, command.Account), &s.owner.opener.usage.waitingBytes

@@ -76,11 +76,8 @@ func (h *Handler) probeShards(ctx context.Context, excludedIndex int, probes []t
 	return callProbeTokens.InvokeAll(ctx, h, excludedIndex, probes)
 }
 
-// probeTokens waits for a read barrier, because the answers of all shards together deny a token.
+// probeTokens passes the gate, because the answers of all shards together deny a token.
 func (h *Handler) probeTokens(ctx context.Context, probes []tokenProbe) ([]outcome, error) {
-	if _, err := h.leases.AwaitReadBarrier(ctx, 0); err != nil {
-		return nil, err
-	}
 	answers := make([]outcome, len(probes))
 	h.backend.GetShard(0).Query(func(service message.Service) {
 		for index, probe := range probes {
@@ -93,7 +90,7 @@ func (h *Handler) probeTokens(ctx context.Context, probes []tokenProbe) ([]outco
 			answers[index] = h.encodeOutcome(err)
 		}
 	})
-	return answers, nil
+	return answers, h.getShard(0).gate.awaitConfirmation(ctx, denialAnswer, nil)
 }
 
 // mergeAnswers is the function of that name for all remote shards. One that cannot answer may be the token's, so the refusal

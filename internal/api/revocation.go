@@ -20,6 +20,7 @@ type revocationWatcher struct {
 
 func watchRevocation(opener caller, opened *stream) *revocationWatcher {
 	w := &revocationWatcher{opener: opener, stream: opened}
+	opened.gate = &opener.shard.gate
 	w.registerWatch()
 	return w
 }

@@ -23,6 +23,8 @@ type sendResult struct {
 	saved    message.Saved
 	err      error
 	complete func(message.Saved, error) // allocated once, and reused with the batch
+	// gateRefusal replaces a final result that the gate has not passed.
+	gateRefusal error
 	// remoteMembers is the JSON after the index, if a remote shard or an adopter has answered.
 	remoteMembers []byte
 }
@@ -66,6 +68,43 @@ func (b *resultBatch) releaseCount() {
 	notify := b.notify // the batch can be reused as soon as the count is 0
 	if b.pendingCount.Add(-1) == 0 {
 		notify()
+	}
+}
+
+// heldResults are those of one lineBatch and shard that must pass its gate.
+type heldResults struct {
+	indexes []int
+	kind    answerKind
+}
+
+func (h *heldResults) addResult(index int, kind answerKind) {
+	if kind != ungatedAnswer {
+		h.indexes, h.kind = append(h.indexes, index), max(h.kind, kind)
+	}
+}
+
+// passGate keeps the results of lines incomplete until the gate has decided. A line that it refuses suspends no pair: a later
+// line can be saved only if the state was the latest, and so the repetition gets the answer that was withheld.
+func (h *heldResults) passGate(lines *lineBatch, shardIndex int) {
+	if len(h.indexes) == 0 || lines.owner.handler.leases == nil {
+		return
+	}
+	batch, indexes := lines.results, h.indexes
+	batch.pendingCount.Add(1)
+	lines.owner.handler.getShard(shardIndex).gate.addWaiter(h.kind, func(err error) {
+		for _, index := range indexes {
+			batch.results[index].gateRefusal = err
+		}
+		batch.releaseCount()
+	})
+}
+
+// applyGateRefusals prepares gateRefusal for its next use.
+func (b *resultBatch) applyGateRefusals() {
+	for index := range b.size {
+		if result := &b.results[index]; result.gateRefusal != nil {
+			result.err, result.gateRefusal = replaceAnswer(result.err, result.gateRefusal), nil
+		}
 	}
 }
 
@@ -120,6 +159,7 @@ func (q *resultQueue) appendComplete(output []byte, destination *stream) (_ []by
 		if batch == nil {
 			return output, count
 		}
+		batch.applyGateRefusals()
 		destination.handler.resolveRefusals(batch.size, func(index int) error { return batch.results[index].err })
 		for index := range batch.size {
 			if result := &batch.results[index]; len(result.remoteMembers) > 0 {

@@ -57,6 +57,7 @@ type shardQueue struct {
 	shard   Shard
 	index   int
 	usage   usageTable
+	gate    gate
 	ready   signal
 	closing <-chan struct{} // once it is closed, the goroutine exits whenever the queue is empty
 
@@ -183,6 +184,7 @@ func (h *Handler) getShard(index int) *shardQueue {
 		return queue
 	}
 	created := &shardQueue{shard: h.backend.GetShard(index), index: index, ready: newSignal(), closing: h.running.Done()}
+	created.gate.leases, created.gate.queue, created.gate.draining = h.leases, created, h.draining
 	created.usage.byAccount = map[identity.AccountID]*accountUsage{}
 	h.shards[index].CompareAndSwap(nil, created)
 	return h.shards[index].Load()
@@ -216,11 +218,19 @@ func querySettings[T any](ctx context.Context, account caller, query func(messag
 func AwaitResult[T any](ctx context.Context, executor Executor, start func(now clock.Instant, service message.Service, done func(T, error))) (T, error) {
 	var result T
 	completed := make(chan error, 1)
+	complete := func(err error) { completed <- err }
 	executor.Do(func(now clock.Instant, service message.Service) {
-		start(now, service, func(value T, err error) {
-			result = value
-			completed <- err
-		})
+		write := func(done func(error)) {
+			start(now, service, func(value T, err error) {
+				result = value
+				done(err)
+			})
+		}
+		if queue, hasGate := executor.(*shardQueue); hasGate {
+			queue.gate.startWriteLocked(service, write, complete)
+		} else {
+			write(complete)
+		}
 	})
 	select {
 	case err := <-completed:

@@ -51,6 +51,8 @@ type stream struct {
 	// ctx ends when the stream must. If its cause is a refusal, that is the last event.
 	ctx context.Context
 	end context.CancelCauseFunc
+	// gate is the opener's, and confirms that refusal. It is nil if only a malformed request or a temporary refusal can be the cause.
+	gate *gate
 
 	mutex                 sync.Mutex // held during a write
 	carrier               carrier
@@ -124,10 +126,18 @@ func (s *stream) writeKeepalive() {
 func (s *stream) close() {
 	s.end(nil)
 	s.interruptRead(true)
+	var lastEvent []byte
+	cause := context.Cause(s.ctx)
+	if _, isRefusal := errors.AsType[*message.Refusal](cause); isRefusal && s.format.hasEvents {
+		if s.gate != nil {
+			cause = s.gate.confirmRefusal(s.handler.draining, cause)
+		}
+		lastEvent = s.format.appendControl(nil, client.Event{Type: client.EventError, Error: s.handler.reportError(cause)})
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if refusal, isRefusal := errors.AsType[*message.Refusal](context.Cause(s.ctx)); isRefusal && s.format.hasEvents {
-		s.writeLocked(s.format.appendControl(nil, client.Event{Type: client.EventError, Error: s.handler.reportError(refusal)}))
+	if lastEvent != nil {
+		s.writeLocked(lastEvent)
 	}
 	s.isBroken = true
 	s.keepalive.Stop()

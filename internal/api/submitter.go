@@ -61,7 +61,7 @@ var lineBatchPool = sync.Pool{New: func() any { return new(lineBatch) }}
 // newSubmitter returns a submitter whose results output writes.
 func (h *Handler) newSubmitter(opener caller, output *pump) *submitter {
 	s := &submitter{handler: h, opener: opener, openerID: opener.session.Account.String(), stream: output.stream}
-	s.adopted.owner = s
+	s.adopted.owner, s.stream.gate = s, &opener.shard.gate
 	s.suspended.accountCount = &opener.usage.suspendedPairCount
 	s.results.notify, s.results.accountWindow = output.notify, opener.usage.unansweredLines
 	s.results.windowSize = h.getWindowSize()
@@ -216,6 +216,8 @@ func (b *lineBatch) appendSubmissions(submissions []message.SubmissionFrom, shar
 
 func (b *lineBatch) runLocked(now clock.Instant, service message.Service, shardIndex int) (callCount int) {
 	defer b.releaseReference()
+	var held heldResults
+	defer func() { held.passGate(b, shardIndex) }()
 	for index := range b.lines {
 		if b.shardIndexes[index] != shardIndex {
 			continue
@@ -223,7 +225,7 @@ func (b *lineBatch) runLocked(now clock.Instant, service message.Service, shardI
 		callCount++
 		line := &b.lines[index]
 		if line.resultIndex >= 0 {
-			b.submitLocked(now, service, index)
+			held.addResult(line.resultIndex, b.submitLocked(now, service, index))
 			continue
 		}
 		err := line.err
@@ -237,7 +239,8 @@ func (b *lineBatch) runLocked(now clock.Instant, service message.Service, shardI
 	return callCount
 }
 
-func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, index int) {
+// submitLocked returns what the line's result must wait for at the gate.
+func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, index int) answerKind {
 	var session message.Session
 	line, suspended := &b.lines[index], &b.owner.suspended
 	err, result := line.err, &b.results.results[line.resultIndex]
@@ -248,11 +251,14 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 	isAdmitted := !isOrdered || suspended.admitLine(service, &line.request.SendRequest)
 	switch result.err = nil; {
 	case err == nil && isAdmitted:
-		service.Submit(now, session, &line.submission, result.complete)
+		end, _ := service.GetLogEnds()
+		if service.Submit(now, session, &line.submission, result.complete); result.err == nil && hasUrgentRecord(service, end) {
+			return ungatedAnswer // it waits for the commit of its record
+		}
 	case err == nil:
 		result.complete(message.Saved{}, errPredecessorRefused)
 	case isAdmitted && b.owner.adopted.forwardLine(line, err, result):
-		return
+		return ungatedAnswer
 	default:
 		result.complete(message.Saved{}, err)
 	}
@@ -260,6 +266,10 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 	if isOrdered && (isTemporary(result.err) || message.HasCode(result.err, codePredecessorRefused)) { // that may have been of one spelling
 		suspended.suspendPair(service, &line.request.SendRequest, result.err)
 	}
+	if line.err != nil {
+		return ungatedAnswer
+	}
+	return classifyAnswer(result.err)
 }
 
 func (b *lineBatch) measureSize() int64 {

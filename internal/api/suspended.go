@@ -62,8 +62,8 @@ func (s *suspendedPairs) admitLine(service message.Service, request *client.Send
 	if s.accountCount.Load() == 0 {
 		return true
 	}
-	for name := range listRecipientNames(&request.Message) {
-		if !s.admitPair(service, request, name) {
+	for name, expectedID := range listRecipients(&request.Message) {
+		if !s.admitPair(service, request, name, expectedID) {
 			return false
 		}
 	}
@@ -72,13 +72,16 @@ func (s *suspendedPairs) admitLine(service message.Service, request *client.Send
 
 // admitPair is admitLine for one recipient.
 // A client may take two spellings for two pairs, so Resume under one leaves the refused line's spelling suspended.
-func (s *suspendedPairs) admitPair(service message.Service, request *client.SendRequest, recipientName string) bool {
+func (s *suspendedPairs) admitPair(service message.Service, request *client.SendRequest, recipientName, expectedID string) bool {
 	spelling := hashSpelling(request.From, recipientName)
-	hashes := append(make([]uint64, 0, 10), spelling)
+	hashes := append(make([]uint64, 0, 13), spelling)
 	recipients := listPairMembers(service, recipientName)
 	for _, from := range listPairMembers(service, request.From) {
 		for _, to := range recipients {
 			hashes = append(hashes, hashPair(from, to))
+		}
+		if id, isID := identity.ParseAccountID(expectedID); isID {
+			hashes = append(hashes, hashPair(from, pairMember{id: id}))
 		}
 	}
 	s.mutex.Lock()
@@ -105,9 +108,12 @@ func (s *suspendedPairs) suspendPair(service message.Service, request *client.Se
 	from := listPairMembers(service, request.From)[0]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for name := range listRecipientNames(&request.Message) {
+	for name, expectedID := range listRecipients(&request.Message) {
 		recipients, spelling := listPairMembers(service, name), hashSpelling(request.From, name)
 		s.addLocked(hashPair(from, recipients[0]), spelling)
+		if id, isID := identity.ParseAccountID(expectedID); isID {
+			s.addLocked(hashPair(from, pairMember{id: id}), spelling)
+		}
 		if _, isID := identity.ParseAccountID(name); !isID && message.HasCode(cause, message.CodeNotReady) {
 			s.addLocked(hashPair(from, recipients[2]), spelling)
 		}

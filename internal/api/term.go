@@ -31,7 +31,13 @@ func (h *Handler) NewTerm(config Config, shardIndex int, shardHandlers ...ShardH
 		return nil, err
 	}
 	handler.refusals, handler.remote, accounts.handler = h.refusals, &remoteShards{config.ShardMap, h, shardIndex}, handler
-	return &Term{handler: handler, shardHandlers: slices.Concat(shardHandlers, handler.listSubstreamHandlers(), accounts.listHandlers(), handler.listSignUpHandlers(), []ShardHandler{
+	shardHandlers = slices.Concat(shardHandlers, accounts.listHandlers(), handler.listSignUpHandlers())
+	for index, call := range shardHandlers {
+		shardHandlers[index].serve = func(w http.ResponseWriter, r *http.Request) error {
+			return handler.getShard(0).gate.serveWrite(w, r, call.serve)
+		}
+	}
+	return &Term{handler: handler, shardHandlers: slices.Concat(shardHandlers, handler.listSubstreamHandlers(), []ShardHandler{ // these use the gate themselves
 		callProbeTokens.Bind(handler.probeTokens), callAcknowledge.Bind(handler.serveAcknowledgements),
 	})}, nil
 }

@@ -13,6 +13,14 @@ func (e *Engine) AwaitCommit(now clock.Instant, done func(error)) {
 	e.events.AwaitCommit(now, core.Completion{Done: done})
 }
 
+// GetLogEnds implements message.Service.
+func (e *Engine) GetLogEnds() (end, urgentEnd uint64) {
+	if !e.IsPromoted() {
+		return 0, 0
+	}
+	return uint64(e.Log.End()), uint64(e.events.Commits.UrgentEnd)
+}
+
 // CommitBarrier appends a record that changes nothing, and calls done as a message.Service would. A replica takes
 // it only if it has no later state of this relay. It must not be called before Promote.
 func (e *Engine) CommitBarrier(now clock.Instant, done func(error)) {

@@ -54,6 +54,8 @@ type Service interface {
 	HasUncommittedChange(account identity.AccountID, id ID) bool
 	// AwaitCommit calls done once every change so far is committed.
 	AwaitCommit(now clock.Instant, done func(error))
+	// GetLogEnds returns the position of the next record, and the end of the records that AwaitCommit would wait for.
+	GetLogEnds() (end, urgentEnd uint64)
 
 	// ReadEvents appends to page at most limit events that follow after, and returns the cursor
 	// to continue from. It appends fewer than limit only if no more events are visible, or it sets page.Load.

@@ -82,13 +82,19 @@ func (r *Relay) RenewLease(shardIndex int) error {
 }
 
 // AwaitReadBarrier implements api.Leases.
-func (r *Relay) AwaitReadBarrier(ctx context.Context, shardIndex int) (isConfirmed bool, err error) {
+func (r *Relay) AwaitReadBarrier(ctx context.Context, shardIndex int) (api.BarrierResult, error) {
 	s := r.listShards()[shardIndex]
-	err = api.AwaitCommit(ctx, s, func(now clock.Instant, _ message.Service, done func(error)) {
+	err := api.AwaitCommit(ctx, s, func(now clock.Instant, _ message.Service, done func(error)) {
 		s.node.Replication.AwaitReadBarrier(now, done)
 	})
-	if errors.Is(err, replica.ErrStaleState) {
-		return false, api.ErrUnconfirmed
+	isUnanswered := errors.Is(err, replica.ErrNoAnswer)
+	switch {
+	case err != nil && !isUnanswered:
+		return api.StateUnconfirmed, api.ErrUnconfirmed
+	case !r.HasLease(shardIndex):
+		return api.StateUnconfirmed, nil
+	case isUnanswered:
+		return api.StatePresumed, nil
 	}
-	return err == nil && r.HasLease(shardIndex), nil
+	return api.StateConfirmed, nil
 }

@@ -16,10 +16,10 @@ func (n *node) passReadBarrier() (elapsed time.Duration, result error) {
 	return elapsed, result
 }
 
-func (n *node) expectReadWithin(minimum, maximum time.Duration) {
+func (n *node) expectReadWithin(minimum, maximum time.Duration, expected error) {
 	n.cluster.t.Helper()
-	if elapsed, err := n.passReadBarrier(); err != nil || elapsed < minimum || elapsed > maximum {
-		n.failTest("the read barrier took %v and returned %v, expected %v to %v and nil", elapsed, err, minimum, maximum)
+	if elapsed, err := n.passReadBarrier(); !errors.Is(err, expected) || elapsed < minimum || elapsed > maximum {
+		n.failTest("the read barrier took %v and returned %v, expected %v to %v and %v", elapsed, err, minimum, maximum, expected)
 	}
 }
 
@@ -42,20 +42,20 @@ func TestReadBarrierTakesOneRoundTripAndOneTimeoutForEachOutage(t *testing.T) {
 	c := startCluster(t, 3)
 	owner, roundTrip := c.nodes[0], 2*c.Conditions.Latency
 	syncCount := owner.replicator.env.Counters.OwnSyncs.Value
-	if owner.expectReadWithin(roundTrip, roundTrip+time.Millisecond); owner.replicator.env.Counters.OwnSyncs.Value != syncCount {
+	if owner.expectReadWithin(roundTrip, roundTrip+time.Millisecond, nil); owner.replicator.env.Counters.OwnSyncs.Value != syncCount {
 		t.Fatal("the read barrier synced the log")
 	}
 	for range 2 {
 		members := owner.listMembers()
 		members[0].stop()
-		owner.expectReadWithin(roundTrip, time.Second)
+		owner.expectReadWithin(roundTrip, time.Second, nil)
 		members[1].stop()
-		owner.expectReadWithin(commit.ReadBarrierTimeout, commit.ReadBarrierTimeout)
-		owner.expectReadWithin(0, 0)
+		owner.expectReadWithin(commit.ReadBarrierTimeout, commit.ReadBarrierTimeout, ErrNoAnswer)
+		owner.expectReadWithin(0, 0, ErrNoAnswer)
 		c.RunFor(time.Minute)
-		owner.expectReadWithin(0, 0)
+		owner.expectReadWithin(0, 0, ErrNoAnswer)
 		applyToNodes((*node).start, members)
 		c.waitUntilStable()
-		owner.expectReadWithin(roundTrip, roundTrip+time.Millisecond)
+		owner.expectReadWithin(roundTrip, roundTrip+time.Millisecond, nil)
 	}
 }

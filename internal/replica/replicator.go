@@ -147,10 +147,10 @@ func (r *Replicator) handleLocation(now clock.Instant, reader *wire.Reader) {
 }
 
 // AwaitReadBarrier calls done once a replica has confirmed that the relay's state is the latest, or none has
-// answered for 3 s. The error is nil or ErrStaleState.
+// answered for 3 s. The error is nil, ErrNoAnswer or ErrStaleState.
 func (r *Replicator) AwaitReadBarrier(now clock.Instant, done func(error)) {
 	if !r.log.IsReady() {
-		done(nil)
+		done(ErrNoAnswer)
 	} else if r.owner.barrier.AddWaiter(now, done) {
 		r.owner.roster.RedialMembers() // a member may know of a later state
 	}

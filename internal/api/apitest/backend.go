@@ -278,3 +278,5 @@ func (b *Backend) DefersInput() bool { return false }
 func (service) HasUncommittedChange(identity.AccountID, message.ID) bool { return false }
 
 func (service) AwaitCommit(_ clock.Instant, done func(error)) { done(nil) }
+
+func (service) GetLogEnds() (end, urgentEnd uint64) { return 0, 0 }

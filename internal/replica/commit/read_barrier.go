@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -15,6 +17,9 @@ const (
 	ReadBarrierTimeout = 3 * time.Second
 	minPingInterval    = time.Millisecond
 )
+
+// ErrNoAnswer is the result of a read that was released without a follower's answer.
+var ErrNoAnswer = errors.New("no replica has answered the read barrier")
 
 // ReadBarrier delays reads until a follower has confirmed that the process has the latest state.
 //
@@ -88,7 +93,7 @@ func (b *ReadBarrier) Advance(now clock.Instant, isRunning bool) {
 		b.sendPing(now, target)
 	}
 	if b.isCutOff || !isRunning || b.getResult() != nil {
-		b.releaseReads(len(b.waiters))
+		b.releaseReads(len(b.waiters), ErrNoAnswer)
 	}
 }
 
@@ -118,11 +123,11 @@ func (b *ReadBarrier) HandlePong(f *Follower, id protocol.RequestID, pong protoc
 	if count < 0 {
 		count = len(b.waiters)
 	}
-	b.releaseReads(count)
+	b.releaseReads(count, nil)
 }
 
-func (b *ReadBarrier) releaseReads(count int) {
-	err := b.getResult()
+func (b *ReadBarrier) releaseReads(count int, result error) {
+	err := cmp.Or(b.getResult(), result)
 	for _, waiter := range b.waiters[:count] {
 		waiter.done(err)
 	}
