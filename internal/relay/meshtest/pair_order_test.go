@@ -123,3 +123,20 @@ func TestResumedStreamKeepsTheOrderOfHandleAndID(t *testing.T) {
 		users[2].WaitForBodies("probe", "0", "1", "2")
 	})
 }
+
+func TestLineByIDDoesNotOvertakeARefusedLineByANewHandle(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(4)
+		sender, recipient := users[2], users[1]
+		sender.Home.SetConditions(config.Conditions{EpochDelay: clock.Duration{Duration: 30 * time.Second}})
+		recipient.Rename("renamed")
+		mesh.PublishEpoch(mesh.ListRunningRelays(sender.Home)...)
+		time.Sleep(12 * time.Second)
+		lines := listLines(recipient)[:2]
+		lines[0].ToID = recipient.ID
+		stream := relaytest.Must(sender.API().OpenSendStream(t.Context()))
+		defer stream.Close()
+		resendInOrder(stream, lines...)
+		recipient.WaitForBodies("0", "1")
+	})
+}
