@@ -93,12 +93,13 @@ func (h *Handler) applyAcknowledgements(ctx context.Context, entries []acknowled
 
 // confirmEntries passes the answers whose element of gates is g, and replaces those that it refuses. number is that of their write.
 func (g *gate) confirmEntries(ctx context.Context, number uint64, gates []*gate, answers []error) {
-	kind, refusal := ungatedAnswer, error(nil)
+	kind := ungatedAnswer
 	for index := range gates {
 		if gates[index] == g {
 			kind = max(kind, classifyAnswer(answers[index]))
 		}
 	}
+	var refusal error
 	if kind == successAnswer {
 		refusal = g.confirmWrite(ctx, number)
 	} else {
