@@ -102,7 +102,7 @@ func (h *Handler) forwardRequest(w http.ResponseWriter, r *http.Request, link Ma
 	defer exchange.finish()
 	outgoing := r.WithContext(ctx)
 	outgoing.Body = io.NopCloser(r.Body) // closing it would discard the body of a request that is forwarded again
-	if r.ContentLength > 0 { // the response's header closes r.Body, possibly before the transport's last read, which expects io.EOF
+	if r.ContentLength > 0 {             // the response's header closes r.Body, possibly before the transport's last read, which expects io.EOF
 		outgoing.Body = io.NopCloser(io.LimitReader(r.Body, r.ContentLength))
 	}
 	proxy := httputil.ReverseProxy{
