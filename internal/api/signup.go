@@ -177,8 +177,8 @@ func (s signUpService) findOwnAccount(ctx context.Context, request client.SignUp
 	if isTemporary(err) {
 		return client.SignedUp{}, err
 	}
-	hash, err := message.ParseTokenDigest(request.TokenSHA256, true)
-	if err != nil || !slices.ContainsFunc(tokens, func(token client.Token) bool { return !token.Void && token.ID == hash.FormatID() }) {
+	hash, _ := message.ParseTokenDigest(request.TokenSHA256, true) // Redeem refuses a malformed one
+	if !slices.ContainsFunc(tokens, func(token client.Token) bool { return !token.Void && token.ID == hash.FormatID() }) {
 		return client.SignedUp{}, nil
 	}
 	created, err := s.admin.SignEnrolment(ctx, request.Handle)
