@@ -83,6 +83,9 @@ func TestBenchKeepsPromisesThroughFaults(t *testing.T) {
 		result.GreedySuccess, result.FirstAttemptSuccess, result.BusiestTransitShare) == 0 {
 		t.Errorf("a figure is 0, so the relays have no counter of the expected name: %v", result.Counters)
 	}
+	if b := result.Breakdown; b.Limit.RoundTripMillis != 10 || b.Limit.P99Millis < 15 || b.ShardUtilization.Max == 0 || len(b.SlowRelays) == 0 {
+		t.Errorf("the breakdown lacks a figure: %+v", b)
+	}
 	if checked := runMeshlab[*history.Report](t, directory, "check history"); !reflect.DeepEqual(checked, result.Report) {
 		t.Errorf("check reports %+v, and bench %+v", checked, result.Report)
 	}

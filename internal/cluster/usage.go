@@ -52,6 +52,22 @@ func (p *Process) MeasureUsage() Usage {
 	return total
 }
 
+// MeasureScheduling returns how long the threads of the present process have run, and how long they have waited for a processor.
+func (p *Process) MeasureScheduling() (running, waiting time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isRunningLocked() {
+		return 0, 0
+	}
+	threads, _ := procfs.AllThreads(p.current.process.Pid) // there are none without /proc
+	for _, thread := range threads {
+		if stat, err := thread.Schedstat(); err == nil {
+			running, waiting = running+time.Duration(stat.RunningNanoseconds), waiting+time.Duration(stat.WaitingNanoseconds)
+		}
+	}
+	return running, waiting
+}
+
 // MeasureDisk returns the bytes allocated to the relay's data directory.
 func (m *Machine) MeasureDisk() int64 {
 	const blockSize = 512

@@ -147,6 +147,7 @@ func (r *run) measure(ctx context.Context, isResumed bool) error {
 	if !r.isTraceComplete {
 		return context.Cause(ctx)
 	}
+	r.monitor.measureActivity()
 	r.drain(ctx, traceEnd+r.options.Drain)
 	return nil
 }

@@ -19,28 +19,46 @@ import (
 // It separates a stall of the relays from one of the disk, the host, the memory or the bench.
 // A figure is 0 where /proc does not report it.
 type MachineSample struct {
-	Shard      int     `json:"shard"`
-	Second     int     `json:"second"`
-	BusyCores  float64 `json:"busy_cores"`
-	IdleCores  float64 `json:"idle_cores"`
-	StealCores float64 `json:"steal_cores"` // taken by the host of a virtual machine
-	// MemoryPressure is the share of the time in which some task waited for reclaim or compaction.
-	MemoryPressure    float64 `json:"memory_pressure"`
-	DiskWrites        float64 `json:"disk_writes"`   // a second, on the device of the cluster's directory
-	DiskWriteMillis   float64 `json:"disk_write_ms"` // their mean duration
+	Shard       int     `json:"shard"`
+	Second      int     `json:"second"`
+	BusyCores   float64 `json:"busy_cores"`
+	KernelCores float64 `json:"kernel_cores"` // the part of BusyCores that sends, receives and submits writes
+	IdleCores   float64 `json:"idle_cores"`
+	StealCores  float64 `json:"steal_cores"` // taken by the host of a virtual machine
+	// These are the shares of the time in which some task waited for a processor, for the disk, or for reclaim or compaction.
+	CPUPressure     float64 `json:"cpu_pressure"`
+	DiskPressure    float64 `json:"disk_pressure"`
+	MemoryPressure  float64 `json:"memory_pressure"`
+	DiskWrites      float64 `json:"disk_writes"`      // a second, on the device of the cluster's directory
+	DiskWriteMillis float64 `json:"disk_write_ms"`    // their mean duration
+	DiskUtilization float64 `json:"disk_utilization"` // the share of the time with a request in progress
+	// These are rates of all interfaces but the loopback.
+	SentBytes         float64 `json:"sent_bytes"`
+	ReceivedBytes     float64 `json:"received_bytes"`
+	DroppedDatagrams  float64 `json:"dropped_datagrams"` // by a full socket, over IPv4
 	DispatchLagMillis float64 `json:"dispatch_lag_ms"`
+}
+
+// listRates returns the fields of which a mean is meaningful.
+func (s *MachineSample) listRates() []*float64 {
+	return []*float64{
+		&s.BusyCores, &s.KernelCores, &s.IdleCores, &s.StealCores, &s.CPUPressure, &s.DiskPressure, &s.MemoryPressure,
+		&s.DiskWrites, &s.DiskWriteMillis, &s.DiskUtilization, &s.SentBytes, &s.ReceivedBytes, &s.DroppedDatagrams, &s.DispatchLagMillis,
+	}
 }
 
 // machineReading holds the cumulative figures of a MachineSample.
 type machineReading struct {
-	takenAt            time.Time
-	cpu                procfs.CPUStat
-	memoryStallSeconds float64
-	disk               blockdevice.IOStats
+	takenAt          time.Time
+	cpu              procfs.CPUStat
+	stallSeconds     map[string]float64 // by resource
+	disk             blockdevice.IOStats
+	network          procfs.NetDevLine
+	droppedDatagrams float64
 }
 
 func readMachine(directory string) machineReading {
-	reading := machineReading{takenAt: time.Now(), disk: readDiskStats(directory)}
+	reading := machineReading{takenAt: time.Now(), disk: readDiskStats(directory), stallSeconds: map[string]float64{}}
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return reading
@@ -48,8 +66,19 @@ func readMachine(directory string) machineReading {
 	if stat, err := proc.Stat(); err == nil {
 		reading.cpu = stat.CPUTotal
 	}
-	if pressure, err := proc.PSIStatsForResource("memory"); err == nil && pressure.Some != nil {
-		reading.memoryStallSeconds = float64(pressure.Some.Total) / 1e6
+	for _, resource := range []string{"cpu", "io", "memory"} {
+		if pressure, err := proc.PSIStatsForResource(resource); err == nil && pressure.Some != nil {
+			reading.stallSeconds[resource] = float64(pressure.Some.Total) / 1e6
+		}
+	}
+	if interfaces, err := proc.NetDev(); err == nil {
+		delete(interfaces, "lo")
+		reading.network = interfaces.Total()
+	}
+	if self, err := proc.Self(); err == nil {
+		if counts, err := self.Snmp(); err == nil && counts.Udp.RcvbufErrors != nil && counts.Udp.SndbufErrors != nil {
+			reading.droppedDatagrams = *counts.Udp.RcvbufErrors + *counts.Udp.SndbufErrors
+		}
 	}
 	return reading
 }
@@ -68,19 +97,31 @@ func readDiskStats(directory string) blockdevice.IOStats {
 	return blockdevice.IOStats{}
 }
 
+func (r machineReading) getKernelSeconds() float64 { return r.cpu.System + r.cpu.IRQ + r.cpu.SoftIRQ }
+
 func (r machineReading) getBusySeconds() float64 {
-	return r.cpu.User + r.cpu.Nice + r.cpu.System + r.cpu.IRQ + r.cpu.SoftIRQ
+	return r.cpu.User + r.cpu.Nice + r.getKernelSeconds()
 }
 
 func (r machineReading) computeSample(previous machineReading) MachineSample {
 	seconds, writeCount := r.takenAt.Sub(previous.takenAt).Seconds(), r.disk.WriteIOs-previous.disk.WriteIOs
+	getPressure := func(resource string) float64 {
+		return divide(r.stallSeconds[resource]-previous.stallSeconds[resource], seconds)
+	}
 	return MachineSample{
-		BusyCores:       divide(r.getBusySeconds()-previous.getBusySeconds(), seconds),
-		IdleCores:       divide(r.cpu.Idle+r.cpu.Iowait-previous.cpu.Idle-previous.cpu.Iowait, seconds),
-		StealCores:      divide(r.cpu.Steal-previous.cpu.Steal, seconds),
-		MemoryPressure:  divide(r.memoryStallSeconds-previous.memoryStallSeconds, seconds),
-		DiskWrites:      divide(writeCount, seconds),
-		DiskWriteMillis: divide(r.disk.WriteTicks-previous.disk.WriteTicks, writeCount),
+		KernelCores:      divide(r.getKernelSeconds()-previous.getKernelSeconds(), seconds),
+		BusyCores:        divide(r.getBusySeconds()-previous.getBusySeconds(), seconds),
+		IdleCores:        divide(r.cpu.Idle+r.cpu.Iowait-previous.cpu.Idle-previous.cpu.Iowait, seconds),
+		StealCores:       divide(r.cpu.Steal-previous.cpu.Steal, seconds),
+		CPUPressure:      getPressure("cpu"),
+		DiskPressure:     getPressure("io"),
+		MemoryPressure:   getPressure("memory"),
+		DiskUtilization:  divide(r.disk.IOsTotalTicks-previous.disk.IOsTotalTicks, 1000*seconds),
+		SentBytes:        divide(r.network.TxBytes-min(previous.network.TxBytes, r.network.TxBytes), seconds), // an interface can vanish
+		ReceivedBytes:    divide(r.network.RxBytes-min(previous.network.RxBytes, r.network.RxBytes), seconds),
+		DroppedDatagrams: divide(r.droppedDatagrams-previous.droppedDatagrams, seconds),
+		DiskWrites:       divide(writeCount, seconds),
+		DiskWriteMillis:  divide(r.disk.WriteTicks-previous.disk.WriteTicks, writeCount),
 	}
 }
 

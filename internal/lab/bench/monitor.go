@@ -25,6 +25,7 @@ type relayRecord struct {
 	status     *client.RelayStatus // the latest; Ready is false if the last request failed
 	startCount int                 // of the process that reported status
 	totals     map[string]uint64   // counters, summed over the relay's processes
+	activity   activity
 }
 
 // monitor collects what the relays and the operating system say. None of it decides whether a
@@ -162,8 +163,10 @@ func (m *monitor) takeBaseline(ctx context.Context, isInProgress bool) {
 		return
 	}
 	const readingTimePerRelay = 100 * time.Microsecond
+	m.measureRoundTrip(ctx)
 	m.run.sleepUntil(ctx, -baselineLead)
 	counters := m.readCounters(ctx)
+	m.measureActivity()
 	m.run.sleepUntil(ctx, -time.Duration(count)*readingTimePerRelay)
 	m.baseline = m.takeReading()
 	m.baseline.counters = counters
@@ -235,8 +238,16 @@ func (m *monitor) countLoops() (loops uint64) {
 
 // summarize must be called after every other method has returned.
 func (m *monitor) summarize() *ShardSummary {
+	faulted := map[int]bool{}
+	for _, fault := range m.run.load.Faults {
+		for _, relay := range fault.Relays {
+			faulted[relay] = true
+		}
+	}
 	for index, process := range m.run.cluster.Processes {
-		m.summary.Relays[index].Epoch = m.records[process].status.Epoch
+		relay, record := &m.summary.Relays[index], m.records[process]
+		relay.Epoch, relay.HasFault = record.status.Epoch, faulted[process.Index]
+		relay.ProcessorDelayRatio, relay.ShardUtilization = record.activity.processorDelayRatio, record.activity.shardUtilization
 	}
 	if m.run.load.Shard.Index == 0 {
 		for _, fault := range m.run.load.Faults {

@@ -66,7 +66,8 @@ type Result struct {
 	SyncsPerMessage    float64 `json:"syncs_per_message"`
 	AttemptsPerMessage float64 `json:"attempts_per_message"`
 
-	BusiestTransitShare float64 `json:"busiest_transit_share"` // of delivered messages, through one relay
+	BusiestTransitShare float64   `json:"busiest_transit_share"` // of delivered messages, through one relay
+	Breakdown           Breakdown `json:"breakdown"`
 	Routing
 	RoutingTimeline []RoutingPoint `json:"routing_timeline"`
 	Periods         []PeriodResult `json:"periods,omitempty"`
@@ -136,6 +137,7 @@ func Merge(summaries []*ShardSummary) (*Result, error) {
 	result.RoutingTimeline = mergeRouting(summaries)
 	result.addRelays(summaries)
 	result.deriveRatios()
+	result.addBreakdown(summaries)
 	return result, nil
 }
 
@@ -258,4 +260,6 @@ func (r *Result) WriteText(output io.Writer) {
 	for _, change := range r.EpochChanges {
 		change.writeText(output)
 	}
+	fmt.Fprintln(output)
+	r.WriteBreakdown(output)
 }

@@ -28,6 +28,7 @@ type ShardSummary struct {
 	History   *history.Summary
 
 	StartupTime     time.Duration
+	RoundTrip       time.Duration // see Limit
 	MeasuredTime    time.Duration
 	BenchCPU        time.Duration
 	MaxDispatchLag  time.Duration
@@ -55,6 +56,9 @@ type RelaySummary struct {
 	Peers, RouteEntries int
 	Transits            uint64
 	Epoch               uint64 // at the end of the run
+	HasFault            bool   // the schedule names the relay
+	// These cover the trace; see Breakdown.
+	ProcessorDelayRatio, ShardUtilization float64
 }
 
 // ResourceSample is the total use of the relays at one time.

@@ -71,6 +71,20 @@ func (c Counts) Mean() float64 {
 	return sum / float64(max(c.Total(), 1))
 }
 
+// Quantile returns the largest of the smallest perMille thousandths of the samples, or 0 if there are none.
+func (c Counts) Quantile(perMille int) int { return c.findQuantile(c.Total(), perMille) }
+
+// findQuantile is Quantile for total samples, of which those that c lacks are len(c).
+func (c Counts) findQuantile(total, perMille int) int {
+	remaining := (int64(total)*int64(perMille) + 999) / 1000
+	for index, count := range c {
+		if remaining -= int64(count); remaining <= 0 {
+			return index
+		}
+	}
+	return len(c)
+}
+
 // Histogram counts latencies in log-linear buckets of microseconds. Histograms merge exactly.
 type Histogram struct {
 	Buckets  Counts `json:"buckets,omitempty"`
@@ -103,15 +117,8 @@ func (h *Histogram) Total() int { return h.Buckets.Total() + h.Infinite }
 // Quantile returns an upper bound on the latency of the fastest perMille thousandths of the
 // samples, or 0 if there are none.
 func (h *Histogram) Quantile(perMille int) Milliseconds {
-	remaining := (int64(h.Total())*int64(perMille) + 999) / 1000
-	if remaining == 0 {
-		return 0
-	}
-	for bucket, count := range h.Buckets {
-		remaining -= int64(count)
-		if remaining <= 0 {
-			return getBucketLimit(bucket)
-		}
+	if bucket := h.Buckets.findQuantile(h.Total(), perMille); bucket < len(h.Buckets) || h.Total() == 0 {
+		return getBucketLimit(bucket)
 	}
 	return Infinite
 }

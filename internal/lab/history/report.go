@@ -41,6 +41,7 @@ type Report struct {
 	Backlog       Backlog       `json:"backlog"`
 	Lists         Lists         `json:"lists,omitzero"`
 
+	PhaseReport
 	Timeline []TimelinePoint `json:"timeline"`
 }
 
@@ -124,6 +125,7 @@ func Merge(summaries []*Summary) (*Report, error) {
 	report.MeanHops, report.StrangerMeanHops = report.Hops.Mean(), report.StrangerHops.Mean()
 	report.DeliveredPerSecond = float64(report.Delivered) / max(report.LastDeliverySecond, time.Millisecond.Seconds())
 	report.addLatency(summaries)
+	report.PhaseReport = mergePhases(summaries)
 	report.Continuations, report.Backlog, report.Lists = mergeContinuations(summaries), mergeBacklog(summaries), mergeLists(summaries)
 	return report, nil
 }

@@ -61,6 +61,8 @@ type Summary struct {
 	HotMessages int       `json:"hot_messages"`
 	BesideHot   Histogram `json:"beside_hot"`
 
+	Phases PhaseSummary `json:"phases"`
+
 	// describe names the message at an offset of the flow inside this shard. It is not stored.
 	describe func(offset int) string
 }
@@ -101,6 +103,7 @@ func (l *ledger) summarize() *Summary {
 		summary.Outgoing = append(summary.Outgoing, outgoing[shard].build())
 		summary.Incoming = append(summary.Incoming, incoming[shard].build())
 	}
+	l.measurePhases(summary)
 	l.checkOrder()
 	summary.Violations = l.violations
 	return summary
