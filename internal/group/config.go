@@ -22,8 +22,10 @@ const (
 	reelectionTimeout = leaderTimeout
 	// campaignStagger separates the campaigns of successive voters, so that they rarely split a vote.
 	campaignStagger = 150 * time.Millisecond
-	// diskStallTimeout is how long a write may take before its member gives up leadership.
+	// diskStallTimeout is how long a write or a read may take before its member gives up leadership.
 	diskStallTimeout = time.Second
+	// maxHeldFrames may wait for a stalled disk. The member then takes no further part in Raft, except for heartbeats.
+	maxHeldFrames = 1 << 14
 )
 
 // Config holds a Member's identity, dependencies and limits.

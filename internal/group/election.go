@@ -46,14 +46,14 @@ func (m *Member) followLeader(now clock.Instant, leader MemberID) {
 }
 
 func (m *Member) postponeCampaign(now clock.Instant) {
-	m.election.campaignAt = now.Add(m.getCampaignDelay())
+	m.election.campaignAt = now.Add(m.getCampaignDelay(now))
 }
 
 // SuspectLeader waives Config.ScaleTimeout for the present leader, because its process is known to have ended.
 func (m *Member) SuspectLeader(now clock.Instant) {
 	if e := &m.election; m.state == StateFollower && m.GetLeader(now) != 0 && !isRecent(now, e.leaderHeardAt, leaderTimeout) {
 		e.leaderHeardAt = now.Add(-m.scaleTimeout(leaderTimeout))
-		e.campaignAt = min(e.campaignAt, e.leaderHeardAt.Add(m.getCampaignDelay()+campaignStagger)) // the other voters learn of it a little later
+		e.campaignAt = min(e.campaignAt, e.leaderHeardAt.Add(m.getCampaignDelay(now)+campaignStagger)) // the other voters learn of it a little later
 	}
 }
 
@@ -61,14 +61,14 @@ func (m *Member) SuspectLeader(now clock.Instant) {
 func (m *Member) PreferSuccessor(id MemberID) { m.election.preferred = id }
 
 // getCampaignDelay gives each voter other than the last leader its own slot: the preferred one first, and then by ID.
-// Draining ones come after all others.
-func (m *Member) getCampaignDelay() time.Duration {
-	slot, e, self := 0, &m.election, m.config.ID
+// One that avoids leading comes after all others.
+func (m *Member) getCampaignDelay(now clock.Instant) time.Duration {
+	slot, e, self, avoidsLeading := 0, &m.election, m.config.ID, m.avoidsLeading(now)
 	for _, id := range m.active.listVoters() {
 		if id != e.leader && self != e.preferred && (id < self || id == e.preferred) {
 			slot++
 		}
-		if id != e.leader && m.transfer.isDraining {
+		if id != e.leader && avoidsLeading {
 			slot++
 		}
 	}
@@ -86,7 +86,7 @@ func (m *Member) campaignIfDue(now clock.Instant) {
 		return
 	}
 	if m.GetLeader(now) != 0 { // the timeout has grown since the leader was heard
-		m.election.campaignAt = m.election.leaderHeardAt.Add(m.getCampaignDelay())
+		m.election.campaignAt = m.election.leaderHeardAt.Add(m.getCampaignDelay(now))
 		return
 	}
 	jitter := time.Duration(m.config.Random.Uint64() % uint64(campaignStagger))
@@ -121,6 +121,7 @@ func (m *Member) changeRole(now clock.Instant, role raft.StateType) {
 	switch {
 	case role == raft.StateLeader && !m.state.isLeading():
 		m.setState(StateElected)
+		m.quorumSpaceBytes = m.getDiskSpace()
 		m.ensureClock(now)
 		m.barriers.started = m.barriers.passed // the end of a term discards its ReadIndex
 		m.election.leader, m.election.leaderHeardAt = m.config.ID, now
@@ -142,12 +143,12 @@ func (m *Member) isResponsive(now clock.Instant, id MemberID) bool {
 	return id == m.config.ID || isRecent(now, m.getPeer(id).respondedAt, m.scaleTimeout(leaderTimeout))
 }
 
-// tickLeader does a leader's periodic work. One that hears no majority steps down.
+// tickLeader does a leader's periodic work. One that hears no majority steps down, and so does one that has found no successor before maxHeldFrames.
 func (m *Member) tickLeader(now clock.Instant) {
 	if !m.state.isLeading() {
 		return
 	}
-	if !m.active.isQuorum(func(id MemberID) bool { return m.isResponsive(now, id) }) {
+	if !m.active.isQuorum(func(id MemberID) bool { return m.isResponsive(now, id) }) || m.held.Len() >= maxHeldFrames {
 		m.stepDown(now)
 		return
 	}
@@ -158,9 +159,9 @@ func (m *Member) tickLeader(now clock.Instant) {
 	}
 	m.barriers.started = m.barriers.passed // a change of the voters can leave a ReadIndex unanswered
 	m.processOutput(now)
+	m.measureQuorumSpace(now)
 	m.tickTransfer(now)
 	m.reconcileVoters(now)
-	m.measureQuorumSpace(now)
 }
 
 func (m *Member) stepDown(now clock.Instant) {

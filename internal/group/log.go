@@ -55,7 +55,6 @@ type Log struct {
 	pending    []pendingEntry // not yet proposed
 	proposeAt  clock.Instant
 	proposedAt clock.Instant
-	space      spaceBudget
 }
 
 type pendingEntry struct {
@@ -86,6 +85,7 @@ func (m *Member) closeLog(err error) {
 	if l := m.log; l != nil {
 		m.log, l.err, l.pending = nil, err, nil
 		m.barriers.proposed.Clear()
+		m.reserved.CopyBytes = 0
 	}
 }
 
@@ -119,7 +119,7 @@ func (m *Member) updateLog() {
 	}
 	// Until a Log leads, its member has proposed no record, and a leader's first commit covers all earlier ones.
 	if l.end = l.committed; m.state == StateLeader {
-		l.term, l.space.quorumSpaceBytes = s.term, m.getDiskSpace()
+		l.term = s.term
 	}
 }
 
@@ -289,9 +289,23 @@ func (l *Log) FindLoad(position store.Position) (load func()) {
 
 // AwaitLoad is disk.File.AwaitLoad for Read(position).
 func (l *Log) AwaitLoad(position store.Position) (isLoaded bool) {
-	offset, readsFile := l.findFileOffset(position)
-	return !readsFile || l.member.storage.file.AwaitLoad(offset)
+	awaitLoad := l.PrepareAwaitLoad(position)
+	return awaitLoad == nil || awaitLoad()
 }
+
+// PrepareAwaitLoad returns the part of AwaitLoad that waits, which may run on any goroutine, or nil if there is none.
+func (l *Log) PrepareAwaitLoad(position store.Position) (awaitLoad func() (isLoaded bool)) {
+	if offset, readsFile := l.findFileOffset(position); readsFile {
+		return l.member.storage.file.PrepareAwaitLoad(offset)
+	}
+	return nil
+}
+
+// BeginLoad and EndLoad enclose a result of Log.FindLoad, so that the member notices a disk that completes no reads.
+func (m *Member) BeginLoad() { m.storage.loadCount++ }
+
+// EndLoad follows BeginLoad.
+func (m *Member) EndLoad() { m.storage.endLoad() }
 
 func (m *Member) getProposalDeadline() clock.Instant {
 	switch l := m.log; {

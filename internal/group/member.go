@@ -61,6 +61,9 @@ type Member struct {
 	peers  []*peer // ascending by ID
 	tickAt clock.Instant
 
+	reserved         store.Reservation
+	quorumSpaceBytes int64 // as of the last tick as the leader
+
 	election    election
 	rejoin      rejoin
 	transfer    transfer
@@ -78,6 +81,7 @@ type peer struct {
 	heardAt     clock.Instant // any frame; 0 if there was none
 	respondedAt clock.Instant // a response to this member's Raft request
 	report      *report       // the last one, or nil
+	isRejoining bool          // by its last report, unless a Raft message has followed
 	appendedAt  clock.Instant // when this member last sent it an append
 	sentCommit  uint64        // the commit index in that append
 	paced       pacedAppends
@@ -198,6 +202,7 @@ func (m *Member) Advance(now clock.Instant) {
 	m.processOutput(now)
 	if now >= m.tickAt {
 		m.tickAt = now.Add(heartbeatInterval - time.Duration(now)%heartbeatInterval) // together with the machine's other members
+		m.storage.file.RefreshFreeSpace(now)
 		m.sendQueries(now)
 		m.tickClock(now)
 		m.tickLeader(now)
@@ -241,10 +246,11 @@ func (m *Member) Receive(now clock.Instant, from MemberID, data []byte) error {
 		sender := m.getPeer(from)
 		sender.frameHeader, sender.heardAt = received.frameHeader, now
 		if received.report != nil {
+			sender.isRejoining = received.report.isRejoining
 			m.handleReport(now, sender, received.report)
 		} else if received.clock != nil {
 			m.handleClockMessage(now, from, received.clock)
-		} else if m.node != nil {
+		} else if sender.isRejoining = false; m.node != nil {
 			m.handleMessage(now, sender, received.message)
 		}
 	}
@@ -258,14 +264,28 @@ func (m *Member) sendFrame(now clock.Instant, to MemberID, f frame) {
 	m.config.Send(to, m.frameBuffer)
 }
 
-// holdFrame sends f once everything that has been stored so far is durable. Held frames keep their order.
+// holdFrame sends f once everything that has been stored so far is durable. Held frames keep their order. Beyond maxHeldFrames, one for another member is lost.
 func (m *Member) holdFrame(to MemberID, f frame) {
-	m.held.PushBack(heldFrame{f, to, m.storage.file.End()})
+	if m.held.Len() < maxHeldFrames || to == m.config.ID {
+		m.held.PushBack(heldFrame{f, to, m.storage.file.End()})
+	}
+}
+
+func (m *Member) searchPeers(id MemberID) (index int, exists bool) {
+	return slices.BinarySearchFunc(m.peers, id, func(p *peer, id MemberID) int { return cmp.Compare(p.id, id) })
+}
+
+// findPeer returns nil if the peer is unknown.
+func (m *Member) findPeer(id MemberID) *peer {
+	if index, exists := m.searchPeers(id); exists {
+		return m.peers[index]
+	}
+	return nil
 }
 
 // getPeer adds the peer if it is unknown.
 func (m *Member) getPeer(id MemberID) *peer {
-	index, exists := slices.BinarySearchFunc(m.peers, id, func(p *peer, id MemberID) int { return cmp.Compare(p.id, id) })
+	index, exists := m.searchPeers(id)
 	if !exists {
 		m.peers = slices.Insert(m.peers, index, &peer{id: id})
 	}

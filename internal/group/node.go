@@ -77,6 +77,9 @@ func (m *Member) handleMessage(now clock.Instant, sender *peer, message *raftpb.
 			m.followLeader(now, sender.id)
 		}
 	}
+	if m.held.Len() >= maxHeldFrames && message.GetType() != raftpb.MsgHeartbeat && !m.state.isLeading() { // a leader steps down at its next tick
+		return
+	}
 	if snapshot := message.Snapshot; snapshot != nil {
 		// The library refuses a snapshot that does not name its receiver, but a trim point may precede that member's addition.
 		if decoded, _ := decodeSnapshot(snapshot.Data); !decoded.configuration.isMember(m.config.ID) {
@@ -217,6 +220,11 @@ func (m *Member) applyCommit() {
 func (m *Member) replaceEntries(replacement snapshot) {
 	m.closeLog(ErrReplaced)
 	m.storage.replaceEntries(replacement)
+	for index := range m.held.Len() { // what they state may have been discarded before it was written
+		held := m.held.At(index)
+		held.syncedEnd = m.storage.file.End()
+		m.held.Set(index, held)
+	}
 }
 
 // trimStorage frees the entries that the group has declared dead, unless this member's reader still refers to them.

@@ -74,7 +74,7 @@ func (m *Member) startReadAhead(first uint64) {
 	}
 	read, chunk := s.prepareRead(first, last), []*raftpb.Entry(nil)
 	r.isReading = true
-	m.config.Offload(func() { chunk = read() }, func(now clock.Instant) {
+	s.offloadLoad(func() { chunk = read() }, func(now clock.Instant) {
 		if r.isReading = false; r == m.readAhead && m.state.isLeading() {
 			m.addChunk(now, first, chunk)
 		}

@@ -1,8 +1,6 @@
 package group
 
 import (
-	"math"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -14,11 +12,6 @@ import (
 // maxBacklogBytes is the uncommitted size from which bulk appends wait. It is 80 ms of a saturated shard's writes.
 const maxBacklogBytes = 1 << 20
 
-type spaceBudget struct {
-	quorumSpaceBytes                 int64 // as of the last tick
-	copyBytes, noticeBytes, ackBytes int64
-}
-
 // getDiskSpace returns how many more bytes the local disk can take.
 func (m *Member) getDiskSpace() int64 {
 	file := m.storage.file
@@ -28,42 +21,61 @@ func (m *Member) getDiskSpace() int64 {
 // measureQuorumSpace finds the most space that all members of some responsive quorum have. Without such a quorum the
 // last figure stays, because the cause of that outage is no full disk.
 func (m *Member) measureQuorumSpace(now clock.Instant) {
-	if m.log == nil || !m.state.isLeading() || !m.active.isQuorum(func(id MemberID) bool { return id == m.config.ID || m.isResponsive(now, id) }) {
+	if !m.state.isLeading() || !m.active.isQuorum(func(id MemberID) bool { return m.isResponsive(now, id) }) {
 		return
 	}
 	getSpace := func(id MemberID) int64 {
 		switch {
 		case id == m.config.ID:
-			return math.MaxInt64 // Log.getSpace has the present value
+			return m.getDiskSpace()
 		case m.isResponsive(now, id):
 			return m.getPeer(id).spaceBytes
 		}
 		return 0
 	}
-	var best int64
+	m.quorumSpaceBytes = 0
 	for _, id := range m.active.listVoters() {
 		if spaceBytes := getSpace(id); m.active.isQuorum(func(other MemberID) bool { return getSpace(other) >= spaceBytes }) {
-			best = max(best, spaceBytes)
+			m.quorumSpaceBytes = max(m.quorumSpaceBytes, spaceBytes)
 		}
 	}
-	m.log.space.quorumSpaceBytes = best
 }
 
-// getSpace returns how many more bytes can be committed, besides the due notices and the entries and votes of elections.
-// A Log that has ceased to lead keeps its figure, so that its last requests fail with that cause.
+// getElectionBytes returns the space that only the entries and votes of elections may use.
+func (m *Member) getElectionBytes() int64 { return m.config.Limits.MinSegmentBytes / 16 }
+
+// getBulkSpace returns the part of spaceBytes that messages and copies may use. A quarter covers the overhead of small entries.
+func (m *Member) getBulkSpace(spaceBytes int64) int64 {
+	return (spaceBytes - m.reserved.GetDueBytes() - m.getElectionBytes()) / 4 * 3
+}
+
+func (m *Member) fitsMessages(spaceBytes int64) bool {
+	return m.getBulkSpace(spaceBytes) > m.reserved.CopyBytes+m.config.Limits.MinFreeBytes
+}
+
+// isShortOfSpace reports whether a leader whose disk has spaceBytes would refuse records that the other voters can take.
+// The margin keeps disks that fill together from passing the leadership around. A follower knows only its leader's space.
+func (m *Member) isShortOfSpace(spaceBytes int64) bool {
+	limits, otherBytes := &m.config.Limits, m.quorumSpaceBytes
+	if leader := m.findPeer(m.election.leader); leader != nil && leader.id != m.config.ID {
+		otherBytes = leader.spaceBytes
+	}
+	return !m.fitsMessages(spaceBytes) && spaceBytes+max(limits.MinFreeBytes/4, limits.MinSegmentBytes) < otherBytes
+}
+
+// getSpace returns how many more bytes can be committed. A Log that has ceased to lead keeps the figure of
+// its quorum, so that its last requests fail with that cause.
 func (l *Log) getSpace() int64 {
-	electionBytes := l.member.config.Limits.MinSegmentBytes / 16
-	return min(l.member.getDiskSpace(), l.space.quorumSpaceBytes) - int64(l.end-l.committed) - l.space.noticeBytes - electionBytes
+	return min(l.member.getDiskSpace(), l.member.quorumSpaceBytes) - int64(l.end-l.committed)
 }
 
-// getBulkSpace returns the part of getSpace that messages and copies may use. A quarter covers the overhead of small entries.
-func (l *Log) getBulkSpace() int64 { return (l.getSpace() - l.space.ackBytes) / 4 * 3 }
+func (l *Log) getBulkSpace() int64 { return l.member.getBulkSpace(l.getSpace()) }
 
 // HasFreeSpace reports whether new messages may be appended. It is false during a transfer. Append works regardless.
 func (l *Log) HasFreeSpace() bool {
 	limits, file := &l.member.config.Limits, l.member.storage.file
 	backlogBytes := int64(max(l.end-l.committed, file.End()-file.Synced()))
-	return l.IsLeading() && l.member.state != StateTransferring && l.getBulkSpace() > l.space.copyBytes+limits.MinFreeBytes &&
+	return l.IsLeading() && l.member.state != StateTransferring && l.member.fitsMessages(l.getSpace()) &&
 		int64(l.end-l.start) < limits.MaxLogBytes && backlogBytes < limits.MaxUncommittedBytes
 }
 
@@ -76,20 +88,32 @@ func (l *Log) GetCompactionBudget(store.Position) int64 {
 }
 
 // ReserveCompactionSpace has HasFreeSpace leave byteCount bytes for copies, in place of any earlier reservation.
-func (l *Log) ReserveCompactionSpace(byteCount int64) { l.space.copyBytes = byteCount }
+func (l *Log) ReserveCompactionSpace(byteCount int64) {
+	if l.err == nil {
+		l.member.reserved.CopyBytes = byteCount
+	}
+}
 
 // ReserveDueSpace keeps space for future notices and acknowledgements, in place of any earlier reservation.
+// A following Log needs it too, because those records are committed only if a majority can take them.
 func (l *Log) ReserveDueSpace(noticeBytes, ackBytes int64) {
-	if l.space.noticeBytes, l.space.ackBytes = noticeBytes, ackBytes; l.err == nil {
-		l.member.storage.file.SetReserve(noticeBytes + ackBytes)
+	if m := l.member; l.err == nil {
+		m.reserved.NoticeBytes, m.reserved.AckBytes = noticeBytes, ackBytes
+		m.storage.file.SetReserve(m.reserved.GetDueBytes())
 	}
 }
 
 // GetSpareBytes returns how many bytes can be appended and still leave space for those notices and for elections.
-func (l *Log) GetSpareBytes() int64 { return l.getSpace() }
+func (l *Log) GetSpareBytes() int64 {
+	return l.getSpace() - l.member.reserved.NoticeBytes - l.member.getElectionBytes()
+}
 
 // HasAckSpace reports whether a client's acknowledgement fits. The local disk and the majority share one figure.
-func (l *Log) HasAckSpace() (onDisk, onReplica bool) { return l.getSpace() > 0, l.getSpace() > 0 }
+func (l *Log) HasAckSpace() (onDisk, onReplica bool) {
+	electionBytes := l.member.getElectionBytes()
+	fits := l.member.reserved.FitsAck(l.getSpace(), electionBytes, electionBytes)
+	return fits, fits
+}
 
 // IsPrimaryFull reports whether there is space only for notices, acknowledgements and elections.
 func (l *Log) IsPrimaryFull() bool { return l.getBulkSpace() <= 0 }

@@ -18,6 +18,10 @@ type Status struct {
 	// Start and Committed delimit the committed records on this member.
 	Start, Committed store.Position
 	IsDiskStalled    bool
+	// IsDiskFull is set if this member's disk has no space for new messages.
+	IsDiskFull bool
+	// CanLead is set if it would accept the leadership, and keep it.
+	CanLead bool
 
 	// Followers and SpareVoters are known only to the leader.
 	Followers []FollowerStatus
@@ -96,6 +100,7 @@ func (m *Member) GetStatus(now clock.Instant) Status {
 	status := Status{
 		State: m.state, Term: s.term, Leader: m.GetLeader(now), Configuration: s.newest,
 		Start: s.snapshot.end, Committed: s.getEndAt(s.commit), IsDiskStalled: m.isDiskStalled(now),
+		IsDiskFull: !m.fitsMessages(m.getDiskSpace()), CanLead: m.canLead(now),
 	}
 	if status.Leader == 0 {
 		status.Outage = m.diagnoseOutage(now)
@@ -120,7 +125,7 @@ func (m *Member) diagnoseOutage(now clock.Instant) *Outage {
 	newest := &m.storage.newest
 	isAvailable := func(id MemberID) bool {
 		p := m.getPeer(id)
-		return id == m.config.ID || isRecent(now, p.heardAt, m.scaleTimeout(leaderTimeout)) && (p.report == nil || !p.report.isRejoining)
+		return id == m.config.ID || isRecent(now, p.heardAt, m.scaleTimeout(leaderTimeout)) && !p.isRejoining
 	}
 	awaited := slices.DeleteFunc(newest.listVoters(), isAvailable)
 	switch {

@@ -23,10 +23,11 @@ import (
 // Its fields describe what has been appended, which may be ahead of file.Synced.
 type storage struct {
 	checkpoint
-	file   *store.Log
-	cipher recordCipher
-	buffer []byte
-	err    error // of a read; nothing that was derived from that read may leave the member
+	file    *store.Log
+	cipher  recordCipher
+	offload func(work func(), done func(now clock.Instant))
+	buffer  []byte
+	err     error // of a read; nothing that was derived from that read may leave the member
 
 	locationList
 	end            store.Position  // follows the last record
@@ -47,6 +48,8 @@ type storage struct {
 
 	synced       store.Position // file.Synced at the last advance
 	waitingSince clock.Instant  // for synced to move; Never if all is durable
+	loadCount    int            // of the reads that wait for the disk
+	loadingSince clock.Instant  // for any of those to end; Never if there is none
 }
 
 type trimRequest struct {
@@ -60,13 +63,13 @@ func openStorage(config *Config) (*storage, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &storage{cipher: recordCipher{aead: aead, random: config.Random}, waitingSince: clock.Never}
+	s := &storage{cipher: recordCipher{aead: aead, random: config.Random}, waitingSince: clock.Never, loadingSince: clock.Never, offload: config.Offload}
 	s.blockLength = uint64(min(max(config.Limits.MaxSegmentBytes/bytesPerBlockEntry, minBlockLength), maxBlockLength))
 	var scanErr error
 	s.file, err = store.Open(config.Name, store.Options{
 		Directory: config.Directory, Syncs: config.Syncs, MaxBytes: math.MaxInt64, MinFreeBytes: config.Limits.MinFreeBytes,
 		MinSegmentBytes: config.Limits.MinSegmentBytes, MaxSegmentBytes: config.Limits.MaxSegmentBytes,
-		Summarizer: (*summarizer)(s), Offload: config.Offload, HandleDamage: func(_ store.Position, err error) { s.err = cmp.Or(s.err, err) },
+		Summarizer: (*summarizer)(s), Offload: s.offloadLoad, HandleDamage: func(_ store.Position, err error) { s.err = cmp.Or(s.err, err) },
 	}, func(offset store.Position, sealed []byte) {
 		if scanErr == nil {
 			scanErr = s.scanRecord(offset, sealed)
@@ -75,6 +78,7 @@ func openStorage(config *Config) (*storage, error) {
 	if err != nil {
 		return nil, err
 	}
+	wasReset := scanErr == nil && s.scanResetCheckpoint()
 	if scanErr == nil && s.member != 0 && s.member != config.ID {
 		scanErr = fmt.Errorf("it belongs to member %d, expected %d", s.member, config.ID)
 	}
@@ -85,6 +89,8 @@ func openStorage(config *Config) (*storage, error) {
 	if s.member == 0 || s.firstIndex != s.snapshot.last.index+1 {
 		s.checkpoint = checkpoint{member: config.ID}
 		s.replaceEntries(snapshot{})
+	} else if wasReset {
+		s.saveCheckpoint()
 	}
 	if committed := s.getConfigurationAt(s.commit); committed.isNewerThan(&s.newest) { // a crash preceded its checkpoint
 		s.newest = *committed
@@ -113,6 +119,11 @@ func (s *storage) scanRecord(offset store.Position, sealed []byte) (err error) {
 		reader.Fail()
 	}
 	return reader.Finish()
+}
+
+// scanResetCheckpoint reports whether the file is as resetFile has left it, and then reads the checkpoint from its metadata.
+func (s *storage) scanResetCheckpoint() bool {
+	return s.file.Start() == s.file.End() && len(s.file.Metadata()) > 0 && s.scanRecord(s.file.Start(), s.file.Metadata()) == nil
 }
 
 func (s *storage) indexEntry(entry *storedEntry, offset store.Position) {
@@ -198,6 +209,18 @@ func (s *storage) appendEntry(entry *raftpb.Entry, commit uint64) {
 func (s *storage) replaceEntries(replacement snapshot) {
 	s.commit = replacement.last.index
 	s.saveSnapshot(replacement, true)
+	if s.file.AllocatedBytes() > 0 && s.file.GetWritableBytes(0) < 0 {
+		s.resetFile()
+	}
+}
+
+// resetFile frees all segments without waiting for the last checkpoint, which discards all entries and is not within a segment.
+// On a full disk it would wait forever. The manifest holds it until the first new segment does.
+func (s *storage) resetFile() {
+	start := s.file.End()
+	s.file.Reset(start)
+	s.file.SetMetadata(slices.Clone(s.cipher.sealRecord(start, s.lastCheckpoint)))
+	s.saveCheckpoint()
 }
 
 // trimEntries discards the entries up to maxIndex, which must be committed, that have no record at or after position before.
@@ -233,10 +256,24 @@ func (s *storage) advance(now clock.Instant) {
 	case synced > s.synced || s.waitingSince == clock.Never:
 		s.synced, s.waitingSince = synced, now
 	}
+	if s.loadCount > 0 {
+		s.loadingSince = min(s.loadingSince, now)
+	}
 }
 
+// offloadLoad is Config.Offload for work that reads the disk.
+func (s *storage) offloadLoad(work func(), done func(now clock.Instant)) {
+	s.loadCount++
+	s.offload(work, func(now clock.Instant) {
+		s.endLoad()
+		done(now)
+	})
+}
+
+func (s *storage) endLoad() { s.loadCount, s.loadingSince = s.loadCount-1, clock.Never }
+
 func (s *storage) isStalled(now clock.Instant, timeout time.Duration) bool {
-	return s.waitingSince <= now.Add(-timeout)
+	return min(s.waitingSince, s.loadingSince) <= now.Add(-timeout)
 }
 
 func (s *storage) getError() error { return cmp.Or(s.err, s.file.Err()) }

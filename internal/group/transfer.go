@@ -38,7 +38,7 @@ func (m *Member) SetDraining(isDraining bool) {
 	if m.transfer.isDraining = isDraining; isDraining {
 		m.tickAt = 0
 	} else if e := &m.election; m.state == StateFollower {
-		e.campaignAt = min(e.campaignAt, e.leaderHeardAt.Add(m.getCampaignDelay()))
+		e.campaignAt = min(e.campaignAt, e.leaderHeardAt.Add(m.getCampaignDelay(e.leaderHeardAt)))
 	}
 }
 
@@ -55,14 +55,19 @@ func (m *Member) TransferLeadership(now clock.Instant, successor MemberID) error
 	return nil
 }
 
+// avoidsLeading reports whether another voter would serve better. The member then campaigns last, and leads only while no other can.
+func (m *Member) avoidsLeading(now clock.Instant) bool {
+	return m.transfer.isDraining || m.isDiskStalled(now) || m.isShortOfSpace(m.getDiskSpace())
+}
+
 // canLead reports whether the member would accept leadership, and keep it.
 func (m *Member) canLead(now clock.Instant) bool {
-	return m.canCampaign() && !m.transfer.isDraining && !m.isDiskStalled(now) && slices.Contains(m.active.TargetVoters, m.config.ID)
+	return m.canCampaign() && !m.avoidsLeading(now) && slices.Contains(m.active.TargetVoters, m.config.ID)
 }
 
 func (m *Member) listSuccessors(now clock.Instant) []MemberID {
 	return slices.DeleteFunc(m.listOtherVoters(), func(id MemberID) bool {
-		return !m.isResponsive(now, id) || !m.getPeer(id).canLead || !m.isCaughtUp(id)
+		return !m.isResponsive(now, id) || !m.getPeer(id).canLead || m.isShortOfSpace(m.getPeer(id).spaceBytes) || !m.isCaughtUp(id)
 	})
 }
 
@@ -89,7 +94,7 @@ func (m *Member) tickTransfer(now clock.Instant) {
 		m.continueTransfer(now)
 	case m.state == StateLeader && now >= t.retryAt && !m.canLead(now):
 		if successors := m.listSuccessors(now); len(successors) > 0 {
-			m.config.Logger.Info("the member transfers its leadership", "disk_stalled", m.isDiskStalled(now), "draining", t.isDraining)
+			m.config.Logger.Info("the member transfers its leadership", "disk_stalled", m.isDiskStalled(now), "space_bytes", m.getDiskSpace(), "draining", t.isDraining)
 			m.beginTransfer(now, slices.MaxFunc(successors, func(a, b MemberID) int { return int(m.getMatchIndex(a) - m.getMatchIndex(b)) }))
 		}
 	}

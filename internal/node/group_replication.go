@@ -12,6 +12,13 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
+const (
+	// maxHeldReplyBytes bounds the replies that wait for barriers. Readers need no bound here: each is a client's request in progress.
+	maxHeldReplyBytes = 16 << 20
+	// heldReplyOverhead estimates the memory of a heldReply, with its path and its share of a barrierBatch.
+	heldReplyOverhead = 256
+)
+
 // groupReplication is the Replication and the Log of a group's shard. It is also the engine's forward.Sender and
 // delivery.Shortcuts, because the engine is older than the node's other parts.
 //
@@ -25,6 +32,8 @@ type groupReplication struct {
 	open     barrierBatch // has no barrier yet
 	awaiting deque.Deque[barrierBatch]
 	spare    barrierBatch // empty; only its memory is used
+
+	heldReplyBytes int // of open and awaiting
 }
 
 // barrierBatch is what waits for one read barrier.
@@ -47,8 +56,12 @@ func (g *groupReplication) Send(now clock.Instant, request forward.Request) bool
 	return g.forwarder.Send(now, request)
 }
 
-// Reply implements forward.Sender.
+// Reply implements forward.Sender. Beyond maxHeldReplyBytes the reply is lost, and the peer repeats its request.
 func (g *groupReplication) Reply(_ clock.Instant, path forward.ReturnPath, payload []byte) {
+	if g.heldReplyBytes >= maxHeldReplyBytes {
+		return
+	}
+	g.heldReplyBytes += len(payload) + heldReplyOverhead
 	g.open.replies, g.open.payloads = append(g.open.replies, heldReply{path, len(payload)}), append(g.open.payloads, payload...)
 }
 
@@ -88,6 +101,7 @@ func (g *groupReplication) Advance(now clock.Instant) {
 
 func (g *groupReplication) releaseBatch(now clock.Instant, passed barrierBatch) {
 	payloads := passed.payloads
+	g.heldReplyBytes -= len(payloads) + len(passed.replies)*heldReplyOverhead
 	for _, reply := range passed.replies {
 		g.forwarder.Reply(now, reply.path, payloads[:reply.size])
 		payloads = payloads[reply.size:]

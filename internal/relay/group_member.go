@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"mosaiccommons.example/hypermesh/internal/api"
@@ -28,10 +29,11 @@ const groupDirectory, rosterDirectory = "group", "roster"
 // groupMember is a machine's copy of one log.
 type groupMember struct {
 	*runner.Runner
-	id    group.MemberID
-	path  string
-	marks *runner.MarkFile // may be nil
-	syncs counter.Counter  // guarded by the mutex of the Runner
+	id         group.MemberID
+	path       string
+	marks      *runner.MarkFile // may be nil
+	markRepair sync.WaitGroup
+	syncs      counter.Counter // guarded by the mutex of the Runner
 
 	lifetime  context.Context // of its terms
 	end       context.CancelFunc
@@ -59,35 +61,29 @@ func (m *groupMachine) openMember(index int, id group.MemberID) (_ *groupMember,
 		ScaleTimeout: m.links.ScaleTimeout,
 		Random:       rand.NewChaCha8(rawio.ReadSeed()), Logger: host.logger, Syncs: &opened.syncs, Limits: limits,
 	}
-	if opened.marks, err = m.openMarks(name, id); err != nil {
-		opened.marks = nil
+	opened.lifetime, opened.end = context.WithCancel(host.running)
+	marks := newVolatileMarks(host.platform.VolatileDirectory)
+	if opened.marks, err = marks.openMemberMark(m.getRelayID(), fmt.Sprintf(".%s.%d", name, id)); err != nil {
 		host.logger.Warn("cannot keep the group's mark in memory, so every restart counts as a reboot", "error", err)
 	} else {
 		configured.Marks = opened.marks
+		opened.markRepair.Go(func() { marks.repairMarks(opened.lifetime) })
 	}
 	opened.Runner, err = runner.Open(runner.Config{
-		Member: configured, Path: opened.path, OpenDirectory: host.platform.OpenDirectory,
+		Member: configured, Path: opened.path, OpenDirectory: host.platform.OpenDirectory, Stopping: opened.lifetime.Done(),
 		ReadClock: host.systemClock.readClock, NewTimer: func(expire func() bool) (runner.Timer, error) { return host.platform.Clock.NewTimer(expire) },
 		HandleLeaderChange: m.changes.notify, HandleFailure: host.fail,
 	})
 	if err != nil {
+		opened.end()
 		opened.closeMarks()
 		return nil, err
 	}
-	opened.lifetime, opened.end = context.WithCancel(host.running)
 	return opened, nil
 }
 
-func (m *groupMachine) openMarks(logName string, id group.MemberID) (*runner.MarkFile, error) {
-	marks := newVolatileMarks(m.host.platform.VolatileDirectory)
-	if err := marks.ensureDirectory(); err != nil {
-		return nil, err
-	}
-	return runner.OpenMarkFile(fmt.Sprintf("%s.%s.%d", marks.getPath(m.getRelayID()), logName, id))
-}
-
 func (g *groupMember) closeMarks() {
-	if g.marks != nil {
+	if g.markRepair.Wait(); g.marks != nil {
 		g.marks.Close()
 	}
 }

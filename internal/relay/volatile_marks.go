@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/group/runner"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/rawio"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -26,6 +27,7 @@ const (
 )
 
 // volatileMarks implements replica.VolatileMarks. A position is the size of a sparse file in directory, which takes no page.
+// It also keeps the mark of a group's member.
 //
 // The files can vanish at any time: logind deletes a user's at logout (RemoveIPC). Anyone can then create
 // the directory, so each access checks its owner.
@@ -33,8 +35,9 @@ type volatileMarks struct {
 	directory rawio.Path
 	userID    int
 
-	mutex sync.Mutex
-	marks map[identity.RelayID]*volatileMark // that this process has set, except to 0
+	mutex      sync.Mutex
+	marks      map[identity.RelayID]*volatileMark // that this process has set, except to 0
+	memberMark *runner.MarkFile                   // may be nil
 }
 
 type volatileMark struct {
@@ -70,6 +73,14 @@ func (m *volatileMarks) ensureDirectory() error {
 
 func (m *volatileMarks) getPath(relay identity.RelayID) string {
 	return filepath.Join(m.directory.String(), relay.String())
+}
+
+// openMemberMark precedes repairMarks. suffix names the log and the member.
+func (m *volatileMarks) openMemberMark(relay identity.RelayID, suffix string) (_ *runner.MarkFile, err error) {
+	if err = m.ensureDirectory(); err == nil {
+		m.memberMark, err = runner.OpenMarkFile(m.getPath(relay) + suffix)
+	}
+	return m.memberMark, err
 }
 
 // GetPosition implements replica.VolatileMarks.
@@ -112,9 +123,10 @@ func (m *volatileMarks) writeMarkLocked(mark *volatileMark) {
 	}
 }
 
-// repairMarks writes the marks that have been deleted again, until ctx ends.
+// repairMarks writes the marks that have been deleted again, until ctx ends and once more then.
 func (m *volatileMarks) repairMarks(ctx context.Context) {
-	for clock.Sleep(ctx, markRepairInterval) {
+	for isRunning := true; isRunning; {
+		isRunning = clock.Sleep(ctx, markRepairInterval)
 		m.mutex.Lock()
 		for _, mark := range m.marks {
 			if _, _, err := rawio.ReadOwner(mark.path); err != nil {
@@ -122,5 +134,8 @@ func (m *volatileMarks) repairMarks(ctx context.Context) {
 			}
 		}
 		m.mutex.Unlock()
+		if m.memberMark != nil && m.ensureDirectory() == nil {
+			m.memberMark.Repair()
+		}
 	}
 }

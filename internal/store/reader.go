@@ -166,7 +166,17 @@ func (l *Log) AwaitEntryLoad(from, to Position) (isLoaded bool) {
 	if l.lastProbe == from+1 {
 		return true
 	}
-	for part := range l.iterateFileRanges(from, max(to, from+minReadSize)) {
+	return awaitRanges(l.iterateFileRanges(from, max(to, from+minReadSize)))
+}
+
+// PrepareAwaitLoad returns a function that is disk.File.AwaitLoad for Read(position). That may run on any goroutine.
+func (l *Log) PrepareAwaitLoad(position Position) (awaitLoad func() (isLoaded bool)) {
+	parts := slices.Collect(l.iterateFileRanges(position, position+MaxEntrySize))
+	return func() bool { return awaitRanges(slices.Values(parts)) }
+}
+
+func awaitRanges(parts iter.Seq[fileRange]) (areLoaded bool) {
+	for part := range parts {
 		if !part.file.AwaitLoad(part.offset, part.size) {
 			return false
 		}

@@ -72,7 +72,7 @@ func (l *Log) AllocatedBytes() int64 {
 	return int64(l.getAllocatedEnd() - l.segments[0].start)
 }
 
-// GetFreeBytes returns the disk's free space, as measured at Open, after the last write or while HasFreeSpace is false.
+// GetFreeBytes returns the disk's free space, as measured at Open, after the last write, by RefreshFreeSpace or while HasFreeSpace is false.
 func (l *Log) GetFreeBytes() int64 { return l.allocator.freeBytes }
 
 // GetWritableBytes returns how many more bytes can be written if new segments may take freeBytes of the disk.
@@ -177,6 +177,13 @@ func (l *Log) measureFreeBytes() int64 {
 		return min(freeBytes, int64(MaxPosition))
 	}
 	return int64(MaxPosition)
+}
+
+// RefreshFreeSpace measures the free space, at most once in spaceCheckInterval. A user that stops writing above MinFreeBytes must call it periodically.
+func (l *Log) RefreshFreeSpace(now clock.Instant) {
+	if !l.allocator.isLow && now >= l.allocator.checkAt {
+		l.checkFreeSpace(now)
+	}
 }
 
 // checkFreeSpace updates isLow. If the free space is unknown, only a failed allocation sets it.

@@ -139,8 +139,8 @@ func (l *Log) completeWrite(now clock.Instant, err error) {
 		return
 	}
 	l.options.Syncs.Increment()
-	if l.options.MinFreeBytes > 0 && !l.allocator.isLow && now >= l.allocator.checkAt {
-		l.checkFreeSpace(now)
+	if l.options.MinFreeBytes > 0 {
+		l.RefreshFreeSpace(now)
 	}
 	w.written = w.issued
 	if w.endsAtRecord {

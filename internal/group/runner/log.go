@@ -19,6 +19,7 @@ type Log struct {
 	shared *group.Log // guarded by the runner's mutex
 
 	changes    chan struct{} // with a capacity of 1
+	ended      chan struct{} // closed once notified has an error
 	notified   progress      // guarded by the runner's mutex
 	hasChanged atomic.Bool   // notified differs from shown
 
@@ -38,7 +39,7 @@ type progress struct {
 
 // OpenLog is that of the member.
 func (r *Runner) OpenLog() *Log {
-	l := &Log{runner: r, changes: make(chan struct{}, 1)}
+	l := &Log{runner: r, changes: make(chan struct{}, 1), ended: make(chan struct{})}
 	r.RunStep(func(now clock.Instant, member *group.Member) {
 		l.shared = member.OpenLog(now)
 		r.notifyLog()
@@ -57,7 +58,7 @@ func (l *Log) readProgress() progress {
 
 func (l *Log) notifyIfChanged() {
 	if current := l.readProgress(); current != l.notified {
-		l.notified = current
+		l.setNotified(current)
 		l.hasChanged.Store(true)
 		select {
 		case l.changes <- struct{}{}:
@@ -66,8 +67,15 @@ func (l *Log) notifyIfChanged() {
 	}
 }
 
+func (l *Log) setNotified(current progress) {
+	if current.err != nil && l.notified.err == nil {
+		close(l.ended)
+	}
+	l.notified = current
+}
+
 func (l *Log) showProgress() {
-	l.notified = l.readProgress()
+	l.setNotified(l.readProgress())
 	l.hasChanged.Store(false)
 	l.shown, l.start, l.end, l.trim = l.notified, l.shared.Start(), l.shared.End(), l.shared.GetCommittedTrim()
 }
@@ -146,10 +154,31 @@ func (l *Log) StartBarrier() group.BarrierID {
 
 func (l *Log) Read(position store.Position, buffer []byte) (record []byte, next store.Position, err error) {
 	defer l.lock().unlock()
-	if l.shared.Err() != nil {
+	if load := l.shared.FindLoad(position); load != nil && !l.waitForLoadLocked(load) || l.shared.Err() != nil {
 		return nil, 0, errEnded
 	}
 	return l.shared.Read(position, buffer)
+}
+
+// waitForLoadLocked releases the mutex meanwhile. A stalled disk makes the member pass its leadership on, which ends a leading Log and this wait.
+func (l *Log) waitForLoadLocked(load func()) (isLoaded bool) {
+	l.unlock()
+	defer l.lock()
+	loaded, stopping := make(chan struct{}), l.runner.config.Stopping
+	if l.shown.isLeading { // its engine must not see a failed read while it can still commit
+		stopping = nil
+	}
+	go func() {
+		defer close(loaded)
+		l.runner.runLoad(load)
+	}()
+	select {
+	case <-loaded:
+		return true
+	case <-l.ended:
+	case <-stopping:
+	}
+	return false
 }
 
 func (l *Log) FindRecord(position store.Position) store.Position {
@@ -162,12 +191,16 @@ func (l *Log) FindRecord(position store.Position) store.Position {
 
 func (l *Log) FindLoad(position store.Position) (load func()) {
 	defer l.lock().unlock()
-	return l.shared.FindLoad(position)
+	if found := l.shared.FindLoad(position); found != nil {
+		return func() { l.runner.runLoad(found) }
+	}
+	return nil
 }
 
 func (l *Log) AwaitLoad(position store.Position) (isLoaded bool) {
-	defer l.lock().unlock()
-	return l.shared.AwaitLoad(position)
+	awaitLoad := l.lock().shared.PrepareAwaitLoad(position)
+	l.unlock()
+	return awaitLoad == nil || awaitLoad()
 }
 
 func (l *Log) Generation() uint64 {
@@ -207,7 +240,7 @@ func (l *Log) ReserveCompactionSpace(byteCount int64) {
 
 func (l *Log) ReserveDueSpace(noticeBytes, ackBytes int64) {
 	defer l.lock().unlock()
-	l.shared.ReserveDueSpace(noticeBytes, ackBytes)
+	l.shared.ReserveDueSpace(noticeBytes, ackBytes) // the member's next tick allocates it
 }
 
 func (l *Log) GetSpareBytes() int64 {

@@ -1,5 +1,5 @@
 // Package runner runs a group.Member in real time, under a mutex of its own, so that a busy engine delays no heartbeat.
-// The engine's goroutines use the member's log through a Log, which takes that mutex for each call.
+// The engine's goroutines use the member's log through a Log, which takes that mutex for each call, but never waits for the disk with it.
 package runner
 
 import (
@@ -27,6 +27,9 @@ type Config struct {
 	OpenDirectory disk.Opener
 	ReadClock     func() clock.Instant
 	NewTimer      func(expire func() (suspend bool)) (Timer, error)
+
+	// Stopping, once closed, ends the reads of a following Log that wait for the disk. It may be nil.
+	Stopping <-chan struct{}
 
 	// HandleLeaderChange is called when the result of GetLeader has changed.
 	HandleLeaderChange func()
@@ -121,6 +124,13 @@ func (r *Runner) offload(work func(), done func(now clock.Instant)) {
 		work()
 		r.postCompletion(done)
 	}()
+}
+
+// runLoad runs a result of group.Log.FindLoad without the mutex.
+func (r *Runner) runLoad(load func()) {
+	r.RunStep(func(_ clock.Instant, member *group.Member) { member.BeginLoad() })
+	load()
+	r.RunStep(func(_ clock.Instant, member *group.Member) { member.EndLoad() })
 }
 
 func (r *Runner) handleTimer() (suspend bool) {

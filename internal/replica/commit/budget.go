@@ -21,9 +21,8 @@ type Budget struct {
 	records *Records
 	plan    *Plan
 
-	compactionBytes       int64          // see ReserveCompactionSpace
-	noticeBytes, ackBytes int64          // see ReserveDueSpace
-	replicaLimit          store.Position // up to which some follower can take the log; zero until one has a stream
+	reserved     store.Reservation
+	replicaLimit store.Position // up to which some follower can take the log; zero until one has a stream
 }
 
 // getStartBytes returns the last part of the reserve, which is for starts, revocations and deletions.
@@ -33,18 +32,18 @@ func (b *Budget) getStartBytes() int64 { return b.env.GetReserveBytes() / 4 }
 func (b *Budget) getMarkerBytes() int64 { return b.getStartBytes() / 4 }
 
 // ReserveCompactionSpace has FitsMessages leave byteCount bytes for copies, in place of any earlier reservation.
-func (b *Budget) ReserveCompactionSpace(byteCount int64) { b.compactionBytes = byteCount }
+func (b *Budget) ReserveCompactionSpace(byteCount int64) { b.reserved.CopyBytes = byteCount }
 
 // ReserveDueSpace keeps disk space allocated for the notices and acknowledgements that the log's records
 // will cause, in place of any earlier reservation.
 func (b *Budget) ReserveDueSpace(noticeBytes, ackBytes int64) {
-	b.noticeBytes, b.ackBytes = noticeBytes, ackBytes
-	b.log.SetReserve(noticeBytes + ackBytes)
+	b.reserved.NoticeBytes, b.reserved.AckBytes = noticeBytes, ackBytes
+	b.log.SetReserve(b.reserved.GetDueBytes())
 }
 
 // sendReserve tells f the size of the due notices and acknowledgements, once that has changed by more than f keeps allocated for settings.
 func (b *Budget) sendReserve(now clock.Instant, f *Follower) {
-	dueBytes := b.noticeBytes + b.ackBytes
+	dueBytes := b.reserved.GetDueBytes()
 	change := dueBytes - f.stream.reserveBytes
 	if max(change, -change) > b.env.GetReserveBytes() &&
 		b.env.SendFrame(now, f.Peer, protocol.AppendPosition(protocol.BeginFrame(b.env.Frame, protocol.KindReserve, f.stream.id), store.Position(dueBytes))) {
@@ -55,29 +54,29 @@ func (b *Budget) sendReserve(now clock.Instant, f *Follower) {
 // getPrimaryBytes returns how many more bytes the primary can take besides the due notices.
 func (b *Budget) getPrimaryBytes() int64 {
 	if primary := b.plan.Primary; primary != nil && primary.stream.spaceLimit.End != 0 {
-		return int64(primary.stream.spaceLimit.End) - int64(b.records.GetEnd()) - b.noticeBytes
+		return int64(primary.stream.spaceLimit.End) - int64(b.records.GetEnd()) - b.reserved.NoticeBytes
 	}
 	return int64(store.MaxPosition)
 }
 
 // IsPrimaryFull reports whether the primary has space only for notices, acknowledgements and starts.
 func (b *Budget) IsPrimaryFull() bool {
-	return b.getPrimaryBytes()-b.ackBytes < b.env.GetReserveBytes()/2
+	return b.getPrimaryBytes()-b.reserved.AckBytes < b.env.GetReserveBytes()/2
 }
 
 // getPrimaryCompactionBytes lets copies use the acknowledgements' space, because their trim returns it. That is not so
 // once the log is far above the primary's capacity, because something else has filled its disk.
 func (b *Budget) getPrimaryCompactionBytes() int64 {
 	if primary := b.plan.Primary; primary != nil && primary.GetCapacity() < int64(b.log.End()-b.log.Start())/2 {
-		return b.getPrimaryBytes() - b.ackBytes
+		return b.getPrimaryBytes() - b.reserved.AckBytes
 	}
 	return b.getPrimaryBytes()
 }
 
 // getAvailableBytes returns how many more bytes could be committed, besides the due records, if keptBytes of the local disk stay free.
 func (b *Budget) getAvailableBytes(keptBytes int64) int64 {
-	limit := int64(b.log.End()) + b.log.GetWritableBytes(b.log.GetFreeBytes()) - keptBytes - b.ackBytes
-	return min(limit-int64(b.records.GetEnd())-b.noticeBytes, b.getPrimaryCompactionBytes())
+	limit := int64(b.log.End()) + b.log.GetWritableBytes(b.log.GetFreeBytes()) - keptBytes - b.reserved.AckBytes
+	return min(limit-int64(b.records.GetEnd())-b.reserved.NoticeBytes, b.getPrimaryCompactionBytes())
 }
 
 // subtractReserve returns the part of availableBytes that messages and copies may use.
@@ -88,7 +87,7 @@ func (b *Budget) subtractReserve(availableBytes int64) int64 {
 // FitsMessages reports whether the disk and the replicas can take new messages.
 func (b *Budget) FitsMessages() bool {
 	return b.log.HasFreeSpace() && !b.plan.AreReplicasFull &&
-		b.subtractReserve(min(b.getAvailableBytes(0), b.getPrimaryBytes()-b.ackBytes)) > b.compactionBytes+b.compactionBytes/8
+		b.subtractReserve(min(b.getAvailableBytes(0), b.getPrimaryBytes()-b.reserved.AckBytes)) > b.reserved.CopyBytes+b.reserved.CopyBytes/8
 }
 
 // GetCompactionBudget returns how many bytes may be appended in order to trim the records from start up to before.
@@ -117,7 +116,7 @@ func (b *Budget) getLocalBytes() int64 {
 // Revocations can precede the acknowledgements, which leave all of getStartBytes, so their part is left twice.
 func (b *Budget) GetSpareBytes() int64 {
 	revocationBytes := b.getStartBytes() - b.getMarkerBytes()
-	return b.getLocalBytes() - b.getStartBytes() - revocationBytes - b.noticeBytes
+	return b.getLocalBytes() - b.getStartBytes() - revocationBytes - b.reserved.NoticeBytes
 }
 
 // HasAckSpace reports whether the local disk, and whether a replica, has space for a client's acknowledgement.
@@ -125,13 +124,8 @@ func (b *Budget) HasAckSpace() (onDisk, onReplica bool) {
 	return b.fitsAck(b.getLocalBytes()), b.replicaLimit == 0 || b.fitsAck(int64(b.replicaLimit)-int64(b.records.GetEnd()))
 }
 
-// fitsAck leaves the space of the due notices only if they fit in availableBytes. They may not after an upgrade or
-// a failover on a full disk, and then no refusal would let them commit.
 func (b *Budget) fitsAck(availableBytes int64) bool {
-	if availableBytes-b.getMarkerBytes() >= b.noticeBytes {
-		availableBytes -= b.noticeBytes
-	}
-	return availableBytes > b.getStartBytes()
+	return b.reserved.FitsAck(availableBytes, b.getStartBytes(), b.getMarkerBytes())
 }
 
 // updateWriteLimit returns the end of the entries that leave getMarkerBytes on the local disk and on a replica. A start must commit
