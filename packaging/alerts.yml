@@ -31,9 +31,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has the problem {{ $labels.code }}."
 
+      # Only the affected machine has these codes. The group then survives one failure less.
+      - alert: HypermeshGroupDiskFailing
+        expr: hypermesh_problem{code=~"group_disk_full|group_disk_stalled"} > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has the problem {{ $labels.code }}."
+
       # It excludes codes, so that those of later versions are covered.
       - alert: HypermeshProblem
-        expr: hypermesh_problem{code!~"certificate_expired|epoch_behind|epoch_conflict|epoch_retired|replication_unhealthy|not_ready|rebalance_running"} > 0
+        expr: hypermesh_problem{code!~"certificate_expired|epoch_behind|epoch_conflict|epoch_retired|replication_unhealthy|group_disk_full|group_disk_stalled|not_ready|rebalance_running"} > 0
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -148,14 +148,28 @@ type transfer struct {
 }
 
 func (t *transfer) Read(buffer []byte) (int, error) {
-	extendDeadlines(t.response, requestTimeout)
-	return t.request.Body.Read(buffer)
+	return t.runOperation(t.request.Body.Read, buffer)
 }
 
 func (t *transfer) Write(data []byte) (int, error) {
 	t.hasWritten = true
+	return t.runOperation(t.response.Write, data)
+}
+
+// runOperation ends with the request's context, so that a client which has stopped cannot delay the end of a group's term.
+func (t *transfer) runOperation(operation func([]byte) (int, error), data []byte) (int, error) {
 	extendDeadlines(t.response, requestTimeout)
-	return t.response.Write(data)
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(t.request.Context(), func() {
+		extendDeadlines(t.response, -time.Second)
+		close(interrupted)
+	})
+	defer func() {
+		if !stop() {
+			<-interrupted // the response must not be used after its handler has returned
+		}
+	}()
+	return operation(data)
 }
 
 func (h *Handler) exportAccount(w http.ResponseWriter, r *http.Request) error {

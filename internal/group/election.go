@@ -156,6 +156,9 @@ func (m *Member) tickLeader(now clock.Instant) {
 	m.node.Tick()
 	for _, follower := range m.peers {
 		m.releaseAppends(now, follower, 1)
+		if index := m.getMatchIndex(follower.id); index != follower.matchIndex || index >= m.storage.commit {
+			follower.matchIndex, follower.storedAt = index, now
+		}
 	}
 	m.barriers.started = m.barriers.passed // a change of the voters can leave a ReadIndex unanswered
 	m.processOutput(now)

@@ -85,6 +85,8 @@ type peer struct {
 	appendedAt  clock.Instant // when this member last sent it an append
 	sentCommit  uint64        // the commit index in that append
 	paced       pacedAppends
+	matchIndex  uint64        // as of the leader's last tick
+	storedAt    clock.Instant // when that last rose, or covered all commits
 }
 
 // heldFrame is a frame that states something which is durable only once the file is synced up to syncedEnd.

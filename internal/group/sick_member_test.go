@@ -164,3 +164,20 @@ func TestTransferAfterRejoinsIsNoLossOfTheMajority(t *testing.T) {
 		return status.Leader != 0 && status.Leader != leader.id
 	})
 }
+
+func TestFollowerWithFailingDiskIsNoSpareVoter(t *testing.T) {
+	for name, breakDisk := range map[string]func(*machine){
+		"full":    func(m *machine) { m.setFreeBytes(0) },
+		"stalled": func(m *machine) { m.disk.Latency = time.Hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, leader, followers := startIdleGroup(t)
+			breakDisk(followers[0])
+			w.commitRecords(1, 0)
+			w.runFor(2 * time.Second)
+			if status := leader.member.GetStatus(w.now); status.SpareVoters != 0 || !status.HasLostRedundancy {
+				t.Errorf("SpareVoters is %d and HasLostRedundancy %t, expected 0 and true", status.SpareVoters, status.HasLostRedundancy)
+			}
+		})
+	}
+}

@@ -25,9 +25,9 @@ type Status struct {
 
 	// Followers and SpareVoters are known only to the leader.
 	Followers []FollowerStatus
-	// SpareVoters is how many more voters can fail without stopping commits. One that lags does not count.
+	// SpareVoters is how many more voters can fail without stopping commits. One that lags, or whose disk is stalled or short of space, does not count.
 	SpareVoters int
-	// HasLostRedundancy is set if a voter is unresponsive or lags.
+	// HasLostRedundancy is set if a voter does not count for that.
 	HasLostRedundancy bool
 
 	// Outage says why there is no leader. It is nil if there is one.
@@ -108,7 +108,7 @@ func (m *Member) GetStatus(now clock.Instant) Status {
 	if !m.state.isLeading() {
 		return status
 	}
-	isHealthy := func(id MemberID) bool { return m.isResponsive(now, id) && m.isCaughtUp(id) }
+	isHealthy := func(id MemberID) bool { return m.isResponsive(now, id) && m.isCaughtUp(id) && m.isStoring(now, id) }
 	status.SpareVoters = max(0, m.active.countSpareVoters(isHealthy))
 	status.HasLostRedundancy = len(slices.DeleteFunc(m.active.listVoters(), isHealthy)) > 0
 	successors := m.listSuccessors(now)
@@ -119,6 +119,15 @@ func (m *Member) GetStatus(now clock.Instant) Status {
 		})
 	}
 	return status
+}
+
+// isStoring reports whether the disk of a leader's voter takes entries. A follower with a stalled one still answers heartbeats.
+func (m *Member) isStoring(now clock.Instant, id MemberID) bool {
+	if id == m.config.ID {
+		return !m.isDiskStalled(now) && !m.isShortOfSpace(m.getDiskSpace())
+	}
+	follower := m.getPeer(id)
+	return !m.isShortOfSpace(follower.spaceBytes) && (m.getMatchIndex(id) >= m.storage.commit || isRecent(now, follower.storedAt, m.scaleTimeout(diskStallTimeout)))
 }
 
 func (m *Member) diagnoseOutage(now clock.Instant) *Outage {

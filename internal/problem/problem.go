@@ -31,6 +31,8 @@ const (
 	MachineUnidentified  Code = "machine_unidentified"
 
 	GroupDegraded     Code = "group_degraded"
+	GroupDiskFull     Code = "group_disk_full"
+	GroupDiskStalled  Code = "group_disk_stalled"
 	GroupReplayFailed Code = "group_replay_failed"
 
 	EpochUnknown    Code = "epoch_unknown"

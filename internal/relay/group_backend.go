@@ -23,29 +23,25 @@ type machineBackend struct {
 	machine *groupMachine
 }
 
-// CheckReady implements api.Backend. It ignores a shard's lasting outage while others are ready, or a load balancer would stop those too.
+// CheckReady implements api.Backend. All machines see the same shards, and a load balancer must not lose all of them over one. So it
+// ignores a change of leader, for which requests wait, and a shard's lasting outage while others are ready. A machine that cannot
+// lead is ready too, because it forwards. One that has just started, or is cut off from most others, is not.
 func (b machineBackend) CheckReady() (lastingOutage error) {
-	m, routes := b.machine, groupRoutes{b.machine}
+	m := b.machine
 	if m.isDraining.Load() && len(m.listServingTerms()) == 0 {
 		return errDraining
 	}
-	view, hasReadyShard := m.view.Load(), false
-	for index, shard := range m.shards {
-		var err error
-		route, _ := routes.FindRoute(index)
-		switch current, viewed := shard.serving.Load(), &view.shards[index]; {
-		case current != nil:
-			err = current.CheckReady()
-		case route.Leader != nil && viewed.detour != 0:
-		case route.OutageDuration > api.RouteTimeout:
-			lastingOutage = cmp.Or(lastingOutage, routes.DescribeOutage(index))
-			continue
-		case route.Leader == nil || !viewed.IsServing:
-			err = routes.DescribeOutage(index)
-		case viewed.Refusal != "":
-			err = message.RefuseTemporarily(message.CodeNotReady, "%s", viewed.Refusal)
-		}
-		if hasReadyShard = true; err != nil {
+	view, now, hasReadyShard := m.view.Load(), b.systemClock.readClock(), false
+	for index := range m.shards {
+		readyAt := view.shards[index].readyAt
+		switch isLasting, err := m.checkShardReady(view, index); {
+		case err == nil:
+			hasReadyShard = true
+		case isLasting || readyAt != 0 && now.Sub(readyAt) > api.RouteTimeout:
+			lastingOutage = cmp.Or(lastingOutage, err)
+		case readyAt != 0 && view.hearsMajority() && !view.isRemoved:
+			hasReadyShard = true
+		default:
 			return err
 		}
 	}
@@ -53,6 +49,22 @@ func (b machineBackend) CheckReady() (lastingOutage error) {
 		return nil
 	}
 	return lastingOutage
+}
+
+// checkShardReady returns why the shard at index would not take a request at once. isLasting is set if that would no longer wait for a leader.
+func (m *groupMachine) checkShardReady(view *groupView, index int) (isLasting bool, err error) {
+	routes, viewed := groupRoutes{m}, &view.shards[index]
+	route, _ := routes.FindRoute(index)
+	switch current := m.shards[index].serving.Load(); {
+	case current != nil && route.Term != nil:
+		return false, current.CheckReady()
+	case route.Leader != nil && viewed.detour != 0:
+	case route.Leader == nil || !viewed.IsServing:
+		return route.OutageDuration > api.RouteTimeout, routes.DescribeOutage(index)
+	case viewed.Refusal != "":
+		return false, message.RefuseTemporarily(message.CodeNotReady, "%s", viewed.Refusal)
+	}
+	return false, nil
 }
 
 // combineTerms returns a Relay that has the shards of terms and can only be described, or the host if there is none.
@@ -119,15 +131,37 @@ func (b machineBackend) GetStatus() client.RelayStatus {
 			api.AddProblems(&status, problem.New(problem.GroupReplayFailed, "This machine stores shard %d, but cannot lead it: %v. Install the latest release that any machine runs.", shard.index, *failure))
 		}
 	}
+	api.AddProblems(&status, m.listDiskProblems()...)
 	if outage := described.FindOutage(); outage != "" {
 		api.AddProblems(&status, problem.New(problem.NotReady, "Not ready: %s.", outage))
 	} else if slices.ContainsFunc(described.Shards, func(shard client.GroupShard) bool { return shard.LostRedundancy }) {
-		api.AddProblems(&status, describeLostRedundancy(described))
+		api.AddProblems(&status, describeLostRedundancy(described)...)
 	}
 	return status
 }
 
-func describeLostRedundancy(status client.GroupStatus) problem.Problem {
+// listDiskProblems names each machine whose disk is full or stalled. The code of this machine's own names the cause too, so that an alert has both.
+func (m *groupMachine) listDiskProblems() (problems []problem.Problem) {
+	reports := m.view.Load().reports
+	for _, id := range slices.Sorted(maps.Keys(reports)) {
+		addProblem := func(hasFault func(memberReport) bool, code problem.Code, format string) {
+			if id != m.settings.Self.ID {
+				code = problem.GroupDegraded
+			}
+			if slices.ContainsFunc(slices.Collect(maps.Values(reports[id].Members)), hasFault) {
+				problems = append(problems, problem.New(code, format, m.formatNames(id)))
+			}
+		}
+		addProblem(func(member memberReport) bool { return member.IsDiskFull }, problem.GroupDiskFull,
+			"The data disk of machine %s is full. A shard takes new messages only while most of its machines have space. Free some, or enlarge the disk.")
+		addProblem(func(member memberReport) bool { return member.IsDiskStalled && !member.IsDiskFull }, problem.GroupDiskStalled,
+			"The data disk of machine %s does not complete its reads or writes, so the others lead its shards. Check the disk, or replace the machine.")
+	}
+	return problems
+}
+
+// describeLostRedundancy returns nothing if a disk that listDiskProblems names is the only cause.
+func describeLostRedundancy(status client.GroupStatus) []problem.Problem {
 	var failed []string
 	for _, shard := range status.Shards {
 		for _, follower := range shard.Followers {
@@ -137,8 +171,11 @@ func describeLostRedundancy(status client.GroupStatus) problem.Problem {
 		}
 	}
 	if slices.Sort(failed); len(failed) == 0 {
-		return problem.New(problem.GroupDegraded, `The group has fewer than %d voters, so the loss of any stops it. Add one with "group invite" and "group join".`, minRedundantVoters)
+		if !slices.ContainsFunc(status.Shards, func(shard client.GroupShard) bool { return len(shard.Voters) < minRedundantVoters }) {
+			return nil
+		}
+		return []problem.Problem{problem.New(problem.GroupDegraded, `The group has fewer than %d voters, so the loss of any stops it. Add one with "group invite" and "group join".`, minRedundantVoters)}
 	}
-	return problem.New(problem.GroupDegraded, `The machines %s are unreachable or behind, and the group can lose %d more. Start them, or see "group replace --help".`,
-		strings.Join(slices.Compact(failed), ", "), status.CountSpareVoters())
+	return []problem.Problem{problem.New(problem.GroupDegraded, `The machines %s are unreachable or behind, and the group can lose %d more. Start them, or see "group replace --help".`,
+		strings.Join(slices.Compact(failed), ", "), status.CountSpareVoters())}
 }

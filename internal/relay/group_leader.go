@@ -180,7 +180,16 @@ func (t *term) handOver(successor group.MemberID) {
 		n.Log.ScheduleCommit(now) // of receipts and acknowledgements, which otherwise wait for a later record
 		return n.Delivery.UnbindForShutdown(now)
 	})
-	t.close() // which tells the peers, so that they stop sending here
+	closed := make(chan struct{})
+	defer func() { <-closed }()
+	go func() {
+		defer close(closed)
+		t.close() // which tells the peers, so that they stop sending here
+	}()
+	select {
+	case <-closed:
+	case <-time.After(handoverTimeout): // work that waits for a disk or another relay must not keep the shard down
+	}
 	t.member.RunStep(func(now clock.Instant, member *group.Member) {
 		_ = member.TransferLeadership(now, successor) // without it, the next term's log makes the member step down
 		member.SetDraining(true)

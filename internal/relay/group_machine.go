@@ -154,6 +154,7 @@ func (m *groupMachine) open(front *api.Handler, createsGroup bool) (err error) {
 	supervising.updateView()
 	host.maintenance.Go(supervising.superviseUntilStopped)
 	host.maintenance.Go(m.maintainPeerLists)
+	host.maintenance.Go(m.adoptReportedAddresses)
 	host.maintenance.Go(m.watchHost)
 	if host.platform.OwnsProcess {
 		host.maintenance.Go(m.watchStolenShare)

@@ -59,7 +59,7 @@ func (s *supervisor) updateView() {
 	isRosterCurrent := view.roster.Leader != 0 || view.roster.State == group.StateRemoved
 	assigned := layout.AssignVoters(view.roster.Configuration.TargetVoters, len(s.shards), s.settings.VoterCount)
 	own := machineReport{IsDraining: s.isDraining.Load(), RequestsBalance: now < clock.Instant(s.balanceRequestEnd.Load()), Members: map[int]memberReport{}}
-	own.StolenPercent = s.stolenPercent.Load()
+	own.StolenPercent, own.LinkedMachines = s.stolenPercent.Load(), s.listLinkedMachines()
 	for index, shard := range s.shards {
 		if member := shard.member.Load(); member != nil {
 			s.suspectEndedLeader(member)
@@ -78,6 +78,9 @@ func (s *supervisor) updateView() {
 			viewed.routedAt = now
 		} else if now.Sub(viewed.routedAt) > s.links.ScaleTimeout(detourDelay) {
 			viewed.detour = findDetour(self, index, view.reports)
+		}
+		if viewed.readyAt = former.shards[index].readyAt; viewed.routedAt == now && viewed.IsServing && viewed.Refusal == "" || viewed.detour != 0 {
+			viewed.readyAt = now
 		}
 		if member := shard.member.Load(); member != nil && member.id == own.Members[index].ID {
 			view.isRemoved = trackRemoval(now, member, own.Members[index].Status, viewed) && view.isRemoved

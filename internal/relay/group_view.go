@@ -25,6 +25,7 @@ type machineReport struct {
 	RequestsBalance bool
 	StolenPercent   int32                // of the CPU time that it has lately needed
 	Members         map[int]memberReport // by shard
+	LinkedMachines  []grouplink.Machine
 
 	receivedAt clock.Instant
 }
@@ -117,6 +118,7 @@ type shardView struct {
 	leader, nextLeader layout.MachineID
 	assigned           []layout.MachineID
 	routedAt           clock.Instant // when it was last served here, or its leader was linked
+	readyAt            clock.Instant // when it last was ready for the requests at this machine; 0 if it never was
 	// detour hears the leader, which this machine has not reached for detourDelay. It is 0 otherwise.
 	detour layout.MachineID
 }
@@ -198,6 +200,12 @@ func (v *groupView) listMachineIDs() []layout.MachineID {
 		members = append(members, v.shards[index].Configuration.ListMembers()...)
 	}
 	return layout.ListMachines(members)
+}
+
+// hearsMajority reports whether this machine has the reports of most of the roster's voters, its own included.
+func (v *groupView) hearsMajority() bool {
+	voters := v.roster.Configuration.Voters
+	return 2*len(slices.DeleteFunc(slices.Clone(voters), func(id layout.MachineID) bool { _, hasReport := v.reports[id]; return !hasReport })) > len(voters)
 }
 
 func (v *groupView) listLeaders() []layout.MachineID {

@@ -123,10 +123,10 @@ func (m *volatileMarks) writeMarkLocked(mark *volatileMark) {
 	}
 }
 
-// repairMarks writes the marks that have been deleted again, until ctx ends and once more then.
+// repairMarks writes the marks that have been deleted again, until ctx ends.
 func (m *volatileMarks) repairMarks(ctx context.Context) {
-	for isRunning := true; isRunning; {
-		isRunning = clock.Sleep(ctx, markRepairInterval)
+	defer m.repairMemberMark() // a planned restart must not need all other voters
+	for clock.Sleep(ctx, markRepairInterval) {
 		m.mutex.Lock()
 		for _, mark := range m.marks {
 			if _, _, err := rawio.ReadOwner(mark.path); err != nil {
@@ -134,8 +134,12 @@ func (m *volatileMarks) repairMarks(ctx context.Context) {
 			}
 		}
 		m.mutex.Unlock()
-		if m.memberMark != nil && m.ensureDirectory() == nil {
-			m.memberMark.Repair()
-		}
+		m.repairMemberMark()
+	}
+}
+
+func (m *volatileMarks) repairMemberMark() {
+	if m.memberMark != nil && m.ensureDirectory() == nil {
+		m.memberMark.Repair()
 	}
 }

@@ -146,6 +146,28 @@ func (n *Network) listOthers() (others []Machine) {
 func (n *Network) AddMachine(added Machine) error {
 	n.savingMutex.Lock()
 	defer n.savingMutex.Unlock()
+	return n.saveMachineLocked(added)
+}
+
+// AddReportedMachine is AddMachine for a description from a third machine. It changes only the address of a known
+// machine, and only while the two have no connection, because what a machine says about itself may be newer.
+func (n *Network) AddReportedMachine(reported Machine) error {
+	n.savingMutex.Lock()
+	defer n.savingMutex.Unlock()
+	switch known := n.findPeer(reported.ID); {
+	case reported.ID == n.config.Self.ID:
+	case known == nil:
+		return n.saveMachineLocked(reported)
+	case known.link.Load() == nil && known.inboundCount.Load() == 0:
+		moved := *known.machine.Load()
+		moved.Address = reported.Address
+		return n.saveMachineLocked(moved)
+	}
+	return nil
+}
+
+// saveMachineLocked requires savingMutex.
+func (n *Network) saveMachineLocked(added Machine) error {
 	n.mutex.Lock()
 	hasChanged := n.setMachineLocked(added)
 	n.mutex.Unlock()
