@@ -28,8 +28,13 @@ func (s *storage) getDueAckBytes() int64 {
 
 func (s *storage) reserveDueSpace() {
 	if s.IsPromoted() {
-		s.Log.ReserveDueSpace(int64(s.State.MessageCounts().DueEvents)*noticeSize+int64(s.State.MessageCount())*expirySize, s.getDueAckBytes())
+		s.ReserveDueSpace()
 	}
+}
+
+// ReserveDueSpace passes the size of the reserve to the log. A promoted engine does that by itself.
+func (s *storage) ReserveDueSpace() {
+	s.Log.ReserveDueSpace(int64(s.State.MessageCounts().DueEvents)*noticeSize+int64(s.State.MessageCount())*expirySize, s.getDueAckBytes())
 }
 
 func checkAckSpace(log core.SpaceBudget) error {

@@ -55,6 +55,9 @@ func (s *Standby) ReplayRecords(now clock.Instant) (isComplete bool, err error) 
 	if err != nil {
 		return false, fmt.Errorf("replay the log: %w", err)
 	}
+	if isComplete {
+		engine.ReserveDueSpace()
+	}
 	return isComplete, nil
 }
 

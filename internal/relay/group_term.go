@@ -153,7 +153,7 @@ func (t *term) followLog() error {
 		if t.member.SetDraining(avoidsLeading); isReplayed && t.isLeading.Load() {
 			status := t.member.GetStatus()
 			hasSuccessor := slices.ContainsFunc(status.Followers, func(follower group.FollowerStatus) bool { return follower.CanLead })
-			if status.State == group.StateLeader && countVoters(status) >= minServingVoters && (!avoidsLeading || !hasSuccessor) {
+			if status.State == group.StateLeader && countVoters(status) >= minServingVoters && (status.CanLead || !hasSuccessor) {
 				return nil
 			}
 		}

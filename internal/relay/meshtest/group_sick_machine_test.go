@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -141,7 +142,7 @@ func TestProcessRestartsBesideADeadMachineAfterItsMarksWereDeleted(t *testing.T)
 	relaytest.RunTable(t, map[string]func(*relaytest.Relay){
 		"stop at once": (*relaytest.Relay).Stop,
 		"kill later":   func(r *relaytest.Relay) { time.Sleep(6 * time.Second); r.Kill() },
-	}, func(t *testing.T, mesh *relaytest.Mesh, endProcess func(*relaytest.Relay)) {
+	}, func(_ *testing.T, mesh *relaytest.Mesh, endProcess func(*relaytest.Relay)) {
 		group, members, _ := startSpreadGroup(mesh, 3, 3)
 		restarted := group.Machines[1]
 		group.Machines[2].Kill()
@@ -184,7 +185,14 @@ func TestMachinesThatMissedEachOthersJoinsLink(t *testing.T) {
 	})
 }
 
-func TestFollowersWithFullDisksTakeAcknowledgements(t *testing.T) {
+func countSegmentBytes(machine *relaytest.Relay) (byteCount int64) {
+	for _, path := range relaytest.Must(filepath.Glob(machine.Data.Path + "/group/*/0/*/*.segment")) {
+		byteCount += relaytest.Must(os.Stat(path)).Size()
+	}
+	return byteCount
+}
+
+func TestFollowersKeepTheReserveForNoticesAndAcknowledgements(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(3)
 		group := mesh.StartGroup(3, "replica.min_segment_bytes=65536", "replica.max_segment_bytes=65536")
@@ -198,6 +206,9 @@ func TestFollowersWithFullDisksTakeAcknowledgements(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		for _, follower := range followers {
+			if actual, expected := countSegmentBytes(follower), countSegmentBytes(leader)-2*65536; actual < expected {
+				t.Errorf("%s has allocated %d bytes, expected at least %d, as the leader has with its reserve", follower, actual, expected)
+			}
 			follower.Data.KeepFull()
 		}
 		time.Sleep(time.Second)
