@@ -188,7 +188,8 @@ func (r *rebalancer) planMoves() (moves []shardMove, err error) {
 			break
 		}
 		storedBytes := readValue(shards[source], func(n *node.Node) int64 { return n.Delivery.GetStoredBytes(id) })
-		if batchBytes+storedBytes > readValue(shards[target], func(n *node.Node) int64 { return n.Delivery.GetImportBudget() }) {
+		hasHistory := readValue(shards[source], func(n *node.Node) bool { return n.Delivery.HasHistory(id) })
+		if batchBytes+storedBytes > readValue(shards[target], func(n *node.Node) int64 { return n.Delivery.GetImportBudget(hasHistory) }) {
 			err = errNoTargetSpace
 			shards[target].runStep(func(now clock.Instant, n *node.Node) { n.Delivery.ReclaimImportSpace(now) })
 			continue

@@ -32,7 +32,7 @@ var metricHelp = map[string]string{
 	"delivery_commit_timeouts":            "Requests that timed out while waiting for the disk or a replica.",
 	"delivery_compacted_bytes":            "Bytes of live records that compaction, checkpoints and archival have rewritten.",
 	"delivery_checkpoints":                "Checkpoints that were completed.",
-	"delivery_evicted_history_bytes":      "Bytes of accounts' histories that were deleted before their history_days, because they did not fit.",
+	"delivery_evicted_history_bytes":      "Bytes of accounts' histories that were deleted before their history_days, because newer events exceeded delivery.account_history_bytes.",
 	"delivery_ephemeral_messages":         "Ephemeral messages, for each recipient: sent from here, shown here, unread because no client was reading, or dropped by load, a limit or a block.",
 	"delivery_archived_runs":              "Runs of old idempotency keys or idle pairs that were moved from memory to the log.",
 	"delivery_restored_pairs":             "Archived pairs that a request has brought back into memory.",

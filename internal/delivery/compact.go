@@ -19,7 +19,7 @@ const (
 	releasedCapacityDivisor = 32
 
 	// Estimates of sizes in the log, in bytes.
-	pairSize            = state.RecordOverhead + 56
+	pairSize            = receive.PairSize
 	fingerprintSize     = 12
 	historyEntrySize    = 44
 	eventReferenceSize  = 28

@@ -42,7 +42,7 @@
 //	eventReader  serves reads and acknowledgements                events.go
 //	settings     changes tokens, devices, block lists and policy  token.go, device.go, blocklist.go, policy.go
 //	transcripts  serves reads and deletions of histories          transcript_reader.go, transcript_deletion.go
-//	keeper       packs, expires and evicts them                   transcript_keeper.go
+//	keeper       packs and expires them                           transcript_keeper.go
 //	intake       batches packets for prefetching                  intake.go
 //	replayer     feeds the log to a Standby                       replay.go, role.go
 //	storage      divides the log among the accounts               storage.go, reserve.go

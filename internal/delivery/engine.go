@@ -70,7 +70,7 @@ func New(dependencies core.Dependencies) *Engine {
 		Environment: shared, Events: events, Sender: e.sender, Receiver: e.receiver, Network: dependencies.Sender, Sealer: e.sealer, Host: moveHost{e},
 	})
 	e.compactor = &compactor{pacer: pacer{Environment: shared, events: events, stepAt: clock.Never}, sender: e.sender, receiver: e.receiver}
-	e.storage = &storage{Environment: shared, sender: e.sender, compactor: e.compactor}
+	e.storage = &storage{Environment: shared, sender: e.sender, compactor: e.compactor, transcriptLog: &events.Transcripts}
 	e.replayer = &replayer{Environment: shared, sender: e.sender, compactor: e.compactor, receiver: e.receiver}
 	e.sessions = &sessions{Environment: shared, isOnOtherShard: dependencies.IsOnOtherShard}
 	e.settings = &settings{Environment: shared, events: events, sessions: e.sessions, storage: e.storage}

@@ -139,6 +139,31 @@ func TestDormantTokenStopsPinningTheMailbox(t *testing.T) {
 	expectEqual(t, "events that the other token has not read", reader.home.engine.Status().MailboxEvents, 1)
 }
 
+func TestAlternatingDatesMakeNoTokenDormant(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, offset := range []time.Duration{-day, 1000 * day} {
+		w := newWorld(t, 1, 2, 4, func(limits *delivery.Limits) { limits.DormantTokenDays = 3 })
+		reader, sender := w.users[0], w.users[1]
+		reader.addDevice("idle")
+		acknowledgeAt := func(clockSkew time.Duration) {
+			w.check(sender.submit(&message.Submission{To: reader.handle}).err)
+			w.runFor(time.Second)
+			reader.readNewEvents()
+			reader.home.clockSkew = clockSkew
+			reader.acknowledge()
+			reader.home.clockSkew = 0
+		}
+		for index := range 10 {
+			acknowledgeAt(offset * time.Duration(index%2))
+		}
+		expectEqual(t, "dormancy after two dates", reader.listDevices()[1].IsDormant, false)
+		for index := range 4 {
+			acknowledgeAt(day * time.Duration(1+index))
+		}
+		expectEqual(t, "dormancy after four more", reader.listDevices()[1].IsDormant, true)
+	}
+}
+
 func TestAccountCanRefuseStrangers(t *testing.T) {
 	w := newWorld(t, 1, 2, 40, nil)
 	recipient := w.users[0]

@@ -8,9 +8,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/transcript"
 )
 
-// maxItemRecordBytes leaves space in a record of record.KindTranscriptItems for one more item of any size.
-const maxItemRecordBytes = record.MaxSize / 2
-
 // restateTranscript follows the account's events, so that no later acknowledgement can add a position before the mark.
 func (p *pass) restateTranscript(owner *core.Account) (isComplete bool, err error) {
 	kept := owner.Transcript()
@@ -35,7 +32,7 @@ func (p *pass) restateTranscript(owner *core.Account) (isComplete bool, err erro
 func (p *pass) referToItems(owner *core.Account, items []transcript.Item) {
 	emitted, size := &p.Buffers.Emitted, int64(0)
 	emitted.Kind, emitted.Account, emitted.TranscriptItems = record.KindTranscriptItems, owner.ID(), emitted.TranscriptItems[:0]
-	for index := 0; index < len(items) && size < maxItemRecordBytes; index++ {
+	for index := 0; index < len(items) && size < core.MaxItemRecordBytes; index++ {
 		if p.itemStamp, size = items[index].Last, size+items[index].Measure().IndexBytes; items[index].Position < p.mark {
 			emitted.TranscriptItems = append(emitted.TranscriptItems, items[index])
 		}

@@ -89,11 +89,16 @@ func (h moveHost) FindServedAccount(id identity.AccountID) (*core.Account, error
 	return h.engine.findServedAccount(id)
 }
 
-func (h moveHost) CheckImportSpace(now clock.Instant, owner *core.Account, pieceSize int) error {
-	refusal := errImportTooLarge
-	if !h.engine.Log.HasFreeSpace() {
+func (h moveHost) CheckImportSpace(now clock.Instant, owner *core.Account, pieceSize, transcriptSize int) error {
+	var refusal error
+	switch log := &h.engine.events.Transcripts; {
+	case !h.engine.Log.HasFreeSpace():
 		refusal = errStorageFull
-	} else if h.engine.fitsImport(owner, pieceSize) {
+	case !h.engine.fitsImport(owner, pieceSize-transcriptSize):
+		refusal = errImportTooLarge
+	case int64(transcriptSize) > max(0, log.GetFreeBytes(), log.GetFreeReserve(owner)):
+		refusal = errHistoryTooLarge
+	default:
 		return nil
 	}
 	h.engine.reclaimSpace(now)

@@ -33,7 +33,7 @@ func (e *Engine) Promote(now clock.Instant) error {
 	e.replayer.batch = nil
 	e.State.StartClock(now)
 	e.Role, e.PromotedAt, e.events.TickedAt = core.Active, now, now
-	e.keeper.scannedAt, e.eviction.usedBytes = now.Add(firstScanDelay-expiryScanInterval), e.getUsedBytes()
+	e.keeper.scanAt = now.Add(firstScanDelay)
 	e.receiver.HandleLogProgress(now, e.Log.Committed())
 	e.receiver.Start()
 	if err := e.resolveTentativeMessages(now); err != nil {

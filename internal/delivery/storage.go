@@ -22,21 +22,26 @@ var (
 	errStorageFull    = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage is full or behind")
 	errImportTooLarge = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage has no room for this account; "+
 		"if its replicas are the limit, it now looks for larger ones, so repeat this; otherwise free disk space, raise replica.max_log_bytes or delivery.total_mailbox_bytes, or redirect the export")
-	errOwnEvents = message.RefuseTemporarily(message.CodeOverloaded, "this account has too many unacknowledged events; acknowledge them with each of its tokens")
-	errOwnShare  = message.RefuseTemporarily(message.CodeOverloaded, "this account's recent and undelivered messages fill its share of the relay's storage")
+	errHistoryTooLarge = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage has no room for this account's history; histories may take a quarter of the log's capacity. "+
+		"If its replicas are the limit, it now looks for larger ones, so repeat this; otherwise free disk space, raise replica.max_log_bytes, or redirect the export")
+	errOwnHistory = message.RefuseTemporarily(message.CodeOverloaded, "this account's history and mailbox fill its shares of the relay's storage; delete conversations, or lower history_days")
+	errOwnEvents  = message.RefuseTemporarily(message.CodeOverloaded, "this account has too many unacknowledged events; acknowledge them with each of its tokens")
+	errOwnShare   = message.RefuseTemporarily(message.CodeOverloaded, "this account's recent and undelivered messages fill its share of the relay's storage")
 )
 
 // storage decides how much of the log each account may use.
 type storage struct {
 	*core.Environment
-	sender    *send.Sender
-	compactor *compactor
-	eviction  evictionLimit
+	sender        *send.Sender
+	compactor     *compactor
+	transcriptLog *core.TranscriptLog
 }
 
-// getTotalLimit gives live data half of the log's capacity, so that compaction has space and copies a byte about once.
+// getTotalLimit gives mail and the indexes half of the log's capacity, so that compaction has space. The indexes are bounded
+// by parts of the capacity, but that can drop, so mail keeps an eighth in any case.
 func (s *storage) getTotalLimit() int64 {
-	return min(s.Limits.TotalMailboxBytes, s.Log.GetCapacity()/2-s.compactor.estimateIndexBytes())
+	capacity := s.Log.GetCapacity()
+	return min(s.Limits.TotalMailboxBytes, max(capacity/8, capacity/2-s.compactor.estimateIndexBytes()))
 }
 
 // getAllowance returns how much an account may store of received messages, and separately of all else.
@@ -50,12 +55,16 @@ func (s *storage) isOversized(size int, allowance int64) bool {
 	return int64(size) > max(allowance, smallMessageSize) && s.State.TotalUsage().Sum() >= s.getTotalLimit()
 }
 
-// GetImportBudget returns how many bytes, as GetStoredBytes counts them, imports may add.
-func (s *storage) GetImportBudget() int64 {
+// GetImportBudget returns how many bytes, as GetStoredBytes counts them, imports may add if one of their accounts hasHistory.
+func (s *storage) GetImportBudget(hasHistory bool) int64 {
 	if !s.Log.HasFreeSpace() {
 		return -1
 	}
-	return s.getTotalLimit() - s.State.TotalUsage().Sum()
+	budget := s.getTotalLimit() - s.State.TotalUsage().Sum()
+	if hasHistory {
+		return min(budget, s.transcriptLog.GetFreeBytes())
+	}
+	return budget
 }
 
 // ReclaimImportSpace must follow a refusal for lack of GetImportBudget. The log then compacts, and looks for larger replicas.
@@ -64,7 +73,7 @@ func (s *storage) ReclaimImportSpace(now clock.Instant) { s.reclaimSpace(now) }
 // fitsImport reports whether an import of owner may go on with a piece of pieceSize bytes. An account of any size
 // fits within the total limit, and beyond that only one that its reserve could hold.
 func (s *storage) fitsImport(owner *core.Account, pieceSize int) bool {
-	return int64(pieceSize) <= max(s.GetImportBudget(), s.getAllowance()-owner.Usage().Sum())
+	return int64(pieceSize) <= max(s.GetImportBudget(false), s.getAllowance()-owner.Usage().Sum())
 }
 
 // CheckStorage returns an error if owner cannot store one more message for recipient. Messages with auto-retry
@@ -85,7 +94,7 @@ func (s *storage) CheckStorage(now clock.Instant, owner *core.Account, recipient
 	case fitsShare(s.sender.MeasureSecondShare(owner, recipient, allowance)):
 		return true, nil
 	case eventBytes >= min(retainedBytes+historyBytes, s.Limits.MailboxBytes, allowance):
-		refusal, cause = errOwnEvents, s.Counters.RefusedMailbox
+		refusal, cause = selectEventsRefusal(owner), s.Counters.RefusedMailbox
 	}
 	cause.Increment()
 	s.reclaimSpace(now)
@@ -96,19 +105,23 @@ func (s *storage) CheckStorage(now clock.Instant, owner *core.Account, recipient
 // sends, so an account whose share is full can still add a device.
 func (s *storage) checkTokenEventSpace(owner *core.Account) error {
 	if owner.Usage()[quota.ClassOwn] >= 2*s.getMailboxLimit()+int64(s.Limits.TokensPerAccount)*smallMessageSize {
-		return errOwnEvents
+		return selectEventsRefusal(owner)
 	}
 	return nil
+}
+
+func selectEventsRefusal(owner *core.Account) *message.Refusal {
+	if owner.AwaitsHistorySpace() {
+		return errOwnHistory
+	}
+	return errOwnEvents
 }
 
 // reclaimSpace follows a refusal. No timer would, because nothing is appended to a full log.
 func (s *storage) reclaimSpace(now clock.Instant) {
 	s.Log.RequestCapacity()
 	s.sender.ExpireOutcomes(now)
-	if s.compactor.checkCompaction(now); s.compactor.isIdle() && !s.Log.HasFreeSpace() {
-		s.updateEvictionLimit()
-		s.eviction.recordRefusal(now)
-	}
+	s.compactor.checkCompaction(now)
 }
 
 func (s *storage) getMailboxLimit() int64 { return min(s.Limits.MailboxBytes, s.getAllowance()) }
@@ -137,6 +150,8 @@ type StorageUse struct {
 	ReceivedBytes, OtherBytes int64
 	// IsFull says that the relay refuses at least the account's busiest sender, or the account itself.
 	IsFull bool
+	// AwaitsHistorySpace says that acknowledgements free none of these bytes.
+	AwaitsHistorySpace bool
 }
 
 // ListLargestAccounts returns up to count of the accounts that store the most, largest first.
@@ -147,7 +162,8 @@ func (s *storage) ListLargestAccounts(count int) (uses []StorageUse) {
 	for _, holder := range s.State.ListLargestAccounts(count) {
 		received := holder.Usage[quota.ClassReceived]
 		other := holder.Usage.Sum() - received
-		uses = append(uses, StorageUse{s.Epochs.GetName(holder.Account), received, other, max(2*received, other) >= s.getMailboxLimit()})
+		uses = append(uses, StorageUse{s.Epochs.GetName(holder.Account), received, other, max(2*received, other) >= s.getMailboxLimit(),
+			s.FindAccount(holder.Account).AwaitsHistorySpace()})
 	}
 	return uses
 }
@@ -158,4 +174,32 @@ func (s *storage) GetStoredBytes(id identity.AccountID) int64 {
 		return found.Usage().Sum() + found.Transcript().Usage().Bytes
 	}
 	return 0
+}
+
+// HasHistory reports whether a part of GetStoredBytes is the account's transcript.
+func (s *storage) HasHistory(id identity.AccountID) bool {
+	found := s.FindAccount(id)
+	return found != nil && len(found.Transcript().Items()) > 0
+}
+
+// Shortages is what the storage refuses, apart from full mailboxes.
+type Shortages struct {
+	// WaitingCount accounts, such as WaitingAccount, have acknowledged events that their history has no space for.
+	WaitingCount   int
+	WaitingAccount string // see EpochSet.GetName
+	RefusesPairs   bool   // of the recipients that exceed their reserve
+}
+
+// DescribeShortages returns the zero value unless the Engine is promoted.
+func (s *storage) DescribeShortages() (shortages Shortages) {
+	if !s.IsPromoted() {
+		return shortages
+	}
+	shortages.WaitingCount, shortages.RefusesPairs = s.transcriptLog.WaitingCount, s.compactor.receiver.ExceedsPairBudget()
+	for index := 0; shortages.WaitingCount > 0 && shortages.WaitingAccount == "" && index < len(s.State.Accounts()); index++ {
+		if owner := s.GetAccount(index); owner.AwaitsHistorySpace() {
+			shortages.WaitingAccount = s.Epochs.GetName(owner.ID())
+		}
+	}
+	return shortages
 }

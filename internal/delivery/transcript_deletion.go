@@ -18,25 +18,51 @@ type deletionPosition struct {
 	loadCount int               // for the next chunk
 }
 
-// DeleteHistory implements message.HistoryService. It first adds the unacknowledged events, so that they are not added later.
+var errNoDeletionSpace = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage has no space to separate this conversation from the other events "+
+	"in the mailbox; delete all conversations, lower history_days, or repeat this once its operator has added space")
+
+// DeleteHistory implements message.HistoryService.
 func (t *transcripts) DeleteHistory(now clock.Instant, session message.Session, deletion *message.HistoryDeletion, done func(error)) {
 	owner, err := t.sessions.checkSession(session)
 	if err = cmp.Or(err, t.storage.CheckSettingSpace()); err != nil {
 		done(err)
 		return
 	}
-	if deletion.Position == nil {
-		t.events.Transcripts.KeepEvents(now, owner, owner.Mailbox().Visible.Events)
-		deletion.Position = &deletionPosition{through: owner.Transcript().Bounds().Through}
-	}
-	if deletion.Conversation.IsZero() {
-		t.events.Transcripts.Clear(now, owner, message.HistoryDeleted)
+	if log := &t.events.Transcripts; deletion.Conversation.IsZero() {
+		floor := owner.Mailbox().FindLastStamp(owner.Mailbox().Visible.Events)
+		floor.RaiseTo(owner.Transcript().Bounds().Through)
+		log.RaiseFloor(now, owner, floor, message.HistoryDeleted, log.GetDate(now))
 		deletion.IsComplete = true
-	} else if err := t.rewriteItems(now, owner, deletion); err != nil {
+	} else if err = t.beginDeletion(now, owner, deletion); err == nil {
+		err = t.rewriteItems(now, owner, deletion)
+	}
+	if err != nil {
 		done(err)
 		return
 	}
+	if deletion.IsComplete {
+		t.events.ReleaseEvents(now, owner)
+	}
 	t.events.AwaitCommit(now, core.Completion{Done: done})
+}
+
+// beginDeletion adds the mailbox's events to the transcript, so that none of the conversation is added later. They may exceed
+// the account's share, which a deletion must be able to free, but not twice the budget of all transcripts.
+func (t *transcripts) beginDeletion(now clock.Instant, owner *core.Account, deletion *message.HistoryDeletion) error {
+	if deletion.Position != nil {
+		return nil
+	}
+	log, visible := &t.events.Transcripts, owner.Mailbox().Visible.Events
+	freeBytes := log.GetFreeBytes() + log.GetBudget()
+	for item := range core.ListUnkeptItems(owner, visible) {
+		if freeBytes -= item.GetCharge(); freeBytes < 0 {
+			t.storage.reclaimSpace(now)
+			return errNoDeletionSpace
+		}
+	}
+	log.KeepUndated(now, owner, visible)
+	deletion.Position = &deletionPosition{through: owner.Transcript().Bounds().Through}
+	return nil
 }
 
 // rewriteItems replaces the next items that may have the conversation. It goes from the oldest on, so the unpacked items stay last.

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"sort"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -12,43 +13,32 @@ import (
 const (
 	// maxUnpackedCount unpacked items are packed. With more, an account takes more memory; with fewer, its last chunk is copied more often.
 	maxUnpackedCount = 16
-	// An account that exceeds its share loses at most this part of its transcript before the others have had their turn.
-	evictionDivisor = 16
 
 	expiryScanInterval = time.Hour
 	firstScanDelay     = time.Minute // after a promotion
-	// budgetScanInterval separates the scans while all transcripts together exceed their budget.
-	budgetScanInterval  = 100 * time.Millisecond
+	// waitingScanInterval separates the scans while an account awaits space for its transcript.
+	waitingScanInterval = 10 * time.Second
 	accountsPerScanStep = 4096
 )
 
-// transcriptKeeper packs the unpacked items of transcripts, and deletes their oldest events once those have expired or no longer fit.
+// transcriptKeeper packs the unpacked items of transcripts, and deletes their expired and displaced events, and adds those that have waited for space.
 type transcriptKeeper struct {
 	pacer   // of the work on changed accounts, so that a large acknowledgement delays no message
 	storage *storage
 
-	scannedAt clock.Instant // when the latest scan of all accounts ended
-	scanIndex int           // of the next account in a scan, which is in progress unless this is 0
-}
-
-// countExcessBytes applies the rule of package quota: an account may hold no more than what is still free, or else an equal
-// part. The result is what owner must give up for that.
-func (k *transcriptKeeper) countExcessBytes(owner *core.Account) int64 {
-	all, ownBytes, budget := &k.State.Transcripts, owner.Transcript().Usage().Bytes, k.storage.getTranscriptBudget()
-	allowance := max((budget-all.Usage().Bytes+ownBytes)/2, budget/int64(all.CountNonEmpty()+1))
-	return ownBytes - min(allowance, k.Limits.MailboxBytes)
+	scanAt     clock.Instant // when the next scan of all accounts begins
+	scanIndex  int           // of the next account in a scan, which is in progress unless this is 0
+	hasScanned bool          // in this run, which at first does not know the accounts that await space
 }
 
 func (k *transcriptKeeper) getScanDeadline() clock.Instant {
-	switch byteCount := k.State.Transcripts.Usage().Bytes; {
+	switch {
 	case k.scanIndex > 0:
 		return 0
-	case byteCount == 0:
+	case k.hasScanned && k.State.Transcripts.Usage().Bytes == 0 && k.events.Transcripts.WaitingCount == 0:
 		return clock.Never
-	case byteCount > k.storage.getTranscriptBudget():
-		return k.scannedAt.Add(budgetScanInterval)
 	}
-	return k.scannedAt.Add(expiryScanInterval)
+	return k.scanAt
 }
 
 func (k *transcriptKeeper) getDeadline() clock.Instant {
@@ -60,7 +50,9 @@ func (k *transcriptKeeper) getDeadline() clock.Instant {
 
 // advanceTranscripts does at most as much work as a step of compaction.
 func (k *transcriptKeeper) advanceTranscripts(now clock.Instant) {
-	k.storage.updateEvictionLimit()
+	if k.events.Transcripts.WaitingCount > 0 {
+		k.scanAt = min(k.scanAt, now.Add(waitingScanInterval))
+	}
 	if now >= k.getScanDeadline() {
 		k.scanAccounts(now)
 	}
@@ -72,7 +64,7 @@ func (k *transcriptKeeper) advanceTranscripts(now clock.Instant) {
 	k.stepAt, k.budget = now.Add(compactionStepInterval), compactionStepCost
 	for count := changed.Len(); k.budget > 0 && count > 0; k.budget, count = k.budget-examineCost, count-1 {
 		owner := k.events.Transcripts.TakeChanged()
-		k.shortenTranscript(now, owner)
+		k.updateTranscript(now, owner)
 		k.packUnpackedItems(now, owner)
 	}
 }
@@ -80,41 +72,49 @@ func (k *transcriptKeeper) advanceTranscripts(now clock.Instant) {
 func (k *transcriptKeeper) scanAccounts(now clock.Instant) {
 	end := min(k.scanIndex+accountsPerScanStep, len(k.State.Accounts()))
 	for ; k.scanIndex < end; k.scanIndex++ {
-		if owner := k.GetAccount(k.scanIndex); len(owner.Transcript().Items()) > 0 {
-			if k.shortenTranscript(now, owner); owner.Transcript().Usage().UnpackedCount >= maxUnpackedCount {
+		if owner := k.GetAccount(k.scanIndex); owner.Policy().HistoryDays > 0 || len(owner.Transcript().Items()) > 0 || owner.AwaitsHistorySpace() {
+			if k.updateTranscript(now, owner); owner.Transcript().Usage().UnpackedCount >= maxUnpackedCount {
 				k.events.Transcripts.MarkChanged(owner)
 			}
 		}
 	}
 	if k.scanIndex == len(k.State.Accounts()) {
-		k.scanIndex, k.scannedAt = 0, now
+		k.scanIndex, k.scanAt, k.hasScanned = 0, now.Add(expiryScanInterval), true
+		if k.events.Transcripts.WaitingCount > 0 {
+			k.scanAt = now.Add(waitingScanInterval)
+			k.Log.RequestCapacity()
+		}
 	}
 }
 
-// shortenTranscript deletes the expired items, or else some of the excess.
-func (k *transcriptKeeper) shortenTranscript(now clock.Instant, owner *core.Account) {
-	items, log := owner.Transcript().Items(), &k.events.Transcripts
-	if len(items) == 0 || k.storage.CheckSettingSpace() != nil { // the last space of a disk is for notices and acknowledgements
+func (k *transcriptKeeper) updateTranscript(now clock.Instant, owner *core.Account) {
+	if k.storage.CheckSettingSpace() != nil { // the last space of a disk is for notices and acknowledgements
 		return
 	}
-	count, cause := 0, message.HistoryExpired
-	for cutoff := log.GetDate(now).GetCutoff(owner.Policy().HistoryDays); count < len(items) && items[count].KeptAt <= cutoff; {
-		count++
-	}
-	if count == 0 {
-		cause = message.HistoryEvicted
-		for excessBytes := min(k.countExcessBytes(owner), owner.Transcript().Usage().Bytes/evictionDivisor); excessBytes > 0; count++ {
-			excessBytes -= items[count].GetCharge()
-		}
-	}
-	if count == 0 {
+	cutoff := k.events.Transcripts.GetDate(now).GetCutoff(owner.Policy().HistoryDays)
+	items := owner.Transcript().Items()
+	k.deleteOldestItems(now, owner, sort.Search(len(items), func(index int) bool { return items[index].KeptAt > cutoff }), message.HistoryExpired)
+	k.displaceItems(now, owner)
+	k.events.ReleaseEvents(now, owner)
+}
+
+// displaceItems keeps at least the allowance. Events that no token has acknowledged displace nothing.
+func (k *transcriptKeeper) displaceItems(now clock.Instant, owner *core.Account) {
+	kept, count := owner.Transcript(), 0
+	if owner.Volatile == nil || owner.Volatile.TranscriptAllowance == 0 || !owner.IsServed() || kept.FindFirstUndated() < len(kept.Items()) {
 		return
 	}
-	formerBytes := owner.Transcript().Usage().Bytes
-	log.RaiseFloor(now, owner, items[count-1].Last, cause, items[count-1].KeptAt)
-	if log.MarkChanged(owner); cause == message.HistoryEvicted {
-		k.Counters.EvictedHistoryBytes.Add(int(formerBytes - owner.Transcript().Usage().Bytes))
-		k.Log.RequestCapacity()
+	for excessBytes := kept.Usage().Bytes - owner.Volatile.TranscriptAllowance; count < len(kept.Items()) && kept.Items()[count].GetCharge() <= excessBytes; count++ {
+		excessBytes -= kept.Items()[count].GetCharge()
+		k.Counters.EvictedHistoryBytes.Add(int(kept.Items()[count].GetCharge()))
+	}
+	k.deleteOldestItems(now, owner, count, message.HistoryEvicted)
+}
+
+func (k *transcriptKeeper) deleteOldestItems(now clock.Instant, owner *core.Account, count int, cause message.HistoryCause) {
+	if count > 0 {
+		last := owner.Transcript().Items()[count-1]
+		k.events.Transcripts.RaiseFloor(now, owner, last.Last, cause, last.KeptAt)
 	}
 }
 

@@ -116,7 +116,7 @@ func (s *readStep) listItems(yield func(item *transcript.Item, previous protocol
 	}
 	entries := s.owner.GetEntriesAfter(kept.Bounds().Through)
 	for _, entry := range slices.Backward(entries[:max(0, len(entries)-len(s.owner.GetEntriesAfter(visible)))]) {
-		item := transcript.Item{Last: entry.Stamp, Position: entry.Position, KeptAt: math.MaxUint32, Size: entry.Size}
+		item := transcript.Item{Last: entry.Stamp, Position: entry.Position, KeptAt: transcript.Undated, Size: entry.Size}
 		if core.IsKept(&entry) && !yield(&item, protocol.Sequence{Incarnation: entry.Stamp.Incarnation, Counter: entry.Stamp.Counter - 1}) {
 			return
 		}

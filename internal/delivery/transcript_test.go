@@ -207,51 +207,197 @@ func TestHistoryExpiresAndSaysWhereItEnds(t *testing.T) {
 	expectEnd(0, message.HistoryDisabled, getDate())
 }
 
-func TestHistoryYieldsToUnreadMail(t *testing.T) {
-	const capacity = 8 << 20
-	// fillMailbox returns how many messages two recipients take without acknowledging, after one has acknowledged historyCount.
-	fillMailbox := func(dayCount uint16, historyCount int) (unreadCount int) {
-		w := newWorld(t, 1, 2, 6, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 256 << 10 })
-		sender, owner, quiet := w.users[0], w.users[1], w.users[3]
-		owner.home.log.capacity = capacity
+// sendPadded sends count messages of 2 KB.
+func (u *user) sendPadded(to *user, count int) {
+	for range count {
+		u.world.check(u.submit(&message.Submission{To: to.handle, Content: message.Content{Body: fmt.Appendf(nil, "%-2000d", u.world.random.Uint64())}}).err)
+	}
+}
+
+// receiveKept has u acknowledge count messages of sendPadded from sender, and returns their events.
+func (u *user) receiveKept(sender *user, count int) (kept []message.Event) {
+	for range count / 10 {
+		sender.sendPadded(u, 10)
+		u.world.runFor(time.Second)
+		kept = append(kept, u.readKeptEvents()...)
+		u.acknowledge()
+		sender.readNewEvents()
+		sender.acknowledge()
+	}
+	return kept
+}
+
+// newSmallLogWorld has two relays. The second hosts the users with odd indexes, and has a capacity of 8 MiB.
+func newSmallLogWorld(t *testing.T, userCount int) *world {
+	w := newWorld(t, 1, 2, userCount, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 256 << 10 })
+	w.relays[1].log.capacity = 8 << 20
+	return w
+}
+
+func TestUnreadMailAndHistoryHaveSeparateBudgets(t *testing.T) {
+	// fillMailboxes returns how many messages two recipients take without acknowledging, after a third has filled its history.
+	fillMailboxes := func(dayCount uint16) (unreadCount int) {
+		w := newSmallLogWorld(t, 6)
+		owner := w.users[1]
 		owner.setHistoryDays(dayCount)
-		quiet.setHistoryDays(dayCount)
-		sender.sendNumbered(quiet, "few", 30)
-		w.runFor(time.Second)
-		few := quiet.readKeptEvents()
-		quiet.acknowledge()
-		var kept []message.Event
-		for round := range historyCount / 100 {
-			sender.sendNumbered(owner, fmt.Sprint(round, strings.Repeat("x", 100), ":"), 100)
-			w.runFor(time.Second)
-			kept = append(kept, owner.readKeptEvents()...)
-			owner.acknowledge()
-			sender.readNewEvents()
-			sender.acknowledge()
-		}
-		for _, u := range []*user{sender, w.users[2], w.users[4]} {
+		kept := owner.receiveKept(w.users[0], 450)
+		for _, u := range []*user{w.users[0], w.users[2], w.users[4]} {
 			for index := range 1200 {
-				w.check(u.submit(&message.Submission{To: w.users[1+index%2*4].handle, Content: message.Content{Body: make([]byte, 2000)}}).err)
+				w.check(u.submit(&message.Submission{To: w.users[3+index%2*2].handle, Content: message.Content{Body: make([]byte, 2000)}}).err)
 			}
 			w.runFor(5 * time.Second)
 		}
-		status := owner.home.engine.Status()
 		expectEqual(t, "refusals for lack of space in the log", owner.home.getCount("packets_rejected.storage_full"), 0)
-		if dayCount > 0 {
-			expectBetween(t, "bytes of mail and history", status.StoredBytes+status.TranscriptBytes, status.StoredBytes+1, status.StorageLimitBytes/4*3)
-			quiet.expectHistory(few, 50, nil)
-			events, end := owner.readHistory(kept[0].Conversation, 1000, nil)
-			events = slices.DeleteFunc(events, func(event message.Event) bool { return len(event.Body) == 2000 })
-			slices.Reverse(events)
-			expectBetween(t, "kept events", len(events), 100, len(kept)/2)
-			expectEqual(t, "they are the newest", slices.Equal(describeKept(events), describeKept(kept[len(kept)-len(events):])), true)
-			expectEqual(t, "cause of the end", end.Cause, message.HistoryEvicted)
-		}
-		return status.MailboxEvents
+		owner.expectHistory(kept, 1000, nil)
+		return owner.home.engine.Status().MailboxEvents
 	}
-	withoutHistory := fillMailbox(0, 12000)
+	withoutHistory := fillMailboxes(0)
 	expectBetween(t, "unread messages without a history", withoutHistory, 100, 3000)
-	expectEqual(t, "unread messages with a history", fillMailbox(30, 12000), withoutHistory)
+	expectBetween(t, "unread messages with a history", fillMailboxes(30), withoutHistory, withoutHistory+1)
+}
+
+func TestFullHistoryKeepsEventsInTheMailboxUntilItHasSpace(t *testing.T) {
+	for name, freeSpace := range map[string]func(owner *user, kept []message.Event) []message.Event{
+		"a higher capacity": func(owner *user, kept []message.Event) []message.Event { owner.home.log.capacity *= 4; return kept },
+		"a higher capacity at a start": func(owner *user, kept []message.Event) []message.Event {
+			owner.home.restart()
+			owner.home.log.capacity *= 4
+			return kept
+		},
+		"a deletion": func(owner *user, kept []message.Event) []message.Event {
+			owner.deleteHistory(kept[0].Conversation)
+			return nil
+		},
+		"a deletion of all": func(owner *user, _ []message.Event) []message.Event {
+			owner.deleteHistory(message.ConversationID{})
+			return nil
+		},
+		"history_days 0": func(owner *user, _ []message.Event) []message.Event {
+			owner.setHistoryDays(0)
+			owner.setHistoryDays(30)
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newSmallLogWorld(t, 4)
+			sender, owner, other := w.users[0], w.users[1], w.users[3]
+			owner.setHistoryDays(30)
+			other.setHistoryDays(30)
+			kept := owner.receiveKept(sender, 1000)
+			expectBetween(t, "events that the history and the mailbox take", len(kept), 800, 950)
+			owner.expectHistory(kept, 1000, nil)
+			expectBetween(t, "bytes of the history", owner.home.engine.Status().TranscriptBytes, 900<<10, 1<<20)
+			expectEqual(t, "shortages", owner.home.engine.DescribeShortages(), delivery.Shortages{WaitingCount: 1, WaitingAccount: owner.handle})
+			otherKept := other.receiveKept(sender, 100)
+			expectEqual(t, "events of another account", len(otherKept), 100)
+
+			waitingCount := 1000 - len(kept)
+			kept = freeSpace(owner, kept)
+			w.runFor(2 * time.Minute)
+			expectEqual(t, "shortages afterwards", owner.home.engine.DescribeShortages(), delivery.Shortages{})
+			expectEqual(t, "events in the mailboxes, which have waited at their sender", owner.home.engine.Status().MailboxEvents, waitingCount)
+			owner.expectHistory(append(kept, owner.readKeptEvents()...), 1000, nil)
+			other.expectHistory(otherKept, 1000, nil)
+		})
+	}
+}
+
+func TestDeletionsDoNotLetAHistoryOutgrowItsShares(t *testing.T) {
+	w := newSmallLogWorld(t, 2)
+	sender, owner := w.users[0], w.users[1]
+	owner.setHistoryDays(30)
+	for range 30 {
+		sender.sendPadded(owner, 50)
+		w.runFor(time.Second)
+		owner.deleteHistory(message.ConversationID{1})
+		owner.readNewEvents()
+		owner.acknowledge()
+	}
+	expectBetween(t, "bytes of the history", owner.home.engine.Status().TranscriptBytes, 1<<20, 2<<20)
+}
+
+func TestNewEventsDisplaceOnlyTheirOwnSizeBeyondTheAllowance(t *testing.T) {
+	w, sender, owner := newPair(t, nil)
+	owner.setHistoryDays(30)
+	kept := owner.receiveKept(sender, 500)
+	w.limits.AccountHistoryBytes = 200 << 10
+	owner.home.restart()
+	w.runFor(2 * time.Hour)
+	owner.expectHistory(kept, 1000, nil)
+	kept = append(kept, owner.receiveKept(sender, 100)...)
+	w.runFor(time.Minute)
+	events, end := owner.readHistory(kept[0].Conversation, 1000, nil)
+	expectBetween(t, "kept events", len(events), 495, 510)
+	expectEqual(t, "cause of the end", end.Cause, message.HistoryEvicted)
+	owner.expectHistory(kept[len(kept)-len(events):], 1000, nil)
+}
+
+func TestDeletionStartsNoExpiryOfOtherConversations(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, count := range []int{1, 300} { // the latter fill several chunks
+		w := newWorld(t, 1, 2, 4, nil)
+		owner := w.users[1]
+		owner.setHistoryDays(1)
+		w.users[0].sendNumbered(owner, "deleted", count)
+		w.users[2].sendNumbered(owner, "kept", count)
+		w.runFor(time.Second)
+		expected := owner.readKeptEvents()
+		deleted := expected[0].Conversation
+		owner.deleteHistory(deleted)
+		expected = slices.DeleteFunc(expected, func(event message.Event) bool { return event.Conversation == deleted })
+		w.runFor(2 * day)
+		owner.moveTo(w.relays[0])
+		owner.expectHistory(expected, 1000, nil)
+		owner.acknowledge()
+		owner.home.restart()
+		w.runFor(day - time.Minute)
+		owner.expectHistory(expected, 1000, nil)
+		w.runFor(2 * time.Hour)
+		expectEqual(t, "bytes a day after the acknowledgement", owner.home.engine.Status().TranscriptBytes, 0)
+	}
+}
+
+func TestImportDeletesNoHistoryOfAnActiveAccount(t *testing.T) {
+	_, sender, owner := newPair(t, nil)
+	owner.setHistoryDays(30)
+	kept := owner.receiveKept(sender, 10)
+	expectCode(t, owner.importPieces(owner.home, 1, nil), message.CodeForbidden)
+	owner.expectHistory(kept, 1000, nil)
+}
+
+func TestPairsLeaveSpaceForMailAndHistory(t *testing.T) {
+	const capacity = 1 << 20
+	w := newWorld(t, 1, 2, 240, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 64 << 10 })
+	owner, home := w.users[1], w.relays[1]
+	home.log.capacity = capacity
+	owner.setHistoryDays(30)
+	kept := owner.receiveKept(w.users[0], 10)
+	for senderIndex := 4; senderIndex < len(w.users); senderIndex += 2 {
+		for index := 3; index < len(w.users); index += 2 {
+			w.check(w.users[senderIndex].submit(&message.Submission{To: w.users[index].handle}).err)
+		}
+		w.runFor(100 * time.Millisecond)
+		for index := 3; index < len(w.users); index += 2 {
+			w.users[index].readNewEvents()
+			w.users[index].acknowledge()
+		}
+	}
+	expectEqual(t, "shortages", home.engine.DescribeShortages(), delivery.Shortages{RefusesPairs: true})
+	expectBetween(t, "limit of the mail", home.engine.Status().StorageLimitBytes, capacity/5, capacity/2)
+	w.check(w.users[2].send(owner, "from a new sender").err)
+	w.check(owner.send(w.users[2], "answer").err)
+	w.runFor(time.Second)
+	kept = append(kept, owner.readKeptEvents()...)
+	expectEqual(t, "kept events", len(kept), 12)
+	owner.expectHistory(kept, 1000, nil)
+
+	w.runFor(3 * time.Hour)
+	last := w.users[len(w.users)-2]
+	for index := 3; index < len(w.users); index += 2 {
+		w.check(last.submit(&message.Submission{To: w.users[index].handle}).err)
+	}
+	w.runFor(time.Minute)
+	expectEqual(t, "shortages after the retention", home.engine.DescribeShortages(), delivery.Shortages{})
 }
 
 func TestHistoryReadsNoColdRecordInAStep(t *testing.T) {

@@ -31,7 +31,7 @@ type HistoryCause uint8
 const (
 	HistoryDisabled HistoryCause = iota // the account kept none
 	HistoryExpired
-	HistoryEvicted // to stay within the account's share of the storage
+	HistoryEvicted // displaced by the account's newer events
 	HistoryDeleted
 	HistoryCauseCount
 )

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/problem"
 )
 
@@ -17,11 +18,16 @@ func (s *shard) addAccounts(status *client.RelayStatus) (problems []problem.Prob
 		status.LargestAccounts = append(status.LargestAccounts, client.StorageUse{
 			Account: use.Account, ReceivedBytes: use.ReceivedBytes, OtherBytes: use.OtherBytes, Full: use.IsFull,
 		})
+		remedy := "acknowledge its events with every token, or revoke those that are not used"
+		if use.AwaitsHistorySpace {
+			remedy = "delete conversations from its history, which is full too"
+		}
 		if use.IsFull {
 			problems = append(problems, problem.New(problem.AccountStorageFull, "Account %q fills its share of the storage with %.1f MiB, so messages from or to it are refused or wait. "+
-				"Its owner should acknowledge its events with every token, or revoke those that are not used.", use.Account, float64(use.ReceivedBytes+use.OtherBytes)/(1<<20)))
+				"Its owner should %s.", use.Account, float64(use.ReceivedBytes+use.OtherBytes)/(1<<20), remedy))
 		}
 	}
+	problems = append(problems, describeShortages(s.node.Delivery.DescribeShortages())...)
 	slices.SortStableFunc(status.LargestAccounts, func(a, b client.StorageUse) int {
 		return cmp.Compare(b.ReceivedBytes+b.OtherBytes, a.ReceivedBytes+a.OtherBytes)
 	})
@@ -47,6 +53,19 @@ func (s *shard) addAccounts(status *client.RelayStatus) (problems []problem.Prob
 	}
 	if offset := s.node.Clock.MeasureOffset(s.readClock()); offset != 0 {
 		problems = append(problems, problem.New(problem.ClockOffset, "This machine's clock differs from its peers' by %v, so its messages show a wrong time. Synchronize it with NTP.", offset))
+	}
+	return problems
+}
+
+func describeShortages(shortages delivery.Shortages) (problems []problem.Problem) {
+	if shortages.WaitingCount > 0 {
+		problems = append(problems, problem.New(problem.AccountStorageFull, "The histories of %d accounts, such as %q, fill their shares of the storage. Acknowledged events stay in their mailboxes, "+
+			"and once those are full, their messages are refused or wait. Free disk space here or on the replicas, raise replica.max_log_bytes, or have the owners delete conversations.",
+			shortages.WaitingCount, shortages.WaitingAccount))
+	}
+	if shortages.RefusesPairs {
+		problems = append(problems, problem.New(problem.AccountStorageFull, "The remembered pairs of senders and recipients fill their share of the storage, so an account that has many "+
+			"gets no message from a new sender until some expire. Free disk space here or on the replicas, or raise replica.max_log_bytes."))
 	}
 	return problems
 }

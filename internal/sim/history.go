@@ -28,7 +28,7 @@ func (c *client) recordKeptEvent(event *message.Event) {
 	}
 }
 
-// checkHistories requires that each conversation has the events that its client has read with its ID, in order, unless the storage has limited it.
+// checkHistories requires that each conversation has the events that its client has read with its ID, in order.
 func (w *world) checkHistories() {
 	for _, c := range w.clients {
 		if c == nil || len(c.history) == 0 || !c.connection.isOpen {
@@ -46,7 +46,7 @@ func (w *world) checkHistories() {
 			offset := slices.Index(kept[previousIndexes[expected.conversation]:], expected)
 			if offset >= 0 {
 				previousIndexes[expected.conversation] += offset + 1
-			} else if conversations.IsComplete && conversations.End.Cause != message.HistoryEvicted {
+			} else if conversations.IsComplete {
 				w.checker.addViolation("the history of %s lacks the %s event of message %s, or has it out of order", c.handle, expected.eventType, expected.id)
 			}
 		}

@@ -34,6 +34,10 @@ type VolatileAccount struct {
 	PurgePosition        store.Position // of the latest purge in this run; the events before it are deleted
 	needsNotification    bool
 	hasChangedTranscript bool // it is in TranscriptLog.Changed
+	awaitsHistorySpace   bool // see AwaitsHistorySpace
+	// TranscriptAllowance is the size beyond which new events displace old ones, or 0 until the account has added one. It is
+	// Limits.AccountHistoryBytes, unless the transcript was larger at the start of this run or at its import.
+	TranscriptAllowance int64
 
 	// These are nil for most accounts.
 	SendBudget *ratelimit.Bucket // see GetSendBudget

@@ -43,4 +43,7 @@ func (l *EventLog) AppendPolicy(now clock.Instant, owner *Account, policy record
 		l.Transcripts.MarkChanged(owner)
 	}
 	l.AppendSetting(now, owner, &record.Record{Kind: record.KindPolicy, Policy: policy}, true)
+	if owner.AwaitsHistorySpace() {
+		l.ReleaseEvents(now, owner)
+	}
 }

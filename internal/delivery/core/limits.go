@@ -49,6 +49,8 @@ type Limits struct {
 	MailboxBytes int64 `json:"mailbox_bytes"`
 	// TotalMailboxBytes limits the events and undelivered messages of all accounts, as does half of the log's capacity.
 	TotalMailboxBytes int64 `json:"total_mailbox_bytes"`
+	// AccountHistoryBytes is the size of a transcript from which the events that its account acknowledges displace its oldest.
+	AccountHistoryBytes int64 `json:"account_history_bytes"`
 	// Pairs limits the remembered (sender, hosted recipient) pairs.
 	Pairs int `json:"pairs"`
 	// ResidentPairs is the number of pairs above which idle ones are only in the log.
@@ -96,6 +98,7 @@ func DefaultLimits() Limits {
 		MaxHistoryMessages:    1 << 27,
 		MailboxBytes:          4 << 30,
 		TotalMailboxBytes:     16 << 30,
+		AccountHistoryBytes:   1 << 30,
 		Pairs:                 1 << 23,
 		ResidentPairs:         1 << 17,
 		EarlyBytes:            32 << 20,

@@ -11,12 +11,45 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// AppendToken changes a token, and frees the events that all tokens have acknowledged.
+// AppendToken changes a token, and frees the events that all tokens have acknowledged, unless they await space in the transcript.
 func (l *EventLog) AppendToken(now clock.Instant, owner *Account, token record.Token, urgent bool) store.Position {
-	freed := owner.Mailbox().FindLastStamp(l.findLowestAcknowledged(owner, token))
-	acknowledged := token.Acknowledged.Events
-	acknowledged.RaiseTo(freed)
-	l.Transcripts.KeepEvents(now, owner, acknowledged)
+	return l.appendFreed(now, owner, token, l.prepareFreeing(now, owner, token), urgent)
+}
+
+// ReleaseEvents continues the acknowledgements so far, after the transcript of owner may have gained space.
+func (l *EventLog) ReleaseEvents(now clock.Instant, owner *Account) {
+	token := findFurthestToken(owner, record.Token{})
+	if !owner.IsServed() || token.Acknowledged.Events.IsZero() {
+		l.Transcripts.setWaiting(owner, false)
+	} else if freed := l.prepareFreeing(now, owner, token); owner.Freed().Less(freed) {
+		l.appendFreed(now, owner, token, freed, false)
+	}
+}
+
+// prepareFreeing extends the transcript, and returns the stamp up to which events are freed once changed is stored.
+func (l *EventLog) prepareFreeing(now clock.Instant, owner *Account, changed record.Token) protocol.Sequence {
+	freeable := owner.Mailbox().FindLastStamp(l.findLowestAcknowledged(owner, changed))
+	if owner.Policy().HistoryDays == 0 {
+		l.Transcripts.setWaiting(owner, false)
+		return freeable
+	}
+	acknowledged := findFurthestToken(owner, changed).Acknowledged.Events
+	acknowledged.RaiseTo(freeable)
+	return l.Transcripts.keepEvents(now, owner, acknowledged, freeable)
+}
+
+// findFurthestToken returns the token of owner that has acknowledged the most, or initial unless one has passed that.
+func findFurthestToken(owner *Account, initial record.Token) record.Token {
+	furthest := initial
+	for token := range owner.HeldTokens {
+		if furthest.Acknowledged.Events.Less(token.Acknowledged.Events) {
+			furthest = token
+		}
+	}
+	return furthest
+}
+
+func (l *EventLog) appendFreed(now clock.Instant, owner *Account, token record.Token, freed protocol.Sequence, urgent bool) store.Position {
 	for _, end := range owner.Mailbox().ListIncarnationEnds() { // in a late tail, Freed counts only for its own incarnation
 		if end.Less(freed) {
 			l.AppendSetting(now, owner, &record.Record{Kind: record.KindToken, Token: token, Freed: end}, false)
@@ -78,8 +111,8 @@ func (e *Environment) IsDormant(owner *Account, hash message.TokenHash) bool {
 	return len(owner.Devices()) > 0 && int64(owner.GetDevice(hash).MissedDayCount) > int64(e.Limits.DormantTokenDays)
 }
 
-// CountMissedDays is called when acknowledged has advanced. It counts changes of the date, not their
-// size, so a wrong calendar clock makes no token dormant early.
+// CountMissedDays is called when acknowledged has advanced. It counts each date that follows the last counted one,
+// by however much, so a calendar that jumps or alternates makes no token dormant early.
 func (l *EventLog) CountMissedDays(now clock.Instant, owner *Account, acknowledged record.Token) {
 	if own := owner.GetDevice(acknowledged.Hash); own.MissedDayCount > 0 {
 		own.MissedDayCount = 0
@@ -90,7 +123,13 @@ func (l *EventLog) CountMissedDays(now clock.Instant, owner *Account, acknowledg
 			continue
 		}
 		other, day := owner.GetDevice(token.Hash), uint32(l.Wall(now).Unix()/int64(24*time.Hour/time.Second))
-		if other.MissedDay != day && !l.IsDormant(owner, token.Hash) {
+		if l.IsDormant(owner, token.Hash) {
+			continue
+		}
+		if int64(other.MissedDay)-int64(day) > int64(l.Limits.DormantTokenDays) { // a wrong date must not stop the count for good
+			other.MissedDay, other.MissedDayCount = 0, 0
+		}
+		if other.MissedDay < day {
 			other.MissedDay, other.MissedDayCount = day, other.MissedDayCount+1
 			l.AppendDevice(now, owner, other, false)
 		}

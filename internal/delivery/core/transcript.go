@@ -20,11 +20,15 @@ type TranscriptLog struct {
 	log *EventLog
 	// Changed has, once each, the accounts whose transcript may need packing or shortening.
 	Changed deque.Deque[*Account]
+	// WaitingCount is the number of accounts with AwaitsHistorySpace.
+	WaitingCount int
 
 	// Scratch space.
 	data, encoded, packed []byte
 	read, written         record.Record
 	events                []record.KeptEvent
+	queued                []transcript.Item
+	queuedBytes           int64
 }
 
 // MarkChanged adds owner to Changed.
@@ -61,38 +65,13 @@ func (t *TranscriptLog) GetDate(now clock.Instant) transcript.Seconds {
 	return transcript.ConvertTime(t.log.Wall(now))
 }
 
-// KeepEvents adds the mailbox's events up to through to the transcript, if the account keeps one. It reads nothing. It
-// precedes every acknowledgement, so no prefix of the log frees an event that the transcript lacks.
-func (t *TranscriptLog) KeepEvents(now clock.Instant, owner *Account, through protocol.Sequence) {
-	if owner.Policy().HistoryDays == 0 {
-		return
-	}
-	keptAt := t.GetDate(now)
-	if items := owner.Transcript().Items(); len(items) > 0 {
-		keptAt = max(keptAt, items[len(items)-1].KeptAt)
-	}
-	entries := owner.GetEntriesAfter(owner.Transcript().Bounds().Through)
-	for part := range slices.Chunk(entries[:max(0, len(entries)-len(owner.GetEntriesAfter(through)))], record.MaxEventReferences) {
-		t.written.Kind, t.written.TranscriptItems = record.KindTranscriptItems, t.written.TranscriptItems[:0]
-		for index := range part {
-			if entry := &part[index]; IsKept(entry) {
-				t.written.TranscriptItems = append(t.written.TranscriptItems, transcript.Item{Last: entry.Stamp, Position: entry.Position, KeptAt: keptAt, Size: entry.Size})
-			}
-		}
-		if len(t.written.TranscriptItems) > 0 {
-			t.log.AppendSetting(now, owner, &t.written, false)
-			t.MarkChanged(owner)
-		}
-	}
-}
-
 // RaiseFloor deletes the transcript's events up to floor, which were kept up to date.
 func (t *TranscriptLog) RaiseFloor(now clock.Instant, owner *Account, floor protocol.Sequence, cause message.HistoryCause, date transcript.Seconds) {
 	t.written.Kind, t.written.TranscriptBounds = record.KindTranscriptBounds, transcript.Bounds{Floor: floor, Cause: cause, Time: date}
 	t.log.AppendSetting(now, owner, &t.written, cause == message.HistoryDeleted || cause == message.HistoryDisabled)
 }
 
-// Clear deletes all that KeepEvents has added.
+// Clear deletes all events that have been added.
 func (t *TranscriptLog) Clear(now clock.Instant, owner *Account, cause message.HistoryCause) {
 	t.RaiseFloor(now, owner, owner.Transcript().Bounds().Through, cause, t.GetDate(now))
 }
@@ -115,6 +94,9 @@ func (t *TranscriptLog) ReadEvents(owner *Account, item *transcript.Item) (event
 	if err != nil {
 		return nil, err
 	}
+	for index := range t.events {
+		t.events[index].KeptAt = min(t.events[index].KeptAt, item.KeptAt) // see transcript.Undated
+	}
 	floor := owner.Transcript().Bounds().Floor
 	return slices.DeleteFunc(t.events, func(event record.KeptEvent) bool { return !floor.Less(event.Stamp) }), nil
 }
@@ -132,6 +114,9 @@ func (t *TranscriptLog) appendUnpackedEvent(events []record.KeptEvent, owner *Ac
 		Stamp: item.Last, KeptAt: item.KeptAt, Conversation: transcript.IdentifyConversation(owner.ID(), stored.Peer, &content), Record: t.encoded,
 	}), err
 }
+
+// MaxItemRecordBytes leaves space in a record of record.KindTranscriptItems for one more item of any size.
+const MaxItemRecordBytes = record.MaxSize / 2
 
 // maxChunkBytes bounds a chunk of several events. A page of a quiet conversation can need one chunk for each of its events.
 const maxChunkBytes = 20 << 10

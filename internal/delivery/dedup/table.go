@@ -180,6 +180,16 @@ func (t *View) ListSlots(recipient uint32) (slots []Slot) {
 	return slots
 }
 
+// HasPairCount reports whether a recipient has at least count pairs. It visits no more than that.
+func (t *View) HasPairCount(recipient uint32, count int64) bool {
+	if int(recipient) < len(t.firstSlots) {
+		for slot := t.firstSlots[recipient]; slot != 0 && count > 0; slot = t.At(slot).next {
+			count--
+		}
+	}
+	return count <= 0
+}
+
 // Classify returns the final verdict on a message, or 0 if the pair can still accept it. The caller
 // has already merged a lineage that replaces the pair's. horizon includes the table's. A sender keeps an
 // idempotency key for at least keyRetention, unless it has stated less. archived is the results of AppendMatches.

@@ -63,8 +63,8 @@ func checkImport(a *core.Account, export message.Export) error {
 	case a.HasLeft(export.Lineage, export.MoveCounter),
 		isSameLineage && (export.MoveCounter < home.MoveCounter || export.MoveCounter == home.MoveCounter && home.Phase != record.PhaseImporting):
 		return message.Refuse(message.CodeConflict, "account %s has already reached the export's move counter, %d, on this relay", a.ID(), export.MoveCounter)
-	case home.Phase == record.PhaseActive && (len(a.Entries()) > 0 || a.HasMessages()):
-		return message.Refuse(message.CodeForbidden, "account %s has events or pending messages on this relay, which an import would delete; delete the account first", a.ID())
+	case home.Phase == record.PhaseActive && (len(a.Entries()) > 0 || a.HasMessages() || len(a.Transcript().Items()) > 0):
+		return message.Refuse(message.CodeForbidden, "account %s has events, pending messages or a history on this relay, which an import would delete; delete the account first", a.ID())
 	}
 	return nil
 }
@@ -95,7 +95,7 @@ func (m *Mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 	case slices.ContainsFunc(records, func(imported record.Record) bool { return !m.CanAppend(imported.Kind) }):
 		err = message.Refuse(message.CodeConflict, "the export has records that a machine of this group cannot read; upgrade all machines, and repeat the import")
 	default:
-		err = m.host.CheckImportSpace(now, owner, measureRequiredBytes(encoded, records))
+		err = m.host.CheckImportSpace(now, owner, len(encoded), measureTranscriptBytes(records))
 	}
 	if err != nil {
 		done(err)
@@ -108,12 +108,11 @@ func (m *Mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 		m.importRecord(now, &records[index], index == len(records)-1)
 	}
 	progress.nextOffset = piece.Next
-	m.events.Transcripts.MarkChanged(owner)
 	m.events.AwaitCommit(now, core.Completion{Done: done})
 }
 
 func holdsPartialImport(a *core.Account) bool {
-	return a.Home().Phase == record.PhaseImporting && a.Usage().Sum() > 0
+	return a.Home().Phase == record.PhaseImporting && a.Usage().Sum()+a.Transcript().Usage().Bytes > 0
 }
 
 // AbortImport deletes the data of an unfinished import. The export stays importable.
@@ -195,6 +194,9 @@ func (m *Mover) activateAccount(now clock.Instant, owner *core.Account, change *
 	}
 	m.events.WakeUps.NoteStoredEvents(now, owner)
 	m.sender.ResumeAccount(now, owner)
+	if owner.GetVolatile().TranscriptAllowance = 0; owner.Policy().HistoryDays > 0 {
+		m.events.Transcripts.MarkChanged(owner)
+	}
 	m.events.AwaitCommit(now, core.Completion{Done: done})
 }
 

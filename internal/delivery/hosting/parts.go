@@ -28,8 +28,9 @@ type Config struct {
 type Host interface {
 	// FindServedAccount returns an account for an operator's request, or the reason to refuse it.
 	FindServedAccount(id identity.AccountID) (*core.Account, error)
-	// CheckImportSpace returns a refusal unless the import of owner may go on with a piece of pieceSize bytes.
-	CheckImportSpace(now clock.Instant, owner *core.Account, pieceSize int) error
+	// CheckImportSpace returns a refusal unless the import of owner may go on with a piece of pieceSize bytes, of which
+	// transcriptSize belong to its transcript.
+	CheckImportSpace(now clock.Instant, owner *core.Account, pieceSize, transcriptSize int) error
 }
 
 // Parts groups the operator's commands by subject.

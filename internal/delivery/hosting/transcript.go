@@ -35,12 +35,11 @@ func (m *Mover) exportTranscriptItem(owner *core.Account, ends []protocol.Sequen
 	return err
 }
 
-// measureRequiredBytes returns the size of an export's piece without its transcript, which is shortened to fit and so refuses no import.
-func measureRequiredBytes(piece []byte, records []record.Record) int {
-	size := len(piece)
+// measureTranscriptBytes returns how much of an export's piece belongs to its transcript.
+func measureTranscriptBytes(records []record.Record) (size int) {
 	for index := range records {
 		if records[index].Kind == record.KindTranscriptChunk {
-			size -= len(records[index].Chunk.Events)
+			size += len(records[index].Chunk.Events)
 		}
 	}
 	return size

@@ -42,7 +42,7 @@ func (r *Receiver) openPair(now clock.Instant, from *Source) *dedup.Pair {
 	if pair := r.state.Pairs().FindPair(now, key); pair != nil {
 		return pair
 	}
-	if r.state.Pairs().Len() >= r.limits.Pairs {
+	if r.state.Pairs().Len() >= r.limits.Pairs || !r.fitsNewPair(from.recipient) {
 		r.counters.pairsFull.Increment()
 		return nil
 	}
@@ -57,7 +57,7 @@ func (r *Receiver) SweepPairs(now, pairTime clock.Instant) {
 	retention, archivedCount := r.limits.Retention, r.state.Archive().CountItems(record.TablePairs)
 	if r.state.Pairs().Len()+archivedCount/archivedPairsPerPair < r.limits.Pairs/8*7 || r.epochs.GetActive() == nil {
 		cutoff := protocol.Timestamp{Epoch: r.epochs.GetOldestNumber(), UnixMicro: math.MinInt64}
-		if r.state.Pairs().Len()+archivedCount > smallTableSize {
+		if r.state.Pairs().Len()+archivedCount > smallTableSize || r.ExceedsPairBudget() {
 			cutoff.UnixMicro = r.wall(now).Add(-max(retention, maxClockLag)).UnixMicro()
 		}
 		r.state.PairArchive().SweepPairs(pairTime, sweepSlotsPerPair, retention, r.limits.AutoRetryPeriod, cutoff)
@@ -192,7 +192,7 @@ func (r *Receiver) hasSpaceForPair(now clock.Instant, pair *dedup.Pair, floor pr
 	releasedCount := pair.CountAcceptedFrom(protocol.Sequence{Incarnation: floor.Incarnation}) - pair.CountAcceptedFrom(floor)
 	ownCount := pair.AcceptedCount() - releasedCount
 	if pair.CountAcceptedFrom(floor) >= MaxAcceptedPerPair || ownCount >= 4*MaxAcceptedPerPair ||
-		admission.ExceedsShare(ownCount, r.state.Pairs().AcceptedCount()-releasedCount, 2*r.limits.Pairs) {
+		ownCount > 0 && admission.ExceedsShare(ownCount, r.state.Pairs().AcceptedCount()-releasedCount, r.getAcceptedBudget()) {
 		r.counters.pairsFull.Increment()
 		return false
 	}

@@ -51,6 +51,8 @@ type Log interface {
 	End() store.Position
 	FindLoad(position store.Position) (load func())
 	HasFreeSpace() bool
+	GetCapacity() int64
+	RequestCapacity()
 	IsBacklogged(now clock.Instant) bool
 	DataLossGeneration() uint64
 }

@@ -211,3 +211,6 @@ func (p PairArchive) CollectPair(now clock.Instant, pair *dedup.Pair, generation
 func (p PairArchive) GetPairName(pair *dedup.Pair) record.PairName {
 	return record.PairName{Recipient: p.state.accounts[pair.Recipient].id, Sender: pair.Sender}
 }
+
+// ByteCount returns the size of the pages of all archived pairs.
+func (p PairArchive) ByteCount() int64 { return p.state.archive.tables[record.TablePairs].ByteCount() }

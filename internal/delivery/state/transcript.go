@@ -9,11 +9,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// Transcripts adds up those of all accounts. They count against no account's quota.Usage, so they cause no refusal.
-type Transcripts struct {
-	usage         transcript.Usage
-	nonEmptyCount int
-}
+// Transcripts adds up those of all accounts. They have a budget of their own, and count against no account's quota.Usage.
+type Transcripts struct{ usage transcript.Usage }
 
 // noTranscript is shared, and never written.
 var noTranscript transcript.Index
@@ -26,13 +23,9 @@ func (a *Account) Transcript() *transcript.View {
 // Usage returns the size of all transcripts.
 func (t *Transcripts) Usage() transcript.Usage { return t.usage }
 
-// CountNonEmpty returns the number of transcripts that have an item.
-func (t *Transcripts) CountNonEmpty() int { return t.nonEmptyCount }
-
 // updateUsage adds the transcript of owner to the sums if sign is 1, and removes it if sign is -1.
 func (t *Transcripts) updateUsage(owner *Account, sign int) {
 	t.usage.Add(owner.Transcript().Usage(), sign)
-	t.nonEmptyCount += sign * min(1, len(owner.Transcript().Items()))
 }
 
 // applyRecord keeps an item whose record was trimmed, because a later record replaces or deletes it.

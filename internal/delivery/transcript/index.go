@@ -17,12 +17,16 @@ const itemOverhead = 72
 // Seconds is a calendar time, since 1970.
 type Seconds uint32
 
+// Undated is the KeptAt of an event that no token has acknowledged, and of its item. It never expires. Once the item
+// is dated, its events that are still Undated have that date.
+const Undated = Seconds(math.MaxUint32)
+
 // Item locates the events after the previous item's, up to Last. It takes 48 bytes.
 type Item struct {
 	Last          protocol.Sequence
 	Position      store.Position
 	Conversations ConversationSet // empty for an unpacked item
-	KeptAt        Seconds         // when its newest event was added; it does not decrease from one item to the next
+	KeptAt        Seconds         // when its newest event was acknowledged; it does not decrease from one item to the next
 	Size          uint16          // of the record, in bytes
 }
 
@@ -64,7 +68,10 @@ func (i *Item) Measure() Usage {
 }
 
 // Index is one account's transcript. The zero value is empty.
-type Index struct{ View }
+type Index struct {
+	View
+	skippedCount int // of the array's elements that precede items
+}
 
 // View is an Index without the methods that change it.
 type View struct {
@@ -85,6 +92,11 @@ func (v *View) Usage() Usage { return v.usage }
 // FindFirstUnpacked returns the index of the first unpacked item, or the number of items.
 func (v *View) FindFirstUnpacked() int { return len(v.items) - v.usage.UnpackedCount }
 
+// FindFirstUndated returns the index of the first item whose KeptAt is Undated, or the number of items.
+func (v *View) FindFirstUndated() int {
+	return sort.Search(len(v.items), func(index int) bool { return v.items[index].KeptAt == Undated })
+}
+
 // FindItem returns the index of the only item that can have the event at stamp, or the number of items.
 func (v *View) FindItem(stamp protocol.Sequence) int {
 	return sort.Search(len(v.items), func(index int) bool { return !v.items[index].Last.Less(stamp) })
@@ -102,16 +114,18 @@ func (x *Index) Replace(first, last protocol.Sequence, added *Item) {
 	if start > 0 && !x.items[start-1].Last.Less(first) {
 		start, end = x.FindItem(first), x.FindItemAfter(last)
 	}
-	for index := start; index < end; index++ {
-		x.usage.Add(x.items[index].Measure(), -1)
-	}
-	if added == nil || !x.bounds.Floor.Less(last) {
-		x.items = slices.Delete(x.items, start, end)
-	} else {
-		x.items = slices.Replace(x.items, start, end, *added)
+	switch {
+	case added == nil || !x.bounds.Floor.Less(last):
+		x.removeItems(start, end)
+	case start == end:
+		x.items = slices.Insert(x.items, start, *added)
+		x.usage.Add(added.Measure(), 1)
+	default:
+		x.removeItems(start+1, end)
+		x.usage.Add(x.items[start].Measure(), -1)
+		x.items[start] = *added
 		x.usage.Add(added.Measure(), 1)
 	}
-	x.releaseCapacity()
 }
 
 // RaiseBounds deletes the events up to bounds.Floor.
@@ -120,21 +134,28 @@ func (x *Index) RaiseBounds(bounds Bounds) {
 	bounds.Through.RaiseTo(x.bounds.Through)
 	bounds.Through.RaiseTo(bounds.Floor)
 	x.bounds = bounds
-	dropped := x.items[:x.FindItemAfter(bounds.Floor)]
-	for index := range dropped {
-		x.usage.Add(dropped[index].Measure(), -1)
-	}
-	clear(dropped)
-	if x.items = x.items[len(dropped):]; len(dropped) > len(x.items) {
-		x.items = append([]Item(nil), x.items...)
-	}
+	x.removeItems(0, x.FindItemAfter(bounds.Floor))
 }
 
-// releaseCapacity frees the array that a large acknowledgement has left.
-func (x *Index) releaseCapacity() {
+// removeItems moves the fewer of the earlier and the later items. So the packing of a large acknowledgement moves chunks,
+// and not the events that remain, which are a hundred times as many.
+func (x *Index) removeItems(start, end int) {
 	const retainedCapacity = 32
-	if cap(x.items) > retainedCapacity+2*len(x.items) {
-		x.items = slices.Clone(x.items)
+	if start == end {
+		return
+	}
+	for index := start; index < end; index++ {
+		x.usage.Add(x.items[index].Measure(), -1)
+	}
+	if count := end - start; start < len(x.items)-end {
+		copy(x.items[count:], x.items[:start])
+		clear(x.items[:count])
+		x.items, x.skippedCount = x.items[count:], x.skippedCount+count
+	} else {
+		x.items = slices.Delete(x.items, start, end)
+	}
+	if x.skippedCount+cap(x.items) > retainedCapacity+3*len(x.items) {
+		x.items, x.skippedCount = append([]Item(nil), x.items...), 0
 	}
 }
 

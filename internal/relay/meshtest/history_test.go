@@ -6,12 +6,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/problem"
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
@@ -121,6 +123,12 @@ func TestHistoryRefusesBadRequests(t *testing.T) {
 				t.Errorf("a deletion with the query %q and the body %q has status %d, expected 400", query, body, response.StatusCode)
 			}
 		}
+		chunked := relaytest.Must(http.NewRequestWithContext(ctx, http.MethodDelete, users[0].Home.GetURL()+"/v1/accounts/user0/conversations", strings.NewReader(`{"id": "0123456789abcdef"}`)))
+		chunked.Header, chunked.ContentLength = header, -1
+		response := relaytest.Must((&http.Transport{DialContext: mesh.AddDevice().Dial, DisableKeepAlives: true}).RoundTrip(chunked))
+		if response.Body.Close(); response.StatusCode != http.StatusBadRequest {
+			t.Errorf("a deletion with a chunked body has status %d, expected 400", response.StatusCode)
+		}
 		relaytest.Check(owner.SetPreferences(ctx, client.Preferences{Accept: client.AcceptAnyone}))
 		expectHistory(ctx, users[0], kept)
 	})
@@ -204,9 +212,9 @@ func TestNextCreationSeesNoHistory(t *testing.T) {
 func TestHistoryRefusesNothingOnASmallLog(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		const roundCount = 120 // of 160 KB each
-		mesh.AddRelay("replica.max_log_bytes=8388608")
+		mesh.AddRelay("replica.max_log_bytes=8388608", "delivery.account_history_bytes=819200")
 		relays, users := mesh.Start(3)
-		owner, sender, padding := users[1], users[2], strings.Repeat("x", 16000)
+		owner, sender, padding := users[0], users[2], strings.Repeat("x", 16000)
 		keepHistory(owner)
 		receiveRounds := func(count int) {
 			for round := range count {
@@ -219,15 +227,15 @@ func TestHistoryRefusesNothingOnASmallLog(t *testing.T) {
 		expectNewest := func(round int) {
 			bodies := listHistory(t.Context(), owner)[0]
 			end := relaytest.Must(owner.API().ListConversations(t.Context(), client.HistoryQuery{})).End
-			if len(bodies) < 50 || len(bodies) > 200 || bodies[0] != fmt.Sprint(round, padding) || end.Cause != client.HistoryStorage {
-				t.Errorf("the history has %d messages from %.3q on and the end %+v, expected about 1.5 MiB from round %d on", len(bodies), bodies[0], end, round)
+			if len(bodies) < 50 || len(bodies) > 52 || bodies[0] != fmt.Sprint(round, padding) || end.Cause != client.HistoryStorage {
+				t.Errorf("the history has %d messages from %.3q on and the end %+v, expected 800 KiB from round %d on", len(bodies), bodies[0], end, round)
 			}
 		}
 		receiveRounds(roundCount)
-		owner.Move(relays[0]) // with a history of twice that log's capacity
 		time.Sleep(10 * time.Second)
 		expectNewest(roundCount - 1)
 		receiveRounds(roundCount / 2)
+		time.Sleep(10 * time.Second)
 		expectNewest(roundCount/2 - 1)
 		if count := relays[0].GetStatus().Counters["delivery_packets_rejected.storage_full"]; count > 0 {
 			t.Errorf("%d messages were refused for lack of space, expected none", count)
@@ -251,6 +259,7 @@ func fillHistory(ctx context.Context, owner, sender *relaytest.Account) [][]stri
 }
 
 func TestLowCapacityWithoutDemandEvictsNoHistory(t *testing.T) {
+	const freeBytes = 4 << 20
 	limits := append([]string{"replica.min_free_bytes=1048576"}, smallSegmentLimits...)
 	type shortage struct{ isGroup, isOwnDisk, restartsHome bool }
 	relaytest.RunTable(t, map[string]shortage{
@@ -266,10 +275,6 @@ func TestLowCapacityWithoutDemandEvictsNoHistory(t *testing.T) {
 			machines, owner, sender = relays, users[0], users[1]
 		}
 		expected := fillHistory(t.Context(), owner, sender)
-		freeBytes := int64(4 << 20)
-		if !s.isGroup && !s.isOwnDisk {
-			freeBytes = 12 << 20 // a replica keeps a third of the size of its held logs free, and below that refuses messages
-		}
 		for _, machine := range machines {
 			if (machine == owner.Home) == s.isOwnDisk {
 				machine.Data.SetFreeBytes(freeBytes)
@@ -289,31 +294,94 @@ func TestLowCapacityWithoutDemandEvictsNoHistory(t *testing.T) {
 				t.Errorf("history_bytes is %d, expected more than one account's share of storage_limit_bytes %d", shard.HistoryBytes, shard.StorageLimitBytes)
 			}
 		}
-		if actual := listHistory(t.Context(), owner); !slices.EqualFunc(actual, expected, slices.Equal) {
-			t.Errorf("the history has %d messages, expected %d", len(slices.Concat(actual...)), len(expected[0]))
+		expectLargeHistory(t, owner, expected)
+	})
+}
+
+func TestFullDiskRefusesMessagesAndDeletesNoHistory(t *testing.T) {
+	limits := append([]string{"replica.min_free_bytes=2097152"}, smallSegmentLimits...)
+	relaytest.RunTable(t, map[string]bool{"single relay": false, "group": true}, func(t *testing.T, mesh *relaytest.Mesh, isGroup bool) {
+		var machines []*relaytest.Relay
+		var owner, sender *relaytest.Account
+		if isGroup {
+			group, member, outsider := startGroup(mesh, limits...)
+			machines, owner, sender = group.Machines, member.At(group.WaitForLeader()), outsider
+		} else {
+			relays, users := mesh.Start(3, limits...)
+			machines, owner, sender = relays[:1], users[0], users[1]
+		}
+		expected := fillHistory(t.Context(), owner, sender)
+		const roundCount = 12
+		for round := range roundCount { // each takes the space that compaction has freed
+			for _, machine := range machines {
+				machine.Data.SetFreeBytes(3 << 19)
+			}
+			expected[0] = slices.Insert(expected[0], 0, fmt.Sprint(round))
+			sender.Send(owner, expected[0][0])
+			time.Sleep(15 * time.Second)
+			owner.AcknowledgeEvents()
+		}
+		refusedCount := len(expected[0]) - len(listHistory(t.Context(), owner)[0])
+		if refusedCount < 1 || refusedCount > roundCount {
+			t.Fatalf("the history lacks %d messages, expected 1 to %d refused ones", refusedCount, roundCount)
+		}
+		expectLargeHistory(t, owner, [][]string{expected[0][refusedCount:]})
+	})
+}
+
+// expectLargeHistory is expectHistory for bodies that are too long to print.
+func expectLargeHistory(t *testing.T, owner *relaytest.Account, expected [][]string) {
+	if actual := listHistory(t.Context(), owner); !slices.EqualFunc(actual, expected, slices.Equal) {
+		t.Errorf("the history has %d messages, expected %d", len(slices.Concat(actual...)), len(slices.Concat(expected...)))
+	}
+}
+
+const smallLogLimit = "replica.max_log_bytes=8388608"
+
+func TestStatusNamesAFullHistory(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		mesh.AddRelay("replica.max_log_bytes=25165824")
+		relays, users := mesh.Start(3)
+		expectLargeHistory(t, users[0], fillHistory(t.Context(), users[0], users[1]))
+		if !relaytest.HasProblem(relays[0], `The histories of 1 accounts, such as "user0"`) {
+			t.Errorf("the problems are %q, expected the history of user0", relays[0].GetStatus().Problems)
+		}
+		relaytest.Must(users[0].Home.RunCommand("history", "delete", "user0", "--all", "--token", users[0].Token))
+		if status := relays[0].GetStatus(); relays[0].HasProblem(problem.AccountStorageFull) || status.UnacknowledgedEvents > 0 {
+			t.Errorf("the relay has the problems %q and %d events after the deletion, expected none", status.Problems, status.UnacknowledgedEvents)
 		}
 	})
 }
 
-func TestHistoryYieldsToMessagesThatAFullDiskRefuses(t *testing.T) {
+func TestImportOfAHistoryThatDoesNotFitIsRefused(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		_, users := mesh.Start(3, append([]string{"replica.min_free_bytes=2097152"}, smallSegmentLimits...)...)
-		owner, sender := users[0], users[1]
-		fillHistory(t.Context(), owner, sender)
-		// Each round takes the space that the last one has freed. At first, the log has dead records to discard.
-		for round := 0; owner.Home.GetStatus().Shards[0].HistoryBytes > 3<<20; round++ {
-			if round == 20 {
-				t.Fatalf("the shards are %+v, expected a shorter history", owner.Home.GetStatus().Shards)
-			}
-			owner.Home.Data.SetFreeBytes(3 << 19)
-			for _, body := range []string{"written before the disk is measured", "refused until the log is shorter"} {
-				sender.WaitForState(sender.SendMessage(client.Message{To: owner.Handle, Body: body}).ID, client.StateDelivered)
-				time.Sleep(20 * time.Second)
-			}
+		small := mesh.AddRelay(smallLogLimit)
+		relays, users := mesh.Start(4)
+		owner := users[1]
+		expected := fillHistory(t.Context(), owner, users[2])
+		retirement := startRetirement(mesh, owner.Home, small.GetID(), "30s")
+		time.Sleep(5 * time.Second)
+		if err := small.TryImport(relaytest.Must(os.ReadFile(listExports(mesh)[0]))); !strings.Contains(fmt.Sprint(err), "no room for this account's history") {
+			t.Errorf("the import ends with %v, expected a refusal of the history", err)
 		}
-		end := relaytest.Must(owner.API().ListConversations(t.Context(), client.HistoryQuery{})).End
-		if count := len(listHistory(t.Context(), owner)[0]); end.Cause != client.HistoryStorage || count < 50 {
-			t.Errorf("the history has %d of over 240 messages and the end %+v, expected at least 50 and the cause storage", count, end)
+		if _, err := retirement.Wait(); err == nil || small.GetStatus().Shards[0].HistoryBytes > 0 {
+			t.Errorf("the retirement ends with %v and the destination has %+v, expected an error and no history", err, small.GetStatus().Shards)
 		}
+		owner.Import(relays[3], relaytest.Must(owner.TryExport(client.Move{To: relays[3].GetID(), Redirect: true})))
+		expectLargeHistory(t, owner, expected)
+	})
+}
+
+func TestAdoptionOfAHistoryThatDoesNotFitIsRefused(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, member, owner := startGroup(mesh, smallLogLimit)
+		sender := mesh.Relays[2].CreateAccount("sender")
+		mesh.PublishEpoch()
+		expected := fillHistory(t.Context(), owner, sender)
+		if _, err := startAdoption(member.Home, owner.Home).Wait(); !strings.Contains(fmt.Sprint(err), "no room for this account's history") {
+			t.Errorf("the adoption ends with %v, expected a refusal of the history", err)
+		}
+		owner.Import(sender.Home, relaytest.Must(owner.TryExport(client.Move{To: sender.Home.GetID(), Redirect: true})))
+		expectLargeHistory(t, owner, expected)
 	})
 }
