@@ -138,8 +138,12 @@ func (c *compactor) hasSpaceFor(start store.Position, byteCount int64) bool {
 func (c *compactor) beginTrim(now clock.Instant, start, end, span store.Position) {
 	size, slack := int64(end-start), c.getCompactionSlack()
 	if live := c.estimateLiveBytes(); size < c.getTargetSize(live, slack) && !c.isTrimDue() {
-		hasSpace := c.Log.HasFreeSpace()
-		if hasSpace && size < c.Log.GetCapacity()/4*3 || size < live+live/4+slack/256 {
+		hasSpace, minGain := c.Log.HasFreeSpace(), live/4
+		if !hasSpace { // no acknowledgement will free the transcripts, whose size is known exactly
+			transcriptBytes := c.State.Transcripts.Usage().Bytes
+			minGain = (live-transcriptBytes)/4 + transcriptBytes/32
+		}
+		if hasSpace && size < c.Log.GetCapacity()/4*3 || size < live+minGain+slack/256 {
 			return
 		}
 		if !hasSpace {

@@ -248,7 +248,7 @@ func TestUnreadMailAndHistoryHaveSeparateBudgets(t *testing.T) {
 			w.runFor(5 * time.Second)
 		}
 		expectEqual(t, "refusals for lack of space in the log", owner.home.getCount("packets_rejected.storage_full"), 0)
-		owner.expectHistory(kept, 1000, nil)
+		owner.expectHistory(kept, 200, nil)
 		return owner.home.engine.Status().MailboxEvents
 	}
 	withoutHistory := fillMailboxes(0)
@@ -285,7 +285,7 @@ func TestFullHistoryKeepsEventsInTheMailboxUntilItHasSpace(t *testing.T) {
 			other.setHistoryDays(30)
 			kept := owner.receiveKept(sender, 1000)
 			expectBetween(t, "events that the history and the mailbox take", len(kept), 800, 950)
-			owner.expectHistory(kept, 1000, nil)
+			owner.expectHistory(kept, 200, nil)
 			expectBetween(t, "bytes of the history", owner.home.engine.Status().TranscriptBytes, 900<<10, 1<<20)
 			expectEqual(t, "shortages", owner.home.engine.DescribeShortages(), delivery.Shortages{WaitingCount: 1, WaitingAccount: owner.handle})
 			otherKept := other.receiveKept(sender, 100)
@@ -296,8 +296,8 @@ func TestFullHistoryKeepsEventsInTheMailboxUntilItHasSpace(t *testing.T) {
 			w.runFor(2 * time.Minute)
 			expectEqual(t, "shortages afterwards", owner.home.engine.DescribeShortages(), delivery.Shortages{})
 			expectEqual(t, "events in the mailboxes, which have waited at their sender", owner.home.engine.Status().MailboxEvents, waitingCount)
-			owner.expectHistory(append(kept, owner.readKeptEvents()...), 1000, nil)
-			other.expectHistory(otherKept, 1000, nil)
+			owner.expectHistory(append(kept, owner.readKeptEvents()...), 200, nil)
+			other.expectHistory(otherKept, 200, nil)
 		})
 	}
 }
@@ -323,13 +323,13 @@ func TestNewEventsDisplaceOnlyTheirOwnSizeBeyondTheAllowance(t *testing.T) {
 	w.limits.AccountHistoryBytes = 200 << 10
 	owner.home.restart()
 	w.runFor(2 * time.Hour)
-	owner.expectHistory(kept, 1000, nil)
+	owner.expectHistory(kept, 200, nil)
 	kept = append(kept, owner.receiveKept(sender, 100)...)
 	w.runFor(time.Minute)
-	events, end := owner.readHistory(kept[0].Conversation, 1000, nil)
+	events, end := owner.readHistory(kept[0].Conversation, 200, nil)
 	expectBetween(t, "kept events", len(events), 495, 510)
 	expectEqual(t, "cause of the end", end.Cause, message.HistoryEvicted)
-	owner.expectHistory(kept[len(kept)-len(events):], 1000, nil)
+	owner.expectHistory(kept[len(kept)-len(events):], 200, nil)
 }
 
 func TestDeletionStartsNoExpiryOfOtherConversations(t *testing.T) {
@@ -347,11 +347,11 @@ func TestDeletionStartsNoExpiryOfOtherConversations(t *testing.T) {
 		expected = slices.DeleteFunc(expected, func(event message.Event) bool { return event.Conversation == deleted })
 		w.runFor(2 * day)
 		owner.moveTo(w.relays[0])
-		owner.expectHistory(expected, 1000, nil)
+		owner.expectHistory(expected, 200, nil)
 		owner.acknowledge()
 		owner.home.restart()
 		w.runFor(day - time.Minute)
-		owner.expectHistory(expected, 1000, nil)
+		owner.expectHistory(expected, 200, nil)
 		w.runFor(2 * time.Hour)
 		expectEqual(t, "bytes a day after the acknowledgement", owner.home.engine.Status().TranscriptBytes, 0)
 	}
@@ -362,7 +362,7 @@ func TestImportDeletesNoHistoryOfAnActiveAccount(t *testing.T) {
 	owner.setHistoryDays(30)
 	kept := owner.receiveKept(sender, 10)
 	expectCode(t, owner.importPieces(owner.home, 1, nil), message.CodeForbidden)
-	owner.expectHistory(kept, 1000, nil)
+	owner.expectHistory(kept, 200, nil)
 }
 
 func TestPairsLeaveSpaceForMailAndHistory(t *testing.T) {
@@ -389,7 +389,7 @@ func TestPairsLeaveSpaceForMailAndHistory(t *testing.T) {
 	w.runFor(time.Second)
 	kept = append(kept, owner.readKeptEvents()...)
 	expectEqual(t, "kept events", len(kept), 12)
-	owner.expectHistory(kept, 1000, nil)
+	owner.expectHistory(kept, 200, nil)
 
 	w.runFor(3 * time.Hour)
 	last := w.users[len(w.users)-2]
