@@ -23,7 +23,7 @@ type HistoryCause string
 const (
 	HistoryDisabled HistoryCause = "disabled" // Preferences.HistoryDays was 0
 	HistoryExpired  HistoryCause = "expired"
-	HistoryStorage  HistoryCause = "storage" // they did not fit the account's share of the relay's storage
+	HistoryStorage  HistoryCause = "storage" // the account's newer events exceeded its relay's allowance
 	HistoryDeleted  HistoryCause = "deleted"
 )
 

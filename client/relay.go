@@ -77,7 +77,7 @@ type Shard struct {
 	// StorageLimitBytes, which follows from the settings and from the free space here and on the replicas.
 	StoredBytes       uint64 `json:"stored_bytes"`
 	StorageLimitBytes uint64 `json:"storage_limit_bytes"`
-	// HistoryBytes is what its accounts keep for their Preferences.HistoryDays. It yields to StoredBytes.
+	// HistoryBytes is what its accounts keep for their Preferences.HistoryDays. It is not part of StoredBytes.
 	HistoryBytes uint64 `json:"history_bytes"`
 	// BusySeconds is the time that the shard has worked. Its rate of increase is the shard's utilization.
 	BusySeconds float64 `json:"busy_seconds"`

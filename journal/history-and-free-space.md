@@ -44,3 +44,5 @@ A log that is already full takes no new bytes, so a refusal is demand too, once 
 next message, so the eviction was due. It now leaves 12 MiB, still requires the history to exceed its share, and passed 102 of 102 runs.
 
 **What remains.** A shortage under traffic is real, however short: a history shrinks once new messages of a sixteenth of its size have arrived during one, or after about 12 s of refusals.
+
+That was a bug, and the eviction [has since been removed](history-is-confirmed-data.md).

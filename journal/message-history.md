@@ -41,7 +41,7 @@ The history is in no account's usage, so no allowance can depend on it. It gets 
 half of the log. `TestHistoryYieldsToUnreadMail` fills two mailboxes with and without a full history, and requires the same count. An account over its share loses a
 sixteenth at a time, in turn with the others; cutting the first one to its equal part would have taken it all from one account.
 
-Eviction is final, so it follows [demand, and not one reading of the capacity](history-and-free-space.md).
+That eviction [lost data](history-and-free-space.md), and [has been removed](history-is-confirmed-data.md).
 
 ## Lost records
 

@@ -1742,7 +1742,7 @@ components:
         pending_messages: {type: integer, format: int64}
         log_bytes: {type: integer, format: int64}
         stored_bytes: {type: integer, format: int64, description: Unacknowledged events and undelivered messages.}
-        history_bytes: {type: integer, format: int64, description: "What its accounts keep for their history_days. It yields to stored_bytes."}
+        history_bytes: {type: integer, format: int64, description: "What its accounts keep for their history_days. It has a budget of its own, beside that of stored_bytes."}
         storage_limit_bytes: {type: integer, format: int64, description: "The limit of stored_bytes, or 0 until the log is recovered."}
         busy_seconds: {type: number, description: "Its rate of increase is the shard's utilization."}
     Histogram:

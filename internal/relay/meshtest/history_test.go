@@ -125,7 +125,7 @@ func TestHistoryRefusesBadRequests(t *testing.T) {
 		}
 		chunked := relaytest.Must(http.NewRequestWithContext(ctx, http.MethodDelete, users[0].Home.GetURL()+"/v1/accounts/user0/conversations", strings.NewReader(`{"id": "0123456789abcdef"}`)))
 		chunked.Header, chunked.ContentLength = header, -1
-		response := relaytest.Must((&http.Transport{DialContext: mesh.AddDevice().Dial, DisableKeepAlives: true}).RoundTrip(chunked))
+		response := relaytest.Must((&http.Transport{DialContext: mesh.AddDevice().Dial, DisableKeepAlives: true}).RoundTrip(chunked)) //nolint:bodyclose // it is closed below
 		if response.Body.Close(); response.StatusCode != http.StatusBadRequest {
 			t.Errorf("a deletion with a chunked body has status %d, expected 400", response.StatusCode)
 		}

@@ -1,0 +1,34 @@
+# History is confirmed data
+
+**Problem.** Histories got the space that mail left, and were evicted when that shrank. Twice [a low reading of the capacity](history-and-free-space.md) had deleted them, and a
+controller was added to slow the limit's fall. An independent check of dc4c931b then deleted them in five more ways, among them a stranger's 20 MB. Every error in any
+estimate of space was a loss of the only copy.
+
+**Rule.** No figure that is measured, or that depends on another account, may delete an event. Such figures only decide what enters. The controller is gone;
+[storage](../docs/design/storage.md#histories) describes the result.
+
+## What a shortage refuses
+
+Only the last row was built.
+
+| Option | Verdict |
+|---|---|
+| New events displace the account's oldest once it has its share | The share depends on the disk and on other accounts, so both would still delete. |
+| The acknowledgement succeeds, and its events are not kept | A silent loss of the only copy. |
+| The acknowledgement gets 503 | Clients would repeat it for days, and see their messages again. |
+| The account's messages are refused at once | A brief drop of the capacity would stop them although they fit, which `TestLowCapacityWithoutDemandEvictsNoHistory` forbids. |
+| **The events stay in the mailbox** | The history acts like a token that has not acknowledged. Pages already include such events, the mailbox's share bounds them, and no record changes. |
+
+**What remains.** With bounded space and no deletion, something must stop: the mail of an account whose history and mailbox are both full. Where one account could reach that
+alone, an operator can prefer forgetting, with `account_history_bytes`. Its default is half of one account's share of the default log. It is a setting of its own, because an allowance
+that followed `max_log_bytes` would delete when that is lowered. Waiting events use the mailboxes' shared part, like any unread mail, but no other account's reserve.
+
+A history above the allowance keeps its size. I first gave each new byte a credit to displace one, but packing changes an event's charge, and the history drifted
+upwards by 0.3% of the traffic. The allowance is now simply raised to the size that the run has found.
+
+## The budget
+
+It is a quarter of the capacity, beside the mail's half, so a full history changes no mailbox's share. Live records can therefore reach three quarters of a log, where a trim copies three
+bytes for each that it frees. dc4c931b let histories take three eighths; such a shard opens whole, and adds to its large histories again once it has more capacity.
+
+A deletion must add the mailbox's events even to a full history. So that repeated deletions do not bypass the share, a history above it frees no event.
