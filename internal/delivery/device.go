@@ -62,7 +62,7 @@ func checkDeviceName(name string) error {
 func (s *settings) AddDevice(now clock.Instant, session message.Session, added message.Device, done func(error)) {
 	owner, err := s.sessions.checkSession(session)
 	if err = cmp.Or(err, s.sessions.CheckUnrestricted(session), checkDeviceName(added.Name)); err == nil && !owner.AcceptsToken(added.Token) {
-		err = cmp.Or(s.storage.CheckSettingSpace(), s.storage.checkTokenEventSpace(owner))
+		err = cmp.Or(s.checkTokenLifetime(owner), s.storage.CheckSettingSpace(), s.storage.checkTokenEventSpace(owner))
 	}
 	if err != nil {
 		done(err)

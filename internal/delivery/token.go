@@ -82,6 +82,17 @@ func (s *settings) checkNewToken(owner *core.Account, hash message.TokenHash) er
 	return nil
 }
 
+// lifetimeTokenFactor times Limits.TokensPerAccount bounds the tokens that an account's owner can add in all, since no revocation is forgotten.
+const lifetimeTokenFactor = 64
+
+// checkTokenLifetime does not apply to the operator, who can so restore the access of an owner whose stolen token has used the limit up.
+func (s *settings) checkTokenLifetime(owner *core.Account) error {
+	if limit := lifetimeTokenFactor * s.Limits.TokensPerAccount; len(owner.Tokens()) >= limit {
+		return message.Refuse(message.CodeConflict, "account %s has had the limit of %d tokens, including revoked ones; the relay's operator can issue another, or raise tokens_per_account", owner.ID(), limit)
+	}
+	return nil
+}
+
 func newTokenLimitError(id identity.AccountID, limit int) error {
 	return message.Refuse(message.CodeConflict, "account %s already has the limit of %d tokens", id, limit)
 }
@@ -96,10 +107,8 @@ func (s *settings) RevokeToken(now clock.Instant, id identity.AccountID, hash me
 		done(err)
 		return
 	}
-	// The revocation is kept, because a late tail or a home that supersedes this one may have the token too.
-	token := record.Token{Hash: hash, Status: record.TokenRevoked}
-	s.events.LimitRevocations(now, owner)
-	s.saveToken(now, owner, token, done)
+	// The revocation is kept for good, because a client can repeat the request that added the token, and a late tail or another home may have it too.
+	s.saveToken(now, owner, record.Token{Hash: hash, Status: record.TokenRevoked}, done)
 	owner.NotifyWatchers()
 }
 

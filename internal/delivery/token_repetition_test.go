@@ -87,3 +87,27 @@ func TestChosenHashCannotTakeTheIDOfAnotherToken(t *testing.T) {
 		t.Errorf("the token identifies %v with error %v, expected %v", session, err, other.session)
 	}
 }
+
+func TestNoNumberOfRevocationsBringsATokenBack(t *testing.T) {
+	const tokenLimit, lifetimeLimit = 2, 2 * 64
+	w := newWorld(t, 1, 2, 2, func(limits *delivery.Limits) { limits.TokensPerAccount = tokenLimit })
+	owner := w.users[0]
+	putToken := func(number int, isOperator bool) error {
+		return w.await(func(done func(error)) { owner.putToken(message.HashToken(strconv.Itoa(number)), isOperator, done) })
+	}
+	addedCount := 0
+	for ; addedCount <= lifetimeLimit && putToken(addedCount, false) == nil; addedCount++ {
+		w.check(w.await(func(done func(error)) {
+			owner.home.engine.RevokeToken(w.now, owner.account.ID, message.HashToken(strconv.Itoa(addedCount)), done)
+		}))
+	}
+	if addedCount < lifetimeLimit-1 || addedCount > lifetimeLimit { // its first token may count
+		t.Errorf("the owner has added %d tokens, expected the limit of %d", addedCount, lifetimeLimit)
+	}
+	owner.home.restart()
+	w.runFor(time.Second)
+	for number := range addedCount {
+		expectCode(t, putToken(number, true), message.CodeConflict)
+	}
+	w.check(putToken(addedCount, true))
+}

@@ -52,7 +52,6 @@ func (s *settings) ReplaceToken(now clock.Instant, id identity.AccountID, tokenI
 		if !owner.AcceptsToken(hash) { // first, so that the events stay held throughout
 			s.createToken(now, owner, message.CreatedToken{Hash: hash, Name: owner.GetDevice(held[index].Hash).Name, IsByOperator: true}, held[index].Acknowledged)
 		}
-		s.events.LimitRevocations(now, owner)
 		s.saveToken(now, owner, record.Token{Hash: held[index].Hash, Status: record.TokenReplaced}, done)
 	}
 }

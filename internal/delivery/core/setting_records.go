@@ -74,17 +74,6 @@ func (l *EventLog) findLowestAcknowledged(owner *Account, changed record.Token) 
 	return lowest
 }
 
-// LimitRevocations forgets the newest revoked token once an account has over Limits.TokensPerAccount of them. The
-// oldest came with its import, and so are the ones that another home may have.
-func (l *EventLog) LimitRevocations(now clock.Instant, owner *Account) {
-	revoked := slices.DeleteFunc(slices.Clone(owner.Tokens()), func(token record.Token) bool {
-		return !token.HasEnded() || slices.Contains(owner.InitialTokens(), token.Hash)
-	})
-	if len(revoked) > l.Limits.TokensPerAccount {
-		l.AppendToken(now, owner, record.Token{Hash: revoked[len(revoked)-1].Hash}, true)
-	}
-}
-
 // VoidAccountTokens must precede the record that lets the account continue, so that no crash separates the two unsafely.
 func (l *EventLog) VoidAccountTokens(now clock.Instant, owner *Account) {
 	for _, token := range slices.Collect(owner.HeldTokens) {

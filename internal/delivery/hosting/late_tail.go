@@ -157,7 +157,6 @@ func (l *Salvager) endLateToken(now clock.Instant, owner *core.Account, hash mes
 		l.accounts.transfers.queueRevocation(now, owner, hash)
 	}
 	if known := owner.GetToken(hash).Status; known != record.TokenRevoked && known != status {
-		l.events.LimitRevocations(now, owner)
 		l.events.AppendToken(now, owner, record.Token{Hash: hash, Status: status}, true)
 		owner.NotifyWatchers()
 	}
