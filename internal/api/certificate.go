@@ -94,8 +94,8 @@ func (l *certificateLoader) refreshCertificate() (*tls.Certificate, error) {
 func (l *certificateLoader) loadFilesLocked() error {
 	loaded, err := readKeyPair(l.config.TLSCertificateFile, l.config.TLSKeyFile)
 	if err == nil {
-		err = checkValidityPeriod(loaded.Leaf)
-		if err == nil || l.certificate == nil || checkValidityPeriod(l.certificate.Leaf) != nil {
+		err = checkValidityPeriods(&loaded)
+		if err == nil || l.certificate == nil || checkValidityPeriods(l.certificate) != nil {
 			l.certificate = &loaded
 			return err
 		}
@@ -106,10 +106,17 @@ func (l *certificateLoader) loadFilesLocked() error {
 	return fmt.Errorf("the previous certificate stays in use until tls_certificate_file and tls_key_file are usable: %w", err)
 }
 
-func checkValidityPeriod(certificate *x509.Certificate) error {
-	if now := time.Now(); now.Before(certificate.NotBefore) || now.After(certificate.NotAfter) {
-		return fmt.Errorf("the certificate in tls_certificate_file is valid only from %s to %s",
-			certificate.NotBefore.UTC().Format(time.RFC3339), certificate.NotAfter.UTC().Format(time.RFC3339))
+// checkValidityPeriods checks the whole chain, as a client does.
+func checkValidityPeriods(chain *tls.Certificate) error {
+	for index, encoded := range chain.Certificate {
+		certificate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return fmt.Errorf("certificate %d in tls_certificate_file: %w", index+1, err)
+		}
+		if now := time.Now(); now.Before(certificate.NotBefore) || now.After(certificate.NotAfter) {
+			return fmt.Errorf("certificate %d in tls_certificate_file is valid only from %s to %s",
+				index+1, certificate.NotBefore.UTC().Format(time.RFC3339), certificate.NotAfter.UTC().Format(time.RFC3339))
+		}
 	}
 	return nil
 }

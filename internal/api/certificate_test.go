@@ -39,7 +39,7 @@ func TestOnlyUsableFilesReplaceTheCertificate(t *testing.T) {
 		loader := &certificateLoader{config: Config{Logger: slog.New(slog.NewTextHandler(&log, nil)), Settings: Settings{TLSCertificateFile: path, TLSKeyFile: path}}}
 		firstFile, first := encodeCertificate(t, start, start.Add(90*day))
 		renewedFile, renewed := encodeCertificate(t, start, start.Add(100*day))
-		expiredFile, _ := encodeCertificate(t, start.Add(-2*day), start.Add(-day))
+		expiredFile, expired := encodeCertificate(t, start.Add(-2*day), start.Add(-day))
 		futureFile, future := encodeCertificate(t, start.Add(200*day), start.Add(290*day))
 		intermediate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: first})
 		for _, step := range []struct {
@@ -54,6 +54,7 @@ func TestOnlyUsableFilesReplaceTheCertificate(t *testing.T) {
 			{"half-written", renewedFile[:len(renewedFile)-40], time.Minute, first, "certificate_unusable"},
 			{"with half of an intermediate", slices.Concat(renewedFile, intermediate[:100]), time.Minute, first, "certificate_unusable"},
 			{"expired", expiredFile, time.Minute, first, "certificate_unusable"},
+			{"with an expired intermediate", slices.Concat(renewedFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: expired})), time.Minute, first, "certificate_unusable"},
 			{"not valid yet", futureFile, time.Minute, first, "certificate_unusable"},
 			{"renewed", renewedFile, time.Minute, renewed, ""},
 			{"about to expire", nil, 90 * day, renewed, "certificate_expiring"},
@@ -82,8 +83,8 @@ func TestOnlyUsableFilesReplaceTheCertificate(t *testing.T) {
 			time.Sleep(time.Minute)
 			_, _ = loader.getCertificate(nil) // must not log the same failure again
 		}
-		if lineCount := strings.Count(log.String(), "\n"); lineCount != 6 {
-			t.Errorf("the log has %d lines, expected one for each of 6 failures:\n%s", lineCount, log.String())
+		if lineCount := strings.Count(log.String(), "\n"); lineCount != 7 {
+			t.Errorf("the log has %d lines, expected one for each of 7 failures:\n%s", lineCount, log.String())
 		}
 	})
 }

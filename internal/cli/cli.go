@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -87,8 +88,9 @@ func MarkResultPrinted(command *cobra.Command) {
 func PrintResult(command *cobra.Command, result any, writeText func(io.Writer)) error {
 	MarkResultPrinted(command)
 	if !IsJSON(command) {
-		writeText(command.OutOrStdout())
-		return nil
+		output := bufio.NewWriter(command.OutOrStdout()) // which keeps the first error, since a result can be the only copy of a token
+		writeText(output)
+		return output.Flush()
 	}
 	return writeJSON(command.OutOrStdout(), result)
 }

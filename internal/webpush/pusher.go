@@ -213,15 +213,15 @@ func (p *Pusher) postWakeUp(subscription *message.PushSubscription) result {
 
 func classifyResponse(response *http.Response, body []byte) result {
 	status, retryAfter := response.StatusCode, parseRetryAfter(response.Header.Get("Retry-After"))
-	isServerError := status >= http.StatusInternalServerError
+	isTemporary := status >= http.StatusInternalServerError || status == http.StatusRequestTimeout
 	switch {
 	case status/100 == 2:
 		return result{outcome: outcomeAccepted}
 	case status == http.StatusNotFound || status == http.StatusGone:
 		return result{outcome: outcomeGone}
-	case status == http.StatusTooManyRequests, isServerError && retryAfter > 0, status == http.StatusNotAcceptable: // Microsoft's service throttles with 406
+	case status == http.StatusTooManyRequests, isTemporary && retryAfter > 0, status == http.StatusNotAcceptable: // Microsoft's service throttles with 406
 		return result{outcome: outcomeThrottled, retryAfter: retryAfter}
-	case isServerError, status == http.StatusRequestTimeout:
+	case isTemporary:
 		return result{outcome: outcomeUnavailable}
 	}
 	return result{outcome: outcomeRefused, reason: fmt.Sprintf("HTTP %d %.200q", status, bytes.TrimSpace(body))}

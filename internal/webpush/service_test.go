@@ -70,6 +70,7 @@ func TestThrottlingDelaysRetriesAndNewWakeUps(t *testing.T) {
 		"seconds":           {[]scriptedResponse{{429, "3600", ""}}, []time.Duration{0}, []time.Duration{0, 3601 * second}},
 		"date":              {[]scriptedResponse{{503, "Sat, 01 Jan 2000 02:00:00 GMT", ""}}, []time.Duration{0}, []time.Duration{0, 2 * time.Hour}},
 		"406":               {[]scriptedResponse{{406, "", ""}}, []time.Duration{0}, []time.Duration{0, 6 * second}},
+		"408":               {[]scriptedResponse{{408, "3600", ""}}, []time.Duration{0}, []time.Duration{0, 3601 * second}},
 		"malformed":         {[]scriptedResponse{{429, "-1", ""}}, []time.Duration{0}, []time.Duration{0, 6 * second}},
 		"wake-up meanwhile": {[]scriptedResponse{{429, "600", ""}}, []time.Duration{0, time.Minute, 2 * time.Minute}, []time.Duration{0, 601 * second}},
 		"wake-up in flight": {[]scriptedResponse{{429, "600", ""}}, []time.Duration{0, second / 2}, []time.Duration{0, 601 * second}},

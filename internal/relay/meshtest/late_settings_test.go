@@ -102,3 +102,19 @@ func TestAccountWithQuarantinedChangesDoesNotMove(t *testing.T) {
 		}
 	})
 }
+
+// This is an expected failure: the quarantine has entries only for accounts, so a late tail's list of the operator's blocks is dropped.
+func TestLateTailDropsTheOperatorsBlocks(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		home := relays[1]
+		loss := prepareLogLoss(mesh, home)
+		relaytest.Check(home.Admin.SetBlocked(t.Context(), "user5", true))
+		relaytest.Check(users[1].API().SetBlocked(t.Context(), "user6", true))
+		loss.returnTail(loss.acceptLoss())
+		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
+		if blocked := relaytest.Must(home.Admin.ListBlocked(t.Context())); len(blocked) > 0 {
+			t.Errorf("the operator's list is %q, so the block has returned; remove the known issue", blocked)
+		}
+	})
+}

@@ -178,3 +178,19 @@ func TestNoticeThatStandsForAnUncommittedReceiptWakesADeviceAndHasRetryUntil(t *
 		}
 	})
 }
+
+// This is an expected failure: a push service's Retry-After is only in the memory of the process that got it.
+func TestRestartRepeatsAThrottledWakeUp(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(3)
+		service := subscribeAll(mesh, users[1])
+		service.SetStatus(http.StatusTooManyRequests)
+		users[0].Deliver(users[1], "unread")
+		service.WaitForRequests(time.Minute, users[1], 1)
+		relays[1].Restart()
+		service.WaitForRequests(time.Minute, users[1], 2)
+		if times := service.ListRequestTimes(users[1]); times[1].Sub(times[0]) >= 5*time.Second {
+			t.Errorf("the wake-ups came at %v, so the restart keeps the delay; remove the known issue", times)
+		}
+	})
+}
