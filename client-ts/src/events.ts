@@ -5,10 +5,12 @@ import type { EventPage, MailboxEvent } from "./types.js";
 
 const reconnectDelayMillis = 1000;
 const pollSlackMillis = 38000; // a long poll times out this long after its wait
+const defaultWaitSeconds = 30;
+const defaultGroupWaitSeconds = 5; // a silent machine is noticed only once its response is due
 const awaitedReason = Symbol("waitForNewest has ended the long poll");
 
 export interface FollowOptions {
-  /** Gets each page of events, in order. The next is read once its promise, if it returns one, has resolved. */
+  /** Gets each page of events, in order. The next is read once its promise, if it returns one, has resolved. If it fails, follow rejects, and the page counts as unread. */
   handleEvents: (events: MailboxEvent[]) => void | Promise<void>;
   /** Gets null after each successful read, and otherwise the error that is being retried. */
   handleConnection?: (error: RelayError | null) => void;
@@ -16,7 +18,7 @@ export interface FollowOptions {
   handleGap?: () => void;
   /** The cursor of the last event that the application has stored. By default reading starts after the token's last acknowledgement. */
   after?: string;
-  /** How long one request waits for an event. The default is 30. A browser has six HTTP/1.1 connections to a relay for all its tabs. */
+  /** How long one request waits for an event. The default is 30, or 5 with a group. A browser has six HTTP/1.1 connections to a relay for all its tabs. */
   waitSeconds?: number;
   /** Makes follow return. */
   signal?: AbortSignal;
@@ -42,22 +44,30 @@ export class EventFeed {
   }
 
   /** Reads until signal is aborted, across reconnections and failovers. It rejects on a permanent error. One call may run at a time. */
-  async follow({ handleEvents, handleConnection, handleGap, after, waitSeconds = 30, signal }: FollowOptions): Promise<void> {
-    if (after !== undefined) this.#position = { cursor: after };
-    for (let isConnected = false, isAwaited = false; !signal?.aborted; ) {
+  async follow({ handleEvents, handleConnection, handleGap, after, waitSeconds, signal }: FollowOptions): Promise<void> {
+    this.#startAfter(after ?? "");
+    for (let isConnected = false, isAwaited = false, failureCount = 0; !signal?.aborted; ) {
       const position = this.#position, startedAt = performance.now(), readNumber = ++this.#startedReadCount;
       const controller = new AbortController(), isLongPoll: boolean = isConnected && !isAwaited;
       this.#longPoll = isLongPoll ? controller : undefined;
-      const [page, error]: Outcome<EventPage> = await captureError(this.#readPage(position.cursor, isLongPoll ? waitSeconds : 0, controller, signal));
+      const pollSeconds: number = isLongPoll ? waitSeconds ?? (this.#account.relay.isGroup ? defaultGroupWaitSeconds : defaultWaitSeconds) : 0;
+      const [page, error]: Outcome<EventPage> = await captureError(this.#readPage(position.cursor, pollSeconds, failureCount, controller, signal));
       isConnected = !error;
       this.#longPoll = undefined;
       if (signal?.aborted || position !== this.#position || (error && controller.signal.reason === awaitedReason)) continue;
       this.#hasNewestEvents = !error && !mayBeFull(page, performance.now() - startedAt);
+      failureCount = error && !error.status ? failureCount + 1 : 0;
       if (!error) {
-        position.cursor = page.cursor;
+        const { cursor } = position;
+        position.cursor = page.cursor; // for a fetchNext during handleEvents
         this.backlogTime = this.#hasNewestEvents ? undefined : this.#account.relay.getTime();
-        handleConnection?.(null);
-        await handleEvents(page.events);
+        try {
+          handleConnection?.(null);
+          await handleEvents(page.events);
+        } catch (cause) {
+          this.#startAfter(cursor);
+          throw cause;
+        }
       }
       this.#handledReadNumber = readNumber;
       isAwaited = this.#readWaiters.length > 0;
@@ -80,8 +90,7 @@ export class EventFeed {
 
   /** Makes follow start again after the token's last acknowledgement. */
   restart(): void {
-    this.#position = { cursor: "" };
-    this.#hasNewestEvents = false;
+    this.#startAfter("");
   }
 
   /** Resolves once follow has handled every event that exists now, and rejects if a read fails first. */
@@ -103,13 +112,18 @@ export class EventFeed {
     return page.events;
   }
 
-  async #readPage(cursor: string, waitSeconds: number, controller: AbortController, signal: AbortSignal | undefined): Promise<EventPage> {
+  #startAfter(cursor: string): void {
+    this.#position = { cursor };
+    this.#hasNewestEvents = false;
+  }
+
+  async #readPage(cursor: string, waitSeconds: number, failureCount: number, controller: AbortController, signal: AbortSignal | undefined): Promise<EventPage> {
     const { relay, path, token } = this.#account;
     const abortRead = () => { controller.abort(); };
     signal?.addEventListener("abort", abortRead);
     try {
       // The low priority gives a send the next free connection.
-      return await relay.call("GET", path + formatReadPath(cursor, waitSeconds), token, undefined, { priority: "low", timeoutMillis: 1000 * waitSeconds + pollSlackMillis, controller });
+      return await relay.call("GET", path + formatReadPath(cursor, waitSeconds), token, undefined, { priority: "low", waitMillis: 1000 * waitSeconds, timeoutMillis: 1000 * waitSeconds + pollSlackMillis, failureCount, controller });
     } finally {
       signal?.removeEventListener("abort", abortRead);
     }

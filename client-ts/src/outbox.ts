@@ -1,26 +1,21 @@
 import type { Account } from "./account.js";
 import { captureError, isTemporary, RelayError } from "./errors.js";
+import { listRecipients, RecipientQueues } from "./recipients.js";
 import { sleep } from "./timers.js";
-import { isAccountID, type Message, type Saved } from "./types.js";
+import type { Message, Saved } from "./types.js";
 
 const retryTimeoutMillis = 4 * 60 * 1000; // less than the time for which a relay remembers an idempotency key
 const eventsTimeoutMillis = 15000;
 const retryDelayMillis = 1000;
 const maxRetryDelayMillis = 10000; // the cause of a refusal can end before its retry_after_ms
+const maxOpenAttempts = 64; // bounds the connections, and the work in one turn of the event loop
+const generatedKeyPrefix = "generated_"; // as in the Go client
 
 // A relay that has lost the idempotency keys of an account also refuses its earlier tokens.
 const otherTokenText = "The relay did not confirm it before you signed in with another token.";
 
-const listRecipients = ({ message }: OutboxEntry): string[] => [message.to].flat();
-
-/** The entries with the same recipients form one queue. No name has a newline. */
-const getQueueName = (entry: OutboxEntry): string => listRecipients(entry).join("\n");
-
-/** Returns a function that reports whether another entry has a recipient of entry. */
-function matchRecipients(entry: OutboxEntry): (other: OutboxEntry) => boolean {
-  const recipients = new Set(listRecipients(entry));
-  return (other) => listRecipients(other).some((name) => recipients.has(name));
-}
+/** A relay gives these only if it has no message with the request's idempotency key. */
+const unsavedKeyCodes = ["invalid_request", "too_large", "unknown_recipient", "not_enrolled"];
 
 /** A message that the relay has not confirmed. It is plain JSON. */
 export interface OutboxEntry {
@@ -35,6 +30,8 @@ export interface OutboxEntry {
   error?: string;
   /** A request may have saved it. Its idempotency key holds only with the token of that request, and until expiresAt. */
   mayBeSent?: boolean;
+  /** mayBeSent is set only because the application chose the key, and may have used it before. */
+  hasUncheckedKey?: boolean;
   tokenID?: string | undefined;
   expiresAt?: number;
   hasExpired?: boolean;
@@ -57,42 +54,60 @@ export interface OutboxOptions {
   tagsContentType?: boolean;
   /** Reports whether the message with id is delivered or still attempted, so that no later one can overtake it. See releaseSavedEntries. */
   keepsOrder?: (id: string) => boolean;
+  /** Stops the outbox, which then starts no request and stores nothing. */
+  signal?: AbortSignal;
 }
 
 /**
  * Sends messages in order, and repeats each under one idempotency key. An entry is posted once it is the first of each of its
  * recipients, so later ones also wait for an unsent one. It is posted only to an ID, so that no retry can reach another account.
+ * The exception is a repeated key whose handle is no longer listed: only the relay can tell whether it has saved that one.
  */
 export class Outbox {
-  entries: OutboxEntry[];
   readonly #account: Account;
   readonly #options: OutboxOptions;
-  readonly #activeQueues = new Set<string>();
-  readonly #delays = new Map<string, AbortController>(); // by queue
+  readonly #queues = new RecipientQueues<OutboxEntry>();
+  readonly #dueEntries = new Set<OutboxEntry>(); // they wait for one of maxOpenAttempts
+  readonly #attemptedEntries = new Set<OutboxEntry>();
+  readonly #delays = new Map<OutboxEntry, AbortController>();
+  readonly #failureCounts = new WeakMap<OutboxEntry, number>(); // of consecutive requests without a response
 
   constructor(account: Account, options: OutboxOptions = {}) {
     this.#account = account;
     this.#options = options;
-    this.entries = options.store?.load() ?? [];
-    for (const entry of this.entries) {
+    for (const entry of options.store?.load() ?? []) {
+      this.#queues.addEntry(entry);
       // The restart interrupted its request. Earlier consoles did not store isInFlight.
       entry.mayBeSent ||= entry.isInFlight ?? (entry.state === "sending" && Boolean(entry.expiresAt));
+      if (entry.isInFlight) entry.hasUncheckedKey = false;
       entry.isInFlight = false;
       if (entry.mayBeSent && entry.state === "sending" && entry.tokenID !== account.tokenID) Object.assign(entry, { state: "unsent", hasExpired: true, error: otherTokenText });
       queueMicrotask(() => {
         if (entry.state === "saved") options.handleSaved?.(entry);
-        else void this.#postEntries(getQueueName(entry));
+        else this.#scheduleEntry(entry);
       });
     }
   }
 
+  /** The entries, oldest first. */
+  get entries(): OutboxEntry[] {
+    return this.#queues.listEntries();
+  }
+
+  /** A message with an idempotency_key may repeat an earlier one, so it starts with mayBeSent. */
   addMessage(message: Message): OutboxEntry {
-    const key = message.idempotency_key ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
+    const key = message.idempotency_key ?? generatedKeyPrefix + crypto.getRandomValues(new Uint32Array(4)).join("-");
     const entry: OutboxEntry = { message: { ...message, idempotency_key: key }, state: "sending", isInFlight: false };
+    if (message.idempotency_key) Object.assign(entry, { mayBeSent: true, hasUncheckedKey: !key.startsWith(generatedKeyPrefix), tokenID: this.#account.tokenID });
     if (this.#options.tagsContentType) entry.message.content_type = `${message.content_type ?? "text/plain"}; id=${key}`;
-    this.entries.push(entry);
-    this.#saveEntries();
-    void this.#postEntries(getQueueName(entry));
+    this.#queues.addEntry(entry);
+    try {
+      this.#saveEntries();
+    } catch (cause) {
+      this.#queues.removeEntry(entry); // the caller takes the message as not sent
+      throw cause;
+    }
+    this.#scheduleEntry(entry);
     return entry;
   }
 
@@ -102,11 +117,9 @@ export class Outbox {
   }
 
   #replaceRecipients(idsByHandle: Map<string, string>): void {
-    const changed = this.entries.filter((entry) => listRecipients(entry).some((name) => idsByHandle.has(name)));
-    const replaceName = (name: string) => idsByHandle.get(name) ?? name;
-    for (const { message } of changed) message.to = Array.isArray(message.to) ? message.to.map(replaceName) : replaceName(message.to);
+    const changed = [...idsByHandle].flatMap(([handle, id]) => this.#queues.replaceRecipient(handle, id));
     if (changed.length > 0) this.#saveEntries();
-    for (const entry of changed) void this.#postEntries(getQueueName(entry));
+    for (const entry of changed) this.#scheduleEntry(entry);
   }
 
   /** Posts entry again, which cannot add a copy. So it does not extend the expiry of one with mayBeSent. */
@@ -126,7 +139,7 @@ export class Outbox {
   }
 
   withdrawEntry(entry: OutboxEntry): void {
-    if (entry.isInFlight || !this.entries.includes(entry)) throw new Error("The message is being sent, so it cannot be edited now.");
+    if (entry.isInFlight || !this.#queues.hasEntry(entry)) throw new Error("The message is being sent, so it cannot be edited now.");
     this.#removeEntry(entry);
   }
 
@@ -138,8 +151,7 @@ export class Outbox {
 
   /** Returns the first entry that shares a recipient with entry, unless that is entry. */
   findPredecessor(entry: OutboxEntry): OutboxEntry | undefined {
-    const first = this.entries.find(matchRecipients(entry));
-    return first === entry ? undefined : first;
+    return this.#queues.findPredecessor(entry);
   }
 
   /** Confirms the entry of a sent event, whose response may be late or lost. It needs tagsContentType. */
@@ -157,7 +169,7 @@ export class Outbox {
     if (entry.id) return;
     Object.assign(entry, { state: "saved", id, error: "" });
     this.#options.handleSaved?.(entry);
-    if (entry.hasExpired && this.entries.filter(matchRecipients(entry)).length > 1) {
+    if (entry.hasExpired && this.#queues.sharesRecipient(entry)) {
       this.#saveEntries(entry);
       this.releaseSavedEntries();
     } else {
@@ -165,39 +177,52 @@ export class Outbox {
     }
   }
 
-  /** Returns the first entry of a queue, unless it waits for one of another. */
-  #findNext(queueName: string): OutboxEntry | undefined {
-    const first = this.entries.find((entry) => getQueueName(entry) === queueName);
-    return first && !this.findPredecessor(first) ? first : undefined;
+  #isNext(entry: OutboxEntry): boolean {
+    return entry.state === "sending" && this.#queues.hasEntry(entry) && !this.findPredecessor(entry) && !this.#options.signal?.aborted;
   }
 
   #removeEntry(entry: OutboxEntry): void {
-    this.entries = this.entries.filter((other) => other !== entry);
+    this.#queues.removeEntry(entry);
     entry.error = "";
     this.#resumeRecipient(entry);
   }
 
   #resumeRecipient(changedEntry: OutboxEntry): void {
     this.#saveEntries(changedEntry);
-    this.#delays.get(getQueueName(changedEntry))?.abort();
-    for (const queueName of new Set(this.entries.filter(matchRecipients(changedEntry)).map(getQueueName))) void this.#postEntries(queueName);
+    this.#delays.get(changedEntry)?.abort();
+    for (const entry of [changedEntry, ...this.#queues.listFirstEntries(changedEntry)]) this.#scheduleEntry(entry);
   }
 
   #saveEntries(changedEntry?: OutboxEntry, cause?: RelayError): void {
+    if (this.#options.signal?.aborted) return;
     this.#options.store?.save(this.entries);
     this.#options.handleChange?.(changedEntry, cause);
   }
 
-  async #postEntries(queueName: string): Promise<void> {
-    if (this.#activeQueues.has(queueName)) return;
-    this.#activeQueues.add(queueName);
-    for (let first = this.#findNext(queueName); first?.state === "sending"; first = this.#findNext(queueName)) {
-      const delayMillis = await this.#postEntry(first), delay = new AbortController();
-      this.#delays.set(queueName, delay);
-      if (delayMillis) await sleep(delayMillis, delay.signal);
+  #scheduleEntry(entry: OutboxEntry): void {
+    if (this.#attemptedEntries.has(entry) || this.#delays.has(entry) || !this.#isNext(entry)) return;
+    this.#dueEntries.add(entry);
+    this.#startAttempts();
+  }
+
+  #startAttempts(): void {
+    while (this.#attemptedEntries.size < maxOpenAttempts) {
+      const [entry] = this.#dueEntries;
+      if (!entry) return;
+      this.#dueEntries.delete(entry);
+      if (this.#isNext(entry)) void this.#runAttempt(entry);
     }
-    this.#delays.delete(queueName);
-    this.#activeQueues.delete(queueName);
+  }
+
+  async #runAttempt(entry: OutboxEntry): Promise<void> {
+    this.#attemptedEntries.add(entry);
+    const delayMillis = await this.#postEntry(entry).finally(() => this.#attemptedEntries.delete(entry));
+    const delay = delayMillis ? new AbortController() : undefined;
+    if (delay) this.#delays.set(entry, delay);
+    this.#startAttempts();
+    if (delay) await sleep(delayMillis, delay.signal);
+    this.#delays.delete(entry);
+    this.#scheduleEntry(entry);
   }
 
   /** Returns the delay before the next attempt, or 0. */
@@ -209,16 +234,18 @@ export class Outbox {
       this.#saveEntries(entry);
       return 0;
     }
-    const queueName = getQueueName(entry);
     const [, lookupError] = await captureError(this.#prepareEntry(entry));
-    if (this.#findNext(queueName) !== entry || entry.state === "saved") return 0;
+    if (!this.#isNext(entry)) return 0;
     if (lookupError) return this.#recordError(entry, lookupError);
     Object.assign(entry, { isInFlight: true, tokenID: this.#account.tokenID });
     this.#saveEntries();
-    const [saved, error] = await captureError(this.#account.postRequest<Saved>("/messages", entry.message));
+    const { relay, path, token } = this.#account, failureCount = this.#failureCounts.get(entry) ?? 0;
+    const [saved, error] = await captureError(relay.call<Saved>("POST", `${path}/messages`, token, entry.message, { failureCount }));
     entry.isInFlight = false;
     if (error) {
-      entry.mayBeSent ||= !error.isDefinite;
+      this.#failureCounts.set(entry, error.status ? 0 : failureCount + 1);
+      if (!error.isDefinite) Object.assign(entry, { mayBeSent: true, hasUncheckedKey: false });
+      else if (entry.hasUncheckedKey && unsavedKeyCodes.includes(error.code ?? "")) Object.assign(entry, { mayBeSent: false, hasUncheckedKey: false });
       return entry.id ? 0 : this.#recordError(entry, error);
     }
     this.#confirmEntry(entry, saved.id);
@@ -226,12 +253,16 @@ export class Outbox {
     return 0;
   }
 
-  async #prepareEntry(entry: OutboxEntry): Promise<void> {
+  async #resolveEntry(entry: OutboxEntry): Promise<void> {
     // An ID needs a lookup too if an earlier entry may have that account's handle.
-    if (!this.entries.slice(0, this.entries.indexOf(entry) + 1).flatMap(listRecipients).every(isAccountID)) {
-      const names = listRecipients(entry), { resolveRecipient } = this.#options;
-      await (resolveRecipient ? Promise.all(names.map((name) => resolveRecipient(name))) : this.#resolveRecipients(names));
-    }
+    if (!this.#queues.hasHandleUpTo(entry)) return;
+    const names = listRecipients(entry), { resolveRecipient } = this.#options;
+    await (resolveRecipient ? Promise.all(names.map((name) => resolveRecipient(name))) : this.#resolveRecipients(names));
+  }
+
+  async #prepareEntry(entry: OutboxEntry): Promise<void> {
+    const [, error] = await captureError(this.#resolveEntry(entry));
+    if (error && !(entry.mayBeSent && error.code === "not_found")) throw error;
     if (!entry.isResent) return;
     const timer = new AbortController();
     const timeout = sleep(eventsTimeoutMillis, timer.signal).then(() => Promise.reject(new RelayError("The relay's newest events have not been loaded yet.")));

@@ -1,6 +1,6 @@
 import { Account } from "./account.js";
 import { captureError, isTemporary, RelayError } from "./errors.js";
-import { MachineSet } from "./machines.js";
+import { MachineSet, type ResponseTiming } from "./machines.js";
 import { sleep } from "./timers.js";
 import { generateToken, hashToken } from "./tokens.js";
 import type { Address, Home, Identity, Refusal, SignedUp } from "./types.js";
@@ -12,13 +12,13 @@ const signUpTimeoutMillis = 45000;
 export interface RelayOptions {
   /** Further machines of a group. They are learned from any that answers, so this matters only if the first is already down. */
   otherURLs?: string[];
-  /** How long a request to a group may take before its machine is probed. The default is 1,000; a phone should raise it. */
+  /** How late the response of a group may be before its machine is probed. The default is 1,000; a phone should raise it. */
   probeIntervalMillis?: number;
   /** Replaces the global fetch. */
   fetch?: (url: string, options: RequestInit) => Promise<Response>;
 }
 
-export interface CallOptions extends Pick<RequestInit, "priority"> {
+export interface CallOptions extends Pick<RequestInit, "priority">, ResponseTiming {
   /** It restarts whenever a part of the response arrives. */
   timeoutMillis?: number;
   /** Aborts the request. The call aborts it too, at its timeout. */
@@ -42,11 +42,16 @@ export class Relay {
   #clockOffsetMillis = 0;
 
   constructor(url: string, { otherURLs = [], probeIntervalMillis = 1000, fetch = (...values) => globalThis.fetch(...values) }: RelayOptions = {}) {
-    const fetchHome = (machineURL: string) => this.#exchangeJSON<Home>(`${machineURL}/v1/home`, {}, probeIntervalMillis, new AbortController());
+    const fetchHome = (machineURL: string, timeoutMillis: number) => this.#exchangeJSON<Home>(`${machineURL}/v1/home`, {}, timeoutMillis, new AbortController());
     this.url = normalizeURL(url);
     this.#probeIntervalMillis = probeIntervalMillis;
     this.#fetch = fetch;
     this.#machines = new MachineSet(this.url, otherURLs.map(normalizeURL), probeIntervalMillis, fetchHome);
+  }
+
+  /** Whether the relay is known to be a group of machines. */
+  get isGroup(): boolean {
+    return this.#machines.isGroup;
   }
 
   /** Returns the account that token opens. */
@@ -100,21 +105,23 @@ export class Relay {
     return Date.now() + this.#clockOffsetMillis;
   }
 
-  /** Makes any request of the HTTP API, and rejects with a RelayError. Only a GET is repeated, and only on another machine. */
+  /** Makes any request of the HTTP API, and rejects with a RelayError. Only a GET is repeated, once, to reach another machine of a group. */
   async call<T>(method: string, path: string, token?: string, body?: unknown, options: CallOptions = {}): Promise<T> {
     // fetch rejects most other characters in a header with the error that it gives for a network failure.
     if (/[^!-~]/.test(token ?? "")) throw new RelayError("The token is not valid: it has a space, or a character that is not printable ASCII.", { status: 401, code: "unauthorized" });
-    const { timeoutMillis = requestTimeoutMillis, controller = new AbortController(), ...fetchOptions } = options;
+    const { timeoutMillis = requestTimeoutMillis, controller = new AbortController(), waitMillis, failureCount, ...fetchOptions } = options;
     const request = { method, headers: token ? { Authorization: `Bearer ${token}` } : {}, body: body === undefined ? null : JSON.stringify(body), ...fetchOptions };
-    const runRequest = (attempt: AbortController) => this.#machines.runRequest(attempt, (url) => this.#exchangeJSON<T>(url + path, request, timeoutMillis, attempt));
+    const runRequest = (attempt: AbortController, timing: ResponseTiming) =>
+      this.#machines.runRequest(attempt, timing, (url, handleResponse) => this.#exchangeJSON<T>(url + path, request, timeoutMillis, attempt, handleResponse));
+    if (method !== "GET" || options.controller) return runRequest(controller, { waitMillis, failureCount });
     const firstURL = this.#machines.url;
-    const [result, error] = await captureError(runRequest(controller));
+    const [result, error] = await captureError(runRequest(controller, { waitMillis, failureCount: failureCount ?? 0 }));
     if (!error) return result;
-    if (method !== "GET" || options.controller || this.#machines.url === firstURL) throw error;
-    return runRequest(new AbortController());
+    if (this.#machines.url === firstURL && !(this.isGroup && controller.signal.aborted)) throw error;
+    return runRequest(new AbortController(), { waitMillis });
   }
 
-  async #exchangeJSON<T>(url: string, request: RequestInit, timeoutMillis: number, controller: AbortController): Promise<T> {
+  async #exchangeJSON<T>(url: string, request: RequestInit, timeoutMillis: number, controller: AbortController, handleResponse?: () => void): Promise<T> {
     const startTimer = () => setTimeout(() => { controller.abort(); }, timeoutMillis);
     let timer = startTimer();
     const watchProgress = new TransformStream<Uint8Array, Uint8Array>({
@@ -127,6 +134,7 @@ export class Relay {
     try {
       // A request can hold a token, so redirects are not followed.
       const response = await this.#fetch(url, { ...request, cache: "no-store", redirect: "error", signal: controller.signal });
+      handleResponse?.();
       await this.#checkResponse(response);
       if (response.status === 204) return undefined as T;
       return (await new Response(response.body?.pipeThrough(watchProgress)).json()) as T;

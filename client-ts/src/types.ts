@@ -150,6 +150,8 @@ export interface Home {
   relay_id: string;
   urls: string[];
   leader_url?: string;
+  /** How many times longer than usual the machines of a slow group wait for each other. */
+  timeout_factor?: number;
 }
 
 export interface Invitation {

@@ -55,6 +55,87 @@ await test("a failed send says whether it may have been saved, and releases the 
   assert.deepEqual(await deliveries, ["no", "unknown", "no", "saved", "no"]);
 });
 
+await test("a repeated key gets the delivery no only if the relay says that it has not saved it", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token");
+  const refusals = new Map<string, [number, string]>([["outage", [503, "not_ready"]], ["moved", [403, "forbidden"]], ["unsaved", [404, "unknown_recipient"]]]);
+  group.interceptSend = ({ body = "" }, save) => { const refusal = refusals.get(body); return refusal ? refuse(...refusal) : save(); };
+  const repeatSend = (body: string, idempotency_key = body) => getDelivery(account.send({ to: `renamed ${idempotency_key}`, body, idempotency_key }));
+  const deliveries = Promise.all([repeatSend("saved"), repeatSend("outage"), repeatSend("moved"), repeatSend("unsaved"), repeatSend("unsaved", "generated_1")]);
+  await runFor(250);
+  assert.deepEqual(await deliveries, ["saved", "unknown", "unknown", "no", "unknown"]);
+});
+
+await test("in a browser, a refusal that can follow a saved original gives the delivery unknown", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token");
+  Object.assign(globalThis, { document: {} });
+  context.after(() => Reflect.deleteProperty(globalThis, "document"));
+  const refusals: [number, string][] = [[503, "not_ready"], [429, "overloaded"], [401, "unauthorized"], [413, "too_large"]];
+  group.interceptSend = ({ body }) => refuse(...(refusals[Number(body)] ?? [500, "internal"]));
+  const deliveries = Promise.all(refusals.map((_, index) => getDelivery(account.send({ to: String(index).repeat(32), body: String(index) }))));
+  await runFor(250);
+  assert.deepEqual(await deliveries, ["unknown", "unknown", "unknown", "no"]);
+});
+
+for (const isShared of [true, false]) {
+  await test(`unawaited sends take linear work and few connections, with ${isShared ? "a shared recipient" : "distinct recipients"}`, async () => {
+    const sendCount = 1000, group = new FakeGroup(), account = await group.connect().signIn("token");
+    let readCount = 0;
+    const countReads = (names: string[]) => new Proxy(names, {
+      get(...values) {
+        assert.ok(++readCount < 200 * sendCount, "the recipients are read too often");
+        return Reflect.get(...values) as unknown;
+      },
+    });
+    const bodies = Array.from({ length: sendCount }, (_, index) => index.toString(16).padStart(32, "0"));
+    const sends = bodies.map((body) => account.send({ to: countReads(isShared ? [bobID, body] : [body]), body }));
+    await Promise.race(sends);
+    assert.ok(group.saved.length < 200, `${group.saved.length} requests were open at once`);
+    await Promise.all(sends);
+    assert.deepEqual(isShared ? listBodies(group) : listBodies(group).sort(), bodies);
+  });
+}
+
+await test("a page whose handler has failed is read again", async () => {
+  const group = new FakeGroup(), account = await group.connect().signIn("token"), stopping = new AbortController(), bodies: unknown[] = [];
+  await account.send({ to: bobID, body: "first" });
+  await assert.rejects(account.events.follow({ handleEvents: () => Promise.reject(new Error("locked")) }), /locked/);
+  assert.equal((await account.events.fetchNext())?.length, 1);
+  await account.send({ to: bobID, body: "second" });
+  await account.events.follow({
+    signal: stopping.signal,
+    handleEvents(events) {
+      bodies.push(...events.map((event) => event.type === "sent" && event.body));
+      stopping.abort();
+    },
+  });
+  assert.deepEqual(bodies, ["first", "second"]);
+});
+
+await test("an idle follower sends only long polls, and requests leave a frozen machine behind a load balancer", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup(), stopping = new AbortController();
+  group.urls = ["https://b", "https://c"];
+  const account = await group.connect().signIn("token");
+  let eventCount = 0, frozenRequestCount = 0;
+  const following = account.events.follow({ signal: stopping.signal, handleEvents: (events) => void (eventCount += events.length) });
+  await runFor(1);
+  group.requestedPaths.length = 0;
+  await runFor(30);
+  assert.deepEqual(new Set(group.requestedPaths), new Set([`${account.path}/events`]));
+  group.states.set("b", "frozen");
+  group.selectMachine = () => (frozenRequestCount-- > 0 ? "b" : "c");
+  for (frozenRequestCount = 1; frozenRequestCount > 0; ) await runFor(0); // the next long poll
+  for (const to of [bobID, "bob"]) { // the send, and the lookup
+    frozenRequestCount = 1;
+    void account.send({ to, body: to });
+    await runFor(4);
+    assert.equal(group.saved.at(-1)?.body, to);
+  }
+  await runFor(1);
+  stopping.abort();
+  assert.equal(eventCount, 2);
+  await following;
+});
+
 await test("a stored outbox repeats an interrupted send under its key, but not with another token", async (context) => {
   const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token");
   const openOutbox = (tokenID: string) => {

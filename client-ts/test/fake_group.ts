@@ -13,6 +13,9 @@ export class FakeGroup {
   readonly states = new Map<string, MachineState>(); // by host; the default is "serving"
   readonly saved: Message[] = [];
   readonly hostsWithToken = new Set<string>();
+  readonly requestedPaths: string[] = [];
+  /** Returns the machine that gets a request for host, as a load balancer does. */
+  selectMachine = (host: string): string => host;
   urls = ["https://a", "https://b", "https://c"];
   /** May replace the outcome of a send. save stores its message, and returns the usual response. */
   interceptSend = (_message: Message, save: () => Response): Response => save();
@@ -22,7 +25,8 @@ export class FakeGroup {
   }
 
   async #handleRequest({ host, pathname, searchParams }: URL, request: RequestInit): Promise<Response> {
-    const state = this.states.get(host) ?? "serving";
+    const state = this.states.get(this.selectMachine(host)) ?? "serving";
+    this.requestedPaths.push(pathname);
     const waitForAbort = () => new Promise<never>((_, reject) => request.signal?.addEventListener("abort", () => { reject(new Error("aborted")); }));
     if (new Headers(request.headers).has("Authorization")) this.hostsWithToken.add(host);
     if (state === "killed") throw new TypeError("fetch failed");
@@ -37,7 +41,8 @@ export class FakeGroup {
     }
     const start = Number(searchParams.get("after"));
     if (start > this.saved.length) return refuse(410, "cursor_expired");
-    if (start === this.saved.length && searchParams.get("wait") !== "0s") return waitForAbort();
+    const waitMillis = 1000 * parseInt(searchParams.get("wait") ?? "0");
+    if (start === this.saved.length && waitMillis > 0) await Promise.race([waitForAbort(), new Promise((resolve) => setTimeout(resolve, waitMillis))]);
     const events = this.saved.slice(start).map(({ body }, index) => ({ type: "sent", body, cursor: String(start + index + 1) }) as MailboxEvent);
     return respond(200, { events, cursor: String(this.saved.length) });
   }

@@ -1,5 +1,12 @@
 /** A proxy can answer with these while it has no route to a stopped relay. */
 const noRouteStatuses = [404, 405, 408, 421];
+/** If a relay refuses a send with one of these, it has refused an identical one just before too. */
+const repeatableStatuses = [400, 404, 409, 413];
+/** A browser repeats a POST by itself if a reused connection closes before the response. Only Node.js is known not to. */
+function mayRepeatRequests() {
+    const { process } = globalThis;
+    return "document" in globalThis || !process?.versions?.undici;
+}
 /** A failed request. Without a `status` no response has arrived, and without a `code` the relay did not send it. */
 export class RelayError extends Error {
     status;
@@ -20,8 +27,10 @@ export class RelayError extends Error {
         this.movedToURLs = refusal.moved_to_urls ?? [];
         this.mayGiveNotice = Boolean(refusal.notices_for);
     }
-    /** Whether the request certainly had no effect. */
+    /** Whether the request certainly had no effect. In a browser, a refusal can be that of a repetition whose original succeeded. */
     get isDefinite() {
+        if (mayRepeatRequests())
+            return this.code !== undefined && repeatableStatuses.includes(this.status ?? 500);
         return (this.status ?? 500) < 500 || this.code === "not_ready";
     }
 }

@@ -2,6 +2,8 @@ import { captureError, isTemporary } from "./errors.js";
 import { sleep } from "./timers.js";
 const reconnectDelayMillis = 1000;
 const pollSlackMillis = 38000; // a long poll times out this long after its wait
+const defaultWaitSeconds = 30;
+const defaultGroupWaitSeconds = 5; // a silent machine is noticed only once its response is due
 const awaitedReason = Symbol("waitForNewest has ended the long poll");
 /** Reports whether one of the relay's limits may have ended a page: 1,000 events, 4 MiB of UTF-8, or 10 s. */
 const mayBeFull = (page, durationMillis) => page.events.length >= 1000 || JSON.stringify(page).length >= 1 << 20 || durationMillis >= 10000;
@@ -20,24 +22,32 @@ export class EventFeed {
         this.#account = account;
     }
     /** Reads until signal is aborted, across reconnections and failovers. It rejects on a permanent error. One call may run at a time. */
-    async follow({ handleEvents, handleConnection, handleGap, after, waitSeconds = 30, signal }) {
-        if (after !== undefined)
-            this.#position = { cursor: after };
-        for (let isConnected = false, isAwaited = false; !signal?.aborted;) {
+    async follow({ handleEvents, handleConnection, handleGap, after, waitSeconds, signal }) {
+        this.#startAfter(after ?? "");
+        for (let isConnected = false, isAwaited = false, failureCount = 0; !signal?.aborted;) {
             const position = this.#position, startedAt = performance.now(), readNumber = ++this.#startedReadCount;
             const controller = new AbortController(), isLongPoll = isConnected && !isAwaited;
             this.#longPoll = isLongPoll ? controller : undefined;
-            const [page, error] = await captureError(this.#readPage(position.cursor, isLongPoll ? waitSeconds : 0, controller, signal));
+            const pollSeconds = isLongPoll ? waitSeconds ?? (this.#account.relay.isGroup ? defaultGroupWaitSeconds : defaultWaitSeconds) : 0;
+            const [page, error] = await captureError(this.#readPage(position.cursor, pollSeconds, failureCount, controller, signal));
             isConnected = !error;
             this.#longPoll = undefined;
             if (signal?.aborted || position !== this.#position || (error && controller.signal.reason === awaitedReason))
                 continue;
             this.#hasNewestEvents = !error && !mayBeFull(page, performance.now() - startedAt);
+            failureCount = error && !error.status ? failureCount + 1 : 0;
             if (!error) {
-                position.cursor = page.cursor;
+                const { cursor } = position;
+                position.cursor = page.cursor; // for a fetchNext during handleEvents
                 this.backlogTime = this.#hasNewestEvents ? undefined : this.#account.relay.getTime();
-                handleConnection?.(null);
-                await handleEvents(page.events);
+                try {
+                    handleConnection?.(null);
+                    await handleEvents(page.events);
+                }
+                catch (cause) {
+                    this.#startAfter(cursor);
+                    throw cause;
+                }
             }
             this.#handledReadNumber = readNumber;
             isAwaited = this.#readWaiters.length > 0;
@@ -61,8 +71,7 @@ export class EventFeed {
     }
     /** Makes follow start again after the token's last acknowledgement. */
     restart() {
-        this.#position = { cursor: "" };
-        this.#hasNewestEvents = false;
+        this.#startAfter("");
     }
     /** Resolves once follow has handled every event that exists now, and rejects if a read fails first. */
     async waitForNewest() {
@@ -83,13 +92,17 @@ export class EventFeed {
         this.#position = { cursor: page.cursor };
         return page.events;
     }
-    async #readPage(cursor, waitSeconds, controller, signal) {
+    #startAfter(cursor) {
+        this.#position = { cursor };
+        this.#hasNewestEvents = false;
+    }
+    async #readPage(cursor, waitSeconds, failureCount, controller, signal) {
         const { relay, path, token } = this.#account;
         const abortRead = () => { controller.abort(); };
         signal?.addEventListener("abort", abortRead);
         try {
             // The low priority gives a send the next free connection.
-            return await relay.call("GET", path + formatReadPath(cursor, waitSeconds), token, undefined, { priority: "low", timeoutMillis: 1000 * waitSeconds + pollSlackMillis, controller });
+            return await relay.call("GET", path + formatReadPath(cursor, waitSeconds), token, undefined, { priority: "low", waitMillis: 1000 * waitSeconds, timeoutMillis: 1000 * waitSeconds + pollSlackMillis, failureCount, controller });
         }
         finally {
             signal?.removeEventListener("abort", abortRead);

@@ -1,7 +1,10 @@
 import { captureError } from "./errors.js";
+const maxTimeoutFactor = 16;
+const maxTimerMillis = 2 ** 31 - 1;
 /**
  * Sends requests to one machine of a relay. If the relay is a group, a machine is probed when a request to it has failed
- * or is slow. It is replaced, and its requests are aborted, if it does not answer or knows no leader while another does.
+ * or is late. It is replaced, and its requests are aborted, if it does not answer or knows no leader while another does.
+ * A probe of a load balancer says nothing about the machine that has a request, so a late request is aborted there.
  */
 export class MachineSet {
     #givenURLs;
@@ -22,25 +25,43 @@ export class MachineSet {
     get url() {
         return this.#current.url;
     }
+    get isGroup() {
+        return this.#isGroup;
+    }
     /** Must be called when a response says that the relay is a group. */
     markAsGroup() {
         this.#isGroup = true;
         if (!this.#home)
             void this.#startReview(this.#current);
     }
-    /** Calls exchange with the URL of the current machine. controller aborts it. */
-    async runRequest(controller, exchange) {
-        const machine = this.#current;
-        const timer = setInterval(() => void this.#startReview(machine), this.#probeIntervalMillis);
+    /** Calls exchange with the URL of the current machine, and a function to call when the response starts. controller aborts it. */
+    async runRequest(controller, timing, exchange) {
+        const machine = this.#current, { waitMillis = 0, failureCount } = timing, intervalMillis = this.#getIntervalMillis();
+        let lateIntervalCount = 0, hasResponse = false;
+        const checkRequest = () => {
+            timer = setTimeout(checkRequest, intervalMillis);
+            const isOverdue = !hasResponse && failureCount !== undefined && ++lateIntervalCount >= 2 ** (failureCount + 1);
+            if (isOverdue && this.#isSharedURL(machine.url))
+                controller.abort();
+            void this.#startReview(machine);
+        };
+        let timer = setTimeout(checkRequest, Math.min(waitMillis + intervalMillis, maxTimerMillis));
         machine.requests.add(controller);
-        const [result, error] = await captureError(exchange(machine.url));
+        const [result, error] = await captureError(exchange(machine.url, () => { hasResponse = true; }));
         machine.requests.delete(controller);
-        clearInterval(timer);
+        clearTimeout(timer);
         if (!error)
             return result;
         if ((error.status ?? 502) >= 502 && !controller.signal.aborted)
             await this.#startReview(machine);
         throw error;
+    }
+    #getIntervalMillis() {
+        return this.#probeIntervalMillis * Math.min(Math.max(this.#home?.timeout_factor ?? 1, 1), maxTimeoutFactor);
+    }
+    /** Reports whether url may lead to several machines of a group. */
+    #isSharedURL(url) {
+        return this.#isGroup && this.#home?.urls.filter((listedURL) => listedURL === url).length !== 1;
     }
     #startReview(machine) {
         if (this.#isGroup && machine === this.#current)
@@ -62,7 +83,7 @@ export class MachineSet {
     }
     /** Resolves to url if that is a machine of the same relay, and knows a leader. A probe carries no token. */
     async #probeMachine(url) {
-        const home = await this.#fetchHome(url);
+        const home = await this.#fetchHome(url, this.#getIntervalMillis());
         if (home.relay_id !== (this.#home ?? home).relay_id)
             throw new Error(`${url} belongs to another relay`);
         this.#home = home;

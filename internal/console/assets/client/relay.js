@@ -21,11 +21,15 @@ export class Relay {
     #machines;
     #clockOffsetMillis = 0;
     constructor(url, { otherURLs = [], probeIntervalMillis = 1000, fetch = (...values) => globalThis.fetch(...values) } = {}) {
-        const fetchHome = (machineURL) => this.#exchangeJSON(`${machineURL}/v1/home`, {}, probeIntervalMillis, new AbortController());
+        const fetchHome = (machineURL, timeoutMillis) => this.#exchangeJSON(`${machineURL}/v1/home`, {}, timeoutMillis, new AbortController());
         this.url = normalizeURL(url);
         this.#probeIntervalMillis = probeIntervalMillis;
         this.#fetch = fetch;
         this.#machines = new MachineSet(this.url, otherURLs.map(normalizeURL), probeIntervalMillis, fetchHome);
+    }
+    /** Whether the relay is known to be a group of machines. */
+    get isGroup() {
+        return this.#machines.isGroup;
     }
     /** Returns the account that token opens. */
     async signIn(token) {
@@ -75,23 +79,25 @@ export class Relay {
     getTime() {
         return Date.now() + this.#clockOffsetMillis;
     }
-    /** Makes any request of the HTTP API, and rejects with a RelayError. Only a GET is repeated, and only on another machine. */
+    /** Makes any request of the HTTP API, and rejects with a RelayError. Only a GET is repeated, once, to reach another machine of a group. */
     async call(method, path, token, body, options = {}) {
         // fetch rejects most other characters in a header with the error that it gives for a network failure.
         if (/[^!-~]/.test(token ?? ""))
             throw new RelayError("The token is not valid: it has a space, or a character that is not printable ASCII.", { status: 401, code: "unauthorized" });
-        const { timeoutMillis = requestTimeoutMillis, controller = new AbortController(), ...fetchOptions } = options;
+        const { timeoutMillis = requestTimeoutMillis, controller = new AbortController(), waitMillis, failureCount, ...fetchOptions } = options;
         const request = { method, headers: token ? { Authorization: `Bearer ${token}` } : {}, body: body === undefined ? null : JSON.stringify(body), ...fetchOptions };
-        const runRequest = (attempt) => this.#machines.runRequest(attempt, (url) => this.#exchangeJSON(url + path, request, timeoutMillis, attempt));
+        const runRequest = (attempt, timing) => this.#machines.runRequest(attempt, timing, (url, handleResponse) => this.#exchangeJSON(url + path, request, timeoutMillis, attempt, handleResponse));
+        if (method !== "GET" || options.controller)
+            return runRequest(controller, { waitMillis, failureCount });
         const firstURL = this.#machines.url;
-        const [result, error] = await captureError(runRequest(controller));
+        const [result, error] = await captureError(runRequest(controller, { waitMillis, failureCount: failureCount ?? 0 }));
         if (!error)
             return result;
-        if (method !== "GET" || options.controller || this.#machines.url === firstURL)
+        if (this.#machines.url === firstURL && !(this.isGroup && controller.signal.aborted))
             throw error;
-        return runRequest(new AbortController());
+        return runRequest(new AbortController(), { waitMillis });
     }
-    async #exchangeJSON(url, request, timeoutMillis, controller) {
+    async #exchangeJSON(url, request, timeoutMillis, controller, handleResponse) {
         const startTimer = () => setTimeout(() => { controller.abort(); }, timeoutMillis);
         let timer = startTimer();
         const watchProgress = new TransformStream({
@@ -104,6 +110,7 @@ export class Relay {
         try {
             // A request can hold a token, so redirects are not followed.
             const response = await this.#fetch(url, { ...request, cache: "no-store", redirect: "error", signal: controller.signal });
+            handleResponse?.();
             await this.#checkResponse(response);
             if (response.status === 204)
                 return undefined;

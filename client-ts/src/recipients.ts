@@ -1,0 +1,81 @@
+import { SequenceQueue } from "./queue.js";
+import { isAccountID, type Message } from "./types.js";
+
+interface Entry {
+  message: Pick<Message, "to">;
+}
+
+export const listRecipients = ({ message }: Entry): string[] => [message.to].flat();
+
+/** A relay takes the names with equal results for one. */
+const normalizeName = (name: string): string => (isAccountID(name) ? name.toLowerCase() : name.normalize());
+
+const hasHandle = (entry: Entry): boolean => !listRecipients(entry).every(isAccountID);
+
+/** The entries of an outbox, in one queue for each recipient. */
+export class RecipientQueues<T extends Entry> {
+  readonly #sequences = new Map<T, number>();
+  readonly #queues = new Map<string, SequenceQueue<T>>(); // by normalized name
+  readonly #entriesWithHandle = new SequenceQueue<T>((entry) => (hasHandle(entry) ? this.#sequences.get(entry) : undefined));
+  #addedCount = 0;
+
+  listEntries(): T[] {
+    return [...this.#sequences.keys()];
+  }
+
+  hasEntry(entry: T): boolean {
+    return this.#sequences.has(entry);
+  }
+
+  addEntry(entry: T): void {
+    this.#sequences.set(entry, this.#addedCount++);
+    for (const name of listRecipients(entry)) this.#insertEntries(name, [entry]);
+    if (hasHandle(entry)) this.#entriesWithHandle.insertItems([entry]);
+  }
+
+  removeEntry(entry: T): void {
+    this.#sequences.delete(entry);
+    for (const name of listRecipients(entry).map(normalizeName)) if (!this.#queues.get(name)?.getFirst()) this.#queues.delete(name);
+  }
+
+  /** Returns the first entry of each recipient of entry. */
+  listFirstEntries(entry: T): T[] {
+    return listRecipients(entry).flatMap((name) => this.#queues.get(normalizeName(name))?.getFirst() ?? []);
+  }
+
+  /** Returns the first entry that shares a recipient with entry, unless that is entry. */
+  findPredecessor(entry: T): T | undefined {
+    const first = this.listFirstEntries(entry).reduce((a, b) => (this.#precedes(b, a) ? b : a), entry);
+    return first === entry ? undefined : first;
+  }
+
+  sharesRecipient(entry: T): boolean {
+    return listRecipients(entry).some((name) => this.#queues.get(normalizeName(name))?.listItems().some((other) => other !== entry));
+  }
+
+  /** Reports whether entry or an earlier one names a recipient by its handle. */
+  hasHandleUpTo(entry: T): boolean {
+    const first = this.#entriesWithHandle.getFirst();
+    return first !== undefined && !this.#precedes(entry, first);
+  }
+
+  /** Addresses the entries for handle to id, and returns them. */
+  replaceRecipient(handle: string, id: string): T[] {
+    const replacedName = normalizeName(handle), changed = this.#queues.get(replacedName)?.listItems() ?? [];
+    const replaceName = (name: string) => (normalizeName(name) === replacedName ? id : name);
+    for (const { message } of changed) message.to = Array.isArray(message.to) ? message.to.map(replaceName) : replaceName(message.to);
+    this.#queues.delete(replacedName);
+    if (changed.length > 0) this.#insertEntries(id, changed);
+    return changed;
+  }
+
+  #precedes(a: T, b: T): boolean {
+    return (this.#sequences.get(a) ?? Infinity) < (this.#sequences.get(b) ?? Infinity);
+  }
+
+  #insertEntries(name: string, entries: T[]): void {
+    const queue = this.#queues.get(normalizeName(name)) ?? new SequenceQueue<T>((entry) => this.#sequences.get(entry));
+    this.#queues.set(normalizeName(name), queue);
+    queue.insertItems(entries);
+  }
+}

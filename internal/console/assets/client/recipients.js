@@ -1,0 +1,68 @@
+import { SequenceQueue } from "./queue.js";
+import { isAccountID } from "./types.js";
+export const listRecipients = ({ message }) => [message.to].flat();
+/** A relay takes the names with equal results for one. */
+const normalizeName = (name) => (isAccountID(name) ? name.toLowerCase() : name.normalize());
+const hasHandle = (entry) => !listRecipients(entry).every(isAccountID);
+/** The entries of an outbox, in one queue for each recipient. */
+export class RecipientQueues {
+    #sequences = new Map();
+    #queues = new Map(); // by normalized name
+    #entriesWithHandle = new SequenceQueue((entry) => (hasHandle(entry) ? this.#sequences.get(entry) : undefined));
+    #addedCount = 0;
+    listEntries() {
+        return [...this.#sequences.keys()];
+    }
+    hasEntry(entry) {
+        return this.#sequences.has(entry);
+    }
+    addEntry(entry) {
+        this.#sequences.set(entry, this.#addedCount++);
+        for (const name of listRecipients(entry))
+            this.#insertEntries(name, [entry]);
+        if (hasHandle(entry))
+            this.#entriesWithHandle.insertItems([entry]);
+    }
+    removeEntry(entry) {
+        this.#sequences.delete(entry);
+        for (const name of listRecipients(entry).map(normalizeName))
+            if (!this.#queues.get(name)?.getFirst())
+                this.#queues.delete(name);
+    }
+    /** Returns the first entry of each recipient of entry. */
+    listFirstEntries(entry) {
+        return listRecipients(entry).flatMap((name) => this.#queues.get(normalizeName(name))?.getFirst() ?? []);
+    }
+    /** Returns the first entry that shares a recipient with entry, unless that is entry. */
+    findPredecessor(entry) {
+        const first = this.listFirstEntries(entry).reduce((a, b) => (this.#precedes(b, a) ? b : a), entry);
+        return first === entry ? undefined : first;
+    }
+    sharesRecipient(entry) {
+        return listRecipients(entry).some((name) => this.#queues.get(normalizeName(name))?.listItems().some((other) => other !== entry));
+    }
+    /** Reports whether entry or an earlier one names a recipient by its handle. */
+    hasHandleUpTo(entry) {
+        const first = this.#entriesWithHandle.getFirst();
+        return first !== undefined && !this.#precedes(entry, first);
+    }
+    /** Addresses the entries for handle to id, and returns them. */
+    replaceRecipient(handle, id) {
+        const replacedName = normalizeName(handle), changed = this.#queues.get(replacedName)?.listItems() ?? [];
+        const replaceName = (name) => (normalizeName(name) === replacedName ? id : name);
+        for (const { message } of changed)
+            message.to = Array.isArray(message.to) ? message.to.map(replaceName) : replaceName(message.to);
+        this.#queues.delete(replacedName);
+        if (changed.length > 0)
+            this.#insertEntries(id, changed);
+        return changed;
+    }
+    #precedes(a, b) {
+        return (this.#sequences.get(a) ?? Infinity) < (this.#sequences.get(b) ?? Infinity);
+    }
+    #insertEntries(name, entries) {
+        const queue = this.#queues.get(normalizeName(name)) ?? new SequenceQueue((entry) => this.#sequences.get(entry));
+        this.#queues.set(normalizeName(name), queue);
+        queue.insertItems(entries);
+    }
+}
