@@ -5,7 +5,7 @@ import { createElement } from "./dom.js";
 import { History } from "./history.js";
 import { resolvePathName } from "./peers.js";
 
-const maxNotices = 100;
+const maxShownNotices = 100;
 const acceptLabels = { anyone: "Accept them", requests: "Accept 10 as a request", followed: "Refuse them" };
 
 export class AccountDialog {
@@ -16,6 +16,7 @@ export class AccountDialog {
   #contactList = createElement("ul", { id: "contacts" });
   #history;
   #form;
+  #preferences; // the latest that the relay has returned
 
   constructor(account) {
     this.#account = account;
@@ -30,31 +31,56 @@ export class AccountDialog {
       this.#contactList, this.#history.element);
   }
 
+  get hasStrangers() {
+    return [...this.#notices.values()].some(({ token }) => !token);
+  }
+
+  // Reports whether the events about the token or account with that id must stay, because only they bring back an undecided notice.
+  needsEvent(id) {
+    const event = this.#notices.get(id);
+    return Boolean(event) && (Boolean(event.token) || (this.#preferences?.accept ?? "requests") === "requests");
+  }
+
+  // Loads what decides whether a stranger's message is an open request.
+  async refreshRequests() {
+    this.#showPreferences(await this.#account.getPreferences());
+    await this.#refreshContacts();
+  }
+
   handleEvents(events) {
-    const formerSize = this.#notices.size;
+    let hasNewStranger = false;
     for (const event of events) {
       if (event.type === "token_created") this.#notices.set(event.token.id, event);
-      else if (event.type === "message" && event.stranger && this.#notices.size < maxNotices) this.#notices.set(event.from_id, event);
+      if (event.type === "sent") for (const id of event.recipient_ids ?? [event.to_id]) this.#notices.delete(id); // an answer allows a stranger
+      if (event.type !== "message" || !event.stranger) continue;
+      hasNewStranger ||= !this.#notices.has(event.from_id);
+      this.#notices.set(event.from_id, event);
     }
-    if (this.#notices.size > formerSize) this.#renderNotices();
+    if (hasNewStranger) this.#refreshContacts().catch(() => {}); // the dialog repeats it when it opens
+    if (events.some(({ type, stranger }) => stranger || type === "sent" || type === "token_created")) this.#renderNotices();
   }
 
   async #refreshAll() {
-    this.#showPreferences(await this.#account.getPreferences());
-    await this.#refreshContacts();
+    for (const field of this.#form.elements) field.disabled = true;
+    await this.refreshRequests();
     await this.#history.showConversations();
   }
 
-  #showPreferences({ accept, history_days: dayCount }) {
-    const { accept: acceptField, historyDays } = this.#form.elements;
-    acceptField.value = accept;
-    historyDays.value = historyDays.defaultValue = dayCount;
+  #showPreferences(preferences) {
+    const { accept, historyDays } = this.#form.elements;
+    this.#preferences = preferences;
+    accept.value = preferences.accept;
+    historyDays.value = preferences.history_days;
+    for (const field of this.#form.elements) field.disabled = false;
   }
 
+  // Sends only the changed fields, because another device may have changed the others.
   async #savePreferences() {
-    const { accept, historyDays } = this.#form.elements, dayCount = Number(historyDays.value), formerCount = Number(historyDays.defaultValue);
-    if (dayCount < formerCount && !confirm(`The relay will delete the history that is over ${dayCount} days old. Continue?`)) return;
-    this.#showPreferences(await this.#account.updatePreferences({ accept: accept.value, ...(dayCount !== formerCount && { history_days: dayCount }) }));
+    const { accept, historyDays } = this.#form.elements, values = { accept: accept.value, history_days: Number(historyDays.value) };
+    if (accept.disabled) return;
+    const changes = Object.fromEntries(Object.entries(values).filter(([name, value]) => value !== this.#preferences[name]));
+    if (changes.history_days < this.#preferences.history_days && !confirm(`The relay will delete the history that is over ${changes.history_days} days old. Continue?`)) return;
+    this.#showPreferences(await this.#account.updatePreferences(changes));
     await this.#history.showConversations();
   }
 
@@ -74,6 +100,9 @@ export class AccountDialog {
 
   async #refreshContacts() {
     const [allowed, blocked] = await Promise.all([this.#account.listAllowed(), this.#account.listBlocked()]);
+    const decidedNames = new Set([...allowed, ...blocked]);
+    for (const [id, { token, from }] of this.#notices) if (!token && (decidedNames.has(from) || decidedNames.has(id))) this.#notices.delete(id);
+    this.#renderNotices();
     this.#contactList.replaceChildren(
       ...allowed.map((name) => createRow(`${name} is allowed`, { Remove: this.#createChange("setAllowed", name, false) })),
       ...blocked.map((name) => createRow(`${name} is blocked`, { Unblock: this.#createChange("setBlocked", name, false) })));
@@ -81,7 +110,7 @@ export class AccountDialog {
 
   #renderNotices() {
     this.#dialog.button.textContent = this.#notices.size > 0 ? `Account (${this.#notices.size})` : "Account";
-    this.#noticeList.replaceChildren(...[...this.#notices].map(([id, { token, from }]) => {
+    this.#noticeList.replaceChildren(...[...this.#notices].slice(0, maxShownNotices).map(([id, { token, from }]) => {
       const Dismiss = () => this.#dismissNotice(id);
       if (!token) return createRow(`${from}, a stranger, has written to you`, { Allow: this.#createChange("setAllowed", id, true), Block: this.#createChange("setBlocked", id, true), Dismiss });
       return createRow(`${token.by_operator ? "The relay's operator" : "One of your devices"} created the token ${token.id} ${token.name} at ${new Date(token.created_at).toLocaleString()}`, { Dismiss });

@@ -2,7 +2,7 @@
 
 import { Relay } from "./client/index.js";
 
-export { Account, generateToken, isAccountID, isTemporary, Operator, Outbox } from "./client/index.js";
+export { Account, generateToken, isAccountID, isTemporary, Operator, Outbox, Relay } from "./client/index.js";
 export { sleep } from "./client/timers.js";
 
 export const relay = new Relay(new URL("..", import.meta.url).href);

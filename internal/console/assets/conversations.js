@@ -2,6 +2,7 @@
 
 import { isAccountID, Outbox } from "./api.js";
 import { Composer } from "./composer.js";
+import { describeReason } from "./deliveries.js";
 import { createElement, findElement, handleSubmit, runAction, setChildren, setText, showAlert, withdrawAlert } from "./dom.js";
 import { hasFailed, isDisplayable, isFinished, isShown, Mailbox } from "./mailbox.js";
 import { Outcomes } from "./outcomes.js";
@@ -15,6 +16,7 @@ const maxShownMessages = 300;
 const maxCatchUpReads = 5;
 const dataLossText = "The operator restarted this relay without its newest data. Recent messages may be missing.";
 const resendWarningText = "If you send it again, the recipient may get it twice.";
+const editWarningText = "If you edit it, the recipient may get both versions.";
 const truncationText = "Only the oldest and the newest messages are loaded. Read and acknowledge the oldest to load more.";
 
 function getText(content) {
@@ -24,11 +26,6 @@ function getText(content) {
 
 const lacksDeliveryEvent = ({ outcome, hasDeliveryEvent }) => outcome.state === "delivered" && !hasDeliveryEvent;
 const getPreview = (content) => getText(content).slice(0, 120);
-
-function describeReason(reason) {
-  if (reason === "relay_unreachable") return "Reason: relay unreachable. It may still arrive when your relay returns.";
-  return reason ? `Reason: ${reason.replaceAll("_", " ")}.` : "";
-}
 
 function createAvatar(handle) {
   const avatar = createElement("span", { class: "avatar", "aria-hidden": true }, [...handle][0]);
@@ -51,10 +48,13 @@ export class Conversations {
   #outcomes;
   #peers;
   #typing;
+  #accountDialog;
+  #stopping = new AbortController();
   #isRenderPending = false;
 
-  constructor(account, traceRoute) {
+  constructor(account, traceRoute, accountDialog) {
     this.account = account;
+    this.#accountDialog = accountDialog;
     this.#mailbox = new Mailbox(account?.name);
     this.#peers = new Peers(account?.name, (handle, id) => this.#replacePeer(handle, id));
     this.#outcomes = new Outcomes(account, this.#mailbox, (message, isQuiet) => this.#reportOutcome(message, isQuiet));
@@ -66,12 +66,17 @@ export class Conversations {
     this.#typing = new Typing(account, () => this.#composer.peer);
     handleSubmit("#open-conversation", async ({ peer }) => {
       const name = normalizeName(peer.value.trim());
+      const previousPeer = this.#composer.peer;
       peer.value = "";
       if (name) await this.#openConversation(name);
-      if (name.includes(",") && this.#composer.peer === name) await this.#openGroupConversation(name);
+      if (name.includes(",") && this.#composer.peer === name) await this.#openGroupConversation(name, previousPeer, peer);
     });
     findElement("#trace-peer").addEventListener("click", () => runAction(() => traceRoute(this.#composer.peer, this.#peers.getName(this.#composer.peer))));
-    findElement("#acknowledge").addEventListener("click", () => runAction(() => this.#acknowledgeEvents()));
+    findElement("#acknowledge").addEventListener("click", async ({ target }) => {
+      target.ariaBusy = true;
+      await runAction(() => this.#acknowledgeEvents());
+      target.ariaBusy = false;
+    });
     findElement("#show-unseen").addEventListener("click", () => this.#showNextUnseen());
     addEventListener("focus", () => this.#checkDisplayedFailures());
     for (const type of ["pointerdown", "keydown", "wheel"]) addEventListener(type, () => this.#markViewAsShown(), { capture: true, passive: true });
@@ -84,8 +89,16 @@ export class Conversations {
     return this.#outbox.entries.some(({ state }) => state !== "saved");
   }
 
+  get hasUnconfirmedMessages() {
+    return this.#outbox.entries.some(({ state, mayBeSent, isInFlight }) => state !== "saved" && (mayBeSent || isInFlight));
+  }
+
   get hasDrafts() {
     return this.#composer.listPeers().length > 0;
+  }
+
+  stopSending() {
+    this.#stopping.abort();
   }
 
   // Must be called periodically with the active epoch.
@@ -97,7 +110,7 @@ export class Conversations {
 
   handleEvent(event) {
     if (event.type === "ephemeral") {
-      if (listMembers(this.#composer.peer).includes(event.from_id)) this.#typing.showEvent(event);
+      if (this.#mailbox.getPeer(event) === this.#composer.peer) this.#typing.showEvent(event);
       return;
     }
     this.#peers.recordHandle({ id: event.from_id ?? event.to_id, handle: event.from ?? event.to, epoch: event.epoch });
@@ -113,6 +126,7 @@ export class Conversations {
 
   handleEvents(events) {
     for (const event of events) this.handleEvent(event);
+    this.#accountDialog?.handleEvents(events);
   }
 
   // Asks for the outcomes that were among the skipped events.
@@ -152,11 +166,17 @@ export class Conversations {
     else throw new Error(`The handle ${name} has passed to another account. This conversation is with its former holder.`);
   }
 
-  // text is a list of names, unless it is a handle.
-  async #openGroupConversation(text) {
+  // text is a list of names, unless it is a handle. If a name is unknown, text returns to field.
+  async #openGroupConversation(text, previousPeer, field) {
     if (await this.#peers.resolveName(text).catch(ignoreNotFound)) return;
     const names = text.split(",").map((name) => normalizeName(name.trim())).filter(Boolean);
-    const ids = await Promise.all(names.map((name) => this.#peers.resolveName(name)));
+    const ids = await Promise.all(names.map((name) => this.#peers.resolveName(name).catch(ignoreNotFound)));
+    const unknownNames = names.filter((_, index) => !ids[index]);
+    if (unknownNames.length > 0) {
+      if (this.#composer.peer === text && !this.#composer.getDraftText(text)) this.#selectPeer(previousPeer);
+      field.value ||= text;
+      throw new Error(`No account is named ${unknownNames.join(" or ")}. Correct the list.`);
+    }
     if (ids.length > 0) this.#replacePeer(text, joinMembers(ids, this.account.name));
   }
 
@@ -172,8 +192,9 @@ export class Conversations {
   }
 
   #reportOutcome(message, isQuiet) {
-    const { state, reason, retryUntil, missedNames } = message.outcome;
-    if (state === "failed" && !isQuiet) showAlert(`Your message to ${missedNames ?? this.#peers.getName(message.peer)} ${retryUntil ? "has not arrived yet, and your relay keeps trying" : "failed"}. ${describeReason(reason)}`, message);
+    const { state, reason, retryUntil, missedText } = message.outcome;
+    if (missedText && !isQuiet) showAlert(`Your message has not reached all its recipients. ${missedText}`, message);
+    else if (state === "failed" && !isQuiet) showAlert(`Your message to ${this.#peers.getName(message.peer)} ${retryUntil ? "has not arrived yet, and your relay keeps trying" : "failed"}. ${describeReason(reason)}`, message);
     else if (state !== "checking") withdrawAlert(message);
     this.#outbox.releaseSavedEntries();
     this.#scheduleRender();
@@ -219,6 +240,7 @@ export class Conversations {
 
   #selectPeer(peer) {
     this.#markViewAsShown();
+    if (peer !== this.#composer.peer) this.#typing.hideEvent();
     this.#composer.selectPeer(peer);
     this.#shownLimit = maxShownMessages;
     this.#renderAll();
@@ -250,7 +272,9 @@ export class Conversations {
     if (this.#mailbox.messages.some(lacksDeliveryEvent)) await this.#fetchDeliveryEvents();
     const failures = this.#mailbox.messages.filter((message) => hasFailed(message) && isShown(message));
     if (failures.length > 0) await this.#outcomes.refreshOutcomes(failures); // another client may have retried them
-    const isClearable = (message) => isShown(message) && isFinished(message);
+    if (this.#accountDialog?.hasStrangers) await this.#accountDialog.refreshRequests();
+    const hasNotice = (message) => this.#accountDialog?.needsEvent(message.type === "token_created" ? message.id : message.content?.from_id);
+    const isClearable = (message) => isShown(message) && isFinished(message) && !hasNotice(message);
     const { cursor, blocker } = this.#mailbox.findAcknowledgeable(isClearable);
     if (cursor) {
       if (!confirm("The relay will delete the messages that you have been shown. Continue?")) return;
@@ -263,6 +287,8 @@ export class Conversations {
     }
     this.#scheduleRender();
     if (blocker?.type === "data_loss") throw new Error("The notice of a data loss has not been in view. It and all later messages are kept.");
+    if (blocker?.type === "token_created") throw new Error('"Account" has a warning about a new token. Until you dismiss it, all later messages are kept.');
+    if (blocker && isShown(blocker) && hasNotice(blocker)) throw new Error(`"Account" has a request of ${this.#peers.getName(blocker.content.from_id)}. Until you decide it, it and all later messages are kept.`);
     const unseen = blocker?.type === "sent" ? "a message of yours that has not been in view" : "an unread message";
     if (blocker && !isShown(blocker)) throw new Error(`The conversation with ${this.#peers.getName(blocker.peer)} has ${unseen}. It and all later messages are kept.`);
     if (blocker) throw new Error(`Your message to ${this.#peers.getName(blocker.peer)} is still being tried. It and all later messages are kept.`);
@@ -337,16 +363,23 @@ export class Conversations {
     return this.#bubbles.get(key);
   }
 
+  // Names the recipients that have a message which others lack.
+  #describeReached({ content, deliveredIDs, undeliveredIDs }) {
+    const isReached = (id) => deliveredIDs?.has(id) || (undeliveredIDs && !undeliveredIDs.includes(id));
+    const names = content?.recipient_ids?.filter(isReached).map((id) => this.#peers.getName(id)) ?? [];
+    return names.length > 0 ? `Delivered to ${names.join(", ")}. ` : "";
+  }
+
   #renderMessage(message) {
-    const { content, outcome: { state, delivery, reason, retryUntil, missedNames } } = message, isOutgoing = message.type === "sent";
+    const { content, outcome: { state, delivery, reason, retryUntil, missedText } } = message, isOutgoing = message.type === "sent";
     const bubble = this.#getBubble(content ?? message, content, isOutgoing, () => ({
       ...(isOutgoing && { Retry: () => runAction(() => this.#outcomes.retryMessage(message)), Cancel: () => runAction(() => this.account.cancel(message.id)) }),
       Reply: () => this.#composer.startReply({ id: message.id, preview: getPreview(content), thread: content?.thread }),
     }));
     const sender = listMembers(message.peer).length > 1 && !isOutgoing ? `from ${this.#peers.getName(content.from_id)}, ` : "";
-    const details = (missedNames ? `Not delivered to ${missedNames}. ` : "") + describeReason(reason);
+    const details = this.#describeReached(message) + (missedText ?? describeReason(reason));
     if (!isOutgoing) return bubble.update({ status: `${sender}${content.hops} ${content.hops === 1 ? "hop" : "hops"}${content.stranger ? ", from a stranger" : ""}`, labels: ["Reply"] });
-    if (state !== "failed") return bubble.update({ className: state === "delivered" ? state : "pending", status: state, labels: ["Reply"] });
+    if (state !== "failed") return bubble.update({ className: state === "delivered" ? state : "pending", status: state, reason: state === "pending" ? details : "", labels: ["Reply"] });
     if (retryUntil) return bubble.update({ className: "pending", status: `trying until ${new Date(retryUntil).toLocaleString()}`, reason: details, labels: ["Cancel", "Reply"] });
     return bubble.update({ className: state, status: delivery === "unknown" ? "failed, delivery unknown" : state, reason: details, labels: message.isSuperseded ? ["Reply"] : ["Retry", "Reply"] });
   }
@@ -363,7 +396,7 @@ export class Conversations {
     }));
     if (entry.state === "unsent" && entry.mayBeSent) return bubble.update({ className: "failed", status: "failed, may have been sent", reason: `${entry.error} ${resendWarningText}`, labels: ["Edit", "Send again"] });
     if (entry.state === "unsent") return bubble.update({ className: "failed", status: "failed, not sent", reason: entry.error, labels: ["Retry", "Edit"] });
-    if (entry.error) return bubble.update({ className: "pending", status: "retrying", reason: entry.error, labels: entry.mayBeSent ? ["Retry"] : ["Retry", "Edit"] });
+    if (entry.error) return bubble.update({ className: "pending", status: "retrying", reason: entry.mayBeSent ? `${entry.error} ${editWarningText}` : entry.error, labels: ["Retry", "Edit"] });
     const predecessor = this.#outbox.findPredecessor(entry), isSkippable = predecessor?.state === "saved";
     if (predecessor?.error || isSkippable) return bubble.update({ className: "pending", status: "waiting for an earlier message", labels: isSkippable ? ["Edit", "Send now"] : ["Edit"] });
     return bubble.update({ className: "pending", status: "sending", labels: [] });
@@ -373,6 +406,7 @@ export class Conversations {
     return new Outbox(this.account, {
       store: new StoredValue("outbox.v1", this.account?.name),
       tagsContentType: true,
+      signal: this.#stopping.signal,
       resolveRecipient: (name) => this.#peers.resolveName(name),
       handleChange: (entry) => this.#reportEntry(entry),
       handleSaved: (entry) => this.#addSaved(entry),

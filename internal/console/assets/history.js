@@ -1,11 +1,18 @@
 // The conversations that the relay keeps for the account's history_days.
 
+import { describeReason, describeUndelivered } from "./deliveries.js";
 import { createElement, setText } from "./dom.js";
 
 const endTexts = { disabled: "no history was kept", expired: "they have expired", storage: "they did not fit the relay's storage", deleted: "they were deleted" };
 
 const getText = ({ body }) => body ?? "(binary data)";
 const describeConversation = ({ thread, last_event: { from, to, recipients = [] } }) => thread ?? [...new Set([from ?? to, ...recipients])].filter(Boolean).join(", ");
+
+function describeStatus({ state, delivery, reason, retry_until, undelivered }) {
+  if (undelivered?.length > 0) return describeUndelivered(undelivered);
+  if (state !== "failed") return state;
+  return `${retry_until ? "still trying" : delivery === "unknown" ? "failed, delivery unknown" : "failed"}. ${describeReason(reason)}`;
+}
 
 export class History {
   #account;
@@ -34,13 +41,27 @@ export class History {
   }
 
   #showConversation(conversation) {
+    const newerIDs = new Set();
     const back = createElement("button", { click: () => this.#runAction(() => this.showConversations()) }, "Back");
     return this.#showView(describeConversation(conversation), [back, this.#createDeleteButton("this conversation", () => this.#account.deleteConversation(conversation.id))], async (before) => {
       const page = await this.#account.readConversation(conversation.id, { before });
       return { ...page, rows: page.events.map((event) => createElement("li", {},
         createElement("span", { dir: "auto" }, createElement("b", {}, event.from ?? "You"), ` ${getText(event)}`),
+        event.type === "sent" ? this.#createOutcome(event, newerIDs) : null,
         createElement("time", { class: "hint" }, new Date(event.sent_at).toLocaleString()))) };
     });
+  }
+
+  // A history has no outcomes, and a status lasts for a limited time. It describes the newest message with its id.
+  #createOutcome({ id }, newerIDs) {
+    const element = createElement("span", { class: "hint outcome" }, "outcome unknown");
+    if (newerIDs.has(id)) return element;
+    newerIDs.add(id);
+    this.#account.getStatus(id).then((status) => {
+      element.classList.toggle("warning", status.state === "failed");
+      setText(element, describeStatus(status));
+    }, () => {}); // the outcome stays unknown
+    return element;
   }
 
   #createDeleteButton(subject, remove) {

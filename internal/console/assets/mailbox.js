@@ -6,7 +6,7 @@ const maxNewestMessages = 5000;
 const maxOldestMessages = 1000;
 
 // An outcome is immutable. Its state is "pending", "delivered" or "failed", or "checking" for a failure
-// that a retry may have superseded.
+// that a retry may have superseded. With several recipients, missedText describes the undelivered ones once any has failed.
 export const pendingOutcome = { state: "pending" };
 
 export const hasFailed = ({ outcome }) => outcome.state === "failed" && !outcome.retryUntil;
@@ -50,6 +50,7 @@ export class Mailbox {
   // Returns the message that event is about. An event without a cursor is not from the relay.
   addEvent(event) {
     const type = ["delivered", "failed", "settled"].includes(event.type) ? "sent" : event.type;
+    if (type === "token_created" && !this.isTruncated) this.#unacknowledged.push({ cursor: event.cursor, message: { type, id: event.token.id } });
     if (!["message", "sent", "data_loss"].includes(type)) return undefined;
     const id = event.id ?? event.cursor;
     const previous = this.findMessage(type, id);

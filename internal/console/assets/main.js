@@ -5,11 +5,11 @@ import { Account, isTemporary, Operator, relay } from "./api.js";
 import { Conversations } from "./conversations.js";
 import { renderDisk } from "./disk.js";
 import { findElement, handleSubmit, runAction, setText, showAlert } from "./dom.js";
-import { markFiguresAsFresh, refreshReadiness, renderHealth, setProblem, watchFigureAge } from "./health.js";
+import { markFiguresAsFresh, refreshHealth, refreshReadiness, setProblem, watchFigureAge } from "./health.js";
 import { OperatorDialog } from "./operator.js";
 import { resolvePathName } from "./peers.js";
 import { handleSignUp, refreshHandle } from "./signup.js";
-import { StoredValue, transferValues } from "./storage.js";
+import { eraseValues, StoredValue, transferValues } from "./storage.js";
 
 const storedCredentials = new StoredValue("credentials.v1");
 const refreshIntervalMillis = 5000;
@@ -32,14 +32,10 @@ function showNewHome(error) {
 }
 
 async function followAccount(account) {
-  const dialog = new AccountDialog(account);
   try {
     await account.events.follow({
       waitSeconds: 2, // a browser has six HTTP/1.1 connections to a relay for all its tabs
-      handleEvents: (events) => {
-        conversations?.handleEvents(events);
-        dialog.handleEvents(events);
-      },
+      handleEvents: (events) => conversations?.handleEvents(events),
       handleGap: () => conversations?.handleGap(),
       handleConnection: (error) => {
         setProblem("stream", error && (error.mayGiveNotice ? "account moved" : "reconnecting"));
@@ -79,7 +75,7 @@ function startConsole({ id, tokenID, handle, token, adminToken }) {
 
   async function refreshView() {
     if (adminToken) {
-      renderHealth(await relay.call("GET", "/v1/status", adminToken));
+      await refreshHealth(adminToken);
       view.table = await relay.call("GET", "/v1/routes", adminToken);
     }
     if (token) {
@@ -105,7 +101,7 @@ function startConsole({ id, tokenID, handle, token, adminToken }) {
   if (adminToken) new OperatorDialog(new Operator(relay, adminToken));
   if (token) {
     const account = new Account(relay, id, token, tokenID);
-    conversations = new Conversations(account, traceRoute);
+    conversations = new Conversations(account, traceRoute, new AccountDialog(account));
     followAccount(account);
   }
 }
@@ -139,8 +135,10 @@ findElement("#show-sign-up").addEventListener("click", () => {
 });
 findElement("#alert").addEventListener("click", () => showAlert(""));
 findElement("#sign-out").addEventListener("click", () => {
-  if ((conversations?.hasDrafts || conversations?.hasUnsentMessages) && !confirm("Signing out deletes your drafts and unsent messages. Continue?")) return;
-  sessionStorage.clear();
+  const warning = conversations?.hasUnconfirmedMessages ? " Those that your relay has not confirmed may still arrive." : "";
+  if ((conversations?.hasDrafts || conversations?.hasUnsentMessages) && !confirm(`Signing out deletes your drafts and unsent messages.${warning} Continue?`)) return;
+  conversations?.stopSending();
+  eraseValues();
   reloadSignedOut();
 });
 findElement("#sign-in-again").addEventListener("click", reloadSignedOut);

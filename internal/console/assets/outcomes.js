@@ -1,6 +1,7 @@
 // The outcomes of sent messages. A retry has no event, so only a status request can tell whether a failure still holds.
 
 import { isTemporary, relay, sleep } from "./api.js";
+import { describeUndelivered } from "./deliveries.js";
 import { pendingOutcome } from "./mailbox.js";
 import { ignoreNotFound } from "./peers.js";
 
@@ -71,7 +72,7 @@ export class Outcomes {
     try {
       ({ deadline: message.deadline } = await this.#account.retry(message.id));
     } catch (error) {
-      if (message.outcome === pendingOutcome) this.#setOutcome(message, { ...outcome, delivery: error.status < 500 ? outcome.delivery : "unknown" }, true);
+      if (message.outcome === pendingOutcome) this.#setOutcome(message, { ...outcome, delivery: error.isDefinite ? outcome.delivery : "unknown" }, true);
       throw error;
     } finally {
       message.isRetrying = false;
@@ -91,7 +92,7 @@ export class Outcomes {
 
   // A delivery is final, even if a restarted relay then reports the message as failed.
   #setOutcome(message, outcome, isQuiet = false) {
-    const isUnchanged = ["state", "delivery", "reason", "retryUntil", "missedNames"].every((field) => message.outcome[field] === outcome[field]);
+    const isUnchanged = ["state", "delivery", "reason", "retryUntil", "missedText"].every((field) => message.outcome[field] === outcome[field]);
     if (isUnchanged || message.outcome.state === "delivered") return;
     Object.assign(message, { outcome, pendingSince: Date.now(), nextProbeAt: undefined });
     this.#handleChange(message, isQuiet);
@@ -161,8 +162,9 @@ export class Outcomes {
 
   #applyStatus(message, { state, delivery, reason, deadline, retry_until, undelivered }) {
     message.deadline = deadline;
-    const missedNames = undelivered?.map(({ to }) => to).join(", ");
-    this.#setOutcome(message, state === "failed" ? { state, delivery, reason, retryUntil: retry_until, missedNames } : { state });
+    const missedText = undelivered?.some((status) => status.state === "failed") ? describeUndelivered(undelivered) : undefined;
+    message.undeliveredIDs = undelivered?.map(({ to_id }) => to_id);
+    this.#setOutcome(message, state === "failed" ? { state, delivery, reason, retryUntil: retry_until, missedText } : { state, missedText });
   }
 
   #acceptFailure(message) {

@@ -18,6 +18,7 @@ export function handleSignUp(openSession) {
     credentials = { handle: created.id, token: created.token };
     findElement("#new-id").textContent = created.id;
     findElement("#new-token").textContent = created.token;
+    setText(findElement("#new-handle"), created.requested_handle ? `The handle ${created.requested_handle} works only once the next epoch lists it. Until then, others can write to your ID or to ${created.account}.` : "");
     setText(findElement("#new-enrolment"), created.enrolment ? `Your messages wait until you have submitted this record to the publishing network: ${created.enrolment}` : "");
     findElement("#sign-up").hidden = true;
     findElement("#signed-up").hidden = false;
@@ -34,7 +35,7 @@ export function handleSignUp(openSession) {
 
 function showHandleStatus({ requested_handle: requested, taken }) {
   findElement("#choose-handle").hidden = !taken;
-  setText(findElement("#handle-notice"), requested ? `${requested} ${taken ? "is taken" : "is requested"}` : "");
+  setText(findElement("#handle-notice"), requested ? `${requested} ${taken ? "is taken" : "is requested, and works from the next epoch"}` : "");
 }
 
 // Shows what has become of the handle that a sign-up has asked for.

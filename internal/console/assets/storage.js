@@ -2,6 +2,14 @@
 
 import { showAlert } from "./dom.js";
 
+let isErased = false;
+
+// Deletes all values. The page runs on until it is replaced, and can store none in that time.
+export function eraseValues() {
+  isErased = true;
+  sessionStorage.clear();
+}
+
 // Moves the values of previousOwner to owner, unless that has its own.
 export function transferValues(previousOwner, owner) {
   for (const name of ["drafts.v1", "outbox.v1"]) {
@@ -26,6 +34,7 @@ export class StoredValue {
   }
 
   save(value) {
+    if (isErased) return;
     try {
       sessionStorage.setItem(this.#key, JSON.stringify(value));
     } catch {

@@ -23,6 +23,10 @@ export class Typing {
   showEvent({ from, body }) {
     clearTimeout(this.#timer);
     setText(findElement("#ephemeral"), `${from}: ${body ?? "(binary data)"}`);
-    this.#timer = setTimeout(() => setText(findElement("#ephemeral"), ""), displayMillis);
+    this.#timer = setTimeout(() => this.hideEvent(), displayMillis);
+  }
+
+  hideEvent() {
+    setText(findElement("#ephemeral"), "");
   }
 }

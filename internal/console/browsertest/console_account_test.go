@@ -76,3 +76,46 @@ func TestConsoleShowsAndSendsTypingIndicators(t *testing.T) {
 		isShown = isShown || page.evaluateExpression(`document.querySelector("#ephemeral").textContent`) == "bob: thinking"
 	}
 }
+
+func TestConsoleMarksAFailedMessageInTheHistory(t *testing.T) {
+	c := clustertest.StartCluster(t, 3)
+	c.RunCommand("preferences alice --history-days 7")
+	alice := c.OpenAccount("alice")
+	apitest.RequireNoError(t, c.OpenAccount("bob").SetBlocked(t.Context(), "alice", true))
+	clustertest.SendMessage(t, alice, client.Message{To: "bob", Body: "refused"})
+	clustertest.WaitForEvents(t, alice, client.EventFailed, 1)
+	c.RunCommand("inbox alice --all --ack")
+	page := openConsole(c)
+	page.clickElement("#open-account")
+	page.clickButton("#history", "Open")
+	page.waitForText("#history li .warning", "failed. Reason: blocked.")
+}
+
+func TestConsoleSavesOnlyTheChangedPreferences(t *testing.T) {
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
+	page.evaluateExpression(`document.querySelector("#open-account").click(); window.couldSave = !document.querySelector("#preferences button").disabled`)
+	page.expectValue("couldSave", false)
+	page.waitForText("#preferences button:enabled", "Save")
+	c.RunCommand("preferences alice --accept requests")
+	page.evaluateExpression(`document.querySelector("#preferences").historyDays.value = 7`)
+	page.clickElement("#preferences button")
+	apitest.WaitUntil(t, "the history is on", func() bool { return clustertest.RunJSON[client.Preferences](c, "preferences alice").HistoryDays == 7 })
+	if accept := clustertest.RunJSON[client.Preferences](c, "preferences alice").Accept; accept != client.AcceptRequests {
+		t.Errorf("accept is %q, expected %q", accept, client.AcceptRequests)
+	}
+}
+
+func TestConsoleShowsAnIndicatorOnlyInItsOwnConversation(t *testing.T) {
+	page := startBrowser(t, clustertest.StartCluster(t, 3).FindHome("alice").APIURL)
+	page.evaluateExpression(`import("./conversations.js").then(({ Conversations }) => {
+		const [alice, bob, carol] = ["a", "b", "c"].map((digit) => digit.repeat(32));
+		const conversations = new Conversations({ name: alice }), event = { from: "bob", from_id: bob, recipients: ["alice", "carol"], recipient_ids: [alice, carol] };
+		conversations.handleEvent({ ...event, type: "message", id: "1", body: "to both" });
+		conversations.handleEvent({ ...event, type: "ephemeral", body: "shared" });
+		conversations.handleEvent({ type: "ephemeral", from: "bob", from_id: bob, body: "private" });
+		window.indicator = document.querySelector("#ephemeral").textContent;
+	})`)
+	page.waitForExpression("window.indicator")
+	page.expectValue("indicator", "bob: shared")
+}

@@ -34,20 +34,11 @@ func (b *browser) clickButton(selector, label string) {
 func (b *browser) acknowledgeEvents() {
 	b.t.Helper()
 	b.evaluateExpression(`{
-		const originalFetch = fetch, decodeBody = Response.prototype.json, marker = crypto.randomUUID();
-		window.confirm = () => true;
-		window.isAcknowledged = true;
-		window.fetch = (...parameters) => {
-			window.isAcknowledged = false;
-			return originalFetch(...parameters).then(async (response) => Response.json({ ...await response.json(), marker }, { status: response.status }));
-		};
-		Response.prototype.json = async function () {
-			const body = await decodeBody.call(this);
-			if (body.marker === marker) setTimeout(() => requestAnimationFrame(() => { window.isAcknowledged = true; }));
-			return body;
-		};
-		document.querySelector("#acknowledge").click();
-		window.fetch = originalFetch;
+		const button = document.querySelector("#acknowledge");
+		const checkButton = () => requestAnimationFrame(button.ariaBusy === "true" ? checkButton : () => { window.isAcknowledged = true; });
+		Object.assign(window, { confirm: () => true, isAcknowledged: false });
+		button.click();
+		checkButton();
 	}`)
 	b.waitForExpression(`isAcknowledged`)
 }

@@ -1,6 +1,10 @@
 package browsertest
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -158,4 +162,48 @@ func TestConsoleSendsAndReceivesInManyTabs(t *testing.T) {
 	_, err := c.OpenAccount("bob").Send(t.Context(), client.Message{To: "alice", Body: "a reply"})
 	apitest.RequireNoError(t, err)
 	page.waitForText("#messages", "a reply")
+}
+
+func TestConsoleSendsAndStoresNothingAfterASignOut(t *testing.T) {
+	c := clustertest.StartCluster(t, 3)
+	page := openConsole(c)
+	page.openConversation("bob", c.GetAccountID("bob"))
+	page.evaluateExpression(`{
+		const originalFetch = fetch;
+		Object.assign(window, { confirm: () => true, postCount: 0, readCount: 0 });
+		window.fetch = (url, options) => (url.endsWith("/messages") ? Promise.reject(new TypeError(++postCount)) : originalFetch(url, options).finally(() => { readCount += url.includes("/events"); }));
+		navigation.addEventListener("navigate", (event) => event.preventDefault()); // as a slow reload
+	}`)
+	page.typeKeys("deleted\n")
+	page.waitForText(".outgoing .pending", "retrying")
+	page.evaluateExpression(`document.querySelector("#sign-out").click(); postCount = readCount = 0`)
+	page.waitForExpression("readCount >= 2") // a long poll lasts longer than the delay of a retry
+	page.expectValue("postCount", 0.0)
+	page.expectValue("sessionStorage.length", 0.0)
+}
+
+func TestConsoleDoesNotDenyASendThatTheBrowserHasRepeated(t *testing.T) {
+	c := clustertest.StartCluster(t, 3)
+	forwarder := c.NewForwarder("alice")
+	var postCount atomic.Int32
+	page := startBrowser(t, clustertest.StartHTTPServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case strings.HasSuffix(r.URL.Path, "/events"): // a sent event would confirm the message
+			<-r.Context().Done()
+		case !strings.HasSuffix(r.URL.Path, "/messages"):
+			forwarder.ServeHTTP(w, r)
+		case postCount.Add(1) == 1:
+			forwarder.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		default:
+			http.Error(w, `{"error":{"code":"not_ready","message":"no majority","status":503}}`, http.StatusServiceUnavailable)
+		}
+	})))
+	signIn(c, page)
+	page.openConversation("bob", c.GetAccountID("bob"))
+	page.typeKeys("once\n")
+	page.waitForText("#alert", "no majority")
+	c.ExpectBodies("bob", "once")
+	page.evaluateExpression(advanceClockExpression)
+	page.waitForText(".failed", "may have been sent")
 }

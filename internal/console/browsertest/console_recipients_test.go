@@ -40,3 +40,24 @@ func TestConsoleRepliesToAllRecipientsInTheSameThread(t *testing.T) {
 	}
 	page.expectValue(`document.querySelectorAll("#conversations button").length`, 1.0)
 }
+
+func TestConsoleShowsEachRecipientsOutcomeWhileOneIsPending(t *testing.T) {
+	c := clustertest.StartCluster(t, 4)
+	apitest.RequireNoError(t, c.OpenAccount("carol").SetBlocked(t.Context(), "alice", true))
+	c.KillRelay(c.FindHome("dave").Index)
+	page := openConsole(c)
+	page.submitForm("#open-conversation", "dave, bob, carol")
+	page.waitForText("#thread-title", "bob, carol, dave")
+	page.typeKeys("to all\n")
+	for _, text := range []string{"Delivered to bob.", "Not delivered to carol. Reason: blocked.", "Pending for dave."} {
+		page.waitForText(".outgoing .reason", text)
+	}
+}
+
+func TestConsoleNamesTheMistypedRecipientOfAList(t *testing.T) {
+	page := openConsole(clustertest.StartCluster(t, 3))
+	page.submitForm("#open-conversation", "bob, carrol")
+	page.waitForText("#alert", "No account is named carrol.")
+	page.expectValue(`document.querySelector("#open-conversation input").value`, "bob, carrol")
+	page.expectValue(`document.querySelector("#composer").hidden`, true)
+}

@@ -17,6 +17,7 @@ func TestConsoleSignsUpAndShowsTheRequestedHandle(t *testing.T) {
 	page.waitForText("#alert", "is taken")
 	page.submitForm("#sign-up", "dana", invitation.Invite)
 	page.waitForText("#new-token", "hm_owner_")
+	page.waitForText("#new-handle", "dana works only once the next epoch lists it")
 	page.clickButton("#signed-up", "I have saved the token")
 	page.waitForText("#handle-notice", "dana is requested")
 	page.submitForm("#open-conversation", "bob")
