@@ -78,7 +78,7 @@ func (f *Follower) identifyAccounts(ctx context.Context, accounts []string) erro
 	return group.Wait()
 }
 
-// callAsOpener repeats request with another opener if the relay refuses one that it has accepted before.
+// callAsOpener repeats request with another opener if the relay refuses one that it has accepted before, or cannot serve it.
 // A relay that cannot commit refuses an unknown token with CodeNotReady, and still serves reads to a valid one.
 func (f *Follower) callAsOpener(ctx context.Context, request func(opener *Account) error) error {
 	opener := f.currentOpener.Load()
@@ -86,7 +86,7 @@ func (f *Follower) callAsOpener(ctx context.Context, request func(opener *Accoun
 	if err == nil {
 		opener.isAccepted.Store(true)
 	}
-	if isUnconfirmed := hasCode(err, CodeNotReady); (isUnconfirmed || isCredentialRefusal(err)) && f.hasConnected.Load() {
+	if isUnconfirmed := hasCode(err, CodeNotReady); isUnconfirmed || isCredentialRefusal(err) && f.hasConnected.Load() {
 		tokens := f.listOtherTokens(opener.credential.Token)
 		if !isUnconfirmed { // its account may have been renamed
 			tokens = slices.Insert(tokens, 0, opener.credential.Token)

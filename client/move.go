@@ -117,6 +117,10 @@ func (a *Account) FollowMove(ctx context.Context, cause error) (*Account, error)
 		}
 		current = next
 		moved := next.Account(a.credential.Account, a.credential.Token)
+		moved.isAccepted.Store(a.isAccepted.Load()) // so that it outlives a rename too
+		if identified := a.identified.Load(); identified != nil {
+			moved.identified.Store(next.Account(identified.credential.Account, a.credential.Token))
+		}
 		if _, cause = moved.GetPreferences(ctx); cause == nil {
 			return moved, nil
 		}

@@ -38,7 +38,7 @@ type PendingMessage struct {
 }
 
 // NewSender returns a Sender whose stream this account opens. It connects on first use. If the relay
-// refuses this account, the token of a pending message opens the stream.
+// refuses this account, or cannot serve it, the token of a pending message opens the stream.
 func (a *Account) NewSender() *Sender {
 	ctx, stop := context.WithCancel(context.Background())
 	sender := &Sender{

@@ -47,26 +47,41 @@ func (l *sendLoop) groupByToken() map[string][]*PendingMessage {
 	return groups
 }
 
-// replaceOpener follows the refusal of currentOpener with cause. It takes the first valid token of a pending message, with
-// its account's ID, and fails the messages of each refused token. That changes no sender: each line names its own.
+// replaceOpener follows the refusal of currentOpener with cause. It takes the first token of a pending message that the relay accepts,
+// with its account's ID, and fails the messages of each refused token. That changes no sender: each line names its own.
 func (l *sendLoop) replaceOpener(ctx context.Context, cause error) {
-	candidateCount := 0
-	for token, messages := range l.groupByToken() {
-		if candidateCount++; candidateCount > maxOpenerCandidates {
+	type candidate struct {
+		credential Credential
+		err        error
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	groups, candidates, candidateCount := l.groupByToken(), make(chan candidate, maxOpenerCandidates), 0
+	if !isCredentialRefusal(cause) {
+		delete(groups, l.currentOpener.credential.Token)
+	}
+	for token := range groups {
+		if candidateCount == maxOpenerCandidates {
+			break
+		}
+		candidateCount++
+		go func() { // the lookup waits for a shard without a leader
+			identity, err := l.opener.client.Identify(ctx, token)
+			candidates <- candidate{Credential{identity.ID, token}, err}
+		}()
+	}
+	for range candidateCount {
+		next := <-candidates
+		if next.err == nil && l.currentOpener.credential != next.credential {
+			l.currentOpener, l.reconnects = l.opener.client.Account(next.credential.Account, next.credential.Token), backoff{}
 			return
 		}
-		identity, err := l.opener.client.Identify(ctx, token)
-		if err == nil && l.currentOpener.credential != (Credential{identity.ID, token}) {
-			l.currentOpener, l.reconnects = l.opener.client.Account(identity.ID, token), backoff{}
-			return
-		}
-		if err = cmp.Or(err, cause); !isPermanent(err) {
-			return
-		}
-		l.reconnects = backoff{}
-		for _, pending := range messages {
-			pending.failure.Cause = err
-			l.completeMessage(pending)
+		if err := cmp.Or(next.err, cause); isPermanent(err) {
+			l.reconnects = backoff{}
+			for _, pending := range groups[next.credential.Token] {
+				pending.failure.Cause = err
+				l.completeMessage(pending)
+			}
 		}
 	}
 }
@@ -78,7 +93,7 @@ func (l *sendLoop) handleOpenError(ctx context.Context, cause error) {
 			pending.failure.recordAttempt(cause)
 		}
 	}
-	if isCredentialRefusal(cause) {
+	if isCredentialRefusal(cause) || hasCode(cause, CodeNotReady) { // the other shards of a group may serve
 		l.replaceOpener(ctx, cause)
 	}
 	l.disconnect(cause)

@@ -74,3 +74,21 @@ func TestInboxFollowsAMoveWithoutRepeatingAnEvent(t *testing.T) {
 		}
 	})
 }
+
+func TestRenamedAccountFollowsAMove(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		ctx, account := t.Context(), users[0]
+		running, inbox := account.API(), startInbox(mesh.AddDevice(), account)
+		relaytest.Must(running.Send(ctx, client.Message{To: account.ID, Body: "before"}))
+		inbox.WaitForOutput(time.Minute, "before")
+		renameAll(mesh, account)
+		relaytest.Must(running.GetPreferences(ctx))
+		account.Import(relays[1], relaytest.Must(account.TryExport(relaytest.Must(relays[1].Client.DescribeMove(ctx)))))
+		moved := relaytest.RetryValue(func() (*client.Account, error) {
+			return running.FollowMove(ctx, relaytest.GetError(running.GetPreferences(ctx)))
+		})
+		relaytest.Must(moved.Send(ctx, client.Message{To: account.ID, Body: "after"}))
+		inbox.WaitForOutput(time.Minute, "after")
+	})
+}
