@@ -39,7 +39,7 @@ func startBrowser(t *testing.T, url string) *browser {
 	defer replyWriter.Close()
 	process := exec.Command(path, "--headless", "--remote-debugging-pipe", "--user-data-dir="+t.TempDir(), "--no-first-run", "--disable-gpu",
 		"--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync",
-		"--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+		"--ignore-certificate-errors", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
 	if os.Geteuid() == 0 {
 		process.Args = append(process.Args, "--no-sandbox") // Chromium does not start as root otherwise
 	}
@@ -68,7 +68,7 @@ func (b *browser) openTab(url string) {
 	b.waitForExpression(`document.readyState === "complete"`) // so that the next load event is not that of about:blank
 	b.callMethod("Page.enable", nil)
 	b.loadPage("Page.navigate", parameters{"url": url})
-	b.waitForExpression(`location.protocol === "http:" && document.readyState === "complete"`)
+	b.waitForExpression(`location.protocol.startsWith("http") && document.readyState === "complete"`)
 }
 
 // methodResult is the union of the results that the tests use.
