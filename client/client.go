@@ -24,6 +24,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/ndjson"
 )
 
 const (
@@ -173,6 +175,8 @@ type request struct {
 	wait            time.Duration // how long the relay may hold the request by design
 	mayLackContent  bool          // the response can be 204
 	maxResponseSize int64         // of a JSON response; if 0, defaultMaxResponseSize
+
+	handleHeader func(http.Header) // if not nil, gets that of a 2xx response
 }
 
 // escapeSegment escapes one path segment. Dots are escaped too, because "." and ".." are valid handles.
@@ -204,6 +208,7 @@ func (c *Client) sendRequestTo(ctx context.Context, machineURL string, r request
 		return nil, nil, err
 	}
 	httpRequest.ContentLength = cmp.Or(r.contentLength, httpRequest.ContentLength)
+	httpRequest.Header.Set("User-Agent", ndjson.UserAgent)
 	if r.token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+r.token)
 	}
@@ -217,6 +222,9 @@ func (c *Client) sendRequestTo(ctx context.Context, machineURL string, r request
 	if response.StatusCode/100 == 2 {
 		c.recordClockOffset(response)
 		c.hasSucceeded.Store(true)
+		if r.handleHeader != nil {
+			r.handleHeader(response.Header)
+		}
 		return response.Body, response.Header, nil
 	}
 	defer response.Body.Close()

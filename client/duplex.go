@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +25,6 @@ const (
 	// silenceTimeout is more than the relay's keepalive interval on a WebSocket, and twice that of a response.
 	silenceTimeout       = 40 * time.Second
 	openingProbeInterval = 100 * time.Millisecond
-	// streamOpening promises the relay that no other line is written before its response header has arrived.
-	streamOpening = "\n\n\n\n"
 )
 
 var (
@@ -185,9 +184,10 @@ func (c *Client) openDuplex(ctx context.Context, r request) (*duplex, error) {
 	d, err := c.openLines(ctx, ndjson.NewReader, func(ctx context.Context, requests *lineQueue, _ *time.Timer) (io.ReadCloser, error) {
 		opened := make(chan struct{})
 		defer close(opened)
-		requests.writeText(streamOpening)
+		requests.writeText(ndjson.Opening)
 		go requests.probeUntil(opened)
 		r.body, r.contentType = requests, ndjson.ContentType
+		r.handleHeader = func(header http.Header) { requests.writeText(ndjson.FormatNonceLine(header)) }
 		return c.sendRequest(ctx, r)
 	})
 	if errors.Is(err, errSilent) {

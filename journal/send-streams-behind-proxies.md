@@ -83,3 +83,20 @@ A delay before the header would catch only writers that are faster than it. The 
 That breaks every client that opens a stream as 6b503134 documented. A writer that cannot wait for the header, such as `curl -T -`, must not start with blank lines.
 
 Through the proxy and directly, `/metrics`, `/v1/status` and the profiler got 401 without a token. The metrics listener served `/metrics`, and 404 for those others.
+
+## The nonce
+
+That bound, and the event streams' exception above, lost data silently, so both were removed after dc4c931b. The response to four blank lines has
+`Hypermesh-Nonce`, and the next line must repeat it. A client that knows the nonce has seen the header, and a proxy discards only before it passes the header on.
+An event stream without the blank lines is read whole before its response.
+
+| Option for the former framing | Result |
+|---|---|
+| Accept it after a silent delay, or if the four lines arrive in one read | Either stops one of the two writers above. A writer that is idle for longer passes both. |
+| Probe the path with padding after the header | A waiting client writes as soon as it has the header, before it has read the padding, and so looks like a proxied one. |
+| Refuse it always | It stops dc4c931b's `OpenSendStream` and `OpenEventStream`, and the streams that an adopted relay of that release forwards. Those wait for the header, and are safe. |
+| **Refuse it, except from programs that look like those** | Chosen. They have the `User-Agent` of net/http, write the four lines at once, and write nothing but blank lines for the next second. |
+
+The exception is recognition, not proof. A Go program with the default `User-Agent` that writes the four lines at once, is idle for over 1 s, and then writes
+without having the header can still get other lines' results behind such a proxy. The present client has its own `User-Agent`, so the exception can be deleted once dc4c931b need not be served.
+Substreams between a group's machines are upgraded connections without a proxy, and are unchanged.

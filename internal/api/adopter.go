@@ -15,6 +15,7 @@ import (
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/dial"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/ndjson"
 )
 
 const (
@@ -128,8 +129,8 @@ func (a *adopter) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-// openRequest returns the body of a successful response. Any error is a *message.Refusal.
-func (a *adopter) openRequest(ctx context.Context, method, target, token string, body io.Reader) (io.ReadCloser, error) {
+// openRequest returns a successful response. Any error is a *message.Refusal.
+func (a *adopter) openRequest(ctx context.Context, method, target, token string, body io.Reader) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://adopter"+target, body)
 	if err != nil {
 		return nil, message.Refuse(message.CodeInvalid, "%v", err)
@@ -138,6 +139,7 @@ func (a *adopter) openRequest(ctx context.Context, method, target, token string,
 		return nil, message.Refuse(message.CodeUnauthorized, "the token is not valid on this relay")
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header.Set("User-Agent", ndjson.UserAgent)
 	response, err := a.RoundTrip(request)
 	if refusal, isRefusal := errors.AsType[*message.Refusal](err); isRefusal {
 		return nil, refusal
@@ -145,7 +147,7 @@ func (a *adopter) openRequest(ctx context.Context, method, target, token string,
 		return nil, errAdopterLost
 	}
 	if response.StatusCode < http.StatusMultipleChoices {
-		return response.Body, nil
+		return response, nil
 	}
 	defer response.Body.Close()
 	if refusal := readRefusal(io.LimitReader(response.Body, maxRequestSize)); refusal != nil {
@@ -170,8 +172,8 @@ func (a *adopter) callJSON(ctx context.Context, method, target, token string, bo
 	if err != nil {
 		return err
 	}
-	defer response.Close()
-	if text, err := io.ReadAll(io.LimitReader(response, maxRequestSize)); err != nil || json.Unmarshal(text, result) != nil {
+	defer response.Body.Close()
+	if text, err := io.ReadAll(io.LimitReader(response.Body, maxRequestSize)); err != nil || json.Unmarshal(text, result) != nil {
 		return errAdopterLost
 	}
 	return nil

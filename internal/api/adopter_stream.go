@@ -27,7 +27,7 @@ func (a *adopter) openStream(ctx context.Context, path string, query url.Values,
 	reader, writer := io.Pipe()
 	context.AfterFunc(ctx, func() { reader.Close() })
 	query.Set("account", name)
-	response, err := a.openRequest(ctx, http.MethodPost, path+"?"+query.Encode(), token, io.MultiReader(strings.NewReader(strings.Repeat("\n", openingLineCount)), reader))
+	response, err := a.openRequest(ctx, http.MethodPost, path+"?"+query.Encode(), token, io.MultiReader(strings.NewReader(ndjson.Opening), reader))
 	if err != nil {
 		watchdog.Stop()
 		cancel()
@@ -35,10 +35,10 @@ func (a *adopter) openStream(ctx context.Context, path string, query url.Values,
 	}
 	go func() {
 		defer handleEnd()
-		defer response.Close()
+		defer response.Body.Close()
 		defer cancel()
 		defer watchdog.Stop()
-		lines := bufio.NewScanner(response)
+		lines := bufio.NewScanner(response.Body)
 		lines.Buffer(nil, maxAdopterLineSize)
 		lines.Split(ndjson.ScanCompleteLines)
 		for lines.Scan() {
@@ -47,5 +47,6 @@ func (a *adopter) openStream(ctx context.Context, path string, query url.Values,
 			watchdog.Reset(adopterSilenceTimeout)
 		}
 	}()
+	_, _ = io.WriteString(writer, ndjson.FormatNonceLine(response.Header)) // after a failure, later writes fail too
 	return writer, nil
 }

@@ -113,6 +113,8 @@ func parseUnicodeEscape(text []byte) rune {
 	return rune(unit)
 }
 
+var errIncompleteBody = message.Refuse(message.CodeInvalid, "the request body is incomplete")
+
 // minProgressSize is how much of a request body restarts requestTimeout.
 const minProgressSize = 32 << 10
 
@@ -141,7 +143,7 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, erro
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(headerTimeout)) // it has passed too, or is about to
 		return nil, message.RefuseTemporarily(message.CodeNotReady, "timeout: neither the end of the request body nor %d more bytes arrived within %v", minProgressSize, requestTimeout)
 	} else if err != nil {
-		return nil, message.Refuse(message.CodeInvalid, "the request body is incomplete")
+		return nil, errIncompleteBody
 	}
 	return body, nil
 }

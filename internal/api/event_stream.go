@@ -87,7 +87,7 @@ func (h *Handler) serveEventStream(w http.ResponseWriter, r *http.Request, opene
 	if err != nil {
 		return err
 	}
-	response, body, err := h.openResponseStream(w, r, eventLines)
+	response, body, err := h.openCommandStream(w, r, opener)
 	if err != nil {
 		return err
 	}

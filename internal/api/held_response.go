@@ -1,7 +1,6 @@
 package api
 
 import (
-	"errors"
 	"io"
 	"sync/atomic"
 	"time"
@@ -18,13 +17,11 @@ const (
 	maxHeldSize = 16 << 20
 )
 
-const openStreamAdvice = "to keep a stream open, write four blank lines, and no other line until the response header has arrived"
-
 var errLineAfterResponse = message.RefuseTemporarily(message.CodeNotReady,
 	"the line was read after the response had started, when a proxy can discard parts of a request; "+
 		"the stream ends here, so resend this line and the later ones on a new one; "+openStreamAdvice)
 
-// heldResponse is the carrier of a send stream whose client has not promised to wait for the response header.
+// heldResponse is the carrier of a send stream without ndjson.Opening.
 //
 // Once a response starts, a half-duplex proxy discards parts of the request, and the rest looks like a valid
 // stream: results would answer other lines, and the halves of two lines would form a message. Nothing in a request
@@ -65,12 +62,7 @@ func (c *heldResponse) submitLines(lines *submitter, body io.Reader, hasKnownLen
 	pause := time.AfterFunc(pauseTimeout, release)
 	defer pause.Stop()
 	// A release that follows this check also follows the read of the batch, so it cannot have damaged it.
-	err := submitBody(lines, pauseReader{body, pause}, func() bool { return !c.isReleased.Load() })
-	if errors.Is(err, errLineAfterResponse) {
-		// Closing a connection with unread data resets it, which can discard the results on their way.
-		defer time.AfterFunc(pauseTimeout, func() { lines.stream.interruptRead(false) }).Stop()
-		_, _ = io.Copy(io.Discard, body)
-	}
+	_ = submitBody(lines, pauseReader{body, pause}, func() bool { return !c.isReleased.Load() })
 	release()
 }
 

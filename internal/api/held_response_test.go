@@ -20,13 +20,18 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/ndjson"
 )
 
 // openChunkedStream starts a send stream, and returns its connection and the writer of its body.
 func openChunkedStream(t *testing.T, dial func() net.Conn) (net.Conn, io.WriteCloser) {
+	return openChunkedRequest(t, dial, "messages", "curl")
+}
+
+func openChunkedRequest(t *testing.T, dial func() net.Conn, streamName, userAgent string) (net.Conn, io.WriteCloser) {
 	connection := dial()
-	_, err := fmt.Fprintf(connection, "POST /v1/streams/messages?account=alice HTTP/1.1\r\nHost: localhost\r\n"+
-		"Authorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n\r\n", apitest.DeriveToken("alice"))
+	_, err := fmt.Fprintf(connection, "POST /v1/streams/%s?account=alice HTTP/1.1\r\nHost: localhost\r\nUser-Agent: %s\r\n"+
+		"Authorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n\r\n", streamName, userAgent, apitest.DeriveToken("alice"))
 	apitest.RequireNoError(t, err)
 	return connection, httputil.NewChunkedWriter(connection)
 }
@@ -132,6 +137,7 @@ func TestOnlyAnAnnouncedSendStreamStaysOpen(t *testing.T) {
 			delay := time.Since(start)
 			go func() {
 				opening.Wait()
+				_, _ = io.WriteString(body, ndjson.FormatNonceLine(response.Header))
 				_, _ = io.WriteString(body, formatLine("later"))
 				_, _ = io.WriteString(connection, "0\r\n\r\n")
 			}()

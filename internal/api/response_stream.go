@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bufio"
 	"bytes"
 	"io"
 	"net/http"
@@ -11,9 +10,6 @@ import (
 
 // maxBufferedBodySize is the largest request body of a stream that is read before the response starts.
 const maxBufferedBodySize = 1 << 20
-
-// openingLineCount exceeds the number of keepalives that fit in requestTimeout.
-const openingLineCount = 4
 
 // isFullDuplex reports whether the response to a stream's request may start before its body has ended.
 // Otherwise the body is read first, because a proxy may drop what follows the start of the response.
@@ -25,28 +21,6 @@ var proxyHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-
 
 func hasProxyHeader(r *http.Request) bool {
 	return slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" })
-}
-
-// isAwaitingResponse reports whether the body has openingLineCount blank lines and nothing else so far. That is how a client
-// promises to write nothing else until the response header has arrived, which shows that every proxy passes both directions.
-// It consumes nothing: a later read gets the same bytes, and the same error.
-func isAwaitingResponse(r *http.Request) (bool, error) {
-	reader := bufio.NewReader(r.Body)
-	r.Body = struct {
-		io.Reader
-		io.Closer
-	}{reader, r.Body}
-	for {
-		if _, err := reader.Peek(reader.Buffered() + 1); err != nil {
-			return false, err
-		}
-		received, _ := reader.Peek(reader.Buffered())
-		if len(bytes.Trim(received, "\r\n")) > 0 {
-			return false, nil
-		} else if bytes.Count(received, []byte("\n")) >= openingLineCount {
-			return true, nil
-		}
-	}
 }
 
 // enableFullDuplex lets handle respond, with an error too, before the request body has ended.
@@ -74,35 +48,37 @@ type responseCarrier struct {
 	hasStarted   bool
 }
 
-// openResponseStream writes the response header of a stream of events, and returns the stream and the request body.
-//
-// Commands get no confirmation, and a cursor is checked against its account, so a proxy that discards some cannot cause a
-// wrong result. It would leave subscriptions out, so the request of a known proxy is read whole unless its client waits.
+// openResponseStream writes the response header of a stream whose request is read whole first, and returns the stream and that body.
 func (h *Handler) openResponseStream(w http.ResponseWriter, r *http.Request, format *framing) (*stream, io.Reader, error) {
-	staysOpen := isFullDuplex(r)
-	if staysOpen && hasProxyHeader(r) {
-		staysOpen, _ = isAwaitingResponse(r)
-	}
-	below, body, err := h.prepareResponse(w, r, format, staysOpen)
+	body, err := readBody(w, r, maxBufferedBodySize)
 	if err != nil {
 		return nil, nil, err
 	}
-	return h.startResponse(below, format), body, nil
+	return h.startResponse(h.prepareResponse(w, r, format, false), format), bytes.NewReader(body), nil
 }
 
-// prepareResponse returns the carrier of a stream and the request body, which it reads whole unless staysOpen.
-func (h *Handler) prepareResponse(w http.ResponseWriter, r *http.Request, format *framing, staysOpen bool) (carrier, io.Reader, error) {
-	below := &responseCarrier{handler: h, writer: w, controller: http.NewResponseController(w), isFullDuplex: staysOpen}
-	body := io.Reader(r.Body)
-	if !staysOpen {
-		buffered, err := readBody(w, r, maxBufferedBodySize)
-		if err != nil {
-			return nil, nil, err
-		}
-		body = bytes.NewReader(buffered)
-	} else if r.Header.Get("Expect") != "" && format.hasEvents { // the first read of a send stream has done this
-		w.WriteHeader(http.StatusContinue) // a client that gets the final status first sends no body
+// openCommandStream writes the response header of a stream of events, and returns the stream and the request body. Commands
+// get no confirmation, so a client would not notice a lost one: a request without an opening must end before the response starts.
+func (h *Handler) openCommandStream(w http.ResponseWriter, r *http.Request, opener caller) (*stream, io.Reader, error) {
+	if !isFullDuplex(r) {
+		return h.openResponseStream(w, r, eventLines)
 	}
+	isOpen, err := readOpening(w, r)
+	source := io.Reader(r.Body)
+	if err == nil && !isOpen {
+		var body []byte
+		body, err = readFiniteBody(w, r, opener.reservation)
+		source = bytes.NewReader(body)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return h.startResponse(h.prepareResponse(w, r, eventLines, isOpen), eventLines), source, nil
+}
+
+// prepareResponse returns the carrier of a stream. staysOpen means that the request body has not been read whole.
+func (h *Handler) prepareResponse(w http.ResponseWriter, r *http.Request, format *framing, staysOpen bool) carrier {
+	below := &responseCarrier{handler: h, writer: w, controller: http.NewResponseController(w), isFullDuplex: staysOpen}
 	w.Header().Set("Content-Type", format.contentType)
 	w.Header().Set("X-Accel-Buffering", "no")
 	if r.ProtoMajor == 1 && (staysOpen || format.hasEvents) {
@@ -110,7 +86,7 @@ func (h *Handler) prepareResponse(w http.ResponseWriter, r *http.Request, format
 		w.Header().Set("Transfer-Encoding", "identity")
 	}
 	_ = below.controller.SetReadDeadline(time.Time{})
-	return below, body, nil
+	return below
 }
 
 func (h *Handler) startResponse(below carrier, format *framing) *stream {

@@ -1,42 +1,37 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
-	"os"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/ndjson"
 )
 
-// openingTimeout bounds the wait for a send stream's first line or its opening blank lines. A client
-// that waits for the response header without them would otherwise wait for requestTimeout.
-const openingTimeout = 3 * time.Second
-
-var (
-	errLineTooLong = message.Refuse(message.CodeTooLarge, "the line exceeds the limit of %d bytes; the stream ends here", ndjson.MaxLineSize)
-	errNoOpening   = message.RefuseTemporarily(message.CodeNotReady, "timeout: the request has no line after %v; %s", openingTimeout, openStreamAdvice)
-)
+var errLineTooLong = message.Refuse(message.CodeTooLarge, "the line exceeds the limit of %d bytes; the stream ends here", ndjson.MaxLineSize)
 
 // serveSendStream accepts a line only if no proxy can have discarded an earlier part of the request: if it was
-// read before the response started, or its client wrote it after the response header had arrived.
+// read before the response started, or follows the response's nonce.
 func (h *Handler) serveSendStream(w http.ResponseWriter, r *http.Request, opener caller) error {
-	needsHold := false
+	body, needsHold := io.Reader(nil), false
 	if isFullDuplex(r) {
 		findConnection(r).enableReadAhead()
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(openingTimeout))
-		isAwaiting, err := isAwaitingResponse(r)
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			return errNoOpening
+		isOpen, err := readOpening(w, r)
+		if err != nil {
+			return err
 		}
-		needsHold = !isAwaiting
+		body, needsHold = r.Body, !isOpen
+	} else {
+		buffered, err := readBody(w, r, maxBufferedBodySize)
+		if err != nil {
+			return err
+		}
+		body = bytes.NewReader(buffered)
 	}
-	below, body, err := h.prepareResponse(w, r, resultLines, isFullDuplex(r))
-	if err != nil {
-		return err
-	}
+	below := h.prepareResponse(w, r, resultLines, isFullDuplex(r))
 	held := &heldResponse{carrier: below, reservation: opener.reservation}
 	if needsHold {
 		below = held
@@ -68,7 +63,14 @@ func submitBody(lines *submitter, body io.Reader, isIntact func() bool) (err err
 			err = lines.submitLines(texts)
 		case isTooLong:
 			lines.refuseLine(errLineTooLong)
+		case errors.Is(err, errNoNonce):
+			lines.refuseLine(err)
 		}
+	}
+	if errors.Is(err, errLineAfterResponse) || errors.Is(err, errNoNonce) {
+		// Closing a connection with unread data resets it, which can discard the results on their way.
+		defer time.AfterFunc(pauseTimeout, func() { lines.stream.interruptRead(false) }).Stop()
+		_, _ = io.Copy(io.Discard, body)
 	}
 	return err
 }

@@ -95,8 +95,8 @@ class Reader:
                     status = await connection.read_header()
                 else:
                     await connection.send_header("POST", "/v1/streams/events?account=" + self.user.handle, self.token, "Transfer-Encoding: chunked\r\n")
+                    status = await connection.open_stream()
                     connection.write_line({"op": "subscribe", "account": self.user.handle, "token": self.token, **({"cursor": self.cursor} if self.cursor else {})})
-                    status = await connection.read_header()
                 if status not in (101, 200):
                     return self.store_error(status, await connection.read_body())
                 while True:
@@ -174,8 +174,7 @@ async def send_batch(user, messages, mode):
                 else:
                     await connection.send_header("POST", "/v1/streams/messages?account=" + user.handle, token, "Transfer-Encoding: chunked\r\n")
                 if mode == "stream":
-                    connection.writer.write(b"4\r\n\n\n\n\n\r\n")
-                    status = await connection.read_header()
+                    status = await connection.open_stream()
                 if mode == "batch" or status in (101, 200):
                     remainder, gap = (0, {}), random.choice((0, 0, 0.03))
                     for message in messages:
