@@ -8,7 +8,7 @@ const retryTimeoutMillis = 4 * 60 * 1000; // less than the time for which a rela
 const eventsTimeoutMillis = 15000;
 const retryDelayMillis = 1000;
 const maxRetryDelayMillis = 10000; // the cause of a refusal can end before its retry_after_ms
-const maxOpenAttempts = 64; // bounds the connections, and the work in one turn of the event loop
+const maxOpenAttempts = 32; // bounds the connections, and the work in one turn of the event loop
 const generatedKeyPrefix = "generated_"; // as in the Go client
 
 // A relay that has lost the idempotency keys of an account also refuses its earlier tokens.
@@ -71,6 +71,8 @@ export class Outbox {
   readonly #attemptedEntries = new Set<OutboxEntry>();
   readonly #delays = new Map<OutboxEntry, AbortController>();
   readonly #failureCounts = new WeakMap<OutboxEntry, number>(); // of consecutive requests without a response
+  readonly #keyPrefix = generatedKeyPrefix + crypto.getRandomValues(new Uint32Array(4)).join("-");
+  #generatedKeyCount = 0;
 
   constructor(account: Account, options: OutboxOptions = {}) {
     this.#account = account;
@@ -96,7 +98,7 @@ export class Outbox {
 
   /** A message with an idempotency_key may repeat an earlier one, so it starts with mayBeSent. */
   addMessage(message: Message): OutboxEntry {
-    const key = message.idempotency_key ?? generatedKeyPrefix + crypto.getRandomValues(new Uint32Array(4)).join("-");
+    const key = message.idempotency_key ?? `${this.#keyPrefix}-${++this.#generatedKeyCount}`;
     const entry: OutboxEntry = { message: { ...message, idempotency_key: key }, state: "sending", isInFlight: false };
     if (message.idempotency_key) Object.assign(entry, { mayBeSent: true, hasUncheckedKey: !key.startsWith(generatedKeyPrefix), tokenID: this.#account.tokenID });
     if (this.#options.tagsContentType) entry.message.content_type = `${message.content_type ?? "text/plain"}; id=${key}`;

@@ -26,6 +26,7 @@ export class SequenceQueue<T> {
   insertItems(items: T[]): void {
     const added = items.map((item) => ({ item, sequence: this.#getSequence(item) ?? 0 })), firstSequence = added[0]?.sequence ?? Infinity;
     const startIndex = Math.max(this.#firstIndex, this.#slots.findLastIndex(({ sequence }) => sequence <= firstSequence) + 1);
-    for (const slot of this.#slots.splice(startIndex).concat(added).sort((a, b) => a.sequence - b.sequence)) this.#slots.push(slot);
+    const tail = startIndex < this.#slots.length ? this.#slots.splice(startIndex).concat(added).sort((a, b) => a.sequence - b.sequence) : added;
+    for (const slot of tail) this.#slots.push(slot);
   }
 }

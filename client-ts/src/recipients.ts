@@ -5,7 +5,7 @@ interface Entry {
   message: Pick<Message, "to">;
 }
 
-export const listRecipients = ({ message }: Entry): string[] => [message.to].flat();
+export const listRecipients = ({ message }: Entry): string[] => (Array.isArray(message.to) ? message.to : [message.to]);
 
 /** A relay takes the names with equal results for one. */
 const normalizeName = (name: string): string => (isAccountID(name) ? name.toLowerCase() : name.normalize());
@@ -17,6 +17,7 @@ export class RecipientQueues<T extends Entry> {
   readonly #sequences = new Map<T, number>();
   readonly #queues = new Map<string, SequenceQueue<T>>(); // by normalized name
   readonly #entriesWithHandle = new SequenceQueue<T>((entry) => (hasHandle(entry) ? this.#sequences.get(entry) : undefined));
+  readonly #getSequence = (entry: T) => this.#sequences.get(entry);
   #addedCount = 0;
 
   listEntries(): T[] {
@@ -40,7 +41,7 @@ export class RecipientQueues<T extends Entry> {
 
   /** Returns the first entry of each recipient of entry. */
   listFirstEntries(entry: T): T[] {
-    return listRecipients(entry).flatMap((name) => this.#queues.get(normalizeName(name))?.getFirst() ?? []);
+    return listRecipients(entry).map((name) => this.#queues.get(normalizeName(name))?.getFirst()).filter((first) => first !== undefined);
   }
 
   /** Returns the first entry that shares a recipient with entry, unless that is entry. */
@@ -74,8 +75,8 @@ export class RecipientQueues<T extends Entry> {
   }
 
   #insertEntries(name: string, entries: T[]): void {
-    const queue = this.#queues.get(normalizeName(name)) ?? new SequenceQueue<T>((entry) => this.#sequences.get(entry));
-    this.#queues.set(normalizeName(name), queue);
+    const normalized = normalizeName(name), queue = this.#queues.get(normalized) ?? new SequenceQueue(this.#getSequence);
+    this.#queues.set(normalized, queue);
     queue.insertItems(entries);
   }
 }

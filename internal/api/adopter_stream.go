@@ -27,7 +27,7 @@ func (a *adopter) openStream(ctx context.Context, path string, query url.Values,
 	reader, writer := io.Pipe()
 	context.AfterFunc(ctx, func() { reader.Close() })
 	query.Set("account", name)
-	response, err := a.openRequest(ctx, http.MethodPost, path+"?"+query.Encode(), token, io.MultiReader(strings.NewReader(ndjson.Opening), reader))
+	response, err := a.openRequest(ctx, http.MethodPost, path+"?"+query.Encode(), token, io.MultiReader(strings.NewReader(ndjson.Opening), reader)) //nolint:bodyclose // the goroutine closes it
 	if err != nil {
 		watchdog.Stop()
 		cancel()

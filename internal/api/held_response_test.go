@@ -135,9 +135,10 @@ func TestOnlyAnAnnouncedSendStreamStaysOpen(t *testing.T) {
 			apitest.RequireNoError(t, err)
 			defer response.Body.Close()
 			delay := time.Since(start)
+			nonceLine := ndjson.FormatNonceLine(response.Header)
 			go func() {
 				opening.Wait()
-				_, _ = io.WriteString(body, ndjson.FormatNonceLine(response.Header))
+				_, _ = io.WriteString(body, nonceLine)
 				_, _ = io.WriteString(body, formatLine("later"))
 				_, _ = io.WriteString(connection, "0\r\n\r\n")
 			}()

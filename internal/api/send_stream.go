@@ -16,7 +16,8 @@ var errLineTooLong = message.Refuse(message.CodeTooLarge, "the line exceeds the 
 // serveSendStream accepts a line only if no proxy can have discarded an earlier part of the request: if it was
 // read before the response started, or follows the response's nonce.
 func (h *Handler) serveSendStream(w http.ResponseWriter, r *http.Request, opener caller) error {
-	body, needsHold := io.Reader(nil), false
+	var body io.Reader
+	needsHold := false
 	if isFullDuplex(r) {
 		findConnection(r).enableReadAhead()
 		isOpen, err := readOpening(w, r)

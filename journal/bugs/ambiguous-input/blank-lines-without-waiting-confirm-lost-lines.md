@@ -5,4 +5,4 @@
 - **Cause.** Four blank lines were a promise to wait for the response header, which the relay could not verify.
 - **Fix.** The header has a [nonce](../../send-streams-behind-proxies.md#the-nonce), which the next line must repeat. Any other line gets 400 with the advice, and ends the stream.
 - **Cost.** A client that opens a stream itself must write one more line. The Go client and an adopted relay of dc4c931b still work, and wait 1 s for each header.
-- **Test.** `TestLineAfterTheResponseNeedsTheNonce`, which fails without the fix.
+- **Test.** `TestLineAfterTheResponseNeedsTheNonce` and `scenarios/blank-lines-without-waiting-confirm-lost-lines`, each of which fails without the fix.

@@ -67,7 +67,8 @@ export class EventFeed {
     }
     /** Lets the relay free the events up to cursor, which the application has stored. It costs a disk sync, so call it every few seconds. */
     async acknowledge(cursor) {
-        await this.#account.postRequest("/events/ack", { cursor });
+        const { relay, path, token } = this.#account;
+        await relay.call("POST", `${path}/events/ack`, token, { cursor }, { isIdempotent: true });
     }
     /** Makes follow start again after the token's last acknowledgement. */
     restart() {

@@ -5,7 +5,7 @@ const retryTimeoutMillis = 4 * 60 * 1000; // less than the time for which a rela
 const eventsTimeoutMillis = 15000;
 const retryDelayMillis = 1000;
 const maxRetryDelayMillis = 10000; // the cause of a refusal can end before its retry_after_ms
-const maxOpenAttempts = 64; // bounds the connections, and the work in one turn of the event loop
+const maxOpenAttempts = 32; // bounds the connections, and the work in one turn of the event loop
 const generatedKeyPrefix = "generated_"; // as in the Go client
 // A relay that has lost the idempotency keys of an account also refuses its earlier tokens.
 const otherTokenText = "The relay did not confirm it before you signed in with another token.";
@@ -24,6 +24,8 @@ export class Outbox {
     #attemptedEntries = new Set();
     #delays = new Map();
     #failureCounts = new WeakMap(); // of consecutive requests without a response
+    #keyPrefix = generatedKeyPrefix + crypto.getRandomValues(new Uint32Array(4)).join("-");
+    #generatedKeyCount = 0;
     constructor(account, options = {}) {
         this.#account = account;
         this.#options = options;
@@ -50,7 +52,7 @@ export class Outbox {
     }
     /** A message with an idempotency_key may repeat an earlier one, so it starts with mayBeSent. */
     addMessage(message) {
-        const key = message.idempotency_key ?? generatedKeyPrefix + crypto.getRandomValues(new Uint32Array(4)).join("-");
+        const key = message.idempotency_key ?? `${this.#keyPrefix}-${++this.#generatedKeyCount}`;
         const entry = { message: { ...message, idempotency_key: key }, state: "sending", isInFlight: false };
         if (message.idempotency_key)
             Object.assign(entry, { mayBeSent: true, hasUncheckedKey: !key.startsWith(generatedKeyPrefix), tokenID: this.#account.tokenID });

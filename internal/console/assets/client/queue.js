@@ -23,7 +23,8 @@ export class SequenceQueue {
     insertItems(items) {
         const added = items.map((item) => ({ item, sequence: this.#getSequence(item) ?? 0 })), firstSequence = added[0]?.sequence ?? Infinity;
         const startIndex = Math.max(this.#firstIndex, this.#slots.findLastIndex(({ sequence }) => sequence <= firstSequence) + 1);
-        for (const slot of this.#slots.splice(startIndex).concat(added).sort((a, b) => a.sequence - b.sequence))
+        const tail = startIndex < this.#slots.length ? this.#slots.splice(startIndex).concat(added).sort((a, b) => a.sequence - b.sequence) : added;
+        for (const slot of tail)
             this.#slots.push(slot);
     }
 }

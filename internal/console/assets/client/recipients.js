@@ -1,6 +1,6 @@
 import { SequenceQueue } from "./queue.js";
 import { isAccountID } from "./types.js";
-export const listRecipients = ({ message }) => [message.to].flat();
+export const listRecipients = ({ message }) => (Array.isArray(message.to) ? message.to : [message.to]);
 /** A relay takes the names with equal results for one. */
 const normalizeName = (name) => (isAccountID(name) ? name.toLowerCase() : name.normalize());
 const hasHandle = (entry) => !listRecipients(entry).every(isAccountID);
@@ -9,6 +9,7 @@ export class RecipientQueues {
     #sequences = new Map();
     #queues = new Map(); // by normalized name
     #entriesWithHandle = new SequenceQueue((entry) => (hasHandle(entry) ? this.#sequences.get(entry) : undefined));
+    #getSequence = (entry) => this.#sequences.get(entry);
     #addedCount = 0;
     listEntries() {
         return [...this.#sequences.keys()];
@@ -31,7 +32,7 @@ export class RecipientQueues {
     }
     /** Returns the first entry of each recipient of entry. */
     listFirstEntries(entry) {
-        return listRecipients(entry).flatMap((name) => this.#queues.get(normalizeName(name))?.getFirst() ?? []);
+        return listRecipients(entry).map((name) => this.#queues.get(normalizeName(name))?.getFirst()).filter((first) => first !== undefined);
     }
     /** Returns the first entry that shares a recipient with entry, unless that is entry. */
     findPredecessor(entry) {
@@ -61,8 +62,8 @@ export class RecipientQueues {
         return (this.#sequences.get(a) ?? Infinity) < (this.#sequences.get(b) ?? Infinity);
     }
     #insertEntries(name, entries) {
-        const queue = this.#queues.get(normalizeName(name)) ?? new SequenceQueue((entry) => this.#sequences.get(entry));
-        this.#queues.set(normalizeName(name), queue);
+        const normalized = normalizeName(name), queue = this.#queues.get(normalized) ?? new SequenceQueue(this.#getSequence);
+        this.#queues.set(normalized, queue);
         queue.insertItems(entries);
     }
 }

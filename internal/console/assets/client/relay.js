@@ -79,15 +79,15 @@ export class Relay {
     getTime() {
         return Date.now() + this.#clockOffsetMillis;
     }
-    /** Makes any request of the HTTP API, and rejects with a RelayError. Only a GET is repeated, once, to reach another machine of a group. */
+    /** Makes any request of the HTTP API, and rejects with a RelayError. Only an idempotent one is repeated, once, to reach another machine of a group. */
     async call(method, path, token, body, options = {}) {
         // fetch rejects most other characters in a header with the error that it gives for a network failure.
         if (/[^!-~]/.test(token ?? ""))
             throw new RelayError("The token is not valid: it has a space, or a character that is not printable ASCII.", { status: 401, code: "unauthorized" });
-        const { timeoutMillis = requestTimeoutMillis, controller = new AbortController(), waitMillis, failureCount, ...fetchOptions } = options;
+        const { timeoutMillis = requestTimeoutMillis, controller = new AbortController(), waitMillis, failureCount, isIdempotent = method === "GET", ...fetchOptions } = options;
         const request = { method, headers: token ? { Authorization: `Bearer ${token}` } : {}, body: body === undefined ? null : JSON.stringify(body), ...fetchOptions };
         const runRequest = (attempt, timing) => this.#machines.runRequest(attempt, timing, (url, handleResponse) => this.#exchangeJSON(url + path, request, timeoutMillis, attempt, handleResponse));
-        if (method !== "GET" || options.controller)
+        if (!isIdempotent || options.controller)
             return runRequest(controller, { waitMillis, failureCount });
         const firstURL = this.#machines.url;
         const [result, error] = await captureError(runRequest(controller, { waitMillis, failureCount: failureCount ?? 0 }));
