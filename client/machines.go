@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -58,6 +59,7 @@ type machineSet struct {
 	requiresTLS   bool
 	isGroup       atomic.Bool
 	reviews       singleflight.Group
+	answerCount   atomic.Uint64 // of probes
 
 	mutex         sync.Mutex
 	current       *machine
@@ -100,11 +102,11 @@ func (m *machine) markHeard() { m.lastHeard.Store(new(time.Now())) }
 // openFunc starts a request at the machine with that URL. It returns the response's header also with an error, if there is one.
 type openFunc func(ctx context.Context, machineURL string) (io.ReadCloser, http.Header, error)
 
-// openRequest calls open for the current machine. If that cannot be dialled, and so has read nothing of the
+// openRequest calls open for the current machine. If that cannot be dialled or verified, and so has read nothing of the
 // request, it calls open once more for its replacement.
 func (s *machineSet) openRequest(ctx context.Context, open openFunc) (io.ReadCloser, error) {
 	for isFirst := true; ; isFirst = false {
-		m := s.acquireCurrent()
+		m, answerCount := s.acquireCurrent(), s.answerCount.Load()
 		body, err := s.openAt(ctx, m, open)
 		if refusal, isRefusal := errors.AsType[*Error](err); err == nil || !s.isGroup.Load() || isRefusal && refusal.Status < http.StatusBadGateway {
 			return body, err
@@ -112,6 +114,9 @@ func (s *machineSet) openRequest(ctx context.Context, open openFunc) (io.ReadClo
 		select {
 		case <-s.startReview(m):
 		case <-ctx.Done():
+		}
+		if isHandshakeFailure(err) && (m.usable.Err() != nil || s.answerCount.Load() != answerCount) {
+			err = fmt.Errorf("%w: %s", errNotConnected, err.Error()) // not wrapped: another machine has answered, so it is not permanent
 		}
 		if !isFirst || m.usable.Err() == nil || !isDialFailure(err) {
 			return nil, err
@@ -276,6 +281,7 @@ func (s *machineSet) probeMachine(ctx context.Context, url string, timeoutFactor
 	if err != nil || s.relayID != "" && s.relayID != home.RelayID {
 		return false, err
 	}
+	s.answerCount.Add(1)
 	s.relayID, s.timeoutFactor, s.listedURLs = home.RelayID, home.TimeoutFactor, nil
 	for _, listed := range home.URLs {
 		if normalized, err := normalizeURL(listed); err == nil && (!s.requiresTLS || strings.HasPrefix(normalized, "https:")) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"io"
@@ -21,6 +22,7 @@ type machineState string
 const (
 	stateServing    machineState = "serving"
 	stateKilled     machineState = "killed"
+	stateUntrusted  machineState = "with an expired certificate"
 	stateFrozen     machineState = "frozen"
 	stateLeaderless machineState = "leaderless"
 	stateBadGateway machineState = "behind a proxy without an upstream"
@@ -63,6 +65,8 @@ func (g *fakeGroup) RoundTrip(request *http.Request) (*http.Response, error) {
 	switch {
 	case state == stateKilled:
 		return nil, &net.OpError{Op: "dial", Err: errors.New("connection refused")}
+	case state == stateUntrusted:
+		return nil, &tls.CertificateVerificationError{Err: errors.New("the certificate has expired")}
 	case state == stateBadGateway:
 		response.StatusCode, response.Header, body = http.StatusBadGateway, http.Header{}, "Bad Gateway"
 	case state == stateFrozen, state == stateLeaderless && !isHome:
@@ -101,7 +105,7 @@ func connectToGroup(t *testing.T, baseURL string, urls ...string) (*fakeGroup, *
 
 func TestSendLeavesAFailedMachine(t *testing.T) {
 	for state, limit := range map[machineState]time.Duration{
-		stateKilled: 0, stateBadGateway: minRetryDelay, stateLeaderless: DefaultProbeInterval + minRetryDelay, stateFrozen: DefaultProbeInterval*5/2 + minRetryDelay,
+		stateKilled: 0, stateUntrusted: 0, stateBadGateway: minRetryDelay, stateLeaderless: DefaultProbeInterval + minRetryDelay, stateFrozen: DefaultProbeInterval*5/2 + minRetryDelay,
 	} {
 		t.Run(string(state), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -114,6 +118,19 @@ func TestSendLeavesAFailedMachine(t *testing.T) {
 					t.Errorf("machine %q saved the message after %s with error %v, expected c within %s", saved.ID, duration, err, limit)
 				}
 			})
+		})
+	}
+}
+
+func TestUntrustedCertificateIsPermanentOnlyIfNoMachineAnswers(t *testing.T) {
+	for state, expected := range map[machineState]bool{stateLeaderless: false, stateUntrusted: true} {
+		synctest.Test(t, func(t *testing.T) {
+			group, account := connectToGroup(t, "http://a", "http://a", "http://b")
+			group.setState("a", stateUntrusted)
+			group.setState("b", state)
+			if _, err := account.SendOnce(t.Context(), Message{To: "bob", Body: "second"}); err == nil || isPermanent(err) != expected {
+				t.Errorf("beside a machine that is %s the error is %v, expected it to be permanent: %t", state, err, expected)
+			}
 		})
 	}
 }

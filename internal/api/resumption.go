@@ -9,7 +9,7 @@ import (
 )
 
 // A browser's EventSource reconnects with its first URL, whose ticket has long expired, and stops for good at any status
-// but 200. The only thing that it updates is Last-Event-ID. So each write of a ticket's stream ends with an ID that
+// but 200. The only thing that it updates is Last-Event-ID. So each event and keepalive of a ticket's stream is followed by an ID that
 // holds the cursor and a resumption token, which extends that ticket. A URL alone, as in a log, still opens nothing after a minute.
 const (
 	// resumptionLifetime starts at the stream's last write. It is limited because some proxies log request headers.
@@ -24,7 +24,7 @@ func splitLastEventID(r *http.Request) (cursor, resumptionToken string) {
 	return cursor, resumptionToken
 }
 
-// resumableWriter adds the resumption ID to each write, which must consist of whole server-sent events. The ID is in a
+// resumableWriter adds the resumption ID to each block of a write, which must consist of whole server-sent events. The ID is in a
 // block without data, which dispatches no event, so the lastEventId that a page sees is always a plain cursor.
 type resumableWriter struct {
 	http.ResponseWriter
@@ -44,16 +44,18 @@ func (w *resumableWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter
 func (w *resumableWriter) Write(batch []byte) (int, error) {
 	const idField = "id: "
 	var output []byte
-	if bytes.HasPrefix(batch, []byte(serverSentEvents.prefix)) { // an event without an ID would inherit the resumption ID
-		output = fmt.Appendf(output, "%s%s\n", idField, w.cursor)
-	}
-	for line := range bytes.Lines(batch) {
-		if cursor, isID := bytes.CutPrefix(line, []byte(idField)); isID {
-			w.cursor = string(bytes.TrimSpace(cursor))
-		}
-	}
 	token := w.tickets.sealResumption(w.ticket, time.Now())
-	output = fmt.Appendf(output, "%s%s%s%s%s\n\n", batch, idField, w.cursor, resumptionSeparator, token)
+	for block := range bytes.SplitAfterSeq(batch, []byte(serverSentEvents.suffix)) { // a connection can break within a batch
+		if len(block) == 0 {
+			continue
+		} else if rest, hasID := bytes.CutPrefix(block, []byte(idField)); hasID {
+			cursor, _, _ := bytes.Cut(rest, []byte("\n"))
+			w.cursor = string(cursor)
+		} else if bytes.HasPrefix(block, []byte(serverSentEvents.prefix)) { // an event without an ID would inherit the resumption ID
+			output = fmt.Appendf(output, "%s%s\n", idField, w.cursor)
+		}
+		output = fmt.Appendf(output, "%s%s%s%s%s\n\n", block, idField, w.cursor, resumptionSeparator, token)
+	}
 	if _, err := w.ResponseWriter.Write(output); err != nil {
 		return 0, err
 	}
