@@ -435,7 +435,8 @@ paths:
       summary: Send messages of many accounts
       description: >-
         Each line is one value of the schema; blank lines are keepalives. A request is full-duplex if it starts with four
-        blank lines and has no other line until the response header has arrived. Any other gets its results when it ends,
+        blank lines. Its next line must then be {"nonce":"VALUE"}, with the value of the response header Hypermesh-Nonce, and
+        has no result; another gets 400 and ends the stream. Any other request gets its results when it ends,
         pauses for 1 s or, without a Content-Length, has lasted 10 s; a later line gets 503 and ends the stream.
       requestBody:
         required: true
@@ -454,7 +455,7 @@ paths:
       tags: [streams]
       summary: Stream the events of many accounts
       description: >-
-        Full-duplex. The response continues after the request body has ended.
+        Full-duplex if it starts as an open send stream does, and otherwise read whole first. The response continues after the request body has ended.
       parameters:
         - {$ref: '#/components/parameters/Types'}
         - name: initial_cursor
