@@ -1,13 +1,16 @@
 package delivery_test
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -227,6 +230,10 @@ func TestRunKeepsTheKeysOfAReplayFromAnEarlierStart(t *testing.T) {
 		}
 	}
 	deliver(64)
+	for checkpointCount := home.getCount("checkpoints"); home.getCount("checkpoints") == checkpointCount; {
+		recipient.deliverEach(sender, fmt.Sprint("at ", w.now))
+		readAndAcknowledge(sender, recipient)
+	}
 	follower := home.follower
 	w.hasFollowers, home.follower = false, nil
 	home.restart()
@@ -237,4 +244,26 @@ func TestRunKeepsTheKeysOfAReplayFromAnEarlierStart(t *testing.T) {
 	expectEqual(t, "history size", home.engine.Status().HistoryMessages, len(bodies))
 	sender.deliverEach(recipient, bodies...)
 	expectEqual(t, "repeated submissions", home.getCount("submissions_repeated"), len(bodies))
+}
+
+func TestUnreadablePairStopsTheEngineBeforeARecordHidesIt(t *testing.T) {
+	w, sender, recipient := newPair(t, setAgedLimits)
+	home := recipient.home
+	sender.deliverEach(recipient, "kept")
+	readAndAcknowledge(recipient)
+	position := home.log.end
+	sender.deliverEach(recipient, "late")
+	tail := home.loseTail(position)
+	for !home.engine.State.PairArchive().MayHaveArchivedPair(home.engine.State.FindAccount(recipient.account.ID), sender.account.ID) && w.now < clock.Instant(time.Hour) {
+		archivePair(t, recipient, w.users[2], w.users[5])
+	}
+	home.log.pageErr = errors.New("injected read error")
+	end := home.log.end
+	home.receiveLateTail(tail)
+	expectEqual(t, "error of the engine", errors.Is(home.engine.Err(), home.log.pageErr), true)
+	index := home.findLastRecord(func(stored *record.Record) bool {
+		pairSender, concernsPair := stored.GetPairSender()
+		return concernsPair && pairSender == sender.account.ID
+	})
+	expectBetween(t, "position of the pair's last record", home.log.positions[index], 0, end-1)
 }

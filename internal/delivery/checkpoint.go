@@ -87,24 +87,25 @@ func (c *compactor) findReplayStart(start, end store.Position) (replayStart stor
 	}
 	for count, searched := store.Position(2), end; count <= maxSearchedRepetitions && searched > start && replayStart == 0 && err == nil; count *= 4 {
 		from := c.Log.FindRecord(end - min(end-start, count*c.getRepetitionInterval()))
-		replayStart, err = c.searchCheckpointRecords(from, searched)
+		err = c.visitCheckpointRecords(from, searched, func(found store.Position) { replayStart = max(replayStart, found) })
 		searched = from
 	}
 	return max(start, replayStart), err
 }
 
-// searchCheckpointRecords returns the highest ReplayStart in [from, to), or 0.
-func (c *compactor) searchCheckpointRecords(from, to store.Position) (replayStart store.Position, err error) {
+// visitCheckpointRecords calls visit with the ReplayStart of each record of KindCheckpoint in [from, to).
+func (c *compactor) visitCheckpointRecords(from, to store.Position, visit func(replayStart store.Position)) error {
 	for position, found := from, &c.Buffers.Record; position < to; {
 		data, next, err := c.Log.Read(position, c.Buffers.Read)
 		if err == nil && record.PeekKind(data) == record.KindCheckpoint {
-			err = found.Decode(data)
-			replayStart = max(replayStart, found.ReplayStart)
+			if err = found.Decode(data); err == nil {
+				visit(found.ReplayStart)
+			}
 		}
 		if err != nil {
-			return 0, fmt.Errorf("read log position %d: %w", position, err)
+			return fmt.Errorf("read log position %d: %w", position, err)
 		}
 		c.Buffers.Read, position = data, next
 	}
-	return replayStart, nil
+	return nil
 }

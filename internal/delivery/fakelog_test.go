@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -24,6 +25,7 @@ type fakeLog struct {
 	capacity                          int64                   // 0 is unlimited
 	compactionBudget                  int64                   // of each pass; 0 is unlimited
 	loaded                            map[store.Position]bool // nil keeps every record in memory
+	pageErr                           error                   // of every page of the archive
 	readCount, coldReadCount          int
 	flushAt                           clock.Instant
 }
@@ -140,6 +142,9 @@ func (l *fakeLog) Read(position store.Position, buffer []byte) ([]byte, store.Po
 		l.coldReadCount++
 	}
 	data := l.records[index].data
+	if l.pageErr != nil && record.PeekKind(data) == record.KindPage {
+		return nil, 0, l.pageErr
+	}
 	return append(buffer[:0], data...), position + store.Position(len(data)+fakeRecordOverhead), nil
 }
 

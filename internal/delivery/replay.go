@@ -74,14 +74,20 @@ func (e *Engine) ReplayRecords(now clock.Instant, maxCount int) (isComplete bool
 	return e.replayer.replayRecords(now, min(e.Log.Committed(), e.Log.End()), maxCount)
 }
 
+// beginReplay takes the log's start, and that or the mark of a checkpoint.
+func (r *replayer) beginReplay(start, replayStart store.Position) {
+	r.phase, r.batch, r.next = replayCatchingUp, &replayBatch{}, replayStart
+	r.followTrim(start)
+}
+
 func (r *replayer) replayRecords(now clock.Instant, end store.Position, maxCount int) (isComplete bool, err error) {
 	start := r.Log.Start()
 	if r.phase == replayNotStarted {
-		r.phase, r.batch = replayCatchingUp, &replayBatch{}
-		r.followTrim(start)
-		if r.next, err = r.compactor.findReplayStart(start, end); err != nil {
+		replayStart, err := r.compactor.findReplayStart(start, end)
+		if err != nil {
 			return false, err
 		}
+		r.beginReplay(start, replayStart)
 	}
 	if r.next < start {
 		return false, fmt.Errorf("%w: it starts at position %d, the next record is at %d", ErrReplayOvertaken, start, r.next)

@@ -339,7 +339,7 @@ func (r *testRelay) start() {
 	r.world.check(r.engine.Promote(r.world.now))
 }
 
-// checkReplay compares the live state with a replay. The interval grows with the log and the number of checks, so that
+// checkReplay compares the states of the engine and its follower with replays. The interval grows with the log and the number of checks, so that
 // a long test pays for few.
 func (r *testRelay) checkReplay() {
 	log := &r.log
@@ -349,8 +349,10 @@ func (r *testRelay) checkReplay() {
 	}
 	r.checkedEnd = log.end
 	coldReadCount := log.coldReadCount
-	if err := r.engine.CheckReplay(r.world.now); err != nil {
-		r.world.t.Errorf("relay %d: %v", r.index, err)
+	for _, engine := range r.listEngines() {
+		if err := engine.CheckReplay(r.world.now); err != nil {
+			r.world.t.Errorf("relay %d, promoted %t: %v", r.index, engine.IsPromoted(), err)
+		}
 	}
 	log.coldReadCount = coldReadCount
 }

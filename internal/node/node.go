@@ -275,5 +275,8 @@ func (n *Node) Err() error {
 	if err := n.Replication.Err(); err != nil {
 		return err
 	}
+	if n.Delivery != nil && n.Delivery.Err() != nil {
+		return n.Delivery.Err()
+	}
 	return n.err
 }

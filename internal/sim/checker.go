@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/lab/history"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
@@ -34,6 +35,8 @@ type checker struct {
 	retried    []*messageState
 	tokens     []*issuedToken
 	violations []string
+	// Beyond Limits.FailedMessages, the oldest failures end as forgotten. The history expects a settlement of each.
+	failureCount, forgottenCount int
 	// autoRetrySends holds the sends that their relay may repeat in a later epoch.
 	autoRetrySends map[history.Number]*autoRetrySend
 }
@@ -71,6 +74,7 @@ type messageState struct {
 	outcome             message.Outcome // in the sender's latest notice
 
 	hasAutoRetry bool
+	isForgotten  bool
 	isOverdue    bool // a failure notice has had retry_until
 	isLate       bool // it has arrived in a later epoch than it was saved in
 
@@ -204,6 +208,12 @@ func (w *world) recordEvent(offset time.Duration, account workload.Account, even
 		if !event.RetryUntil.IsZero() && m.scheduledAt != 0 && !m.hasAutoRetry && !w.mayLackAge(account, m.scheduledAt, offset) {
 			w.checker.addViolation("P1: message %s has a provisional notice at %v, although its relay knows its age", m.id, offset)
 		}
+		if event.Type == message.EventFailed && m.outcome == "" {
+			w.checker.failureCount++
+		} else if event.Reason == record.ReasonForgotten.String() && m.isRecipientHosted && !m.isRetried && !m.isForgotten {
+			m.isForgotten = true
+			w.checker.forgottenCount++
+		}
 		m.outcome, m.isOverdue = event.Outcome, m.isOverdue || !event.RetryUntil.IsZero()
 	}
 	if m.isRetrySubmitted && (event.Type == message.EventDelivered || event.Type == message.EventFailed) {
@@ -229,7 +239,7 @@ func (w *world) mayLackAge(sender workload.Account, scheduledAt, offset time.Dur
 
 // countPendingMessages returns the number of messages whose senders still expect a notice.
 func (w *world) countPendingMessages() int {
-	count := w.recorder.PendingCount()
+	count := w.recorder.PendingCount() - min(w.checker.forgottenCount, max(0, w.checker.failureCount-w.plan.Limits.Delivery.FailedMessages))
 	for _, m := range w.checker.retried {
 		if m.isPendingInHistory {
 			count--
@@ -315,7 +325,17 @@ func (c *checker) checkCounters(counts map[string]uint64) {
 	}
 }
 
-// checkReplay compares the durable state of each running shard with a replay of its log. An injected disk fault can
+// checkReplays checks every shard of every relay, and every leader and follower of a group.
+func (w *world) checkReplays() {
+	for _, r := range w.relays {
+		r.checkReplay()
+		for checked := range r.machine.listMembers() {
+			checked.term.checkReplay()
+		}
+	}
+}
+
+// checkReplay compares the durable state of each running shard with replays of its log. An injected disk fault can
 // prevent the replay, which the relay's next start then has to handle.
 func (r *relay) checkReplay() {
 	for _, s := range r.running {

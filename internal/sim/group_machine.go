@@ -87,6 +87,7 @@ func (m *machine) openMember(shardIndex int, id group.MemberID) (err error) {
 		m.members[shardIndex] = nil
 	}
 	r, limits, name := m.relay, group.DefaultLimits(), fmt.Sprintf(logNameFormat, shardIndex, id)
+	limits.MaxLogBytes = r.world.plan.Limits.Replica.MaxLogBytes
 	limits.MinSegmentBytes, limits.MaxSegmentBytes = r.world.plan.Limits.Replica.MinSegmentBytes, r.world.plan.Limits.Replica.MaxSegmentBytes
 	m.marks[name] = cmp.Or(m.marks[name], &mark{relay: r})
 	opened := &member{machine: m, shard: m.group.shards[shardIndex], id: id}

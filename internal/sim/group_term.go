@@ -113,17 +113,25 @@ func (t *term) startNode(now clock.Instant) (err error) {
 	return err
 }
 
+// checkReplay is relay.checkReplay for a leader or a follower. It accepts a nil t.
+func (t *term) checkReplay() {
+	if t == nil || t.log.Err() != nil {
+		return
+	}
+	r := t.member.machine.relay
+	if err := t.standby.CheckReplay(r.Now()); errors.Is(err, state.ErrDiverged) || err != nil && !r.isDamaged {
+		r.reportViolation("replay: shard %d of the group on relay %d: %v", t.member.shard.index, r.Index, err)
+	}
+}
+
 // closeTerm also runs when the process ends. A leader that is deposed has to withdraw its node.
 func (m *member) closeTerm() {
 	t, r, s := m.term, m.machine.relay, m.shard
+	t.checkReplay()
 	if m.term = nil; t == nil || t.node == nil {
 		return
 	}
-	if t.log.Err() == nil {
-		if err := t.node.Delivery.CheckReplay(r.Now()); errors.Is(err, state.ErrDiverged) || err != nil && !r.isDamaged {
-			r.reportViolation("replay: shard %d of the group on relay %d: %v", s.index, r.Index, err)
-		}
-	} else {
+	if t.log.Err() != nil {
 		r.links.Detach(r.Now(), t.node.Links)
 	}
 	if peers := t.node.Overlay.ListPeers(); len(peers) > 0 {

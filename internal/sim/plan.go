@@ -59,6 +59,8 @@ type Plan struct {
 	// QuietAt, if positive, is the offset by which every fault has ended and every relay has had
 	// time to embed the last epoch. It enables the liveness checks.
 	QuietAt time.Duration
+	// ReplayCheckInterval, if positive, compares the states with replays that often, and not only at each stop and at the end.
+	ReplayCheckInterval time.Duration
 }
 
 // RelayProfile describes a relay's machine.

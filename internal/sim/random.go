@@ -49,6 +49,9 @@ func NewRandomPlan(seed uint64) *Plan {
 	g.drawEnvironment()
 	g.scaleLimits()
 	switch {
+	case seed >= FirstLimitSeed:
+		g.addLimitFaults()
+		return g.plan
 	case seed >= FirstSignUpSeed:
 		g.addSignUpFaults()
 	case seed >= FirstGroupSeed:
@@ -62,14 +65,13 @@ func NewRandomPlan(seed uint64) *Plan {
 	default:
 		g.addRelayFaults()
 	}
-	slices.SortStableFunc(g.load.Faults, func(a, b workload.Fault) int { return cmp.Compare(a.Offset, b.Offset) })
 	g.orphanEpochs()
 	g.plan.QuietAt = g.computeQuietOffset()
 	g.addSends(0, faultPeriod, 150)
 	g.addSends(0, g.plan.QuietAt+recoveryTimeout, 50)
 	g.addSends(g.plan.QuietAt+recoveryTimeout, 2*time.Second, 30)
 	g.load.Trace = slices.DeleteFunc(g.load.Trace, g.isNearReplacement)
-	slices.SortStableFunc(g.load.Trace, func(a, b workload.Send) int { return cmp.Compare(a.OffsetMS, b.OffsetMS) })
+	g.sortWorkload()
 	if hasLists {
 		g.addRecipients()
 	}

@@ -173,6 +173,9 @@ func (w *world) runTrace(ctx context.Context) {
 		end = max(end, w.plan.QuietAt+recoveryTimeout)
 		w.network.After(w.plan.QuietAt+recoveryTimeout, w.checkRelaysReady)
 	}
+	for offset := w.plan.ReplayCheckInterval; 0 < offset && offset < end; offset += w.plan.ReplayCheckInterval {
+		w.network.After(offset, w.checkReplays)
+	}
 	isDrained := w.runUntil(ctx, end+drainTimeout, func() bool {
 		w.scheduleSends()
 		w.checkTokens(false)

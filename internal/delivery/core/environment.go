@@ -35,6 +35,7 @@ type Environment struct {
 	Buffers    Buffers
 
 	getRecordVersion func() record.Version
+	err              error           // see EventLog.StopOnError
 	archiveBuffers   *archiveBuffers // nil until it is needed
 }
 

@@ -48,6 +48,10 @@ func newSimilarityKey(subject *protocol.Descriptor, kind record.Kind, eventType 
 }
 
 func (l *EventLog) appendEncoded(now clock.Instant, encoded []byte, urgent bool, key similarityKey) store.Position {
+	if l.err != nil {
+		l.Commits.UrgentEnd = store.MaxPosition
+		return store.MaxPosition - 1 // which is never committed
+	}
 	similar, hasKey := store.MaxPosition, key != similarityKey{}
 	if hasKey && key == l.similarKey {
 		similar = l.similarPosition

@@ -79,9 +79,18 @@ func (l *EventLog) RestorePair(now clock.Instant, recipient *state.Account, send
 }
 
 // RequirePair is RestorePair for a caller that cannot refuse. It precedes every record about a pair, which would otherwise
-// hide the archived state. A failed read has already stopped the relay.
+// hide the archived state.
 func (l *EventLog) RequirePair(now clock.Instant, recipient *state.Account, sender identity.AccountID) {
-	if err := l.RestorePair(now, recipient, sender, l.ReadPage); err != nil {
-		l.Logger.Error("cannot restore an archived pair", "recipient", recipient.ID(), "sender", sender, "error", err)
+	l.StopOnError(l.RestorePair(now, recipient, sender, l.ReadPage))
+}
+
+// StopOnError takes the result of a read on which the next record depends. After an error no record reaches the log, so
+// nothing that follows from it is committed, and the driver must discard the Engine: see Environment.Err.
+func (l *EventLog) StopOnError(err error) {
+	if err != nil && l.err == nil && !message.HasCode(err, message.CodeUnavailable) { // an ended term of a group discards records itself
+		l.err = fmt.Errorf("read the archive: %w", err)
 	}
 }
+
+// Err returns the reason why the Engine must stop, or nil.
+func (e *Environment) Err() error { return e.err }

@@ -124,15 +124,22 @@ func (h *History) getChunkOffset(serial uint32) int {
 
 // Find returns the newest entry of account whose ID has the Key of id.
 func (h *History) Find(account uint32, id message.ID) (found Entry, exists bool) {
+	found, chunk := h.findNewest(account, id)
+	return found, chunk != nil
+}
+
+// findNewest is Find, and returns the entry's chunk or nil.
+func (h *History) findNewest(account uint32, id message.ID) (found Entry, foundChunk *Chunk) {
 	selected, hash := h.selectIndex(h.GetKey(account, id))
 	live, newestOffset := h.getLiveSerials(), uint32(0)
 	for _, serial := range selected.appendSerials(make([]uint32, 0, 4), hash, live) {
-		entry := &h.chunks.At(h.getChunkOffset(serial)).entries[serial%ChunkSize]
+		chunk := h.chunks.At(h.getChunkOffset(serial))
+		entry := &chunk.entries[serial%ChunkSize]
 		if entry.Account == account && serial-live.first >= newestOffset && [KeyPrefixSize]byte(entry.ID[:]) == [KeyPrefixSize]byte(id[:]) {
-			found, exists, newestOffset = *entry, true, serial-live.first
+			found, foundChunk, newestOffset = *entry, chunk, serial-live.first
 		}
 	}
-	return found, exists
+	return found, foundChunk
 }
 
 // AgedEntry is an entry, and the age of the newest one of its chunk.
@@ -166,21 +173,10 @@ func (h *History) MeasureAge(now clock.Instant, chunk *Chunk) time.Duration {
 	return max(0, h.getUptime(now).Sub(chunk.addedAt))
 }
 
-// findEqual returns the chunk that has entry, or nil.
-func (h *History) findEqual(entry Entry) *Chunk {
-	selected, hash := h.selectIndex(h.GetKey(entry.Account, entry.ID))
-	for _, serial := range selected.appendSerials(make([]uint32, 0, 4), hash, h.getLiveSerials()) {
-		if chunk := h.chunks.At(h.getChunkOffset(serial)); chunk.entries[serial%ChunkSize] == entry {
-			return chunk
-		}
-	}
-	return nil
-}
-
-// Add inserts entry, which the record at position states, unless it is present.
+// Add inserts entry, which the record at position states, unless it is the newest with its Key.
 func (h *History) Add(deliveredAt clock.Instant, entry Entry, position store.Position) {
-	if existing := h.findEqual(entry); existing != nil {
-		existing.lastStated = position
+	if existing, chunk := h.findNewest(entry.Account, entry.ID); chunk != nil && existing == entry {
+		chunk.lastStated = position
 		return
 	}
 	if length := h.config.ChunkLength; h.chunks.Len() == 0 || h.chunks.Back().isSealed || len(h.chunks.Back().entries) == length {

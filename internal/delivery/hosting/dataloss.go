@@ -168,8 +168,8 @@ func holdsEvent(a *core.Account, stamp protocol.Sequence) bool {
 func (l *Salvager) mergeReceived(now clock.Instant, recipient *core.Account, event *record.Event, how mergeMode) {
 	l.events.RequirePair(now, &recipient.Account, event.Peer)
 	pair := l.State.InternPair(now, &recipient.Account, event.Peer, l.Log.End())
-	// A failed read has already stopped the relay.
-	switch verdict, _ := l.State.PairArchive().ClassifyMessage(now, pair, &event.Descriptor, protocol.Timestamp{}, l.Limits.Retention.Duration, l.ReadPage); {
+	verdict, err := l.State.PairArchive().ClassifyMessage(now, pair, &event.Descriptor, protocol.Timestamp{}, l.Limits.Retention.Duration, l.ReadPage)
+	switch l.events.StopOnError(err); {
 	case how.trustsPair && verdict == protocol.VerdictDelivered:
 	case !how.isOwnArrival && receive.HasArrivedSinceLoss(&recipient.Account, &event.Descriptor):
 	case how.isAcknowledged:

@@ -78,6 +78,9 @@ type conversation struct {
 	floor      floorTracker
 	cutoff     *cutoffState   // normally nil
 	outcomeEnd store.Position // every outcome is committed once Log.Committed reaches it
+	// cancellationEnd is the same for its client's cancellations. No request leaves until then, because a later message
+	// bars a cancelled one, which a restart would make pending again.
+	cancellationEnd store.Position
 
 	pausedUntil   clock.Instant // no message is sent before
 	deferralCount uint8         // since the last delivery
@@ -102,11 +105,11 @@ func (c *conversation) findNextRequest(now clock.Instant, windowBytes int64, com
 	hasSpace := c.flightBytes == 0 || c.flightBytes < windowBytes && c.deferralCount == 0
 	isActive := c.queue.Len() > 0 && c.pausedUntil <= now && (c.queue.Front().isCommitted(committed) || c.queue.Front().release != releaseNone)
 	switch {
-	case c.awaitsWorker:
+	case c.awaitsWorker || c.cancellationEnd > committed:
 		return requestNone
 	case isActive && !c.destination.isOpen() && c.queue.Front().mayLeave(committed):
 		return requestMessage
-	case len(c.unsettled) > 0 && c.settlement.dueAt <= now && c.countCancellable() > 0:
+	case len(c.unsettled) > 0 && c.settlement.dueAt <= now && c.countCancellable() > 0 && c.unsettled[0].failureEnd <= committed:
 		return requestCancel
 	case !isActive || !c.destination.isOpen():
 	case c.lostCount > 0 && c.queue.At(c.seekNextMessage()).mayLeave(committed):

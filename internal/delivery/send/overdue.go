@@ -122,7 +122,9 @@ func (s *Sender) Cancel(now clock.Instant, sender *core.Account, id message.ID, 
 	}
 	for _, saved := range found.entries {
 		if cancelled := s.outbox.findMessage(sender, saved.ID); cancelled != nil && cancelled.IsPending() {
+			c := cancelled.conversation
 			s.outbox.abortMessage(now, cancelled, record.ReasonCancelled)
+			c.cancellationEnd = c.outcomeEnd
 			s.events.Commits.NoteChange(core.ChangeSubject{Account: sender.ID(), ID: id})
 		} else if receipt, isUncommitted := s.events.Commits.FindUncommittedReceipt(sender, saved.ID); isUncommitted { // so that its status is final
 			s.events.Commits.UrgentEnd = max(s.events.Commits.UrgentEnd, receipt.Position+1)

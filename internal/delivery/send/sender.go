@@ -128,9 +128,12 @@ func (s *Sender) HandleHomeReturn(now clock.Instant, peer link.Peer) {
 // HandleResume takes the sends that follow a pause of the relay for a burst, and no overload.
 func (s *Sender) HandleResume(now clock.Instant) { s.scheduler.admission.RecordResume(now) }
 
-// HandlePublication follows the commit of an event with that correlation ID, after which its conversation may end.
+// HandlePublication follows the commit of an event with that correlation ID, after which its conversation may go on or end.
 func (s *Sender) HandlePublication(now clock.Instant, correlationID uint64) {
 	if c := s.scheduler.findByCorrelationID(correlationID); c != nil {
+		if len(c.unsettled) > 0 || c.cancellationEnd != 0 {
+			s.scheduler.markReady(c)
+		}
 		s.scheduler.closeIfFinished(now, c)
 	}
 }

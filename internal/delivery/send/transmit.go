@@ -2,6 +2,7 @@ package send
 
 import (
 	"cmp"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
@@ -186,7 +187,8 @@ func (t *transmitter) chooseEpoch(sent *outgoing) *epoch.Epoch {
 	if !sent.HasAutoRetry() || active == nil || active.Number <= sent.Epoch() {
 		return pinned
 	}
-	if sent.IsOverdue() || pinned != nil && sent.sender.AwaitsEnrolment(pinned) {
+	// A restart would undo a notice that is not committed, and the message would have changed its epoch without one.
+	if sent.IsOverdue() && sent.failureEnd <= t.Log.Committed() || pinned != nil && sent.sender.AwaitsEnrolment(pinned) {
 		return active
 	}
 	return pinned
@@ -282,13 +284,20 @@ func (t *transmitter) chooseCancelEpoch(c *conversation) *epoch.Epoch {
 	return cmp.Or(latest, active)
 }
 
-// transmitCancels sends one request of kind, about the first protocol.MaxCancels of unsettled.
+// transmitCancels sends one request of kind, about the first protocol.MaxCancels of unsettled. The recipient bars them, so it
+// stops at a failure that is not committed: after a restart that message would be pending again.
 func (t *transmitter) transmitCancels(now clock.Instant, c *conversation, kind protocol.Kind, unsettled []*outgoing) sendResult {
+	unsettled = unsettled[:min(len(unsettled), protocol.MaxCancels)]
+	if index := slices.IndexFunc(unsettled, func(failed *outgoing) bool { return failed.failureEnd > t.Log.Committed() }); index == 0 {
+		return sendAwaited
+	} else if index > 0 {
+		unsettled = unsettled[:index]
+	}
 	chosen := t.chooseCancelEpoch(c)
 	if result := t.openChannel(now, c, chosen); result != sendStarted {
 		return result
 	}
-	cancels := make([]protocol.Descriptor, min(len(unsettled), protocol.MaxCancels))
+	cancels := make([]protocol.Descriptor, len(unsettled))
 	for index := range cancels {
 		// A restart can activate an older epoch for a while, in which the recipient rejects the request.
 		cancels[index] = unsettled[index].describe()

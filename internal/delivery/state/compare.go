@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
-	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -19,12 +19,14 @@ const maxReportedDifferences = 8
 // ErrDiverged is the error of Compare.
 var ErrDiverged = errors.New("the live state differs from a replay of its log")
 
-// Compare returns ErrDiverged unless replayed, which has applied the log of live from any trim on, has the same state.
-// It allows for the changes that need no record, in their safe direction only: replayed may remember what live has
-// evicted. It also checks each state's quotas and indexes against their definitions.
+// Compare returns ErrDiverged unless replayed, which has applied the log of live from any trim or checkpoint on, has the same state.
+// replayed must have expired nothing. It may have the pairs, history entries and dead contents that live has dropped, and nothing else. Compare
+// also checks each state's quotas and indexes against their definitions.
 //
-// It does not compare what expires at a time that differs between a clock and ticks: the IDs and fingerprints below a
-// pair's floor, and the history once the replay has expired any. read reads the pages of both.
+// live can be a follower, if replayed has begun at the latest checkpoint. Either may then have what the other or the leader has dropped.
+//
+// It does not compare the IDs and fingerprints below a pair's floor, which expire at a time that differs between a clock and ticks.
+// read reads the pages of both.
 func Compare(live, replayed *State, read PageReader) error {
 	c := comparison{read: read}
 	c.checkEqual("the relay", "facts", describeRelay(live), describeRelay(replayed))
@@ -38,9 +40,15 @@ func Compare(live, replayed *State, read PageReader) error {
 	}
 	c.compareMessages(live, replayed)
 	c.comparePairs(live, replayed)
-	c.compareRuns(live, replayed)
-	c.compareContents(live, replayed)
-	c.compareHistories(live, replayed)
+	if live.uptime.isRunning {
+		c.compareRuns(live, replayed, record.TableHistory)
+		c.compareRuns(live, replayed, record.TablePairs)
+		c.compareContents(live, replayed)
+		c.compareHistories(live, replayed)
+	} else if c.compareContents(replayed, live); !live.history.hasExpired { // the follower has all that a restart would
+		c.compareRuns(replayed, live, record.TableHistory)
+		c.compareHistories(replayed, live)
+	}
 	c.checkDerivedState("live", live)
 	c.checkDerivedState("replayed", replayed)
 	if len(c.differences) > 0 {
@@ -131,6 +139,12 @@ func (m *Message) describe() Message {
 	return described
 }
 
+func (m *SharedMessage) describe() SharedMessage {
+	described := *m
+	described.savedAt, described.resolvedAt, described.tickCount = 0, 0, 0
+	return described
+}
+
 func (c *comparison) compareMessages(live, replayed *State) {
 	for m := range live.Messages {
 		var other *Message
@@ -141,11 +155,13 @@ func (c *comparison) compareMessages(live, replayed *State) {
 			c.addDifference("message %s of %v is only live", m.ID(), m.sender.id)
 		} else if m.describe() != other.describe() {
 			c.checkEqual(m.ID(), "message", m.describe(), other.describe())
+		} else if m.shared != nil {
+			c.checkEqual(m.ID(), "shared message", m.shared.describe(), other.shared.describe())
 		}
 	}
 	for m := range replayed.Messages {
-		if sender := live.FindAccount(m.sender.id); m.IsPending() && (sender == nil || live.FindMessage(sender, m.ID()) == nil) {
-			c.addDifference("pending message %s of %v is only replayed", m.ID(), m.sender.id)
+		if sender := live.FindAccount(m.sender.id); sender == nil || live.FindMessage(sender, m.ID()) == nil {
+			c.addDifference("message %s of %v is only replayed", m.ID(), m.sender.id)
 		}
 	}
 }
@@ -157,29 +173,33 @@ func (c *comparison) compareContents(live, replayed *State) {
 	}
 }
 
-// compareRuns allows for the runs that live has dropped, and for those of the history that the replay has.
-func (c *comparison) compareRuns(live, replayed *State) {
-	for table, run := range live.archive.Runs {
+// compareRuns allows for the runs that live has dropped.
+func (c *comparison) compareRuns(live, replayed *State, table record.Table) {
+	for _, run := range live.archive.tables[table].Runs() {
 		switch other := replayed.archive.tables[table].FindRun(run.ID()); {
-		case other == nil && (table != record.TableHistory || replayed.history.expiredCount == 0):
+		case other == nil:
 			c.addDifference("run %d of table %d is only live", run.ID(), table)
-		case other != nil && !slices.Equal(run.Pages(), other.Pages()):
+		case !slices.Equal(run.Pages(), other.Pages()):
 			c.addDifference("pages of run %d: live %v, replayed %v", run.ID(), run.Pages(), other.Pages())
 		}
 	}
 }
 
-// compareHistories looks for the key of each entry that live has in memory. A replay can have the evicted failure instead.
+// compareHistories looks up each key that either has in memory. compareRuns covers the others.
 func (c *comparison) compareHistories(live, replayed *State) {
-	if replayed.history.expiredCount > 0 {
-		return
-	}
 	for _, sender := range live.accounts {
 		other := findAccountOrEmpty(replayed, sender.id)
-		for _, entry := range live.history.ListResident(0, sender) {
-			if _, exists, err := replayed.history.Find(other, entry.ID, c.read); !exists && entry.Attempts != history.StatusDropped {
-				c.addDifference("history entry %s of %v is only live; read error: %v", entry.ID, sender.id, err)
+		entries := live.history.ListResident(0, sender)
+		if replayed.FindAccount(sender.id) != nil {
+			entries = append(entries, replayed.history.ListResident(0, other)...)
+		}
+		for _, entry := range entries {
+			expected, isLive, liveErr := live.history.Find(sender, entry.ID, c.read)
+			actual, _, replayedErr := replayed.history.Find(other, entry.ID, c.read)
+			if actual.Account = expected.Account; isLive {
+				c.checkEqual(sender.id, "history entry", expected, actual)
 			}
+			c.checkEqual(entry.ID, "error of the archive", errors.Join(liveErr, replayedErr), nil)
 		}
 	}
 }
@@ -216,6 +236,12 @@ func isSamePair(a, b dedup.State) bool {
 		a.Watermark == b.Watermark && a.Floor == b.Floor && a.Newest == b.Newest && a.Cutoff == b.Cutoff && slices.Equal(a.Accepted, b.Accepted)
 }
 
+// mayBeEvicted reports whether merged can have the records of an evicted pair, which horizon covers, and those of successor.
+func mayBeEvicted(successor, merged dedup.State, horizon protocol.Timestamp) bool {
+	return horizon.Epoch > 0 && !merged.Newest.Less(successor.Newest) && !merged.Watermark.Less(successor.Watermark) &&
+		(successor.Newest == merged.Newest || !horizon.Less(merged.Newest))
+}
+
 func (c *comparison) comparePairs(live, replayed *State) {
 	livePairs, replayedPairs := listPairs(live), listPairs(replayed)
 	horizon, replayedHorizon := live.pairs.Gaps.Horizon, replayed.pairs.Gaps.Horizon
@@ -226,9 +252,7 @@ func (c *comparison) comparePairs(live, replayed *State) {
 	maps.Copy(names, replayedPairs)
 	for name := range names {
 		a, b := c.describePair(live, name, livePairs[name]), c.describePair(replayed, name, replayedPairs[name])
-		// A replay merges the records of an evicted pair, which the horizon covers, with those of its successor.
-		mayBeEvicted := horizon.Epoch > 0 && !b.Newest.Less(a.Newest) && !b.Watermark.Less(a.Watermark) && (a.Newest == b.Newest || !horizon.Less(b.Newest))
-		if !isSamePair(a, b) && !mayBeEvicted {
+		if !isSamePair(a, b) && !mayBeEvicted(a, b, horizon) && (live.uptime.isRunning || !mayBeEvicted(b, a, replayedHorizon)) {
 			c.addDifference("pair %v: live %+v, replayed %+v", name, a, b)
 		}
 	}

@@ -14,11 +14,11 @@ import (
 
 // History is the delivered messages: the newest in memory, and the others in record.TableHistory. Only Apply adds any.
 type History struct {
-	state        *State
-	resident     *history.History
-	archived     *archive.Table
-	retention    time.Duration
-	expiredCount int // of chunks and runs; see Compare
+	state      *State
+	resident   *history.History
+	archived   *archive.Table
+	hasExpired bool // a chunk or a run; see Compare
+	retention  time.Duration
 }
 
 // History returns the delivered messages.
@@ -105,7 +105,7 @@ func (h *History) ExpireOldest(now clock.Instant) (hasExpired bool) {
 	} else if !h.resident.ExpireChunk(now) {
 		return false
 	}
-	h.expiredCount++
+	h.hasExpired = true
 	return true
 }
 
@@ -119,11 +119,14 @@ func (h *History) DescribeChunk(number uint64) (position store.Position, entryCo
 }
 
 // RelocateChunk restates a chunk in GetChunkRange in emitted, which is scratch space. emit appends it at position or later.
+// It omits the entries that a later one has replaced, which a replay would take for the newest.
 func (h *History) RelocateChunk(now clock.Instant, number uint64, position store.Position, emitted *record.Record, emit Emit) {
 	chunk := h.resident.FindChunk(number)
 	entries, age := make([]history.AgedEntry, 0, history.ChunkSize), h.resident.MeasureAge(now, chunk)
 	for _, entry := range chunk.Entries() {
-		entries = append(entries, history.AgedEntry{Entry: entry, Age: age})
+		if newest, _ := h.resident.Find(entry.Account, entry.ID); newest == entry {
+			entries = append(entries, history.AgedEntry{Entry: entry, Age: age})
+		}
 	}
 	chunk.Position = position
 	h.EmitEntries(entries, emitted, emit)
