@@ -65,7 +65,7 @@ func (a *adoptedEvents) getStream(s *eventStream, destination message.Destinatio
 		return requests
 	}
 	response := s.response
-	requests, err := s.handler.getAdopter(destination).openStream(response.ctx, "/v1/streams/events", a.query, first.Account, first.Token,
+	requests, err := s.handler.getAdopter(destination).openStream(s.opener.attachTo(response.ctx), "/v1/streams/events", a.query, first.Account, first.Token,
 		func(lines []byte) { response.writeBatch(removeStreamError(lines)) }, func() { response.end(errAdopterLost) })
 	switch {
 	case isTemporary(err):

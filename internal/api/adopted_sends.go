@@ -65,7 +65,7 @@ func (s *adoptedSends) addLine(added forwardedLine) {
 	}
 	if s.streams == nil {
 		s.streams = map[message.Destination]*adoptedSendStream{}
-		s.ctx, s.cancel = context.WithCancel(s.owner.handler.draining)
+		s.ctx, s.cancel = context.WithCancel(s.owner.opener.attachTo(s.owner.handler.draining))
 	}
 	if s.queue = append(s.queue, added); !s.isWriting {
 		s.isWriting = true

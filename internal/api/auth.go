@@ -114,8 +114,8 @@ func (h *Handler) requireAdmin(handle handlerFunc) handlerFunc {
 			return err
 		}
 		connection := findConnection(r)
-		connection.updateState(addPin)
-		defer connection.updateState(removePin)
+		connection.updateState(addOperator)
+		defer connection.updateState(removeOperator)
 		return handle(w, r)
 	}
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"container/list"
+	"context"
 	"sync"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -19,6 +20,8 @@ const freeStreamsPerConnection = 2
 // refusals. When all are open, a new connection replaces the one that has been unpinned longest,
 // so connections without a token cannot keep anyone out.
 //
+// A connection also counts for each socket that its requests have opened to another machine.
+//
 // An HTTP/2 connection can also carry requests that are charged to no account: they have no valid
 // token, or are finished except for a response that the client does not accept. Those beyond
 // freeStreamsPerConnection are excess. When all connections together have more than
@@ -28,16 +31,20 @@ type connectionTable struct {
 
 	mutex                      sync.Mutex
 	unpinned, overdrawn        list.List // of *clientConnection, oldest first
-	pinnedCount, excessCount   int
+	pinnedCount, unpinnedCount int       // of sockets
+	excessCount                int
 	evictedCount, refusedCount uint64
 }
 
 // connectionState is guarded by the mutex of the connectionTable.
 type connectionState struct {
 	pinCount, streamCount             int
+	outboundCount, operatorCount      int // of its sockets to other machines, and of its pins that are the operator's
 	isOpen                            bool
 	unpinnedElement, overdrawnElement *list.Element
 }
+
+func (s *connectionState) countSockets() int { return 1 + s.outboundCount }
 
 func (s *connectionState) countExcess() int {
 	return max(0, s.streamCount-s.pinCount-freeStreamsPerConnection)
@@ -55,7 +62,11 @@ func (t *connectionTable) updateLocked(c *clientConnection, change func(*connect
 
 func (t *connectionTable) addToCountsLocked(state *connectionState, sign int) {
 	if state.isOpen {
-		t.pinnedCount += sign * min(state.pinCount, 1)
+		if state.pinCount > 0 {
+			t.pinnedCount += sign * state.countSockets()
+		} else {
+			t.unpinnedCount += sign * state.countSockets()
+		}
 		t.excessCount += sign * state.countExcess()
 	}
 }
@@ -81,9 +92,54 @@ func (c *clientConnection) updateState(change func(*connectionState)) {
 // addConnection closes a connection if there are too many, which can be added.
 func (t *connectionTable) addConnection(added *clientConnection) {
 	added.updateState(markOpen)
+	t.evictUnpinned()
+}
+
+func (t *connectionTable) evictUnpinned() {
 	t.evictOldest(&t.unpinned, func(capacity connectionCapacity) bool {
-		return t.pinnedCount+t.unpinned.Len() > capacity.pinned+capacity.spare
+		return t.pinnedCount+t.unpinnedCount > capacity.pinned+capacity.spare
 	})
+}
+
+// reserveOutbound counts a socket to another machine for the connection of ctx, if it has one, until ctx ends.
+// Only the operator gets one beyond the limit.
+func reserveOutbound(ctx context.Context) error {
+	c := findContextConnection(ctx)
+	if c == nil {
+		return nil
+	}
+	if err := c.updateWithinLimit(addOutbound); err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { c.updateState(removeOutbound) })
+	c.table.evictUnpinned()
+	return nil
+}
+
+// updateWithinLimit applies change, unless c could then not be pinned with all of its sockets. It accepts a nil c.
+func (c *clientConnection) updateWithinLimit(change func(*connectionState)) error {
+	if c == nil {
+		return nil
+	}
+	t := c.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	changed := c.state
+	change(&changed)
+	addedCount := changed.countSockets()
+	if c.state.pinCount > 0 {
+		addedCount -= c.state.countSockets()
+	}
+	if limit := t.getCapacity().pinned; addedCount > 0 && t.pinnedCount+addedCount > limit && changed.operatorCount == 0 {
+		return t.refuseLocked(limit)
+	}
+	t.updateLocked(c, change)
+	return nil
+}
+
+func (t *connectionTable) refuseLocked(limit int) error {
+	t.refusedCount++
+	return message.Refuse(message.CodeOverloaded, "the relay has reached its limit of %d connections", limit)
 }
 
 // openStream closes a connection if there are too many excess streams, which can be c. It accepts a nil c.
@@ -109,12 +165,16 @@ func (t *connectionTable) evictOldest(members *list.List, isExceeded func(connec
 	}
 }
 
-func markOpen(s *connectionState)     { s.isOpen = true }
-func markClosed(s *connectionState)   { s.isOpen = false }
-func addPin(s *connectionState)       { s.pinCount++ }
-func removePin(s *connectionState)    { s.pinCount-- }
-func addStream(s *connectionState)    { s.streamCount++ }
-func removeStream(s *connectionState) { s.streamCount-- }
+func markOpen(s *connectionState)       { s.isOpen = true }
+func markClosed(s *connectionState)     { s.isOpen = false }
+func addPin(s *connectionState)         { s.pinCount++ }
+func removePin(s *connectionState)      { s.pinCount-- }
+func addOperator(s *connectionState)    { s.pinCount++; s.operatorCount++ }
+func removeOperator(s *connectionState) { s.pinCount--; s.operatorCount-- }
+func addOutbound(s *connectionState)    { s.outboundCount++ }
+func removeOutbound(s *connectionState) { s.outboundCount-- }
+func addStream(s *connectionState)      { s.streamCount++ }
+func removeStream(s *connectionState)   { s.streamCount-- }
 
 // pinForAccount refuses an account that already has more requests than there are free connections,
 // so one account gets at most half of what the others leave.
@@ -128,8 +188,7 @@ func (c *clientConnection) pinForAccount(openRequestCount int) error {
 	switch freeCount := limit - c.table.pinnedCount; {
 	case c.state.pinCount > 0:
 	case freeCount <= 0:
-		c.table.refusedCount++
-		return message.Refuse(message.CodeOverloaded, "the relay has reached its limit of %d connections", limit)
+		return c.table.refuseLocked(limit)
 	case openRequestCount > freeCount:
 		c.table.refusedCount++
 		return message.Refuse(message.CodeOverloaded, "the account has %d open requests, and the relay only %d free connections", openRequestCount, freeCount)

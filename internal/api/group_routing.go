@@ -95,9 +95,16 @@ func (h *Handler) forwardRequest(w http.ResponseWriter, r *http.Request, link Ma
 	if hopCount >= maxHopCount {
 		return errNotForwarded
 	}
-	exchange := &forwarding{controller: http.NewResponseController(w), connection: findConnection(r), hasBody: r.ContentLength != 0}
+	exchange := &forwarding{controller: http.NewResponseController(w), connection: findConnection(r), hasBody: r.ContentLength != 0, request: r}
+	if h.authenticateAdmin(r) == nil {
+		exchange.connection.updateState(addOperator)
+		defer exchange.connection.updateState(removeOperator)
+	}
 	ctx, cancel := context.WithCancel(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: exchange.handleConnection}))
 	defer cancel()
+	if err := reserveOutbound(ctx); err != nil {
+		return err
+	}
 	defer context.AfterFunc(link.GetLifetime(), func() { cancel(); exchange.interruptBody() })()
 	defer exchange.finish()
 	outgoing := r.WithContext(ctx)
@@ -115,7 +122,9 @@ func (h *Handler) forwardRequest(w http.ResponseWriter, r *http.Request, link Ma
 			}
 		},
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) {
-			if err = errLeaderLost; !exchange.isSent.Load() || r.Method == http.MethodGet && !exchange.hasBody && !exchange.isPinned {
+			if err = errLeaderLost; exchange.refusal != nil {
+				err = exchange.refusal
+			} else if !exchange.isSent.Load() || r.Method == http.MethodGet && !exchange.hasBody && !exchange.isPinned {
 				err = errNotForwarded
 			}
 		},
@@ -134,6 +143,8 @@ func (h *Handler) forwardRequest(w http.ResponseWriter, r *http.Request, link Ma
 type forwarding struct {
 	controller *http.ResponseController
 	connection *clientConnection
+	request    *http.Request
+	refusal    error // that replaces the response
 	hasBody    bool
 	isSent     atomic.Bool
 	isPinned   bool
@@ -144,12 +155,21 @@ type forwarding struct {
 
 func (f *forwarding) handleConnection(httptrace.GotConnInfo) { f.isSent.Store(true) }
 
-// handleResponse keeps the client's connection from being evicted once the leader has accepted its token.
+// handleResponse keeps the client's connection from being evicted once the leader has accepted its token. Others may have
+// reached the limit meanwhile, so it then refuses a read or a stream. Any other request has taken effect, and is about to end.
 func (f *forwarding) handleResponse(response *http.Response) error {
-	if f.isPinned = response.StatusCode < http.StatusBadRequest; f.isPinned {
+	switch r := f.request; {
+	case response.StatusCode >= http.StatusBadRequest:
+		return nil
+	case r.Method == http.MethodGet || r.URL.Path == "/v1/streams/events":
+		f.refusal = f.connection.updateWithinLimit(addPin)
+	case r.URL.Path == "/v1/streams/messages" && isFullDuplex(r):
+		f.refusal = reportLateRefusal(f.connection.updateWithinLimit(addPin))
+	default:
 		f.connection.updateState(addPin)
 	}
-	return nil
+	f.isPinned = f.refusal == nil
+	return f.refusal
 }
 
 // interruptBody ends a read of the request's body, for which a failed round trip would wait.

@@ -121,7 +121,9 @@ func attachConnection(ctx context.Context, connection net.Conn) context.Context 
 }
 
 // findConnection returns nil for a request that did not come through Serve.
-func findConnection(r *http.Request) *clientConnection {
-	connection, _ := r.Context().Value(connectionKey{}).(*clientConnection)
+func findConnection(r *http.Request) *clientConnection { return findContextConnection(r.Context()) }
+
+func findContextConnection(ctx context.Context) *clientConnection {
+	connection, _ := ctx.Value(connectionKey{}).(*clientConnection)
 	return connection
 }

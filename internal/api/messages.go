@@ -97,10 +97,10 @@ func (h *Handler) cancelMessage(w http.ResponseWriter, r *http.Request, account 
 	return reportLateRefusal(err)
 }
 
-// reportLateRefusal takes the error of a request that has already taken effect. Any code but CodeUnavailable would deny that.
+// reportLateRefusal takes the error of a request that may have taken effect. Any code but CodeUnavailable would deny that.
 func reportLateRefusal(err error) error {
 	if refusal, isRefusal := errors.AsType[*message.Refusal](err); isRefusal {
-		return message.RefuseTemporarily(message.CodeUnavailable, "the request has taken effect, but could not be completed; repeat it: %s", refusal.Detail)
+		return message.RefuseTemporarily(message.CodeUnavailable, "the request may have taken effect, but could not be completed; repeat it: %s", refusal.Detail)
 	}
 	return err
 }

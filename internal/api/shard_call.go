@@ -109,7 +109,11 @@ func newShardRequest(ctx context.Context, shardIndex int, name string, body []by
 }
 
 // requestShard returns the body of a successful response. It returns errNotForwarded if the request was interrupted.
+// The caller must end the request's context.
 func requestShard(link MachineLink, request *http.Request) (io.ReadCloser, error) {
+	if err := reserveOutbound(request.Context()); err != nil {
+		return nil, err
+	}
 	response, err := link.RoundTrip(request)
 	if err != nil {
 		return nil, errNotForwarded

@@ -57,7 +57,7 @@ type substreamOutput interface {
 func (h *Handler) openSubstream(shardIndex int, target string, opener *caller, output substreamOutput) *substream {
 	var encoded bytes.Buffer
 	_ = gob.NewEncoder(&encoded).Encode(remoteOpener{opener.handle, opener.session}) // this type always encodes
-	ctx, abort := context.WithCancel(h.draining)
+	ctx, abort := context.WithCancel(opener.attachTo(h.draining))
 	s := &substream{abort: abort}
 	s.changed.L = &s.mutex
 	context.AfterFunc(ctx, s.close)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -140,4 +141,9 @@ func (r *reservation) release() {
 	if r.usage.requestCount == 0 {
 		delete(r.table.byAccount, r.account)
 	}
+}
+
+// attachTo returns ctx with the request's connection, for which reserveOutbound then counts.
+func (r *reservation) attachTo(ctx context.Context) context.Context {
+	return context.WithValue(ctx, connectionKey{}, r.connection)
 }

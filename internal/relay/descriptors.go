@@ -20,3 +20,10 @@ func countReservedDescriptors(shardCount int) int {
 	const perShard = disk.MaxDescriptors + tcpcarrier.MaxConnections + fixedShardDescriptors
 	return bulk.MaxDescriptors + webpush.MaxDescriptors + fixedProcessDescriptors + shardCount*perShard
 }
+
+// countReservedDescriptors is the function of that name for a machine of a group, which can also hold the roster and every shard's
+// log, and lead every shard. Each term has a Pusher of its own.
+func (m *groupMachine) countReservedDescriptors(hostShardCount int) int {
+	const perLog = disk.MaxDescriptors + fixedShardDescriptors
+	return countReservedDescriptors(hostShardCount) + (len(m.shards)+1)*perLog + m.links.CountDescriptors()
+}

@@ -149,6 +149,7 @@ func (r *Relay) openAPI(createsGroup bool) (*api.Handler, error) {
 	configured := r.configureAPI(m.shardKeys[0])
 	configured.Group, configured.ShardMap = groupRoutes{m}, shardMap{r.placement, len(m.shards)}
 	configured.Backend, configured.Administration = machineBackend{r, m}, machineAdministration{administration{r.accounts, r}, m}
+	configured.CountReservedDescriptors = m.countReservedDescriptors
 	handler, err := api.NewHandler(configured)
 	if err == nil {
 		err = m.open(handler, createsGroup)
