@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/http/httputil"
+	"net/textproto"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ const (
 	// A request passes a second machine if that one hands the leadership over meanwhile, or is a detour. maxHopCount ends any loop.
 	hopCountHeader = "Hypermesh-Hops"
 	maxHopCount    = 3
+	// acceptanceHeader asks another machine for the status 102 once it has accepted the token of a long poll.
+	acceptanceHeader = "Hypermesh-Reports-Acceptance"
 	// proxyBufferSize is what each forwarded stream occupies.
 	proxyBufferSize = 16 << 10
 )
@@ -95,36 +98,38 @@ func (h *Handler) forwardRequest(w http.ResponseWriter, r *http.Request, link Ma
 	if hopCount >= maxHopCount {
 		return errNotForwarded
 	}
-	exchange := &forwarding{controller: http.NewResponseController(w), connection: findConnection(r), hasBody: r.ContentLength != 0, request: r}
+	exchange := &forwarding{link: link, response: w, controller: http.NewResponseController(w), connection: findConnection(r), hasBody: r.ContentLength != 0, request: r}
 	if h.authenticateAdmin(r) == nil {
 		exchange.connection.updateState(addOperator)
 		defer exchange.connection.updateState(removeOperator)
 	}
-	ctx, cancel := context.WithCancel(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: exchange.handleConnection}))
+	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	if err := reserveOutbound(ctx); err != nil {
 		return err
 	}
 	defer context.AfterFunc(link.GetLifetime(), func() { cancel(); exchange.interruptBody() })()
 	defer exchange.finish()
+	exchange.traced = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: exchange.handleConnection, Got1xxResponse: exchange.handleInterimResponse})
 	outgoing := r.WithContext(ctx)
 	outgoing.Body = io.NopCloser(r.Body) // closing it would discard the body of a request that is forwarded again
 	if r.ContentLength > 0 {             // the response's header closes r.Body, possibly before the transport's last read, which expects io.EOF
 		outgoing.Body = io.NopCloser(io.LimitReader(r.Body, r.ContentLength))
 	}
 	proxy := httputil.ReverseProxy{
-		Transport: link, BufferPool: proxyBuffers{}, ErrorLog: h.serverLog.newErrorLog(), ModifyResponse: exchange.handleResponse,
+		Transport: exchange, BufferPool: proxyBuffers{}, ErrorLog: h.serverLog.newErrorLog(), ModifyResponse: exchange.handleResponse,
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.Out.URL.Scheme, request.Out.URL.Host, request.Out.URL.RawQuery = "http", "group", r.URL.RawQuery
 			request.Out.Header.Set(hopCountHeader, strconv.Itoa(hopCount+1))
+			request.Out.Header.Set(acceptanceHeader, "true")
 			if hasProxyHeader(r) { // ReverseProxy removes most of them
 				request.Out.Header.Set("Via", cmp.Or(r.Header.Get("Via"), "1.1 proxy"))
 			}
 		},
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) {
-			if err = errLeaderLost; exchange.refusal != nil {
-				err = exchange.refusal
-			} else if !exchange.isSent.Load() || r.Method == http.MethodGet && !exchange.hasBody && !exchange.isPinned {
+			if err = errLeaderLost; exchange.getRefusal() != nil {
+				err = exchange.getRefusal()
+			} else if !exchange.isSent.Load() || r.Method == http.MethodGet && !exchange.hasBody && !exchange.isAnswered {
 				err = errNotForwarded
 			}
 		},
@@ -141,26 +146,69 @@ func (h *Handler) forwardRequest(w http.ResponseWriter, r *http.Request, link Ma
 
 // forwarding is the state of one call of forwardRequest.
 type forwarding struct {
+	link       MachineLink
+	traced     context.Context
+	request    *http.Request
+	response   http.ResponseWriter
 	controller *http.ResponseController
 	connection *clientConnection
-	request    *http.Request
-	refusal    error // that replaces the response
 	hasBody    bool
 	isSent     atomic.Bool
-	isPinned   bool
+	isAnswered bool // with a success
 
 	mutex      sync.Mutex
-	isFinished bool // controller must not be used any longer
+	isPinned   bool
+	refusal    error // that replaces the response
+	isFinished bool  // response and controller must not be used any longer
+}
+
+// RoundTrip drops the trace of httputil.ReverseProxy, which would pass each interim response on and clear the headers set so far.
+func (f *forwarding) RoundTrip(request *http.Request) (*http.Response, error) {
+	return f.link.RoundTrip(request.WithContext(f.traced))
 }
 
 func (f *forwarding) handleConnection(httptrace.GotConnInfo) { f.isSent.Store(true) }
 
-// handleResponse keeps the client's connection from being evicted once the leader has accepted its token. Others may have
-// reached the limit meanwhile, so it then refuses a read or a stream. Any other request has taken effect, and is about to end.
-func (f *forwarding) handleResponse(response *http.Response) error {
-	switch r := f.request; {
-	case response.StatusCode >= http.StatusBadRequest:
+// reportAcceptance tells the machine that has forwarded r that its token is valid, if the response may take long.
+func reportAcceptance(w http.ResponseWriter, r *http.Request) {
+	if isForwarded(r) && r.Header.Get(acceptanceHeader) != "" {
+		w.WriteHeader(http.StatusProcessing)
+	}
+}
+
+func (f *forwarding) handleInterimResponse(status int, _ textproto.MIMEHeader) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if status != http.StatusProcessing || f.isFinished {
 		return nil
+	}
+	if f.pinLocked(); f.isPinned {
+		reportAcceptance(f.response, f.request)
+	}
+	return f.refusal
+}
+
+func (f *forwarding) handleResponse(response *http.Response) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if response.StatusCode < http.StatusBadRequest {
+		f.pinLocked()
+		f.isAnswered = f.isPinned
+	}
+	return f.refusal
+}
+
+func (f *forwarding) getRefusal() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.refusal
+}
+
+// pinLocked keeps the client's connection from being evicted once the leader has accepted its token. Others may have reached
+// the limit meanwhile, so it then refuses a read or a stream. Any other request has taken effect, and is about to end.
+func (f *forwarding) pinLocked() {
+	switch r := f.request; {
+	case f.isPinned:
 	case r.Method == http.MethodGet || r.URL.Path == "/v1/streams/events":
 		f.refusal = f.connection.updateWithinLimit(addPin)
 	case r.URL.Path == "/v1/streams/messages" && isFullDuplex(r):
@@ -169,7 +217,6 @@ func (f *forwarding) handleResponse(response *http.Response) error {
 		f.connection.updateState(addPin)
 	}
 	f.isPinned = f.refusal == nil
-	return f.refusal
 }
 
 // interruptBody ends a read of the request's body, for which a failed round trip would wait.
@@ -186,7 +233,8 @@ func (f *forwarding) finish() {
 	defer f.mutex.Unlock()
 	if f.isFinished = true; f.isPinned {
 		f.connection.updateState(removePin)
-	} else { // the request may be served here next, and must not wait for its client forever
+	}
+	if !f.isAnswered { // the request may be served here next, and must not wait for its client forever
 		deadline := time.Now().Add(requestTimeout)
 		_, _ = f.controller.SetReadDeadline(deadline), f.controller.SetWriteDeadline(deadline)
 	}

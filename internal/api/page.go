@@ -54,10 +54,14 @@ func (h *Handler) writePage(w http.ResponseWriter, r *http.Request, account call
 	page.events = newFeed(account.shard.shard, filter, page.ready.notify)
 	defer page.events.close()
 	page.events.subscribe(account, after)
-	for expired := time.After(wait); ; {
+	for expired, isReported := time.After(wait), false; ; {
 		h.setTimeHeader(w)
 		if err := page.writeAvailable(); err != nil || page.eventCount > 0 {
 			return err
+		}
+		if wait > 0 && !isReported {
+			reportAcceptance(w, r)
+			isReported = true
 		}
 		select {
 		case <-page.ready:

@@ -3,6 +3,7 @@ package relay
 import (
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
+	"mosaiccommons.example/hypermesh/internal/group/grouplink"
 	"mosaiccommons.example/hypermesh/internal/tcpcarrier"
 	"mosaiccommons.example/hypermesh/internal/webpush"
 )
@@ -21,9 +22,16 @@ func countReservedDescriptors(shardCount int) int {
 	return bulk.MaxDescriptors + webpush.MaxDescriptors + fixedProcessDescriptors + shardCount*perShard
 }
 
-// countReservedDescriptors is the function of that name for a machine of a group, which can also hold the roster and every shard's
-// log, and lead every shard. Each term has a Pusher of its own.
+// countReservedDescriptors is the function of that name for a machine of a group, which can also hold the roster and the log of
+// every shard. Each serving term has a webpush.Pusher of its own.
 func (m *groupMachine) countReservedDescriptors(hostShardCount int) int {
 	const perLog = disk.MaxDescriptors + fixedShardDescriptors
-	return countReservedDescriptors(hostShardCount) + (len(m.shards)+1)*perLog + m.links.CountDescriptors()
+	roster := &m.view.Load().roster.Configuration
+	count := countReservedDescriptors(hostShardCount) + (len(m.shards)+1)*perLog + max(len(roster.Voters)+len(roster.Learners)-1, 0)*grouplink.MaxDescriptorsPerMachine
+	for _, shard := range m.shards {
+		if shard.serving.Load() != nil {
+			count += webpush.MaxDescriptors
+		}
+	}
+	return count
 }
