@@ -26,31 +26,28 @@ func newRetryReporter(output io.Writer) func(error) {
 }
 
 func (o *inboxOptions) followEvents(command *cobra.Command, account *client.Account, handle string) error {
-	output := command.OutOrStdout()
+	output, cursor := command.OutOrStdout(), o.query.After
 	switch {
 	case o.jsonLines:
-		return o.followAcrossMoves(command, account, handle, func(event client.Event) error { return json.NewEncoder(output).Encode(newPrintedEvent(event)) })
+		return o.followAcrossMoves(command, account, handle, &cursor, func(event client.Event) error { return json.NewEncoder(output).Encode(newPrintedEvent(event)) })
 	case cli.IsJSON(command):
-		page := pageWriter{output: output, cursor: o.query.After}
-		err := o.followAcrossMoves(command, account, handle, page.writeEvent)
+		page := pageWriter{output: output}
+		err := o.followAcrossMoves(command, account, handle, &cursor, page.writeEvent)
 		if err != nil && !page.hasEvents {
 			return err
 		}
 		cli.MarkResultPrinted(command)
-		return cmp.Or(err, page.writeEnd())
+		return cmp.Or(err, page.writeEnd(cursor))
 	}
-	return o.followAcrossMoves(command, account, handle, func(event client.Event) error { return writeEvent(output, event) })
+	return o.followAcrossMoves(command, account, handle, &cursor, func(event client.Event) error { return writeEvent(output, event) })
 }
 
-// followAcrossMoves continues at the account's new home, after the last event that it has written.
-func (o *inboxOptions) followAcrossMoves(command *cobra.Command, account *client.Account, handle string, write func(client.Event) error) error {
-	ctx, cursor, reportRetry := command.Context(), o.query.After, newRetryReporter(command.ErrOrStderr())
+// followAcrossMoves continues at the account's new home, after cursor, which it advances as far as it may acknowledge.
+func (o *inboxOptions) followAcrossMoves(command *cobra.Command, account *client.Account, handle string, cursor *string, write func(client.Event) error) error {
+	ctx, reportRetry := command.Context(), newRetryReporter(command.ErrOrStderr())
 	for {
-		follower := account.Follow(client.FollowOptions{Accounts: []client.AccountCursor{{Account: handle, Cursor: cursor}}, Types: o.query.Types, OnRetry: reportRetry})
-		cause := o.copyEvents(ctx, follower, func(event client.Event) error {
-			cursor = event.Cursor
-			return write(event)
-		})
+		follower := account.Follow(client.FollowOptions{Accounts: []client.AccountCursor{{Account: handle, Cursor: *cursor}}, Types: o.query.Types, OnRetry: reportRetry})
+		cause := o.copyEvents(ctx, follower, cursor, write)
 		if closeError := follower.Close(); !namesNewHome(cause) {
 			return errors.Join(cause, closeError)
 		}
@@ -70,8 +67,8 @@ func (o *inboxOptions) followAcrossMoves(command *cobra.Command, account *client
 	}
 }
 
-// copyEvents returns nil when ctx is cancelled. It acknowledges an event only after write has succeeded.
-func (o *inboxOptions) copyEvents(ctx context.Context, follower *client.Follower, write func(client.Event) error) error {
+// copyEvents returns nil when ctx is cancelled. It advances cursor, and acknowledges an event, only after write has succeeded.
+func (o *inboxOptions) copyEvents(ctx context.Context, follower *client.Follower, cursor *string, write func(client.Event) error) error {
 	for {
 		event, err := follower.Next(ctx)
 		if errors.Is(err, context.Canceled) {
@@ -83,6 +80,7 @@ func (o *inboxOptions) copyEvents(ctx context.Context, follower *client.Follower
 		if err != nil {
 			return err
 		}
+		*cursor = cmp.Or(event.Cursor, *cursor)
 		if o.acknowledge {
 			follower.Acknowledge(event)
 		}
@@ -94,7 +92,6 @@ const pageStart = `{"events":[`
 // pageWriter writes one client.EventPage incrementally.
 type pageWriter struct {
 	output    io.Writer
-	cursor    string
 	hasEvents bool
 }
 
@@ -103,16 +100,16 @@ func (w *pageWriter) writeEvent(event client.Event) error {
 	if !w.hasEvents {
 		prefix = pageStart + "\n"
 	}
-	w.hasEvents, w.cursor = true, event.Cursor
+	w.hasEvents = true
 	return w.writeValue(prefix, newPrintedEvent(event), "")
 }
 
-func (w *pageWriter) writeEnd() error {
+func (w *pageWriter) writeEnd(cursor string) error {
 	prefix := "\n"
 	if !w.hasEvents {
 		prefix = pageStart
 	}
-	return w.writeValue(prefix+`],"cursor":`, w.cursor, "}\n")
+	return w.writeValue(prefix+`],"cursor":`, cursor, "}\n")
 }
 
 func (w *pageWriter) writeValue(prefix string, value any, suffix string) error {

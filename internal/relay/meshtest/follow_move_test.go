@@ -92,3 +92,17 @@ func TestRenamedAccountFollowsAMove(t *testing.T) {
 		inbox.WaitForOutput(time.Minute, "after")
 	})
 }
+
+func TestInboxFollowsAMoveAfterAcknowledgingACheckpoint(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		account := users[0]
+		inbox := startInbox(mesh.AddDevice(), account, "--ack")
+		users[2].Deliver(account, "before")
+		account.Deliver(users[2], "a reply, whose events are filtered")
+		account.WaitUntilEmpty()
+		account.Import(relays[1], relaytest.Must(account.TryExport(relaytest.Must(relays[1].Client.DescribeMove(t.Context())))))
+		users[2].Deliver(account, "after")
+		inbox.WaitForOutput(time.Minute, "after")
+	})
+}
