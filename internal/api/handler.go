@@ -209,7 +209,7 @@ func (h *Handler) checkRequest(response http.Header, r *http.Request) error {
 	if err := h.checkHost(r); err != nil {
 		return err
 	}
-	return cmp.Or(h.checkOrigin(response, r), checkQuery(r.URL.RawQuery))
+	return cmp.Or(h.checkOrigin(response, r), checkQuery(r.URL.RawQuery), checkDeletionQuery(r))
 }
 
 // setTimeHeader must directly precede a response that can contain a deadline, or from which a client derives an accept_by.

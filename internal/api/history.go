@@ -129,8 +129,8 @@ func (h *Handler) writeHistory(w http.ResponseWriter, r *http.Request, account c
 
 func deleteHistory(w http.ResponseWriter, r *http.Request, account caller) error {
 	// A chunked body has no ContentLength, and may be empty.
-	if _, err := io.ReadFull(r.Body, make([]byte, 1)); r.URL.RawQuery != "" || err != io.EOF { // an ignored filter, such as before, would delete more than its sender meant
-		return message.Refuse(message.CodeInvalid, "a deletion of history takes no query and no body; it covers the conversation in its path, or else all")
+	if _, err := io.ReadFull(r.Body, make([]byte, 1)); err != io.EOF { // an ignored filter would delete more than its sender meant
+		return message.Refuse(message.CodeInvalid, "a deletion of history takes no body; it covers the conversation in its path, or else all")
 	}
 	conversation, err := parseConversationID(r)
 	for deletion := (&message.HistoryDeletion{Conversation: conversation}); err == nil && !deletion.IsComplete; {

@@ -5,7 +5,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
-	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -39,8 +38,8 @@ func (s *settings) setMembership(now clock.Instant, session message.Session, han
 	present := owner.GetRelation(peer)
 	switch members, name := getList(owner, list); {
 	case err != nil:
-	case isMember && owner.Usage()[quota.ClassRetained] >= s.storage.getAllowance():
-		err = errOwnShare
+	case isMember && owner.GetRelationBytes() >= s.storage.getAllowance(): // whatever its messages take, which can wait for days
+		err = errOwnLists
 	case isMember && len(members) >= s.Limits.BlockedPerAccount && present != list:
 		err = message.Refuse(message.CodeConflict, "the %s list already has the limit of %d accounts", name, s.Limits.BlockedPerAccount)
 	case isMember:

@@ -33,7 +33,7 @@ type checkpointState struct {
 // estimateCheckpointBytes counts the settings of each account before a pass has measured them.
 func (c *compactor) estimateCheckpointBytes() int64 {
 	return c.estimateResidentBytes() + c.estimateMessageBytes() + int64(c.State.EventCount())*eventReferenceSize + c.State.Transcripts.Usage().IndexBytes +
-		int64(c.State.Contents.Len())*contentLocationSize + max(c.settingsBytes, int64(c.State.HostedCount())*2*state.SettingSize)
+		int64(c.State.SharedEntryCount())*sharedEntrySize + int64(c.State.Contents.Len())*contentLocationSize + max(c.settingsBytes, int64(c.State.HostedCount())*2*state.SettingSize)
 }
 
 // getCheckpointInterval returns the size of a replay from which a checkpoint is due.

@@ -23,6 +23,7 @@ const (
 	fingerprintSize     = 12
 	historyEntrySize    = 44
 	eventReferenceSize  = 28
+	sharedEntrySize     = 53
 	contentLocationSize = 24
 	deliverySize        = state.RecordOverhead + 160 // of one delivery's own record, without its shared content
 )

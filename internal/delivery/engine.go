@@ -55,6 +55,7 @@ var (
 func New(dependencies core.Dependencies) *Engine {
 	shared := core.NewEnvironment(dependencies)
 	events := core.NewEventLog(shared, dependencies.WakeDevice)
+	events.Transcripts.GetDateRange = dependencies.GetDateRange
 	e := &Engine{
 		Environment: shared, events: events, admission: dependencies.Admission,
 		sealer:  sealing.NewSealer(dependencies.Random),
@@ -137,7 +138,7 @@ type Status struct {
 	EarlyBytes        int64 `json:"early_bytes"`
 	LiveLogBytes      int64 `json:"live_log_bytes"`
 	ReplayBytes       int64 `json:"replay_bytes"`        // of the log, since its latest checkpoint
-	StoredBytes       int64 `json:"stored_bytes"`        // of all accounts, as their shares count it
+	StoredBytes       int64 `json:"stored_bytes"`        // of all accounts, with each shared content of their events once
 	TranscriptBytes   int64 `json:"transcript_bytes"`    // that accounts keep for their history_days, besides StoredBytes
 	StorageLimitBytes int64 `json:"storage_limit_bytes"` // 0 until the log is recovered
 
@@ -169,7 +170,7 @@ func (e *Engine) Status() Status {
 		PairKeys:          e.keyring.Len(),
 		EarlyBytes:        e.receiver.EarlyBytes(),
 		LiveLogBytes:      e.compactor.estimateLiveBytes(),
-		StoredBytes:       e.State.TotalUsage().Sum(),
+		StoredBytes:       e.State.GetStoredBytes(),
 		TranscriptBytes:   e.State.Transcripts.Usage().Bytes,
 		StorageLimitBytes: storageLimit,
 		Status:            sending.Flow,

@@ -156,7 +156,7 @@ func (p *pass) copyEvents(entries []mailbox.Entry) (isComplete bool, err error) 
 	return true, nil
 }
 
-// referToEvents appends at most one record.
+// referToEvents appends at most two records. Without the second, a replay counts each shared part for each of its events.
 func (p *pass) referToEvents(owner *core.Account, entries []mailbox.Entry) (isComplete bool) {
 	part, emitted := entries[:min(len(entries), record.MaxEventReferences)], &p.Buffers.Emitted
 	emitted.Kind, emitted.Account, emitted.EventReferences = record.KindEventReferences, owner.ID(), emitted.EventReferences[:0]
@@ -166,6 +166,10 @@ func (p *pass) referToEvents(owner *core.Account, entries []mailbox.Entry) (isCo
 		}
 	}
 	if p.budget -= len(part) * examineCost; len(emitted.EventReferences) > 0 {
+		p.emit(emitted)
+	}
+	emitted.Kind, emitted.Account, emitted.SharedEntries = record.KindSharedEntries, owner.ID(), p.State.AppendSharedEntries(emitted.SharedEntries[:0], &owner.Account, part)
+	if len(emitted.SharedEntries) > 0 && p.CanAppend(emitted.Kind) {
 		p.emit(emitted)
 	}
 	return len(part) == len(entries)

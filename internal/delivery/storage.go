@@ -25,6 +25,7 @@ var (
 	errHistoryTooLarge = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage has no room for this account's history; histories may take a quarter of the log's capacity. "+
 		"If its replicas are the limit, it now looks for larger ones, so repeat this; otherwise free disk space, raise replica.max_log_bytes, or redirect the export")
 	errOwnHistory = message.RefuseTemporarily(message.CodeOverloaded, "this account's history and mailbox fill its shares of the relay's storage; delete conversations, or lower history_days")
+	errOwnLists   = message.RefuseTemporarily(message.CodeOverloaded, "this account's block and allow lists fill its share of the relay's storage")
 	errOwnEvents  = message.RefuseTemporarily(message.CodeOverloaded, "this account has too many unacknowledged events; acknowledge them with each of its tokens")
 	errOwnShare   = message.RefuseTemporarily(message.CodeOverloaded, "this account's recent and undelivered messages fill its share of the relay's storage")
 )
@@ -52,7 +53,7 @@ func (s *storage) getAllowance() int64 {
 // isOversized reports whether a message of size bytes must wait for space. An account's last message may exceed
 // its allowance, but not once the total is at its limit: many small accounts would then fill the log.
 func (s *storage) isOversized(size int, allowance int64) bool {
-	return int64(size) > max(allowance, smallMessageSize) && s.State.TotalUsage().Sum() >= s.getTotalLimit()
+	return int64(size) > max(allowance, smallMessageSize) && s.State.GetStoredBytes() >= s.getTotalLimit()
 }
 
 // GetImportBudget returns how many bytes, as GetStoredBytes counts them, imports may add if one of their accounts hasHistory.
@@ -60,7 +61,7 @@ func (s *storage) GetImportBudget(hasHistory bool) int64 {
 	if !s.Log.HasFreeSpace() {
 		return -1
 	}
-	budget := s.getTotalLimit() - s.State.TotalUsage().Sum()
+	budget := s.getTotalLimit() - s.State.GetStoredBytes()
 	if hasHistory {
 		return min(budget, s.transcriptLog.GetFreeBytes())
 	}

@@ -194,6 +194,9 @@ func TestDeadRecipientsRefuseNoOtherConversation(t *testing.T) {
 					sender.readNewEvents()
 					sender.acknowledge()
 					sender.deliverEach(peer, fmt.Sprint("live", step))
+					w.check(w.await(func(done func(error)) {
+						home.engine.SetBlocked(w.now, sender.session, w.users[4+3*step].handle, true, done)
+					}))
 				}
 			}
 		})

@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"sort"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -91,17 +90,16 @@ func (k *transcriptKeeper) updateTranscript(now clock.Instant, owner *core.Accou
 	if k.storage.CheckSettingSpace() != nil { // the last space of a disk is for notices and acknowledgements
 		return
 	}
-	cutoff := k.events.Transcripts.GetDate(now).GetCutoff(owner.Policy().HistoryDays)
-	items := owner.Transcript().Items()
-	k.deleteOldestItems(now, owner, sort.Search(len(items), func(index int) bool { return items[index].KeptAt > cutoff }), message.HistoryExpired)
+	earliest, _ := k.events.Transcripts.GetPlausibleDates(now)
+	k.deleteOldestItems(now, owner, owner.Transcript().FindKeptAfter(earliest.GetCutoff(owner.Policy().HistoryDays)), message.HistoryExpired)
 	k.displaceItems(now, owner)
 	k.events.ReleaseEvents(now, owner)
 }
 
-// displaceItems keeps at least the allowance. Events that no token has acknowledged displace nothing.
+// displaceItems keeps at least the allowance. Undated events, which may be unread, displace nothing.
 func (k *transcriptKeeper) displaceItems(now clock.Instant, owner *core.Account) {
 	kept, count := owner.Transcript(), 0
-	if owner.Volatile == nil || owner.Volatile.TranscriptAllowance == 0 || !owner.IsServed() || kept.FindFirstUndated() < len(kept.Items()) {
+	if owner.Volatile == nil || owner.Volatile.TranscriptAllowance == 0 || !owner.IsServed() || kept.FindKeptAfter(transcript.Undated-1) < len(kept.Items()) {
 		return
 	}
 	for excessBytes := kept.Usage().Bytes - owner.Volatile.TranscriptAllowance; count < len(kept.Items()) && kept.Items()[count].GetCharge() <= excessBytes; count++ {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -363,6 +364,35 @@ func TestImportDeletesNoHistoryOfAnActiveAccount(t *testing.T) {
 	kept := owner.receiveKept(sender, 10)
 	expectCode(t, owner.importPieces(owner.home, 1, nil), message.CodeForbidden)
 	owner.expectHistory(kept, 200, nil)
+}
+
+func TestSharedContentIsChargedOnceAlsoAfterACheckpoint(t *testing.T) {
+	const recipientCount, messageCount, bodySize = 40, 60, 16000 // 38 MB in the mailboxes, and 1 MB in the log
+	w := newWorld(t, 1, 2, 2*recipientCount, func(limits *delivery.Limits) { limits.CompactionSlackBytes, limits.CheckpointBytes = 256<<10, 64<<10 })
+	sender, home := w.users[0], w.relays[1]
+	home.log.capacity = 32 << 20
+	var addressees []message.Addressee
+	for index := 1; index < len(w.users); index += 2 {
+		addressees = append(addressees, message.Addressee{To: w.users[index].handle})
+	}
+	for index := range messageCount {
+		w.check(sender.submit(&message.Submission{Addressees: addressees, Content: message.Content{Body: fmt.Appendf(nil, "%*d", bodySize, index)}}).err)
+		w.runFor(time.Second)
+		sender.readNewEvents()
+		sender.acknowledge()
+	}
+	before := home.engine.Status()
+	expectEqual(t, "events", before.MailboxEvents, recipientCount*messageCount)
+	expectBetween(t, "stored bytes", before.StoredBytes, messageCount*bodySize, 4*messageCount*bodySize)
+	expectBetween(t, "bytes of a replay, which begins at a checkpoint", before.ReplayBytes, 1, int64(home.log.end-home.log.start)-1)
+	home.restart()
+	expectEqual(t, "stored bytes after a restart", home.engine.Status().StoredBytes, before.StoredBytes)
+	for index := 3; index < len(w.users); index += 2 {
+		w.users[index].readNewEvents()
+		w.users[index].acknowledge()
+	}
+	const listSize = recipientCount * int64(len(identity.AccountID{})) // which all messages share
+	expectEqual(t, "stored bytes with one recipient left", home.engine.Status().StoredBytes, home.engine.GetStoredBytes(w.users[1].account.ID)-(messageCount-1)*listSize)
 }
 
 func TestPairsLeaveSpaceForMailAndHistory(t *testing.T) {

@@ -254,6 +254,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config, sender forward.Se
 		Sender: sender, Shortcuts: shortcuts, Log: n.Log, LocalLog: localLog, Offload: config.Offload, Limits: config.Limits.Delivery,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		Epochs: deliveryHost{n}, Admission: deliveryHost{n},
+		GetDateRange:     func(now clock.Instant) (time.Time, time.Time) { return n.Clock.GetRange(now) }, // a Standby has no Clock yet
 		IsOnOtherShard:   config.IsOnOtherShard,
 		WakeDevice:       config.WakeDevice,
 		GetRecordVersion: config.GetRecordVersion,

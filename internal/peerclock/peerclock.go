@@ -1,6 +1,7 @@
 // Package peerclock compares a relay's calendar clock with those of its peers.
 //
-// The offset warns the operator of a wrong clock, and bounds a log's generation after a data loss. No deadline depends on it.
+// The offset warns the operator of a wrong clock, bounds a log's generation after a data loss, and keeps a history from expiring
+// early. No deadline depends on it.
 package peerclock
 
 import (
@@ -62,6 +63,24 @@ func (c *Clock) MeasureOffset(now clock.Instant) time.Duration {
 	}
 	c.isRefreshDue = c.isRefreshDue || now.Sub(c.queriedAt) >= refreshInterval // the peers' clocks may have stepped too
 	return ahead.Round(time.Second)
+}
+
+// GetRange returns the earliest and the latest of the local clock and the peers' consensus. Without one, it covers every peer's clock.
+func (c *Clock) GetRange(now clock.Instant) (earliest, latest time.Time) {
+	local := c.local(now)
+	earliest, latest = local, local
+	include := func(date time.Time) {
+		if date.Before(earliest) {
+			earliest = date
+		} else if date.After(latest) {
+			latest = date
+		}
+	}
+	include(local.Add(-c.MeasureOffset(now)))
+	for index := 0; c.consensus.IsZero() && index < len(c.samples); index++ {
+		include(c.samples[index].origin.Add(time.Duration(now)))
+	}
+	return earliest, latest
 }
 
 func (c *Clock) countAgreeing(origin time.Time) (count int) {

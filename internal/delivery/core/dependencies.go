@@ -3,6 +3,7 @@ package core
 import (
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
@@ -24,10 +25,12 @@ type Dependencies struct {
 	Random    *rand.ChaCha8
 	Counters  *counter.Set
 	Wall      clock.Wall
-	Logger    *slog.Logger
-	Offload   func(work func(), done func(now clock.Instant))
-	Epochs    EpochStatus
-	Admission Admission
+	// GetDateRange returns the earliest and latest plausible calendar time, which include that of Wall. If it is nil, Wall is right.
+	GetDateRange func(now clock.Instant) (earliest, latest time.Time)
+	Logger       *slog.Logger
+	Offload      func(work func(), done func(now clock.Instant))
+	Epochs       EpochStatus
+	Admission    Admission
 	// IsOnOtherShard, if set, reports whether another Engine of the relay hosts an account, or may be about
 	// to. A client that this Engine cannot serve then gets a temporary refusal.
 	IsOnOtherShard func(identity.AccountID) bool

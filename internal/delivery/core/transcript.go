@@ -3,6 +3,7 @@ package core
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/gammazero/deque"
 
@@ -20,6 +21,8 @@ type TranscriptLog struct {
 	log *EventLog
 	// Changed has, once each, the accounts whose transcript may need packing or shortening.
 	Changed deque.Deque[*Account]
+	// GetDateRange is that of Dependencies.
+	GetDateRange func(now clock.Instant) (earliest, latest time.Time)
 	// WaitingCount is the number of accounts with AwaitsHistorySpace.
 	WaitingCount int
 
@@ -63,6 +66,16 @@ func IsKept(entry *mailbox.Entry) bool {
 // GetDate returns the calendar time in the unit of transcripts.
 func (t *TranscriptLog) GetDate(now clock.Instant) transcript.Seconds {
 	return transcript.ConvertTime(t.log.Wall(now))
+}
+
+// GetPlausibleDates returns the bounds of the right date. An event is dated by the latest and deleted by the earliest, so one
+// wrong calendar deletes none early.
+func (t *TranscriptLog) GetPlausibleDates(now clock.Instant) (earliest, latest transcript.Seconds) {
+	if t.GetDateRange == nil {
+		return t.GetDate(now), t.GetDate(now)
+	}
+	first, last := t.GetDateRange(now)
+	return transcript.ConvertTime(first), transcript.ConvertTime(last)
 }
 
 // RaiseFloor deletes the transcript's events up to floor, which were kept up to date.

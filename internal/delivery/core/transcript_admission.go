@@ -17,6 +17,8 @@ const (
 	transcriptCapacityDivisor = 4
 	// This further part of their budget is divided equally among the accounts.
 	transcriptReserveDivisor = 8
+	// While the relay's calendar and its peers' differ by more than maxDateError, events stay transcript.Undated.
+	maxDateError = transcript.Seconds(24 * 60 * 60)
 )
 
 // GetBudget returns how many bytes all transcripts may take.
@@ -63,12 +65,17 @@ func (t *TranscriptLog) setWaiting(owner *Account, isWaiting bool) {
 // frees an event that the transcript lacks.
 func (t *TranscriptLog) keepEvents(now clock.Instant, owner *Account, acknowledged, freeable protocol.Sequence) (freed protocol.Sequence) {
 	kept := owner.Transcript()
-	date, undatedIndex := t.GetDate(now), kept.FindFirstUndated()
-	if undatedIndex > 0 {
-		date = max(date, kept.Items()[undatedIndex-1].KeptAt)
-	}
-	for _, item := range kept.Items()[undatedIndex:max(undatedIndex, kept.FindItemAfter(acknowledged))] {
-		t.queueItem(now, owner, item, date)
+	earliest, date := t.GetPlausibleDates(now)
+	if date-earliest > maxDateError {
+		date = transcript.Undated
+	} else {
+		undatedIndex := kept.FindKeptAfter(transcript.Undated - 1)
+		if undatedIndex > 0 {
+			date = max(date, kept.Items()[undatedIndex-1].KeptAt)
+		}
+		for _, item := range kept.Items()[undatedIndex:max(undatedIndex, kept.FindItemAfter(acknowledged))] {
+			t.queueItem(now, owner, item, date)
+		}
 	}
 	freeBytes, limit := t.getFreeShare(owner), freeable
 	if freeBytes < 0 { // a deletion adds events regardless, so only the mailbox's share bounds those

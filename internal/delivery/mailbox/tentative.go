@@ -23,6 +23,12 @@ func (m *Mailbox) Discard(stamp protocol.Sequence) (removed Entry, found bool) {
 	return removed, true
 }
 
+// HasEntry is FindEntry for a mailbox that need not be sorted.
+func (m *Mailbox) HasEntry(stamp protocol.Sequence) bool {
+	run, _ := m.locateEntry(stamp)
+	return run != nil
+}
+
 // locateEntry returns a nil run if no entry has stamp.
 func (m *Mailbox) locateEntry(stamp protocol.Sequence) (run *[]Entry, index int) {
 	for _, run = range [...]*[]Entry{&m.entries, m.copies} {

@@ -34,12 +34,19 @@ func (u Usage) Sum() int64 { return u[ClassReceived] + u[ClassOwn] + u[ClassReta
 
 // Ledger adds up the usage of all accounts.
 type Ledger struct {
-	total  Usage
-	listed map[*Usage]identity.AccountID // those of at least minListedBytes
+	total          Usage
+	duplicateBytes int64
+	listed         map[*Usage]identity.AccountID // those of at least minListedBytes
 }
 
 // Total returns the usage of all accounts.
 func (l *Ledger) Total() Usage { return l.total }
+
+// GetStoredBytes returns the usage of all accounts without the duplicate bytes.
+func (l *Ledger) GetStoredBytes() int64 { return l.total.Sum() - l.duplicateBytes }
+
+// AddDuplicateBytes notes that byteCount more of the charges, which may be negative, are for data that another charge already covers.
+func (l *Ledger) AddDuplicateBytes(byteCount int64) { l.duplicateBytes += byteCount }
 
 // Charge adds byteCount, which may be negative, to the usage of account.
 func (l *Ledger) Charge(account identity.AccountID, usage *Usage, class Class, byteCount int64) {
@@ -68,7 +75,7 @@ type Limit struct {
 // The total can exceed a limit that has shrunk, which takes no account's reserve.
 func (l *Ledger) GetAllowance(limit Limit) int64 {
 	reserve := limit.Bytes / 4
-	return max(limit.Bytes-reserve-l.total.Sum(), reserve/2/int64(max(1, limit.AccountCount)), min(1, limit.Bytes), 0)
+	return max(limit.Bytes-reserve-l.GetStoredBytes(), reserve/2/int64(max(1, limit.AccountCount)), min(1, limit.Bytes), 0)
 }
 
 // Holder is an account and its usage.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/store"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -30,7 +31,7 @@ type SharedContent struct {
 // ContentReference stands for a SharedContent in the record of an event. The zero value is none.
 type ContentReference struct {
 	Key  ContentKey
-	Size uint16 // of the content, which counts against the quotas of each event
+	Size uint16 // of the content, which counts against the share of each event's account
 }
 
 // IsZero reports whether r is absent. No content is empty.
@@ -67,6 +68,34 @@ func (e *Event) SharedParts(yield func(*ContentReference) bool) {
 	if (e.SharedList.IsZero() || yield(&e.SharedList.ContentReference)) && !e.SharedContent.IsZero() {
 		yield(&e.SharedContent)
 	}
+}
+
+// SharedEntry restates the shared parts of the event of an EventReference, so that a replay counts each part once.
+type SharedEntry struct {
+	Stamp protocol.Sequence
+	Parts [2]ContentReference // the first is not zero
+}
+
+func appendSharedEntries(buffer []byte, entries []SharedEntry) []byte {
+	for index := range entries {
+		entry := &entries[index]
+		hasSecond := !entry.Parts[1].IsZero()
+		if buffer = wire.AppendBool(entry.Parts[0].append(entry.Stamp.Append(buffer)), hasSecond); hasSecond {
+			buffer = entry.Parts[1].append(buffer)
+		}
+	}
+	return buffer
+}
+
+func readSharedEntries(reader *wire.Reader, entries []SharedEntry) []SharedEntry {
+	for reader.Len() > 0 {
+		entry := SharedEntry{Stamp: protocol.ReadSequence(reader)}
+		if entry.Parts[0].read(reader); reader.Bool() {
+			entry.Parts[1].read(reader)
+		}
+		entries = append(entries, entry)
+	}
+	return entries
 }
 
 // ContentLocation says where a SharedContent is, so that a replay need not read its record.

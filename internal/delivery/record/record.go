@@ -72,6 +72,7 @@ const (
 	KindTranscriptChunk              // Chunk
 	KindTranscriptItems              // TranscriptItems
 	KindTranscriptBounds             // TranscriptBounds
+	KindSharedEntries                // SharedEntries
 	kindLimit
 )
 
@@ -153,6 +154,7 @@ type Record struct {
 	EventReferences  []EventReference
 	ContentLocations []ContentLocation
 	TranscriptItems  []transcript.Item
+	SharedEntries    []SharedEntry
 	ReplayStart      store.Position // a replay of the records from there up to this one, or any later one, yields the whole state
 }
 
@@ -248,6 +250,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = appendEvictions(buffer, r.Evictions)
 	case KindEventReferences:
 		buffer = appendEventReferences(buffer, r.EventReferences)
+	case KindSharedEntries:
+		buffer = appendSharedEntries(buffer, r.SharedEntries)
 	case KindContent:
 		buffer = append(append(buffer, r.Content.Key[:]...), r.Content.Encoded...)
 	case KindContentLocations:
@@ -369,6 +373,8 @@ func (r *Record) Decode(data []byte) error {
 		r.Evictions = readEvictions(&reader, r.Evictions[:0])
 	case KindEventReferences:
 		r.EventReferences = readEventReferences(&reader, r.EventReferences[:0])
+	case KindSharedEntries:
+		r.SharedEntries = readSharedEntries(&reader, r.SharedEntries[:0])
 	case KindContent:
 		reader.Fill(r.Content.Key[:])
 		r.Content.Encoded = reader.Rest()

@@ -91,6 +91,9 @@ func listTestRecords() []Record {
 		{Kind: KindPage, Page: []byte("page")},
 		{Kind: KindRun, Run: Run{TablePairs, archive.Descriptor{ID: 1, Age: time.Minute, Newest: timestamp, ItemCount: 2, ByteCount: 3, DataPageCount: 1, Pages: []store.Position{4, 5}}, 6}},
 		{Kind: KindEvictions, Evictions: []Eviction{{PairName: PairName{account, peer}}, {IsPartial: true, LastFingerprint: [8]byte{3}}}},
+		{Kind: KindSharedEntries, Account: account, SharedEntries: []SharedEntry{
+			{sequence, [2]ContentReference{{ContentKey{1}, 300}}}, {sequence, [2]ContentReference{{ContentKey{1}, 300}, {ContentKey{2}, 400}}},
+		}},
 		{Kind: KindEventReferences, Account: account, EventReferences: []EventReference{
 			{mailbox.Entry{Stamp: sequence, Position: 1, Size: 2}, peer}, {mailbox.Entry{Class: mailbox.ClassFailed, RepeatsFailure: true}, identity.AccountID{}}, {Sender: peer},
 		}},

@@ -11,10 +11,13 @@ const (
 	// BaseVersion is the LatestVersion of the first release that had groups, whose machines do not state theirs.
 	BaseVersion Version = 3
 	// LatestVersion is the latest that this release reads.
-	LatestVersion Version = 3
+	LatestVersion Version = 4
 )
 
 // GetVersion returns the version in which the records of kind k are written. A new field needs a new kind.
 func (k Kind) GetVersion() Version {
+	if k == KindSharedEntries {
+		return 4
+	}
 	return BaseVersion
 }

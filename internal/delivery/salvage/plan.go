@@ -41,6 +41,9 @@ func MakePlan(a *state.Account) (plan Plan) {
 		case isPending && late.Kind == record.KindEvent:
 			plan.Withheld = append(plan.Withheld, entry)
 		case isPending:
+			if late.Kind == record.KindPolicy {
+				late.Policy = mergePolicy(a, late.Policy)
+			}
 			plan.Settings = append(plan.Settings, late)
 		}
 	}

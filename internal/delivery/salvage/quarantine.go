@@ -7,6 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // Entry is a record.Quarantine with its decoded record.
@@ -53,11 +54,22 @@ func DiffersFrom(a *state.Account, late *record.Record) bool {
 	case record.KindBlock:
 		return late.Relation != a.GetRelation(late.Peer)
 	case record.KindPolicy:
-		return late.Policy.Preferences != a.Policy().Preferences || late.Policy.Restriction != a.Policy().Restriction
+		return mergePolicy(a, late.Policy).Preferences != a.Policy().Preferences || late.Policy.Restriction != a.Policy().Restriction
 	case record.KindHome:
 		return canRestore(a, late) || isEndedBy(a, late.Home)
 	}
 	return false
+}
+
+// mergePolicy returns late with the preferences that the owner has chosen since. A record has all fields, whichever it changed.
+func mergePolicy(a *state.Account, late record.Policy) record.Policy {
+	present := a.Policy()
+	for field, setIn := range present.SetIn {
+		if late.SetIn[field] < setIn {
+			late.SetField(message.PolicyField(field), &present, setIn)
+		}
+	}
+	return late
 }
 
 // canRestore reports whether late, a record of KindHome, has keys that the account lacks, or takes back its export.

@@ -44,6 +44,11 @@ func (s *State) Apply(now clock.Instant, applied *record.Record, position store.
 		s.PairArchive().applyEvictions(applied.Evictions)
 	case record.KindEventReferences:
 		s.applyEventReferences(s.uptime.readClock(now), s.InternAccount(applied.Account), applied.EventReferences, position)
+	case record.KindSharedEntries:
+		owner := s.InternAccount(applied.Account)
+		for _, entry := range applied.SharedEntries {
+			s.setSharedParts(owner, entry.Stamp, entry.Parts)
+		}
 	case record.KindContent:
 		s.Contents.applyLocation(record.ContentLocation{Key: applied.Content.Key, Position: position, ReferencedAt: position})
 	case record.KindContentLocations:
@@ -94,6 +99,9 @@ func (s *State) ApplyEvent(now clock.Instant, owner *Account, event *record.Even
 	}
 	if isNewEntry {
 		s.addEvent(owner, event, position, size, effect.Pair)
+	}
+	if event.Roles&record.RoleMailbox != 0 && event.FanOut.IsShared() {
+		s.setSharedParts(owner, event.Stamp, [2]record.ContentReference{event.SharedList.ContentReference, event.SharedContent})
 	}
 	switch {
 	case event.Roles&record.RoleExpired != 0:

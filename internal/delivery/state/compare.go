@@ -38,6 +38,7 @@ func Compare(live, replayed *State, read PageReader) error {
 			c.compareAccounts(live, replayed, owner.id)
 		}
 	}
+	c.checkEqual("the relay", "duplicate bytes", live.TotalUsage().Sum()-live.GetStoredBytes(), replayed.TotalUsage().Sum()-replayed.GetStoredBytes())
 	c.compareMessages(live, replayed)
 	c.comparePairs(live, replayed)
 	if live.uptime.isRunning {

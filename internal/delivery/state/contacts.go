@@ -89,7 +89,9 @@ func setMembership(sorted []identity.AccountID, id identity.AccountID, isMember 
 	return sorted
 }
 
-// getRelationBytes returns the charge for the block list and the allow list.
+// GetRelationBytes returns the charge for the block list and the allow list.
+func (a *Account) GetRelationBytes() int64 { return a.data.getRelationBytes() }
+
 func (d *accountData) getRelationBytes() int64 {
 	return int64(len(d.blocked)+len(d.readSettings().allowed)) * SettingSize
 }

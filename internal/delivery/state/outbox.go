@@ -67,7 +67,7 @@ func (s *State) ListOwnMessages(sender *Account) []*Message {
 
 // HasMessages reports whether the account has a pending or failed message.
 func (a *Account) HasMessages() bool {
-	return a.data.usage[quota.ClassRetained] > int64(len(a.data.blocked))*SettingSize
+	return a.data.usage[quota.ClassRetained] > a.GetRelationBytes()
 }
 
 // isRestatedBy reports whether event is a copy of the record of m, and not a later send with its idempotency key. A

@@ -28,9 +28,12 @@ func ComputeCharge(size int) int64 { return int64(size) + ChargeOverhead }
 // TotalUsage returns what all accounts store.
 func (s *State) TotalUsage() quota.Usage { return s.ledger.Total() }
 
-// GetEventBytes returns the charges of the events in all mailboxes.
+// GetStoredBytes returns the sum of TotalUsage, with each shared part of the mailboxes' events once.
+func (s *State) GetStoredBytes() int64 { return s.ledger.GetStoredBytes() }
+
+// GetEventBytes returns how much of GetStoredBytes is for the events in all mailboxes.
 func (s *State) GetEventBytes() int64 {
-	return s.ledger.Total()[quota.ClassReceived] + s.ledger.Total()[quota.ClassOwn]
+	return s.ledger.GetStoredBytes() - s.ledger.Total()[quota.ClassRetained]
 }
 
 // GetAllowance returns how much of totalBytes an account may hold of received messages, and separately of all else.
@@ -52,7 +55,9 @@ func (s *State) chargeEntry(owner *Account, entry mailbox.Entry, sign int) {
 	if entry.Pair != 0 {
 		s.pairs.ChargePair(entry.Pair, sign, charge)
 	}
-	s.eventCount += sign
+	if s.eventCount += sign; sign < 0 {
+		s.releaseSharedParts(owner, entry.Stamp)
+	}
 	s.charge(owner, classifyEntry(entry), charge)
 }
 

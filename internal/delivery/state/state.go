@@ -56,6 +56,7 @@ type State struct {
 	eventCount         int
 	unsorted           []*Account // see SortMailboxes
 	tentative          map[TentativeMessage]struct{}
+	sharedEntries      sharedEntries
 	ledger             quota.Ledger
 
 	messages       flatmap.Map[history.Key, *Message]

@@ -17,7 +17,7 @@ const itemOverhead = 72
 // Seconds is a calendar time, since 1970.
 type Seconds uint32
 
-// Undated is the KeptAt of an event that no token has acknowledged, and of its item. It never expires. Once the item
+// Undated is the KeptAt of an event that no token has acknowledged at a known date, and of its item. It never expires. Once the item
 // is dated, its events that are still Undated have that date.
 const Undated = Seconds(math.MaxUint32)
 
@@ -92,9 +92,9 @@ func (v *View) Usage() Usage { return v.usage }
 // FindFirstUnpacked returns the index of the first unpacked item, or the number of items.
 func (v *View) FindFirstUnpacked() int { return len(v.items) - v.usage.UnpackedCount }
 
-// FindFirstUndated returns the index of the first item whose KeptAt is Undated, or the number of items.
-func (v *View) FindFirstUndated() int {
-	return sort.Search(len(v.items), func(index int) bool { return v.items[index].KeptAt == Undated })
+// FindKeptAfter returns the index of the first item whose KeptAt follows date, or the number of items.
+func (v *View) FindKeptAfter(date Seconds) int {
+	return sort.Search(len(v.items), func(index int) bool { return v.items[index].KeptAt > date })
 }
 
 // FindItem returns the index of the only item that can have the event at stamp, or the number of items.

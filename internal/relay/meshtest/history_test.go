@@ -385,3 +385,62 @@ func TestAdoptionOfAHistoryThatDoesNotFitIsRefused(t *testing.T) {
 		expectLargeHistory(t, owner, expected)
 	})
 }
+
+func TestWrongCalendarNeitherDeletesNorProlongsAHistory(t *testing.T) {
+	const day = 24 * time.Hour
+	relaytest.RunTable(t, map[string]time.Duration{"ahead": 365 * day, "behind": -365 * day}, func(t *testing.T, mesh *relaytest.Mesh, offset time.Duration) {
+		relays, users := mesh.Start(4)
+		owner := users[0]
+		keepHistory(owner)
+		before := exchangeMessages(owner, users[1], 20)
+		relays[0].StepClock(offset)
+		during := exchangeMessages(owner, users[2], 1)
+		relays[0].Restart()
+		time.Sleep(2 * time.Minute) // for a scan of all accounts
+		relays[0].StepClock(-offset)
+		after := exchangeMessages(owner, users[3], 1)
+		expectHistory(t.Context(), owner, after, during, before)
+		for _, relay := range relays {
+			relay.StepClock(31 * day)
+		}
+		expectHistory(t.Context(), owner)
+		relays[0].Restart()
+		relaytest.WaitUntil("the history is deleted", func() bool { return relays[0].GetStatus().Shards[0].HistoryBytes == 0 })
+	})
+}
+
+func TestQuarantinedRestrictionDeletesNoLaterHistory(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		home, owner, restriction := relays[1], users[1], client.Restriction{MessagesPerHour: 1000}
+		loss := prepareLogLoss(mesh, home)
+		relaytest.Check(home.Admin.SetRestriction(t.Context(), owner.ID, restriction))
+		replicas := loss.acceptLoss()
+		owner.ReissueToken()
+		keepHistory(owner)
+		expected := exchangeMessages(owner, findRunningUser(mesh, users, home), 3)
+		loss.returnTail(replicas)
+		relaytest.Must(home.RunCommand("quarantine", "apply", owner.Handle))
+		expectHistory(t.Context(), owner, expected)
+		if actual := relaytest.Must(home.Admin.GetRestriction(t.Context(), owner.ID)); actual != restriction {
+			t.Errorf("the restriction is %+v, expected %+v", actual, restriction)
+		}
+	})
+}
+
+func TestDeletionWithAnUnknownParameterDeletesNothing(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(3)
+		tokenID := relaytest.GetTokenID(users[0].Token)
+		for path, token := range map[string]string{
+			"/v1/accounts/user0/tokens/" + tokenID:       users[0].Token,
+			"/v1/admin/accounts/user0/tokens/" + tokenID: relays[0].GetAdminToken(),
+		} {
+			response := relays[0].SendRequest(t.Context(), http.MethodDelete, path+"?dry_run=true", http.Header{"Authorization": {"Bearer " + token}}, "")
+			if response.Body.Close(); response.StatusCode != http.StatusBadRequest {
+				t.Errorf("DELETE %s has status %d, expected 400", path, response.StatusCode)
+			}
+		}
+		users[0].Deliver(users[1], "with the same token")
+	})
+}
