@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// adoptionConcurrency is the number of accounts in transit. Each waits for two commits of the source.
+	// adoptionConcurrency bounds the accounts in transit, within the transferWindow. Each waits for two commits of the source.
 	adoptionConcurrency = 1024
 	// A step that fails temporarily is repeated for adoptionRetryTimeout, which covers a restart of either side.
 	adoptionRetryTimeout, adoptionRetryInterval = time.Minute, 500 * time.Millisecond
@@ -43,7 +43,7 @@ func newGroupAdoptCommand(connection *connectionFlags) *cobra.Command {
 		Short: "Move all accounts of a running relay to a group",
 		Long: `Export each account, import it to the group, and delete it at the relay. Tokens, cursors, messages, restrictions
 and push subscriptions move with it. From then on, the relay forwards its requests to the group's public URLs.
-If the command is interrupted, run it again at once: up to 1,024 accounts are offline until then.`,
+If the command is interrupted, run it again at once: the accounts in transit are offline until then.`,
 		Example: "  hypermesh group adopt --from-url https://old.example.org --from-token \"$OLD_ADMIN_TOKEN\"   # on a machine of the group",
 		Args:    cobra.NoArgs,
 	}
@@ -112,7 +112,7 @@ func (a *adopter) adoptAccounts(ctx context.Context, messages io.Writer) error {
 }
 
 func (a *adopter) startMoves(ctx context.Context, moves *errgroup.Group) error {
-	for page := (client.AccountList{}); ; {
+	for page, window := (client.AccountList{}), newTransferWindow(); ; {
 		err := retryStep(ctx, func() error {
 			next, err := a.source.ListAccountPage(ctx, page.Next, client.MaxPageAccounts)
 			if err == nil {
@@ -124,10 +124,14 @@ func (a *adopter) startMoves(ctx context.Context, moves *errgroup.Group) error {
 			return fmt.Errorf("listing the source's accounts: %w", err)
 		}
 		for _, account := range page.Accounts {
+			endTransfer := window.beginTransfer(account.StoredBytes)
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
-			moves.Go(func() error { return a.adoptAccount(context.WithoutCancel(ctx), account) }) // a move that has begun is finished
+			moves.Go(func() error {
+				defer endTransfer()
+				return a.adoptAccount(context.WithoutCancel(ctx), account) // a move that has begun is finished
+			})
 		}
 		if page.Next == "" {
 			return nil
@@ -149,17 +153,30 @@ func (a *adopter) adoptAccount(ctx context.Context, account client.HostedAccount
 	return nil
 }
 
-// moveAccount deletes the source's copy only with proof of the import: the group's response, or its answer to the source's probe.
+// moveAccount deletes the source's copy only with proof of the import: the group's response, its description of the account, or its answer to the source's probe.
 func (a *adopter) moveAccount(ctx context.Context, account client.HostedAccount) error {
 	importError := retryStep(ctx, func() error { return a.transferAccount(ctx, account.ID) })
 	if importError != nil && !isConflict(importError) { // an earlier import also causes a conflict
 		return importError
+	}
+	if importError != nil && a.hasImported(ctx, account) {
+		importError = nil
 	}
 	err := retryStep(ctx, func() error { return discardAccount(ctx, a.source, account.ID, importError == nil) })
 	if refusal, isRefusal := errors.AsType[*client.Error](err); err == nil || isRefusal && refusal.Code == client.CodeNotFound && importError == nil {
 		return nil // the response to an earlier attempt may have been lost
 	}
 	return errors.Join(importError, err)
+}
+
+// hasImported reports whether the group serves the account with its key, after exactly one further move. That needs no epoch, as a probe does.
+func (a *adopter) hasImported(ctx context.Context, account client.HostedAccount) bool {
+	var hosted client.Enrolment
+	err := retryStep(ctx, func() (err error) {
+		hosted, err = a.group.SignEnrolment(ctx, account.ID)
+		return err
+	})
+	return err == nil && hosted.State != client.AccountRetired && hosted.PublicKey == account.PublicKey && hosted.MoveCounter == account.MoveCounter+1
 }
 
 func (a *adopter) transferAccount(ctx context.Context, id string) error {

@@ -110,3 +110,35 @@ func TestAdoptionDeletesNoAccountThatTheGroupRefuses(t *testing.T) {
 		}
 	})
 }
+
+func TestInterruptedAdoptionOfAnUnenrolledAccountIsContinued(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, member, outsider := startGroup(mesh)
+		source, machine := outsider.Home, member.Home
+		unenrolled := source.CreateAccount("unenrolled")
+		var export bytes.Buffer
+		relaytest.Check(source.Admin.ExportAccount(t.Context(), unenrolled.ID, relaytest.Must(machine.Admin.DescribeAdoption(t.Context())), &export))
+		relaytest.Must(machine.Admin.ImportAccount(t.Context(), &export))
+		relaytest.Must(startAdoption(machine, source).Wait())
+		if remaining := source.ListAccounts(); len(remaining) > 0 {
+			t.Errorf("the source still has %v, expected no account", remaining)
+		}
+		unenrolled.WithHandle(unenrolled.ID).ExpectBodies() // at the old URL
+	})
+}
+
+func TestStalledImportIsRefusedTemporarily(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(3)
+		export := users[1].Export(relays[2])
+		for _, size := range []int{1, len(export) - 1} {
+			stalled, _ := io.Pipe()
+			time.AfterFunc(time.Minute, func() { stalled.Close() })
+			_, err := relays[2].Admin.ImportAccount(t.Context(), io.MultiReader(bytes.NewReader(export[:size]), stalled))
+			if refusal := relaytest.GetRefusal(err); err == nil || refusal.Code != "" && !refusal.IsTemporary() {
+				t.Errorf("an upload that stalls after %d bytes ends with %v, expected an error that allows its repetition", size, err)
+			}
+		}
+		users[1].Import(relays[2], export)
+	})
+}
