@@ -2,9 +2,7 @@ package accounts
 
 import (
 	"errors"
-	"fmt"
 	"io"
-	"os"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/accounts/exportfile"
@@ -53,17 +51,9 @@ func (c *Coordinator) ImportAccount(t *Task, export io.Reader) (client.HostedAcc
 	return c.shards.describeAccount(record), nil
 }
 
-// refuseUnreadExport does not blame the file for a slow upload.
-func refuseUnreadExport(cause error) error {
-	if errors.Is(cause, os.ErrDeadlineExceeded) {
-		return message.RefuseTemporarily(message.CodeNotReady, "the upload has stalled; repeat the import: %v", cause)
-	}
-	return message.Refuse(message.CodeInvalid, "%v", cause)
-}
-
 func (c *Coordinator) readHeader(t *Task, export io.Reader) (header exportfile.Header, err error) {
 	if err := t.offload(func() (err error) { header, err = exportfile.ReadHeader(export); return err }); err != nil {
-		return header, refuseUnreadExport(err)
+		return header, message.Refuse(message.CodeInvalid, "%v", err)
 	}
 	if header.Network != c.config.Network {
 		return header, message.Refuse(message.CodeInvalid, "the export of account %q is from another network", header.Handle)
@@ -144,7 +134,7 @@ func importPieces(t *Task, home *shard, header exportfile.Header, export io.Read
 		var piece []byte
 		switch readError := t.offload(func() (err error) { piece, err = exportfile.ReadPiece(export); return err }); {
 		case readError != nil:
-			err = refuseUnreadExport(fmt.Errorf("piece %d: %w", pieceCount, readError))
+			err = message.Refuse(message.CodeInvalid, "piece %d: %v", pieceCount, readError)
 		case len(piece) == 0 && pieceCount > 0:
 			return nil
 		default:

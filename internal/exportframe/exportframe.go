@@ -35,9 +35,7 @@ func WriteMagic(output io.Writer) error {
 // ReadMagic validates the start of a file.
 func ReadMagic(input io.Reader) error {
 	var prefix [len(magic)]byte
-	if _, err := io.ReadFull(input, prefix[:]); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
-		return err
-	} else if !slices.Contains(readableMagics, string(prefix[:])) {
+	if _, err := io.ReadFull(input, prefix[:]); err != nil || !slices.Contains(readableMagics, string(prefix[:])) {
 		return errors.New("the file is not an account export of format version 1, 2 or 4")
 	}
 	return nil

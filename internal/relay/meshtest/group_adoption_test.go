@@ -126,19 +126,3 @@ func TestInterruptedAdoptionOfAnUnenrolledAccountIsContinued(t *testing.T) {
 		unenrolled.WithHandle(unenrolled.ID).ExpectBodies() // at the old URL
 	})
 }
-
-func TestStalledImportIsRefusedTemporarily(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		relays, users := mesh.Start(3)
-		export := users[1].Export(relays[2])
-		for _, size := range []int{1, len(export) - 1} {
-			stalled, _ := io.Pipe()
-			time.AfterFunc(time.Minute, func() { stalled.Close() })
-			_, err := relays[2].Admin.ImportAccount(t.Context(), io.MultiReader(bytes.NewReader(export[:size]), stalled))
-			if refusal := relaytest.GetRefusal(err); err == nil || refusal.Code != "" && !refusal.IsTemporary() {
-				t.Errorf("an upload that stalls after %d bytes ends with %v, expected an error that allows its repetition", size, err)
-			}
-		}
-		users[1].Import(relays[2], export)
-	})
-}
