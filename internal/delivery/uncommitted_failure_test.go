@@ -61,3 +61,41 @@ func TestAutoRetryKeepsItsEpochUntilItsNoticeIsCommitted(t *testing.T) {
 	recipient.expectBodies("overdue")
 	expectEqual(t, "epoch of the arrival", recipient.events[0].Epoch, saved.Epoch)
 }
+
+func TestLostRefusalKeepsItsReasonAfterAnUnblocking(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	setBlocked := func(isBlocked bool) {
+		w.check(w.await(func(done func(error)) {
+			recipient.home.engine.SetBlocked(w.now, recipient.session, sender.handle, isBlocked, done)
+		}))
+	}
+	setBlocked(true)
+	w.dropReplies = true
+	saved := sender.send(recipient, "blocked")
+	w.runFor(time.Second)
+	setBlocked(false)
+	sender.home.restart()
+	w.dropReplies = false
+	w.runFor(5 * time.Second)
+	expectEqual(t, "reason", sender.getStatus(saved.ID).Reason, "blocked")
+}
+
+// This is an expected failure: a later message does not wait for the commit of an expiry, and bars the expired one.
+func TestLaterMessageSupersedesAnUncommittedExpiry(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.dropRequest = func(forward.Request) bool { return true }
+	saved := sender.send(recipient, "expired")
+	w.runFor(w.limits.GetLifetime() - time.Second)
+	sender.send(recipient, "later")
+	w.runFor(time.Second - time.Millisecond)
+	sender.home.log.isReplicaStalled = true
+	w.runFor(2 * time.Millisecond)
+	w.dropRequest = nil
+	w.runFor(time.Minute)
+	sender.home.restart()
+	w.runFor(5 * time.Second)
+	recipient.expectBodies("later")
+	status := sender.getStatus(saved.ID)
+	expectEqual(t, "outcome", status.Outcome, message.OutcomeNo)
+	expectEqual(t, "reason", status.Reason, "superseded")
+}

@@ -173,7 +173,7 @@ class Checker:
         if retries and any(notice["type"] == "failed" and not (message["auto_retry"] and "retry_until" in notice) for notice in notices):
             self.retried_names.add(name)
         if len(epochs) > 1:
-            is_overdue = any("retry_until" in notice for notice in notices) or any(self.may_have_expired_early(message, event) for event in seen)
+            is_overdue = any("retry_until" in notice for notice in notices)
             self.report("epoch_differs", name, bound=(retries or message["auto_retry"] and is_overdue) and "retry_epoch")
         if not notices:
             return self.report("missing_notice" if seen else "lost", name)
@@ -214,10 +214,6 @@ class Checker:
             if reply["state"] != "delivered" and any(is_delivered(notice) and notice["time"] < row["start"] for notice in notices):
                 self.report("status_regressed", name)
 
-    def may_be_uncommitted(self, account, request):
-        """Reports whether a fault of account's home can have kept request out of its log."""
-        return is_ambiguous(request) and bool(self.list_faults(account, request["start"] - ELECTION_MARGIN, request["time"], includes_groups=True) or self.list_partitions(request["start"], request["time"]))
-
     def may_have_expired_early(self, message, event):
         """Reports whether a paused leader of the sender can have failed message before event, and its successor lack that record. Pauses count as starvation."""
         earliest_time = message["time"] + self.timeout / 2
@@ -240,15 +236,13 @@ class Checker:
         if reason == "cancelled":
             if not self.cancels[notice["id"]]:
                 self.report("cancelled_without_request", name)
-        elif (reason, notice["delivery"]) == ("superseded", "no") and any(self.may_be_uncommitted(sender, row) and row["start"] < notice["time"] for row in self.cancels[notice["id"]]):
-            self.statistics["uncommitted_cancellations"] += 1  # it has reached the recipient, but not the sender's log
         elif (reason, notice["delivery"]) == ("superseded", "no") and not message["auto_retry"] and self.may_have_expired_early(message, notice):
             self.statistics["uncommitted_expiries"] += 1
-        elif reason in ("blocked", "superseded"):  # the latter if the refusal was lost, and the block has ended
+        elif reason in ("blocked", "superseded"):  # the latter if the block has ended, and the recipient's home has lost its memory of the refusal
             if notice["delivery"] != "no" or not any((fault.get("sender"), fault.get("recipient")) == (sender, recipient) and fault["start"] <= notice["time"]
                                                      and (fault["time"] >= message["time"] or not fault["has_ended"]) for fault in self.rows["fault"]):
                 self.report(reason + "_without_block", name)
-            elif reason == "superseded" and not (is_partitioned or any(self.list_faults(account, message["time"], notice["time"], includes_groups=True) for account in (sender, recipient))):
+            elif reason == "superseded" and not self.list_faults(recipient, message["time"], notice["time"], includes_groups=True):
                 self.report("superseded_without_fault", name)
         elif reason == "storage_error":  # a receipt that the sender cannot commit by the deadline; no partition between homes splits a group
             is_cut_off = any(fault["action"] in ("isolate", "stall", "loss", "elections") or "machines" in fault for fault in faults)

@@ -43,6 +43,8 @@ func (r *Receiver) decideMessage(now clock.Instant, from *Source, pair *dedup.Pa
 		return decision{actionNone, verdict, r.counters.forgotten}
 	case verdict == protocol.VerdictBarred && refusal != 0:
 		return decision{actionNone, refusal, refusalCounter}
+	case verdict == protocol.VerdictBarred && r.refusals.findVerdict(pair, attempt) != 0:
+		return decision{actionNone, r.refusals.findVerdict(pair, attempt), r.counters.barred}
 	case verdict == protocol.VerdictBarred:
 		return decision{actionNone, verdict, r.counters.barred}
 	case !pair.Watermark().Less(attempt.Sequence):
@@ -80,6 +82,7 @@ func (r *Receiver) answerMessage(now clock.Instant, from *Source, pair *dedup.Pa
 		}
 		r.markPossibleRepetition(now, from, attempt)
 	case actionRefuse:
+		r.refusals.addVerdict(pair, attempt, decided.verdict)
 		r.ChangePair(now, pair, &attempt.Descriptor, dedup.State{Watermark: attempt.Sequence, Floor: attempt.Floor})
 	case actionCountRepetition:
 		r.ChangePair(now, pair, &attempt.Descriptor, dedup.State{Watermark: attempt.Sequence, Accepted: []dedup.Accepted{dedup.NewAccepted(&attempt.Descriptor)}})

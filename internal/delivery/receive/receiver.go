@@ -30,6 +30,7 @@ type Receiver struct {
 	isStarted           bool
 	deferrals           deferralGate
 	early               earlyBuffer
+	refusals            refusalCache
 	contents            protocol.ContentCache
 	unopenedBytes       int64
 	unopenedByRecipient map[*state.Account]int64

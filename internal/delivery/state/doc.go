@@ -5,11 +5,13 @@
 // record that it appends, and for a restart or a follower, which calls it on each record that it reads. Apply does no
 // I/O, cannot fail, and makes no decision: a command has validated the change before it appended the record.
 //
-// Three kinds of change need no record. [Compare] checks that there is no other.
+// These changes need no record. [Compare] checks that there is no other, and that each differs from a replay only as stated.
 //
-//   - Eviction. Idle pairs, old history and failed messages are dropped by age or count. A replay may restore
-//     them, which is safe: each only lets the relay recognize a repetition.
-//   - Relocation. Compaction restates settings, pairs and history as they are, and notes their new positions.
+//   - Expiry. Idle pairs, fingerprints, old history and dead contents are dropped. A replay may restore them, which is
+//     safe: each only lets the relay recognize a repetition, and none is a message or an event.
+//   - Relocation. Compaction restates settings, pairs and history as they are, and notes their new positions. A follower
+//     keeps the earlier ones, so it would only restate them again.
+//   - A request creates an empty pair, which means the same as none, and marks one as used.
 //   - The keys directory has the only copy of some accounts' credentials: see [State.SetListedCredentials].
 //
 // A busy relay keeps most of its history and pairs only in the log: see [Archive]. Records move them there and back, so a
