@@ -65,6 +65,10 @@ func (m *Member) handleMessage(now clock.Instant, sender *peer, message *raftpb.
 			sender.respondedAt = now
 		}
 		if isCurrent && message.GetType() == raftpb.MsgAppResp {
+			// The follower has lost what it acknowledged, or the response is late. The library would send the same append again, without a pause.
+			if message.GetReject() && m.state.isLeading() && message.GetTerm() == m.storage.term && message.GetIndex() <= m.getMatchIndex(sender.id) {
+				return
+			}
 			m.paceAppends(now, sender, message)
 		}
 	case raftpb.MsgHeartbeat:

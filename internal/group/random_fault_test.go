@@ -19,7 +19,7 @@ var seedCount = flag.Uint64("seeds", 200, "number of runs of TestRandomFaults")
 type faultInjector struct {
 	*world
 	backups map[MemberID][]disk.Backup
-	damaged *machine // until it has verified its log and completed its rejoin, or learned of its removal
+	damaged *machine // until it has completed its rejoin, or learned of its removal
 }
 
 func TestRandomFaults(t *testing.T) {
@@ -61,6 +61,18 @@ func TestRandomFaultsWithSummaries(t *testing.T) {
 	}
 	if t.Logf("%d starts from a summary", summaryCount); summaryCount < int(*seedCount/5) {
 		t.Errorf("%d starts used a summary, expected at least one for each run", summaryCount)
+	}
+}
+
+// The verification of a small log ends at once. With this delay, about one run in three damages another disk before that.
+func TestRandomFaultsDuringVerification(t *testing.T) {
+	for seed := range *seedCount / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runFaultsInWorld(t, seed, func(w *world) {
+				w.limits.MinSegmentBytes, w.limits.MaxSegmentBytes, w.maxVerificationDelay = 2*disk.BlockSize, 2*disk.BlockSize, 10*time.Second
+			})
+		})
 	}
 }
 
@@ -174,8 +186,7 @@ func (f *faultInjector) setDraining(m *machine, isDraining bool) {
 
 func (f *faultInjector) damageDisk(m *machine) {
 	if d := f.damaged; d != nil && d != m {
-		if d.member == nil || d.member.storage.file.UnverifiedBytes() > 0 || d.member.state == StateStopped ||
-			d.member.state != StateRemoved && d.mark.Timeline != d.member.storage.timeline {
+		if d.member == nil || d.member.state != StateRemoved && d.mark.Timeline != d.member.storage.timeline {
 			m = d
 		}
 	}

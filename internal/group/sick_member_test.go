@@ -3,6 +3,8 @@ package group
 import (
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // setFreeBytes resizes the disk so that byteCount bytes are free now.
@@ -97,8 +99,12 @@ func fillFollower(t *testing.T) (w *world, full *machine) {
 }
 
 func TestFullFollowerCatchesUpAfterTrim(t *testing.T) {
-	w, _ := fillFollower(t)
+	w, full := fillFollower(t)
 	w.waitForConvergence()
+	w.waitUntil("that the follower has stored all entries", func() bool {
+		leader := w.findLeader().member
+		return leader.getMatchIndex(full.id) == leader.storage.getLastIndex()
+	})
 }
 
 func TestCrashWhileFullFollowerFreesItsSegmentsKeepsItsTerm(t *testing.T) {
@@ -150,6 +156,7 @@ func TestStalledDiskHoldsBoundedFrames(t *testing.T) {
 
 func TestTransferAfterRejoinsIsNoLossOfTheMajority(t *testing.T) {
 	w, leader, followers := startIdleGroup(t)
+	w.startLoad(5 * time.Millisecond) // a member that hears its leader before its next tick sends no further report
 	for _, m := range followers {
 		m.losePower()
 		m.start()
@@ -179,5 +186,25 @@ func TestFollowerWithFailingDiskIsNoSpareVoter(t *testing.T) {
 				t.Errorf("SpareVoters is %d and HasLostRedundancy %t, expected 0 and true", status.SpareVoters, status.HasLostRedundancy)
 			}
 		})
+	}
+}
+
+func TestLeaderDoesNotRepeatAnAppendThatFollowsLostEntries(t *testing.T) {
+	w, leader, followers := startIdleGroup(t)
+	follower, appendCount := followers[0], 0
+	w.isCut[[2]MemberID{leader.id, follower.id}] = true
+	w.commitRecords(1, 0)
+	leader.member.config.Send = func(to MemberID, frame []byte) {
+		if to == follower.id && messageTypes[frame[1]] == raftpb.MsgApp {
+			appendCount++
+		}
+	}
+	s, matchIndex := leader.member.storage, leader.member.getMatchIndex(follower.id)
+	for _, rejectedIndex := range []uint64{matchIndex + 1, matchIndex, matchIndex, matchIndex} { // the first starts a probe
+		rejection := &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Term: new(s.term), Index: &rejectedIndex, Reject: new(true)}
+		w.checkError(leader.member.Receive(w.now, follower.id, appendFrame(nil, frame{message: rejection})))
+	}
+	if appendCount != 1 {
+		t.Errorf("the leader has sent %d appends, expected only the first probe", appendCount)
 	}
 }

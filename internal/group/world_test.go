@@ -34,6 +34,8 @@ type world struct {
 	summaryCount int
 	// isSupervised restarts a member that has stopped because it has found damage.
 	isSupervised bool
+	// maxVerificationDelay postpones the loads of a member that has started from a summary, as a large log does.
+	maxVerificationDelay time.Duration
 
 	machines []*machine
 	lastID   MemberID
@@ -133,7 +135,9 @@ func (w *world) addMachine() *machine {
 	m.disk = disk.NewMemory(w.random.Uint64(), func(delay time.Duration, complete func(clock.Instant)) {
 		w.schedule(delay, func() { m.call(func() { complete(w.now) }) })
 	})
-	m.disk.Latency = w.syncTime
+	if m.disk.Latency = w.syncTime; w.maxVerificationDelay > 0 {
+		m.disk.Load = func() {}
+	}
 	w.machines = append(w.machines, m)
 	m.start()
 	return m
@@ -320,8 +324,11 @@ func (m *machine) buildConfig() Config {
 
 // offload drops the job if the process ends first.
 func (m *machine) offload(work func(), done func(clock.Instant)) {
-	w, member := m.world, m.member
-	w.schedule(w.syncTime, func() {
+	w, member, delay := m.world, m.member, m.world.syncTime
+	if w.maxVerificationDelay > 0 && member.storage.file.UnverifiedBytes() > 0 {
+		delay += w.drawDuration(w.maxVerificationDelay)
+	}
+	w.schedule(delay, func() {
 		m.call(func() {
 			if m.member == member {
 				work()
