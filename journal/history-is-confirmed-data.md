@@ -32,3 +32,11 @@ It is a quarter of the capacity, beside the mail's half, so a full history chang
 bytes for each that it frees. dc4c931b let histories take three eighths; such a shard opens whole, and adds to its large histories again once it has more capacity.
 
 A deletion must add the mailbox's events even to a full history. So that repeated deletions do not bypass the share, a history above it frees no event.
+
+On real processes, a history of 5.5 MB that dc4c931b had stored in a log of 32 MiB opened whole, above its new share. The account then took 269 more messages of 15 KB into its mailbox, and the next ones waited,
+while another account received. With a higher `max_log_bytes`, all 760 were in the history.
+
+## Not bounded by the capacity
+
+The lists of strangers that an account has written to take up to 4 KiB each while it accepts anyone. The API promises their length, so a bound by the capacity would be a weaker promise. They cannot delete a history any more,
+and mail keeps an eighth of the capacity beside them. Their [memory](memory-of-an-aged-relay.md) is unchanged.
