@@ -1,6 +1,7 @@
 package browsertest
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
@@ -55,6 +57,25 @@ func listFollowers(c *clustertest.Cluster, leader *cluster.Process) []*cluster.P
 	return slices.DeleteFunc(slices.Clone(c.Processes), func(process *cluster.Process) bool { return process == leader || process.Accounts["alice"] == "" })
 }
 
+func startSingleRelays(t *testing.T) (*clustertest.Cluster, *cluster.Process) {
+	c := clustertest.StartCluster(t, 3)
+	return c, c.FindHome("alice")
+}
+
+// startBesideGroup moves alice from her group to a single relay.
+func startBesideGroup(t *testing.T) (*clustertest.Cluster, *cluster.Process) {
+	c, _ := clustertest.StartGroupCluster(t)
+	home := c.FindHome("carol")
+	moveAlice(c, home)
+	c.RunCommand("account discard alice --relay 0")
+	return c, home
+}
+
+func moveAlice(c *clustertest.Cluster, destination *cluster.Process) {
+	c.RunCommand("account export alice --out alice.export --to " + destination.APIURL)
+	c.RunCommand(fmt.Sprint("account import alice.export --relay ", destination.Index))
+}
+
 func failOver(signal syscall.Signal) func(*clustertest.Cluster, *loadBalancer) {
 	return func(c *clustertest.Cluster, b *loadBalancer) {
 		leader := b.target.Load()
@@ -66,7 +87,7 @@ func failOver(signal syscall.Signal) func(*clustertest.Cluster, *loadBalancer) {
 // Each client stores every message once, and reports no outcome of a send that the recipient's mailbox contradicts.
 func TestClientsWithstandEachFault(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		isGroup           bool
+		startCluster      func(*testing.T) (*clustertest.Cluster, *cluster.Process) // returns alice's home; the default has single relays
 		storeFailureCount int
 		injectFault       func(*clustertest.Cluster, *loadBalancer)
 		expectedOutcome   client.Delivery // if the send does not succeed
@@ -84,24 +105,29 @@ func TestClientsWithstandEachFault(t *testing.T) {
 		}},
 		"a move": {injectFault: func(c *clustertest.Cluster, _ *loadBalancer) {
 			c.UpdateSettings(2, func(settings *config.Settings) { settings.API.AllowedOrigins = []string{"*"} })
-			c.RunCommand("account export alice --out alice.export --to " + c.Processes[2].APIURL)
-			c.RunCommand("account import alice.export --relay 2")
+			moveAlice(c, c.Processes[2])
 		}},
-		"a killed machine behind one name": {isGroup: true, injectFault: failOver(syscall.SIGKILL)},
-		"a frozen machine behind one name": {isGroup: true, injectFault: failOver(syscall.SIGSTOP)},
+		"a killed machine behind one name": {startCluster: clustertest.StartGroupCluster, injectFault: failOver(syscall.SIGKILL)},
+		"a frozen machine behind one name": {startCluster: clustertest.StartGroupCluster, injectFault: failOver(syscall.SIGSTOP)},
+		"a shard without a majority": {startCluster: clustertest.StartGroupCluster, injectFault: func(c *clustertest.Cluster, b *loadBalancer) {
+			for _, follower := range listFollowers(c, b.target.Load()) {
+				follower.Signal(syscall.SIGSTOP)
+				time.AfterFunc(8*time.Second, func() { follower.Signal(syscall.SIGCONT) })
+			}
+		}},
+		"an adoption": {startCluster: startBesideGroup, injectFault: func(c *clustertest.Cluster, b *loadBalancer) {
+			group, adopted := c.FindHome("alice"), b.target.Load()
+			c.RunCommand("group adopt --url", group.APIURL, "--token", group.AdminToken, "--from-url", adopted.APIURL, "--from-token", adopted.AdminToken)
+		}},
 	} {
+		if testCase.startCluster == nil {
+			testCase.startCluster = startSingleRelays
+		}
 		for runtimeName, startApplication := range applicationStarters {
 			t.Run(name+"/"+runtimeName, func(t *testing.T) {
-				var c *clustertest.Cluster
-				var home *cluster.Process
-				if testCase.isGroup {
-					c, home = clustertest.StartGroupCluster(t)
-				} else {
-					c = clustertest.StartCluster(t, 3)
-					home = c.FindHome("alice")
-				}
-				balancer, bob, aliceID := newLoadBalancer(home), c.OpenAccount("bob"), c.GetAccountID("alice")
-				call := startApplication(t, clustertest.StartHTTPServer(t, balancer), home.Accounts["alice"], testCase.storeFailureCount)
+				c, home := testCase.startCluster(t)
+				balancer, bob, aliceID := newLoadBalancer(home), c.OpenAccount("bob"), clustertest.RunJSON[client.Address](c, "address alice").ID
+				call := startApplication(t, clustertest.StartHTTPServer(t, balancer), c.FindHome("alice").Accounts["alice"], testCase.storeFailureCount)
 				expectState := func(outcome string, bodies ...string) {
 					clustertest.SendMessage(t, bob, client.Message{To: aliceID, Body: bodies[len(bodies)-1]})
 					var state applicationState
