@@ -47,6 +47,8 @@ const TimeHeader = "Hypermesh-Time"
 type Options struct {
 	// TLS configures connections to an https URL, for example with a private root certificate.
 	TLS *tls.Config
+	// NewHomeTLS, if it is not nil, replaces TLS at the relays that an account moves to, for a TLS that trusts only one relay.
+	NewHomeTLS *tls.Config
 	// Dial, if it is not nil, opens the connections instead of a net.Dialer, for example through a tunnel.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Transport, if it is not nil, replaces the client's own transport, and TLS and Dial are ignored.

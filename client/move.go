@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,16 +66,23 @@ func (c *Client) ConnectHome(ctx context.Context, relayID string, urls []string)
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
+	options := c.options
+	options.OtherURLs, options.TLS = nil, cmp.Or(options.NewHomeTLS, options.TLS)
+	prober, err := New(c.baseURL, options)
+	if err != nil {
+		return nil, err
+	}
+	if options.Transport == nil {
+		defer prober.Close()
+	}
 	urls = urls[:min(len(urls), MaxMoveURLs)]
 	answers, failures := make(chan answer, len(urls)), []error{fmt.Errorf("relay %s does not answer at the URLs %q", relayID, urls)}
 	for _, candidate := range urls {
-		go func() { answers <- answer{candidate, c.checkHome(ctx, relayID, candidate)} }()
+		go func() { answers <- answer{candidate, prober.checkHome(ctx, relayID, candidate)} }()
 	}
 	for range urls {
 		next := <-answers
 		if next.err == nil {
-			options := c.options
-			options.OtherURLs = nil
 			return New(next.url, options)
 		}
 		failures = append(failures, errors.New(next.err.Error())) // not wrapped: a refusal there says nothing about the account

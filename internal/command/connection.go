@@ -138,7 +138,11 @@ func (c *connectionFlags) connectRelay(account string) (*client.Client, relayLoc
 	if err != nil {
 		return nil, location, err
 	}
-	relay, err := client.New(location.url, client.Options{OtherURLs: location.otherURLs, TLS: location.tls, Dial: dial.Select(c.command.Root().Context(), &net.Dialer{})})
+	trust, err := loadRootCertificates(c.caFile)
+	if err != nil {
+		return nil, location, err
+	}
+	relay, err := client.New(location.url, client.Options{OtherURLs: location.otherURLs, TLS: location.tls, NewHomeTLS: trust, Dial: dial.Select(c.command.Root().Context(), &net.Dialer{})})
 	return relay, location, err
 }
 
