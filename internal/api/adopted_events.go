@@ -3,7 +3,9 @@ package api
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/url"
 	"strings"
@@ -16,19 +18,19 @@ import (
 // adoptedEvents forwards the commands of an event stream for adopted accounts, and their events back. eventStream.mutex guards it.
 type adoptedEvents struct {
 	query      url.Values
-	streams    map[message.Destination]io.Writer
+	streams    map[*adopter]io.Writer
 	subscribed map[string]io.Writer // by name
 
-	hasAdopter bool
-	checkedAt  time.Time
+	checkedAt time.Time
 }
 
 // mayForward spares the subscriptions that wait for a recovering shard a turn each at its mutex.
 func (a *adoptedEvents) mayForward(h *Handler) bool {
-	if !a.hasAdopter && h.config.FindAdopter != nil && time.Since(a.checkedAt) >= waitingRetryInterval {
-		a.hasAdopter, a.checkedAt = h.config.FindAdopter().IsAdoption, time.Now()
+	if h.getKnownAdopter().Load() == nil && time.Since(a.checkedAt) >= waitingRetryInterval {
+		a.checkedAt = time.Now()
+		h.findOwnAdopter()
 	}
-	return a.hasAdopter
+	return h.getKnownAdopter().Load() != nil
 }
 
 // forwardCommand takes a command that no shard has applied, and reports whether it was an adopted account's.
@@ -39,11 +41,15 @@ func (a *adoptedEvents) forwardCommand(s *eventStream, command *streamCommand) b
 	forwarded, requests := command.StreamCommand, a.subscribed[command.Account]
 	switch command.Operation {
 	case client.OperationSubscribe:
-		refusal, _ := s.handler.queryAdoption(command.Account)
-		if forwarded.Token = cmp.Or(command.Token, s.opener.bearer); refusal == nil || !refusal.CanForward || forwarded.Token == "" {
+		forwarded.Token = cmp.Or(command.Token, s.opener.bearer)
+		target, err := s.handler.findAdopterOfSubscription(s.response.ctx, command)
+		if err == nil && (target == nil || forwarded.Token == "") || isTemporary(err) {
 			return false
+		} else if err != nil {
+			writeSubscriptionError(s, command.Account, err)
+			return true
 		}
-		if requests = a.getStream(s, refusal.NewHome, forwarded.AccountCursor); requests == nil {
+		if requests = a.getStream(s, target, forwarded.AccountCursor); requests == nil {
 			return true
 		}
 		if _, isKnown := a.subscribed[command.Account]; !isKnown {
@@ -59,21 +65,49 @@ func (a *adoptedEvents) forwardCommand(s *eventStream, command *streamCommand) b
 	return requests != nil
 }
 
+// findAdopterOfSubscription returns neither an adopter nor a final error if the subscription must wait for its shard.
+func (h *Handler) findAdopterOfSubscription(ctx context.Context, command *streamCommand) (*adopter, error) {
+	if refusal, _ := h.queryAdoption(command.Account); refusal != nil && refusal.CanForward {
+		return h.getAdopter(refusal.NewHome), nil
+	} else if refusal != nil {
+		return nil, refusal
+	}
+	account, err := h.authenticateToken(command.Account, command.tokenHash)
+	target, err := h.findAdopterOfToken(ctx, command.Account, err)
+	return target, account.shard.gate.confirmRefusal(ctx, err)
+}
+
+func writeSubscriptionError(s *eventStream, account string, err error) {
+	s.response.writeBatch(s.response.format.appendControl(nil, client.Event{Type: client.EventError, Account: account, Error: s.handler.reportError(err)}))
+}
+
+// errAskAdopter replaces the denial of a subscription that preceded the knowledge of an adopter.
+var errAskAdopter = &message.Refusal{Code: message.CodeNotReady, RetryAfter: resumptionDelay, Detail: "another machine of this operator may know the token; subscribe again"}
+
+// deferDenials follows resolveRefusals.
+func (h *Handler) deferDenials(runs []eventRun) {
+	for index := range runs {
+		if refusal, found := errors.AsType[*shardRefusal](runs[index].failure); found && message.HasCode(refusal, message.CodeUnauthorized) && h.getKnownAdopter().Load() != nil {
+			runs[index].failure = errAskAdopter
+		}
+	}
+}
+
 // getStream opens the adopter's stream with the first subscription's token. If that fails, it tells the client and returns nil.
-func (a *adoptedEvents) getStream(s *eventStream, destination message.Destination, first client.AccountCursor) io.Writer {
+func (a *adoptedEvents) getStream(s *eventStream, destination *adopter, first client.AccountCursor) io.Writer {
 	if requests := a.streams[destination]; requests != nil {
 		return requests
 	}
 	response := s.response
-	requests, err := s.handler.getAdopter(destination).openStream(s.opener.attachTo(response.ctx), "/v1/streams/events", a.query, first.Account, first.Token,
+	requests, err := destination.openStream(s.opener.attachTo(response.ctx), "/v1/streams/events", a.query, first.Account, first.Token,
 		func(lines []byte) { response.writeBatch(removeStreamError(lines)) }, func() { response.end(errAdopterLost) })
 	switch {
 	case isTemporary(err):
 		response.end(err)
 	case err != nil:
-		response.writeBatch(response.format.appendControl(nil, client.Event{Type: client.EventError, Account: first.Account, Error: s.handler.reportError(err)}))
+		writeSubscriptionError(s, first.Account, err)
 	case a.streams == nil:
-		a.streams, a.subscribed = map[message.Destination]io.Writer{destination: requests}, map[string]io.Writer{}
+		a.streams, a.subscribed = map[*adopter]io.Writer{destination: requests}, map[string]io.Writer{}
 	default:
 		a.streams[destination] = requests
 	}

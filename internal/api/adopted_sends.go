@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"io"
 	"net/url"
-	"strings"
 	"sync"
 
 	"github.com/gammazero/deque"
@@ -15,24 +14,28 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// forwardedLine is a send that waits for an adopter.
+// forwardedLine is a send that waits for an adopter. It holds a reference to its batch, which thus stays charged to the opener.
 type forwardedLine struct {
-	destination message.Destination
-	from, token string
-	text        []byte
-	result      *sendResult
+	*requestLine
+	batch  *lineBatch
+	result *sendResult
+	target *adopter // nil until resolveDenials, if this relay does not know the token
+	cause  error    // its shard's refusal
 }
 
 // adoptedSends forwards the lines of a send stream whose senders are adopted, in order. The adopter suspends their pairs.
 // Any failure ends the client's stream, and so no line overtakes a failed one.
 type adoptedSends struct {
-	owner *submitter
+	owner  *submitter
+	socket *adoptedSocket // nil unless the stream is a WebSocket whose opener is adopted
+	// deferral is the temporary refusal of a line with an unknown token. Only writeQueue uses it.
+	deferral error
 
 	mutex     sync.Mutex
 	queue     []forwardedLine
 	isWriting bool
 	cause     error // of the failure
-	streams   map[message.Destination]*adoptedSendStream
+	streams   map[*adopter]*adoptedSendStream
 	cancel    context.CancelFunc
 	ctx       context.Context
 }
@@ -42,18 +45,24 @@ type adoptedSendStream struct {
 	unanswered deque.Deque[*sendResult] // guarded by adoptedSends.mutex
 }
 
-// forwardLine takes a line that its shard has refused with cause, and reports whether it has copied it for an adopter.
-// It does not block. A WebSocket ends instead, and is proxied when its client connects again.
-func (s *adoptedSends) forwardLine(line *requestLine, cause error, result *sendResult) bool {
-	refusal, token := findAdoption(cause), cmp.Or(line.request.Token, s.owner.opener.bearer)
-	if refusal == nil || !refusal.CanForward {
-		return false
-	} else if s.owner.stream.format.hasOperations || token == "" {
+// forwardLine reports whether it has taken a line of batch, which its shard has refused with cause. It does not block.
+func (s *adoptedSends) forwardLine(batch *lineBatch, line *requestLine, cause error, result *sendResult) bool {
+	h, added := s.owner.handler, forwardedLine{requestLine: line, batch: batch, result: result, cause: cause}
+	switch refusal := findAdoption(cause); {
+	case refusal != nil && refusal.CanForward && s.selectToken(line) == "": // the machine of the opener runs an earlier release
 		s.owner.stream.end(refusal)
 		return false
+	case refusal != nil && refusal.CanForward:
+		added.target = h.getAdopter(refusal.NewHome)
+	case h.config.FindAdopter == nil || !message.HasCode(cause, message.CodeUnauthorized):
+		return false
 	}
-	s.addLine(forwardedLine{refusal.NewHome, strings.Clone(line.request.From), strings.Clone(token), bytes.Clone(line.text), result})
+	s.addLine(added)
 	return true
+}
+
+func (s *adoptedSends) selectToken(line *requestLine) string {
+	return cmp.Or(line.request.Token, s.owner.opener.bearer)
 }
 
 func (s *adoptedSends) addLine(added forwardedLine) {
@@ -64,9 +73,10 @@ func (s *adoptedSends) addLine(added forwardedLine) {
 		return
 	}
 	if s.streams == nil {
-		s.streams = map[message.Destination]*adoptedSendStream{}
+		s.streams = map[*adopter]*adoptedSendStream{}
 		s.ctx, s.cancel = context.WithCancel(s.owner.opener.attachTo(s.owner.handler.draining))
 	}
+	added.batch.referenceCount.Add(1)
 	if s.queue = append(s.queue, added); !s.isWriting {
 		s.isWriting = true
 		go s.writeQueue()
@@ -78,6 +88,7 @@ func completeLine(text []byte, from, token string) []byte {
 	var members map[string]json.RawMessage
 	_ = json.Unmarshal(text, &members)
 	members["from"], members["token"] = appendValue(nil, from), appendValue(nil, token)
+	delete(members, "op") // of a WebSocket
 	var output bytes.Buffer
 	encoder := json.NewEncoder(&output)
 	encoder.SetEscapeHTML(false) // which could exceed the limit of a line
@@ -94,24 +105,59 @@ func (s *adoptedSends) writeQueue() {
 		if len(taken) == 0 {
 			return
 		}
+		s.resolveDenials(taken)
 		texts := map[*adoptedSendStream][]byte{}
 		for _, line := range taken {
-			if stream := s.registerLine(line); stream != nil {
-				texts[stream] = append(texts[stream], completeLine(line.text, line.from, line.token)...)
+			if line.target == nil {
+				line.result.complete(message.Saved{}, line.cause)
+			} else if stream := s.registerLine(line); stream != nil {
+				texts[stream] = append(texts[stream], completeLine(line.text, line.request.From, s.selectToken(line.requestLine))...)
 			}
 		}
 		for stream, text := range texts {
 			_, _ = stream.requests.Write(text) // after an error the stream's end follows
+		}
+		for _, line := range taken {
+			line.batch.releaseReference()
+		}
+	}
+}
+
+// resolveDenials gives each line with an unknown token its adopter, or else a cause that has passed the gate.
+func (s *adoptedSends) resolveDenials(lines []forwardedLine) {
+	h, confirmations := s.owner.handler, map[*shardQueue]error{}
+	var denied []*forwardedLine
+	for index := range lines {
+		if lines[index].target == nil {
+			denied = append(denied, &lines[index])
+		}
+	}
+	h.resolveRefusals(len(denied), func(index int) error { return denied[index].cause })
+	destination := h.getKnownAdopter().Load()
+	for _, line := range denied {
+		queue := h.findShard(line.request.From)
+		if _, isAsked := confirmations[queue]; !isAsked {
+			confirmations[queue] = queue.gate.awaitConfirmation(s.ctx, denialAnswer, nil)
+		}
+		switch line.cause = cmp.Or(confirmations[queue], removeShardRefusal(line.cause)); {
+		case isTemporary(line.cause):
+			s.deferral = line.cause
+		case destination == nil || !message.HasCode(line.cause, message.CodeUnauthorized):
+		case s.deferral != nil: // the adopter could save this line before the repetition of that one
+			line.cause = s.deferral
+			s.fail(s.deferral)
+		default:
+			line.target = h.getAdopter(*destination)
 		}
 	}
 }
 
 // registerLine returns the stream that will answer line, or completes it.
 func (s *adoptedSends) registerLine(line forwardedLine) *adoptedSendStream {
-	stream, err := s.streams[line.destination], error(nil)
+	stream, err := s.streams[line.target], error(nil)
 	if stream == nil {
 		stream = &adoptedSendStream{}
-		stream.requests, err = s.owner.handler.getAdopter(line.destination).openStream(s.ctx, "/v1/streams/messages", url.Values{}, line.from, line.token,
+		stream.requests, err = line.target.openStream(s.ctx, "/v1/streams/messages", url.Values{}, line.request.From, s.selectToken(line.requestLine),
 			func(lines []byte) { s.handleResults(stream, lines) }, func() { s.fail(errAdopterLost) })
 	}
 	if isTemporary(err) {
@@ -123,7 +169,7 @@ func (s *adoptedSends) registerLine(line forwardedLine) *adoptedSendStream {
 		line.result.complete(message.Saved{}, err)
 		return nil
 	}
-	s.streams[line.destination] = stream
+	s.streams[line.target] = stream
 	stream.unanswered.PushBack(line.result)
 	return stream
 }
@@ -155,6 +201,7 @@ func (s *adoptedSends) fail(cause error) {
 
 // close follows the last result.
 func (s *adoptedSends) close() {
+	s.socket.close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.cancel != nil {

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -18,12 +19,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/ndjson"
 )
 
-const (
-	// minProbeInterval separates the searches for another machine of an adopter.
-	minProbeInterval = 250 * time.Millisecond
-	// maxIdleAdopterConnections is kept for each machine.
-	maxIdleAdopterConnections = 64
-)
+// maxIdleAdopterConnections is kept for each machine.
+const maxIdleAdopterConnections = 64
 
 var errAdopterLost = &message.Refusal{
 	Code: message.CodeUnavailable, RetryAfter: time.Second,
@@ -37,8 +34,8 @@ type adopter struct {
 	transport   *http.Transport
 	running     context.Context
 
-	mutex    sync.Mutex // a probe does not hold it
-	baseURL  *url.URL   // of a machine that has answered as destination.Relay, or nil
+	mutex    sync.Mutex      // a probe does not hold it
+	machine  *adopterMachine // nil until one has answered
 	probedAt time.Time
 	isStale  bool // a request to it has failed since
 }
@@ -46,6 +43,8 @@ type adopter struct {
 // adopterSet creates the adopters on their first use.
 type adopterSet struct {
 	dial dial.Func
+	// known is an adopter that a denial has shown on any shard, or nil. A group's machine keeps it for all of its terms.
+	known atomic.Pointer[message.Destination]
 
 	mutex    sync.Mutex
 	adopters map[message.Destination]*adopter
@@ -68,48 +67,21 @@ func (s *adopterSet) getAdopter(running context.Context, destination message.Des
 	return s.adopters[destination]
 }
 
-// selectMachine returns a URL at which the adopter has proved its ID. So no token goes to this relay's own name, or to a stranger.
-func (a *adopter) selectMachine() (*url.URL, error) {
-	a.mutex.Lock()
-	current := a.baseURL
-	needsProbe := current == nil || a.isStale && time.Since(a.probedAt) >= minProbeInterval
-	if needsProbe {
-		a.probedAt, a.isStale = time.Now(), false
-	}
-	a.mutex.Unlock()
-	if !needsProbe {
-		return current, nil
-	}
-	urls := a.destination.ListURLs()
-	home, err := client.New(urls[0], client.Options{Transport: a.transport})
-	if err == nil {
-		home, err = home.ConnectHome(a.running, a.destination.Relay.String(), urls)
-	}
-	if err == nil {
-		current, err = url.Parse(home.GetURL())
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if err != nil {
-		a.isStale = true
-		return nil, message.RefuseTemporarily(message.CodeNotReady, "this relay cannot reach the one that adopts its accounts: %v", err)
-	}
-	a.baseURL = current
-	return current, nil
-}
-
 // GetLifetime implements MachineLink.
 func (a *adopter) GetLifetime() context.Context { return a.running }
 
 // RoundTrip sends the path and query of request to a machine of the adopter. This relay has checked its origin, and
-// has set the headers of every response.
+// has set the headers of every response. The caller must end the request's context.
 func (a *adopter) RoundTrip(request *http.Request) (*http.Response, error) {
-	base, err := a.selectMachine()
+	machine, err := a.selectMachine()
 	if err != nil {
 		return nil, err
 	}
-	request = request.Clone(request.Context())
-	if request.URL, err = url.Parse(base.String() + request.URL.RequestURI()); err != nil {
+	ctx, cancel := context.WithCancel(request.Context())
+	stop := context.AfterFunc(machine.lifetime, cancel)
+	context.AfterFunc(ctx, func() { stop() })
+	request = request.Clone(ctx)
+	if request.URL, err = url.Parse(machine.baseURL.String() + request.URL.RequestURI()); err != nil {
 		return nil, err
 	}
 	request.Host = ""
@@ -122,6 +94,10 @@ func (a *adopter) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if response.StatusCode == http.StatusSwitchingProtocols { // the transport no longer watches ctx
+		body := response.Body
+		context.AfterFunc(ctx, func() { body.Close() })
 	}
 	for _, name := range []string{client.GroupHeader, "Cache-Control", "X-Content-Type-Options"} {
 		response.Header.Del(name)
@@ -137,6 +113,9 @@ func (a *adopter) openRequest(ctx context.Context, method, target, token string,
 	}
 	if !isValidHeaderValue(token) {
 		return nil, message.Refuse(message.CodeUnauthorized, "the token is not valid on this relay")
+	}
+	if err := reserveOutbound(ctx); err != nil {
+		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
 	request.Header.Set("User-Agent", ndjson.UserAgent)

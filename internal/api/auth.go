@@ -12,7 +12,8 @@ import (
 type caller struct {
 	handle       string
 	session      message.Session
-	bearer       string // the token itself, if the request is for many accounts, whose lines an adopter may need it for
+	bearer       string   // the token itself, if the request is for many accounts, whose lines an adopter may need it for
+	adopter      *adopter // nil unless it has authenticated the caller
 	shard        *shardQueue
 	isRemote     bool // it has opened its stream on another shard of a group, and this is a substream
 	*reservation      // nil until the request is admitted
@@ -66,19 +67,26 @@ func (h *Handler) authenticateToken(handle string, token message.TokenHash) (cal
 	return caller{handle: handle, session: session, shard: shard}, err
 }
 
+// authenticateCaller is authenticateAccount, but also lets an adopted account open a request for many accounts.
+func (h *Handler) authenticateCaller(r *http.Request) (caller, error) {
+	account, err := h.authenticateAccount(r)
+	if isForManyAccounts(r) {
+		if err != nil {
+			account, err = h.authenticateAdoptedOpener(r, err)
+		}
+		account.bearer = strings.Clone(readBearerToken(r))
+	}
+	return account, err
+}
+
 func (h *Handler) requireAccount(handle accountHandlerFunc) handlerFunc {
 	return h.requireAccountFor(shortRequest, handle)
 }
 
 func (h *Handler) requireAccountFor(kind requestKind, handle accountHandlerFunc) handlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		account, err := h.authenticateAccount(r)
-		if isForManyAccounts(r) {
-			if err != nil {
-				account, err = h.authenticateAdoptedOpener(r, err)
-			}
-			account.bearer = readBearerToken(r)
-		} else if err != nil && r.ContentLength != 0 {
+		account, err := h.authenticateCaller(r)
+		if err != nil && r.ContentLength != 0 && !isForManyAccounts(r) {
 			return h.forwardIfAdopted(w, r, err)
 		}
 		if err != nil {

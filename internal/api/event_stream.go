@@ -318,7 +318,7 @@ func (f *feed) hasFailureBacklogLocked() bool {
 }
 
 // applyCommandLocked returns false if the command needs a subscription that this feed lacks, or is a
-// subscription for which the shard is not ready.
+// subscription for which the shard is not ready, or whose token an adopter may know.
 func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, command *streamCommand) (isMatched bool) {
 	existing := f.subscriptions[command.Account]
 	switch {
@@ -326,7 +326,7 @@ func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, co
 		session, err := authenticateLocked(service, command.Account, command.tokenHash)
 		f.endLocked(service, existing)
 		switch {
-		case message.HasCode(err, message.CodeNotReady):
+		case message.HasCode(err, message.CodeNotReady) || message.HasCode(err, message.CodeUnauthorized) && f.knownAdopter.Load() != nil:
 			return false
 		case len(f.subscriptions) >= client.MaxSubscriptions:
 			f.enqueueFailureLocked(command.Account, errTooManySubscriptions)
@@ -348,9 +348,9 @@ func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, co
 	return true
 }
 
-// acknowledgeLazily ignores a temporary refusal: the next acknowledgement includes this one.
+// acknowledgeLazily ignores a temporary refusal: the next acknowledgement includes this one. That of an adopted account lasts.
 func acknowledgeLazily(now clock.Instant, service message.Service, session message.Session, cursor string) error {
-	if err := service.AcknowledgeLazily(now, session, message.Cursor(cursor)); !isTemporary(err) {
+	if err := service.AcknowledgeLazily(now, session, message.Cursor(cursor)); !isTemporary(err) || findAdoption(err) != nil {
 		return err
 	}
 	return nil

@@ -3,6 +3,7 @@ package api
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/gammazero/deque"
 
@@ -115,10 +116,11 @@ type eventBatch struct {
 // feed reads the events of one shard's accounts round-robin. It stores cursors, never a backlog:
 // unread events stay in the mailboxes, so a slow client costs constant memory.
 type feed struct {
-	shard  Shard
-	filter typeFilter
-	notify func()     // called under the shard's mutex when the queue is not empty
-	gate   *leaseGate // nil if the subscriptions need none
+	shard        Shard
+	filter       typeFilter
+	notify       func()                               // called under the shard's mutex when the queue is not empty
+	gate         *leaseGate                           // nil if the subscriptions need none
+	knownAdopter *atomic.Pointer[message.Destination] // see adopterSet; nil unless isStream
 	// sendsInitialCursor makes a subscription without a cursor start with a checkpoint, unless it starts with an event.
 	sendsInitialCursor bool
 	// isStream lets a batch be empty while a subscription waits for a stalled disk.

@@ -38,6 +38,7 @@ func (p *pump) attachFeed(queue *shardQueue, filter typeFilter) {
 		p.hasEvents.Store(true)
 		p.notify()
 	})
+	p.events.knownAdopter = p.stream.handler.getKnownAdopter()
 	p.events.isStream, p.events.turns.lag = true, &queue.readerLag
 	if queue.gate.leases != nil {
 		p.events.gate = &leaseGate{gate: &queue.gate, events: p.events, streaming: p.stream.ctx, hasSingleAccount: p.stream.format.hasSingleAccount}
@@ -73,6 +74,7 @@ func (p *pump) writeAvailable(batch *eventBatch) {
 	if p.hasEvents.Swap(false) && p.stream.ctx.Err() == nil {
 		p.events.readBatch(batch, math.MaxInt)
 		p.stream.handler.resolveRefusals(len(batch.runs), func(index int) error { return batch.runs[index].failure })
+		p.stream.handler.deferDenials(batch.runs)
 		for _, run := range batch.runs {
 			p.appendRun(batch, run)
 			isEnded = isEnded || run.failure != nil && p.stream.format.hasSingleAccount

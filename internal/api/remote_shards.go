@@ -73,7 +73,13 @@ func (h *Handler) probeShards(ctx context.Context, excludedIndex int, probes []t
 		return nil, []error{errAbandoned}
 	}
 	defer h.probeSlots.Release(1)
-	return callProbeTokens.InvokeAll(ctx, h, excludedIndex, probes)
+	answersByShard, failures := callProbeTokens.InvokeAll(ctx, h, excludedIndex, probes)
+	for _, answers := range answersByShard {
+		if len(answers) > 0 && answers[0].Adopter != nil {
+			h.adopters.known.Store(answers[0].Adopter)
+		}
+	}
+	return answersByShard, failures
 }
 
 // probeTokens passes the gate, because the answers of all shards together deny a token.
@@ -90,11 +96,14 @@ func (h *Handler) probeTokens(ctx context.Context, probes []tokenProbe) ([]outco
 			answers[index] = h.encodeOutcome(err)
 		}
 	})
+	if adopter := h.findOwnAdopter(); adopter.IsAdoption && len(answers) > 0 {
+		answers[0].Adopter = &adopter
+	}
 	return answers, h.getShard(0).gate.awaitConfirmation(ctx, denialAnswer, nil)
 }
 
 // mergeAnswers is the function of that name for all remote shards. One that cannot answer may be the token's, so the refusal
-// becomes temporary. That reorders no message, because the line's repetition is refused too.
+// becomes temporary, unless its repetition could then follow a later line of its pair: an import may make the token valid.
 func (r *remoteShards) mergeAnswers(ctx context.Context, refusals []*shardRefusal) {
 	probes := make([]tokenProbe, len(refusals))
 	for index, refusal := range refusals {
@@ -108,7 +117,9 @@ func (r *remoteShards) mergeAnswers(ctx context.Context, refusals []*shardRefusa
 	}
 	for _, refusal := range refusals {
 		if failure := cmp.Or(failures...); failure != nil && isUnknownToken(refusal.cause) {
-			refusal.cause = failure
+			if refusal.cause = failure; refusal.staysFinal {
+				refusal.cause = message.Refuse(message.CodeForbidden, "the token does not open account %.80q; a shard that may know the token does not answer", refusal.name)
+			}
 		}
 	}
 }

@@ -137,14 +137,18 @@ func readRefusal(body io.Reader) *message.Refusal {
 }
 
 // outcome is an error within the response of a ShardCall.
-type outcome struct{ Refusal *message.Refusal }
+type outcome struct {
+	Refusal *message.Refusal
+	// Adopter is set in the first answer of callProbeTokens by a shard whose accounts have been adopted.
+	Adopter *message.Destination
+}
 
 func (h *Handler) encodeOutcome(err error) outcome {
 	refusal, isRefusal := errors.AsType[*message.Refusal](err)
 	if err != nil && !isRefusal {
 		refusal = message.Refuse(codeInternal, "%s", h.reportError(err).Message)
 	}
-	return outcome{refusal}
+	return outcome{Refusal: refusal}
 }
 
 // decodeError restores the identity of the refusals that errors.Is looks for.

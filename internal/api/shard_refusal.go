@@ -13,16 +13,26 @@ type shardRefusal struct {
 	cause error
 	name  string
 	token message.TokenHash
+	// staysFinal is set for a send line whose pair is not suspended, and whose later lines can be saved in the present epoch.
+	staysFinal bool
 }
 
 func (r *shardRefusal) Error() string { return r.cause.Error() }
 func (r *shardRefusal) Unwrap() error { return r.cause }
 
+// removeShardRefusal takes an error that has passed resolveRefusals, and keeps it from being resolved again.
+func removeShardRefusal(err error) error {
+	if refusal, found := errors.AsType[*shardRefusal](err); found {
+		return refusal.cause
+	}
+	return err
+}
+
 // authenticateLocked is service.Authenticate. Its error must pass resolveRefusals before a client gets it.
 func authenticateLocked(service message.Service, name string, token message.TokenHash) (message.Session, error) {
 	session, err := service.Authenticate(name, token)
 	if err != nil && session == (message.Session{}) && (isUnknownToken(err) || isMoveRefusal(err)) {
-		err = &shardRefusal{err, strings.Clone(name), token}
+		err = &shardRefusal{cause: err, name: strings.Clone(name), token: token}
 	}
 	return session, err
 }
@@ -42,7 +52,7 @@ func isTokenMoveRefusal(err error) bool {
 }
 
 // resolveRefusals changes each shardRefusal among count errors to the answer of a relay with one shard.
-// It takes each shard's mutex at most once, so the caller must hold none.
+// It also learns of an adopter. It takes each shard's mutex, so the caller must hold none.
 func (h *Handler) resolveRefusals(count int, getError func(index int) error) {
 	var refusals []*shardRefusal
 	for index := range count {
@@ -54,6 +64,9 @@ func (h *Handler) resolveRefusals(count int, getError func(index int) error) {
 		for index := range h.backend.ShardCount() {
 			mergeAnswers(h.backend.GetShard(index), refusals)
 		}
+	}
+	if len(refusals) > 0 {
+		h.findOwnAdopter()
 	}
 	if len(refusals) > 0 && h.remote != nil {
 		h.remote.mergeAnswers(h.draining, refusals)

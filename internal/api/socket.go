@@ -50,7 +50,7 @@ type socket struct {
 
 // openSocket returns after the handshake, which frees the request and the buffers of net/http.
 func (h *Handler) openSocket(w http.ResponseWriter, r *http.Request) error {
-	account, err := h.authenticateAccount(r)
+	account, err := h.authenticateCaller(r)
 	if err != nil {
 		return err
 	}
@@ -61,31 +61,41 @@ func (h *Handler) openSocket(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	filter, after, err := parseEventQuery(r, account)
-	if err != nil {
-		return err
+	var filter typeFilter
+	var after message.Cursor
+	if account.adopter == nil {
+		if filter, after, err = parseEventQuery(r, account); err != nil {
+			return err
+		}
 	}
 	s := &socket{}
 	if s.reserved, err = h.reserveRequest(r, account, streamRequest); err != nil {
 		return err
 	}
+	var adopted *adoptedSocket
+	if account.adopter != nil {
+		adopted, err = account.adopter.openSocket(s.reserved.attachTo(h.draining), r)
+	}
 	h.setTimeHeader(w)
-	if !s.acceptHandshake(w, r) {
+	if err != nil || !s.acceptHandshake(w, r) {
+		adopted.close()
 		s.reserved.release()
-		return nil
+		return err
 	}
 	account.handle, account.reservation = strings.Clone(account.handle), &s.reserved
 	s.output.stream = h.openStream(s, socketLines)
 	s.lines = h.newSubmitter(account, &s.output)
 	s.output.attachFeed(account.shard, filter)
-	if !isSendOnly {
+	if s.lines.adopted.socket = adopted; adopted != nil {
+		go adopted.copyEvents(s.output.stream)
+	} else if !isSendOnly {
 		s.output.events.subscribe(account, after)
 	}
 	h.socketCount.Add(1)
 	go func() {
 		defer h.socketCount.Add(-1)
 		defer s.close()
-		if isSendOnly {
+		if isSendOnly && adopted == nil {
 			defer watchRevocation(account, s.output.stream).close()
 		}
 		s.output.stream.end(s.readRequests())

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -93,6 +94,9 @@ func (s *submitter) submitLines(texts [][]byte) (err error) {
 	if version := batch.routeLines(s.handler.backend); version != s.placementVersion {
 		s.placementVersion = version
 		s.queued.Wait() // a line must not overtake one of its pair that waits for the sender's former shard
+	}
+	if s.adopted.socket != nil {
+		s.adopted.socket.writeAcknowledgements(batch.lines)
 	}
 	if s.remote != nil {
 		err = s.remote.forwardLines(batch, texts)
@@ -229,7 +233,7 @@ func (b *lineBatch) runLocked(now clock.Instant, service message.Service, shardI
 			continue
 		}
 		err := line.err
-		if err == nil {
+		if err == nil && b.owner.adopted.socket == nil {
 			err = acknowledgeLazily(now, service, b.owner.opener.session, line.request.Cursor)
 		}
 		if err != nil {
@@ -247,6 +251,9 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 	if err == nil {
 		session, err = authenticateLocked(service, line.request.From, line.token)
 	}
+	if refusal, isUnresolved := errors.AsType[*shardRefusal](err); isUnresolved && !isTemporary(err) && b.owner.handler.getKnownAdopter().Load() == nil {
+		_, _, refusal.staysFinal = service.ResolveAccountName(line.request.From)
+	}
 	isOrdered := !line.request.Ephemeral // an ephemeral line neither waits for a resend nor causes one
 	isAdmitted := !isOrdered || suspended.admitLine(service, &line.request.SendRequest)
 	switch result.err = nil; {
@@ -257,7 +264,7 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 		}
 	case err == nil:
 		result.complete(message.Saved{}, errPredecessorRefused)
-	case isAdmitted && b.owner.adopted.forwardLine(line, err, result):
+	case isAdmitted && b.owner.adopted.forwardLine(b, line, err, result):
 		return ungatedAnswer
 	default:
 		result.complete(message.Saved{}, err)

@@ -56,7 +56,7 @@ type substreamOutput interface {
 // openSubstream returns at once. target is the substream's name and query.
 func (h *Handler) openSubstream(shardIndex int, target string, opener *caller, output substreamOutput) *substream {
 	var encoded bytes.Buffer
-	_ = gob.NewEncoder(&encoded).Encode(remoteOpener{opener.handle, opener.session}) // this type always encodes
+	_ = gob.NewEncoder(&encoded).Encode(remoteOpener{opener.handle, opener.session, opener.bearer}) // this type always encodes
 	ctx, abort := context.WithCancel(opener.attachTo(h.draining))
 	s := &substream{abort: abort}
 	s.changed.L = &s.mutex

@@ -27,6 +27,7 @@ var (
 type remoteOpener struct {
 	Handle  string
 	Session message.Session
+	Bearer  string // see caller
 }
 
 func (h *Handler) listSubstreamHandlers() []ShardHandler {
@@ -44,7 +45,7 @@ func (h *Handler) acceptSubstream(format *framing, serve func(r *http.Request, o
 		if err := gob.NewDecoder(base64.NewDecoder(base64.StdEncoding, strings.NewReader(r.Header.Get(openerHeader)))).Decode(&opener); err != nil {
 			return err
 		}
-		account := caller{handle: opener.Handle, session: opener.Session, shard: h.getShard(0), isRemote: true}
+		account := caller{handle: opener.Handle, session: opener.Session, bearer: opener.Bearer, shard: h.getShard(0), isRemote: true}
 		return h.serveAccount(w, r, account, streamRequest, func(w http.ResponseWriter, r *http.Request, account caller) error {
 			connection, buffers, err := http.NewResponseController(w).Hijack()
 			if err != nil {

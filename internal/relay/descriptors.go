@@ -27,7 +27,8 @@ func countReservedDescriptors(shardCount int) int {
 func (m *groupMachine) countReservedDescriptors(hostShardCount int) int {
 	const perLog = disk.MaxDescriptors + fixedShardDescriptors
 	roster := &m.view.Load().roster.Configuration
-	count := countReservedDescriptors(hostShardCount) + (len(m.shards)+1)*perLog + max(len(roster.ListMembers())-1, 0)*grouplink.MaxDescriptorsPerMachine
+	count := countReservedDescriptors(hostShardCount) + (len(m.shards)+1)*perLog + grouplink.MaxHandshakes
+	count += max(len(roster.ListMembers())-1, 0) * grouplink.MaxDescriptorsPerMachine
 	for _, shard := range m.shards {
 		if shard.serving.Load() != nil {
 			count += webpush.MaxDescriptors

@@ -22,6 +22,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/group/layout"
@@ -232,24 +234,28 @@ func (n *Network) HasEndedWithin(id group.MemberID, duration time.Duration) bool
 }
 
 func (n *Network) acceptConnections() {
-	serverConfig := n.credentials.newServerConfig()
-	for {
+	serverConfig, slots := n.credentials.newServerConfig(), semaphore.NewWeighted(MaxHandshakes)
+	for slots.Acquire(n.running, 1) == nil {
+		releaseSlot := sync.OnceFunc(func() { slots.Release(1) })
 		accepted, err := n.config.Listener.Accept()
 		if err == nil {
-			n.goroutines.Go(func() { n.serveConnection(tls.Server(rawio.WrapConnection(accepted), serverConfig)) })
-		} else if errors.Is(err, net.ErrClosed) || !clock.Sleep(n.running, redialInterval) { // other errors mean a lack of descriptors
+			n.goroutines.Go(func() { n.serveConnection(tls.Server(rawio.WrapConnection(accepted), serverConfig), releaseSlot) })
+		} else if releaseSlot(); errors.Is(err, net.ErrClosed) || !clock.Sleep(n.running, redialInterval) { // other errors mean a lack of descriptors
 			return
 		}
 	}
 }
 
-func (n *Network) serveConnection(connection *tls.Conn) {
+// serveConnection calls releaseSlot once the connection has proved to be a machine's, or has ended.
+func (n *Network) serveConnection(connection *tls.Conn, releaseSlot func()) {
+	defer releaseSlot()
 	closeConnection := func() { connection.NetConn().Close() } // without an alert, whose write could block
 	defer context.AfterFunc(n.running, closeConnection)()
 	err := cmp.Or(connection.SetDeadline(time.Now().Add(n.ScaleTimeout(handshakeTimeout))), connection.Handshake())
 	switch protocol := connection.ConnectionState().NegotiatedProtocol; {
 	case err != nil:
 	case protocol == protocolFrames:
+		releaseSlot()
 		err = n.receiveFrames(connection)
 	case protocol == protocolJoin:
 		err = n.answerJoin(connection)

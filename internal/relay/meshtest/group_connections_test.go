@@ -3,6 +3,7 @@ package meshtest
 // Invariant: a machine counts both sockets of a forwarded request against its connection limit, and evicts none with a valid token.
 
 import (
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -11,10 +12,16 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/group/grouplink"
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
 const connectionLimit = 20
+
+func limitConnections(r *relaytest.Relay) {
+	r.UpdateSettings(func(settings *config.Settings) { settings.API.MaxConnections = connectionLimit })
+	r.Restart()
+}
 
 // startLimitedFollower returns the account "member" at a machine that has connectionLimit, and leads no shard.
 func startLimitedFollower(mesh *relaytest.Mesh) (member, outsider *relaytest.Account) {
@@ -23,8 +30,7 @@ func startLimitedFollower(mesh *relaytest.Mesh) (member, outsider *relaytest.Acc
 	member = group.Machines[0].CreateAccount("member")
 	mesh.PublishEpoch()
 	_, followers := group.WaitForRedundancy()
-	followers[0].UpdateSettings(func(settings *config.Settings) { settings.API.MaxConnections = connectionLimit })
-	followers[0].Restart()
+	limitConnections(followers[0])
 	return member.At(followers[0]), users[1]
 }
 
@@ -79,5 +85,25 @@ func TestForwardedLongPollIsNotEvicted(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		member, outsider := startLimitedFollower(mesh)
 		expectLongPollSurvivesIdleConnections(t, mesh, member, outsider)
+	})
+}
+
+func TestGroupPortAcceptsABoundedNumberOfSilentConnections(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		machine, device := mesh.StartGroup(1).Machines[0], mesh.AddDevice()
+		var readers sync.WaitGroup
+		var lifetimes [grouplink.MaxHandshakes + 1]time.Duration
+		for index := range lifetimes {
+			connection, openedAt := relaytest.Must(device.Dial(t.Context(), "tcp", machine.GetGroupAddress())), time.Now()
+			readers.Go(func() {
+				defer connection.Close()
+				_, _ = io.Copy(io.Discard, connection) // until the timeout of its handshake
+				lifetimes[index] = time.Since(openedAt)
+			})
+		}
+		readers.Wait()
+		if first, last := lifetimes[0], lifetimes[grouplink.MaxHandshakes]; last < first*3/2 {
+			t.Errorf("the first connection lasted %v and the last %v, expected the last to be accepted only after the first had ended", first, last)
+		}
 	})
 }
