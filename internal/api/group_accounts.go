@@ -136,10 +136,15 @@ func (a *groupAccounts) createBatch(ctx context.Context, accounts []client.NewAc
 		if shardIndex == NoShard {
 			return slices.Repeat([]creation{{err: errTokenInUse}}, len(accounts))
 		}
-		outcomes, err := callCreateAccounts.Invoke(ctx, remote.front, shardIndex, accounts)
+		outcomes, wasInterrupted, err := callCreateAccounts.invokeRepeatedly(ctx, remote.front, shardIndex, accounts)
 		creations := slices.Repeat([]creation{{err: err}}, len(accounts))
 		for index, result := range outcomes {
 			creations[index] = creation{result.Enrolment, result.Outcome.decodeError()}
+		}
+		for index, created := range creations {
+			if wasInterrupted && isTemporary(created.err) {
+				creations[index].err = reportLateRefusal(created.err)
+			}
 		}
 		return creations
 	})

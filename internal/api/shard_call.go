@@ -52,12 +52,19 @@ func (c ShardCall[Request, Response]) Bind(serve func(context.Context, Request) 
 }
 
 // Invoke makes the call at the leader of a shard. front is the Handler of this machine.
-func (c ShardCall[Request, Response]) Invoke(ctx context.Context, front *Handler, shardIndex int, request Request) (response Response, err error) {
+func (c ShardCall[Request, Response]) Invoke(ctx context.Context, front *Handler, shardIndex int, request Request) (Response, error) {
+	response, _, err := c.invokeRepeatedly(ctx, front, shardIndex, request)
+	return response, err
+}
+
+// invokeRepeatedly also reports whether an attempt was interrupted. That one may have taken effect, whatever the result is.
+func (c ShardCall[Request, Response]) invokeRepeatedly(ctx context.Context, front *Handler, shardIndex int, request Request) (response Response, wasInterrupted bool, err error) {
 	var encoded bytes.Buffer
 	if err := gob.NewEncoder(&encoded).Encode(request); err != nil {
-		return response, err
+		return response, false, err
 	}
-	err = front.tryShardLinks(ctx, shardIndex, func(link MachineLink) error {
+	err = front.tryShardLinks(ctx, shardIndex, func(link MachineLink) (err error) {
+		defer func() { wasInterrupted = wasInterrupted || errors.Is(err, errNotForwarded) }()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(link.GetLifetime(), cancel)()
@@ -72,7 +79,7 @@ func (c ShardCall[Request, Response]) Invoke(ctx context.Context, front *Handler
 		_, _ = io.Copy(io.Discard, body) // so that the connection is reused
 		return nil
 	})
-	return response, err
+	return response, wasInterrupted, err
 }
 
 // InvokeAll makes the call at all shards in parallel, except at excludedIndex, whose results are zero.

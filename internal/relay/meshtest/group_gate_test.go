@@ -4,6 +4,8 @@ package meshtest
 
 import (
 	"context"
+	"io"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +13,8 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/accounts"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
@@ -176,5 +180,34 @@ func TestSubscriptionOfTheZeroIDEndsNoOther(t *testing.T) {
 		stream.WaitForEvent(time.Minute, "a refusal", func(event client.Event) bool { return event.Account == zeroID && event.Error != nil })
 		outsider.Send(member, "later")
 		stream.WaitForBody("later")
+	})
+}
+
+func TestInterruptedCreationHasAnUnknownOutcome(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, members, _ := startSpreadGroup(mesh, 6, 2)
+		entry, _ := group.WaitForRedundancy() // of shard 0, which takes creations, and shares no machine with the other
+		group.ShardIndex = 1
+		leader, followers := group.WaitForRedundancy()
+		for _, follower := range followers {
+			follower.Data.StallWrites()
+		}
+		var creating sync.WaitGroup
+		relaytest.Go(t, &creating, func() {
+			handle := "created"
+			for accounts.HashToShard(identity.DeriveAccountID(handle), len(members)) != 1 {
+				handle += "x"
+			}
+			response := entry.SendRequest(t.Context(), http.MethodPost, "/v1/admin/accounts", http.Header{"Authorization": {"Bearer " + entry.GetAdminToken()}}, `{"account":"`+handle+`"}`)
+			defer response.Body.Close()
+			if body := relaytest.Must(io.ReadAll(response.Body)); !strings.Contains(string(body), `"code":"unavailable"`) {
+				t.Errorf("the creation got %s, expected unavailable", body)
+			}
+		})
+		time.Sleep(100 * time.Millisecond)
+		for _, machine := range append(followers, leader) {
+			machine.Kill()
+		}
+		creating.Wait()
 	})
 }
