@@ -13,7 +13,7 @@
 | `TestStartDoesNotWaitForTheFormerDisksOfWitnesses/old_keys` | 1 of about 950; then 3 of several thousand | It wipes two relays 150 ms apart. The first had just become the second's primary, and had not dialled it since its restart, so the second still reported the erased copy as `caught_up`. Its restore rightly waited. Choosing such pairs on purpose did not fail in 321 runs; logging both relays' links showed it. | Each relay commits a message before it is wiped, which needs a primary that really has the log. |
 | `TestConsoleRepeatsNoUnconfirmedMessageWithAnotherToken` | 1 of 3 on two cores | Chromium's blocked URLs do not hold for the old page during a reload, so its retry was saved. A page that posted every millisecond got through in 8 of 12 reloads, and never between them. | `reloadPage` first replaces the old page's `fetch`. |
 | `TestRelayIsNotReadyOutsideTheNetworksEpoch` | 1 of 3 on two cores | One relay loads the epoch 10 s late, and must notice within that time. On two busy cores the others' embedding, which has a low priority, left it 4.6 s. | That half is a mesh test with the same relays and delay, where computing takes no time; 150 runs passed. The boot in 1970 stays on real processes. |
-| `TestShutdownUnbindsTheBacklogFromTheRecipientsKey` | 5 of 400 | It watched the backlog by reading the recipient's events. One read took 3.26 s, the read barrier's timeout and a round trip, and by then all 600 messages had arrived. **Why that ping got no answer is not known.** At b09d2f08 a later read saw the whole backlog in 2 of 420 runs, so the delay is probably not new. | It watches the sender's count of pending messages; 500 runs passed. |
+| `TestShutdownUnbindsTheBacklogFromTheRecipientsKey` | 5 of 400 | It watched the backlog by reading the recipient's events. That took 3.26 s, and by then all 600 messages had arrived. It [was no timeout of the read barrier](bugs/tests/read-follows-whole-backlog.md), as first assumed. | It reads one page at a time, each within a second. |
 
 **A second reading** found these changes as strict as before, once the scenarios' second round was limited to 503s. It restored one check in `TestNextCreationSeesNoHistory`, and left two weaknesses:
 

@@ -73,9 +73,12 @@ func TestShutdownUnbindsTheBacklogFromTheRecipientsKey(t *testing.T) {
 		sender.SendAll(slices.Repeat([]client.Message{{To: recipient.Handle, Body: strings.Repeat("x", 8000), AutoRetry: true}}, backlogCount)...)
 		recipient.Home.SetRoundTrip(300 * time.Millisecond)
 		recipient.Home.Restart()
-		relaytest.WaitUntil("the backlog drains", func() bool { // a read of the recipient's events can outlast the whole backlog
-			status := sender.Home.GetStatus()
-			return status.PendingMessages+status.OverdueMessages <= backlogCount-30
+		relaytest.WaitUntil("the backlog drains", func() bool { // ListBodies reads until a page is empty, and so can follow the whole backlog
+			var page client.EventPage
+			relaytest.FinishWithin(time.Second, func() {
+				page = relaytest.Must(recipient.API().ReadEvents(t.Context(), client.EventQuery{Types: []client.EventType{client.EventMessage}}))
+			})
+			return len(page.Events) > 2
 		})
 		sender.Home.Stop()
 		relaytest.Must(recipient.Home.RunCommand("account", "delete", recipient.Handle, "--yes"))
