@@ -163,13 +163,14 @@ func (m *Member) adoptConfiguration(committed *Configuration) bool {
 	return true
 }
 
-// listRequiredVoters returns every member that may be a voter, as far as the present round has shown.
+// listRequiredVoters returns every member that may be a voter, as far as the present round has shown. A pending configuration
+// that names a removed member is a deposed leader's, and can never be committed. That member would not answer.
 func (m *Member) listRequiredVoters() []MemberID {
 	voters := mergeIDs(m.storage.newest.listVoters(), m.getPendingVoters())
 	for _, answer := range m.rejoin.answers {
 		voters = mergeIDs(voters, answer.pendingVoters)
 	}
-	return voters
+	return slices.DeleteFunc(voters, m.storage.newest.IsRemoved)
 }
 
 func (m *Member) isSoleVoter() bool {

@@ -132,3 +132,21 @@ func TestLearnersLogSetsNoFloor(t *testing.T) {
 	}
 	w.waitForVoters(1, 2, 3, learner.id)
 }
+
+func TestRejoinAwaitsNoRemovedVoterOfAConflictingConfiguration(t *testing.T) {
+	w := newWorld(t, 1).startGroup(4)
+	w.changeVoters(func(leader *Member) error { return leader.RemoveVoter(w.now, 4) })
+	w.waitForVoters(1, 2, 3)
+	w.runFor(time.Second)
+	m := w.getMachine(2)
+	w.isolate(m, true, true)
+	w.runFor(time.Second)
+	m.losePower()
+	m.start()
+	for _, from := range []MemberID{1, 3} { // as if their logs still had a deposed leader's configuration
+		m.receiveFrame(from, frame{report: &report{answer: m.member.rejoin.query, newest: m.member.storage.newest, pendingVoters: []MemberID{1, 2, 3, 4}}})
+	}
+	if state := m.member.GetState(); state != StateFollower {
+		t.Errorf("the member is %v, expected a follower", state)
+	}
+}

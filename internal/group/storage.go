@@ -86,7 +86,7 @@ func openStorage(config *Config) (*storage, error) {
 		s.file.Close()
 		return nil, fmt.Errorf("open %s: %w", config.Name, scanErr)
 	}
-	if s.member == 0 || s.firstIndex != s.snapshot.last.index+1 {
+	if !s.isConsistent() {
 		s.checkpoint = checkpoint{member: config.ID}
 		s.replaceEntries(snapshot{})
 	} else if wasReset {
@@ -96,6 +96,11 @@ func openStorage(config *Config) (*storage, error) {
 		s.newest = *committed
 	}
 	return s, nil
+}
+
+// isConsistent reports whether a scan has found a checkpoint, and the entries that follow its snapshot.
+func (s *storage) isConsistent() bool {
+	return s.member != 0 && s.firstIndex == s.snapshot.last.index+1
 }
 
 func (s *storage) scanRecord(offset store.Position, sealed []byte) (err error) {

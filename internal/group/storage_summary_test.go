@@ -28,6 +28,12 @@ func (w *world) checkSummary(config Config) {
 	if file.Close(); file.Health() != store.Intact {
 		return
 	}
+	if !scanned.isConsistent() { // earlier damage has cut off the last checkpoint
+		if opened.term != 0 || opened.getLastIndex() != 0 {
+			w.failf("the summary of member %d yields term %d and last index %d, expected an empty log", config.ID, opened.term, opened.getLastIndex())
+		}
+		return
+	}
 	w.summaryCount++
 	if opened.commit < scanned.commit || opened.commit > max(scanned.commit, opened.getLastIndex()) { // a summary may know of later commits
 		w.failf("the summary of member %d yields commit index %d, expected %d to %d", config.ID, opened.commit, scanned.commit, opened.getLastIndex())
