@@ -157,9 +157,7 @@ func TestStatusLastsAsLongAsAnyDelivery(t *testing.T) {
 				sender, first, second, late := w.users[0], w.users[1], w.users[5], w.users[3]
 				waitingStatus, finalStatus := "failed, 2 of 3, u3 failed", "delivered, 3 of 3"
 				if isBlocked {
-					w.check(w.await(func(done func(error)) {
-						second.home.engine.SetBlocked(w.now, second.session, sender.handle, true, done)
-					}))
+					second.setBlocked(sender, true)
 					waitingStatus, finalStatus = "failed, 1 of 3, u5 failed, u3 failed", "failed, 2 of 3, u5 failed"
 				}
 				late.home.crash()
@@ -202,4 +200,82 @@ func TestRepeatedListMustExpectTheSameAccounts(t *testing.T) {
 			w.removeOldestEpoch()
 		}
 	}
+}
+
+func TestUndeliveredListsLeaveSpaceForOtherConversations(t *testing.T) {
+	const memberCount = 100
+	for name, stopDeliveries := range map[string]func(sender, member *user){
+		"crash": func(_, member *user) { member.home.isCutOff = true },
+		"block": func(sender, member *user) { member.setBlocked(sender, true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 2, 2*memberCount, func(limits *delivery.Limits) { limits.TotalMailboxBytes = 8 << 20 })
+			sender, other := w.users[0], w.users[2]
+			members := slices.DeleteFunc(slices.Clone(w.users), func(u *user) bool { return u.home == sender.home })
+			for _, member := range members {
+				stopDeliveries(sender, member)
+			}
+			for count := range 100 {
+				sender.sendToAll(fmt.Sprint(count, strings.Repeat("x", 4000)), members...)
+				if w.runFor(time.Millisecond); name == "block" {
+					w.runFor(time.Second)
+					readAndAcknowledge(sender)
+				}
+			}
+			expectCode(t, sender.sendToAll(strings.Repeat("x", 4000), members...).err, message.CodeOverloaded)
+			w.runFor(30 * time.Second)
+			readAndAcknowledge(sender)
+			sender.deliverEach(other, "other")
+			other.expectBodies("other")
+		})
+	}
+}
+
+// sendListUntilRefused returns how many of maxCount messages to recipients are saved.
+func (u *user) sendListUntilRefused(maxCount int, getBody func(number int) string, recipients ...*user) (savedCount int) {
+	for ; savedCount < maxCount; savedCount++ {
+		submission := newListSubmission(getBody(savedCount), recipients...)
+		submission.IdempotencyKey = ""
+		if u.submit(submission).err != nil {
+			break
+		}
+		u.world.runFor(2 * time.Second)
+		readAndAcknowledge(append(recipients, u)...)
+	}
+	return savedCount
+}
+
+func TestEqualBodiesOfFailedDeliveriesAreChargedOnce(t *testing.T) {
+	w, sender, blocking := newPair(t, func(limits *delivery.Limits) { limits.TotalMailboxBytes = 1 << 20 })
+	blocking.setBlocked(sender, true)
+	getBody := func(int) string { return strings.Repeat("x", 15000) }
+	expectEqual(t, "saved messages", sender.sendListUntilRefused(100, getBody, blocking, w.users[2]), 100)
+}
+
+// This is an expected failure: a blocked delivery keeps its body for a retry, and no shortage ends its retention.
+func TestBlockedDeliveriesStopTheirList(t *testing.T) {
+	w, sender, blocking := newPair(t, func(limits *delivery.Limits) { limits.TotalMailboxBytes = 1 << 20 })
+	blocking.setBlocked(sender, true)
+	getBody := func(number int) string { return fmt.Sprint(number, strings.Repeat("x", 15000)) }
+	expectBetween(t, "saved messages", sender.sendListUntilRefused(100, getBody, blocking, w.users[2]), 20, 99)
+	sender.deliverEach(w.users[2], "alone")
+	w.users[2].expectBodies("alone")
+}
+
+func TestSendThatTheLogQueueRefusesUsesNoHourlyLimit(t *testing.T) {
+	const hourlyLimit = 100
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.QueuedSubmissionBytes = 64 << 10 })
+	sender.setRestriction(message.Restriction{MessagesPerHour: hourlyLimit})
+	sender.sendLarge(recipient, hourlyLimit)
+	expectBetween(t, "refusals", sender.home.getCount("sends_refused.log_queue"), hourlyLimit/2, hourlyLimit)
+	w.runFor(time.Second)
+	readAndAcknowledge(recipient)
+	bodies := sender.sendNumbered(recipient, "later", hourlyLimit/2)
+	w.runFor(time.Second)
+	recipient.expectBodies(bodies...)
+}
+
+func (u *user) setBlocked(peer *user, isBlocked bool) {
+	w := u.world
+	w.check(w.await(func(done func(error)) { u.home.engine.SetBlocked(w.now, u.session, peer.handle, isBlocked, done) }))
 }

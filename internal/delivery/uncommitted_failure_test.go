@@ -64,16 +64,11 @@ func TestAutoRetryKeepsItsEpochUntilItsNoticeIsCommitted(t *testing.T) {
 
 func TestLostRefusalKeepsItsReasonAfterAnUnblocking(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
-	setBlocked := func(isBlocked bool) {
-		w.check(w.await(func(done func(error)) {
-			recipient.home.engine.SetBlocked(w.now, recipient.session, sender.handle, isBlocked, done)
-		}))
-	}
-	setBlocked(true)
+	recipient.setBlocked(sender, true)
 	w.dropReplies = true
 	saved := sender.send(recipient, "blocked")
 	w.runFor(time.Second)
-	setBlocked(false)
+	recipient.setBlocked(sender, false)
 	sender.home.restart()
 	w.dropReplies = false
 	w.runFor(5 * time.Second)

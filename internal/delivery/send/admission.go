@@ -10,6 +10,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
+var errListShare = refuseOverloaded("this account's undelivered messages fill the part of its share of the relay's storage that lists may use")
+
 // admissionResult is the decision on one delivery of an admitted message.
 type admissionResult uint8
 
@@ -21,7 +23,7 @@ const (
 )
 
 // admitMessage returns an error if the relay cannot take one more message of size bytes from sender. Otherwise it sets
-// the admissionResult of each of deliveries, of which at least one is admitted.
+// the admissionResult of each of deliveries, of which at least one is admitted. The caller charges the send budget once it takes the message.
 func (s *submitter) admitMessage(now clock.Instant, sender *core.Account, deliveries []delivery, size int, hasAutoRetry bool) error {
 	if refusal := s.admission.CheckAdmission(now); refusal != nil {
 		s.Counters.RefusedNotReady.Increment()
@@ -30,11 +32,14 @@ func (s *submitter) admitMessage(now clock.Instant, sender *core.Account, delive
 	if err := s.checkRestriction(now, sender, len(deliveries)); err != nil {
 		return err
 	}
-	refusedCount := 0
+	refusedCount, secondShareCount := 0, 0
 	for index := range deliveries {
 		added := &deliveries[index]
 		var err error
 		if added.admitted, err = s.admitDelivery(now, sender, added.recipient, size+(len(deliveries)-1)*state.ChargeOverhead, hasAutoRetry); err == nil {
+			if added.admitted == admittedToSecondShare {
+				secondShareCount++
+			}
 			continue
 		}
 		refusedCount++
@@ -42,7 +47,10 @@ func (s *submitter) admitMessage(now clock.Instant, sender *core.Account, delive
 			return err
 		}
 	}
-	sender.ChargeSendBudget(now, len(deliveries))
+	if len(deliveries) > 1 && secondShareCount > 0 && !s.outbox.secondShares.fitsList(sender, secondShareCount, size, hasAutoRetry) {
+		s.Counters.RefusedStorage.Increment()
+		return errListShare
+	}
 	return nil
 }
 

@@ -102,6 +102,7 @@ func (s *submitter) saveRetry(now clock.Instant, failed *outgoing, deadline int6
 	if err != nil {
 		return saved, message.RefuseTemporarily(message.CodeNotReady, "%v", err)
 	}
+	sender.ChargeSendBudget(now, 1)
 	event := record.Event{Roles: record.RoleState, Content: stored.Content, AnnouncedDeadline: deadline}
 	event.ID, event.FanOut, event.RecipientKey, event.HasAutoRetry = failed.ID(), failed.FanOut(), deliveries[0].recipientKey, failed.HasAutoRetry()
 	mayHaveArrived := failed.Outcome() != record.OutcomeNo

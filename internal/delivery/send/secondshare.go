@@ -2,6 +2,7 @@ package send
 
 import (
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
@@ -79,14 +80,28 @@ func (s *secondShares) addCharge(sender *core.Account, recipient identity.Accoun
 	}
 }
 
+func (s *secondShares) measureTotal(sender *core.Account) int64 {
+	total := s.usages[secondShareKey{sender: sender}]
+	return min(total.byteCount, int64(total.fraction/fullSecondShareFraction*float64(s.allowance)))
+}
+
+// fitsList follows measureSecondShare for a message of size bytes, of which deliveryCount deliveries need the second share. Each
+// of their pairs may be far below its part, so lists must leave a quarter to the messages with one recipient. Those with auto-retry get half as much.
+func (s *secondShares) fitsList(sender *core.Account, deliveryCount, size int, hasAutoRetry bool) bool {
+	usedBytes := s.measureTotal(sender) + int64(deliveryCount)*(state.ComputeCharge(size)+state.MaxDueEvents*state.OutcomeEventCharge)
+	if hasAutoRetry {
+		usedBytes *= 2
+	}
+	return usedBytes < s.allowance/4*3
+}
+
 // measureSecondShare returns what counts against the allowance of sender's second share in a send to recipient.
 // Stalled recipients leave half of it to the others.
 func (o *outbox) measureSecondShare(sender *core.Account, recipient identity.AccountID, allowance int64) int64 {
 	shares := &o.secondShares
 	shares.allowance = allowance
-	total := shares.usages[secondShareKey{sender: sender}]
 	pairBytes := shares.usages[secondShareKey{sender, recipient}].byteCount + getSenderState(sender).submissions.estimateQueuedCharge()
-	usedBytes := min(total.byteCount, int64(total.fraction/fullSecondShareFraction*float64(allowance))) + secondSharePairWeight*pairBytes
+	usedBytes := shares.measureTotal(sender) + secondSharePairWeight*pairBytes
 	if _, _, isStalled := o.scheduler.findPairState(sender, recipient); isStalled {
 		return 2 * usedBytes
 	}

@@ -71,8 +71,10 @@ func (s *submitter) submitMessage(now clock.Instant, sender *core.Account, reque
 	case err != nil:
 		done(message.Saved{}, err)
 	case !own.mustWait(now, s.Log):
+		sender.ChargeSendBudget(now, len(added.deliveries))
 		s.saveSubmission(now, &added, done)
 	case s.submissions.hasSpace(now, own, s.Limits.QueuedSubmissionBytes, s.scheduler.admission.IsResuming(now)):
+		sender.ChargeSendBudget(now, len(added.deliveries))
 		s.Counters.QueuedSubmissions.Increment()
 		key := s.State.History().GetKey(added.sender.Index(), added.id)
 		s.submissions.push(own, &queuedSubmission{submission: added, key: key, queuedAt: now, done: done})

@@ -268,9 +268,13 @@ func (c *comparison) checkDerivedState(name string, s *State) {
 		usages[m.sender.index][quota.ClassRetained] += m.GetQuotaCharge()
 		counts.add(m, 1)
 	}
+	parts := map[retainedPart]bool{}
 	for key, shared := range s.sharedMessages {
-		usages[key.sender][quota.ClassRetained] += int64(shared.contentSize)
-		counts.RecordBytes += int64(shared.contentSize)
+		parts[retainedPart{key.sender, shared.parts[0]}], parts[retainedPart{key.sender, shared.parts[1]}] = true, true
+	}
+	for part := range parts {
+		usages[part.sender][quota.ClassRetained] += int64(part.Size)
+		counts.RecordBytes += int64(part.Size)
 	}
 	var total quota.Usage
 	eventCount := 0

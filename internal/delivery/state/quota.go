@@ -14,6 +14,8 @@ const (
 	// OutcomeEventCharge is about what a failed or settled event is charged. No limit can refuse those, so a message
 	// is charged for them from the start.
 	OutcomeEventCharge = ChargeOverhead + 192
+	// MaxDueEvents is the number of such events that a new message can cause.
+	MaxDueEvents = 3
 	// RecordOverhead is what the log adds to each record.
 	RecordOverhead = 40
 	// SettingSize is the size of a token, a block or a similar record.
@@ -84,7 +86,7 @@ func (s *State) MessageCounts() MessageCounts { return s.counts }
 func (m *Message) countDueEvents() int {
 	switch {
 	case m.IsPending() && !m.isOverdue: // without auto-retry too, because a reboot can make it overdue
-		return 3
+		return MaxDueEvents
 	case m.IsPending():
 		return 2
 	case m.outcome == record.OutcomeUnknown && !m.reason.IsFinal():

@@ -9,10 +9,10 @@ import (
 )
 
 // SharedMessage is what the deliveries of a message with several recipients have in common. It exists while one of them is
-// pending or failed. Its sender is charged for the content once, and its status outlasts the history entries of those that arrived.
+// pending or failed. Its status outlasts the history entries of those that arrived.
 type SharedMessage struct {
 	delivered       record.DeliverySet
-	contentSize     int
+	parts           [2]record.ContentReference // the list of recipients and the rest; either may be zero
 	retainedCount   int
 	unresolvedCount int // of the retained deliveries, those that can still cause an event
 
@@ -26,11 +26,17 @@ type sharedKey struct {
 	id     message.ID
 }
 
+// retainedPart names a part of the content of an account's SharedMessages. The log stores it once, so it is charged once.
+type retainedPart struct {
+	sender uint32
+	record.ContentReference
+}
+
 // Delivered returns the deliveries that are known to have arrived.
 func (m *SharedMessage) Delivered() record.DeliverySet { return m.delivered }
 
 // ContentSize returns the size of the content's shared records, in bytes.
-func (m *SharedMessage) ContentSize() int { return m.contentSize }
+func (m *SharedMessage) ContentSize() int { return int(m.parts[0].Size) + int(m.parts[1].Size) }
 
 // HasUnresolved reports whether a delivery is pending, or awaits its settlement.
 func (m *SharedMessage) HasUnresolved() bool { return m.unresolvedCount > 0 }
@@ -66,11 +72,9 @@ func (s *State) retainShared(sender *Account, event *record.Event) *SharedMessag
 	shared := s.findShared(sender, &event.Descriptor)
 	if shared == nil {
 		shared = &SharedMessage{savedAt: -clock.Never, resolvedAt: -clock.Never}
-		for part := range event.SharedParts {
-			shared.contentSize += int(part.Size)
-		}
+		shared.parts = [2]record.ContentReference{event.SharedList.ContentReference, event.SharedContent}
 		s.sharedMessages[sharedKey{sender.index, event.GetMessageID()}] = shared
-		s.chargeContent(sender, shared.contentSize)
+		s.chargeContent(sender, shared, 1)
 	}
 	shared.retainedCount++
 	return shared
@@ -83,13 +87,23 @@ func (s *State) releaseShared(removed *Message) {
 	}
 	if shared.retainedCount--; shared.retainedCount == 0 {
 		delete(s.sharedMessages, sharedKey{removed.sender.index, removed.descriptor.GetMessageID()})
-		s.chargeContent(removed.sender, -shared.contentSize)
+		s.chargeContent(removed.sender, shared, -1)
 	}
 }
 
-func (s *State) chargeContent(sender *Account, byteCount int) {
-	s.counts.RecordBytes += int64(byteCount)
-	s.charge(sender, quota.ClassRetained, int64(byteCount))
+// chargeContent adds the references of shared to its parts if sign is 1, and removes them if sign is -1.
+func (s *State) chargeContent(sender *Account, shared *SharedMessage, sign int) {
+	for _, reference := range shared.parts {
+		part := retainedPart{sender.index, reference}
+		formerCount := s.retainedParts[part]
+		if s.retainedParts[part] = formerCount + sign; formerCount+sign == 0 {
+			delete(s.retainedParts, part)
+		}
+		if min(formerCount, formerCount+sign) == 0 {
+			s.counts.RecordBytes += int64(sign) * int64(part.Size)
+			s.charge(sender, quota.ClassRetained, int64(sign)*int64(part.Size))
+		}
+	}
 }
 
 func (s *State) noteResolution(now clock.Instant, shared *SharedMessage) {

@@ -62,6 +62,7 @@ type State struct {
 	messages       flatmap.Map[history.Key, *Message]
 	byPosition     messageList
 	sharedMessages map[sharedKey]*SharedMessage
+	retainedParts  map[retainedPart]int // the number of sharedMessages that have each
 	counts         MessageCounts
 	expected       *Message // see ExpectOutcome
 	history        History
@@ -81,7 +82,7 @@ func New(config Config) *State {
 	s := &State{
 		host: config.Host, pairs: dedup.NewTable(config.Retention + TickInterval),
 		tokens: tokenIndex{owners: map[tokenID]uint32{}}, shards: map[uint8][]byte{}, tentative: map[TentativeMessage]struct{}{},
-		sharedMessages: map[sharedKey]*SharedMessage{},
+		sharedMessages: map[sharedKey]*SharedMessage{}, retainedParts: map[retainedPart]int{},
 	}
 	s.history = History{
 		state: s, archived: &s.archive.tables[record.TableHistory], retention: config.Retention,
