@@ -165,10 +165,10 @@ class Relay:
 
 class Account:
     def __init__(self, relay, handle, *arguments, **options):
-        """Before the relay's first start, this needs --force, and that start a confirmation. The releases without that command need neither."""
+        """Before the relay's first start, this needs --force, and that start a confirmation. The releases without that flag need neither."""
         command = ["account", "create", "--json", "--dir", relay.directory, *arguments]
         is_new = relay.process is None and (relay.needs_confirmation or not os.path.exists(relay.directory + "/relay.key"))
-        if is_new and "confirm-first-start" in run_command("--help", program=options.get("program")).stdout:
+        if is_new and "--force" in run_command("account", "create", "--help", program=options.get("program")).stdout:
             relay.needs_confirmation, command = True, command + ["--force"]
         created = json.loads(run_command(*command, "--", handle, **options).stdout)
         self.relay, self.handle, self.token, self.created = relay, handle, created["token"], created
