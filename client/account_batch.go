@@ -74,22 +74,39 @@ func (a *Admin) CreateAccounts(ctx context.Context, accounts []NewAccount) ([]Cr
 
 // ListAccountPage returns up to limit accounts, by ascending ID. after is empty, or the Next of an earlier page.
 func (a *Admin) ListAccountPage(ctx context.Context, after string, limit int) (AccountList, error) {
+	return a.requestAccountPage(ctx, after, limit, false)
+}
+
+func (a *Admin) requestAccountPage(ctx context.Context, after string, limit int, isPartial bool) (AccountList, error) {
 	r := a.newRequest(http.MethodGet, "/v1/admin/accounts")
-	r.query = url.Values{"after": {after}, "limit": {strconv.Itoa(limit)}}
+	if r.query = (url.Values{"after": {after}, "limit": {strconv.Itoa(limit)}}); isPartial {
+		r.query.Set("partial", "true")
+	}
 	return callJSON[AccountList](ctx, a.client, r, nil)
 }
 
 // ListAccounts returns the accounts whose keys the relay holds, ordered by handle.
 func (a *Admin) ListAccounts(ctx context.Context) ([]HostedAccount, error) {
-	accounts := []HostedAccount{}
+	all, err := a.collectAccounts(ctx, false)
+	return all.Accounts, err
+}
+
+// ListAvailableAccounts is ListAccounts without the shards of a group that have an outage, which the result names.
+func (a *Admin) ListAvailableAccounts(ctx context.Context) (AccountList, error) {
+	return a.collectAccounts(ctx, true)
+}
+
+func (a *Admin) collectAccounts(ctx context.Context, isPartial bool) (AccountList, error) {
+	all := AccountList{Accounts: []HostedAccount{}}
 	for after := ""; ; {
-		page, err := a.ListAccountPage(ctx, after, MaxPageAccounts)
+		page, err := a.requestAccountPage(ctx, after, MaxPageAccounts, isPartial)
 		if err != nil {
-			return nil, err
+			return AccountList{}, err
 		}
-		if accounts, after = append(accounts, page.Accounts...), page.Next; after == "" {
-			slices.SortFunc(accounts, func(a, b HostedAccount) int { return cmp.Compare(a.Account, b.Account) })
-			return accounts, nil
+		all.UnavailableShards = slices.Compact(slices.Sorted(slices.Values(append(all.UnavailableShards, page.UnavailableShards...))))
+		if all.Accounts, after = append(all.Accounts, page.Accounts...), page.Next; after == "" {
+			slices.SortFunc(all.Accounts, func(a, b HostedAccount) int { return cmp.Compare(a.Account, b.Account) })
+			return all, nil
 		}
 	}
 }

@@ -40,6 +40,8 @@ type AccountList struct {
 	Accounts []HostedAccount `json:"accounts"`
 	// Next is the after of the following page. It is empty if there is none.
 	Next string `json:"next,omitzero"`
+	// UnavailableShards are those of a group whose accounts are missing. Only ListAvailableAccounts permits any.
+	UnavailableShards []int `json:"unavailable_shards,omitzero"`
 }
 
 // NewAccount is the request body that creates an account.

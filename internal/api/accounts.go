@@ -23,7 +23,9 @@ func (h *Handler) listAccounts(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	page, err := h.config.Administration.ListAccountPage(r.Context(), query.Get("after"), limit)
-	page.Accounts = replaceNil(page.Accounts)
+	if page.Accounts = replaceNil(page.Accounts); query.Get("partial") == "true" && len(page.UnavailableShards) > 0 {
+		err = nil
+	}
 	return writeResult(w, page, err)
 }
 

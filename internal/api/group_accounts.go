@@ -105,18 +105,21 @@ func (a *groupAccounts) ListAccountPage(ctx context.Context, after string, limit
 	return page, err
 }
 
-// mergePages returns the accounts of all shards' pages, and the lowest of their Next.
+// mergePages returns the accounts of all shards' pages, and the lowest of their Next. If outages are the only failures,
+// the others' accounts and UnavailableShards accompany the error.
 func (a *groupAccounts) mergePages(ctx context.Context, request pageRequest) (merged client.AccountList, err error) {
 	pages, failures := callListAccounts.InvokeAll(ctx, a.handler.remote.front, NoShard, request)
-	if err := cmp.Or(failures...); err != nil {
-		return merged, err
-	}
-	for _, page := range pages {
+	for shardIndex, page := range pages {
+		if failure := failures[shardIndex]; message.HasCode(failure, message.CodeNotReady) {
+			merged.UnavailableShards = append(merged.UnavailableShards, shardIndex)
+		} else if failure != nil {
+			return client.AccountList{}, failure
+		}
 		if merged.Accounts = append(merged.Accounts, page.Accounts...); page.Next != "" {
 			merged.Next = min(cmp.Or(merged.Next, page.Next), page.Next)
 		}
 	}
-	return merged, nil
+	return merged, cmp.Or(failures...)
 }
 
 func (a *groupAccounts) CreateAccount(ctx context.Context, account client.NewAccount) (client.Enrolment, error) {

@@ -76,7 +76,7 @@ func (h *Handler) chooseShard(r *http.Request) (shardIndex int, err error) {
 	}
 	if shardIndex, err = h.searchShard(r, name, isOperation); shardIndex == NoShard {
 		shardIndex = 0 // which has what concerns the whole relay
-		if r.Method == http.MethodGet && !isOperation || name != "" {
+		if r.Method == http.MethodGet && (!isOperation || r.URL.Path == "/v1/admin/accounts") || name != "" {
 			shardIndex = h.findServedShard()
 		}
 	}

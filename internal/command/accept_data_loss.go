@@ -24,8 +24,8 @@ If a directory was lost or restored, a missing record may have revoked any token
 void. "account token reissue --all" then issues a new one for each device. If the missing records turn
 up later, their messages are delivered, and "quarantine list" shows their other changes.
 
-At a machine of a group that has lost its majority, it continues from that machine's log, and bars the
-machines that it cannot reach. Stop those first. All tokens become void, and nothing turns up later.`,
+At a machine of a group, it continues each shard without a leader from that machine's log, and bars the
+machines that it cannot reach. Stop those first. Those shards' tokens become void, and nothing turns up later.`,
 		Example: "  hypermesh accept-data-loss --dir /var/lib/hypermesh/keys --yes",
 		Args:    cobra.NoArgs,
 	}
@@ -37,7 +37,7 @@ machines that it cannot reach. Stop those first. All tokens become void, and not
 		return map[string]bool{"accepted": true}, admin.AcceptDataLoss(ctx)
 	}, func(output io.Writer, _ map[string]bool) {
 		fmt.Fprintln(output, "The relay goes on without the awaited relays, and notifies its accounts if data may be missing.\n"+
-			`Once it is ready, run "hypermesh account token reissue --all" if "status" reports void tokens.`+"\n"+
+			`Once it is ready, run "hypermesh account token reissue --all" if "status" reports void tokens, or this is a group.`+"\n"+
 			`Then run "hypermesh backup", and delete the earlier backups: a restore of one may not notice what it lacks.`)
 	})
 	return command

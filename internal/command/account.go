@@ -150,10 +150,6 @@ func writeDeletion(output io.Writer, deleted movedAccount) {
 }
 
 func newAccountListCommand(connection *connectionFlags) *cobra.Command {
-	listOnline := runAdminCall(connection, func(ctx context.Context, admin *client.Admin, _ []string) (client.AccountList, error) {
-		accounts, err := admin.ListAccounts(ctx)
-		return client.AccountList{Accounts: accounts}, err
-	}, writeAccounts)
 	return &cobra.Command{
 		Use:     "list",
 		Short:   "List a relay's accounts",
@@ -164,9 +160,26 @@ func newAccountListCommand(connection *connectionFlags) *cobra.Command {
 				accounts, err := relay.ListAccountsOffline(directory)
 				return printOutcome(command, client.AccountList{Accounts: accounts}, err, writeAccounts)
 			}
-			return listOnline(command, arguments)
+			return runAdminCall(connection, func(ctx context.Context, admin *client.Admin, _ []string) (client.AccountList, error) {
+				if cli.IsJSON(command) { // a program would not read the warning
+					accounts, err := admin.ListAccounts(ctx)
+					return client.AccountList{Accounts: accounts}, err
+				}
+				listed, err := admin.ListAvailableAccounts(ctx)
+				if omission := checkListComplete(listed); omission != nil {
+					fmt.Fprintf(command.ErrOrStderr(), "Warning: %v.\n", omission)
+				}
+				return listed, err
+			}, writeAccounts)(command, arguments)
 		},
 	}
+}
+
+func checkListComplete(listed client.AccountList) error {
+	if len(listed.UnavailableShards) == 0 {
+		return nil
+	}
+	return fmt.Errorf(`the accounts of the shards %v are omitted; "hypermesh group status" shows why those are not served`, listed.UnavailableShards)
 }
 
 func writeAccounts(output io.Writer, list client.AccountList) {

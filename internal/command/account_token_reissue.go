@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -74,24 +75,24 @@ type tokenReissuer struct {
 
 func (r *tokenReissuer) reissueAll(ctx context.Context) error {
 	status, err := r.admin.GetStatus(ctx)
-	if err == nil {
+	if err == nil && status.Group == nil { // a group's list names what it lacks
 		err = checkReadiness(status)
 	}
 	if err != nil {
 		return err
 	}
-	accounts, err := r.admin.ListAccounts(ctx)
+	listed, err := r.admin.ListAvailableAccounts(ctx)
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(reissueConcurrency)
-	for _, account := range accounts {
+	for _, account := range listed.Accounts {
 		if account.State != client.AccountRetired && ctx.Err() == nil { // a retired account's tokens are reissued at its home
 			group.Go(func() error { return r.reissueAccount(ctx, account.ID, account.Account) })
 		}
 	}
-	return group.Wait()
+	return cmp.Or(group.Wait(), checkListComplete(listed))
 }
 
 // reissueAccount addresses the account as name, and prints it as handle.

@@ -19,7 +19,10 @@ func newDeclareRestoreCommand() *cobra.Command {
 		Long: `Nothing in a disk image shows that it is old, so a relay that boots from one assumes a power loss or a
 clean shutdown. Run this after the restore and before the relay starts. The start then goes on only once
 its replicas have proved that it has every saved message, or after "accept-data-loss".
-A restore with tar, cp or rsync needs no declaration, and an unnecessary one only delays the start.`,
+A restore with tar, cp or rsync needs no declaration, and an unnecessary one only delays the start.
+
+A machine of a group copies what it lacks from the others. If most voters of a shard are restored, that
+shard waits for "accept-data-loss".`,
 		Example: "  hypermesh declare-restore --dir /var/lib/hypermesh/keys",
 		Args:    cobra.NoArgs,
 	}

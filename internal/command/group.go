@@ -87,10 +87,12 @@ func formatLag(byteCount uint64) string { return fmt.Sprintf("%.1f MiB", float64
 
 const stateReady = "ready"
 
-// describeMachineState returns the worst of the machine's states in the shards that it follows.
+// describeMachineState returns the worst of the machine's states in its shards. Only their leaders can show that it is ready.
 func describeMachineState(machine client.GroupMachine, status client.GroupStatus) string {
 	worst := client.GroupFollower{Responsive: true, CaughtUp: true, CanLead: true}
+	awaitsLeader := !slices.ContainsFunc(status.Shards, func(shard client.GroupShard) bool { return shard.Serving })
 	for _, shard := range status.Shards {
+		awaitsLeader = awaitsLeader || slices.Contains(shard.Voters, machine.Name) && (shard.Outage != "" || !shard.Serving)
 		for _, follower := range shard.Followers {
 			if follower.Machine == machine.Name {
 				worst.Responsive, worst.CaughtUp = worst.Responsive && follower.Responsive, worst.CaughtUp && follower.CaughtUp
@@ -107,6 +109,10 @@ func describeMachineState(machine client.GroupMachine, status client.GroupStatus
 		return fmt.Sprintf("copying, %s behind", formatLag(worst.LagBytes))
 	case machine.Draining:
 		return "draining"
+	case awaitsLeader:
+		return "waiting for its shards to serve"
+	case machine.Role == client.RoleLearner:
+		return "joining"
 	case !worst.CanLead:
 		return "not ready to lead"
 	}
@@ -131,7 +137,7 @@ No send is refused, and the streams that use a moved shard reconnect.`,
 						return ""
 					}
 					_ = admin.RebalanceGroup(ctx) // the next status reports a failure
-					return describePendingChange(status)
+					return cmp.Or(status.FindOutage(), describePendingChange(status))
 				})
 			}, writeGroupStatus)(command, arguments)
 		},
@@ -165,7 +171,13 @@ A relay does the same by itself on SIGTERM.`,
 	return command
 }
 
-func describeOutage(status client.GroupStatus) string { return status.FindOutage() }
+// describeOutage omits the shards of which no copy is reachable, because no command's progress depends on those, unless all are.
+func describeOutage(status client.GroupStatus) string {
+	if stored := slices.DeleteFunc(slices.Clone(status.Shards), func(shard client.GroupShard) bool { return len(shard.Voters) == 0 }); len(stored) > 0 {
+		status.Shards = stored
+	}
+	return status.FindOutage()
+}
 
 func newGroupReplaceCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
@@ -222,17 +234,25 @@ func describePendingChange(status client.GroupStatus) string {
 	return strings.Join(states, "; ")
 }
 
-// waitForGroup returns the first status for which describeWait returns "". It tolerates the restart of the relay.
+// waitForGroup returns the first status for which describeWait returns "". It tolerates the restart of the relay,
+// and fails once describeWait has returned nothing new for stallTimeout.
 func waitForGroup(ctx context.Context, progress io.Writer, admin *client.Admin, describeWait func(client.GroupStatus) string) (client.GroupStatus, error) {
-	const pollInterval, progressInterval, restartTimeout = 50 * time.Millisecond, 3 * time.Second, 20 * time.Second
-	for answeredAt, reportedAt := time.Now(), time.Now(); ; {
+	const pollInterval, progressInterval, restartTimeout, stallTimeout = 50 * time.Millisecond, 3 * time.Second, 20 * time.Second, time.Minute
+	earlierWaits := map[string]bool{}
+	for answeredAt, reportedAt, progressedAt := time.Now(), time.Now(), time.Now(); ; {
 		status, err := admin.GetGroupStatus(ctx)
 		if err == nil {
 			answeredAt = time.Now()
 			wait := describeWait(status)
-			if wait == "" {
+			switch {
+			case wait == "":
 				return status, nil
-			} else if time.Since(reportedAt) >= progressInterval {
+			case !earlierWaits[wait]:
+				earlierWaits[wait], progressedAt = true, time.Now()
+			case time.Since(progressedAt) > stallTimeout:
+				return status, fmt.Errorf(`no progress for %v: %s. The change goes on once that is corrected; "hypermesh group status" shows it`, stallTimeout, cli.EscapeText(wait))
+			}
+			if time.Since(reportedAt) >= progressInterval {
 				reportedAt = time.Now()
 				fmt.Fprintf(progress, "Waiting: %s.\n", cli.EscapeText(wait))
 			}

@@ -44,6 +44,8 @@ type Config struct {
 	ScaleTimeout func(time.Duration) time.Duration
 	// Marks lets a restarted process skip the rejoin. If it is nil, every start needs all other voters.
 	Marks MarkStore
+	// IsRestored says that Directory may be an old copy. A matching Mark refutes that.
+	IsRestored bool
 	// Random must be seeded differently at every start, and unpredictably outside tests: it supplies nonces.
 	Random *rand.ChaCha8
 	Logger *slog.Logger

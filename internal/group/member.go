@@ -9,6 +9,7 @@ import (
 
 	"github.com/gammazero/deque"
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -64,6 +65,7 @@ type Member struct {
 	reserved         store.Reservation
 	quorumSpaceBytes int64 // as of the last tick as the leader
 
+	isRestored  bool // see restored.go
 	election    election
 	rejoin      rejoin
 	transfer    transfer
@@ -82,6 +84,7 @@ type peer struct {
 	respondedAt clock.Instant // a response to this member's Raft request
 	report      *report       // the last one, or nil
 	isRejoining bool          // by its last report, unless a Raft message has followed
+	restoredAt  clock.Instant // its last query as a restored member
 	appendedAt  clock.Instant // when this member last sent it an append
 	sentCommit  uint64        // the commit index in that append
 	paced       pacedAppends
@@ -117,6 +120,7 @@ func Open(now clock.Instant, config Config) (*Member, error) {
 		m.startRound()
 		m.becomeFollower(now)
 	default:
+		m.isRestored = config.IsRestored || opened.snapshot.last.index == 0
 		m.beginRejoin()
 	}
 	return m, nil
@@ -254,6 +258,8 @@ func (m *Member) Receive(now clock.Instant, from MemberID, data []byte) error {
 			m.handleClockMessage(now, from, received.clock)
 		} else if sender.isRejoining = false; m.node != nil {
 			m.handleMessage(now, sender, received.message)
+		} else if received.message.GetType() == raftpb.MsgHeartbeat { // a rejoining member must force no recovery beside a leader
+			m.election.leader, m.election.leaderHeardAt = from, now
 		}
 	}
 	m.processOutput(now)

@@ -115,7 +115,7 @@ func TestRebootedSoleVoterContinuesByForce(t *testing.T) {
 	m := w.machines[0]
 	m.losePower()
 	m.start()
-	w.expectNoLeader(recoveryDelay)
+	w.expectNoLeader(RecoveryDelay)
 	m.call(func() {
 		_, err := m.member.ForceRecovery(w.now)
 		w.checkError(err)
@@ -449,7 +449,7 @@ func TestForcedRecoveryBarsAbsentVotersAndReportsLoss(t *testing.T) {
 		m.kill()
 	}
 	clear(w.isCut)
-	w.expectNoLeader(recoveryDelay + time.Second)
+	w.expectNoLeader(RecoveryDelay + time.Second)
 	w.expectOutage(best, CauseNoMajority, 1, 4, 5)
 
 	_, err = behind.member.ForceRecovery(w.now)
@@ -489,7 +489,7 @@ func TestForcedRecoveryReportsIncompleteCopy(t *testing.T) {
 	w.waitUntil("the snapshot", func() bool { return survivor.member.GetStatus(w.now).Start > 1 })
 	leader.kill()
 	followers[1].kill()
-	w.runFor(recoveryDelay + time.Second)
+	w.runFor(RecoveryDelay + time.Second)
 	if recovery, err := survivor.member.ForceRecovery(w.now); err != nil || !recovery.LacksCompactedRecords {
 		t.Errorf("the recovery is %+v with the error %v, expected LacksCompactedRecords", recovery, err)
 	}

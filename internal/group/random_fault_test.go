@@ -257,7 +257,7 @@ func (f *faultInjector) loseMajority() {
 		f.getMachine(id).kill()
 	}
 	clear(f.isCut)
-	f.runFor(maxReplayDelay + recoveryDelay + time.Second)
+	f.runFor(maxReplayDelay + RecoveryDelay + time.Second)
 	var refusals []error
 	isRecovered := false
 	for _, id := range survivors {

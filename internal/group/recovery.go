@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// recoveryDelay is how long a member must have been without a leader before a forced recovery. That is ample for
+	// RecoveryDelay is how long a member must have been without a leader before a forced recovery. That is ample for
 	// an election, and for the reports of all members that can be reached.
-	recoveryDelay = 3 * time.Second
+	RecoveryDelay = 3 * time.Second
 	// The absent voters may have gone on to later terms and added members. A recovery skips this many of each, so that it
 	// reuses neither a generation nor an ID.
 	recoveryTermGap = 1 << 12
@@ -87,8 +87,8 @@ func (m *Member) listSurvivors(now clock.Instant) ([]MemberID, error) {
 		return nil, fmt.Errorf("member %d is %v", m.config.ID, m.state)
 	case s.snapshot.last.index == 0:
 		return nil, fmt.Errorf("member %d has an empty log", m.config.ID)
-	case m.state.isLeading() || isRecent(now, m.election.leaderHeardAt, m.scaleTimeout(recoveryDelay)):
-		return nil, fmt.Errorf("member %d has had a leader or started within the last %v", m.config.ID, m.scaleTimeout(recoveryDelay).Round(time.Second))
+	case m.state.isLeading() || isRecent(now, m.election.leaderHeardAt, m.scaleTimeout(RecoveryDelay)):
+		return nil, fmt.Errorf("member %d has had a leader or started within the last %v", m.config.ID, m.scaleTimeout(RecoveryDelay).Round(time.Second))
 	}
 	survivors := []MemberID{m.config.ID}
 	for _, p := range m.peers {
@@ -100,7 +100,7 @@ func (m *Member) listSurvivors(now clock.Instant) ([]MemberID, error) {
 		}
 		survivors = mergeIDs(survivors, []MemberID{p.id})
 	}
-	if !m.isSoleVoter() && len(subtractIDs(m.listRequiredVoters(), survivors)) == 0 {
+	if !m.isSoleVoter() && !m.isQuorumRestored(now) && len(subtractIDs(m.listRequiredVoters(), survivors)) == 0 {
 		return nil, fmt.Errorf("all voters are reachable, %v, so the group needs no forced recovery", survivors)
 	}
 	return survivors, nil

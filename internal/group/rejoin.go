@@ -47,6 +47,7 @@ func (m *Member) isDiskMarked() bool {
 
 // updateMark precedes every frame that depends on the file.
 func (m *Member) updateMark() {
+	m.checkRestoreCompleted()
 	r, mark := &m.rejoin, Mark{m.storage.timeline, m.storage.file.Synced()}
 	if m.config.Marks != nil && r.markableFrom != 0 && mark.Synced >= r.markableFrom && mark != r.mark {
 		r.mark = mark
@@ -73,7 +74,7 @@ func (m *Member) leaveRaft(next State) {
 }
 
 func (m *Member) startRound() {
-	m.rejoin.query, m.rejoin.answers = m.config.Random.Uint64()|1, map[MemberID]*report{}
+	m.rejoin.query, m.rejoin.answers = m.drawQuery(), map[MemberID]*report{}
 }
 
 func (m *Member) hasReachedFloor() bool { return m.rejoin.floor == entryID{} }
@@ -129,9 +130,12 @@ func (m *Member) sendReport(to MemberID, query, answer uint64) {
 func (m *Member) handleReport(now clock.Instant, sender *peer, received *report) {
 	sender.report = received
 	if received.query != 0 {
-		m.sendReport(sender.id, 0, received.query)
+		if received.query&restoredBit == 0 {
+			sender.restoredAt = now
+		}
+		m.sendReport(sender.id, 0, m.getAnswer(received.query))
 	}
-	if received.answer == m.rejoin.query && !m.storage.newest.isNewerThan(&received.newest) {
+	if (received.answer == m.rejoin.query || received.answer == m.rejoin.query|restoredBit) && !m.storage.newest.isNewerThan(&received.newest) {
 		m.rejoin.answers[sender.id] = received
 		m.completeRound(now)
 	}
@@ -190,6 +194,10 @@ func (m *Member) listMissingReporters() []MemberID {
 func (m *Member) completeRound(now clock.Instant) {
 	r, s := &m.rejoin, m.storage
 	if m.state != StateRejoining && m.hasReachedFloor() || !s.newest.isMember(m.config.ID) || m.isSoleVoter() || len(m.listMissingReporters()) > 0 {
+		return
+	}
+	if m.isRoundRestored() {
+		m.startRound()
 		return
 	}
 	var term uint64

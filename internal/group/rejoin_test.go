@@ -94,7 +94,7 @@ func TestImageFromEarlierEraIsDiscarded(t *testing.T) {
 	restored.disk.Erase()
 	restored.start()
 	clear(w.isCut)
-	w.runFor(recoveryDelay + time.Second)
+	w.runFor(RecoveryDelay + time.Second)
 	survivor.call(func() {
 		recovery, err := survivor.member.ForceRecovery(w.now)
 		w.checkError(err)

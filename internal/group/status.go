@@ -20,6 +20,8 @@ type Status struct {
 	IsDiskStalled    bool
 	// IsDiskFull is set if this member's disk has no space for new messages.
 	IsDiskFull bool
+	// IsRestored is set while its disk is known to have lost entries, or may be an old copy.
+	IsRestored bool
 	// CanLead is set if it would accept the leadership, and keep it.
 	CanLead bool
 
@@ -65,6 +67,8 @@ const (
 	CauseRemoved
 	// CauseStopped means that the member is in StateStopped. Member.Err has the reason.
 	CauseStopped
+	// CauseRestored means that a majority of the voters have empty or restored disks, so that only a forced recovery continues the log.
+	CauseRestored
 )
 
 // Outage is the cause of a missing leader, as an error for refusals.
@@ -90,6 +94,8 @@ func (o *Outage) Error() string {
 		return ErrRemoved.Error()
 	case CauseStopped:
 		return "this member has stopped"
+	case CauseRestored:
+		return "most voters have empty or restored disks, so commits may be lost: force a recovery"
 	}
 	return "a majority is reachable, but no leader is"
 }
@@ -100,7 +106,7 @@ func (m *Member) GetStatus(now clock.Instant) Status {
 	status := Status{
 		State: m.state, Term: s.term, Leader: m.GetLeader(now), Configuration: s.newest,
 		Start: s.snapshot.end, Committed: s.getEndAt(s.commit), IsDiskStalled: m.isDiskStalled(now),
-		IsDiskFull: !m.fitsMessages(m.getDiskSpace()), CanLead: m.canLead(now),
+		IsDiskFull: !m.fitsMessages(m.getDiskSpace()), CanLead: m.canLead(now), IsRestored: m.isRestored,
 	}
 	if status.Leader == 0 {
 		status.Outage = m.diagnoseOutage(now)
@@ -146,8 +152,12 @@ func (m *Member) diagnoseOutage(now clock.Instant) *Outage {
 		return &Outage{Cause: CauseNotAdded}
 	case m.state == StateRejoining && m.isSoleVoter():
 		return &Outage{Cause: CauseSoleVoter}
+	case m.isQuorumRestored(now):
+		return &Outage{Cause: CauseRestored}
 	case m.state == StateRejoining:
 		return &Outage{CauseAwaitingReports, m.listMissingReporters()}
+	case m.election.leader != m.config.ID && isRecent(now, m.election.leaderHeardAt, m.scaleTimeout(leaderTimeout+3*heartbeatInterval)):
+		// A follower hears the other followers only in the answers to its first queries.
 	case !newest.isQuorum(isAvailable):
 		return &Outage{CauseNoMajority, awaited}
 	case !m.hasReachedFloor() && len(awaited) > 0:

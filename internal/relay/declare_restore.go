@@ -9,7 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
-// DeclareRestore applies replica.DeclareRestore to every shard of a stopped relay, and returns their number.
+// DeclareRestore applies replica.DeclareRestore to every shard of a stopped relay, and returns their number. It also marks a group's logs.
 func DeclareRestore(directory config.Directory, openDirectory disk.Opener) (shardCount int, err error) {
 	settings, err := directory.ReadSettings()
 	if err != nil {
@@ -27,5 +27,5 @@ func DeclareRestore(directory config.Directory, openDirectory disk.Opener) (shar
 	for index := 0; index < shardCount && err == nil; index++ {
 		err = replica.DeclareRestore(getShardPath(string(directory), index), getShardPath(dataDirectory, index), openDirectory)
 	}
-	return shardCount, err
+	return shardCount, errors.Join(err, declareGroupRestore(dataDirectory))
 }

@@ -24,6 +24,8 @@ const (
 
 var errNoGroup = message.Refuse(message.CodeConflict, `the relay belongs to no group; see "hypermesh group create --help"`)
 
+var errAllLogsLed = errors.New("every log that this machine stores has a leader, so it has no loss to accept")
+
 // groupAdministration implements api.GroupAdministration, also for a relay that is no machine yet.
 type groupAdministration struct{ relay *Relay }
 
@@ -64,6 +66,17 @@ func (m *groupMachine) changeVoters(ctx context.Context, chooseTarget func(curre
 	})
 	if after.Configuration.Index == before.Configuration.Index || !slices.Equal(after.Configuration.TargetVoters, slices.Compact(slices.Sorted(slices.Values(target)))) {
 		return message.RefuseTemporarily(message.CodeUnavailable, `the change of the voters was not committed in time; "hypermesh group status" shows whether it has begun`)
+	}
+	return nil
+}
+
+// checkLearnersReachable refuses a change of the roster that would wait for an unfinished join, other than that of excepted.
+func (m *groupMachine) checkLearnersReachable(current group.Configuration, excepted group.MemberID) error {
+	for _, machine := range m.listMachines(current.TargetVoters) {
+		if !current.IsVoter(machine.ID) && machine.ID != excepted && m.links.FindLink(machine.ID) == nil {
+			return message.RefuseTemporarily(message.CodeNotReady,
+				`machine %s has not finished its join, and is unreachable at %s; start it, or first run "hypermesh group remove %[1]s"`, machine.Name, machine.Address)
+		}
 	}
 	return nil
 }
@@ -110,7 +123,7 @@ func (a groupAdministration) RebalanceGroup(ctx context.Context) error {
 	return nil
 }
 
-// RemoveMachine changes only the roster. The leader of each shard then replaces the machine.
+// RemoveMachine changes only the roster. The leader of each shard then replaces the machine, and until then the call can be repeated.
 func (a groupAdministration) RemoveMachine(ctx context.Context, name, successor string) error {
 	m := a.relay.machine
 	if m == nil {
@@ -118,6 +131,9 @@ func (a groupAdministration) RemoveMachine(ctx context.Context, name, successor 
 	}
 	return m.changeVoters(ctx, func(current group.Configuration) ([]group.MemberID, error) {
 		removed, err := m.findMachine(name)
+		if err != nil && slices.Contains(m.listNames(m.view.Load().listMachineIDs()...), name) {
+			return current.TargetVoters, nil
+		}
 		if err == nil && successor != "" {
 			_, err = m.findMachine(successor)
 		}
@@ -129,6 +145,8 @@ func (a groupAdministration) RemoveMachine(ctx context.Context, name, successor 
 			return nil, message.Refuse(message.CodeInvalid, "machine %q cannot replace itself", name)
 		case len(target) < minServingVoters && current.IsVoter(removed.ID):
 			return nil, message.Refuse(message.CodeConflict, "the group needs at least %d voters; let another machine join first", minServingVoters)
+		case current.IsVoter(removed.ID):
+			return target, m.checkLearnersReachable(current, 0)
 		}
 		return target, nil
 	})
@@ -145,8 +163,14 @@ type machineAdministration struct {
 func (a machineAdministration) AcceptDataLoss(context.Context) error {
 	var firstRefusal error
 	var remaining []error
-	hasRecovered := false
-	recoverLog := func(name string, member *groupMember) {
+	hasRecovered, view := false, a.machine.view.Load()
+	if advice := a.machine.adviseOnLinks(view, view.listMachineIDs()); advice != "" { // the recovery would bar them with their data
+		return message.Refuse(message.CodeConflict, "%s. To give their data up, stop them first", advice)
+	}
+	recoverLog := func(name string, member *groupMember, hasLeader bool) {
+		if hasLeader { // which this machine may not hear
+			return
+		}
 		member.RunStep(func(now clock.Instant, member *group.Member) {
 			_, err := member.ForceRecovery(now)
 			if hasRecovered, firstRefusal = hasRecovered || err == nil, cmp.Or(firstRefusal, err); err != nil && member.GetLeader(now) == 0 {
@@ -156,11 +180,11 @@ func (a machineAdministration) AcceptDataLoss(context.Context) error {
 	}
 	for index, shard := range a.machine.shards {
 		if member := shard.member.Load(); member != nil && member.removedAt.Load() == 0 {
-			recoverLog(fmt.Sprint("shard ", index), member)
+			recoverLog(fmt.Sprint("shard ", index), member, view.hasLeader(index))
 		}
 	}
-	if recoverLog("the list of machines", a.machine.roster); !hasRecovered {
-		remaining = []error{cmp.Or(append(remaining, firstRefusal)...)}
+	if recoverLog("the list of machines", a.machine.roster, view.rosterLeader != 0); !hasRecovered {
+		remaining = []error{cmp.Or(append(remaining, firstRefusal, errAllLogsLed)...)}
 	}
 	if err := errors.Join(remaining...); err != nil {
 		return message.Refuse(message.CodeConflict, "%s", a.machine.nameMembers(err.Error()))

@@ -134,7 +134,8 @@ func (b machineBackend) GetStatus() client.RelayStatus {
 	api.AddProblems(&status, m.listDiskProblems()...)
 	if outage := described.FindOutage(); outage != "" {
 		api.AddProblems(&status, problem.New(problem.NotReady, "Not ready: %s.", outage))
-	} else if slices.ContainsFunc(described.Shards, func(shard client.GroupShard) bool { return shard.LostRedundancy }) {
+	}
+	if !m.view.Load().isRemoved {
 		api.AddProblems(&status, describeLostRedundancy(described)...)
 	}
 	return status
@@ -160,9 +161,14 @@ func (m *groupMachine) listDiskProblems() (problems []problem.Problem) {
 	return problems
 }
 
-// describeLostRedundancy returns nothing if a disk that listDiskProblems names is the only cause.
+// describeLostRedundancy also names an unreachable machine that no shard misses, such as one that is joining. It returns nothing if a disk that listDiskProblems names is the only cause.
 func describeLostRedundancy(status client.GroupStatus) []problem.Problem {
 	var failed []string
+	for _, machine := range status.Machines {
+		if !machine.Reachable {
+			failed = append(failed, machine.Name)
+		}
+	}
 	for _, shard := range status.Shards {
 		for _, follower := range shard.Followers {
 			if shard.LostRedundancy && (!follower.Responsive || !follower.CaughtUp) {
@@ -171,7 +177,9 @@ func describeLostRedundancy(status client.GroupStatus) []problem.Problem {
 		}
 	}
 	if slices.Sort(failed); len(failed) == 0 {
-		if !slices.ContainsFunc(status.Shards, func(shard client.GroupShard) bool { return len(shard.Voters) < minRedundantVoters }) {
+		if !slices.ContainsFunc(status.Shards, func(shard client.GroupShard) bool {
+			return shard.LostRedundancy && len(shard.Voters) < minRedundantVoters
+		}) {
 			return nil
 		}
 		return []problem.Problem{problem.New(problem.GroupDegraded, `The group has fewer than %d voters, so the loss of any stops it. Add one with "group invite" and "group join".`, minRedundantVoters)}

@@ -60,12 +60,15 @@ func (a groupAdministration) CreateGroup(ctx context.Context, creation client.Gr
 	return r.enterGroup(created, r.adminToken, errGroupCreated)
 }
 
-// JoinGroup also accepts a machine that has been removed. It gets a new ID, and keeps its former log.
+// JoinGroup also accepts a machine that has been removed, which gets a new ID and keeps its former logs, and one that has
+// no log, as after a join with a wrong address.
 func (a groupAdministration) JoinGroup(ctx context.Context, join client.GroupJoin) (client.GroupMembership, error) {
 	r := a.relay
 	r.entryMutex.Lock()
 	defer r.entryMutex.Unlock()
-	joined, err := r.prepareEntry(ctx, join.GroupMachineSettings, func(m *groupMachine, _ group.Status) bool { return m.view.Load().isRemoved })
+	joined, err := r.prepareEntry(ctx, join.GroupMachineSettings, func(m *groupMachine, roster group.Status) bool {
+		return m.view.Load().isRemoved || roster.Configuration.Index == 0 && !slices.ContainsFunc(m.shards, func(shard *groupShard) bool { return shard.member.Load() != nil })
+	})
 	if err != nil {
 		return client.GroupMembership{}, err
 	}
@@ -90,7 +93,7 @@ func (r *Relay) prepareEntry(ctx context.Context, settings client.GroupMachineSe
 	case r.isRestarting:
 		return config.Group{}, message.Refuse(message.CodeConflict, "the relay has just created or joined a group")
 	case m != nil && !mayEnterAgain(m, m.roster.GetStatus()):
-		return config.Group{}, message.Refuse(message.CodeConflict, "the relay already is machine %q of a group", m.settings.Self.Name)
+		return config.Group{}, message.Refuse(message.CodeConflict, `the relay already is machine %q of a group, as "hypermesh group status" shows; "hypermesh group remove %[1]s" at another machine ends that`, m.settings.Self.Name)
 	case m == nil && (!isEmpty || r.ShardCount() > 1):
 		return config.Group{}, message.Refuse(message.CodeConflict, `the relay has accounts, or has not recovered its log yet; a machine of a group starts from "hypermesh init" in a new directory`)
 	}
@@ -99,10 +102,11 @@ func (r *Relay) prepareEntry(ctx context.Context, settings client.GroupMachineSe
 		return entry, err
 	}
 	entry.Self.RelayID, entry.Self.RecordVersion = r.key.Public().String(), uint8(record.LatestVersion)
-	if r.machine != nil && r.machine.settings.Listen == entry.Listen {
-		return entry, nil
+	host, port, _ := net.SplitHostPort(entry.Listen)
+	if r.machine != nil && strings.HasSuffix(r.machine.settings.Listen, ":"+port) {
+		port = "0" // this process has that one open
 	}
-	probe, err := r.platform.Network.ListenTCP(entry.Listen) // or the next start would fail
+	probe, err := r.platform.Network.ListenTCP(net.JoinHostPort(host, port)) // or the next start would fail
 	if err != nil {
 		return entry, message.Refuse(message.CodeConflict, "the group's port cannot be opened: %v", err)
 	}
@@ -174,10 +178,10 @@ func (m *groupMachine) admitMachine(ctx context.Context, joining grouplink.Machi
 			}
 		}
 		joining.ID = requested.ID
-		return append(slices.Clone(current.TargetVoters), joining.ID), nil
+		return append(slices.Clone(current.TargetVoters), joining.ID), m.checkLearnersReachable(current, joining.ID)
 	})
 	if errors.Is(err, api.ErrNotLeader) {
-		return grouplink.Admission{}, message.RefuseTemporarily(message.CodeNotReady, "%s", cmp.Or(m.explainRosterOutage(m.roster.GetStatus()), err.Error()))
+		return grouplink.Admission{}, message.RefuseTemporarily(message.CodeNotReady, "%s", cmp.Or(m.explainRosterOutage(m.view.Load()).String(), err.Error()))
 	} else if err != nil {
 		return grouplink.Admission{}, err
 	}

@@ -125,7 +125,8 @@ func (m *groupMachine) openLinks() error {
 	m.links, err = grouplink.New(host.running, grouplink.Config{
 		Seed: m.shardKeys[0].Seed(), Self: m.settings.Self, Others: m.settings.Others, Listener: listener, Logger: host.logger,
 		HandleFrame: m.handleFrame, HandleDocument: m.handleDocument, HandleJoin: m.admitMachine, HandleLinkChange: m.changes.notify, SaveMachines: m.saveMachines,
-		IsRemoved: m.isRemoved, GetConditions: m.getLinkConditions, ReadCalendar: host.systemClock.readCalendar,
+		IsRemoved: m.isRemoved, HasLeft: func(id layout.MachineID) bool { return m.view.Load().hasLeft(id) },
+		GetConditions: m.getLinkConditions, ReadCalendar: host.systemClock.readCalendar,
 	})
 	return err
 }
@@ -133,7 +134,7 @@ func (m *groupMachine) openLinks() error {
 // open starts the members and their links. createsGroup follows from an operator's command to this process.
 func (m *groupMachine) open(front *api.Handler, createsGroup bool) (err error) {
 	host := m.host
-	if m.roster, err = m.openMember(api.RosterIndex, m.settings.Self.ID); err != nil {
+	if m.roster, err = m.openRoster(); err != nil {
 		return err
 	}
 	host.cleanups = append(host.cleanups, m.roster.close)
@@ -150,7 +151,7 @@ func (m *groupMachine) open(front *api.Handler, createsGroup bool) (err error) {
 	if err := m.createGroupIfRequested(createsGroup); err != nil {
 		return err
 	}
-	supervising := &supervisor{groupMachine: m}
+	supervising := &supervisor{groupMachine: m, heardAt: map[layout.MachineID]clock.Instant{}}
 	supervising.updateView()
 	host.maintenance.Go(supervising.superviseUntilStopped)
 	host.maintenance.Go(m.maintainPeerLists)

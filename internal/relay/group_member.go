@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"mosaiccommons.example/hypermesh/internal/api"
+	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/group"
@@ -29,11 +30,11 @@ const groupDirectory, rosterDirectory = "group", "roster"
 // groupMember is a machine's copy of one log.
 type groupMember struct {
 	*runner.Runner
-	id         group.MemberID
-	path       string
-	marks      *runner.MarkFile // may be nil
-	markRepair sync.WaitGroup
-	syncs      counter.Counter // guarded by the mutex of the Runner
+	id          group.MemberID
+	path        string
+	marks       *runner.MarkFile // may be nil
+	fileUpdates sync.WaitGroup   // of the marks and the origin
+	syncs       counter.Counter  // guarded by the mutex of the Runner
 
 	lifetime  context.Context // of its terms
 	end       context.CancelFunc
@@ -61,13 +62,20 @@ func (m *groupMachine) openMember(index int, id group.MemberID) (_ *groupMember,
 		ScaleTimeout: m.links.ScaleTimeout,
 		Random:       rand.NewChaCha8(rawio.ReadSeed()), Logger: host.logger, Syncs: &opened.syncs, Limits: limits,
 	}
+	origin, err := readLogOrigin(opened.path)
+	if err != nil {
+		return nil, err
+	}
+	configured.IsRestored = origin == originCopied || origin == originDeclared
 	opened.lifetime, opened.end = context.WithCancel(host.running)
 	marks := newVolatileMarks(host.platform.VolatileDirectory)
 	if opened.marks, err = marks.openMemberMark(m.getRelayID(), fmt.Sprintf(".%s.%d", name, id)); err != nil {
 		host.logger.Warn("cannot keep the group's mark in memory, so every restart counts as a reboot", "error", err)
 	} else {
-		configured.Marks = opened.marks
-		opened.markRepair.Go(func() { marks.repairMarks(opened.lifetime) })
+		if configured.Marks = opened.marks; origin == originDeclared { // the memory may have been restored too
+			opened.marks.StoreMark(group.Mark{})
+		}
+		opened.fileUpdates.Go(func() { marks.repairMarks(opened.lifetime) })
 	}
 	opened.Runner, err = runner.Open(runner.Config{
 		Member: configured, Path: opened.path, OpenDirectory: host.platform.OpenDirectory, Stopping: opened.lifetime.Done(),
@@ -79,11 +87,32 @@ func (m *groupMachine) openMember(index int, id group.MemberID) (_ *groupMember,
 		opened.closeMarks()
 		return nil, err
 	}
+	if origin != originOriginal {
+		opened.fileUpdates.Go(opened.saveOrigin)
+	}
 	return opened, nil
 }
 
+// openRoster sets this machine's logs aside if they are another group's, in which it has had the same ID.
+func (m *groupMachine) openRoster() (*groupMember, error) {
+	roster, err := m.openMember(api.RosterIndex, m.settings.Self.ID)
+	if !errors.Is(err, group.ErrWrongKey) {
+		return roster, err
+	}
+	path := filepath.Dir(m.getLogPath(api.RosterIndex))
+	formerPath := fmt.Sprint(path, ".former-", m.host.systemClock.readCalendar().UnixMilli())
+	if err := os.Rename(path, formerPath); err != nil {
+		return nil, err
+	}
+	if err := atomicfile.SyncDirectory(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	m.host.logger.Warn("this machine keeps the logs of another group; delete them if no data is missing", "path", formerPath)
+	return m.openMember(api.RosterIndex, m.settings.Self.ID)
+}
+
 func (g *groupMember) closeMarks() {
-	if g.markRepair.Wait(); g.marks != nil {
+	if g.fileUpdates.Wait(); g.marks != nil {
 		g.marks.Close()
 	}
 }

@@ -22,7 +22,7 @@ type groupRoutes struct{ *groupMachine }
 func (m groupRoutes) FindRoute(shardIndex int) (route api.Route, changed <-chan struct{}) {
 	changed = m.viewChanges.watch()
 	view := m.view.Load()
-	leader, routedAt := view.roster.Leader, view.rosterLedAt
+	leader, routedAt := view.rosterLeader, view.rosterLedAt
 	if shardIndex != api.RosterIndex {
 		if current := m.shards[shardIndex].serving.Load(); current != nil && current.member.GetLeader() == current.member.id {
 			return api.Route{Term: current.api}, changed
@@ -40,9 +40,9 @@ func (m groupRoutes) FindRoute(shardIndex int) (route api.Route, changed <-chan 
 
 func (m groupRoutes) DescribeOutage(shardIndex int) error {
 	view := m.view.Load()
-	outage := m.explainRosterOutage(view.roster)
+	outage := m.explainRosterOutage(view).String() // only the operator's requests need the roster
 	if shardIndex != api.RosterIndex {
-		outage = m.explainOutage(view, shardIndex)
+		outage = m.explainOutage(view, shardIndex).cause
 	}
 	if outage == "" {
 		outage = "the leader does not answer this machine"

@@ -79,7 +79,7 @@ func (v *groupView) getRole(machine layout.MachineID) client.MachineRole {
 func (m *groupMachine) describeShard(view *groupView, index int) client.GroupShard {
 	viewed := &view.shards[index]
 	described := client.GroupShard{
-		Voters: m.listNames(viewed.Configuration.Voters...), Term: viewed.Term, Outage: m.explainOutage(view, index), Serving: viewed.IsServing,
+		Voters: m.listNames(viewed.Configuration.Voters...), Term: viewed.Term, Outage: m.explainOutage(view, index).String(), Serving: viewed.IsServing,
 		SpareVoters: viewed.SpareVoters, LostRedundancy: viewed.HasLostRedundancy || viewed.leader != 0 && countVoters(viewed.Status) < minRedundantVoters,
 		Followers: []client.GroupFollower{},
 	}
@@ -87,6 +87,9 @@ func (m *groupMachine) describeShard(view *groupView, index int) client.GroupSha
 		described.Leader = m.formatNames(viewed.leader)
 	}
 	for _, follower := range viewed.Followers {
+		if report, hasReport := view.reports[layout.GetMachine(follower.ID)]; hasReport && report.Members[index].Leader == 0 {
+			follower.CanLead = false // the leader's report may describe an earlier process
+		}
 		described.Followers = append(described.Followers, client.GroupFollower{
 			Machine: m.formatNames(follower.ID), Responsive: follower.IsResponsive, CaughtUp: follower.IsCaughtUp, CanLead: follower.CanLead, LagBytes: uint64(follower.LagBytes),
 		})

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// unreadyBalanceDelay applies instead while a shard is not ready, as when a backlog delays its ring. It is finite
 	// because the uneven leaders may be the cause.
 	unreadyBalanceDelay = 2 * time.Minute
+	// absenceDelay is how long a machine may be silent before it loses the copies that it has not finished.
+	absenceDelay = 10 * time.Second
 	// balanceRequestLifetime is how long "group rebalance" waives both.
 	balanceRequestLifetime = 5 * time.Second
 	// settlingTime is how long no leader must have changed, so that all machines plan from the same reports.
@@ -32,8 +35,9 @@ const (
 type supervisor struct {
 	*groupMachine
 	servingLeaders, runningMachines []layout.MachineID
-	changedAt                       clock.Instant // of servingLeaders
-	balancedAt                      clock.Instant // when those last were even, or runningMachines changed
+	changedAt                       clock.Instant                      // of servingLeaders
+	balancedAt                      clock.Instant                      // when those last were even, or runningMachines changed
+	heardAt                         map[layout.MachineID]clock.Instant // when each machine last had a report
 }
 
 func (s *supervisor) superviseUntilStopped() {
@@ -52,29 +56,49 @@ func (s *supervisor) updateView() {
 	now, self, former := s.host.systemClock.readClock(), s.settings.Self.ID, s.view.Load()
 	s.suspectEndedLeader(s.roster)
 	view := &groupView{roster: s.roster.GetStatus(), shards: make([]shardView, len(s.shards)), rosterLedAt: former.rosterLedAt}
-	if view.roster.Leader != 0 {
-		view.rosterLedAt = now
-	}
 	// An outdated roster, as on a restored disk, must not move a shard.
-	isRosterCurrent := view.roster.Leader != 0 || view.roster.State == group.StateRemoved
-	assigned := layout.AssignVoters(view.roster.Configuration.TargetVoters, len(s.shards), s.settings.VoterCount)
+	machines, isRosterLed := view.roster.Configuration.TargetVoters, view.roster.Leader != 0
+	if reported := former.reports[former.findRosterLeader()].RosterTarget; view.roster.State == group.StateRemoved && reported != nil {
+		machines, isRosterLed = reported, true // this machine may have the only copy of a shard
+	}
+	isRosterCurrent := isRosterLed || view.roster.State == group.StateRemoved
+	planned := layout.AssignVoters(machines, len(s.shards), s.settings.VoterCount)
+	assignVoters := func(index int, current *group.Configuration) []layout.MachineID {
+		if current.Index == 0 {
+			return planned[index]
+		}
+		return layout.SubstituteAbsent(planned[index], layout.ListMachines(current.Voters), machines, index, func(machine layout.MachineID) bool {
+			heardAt, wasHeard := s.heardAt[machine]
+			return machine == self || wasHeard && now.Sub(heardAt) < s.links.ScaleTimeout(absenceDelay)
+		})
+	}
 	own := machineReport{IsDraining: s.isDraining.Load(), RequestsBalance: now < clock.Instant(s.balanceRequestEnd.Load()), Members: map[int]memberReport{}}
 	own.StolenPercent, own.LinkedMachines = s.stolenPercent.Load(), s.listLinkedMachines()
+	if view.roster.Leader == self {
+		own.RosterTarget = machines
+	}
 	for index, shard := range s.shards {
 		if member := shard.member.Load(); member != nil {
 			s.suspectEndedLeader(member)
 			report := shard.reportMember(member)
-			report.MustMove = report.IsServing && (report.MustMove || own.IsDraining || isRosterCurrent && !slices.Contains(assigned[index], self))
-			if own.Members[index] = report; view.roster.Leader != 0 && report.State == group.StateLeader {
-				reconcileVoters(member, &report.Configuration, assigned[index])
+			assigned := assignVoters(index, &report.Configuration)
+			report.MustMove = report.IsServing && (report.MustMove || own.IsDraining || isRosterCurrent && !slices.Contains(assigned, self))
+			if own.Members[index] = report; isRosterLed && report.State == group.StateLeader {
+				reconcileVoters(member, &report.Configuration, assigned)
 			}
 		}
 	}
 	view.reports, view.isRemoved = s.exchangeReports(now, own), view.roster.State == group.StateRemoved
+	if view.rosterLeader = cmp.Or(view.roster.Leader, view.findRosterLeader()); view.rosterLeader != 0 {
+		view.rosterLedAt = now
+	}
+	for machine := range view.reports {
+		s.heardAt[machine] = now
+	}
 	for index, shard := range s.shards {
 		viewed := &view.shards[index]
 		*viewed = viewShard(self, index, view.reports)
-		if viewed.assigned, viewed.routedAt = assigned[index], former.shards[index].routedAt; own.Members[index].IsServing || s.links.FindLink(viewed.leader) != nil {
+		if viewed.assigned, viewed.routedAt = assignVoters(index, &viewed.Configuration), former.shards[index].routedAt; own.Members[index].IsServing || s.links.FindLink(viewed.leader) != nil {
 			viewed.routedAt = now
 		} else if now.Sub(viewed.routedAt) > s.links.ScaleTimeout(detourDelay) {
 			viewed.detour = findDetour(self, index, view.reports)
@@ -86,6 +110,7 @@ func (s *supervisor) updateView() {
 			view.isRemoved = trackRemoval(now, member, own.Members[index].Status, viewed) && view.isRemoved
 		}
 	}
+	view.isRemoved = view.isRemoved || s.links.HasLeft()
 	view.recordVersion = findRecordVersion(s.listMachines(view.listMachineIDs()))
 	s.planLeaders(now, view)
 	s.view.Store(view)

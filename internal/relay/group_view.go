@@ -26,6 +26,8 @@ type machineReport struct {
 	StolenPercent   int32                // of the CPU time that it has lately needed
 	Members         map[int]memberReport // by shard
 	LinkedMachines  []grouplink.Machine
+	// RosterTarget has the group's machines if this one leads the roster. It serves those whose own copy rejoins or is removed.
+	RosterTarget []layout.MachineID `json:",omitzero"`
 
 	receivedAt clock.Instant
 }
@@ -104,8 +106,9 @@ type groupView struct {
 	roster  group.Status
 	shards  []shardView
 	reports map[layout.MachineID]machineReport
-	// rosterLedAt is when the roster last had a leader.
-	rosterLedAt clock.Instant
+	// rosterLeader is the one that this machine hears, or whose report it has. rosterLedAt is when there last was one.
+	rosterLeader layout.MachineID
+	rosterLedAt  clock.Instant
 	// isRemoved is set once the machine has left the roster and all shards.
 	isRemoved     bool
 	isBalanced    bool           // see client.GroupStatus
@@ -116,9 +119,9 @@ type groupView struct {
 type shardView struct {
 	memberReport
 	leader, nextLeader layout.MachineID
-	assigned           []layout.MachineID
-	routedAt           clock.Instant // when it was last served here, or its leader was linked
-	readyAt            clock.Instant // when it last was ready for the requests at this machine; 0 if it never was
+	assigned           []layout.MachineID // after layout.SubstituteAbsent
+	routedAt           clock.Instant      // when it was last served here, or its leader was linked
+	readyAt            clock.Instant      // when it last was ready for the requests at this machine; 0 if it never was
 	// detour hears the leader, which this machine has not reached for detourDelay. It is 0 otherwise.
 	detour layout.MachineID
 }
@@ -202,10 +205,35 @@ func (v *groupView) listMachineIDs() []layout.MachineID {
 	return layout.ListMachines(members)
 }
 
+// hasLeft reports whether a machine is known to be removed from the roster and from every shard.
+func (v *groupView) hasLeft(machine layout.MachineID) bool {
+	return v.roster.Leader != 0 && v.roster.Configuration.IsRemoved(machine) && !slices.Contains(v.listLeaders(), 0) && !slices.Contains(v.listMachineIDs(), machine)
+}
+
+func (v *groupView) hasReport(machine layout.MachineID) bool {
+	_, exists := v.reports[machine]
+	return exists
+}
+
+// findRosterLeader returns the machine that reports to lead the roster, or 0.
+func (v *groupView) findRosterLeader() layout.MachineID {
+	for _, machine := range slices.Sorted(maps.Keys(v.reports)) {
+		if v.reports[machine].RosterTarget != nil {
+			return machine
+		}
+	}
+	return 0
+}
+
+// hasLeader reports whether any running machine hears a leader of the shard at index.
+func (v *groupView) hasLeader(index int) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(v.reports)), func(report machineReport) bool { return report.Members[index].Leader != 0 })
+}
+
 // hearsMajority reports whether this machine has the reports of most of the roster's voters, its own included.
 func (v *groupView) hearsMajority() bool {
 	voters := v.roster.Configuration.Voters
-	return 2*len(slices.DeleteFunc(slices.Clone(voters), func(id layout.MachineID) bool { _, hasReport := v.reports[id]; return !hasReport })) > len(voters)
+	return 2*len(slices.DeleteFunc(slices.Clone(voters), func(id layout.MachineID) bool { return !v.hasReport(id) })) > len(voters)
 }
 
 func (v *groupView) listLeaders() []layout.MachineID {

@@ -27,6 +27,8 @@ const (
 	kindDocumentEnd
 	// kindPing has the milliseconds until its sender's backoff ends, in 4 bytes. It is answered at once.
 	kindPing
+	// kindDeparture answers a ping in its place if the sender has left the group. An earlier release takes it for that answer.
+	kindDeparture
 )
 
 // The body of a kindMemberFrame starts with the IDs of the sending and the receiving member, in 8 bytes each.

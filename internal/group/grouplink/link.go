@@ -209,7 +209,9 @@ func (p *peer) readAnswers(machine Machine, connection laneConnection) error {
 		} else if _, isBlocked := n.config.GetConditions(machine.Address); isBlocked {
 			return errBlocked
 		} else if len(frame) > 0 {
-			p.recordAnswer()
+			if p.recordAnswer(); frameKind(frame[0]) == kindDeparture {
+				n.hasLeft.Store(true)
+			}
 		}
 	}
 }

@@ -38,8 +38,8 @@ const (
 	redialInterval    = 100 * time.Millisecond
 )
 
-// pingAnswer differs from a keepalive in not being empty.
-var pingAnswer = appendKindFrame(nil, kindPing, 0, nil, nil)
+// The answers to a ping differ from a keepalive in not being empty.
+var pingAnswer, departureAnswer = appendKindFrame(nil, kindPing, 0, nil, nil), appendKindFrame(nil, kindDeparture, 0, nil, nil)
 
 // Machine is what a machine says about itself.
 type Machine struct {
@@ -73,6 +73,8 @@ type Config struct {
 	SaveMachines func(others []Machine) error
 	// IsRemoved reports whether a machine has left the group. It is then dialled only while it is connected itself.
 	IsRemoved func(group.MemberID) bool
+	// HasLeft reports whether a removed machine is in none of the group's logs any more. It must not block. See Network.HasLeft.
+	HasLeft func(group.MemberID) bool
 	// GetConditions returns the faults of a test network for the frames to address.
 	GetConditions func(address string) (delay time.Duration, isBlocked bool)
 	ReadCalendar  func() time.Time
@@ -88,6 +90,7 @@ type Network struct {
 	forwarded   chan net.Conn
 	loopback    *Link
 	backoff     backoff
+	hasLeft     atomic.Bool
 
 	savingMutex sync.Mutex // precedes mutex
 	mutex       sync.Mutex
@@ -224,6 +227,15 @@ func (n *Network) FindLink(id group.MemberID) *Link {
 	return nil
 }
 
+// IsConnectedFrom reports whether a machine has a connection to this one, which needs no link to it.
+func (n *Network) IsConnectedFrom(id group.MemberID) bool {
+	found := n.findPeer(id)
+	return found != nil && found.inboundCount.Load() > 0
+}
+
+// HasLeft reports whether Config.HasLeft of another machine has named this one. That needs neither a log here, nor a connection from there.
+func (n *Network) HasLeft() bool { return n.hasLeft.Load() }
+
 // HasEndedWithin reports whether a machine has closed its link within duration, as it does when its process ends.
 func (n *Network) HasEndedWithin(id group.MemberID, duration time.Duration) bool {
 	if found := n.findPeer(id); found != nil {
@@ -304,7 +316,11 @@ func (n *Network) receiveFrames(connection *tls.Conn) error {
 		case frameKind(frame[0]) == kindPing && len(frame) >= frameHeaderSize+4:
 			n.backoff.extend(time.Now(), time.Duration(binary.LittleEndian.Uint32(frame[frameHeaderSize:]))*time.Millisecond)
 			hasAnswered.Store(true)
-			if _, err := connection.Write(pingAnswer); err != nil {
+			answer := pingAnswer
+			if n.config.HasLeft(sender.ID) {
+				answer = departureAnswer
+			}
+			if _, err := connection.Write(answer); err != nil {
 				return err
 			}
 		case frameKind(frame[0]) == kindDocumentPart:

@@ -65,6 +65,32 @@ func AssignVoters(machines []MachineID, shardCount, voterCount int) [][]MachineI
 	return voters
 }
 
+// SubstituteAbsent returns the machines that should store a shard now, which voters do. A new voter must copy the log first, so an
+// assigned machine that is none yet and does not run would block every change. Another takes its place until it returns: a running
+// one of the roster, or else one of voters. Those that have a copy come first, and shardIndex spreads the choice among the others.
+func SubstituteAbsent(assigned, voters, roster []MachineID, shardIndex int, isRunning func(MachineID) bool) []MachineID {
+	chosen := slices.DeleteFunc(slices.Clone(assigned), func(machine MachineID) bool { return !isRunning(machine) && !slices.Contains(voters, machine) })
+	if len(chosen) == len(assigned) {
+		return assigned
+	}
+	isListed := func(machine MachineID) bool { return slices.Contains(roster, machine) }
+	candidates := slices.Concat(voters, roster[shardIndex%len(roster):], roster)
+	for _, isEligible := range []func(MachineID) bool{
+		func(machine MachineID) bool { return isListed(machine) && isRunning(machine) },
+		func(machine MachineID) bool {
+			return slices.Contains(voters, machine) && (isListed(machine) || isRunning(machine))
+		},
+	} {
+		for _, machine := range candidates {
+			if len(chosen) < len(assigned) && !slices.Contains(chosen, machine) && isEligible(machine) {
+				chosen = append(chosen, machine)
+			}
+		}
+	}
+	slices.Sort(chosen)
+	return chosen
+}
+
 // ChooseTarget returns the argument of group.Member.SetVoters that leads from current to the assigned machines.
 // It keeps leader, which hands over first, because a member that removes itself would interrupt its clients.
 func ChooseTarget(current *group.Configuration, assigned []MachineID, leader group.MemberID) []group.MemberID {

@@ -108,3 +108,18 @@ func TestMachineThatReturnsToAShardGetsAnUnusedMemberID(t *testing.T) {
 		current.Voters, current.TargetVoters, current.LastID = target, target, max(current.LastID, slices.Max(target))
 	}
 }
+
+func TestAbsentMachineGetsNoNewReplica(t *testing.T) {
+	type machines = []MachineID
+	for name, c := range map[string]struct{ assigned, voters, roster, absent, expected machines }{
+		"an absent voter stays":           {machines{1, 2, 3}, machines{1, 2, 3}, machines{1, 2, 3, 4}, machines{3}, machines{1, 2, 3}},
+		"a voter keeps its copy":          {machines{1, 2, 5}, machines{1, 2, 4}, machines{1, 2, 3, 4, 5}, machines{5}, machines{1, 2, 4}},
+		"another replaces a dead one":     {machines{1, 2, 5}, machines{1, 2, 4}, machines{1, 2, 3, 5}, machines{4, 5}, machines{1, 2, 3}},
+		"a leaving voter stays":           {machines{1, 2, 4}, machines{1, 2, 3}, machines{1, 2, 4}, machines{4}, machines{1, 2, 3}},
+		"a dead and removed voter leaves": {machines{1, 2, 4}, machines{1, 2, 3}, machines{1, 2, 4}, machines{3, 4}, machines{1, 2}},
+	} {
+		if actual := SubstituteAbsent(c.assigned, c.voters, c.roster, 0, func(machine MachineID) bool { return !slices.Contains(c.absent, machine) }); !slices.Equal(actual, c.expected) {
+			t.Errorf("%s: the machines are %v, expected %v", name, actual, c.expected)
+		}
+	}
+}
