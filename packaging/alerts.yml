@@ -24,6 +24,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not serve its accounts."
 
+      # A group's machine stays ready while any shard is served.
+      - alert: HypermeshGroupShardDown
+        expr: hypermesh_problem{code="not_ready"} > 0 and ignoring(code) hypermesh_ready == 1
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "The group of {{ $labels.instance }} does not serve all of its shards."
+
       - alert: HypermeshCriticalProblem
         expr: hypermesh_problem{code=~"certificate_expired|epoch_behind|epoch_conflict|epoch_retired|replication_unhealthy"} > 0
         for: 5m

@@ -39,6 +39,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'hypermesh_problem{job="hypermesh", instance="bad", code="not_ready"}', values: 1x60}
+      - {series: 'hypermesh_ready{job="hypermesh", instance="bad"}', values: 1x60}
+      - {series: 'hypermesh_problem{job="hypermesh", instance="good", code="not_ready"}', values: 1 1 stale}
+      - {series: 'hypermesh_ready{job="hypermesh", instance="good"}', values: 1x60}
+    alert_rule_test:
+      - {alertname: HypermeshGroupShardDown, eval_time: 2m}
+      - alertname: HypermeshGroupShardDown
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: hypermesh, instance: bad, severity: critical, code: not_ready}
+            exp_annotations: {summary: "The group of bad does not serve all of its shards."}
+
+  - interval: 1m
+    input_series:
       - {series: 'hypermesh_problem{job="hypermesh", instance="bad", code="epoch_retired"}', values: 1x60}
       - {series: 'hypermesh_problem{job="hypermesh", instance="good", code="epoch_retired"}', values: 1 1 stale}
       - {series: 'hypermesh_problem{job="hypermesh", instance="bad", code="clock_offset"}', values: 1x60}

@@ -183,7 +183,7 @@ func (p *Pusher) buildRequest(subscription *message.PushSubscription) (*http.Req
 			return nil, err
 		}
 	}
-	authorization, signatureError := key.signAuthorization(endpoint.Scheme+"://"+endpoint.Host, cmp.Or(p.settings.Contact, placeholderContact), time.Now())
+	authorization, signatureError := key.signAuthorization(formatOrigin(endpoint), cmp.Or(p.settings.Contact, placeholderContact), time.Now())
 	request, requestError := http.NewRequestWithContext(p.running, http.MethodPost, subscription.Endpoint, bytes.NewReader(body))
 	if err := errors.Join(bodyError, signatureError, requestError); err != nil {
 		return nil, err

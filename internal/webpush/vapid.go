@@ -10,7 +10,9 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"math/big"
+	"net/url"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -58,6 +60,12 @@ func parseServerKey(scalar [32]byte) (serverKey, error) {
 	}
 	public, err := private.PublicKey.Bytes()
 	return serverKey{scalar, private, encodeBase64(public)}, err
+}
+
+// formatOrigin serializes an origin as RFC 6454 does: in lower case, and without the scheme's default port.
+func formatOrigin(endpoint *url.URL) string {
+	defaultPort := map[string]string{"https": ":443", "http": ":80"}[endpoint.Scheme]
+	return endpoint.Scheme + "://" + strings.TrimSuffix(strings.ToLower(endpoint.Host), defaultPort)
 }
 
 // signAuthorization returns the Authorization header for the push service at origin. The signature is

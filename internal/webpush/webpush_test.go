@@ -14,6 +14,7 @@ import (
 	"math/big"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"strings"
 	"sync"
 	"testing"
@@ -70,6 +71,16 @@ func TestAuthorizationVerifiesWithTheStableKey(t *testing.T) {
 	expected := map[string]any{"aud": "https://push.example", "sub": "mailto:operator@relay.example", "exp": float64(now.Unix() + 12*3600)}
 	if json.Unmarshal(decodeBase64(parts[1]), &claims) != nil || !maps.Equal(claims, expected) {
 		t.Errorf("claims are %v, expected %v", claims, expected)
+	}
+}
+
+func TestAudienceIsTheEndpointsOrigin(t *testing.T) {
+	for endpoint, expected := range map[string]string{
+		"HTTPS://Push.Example:443/a": "https://push.example", "https://push.example:8443/a": "https://push.example:8443", "http://push.example:443": "http://push.example:443",
+	} {
+		if actual := formatOrigin(must(url.Parse(endpoint))); actual != expected {
+			t.Errorf("the origin of %s is %s, expected %s", endpoint, actual, expected)
+		}
 	}
 }
 

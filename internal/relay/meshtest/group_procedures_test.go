@@ -118,7 +118,7 @@ func TestMachinesAreRestoredOneAtATimeWithoutLoss(t *testing.T) {
 }
 
 func TestRebootedMachineAcceptsNoLossBesideALeader(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
 		_, users := mesh.Start(2)
 		group := mesh.StartGroupWithVoters(5, 1, 5)
 		member := group.Machines[0].CreateAccount("member")
