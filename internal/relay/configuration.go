@@ -132,6 +132,9 @@ func loadConfiguration(directory config.Directory) (loaded configuration, err er
 	if loaded.group, err = directory.ReadGroup(); err != nil {
 		return loaded, err
 	}
+	if err := loaded.checkKeysFollowJoin(); err != nil {
+		return loaded, err
+	}
 	loaded.adminToken, err = directory.ReadAdminToken()
 	return loaded, err
 }

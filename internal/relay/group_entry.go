@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/url"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -157,6 +160,15 @@ func (r *Relay) enterGroup(entry config.Group, adminToken string, cause error) (
 	r.isRestarting = true
 	r.stopServing(cause)
 	return client.GroupMembership{RelayID: identity.NewPrivateKey(identity.Seed(entry.Seed)).Public().String(), Machine: entry.Self.Name, AdminToken: adminToken}, nil
+}
+
+// checkKeysFollowJoin refuses a backup from before the relay's entry into a group. It would deny the tokens of that group's clients.
+func (c *configuration) checkKeysFollowJoin() error {
+	path := filepath.Join(c.getDataDirectory(), groupDirectory)
+	if _, err := os.Stat(path); err != nil || c.group != nil {
+		return nil
+	}
+	return fmt.Errorf(`%s has the logs of a group, but the keys directory lacks %s; restore a backup from after "group join", or move that directory away and join again`, path, config.GroupFile)
 }
 
 // admitMachine is grouplink.Config.HandleJoin. It discloses the group's key only once the machine's ID is committed.

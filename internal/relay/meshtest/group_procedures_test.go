@@ -183,6 +183,20 @@ func TestRemovedMachineJoinsAgain(t *testing.T) {
 	})
 }
 
+func TestKeysFromBeforeTheJoinAreRefused(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		mesh.Start(2)
+		group, joined := mesh.StartGroup(1), mesh.AddRelay()
+		joined.Start()
+		keys := joined.Keys.BackUp()
+		relaytest.Check(joined.TryJoin(group.CreateInvitation()))
+		joined.Stop()
+		keys.Restore()
+		joined.Start()
+		expectErrorText(joined.WaitForExit(), "lacks "+config.GroupFile)
+	})
+}
+
 func TestJoinWithAWrongAddressEndsWithTheCauseAndCanBeRepeated(t *testing.T) {
 	relaytest.RunTable(t, map[string]bool{"at once": false, "after its removal": true}, func(t *testing.T, mesh *relaytest.Mesh, isRemoved bool) {
 		group, _, _ := startGroup(mesh)
