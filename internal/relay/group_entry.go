@@ -63,15 +63,29 @@ func (a groupAdministration) CreateGroup(ctx context.Context, creation client.Gr
 	return r.enterGroup(created, r.adminToken, errGroupCreated)
 }
 
-// JoinGroup also accepts a machine that has been removed, which gets a new ID and keeps its former logs, and one that has
+// mayJoinAgain accepts a machine that has been removed, which gets a new ID and keeps its former logs, and one that has
 // no log, as after a join with a wrong address.
+func (m *groupMachine) mayJoinAgain(roster group.Status) bool {
+	return m.view.Load().isRemoved || roster.Configuration.Index == 0 && !slices.ContainsFunc(m.shards, func(shard *groupShard) bool { return shard.member.Load() != nil })
+}
+
+// hasJoinedWith reports whether join would give this machine the group and the settings that it has, and not as one that is leaving.
+func (m *groupMachine) hasJoinedWith(join client.GroupJoin) bool {
+	requested, err := describeMachine(join.GroupMachineSettings, m.host.settings)
+	self := m.settings.Self
+	return err == nil && !m.isRemoved(self.ID) && m.links.IsOwnInvitation(join.Invitation) && requested.Listen == m.settings.Listen &&
+		cmp.Or(join.Name, formatDefaultName(self.ID)) == self.Name && requested.Self.Address == self.Address && requested.Self.URL == self.URL
+}
+
+// JoinGroup can be repeated.
 func (a groupAdministration) JoinGroup(ctx context.Context, join client.GroupJoin) (client.GroupMembership, error) {
 	r := a.relay
 	r.entryMutex.Lock()
 	defer r.entryMutex.Unlock()
-	joined, err := r.prepareEntry(ctx, join.GroupMachineSettings, func(m *groupMachine, roster group.Status) bool {
-		return m.view.Load().isRemoved || roster.Configuration.Index == 0 && !slices.ContainsFunc(m.shards, func(shard *groupShard) bool { return shard.member.Load() != nil })
-	})
+	if m := r.machine; m != nil && !m.mayJoinAgain(m.roster.GetStatus()) && m.hasJoinedWith(join) {
+		return client.GroupMembership{RelayID: m.getRelayID().String(), Machine: m.settings.Self.Name, AdminToken: r.adminToken}, nil
+	}
+	joined, err := r.prepareEntry(ctx, join.GroupMachineSettings, (*groupMachine).mayJoinAgain)
 	if err != nil {
 		return client.GroupMembership{}, err
 	}

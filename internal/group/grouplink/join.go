@@ -87,6 +87,12 @@ func parseInvitation(text string) (parsed invitation, err error) {
 	return parsed, nil
 }
 
+// IsOwnInvitation reports whether text is an invitation to this group, which may have expired.
+func (n *Network) IsOwnInvitation(text string) bool {
+	parsed, err := parseInvitation(text)
+	return err == nil && parsed.PublicKey.Equal(n.credentials.publicKey)
+}
+
 func (n *Network) answerJoin(connection *tls.Conn) error {
 	var request joinRequest
 	if err := cmp.Or(newFrameReader(connection).readJSON(&request), connection.SetDeadline(time.Now().Add(2*admissionTimeout))); err != nil {

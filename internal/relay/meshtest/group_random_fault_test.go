@@ -17,7 +17,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
-var groupSeedCount = flag.Uint64("group-seeds", 4, "number of runs of TestGroupServesThroughRandomFaultsOfOneMachine")
+var groupSeedCount = flag.Uint64("group-seeds", 4, "number of runs of each random test of a group")
 
 // machineFault affects the machine faulty, of which other is another of the group.
 type machineFault struct {
@@ -98,11 +98,16 @@ func TestGroupServesThroughRandomFaultsOfOneMachine(t *testing.T) {
 				relaytest.WaitUntil("the group is redundant", func() bool { return healthy.GetOwnGroupStatus().Balanced && !healthy.HasProblem(problem.GroupDegraded) })
 			}()
 		}
-		relaytest.WaitUntil("all saved messages have arrived", func() bool { return len(outsider.ListBodies()) >= len(slices.Concat(saved...)) })
-		actual := outsider.ListBodies()
-		slices.SortStableFunc(actual, func(a, b string) int { return int(a[0]) - int(b[0]) })
-		if expected := slices.Concat(saved...); !slices.Equal(actual, expected) {
-			t.Errorf("the messages by sender are %q, expected %q", actual, expected)
-		}
+		expectBodiesBySender(t, outsider, saved)
 	})
+}
+
+// expectBodiesBySender waits for the messages of saved, whose bodies start with the digit of their index in it.
+func expectBodiesBySender(t *testing.T, outsider *relaytest.Account, saved [][]string) {
+	relaytest.WaitUntil("all saved messages have arrived", func() bool { return len(outsider.ListBodies()) >= len(slices.Concat(saved...)) })
+	actual := outsider.ListBodies()
+	slices.SortStableFunc(actual, func(a, b string) int { return int(a[0]) - int(b[0]) })
+	if expected := slices.Concat(saved...); !slices.Equal(actual, expected) {
+		t.Errorf("the messages by sender are %q, expected %q", actual, expected)
+	}
 }
