@@ -578,6 +578,7 @@ paths:
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: "A page has at most 10,000."}
         - {name: after, in: query, allowEmptyValue: true, schema: {type: string}, description: "The next of the previous page."}
+        - {name: partial, in: query, schema: {type: boolean}, description: "If true, a page omits the shards of a group that have an outage, instead of failing."}
       responses:
         '200':
           description: The accounts.
@@ -1779,6 +1780,7 @@ components:
       properties:
         accounts: {type: array, items: {$ref: '#/components/schemas/HostedAccount'}}
         next: {type: string, description: "The after of the following page. The last page has none."}
+        unavailable_shards: {type: array, items: {type: integer}, description: "The shards that a partial page omits."}
     AccountBatch:
       type: object
       required: [accounts]
