@@ -179,10 +179,10 @@ func (r *Relay) enterGroup(entry config.Group, adminToken string, cause error) (
 // checkKeysFollowJoin refuses a backup from before the relay's entry into a group. It would deny the tokens of that group's clients.
 func (c *configuration) checkKeysFollowJoin() error {
 	path := filepath.Join(c.getDataDirectory(), groupDirectory)
-	if _, err := os.Stat(path); err != nil || c.group != nil {
-		return nil
+	if _, err := os.Stat(path); err == nil && c.group == nil {
+		return fmt.Errorf(`%s has the logs of a group, but the keys directory lacks %s; restore a backup from after "group join", or move that directory away and join again`, path, config.GroupFile)
 	}
-	return fmt.Errorf(`%s has the logs of a group, but the keys directory lacks %s; restore a backup from after "group join", or move that directory away and join again`, path, config.GroupFile)
+	return nil
 }
 
 // admitMachine is grouplink.Config.HandleJoin. It discloses the group's key only once the machine's ID is committed.
