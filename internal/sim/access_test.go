@@ -85,9 +85,12 @@ var mixedAccess = []simnet.Access{
 func TestRelaysWithEveryKindOfAccessDeliverEverything(t *testing.T) {
 	t.Parallel()
 	allPublic, _ := runWithLossOfGateway(t, newAccessPlan(t, public))
-	mixed, _ := runWithLossOfGateway(t, newAccessPlan(t, mixedAccess...))
-	if mixed.P99 > 1.5*allPublic.P99 {
-		t.Errorf("p99 is %v, expected at most 1.5 times %v", mixed.P99, allPublic.P99)
+	for _, seed := range []uint64{1, 3, 6, 8} {
+		plan := newAccessPlan(t, mixedAccess...)
+		plan.Seed = seed
+		if mixed, _ := runWithLossOfGateway(t, plan); mixed.P99 > 1.5*allPublic.P99 {
+			t.Errorf("seed %d: p99 is %v, expected at most 1.5 times %v", seed, mixed.P99, allPublic.P99)
+		}
 	}
 	runWithLossOfGateway(t, newAccessPlan(t, public, preserving, symmetric, symmetric, public, preserving, preserving, symmetric))
 }

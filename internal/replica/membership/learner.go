@@ -217,10 +217,13 @@ func (p *Placer) isOtherShardOfWitness(candidate protocol.Member) bool {
 	})
 }
 
-// getMaxHeldLogs gives up on an even spread while commits are stopped or a replica is on this machine.
+// getMaxHeldLogs gives up on an even spread while commits are stopped or pass a gateway, or a replica is on this machine.
+// The only direct peer of a relay without UDP is its gateway, which carries the log in any case.
 func (p *Placer) getMaxHeldLogs() uint8 {
 	isLeavingMachine := !p.search.isActive && !p.isAcceptable(p.search.worstPenalty&penaltySameMachine)
-	if p.log.IsReady() && !p.roster.HasRemote((*Remote).IsResponsive) || p.roster.IsFailoverBlocked() || isLeavingMachine {
+	primary := p.roster.FindPrimary()
+	isPrimaryIndirect := primary.IsResponsive() && p.env.Links.Info(primary.Peer).Indirect
+	if p.log.IsReady() && !p.roster.HasRemote((*Remote).IsResponsive) || p.roster.IsFailoverBlocked() || isLeavingMachine || isPrimaryIndirect {
 		return math.MaxUint8
 	}
 	return uint8(min(protocol.FairHeldLogs+p.search.refusalCount/refusalsPerStep, math.MaxUint8))
