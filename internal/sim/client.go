@@ -36,7 +36,8 @@ type client struct {
 	// noticeDueAt has, for each saved send of a slow reader, the end of history.NoticeDeadline, and Never after its notice.
 	noticeDueAt map[deliveryName]clock.Instant
 
-	history []keptEvent // see checkHistories
+	history           []keptEvent // see checkHistory
+	hasDeletedHistory bool
 
 	isMoving bool // from the export of its account to the import
 

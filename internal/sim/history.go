@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -23,32 +24,56 @@ func (c *client) enableHistory(now clock.Instant) {
 }
 
 func (c *client) recordKeptEvent(event *message.Event) {
-	if !event.Conversation.IsZero() {
+	if !event.Conversation.IsZero() && !c.hasDeletedHistory {
 		c.history = append(c.history, keptEvent{event.Type, event.ID, event.Conversation})
 	}
 }
 
-// checkHistories requires that each conversation has the events that its client has read with its ID, in order.
-func (w *world) checkHistories() {
+// fullHistoryDelay is how long after the trace a full history stays, and then the interval between searches for one.
+const fullHistoryDelay = 4 * time.Minute
+
+// deleteFullHistories does what the relay asks of an owner whose history has no space: no time would end its refusals.
+// It first requires each such history to be whole.
+func (w *world) deleteFullHistories() {
 	for _, c := range w.clients {
-		if c == nil || len(c.history) == 0 || !c.connection.isOpen {
+		if c == nil || !c.connection.isOpen || !c.getEngine().FindAccount(c.connection.session.Account).AwaitsHistorySpace() {
 			continue
 		}
-		conversations := c.readHistory(message.ConversationID{})
-		var kept []keptEvent
-		for _, last := range conversations.Page.Events {
-			for _, event := range slices.Backward(c.readHistory(last.Conversation).Page.Events) {
-				kept = append(kept, keptEvent{event.Type, event.ID, event.Conversation})
-			}
+		w.checkHistory(c)
+		c.history, c.hasDeletedHistory = nil, true
+		c.scheduleInput(0, c.deleteHistory)
+	}
+	w.network.After(fullHistoryDelay, w.deleteFullHistories)
+}
+
+func (c *client) deleteHistory(now clock.Instant) {
+	c.getEngine().DeleteHistory(now, c.connection.session, &message.HistoryDeletion{}, func(err error) { c.repeatOrReport("DeleteHistory", err, c.deleteHistory) })
+}
+
+func (w *world) checkHistories() {
+	for _, c := range w.clients {
+		if c != nil && len(c.history) > 0 && c.connection.isOpen {
+			w.checkHistory(c)
 		}
-		previousIndexes := map[message.ConversationID]int{}
-		for _, expected := range c.history {
-			offset := slices.Index(kept[previousIndexes[expected.conversation]:], expected)
-			if offset >= 0 {
-				previousIndexes[expected.conversation] += offset + 1
-			} else if conversations.IsComplete {
-				w.checker.addViolation("the history of %s lacks the %s event of message %s, or has it out of order", c.handle, expected.eventType, expected.id)
-			}
+	}
+}
+
+// checkHistory requires that each conversation has the events that its client has read with its ID, in order.
+func (w *world) checkHistory(c *client) {
+	conversations := c.readHistory(message.ConversationID{})
+	var kept []keptEvent
+	for _, last := range conversations.Page.Events {
+		for _, event := range slices.Backward(c.readHistory(last.Conversation).Page.Events) {
+			kept = append(kept, keptEvent{event.Type, event.ID, event.Conversation})
+		}
+	}
+	previousIndexes := map[message.ConversationID]int{}
+	for _, expected := range c.history {
+		offset := slices.Index(kept[previousIndexes[expected.conversation]:], expected)
+		if offset >= 0 {
+			previousIndexes[expected.conversation] += offset + 1
+		} else if conversations.IsComplete {
+			w.checker.addViolation("the history of %s lacks the %s event of message %s, or has it out of order", c.handle, expected.eventType, expected.id)
 		}
 	}
 }

@@ -176,6 +176,7 @@ func (w *world) runTrace(ctx context.Context) {
 	for offset := w.plan.ReplayCheckInterval; 0 < offset && offset < end; offset += w.plan.ReplayCheckInterval {
 		w.network.After(offset, w.checkReplays)
 	}
+	w.network.After(end+fullHistoryDelay, w.deleteFullHistories)
 	isDrained := w.runUntil(ctx, end+drainTimeout, func() bool {
 		w.scheduleSends()
 		w.checkTokens(false)
