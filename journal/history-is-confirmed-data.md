@@ -36,6 +36,12 @@ A deletion must add the mailbox's events even to a full history. So that repeate
 On real processes, a history of 5.5 MB that dc4c931b had stored in a log of 32 MiB opened whole, above its new share. The account then took 269 more messages of 15 KB into its mailbox, and the next ones waited,
 while another account received. With a higher `max_log_bytes`, all 760 were in the history.
 
+## The simulator
+
+Its check of histories excused an eviction, and no longer does. Four of the first 1,096 scenarios then failed, all with logs of at most 1 MiB: an account's history and mailbox were full, so its retries got 429
+until the run ended. That is the stated result, and those scenarios had relied on the eviction. Four minutes after the trace, such a history must now be whole, and its owner then deletes it; the
+refusals must end within the same time as before. One of the four, 30064771099, also had a follower that did not catch up with an idle log at 97% of `max_log_bytes`. That ended with the deletion, and its cause was not traced.
+
 ## Not bounded by the capacity
 
 The lists of strangers that an account has written to take up to 4 KiB each while it accepts anyone. The API promises their length, so a bound by the capacity would be a weaker promise. They cannot delete a history any more,
