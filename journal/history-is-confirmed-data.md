@@ -39,8 +39,11 @@ while another account received. With a higher `max_log_bytes`, all 760 were in t
 ## The simulator
 
 Its check of histories excused an eviction, and no longer does. Four of the first 1,096 scenarios then failed, all with logs of at most 1 MiB: an account's history and mailbox were full, so its retries got 429
-until the run ended. That is the stated result, and those scenarios had relied on the eviction. Four minutes after the trace, such a history must now be whole, and its owner then deletes it; the
+until the run ended. That is the stated result, and those scenarios had relied on the eviction. A minute after the trace, such a history must now be whole, and its owner then deletes it; the
 refusals must end within the same time as before. One of the four, 30064771099, also had a follower that did not catch up with an idle log at 97% of `max_log_bytes`. That ended with the deletion, and its cause was not traced.
+
+The owners first waited four minutes, and 2 of 64 such scenarios failed. In one, `failed_messages` was 16, and a failure was dropped while its retry got 429; so they now act before the first deadline. In the other, the run ended
+before a slow reader had seen the last retry's message, for which it now waits. 160 of 160 then passed.
 
 ## Not bounded by the capacity
 

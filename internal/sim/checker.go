@@ -254,7 +254,8 @@ func (w *world) countPendingMessages() int {
 // hasRetryEnded reports whether the status of a retried message is final and matches its notices.
 func (w *world) hasRetryEnded(m *messageState) bool {
 	c := m.retrier
-	if len(c.retries) > 0 || !c.connection.isOpen || c.connection.isReadScheduled {
+	isUnread := m.outcome == message.OutcomeYes && m.receiveCount == 0 // its recipient may be a slow reader
+	if len(c.retries) > 0 || !c.connection.isOpen || c.connection.isReadScheduled || isUnread {
 		return false
 	}
 	status, err := c.getEngine().GetStatus(c.connection.session, m.id)

@@ -30,7 +30,7 @@ func (c *client) recordKeptEvent(event *message.Event) {
 }
 
 // fullHistoryDelay is how long after the trace a full history stays, and then the interval between searches for one.
-const fullHistoryDelay = 4 * time.Minute
+const fullHistoryDelay = time.Minute
 
 // deleteFullHistories does what the relay asks of an owner whose history has no space: no time would end its refusals.
 // It first requires each such history to be whole.
