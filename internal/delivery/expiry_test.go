@@ -55,3 +55,16 @@ func TestPauseOrPastStarvationShortensNoLifetime(t *testing.T) {
 		})
 	}
 }
+
+// This is an expected failure: a few short pauses raise the lead as starvation does, and it decays over minutes.
+func TestRepeatedPausesShortenALaterLifetime(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	recipient.home.crash()
+	saved := sender.send(recipient, "a")
+	for range 10 {
+		w.runFor(3 * time.Second)
+		w.stallRelays(2 * time.Second)
+	}
+	w.runFor(205 * time.Second)
+	expectEqual(t, "state after 255 s", sender.getStatus(saved.ID).State, message.StateFailed)
+}

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """Usage: check_test.py RECORD. Falsifies a record in several ways, and requires check.py to report each as a violation."""
-import os, sys
+import concurrent.futures, multiprocessing, os, pathlib, sys
 sys.dont_write_bytecode = True
 from check import BOUNDS, Checker, load_records
 
-with open(os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../docs/promises.md")) as file:
-    promises = " ".join(file.read().split())
-assert not (unstated := [text for text in BOUNDS.values() if text not in promises]), f"docs/promises.md lacks the bounds {unstated}"
+docs_directory = pathlib.Path(__file__).resolve().parents[2] / "docs"
+promises = " ".join(word for page in ("promises.md", "reference/api.md", "design/storage.md") for word in (docs_directory / page).read_text().split())
+assert not (unstated := [text for text in BOUNDS.values() if text not in promises]), f"the documents lack the bounds {unstated}"
 
 records = load_records(sys.argv[1])
 baseline = Checker(records)
@@ -33,7 +33,7 @@ def set_fields(**fields):
 
 
 def set_send_status(status):
-    return [{**row, "status": status} if row["kind"] == "send" and row["name"] == first["name"] else row for row in records]
+    return [{**row, "status": status, "reply": {"error": {"code": "overloaded", "message": ""}}} if row["kind"] == "send" and row["name"] == first["name"] else row for row in records]
 
 
 def delay_event(row):
@@ -57,14 +57,45 @@ def set_stranger_marks(is_marked):
     return [set_fields(stranger=is_marked)(row)[0] if row["kind"] == "event" else row for row in records]
 
 
-def fail_delivery(reason, delivery, *faults):
-    return edit_events(("delivered",), set_fields(type="failed", delivery=delivery, reason=reason)) + [{"kind": "fault", **fault} for fault in faults]
+def fail_delivery(reason, delivery, *faults, **fields):
+    return edit_events(("delivered",), set_fields(type="failed", delivery=delivery, reason=reason, **fields)) + list(faults)
 
 
+def make_fault(action, start, end, **fields):
+    """Returns a fault of the sender of first. start and end count from its arrival."""
+    return {"kind": "fault", "action": action, "account": first["from"], "start": first["time"] + start, "time": first["time"] + end, **fields}
+
+
+def delay_outcome(delay, *faults):
+    """The message first arrives, and gets its notice, delay seconds after the notice is due."""
+    return edit_events(("message", "delivered"), lambda row: [{**row, "time": first["time"] + due_after + delay}]) + list(faults)
+
+
+def edit_rows(kind, **fields):
+    return [{**row, **fields} if row["kind"] == kind else row for row in records]
+
+
+def add_send(start, status, code, text="", **fields):
+    """Adds a refused repetition of first, start seconds after its arrival."""
+    time = first["time"] + start
+    return records + [{**first_send, "start": time, "time": time, "status": status, "reply": {"error": {"code": code, "message": text, **fields}}}]
+
+
+def set_accept_by(seconds):
+    return [{**row, "accept_by": seconds} if row["kind"] == "message" and row["name"] == first["name"] else row for row in records]
+
+
+def add_status(**reply):
+    return [{"kind": "status", "account": first["from"], "id": first["id"], "start": 3000, "time": 3001, "status": 200, "reply": reply}]
+
+
+first_send, due_after = baseline.sends[first["name"]][0], baseline.timeout + 30
+in_force = {"kind": "fault", "sender": first["from"], "recipient": first["owner"], "start": 0, "confirmed_at": 0, "undone_at": 4000, "time": 4000, "has_ended": True, "status": 200}
+elections = make_fault("elections", -10, 4000)
+deletion = {"account": next(row["account"] for row in baseline.rows["history"] if row["is_final"] and row["events"]), "conversation": None, "start": 3000, "time": 3001, "status": 200, "was_ambiguous": False}
 array_id, array_recipient = next(events[0]["id"].split("/") for name, events in baseline.arrivals.items() if events and len(events[0].get("recipients", ())) > 1
                                  and [notice["type"] for notice in baseline.notices[events[0]["id"]]] == ["delivered"] and events[0]["owner"] != events[0]["from"])
 array_send = next(row for row in records if row["kind"] == "send" and row["status"] == 202 and row["reply"]["id"] == array_id)
-block = {"action": "block", "sender": first["from"], "recipient": first["owner"], "start": 0, "time": 1, "has_ended": True}
 sign_up = {"kind": "sign_up", "status": 200, "invitation": "a", "account_id": "a", "error": None}
 swapped = {first["id"]: second, second["id"]: first}
 cases = {
@@ -77,7 +108,7 @@ cases = {
     "duplicate": edit_events(("message",), lambda row: [row, row]),
     "corrupted": edit_events(("message",), set_fields(hash="0")),
     "epoch_differs": edit_events(("message",), set_fields(epoch=99)),
-    "misdelivered": edit_events(("message",), set_fields(account="other")),
+    "misdelivered": edit_events(("message",), set_fields(**{"from": first["owner"] + "x"})),
     "false_no": edit_events(("delivered",), set_fields(type="failed", delivery="no", reason="no_route")),
     "never_settled": edit_events(("delivered",), set_fields(type="failed", delivery="unknown", reason="no_route")),
     "forgotten": edit_events(("delivered",), set_fields(type="failed", delivery="unknown", reason="forgotten")),
@@ -95,17 +126,18 @@ cases = {
     "missing_notice for one recipient": edit_array_events("delivered", lambda row: []),
     "delivered_twice": edit_array_events("delivered", lambda row: [row, row]),
     "wrong_recipients": edit_array_events("message", set_fields(recipients=[array_recipient])),
-    "history_differs without its oldest event": edit_histories(lambda events: events[1:]),
-    "history_differs without its newest event": edit_histories(lambda events: events[:-1]),
-    "history_differs in order": edit_histories(lambda events: events[::-1]),
+    "history_lost without its oldest event": edit_histories(lambda events: events[1:]),
+    "history_lost without its newest event": edit_histories(lambda events: events[:-1]),
+    "history_order_differs": edit_histories(lambda events: events[::-1]),
     "conversations_differ": [{**row, "ids": row["ids"][1:]} if row["kind"] == "conversations" else row for row in records],
     "invitation_used_twice": records + [sign_up, {**sign_up, "account_id": "b"}],
     "account_granted_twice": records + [sign_up, {**sign_up, "invitation": "b"}],
     "saved_without_majority": records + [{"kind": "no_majority", "relay": baseline.sends[first["name"]][0]["relay"], "start": 0, "time": 4000}],
-    "superseded_without_block": fail_delivery("superseded", "no", block),
-    "superseded_without_block after a cancellation without a fault": [row for row in fail_delivery("superseded", "no") if row["kind"] != "fault"]
-    + [{"kind": "cancel", "id": first["id"], "start": baseline.messages[first["name"]]["time"], "time": first["time"], "status": 0, "reply": {}}],
-    "epoch_differs in the reply to a repeated array": records + [{**array_send, "reply": {**array_send["reply"], "epoch": 99}}],
+    "blocked_without_block": fail_delivery("blocked", "no", {**in_force, "action": "block", "undone_at": 1, "time": 1}),
+    "failed_superseded after a block": fail_delivery("superseded", "no", {**in_force, "action": "block"}),
+    "failed_superseded in elections": fail_delivery("superseded", "no", elections),
+    "cancelled_without_request after a refused one": fail_delivery("cancelled", "no", {"kind": "cancel", "id": first["id"], "start": 0, "time": 1, "status": 429, "reply": {}}),
+    "reply_differs_from_sent_event": records + [{**array_send, "reply": {**array_send["reply"], "epoch": 99}}],
     "provisional_notice after a majority's reboot": edit_events(("delivered",), set_fields(type="failed", delivery="unknown", reason="no_route", retry_until=""))
     + [{"kind": "fault", "action": "reboot", "account": first["from"], "machines": [0, 1], "start": 0, "time": 4000}],
     "false_stranger": set_stranger_marks(True),
@@ -113,8 +145,58 @@ cases = {
     "wrong_moved_to": records + [{"kind": "read_error", **reader, "time": 4000, "status": 403, "reply": {"error": {"moved_to": "0" * 16}}}],
     "stored_ephemeral_message": records + [{"kind": "event", **reader, "time": 4000, "event": {"type": "ephemeral", "name": "late", "from": first["from"]}}],
     "failed_storage_error": fail_delivery("storage_error", "no"),
+    "failed_storage_error without a settlement": fail_delivery("storage_error", "unknown", make_fault("freeze", -10, 10)),
+    "failed_storage_error after a fault has ended": edit_events(("delivered",), lambda row: set_fields(type="failed", delivery="unknown", reason="storage_error")(row)
+                                                                + set_fields(type="settled", delivery="yes")(row)) + [make_fault("freeze", -20, -10)],
     "failed_epoch_unavailable": fail_delivery("epoch_unavailable", "unknown"),
+    "failed_epoch_unavailable in elections": fail_delivery("epoch_unavailable", "unknown", elections),
+    "failed_without_outage": fail_delivery("no_route", "unknown"),
+    "early_failure": fail_delivery("no_route", "unknown", make_fault("pause", -5, -1)),
+    "early_failure in elections": fail_delivery("no_route", "unknown", elections, deadline=first["time"] + 10),
+    "early_failure before half of the timeout": fail_delivery("no_route", "unknown", make_fault("starve", -10, 10)),
+    "late_notice in elections": delay_outcome(10, elections),
+    "late_notice after an earlier outage": delay_outcome(10, make_fault("kill", 0, due_after - 6)),
+    "late_notice long after an outage": delay_outcome(100, make_fault("kill", 0, due_after)),
+    "late_notice before a stalled relay stops": delay_outcome(10, make_fault("stall", 0, due_after + 20, stopped_at=first["time"] + due_after + 15)),
+    "read_after_deadline_lacks_notice": delay_outcome(-10) + [{"kind": "empty_page", "account": first["from"], "reader": 0, "start": first["time"] + baseline.timeout + 1, "time": first["time"] + baseline.timeout + 2}],
+    "notice_has_unannounced_deadline": edit_events(("delivered",), set_fields(deadline=4000)),
+    "settled_without_unknown": edit_events(("delivered",), set_fields(type="settled", delivery="yes")),
+    "notice_after_no": edit_events(("delivered",), lambda row: set_fields(type="failed", delivery="no", reason="no_route")(row) * 2),
+    "pending_after_notice": records + add_status(state="pending"),
+    "unknown_after_no": fail_delivery("no_route", "no") + add_status(state="failed", delivery="unknown"),
+    "failed_status_without_event": records + add_status(state="failed", delivery="unknown"),
+    "saved_by_refused_request": edit_events(("sent",), set_fields(deadline=first_send["start"] + baseline.timeout - 1)),
+    "accepted_after_accept_by": set_accept_by(-1),
+    "accepted_after_accept_by with a fast calendar": set_accept_by(-1) + [make_fault("clock", -10, -10, offset=600)],
+    "false_send_expired": add_send(1, 410, "send_expired"),
+    "repetition_refused_404": add_send(5, 404, "unknown_recipient"),
+    "no_retry_after": add_send(1, 429, "overloaded"),
+    "refused_without_own_fault": add_send(21, 503, "not_ready", "the handle belongs to another account", retry_after_ms=1),
+    "wrong_to_id": records + [{**first_send, "reply": {**first_send["reply"], "to": "other"}}],
+    "reply_without_recipients": records + [{**array_send, "to": [], "reply": {key: value for key, value in array_send["reply"].items() if key != "recipients"}}],
+    "wrong_handle_in_event": edit_events(("message",), set_fields(shown_from="other")),
+    "handle_probe_200": edit_rows("handle_probe", is_own=False),
+    "handle_probe_403": edit_rows("handle_probe", status=403),
+    "blocked_sender_arrived": records + [{**in_force, "action": "block"}],
+    "suspended_account_sent": records + [{**in_force, "action": "suspend"}],
+    "refused_stranger_arrived": set_stranger_marks(True) + [{**in_force, "action": "policy", "change": {"accept": "followed"}}],
+    "setting_regressed": edit_rows("register_read", value=0),
+    "history_evicted": records + [{"kind": "history_evicted"}],
+    "deleted_history_returned": [{**row, "start": 4000, "time": 4001} if row["kind"] == "history" else row for row in records]
+    + [{"kind": kind, **deletion} for kind in ("history_deletion_start", "history_deletion")],
+    "revoked_token_added_again": records + [{"kind": "revoked_token_put", "status": 201}],
+    "restricted_token_revoked_another": edit_rows("restricted_probe", status=200),
+    "revoked_stream_got_later_event": records + [{"kind": "token_stream_event", "token_id": baseline.rows["token_delete"][0]["token_id"], "created_id": baseline.rows["token_put"][-1]["token_id"]}],
+    "not_drained": edit_rows("drained", is_settled=False),
 }
-missed = [name for name, falsified in cases.items() if len(Checker(falsified).findings[name.split()[0], None]) <= len(baseline.findings[name.split()[0], None])]
+
+
+def is_reported(name):
+    key = name.split()[0], None
+    return len(Checker(cases[name]).findings[key]) > len(baseline.findings[key])
+
+
+with concurrent.futures.ProcessPoolExecutor(min(8, len(os.sched_getaffinity(0))), multiprocessing.get_context("fork")) as pool:
+    missed = [name for name, result in zip(cases, pool.map(is_reported, cases)) if not result]
 print(f"{len(cases) - len(missed)} of {len(cases)} falsified records were reported; missed: {missed}")
 sys.exit(bool(missed))

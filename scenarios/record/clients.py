@@ -1,8 +1,8 @@
 """Accounts that send, read, acknowledge, retry and cancel, and record each request."""
 from connection import CONNECTION_ERRORS, Connection, call_admin, call_api
 from check import is_ambiguous
-from recorder import get_time, start_task, state, users, write_record
-import asyncio, base64, contextlib, hashlib, random, uuid
+from recorder import convert_names, get_time, names_by_id, start_task, state, users, write_record
+import asyncio, base64, contextlib, datetime, hashlib, random, uuid
 
 SEND_MODES = ("single", "stream", "batch", "socket")
 unsettled_deliveries = set()
@@ -18,12 +18,19 @@ def summarize_event(event):
     """Returns event with a name and a hash instead of its content."""
     if event["type"] in ("message", "sent", "ephemeral"):
         event["name"], event["hash"] = hash_content(event)
-    return {key: value for key, value in event.items() if key not in ("body", "body_base64", "from_id", "to_id", "recipient_ids", "sent_at")}
+    return {key: value for key, value in convert_names(event).items() if key not in ("body", "body_base64", "sent_at")}
 
 
 class User:
     def __init__(self, handle):
-        self.handle, self.path, self.is_busy = handle, "/v1/accounts/" + handle, False
+        self.handle, self.published_handle, self.is_busy = handle, handle, False
+        self.is_swappable = random.random() < 0.25  # its handle can pass to another account
+        self.is_deleting_history = False
+
+    def choose_name(self):
+        """Returns (to, to_id). A handle that can pass to another account always has to_id."""
+        form = random.choice(("id", "pinned", "pinned" if self.is_swappable else "handle"))
+        return self.id if form == "id" else self.published_handle, self.id if form == "pinned" else ""
 
     async def create_account(self, relay):
         status, created = await call_admin(relay, "POST", "/accounts", {"account": self.handle})
@@ -31,7 +38,9 @@ class User:
             created = (await call_admin(relay, "POST", f"/accounts/{self.handle}/enrolment"))[1]
             created["token"] = (await call_admin(relay, "POST", f"/accounts/{self.handle}/tokens?unrestricted=true"))[1]["token"]
         self.relay, self.token, self.record, self.readers = relay, created["token"], created["enrolment"], []
-        write_record("home", account=self.handle, relay=relay.index)
+        self.id = created["id"]
+        self.path, names_by_id[self.id] = "/v1/accounts/" + self.id, self.handle
+        write_record("home", account=self.handle, relay=relay.index, id=self.id)
 
     async def start_readers(self):
         """Reader 0 is prompt, reader 1 sleeps often, and reader 2, if present, reads only at the end."""
@@ -56,7 +65,8 @@ class Reader:
             self.store_error(event["error"].get("status"), event)
             raise EOFError()
         self.cursor = event["cursor"]
-        write_record("event", **self.identity, event=summarize_event(event))
+        event = summarize_event(event)
+        write_record("event", **self.identity, event=event)
         if self.index == 0 and event["type"] in ("delivered", "failed", "settled"):
             if event.get("delivery") != "unknown" or event.get("reason") == "forgotten":
                 unsettled_deliveries.discard((event["id"], event["to"]))
@@ -94,15 +104,15 @@ class Reader:
                     await connection.send_header("GET", self.user.path + "/events", self.token, "Accept: text/event-stream\r\n" + (f"Last-Event-ID: {self.cursor}\r\n" if self.cursor else ""))
                     status = await connection.read_header()
                 else:
-                    await connection.send_header("POST", "/v1/streams/events?account=" + self.user.handle, self.token, "Transfer-Encoding: chunked\r\n")
+                    await connection.send_header("POST", "/v1/streams/events?account=" + self.user.id, self.token, "Transfer-Encoding: chunked\r\n")
                     status = await connection.open_stream()
-                    connection.write_line({"op": "subscribe", "account": self.user.handle, "token": self.token, **({"cursor": self.cursor} if self.cursor else {})})
+                    connection.write_line({"op": "subscribe", "account": self.user.id, "token": self.token, **({"cursor": self.cursor} if self.cursor else {})})
                 if status not in (101, 200):
                     return self.store_error(status, await connection.read_body())
                 while True:
                     self.store_event(await connection.read_line())
                     if mode != "sse" and random.random() < 0.3:
-                        connection.write_line({"op": "ack", "cursor": self.cursor, **({"account": self.user.handle} if mode == "stream" else {})})
+                        connection.write_line({"op": "ack", "cursor": self.cursor, **({"account": self.user.id} if mode == "stream" else {})})
 
     async def probe_acknowledgement(self):
         start = get_time()
@@ -155,7 +165,7 @@ async def send_batch(user, messages, mode):
 
     def store_result(status, reply):
         name, digest = hash_content(messages[len(results)])
-        write_record("send", name=name, hash=digest, relay=relay.index, mode=mode, start=start, status=status, reply=reply)
+        write_record("send", name=name, hash=digest, relay=relay.index, mode=mode, start=start, status=status, reply=reply, to=messages[len(results)]["to"])
         results.append((status, reply))
 
     state.request_count += 1
@@ -172,7 +182,7 @@ async def send_batch(user, messages, mode):
                 if mode == "socket":
                     status = await connection.open_socket(user.path + "/socket?send_only=true", token)
                 else:
-                    await connection.send_header("POST", "/v1/streams/messages?account=" + user.handle, token, "Transfer-Encoding: chunked\r\n")
+                    await connection.send_header("POST", "/v1/streams/messages?account=" + user.id, token, "Transfer-Encoding: chunked\r\n")
                 if mode == "stream":
                     status = await connection.open_stream()
                 if mode == "batch" or status in (101, 200):
@@ -208,7 +218,7 @@ async def repeat_send(user, message, delay):
 
 async def run_pair(pair_index, sender, recipient, rate):
     """A third of the pairs have further members. Each of their messages goes to one member or to an array of them."""
-    members = list(dict.fromkeys(user.handle for user in [recipient, *random.sample(users, random.choices((0, 2, 5, 24), (20, 5, 4, 1))[0])]))
+    members = list(dict.fromkeys([recipient, *random.sample(users, random.choices((0, 2, 5, 24), (20, 5, 4, 1))[0])]))
     number, auto_retry_share, last_id = 0, random.choice((0, 0, 0.3, 1)), None
     while True:
         batch_size = random.choice((1, 1, 2, 4, 12))
@@ -220,7 +230,14 @@ async def run_pair(pair_index, sender, recipient, rate):
             name = f"{pair_index}.{number}"
             size = random.choice((16000, 3000)) if random.random() < 0.03 else random.randrange(300)
             is_array = len(members) > 1 and random.random() < 0.6
-            message = {"to": random.sample(members, random.randint(1, len(members))) if is_array else random.choice(members)}
+            addressed = random.sample(members, random.randint(1, len(members)) if is_array else 1)
+            names, ids = zip(*(user.choose_name() for user in addressed + addressed[:is_array and random.random() < 0.1]))
+            message = {"to": list(names) if is_array else names[0]}
+            if any(ids):
+                message["to_id"] = list(ids) if is_array else ids[0]
+            accept_by = random.choice((-1, 0.5, 3)) if random.random() < 0.03 else None
+            if accept_by:
+                message["accept_by"] = (datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(seconds=accept_by)).isoformat()
             if pair_index % 2 and random.random() < 0.5:
                 message["thread"] = f"thread{pair_index % 5}"
             if random.random() < 0.2:
@@ -233,7 +250,8 @@ async def run_pair(pair_index, sender, recipient, rate):
                 message["auto_retry"] = True
             if last_id and random.random() < 0.1:
                 message["reply_to"] = last_id
-            write_record("message", name=name, pair=pair_index, number=number, sender=sender.handle, **{"recipients" if is_array else "recipient": message["to"]},
+            write_record("message", name=name, pair=pair_index, number=number, sender=sender.handle, accept_by=accept_by,
+                         **({"recipients": [user.handle for user in addressed]} if is_array else {"recipient": addressed[0].handle}),
                          hash=hash_content(message)[1], auto_retry="auto_retry" in message)
             pending.append(message)
         for attempt in range(300):
@@ -246,8 +264,8 @@ async def run_pair(pair_index, sender, recipient, rate):
                     if random.random() < 0.05:
                         start_task(request_action(sender, last_id, "status", random.choice((0, 5, 90)) * random.random()))
                     if random.random() < 0.1 and "idempotency_key" in message:
-                        start_task(repeat_send(sender, message, random.choice((0, 10, 120)) * random.random()))
-                elif "idempotency_key" not in message and is_ambiguous({"status": status, "reply": reply}):
+                        start_task(repeat_send(sender, message, random.choice((0, 10 * random.random(), 120 * random.random(), random.uniform(100, 120)))))
+                elif status in (404, 409, 410) or status == 403 and "moved_to" not in reply["error"] or "idempotency_key" not in message and is_ambiguous({"status": status, "reply": reply}):
                     write_record("abandon", name=hash_content(message)[0])
                 else:
                     remaining.append(message)

@@ -48,7 +48,7 @@ def split_deliveries(records, report):
         elif row["kind"] == "history":
             yield {**row, "events": split_events(row["events"], row["account"])}
         elif row["kind"] in ("message", "send", "abandon") and row["name"] in by_name:
-            if row.get("status") == 202 and row["reply"].get("recipients") != by_name[row["name"]]:
+            if row.get("status") == 202 and row["reply"].get("recipients", by_name[row["name"]]) != by_name[row["name"]]:
                 report("wrong_recipients", row["name"], row["reply"])
             for recipient in by_name[row["name"]]:
                 reply = {"reply": {**row["reply"], "id": add_suffix(row["reply"]["id"], recipient)}} if row.get("status") == 202 else {}

@@ -11,6 +11,7 @@ from faults import create_pools, inject_fault, publish_next_epoch
 from machines import Home, homes, machines, poll_until
 from probes import probe_history, probe_sign_up, send_ephemeral_message
 from recorder import get_time, idle_records, record_file, start_task, state, tasks, users, write_record
+from settings import delete_history, run_setting_clients
 import asyncio, glob, random, resource, shutil, subprocess
 
 MAX_BATCH_SIZE = 1000
@@ -24,7 +25,7 @@ async def probe_relays():
                 machine.has_started = False
                 write_record("unexpected_exit", machine=machine.index, code=machine.process.returncode, log=machine.read_log(60))
                 start_task(machine.start_process())
-            status, reply = await call_api(machine, "GET", "/v1/addresses/" + user.handle, "", timeout=0.3)
+            status, reply = await call_api(machine, "GET", "/v1/addresses/" + user.id, "", timeout=0.3)
             if status == 200:
                 write_record("address", machine=machine.index, reply=reply)
         if state.is_sending:
@@ -37,7 +38,7 @@ async def probe_features():
     while state.is_sending:
         start_task(send_ephemeral_message(*random.choice(state.pairs)))
         if (user := random.choice(random.choice(state.pairs[:40]))).has_history:
-            start_task(probe_history(user))
+            start_task(delete_history(user) if random.random() < 0.1 else probe_history(user))
         if random.random() < 0.2:
             start_task(probe_sign_up(random.choice(homes[:2])))
         await asyncio.sleep(0.2)
@@ -71,6 +72,7 @@ async def apply_load():
         start_task(run_pair(index, sender, recipient, options.rate * shares[index] / sum(shares)))
     start_task(probe_relays())
     start_task(probe_features())
+    run_setting_clients()
     log("the load starts")
     deadline, fault_tasks = get_time() + options.duration, []
     while get_time() < deadline:
@@ -92,7 +94,7 @@ async def record_run():
     await start_network()
     await apply_load()
     await asyncio.sleep(5)
-    await poll_until(is_settled, options.message_timeout + 100)
+    write_record("drained", is_settled=bool(await poll_until(is_settled, options.message_timeout + 100)))
     await asyncio.sleep(5)
     state.is_reading = False
     for task in list(tasks):

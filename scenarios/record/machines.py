@@ -42,8 +42,12 @@ class Machine(Relay):
 
     def apply_conditions(self):
         blocked = {endpoint for sources, targets in block_rules if self in sources for target in targets for endpoint in target.list_endpoints()}
-        write_file(self.directory + "/conditions.new", json.dumps({"version": 1, **self.conditions, "blocked": list(blocked)}))
-        os.rename(self.directory + "/conditions.new", self.directory + "/conditions.json")
+        path = os.path.abspath(f"conditions{self.index}.json")  # outside the image, which can be full or frozen
+        write_file(path + ".new", json.dumps({"version": 1, **self.conditions, "blocked": list(blocked)}))
+        os.rename(path + ".new", path)
+        if not os.path.islink(self.directory + "/conditions.json"):
+            os.symlink(path, self.directory + "/conditions.json")
+            subprocess.run(["sync", "--file-system", self.disk_path], check=True)
         if self.is_running() and self.has_started:
             self.process.send_signal(signal.SIGUSR1)
 
@@ -147,13 +151,13 @@ class Home:
         await asyncio.gather(*(machine.start_process() for machine in self.machines))
         self.admin_token = first.admin_token
         if self.is_group:
-            await first.run_command("group", "create", "--name", first.name, "--address", first.group_address, "--shards", options.group_shards, "--voters", options.group_voters)
+            await first.run_command("group", "create", "--name", first.name, "--address", first.group_address, "--public-url", f"http://127.0.0.1:{first.api_port}", "--shards", options.group_shards, "--voters", options.group_voters)
             for machine in self.machines[1:]:
                 await self.join_machine(machine, first)
 
     async def join_machine(self, machine, member):
         invitation = (await member.run_command("group", "invite")).strip()
-        await machine.run_command("group", "join", invitation, "--name", machine.name, "--address", machine.group_address)
+        await machine.run_command("group", "join", invitation, "--name", machine.name, "--address", machine.group_address, "--public-url", f"http://127.0.0.1:{machine.api_port}")
 
     async def fetch_id(self):
         self.id = (await call_api(self, "GET", "/v1/home", ""))[1]["relay_id"]

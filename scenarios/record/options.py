@@ -1,8 +1,9 @@
 """The command line of load.py. It is parsed before the harness changes the working directory."""
 import argparse, os
 
-RELAY_FAULTS = "kill,kill,term,reboot,power,pause,pause,isolate,partition,stall,wipe,rollback,rollback,clock,loss,epoch,move,move,rotate,rebalance,block"
-GROUP_FAULTS = ",".join("group_" + name for name in "kill,kill,term,reboot,power,power,pause,pause,isolate,cut,cut,wipe,rollback,rollback,drain,replace,resize,outage,elections".split(","))
+RELAY_FAULTS = "kill,kill,term,reboot,power,pause,pause,isolate,partition,stall,wipe,rollback,rollback,clock,loss,epoch,move,move,rotate,rebalance,block,rename,rename,fill,fill,starve,freeze,policy,suspend"
+GROUP_FAULTS = ",".join("group_" + name for name in "kill,kill,term,reboot,power,power,pause,pause,isolate,cut,cut,wipe,rollback,rollback,drain,replace,resize,outage,elections,fill,starve,freeze".split(",")) \
+    + ",epoch,move,block,rename,rename,policy,suspend"
 
 parser = argparse.ArgumentParser(description="Drives real relays with client traffic and faults, and writes every request, reply and event as JSON lines for check.py.")
 parser.add_argument("program_directory")
@@ -22,7 +23,7 @@ parser.add_argument("--round-trip", default="80ms")
 parser.add_argument("--message-timeout", type=int, default=40, help="delivery.message_timeout in seconds")
 parser.add_argument("--fault-interval", type=float, default=2, help="mean seconds between two faults")
 parser.add_argument("--max-outage", type=float, default=45, help="seconds")
-parser.add_argument("--faults", help=f"default: {RELAY_FAULTS}; with --groups: {GROUP_FAULTS},epoch,move,block")
+parser.add_argument("--faults", help=f"default: {RELAY_FAULTS}; with --groups: {GROUP_FAULTS}. A run with groups can also name adopt.")
 options = parser.parse_args()
 if options.faults is None:
-    options.faults = GROUP_FAULTS + ",epoch,move,block" if options.groups else RELAY_FAULTS
+    options.faults = GROUP_FAULTS if options.groups else RELAY_FAULTS
