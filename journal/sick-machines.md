@@ -25,7 +25,7 @@ member starts a node. [The design](../docs/design/group-log.md#who-can-lead) has
 draws three of twelve faults, while every shard has a sender. A send must be saved within 2.5 s, or 5 s for a slow or stalled disk or one cut link.
 The status must name the machine, leaders must become even again without a command, and every message must arrive once and in order.
 
-Its first 100 seeds found [a busy loop](bugs/network/leader-repeats-rejected-append.md). After that fix, 1,000 seeds passed. It omits joins,
+Its first 100 seeds found [a busy loop](bugs/network/leader-repeats-rejected-append.md). After that fix, 2,000 seeds passed. It omits joins,
 removals, restores, changed addresses and slow processors. Its `ReadAt` never blocks, so only the tests of `runner` cover a read under the mutex.
 
 ## A second damaged disk during a verification
@@ -40,6 +40,8 @@ damage. No run lost a commit. Two failed for other reasons:
 |---|---|
 | 12803 | [A lasting outage](bugs/starts/rejoin-awaits-removed-voter.md), now fixed |
 | 8439 | The test's comparison of a summary with a scan. Both had found no checkpoint, but only the summary's side had then been emptied, as every start does. It now expects an empty log in that case. |
+
+After both changes, those two seeds and the first 2,500 passed; a longer run was cut off by its timeout.
 
 One case remains by reasoning, inside the documented limit of two damaged disks. A commit is on two disks only, one is erased, and the other finds old
 damage before the third has that commit. It then truncates its log. Verifying everything at the start would not exclude that, because a sector can also fail after the start.
