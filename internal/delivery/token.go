@@ -35,8 +35,20 @@ func (s *settings) AddToken(now clock.Instant, id identity.AccountID, hash messa
 		return
 	}
 	if s.admitToken(now, owner, hash, done) {
+		if message.PlaceholderInvitation.Matches(hash) {
+			s.forgetEndedPlaceholders(now, owner)
+		}
 		s.createToken(now, owner, message.CreatedToken{Hash: hash, IsByOperator: true}, mailbox.Cursor{})
 		s.events.AwaitCommit(now, core.Completion{Done: done})
+	}
+}
+
+// forgetEndedPlaceholders keeps a pooled account from growing with each invitation that has created another account. No client can add a placeholder again.
+func (s *settings) forgetEndedPlaceholders(now clock.Instant, owner *core.Account) {
+	for _, token := range slices.Clone(owner.Tokens()) {
+		if token.HasEnded() && token.Hash.IsPlaceholder() && !slices.Contains(owner.InitialTokens(), token.Hash) {
+			s.events.AppendToken(now, owner, record.Token{Hash: token.Hash}, true)
+		}
 	}
 }
 

@@ -111,3 +111,14 @@ func TestNoNumberOfRevocationsBringsATokenBack(t *testing.T) {
 	}
 	w.check(putToken(addedCount, true))
 }
+
+func TestSpentInvitationsUseNoneOfTheOwnersTokens(t *testing.T) {
+	w := newWorld(t, 1, 2, 2, func(limits *delivery.Limits) { limits.TokensPerAccount = 2 })
+	owner := w.users[0]
+	for number := range 2 * 64 {
+		invitation := message.PlaceholderInvitation.DeriveHash([]byte(strconv.Itoa(number)), nil)
+		w.check(w.await(func(done func(error)) { owner.putToken(invitation, true, done) }))
+		w.check(w.await(func(done func(error)) { owner.home.engine.RevokeToken(w.now, owner.account.ID, invitation, done) }))
+	}
+	owner.addDevice("phone")
+}

@@ -65,9 +65,19 @@ func ParseClaim(text string) (claim Claim, err error) {
 	return claim, nil
 }
 
-// isInvisible reports whether character lets a handle look like another. It excepts the joiners, which some scripts need.
-func isInvisible(character rune) bool {
-	return unicode.In(character, unicode.Cf, unicode.Zl, unicode.Zp, unicode.Other_Default_Ignorable_Code_Point) && !unicode.Is(unicode.Join_Control, character)
+// hasInvisibleCharacter reports whether handle can look like another. It excepts a joiner between two characters beyond ASCII, as some scripts need.
+func hasInvisibleCharacter(handle string) bool {
+	const brailleBlank = '\u2800'
+	characters := []rune(" " + handle + " ")
+	for index, character := range characters {
+		if unicode.Is(unicode.Join_Control, character) && min(characters[index-1], characters[index+1]) > unicode.MaxASCII && !unicode.Is(unicode.Join_Control, characters[index+1]) {
+			continue
+		}
+		if character == brailleBlank || unicode.In(character, unicode.Cf, unicode.Zl, unicode.Zp, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point) {
+			return true
+		}
+	}
+	return false
 }
 
 // CheckClaimedHandle returns why no pooled account may have handle, which is otherwise valid, or nil.
@@ -79,7 +89,7 @@ func CheckClaimedHandle(handle string) error {
 		return fmt.Errorf("handle %q has the form of an account's ID or provisional handle", handle)
 	case strings.TrimSpace(handle) != handle:
 		return fmt.Errorf("handle %q starts or ends with white space", handle)
-	case strings.ContainsFunc(handle, isInvisible):
+	case hasInvisibleCharacter(handle):
 		return fmt.Errorf("handle %+q has a character that is invisible or changes the direction of the text", handle)
 	case strings.IndexAny(handle, "=+-@#%") == 0: // a formula or a comment in the publishers' files
 		return fmt.Errorf("handle %q starts with %q, expected none of = + - @ # %%", handle, handle[:1])

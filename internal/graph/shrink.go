@@ -27,16 +27,13 @@ func (s Summary) CheckShrink(previous Summary, origin string) error {
 	if s.AccountCount == 0 {
 		return fmt.Errorf("snapshot has no accounts: %w", errShrunk)
 	}
-	if s.RevisionCount > 0 { // a revision loses a pooled account only by the publisher's own change
-		return nil
-	}
-	return CheckPooledCount(s.PooledCount, previous.PooledCount, origin)
+	return CheckPooledCount(s.PooledCount+s.RemovedPooledCount, previous.PooledCount, origin)
 }
 
-// CheckPooledCount refuses a new base that looks like the result of an import without the previous snapshot, which alone lists the sign-ups.
+// CheckPooledCount refuses a snapshot that seems not to descend from the previous one, which alone lists the sign-ups.
 func CheckPooledCount(count, previousCount int, origin string) error {
 	if hasShrunk(previousCount, count) {
-		return fmt.Errorf("snapshot has %d accounts from sign-ups, down from %d in %s: import with --previous to keep them, or pass --allow-shrink to remove them", count, previousCount, origin)
+		return fmt.Errorf("snapshot has %d accounts from sign-ups, down from %d in %s: import with that snapshot as --previous to keep them, or pass --allow-shrink to remove them", count, previousCount, origin)
 	}
 	return nil
 }

@@ -225,7 +225,9 @@ type Summary struct {
 	AccountCount  int  `json:"accounts"`
 	EnrolledCount int  `json:"enrolled"`        // accounts with a public key
 	PooledCount   int  `json:"pooled,omitzero"` // accounts from sign-ups, which no export need list
-	FollowCount   int  `json:"follows"`
+	// RemovedPooledCount is the further ones that a change since the base has removed.
+	RemovedPooledCount int `json:"-"`
+	FollowCount        int `json:"follows"`
 	// RevisionCount is 0 for a base.
 	RevisionCount int `json:"revisions"`
 }
@@ -237,7 +239,9 @@ func (s *Snapshot) Summarize() Summary {
 		if !s.PublicKey(account).IsZero() {
 			summary.EnrolledCount++
 		}
-		if s.ID(account).IsPooled() && !s.IsRemoved(account) {
+		if isPooled := s.ID(account).IsPooled(); isPooled && s.IsRemoved(account) {
+			summary.RemovedPooledCount++
+		} else if isPooled {
 			summary.PooledCount++
 		}
 	}

@@ -45,3 +45,11 @@ func TestLineSizeLimit(t *testing.T) {
 		t.Errorf("the second line has error %v, expected ErrLineTooLong", err)
 	}
 }
+
+func TestNonceLineHasNoOtherMember(t *testing.T) {
+	for line, expected := range map[string]bool{`{"nonce": "abc"}`: true, `{"nonce": "abd"}`: false, `{"nonce": "abc", "to": "bob"}`: false} {
+		if IsNonceLine([]byte(line), "abc") != expected {
+			t.Errorf("IsNonceLine(%s) is %t, expected %t", line, !expected, expected)
+		}
+	}
+}

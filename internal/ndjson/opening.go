@@ -28,8 +28,8 @@ func FormatNonceLine(header http.Header) string {
 	return string(line) + "\n"
 }
 
-// IsNonceLine reports whether line repeats nonce.
+// IsNonceLine reports whether line repeats nonce and says nothing else, since it gets no result.
 func IsNonceLine(line []byte, nonce string) bool {
-	var decoded nonceLine
-	return json.Unmarshal(line, &decoded) == nil && decoded.Nonce == nonce
+	var decoded map[string]string
+	return json.Unmarshal(line, &decoded) == nil && len(decoded) == 1 && decoded["nonce"] == nonce
 }

@@ -232,6 +232,14 @@ func TestImportWithoutThePreviousSnapshotRemovesNoSignUpUnasked(t *testing.T) {
 	if err := mustImport(t, options).Summarize().CheckShrink(published, "epoch 1"); err == nil || !strings.Contains(err.Error(), "sign-ups") {
 		t.Errorf("a signer gets the error %v, expected one about sign-ups", err)
 	}
+	if err := newPublication(t, export).applyChanges("add,b\n").Summarize().CheckShrink(published, "epoch 1"); err == nil || !strings.Contains(err.Error(), "sign-ups") {
+		t.Errorf("a signer of its revision gets the error %v, expected one about sign-ups", err)
+	}
+	removed := newPublication(t, export)
+	removed.applyChanges("", changeHeader+formatReservation(1))
+	if err := removed.applyChanges("remove,"+derivePooledID(1).FormatProvisionalHandle()+"\n").Summarize().CheckShrink(published, "epoch 1"); err != nil {
+		t.Errorf("a signer of the publisher's own removal gets the error %v, expected none", err)
+	}
 	options.OutputPath = changed.path
 	if _, err := Import(t.Context(), options); err == nil || !strings.Contains(err.Error(), "--previous") || changed.applyChanges("").Summarize().PooledCount != 1 {
 		t.Errorf("got error %v, expected one about --previous, and an unchanged file", err)
