@@ -14,10 +14,14 @@ An independent check of dc4c931b found two restarts that changed the state, alth
 It now replays from the log's start and from each checkpoint in it, with no expiry, and requires the same messages and the same entry for each key. A follower must have
 all that a restart would. A new kind of scenario has logs of 0.5 or 1 MiB, lists with a dead recipient, and a restart or handover every 12 s, and compares every 10 s.
 
-With this check and scenario on dc4c931b's engine, 15 of the first 40 seeds report a lost key, and 15 a revived failure; the default sweep has three and four of those. With the fixes, 200 seeds pass.
+With this check and scenario on dc4c931b's engine, 15 of the first 40 seeds report a lost key, and 15 a revived failure; the default sweep has three and four of those. With the fixes, no replay differs in 300 seeds.
 
 One seed first failed for another reason: `failed_messages` of 16 ends failures as `forgotten`, as documented, and the checker expected a settlement. It now accepts as many of those as there were failures beyond the limit,
 which is none in every other scenario. The new scenario has no liveness checks, since it must refuse sends.
+
+Once a shortage no longer deleted histories, 20 of the 200 seeds failed: full histories refused mail for good, so messages timed out, and their clients' retries got 429, or 404 beyond `failed_messages`. Both are specified,
+but the simulator's client expects every retry to be saved. In this scenario, only clients without a history retry, and only with the default `failed_messages`. A run also waits until a slow recipient has read a retried message.
+One of the first 300 seeds still fails, 30064771331: one failure is not settled within the 15 minutes. Its recipient answers busy, and the run has full pair tables and logs, at which a cancel request gets no answer. That was not traced further.
 
 ## Runs
 

@@ -251,7 +251,7 @@ func (w *world) countPendingMessages() int {
 	return count
 }
 
-// hasRetryEnded reports whether the status of a retried message is final and matches its notices.
+// hasRetryEnded reports whether the status of a retried message is final and matches its notices, and a slow recipient has read it.
 func (w *world) hasRetryEnded(m *messageState) bool {
 	c := m.retrier
 	isUnread := m.outcome == message.OutcomeYes && m.receiveCount == 0 // its recipient may be a slow reader
@@ -262,7 +262,7 @@ func (w *world) hasRetryEnded(m *messageState) bool {
 	if err == nil && status.State == message.StateFailed {
 		return status.Outcome == m.outcome && (m.outcome != message.OutcomeUnknown || !m.isRecipientHosted)
 	}
-	return err == nil && status.State == message.StateDelivered && m.outcome == message.OutcomeYes
+	return err == nil && status.State == message.StateDelivered && m.outcome == message.OutcomeYes && m.receiveCount > 0
 }
 
 // checkMessages runs at the end.
