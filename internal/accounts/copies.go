@@ -122,13 +122,18 @@ func (set *shardSet) discardSupersededCopies(id identity.AccountID) {
 	copies := set.listCopies(id)
 	for _, outdated := range copies[1:] {
 		if newest := copies[0]; !newest.IsRetired && len(newest.Keys) > 0 && outdated.rank == rankSuperseded {
-			outdated.shard.runStep(func(now clock.Instant, n *node.Node) {
-				if n.Delivery.Accounts.IsSuperseded(id) {
-					n.Delivery.Moves.DiscardExport(now, id, func(error) {}) // the next start repeats it
-				}
-			})
+			hasLoss := readValue(newest.shard, func(n *node.Node) bool { return n.Log.DataLossGeneration() > 0 })
+			outdated.shard.runStep(func(now clock.Instant, n *node.Node) { n.Delivery.Moves.HandOverToSibling(now, id, hasLoss) })
 		}
 	}
+}
+
+// findKeptCopy returns a shard whose superseded copy discardSupersededCopies has kept for its history, or nil.
+func (set *shardSet) findKeptCopy(id identity.AccountID) *shard {
+	if newest := set.listCopies(id)[0]; newest.IsRetired || len(newest.Keys) == 0 {
+		return nil
+	}
+	return set.findShard(func(n *node.Node) bool { return n.Delivery.Accounts.IsSuperseded(id) })
 }
 
 // propagateRemoval commits to the other shards' logs that an account has left the relay from home, since nothing

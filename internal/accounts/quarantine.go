@@ -26,18 +26,49 @@ func (c *Coordinator) ListQuarantine(t *Task) (listed []hosting.Quarantined, err
 
 // ApplyQuarantine makes the quarantined changes of account.
 func (c *Coordinator) ApplyQuarantine(t *Task, account string) error {
-	return c.resolveQuarantine(t, account, (*node.Node).ApplyQuarantine)
+	return c.resolveQuarantine(t, account, func(s *shard, id identity.AccountID) error {
+		home, changes := c.shards.readSiblingChanges(s, id)
+		if changes == nil {
+			return s.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) { n.ApplyQuarantine(now, id, done) })
+		}
+		if err := home.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) { n.ApplySiblingChanges(now, id, changes, done) }); err != nil {
+			return err
+		}
+		return s.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) {
+			n.Delivery.Salvage.ResolveSiblingChanges(now, id, changes, done)
+		})
+	})
+}
+
+// readSiblingChanges returns the quarantined changes of source and the shard whose copy of the account they apply to. changes
+// is nil if that is source.
+func (set *shardSet) readSiblingChanges(source *shard, id identity.AccountID) (home *shard, changes *hosting.SiblingChanges) {
+	newest := set.listCopies(id)[0]
+	if len(newest.Keys) == 0 {
+		return nil, nil
+	}
+	changes = readValue(source, func(n *node.Node) *hosting.SiblingChanges {
+		return n.Delivery.Salvage.ReadSiblingChanges(id, newest.Lineage)
+	})
+	isSuperseded := readValue(newest.shard, func(n *node.Node) bool { return n.Delivery.Accounts.IsSuperseded(id) })
+	if newest.IsRetired && (changes == nil || !changes.HasKeys() || !isSuperseded || set.findIndex(newest.Destination) < 0) {
+		return nil, nil
+	}
+	return newest.shard, changes
 }
 
 // DiscardQuarantine deletes the quarantined changes of account.
 func (c *Coordinator) DiscardQuarantine(t *Task, account string) error {
-	return c.resolveQuarantine(t, account, func(n *node.Node, now clock.Instant, id identity.AccountID, done func(error)) {
-		n.Delivery.Salvage.DiscardQuarantine(now, id, done)
+	return c.resolveQuarantine(t, account, func(s *shard, id identity.AccountID) error {
+		return s.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) {
+			n.Delivery.Salvage.DiscardQuarantine(now, id, done)
+		})
 	})
 }
 
-// resolveQuarantine calls resolve on each shard that has quarantined changes of account, which the Store may lack.
-func (c *Coordinator) resolveQuarantine(t *Task, account string, resolve func(*node.Node, clock.Instant, identity.AccountID, func(error))) error {
+// resolveQuarantine calls resolve on each shard that has quarantined changes of account, which the Store may lack. The shard with
+// the newest copy is the last, because another's changes can revert its move.
+func (c *Coordinator) resolveQuarantine(t *Task, account string, resolve func(*shard, identity.AccountID) error) error {
 	if err := c.waitUntilReconciled(t); err != nil {
 		return err
 	}
@@ -59,11 +90,11 @@ func (c *Coordinator) resolveQuarantine(t *Task, account string, resolve func(*n
 		return err
 	}
 	var isResolved bool
-	for _, s := range c.shards.running {
-		if !readValue(s, func(n *node.Node) bool { return n.Delivery.Salvage.HasQuarantine(id) }) {
+	for _, current := range slices.Backward(c.shards.listCopies(id)) {
+		if !readValue(current.shard, func(n *node.Node) bool { return n.Delivery.Salvage.HasQuarantine(id) }) {
 			continue
 		}
-		if err := s.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) { resolve(n, now, id, done) }); err != nil {
+		if err := resolve(current.shard, id); err != nil {
 			return err
 		}
 		isResolved = true

@@ -39,6 +39,11 @@ func (c *Coordinator) DiscardAccount(t *Task, account string, isForced bool) err
 	if err != nil {
 		return err
 	}
+	if holder := c.shards.findKeptCopy(record.ID); holder != nil {
+		return holder.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) {
+			discardExport(n.Delivery, now, record.ID, done)
+		})
+	}
 	if isForced {
 		return c.removeAccount(t, record.ID, discardExport)
 	}

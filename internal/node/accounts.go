@@ -53,6 +53,12 @@ func (n *Node) ApplyQuarantine(now clock.Instant, id identity.AccountID, done fu
 	n.reportLateAccounts(now)
 }
 
+// ApplySiblingChanges is ApplyQuarantine for the changes of another shard.
+func (n *Node) ApplySiblingChanges(now clock.Instant, id identity.AccountID, changes *hosting.SiblingChanges, done func(error)) {
+	n.Delivery.Salvage.ApplySiblingChanges(now, id, changes, done)
+	n.reportLateAccounts(now)
+}
+
 func (n *Node) reportLateAccounts(now clock.Instant) {
 	if !n.recovered {
 		return

@@ -65,6 +65,9 @@ func checkImport(a *core.Account, export message.Export) error {
 		return message.Refuse(message.CodeConflict, "account %s has already reached the export's move counter, %d, on this relay", a.ID(), export.MoveCounter)
 	case home.Phase == record.PhaseActive && (len(a.Entries()) > 0 || a.HasMessages() || len(a.Transcript().Items()) > 0):
 		return message.Refuse(message.CodeForbidden, "account %s has events, pending messages or a history on this relay, which an import would delete; delete the account first", a.ID())
+	case home.Phase == record.PhaseSuperseded && hasExclusiveHistory(a):
+		return message.Refuse(message.CodeForbidden, `the superseded copy of account %s has a history that the export lacks, and that an import would delete; `+
+			`run "account discard --force" first`, a.ID())
 	}
 	return nil
 }

@@ -134,6 +134,11 @@ func (l *Salvager) mergeKeys(now clock.Instant, owner *core.Account, summary *sa
 		}
 		return
 	}
+	l.mergeLineage(now, owner, late)
+}
+
+// mergeLineage is mergeKeys for an account that has keys.
+func (l *Salvager) mergeLineage(now clock.Instant, owner *core.Account, late salvage.Lineage) {
 	isRaised := owner.IsServed() && late.MoveCounter > owner.Home().MoveCounter
 	if !isRaised && len(salvage.SubtractKeys(late.Keys, owner.Keys())) == 0 {
 		return

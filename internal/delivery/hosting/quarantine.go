@@ -181,19 +181,26 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 			q.addVoidToken(now, owner, hash)
 		}
 	}
-	for _, late := range plan.Settings {
-		if late.Kind == record.KindBlock {
-			q.events.RestoreRelation(now, owner, late.Peer, late.Relation, late.SetIn)
-		} else {
-			q.events.AppendPolicy(now, owner, record.Policy{Preferences: late.Policy.Preferences, Restriction: late.Policy.Restriction, SetIn: late.Policy.SetIn})
-		}
-	}
+	q.applySettings(now, owner, plan.Settings)
 	q.releaseWithheld(now, owner, plan)
 	if plan.Ending != nil {
 		q.mover.SupersedeAccount(now, id, plan.Ending.Destination)
 	}
 	q.accounts.outdated = append(q.accounts.outdated, id)
-	q.resolveEntries(now, owner, done) // last, so that a crash leaves the rest to be repeated
+	q.resolveEntries(now, owner, salvage.ListEntries(&owner.Account), done) // last, so that a crash leaves the rest to be repeated
+}
+
+func (q *quarantine) applySettings(now clock.Instant, owner *core.Account, settings []*record.Record) {
+	for _, late := range settings {
+		switch {
+		case !salvage.DiffersFrom(&owner.Account, late):
+		case late.Kind == record.KindBlock:
+			q.events.RestoreRelation(now, owner, late.Peer, late.Relation, late.SetIn)
+		default:
+			merged := salvage.MergePolicy(&owner.Account, late.Policy)
+			q.events.AppendPolicy(now, owner, record.Policy{Preferences: merged.Preferences, Restriction: merged.Restriction, SetIn: merged.SetIn})
+		}
+	}
 }
 
 func (q *quarantine) releaseWithheld(now clock.Instant, owner *core.Account, plan salvage.Plan) {
@@ -213,10 +220,14 @@ func (q *quarantine) applyRestriction(now clock.Instant, owner *core.Account, pl
 		}
 	}
 	if !salvage.HasChanges(&owner.Account) {
-		q.resolveEntries(now, owner, done)
+		q.resolveEntries(now, owner, salvage.ListEntries(&owner.Account), done)
 		return
 	}
-	done(message.Refuse(message.CodeConflict, "this relay is not the home of account %s; repeat the listed changes at its home, and then discard them here", owner.ID()))
+	done(newNotHomeError(owner.ID()))
+}
+
+func newNotHomeError(id identity.AccountID) error {
+	return message.Refuse(message.CodeConflict, "this relay is not the home of account %s; repeat the listed changes at its home, and then discard them here", id)
 }
 
 // restoreHome adds the keys of late, and serves the account unless this log has a state of it that late does not follow.
@@ -251,12 +262,14 @@ func (q *quarantine) DiscardQuarantine(now clock.Instant, id identity.AccountID,
 		done(newNoQuarantineError(id))
 		return
 	}
-	q.resolveEntries(now, q.FindAccount(id), done)
+	owner := q.FindAccount(id)
+	q.resolveEntries(now, owner, salvage.ListEntries(&owner.Account), done)
 }
 
-func (q *quarantine) resolveEntries(now clock.Instant, owner *core.Account, done func(error)) {
-	for _, entry := range salvage.ListEntries(&owner.Account) {
-		if entry.IsPending {
+// resolveEntries ends those of entries that no later one has replaced.
+func (q *quarantine) resolveEntries(now clock.Instant, owner *core.Account, entries []salvage.Entry, done func(error)) {
+	for _, entry := range entries {
+		if stored, _ := owner.FindQuarantineEntry(state.FindQuarantineSubject(entry.Late, entry.Origin)); stored.IsPending && stored.Origin == entry.Origin {
 			q.appendEntry(now, owner, entry, false)
 		}
 	}

@@ -119,3 +119,15 @@ func (h *AccountManager) clearHistory(now clock.Instant, owner *core.Account) {
 	cleared.Loss, cleared.NotifiedGeneration, cleared.ConfirmedMoveCounter = record.Loss{}, 0, 0
 	h.setMoveState(now, owner, cleared)
 }
+
+// HandOverToSibling hands the messages of a superseded account to the shard that serves it, and discards the copy unless that
+// may delete history. hasSiblingLoss says that the sibling may have lost what it inherited. The next start repeats a failed call.
+func (m *Mover) HandOverToSibling(now clock.Instant, id identity.AccountID, hasSiblingLoss bool) {
+	switch owner := m.FindAccount(id); {
+	case !m.accounts.IsSuperseded(id):
+	case hasExclusiveHistory(owner) || hasSiblingLoss && len(owner.Transcript().Items()) > 0:
+		_ = m.handOverIfSuperseded(now, id)
+	default:
+		m.DiscardExport(now, id, func(error) {})
+	}
+}

@@ -44,3 +44,9 @@ func measureTranscriptBytes(records []record.Record) (size int) {
 	}
 	return size
 }
+
+// hasExclusiveHistory reports whether the transcript has an event that no later home has inherited; see core.Account.IsExclusive.
+func hasExclusiveHistory(a *core.Account) bool {
+	items := a.Transcript().Items()
+	return len(items) > 0 && a.IsExclusive(items[len(items)-1].Last)
+}

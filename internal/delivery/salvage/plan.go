@@ -42,7 +42,7 @@ func MakePlan(a *state.Account) (plan Plan) {
 			plan.Withheld = append(plan.Withheld, entry)
 		case isPending:
 			if late.Kind == record.KindPolicy {
-				late.Policy = mergePolicy(a, late.Policy)
+				late.Policy = MergePolicy(a, late.Policy)
 			}
 			plan.Settings = append(plan.Settings, late)
 		}

@@ -54,18 +54,19 @@ func DiffersFrom(a *state.Account, late *record.Record) bool {
 	case record.KindBlock:
 		return late.Relation != a.GetRelation(late.Peer)
 	case record.KindPolicy:
-		return mergePolicy(a, late.Policy).Preferences != a.Policy().Preferences || late.Policy.Restriction != a.Policy().Restriction
+		return MergePolicy(a, late.Policy).Preferences != a.Policy().Preferences || late.Policy.Restriction != a.Policy().Restriction
 	case record.KindHome:
 		return canRestore(a, late) || isEndedBy(a, late.Home)
 	}
 	return false
 }
 
-// mergePolicy returns late with the preferences that the owner has chosen since. A record has all fields, whichever it changed.
-func mergePolicy(a *state.Account, late record.Policy) record.Policy {
-	present := a.Policy()
+// MergePolicy returns late with the preferences that the owner has chosen since. A record has all fields, whichever it changed,
+// and that of a discard has no preference. A choice since the loss is the later one even if a lost move has a higher incarnation.
+func MergePolicy(a *state.Account, late record.Policy) record.Policy {
+	present, lossStamp := a.Policy(), a.MoveState().Loss.Stamp
 	for field, setIn := range present.SetIn {
-		if late.SetIn[field] < setIn {
+		if late.SetIn[field] < setIn || late.MovedTo != 0 || !lossStamp.IsZero() && setIn >= lossStamp.Incarnation {
 			late.SetField(message.PolicyField(field), &present, setIn)
 		}
 	}

@@ -1,0 +1,99 @@
+package hosting
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// A late tail returns to the shard that wrote it, but a rebalance before or after the loss can have left the account on a sibling.
+// The changes then apply to that copy, which has all that was confirmed since the loss. So a lost rebalance is never repeated.
+
+// SiblingChanges is the quarantine of an account in a log that lacks its keys. It shares no memory with that log's state.
+type SiblingChanges struct {
+	plan    salvage.Plan
+	entries []salvage.Entry
+	ended   []record.Token // revoked or replaced
+}
+
+// ReadSiblingChanges returns nil unless the account's quarantined changes concern lineage, and leave it on this relay.
+func (l *Salvager) ReadSiblingChanges(id identity.AccountID, lineage identity.Lineage) *SiblingChanges {
+	owner := l.FindAccount(id)
+	if !l.HasQuarantine(id) || len(owner.Keys()) > 0 {
+		return nil
+	}
+	changes := &SiblingChanges{plan: salvage.MakePlan(&owner.Account), entries: salvage.ListEntries(&owner.Account)}
+	hasLineage := owner.Home().Lineage == lineage || slices.ContainsFunc(changes.entries, func(entry salvage.Entry) bool {
+		return entry.Late.Kind == record.KindHome && entry.Late.Home.Lineage == lineage
+	})
+	if !hasLineage || changes.plan.Ending != nil || slices.ContainsFunc(changes.plan.Restored, func(late *record.Record) bool { return late.Home.Lineage != lineage }) {
+		return nil
+	}
+	if len(changes.plan.Restored) > 0 { // a setting that equals this log's default is not pending, but the sibling's may differ
+		changes.plan.Settings = nil
+		for _, entry := range changes.entries {
+			if kind := entry.Late.Kind; kind == record.KindPurge {
+				changes.plan.Settings = nil
+			} else if kind == record.KindBlock || kind == record.KindPolicy {
+				changes.plan.Settings = append(changes.plan.Settings, entry.Late)
+			}
+		}
+	}
+	changes.ended = slices.DeleteFunc(slices.Clone(owner.Tokens()), func(token record.Token) bool { return !token.HasEnded() })
+	return changes
+}
+
+// HasKeys reports whether the changes include the import of the account.
+func (c *SiblingChanges) HasKeys() bool { return len(c.plan.Restored) > 0 }
+
+// ApplySiblingChanges applies changes to an account that is served here, or that the sibling has superseded if they have its
+// keys. It calls done once that is committed. Repeating it is harmless.
+func (l *Salvager) ApplySiblingChanges(now clock.Instant, id identity.AccountID, changes *SiblingChanges, done func(error)) {
+	owner := l.FindAccount(id)
+	for _, late := range changes.plan.Restored {
+		l.revertLostRebalance(now, owner, late)
+	}
+	if !owner.IsServed() {
+		done(newNotHomeError(id))
+		return
+	}
+	for _, token := range changes.ended {
+		l.endLateToken(now, owner, token.Hash, token.Status)
+	}
+	for _, hash := range changes.plan.Tokens {
+		l.addVoidToken(now, owner, hash)
+	}
+	l.applySettings(now, owner, changes.plan.Settings)
+	for _, entry := range changes.plan.Withheld {
+		if released := *entry.Late; changes.HasKeys() { // a merge changes its stamp
+			l.mergeEvent(now, owner, &released.Event, mergeMode{trustsPair: true}) // the import has repeated this mailbox
+		} else {
+			l.releaseEvent(now, owner, &released)
+		}
+	}
+	l.events.AwaitCommit(now, core.Completion{Done: done})
+}
+
+// revertLostRebalance serves the account with the keys and move counter of late, the lost import on a sibling.
+func (l *Salvager) revertLostRebalance(now clock.Instant, owner *core.Account, late *record.Record) {
+	if late.Home.MoveCounter <= owner.Home().MoveCounter && !owner.IsServed() {
+		return
+	}
+	precedesImport := late.Home.MoveCounter > owner.Home().MoveCounter
+	if l.accounts.IsSuperseded(owner.ID()) {
+		l.mover.resumeAccount(now, owner, editHome(owner), func(error) {})
+	}
+	l.mergeLineage(now, owner, salvage.Lineage{Keys: late.Credentials.Keys, MoveCounter: late.Home.MoveCounter})
+	if precedesImport && l.HasQuarantine(owner.ID()) { // this log's changes are the earlier ones
+		l.ApplyQuarantine(now, owner.ID(), func(error) {})
+	}
+}
+
+// ResolveSiblingChanges ends the entries that changes was read from, and calls done once that is committed.
+func (l *Salvager) ResolveSiblingChanges(now clock.Instant, id identity.AccountID, changes *SiblingChanges, done func(error)) {
+	l.resolveEntries(now, l.FindAccount(id), changes.entries, done)
+}
