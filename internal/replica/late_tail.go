@@ -25,7 +25,8 @@ const (
 )
 
 // spool is a local queue of late records: each is its original position and its sealed form. It lets
-// a replica give up a late tail before the log is ready, which may need that very replica.
+// a replica give up a late tail before the log is ready, which may need that very replica. It has each entry once,
+// however many copies are fetched.
 type spool struct {
 	owner      *owner
 	log        *store.Log
@@ -33,6 +34,33 @@ type spool struct {
 	next       store.Position // the first record that LateTailHandler.HandleLateRecord has not received
 	handledEnd store.Position // the end of the relay's own log after the last such call
 	dueAt      clock.Instant  // the end of longerCopyTimeout; 0 until this process has seen the spool's first record
+	keys       map[spoolKey]struct{}
+}
+
+// spoolKey identifies an entry by its authentication tag, which also differs between two branches of one term.
+type spoolKey struct {
+	tag          [16]byte
+	precedesTail bool
+}
+
+func decodeSpoolEntry(entry []byte) (flaggedPosition uint64, sealed []byte) {
+	reader := wire.NewReader(entry)
+	return reader.Uvarint(), reader.Rest()
+}
+
+// addKey reports whether the spool lacked the entry.
+func (s *spool) addKey(flaggedPosition uint64, sealed []byte) (isNew bool) {
+	key := spoolKey{precedesTail: flaggedPosition&flagPrecedesTail != 0}
+	copy(key.tag[:], sealed[max(0, len(sealed)-len(key.tag)):])
+	_, isKnown := s.keys[key]
+	s.keys[key] = struct{}{}
+	return !isKnown
+}
+
+func (s *spool) openLog(options store.Options) (err error) {
+	s.keys = map[spoolKey]struct{}{}
+	s.log, err = store.Open(spoolName, options, func(_ store.Position, entry []byte) { s.addKey(decodeSpoolEntry(entry)) })
+	return err
 }
 
 // findLateTail returns where a replica's copy leaves the ancestry of m, if records after that point may
@@ -66,13 +94,38 @@ func (s *spool) collectLateTail(now clock.Instant, r *membership.Remote) bool {
 		o.env.Logger.Warn("a replica holds records that this relay had lost", "replica", r.ID, "bytes", r.Report.End-start)
 		s.beginFetch(now, r, start)
 	}
-	o.roster.ContinueFetch(now, r, s.log.Synced()+membership.FetchWindow >= s.log.End())
+	s.log.RefreshFreeSpace(now)
+	o.roster.ContinueFetch(now, r, s.log.Synced()+membership.FetchWindow >= s.log.End() && !s.lacksSpaceFor(r))
 	o.timer.ScheduleRun(now.Add(spoolPollInterval))
 	if r.Fetch == nil || r.IsFetching() || !s.isSynced() {
 		return false
 	}
 	// Unless commits are waiting for it, the replica keeps the tail until the spool is empty.
 	return s.isEmpty() || !o.roster.HasRemote((*membership.Remote).IsResponsive)
+}
+
+// lacksSpaceFor reports whether the fetch of r's late tail waits for disk space. It never does while commits wait for r.
+func (s *spool) lacksSpaceFor(r *membership.Remote) bool {
+	if !r.IsFetching() || !s.owner.roster.HasRemote((*membership.Remote).IsResponsive) {
+		return false
+	}
+	start, found := findLateTail(s.owner.roster.GetCurrent(), r.Report.Extent)
+	return found && int64(r.Report.End-start)-int64(s.log.End()) > max(0, s.log.GetFreeBytes()-s.owner.env.Limits.MinFreeBytes)
+}
+
+func (s *spool) isReceivingFrom(r *membership.Remote) bool {
+	return r.IsFetching() && !s.lacksSpaceFor(r)
+}
+
+// describeShortage returns "" unless late records wait for disk space.
+func (s *spool) describeShortage() string {
+	if r := s.owner.roster.FindRemoteFunc(s.lacksSpaceFor); r != nil {
+		return fmt.Sprintf("replica %v holds lost records that do not fit the disk; they are fetched once there is space", r.Member)
+	}
+	if s.next < s.log.End() && !s.owner.log.HasFreeSpace() {
+		return fmt.Sprintf("lost records take %d bytes of the disk until they are merged, which needs more disk space or a higher max_log_bytes", s.log.AllocatedBytes())
+	}
+	return ""
 }
 
 // recordDataLoss records that a late tail has turned up, which ends in lastTerm and which no VoidTerm follows.
@@ -106,9 +159,13 @@ func (s *spool) beginFetch(now clock.Instant, r *membership.Remote, start store.
 }
 
 func (s *spool) appendEntry(now clock.Instant, flaggedPosition uint64, sealed []byte) {
-	if !sealedlog.ParseHeader(sealed).IsMarker() {
-		s.log.Append(append(binary.AppendUvarint(nil, flaggedPosition), sealed...))
-		s.log.ScheduleSync(now)
+	if sealedlog.ParseHeader(sealed).IsMarker() || !s.addKey(flaggedPosition, sealed) {
+		return
+	}
+	s.log.Append(append(binary.AppendUvarint(nil, flaggedPosition), sealed...))
+	s.log.ScheduleSync(now)
+	if flaggedPosition&flagPrecedesTail != 0 { // after an interrupted fetch, records were handled without it
+		s.next = 0
 	}
 }
 
@@ -132,7 +189,7 @@ func (s *spool) drainRecords(now clock.Instant) {
 			o.config.LateTails.PreviewLateRecord(generation, origin, record)
 		}
 	}
-	isPreviewed := now >= s.dueAt && s.previewed == s.log.End() && !o.roster.HasRemote((*membership.Remote).IsFetching)
+	isPreviewed := now >= s.dueAt && s.previewed == s.log.End() && !o.roster.HasRemote(s.isReceivingFrom)
 	for limit := s.next + membership.FetchWindow; isPreviewed && o.pipeline.HasFreeSpace() && s.canRead(s.next, limit); {
 		handled, generation, precedesTail := s.readBundle(&s.next)
 		if precedesTail {
@@ -149,7 +206,7 @@ func (s *spool) drainRecords(now clock.Instant) {
 		return
 	}
 	s.log.Reset(0)
-	s.previewed, s.next, s.dueAt = 0, 0, 0
+	s.previewed, s.next, s.dueAt, s.keys = 0, 0, 0, map[spoolKey]struct{}{}
 	o.env.Logger.Info("merged the late records into the log")
 }
 
@@ -167,8 +224,7 @@ func (s *spool) readBundle(position *store.Position) (opened *commit.Bundle, gen
 		return &commit.Bundle{}, 0, false
 	}
 	*position = position.Next(entry)
-	reader := wire.NewReader(entry)
-	flaggedOrigin, sealed := reader.Uvarint(), reader.Rest()
+	flaggedOrigin, sealed := decodeSpoolEntry(entry)
 	header := sealedlog.ParseHeader(sealed)
 	if header.IsMarker() { // a control entry of version 0.2
 		return &commit.Bundle{}, 0, false

@@ -78,7 +78,7 @@ func (o *owner) openFiles() (err error) {
 	if o.log, err = sealedlog.Open(sealedlog.OwnLogName, options); err != nil {
 		return err
 	}
-	if o.spool.log, err = store.Open(spoolName, options, func(store.Position, []byte) {}); err != nil {
+	if err := o.spool.openLog(options); err != nil {
 		return err
 	}
 	if err := o.pipeline.AttachLog(o.log); err != nil {

@@ -146,6 +146,9 @@ func (o *owner) listWarnings() (warnings []string) {
 	if _, count := o.placer.DescribeSpace(); count > 0 {
 		warnings = append(warnings, fmt.Sprintf("a replica is needed, and peers have answered %d times that they have no space for a log of %d bytes", count, o.log.End()-o.log.Start()))
 	}
+	if shortage := o.spool.describeShortage(); shortage != "" {
+		warnings = append(warnings, shortage)
+	}
 	return warnings
 }
 
