@@ -110,7 +110,7 @@ func (l *Salvager) markSurvivors(now clock.Instant, owner *core.Account) {
 // isMergeable reports whether event is a received message, a pending send, a receipt or a cancellation.
 func isMergeable(event *record.Event) bool {
 	isPendingSend := event.Type == record.TypeSent && event.Roles&record.RoleState != 0 && event.Outcome == record.OutcomePending
-	return isPendingSend || event.Type == record.TypeMessage || isReceipt(event) || isCancellation(event)
+	return isPendingSend || event.Type == record.TypeMessage || salvage.IsReceipt(event) || isCancellation(event)
 }
 
 // mergeTransferred takes a record from a former home of owner, which is this log unless isFromOtherLog.
@@ -144,7 +144,7 @@ func (l *Salvager) mergeEvent(now clock.Instant, owner *core.Account, event *rec
 	switch stamp := event.Stamp; {
 	case isCancellation(event):
 		l.sender.MergeCancellation(now, owner, event)
-	case isReceipt(event):
+	case salvage.IsReceipt(event):
 		l.sender.MergeReceipt(now, owner, event.ID)
 	case !holdsEvent(owner, stamp) && !owner.IsMerged(stamp):
 		if event.Type == record.TypeSent {
@@ -203,10 +203,6 @@ func (l *Salvager) voidAllTokens(now clock.Instant) {
 		owner.NotifyWatchers()
 	}
 	l.Logger.Warn(`all tokens are void after a data loss; "hypermesh account token reissue --all" issues new ones`, "generation", l.State.VoidGeneration())
-}
-
-func isReceipt(event *record.Event) bool {
-	return event.Type == record.TypeDelivered || event.Type == record.TypeSettled && event.Outcome == record.OutcomeYes
 }
 
 func isCancellation(event *record.Event) bool {

@@ -45,7 +45,12 @@ func (l *Salvager) HandleRecord(now clock.Instant, late *record.Record, origin r
 		return
 	}
 	for late.Event = range event.SplitDeliveries() {
-		l.handleSelfContainedRecord(now, late, origin)
+		// A recipient forgets a delivered message, so its settlement must not begin before the receipt is merged.
+		receipt := l.getSummary(late.Account).FindReceipt(&late.Event, origin)
+		if l.handleSelfContainedRecord(now, late, origin); receipt != nil {
+			receipt.Account = late.Account
+			l.handleSelfContainedRecord(now, receipt, record.Origin{Generation: origin.Generation, Position: origin.Position + 1})
+		}
 	}
 }
 

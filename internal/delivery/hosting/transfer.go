@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/epoch"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	maxTransferBytes    = 24 << 10 // of the records in one request; above the size of any one
+	maxTransferBytes    = 24 << 10 // of the records in one request; above the size of any one, and exceeded only by one receipt
 	maxTransfersPerStep = 16
 	transferStepPause   = 20 * time.Millisecond
 	minTransferInterval = 500 * time.Millisecond // doubles with each attempt
@@ -75,16 +76,22 @@ func (f *transferAgent) sendDueTransfers(now clock.Instant) {
 	}
 }
 
-// listNextRecords returns the records of one request, and the index that follows them.
+// listNextRecords returns the records of one request, and the index that follows them. A send stays with its receipt.
 func listNextRecords(a *core.Account) (records [][]byte, endIndex uint64) {
 	byteCount := 0
 	for _, stored := range a.PendingTransfers() {
-		if byteCount += len(stored.Content) + binary.MaxVarintLen16; byteCount > maxTransferBytes && len(records) > 0 {
+		if byteCount += len(stored.Content) + binary.MaxVarintLen16; byteCount > maxTransferBytes && len(records) > 0 && !isReceiptOf(stored.Content, records[len(records)-1]) {
 			break
 		}
 		records, endIndex = append(records, []byte(stored.Content)), stored.Index+1
 	}
 	return records, endIndex
+}
+
+func isReceiptOf(encoded string, encodedSend []byte) bool {
+	var receipt, sent record.Record
+	return receipt.Decode([]byte(encoded)) == nil && sent.Decode(encodedSend) == nil &&
+		salvage.IsReceipt(&receipt.Event) && sent.Event.Type == record.TypeSent && sent.Event.ID == receipt.Event.ID
 }
 
 func (f *transferAgent) transferRecords(now clock.Instant, owner *core.Account) {

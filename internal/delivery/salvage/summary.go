@@ -21,6 +21,7 @@ type Summary struct {
 	Deletions []record.Deletion                             // in the order of their origins
 
 	tokenOrigins     map[message.TokenHash]record.Origin // of the latest record of each of Tokens
+	receiptOrigins   map[message.ID]record.Origin        // of the latest receipt of each message
 	successions      map[identity.Lineage]succession
 	latestRecreation record.Origin // of the deletion that precedes it; see NoteRecreations
 
@@ -38,7 +39,7 @@ func NewSummary() *Summary {
 	return &Summary{
 		freed: map[protocol.Incarnation]uint64{}, discarded: map[protocol.Sequence]bool{}, Tokens: map[message.TokenHash]record.TokenStatus{},
 		Lineages: map[identity.Lineage]Lineage{}, Latest: map[state.QuarantineSubject]record.Quarantine{}, successions: map[identity.Lineage]succession{},
-		tokenOrigins: map[message.TokenHash]record.Origin{},
+		tokenOrigins: map[message.TokenHash]record.Origin{}, receiptOrigins: map[message.ID]record.Origin{},
 	}
 }
 
@@ -52,6 +53,8 @@ func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []by
 		s.addCredentials(late.Home, late.Credentials, origin)
 	case late.Kind == record.KindMoveState:
 		s.addDeletion(late.MoveState.Deletion)
+	case late.Kind == record.KindEvent && IsReceipt(&late.Event) && s.receiptOrigins[late.Event.ID].Compare(origin) < 0:
+		s.receiptOrigins[late.Event.ID] = origin
 	case late.Kind == record.KindDiscard:
 		s.discarded[late.Stamp] = true
 	case late.Kind == record.KindQuarantine: // of an earlier loss
@@ -118,6 +121,19 @@ func (s *Summary) GetTokenOrigin(hash message.TokenHash) record.Origin { return 
 // IsAcknowledged reports whether event is a message that every token had acknowledged.
 func (s *Summary) IsAcknowledged(event *record.Event) bool {
 	return event.Type == record.TypeMessage && event.Stamp.Counter <= s.freed[event.Stamp.Incarnation]
+}
+
+// IsReceipt reports whether event says that a sent message has arrived.
+func IsReceipt(event *record.Event) bool {
+	return event.Type == record.TypeDelivered || event.Type == record.TypeSettled && event.Outcome == record.OutcomeYes
+}
+
+// FindReceipt returns the receipt that follows event if that is a send at origin, or nil.
+func (s *Summary) FindReceipt(event *record.Event, origin record.Origin) *record.Record {
+	if event.Type != record.TypeSent || origin.Compare(s.receiptOrigins[event.ID]) >= 0 {
+		return nil
+	}
+	return &record.Record{Kind: record.KindEvent, Event: record.Event{Type: record.TypeDelivered, Outcome: record.OutcomeYes, Descriptor: event.Descriptor, Peer: event.Peer}}
 }
 
 // IsDiscarded reports whether event is a message that a record of record.KindDiscard has removed.

@@ -328,3 +328,68 @@ func TestRebalanceInTheEpochOfALossKeepsValidAndVoidTokens(t *testing.T) {
 		}
 	})
 }
+
+func TestMovedAccountSettlesLateSendsByTheirReceipts(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		owner, recipient, loss := startBeforeLoss(mesh)
+		var sent []client.SendResult
+		for range 3 {
+			sent = append(sent, owner.SendAll(slices.Repeat([]client.Message{{To: recipient.Handle, Body: strings.Repeat("x", 2000)}}, 50)...)...)
+			owner.WaitForState(sent[len(sent)-1].ID, client.StateDelivered)
+		}
+		replicas := loss.acceptLoss()
+		owner.ReissueToken()
+		owner.Move(recipient.Home)
+		loss.returnTail(replicas)
+		reissueVoidTokens(owner)
+		for index, saved := range sent {
+			if status := owner.GetMessageStatus(saved.ID); status.State != client.StateDelivered {
+				t.Fatalf("message %d has the status %+v, expected delivered", index, status)
+			}
+		}
+	})
+}
+
+// loseLargeTail returns the replicas of a lost tail of about 12 MB, of which only the message "late" is unread.
+func loseLargeTail(mesh *relaytest.Mesh) (owner, sender *relaytest.Account, replicas []*relaytest.Relay) {
+	relays, users := mesh.Start(8, "delivery.compaction_slack_bytes=1073741824", "replica.max_segment_bytes=1048576", "replica.min_free_bytes=4194304")
+	relays[1].SetLimits("replica.max_held_logs=0") // so that no copy that it deletes frees space
+	loss := prepareLogLoss(mesh, relays[1])
+	owner, sender = users[1], users[mesh.FindNonReplica(relays[1]).Index]
+	relaytest.FillMailbox(sender, owner, 750)
+	owner.AcknowledgeEvents()
+	sender.Deliver(owner, "late")
+	replicas = loss.acceptLoss()
+	owner.ReissueToken()
+	return owner, sender, replicas
+}
+
+func TestLateTailTakesTheSpaceOfOneCopy(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		owner, sender, replicas := loseLargeTail(mesh)
+		owner.Home.Data.SetFreeBytes(24 << 20)
+		for _, replica := range replicas {
+			replica.Start()
+		}
+		relaytest.WaitUntil("the fetch has begun", func() bool { return strings.Contains(owner.Home.ReadLog(), "had lost") })
+		time.Sleep(5 * time.Second)
+		owner.Home.Restart()
+		owner.WaitForBodiesWithin(2*time.Minute, "late")
+		owner.Deliver(sender, "after the merge")
+	})
+}
+
+func TestLateTailThatDoesNotFitStaysOnItsReplicas(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		owner, sender, replicas := loseLargeTail(mesh)
+		owner.Home.Data.SetFreeBytes(12 << 20)
+		for _, replica := range replicas {
+			replica.Start()
+		}
+		time.Sleep(2 * time.Minute)
+		owner.Deliver(sender, "while the tail waits")
+		expectStatusText(owner.Home, "do not fit the disk", true)
+		owner.Home.Data.SetFreeBytes(1 << 30)
+		owner.WaitForBodiesWithin(2*time.Minute, "late")
+	})
+}
