@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -92,10 +93,20 @@ func newAccountImportCommand(connection *connectionFlags) *cobra.Command {
 			}
 			account, err := importAccount(command, admin, arguments[0])
 			return printOutcome(command, account, err, func(output io.Writer, account client.HostedAccount) {
-				fmt.Fprintf(output, "This relay now hosts account %q. Its tokens and cursors remain valid.\n", account.Account)
+				fmt.Fprintf(output, "This relay now hosts account %q. %s\n", account.Account, describeImportedTokens(command.Context(), admin, account.ID))
 			})
 		},
 	}
+}
+
+func describeImportedTokens(ctx context.Context, admin *client.Admin, id string) string {
+	switch tokens, err := admin.ListTokens(ctx, id); {
+	case err != nil:
+		return `Check with "account token list" whether its tokens are void.`
+	case slices.ContainsFunc(tokens, func(token client.Token) bool { return token.Void }):
+		return `It has void tokens, which a missing record may have revoked; "account token reissue" replaces them.`
+	}
+	return "Its tokens and cursors remain valid."
 }
 
 func importAccount(command *cobra.Command, admin *client.Admin, path string) (client.HostedAccount, error) {

@@ -6,7 +6,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
-	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -46,7 +45,7 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 	switch isUncertain := !isID && !s.Epochs.IsHandleCurrent(handle); {
 	case isUncertain && opensOtherAccount:
 		return message.Session{}, message.ErrOutdatedHandle
-	case isUncertain && (s.FindAccount(id).FindDestination() != 0 || s.hasUnreplayedShard()):
+	case isUncertain && (hosting.FindClientDestination(s.FindAccount(id)) != 0 || s.hasUnreplayedShard()):
 		// The token may have left with its account, or be in the log of a shard that has not started.
 		return message.Session{}, core.ErrOutdatedEpoch
 	case isUncertain:
@@ -121,7 +120,7 @@ func (s *sessions) refuseAccount(id identity.AccountID, refusal *message.Refusal
 	if s.isOnOtherShard != nil && s.isOnOtherShard(id) {
 		return errOtherShard
 	}
-	if owner := s.FindAccount(id); owner.FindDestination() != 0 {
+	if owner := s.FindAccount(id); hosting.FindClientDestination(owner) != 0 {
 		return newMovedError(owner)
 	}
 	return refusal
@@ -173,14 +172,14 @@ func (s *sessions) CheckUnrestricted(session message.Session) error {
 
 // newMovedError is temporary after an adoption, because the API forwards the request's repetition.
 func newMovedError(owner *core.Account) *message.Refusal {
-	destination := owner.FindDestination()
+	destination := hosting.FindClientDestination(owner)
 	refusal := message.Refuse(message.CodeForbidden, "this relay is not the home of the account any more: it has moved to relay %s", destination)
 	if refusal.MovedTo = destination; owner.MoveState().Destination.Relay == destination {
 		refusal.NewHome = owner.MoveState().Destination
 	}
 	if refusal.NewHome.IsAdoption {
 		refusal.Code, refusal.RetryAfter, refusal.Detail = message.CodeNotReady, adoptionRetryDelay, "the account is moving to another machine of this operator; repeat the request"
-		refusal.CanForward = owner.Home().Phase == record.PhaseDiscarded || hosting.IsImportConfirmed(owner)
+		refusal.CanForward = len(owner.Keys()) == 0 || hosting.IsImportConfirmed(owner)
 	}
 	return refusal
 }

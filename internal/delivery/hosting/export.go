@@ -83,7 +83,7 @@ func (m *Mover) Promote(now clock.Instant) {
 }
 
 func (m *Mover) updateAdopter(owner *core.Account) {
-	if destination := owner.MoveState().Destination; destination.IsAdoption && destination.Relay == owner.FindDestination() {
+	if destination := owner.MoveState().Destination; destination.IsAdoption && destination.Relay == FindClientDestination(owner) {
 		m.adopter = destination
 	}
 }

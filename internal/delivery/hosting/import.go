@@ -32,6 +32,7 @@ func (m *Mover) BeginImport(now clock.Instant, id identity.AccountID, export mes
 	m.accounts.clearHistory(now, owner)                    // the export has the account's own
 	m.accounts.discardAccount(now, owner, editHome(owner)) // the export lists every valid token
 	m.accounts.withholdFormerCreation(now, owner, export.Lineage)
+	m.keepDestination(now, owner)
 	importing := editHome(owner)
 	if export.Lineage != importing.Lineage {
 		importing.beginLineage(export.Lineage, export.MoveCounter)
@@ -40,6 +41,22 @@ func (m *Mover) BeginImport(now clock.Instant, id identity.AccountID, export mes
 	m.accounts.setPhase(now, owner, importing, record.PhaseImporting)
 	getMoveState(owner).progress = &moveProgress{}
 	return nil
+}
+
+// keepDestination lets the log direct clients to the account's present home until the import has finished, which it may never do.
+func (m *Mover) keepDestination(now clock.Instant, owner *core.Account) {
+	if kept := owner.MoveState(); owner.Home().Phase != record.PhaseImporting && kept.Destination.Relay != owner.FindDestination() {
+		kept.Destination = message.Destination{Relay: owner.FindDestination()}
+		m.accounts.setMoveState(now, owner, kept)
+	}
+}
+
+// FindClientDestination returns the relay to which the clients of an account, which may be nil, are directed, or 0.
+func FindClientDestination(a *core.Account) identity.RelayTag {
+	if a != nil && a.Home().Phase == record.PhaseImporting {
+		return a.MoveState().Destination.Relay
+	}
+	return a.FindDestination()
 }
 
 // BeginLocalImport is BeginImport for an export of another shard, whose restriction replaces that of an earlier stay.

@@ -23,7 +23,8 @@ type MoveState struct {
 	ConfirmedMoveCounter uint32
 	// ExportEpoch is the epoch that was active when the latest export retired the account, or 0. No import precedes that epoch.
 	ExportEpoch uint64
-	// Destination is from the latest export that named URLs. It applies while the account's destination is its Relay.
+	// Destination is from the latest export that named URLs. It applies while the account's destination is its Relay. During an
+	// import, Relay is the destination from before it.
 	Destination message.Destination
 	// Deletion is the latest one of the account, in this log or in a late tail.
 	Deletion Deletion

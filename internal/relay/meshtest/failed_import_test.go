@@ -3,6 +3,8 @@ package meshtest
 // Invariant: an import that fails, is repeated or is cancelled loses nothing, and blocks no later command.
 
 import (
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -169,5 +171,39 @@ func TestOwnerRepeatsTheExportOfAKeyThatIsNotListedYet(t *testing.T) {
 		account := relays[1].CreateAccount("user1")
 		leaveAsOwner(t, account, relays[2])
 		leaveAsOwner(t, account, relays[2])
+	})
+}
+
+func TestFormerHomeNamesTheDestinationAfterAFailedReturn(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		account, formerHome := users[1], relays[1]
+		account.Move(relays[2])
+		expected := account.At(formerHome).ExpectReadRefusal(client.CodeForbidden).MovedTo
+		export := account.Export(formerHome)
+		failImport(formerHome, export[:len(export)-20])
+		failImport(formerHome, export[:len(export)-20])
+		cancelMove(account)
+		for range 2 {
+			if actual := account.At(formerHome).ExpectReadRefusal(client.CodeForbidden).MovedTo; actual != expected {
+				t.Errorf("moved_to is %q, expected %q", actual, expected)
+			}
+			formerHome.Restart()
+		}
+	})
+}
+
+func TestImportSaysWhetherTheTokensAreVoid(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"forced redirect": true, "plain move": false}, func(t *testing.T, mesh *relaytest.Mesh, isForced bool) {
+		relays, users := mesh.Start(4)
+		if isForced {
+			users[1].Export(relays[3])
+		}
+		path, export := mesh.GetPath("account.export"), relaytest.Must(users[1].TryExport(client.Move{To: relays[2].GetID(), Redirect: isForced, Force: isForced}))
+		relaytest.Check(os.WriteFile(path, export, 0o600))
+		output := relaytest.Must(relays[2].RunCommand("account", "import", path))
+		if strings.Contains(output, "token reissue") != isForced || strings.Contains(output, "remain valid") == isForced {
+			t.Errorf("the output is %q, expected void tokens to be %t", output, isForced)
+		}
 	})
 }
