@@ -20,6 +20,8 @@ type QuarantinedAccount struct {
 	Disallowed  []string     `json:"disallowed,omitzero"`
 	Preferences *Preferences `json:"preferences,omitzero"`
 	Restriction *Restriction `json:"restriction,omitzero"`
+	// OperatorBlocked is set if the operator's block list gained (true) or lost (false) this account, which any relay may host.
+	OperatorBlocked *bool `json:"operator_blocked,omitzero"`
 }
 
 // QuarantineList is the response body that lists the quarantine.

@@ -122,7 +122,7 @@ func (set *shardSet) discardSupersededCopies(id identity.AccountID) {
 	copies := set.listCopies(id)
 	for _, outdated := range copies[1:] {
 		if newest := copies[0]; !newest.IsRetired && len(newest.Keys) > 0 && outdated.rank == rankSuperseded {
-			hasLoss := readValue(newest.shard, func(n *node.Node) bool { return n.Log.DataLossGeneration() > 0 })
+			hasLoss := newest.shard.hasDataLoss()
 			outdated.shard.runStep(func(now clock.Instant, n *node.Node) { n.Delivery.Moves.HandOverToSibling(now, id, hasLoss) })
 		}
 	}

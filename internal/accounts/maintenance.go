@@ -25,7 +25,7 @@ func (c *Coordinator) runMaintenance(t *Task) {
 		c.registry.applyEntries()
 		storeError := c.reconciler.reconcileOutdatedAccounts(t)
 		hasAllShards, growthError := c.registry.addMissingShards(t)
-		c.shards.copyOperatorBlocks()
+		c.shards.copyOperatorBlocks(t)
 		hasMoves, moveError := c.rebalancer.moveAccounts(t)
 		switch err := errors.Join(storeError, growthError, moveError); {
 		case err != nil:

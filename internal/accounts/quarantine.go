@@ -27,6 +27,13 @@ func (c *Coordinator) ListQuarantine(t *Task) (listed []hosting.Quarantined, err
 // ApplyQuarantine makes the quarantined changes of account.
 func (c *Coordinator) ApplyQuarantine(t *Task, account string) error {
 	return c.resolveQuarantine(t, account, func(s *shard, id identity.AccountID) error {
+		if isBlocked := readValue(s, func(n *node.Node) *bool { return n.Delivery.Salvage.FindOperatorBlock(id) }); isBlocked != nil {
+			if err := c.shards.changeOperatorBlocks(t, func(now clock.Instant, n *node.Node, done func(error)) {
+				n.Delivery.OperatorBlocks.SetIDBlocked(now, id, *isBlocked, done)
+			}); err != nil || !s.hasQuarantine(id) {
+				return err
+			}
+		}
 		home, changes := c.shards.readSiblingChanges(s, id)
 		if changes == nil {
 			return s.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) { n.ApplyQuarantine(now, id, done) })
@@ -38,6 +45,10 @@ func (c *Coordinator) ApplyQuarantine(t *Task, account string) error {
 			n.Delivery.Salvage.ResolveSiblingChanges(now, id, changes, done)
 		})
 	})
+}
+
+func (s *shard) hasQuarantine(id identity.AccountID) bool {
+	return readValue(s, func(n *node.Node) bool { return n.Delivery.Salvage.HasQuarantine(id) })
 }
 
 // readSiblingChanges returns the quarantined changes of source and the shard whose copy of the account they apply to. changes
@@ -91,7 +102,7 @@ func (c *Coordinator) resolveQuarantine(t *Task, account string, resolve func(*s
 	}
 	var isResolved bool
 	for _, current := range slices.Backward(c.shards.listCopies(id)) {
-		if !readValue(current.shard, func(n *node.Node) bool { return n.Delivery.Salvage.HasQuarantine(id) }) {
+		if !current.shard.hasQuarantine(id) {
 			continue
 		}
 		if err := resolve(current.shard, id); err != nil {

@@ -1893,6 +1893,7 @@ components:
               keys: {type: boolean, description: 'The account was created, imported or taken back.'}
               deleted: {type: boolean}
               moved_to: {type: string}
+              operator_blocked: {type: boolean, description: "Present if the operator's block list gained (true) or lost (false) this account, which any relay may host."}
               withheld: {type: integer, description: 'The number of messages of an earlier creation, whose owner may be another.'}
               blocked: {type: array, items: {type: string}}
               unblocked: {type: array, items: {type: string}}

@@ -121,6 +121,9 @@ func describeQuarantined(account client.QuarantinedAccount) (changes []string) {
 	if restriction := account.Restriction; restriction != nil {
 		changes = append(changes, fmt.Sprintf("suspended %t, messages per hour %d", restriction.Suspended, restriction.MessagesPerHour))
 	}
+	if isBlocked := account.OperatorBlocked; isBlocked != nil {
+		changes = append(changes, fmt.Sprintf("blocked by the operator %t", *isBlocked))
+	}
 	if account.Deleted {
 		changes = append(changes, "deleted")
 	}

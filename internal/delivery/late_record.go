@@ -32,6 +32,8 @@ func (e *Engine) PreviewLateRecord(generation uint64, position store.Position, d
 	case late.Decode(data) != nil: // HandleLateRecord reports the error
 	case late.Kind == record.KindContent:
 		e.Salvage.PreviewContent(late.Content)
+	case late.Kind == record.KindOperatorBlocks && !e.OperatorBlocks.isCopy:
+		e.Salvage.PreviewOperatorBlocks(late.OperatorBlocks, record.Origin{Generation: generation, Position: uint64(position)})
 	case late.Account != identity.AccountID{}:
 		e.Salvage.PreviewRecord(&late, record.Origin{Generation: generation, Position: uint64(position)}, data)
 	}
@@ -50,6 +52,8 @@ func (e *Engine) HandleLateRecord(now clock.Instant, generation uint64, position
 	switch {
 	case late.Kind == record.KindShard:
 		e.mergeShardEntry(now, late.ShardIndex, late.ShardMembership)
+	case late.Kind == record.KindOperatorBlocks && !e.OperatorBlocks.isCopy:
+		e.Salvage.HandleOperatorBlocks(now, record.Origin{Generation: generation, Position: uint64(position)})
 	case late.Account != identity.AccountID{}:
 		e.Salvage.HandleRecord(now, &late, record.Origin{Generation: generation, Position: uint64(position)})
 	}

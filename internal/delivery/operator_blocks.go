@@ -5,13 +5,18 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // OperatorBlocks is the list of senders whose messages fail as "blocked" for every account of one log.
-type OperatorBlocks struct{ settings *settings }
+type OperatorBlocks struct {
+	settings *settings
+	salvager *hosting.Salvager
+	isCopy   bool // see core.Dependencies.HasCopiedBlocks
+}
 
 // ListIDs returns a copy of the list, which is sorted. It may be uncommitted.
 func (b OperatorBlocks) ListIDs() ([]identity.AccountID, error) {
@@ -32,31 +37,45 @@ func (b OperatorBlocks) SetBlocked(now clock.Instant, name string, isBlocked boo
 		done(core.ErrRecovering)
 		return
 	}
-	sender, err := b.settings.resolvePeer(now, name)
-	changed := b.settings.State.OperatorBlocks().WithMembership(sender, isBlocked)
-	switch {
-	case err != nil:
+	if sender, err := b.settings.resolvePeer(now, name); err != nil {
 		done(err)
-	case len(changed) > record.MaxOperatorBlocks:
+	} else {
+		b.SetIDBlocked(now, sender, isBlocked, done)
+	}
+}
+
+// SetIDBlocked is SetBlocked for an account that no epoch need list. It must not be called before Promote.
+func (b OperatorBlocks) SetIDBlocked(now clock.Instant, sender identity.AccountID, isBlocked bool, done func(error)) {
+	changed := b.settings.State.OperatorBlocks().WithMembership(sender, isBlocked)
+	if len(changed) > record.MaxOperatorBlocks {
 		done(message.Refuse(message.CodeConflict, "the operator's block list already has the limit of %d accounts", record.MaxOperatorBlocks))
-	default:
-		b.Replace(now, changed, done)
+	} else if err := b.appendList(now, changed); err != nil {
+		done(err)
+	} else {
+		b.salvager.RecordOperatorChoice(now, sender)
+		b.settings.events.AwaitCommit(now, core.Completion{Done: done})
 	}
 }
 
 // Replace takes a result of ListIDs of another log, and calls done once this log has committed it.
 func (b OperatorBlocks) Replace(now clock.Instant, ids []identity.AccountID, done func(error)) {
+	if err := b.appendList(now, ids); err != nil {
+		done(err)
+		return
+	}
+	b.settings.events.AwaitCommit(now, core.Completion{Done: done})
+}
+
+func (b OperatorBlocks) appendList(now clock.Instant, ids []identity.AccountID) error {
 	s := b.settings
 	if !s.IsPromoted() {
-		done(core.ErrRecovering)
-		return
+		return core.ErrRecovering
 	}
 	if !slices.Equal(ids, s.State.OperatorBlocks()) {
 		if err := s.storage.CheckSettingSpace(); err != nil {
-			done(err)
-			return
+			return err
 		}
 		s.events.AppendRecord(now, &record.Record{Kind: record.KindOperatorBlocks, OperatorBlocks: ids}, true)
 	}
-	s.events.AwaitCommit(now, core.Completion{Done: done})
+	return nil
 }

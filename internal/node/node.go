@@ -256,6 +256,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config, sender forward.Se
 		Epochs: deliveryHost{n}, Admission: deliveryHost{n},
 		GetDateRange:     func(now clock.Instant) (time.Time, time.Time) { return n.Clock.GetRange(now) }, // a Standby has no Clock yet
 		IsOnOtherShard:   config.IsOnOtherShard,
+		HasCopiedBlocks:  config.ShardIndex > 0,
 		WakeDevice:       config.WakeDevice,
 		GetRecordVersion: config.GetRecordVersion,
 	})

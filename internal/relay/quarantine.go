@@ -34,7 +34,7 @@ func (s *shard) addLossRemains(status *client.RelayStatus) (problems []problem.P
 func convertQuarantined(listed hosting.Quarantined) client.QuarantinedAccount {
 	converted := client.QuarantinedAccount{
 		Account: listed.Name, ID: listed.Account.String(), Keys: listed.HasKeys, Deleted: listed.IsDeleted, Blocked: listed.Blocked, Unblocked: listed.Unblocked,
-		Allowed: listed.Allowed, Disallowed: listed.Disallowed, Withheld: listed.WithheldCount,
+		Allowed: listed.Allowed, Disallowed: listed.Disallowed, Withheld: listed.WithheldCount, OperatorBlocked: listed.IsBlockedByOperator,
 	}
 	if listed.MovedTo != 0 {
 		converted.MovedTo = listed.MovedTo.String()

@@ -34,6 +34,8 @@ type Dependencies struct {
 	// IsOnOtherShard, if set, reports whether another Engine of the relay hosts an account, or may be about
 	// to. A client that this Engine cannot serve then gets a temporary refusal.
 	IsOnOtherShard func(identity.AccountID) bool
+	// HasCopiedBlocks says that the log of another shard decides which senders the operator blocks.
+	HasCopiedBlocks bool
 	// WakeDevice, unless it is nil, sends a push message. It must not block.
 	WakeDevice func(message.WakeUp)
 	// GetRecordVersion returns the latest version that every machine which replays Log reads. It is nil if only this one does.

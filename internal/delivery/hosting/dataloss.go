@@ -28,6 +28,7 @@ type Salvager struct {
 
 	summaries    map[identity.AccountID]*salvage.Summary
 	lateContents map[record.ContentKey][]byte
+	lateBlocks   lateOperatorBlocks
 }
 
 // ReportDataLoss tells every account, once, that the relay started without records that it may have

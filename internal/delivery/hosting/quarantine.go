@@ -44,6 +44,7 @@ type Quarantined struct {
 	Allowed, Disallowed []string
 	Preferences         *message.Preferences
 	Restriction         *message.Restriction
+	IsBlockedByOperator *bool // as a sender
 }
 
 func (q *quarantine) appendEntry(now clock.Instant, owner *core.Account, entry salvage.Entry, isPending bool) {
@@ -118,7 +119,7 @@ func (q *quarantine) ListQuarantine() iter.Seq[Quarantined] {
 
 func (q *quarantine) describePlan(owner *core.Account, plan salvage.Plan) Quarantined {
 	described := Quarantined{Account: owner.ID(), Name: q.Epochs.GetName(owner.ID()), HasKeys: len(plan.Restored) > 0, WithheldCount: salvage.CountForeignMessages(&owner.Account, plan)}
-	if plan.Ending != nil {
+	if described.IsBlockedByOperator = plan.IsBlockedByOperator; plan.Ending != nil {
 		described.IsDeleted, described.MovedTo = plan.Ending.Destination == 0, plan.Ending.Destination
 	}
 	for _, late := range plan.Settings {
@@ -187,7 +188,7 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 		q.mover.SupersedeAccount(now, id, plan.Ending.Destination)
 	}
 	q.accounts.outdated = append(q.accounts.outdated, id)
-	q.resolveEntries(now, owner, salvage.ListEntries(&owner.Account), done) // last, so that a crash leaves the rest to be repeated
+	q.resolveEntries(now, owner, listApplicableEntries(owner), done) // last, so that a crash leaves the rest to be repeated
 }
 
 func (q *quarantine) applySettings(now clock.Instant, owner *core.Account, settings []*record.Record) {
@@ -220,7 +221,7 @@ func (q *quarantine) applyRestriction(now clock.Instant, owner *core.Account, pl
 		}
 	}
 	if !salvage.HasChanges(&owner.Account) {
-		q.resolveEntries(now, owner, salvage.ListEntries(&owner.Account), done)
+		q.resolveEntries(now, owner, listApplicableEntries(owner), done)
 		return
 	}
 	done(newNotHomeError(owner.ID()))

@@ -26,7 +26,7 @@ func (l *Salvager) ReadSiblingChanges(id identity.AccountID, lineage identity.Li
 	if !l.HasQuarantine(id) || len(owner.Keys()) > 0 {
 		return nil
 	}
-	changes := &SiblingChanges{plan: salvage.MakePlan(&owner.Account), entries: salvage.ListEntries(&owner.Account)}
+	changes := &SiblingChanges{plan: salvage.MakePlan(&owner.Account), entries: listApplicableEntries(owner)}
 	hasLineage := owner.Home().Lineage == lineage || slices.ContainsFunc(changes.entries, func(entry salvage.Entry) bool {
 		return entry.Late.Kind == record.KindHome && entry.Late.Home.Lineage == lineage
 	})

@@ -16,6 +16,8 @@ type Plan struct {
 	Tokens   []message.TokenHash // of Restored
 	// Ending is the latest home if that is a deletion or a move, and the account is served once Restored is applied.
 	Ending *record.Home
+	// IsBlockedByOperator is nil unless the operator's list changes for this account as a sender.
+	IsBlockedByOperator *bool
 }
 
 // MakePlan returns what applying the account's quarantine would do.
@@ -36,6 +38,8 @@ func MakePlan(a *state.Account) (plan Plan) {
 			if isPending && (isEndedBy(a, late.Home) || late.Home.HasDestination() && len(a.Keys()) == 0) {
 				plan.Ending = &late.Home
 			}
+		case isPending && late.Kind == record.KindOperatorBlocks:
+			plan.IsBlockedByOperator = new(len(late.OperatorBlocks) > 0)
 		case entry.IsPending && late.Kind == record.KindToken:
 			plan.Tokens = append(plan.Tokens, late.Token.Hash)
 		case isPending && late.Kind == record.KindEvent:
@@ -56,7 +60,7 @@ func MakePlan(a *state.Account) (plan Plan) {
 // IsEmpty reports whether the plan changes nothing.
 func (p Plan) IsEmpty() bool {
 	hasContent := func(entry Entry) bool { return entry.Late.Event.HasContent() }
-	return len(p.Restored) == 0 && len(p.Settings) == 0 && !slices.ContainsFunc(p.Withheld, hasContent) && p.Ending == nil
+	return len(p.Restored) == 0 && len(p.Settings) == 0 && !slices.ContainsFunc(p.Withheld, hasContent) && p.Ending == nil && p.IsBlockedByOperator == nil
 }
 
 // HasChanges reports whether the account's quarantine would change it.

@@ -49,7 +49,7 @@ func WasPurgedAfter(a *state.Account, origin record.Origin) bool {
 // DiffersFrom reports whether applying late would change the account.
 func DiffersFrom(a *state.Account, late *record.Record) bool {
 	switch late.Kind {
-	case record.KindEvent:
+	case record.KindEvent, record.KindOperatorBlocks:
 		return true
 	case record.KindBlock:
 		return late.Relation != a.GetRelation(late.Peer)

@@ -117,7 +117,7 @@ func FindQuarantineSubject(late *record.Record, origin record.Origin) Quarantine
 		return QuarantineSubject(append(subject, late.Token.Hash[:]...))
 	case late.Kind == record.KindEvent: // one that is withheld
 		return QuarantineSubject(append(late.Event.Stamp.Append(subject), late.Event.ID[:]...))
-	case late.Kind == record.KindPolicy, late.Kind == record.KindReplacement: // see salvage.NewRecreationMarker
+	case late.Kind == record.KindPolicy, late.Kind == record.KindOperatorBlocks, late.Kind == record.KindReplacement: // see salvage.NewRecreationMarker
 		return QuarantineSubject(subject)
 	}
 	return ""

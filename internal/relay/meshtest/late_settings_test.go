@@ -1,9 +1,11 @@
 package meshtest
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
@@ -103,18 +105,51 @@ func TestAccountWithQuarantinedChangesDoesNotMove(t *testing.T) {
 	})
 }
 
-// This is an expected failure: the quarantine has entries only for accounts, so a late tail's list of the operator's blocks is dropped.
-func TestLateTailDropsTheOperatorsBlocks(t *testing.T) {
+func expectOperatorBlocks(ctx context.Context, home *relaytest.Relay, expected ...string) {
+	if blocked := relaytest.Must(home.Admin.ListBlocked(ctx)); !slices.Equal(blocked, expected) {
+		relaytest.Failf("the operator's list is %q, expected %q", blocked, expected)
+	}
+}
+
+func TestLateOperatorBlocksWaitInTheQuarantineAndRevertNoLaterChoice(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		relays, users := mesh.Start(8)
-		home := relays[1]
-		loss := prepareLogLoss(mesh, home)
-		relaytest.Check(home.Admin.SetBlocked(t.Context(), "user5", true))
-		relaytest.Check(users[1].API().SetBlocked(t.Context(), "user6", true))
-		loss.returnTail(loss.acceptLoss())
-		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
-		if blocked := relaytest.Must(home.Admin.ListBlocked(t.Context())); len(blocked) > 0 {
-			t.Errorf("the operator's list is %q, so the block has returned; remove the known issue", blocked)
+		relays, _ := mesh.Start(8)
+		ctx, home := t.Context(), relays[1]
+		setBlocked := func(isBlocked bool, senders ...string) {
+			for _, sender := range senders {
+				relaytest.Check(home.Admin.SetBlocked(ctx, sender, isBlocked))
+			}
 		}
+		setBlocked(true, "user2", "user3")
+		loss := prepareLogLoss(mesh, home)
+		setBlocked(true, "user4", "user5", "user6")
+		setBlocked(false, "user2")
+		replicas := loss.acceptLoss()
+		setBlocked(false, "user3", "user6")
+		setBlocked(true, "user7")
+		loss.returnTail(replicas[:1])
+		expectQuarantine(ctx, home, client.QuarantinedAccount{Account: "user2", OperatorBlocked: new(false)},
+			client.QuarantinedAccount{Account: "user4", OperatorBlocked: new(true)}, client.QuarantinedAccount{Account: "user5", OperatorBlocked: new(true)})
+		home.Restart()
+		relaytest.Retry(func() error { return home.Admin.DiscardQuarantine(ctx, "user4") })
+		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
+		expectOperatorBlocks(ctx, home, "user5", "user7")
+		loss.returnTail(replicas[1:])
+		expectQuarantine(ctx, home)
+		expectOperatorBlocks(ctx, home, "user5", "user7")
+	})
+}
+
+func TestLossOfTheFirstShardKeepsTheOperatorBlocksOfAnother(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		loss, _ := startWithShardedHome(mesh, 1)
+		ctx, home := t.Context(), loss.home
+		relaytest.Check(home.Admin.SetBlocked(ctx, "user5", true))
+		separateSecondShard(home)
+		loss.restoreWithout(home.ListHolders(0)...)
+		time.Sleep(time.Minute)
+		expectQuarantine(ctx, home, client.QuarantinedAccount{Account: "user5", OperatorBlocked: new(true)})
+		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
+		expectOperatorBlocks(ctx, home, "user5")
 	})
 }

@@ -353,10 +353,9 @@ func TestMovedAccountSettlesLateSendsByTheirReceipts(t *testing.T) {
 // loseLargeTail returns the replicas of a lost tail of about 12 MB, of which only the message "late" is unread.
 func loseLargeTail(mesh *relaytest.Mesh) (owner, sender *relaytest.Account, replicas []*relaytest.Relay) {
 	relays, users := mesh.Start(8, "delivery.compaction_slack_bytes=1073741824", "replica.max_segment_bytes=1048576", "replica.min_free_bytes=4194304")
-	relays[1].SetLimits("replica.max_held_logs=0") // so that no copy that it deletes frees space
 	loss := prepareLogLoss(mesh, relays[1])
 	owner, sender = users[1], users[mesh.FindNonReplica(relays[1]).Index]
-	relaytest.FillMailbox(sender, owner, 750)
+	relaytest.FillMailbox(owner, owner, 375) // another sender's log could have a copy here, whose deletion frees space
 	owner.AcknowledgeEvents()
 	sender.Deliver(owner, "late")
 	replicas = loss.acceptLoss()

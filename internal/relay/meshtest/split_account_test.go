@@ -114,14 +114,7 @@ func TestSupersededCopyOnAShardTakesNoMessageOfItsNeighbours(t *testing.T) {
 		loss, residents := startWithShardedHome(mesh, 3)
 		home := loss.home
 		rebalanceEvenly(residents)
-		relaytest.WaitUntil("the second shard has a replica that the first lacks", func() bool {
-			isShared := !slices.ContainsFunc(home.ListHolders(1), func(holder *relaytest.Relay) bool { return !slices.Contains(home.ListHolders(0), holder) })
-			if isShared {
-				home.ListHolders(1)[0].Kill()
-				time.Sleep(time.Minute)
-			}
-			return !isShared
-		})
+		separateSecondShard(home)
 		replicas := home.ListHolders(0)
 		for phase, step := range []func(){func() { loss.restoreWithout(replicas...) }, func() { loss.returnTail(replicas) }} {
 			step()
@@ -180,5 +173,17 @@ func TestShardThatIsAddedAgainAfterADataLossRegainsItsEarlierLog(t *testing.T) {
 			page, err := carol.ReadEvents("", client.EventMessage)
 			return err == nil && slices.ContainsFunc(page.Events, func(event client.Event) bool { return event.Body == "before" })
 		})
+	})
+}
+
+// separateSecondShard lets that shard outlast the loss of all replicas of the first.
+func separateSecondShard(home *relaytest.Relay) {
+	relaytest.WaitUntil("the second shard has a replica that the first lacks", func() bool {
+		isShared := !slices.ContainsFunc(home.ListHolders(1), func(holder *relaytest.Relay) bool { return !slices.Contains(home.ListHolders(0), holder) })
+		if isShared {
+			home.ListHolders(1)[0].Kill()
+			time.Sleep(time.Minute)
+		}
+		return !isShared
 	})
 }

@@ -1,0 +1,97 @@
+package hosting
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// Each difference between a lost list of the operator's blocks and the present one is an entry in the quarantine of that sender,
+// wherever it is hosted. The entry's record has the sender alone for a block, and an empty list for an unblocking. A choice since
+// the loss is a decided entry with a later origin, so no late list reverts it.
+
+// lateOperatorBlocks is the latest list in the late tails.
+type lateOperatorBlocks struct {
+	origin record.Origin
+	ids    state.OperatorBlocks
+}
+
+func findOperatorBlockEntry(sender *core.Account) (entry record.Quarantine, found bool) {
+	if sender == nil {
+		return entry, false
+	}
+	return sender.FindQuarantineEntry(state.FindQuarantineSubject(&record.Record{Kind: record.KindOperatorBlocks}, record.Origin{}))
+}
+
+// mergeOperatorBlock notes whether the list at origin has sender.
+func (q *quarantine) mergeOperatorBlock(now clock.Instant, sender identity.AccountID, isBlocked bool, origin record.Origin) {
+	if stored, found := findOperatorBlockEntry(q.FindAccount(sender)); found && origin.Compare(stored.Origin) <= 0 {
+		return
+	}
+	late := &record.Record{Kind: record.KindOperatorBlocks, OperatorBlocks: state.OperatorBlocks{}.WithMembership(sender, isBlocked)}
+	q.appendEntry(now, q.InternAccount(sender), salvage.Entry{Quarantine: record.Quarantine{Origin: origin}, Late: late}, isBlocked != q.State.OperatorBlocks().Contains(sender))
+}
+
+// PreviewOperatorBlocks notes a late list of the operator's blocks.
+func (l *Salvager) PreviewOperatorBlocks(ids []identity.AccountID, origin record.Origin) {
+	if l.lateBlocks.origin.Compare(origin) < 0 {
+		l.lateBlocks = lateOperatorBlocks{origin, slices.Clone(ids)}
+	}
+}
+
+// HandleOperatorBlocks quarantines the differences of the previewed list at origin, if that is the latest.
+func (l *Salvager) HandleOperatorBlocks(now clock.Instant, origin record.Origin) {
+	if origin != l.lateBlocks.origin {
+		return
+	}
+	present, late := l.State.OperatorBlocks(), l.lateBlocks.ids
+	senders := slices.DeleteFunc(slices.Concat(present, late), func(id identity.AccountID) bool { return present.Contains(id) == late.Contains(id) })
+	for _, sender := range l.ListAccounts(state.SubsetQuarantined) { // from a shorter copy
+		if stored, _ := findOperatorBlockEntry(sender); stored.IsPending {
+			senders = append(senders, sender.ID())
+		}
+	}
+	for _, sender := range senders {
+		l.mergeOperatorBlock(now, sender, late.Contains(sender), origin)
+	}
+}
+
+// QuarantineCopiedBlocks takes another shard's copy of the operator's list before it is overwritten, because it may have blocks
+// that this log has lost. If isIntact, it is later than any late tail's.
+func (q *quarantine) QuarantineCopiedBlocks(now clock.Instant, copied []identity.AccountID, isIntact bool) {
+	var origin record.Origin
+	if isIntact {
+		origin.Generation = q.Log.DataLossGeneration()
+	}
+	for _, sender := range copied {
+		if q.Log.DataLossGeneration() > 0 && !q.State.OperatorBlocks().Contains(sender) {
+			q.mergeOperatorBlock(now, sender, true, origin)
+		}
+	}
+}
+
+// RecordOperatorChoice follows each command that blocks or unblocks sender, and ends its quarantined change.
+func (q *quarantine) RecordOperatorChoice(now clock.Instant, sender identity.AccountID) {
+	if _, found := findOperatorBlockEntry(q.FindAccount(sender)); found || q.Log.DataLossGeneration() > 0 {
+		q.mergeOperatorBlock(now, sender, q.State.OperatorBlocks().Contains(sender), record.Origin{Generation: q.Log.Generation(), Position: uint64(q.Log.End())})
+	}
+}
+
+// FindOperatorBlock returns whether the quarantine blocks or unblocks sender for the operator, or nil. ApplyQuarantine does not
+// apply that, because it concerns all shards.
+func (q *quarantine) FindOperatorBlock(sender identity.AccountID) (isBlocked *bool) {
+	if !q.HasQuarantine(sender) {
+		return nil
+	}
+	return salvage.MakePlan(&q.FindAccount(sender).Account).IsBlockedByOperator
+}
+
+// listApplicableEntries returns the entries of owner except that of FindOperatorBlock.
+func listApplicableEntries(owner *core.Account) []salvage.Entry {
+	return slices.DeleteFunc(salvage.ListEntries(&owner.Account), func(entry salvage.Entry) bool { return entry.Late.Kind == record.KindOperatorBlocks })
+}
