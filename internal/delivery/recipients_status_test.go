@@ -279,3 +279,16 @@ func (u *user) setBlocked(peer *user, isBlocked bool) {
 	w := u.world
 	w.check(w.await(func(done func(error)) { u.home.engine.SetBlocked(w.now, u.session, peer.handle, isBlocked, done) }))
 }
+
+func TestListThatWasSentByIDsIsRepeatedByFormerHandles(t *testing.T) {
+	w, sender, first := newPair(t, nil)
+	submission := newListSubmission("body", first, w.users[2])
+	submission.Addressees[0].To, submission.Addressees[1].To = first.account.ID.String(), w.users[2].account.ID.String()
+	saved := sender.submit(submission)
+	w.runFor(2 * time.Second)
+	index, _ := w.epochs[0].Snapshot.FindHandle(first.handle)
+	w.changeEpoch(epochtest.Change{Rename: map[graph.Index]string{index: "renamed"}})
+	repeated := sender.sendToAll("body", first, w.users[2])
+	w.check(repeated.err)
+	expectEqual(t, "ID of a repetition", repeated.ID, saved.ID)
+}

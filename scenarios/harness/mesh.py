@@ -165,10 +165,11 @@ class Relay:
 
 class Account:
     def __init__(self, relay, handle, *arguments, **options):
-        """Before the relay's first start, this needs --force, and that start a confirmation. The releases without that flag need neither."""
+        """Before the relay's first start, this needs --force, and that start a confirmation. The releases that lack either need neither."""
         command = ["account", "create", "--json", "--dir", relay.directory, *arguments]
         is_new = relay.process is None and (relay.needs_confirmation or not os.path.exists(relay.directory + "/relay.key"))
-        if is_new and "--force" in run_command("account", "create", "--help", program=options.get("program")).stdout:
+        read_help = lambda *words: run_command(*words, "--help", program=options.get("program")).stdout
+        if is_new and "--force" in read_help("account", "create") and "confirm-first-start" in read_help():
             relay.needs_confirmation, command = True, command + ["--force"]
         created = json.loads(run_command(*command, "--", handle, **options).stdout)
         self.relay, self.handle, self.token, self.created = relay, handle, created["token"], created

@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -80,21 +81,33 @@ func (s *submitter) findKeyedDelivery(sender *core.Account, id message.ID, count
 // matchListRepetition reports whether request, which has Addressees, repeats the message whose delivery at index has deliveryID.
 // recipients is nil if only their names and expected IDs match, as after a rename.
 func (s *submitter) matchListRepetition(sender *core.Account, deliveryID message.ID, index uint8, request *message.Submission) (messageID message.ID, recipients message.RecipientList, isSame bool) {
-	var accounts []identity.AccountID
-	for _, named := range request.Addressees {
-		resolved, _ := s.Epochs.ResolveName(named.To)
-		if recipient := cmp.Or(named.ExpectedID, resolved); !slices.Contains(accounts, recipient) {
-			accounts, recipients = append(accounts, recipient), append(recipients, recipient[:]...)
+	var id message.ID
+	for _, held := range slices.Backward(s.Epochs.Held) { // the names may be those of an earlier epoch
+		recipients = resolveAddressees(held.Snapshot, request)
+		id, _ = s.encodeListSubmission(sender, recipients, request)
+		messageID = protocol.FanOut{Index: index, LastIndex: uint8(len(recipients)/len(identity.AccountID{}) - 1)}.ConvertID(deliveryID)
+		if protocol.IsSameMessage(messageID, id) {
+			return messageID, recipients, true
 		}
-	}
-	id, _ := s.encodeListSubmission(sender, recipients, request)
-	messageID = protocol.FanOut{Index: index, LastIndex: uint8(len(accounts) - 1)}.ConvertID(deliveryID)
-	if protocol.IsSameMessage(messageID, id) {
-		return messageID, recipients, true
 	}
 	copy(id[:protocol.StableIDSize], messageID[:])
 	fanOut, hasSameNames := protocol.InferFanOut(id, deliveryID)
 	return id, nil, hasSameNames && fanOut.CountRecipients() <= len(request.Addressees) && countExpectedIDs(request) < len(request.Addressees)
+}
+
+// resolveAddressees returns each account that request means in snapshot once, with a zero ID for an unknown name.
+func resolveAddressees(snapshot *graph.Snapshot, request *message.Submission) (recipients message.RecipientList) {
+	var accounts []identity.AccountID
+	for _, named := range request.Addressees {
+		resolved, _ := identity.ParseAccountID(named.To)
+		if index, isListed := snapshot.FindName(named.To); isListed {
+			resolved = snapshot.ID(index)
+		}
+		if recipient := cmp.Or(named.ExpectedID, resolved); !slices.Contains(accounts, recipient) {
+			accounts, recipients = append(accounts, recipient), append(recipients, recipient[:]...)
+		}
+	}
+	return recipients
 }
 
 // answerInvalidRepetition is answerRepetition for a request whose validation returned cause. A refusal that
