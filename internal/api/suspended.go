@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,9 @@ type pairMember struct {
 	id   identity.AccountID
 	name string
 }
+
+// anyID stands for the account of a handle that the relay is too late to resolve. Any line by ID may be to that account.
+var anyID = pairMember{name: "\x00"} // no handle has that character
 
 // listPairMembers returns the members under which the account with that name can be suspended. The first is the one
 // to suspend it under. The handle counts too, because an earlier line may have preceded the epoch that lists it.
@@ -74,9 +78,15 @@ func (s *suspendedPairs) admitLine(service message.Service, request *client.Send
 // A client may take two spellings for two pairs, so Resume under one leaves the refused line's spelling suspended.
 func (s *suspendedPairs) admitPair(service message.Service, request *client.SendRequest, recipientName, expectedID string) bool {
 	spelling := hashSpelling(request.From, recipientName)
-	hashes := append(make([]uint64, 0, 13), spelling)
-	recipients := listPairMembers(service, recipientName)
-	for _, from := range listPairMembers(service, request.From) {
+	hashes := append(make([]uint64, 0, 16), spelling)
+	recipients, senders := listPairMembers(service, recipientName), listPairMembers(service, request.From)
+	_, isNamedByID := identity.ParseAccountID(recipientName)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, from := range senders {
+		if hash := hashPair(from, anyID); isNamedByID || s.spellings[hash] == spelling {
+			hashes = append(hashes, hash)
+		}
 		for _, to := range recipients {
 			hashes = append(hashes, hashPair(from, to))
 		}
@@ -84,8 +94,6 @@ func (s *suspendedPairs) admitPair(service message.Service, request *client.Send
 			hashes = append(hashes, hashPair(from, pairMember{id: id}))
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for _, hash := range hashes {
 		refusedSpelling, isSuspended := s.spellings[hash]
 		if !isSuspended {
@@ -116,6 +124,9 @@ func (s *suspendedPairs) suspendPair(service message.Service, request *client.Se
 		}
 		if _, isID := identity.ParseAccountID(name); !isID && message.HasCode(cause, message.CodeNotReady) {
 			s.addLocked(hashPair(from, recipients[2]), spelling)
+			if isUnlisted := recipients[0].name != ""; expectedID == "" && (isUnlisted || errors.Is(cause, message.ErrOutdatedHandle)) {
+				s.addLocked(hashPair(from, anyID), spelling)
+			}
 		}
 	}
 }

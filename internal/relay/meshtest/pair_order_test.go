@@ -125,7 +125,7 @@ func TestResumedStreamKeepsTheOrderOfHandleAndID(t *testing.T) {
 }
 
 func TestLineByIDDoesNotOvertakeARefusedLineByANewHandle(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.RunTable(t, map[string]bool{"with to_id": true, "without to_id": false}, func(t *testing.T, mesh *relaytest.Mesh, hasID bool) {
 		_, users := mesh.Start(4)
 		sender, recipient := users[2], users[1]
 		sender.Home.SetConditions(config.Conditions{EpochDelay: clock.Duration{Duration: 30 * time.Second}})
@@ -133,7 +133,9 @@ func TestLineByIDDoesNotOvertakeARefusedLineByANewHandle(t *testing.T) {
 		mesh.PublishEpoch(mesh.ListRunningRelays(sender.Home)...)
 		time.Sleep(12 * time.Second)
 		lines := listLines(recipient)[:2]
-		lines[0].ToID = recipient.ID
+		if hasID {
+			lines[0].ToID = recipient.ID
+		}
 		stream := relaytest.Must(sender.API().OpenSendStream(t.Context()))
 		defer stream.Close()
 		resendInOrder(stream, lines...)
