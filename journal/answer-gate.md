@@ -14,7 +14,8 @@ No final answer leaves before a commit or a barrier that began after its request
 | Answer | Waits for | On a single relay that reaches no replica |
 |---|---|---|
 | A write that has appended a record | its commit, and nothing more | 503 |
-| A read, or any other success | a barrier | passes while the lease holds |
+| Any other write | a barrier | needs a commit, so 503 |
+| A read, and a repeated or ephemeral line | a barrier | passes while the lease holds |
 | A refusal | a barrier, and the commit of the records so far, since it may follow from one | passes while the lease holds |
 | A denial of a token, cursor or message | the same | needs a commit, so 503 |
 
@@ -34,6 +35,17 @@ A group's barrier has no timeout, so there the lease decides no answer.
 A barrier alone was the first draft for denials. It is too weak: a leader's uncommitted revocation would deny a token that its successor accepts.
 
 Lines wait asynchronously, and share rounds. Blocking the pump would have delayed a WebSocket's events behind each typing indicator.
+
+## Refusing unconfirmed reads
+
+A relay that is restored with its memory and reaches no replica still serves old reads, also to revoked tokens. The remedy that was built lets a
+barrier without an answer confirm nothing, so that such a relay serves only reads that show a failure notice, as it does after a pause. It takes
+one condition in `Relay.AwaitReadBarrier`, and removes `StatePresumed`. A mesh test of the leak passed with it, but it was not kept:
+
+- The relay cannot tell that restore from any partition, so every outage of its uplink would stop all new reads of mail and history.
+- A client that reads pages until one is empty gets 503 after the notice. `TestFailureNoticeSettlementAndRetry` does that, and failed after 5 minutes.
+- `TestRelayThatMayHaveBeenRestoredWaitsForAReplica`, `TestFollowerReplacesItsOpenerOnARelayThatCannotCommit` and two mesh tests require reads at a relay that is cut off, and failed.
+- The leak would remain for every account with an unread notice.
 
 ## Cost
 

@@ -46,7 +46,7 @@ type Leases interface {
 	AwaitReadBarrier(ctx context.Context, shardIndex int) (BarrierResult, error)
 }
 
-// answerKind selects what an answer waits for. Each kind needs more than the one before.
+// answerKind selects what an answer waits for. Answers that wait together take the highest kind.
 type answerKind int
 
 const (
@@ -54,6 +54,8 @@ const (
 	ungatedAnswer answerKind = iota
 	// successAnswer shows only committed state, and waits for a barrier.
 	successAnswer
+	// writeAnswer is the success of a write that has appended no record. A later state may undo it, so StatePresumed does not suffice.
+	writeAnswer
 	// refusalAnswer may follow from an uncommitted record, and also waits for the commit of the records so far.
 	refusalAnswer
 	// denialAnswer says that the relay does not know a token, a cursor or a message. A client acts on that for good: it
@@ -117,7 +119,7 @@ func (g *gate) awaitConfirmation(ctx context.Context, kind answerKind, isExempt 
 		return nil
 	}
 	committed := make(chan error, 1)
-	if kind == successAnswer {
+	if kind < refusalAnswer {
 		committed <- nil
 	} else {
 		g.queue.shard.Do(func(now clock.Instant, service message.Service) {
@@ -129,7 +131,7 @@ func (g *gate) awaitConfirmation(ctx context.Context, kind answerKind, isExempt 
 		return err
 	case result == StateConfirmed:
 		return awaitOutcome(ctx, committed)
-	case result == StatePresumed && kind != denialAnswer, isExempt != nil && isExempt():
+	case result == StatePresumed && kind != denialAnswer && kind != writeAnswer, isExempt != nil && isExempt():
 		return nil
 	}
 	renewed := make(chan error, 1)
@@ -168,7 +170,7 @@ func (g *gate) beginWrite() uint64 { return g.writeCount.Add(1) }
 
 // confirmWrite returns nil once the success of the write with that number may leave. One that has committed a record does not wait.
 func (g *gate) confirmWrite(ctx context.Context, number uint64) error {
-	if g.committedWrite.Load() < number && g.awaitConfirmation(ctx, successAnswer, nil) != nil {
+	if g.committedWrite.Load() < number && g.awaitConfirmation(ctx, writeAnswer, nil) != nil {
 		return errUnconfirmedWrite
 	}
 	return nil

@@ -102,3 +102,15 @@ func expectNoticeOnTicketStream(ctx context.Context, account *relaytest.Account)
 		}
 	}
 }
+
+// The relay cannot tell this partition from a restore with its memory, after which the sender may be blocked.
+func TestCutOffRelayConfirmsNoWriteThatChangesNothing(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(4)
+		users[0].Deliver(users[1], "first")
+		mesh.Partition(users[1].Home)
+		relaytest.ExpectRefusal(users[1].API().SetBlocked(t.Context(), "user0", false), client.CodeUnavailable)
+		mesh.Heal()
+		relaytest.Retry(func() error { return users[1].API().SetBlocked(t.Context(), "user0", false) })
+	})
+}
