@@ -58,9 +58,10 @@ func prepareCommand(write func(*client.EventStream) error) func(context.Context,
 }
 
 var gatedRequests = map[string]gatedRequest{
-	"unblocking": {"", prepareCall(func(ctx context.Context, member *relaytest.Account) error {
-		return member.API().SetBlocked(ctx, "user1", false)
-	})},
+	"unblocking of an allowed sender": {"", func(ctx context.Context, member *relaytest.Account) func() error {
+		relaytest.Check(member.API().SetAllowed(ctx, "user1", true))
+		return func() error { return member.API().SetBlocked(ctx, "user1", false) }
+	}},
 	"existing token": {"", prepareCall(func(ctx context.Context, member *relaytest.Account) error {
 		return relaytest.GetError(member.API().PutDevice(ctx, client.HashToken(member.Token), ""))
 	})},

@@ -108,6 +108,7 @@ func TestCutOffRelayConfirmsNoWriteThatChangesNothing(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		_, users := mesh.Start(4)
 		users[0].Deliver(users[1], "first")
+		relaytest.Check(users[1].API().SetAllowed(t.Context(), "user0", true)) // so that the unblocking changes nothing
 		mesh.Partition(users[1].Home)
 		relaytest.ExpectRefusal(users[1].API().SetBlocked(t.Context(), "user0", false), client.CodeUnavailable)
 		mesh.Heal()
