@@ -67,6 +67,7 @@ type nullShard struct {
 	accounts map[identity.AccountID]*nullAccount
 	now      time.Time
 	body     []byte
+	logEnd   uint64
 }
 
 type nullAccount struct {
@@ -103,9 +104,12 @@ func (s *nullShard) Watch(session message.Session, watcher message.Watcher) erro
 	return nil
 }
 
+func (s *nullShard) GetLogEnds() (end, urgentEnd uint64) { return s.logEnd, s.logEnd }
+
 func (*nullShard) Unwatch(message.Session, message.Watcher) {}
 
 func (s *nullShard) Submit(_ clock.Instant, session message.Session, _ *message.Submission, done func(message.Saved, error)) {
+	s.logEnd++
 	done(message.Saved{Epoch: 1, Deadline: s.now}, nil)
 	sender := s.accounts[session.Account]
 	sender.unreadCount += 3
