@@ -219,6 +219,16 @@ func TestJoinWithAWrongAddressEndsWithTheCauseAndCanBeRepeated(t *testing.T) {
 	})
 }
 
+// correctAddress follows the guide for a running machine whose address has changed.
+func correctAddress(moved *relaytest.Relay) {
+	moved.Stop()
+	directory := config.Directory(moved.Keys.Path)
+	settings := relaytest.Must(directory.ReadGroup())
+	settings.Self.Address, settings.Self.URL = moved.GetGroupAddress(), moved.GetURL()
+	relaytest.Check(directory.WriteGroup(*settings))
+	moved.Start()
+}
+
 func TestReaddressedMachineNamesItsAddress(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		group, member, outsider := startGroup(mesh)
@@ -232,12 +242,7 @@ func TestReaddressedMachineNamesItsAddress(t *testing.T) {
 			t.Errorf("the problems are %q, expected one with the address and without %s", moved.GetStatus().Problems, dataLossCommand)
 		}
 		expectErrorText(relaytest.GetError(moved.RunCommand(dataLossCommand, "--yes")), "do not connect to this one")
-		moved.Stop()
-		directory := config.Directory(moved.Keys.Path)
-		settings := relaytest.Must(directory.ReadGroup())
-		settings.Self.Address, settings.Self.URL = moved.GetGroupAddress(), moved.GetURL()
-		relaytest.Check(directory.WriteGroup(*settings))
-		moved.Start()
+		correctAddress(moved)
 		group.WaitForRedundancy()
 		member.At(moved).Deliver(outsider, "second")
 	})

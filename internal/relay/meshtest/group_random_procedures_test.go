@@ -33,24 +33,43 @@ type procedureRun struct {
 	// These differ, and are drawn for each procedure. Clients and most commands use healthy.
 	healthy, subject, faulty *relaytest.Relay
 	endFault                 func() // nil without a fault
+	delayedFault             func() // begins during the next command; may be nil
 }
 
 func (r *procedureRun) pause(limit time.Duration) {
 	time.Sleep(time.Duration(r.random.Int64N(int64(limit))))
 }
 
+// beginFault does so now, during the next command, or not at all.
 func (r *procedureRun) beginFault() {
-	if faults := listMachineFaults(r.mesh, r.faulty, r.subject); r.random.IntN(3) > 0 {
-		fault := faults[r.random.IntN(len(faults))]
+	faults := listMachineFaults(r.mesh, r.faulty, r.subject)
+	fault := faults[r.random.IntN(len(faults))]
+	begin := func() {
 		r.mesh.Logf("FAULT %s at %s", fault.name, r.faulty)
 		fault.begin()
 		r.endFault = fault.end
+	}
+	switch r.random.IntN(5) {
+	case 0, 1:
+		begin()
 		r.pause(12 * time.Second)
+	case 2, 3:
+		r.delayedFault = begin
 	}
 }
 
+func (r *procedureRun) startCommand(machine *relaytest.Relay, arguments []string) *relaytest.Command {
+	command := machine.StartCommand(arguments...)
+	if begin := r.delayedFault; begin != nil {
+		r.delayedFault = nil
+		r.pause(400 * time.Millisecond)
+		begin()
+	}
+	return command
+}
+
 func (r *procedureRun) repairFault() {
-	if r.endFault != nil {
+	if r.delayedFault = nil; r.endFault != nil {
 		r.mesh.Logf("END OF THE FAULT")
 		r.endFault()
 		r.endFault = nil
@@ -60,14 +79,14 @@ func (r *procedureRun) repairFault() {
 // runUntilDone may interrupt the command first. That must then succeed, at the latest when the fault has ended. doneText is that of a refusal which counts as success.
 func (r *procedureRun) runUntilDone(machine *relaytest.Relay, doneText string, arguments ...string) {
 	if r.random.IntN(3) == 0 {
-		interrupted := machine.StartCommand(arguments...)
+		interrupted := r.startCommand(machine, arguments)
 		r.pause(time.Second)
 		interrupted.Interrupt()
 		_, _ = interrupted.Wait() // it may have finished
 		time.Sleep(time.Second)   // a joined machine restarts
 	}
 	for {
-		command := machine.StartCommand(arguments...)
+		command := r.startCommand(machine, arguments)
 		relaytest.WaitWithin(maxCommandTime, fmt.Sprint(arguments[:2], " ends"), command.HasExited)
 		_, err := command.Wait()
 		if err == nil || doneText != "" && strings.Contains(err.Error(), doneText) {
@@ -82,7 +101,7 @@ func (r *procedureRun) runUntilDone(machine *relaytest.Relay, doneText string, a
 
 func (r *procedureRun) joinMachine(joining *relaytest.Relay, mayMistype bool) {
 	invitation := relaytest.Must(r.healthy.Admin.CreateGroupInvitation(r.t.Context(), 0)).Invitation
-	arguments := []string{"group", "join", invitation, "--name", joining.String(), "--listen", joining.GetGroupAddress(), "--address"}
+	arguments := []string{"group", "join", invitation, "--name", joining.String(), "--listen", ":7402", "--address"}
 	if mayMistype && r.random.IntN(3) == 0 {
 		mistyped := joining.StartCommand(append(slices.Clone(arguments), strings.Replace(joining.GetGroupAddress(), ":7402", ":7420", 1))...)
 		time.Sleep(3 * time.Second)
@@ -91,7 +110,7 @@ func (r *procedureRun) joinMachine(joining *relaytest.Relay, mayMistype bool) {
 		time.Sleep(time.Second)
 	}
 	r.runUntilDone(joining, "", append(arguments, joining.GetGroupAddress())...)
-	relaytest.Check(joining.TryJoin(invitation, "--listen", joining.GetGroupAddress()))
+	relaytest.Check(joining.TryJoin(invitation))
 	r.group.Machines = append(r.group.Machines, joining)
 }
 
@@ -127,6 +146,12 @@ func (r *procedureRun) waitUntilShownAsReady(machine *relaytest.Relay) {
 	relaytest.WaitUntil(fmt.Sprint(machine, " is shown as ready"), func() bool { isReady, _ := isShownAsReady(machine, machine); return isReady })
 }
 
+func (r *procedureRun) expectNoDataLoss(machine *relaytest.Relay) {
+	if hasProblemText(machine, problem.NotReady, dataLossCommand) || relaytest.GetError(r.startCommand(machine, []string{dataLossCommand, "--yes"}).Wait()) == nil {
+		relaytest.Failf("%s has advised or run %s beside one fault; its problems are %q", machine, dataLossCommand, machine.GetStatus().Problems)
+	}
+}
+
 // listProcedures has those that keep 3 to 5 machines. Only those that stop no machine have a fault beside them.
 func (r *procedureRun) listProcedures() []func() (name string) {
 	procedures := []func() string{
@@ -149,6 +174,15 @@ func (r *procedureRun) listProcedures() []func() (name string) {
 			return "rolling reboot"
 		},
 		func() string {
+			r.subject.Stop()
+			r.subject.ChangeAddress()
+			r.subject.Start()
+			time.Sleep(5 * time.Second)
+			r.expectNoDataLoss(r.subject)
+			correctAddress(r.subject)
+			return "change of an address"
+		},
+		func() string {
 			backup := r.subject.Data.BackUp()
 			r.pause(5 * time.Second)
 			r.subject.LosePower()
@@ -160,16 +194,18 @@ func (r *procedureRun) listProcedures() []func() (name string) {
 		func() string {
 			r.beginFault()
 			time.Sleep(5 * time.Second)
-			for _, machine := range []*relaytest.Relay{r.healthy, r.subject} {
-				if hasProblemText(machine, problem.NotReady, dataLossCommand) || relaytest.GetError(machine.RunCommand(dataLossCommand, "--yes")) == nil {
-					relaytest.Failf("%s has advised or run %s beside one fault; its problems are %q", machine, dataLossCommand, machine.GetStatus().Problems)
-				}
-			}
+			r.expectNoDataLoss(r.healthy)
+			r.expectNoDataLoss(r.subject)
 			return "mistaken " + dataLossCommand
 		},
 	}
 	if len(r.group.Machines) < 5 {
-		procedures = append(procedures, func() string { r.beginFault(); r.joinMachine(r.startSpareMachine(), true); return "join" })
+		procedures = append(procedures, func() string { r.beginFault(); r.joinMachine(r.startSpareMachine(), true); return "join" }, func() string {
+			joining := r.startSpareMachine()
+			r.delayedFault = func() { joining.LosePower(); r.endFault = joining.Start }
+			r.joinMachine(joining, false)
+			return "join of a machine that loses power"
+		})
 	}
 	if len(r.group.Machines) > 3 {
 		procedures = append(procedures, func() string {

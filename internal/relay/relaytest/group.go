@@ -67,9 +67,9 @@ func (g *Group) CreateInvitation() string {
 }
 
 // TryJoin runs "group join". It replaces Client and Admin.
-func (r *Relay) TryJoin(invitation string, flags ...string) error {
+func (r *Relay) TryJoin(invitation string) error {
 	defer r.connectClients()
-	return GetError(r.RunCommand(append([]string{"group", "join", invitation, "--name", r.String(), "--address", r.GetGroupAddress()}, flags...)...))
+	return GetError(r.RunCommand("group", "join", invitation, "--name", r.String(), "--address", r.GetGroupAddress()))
 }
 
 // FindShard returns the index of the shard that an account has, or would have, in the group.
