@@ -20,3 +20,6 @@ in its answers. An old machine sees no difference, and counts as not restored.
 
 An image that nobody declares, a copy that dc4c931b made, and a damaged log give no evidence. The exhaustive model still has one failed
 disk, for which the rule never applies.
+
+`TestGroupFinishesRandomProcedures` fails in 8 of 16 seeds without the rule. On real processes, a restored machine of this release rejoined
+three rebooted ones of dc4c931b.

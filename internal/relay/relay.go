@@ -120,6 +120,7 @@ func runGeneration(ctx context.Context, platform Platform, directory config.Dire
 	logger.Info("relay started", "id", relay.key.Public(), "listen", loaded.settings.Listen, "api", loaded.settings.APIListen,
 		"shard_count", len(relay.listShards()))
 	relay.notifyStarted()
+	relay.maintenance.Go(relay.feedWatchdog)
 	relay.background.Go(func() { fail(relay.socket.Receive(relay.handleDatagrams)) })
 	relay.background.Go(func() { relay.maintainEndpoints(running) })
 	relay.maintenance.Go(func() { relay.maintainPeerLists(running) })

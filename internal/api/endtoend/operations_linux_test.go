@@ -84,6 +84,12 @@ func TestServiceNotifiesItsManagerAndOutlivesAReload(t *testing.T) {
 	apitest.RequireNoError(t, service.Process.Signal(syscall.SIGTERM))
 	expectState("STOPPING=1")
 	apitest.RequireNoError(t, service.Wait())
+
+	service = startRelayProcess(c, 1, "NOTIFY_SOCKET="+socketName, "WATCHDOG_USEC=100000")
+	for _, state := range []string{"READY=1", "WATCHDOG=1", "WATCHDOG=1"} {
+		expectState(state)
+	}
+	service.kill()
 }
 
 func scrapeMetrics(c *clustertest.Cluster, index int) string {

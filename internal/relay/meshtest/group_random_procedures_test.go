@@ -116,14 +116,18 @@ func (r *procedureRun) joinMachine(joining *relaytest.Relay, mayMistype bool) {
 
 // startSpareMachine returns a new machine, or a removed one with or without its disk.
 func (r *procedureRun) startSpareMachine() *relaytest.Relay {
-	var spare *relaytest.Relay
 	if len(r.removed) == 0 {
-		spare = r.mesh.AddRelay()
-	} else if spare, r.removed = r.removed[0], r.removed[1:]; r.random.IntN(2) == 0 {
+		spare := r.mesh.AddRelay()
+		spare.Start()
+		time.Sleep(3 * time.Second)
+		return spare
+	}
+	spare := r.removed[0]
+	if r.removed = r.removed[1:]; r.random.IntN(2) == 0 {
 		spare.Data.Wipe()
 	}
 	spare.Start()
-	time.Sleep(3 * time.Second)
+	relaytest.WaitUntil(fmt.Sprint(spare, " reports its removal"), func() bool { return hasProblemText(spare, problem.NotReady, "was removed") })
 	return spare
 }
 
@@ -143,7 +147,13 @@ func (r *procedureRun) replaceSubject() {
 }
 
 func (r *procedureRun) waitUntilShownAsReady(machine *relaytest.Relay) {
-	relaytest.WaitUntil(fmt.Sprint(machine, " is shown as ready"), func() bool { isReady, _ := isShownAsReady(machine, machine); return isReady })
+	relaytest.WaitUntil(fmt.Sprint(machine, " is shown as ready"), func() bool {
+		isReady, output := isShownAsReady(machine, machine)
+		if isReady && strings.Contains(output, "has rebooted") {
+			relaytest.Failf("the status is %q, expected no ready machine while that rejoins", output)
+		}
+		return isReady
+	})
 }
 
 func (r *procedureRun) expectNoDataLoss(machine *relaytest.Relay) {
