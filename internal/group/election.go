@@ -75,6 +75,10 @@ func (m *Member) getCampaignDelay(now clock.Instant) time.Duration {
 	return m.scaleTimeout(leaderTimeout + time.Duration(slot)*campaignStagger)
 }
 
+func (m *Member) drawCampaignJitter() time.Duration {
+	return time.Duration(m.config.Random.Uint64() % uint64(campaignStagger))
+}
+
 // canCampaign excludes a member that is still replaying older configurations. Their quorums, such as a sole voter's,
 // may be ones that no rejoining member asks.
 func (m *Member) canCampaign() bool {
@@ -89,8 +93,7 @@ func (m *Member) campaignIfDue(now clock.Instant) {
 		m.election.campaignAt = m.election.leaderHeardAt.Add(m.getCampaignDelay(now))
 		return
 	}
-	jitter := time.Duration(m.config.Random.Uint64() % uint64(campaignStagger))
-	m.election.campaignAt = now.Add(m.scaleTimeout(campaignStagger + jitter))
+	m.election.campaignAt = now.Add(m.scaleTimeout(campaignStagger + m.drawCampaignJitter()))
 	if m.held.Len() > 0 { // a vote may be among them
 		return
 	}

@@ -122,7 +122,8 @@ func (m *Member) releaseFrame(now clock.Instant, held heldFrame) {
 		return
 	}
 	if message := held.message; message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgVoteResp && !message.GetReject() {
-		m.postponeCampaign(now) // from now rather than from the start of the write, so that a slow disk cannot prevent an election
+		// From now rather than from the start of the write, so that a slow disk cannot prevent an election. The jitter ends a split vote.
+		m.election.campaignAt = now.Add(m.getCampaignDelay(now) + m.scaleTimeout(m.drawCampaignJitter()))
 	}
 	m.sendFrame(now, held.to, held.frame)
 }

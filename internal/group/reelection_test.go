@@ -75,3 +75,20 @@ func TestDrainingLeaderChoosesAnotherSuccessorIfTheFirstDeclines(t *testing.T) {
 		w.failf("member %d does not lead after %v", followers[1].id, 2*heartbeatInterval)
 	}
 }
+
+// Voters whose reports differ can each prefer themselves, and then have the same campaign delay.
+func TestSplitVoteIsNotRepeated(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(t, seed)
+		w.roundTrip = 10 * time.Millisecond
+		leader, followers := w.startGroup(3).waitForLeader(), w.listFollowers()
+		for _, m := range followers {
+			m.member.PreferSuccessor(m.id)
+		}
+		w.runFor(time.Second)
+		leader.kill()
+		if !w.runUntil(5*time.Second, func() bool { return w.findLeader() != nil }) {
+			t.Errorf("seed %d: there is no leader in term %d, expected one within 5s", seed, followers[0].member.storage.term)
+		}
+	}
+}

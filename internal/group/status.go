@@ -160,7 +160,7 @@ func (m *Member) diagnoseOutage(now clock.Instant) *Outage {
 		// A follower hears the other followers only in the answers to its first queries.
 	case !newest.isQuorum(isAvailable):
 		return &Outage{CauseNoMajority, awaited}
-	case !m.hasReachedFloor() && len(awaited) > 0:
+	case !m.hasReachedFloor() && len(awaited) > 0 && newest.IsVoter(m.config.ID):
 		return &Outage{CauseBehindFloor, awaited}
 	}
 	return &Outage{Cause: CauseElection}

@@ -100,9 +100,9 @@ func (a groupAdministration) JoinGroup(ctx context.Context, join client.GroupJoi
 
 // prepareEntry checks that the relay can become a machine with those settings. mayEnterAgain decides for one that already is.
 func (r *Relay) prepareEntry(ctx context.Context, settings client.GroupMachineSettings, mayEnterAgain func(*groupMachine, group.Status) bool) (config.Group, error) {
-	var isEmpty bool
+	var isKnown, isEmpty bool
 	r.pollUntil(ctx, func(_ clock.Instant, n *node.Node) bool {
-		isKnown := r.machine != nil || n.IsRecovered() || !n.Replication.IsVerifying() && !n.Replication.HasHistory()
+		isKnown = r.machine != nil || n.IsRecovered() || !n.Replication.IsVerifying() && !n.Replication.HasHistory()
 		isEmpty = isKnown && n.Delivery.Status().Accounts == 0
 		return isKnown
 	})
@@ -111,8 +111,10 @@ func (r *Relay) prepareEntry(ctx context.Context, settings client.GroupMachineSe
 		return config.Group{}, message.Refuse(message.CodeConflict, "the relay has just created or joined a group")
 	case m != nil && !mayEnterAgain(m, m.roster.GetStatus()):
 		return config.Group{}, message.Refuse(message.CodeConflict, `the relay already is machine %q of a group, as "hypermesh group status" shows; "hypermesh group remove %[1]s" at another machine ends that`, m.settings.Self.Name)
+	case m == nil && !isKnown:
+		return config.Group{}, message.Refuse(message.CodeConflict, `the relay has not recovered its log yet; repeat the command once "hypermesh status" shows it as ready`)
 	case m == nil && (!isEmpty || r.ShardCount() > 1):
-		return config.Group{}, message.Refuse(message.CodeConflict, `the relay has accounts, or has not recovered its log yet; a machine of a group starts from "hypermesh init" in a new directory`)
+		return config.Group{}, message.Refuse(message.CodeConflict, `the relay has accounts; a machine of a group starts from "hypermesh init" in a new directory`)
 	}
 	entry, err := describeMachine(settings, r.settings)
 	if err != nil {
@@ -158,6 +160,8 @@ func describeMachine(settings client.GroupMachineSettings, relay config.Settings
 
 // enterGroup writes GroupFile last, so that a crash leaves a relay that can repeat the command.
 func (r *Relay) enterGroup(entry config.Group, adminToken string, cause error) (client.GroupMembership, error) {
+	r.groupFileMutex.Lock()
+	defer r.groupFileMutex.Unlock()
 	var err error
 	if r.saveNewKey != nil {
 		err = r.saveNewKey()

@@ -210,8 +210,8 @@ func (m *groupMachine) handleDocument(from layout.MachineID, shardIndex int, doc
 }
 
 func (m *groupMachine) saveMachines(others []grouplink.Machine) error {
-	m.host.entryMutex.Lock()
-	defer m.host.entryMutex.Unlock()
+	m.host.groupFileMutex.Lock()
+	defer m.host.groupFileMutex.Unlock()
 	if m.host.isRestarting { // the file is the next run's
 		return nil
 	}

@@ -70,10 +70,11 @@ type Relay struct {
 	background   sync.WaitGroup
 	cleanups     []func() // run in reverse order
 
-	machine      *groupMachine           // nil unless the relay is the host of one
-	stopServing  context.CancelCauseFunc // ends the API, and then the relay
-	entryMutex   commitMutex             // held while the relay creates or joins a group
-	isRestarting bool                    // it has done so; guarded by entryMutex
+	machine        *groupMachine           // nil unless the relay is the host of one
+	stopServing    context.CancelCauseFunc // ends the API, and then the relay
+	entryMutex     commitMutex             // held while the relay creates or joins a group
+	isRestarting   bool                    // it has done so; a write needs both mutexes
+	groupFileMutex sync.Mutex              // follows entryMutex, which a join holds while it waits for the group
 
 	primary     *shard // the first shard, which has the relay's own key
 	shards      atomic.Pointer[[]*shard]

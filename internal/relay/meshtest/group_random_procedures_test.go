@@ -91,6 +91,8 @@ func (r *procedureRun) runUntilDone(machine *relaytest.Relay, doneText string, a
 		_, err := command.Wait()
 		if err == nil || doneText != "" && strings.Contains(err.Error(), doneText) {
 			return
+		} else if strings.Contains(err.Error(), `once "hypermesh status" shows it as ready`) && !machine.IsReady() {
+			machine.WaitUntilReady()
 		} else if r.endFault == nil {
 			relaytest.Check(err)
 		}

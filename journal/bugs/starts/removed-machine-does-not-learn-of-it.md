@@ -7,3 +7,6 @@
 - **What failed.** The repeated join found its own port in use if `--listen` differed. Closing the link to force a new greeting was rejected, because it would break forwarded requests.
 - **Cost.** A new frame kind, which dc4c931b takes for the ordinary answer. While a shard has no leader, nobody is told.
 - **Test.** `TestRemovedMachineJoinsAgain` and `TestJoinWithAWrongAddressEndsWithTheCauseAndCanBeRepeated` fail without it.
+
+The random test of procedures then found two faults of a repeated join. It held the mutex that saves addresses while it waited for the group, which
+stalled that machine's incoming links. And a relay that had just rebooted was told to start from `init`, although it only had to wait.
