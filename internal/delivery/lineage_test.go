@@ -57,7 +57,8 @@ func TestSenderWhoseRecreationIsLostAndRegainedReachesItsPeer(t *testing.T) {
 	tail := sender.loseRecreation(recipient)
 	sender.deliverEach(recipient, "lost", "before")
 	sender.home.receiveLateTail(tail)
-	sender.reissueToken() // the recreation has voided it
+	sender.session.Token = message.HashToken("created") // the recreation has revoked the former one
+	sender.putToken(sender.session.Token, true, sender.world.check)
 	sender.deliverEach(recipient, "regained", "lost")
 	recipient.expectBodies("before", "lost", "regained")
 }

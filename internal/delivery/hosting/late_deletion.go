@@ -73,7 +73,7 @@ func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, repl
 	isDeleted := func(firstStamp protocol.Sequence) bool {
 		return replacement.Covers(firstStamp.Incarnation) && firstStamp.Less(lossStamp)
 	}
-	l.events.VoidAccountTokens(now, owner)
+	l.revokeTokens(now, owner)
 	l.deleteSettings(now, owner, replacement)
 	l.events.Transcripts.Clear(now, owner, message.HistoryDeleted) // whole, because a recovered message can be anywhere in it
 	l.sender.DeleteSends(now, owner, isDeleted)
@@ -90,7 +90,18 @@ func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, repl
 	}
 	l.events.AppendSetting(now, owner, home, true)
 	l.appendMergedStamp(now, owner, marker)
-	l.Logger.Warn("late records delete an account and create it again, so its tokens are void", "account", owner.ID())
+	l.Logger.Warn("late records delete an account and create it again, so its tokens are revoked; \"account token create\" gives its present owner a new one", "account", owner.ID())
+}
+
+// revokeTokens is the part of applyReplacement for the tokens. A void one could be reissued to the former owner's device. The
+// one that has acknowledged the least is the last, so no event is freed.
+func (l *Salvager) revokeTokens(now clock.Instant, owner *core.Account) {
+	for _, token := range slices.SortedStableFunc(owner.HeldTokens, func(a, b record.Token) int { return b.Acknowledged.Events.Compare(a.Acknowledged.Events) }) {
+		if !token.Hash.IsPlaceholder() {
+			l.events.AppendToken(now, owner, record.Token{Hash: token.Hash, Status: record.TokenRevoked}, true)
+		}
+	}
+	l.events.VoidAccountTokens(now, owner)
 }
 
 // isLeftOver reports whether an event since the loss shows something that replacement deletes.

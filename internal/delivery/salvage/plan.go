@@ -22,8 +22,14 @@ type Plan struct {
 
 // MakePlan returns what applying the account's quarantine would do.
 func MakePlan(a *state.Account) (plan Plan) {
-	for _, entry := range ListEntries(a) {
+	entries := ListEntries(a)
+	known := summarizeEntries(a, entries)
+	for _, entry := range entries {
 		late := entry.Late
+		if known.PrecedesRecreation(entry.Origin) { // the choices of another owner; the operator's restriction outlasts a deletion
+			entry.IsPending = entry.IsPending && late.Kind != record.KindBlock
+			late.Policy.Preferences, late.Policy.SetIn = a.Policy().Preferences, a.Policy().SetIn
+		}
 		if late.Kind == record.KindPolicy && plan.Ending != nil && plan.Ending.Phase == record.PhaseDiscarded {
 			plan.Ending.Destination = late.Policy.MovedTo // a discard keeps only this and the restriction
 			late.Policy.Preferences, late.Policy.SetIn = a.Policy().Preferences, a.Policy().SetIn

@@ -5,6 +5,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // A mailbox belongs to the account's latest creation. A loss can hide an earlier one from the log that then deleted the
@@ -28,6 +29,18 @@ func CountForeignMessages(owner *state.Account, plan Plan) (count int) {
 		}
 	}
 	return count
+}
+
+// summarizeEntries returns a summary for PrecedesRecreation, from the entries of owner alone.
+func summarizeEntries(owner *state.Account, entries []Entry) *Summary {
+	known := &Summary{Lineages: map[identity.Lineage]Lineage{}}
+	for _, entry := range entries {
+		if entry.Late.Kind == record.KindHome {
+			known.Lineages[entry.Late.Home.Lineage] = Lineage{}
+		}
+	}
+	known.NoteRecreations(owner)
+	return known
 }
 
 // NewRecreationMarker returns the record of an entry whose origin is where this log began a creation, after the former one

@@ -395,7 +395,7 @@ func TestLateRecreationHidesNoMessageSinceTheLoss(t *testing.T) {
 		sender.Send(account, "new")
 		account.WaitForBodies("waiting", "new")
 		returnTail()
-		reissueVoidTokens(account)
+		replaceRevokedToken(account)
 		account.ExpectBodies("waiting", "new", "earlier")
 	})
 }

@@ -200,8 +200,11 @@ func TestNextCreationSeesNoHistory(t *testing.T) {
 			if loss.returnTail(replicas); !h.hasCurrentKeys {
 				relaytest.Must(home.RunCommand("quarantine", "apply", created.Handle))
 			}
-			time.Sleep(time.Minute)
-			created.ReissueToken()
+			if time.Sleep(time.Minute); h.hasCurrentKeys {
+				replaceRevokedToken(created)
+			} else {
+				created.ReissueToken()
+			}
 		}
 		created.AcknowledgeEvents()
 		created.Home.Restart()

@@ -3,6 +3,7 @@ package meshtest
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +17,19 @@ func replaceAccount(ctx context.Context, mesh *relaytest.Mesh, account *relaytes
 	created := account.Home.CreateAccount(account.Handle)
 	mesh.PublishEpoch()
 	return created
+}
+
+func expectRevokedToken(account *relaytest.Account) {
+	account.ExpectReadRefusal(client.CodeUnauthorized)
+	if listed := relaytest.Must(account.Home.RunCommand("account", "token", "list", account.ID)); strings.Contains(listed, relaytest.GetTokenID(account.Token)) {
+		relaytest.Failf("the tokens of %s are %q, expected none that can be reissued for its former one", account, listed)
+	}
+}
+
+// replaceRevokedToken follows a late tail that deletes the account and creates it again.
+func replaceRevokedToken(account *relaytest.Account) {
+	expectRevokedToken(account)
+	account.Token = relaytest.Must(account.Home.Admin.CreateUnrestrictedToken(context.Background(), account.ID)).Token
 }
 
 func TestLostRecreationMixesNoMailboxes(t *testing.T) {
@@ -34,14 +48,15 @@ func TestLostRecreationMixesNoMailboxes(t *testing.T) {
 		replicas := loss.acceptLoss()
 		replacements := deleted.ReissueToken()
 		loss.returnTail(replicas)
-		expectVoidToken(deleted) // it was issued for the deleted account's mailbox
+		expectRevokedToken(deleted) // it was issued for the deleted account's mailbox
 
 		if hasCurrentKeys {
 			created.Token = replacements[relaytest.GetTokenID(created.Token)]
+			replaceRevokedToken(created)
 		} else {
 			relaytest.Must(home.RunCommand("quarantine", "apply", created.Handle))
+			created.ReissueToken()
 		}
-		created.ReissueToken()
 		sender.Deliver(created, "since the merge")
 		for range 2 {
 			created.ExpectBodies("for the new account", "since the merge")
@@ -100,7 +115,7 @@ func TestLostRecreationKeepsTheMessagesSinceEachOfTwoLosses(t *testing.T) {
 		second := loss.acceptLoss()
 		findRunningUser(mesh, users, home).Deliver(created, "after")
 		loss.returnTail(first)
-		created.ReissueToken()
+		replaceRevokedToken(created)
 		created.ExpectBodies("between", "after")
 		loss.returnTail(second)
 		created.ExpectBodies("between", "after", "in the second tail")
@@ -120,8 +135,7 @@ func TestTwoLostDeletionsKeepLateMessagesOutOfTheFirstCreation(t *testing.T) {
 		replicas := loss.acceptLoss()
 		first.ReissueToken()
 		loss.returnTail(replicas)
-		expectVoidToken(first)
-		first.ReissueToken()
+		replaceRevokedToken(first)
 		first.ExpectBodies()
 	})
 }
@@ -160,8 +174,7 @@ func TestLostRecreationMixesNoMailboxesAfterAMove(t *testing.T) {
 		}
 		sender.Deliver(revived, "after the move")
 		loss.returnTail(replicas)
-		expectVoidToken(revived)
-		revived.ReissueToken()
+		replaceRevokedToken(revived)
 		for range 2 {
 			revived.ExpectBodies("before the move", "after the move", "for the new account")
 			revived.Home.Restart()
@@ -193,7 +206,7 @@ func TestEachOfTwoLostDeletionsCoversItsOwnTail(t *testing.T) {
 			loss.returnTail(second)
 			loss.returnTail(first)
 		}
-		account.ReissueToken()
+		replaceRevokedToken(account)
 		account.ExpectBodies("kept")
 	})
 }
@@ -220,8 +233,7 @@ func TestLongerCopyRemovesTheRecoveredMessagesOfAReplacedCreation(t *testing.T) 
 		loss.returnTail([]*relaytest.Relay{lagging})
 		account.ExpectBodies("since the loss", "deleted")
 		loss.returnTail(replicas)
-		expectVoidToken(account)
-		account.ReissueToken()
+		replaceRevokedToken(account)
 		for range 2 {
 			account.ExpectBodies("since the loss", "for the new account")
 			account.Home.Restart()
@@ -271,5 +283,50 @@ func TestQuarantineListsTheLostDeletionOfAnAccountThatHasMoved(t *testing.T) {
 			relaytest.Must(home.RunCommand("quarantine", "discard", revived.Handle, "--yes"))
 		}
 		expectQuarantine(t.Context(), home)
+	})
+}
+
+func TestQuarantineGivesNoChoiceOfAFormerOwnerToTheNextCreation(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"tail first": true, "creation first": false}, func(t *testing.T, mesh *relaytest.Mesh, isTailFirst bool) {
+		relays, users := mesh.Start(8)
+		ctx, home, former := t.Context(), relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		relaytest.Check(former.API().SetBlocked(ctx, "user3", true))
+		keepHistory(former)
+		restriction := relaytest.Must(home.Admin.UpdateRestriction(ctx, former.Handle, client.RestrictionUpdate{Suspended: new(true)}))
+		replicas := loss.acceptLoss()
+		if isTailFirst {
+			loss.returnTail(replicas)
+		}
+		created := replaceAccount(ctx, mesh, former)
+		if !isTailFirst {
+			loss.returnTail(replicas)
+		}
+		expectQuarantine(ctx, home, client.QuarantinedAccount{Account: created.Handle, Restriction: &restriction})
+		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
+		if blocked := relaytest.Must(created.API().ListBlocked(ctx)); len(blocked) > 0 {
+			t.Errorf("the next creation blocks %q, expected nobody", blocked)
+		}
+	})
+}
+
+func TestLostRecreationLeavesNoTokenOfTheFormerOwnerToReissue(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"reissued": true, "void": false}, func(t *testing.T, mesh *relaytest.Mesh, isReissued bool) {
+		relays, users := mesh.Start(8)
+		ctx, home, former := t.Context(), relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		created := replaceAccount(ctx, mesh, former)
+		users[0].Deliver(created, "for the new owner")
+		replicas := loss.acceptLoss()
+		if isReissued {
+			former.ReissueToken()
+		}
+		loss.returnTail(replicas)
+		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
+		if replacements := created.ReissueToken(); len(replacements) != 1 {
+			t.Errorf("%d tokens were reissued, expected only the new owner's", len(replacements))
+		}
+		former.ExpectReadRefusal(client.CodeUnauthorized)
+		created.ExpectBodies("for the new owner")
 	})
 }

@@ -153,3 +153,17 @@ func TestLossOfTheFirstShardKeepsTheOperatorBlocksOfAnother(t *testing.T) {
 		expectOperatorBlocks(ctx, home, "user5")
 	})
 }
+
+// This is an expected failure: a missing record may have removed the stranger again, and the quarantine has no subject for that list.
+func TestLateTailDropsTheWrittenToList(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		owner, stranger := users[1], users[5]
+		loss := prepareLogLoss(mesh, relays[1])
+		owner.Deliver(stranger, "question")
+		expectMark(stranger, owner, false)
+		loss.returnTail(loss.acceptLoss())
+		owner.ReissueToken()
+		expectMark(stranger, owner, true) // once this fails, remove the known issue
+	})
+}

@@ -65,7 +65,7 @@ func TestLostRecreationKeepsUnreadMessagesOutOfTheNextHistory(t *testing.T) {
 		}
 		keepHistory(account)
 		loss.returnTail(replicas)
-		account.ReissueToken()
+		replaceRevokedToken(account)
 		account.ExpectBodies("for the new account")
 		expectHistory(ctx, account, []string{"for the new account"})
 		account.AcknowledgeEvents()
@@ -96,8 +96,7 @@ func TestLostRecreationDeletesOnlyTheFormerOwnersSettings(t *testing.T) {
 		}
 		account.Home.Restart()
 		loss.returnTail(replicas)
-		expectVoidToken(account)
-		account.ReissueToken()
+		replaceRevokedToken(account)
 		for range 2 {
 			contacts := slices.Concat(relaytest.Must(account.API().ListBlocked(ctx)), relaytest.Must(account.API().ListAllowed(ctx)))
 			if expected := []string{users[4].Handle, users[5].Handle}; !slices.Equal(contacts, expected) {
@@ -144,8 +143,7 @@ func TestLostRecreationDeletesOnlyTheFormerOwnersSends(t *testing.T) {
 			account.Move(findRunningUser(mesh, users, home).Home)
 		}
 		loss.returnTail(replicas)
-		expectVoidToken(account)
-		account.ReissueToken()
+		replaceRevokedToken(account)
 		for range 2 {
 			late.AcknowledgeEvents()
 			account.WaitForState(kept.ID, client.StateDelivered)
@@ -199,7 +197,7 @@ func TestMessagesOfAHiddenCreationWaitInTheQuarantine(t *testing.T) {
 			logLoss{home: home}.returnTail(replicas)
 		}
 		if h.isThirdLost {
-			account.ReissueToken()
+			replaceRevokedToken(account)
 		}
 		account.ExpectBodies("third")
 		holder := account.Home
