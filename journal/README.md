@@ -234,23 +234,29 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 ## Other decisions
 
 - [A group on real machines](groups-on-real-machines.md)
+- [A group with one sick machine](sick-machines.md)
 - [A large relay's pause: dormant links, and sends that expire](dormant-links.md)
 - [A messenger written from the manual](client-from-the-manual.md)
 - [A recorded check of groups and tentative messages](record-check-of-groups.md)
 - [A recorded check of spread groups, arrays, histories and sign-up](record-check-of-spread-groups.md)
 - [A recorded check of the new rules](record-check-of-the-new-rules.md)
 - [A relay that does not slow down with age](aging.md)
+- [A replay from every start](replay-from-every-start.md)
 - [A restart without rebuilding the ring](rejoining.md)
 - [A review of relaxed checks, and a second attack on late tails](review-of-relaxed-checks.md)
 - [A second attempt to break the rules](second-check-of-the-rules.md)
 - [Cache misses and wake-ups of busy relays](busy-relay-cache-misses.md)
 - [Disk calls that leave the runtime asleep](quiet-disk-calls.md)
 - [Histories and free space](history-and-free-space.md)
+- [History is confirmed data](history-is-confirmed-data.md)
 - [Lost recreations with histories, contacts, shared bodies and the pool](check-of-lost-recreations.md)
 - [One budget for the probes of a shard](probe-budget.md)
+- [One gate for final answers](answer-gate.md)
 - [Overlapping the sender's commit with forwarding](tentative-forwarding.md)
+- [Restored voters](restored-voters.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [The three speed targets that remain missed](remaining-speed-targets.md)
+- [Upgrading a group one machine at a time](rolling-upgrades.md)
 - [What a phone's send costs after it is delivered](phone-checkpoints.md)
 - [What a small group costs](small-groups.md)
 - [What a wake-up costs, and the last milliseconds of a batch](cold-wake-ups.md)

@@ -13,6 +13,7 @@ never `no`, and sends nothing again. Clients match a reply by its key, and tell 
 ## Entries
 
 - [A crash keeps unsent automatic retries bound to a lost key](crash-keeps-unsent-messages-bound.md)
+- [A failed read of an archived pair was ignored](unreadable-pair-is-overwritten.md)
 - [A message that was read was settled as `no`, and seen twice](unsaved-send-repeated-after-pair-drop.md)
 - [A message with `delivery: "no"` arrived when its key was repeated](evicted-failure-forgets-key.md)
 - [A recreated recipient refused automatic retries that never arrived](restart-drops-untransmitted-auto-retries.md)
@@ -26,6 +27,7 @@ never `no`, and sends nothing again. Clients match a reply by its key, and tell 
 - [A restart forgot which key an automatic retry was first sent to](restart-forgets-rebound-key.md)
 - [A restart kept unsent automatic retries bound to a lost key](restart-keeps-unsent-messages-bound.md)
 - [A restart revived expired failures](restart-revives-expired-failure.md)
+- [A restated key hid a newer entry with the same key](restated-key-hides-newer-one.md)
 - [A retry was seen twice after its recipient was created again](retry-repeats-in-recreated-account.md)
 - [A send arrived although it was never saved](unsaved-send-arrives.md)
 - [A send that a restore confirmed arrived again when its key was repeated](restore-confirms-unsaved-send-twice.md)
@@ -47,3 +49,4 @@ never `no`, and sends nothing again. Clients match a reply by its key, and tell 
 - [The console's Retry added a copy after the key had expired](console-retry-repeats-after-key-expiry.md)
 - [The echo bot replied twice after a long absence](echobot-repeats-reply-after-retention.md)
 - [The echo bot skipped a new message with a reused key](echobot-skips-message-of-reused-key.md)
+- [Two clean restarts forgot idempotency keys](second-restart-forgets-idempotency-keys.md)
