@@ -210,7 +210,7 @@ func (r *eventReader) getPeerName(stored *record.Event) string {
 	switch active := r.Epochs.Active; {
 	case !stored.IsAboutMessage():
 		return ""
-	case active != nil && active.Number == stored.Epoch && len(stored.PeerHandle) > 0:
+	case active != nil && active.Number <= stored.Epoch && len(stored.PeerHandle) > 0: // the relay may lack a later epoch
 		return r.strings.copyString(stored.PeerHandle)
 	}
 	return r.Epochs.SelectNames(stored.Epoch).GetName(stored.Peer)
