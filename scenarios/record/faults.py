@@ -100,6 +100,7 @@ async def adopt_relay(duration):
     adoption_sources.add(source)
     for user in adopted:
         user.is_busy = True
+        write_record("export", account=user.handle, source=source.index, target=group.index)
     with record_fault("adopt", relay=source.index):
         while True:
             with contextlib.suppress(RuntimeError, subprocess.TimeoutExpired):
@@ -173,7 +174,7 @@ async def fail_machine(home, machine, action, duration):
         elif action == "fill":  # of all machines of a group in half of the cases
             filled = home.machines[:] if random.random() < 0.5 else [machine]
             free_bytes = fields["free_bytes"] = random.choice((0, 4, 20, 40, 70)) << 20
-            fields["filled_count"] = len(filled)
+            fields["is_group"] &= len(filled) == 1  # otherwise the group is full like a single relay
             for member in filled:
                 await asyncio.to_thread(fill_disk, member.disk_path, free_bytes)
             await sleep_during_load(duration)
