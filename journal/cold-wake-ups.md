@@ -97,7 +97,7 @@ calls are 13%, the log's writes with their thread and completions 19%, and no ot
 
 ## Final figures
 
-These are the runs of 68c71fe2. [The manual](../docs/performance.md#the-unreleased-version) has later ones, in which the Zipf relays took 1.24 to 1.34 times the CPU time of 6b503134, and the quiet ones 0.92 to 1.27.
+These are the runs of 68c71fe2. [The manual](../docs/performance.md#calm-traffic) has later ones, in which the Zipf relays took 1.24 to 1.34 times the CPU time of 6b503134, and the quiet ones 0.92 to 1.27.
 
 | Load | Version | p50, ms | p99, ms | CPU, µs | Target |
 |---|---|---|---|---|---|

@@ -42,7 +42,7 @@ of the extra shards. Links matter when they are made: at 36,000 peers, a start h
 ### The largest relays together
 
 The 30 largest relays of 500,000 accounts, on 12 cores, took 288, 295 and 303 µs a message, against 513, 501 and 481 for 6b503134. That includes every other change of this release.
-[The 60 largest of 2,000,000](../docs/performance.md#the-unreleased-version) gave about the same ratio.
+[The 60 largest of 2,000,000](../docs/performance.md#calm-traffic) gave about the same ratio.
 
 ### The largest relay
 

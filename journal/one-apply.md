@@ -92,7 +92,7 @@ split into a message, a delivery and an attempt.
 
 ## Whole relays, after all the changes since 6b503134
 
-[Three alternating runs](../docs/performance.md#the-unreleased-version) of bf5ceb2d show the same latency, but more CPU for each message: by the medians, 14% on
+[Three alternating runs](../docs/performance.md#calm-traffic) of bf5ceb2d show the same latency, but more CPU for each message: by the medians, 14% on
 40 Zipf relays, 16% on quiet ones and 7% on busy ones, where the ranges overlap. The redesign was meant to stay within noise, and has not.
 
 The engine's 5% cannot explain it, because the engine is a small part of a quiet relay's time, which goes to wake-ups. Candidates, none of them tested, are the
