@@ -23,3 +23,6 @@ disk, for which the rule never applies.
 
 `TestGroupFinishesRandomProcedures` fails in 8 of 16 seeds without the rule. On real processes, a restored machine of this release rejoined
 three rebooted ones of dc4c931b.
+
+With the rule, 1,999 of 2,000 seeds passed. In the other, the test ran `accept-data-loss` 5 s after the loss, when a timeout factor of 2 made the
+command wait for 6 s. Its refusal named no next step, and the test ignored it. The refusal now says to repeat the command, and the test does.

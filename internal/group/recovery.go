@@ -88,7 +88,7 @@ func (m *Member) listSurvivors(now clock.Instant) ([]MemberID, error) {
 	case s.snapshot.last.index == 0:
 		return nil, fmt.Errorf("member %d has an empty log", m.config.ID)
 	case m.state.isLeading() || isRecent(now, m.election.leaderHeardAt, m.scaleTimeout(RecoveryDelay)):
-		return nil, fmt.Errorf("member %d has had a leader or started within the last %v", m.config.ID, m.scaleTimeout(RecoveryDelay).Round(time.Second))
+		return nil, fmt.Errorf("member %d has had a leader or started within the last %v: repeat the command after that time", m.config.ID, m.scaleTimeout(RecoveryDelay).Round(time.Second))
 	}
 	survivors := []MemberID{m.config.ID}
 	for _, p := range m.peers {

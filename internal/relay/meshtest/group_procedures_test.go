@@ -18,11 +18,14 @@ import (
 
 const dataLossCommand = "accept-data-loss"
 
-// acceptDataLossAt ignores refusals, because a machine may store no lost log, or not its best copy.
+// acceptDataLossAt repeats the command if its refusal says so. It ignores other refusals, because a machine may store no lost log, or not its best copy.
 func acceptDataLossAt(machines ...*relaytest.Relay) {
 	time.Sleep(5 * time.Second)
 	for _, machine := range machines {
-		_, _ = machine.RunCommand(dataLossCommand, "--yes")
+		relaytest.WaitUntil(fmt.Sprint(machine, " decides on ", dataLossCommand), func() bool {
+			_, err := machine.RunCommand(dataLossCommand, "--yes")
+			return err == nil || !strings.Contains(err.Error(), "repeat the command")
+		})
 		time.Sleep(time.Second)
 	}
 }
