@@ -23,6 +23,7 @@ BOUNDS = {
     "uncommitted_receipt": "or its receipt cannot be committed",
     "late_write": "`unavailable`: the write may still complete",
     "full_replica": "A replica that is short of space tells each owner its share. The owner keeps its accounts within that",
+    "paused_batch": "The next line gets 503 `not_ready`, and the stream ends",
     "renamed_recipient": "a rename can hide its `to_id`",
     "slow_calendar": "With a slow calendar, a start in the last 20 s before a `deadline` gives it up to 20 s after that",
     "late_epoch": "A relay loads an epoch late",
@@ -34,6 +35,7 @@ CLOCK_TOLERANCE = 0.01  # seconds between the calendar and the monotonic times o
 NOTICE_MARGIN = 30  # seconds beyond message_timeout, as between the default 270 s and P1's 5 minutes
 NOTICE_LEAD = 6  # seconds before message_timeout at which a message can expire
 PROVISIONAL_DELAY = 20  # seconds from a reboot or move to its provisional notices
+BATCH_PAUSE = 1  # seconds without a line that end a batch
 RECOVERY_TIME = 20  # seconds after a fault in which sends may still be refused
 ACTIVATION_TIME = 10  # seconds from its publication in which a relay without a fault activates an epoch
 OUTAGE_CAUSES = ("has no majority", "no machine that has a copy", "cannot trust its copy")
@@ -443,8 +445,9 @@ class Checker:
                     self.report("no_retry_after", row["name"], error)
                 if error["code"] != "predecessor_refused" and not self.describe_faults(self.messages[row["name"]]["sender"], row["start"] - RECOVERY_TIME, row["time"]):
                     is_full = row["status"] == 429 and any(fault["action"] == "fill" and fault["start"] < row["time"] and row["start"] < fault["time"] + RECOVERY_TIME for fault in self.rows["fault"])
+                    has_paused = row["mode"] == "batch" and row["time"] - row["start"] >= BATCH_PAUSE and "after the response had started" in error["message"]
                     is_passing = "the handle belongs to another account" in error["message"] and self.has_changed_handle(row, row["start"])
-                    self.report("refused_without_own_fault", row["name"], row["time"], error["message"], bound=is_passing and "passing_handle" or is_full and "full_replica")
+                    self.report("refused_without_own_fault", row["name"], row["time"], error["message"], bound=is_passing and "passing_handle" or is_full and "full_replica" or has_paused and "paused_batch")
 
     def check_order(self):
         """Compares each pair's arrivals with the order in which its client sent, and with that of its sent events."""

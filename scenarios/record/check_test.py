@@ -78,7 +78,7 @@ def edit_rows(kind, **fields):
 def add_send(start, status, code, text="", **fields):
     """Adds a refused repetition of first, start seconds after its arrival."""
     time = first["time"] + start
-    return records + [{**first_send, "start": time, "time": time, "status": status, "reply": {"error": {"code": code, "message": text, **fields}}}]
+    return records + [{**first_send, "mode": "batch", "start": time, "time": time, "status": status, "reply": {"error": {"code": code, "message": text, **fields}}}]
 
 
 def set_accept_by(seconds):
@@ -172,6 +172,7 @@ cases = {
     "repetition_refused_404": add_send(5, 404, "unknown_recipient"),
     "no_retry_after": add_send(1, 429, "overloaded"),
     "refused_without_own_fault": add_send(21, 503, "not_ready", "the handle belongs to another account", retry_after_ms=1),
+    "refused_without_own_fault in a batch without a pause": add_send(21, 503, "not_ready", "after the response had started", retry_after_ms=1),
     "wrong_to_id": records + [{**first_send, "reply": {**first_send["reply"], "to": "other"}}],
     "reply_without_recipients": records + [{**array_send, "to": [], "reply": {key: value for key, value in array_send["reply"].items() if key != "recipients"}}],
     "wrong_handle_in_event": edit_events(("message",), set_fields(shown_from="other")),
