@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/group"
@@ -61,4 +62,35 @@ func TestControlFramesOvertakeLogData(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Fatal("the response waits behind an append that its receiver does not finish")
 	}
+}
+
+func TestStalledBulkLaneStopsControlFramesAndASlowOneDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := newLink(t.Context(), nil)
+		expectControlFrame := func(description string, isExpected bool) {
+			t.Helper()
+			link.checkBulkLane(silenceTimeout)
+			size := len(link.queues[LaneControl].frames)
+			link.queueFrames(LaneControl, kindMemberFrame, 0, nil, []byte{1})
+			if isQueued := len(link.queues[LaneControl].frames) > size; isQueued != isExpected {
+				t.Errorf("%s: a control frame is queued: %t, expected %t", description, isQueued, isExpected)
+			}
+		}
+		const pingCount = 10
+		for range pingCount {
+			link.queueFrames(LaneBulk, kindDocumentEnd, 0, nil, make([]byte, pingSpacing))
+		}
+		for range pingCount {
+			time.Sleep(silenceTimeout / 2)
+			expectControlFrame("slow", true)
+			link.bulkProgress.recordAnswer()
+		}
+		time.Sleep(time.Minute)
+		link.queueFrames(LaneBulk, kindMemberFrame, 0, nil, []byte{1})
+		expectControlFrame("idle", true)
+		time.Sleep(2 * silenceTimeout)
+		expectControlFrame("stalled", false)
+		link.bulkProgress.recordAnswer()
+		expectControlFrame("resumed", true)
+	})
 }

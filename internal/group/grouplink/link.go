@@ -51,6 +51,8 @@ type Link struct {
 	lifetime  context.Context
 	transport *http.Transport
 	queues    [laneCount]*frameQueue
+
+	bulkProgress bulkProgress
 }
 
 func newLink(lifetime context.Context, dialAPI func() (net.Conn, error)) *Link {
@@ -71,7 +73,7 @@ func (l *Link) RoundTrip(request *http.Request) (*http.Response, error) {
 // SendDocument queues up to 16 MiB for the other machine's Config.HandleDocument, or drops them. It does not block.
 func (l *Link) SendDocument(lane Lane, shardIndex int, document []byte) {
 	if len(document) <= maxDocumentSize {
-		l.queues[lane].addFrames(kindDocumentEnd, shardIndex, nil, document)
+		l.queueFrames(lane, kindDocumentEnd, shardIndex, nil, document)
 	}
 }
 
@@ -184,10 +186,11 @@ func (p *peer) runLink(machine Machine, lanes [laneCount]laneConnection) error {
 	}
 	p.recordAnswer()
 	var workers sync.WaitGroup
+	recordAnswers := [laneCount]func(){LaneControl: p.recordAnswer, LaneBulk: link.bulkProgress.recordAnswer}
 	for lane, connection := range lanes {
 		output := &delayingWriter{lifetime: lifetime, output: connection, getDelay: getDelay}
 		n.goroutines.Go(func() { end(link.queues[lane].writeFrames(lifetime, output)) })
-		workers.Go(func() { end(p.readAnswers(machine, connection)) })
+		workers.Go(func() { end(p.readAnswers(machine, connection, recordAnswers[lane])) })
 	}
 	workers.Go(func() { p.sendPings(link) })
 	p.setLink(link)
@@ -201,7 +204,7 @@ func (p *peer) runLink(machine Machine, lanes [laneCount]laneConnection) error {
 }
 
 // readAnswers reads keepalives and the answers to pings, until the connection fails or falls silent.
-func (p *peer) readAnswers(machine Machine, connection laneConnection) error {
+func (p *peer) readAnswers(machine Machine, connection laneConnection, recordAnswer func()) error {
 	for n := p.network; ; {
 		_ = connection.SetReadDeadline(time.Now().Add(n.ScaleTimeout(silenceTimeout))) // a failure shows in the read
 		if frame, err := connection.reader.readFrame(); err != nil {
@@ -209,7 +212,7 @@ func (p *peer) readAnswers(machine Machine, connection laneConnection) error {
 		} else if _, isBlocked := n.config.GetConditions(machine.Address); isBlocked {
 			return errBlocked
 		} else if len(frame) > 0 {
-			if p.recordAnswer(); frameKind(frame[0]) == kindDeparture {
+			if recordAnswer(); frameKind(frame[0]) == kindDeparture {
 				n.hasLeft.Store(true)
 			}
 		}
@@ -218,6 +221,7 @@ func (p *peer) readAnswers(machine Machine, connection laneConnection) error {
 
 func (p *peer) sendPings(link *Link) {
 	for clock.SleepUntilTick(link.lifetime, keepaliveInterval) {
+		link.checkBulkLane(p.network.ScaleTimeout(silenceTimeout))
 		now := time.Now()
 		if sent := (&ping{now, p.network.backoff.getRemaining(now)}); p.unanswered.CompareAndSwap(nil, sent) {
 			link.queues[LaneControl].addFrames(kindPing, 0, nil, binary.LittleEndian.AppendUint32(nil, uint32(sent.remaining.Milliseconds())))

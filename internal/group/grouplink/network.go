@@ -202,7 +202,7 @@ func (n *Network) Send(from, to group.MemberID, shardIndex int, frame []byte) {
 		if group.CarriesLogData(frame) {
 			lane = LaneBulk
 		}
-		link.queues[lane].addFrames(kindMemberFrame, shardIndex, members[:], frame)
+		link.queueFrames(lane, kindMemberFrame, shardIndex, members[:], frame)
 	}
 }
 
