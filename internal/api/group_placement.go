@@ -19,6 +19,9 @@ const NoShard = -1
 // shardHeader names the shard of a forwarded request, if the next machine cannot tell that from the account's name.
 const shardHeader = "Hypermesh-Shard"
 
+// resolutionHeader has the epoch in which a forwarded request's account name was last resolved, and the shard that it gave.
+const resolutionHeader = "Hypermesh-Resolution"
+
 // ShardMap gives the shards of a group's accounts. It is safe for concurrent use, and takes no shard's mutex.
 type ShardMap interface {
 	ShardCount() int
@@ -43,37 +46,59 @@ func isForShard(path string) bool {
 func (h *Handler) routeRequest(w http.ResponseWriter, r *http.Request) (err error) {
 	if !isForwarded(r) {
 		r.Header.Del(shardHeader)
+		r.Header.Del(resolutionHeader)
 	}
-	shardIndex, err := strconv.Atoi(r.Header.Get(shardHeader))
-	if err != nil {
-		shardIndex, err = h.chooseShard(r)
-	}
-	if err == nil {
-		err = h.serveAtShard(w, unpadSlashSegments(r), shardIndex)
-	}
-	if err != nil && r.ContentLength != 0 {
+	if err = h.routeByName(w, r, h.readRoutedName(r), h.config.ShardMap); err != nil && r.ContentLength != 0 {
 		w.Header().Set("Connection", "close") // otherwise net/http first waits for the end of a streamed body
 	}
 	return err
 }
 
-// chooseShard returns the shard of the account that r names. Each machine resolves a listed name anew, because
-// a leader holds the current epoch, and the machine that the client has asked may not.
-func (h *Handler) chooseShard(r *http.Request) (shardIndex int, err error) {
-	name, isOperation := readAccountName(r), strings.HasPrefix(r.URL.Path, "/v1/admin/")
+// routeByName takes r to the shard of name in the latest epoch that r meets. Each machine and each Term activates epochs by itself.
+func (h *Handler) routeByName(w http.ResponseWriter, r *http.Request, name string, shards ShardMap) error {
+	shardIndex, epoch, err := h.chooseShard(r, name, shards)
+	if err != nil {
+		return err
+	}
+	unpadded := unpadSlashSegments(r)
+	return h.followRoute(w, unpadded, shardIndex, func(route Route) error {
+		if route.Term != nil && name != "" && route.Term.handler.remote.GetEpoch() > epoch {
+			return h.routeByName(w, r, name, route.Term.handler.remote)
+		}
+		return route.serveRequest(w, unpadded)
+	})
+}
+
+// readRoutedName returns the account whose shard serves r, or "".
+func (h *Handler) readRoutedName(r *http.Request) string {
+	name := readAccountName(r)
 	if ticket := r.URL.Query().Get("ticket"); ticket != "" && r.Pattern == "GET /v1/accounts/{account}/events" {
 		_, resumptionToken := splitLastEventID(r)
 		if reader, err := h.tickets.openTicket(ticket, resumptionToken, name, time.Now()); err == nil {
 			name = reader.session.Account.String()
 		}
 	}
-	if isOperation && !strings.HasPrefix(r.URL.Path, "/v1/admin/accounts/") {
-		name = ""
+	if strings.HasPrefix(r.URL.Path, "/v1/admin/") && !strings.HasPrefix(r.URL.Path, "/v1/admin/accounts/") {
+		return ""
 	}
+	return name
+}
+
+// chooseShard returns the shard of r and the epoch of that choice, and records both in the headers of r.
+func (h *Handler) chooseShard(r *http.Request, name string, shards ShardMap) (shardIndex int, epoch uint64, err error) {
+	epoch = shards.GetEpoch() // first, so that the name is resolved in no earlier one
+	if forwardedIndex, forwardedEpoch, isValid := parseResolution(r, shards.ShardCount()); isValid && forwardedEpoch >= epoch {
+		return forwardedIndex, forwardedEpoch, nil
+	}
+	defer func() { r.Header.Set(resolutionHeader, strconv.FormatUint(epoch, 10)+" "+strconv.Itoa(shardIndex)) }()
 	shardIndexes := []int{NoShard}
-	if h.config.ShardMap.FindShards([]string{name}, shardIndexes); shardIndexes[0] != NoShard {
-		return shardIndexes[0], nil
+	if shards.FindShards([]string{name}, shardIndexes); shardIndexes[0] != NoShard {
+		r.Header.Del(shardHeader)
+		return shardIndexes[0], epoch, nil
+	} else if shardIndex, err = strconv.Atoi(r.Header.Get(shardHeader)); err == nil {
+		return shardIndex, epoch, nil
 	}
+	isOperation := strings.HasPrefix(r.URL.Path, "/v1/admin/")
 	if shardIndex, err = h.searchShard(r, name, isOperation); shardIndex == NoShard {
 		shardIndex = 0 // which has what concerns the whole relay
 		if r.Method == http.MethodGet && (!isOperation || r.URL.Path == "/v1/admin/accounts") || name != "" {
@@ -81,7 +106,17 @@ func (h *Handler) chooseShard(r *http.Request) (shardIndex int, err error) {
 		}
 	}
 	r.Header.Set(shardHeader, strconv.Itoa(shardIndex))
-	return shardIndex, err
+	return shardIndex, epoch, err
+}
+
+func parseResolution(r *http.Request, shardCount int) (shardIndex int, epoch uint64, isValid bool) {
+	epochText, indexText, isPresent := strings.Cut(r.Header.Get(resolutionHeader), " ")
+	if !isPresent {
+		return NoShard, 0, false
+	}
+	epoch, epochError := strconv.ParseUint(epochText, 10, 64)
+	shardIndex, indexError := strconv.Atoi(indexText)
+	return shardIndex, epoch, epochError == nil && indexError == nil && shardIndex >= 0 && shardIndex < shardCount
 }
 
 // searchShard returns the shard of a request whose account the epoch does not give, or NoShard.

@@ -31,6 +31,7 @@ const (
 
 var (
 	errNotForwarded = message.RefuseTemporarily(message.CodeNotReady, "the other machine of the group is unreachable")
+	errSenderGone   = message.RefuseTemporarily(message.CodeNotReady, "the connection was closed or half-closed before the request was served")
 	errLeaderLost   = &message.Refusal{
 		Code: message.CodeUnavailable, RetryAfter: resumptionDelay,
 		Detail: "the machine that had the request has failed, and its outcome is unknown; repeat the same request",
@@ -45,21 +46,28 @@ func isForwarded(r *http.Request) bool {
 
 // serveAtShard has the shard's Term on this machine or another answer r.
 func (h *Handler) serveAtShard(w http.ResponseWriter, r *http.Request, shardIndex int) error {
-	return h.followRoute(w, r, shardIndex, func(route Route) error {
-		if route.Term == nil || !route.Term.serveRequest(w, r) {
-			return ErrNotLeader
-		}
-		return nil
-	})
+	return h.followRoute(w, r, shardIndex, func(route Route) error { return route.serveRequest(w, r) })
 }
 
-// followRoute forwards r if another machine leads the shard, and otherwise calls serve.
+// serveRequest returns ErrNotLeader unless a Term has answered request.
+func (r Route) serveRequest(w http.ResponseWriter, request *http.Request) error {
+	if r.Term == nil || !r.Term.serveRequest(w, request) {
+		return ErrNotLeader
+	}
+	return nil
+}
+
+// followRoute forwards r if another machine leads the shard, and otherwise calls serve. It drops a write whose sender has given up,
+// as during a pause of this machine, because that may since have completed later writes at another.
 func (h *Handler) followRoute(w http.ResponseWriter, r *http.Request, shardIndex int, serve func(Route) error) error {
 	if h.config.Group == nil {
 		return serve(Route{})
 	}
 	return h.tryRoutes(r.Context(), shardIndex, func(route Route) error {
-		if route.Leader == nil {
+		switch {
+		case !isRead(r) && findConnection(r).isClosedByPeer():
+			return errSenderGone
+		case route.Leader == nil:
 			return serve(route)
 		}
 		return h.forwardRequest(w, r, route.Leader)

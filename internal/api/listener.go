@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -94,30 +95,51 @@ func (l clientListener) Accept() (net.Conn, error) {
 
 // setSocketOptions ignores errors: without an option, the kernel's larger default applies.
 func setSocketOptions(connection net.Conn) {
+	controlSocket(connection, func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		// A stream's keepalive line to a vanished client blocks no write and suspends TCP keepalive, so
+		// by default the connection would count against the limit for 16 minutes.
+		_ = setRetransmissionTimeout(int(descriptor), stallTimeout)
+	})
+}
+
+// isClosedByPeer reports whether the end of the connection has arrived, even behind unread data. c may be nil.
+func (c *clientConnection) isClosedByPeer() (isClosed bool) {
+	if c == nil {
+		return false
+	} else if emulated, isEmulated := removeTLS(c.Conn).(interface{ IsClosedByPeer() bool }); isEmulated {
+		return emulated.IsClosedByPeer()
+	}
+	controlSocket(c.Conn, func(descriptor uintptr) {
+		for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
+			var readyCount int
+			readyCount, err = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: peerCloseEvent}}, 0)
+			isClosed = readyCount > 0
+		}
+	})
+	return isClosed
+}
+
+// controlSocket calls control unless connection is closed, or has no socket.
+func controlSocket(connection net.Conn, control func(descriptor uintptr)) {
+	if socket, isSocket := removeTLS(connection).(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(control)
+		}
+	}
+}
+
+func removeTLS(connection net.Conn) net.Conn {
 	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
-		connection = encrypted.NetConn()
+		return encrypted.NetConn()
 	}
-	socket, isSocket := connection.(syscall.Conn)
-	if !isSocket {
-		return
-	}
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-			// A stream's keepalive line to a vanished client blocks no write and suspends TCP keepalive, so
-			// by default the connection would count against the limit for 16 minutes.
-			_ = setRetransmissionTimeout(int(descriptor), stallTimeout)
-		})
-	}
+	return connection
 }
 
 type connectionKey struct{}
 
 func attachConnection(ctx context.Context, connection net.Conn) context.Context {
-	if encrypted, ok := connection.(*tls.Conn); ok {
-		connection = encrypted.NetConn()
-	}
-	return context.WithValue(ctx, connectionKey{}, connection)
+	return context.WithValue(ctx, connectionKey{}, removeTLS(connection))
 }
 
 // findConnection returns nil for a request that did not come through Serve.

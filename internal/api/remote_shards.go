@@ -105,14 +105,19 @@ func (h *Handler) probeTokens(ctx context.Context, probes []tokenProbe) ([]outco
 // mergeAnswers is the function of that name for all remote shards. One that cannot answer may be the token's, so the refusal
 // becomes temporary, unless its repetition could then follow a later line of its pair: an import may make the token valid.
 func (r *remoteShards) mergeAnswers(ctx context.Context, refusals []*shardRefusal) {
-	probes := make([]tokenProbe, len(refusals))
+	probes, names, listedShards := make([]tokenProbe, len(refusals)), make([]string, len(refusals)), make([]int, len(refusals))
 	for index, refusal := range refusals {
-		probes[index] = tokenProbe{refusal.name, refusal.token}
+		probes[index], names[index] = tokenProbe{refusal.name, refusal.token}, refusal.name
 	}
+	r.FindShards(names, listedShards)
 	answersByShard, failures := r.front.probeShards(ctx, r.ownIndex, probes)
-	for _, answers := range answersByShard {
+	for shardIndex, answers := range answersByShard {
 		for index, answer := range answers {
-			refusals[index].mergeAnswer(answer.decodeError())
+			if refusal := refusals[index]; answer.Refusal == nil && shardIndex == listedShards[index] && !refusal.wasRoutedHere {
+				refusal.cause = message.ErrOutdatedHandle // the shard that routed it has another epoch
+			} else {
+				refusal.mergeAnswer(answer.decodeError())
+			}
 		}
 	}
 	for _, refusal := range refusals {

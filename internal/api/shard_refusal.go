@@ -15,6 +15,8 @@ type shardRefusal struct {
 	token message.TokenHash
 	// staysFinal is set for a send line whose pair is not suspended, and whose later lines can be saved in the present epoch.
 	staysFinal bool
+	// wasRoutedHere is set for such a line if this shard's epoch, and not that of another shard of a group, has chosen the shard.
+	wasRoutedHere bool
 }
 
 func (r *shardRefusal) Error() string { return r.cause.Error() }

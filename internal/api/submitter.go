@@ -253,6 +253,7 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 	}
 	if refusal, isUnresolved := errors.AsType[*shardRefusal](err); isUnresolved && !isTemporary(err) && b.owner.handler.getKnownAdopter().Load() == nil {
 		_, _, refusal.staysFinal = service.ResolveAccountName(line.request.From)
+		refusal.wasRoutedHere = !b.owner.opener.isRemote
 	}
 	isOrdered := !line.request.Ephemeral // an ephemeral line neither waits for a resend nor causes one
 	isAdmitted := !isOrdered || suspended.admitLine(service, &line.request.SendRequest)

@@ -23,6 +23,7 @@ var ErrNotLeader = errors.New("this member is not the leader")
 // of those records is left without an answer, and then tells the successor to campaign.
 type transfer struct {
 	isDraining bool
+	isDue      bool // as of the last tick
 	successor  MemberID
 	isSignaled bool // since the last tick
 	expiresAt  clock.Instant
@@ -81,7 +82,15 @@ func (m *Member) getMatchIndex(id MemberID) (index uint64) {
 	return index
 }
 
+// IsLeaving reports whether the leader transfers its leadership, or will at the next tick. A Log takes no new messages
+// during a transfer, so its user should hold them from now on.
+func (m *Member) IsLeaving() bool {
+	return m.state == StateTransferring || m.state == StateLeader && m.transfer.isDue
+}
+
 func (m *Member) tickTransfer(now clock.Instant) {
+	wasDue := m.transfer.isDue
+	m.transfer.isDue = false
 	if m.state == StateTransferring && !m.getPeer(m.transfer.successor).canLead { // it ignores the signal, so a draining member tries another
 		m.setState(StateLeader)
 	}
@@ -93,7 +102,8 @@ func (m *Member) tickTransfer(now clock.Instant) {
 		t.isSignaled = false
 		m.continueTransfer(now)
 	case m.state == StateLeader && now >= t.retryAt && !m.canLead(now):
-		if successors := m.listSuccessors(now); len(successors) > 0 {
+		successors := m.listSuccessors(now)
+		if t.isDue = len(successors) > 0; t.isDue && (wasDue || t.isDraining) { // the user of a draining member has no requests
 			m.config.Logger.Info("the member transfers its leadership", "disk_stalled", m.isDiskStalled(now), "space_bytes", m.getDiskSpace(), "draining", t.isDraining)
 			m.beginTransfer(now, slices.MaxFunc(successors, func(a, b MemberID) int { return int(m.getMatchIndex(a) - m.getMatchIndex(b)) }))
 		}

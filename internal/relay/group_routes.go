@@ -24,7 +24,7 @@ func (m groupRoutes) FindRoute(shardIndex int) (route api.Route, changed <-chan 
 	view := m.view.Load()
 	leader, routedAt := view.rosterLeader, view.rosterLedAt
 	if shardIndex != api.RosterIndex {
-		if current := m.shards[shardIndex].serving.Load(); current != nil && current.member.GetLeader() == current.member.id {
+		if current := m.shards[shardIndex].serving.Load(); current != nil && !current.member.IsLeaving() && current.member.GetLeader() == current.member.id {
 			return api.Route{Term: current.api}, changed
 		}
 		viewed := &view.shards[shardIndex]

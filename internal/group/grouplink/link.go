@@ -77,6 +77,21 @@ func (l *Link) SendDocument(lane Lane, shardIndex int, document []byte) {
 	}
 }
 
+// apiConnection carries the requests of a Link with that lifetime.
+type apiConnection struct {
+	*tls.Conn
+	lifetime context.Context
+}
+
+// Close discards the unacknowledged data if the link has ended. The kernel would otherwise deliver an abandoned request after a partition.
+func (c apiConnection) Close() error {
+	socket, isSocket := c.NetConn().(interface{ SetLinger(seconds int) error })
+	if !isSocket || c.lifetime.Err() == nil {
+		return c.Conn.Close()
+	}
+	return errors.Join(socket.SetLinger(0), c.NetConn().Close())
+}
+
 // maintainLink dials the machine until the Network stops.
 func (p *peer) maintainLink() {
 	n, wasUp := p.network, true
@@ -177,7 +192,7 @@ func (p *peer) runLink(machine Machine, lanes [laneCount]laneConnection) error {
 		if err != nil {
 			return nil, err
 		}
-		return dialled, dialled.SetDeadline(time.Time{})
+		return apiConnection{dialled, lifetime}, dialled.SetDeadline(time.Time{})
 	})
 	defer link.transport.CloseIdleConnections()
 	getDelay := func() time.Duration {

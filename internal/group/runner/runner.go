@@ -31,7 +31,7 @@ type Config struct {
 	// Stopping, once closed, ends the reads of a following Log that wait for the disk. It may be nil.
 	Stopping <-chan struct{}
 
-	// HandleLeaderChange is called when the result of GetLeader has changed.
+	// HandleLeaderChange is called when the result of GetLeader or IsLeaving has changed.
 	HandleLeaderChange func()
 	// HandleFailure is called when the member has stopped, because its disk has failed.
 	HandleFailure func(error)
@@ -43,11 +43,12 @@ type Runner struct {
 	timer            Timer
 	releaseDirectory func()
 
-	mutex    sync.Mutex
-	member   *group.Member // nil unless it is open
-	log      *Log          // the latest one
-	deadline clock.Instant // that timer is set to
-	leader   atomic.Uint64 // a group.MemberID, which changes under the mutex
+	mutex     sync.Mutex
+	member    *group.Member // nil unless it is open
+	log       *Log          // the latest one
+	deadline  clock.Instant // that timer is set to
+	leader    atomic.Uint64 // a group.MemberID, which changes under the mutex
+	isLeaving atomic.Bool
 }
 
 // Open reads the member's log, and starts it.
@@ -105,6 +106,9 @@ func (r *Runner) SetDraining(isDraining bool) {
 	r.RunStep(func(_ clock.Instant, member *group.Member) { member.SetDraining(isDraining) })
 }
 
+// IsLeaving is that of the member, and takes no mutex.
+func (r *Runner) IsLeaving() bool { return r.isLeaving.Load() }
+
 // GetLeader returns the leader that the member hears, or 0.
 func (r *Runner) GetLeader() group.MemberID { return group.MemberID(r.leader.Load()) }
 
@@ -144,8 +148,9 @@ func (r *Runner) advance(now clock.Instant) {
 		r.member.Advance(now)
 	}
 	r.notifyLog()
-	if leader := r.member.GetLeader(now); leader != r.GetLeader() {
+	if leader, isLeaving := r.member.GetLeader(now), r.member.IsLeaving(); leader != r.GetLeader() || isLeaving != r.IsLeaving() {
 		r.leader.Store(uint64(leader))
+		r.isLeaving.Store(isLeaving)
 		r.config.HandleLeaderChange()
 	}
 	if err := r.member.Err(); errors.Is(err, group.ErrClosed) {

@@ -196,6 +196,12 @@ func (c *connection) Write(buffer []byte) (size int, err error) {
 	return size, err
 }
 
+// IsClosedByPeer stands for poll(2) with POLLRDHUP.
+func (c *connection) IsClosedByPeer() (isClosed bool) {
+	c.updateState(func() { isClosed = c.peer.isClosed && c.isFlowing() })
+	return isClosed
+}
+
 func (c *connection) Close() error {
 	c.updateState(func() {
 		c.isClosed = true
