@@ -51,5 +51,5 @@ one condition in `Relay.AwaitReadBarrier`, and removes `StatePresumed`. A mesh t
 
 A send or an acknowledgement that appends a record waits as before (`TestWriteThatCommitsARecordWaitsForNoBarrier`), and an event waits for nothing new.
 A repeated send, an ephemeral one, a write that changes nothing, a refusal and a write of the operator take one round trip more. A line can take two, if a round is in progress, and the
-later results of its stream follow it. An ephemeral message itself leaves at once, so a deposed leader can still send one for a revoked token, but no longer confirms it.
+later results of its stream follow it. In a group, an ephemeral message [waits for that round itself](bugs/api/deposed-leader-sends-ephemeral-message.md).
 A denial no longer writes a record while a replica answers, so it also works on a full disk.

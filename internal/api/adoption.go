@@ -241,11 +241,17 @@ func (h *Handler) forwardAcknowledgements(r *http.Request, entries []client.Acco
 
 func escapeSegment(name string) string { return strings.ReplaceAll(url.PathEscape(name), ".", "%2E") }
 
-// checkAdopter makes sure that this relay can forward to the destination of an adoption, before an account leaves.
+// checkAdopter makes sure that this relay can forward to the destination of an adoption, before an account leaves. It asks only one
+// adopter about unknown tokens, so it refuses a second while the first answers.
 func (h *Handler) checkAdopter(r *http.Request) error {
 	destination := message.Destination{URLs: strings.Join(strings.Fields(r.URL.Query().Get("urls")), " "), IsAdoption: true}
 	if destination.Relay.UnmarshalText([]byte(r.URL.Query().Get("to"))) != nil || destination.URLs == "" {
 		return message.Refuse(message.CodeInvalid, "an adoption needs the ID of a relay in to, and its URLs in urls")
+	}
+	if former := h.findAdopter(r.Context()); former != nil && former.destination.Relay != destination.Relay {
+		if _, _, err := former.findMachine(); err == nil {
+			return message.Refuse(message.CodeConflict, `relay %s has adopted accounts of this one, whose URL can serve only one adopter; let it adopt the others too, or move them with "hypermesh account export"`, former.destination.Relay)
+		}
 	}
 	_, err := h.getAdopter(destination).selectMachine()
 	return err

@@ -59,11 +59,21 @@ func (h *Handler) sendMessage(w http.ResponseWriter, r *http.Request, account ca
 	if !submission.IsEphemeral {
 		return h.writeSaved(w, r, account, submit)
 	}
+	if h.confirmsBeforeEphemeral() {
+		if err := account.shard.gate.awaitConfirmation(r.Context(), successAnswer, nil); err != nil {
+			return err
+		}
+		w = removeGate(w)
+	}
 	if _, err = AwaitResult(r.Context(), account.shard, submit); err == nil {
 		w.WriteHeader(http.StatusNoContent)
 	}
 	return err
 }
+
+// confirmsBeforeEphemeral reports whether an ephemeral message passes the gate before it is sent, in place of its result.
+// It cannot be withdrawn, and the successor of a group's leader may have revoked its token or suspended its sender.
+func (h *Handler) confirmsBeforeEphemeral() bool { return h.remote != nil && h.leases != nil }
 
 func (h *Handler) retryMessage(w http.ResponseWriter, r *http.Request, account caller) error {
 	id, err := parseMessageID(r)

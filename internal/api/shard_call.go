@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -134,13 +135,19 @@ func requestShard(link MachineLink, request *http.Request) (io.ReadCloser, error
 	return nil, errNotForwarded
 }
 
-// readRefusal decodes another relay's error response. It returns nil for any other body, such as a proxy's.
+// readRefusal reverses reportError for another relay's response. It returns nil for any other body, such as a proxy's.
 func readRefusal(body io.Reader) *message.Refusal {
 	var refused client.ErrorResponse
 	if isDecoded := json.NewDecoder(body).Decode(&refused) == nil; !isDecoded || refused.Error == nil {
 		return nil
 	}
-	return &message.Refusal{Code: message.Code(refused.Error.Code), Detail: refused.Error.Message, RetryAfter: refused.Error.RetryAfter()}
+	reported := refused.Error
+	refusal := &message.Refusal{Code: message.Code(reported.Code), Detail: reported.Message, RetryAfter: reported.RetryAfter()}
+	if reported.MovedTo != "" && refusal.MovedTo.UnmarshalText([]byte(reported.MovedTo)) == nil {
+		refusal.NewHome = message.Destination{Relay: refusal.MovedTo, URLs: strings.Join(reported.MovedToURLs, " ")}
+		refusal.NoticesFor, _ = identity.ParseAccountID(reported.NoticesFor)
+	}
+	return refusal
 }
 
 // outcome is an error within the response of a ShardCall.

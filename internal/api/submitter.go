@@ -221,14 +221,18 @@ func (b *lineBatch) appendSubmissions(submissions []message.SubmissionFrom, shar
 func (b *lineBatch) runLocked(now clock.Instant, service message.Service, shardIndex int) (callCount int) {
 	defer b.releaseReference()
 	var held heldResults
-	defer func() { held.passGate(b, shardIndex) }()
+	var ephemeralIndexes []int
+	defer func() { held.passGate(b, shardIndex); b.submitAfterGate(ephemeralIndexes, shardIndex) }()
 	for index := range b.lines {
 		if b.shardIndexes[index] != shardIndex {
 			continue
 		}
 		callCount++
 		line := &b.lines[index]
-		if line.resultIndex >= 0 {
+		if line.resultIndex >= 0 && line.err == nil && line.request.Ephemeral && b.owner.handler.confirmsBeforeEphemeral() {
+			ephemeralIndexes = append(ephemeralIndexes, index)
+			continue
+		} else if line.resultIndex >= 0 {
 			held.addResult(line.resultIndex, b.submitLocked(now, service, index))
 			continue
 		}
@@ -241,6 +245,29 @@ func (b *lineBatch) runLocked(now clock.Instant, service message.Service, shardI
 		}
 	}
 	return callCount
+}
+
+// submitAfterGate submits the ephemeral lines at indexes once the shard's gate has confirmed its state. It does not block.
+func (b *lineBatch) submitAfterGate(indexes []int, shardIndex int) {
+	if len(indexes) == 0 {
+		return
+	}
+	queue := b.owner.handler.getShard(shardIndex)
+	b.referenceCount.Add(1)
+	queue.gate.addWaiter(successAnswer, func(err error) {
+		queue.shard.Do(func(now clock.Instant, service message.Service) {
+			defer b.releaseReference()
+			var held heldResults
+			for _, index := range indexes {
+				if resultIndex := b.lines[index].resultIndex; err != nil {
+					b.results.results[resultIndex].complete(message.Saved{}, err)
+				} else if kind := b.submitLocked(now, service, index); kind != successAnswer {
+					held.addResult(resultIndex, kind)
+				}
+			}
+			held.passGate(b, shardIndex)
+		})
+	})
 }
 
 // submitLocked returns what the line's result must wait for at the gate.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -234,21 +235,37 @@ func describePendingChange(status client.GroupStatus) string {
 	return strings.Join(states, "; ")
 }
 
+// lagPattern matches the figure of describeMachineState, which also changes while a stuck copy falls further behind.
+var lagPattern = regexp.MustCompile(`copying, [^;]* behind`)
+
+func sumCopyingLag(status client.GroupStatus) (lagBytes uint64) {
+	for _, shard := range status.Shards {
+		for _, follower := range shard.Followers {
+			if !follower.CaughtUp {
+				lagBytes += follower.LagBytes
+			}
+		}
+	}
+	return lagBytes
+}
+
 // waitForGroup returns the first status for which describeWait returns "". It tolerates the restart of the relay,
-// and fails once describeWait has returned nothing new for stallTimeout.
+// and fails once describeWait has returned nothing new, and no copy has advanced, for stallTimeout.
 func waitForGroup(ctx context.Context, progress io.Writer, admin *client.Admin, describeWait func(client.GroupStatus) string) (client.GroupStatus, error) {
 	const pollInterval, progressInterval, restartTimeout, stallTimeout = 50 * time.Millisecond, 3 * time.Second, 20 * time.Second, time.Minute
-	earlierWaits := map[string]bool{}
+	earlierWaits, formerLagBytes := map[string]bool{}, uint64(0)
 	for answeredAt, reportedAt, progressedAt := time.Now(), time.Now(), time.Now(); ; {
 		status, err := admin.GetGroupStatus(ctx)
 		if err == nil {
 			answeredAt = time.Now()
-			wait := describeWait(status)
+			wait, lagBytes := describeWait(status), sumCopyingLag(status)
+			step, hasCopied := lagPattern.ReplaceAllString(wait, ""), lagBytes < formerLagBytes
+			formerLagBytes = lagBytes
 			switch {
 			case wait == "":
 				return status, nil
-			case !earlierWaits[wait]:
-				earlierWaits[wait], progressedAt = true, time.Now()
+			case !earlierWaits[step] || hasCopied:
+				earlierWaits[step], progressedAt = true, time.Now()
 			case time.Since(progressedAt) > stallTimeout:
 				return status, fmt.Errorf(`no progress for %v: %s. The change goes on once that is corrected; "hypermesh group status" shows it`, stallTimeout, cli.EscapeText(wait))
 			}

@@ -199,10 +199,13 @@ func (m *groupMachine) admitMachine(ctx context.Context, joining grouplink.Machi
 	err := m.changeVoters(ctx, func(current group.Configuration) ([]group.MemberID, error) {
 		requested := joining
 		requested.ID = current.LastID + 1
+		current.TargetVoters = slices.Clone(current.TargetVoters)
 		for _, member := range m.listMachines(current.ListMembers()) {
 			switch {
 			case member.RelayID == joining.RelayID && !current.IsVoter(member.ID): // it has lost the response to an earlier request
 				requested.ID = member.ID
+			case member.RelayID == "" && !current.IsVoter(member.ID): // an earlier leader has failed during that admission, which nobody can repeat
+				current.TargetVoters = slices.DeleteFunc(current.TargetVoters, func(id group.MemberID) bool { return id == member.ID })
 			case member.Name == joining.Name || member.Address == joining.Address:
 				return nil, message.Refuse(message.CodeConflict, `machine %q of the group has the address %s; choose another name and address, or first run "hypermesh group remove %[1]s"`, member.Name, member.Address)
 			}

@@ -151,7 +151,7 @@ func (m *groupMachine) open(front *api.Handler, createsGroup bool) (err error) {
 	if err := m.createGroupIfRequested(createsGroup); err != nil {
 		return err
 	}
-	supervising := &supervisor{groupMachine: m, heardAt: map[layout.MachineID]clock.Instant{}}
+	supervising := &supervisor{groupMachine: m, heardAt: map[layout.MachineID]clock.Instant{}, healthyAt: map[layout.MachineID]clock.Instant{}}
 	supervising.updateView()
 	host.maintenance.Go(supervising.superviseUntilStopped)
 	host.maintenance.Go(m.maintainPeerLists)

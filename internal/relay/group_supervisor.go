@@ -18,7 +18,7 @@ const (
 	// unreadyBalanceDelay applies instead while a shard is not ready, as when a backlog delays its ring. It is finite
 	// because the uneven leaders may be the cause.
 	unreadyBalanceDelay = 2 * time.Minute
-	// absenceDelay is how long a machine may be silent before it loses the copies that it has not finished.
+	// absenceDelay is how long a machine may be silent, or have a failing disk, before it loses the copies that it has not finished.
 	absenceDelay = 10 * time.Second
 	// balanceRequestLifetime is how long "group rebalance" waives both.
 	balanceRequestLifetime = 5 * time.Second
@@ -38,6 +38,7 @@ type supervisor struct {
 	changedAt                       clock.Instant                      // of servingLeaders
 	balancedAt                      clock.Instant                      // when those last were even, or runningMachines changed
 	heardAt                         map[layout.MachineID]clock.Instant // when each machine last had a report
+	healthyAt                       map[layout.MachineID]clock.Instant // when that last showed a working disk
 }
 
 func (s *supervisor) superviseUntilStopped() {
@@ -54,6 +55,7 @@ func (s *supervisor) superviseUntilStopped() {
 
 func (s *supervisor) updateView() {
 	now, self, former := s.host.systemClock.readClock(), s.settings.Self.ID, s.view.Load()
+	s.heardAt[self] = now
 	s.suspectEndedLeader(s.roster)
 	view := &groupView{roster: s.roster.GetStatus(), shards: make([]shardView, len(s.shards)), rosterLedAt: former.rosterLedAt}
 	// An outdated roster, as on a restored disk, must not move a shard.
@@ -67,9 +69,13 @@ func (s *supervisor) updateView() {
 		if current.Index == 0 {
 			return planned[index]
 		}
-		return layout.SubstituteAbsent(planned[index], layout.ListMachines(current.Voters), machines, index, func(machine layout.MachineID) bool {
-			heardAt, wasHeard := s.heardAt[machine]
-			return machine == self || wasHeard && now.Sub(heardAt) < s.links.ScaleTimeout(absenceDelay)
+		voters := layout.ListMachines(current.Voters)
+		return layout.SubstituteAbsent(planned[index], voters, machines, index, func(machine layout.MachineID) bool {
+			availableAt, wasAvailable := s.healthyAt[machine]
+			if slices.Contains(voters, machine) { // it needs no copy
+				availableAt, wasAvailable = s.heardAt[machine]
+			}
+			return wasAvailable && now.Sub(availableAt) < s.links.ScaleTimeout(absenceDelay)
 		})
 	}
 	own := machineReport{IsDraining: s.isDraining.Load(), RequestsBalance: now < clock.Instant(s.balanceRequestEnd.Load()), Members: map[int]memberReport{}}
@@ -84,6 +90,9 @@ func (s *supervisor) updateView() {
 			assigned := assignVoters(index, &report.Configuration)
 			report.MustMove = report.IsServing && (report.MustMove || own.IsDraining || isRosterCurrent && !slices.Contains(assigned, self))
 			if own.Members[index] = report; isRosterLed && report.State == group.StateLeader {
+				if report.IsDiskStalled && !hasSuccessor(report.Status) { // it cannot serve a new member, and a voter that is to leave cannot lead
+					assigned = layout.ListMachines(report.Configuration.Voters)
+				}
 				reconcileVoters(member, &report.Configuration, assigned)
 			}
 		}
@@ -92,8 +101,10 @@ func (s *supervisor) updateView() {
 	if view.rosterLeader = cmp.Or(view.roster.Leader, view.findRosterLeader()); view.rosterLeader != 0 {
 		view.rosterLedAt = now
 	}
-	for machine := range view.reports {
-		s.heardAt[machine] = now
+	for machine, report := range view.reports {
+		if s.heardAt[machine] = now; !report.hasFailingDisk() {
+			s.healthyAt[machine] = now
+		}
 	}
 	for index, shard := range s.shards {
 		viewed := &view.shards[index]

@@ -3,6 +3,8 @@ package relay
 import (
 	"testing"
 
+	"mosaiccommons.example/hypermesh/internal/group"
+	"mosaiccommons.example/hypermesh/internal/group/grouplink"
 	"mosaiccommons.example/hypermesh/internal/group/layout"
 )
 
@@ -18,5 +20,15 @@ func TestUnreadyShardPostponesBalancingUnlessAnOperatorRequestsIt(t *testing.T) 
 	view.reports[2] = machineReport{RequestsBalance: true}
 	if delay := chooseBalanceDelay(view); delay != settlingTime {
 		t.Errorf("the delay is %v after a request, expected %v", delay, settlingTime)
+	}
+}
+
+func TestDetourIsLinkedToTheLeader(t *testing.T) {
+	const self, other, leader = 1, 2, 3
+	for expected, linked := range map[layout.MachineID][]grouplink.Machine{0: {{ID: self}}, other: {{ID: self}, {ID: leader}}} {
+		report := machineReport{Members: map[int]memberReport{0: {Status: group.Status{Leader: leader}}}, LinkedMachines: linked}
+		if detour := findDetour(self, 0, map[layout.MachineID]machineReport{other: report}); detour != expected {
+			t.Errorf("the detour is machine %d with the links %v, expected %d", detour, linked, expected)
+		}
 	}
 }

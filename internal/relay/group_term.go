@@ -152,8 +152,7 @@ func (t *term) followLog() error {
 		avoidsLeading := !isReplayed || m.isDraining.Load() || !m.isHostCurrent.Load()
 		if t.member.SetDraining(avoidsLeading); isReplayed && t.isLeading.Load() {
 			status := t.member.GetStatus()
-			hasSuccessor := slices.ContainsFunc(status.Followers, func(follower group.FollowerStatus) bool { return follower.CanLead })
-			if status.State == group.StateLeader && countVoters(status) >= minServingVoters && (status.CanLead || !hasSuccessor) {
+			if status.State == group.StateLeader && countVoters(status) >= minServingVoters && (status.CanLead || !hasSuccessor(status)) {
 				return nil
 			}
 		}
@@ -197,6 +196,10 @@ func (t *term) replayLog(ctx context.Context) {
 func (s *shard) isCurrent() (isCurrent bool) {
 	s.ReadNode(func(n *node.Node) { isCurrent = n.IsCurrent(s.readClock()) })
 	return isCurrent
+}
+
+func hasSuccessor(leader group.Status) bool {
+	return slices.ContainsFunc(leader.Followers, func(follower group.FollowerStatus) bool { return follower.CanLead })
 }
 
 func countVoters(status group.Status) int { return len(status.Configuration.Voters) }

@@ -42,6 +42,21 @@ type memberReport struct {
 	Refusal      string // why it is not ready
 }
 
+// isLinkedTo is true for the report of a release that lists no links.
+func (r machineReport) isLinkedTo(machine layout.MachineID) bool {
+	return r.LinkedMachines == nil || slices.Contains(listIDs(r.LinkedMachines), machine)
+}
+
+// hasFailingDisk reports whether the machine's data disk is full or stalled, so that it cannot copy a log.
+func (r machineReport) hasFailingDisk() bool {
+	for _, member := range r.Members {
+		if member.IsDiskFull || member.IsDiskStalled {
+			return true
+		}
+	}
+	return false
+}
+
 // omitProgress returns the report without the figures that every commit changes.
 func (r machineReport) omitProgress() machineReport {
 	r.Members, r.StolenPercent = maps.Clone(r.Members), 0
@@ -149,10 +164,10 @@ func viewShard(self layout.MachineID, index int, reports map[layout.MachineID]ma
 	return view
 }
 
-// findDetour returns another machine that hears a leader of the shard at index, or 0.
+// findDetour returns another machine that hears a leader of the shard at index and is linked to it, or 0.
 func findDetour(self layout.MachineID, index int, reports map[layout.MachineID]machineReport) layout.MachineID {
 	for _, machine := range slices.Sorted(maps.Keys(reports)) {
-		if leader := layout.GetMachine(reports[machine].Members[index].Leader); machine != self && leader != 0 && leader != self {
+		if leader := layout.GetMachine(reports[machine].Members[index].Leader); machine != self && leader != 0 && leader != self && (leader == machine || reports[machine].isLinkedTo(leader)) {
 			return machine
 		}
 	}
@@ -186,13 +201,13 @@ func (v *shardView) describeLeadership(reports map[layout.MachineID]machineRepor
 	return layout.Leadership{Leader: v.leader, MustMove: v.MustMove, Successors: suitable}
 }
 
-// isSettled reports whether the shard is served by its assigned machines, of which all that run and do not drain could lead.
+// isSettled reports whether the shard is served by its assigned machines, of which all could lead that run, do not drain and have a working disk.
 func (v *shardView) isSettled(reports map[layout.MachineID]machineReport) bool {
 	configuration := &v.Configuration
 	return v.IsServing && slices.Equal(layout.ListMachines(configuration.Voters), v.assigned) && len(configuration.ListMembers()) == len(v.assigned) &&
 		!slices.ContainsFunc(v.Followers, func(follower group.FollowerStatus) bool {
 			report, isRunning := reports[layout.GetMachine(follower.ID)]
-			return isRunning && !report.IsDraining && !follower.CanLead
+			return isRunning && !report.IsDraining && !report.hasFailingDisk() && !follower.CanLead
 		})
 }
 

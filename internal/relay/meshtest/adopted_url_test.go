@@ -209,3 +209,36 @@ func TestAdoptionAfterARebootGivesNoLateNotice(t *testing.T) {
 		}
 	})
 }
+
+func TestAdoptedURLNamesALaterHome(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, member, outsider := startGroup(mesh)
+		source, destination := outsider.Home, mesh.ListRunningRelays(outsider.Home)[0]
+		relaytest.Must(startAdoption(member.Home, source).Wait())
+		outsider.At(member.Home).Move(destination)
+		expected := outsider.ExpectReadRefusal(client.CodeForbidden)
+		for request, err := range map[string]error{
+			"a WebSocket":     relaytest.GetError(outsider.API().OpenSocket(t.Context(), client.SocketOptions{})),
+			"an event stream": relaytest.GetError(outsider.API().OpenEventStream(t.Context())),
+		} {
+			if refusal := relaytest.GetRefusal(err); refusal.MovedTo == "" || refusal.MovedTo != expected.MovedTo || !slices.Equal(refusal.MovedToURLs, expected.MovedToURLs) {
+				t.Errorf("%s got %+v, expected the home in %+v", request, refusal, expected)
+			}
+		}
+	})
+}
+
+func TestSecondAdopterIsRefusedWhileTheFirstAnswers(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		first, member, outsider := startGroup(mesh)
+		source, second := outsider.Home, mesh.StartGroup(3).Machines[0]
+		relaytest.Must(startAdoption(member.Home, source).Wait())
+		createAdoptedAccounts(mesh, source, member, 1)
+		expectErrorText(relaytest.GetError(startAdoption(second, source).Wait()), "only one adopter")
+		relaytest.Must(source.Client.Identify(context.Background(), outsider.Token))
+		for _, machine := range first.Machines {
+			machine.Kill()
+		}
+		relaytest.Must(startAdoption(second, source).Wait())
+	})
+}

@@ -124,3 +124,29 @@ func TestEphemeralRateLimitHoldsUpNoOtherLine(t *testing.T) {
 		outsider.WaitForBodies("first", "stored")
 	})
 }
+
+// The leader cannot tell this pause from a partition in which a successor has revoked the token.
+func TestLeaderWithoutAMajoritySendsNoEphemeralMessage(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"request": false, "line": true}, func(t *testing.T, mesh *relaytest.Mesh, isLine bool) {
+		group, member, outsider := startGroup(mesh)
+		leader, followers := group.WaitForRedundancy()
+		member = member.At(leader)
+		member.Deliver(outsider, "first")
+		stream := outsider.OpenStream()
+		send := func(body string) {
+			if typing := (client.Message{To: outsider.Handle, Body: body, Ephemeral: true}); isLine {
+				member.TrySendAll(typing)
+			} else {
+				_, _ = member.API().SendOnce(t.Context(), typing) // the stream shows its effect
+			}
+			time.Sleep(time.Second)
+		}
+		send("confirmed")
+		for _, follower := range followers {
+			follower.Pause()
+			defer follower.Resume()
+		}
+		send("unconfirmed")
+		expectEphemeral(stream, "member confirmed false")
+	})
+}

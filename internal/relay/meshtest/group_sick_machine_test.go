@@ -4,6 +4,8 @@ package meshtest
 
 import (
 	"context"
+	"encoding/base64"
+	"encoding/json"
 	"io"
 	"os"
 	"path/filepath"
@@ -14,6 +16,9 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/dial"
+	"mosaiccommons.example/hypermesh/internal/group/grouplink"
 	"mosaiccommons.example/hypermesh/internal/problem"
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
@@ -216,6 +221,38 @@ func TestFollowersKeepTheReserveForNoticesAndAcknowledgements(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		if failedCount := len(sender.ListEvents(client.EventFailed)); failedCount != 2000 {
 			t.Errorf("the sender has %d notices, expected 2000", failedCount)
+		}
+	})
+}
+
+func TestFailingDiskBlocksNoRemovalOfAnotherMachine(t *testing.T) {
+	relaytest.RunTable(t, map[string]func(*relaytest.Disk){
+		"full": (*relaytest.Disk).KeepFull, "stalled writes": (*relaytest.Disk).StallWrites,
+	}, func(_ *testing.T, mesh *relaytest.Mesh, beginFault func(*relaytest.Disk)) {
+		group, members, outsider := startSpreadGroup(mesh, 5, 4)
+		operator, sick, removed := group.Machines[0], group.Machines[1], group.Machines[2]
+		beginFault(sick.Data)
+		defer sick.Data.Resume()
+		for _, member := range members {
+			member.At(operator).Deliver(outsider, "during")
+		}
+		relaytest.Must(operator.RunCommand("group", "remove", removed.String()))
+		relaytest.Must(operator.RunCommand("group", "rebalance"))
+	})
+}
+
+func TestAdmissionOfAFailedLeaderBlocksNoJoin(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, _, _ := startGroup(mesh)
+		invitation := group.CreateInvitation()
+		var fields struct{ Network string }
+		relaytest.Check(json.Unmarshal(relaytest.Must(base64.RawURLEncoding.DecodeString(strings.TrimPrefix(invitation, grouplink.InvitationPrefix))), &fields))
+		ctx := dial.NewContext(t.Context(), mesh.AddDevice().Dial)
+		relaytest.Must(grouplink.Join(ctx, invitation, fields.Network, grouplink.Machine{Name: "lost", Address: "198.18.99.1:7402", RelayID: "lost", RecordVersion: uint8(record.LatestVersion)})) // as if the response were lost
+		group.Machines[0].Kill()                                                                                                                                                                   // the creator leads the roster
+		group.AddMachine()
+		if machines := group.Machines[1].GetOwnGroupStatus().Machines; len(machines) != 4 {
+			t.Errorf("the machines are %+v, expected four", machines)
 		}
 	})
 }
