@@ -48,6 +48,10 @@ func (h *Handler) routeRequest(w http.ResponseWriter, r *http.Request) (err erro
 		r.Header.Del(shardHeader)
 		r.Header.Del(resolutionHeader)
 	}
+	if connection := findConnection(r); h.authenticateAdmin(r) == nil { // the search for a shard needs sockets too
+		connection.updateState(addOperator)
+		defer connection.updateState(removeOperator)
+	}
 	if err = h.routeByName(w, r, h.readRoutedName(r), h.config.ShardMap); err != nil && r.ContentLength != 0 {
 		w.Header().Set("Connection", "close") // otherwise net/http first waits for the end of a streamed body
 	}

@@ -107,10 +107,6 @@ func (h *Handler) forwardRequest(w http.ResponseWriter, r *http.Request, link Ma
 		return errNotForwarded
 	}
 	exchange := &forwarding{link: link, response: w, controller: http.NewResponseController(w), connection: findConnection(r), hasBody: r.ContentLength != 0, request: r}
-	if h.authenticateAdmin(r) == nil {
-		exchange.connection.updateState(addOperator)
-		defer exchange.connection.updateState(removeOperator)
-	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	if err := reserveOutbound(ctx); err != nil {

@@ -52,6 +52,11 @@ func (m *groupMachine) explainOutage(view *groupView, index int) outageExplanati
 		return outageExplanation{cause, cmp.Or(m.adviseOnLinks(view, listIDs(m.links.ListMachines())), remedy)}
 	case viewed.Outage != nil:
 		return m.explainCause(view, fmt.Sprint("shard ", index), viewed.ID, viewed.Outage, viewed.routedAt)
+	case viewed.hungVoters != nil:
+		return outageExplanation{
+			fmt.Sprintf("shard %d has no majority without the machines %s, whose disks do not complete their writes", index, m.formatNames(viewed.hungVoters...)),
+			"check those disks, and start the machines that are down",
+		}
 	case countVoters(viewed.Status) < minServingVoters:
 		return outageExplanation{fmt.Sprintf("shard %d has one voter, so a message would be on one disk only", index), `add machines with "hypermesh group invite" and "group join", and remove any that are gone`}
 	case viewed.leader != self && m.links.FindLink(viewed.leader) == nil:

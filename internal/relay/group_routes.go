@@ -24,10 +24,13 @@ func (m groupRoutes) FindRoute(shardIndex int) (route api.Route, changed <-chan 
 	view := m.view.Load()
 	leader, routedAt := view.rosterLeader, view.rosterLedAt
 	if shardIndex != api.RosterIndex {
+		viewed := &view.shards[shardIndex]
+		if viewed.hungVoters != nil {
+			return api.Route{OutageDuration: absenceDelay}, changed
+		}
 		if current := m.shards[shardIndex].serving.Load(); current != nil && !current.member.IsLeaving() && current.member.GetLeader() == current.member.id {
 			return api.Route{Term: current.api}, changed
 		}
-		viewed := &view.shards[shardIndex]
 		leader, routedAt = cmp.Or(viewed.detour, viewed.leader), viewed.routedAt
 	}
 	if view.isRemoved { // no wait would help

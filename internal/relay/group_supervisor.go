@@ -71,11 +71,7 @@ func (s *supervisor) updateView() {
 		}
 		voters := layout.ListMachines(current.Voters)
 		return layout.SubstituteAbsent(planned[index], voters, machines, index, func(machine layout.MachineID) bool {
-			availableAt, wasAvailable := s.healthyAt[machine]
-			if slices.Contains(voters, machine) { // it needs no copy
-				availableAt, wasAvailable = s.heardAt[machine]
-			}
-			return wasAvailable && now.Sub(availableAt) < s.links.ScaleTimeout(absenceDelay)
+			return s.isAvailable(now, machine, slices.Contains(voters, machine))
 		})
 	}
 	own := machineReport{IsDraining: s.isDraining.Load(), RequestsBalance: now < clock.Instant(s.balanceRequestEnd.Load()), Members: map[int]memberReport{}}
@@ -90,10 +86,7 @@ func (s *supervisor) updateView() {
 			assigned := assignVoters(index, &report.Configuration)
 			report.MustMove = report.IsServing && (report.MustMove || own.IsDraining || isRosterCurrent && !slices.Contains(assigned, self))
 			if own.Members[index] = report; isRosterLed && report.State == group.StateLeader {
-				if report.IsDiskStalled && !hasSuccessor(report.Status) { // it cannot serve a new member, and a voter that is to leave cannot lead
-					assigned = layout.ListMachines(report.Configuration.Voters)
-				}
-				reconcileVoters(member, &report.Configuration, assigned)
+				reconcileVoters(member, &report.Status, assigned)
 			}
 		}
 	}
@@ -109,14 +102,8 @@ func (s *supervisor) updateView() {
 	for index, shard := range s.shards {
 		viewed := &view.shards[index]
 		*viewed = viewShard(self, index, view.reports)
-		if viewed.assigned, viewed.routedAt = assignVoters(index, &viewed.Configuration), former.shards[index].routedAt; own.Members[index].IsServing || s.links.FindLink(viewed.leader) != nil {
-			viewed.routedAt = now
-		} else if now.Sub(viewed.routedAt) > s.links.ScaleTimeout(detourDelay) {
-			viewed.detour = findDetour(self, index, view.reports)
-		}
-		if viewed.readyAt = former.shards[index].readyAt; viewed.routedAt == now && viewed.IsServing && viewed.Refusal == "" || viewed.detour != 0 {
-			viewed.readyAt = now
-		}
+		viewed.assigned = assignVoters(index, &viewed.Configuration)
+		s.updateRoute(now, view, index, &former.shards[index])
 		if member := shard.member.Load(); member != nil && member.id == own.Members[index].ID {
 			view.isRemoved = trackRemoval(now, member, own.Members[index].Status, viewed) && view.isRemoved
 		}
@@ -126,6 +113,36 @@ func (s *supervisor) updateView() {
 	s.planLeaders(now, view)
 	s.view.Store(view)
 	s.viewChanges.notify()
+}
+
+// isAvailable reports whether a machine can store a shard. One that hasCopy needs no working disk to keep it.
+func (s *supervisor) isAvailable(now clock.Instant, machine layout.MachineID, hasCopy bool) bool {
+	availableAt, wasAvailable := s.healthyAt[machine]
+	if hasCopy {
+		availableAt, wasAvailable = s.heardAt[machine]
+	}
+	return wasAvailable && now.Sub(availableAt) < s.links.ScaleTimeout(absenceDelay)
+}
+
+// updateRoute sets the fields that guide the requests of the shard at index.
+func (s *supervisor) updateRoute(now clock.Instant, view *groupView, index int, former *shardView) {
+	viewed, self := &view.shards[index], s.settings.Self.ID
+	viewed.hungVoters = viewed.findHungVoters(func(voter group.MemberID) bool {
+		machine := layout.GetMachine(voter)
+		member := view.reports[machine].Members[index]
+		return member.IsDiskStalled && !member.IsDiskFull && !s.isAvailable(now, machine, false)
+	})
+	switch viewed.routedAt, viewed.readyAt = former.routedAt, former.readyAt; {
+	case viewed.hungVoters != nil:
+		viewed.IsServing = false
+	case view.reports[self].Members[index].IsServing || s.links.FindLink(viewed.leader) != nil:
+		viewed.routedAt = now
+	case now.Sub(viewed.routedAt) > s.links.ScaleTimeout(detourDelay):
+		viewed.detour = findDetour(self, index, view.reports)
+	}
+	if viewed.routedAt == now && viewed.IsServing && viewed.Refusal == "" || viewed.detour != 0 {
+		viewed.readyAt = now
+	}
 }
 
 // suspectEndedLeader keeps the failover after a crash fast in a slow group.
@@ -144,7 +161,15 @@ func (s *groupShard) reportMember(member *groupMember) memberReport {
 	return report
 }
 
-func reconcileVoters(leader *groupMember, current *group.Configuration, assigned []layout.MachineID) {
+// reconcileVoters leaves changes to the successor of a leader whose disk is stalled, because that cannot serve a new member.
+// If it has none, it withdraws its change: a voter that is to leave cannot lead.
+func reconcileVoters(leader *groupMember, status *group.Status, assigned []layout.MachineID) {
+	current := &status.Configuration
+	if status.IsDiskStalled && hasSuccessor(*status) {
+		return
+	} else if status.IsDiskStalled {
+		assigned = layout.ListMachines(current.Voters)
+	}
 	if target := layout.ChooseTarget(current, assigned, leader.id); !slices.Equal(target, current.TargetVoters) {
 		leader.RunStep(func(now clock.Instant, member *group.Member) {
 			if member.GetStatus(now).Configuration.Index == current.Index {

@@ -139,6 +139,26 @@ type shardView struct {
 	readyAt            clock.Instant      // when it last was ready for the requests at this machine; 0 if it never was
 	// detour hears the leader, which this machine has not reached for detourDelay. It is 0 otherwise.
 	detour layout.MachineID
+	// hungVoters answer the leader, but it has no majority without their disks. It then keeps its term, and commits nothing.
+	hungVoters []group.MemberID
+}
+
+// findHungVoters returns the value of that field. isHung reports whether a voter's disk has stalled for long.
+func (v *shardView) findHungVoters(isHung func(group.MemberID) bool) (hung []group.MemberID) {
+	workingCount := 0
+	for _, voter := range v.Configuration.Voters {
+		switch {
+		case voter != v.ID && !slices.ContainsFunc(v.Followers, func(follower group.FollowerStatus) bool { return follower.ID == voter && follower.IsResponsive }):
+		case isHung(voter):
+			hung = append(hung, voter)
+		default:
+			workingCount++
+		}
+	}
+	if v.Leader != v.ID || 2*workingCount > len(v.Configuration.Voters) {
+		return nil
+	}
+	return hung
 }
 
 // viewShard finds the leader in the highest term. A voter's own timeout counts, so that it forwards nothing to a silent leader.

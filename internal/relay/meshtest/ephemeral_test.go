@@ -132,10 +132,11 @@ func TestLeaderWithoutAMajoritySendsNoEphemeralMessage(t *testing.T) {
 		leader, followers := group.WaitForRedundancy()
 		member = member.At(leader)
 		member.Deliver(outsider, "first")
-		stream := outsider.OpenStream()
+		stream, lines := outsider.OpenStream(), relaytest.Must(member.API().OpenSendStream(t.Context()))
+		defer lines.Close()
 		send := func(body string) {
 			if typing := (client.Message{To: outsider.Handle, Body: body, Ephemeral: true}); isLine {
-				member.TrySendAll(typing)
+				relaytest.Check(lines.Send(client.SendRequest{Message: typing}))
 			} else {
 				_, _ = member.API().SendOnce(t.Context(), typing) // the stream shows its effect
 			}

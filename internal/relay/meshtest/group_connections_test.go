@@ -47,6 +47,7 @@ func TestForwardedStreamsAreRefusedAtTheConnectionLimit(t *testing.T) {
 			t.Errorf("the counts by status are %v, expected %d each of 200 and 429", counts, connectionLimit/2)
 		}
 		relaytest.Must(member.Home.Admin.ListAccounts(t.Context()))
+		relaytest.Must(member.Home.Admin.ListTokens(t.Context(), member.Home.CreateAccount("unlisted").Handle))
 	})
 }
 

@@ -256,3 +256,22 @@ func TestAdmissionOfAFailedLeaderBlocksNoJoin(t *testing.T) {
 		}
 	})
 }
+
+func TestHungDiskBesideADeadMachineIsAnOutage(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, members, outsider := startSpreadGroup(mesh, 3, 1)
+		leader, followers := group.WaitForRedundancy()
+		member := members[0].At(leader)
+		followers[0].Data.StallWrites()
+		defer followers[0].Data.Resume()
+		member.Deliver(outsider, "before")
+		followers[1].Kill()
+		time.Sleep(15 * time.Second)
+		refusal := relaytest.ExpectRefusal(member.TrySend(outsider.Handle, "during"), client.CodeNotReady)
+		if shard := leader.GetOwnGroupStatus().Shards[0]; leader.IsReady() || shard.Serving || !strings.Contains(refusal.Message, followers[0].String()) {
+			t.Errorf("the leader is ready: %t, with the shard %+v and the refusal %q, expected an outage that names %s", leader.IsReady(), shard, refusal.Message, followers[0])
+		}
+		followers[0].Data.Resume()
+		member.Deliver(outsider, "after")
+	})
+}
