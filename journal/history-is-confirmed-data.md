@@ -21,7 +21,7 @@ Only the last row was built.
 
 **What remains.** With bounded space and no deletion, something must stop: the mail of an account whose history and mailbox are both full. Where one account could reach that
 alone, an operator can prefer forgetting, with `account_history_bytes`. Its default is half of one account's share of the default log. It is a setting of its own, because an allowance
-that followed `max_log_bytes` would delete when that is lowered. Waiting events use the mailboxes' shared part, like any unread mail, but no other account's reserve.
+that followed `max_log_bytes` would delete when that is lowered. Waiting events use at most [half of the mailboxes' shared part](bugs/storage/full-histories-take-shared-space.md).
 
 A history above the allowance keeps its size. I first gave each new byte a credit to displace one, but packing changes an event's charge, and the history drifted
 upwards by 0.3% of the traffic. The allowance is now simply raised to the size that the run has found.
@@ -42,8 +42,10 @@ Its check of histories excused an eviction, and no longer does. Four of the firs
 until the run ended. That is the stated result, and those scenarios had relied on the eviction. A minute after the trace, such a history must now be whole, and its owner then deletes it; the
 refusals must end within the same time as before. One of the four, 30064771099, also had a follower that did not catch up with an idle log at 97% of `max_log_bytes`. That ended with the deletion, and its cause was not traced.
 
-The owners first waited four minutes, and 2 of 64 such scenarios failed. In one, `failed_messages` was 16, and a failure was dropped while its retry got 429; so they now act before the first deadline. In the other, the run ended
+The owners first waited four minutes, and 2 of 64 such scenarios failed. In one, `failed_messages` was 16, and a failure was dropped while its retry got 429; so they then acted before the first deadline. In the other, the run ended
 before a slow reader had seen the last retry's message, for which it now waits. 160 of 160 then passed.
+
+That set-up hid an endless compaction. [The fix](bounded-write-amplification.md) replaced it: owners now delete only after the run's whole time.
 
 ## Not bounded by the capacity
 

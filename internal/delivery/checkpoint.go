@@ -17,6 +17,8 @@ import (
 const (
 	// checkpointIntervalFactor makes the checkpoints of a large state take at most a third of the log, and usually a fifth.
 	checkpointIntervalFactor = 3
+	// However full the log is, checkpoints may take this part of its capacity.
+	checkpointCapacityDivisor = 32
 	// The record is repeated this many times in each Limits.CheckpointBytes, but no more often than minRepetitionBytes.
 	checkpointRepetitionCount = 128
 	minRepetitionBytes        = 2 << 10
@@ -48,10 +50,25 @@ func (c *compactor) measureReplay() int64 {
 	return int64(c.Log.End() - max(c.Log.Start(), c.checkpoints.replayStart))
 }
 
+// fitsCheckpoint reports whether a log with checkpoints at the present interval has space for its live records, and for
+// the dead ones that make a trim useful. Copies lengthen the replay too, so no trim reduces the checkpoints' part of the log.
+// The estimates can be too low, so the last eighth of the capacity takes none.
+func (c *compactor) fitsCheckpoint(start store.Position) bool {
+	capacity, live := c.Log.GetCapacity(), c.estimateLiveBytes()
+	if int64(c.Log.End()-start) >= capacity-capacity/8 {
+		return false
+	}
+	spareBytes := max(capacity-live-live/minGainDivisor, capacity/checkpointCapacityDivisor)
+	return float64(c.estimateCheckpointBytes())*float64(capacity) <= float64(spareBytes)*float64(c.measureReplay())
+}
+
 func (c *compactor) beginCheckpoint(now clock.Instant, start store.Position) (hasBegun bool) {
 	// A checkpoint that is larger than its estimate must not make the next one due: no trim would start between them.
 	interval := c.getCheckpointInterval()
-	if c.measureReplay() < interval || int64(c.Log.End()-c.checkpoints.completedAt) < interval/4 || !c.hasSpaceFor(start, c.estimateCheckpointBytes()) {
+	if c.measureReplay() < interval || int64(c.Log.End()-c.checkpoints.completedAt) < interval/4 || !c.fitsCheckpoint(start) || !c.hasSpaceFor(start, c.estimateCheckpointBytes()) {
+		return false
+	}
+	if c.State.SharedEntryCount() > 0 && !c.CanAppend(record.KindSharedEntries) { // a replay would count each shared part for each of its events
 		return false
 	}
 	mark := c.appendCheckpointRecord(now) // Log.End need not be the position of a record

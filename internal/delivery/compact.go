@@ -18,6 +18,11 @@ const (
 	// The fingerprints of the pairs in memory take at most this part of the log's capacity.
 	releasedCapacityDivisor = 32
 
+	// A nearly full log is trimmed once its dead records take this part of the live ones' size.
+	minGainDivisor = 4
+	// A cycle begins only after this part of the log's size has been appended or freed, or the second if the log refuses messages.
+	cycleChangeDivisor, fullChangeDivisor = 8, 32
+
 	// Estimates of sizes in the log, in bytes.
 	pairSize            = receive.PairSize
 	fingerprintSize     = 12
@@ -45,6 +50,7 @@ type compactor struct {
 	marks       []store.Position // candidate marks of a trim: ascending record boundaries
 	trim        plannedTrim
 	trimmed     store.Position // the mark of the last finished trim
+	cycle       trimCycle
 	checkpoints checkpointState
 	archivalAt  clock.Instant // no pairs are sampled before it
 
@@ -55,6 +61,19 @@ type compactor struct {
 type plannedTrim struct {
 	mark store.Position
 	end  store.Position // of its copies, which must be committed first; 0 until all are appended
+}
+
+// trimCycle is the trims that together copy each live record once. The estimate of the live bytes can be too low, and
+// the copies cause checkpoints, so the log may seem to need a trim again. Only other appends and freed data can make one useful.
+type trimCycle struct {
+	end       store.Position // the log's end when the cycle began; it is complete once that is trimmed
+	liveBytes int64          // the estimate at that time
+	passBytes int64          // that trims and checkpoints have appended since
+}
+
+// measureChange returns how many bytes have been appended outside passes, or freed, since the cycle began.
+func (t *trimCycle) measureChange(end store.Position, liveBytes int64) int64 {
+	return int64(end-t.end) - t.passBytes + max(0, t.liveBytes-liveBytes)
 }
 
 func (c *compactor) estimateLiveBytes() int64 {
@@ -71,11 +90,11 @@ func (c *compactor) estimateIndexBytes() int64 {
 	return c.estimateResidentBytes() + c.State.Archive().ByteCount() + c.settingsBytes
 }
 
-// estimateResidentBytes returns the size in the log of the pairs and the history that are in memory.
+// estimateResidentBytes returns the size in the log of the pairs and the history that are in memory, and of the runs' own records.
 func (c *compactor) estimateResidentBytes() int64 {
 	pairs := c.State.Pairs()
 	return int64(pairs.Len())*pairSize + int64(pairs.AcceptedCount())*state.AcceptedSize + int64(pairs.ReleasedCount())*fingerprintSize +
-		int64(c.State.History().ResidentCount())*historyEntrySize
+		int64(c.State.History().ResidentCount())*historyEntrySize + int64(c.State.Archive().CountRuns())*state.SettingSize
 }
 
 func (c *compactor) getCompactionSlack() int64 {
@@ -135,19 +154,33 @@ func (c *compactor) hasSpaceFor(start store.Position, byteCount int64) bool {
 	return c.Log.HasFreeSpace() && c.Log.GetCompactionBudget(start) > 2*byteCount
 }
 
-// beginTrim starts a trim if the log has reached its target size. When the log is nearly full, a smaller gain is worth one.
+// isTrimUseful reports whether the log has reached its target size. When it is nearly full, a smaller gain is worth a trim.
+// The estimate live only advises: a cycle follows a minimum of change, and in a nearly full log enough change forces one.
+func (c *compactor) isTrimUseful(start, end store.Position, live int64) bool {
+	size, slack, hasSpace := int64(end-start), c.getCompactionSlack(), c.Log.HasFreeSpace()
+	isNearlyFull := size >= c.Log.GetCapacity()/4*3
+	minGain, minChange := live/minGainDivisor, size/cycleChangeDivisor
+	if !hasSpace { // no acknowledgement will free the transcripts, whose size is known exactly
+		minGain = (live-c.State.Transcripts.Usage().Bytes)/minGainDivisor + c.State.Transcripts.Usage().Bytes/fullChangeDivisor
+		minChange = size / fullChangeDivisor
+	}
+	hasGain := size >= c.getTargetSize(live, slack) || (isNearlyFull || !hasSpace) && size >= live+minGain+slack/256
+	if start < c.cycle.end {
+		return hasGain || isNearlyFull
+	}
+	change := c.cycle.measureChange(end, live)
+	return hasGain && change >= minChange || isNearlyFull && change >= size/minGainDivisor
+}
+
 func (c *compactor) beginTrim(now clock.Instant, start, end, span store.Position) {
-	size, slack := int64(end-start), c.getCompactionSlack()
-	if live := c.estimateLiveBytes(); size < c.getTargetSize(live, slack) && !c.isTrimDue() {
-		hasSpace, minGain := c.Log.HasFreeSpace(), live/4
-		if !hasSpace { // no acknowledgement will free the transcripts, whose size is known exactly
-			transcriptBytes := c.State.Transcripts.Usage().Bytes
-			minGain = (live-transcriptBytes)/4 + transcriptBytes/32
-		}
-		if hasSpace && size < c.Log.GetCapacity()/4*3 || size < live+minGain+slack/256 {
+	if live := c.estimateLiveBytes(); !c.isTrimDue() {
+		if !c.isTrimUseful(start, end, live) {
 			return
 		}
-		if !hasSpace {
+		if start >= c.cycle.end {
+			c.cycle = trimCycle{end: end, liveBytes: live}
+		}
+		if !c.Log.HasFreeSpace() && int64(end-start) < c.getTargetSize(live, c.getCompactionSlack()) {
 			c.resumeAt = now.Add(fullLogPassInterval)
 		}
 	}
@@ -189,6 +222,9 @@ func (c *compactor) stepJob(now clock.Instant) {
 	if budgetBytes < max(c.pendingBytes, 1) {
 		c.abortJob(now)
 		return
+	}
+	if _, isPass := c.job.(*pass); isPass {
+		defer func(formerEnd store.Position) { c.cycle.passBytes += int64(c.Log.End() - formerEnd) }(c.Log.End())
 	}
 	c.credit, c.stepAt = min(c.credit, budgetBytes), now.Add(compactionStepInterval)
 	for c.budget = compactionStepCost; c.budget > 0 && c.credit > 0; c.budget -= examineCost {

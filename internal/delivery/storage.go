@@ -38,16 +38,34 @@ type storage struct {
 	transcriptLog *core.TranscriptLog
 }
 
-// getTotalLimit gives mail and the indexes half of the log's capacity, so that compaction has space. The indexes are bounded
-// by parts of the capacity, but that can drop, so mail keeps an eighth in any case.
-func (s *storage) getTotalLimit() int64 {
+// getMailCapacity gives half of the log's capacity to mail, the indexes and what the transcripts hold beyond their budget, so
+// that compaction has space. Those are bounded by parts of the capacity, but that can drop, so mail keeps an eighth in any case.
+func (s *storage) getMailCapacity() int64 {
 	capacity := s.Log.GetCapacity()
-	return min(s.Limits.TotalMailboxBytes, max(capacity/8, capacity/2-s.compactor.estimateIndexBytes()))
+	return max(capacity/8, capacity/2-s.compactor.estimateIndexBytes()+min(0, s.transcriptLog.GetFreeBytes()))
+}
+
+func (s *storage) getTotalLimit() int64 { return min(s.Limits.TotalMailboxBytes, s.getMailCapacity()) }
+
+// getDeletionBudget returns how many bytes the deletion of a conversation may add to a transcript. Beyond the budget of all
+// transcripts, that is up to half as much again, and at most half of what mail has free.
+func (s *storage) getDeletionBudget() int64 {
+	freeBytes := s.transcriptLog.GetFreeBytes()
+	return min(freeBytes+s.transcriptLog.GetBudget()/2, max(0, freeBytes)+max(0, s.getMailCapacity()-s.State.GetStoredBytes())/2)
 }
 
 // getAllowance returns how much an account may store of received messages, and separately of all else.
 func (s *storage) getAllowance() int64 {
-	return s.State.GetAllowance(s.getTotalLimit())
+	return s.State.GetAllowance(s.getTotalLimit(), false)
+}
+
+// getOwnerAllowance is getAllowance for the events of owner. Those that its history has no space for stay in the mailbox
+// for days, so all such accounts together leave half of the shared space to the others.
+func (s *storage) getOwnerAllowance(owner *core.Account) int64 {
+	if owner.Policy().HistoryDays == 0 {
+		return s.getAllowance()
+	}
+	return min(s.getAllowance(), max(s.transcriptLog.GetFreeShare(owner), s.State.GetAllowance(s.getTotalLimit(), true)))
 }
 
 // isOversized reports whether a message of size bytes must wait for space. An account's last message may exceed
@@ -80,7 +98,7 @@ func (s *storage) fitsImport(owner *core.Account, pieceSize int) bool {
 // CheckStorage returns an error if owner cannot store one more message for recipient. Messages with auto-retry
 // can stay for days, so they leave half of a share to the account's others.
 func (s *storage) CheckStorage(now clock.Instant, owner *core.Account, recipient identity.AccountID, size int, hasAutoRetry bool) (isInSecondShare bool, err error) {
-	eventBytes, allowance := owner.Usage()[quota.ClassOwn], s.getAllowance()
+	eventBytes, allowance := owner.Usage()[quota.ClassOwn], s.getOwnerAllowance(owner)
 	historyBytes := int64(max(0, s.State.History().CountEntries(&owner.Account)-s.getHistoryShare())) * historyEntrySize
 	fitsShare := func(messageBytes int64) bool {
 		return eventBytes < s.Limits.MailboxBytes && eventBytes+historyBytes+messageBytes < allowance && (!hasAutoRetry || 2*messageBytes < allowance)
@@ -105,7 +123,7 @@ func (s *storage) CheckStorage(now clock.Instant, owner *core.Account, recipient
 // checkTokenEventSpace bounds the events of an owner who creates tokens and acknowledges nothing. The bound is above that of
 // sends, so an account whose share is full can still add a device.
 func (s *storage) checkTokenEventSpace(owner *core.Account) error {
-	if owner.Usage()[quota.ClassOwn] >= 2*s.getMailboxLimit()+int64(s.Limits.TokensPerAccount)*smallMessageSize {
+	if owner.Usage()[quota.ClassOwn] >= 2*s.getMailboxLimit(owner)+int64(s.Limits.TokensPerAccount)*smallMessageSize {
 		return selectEventsRefusal(owner)
 	}
 	return nil
@@ -125,11 +143,13 @@ func (s *storage) reclaimSpace(now clock.Instant) {
 	s.compactor.checkCompaction(now)
 }
 
-func (s *storage) getMailboxLimit() int64 { return min(s.Limits.MailboxBytes, s.getAllowance()) }
+func (s *storage) getMailboxLimit(owner *core.Account) int64 {
+	return min(s.Limits.MailboxBytes, s.getOwnerAllowance(owner))
+}
 
 // isMailboxFull reports whether the sender of pair has used up its share of the recipient's mailbox.
 func (s *storage) isMailboxFull(recipient *state.Account, pair *dedup.Pair, size int) bool {
-	limit := s.getMailboxLimit()
+	limit := s.getMailboxLimit(core.ToAccount(recipient))
 	isFull := admission.ExceedsShare(pair.UnreadBytes(), recipient.Usage()[quota.ClassReceived], limit) || s.isOversized(size, limit)
 	if isFull {
 		s.Log.RequestCapacity()
@@ -162,9 +182,8 @@ func (s *storage) ListLargestAccounts(count int) (uses []StorageUse) {
 	}
 	for _, holder := range s.State.ListLargestAccounts(count) {
 		received := holder.Usage[quota.ClassReceived]
-		other := holder.Usage.Sum() - received
-		uses = append(uses, StorageUse{s.Epochs.GetName(holder.Account), received, other, max(2*received, other) >= s.getMailboxLimit(),
-			s.FindAccount(holder.Account).AwaitsHistorySpace()})
+		other, owner := holder.Usage.Sum()-received, s.FindAccount(holder.Account)
+		uses = append(uses, StorageUse{s.Epochs.GetName(holder.Account), received, other, max(2*received, other) >= s.getMailboxLimit(owner), owner.AwaitsHistorySpace()})
 	}
 	return uses
 }

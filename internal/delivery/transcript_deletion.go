@@ -47,13 +47,13 @@ func (t *transcripts) DeleteHistory(now clock.Instant, session message.Session, 
 }
 
 // beginDeletion adds the mailbox's events to the transcript, so that none of the conversation is added later. They may exceed
-// the account's share, which a deletion must be able to free, but not twice the budget of all transcripts.
+// the account's share, which a deletion must be able to free, but not storage.getDeletionBudget.
 func (t *transcripts) beginDeletion(now clock.Instant, owner *core.Account, deletion *message.HistoryDeletion) error {
 	if deletion.Position != nil {
 		return nil
 	}
 	log, visible := &t.events.Transcripts, owner.Mailbox().Visible.Events
-	freeBytes := log.GetFreeBytes() + log.GetBudget()
+	freeBytes := t.storage.getDeletionBudget()
 	for item := range core.ListUnkeptItems(owner, visible) {
 		if freeBytes -= item.GetCharge(); freeBytes < 0 {
 			t.storage.reclaimSpace(now)

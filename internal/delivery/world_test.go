@@ -13,6 +13,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/forward"
@@ -58,27 +59,29 @@ type capturedRequest struct {
 }
 
 type testRelay struct {
-	world          *world
-	index          int
-	engine         *delivery.Engine                  // nil while the relay is down
-	follower       *delivery.Engine                  // nil unless the world hasFollowers
-	engineCounters map[*delivery.Engine]*counter.Set // until the Engine starts
-	log            fakeLog
-	counters       *counter.Set
-	clockSkew      time.Duration
-	readingDrift   time.Duration // added to clockSkew by each reading of the calendar
-	bootID         uint32        // 0 makes every start a reboot
-	startedAt      clock.Instant
-	startSkew      time.Duration
-	offloadDelay   time.Duration
-	isCutOff       bool
-	isGroup        bool // it has no delivery.LocalLog
-	isOutdated     bool
-	refusal        *message.Refusal
-	congestion     ratelimit.Congestion
-	wakeUps        []message.WakeUp
-	homeLink       fakeShortcuts
-	checkedEnd     store.Position // of the log at the last checkReplay
+	world                *world
+	index                int
+	engine               *delivery.Engine                  // nil while the relay is down
+	follower             *delivery.Engine                  // nil unless the world hasFollowers
+	engineCounters       map[*delivery.Engine]*counter.Set // until the Engine starts
+	log                  fakeLog
+	counters             *counter.Set
+	clockSkew            time.Duration
+	readingDrift         time.Duration // added to clockSkew by each reading of the calendar
+	bootID               uint32        // 0 makes every start a reboot
+	startedAt            clock.Instant
+	startSkew            time.Duration
+	offloadDelay         time.Duration
+	isCutOff             bool
+	isGroup              bool // it has no delivery.LocalLog
+	hasEarlierCheckpoint bool // of dc4c931b, from which a replay counts shared parts differently than one from the start
+	isOutdated           bool
+	getRecordVersion     func() record.Version // nil for the latest
+	refusal              *message.Refusal
+	congestion           ratelimit.Congestion
+	wakeUps              []message.WakeUp
+	homeLink             fakeShortcuts
+	checkedEnd           store.Position // of the log at the last checkReplay
 }
 
 func newWorld(t testing.TB, seed uint64, relayCount, userCount int, adjust func(*delivery.Limits)) *world {
@@ -293,7 +296,7 @@ func (r *testRelay) newEngine() *delivery.Engine {
 		Sender: r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: counters, Wall: r.readClock,
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
 		WakeDevice: func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },
-		Epochs:     r, Admission: r,
+		Epochs:     r, Admission: r, GetRecordVersion: r.getRecordVersion,
 		Offload: func(work func(), done func(clock.Instant)) {
 			r.schedule(r.offloadDelay, func() { work(); done(w.now) })
 		},
@@ -344,7 +347,7 @@ func (r *testRelay) start() {
 func (r *testRelay) checkReplay() {
 	log := &r.log
 	interval := max((log.end-log.start)/4, r.checkedEnd/8)
-	if r.engine == nil || log.end >= r.checkedEnd && log.end-r.checkedEnd <= min(interval, log.end-min(log.end, 4<<10)) {
+	if r.engine == nil || r.hasEarlierCheckpoint || log.end >= r.checkedEnd && log.end-r.checkedEnd <= min(interval, log.end-min(log.end, 4<<10)) {
 		return
 	}
 	r.checkedEnd = log.end

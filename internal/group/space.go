@@ -119,7 +119,10 @@ func (l *Log) HasAckSpace() (onDisk, onReplica bool) {
 func (l *Log) IsPrimaryFull() bool { return l.getBulkSpace() <= 0 }
 
 // IsAllocating reports whether copies must wait for a segment. Only its creation proves that the disk has space.
-func (l *Log) IsAllocating() bool { return l.member.storage.file.IsAllocating() }
+// They also wait during a transfer, which would discard them.
+func (l *Log) IsAllocating() bool {
+	return l.member.storage.file.IsAllocating() || l.member.state == StateTransferring
+}
 
 // GetDueTrim returns 0: every voter holds the whole log, so none ever needs live records to be moved.
 func (l *Log) GetDueTrim() store.Position { return 0 }

@@ -37,6 +37,7 @@ type checker struct {
 	violations []string
 	// Beyond Limits.FailedMessages, the oldest failures end as forgotten. The history expects a settlement of each.
 	failureCount, forgottenCount int
+	appendedBytes                uint64 // at the end; see measureAppendedBytes
 	// autoRetrySends holds the sends that their relay may repeat in a later epoch.
 	autoRetrySends map[history.Number]*autoRetrySend
 }
@@ -75,6 +76,7 @@ type messageState struct {
 
 	hasAutoRetry bool
 	isForgotten  bool
+	isDropped    bool // beyond Limits.FailedMessages, before its retry was saved
 	isOverdue    bool // a failure notice has had retry_until
 	isLate       bool // it has arrived in a later epoch than it was saved in
 
@@ -134,6 +136,19 @@ func (c *checker) recordRetry(retrier *client, name deliveryName, failure *messa
 	m := c.getMessage(name)
 	m.retrier, m.isRetried, m.isPendingInHistory = retrier, true, failure.Outcome == message.OutcomeUnknown && m.isRecipientHosted
 	c.retried = append(c.retried, m)
+}
+
+// hasDroppedFailures reports whether there have been more failures than a relay keeps for their status and retry.
+func (w *world) hasDroppedFailures() bool {
+	return w.checker.failureCount > w.plan.Limits.Delivery.FailedMessages
+}
+
+// recordUnknownRetry follows the answer that the relay does not know a failed message.
+func (w *world) recordUnknownRetry(name deliveryName) {
+	m := w.checker.getMessage(name)
+	if m.isDropped = w.hasDroppedFailures(); !m.isDropped {
+		w.checker.addViolation("P7: the relay does not know failed message %s at its retry", name.id)
+	}
 }
 
 func (w *world) recordSaved(offset time.Duration, number history.Number, saved message.Saved, isRepeated bool) {
@@ -254,6 +269,9 @@ func (w *world) countPendingMessages() int {
 // hasRetryEnded reports whether the status of a retried message is final and matches its notices, and a slow recipient has read it.
 func (w *world) hasRetryEnded(m *messageState) bool {
 	c := m.retrier
+	if m.isDropped {
+		return true
+	}
 	isUnread := m.outcome == message.OutcomeYes && m.receiveCount == 0 // its recipient may be a slow reader
 	if len(c.retries) > 0 || !c.connection.isOpen || c.connection.isReadScheduled || isUnread {
 		return false
@@ -262,16 +280,17 @@ func (w *world) hasRetryEnded(m *messageState) bool {
 	if err == nil && status.State == message.StateFailed {
 		return status.Outcome == m.outcome && (m.outcome != message.OutcomeUnknown || !m.isRecipientHosted)
 	}
-	return err == nil && status.State == message.StateDelivered && m.outcome == message.OutcomeYes && m.receiveCount > 0
+	return err == nil && status.State == message.StateDelivered && m.outcome == message.OutcomeYes
 }
 
 // checkMessages runs at the end.
 func (w *world) checkMessages() {
 	for _, m := range w.checker.retried {
-		if m.receiveCount > 1 || (m.receiveCount == 1) != (m.outcome == message.OutcomeYes) {
+		isUnsettled := m.isDropped && m.outcome == message.OutcomeUnknown
+		if m.receiveCount > 1 || (m.receiveCount == 1) != (m.outcome == message.OutcomeYes) && !isUnsettled {
 			w.checker.addViolation("P2: retried message %s was received %d times, and its last notice says %q", m.id, m.receiveCount, m.outcome)
 		}
-		if !m.hasRetryNotice && m.outcome != message.OutcomeYes {
+		if !m.hasRetryNotice && !m.isDropped && m.outcome != message.OutcomeYes {
 			w.checker.addViolation("P1: the retry of message %s was neither delivered nor reported as failed", m.id)
 		}
 	}
@@ -323,6 +342,36 @@ func (c *checker) checkCounters(counts map[string]uint64) {
 		if count, isRegistered := counts[key]; count > 0 || !isRegistered {
 			c.addViolation("counter %s is %d (registered: %t), expected 0", key, count, isRegistered)
 		}
+	}
+}
+
+// measureAppendedBytes returns how much the logs of all running shards and of the groups have ever taken.
+func (w *world) measureAppendedBytes() (byteCount uint64) {
+	for _, r := range w.relays {
+		for _, s := range r.running {
+			end, _ := s.node.Delivery.GetLogEnds()
+			byteCount += end
+		}
+	}
+	for _, g := range w.groups {
+		for _, s := range g.shards {
+			var end uint64
+			for _, present := range s.listMembers() {
+				if present.term != nil {
+					end = max(end, uint64(present.term.log.End()))
+				}
+			}
+			byteCount += end
+		}
+	}
+	return byteCount
+}
+
+// checkWriteAmplification compares what compaction has copied with all else that the logs have taken.
+func (c *checker) checkWriteAmplification(copiedBytes uint64) {
+	const maxFactor = 8
+	if otherBytes := c.appendedBytes - min(c.appendedBytes, copiedBytes); copiedBytes > maxFactor*otherBytes {
+		c.addViolation("compaction has copied %d bytes, expected at most %d times the %d other bytes", copiedBytes, maxFactor, otherBytes)
 	}
 }
 

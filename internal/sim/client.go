@@ -23,16 +23,17 @@ const (
 // client uses one account through message.Service. Its timers run inside the relay's process, so
 // a kill cancels them and a pause delays them, as it would a blocked request.
 type client struct {
-	relay      *relay
-	groupShard *groupShard // nil unless the account is a group's
-	account    workload.Account
-	handle     string
-	id         identity.AccountID
-	profile    ClientProfile
-	cursor     message.Cursor
-	sends      []*send             // without a definite reply, in trace order
-	retries    []deliveryName      // failed messages whose retry is not confirmed yet
-	retryable  map[message.ID]bool // known to be saved for one recipient, and not retried yet
+	relay          *relay
+	groupShard     *groupShard // nil unless the account is a group's
+	account        workload.Account
+	handle         string
+	id             identity.AccountID
+	profile        ClientProfile
+	cursor         message.Cursor
+	sends          []*send               // without a definite reply, in trace order
+	retries        []deliveryName        // failed messages whose retry is not confirmed yet
+	retryable      map[message.ID]bool   // known to be saved for one recipient, and not retried yet
+	refusedRetries map[deliveryName]bool // whose last answer was CodeOverloaded
 	// noticeDueAt has, for each saved send of a slow reader, the end of history.NoticeDeadline, and Never after its notice.
 	noticeDueAt map[deliveryName]clock.Instant
 
@@ -76,7 +77,7 @@ func (w *world) startClient(account workload.Account, home *relay) *client {
 		c.noticeDueAt = map[deliveryName]clock.Instant{}
 	}
 	if c.profile.RetriesFailed {
-		c.retryable = map[message.ID]bool{}
+		c.retryable, c.refusedRetries = map[message.ID]bool{}, map[deliveryName]bool{}
 	}
 	if w.clients[account] = c; home.machine != nil {
 		c.groupShard = home.machine.group.findShard(c.id)
@@ -330,7 +331,11 @@ func (c *client) scheduleRetry(name deliveryName) {
 		c.relay.RunShared(func() { c.relay.world.checker.getMessage(name).isRetrySubmitted = true })
 		c.getEngine().Retry(now, c.connection.session, id, func(_ message.Saved, err error) {
 			c.relay.logger.Debug("retry", "id", id, "error", err)
-			if err == nil {
+			if getCode(err) == message.CodeNotFound {
+				c.relay.RunShared(func() { c.relay.world.recordUnknownRetry(name) })
+				err = nil
+			}
+			if c.refusedRetries[name] = getCode(err) == message.CodeOverloaded; err == nil {
 				c.retries = slices.DeleteFunc(c.retries, func(other deliveryName) bool { return other == name })
 			}
 			c.repeatOrReport("Retry", err, func(clock.Instant) { c.scheduleRetry(name) })

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -29,21 +28,24 @@ func (c *client) recordKeptEvent(event *message.Event) {
 	}
 }
 
-// fullHistoryDelay is how long after the trace a full history stays, and then the interval between searches for one.
-const fullHistoryDelay = time.Minute
-
-// deleteFullHistories does what the relay asks of an owner whose history has no space: no time would end its refusals.
-// It first requires each such history to be whole.
-func (w *world) deleteFullHistories() {
+// deleteFullHistories does what the relay asks of an owner whose history has no space: no time would end its refusals. It
+// deletes nothing while more than refused retries is pending, and first requires each such history to be whole.
+func (w *world) deleteFullHistories() (hasDeleted bool) {
+	pendingCount := w.countPendingMessages()
+	for _, m := range w.checker.retried {
+		if c := m.retrier; !m.isDropped && slices.ContainsFunc(c.retries, func(name deliveryName) bool { return c.refusedRetries[name] }) {
+			pendingCount--
+		}
+	}
 	for _, c := range w.clients {
-		if c == nil || !c.connection.isOpen || !c.getEngine().FindAccount(c.connection.session.Account).AwaitsHistorySpace() {
+		if pendingCount > 0 || c == nil || c.hasDeletedHistory || !c.connection.isOpen || !c.getEngine().FindAccount(c.connection.session.Account).AwaitsHistorySpace() {
 			continue
 		}
 		w.checkHistory(c)
-		c.history, c.hasDeletedHistory = nil, true
+		c.history, c.hasDeletedHistory, hasDeleted = nil, true, true
 		c.scheduleInput(0, c.deleteHistory)
 	}
-	w.network.After(fullHistoryDelay, w.deleteFullHistories)
+	return hasDeleted
 }
 
 func (c *client) deleteHistory(now clock.Instant) {

@@ -15,16 +15,12 @@ const FirstLimitSeed = 7 << 32
 // addLimitFaults lets a few accounts write to lists with a recipient whose relay is down, while their own relay or
 // the machines of their group restart repeatedly.
 func (g *generator) addLimitFaults() {
-	const duration, fewFailedMessages = 2 * faultPeriod, 16
+	const duration = 2 * faultPeriod
 	g.plan.ReplayCheckInterval = duration / 12
 	delivery, replica := &g.plan.Limits.Delivery, &g.plan.Limits.Replica
 	replica.MaxLogBytes, replica.MinSegmentBytes, replica.MaxSegmentBytes = choose[int64](g, 512<<10, 1<<20), 16<<10, 32<<10
 	delivery.CheckpointBytes, delivery.CompactionSlackBytes = choose[int64](g, 2<<10, 64<<10), choose[int64](g, 16<<10, 128<<10)
-	delivery.HistoryMessages, delivery.FailedMessages = choose(g, 128, 256), choose(g, fewFailedMessages, delivery.FailedMessages)
-	for index := range g.plan.Clients { // a client repeats its retry until it is saved, which a full history or a dropped failure rules out
-		profile := &g.plan.Clients[index]
-		profile.RetriesFailed = profile.RetriesFailed && !profile.KeepsHistory && delivery.FailedMessages != fewFailedMessages
-	}
+	delivery.HistoryMessages, delivery.FailedMessages = choose(g, 128, 256), choose(g, 16, delivery.FailedMessages)
 
 	restarted := []int{int(g.load.Homes[g.pairs[1][0]])}
 	if g.IntN(2) == 0 {

@@ -103,6 +103,7 @@ func (w *world) buildResult() (*Result, error) {
 	}
 	result.Fingerprint = fmt.Sprintf("%016x", fingerprint)
 	w.checker.checkCounters(result.Counters)
+	w.checker.checkWriteAmplification(result.Counters["delivery_compacted_bytes"])
 	result.FailedChecks = w.checker.violations
 	var err error
 	result.Report, err = w.recorder.Finish(w.getOffset(w.network.Now()), result.Counters["forward_revisits"])

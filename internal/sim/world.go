@@ -176,24 +176,27 @@ func (w *world) runTrace(ctx context.Context) {
 	for offset := w.plan.ReplayCheckInterval; 0 < offset && offset < end; offset += w.plan.ReplayCheckInterval {
 		w.network.After(offset, w.checkReplays)
 	}
-	w.network.After(end+fullHistoryDelay, w.deleteFullHistories)
-	isDrained := w.runUntil(ctx, end+drainTimeout, func() bool {
+	checkDrained := func() bool {
 		w.scheduleSends()
 		w.checkTokens(false)
 		return w.areGroupsReady() && w.getOffset(w.network.Now()) > end && w.countPendingMessages() == 0 && len(w.pendingCommands) == 0 && w.countReadyRelays() == len(w.relays)
-	})
-	if !isDrained {
-		w.checkRelaysReady()
+	}
+	for timeout := end + drainTimeout; !w.runUntil(ctx, timeout, checkDrained); timeout = drainTimeout {
+		if w.checkRelaysReady(); len(w.pendingCommands) == 0 && ctx.Err() == nil && w.deleteFullHistories() {
+			continue
+		}
 		w.checker.addViolation("P1: %d messages have no final outcome %v after the trace", w.countPendingMessages(), drainTimeout)
 		for _, pending := range w.pendingCommands {
 			w.checker.addViolation("liveness: the command %q has not succeeded", pending.name)
 		}
+		break
 	}
 	w.network.RunFor(time.Second) // for duplicates that are still in flight
 	w.checkMessages()
 	w.checkTokens(true)
 	w.checkHistories()
 	w.checkSignUps()
+	w.checker.appendedBytes = w.measureAppendedBytes()
 	for _, r := range w.relays {
 		r.checkReplay()
 		r.checkAccounts()

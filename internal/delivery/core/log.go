@@ -73,7 +73,7 @@ type SpaceBudget interface {
 	HasAckSpace() (onDisk, onReplica bool)
 	// IsPrimaryFull reports whether the primary replica has space only for notices, acknowledgements and starts.
 	IsPrimaryFull() bool
-	// IsAllocating reports whether copies must wait until the log has obtained more of the disk.
+	// IsAllocating reports whether copies must wait until the log has obtained more of the disk, or its leader has changed.
 	IsAllocating() bool
 	// GetDueTrim returns a position before which all records should be compacted, however many are live, or 0.
 	GetDueTrim() store.Position

@@ -34,8 +34,8 @@ func (t *TranscriptLog) GetFreeReserve(owner *Account) int64 {
 	return t.GetBudget()/transcriptReserveDivisor/int64(max(1, t.log.State.HostedCount())) - owner.Transcript().Usage().Bytes
 }
 
-// getFreeShare returns how many bytes the transcript of owner may add. It may grow to the size of what is then still free.
-func (t *TranscriptLog) getFreeShare(owner *Account) int64 {
+// GetFreeShare returns how many bytes the transcript of owner may add. It may grow to the size of what is then still free.
+func (t *TranscriptLog) GetFreeShare(owner *Account) int64 {
 	byteCount := max((t.GetFreeBytes()-owner.Transcript().Usage().Bytes)/2, t.GetFreeReserve(owner))
 	if !t.log.Log.HasFreeSpace() { // the last space is for notices and acknowledgements
 		return min(byteCount, 0)
@@ -77,7 +77,7 @@ func (t *TranscriptLog) keepEvents(now clock.Instant, owner *Account, acknowledg
 			t.queueItem(now, owner, item, date)
 		}
 	}
-	freeBytes, limit := t.getFreeShare(owner), freeable
+	freeBytes, limit := t.GetFreeShare(owner), freeable
 	if freeBytes < 0 { // a deletion adds events regardless, so only the mailbox's share bounds those
 		limit = owner.Freed()
 	}

@@ -69,13 +69,19 @@ func (l *Ledger) Charge(account identity.AccountID, usage *Usage, class Class, b
 type Limit struct {
 	Bytes        int64
 	AccountCount int
+	// IsLongTerm is for data that no acknowledgement will free. It leaves half of the shared part to other data.
+	IsLongTerm bool
 }
 
 // GetAllowance returns how much an account may hold of received messages, and separately of all else.
 // The total can exceed a limit that has shrunk, which takes no account's reserve.
 func (l *Ledger) GetAllowance(limit Limit) int64 {
 	reserve := limit.Bytes / 4
-	return max(limit.Bytes-reserve-l.GetStoredBytes(), reserve/2/int64(max(1, limit.AccountCount)), min(1, limit.Bytes), 0)
+	sharedBytes := limit.Bytes - reserve
+	if limit.IsLongTerm {
+		sharedBytes /= 2
+	}
+	return max(sharedBytes-l.GetStoredBytes(), reserve/2/int64(max(1, limit.AccountCount)), min(1, limit.Bytes), 0)
 }
 
 // Holder is an account and its usage.

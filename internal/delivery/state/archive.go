@@ -42,6 +42,11 @@ func (a *Archive) ByteCount() int64 {
 	return a.tables[record.TableHistory].ByteCount() + a.tables[record.TablePairs].ByteCount()
 }
 
+// CountRuns returns the number of runs of all tables.
+func (a *Archive) CountRuns() int {
+	return len(a.tables[record.TableHistory].Runs()) + len(a.tables[record.TablePairs].Runs())
+}
+
 // DescribeRun restates a run, unless it has been dropped.
 func (a *Archive) DescribeRun(now clock.Instant, table record.Table, id store.Position) (described record.Run, exists bool) {
 	run := a.tables[table].FindRun(id)

@@ -39,8 +39,9 @@ func (s *State) GetEventBytes() int64 {
 }
 
 // GetAllowance returns how much of totalBytes an account may hold of received messages, and separately of all else.
-func (s *State) GetAllowance(totalBytes int64) int64 {
-	return s.ledger.GetAllowance(quota.Limit{Bytes: totalBytes, AccountCount: s.hostedCount})
+// See quota.Limit for isLongTerm.
+func (s *State) GetAllowance(totalBytes int64, isLongTerm bool) int64 {
+	return s.ledger.GetAllowance(quota.Limit{Bytes: totalBytes, AccountCount: s.hostedCount, IsLongTerm: isLongTerm})
 }
 
 // ListLargestAccounts returns up to count of the accounts that store the most, largest first.

@@ -215,11 +215,12 @@ func TestNextCreationSeesNoHistory(t *testing.T) {
 func TestHistoryRefusesNothingOnASmallLog(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		const roundCount = 120 // of 160 KB each
-		mesh.AddRelay("replica.max_log_bytes=8388608", "delivery.account_history_bytes=819200")
-		relays, users := mesh.Start(3)
-		owner, sender, padding := users[0], users[2], strings.Repeat("x", 16000)
+		const allowanceLimit = "delivery.account_history_bytes=819200"
+		mesh.AddRelay(smallLogLimit, allowanceLimit)
+		relays, users := mesh.Start(3, allowanceLimit)
+		owner, sender, padding := users[1], users[2], strings.Repeat("x", 16000)
 		keepHistory(owner)
-		receiveRounds := func(count int) {
+		receiveRounds := func(owner *relaytest.Account, count int) {
 			for round := range count {
 				last := sender.SendAll(slices.Repeat([]client.Message{{To: owner.Handle, Body: fmt.Sprint(round, padding)}}, 10)...)[9]
 				relaytest.FinishWithin(5*time.Second, func() { sender.WaitForState(last.ID, client.StateDelivered) })
@@ -234,12 +235,27 @@ func TestHistoryRefusesNothingOnASmallLog(t *testing.T) {
 				t.Errorf("the history has %d messages from %.3q on and the end %+v, expected 800 KiB from round %d on", len(bodies), bodies[0], end, round)
 			}
 		}
-		receiveRounds(roundCount)
+		receiveRounds(owner, roundCount)
+		owner.Move(relays[0])
 		time.Sleep(10 * time.Second)
 		expectNewest(roundCount - 1)
-		receiveRounds(roundCount / 2)
+		receiveRounds(owner, roundCount/2)
 		time.Sleep(10 * time.Second)
 		expectNewest(roundCount/2 - 1)
+
+		// A second history has no space for its allowance, so it and its mailbox fill up.
+		keeper, plain := users[0], relays[0].CreateAccount("plain")
+		mesh.PublishEpoch()
+		keepHistory(keeper)
+		for range 15 {
+			sender.SendAll(slices.Repeat([]client.Message{{To: keeper.Handle, Body: padding}}, 10)...)
+			time.Sleep(time.Second)
+			keeper.AcknowledgeEvents()
+		}
+		if !relays[0].HasProblem(problem.AccountStorageFull) || relays[2].GetStatus().PendingMessages == 0 {
+			t.Fatalf("the problems are %q, expected a full history and a full mailbox", relays[0].GetStatus().Problems)
+		}
+		receiveRounds(plain, roundCount/2)
 		if count := relays[0].GetStatus().Counters["delivery_packets_rejected.storage_full"]; count > 0 {
 			t.Errorf("%d messages were refused for lack of space, expected none", count)
 		}
@@ -315,12 +331,13 @@ func TestFullDiskRefusesMessagesAndDeletesNoHistory(t *testing.T) {
 		}
 		expected := fillHistory(t.Context(), owner, sender)
 		const roundCount = 12
+		var last client.Saved
 		for round := range roundCount { // each takes the space that compaction has freed
 			for _, machine := range machines {
 				machine.Data.SetFreeBytes(3 << 19)
 			}
 			expected[0] = slices.Insert(expected[0], 0, fmt.Sprint(round))
-			sender.Send(owner, expected[0][0])
+			last = sender.Send(owner, expected[0][0])
 			time.Sleep(15 * time.Second)
 			owner.AcknowledgeEvents()
 		}
@@ -329,6 +346,13 @@ func TestFullDiskRefusesMessagesAndDeletesNoHistory(t *testing.T) {
 			t.Fatalf("the history lacks %d messages, expected 1 to %d refused ones", refusedCount, roundCount)
 		}
 		expectLargeHistory(t, owner, [][]string{expected[0][refusedCount:]})
+
+		for _, machine := range machines {
+			machine.Data.SetFreeBytes(1 << 30)
+		}
+		relaytest.FinishWithin(time.Minute, func() { sender.WaitForState(last.ID, client.StateDelivered) })
+		owner.AcknowledgeEvents()
+		expectLargeHistory(t, owner, expected)
 	})
 }
 
