@@ -50,4 +50,4 @@ That is safe: nobody can use it, it deletes nothing, it is listed, and it is dor
 |---|---|
 | A token is revoked, its account moves, and its `PUT` is repeated, as by an application that stores the secret and repeats the request at each start | **The revoked token was valid again.** An export listed only the tokens that an account held, which was enough while no hash could recur. It now carries the revocations, in records that every importer already reads. See `TestRevokedTokenHashIsRefusedAfterAMove`. An export of an earlier release still lacks them. |
 | A partition starts at 24 moments of `account create`. The request is repeated, the relay loses its data and gets an older keys backup, and it is repeated again. | No confirmed key was lost, and each account had one token. |
-| One secret is registered for two accounts on two relays, and one moves to the other's relay | It opens both, as registered. `whoami` names the later one, and gives 401 once that has revoked the secret, although it still opens the other by name. Not changed: no right is gained, and neither relay could have refused the second `PUT`. |
+| One secret is registered for two accounts on two relays, and one moves to the other's relay | It opens both, as registered. Neither relay could have refused the second `PUT`. `whoami` gave 401 once one account had revoked the secret, although it still opened the other; that is [fixed](bugs/token-issue/shared-secret-hides-its-account.md). |

@@ -81,7 +81,7 @@ type State struct {
 func New(config Config) *State {
 	s := &State{
 		host: config.Host, pairs: dedup.NewTable(config.Retention + TickInterval),
-		tokens: tokenIndex{owners: map[tokenID]uint32{}}, shards: map[uint8][]byte{}, tentative: map[TentativeMessage]struct{}{},
+		tokens: tokenIndex{owners: map[tokenID]uint32{}, earlierOwners: map[tokenID][]uint32{}}, shards: map[uint8][]byte{}, tentative: map[TentativeMessage]struct{}{},
 		sharedMessages: map[sharedKey]*SharedMessage{}, retainedParts: map[retainedPart]int{},
 	}
 	s.history = History{

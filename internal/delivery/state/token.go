@@ -14,7 +14,9 @@ type tokenID [8]byte
 type tokenIndex struct {
 	// owners maps an ID to the last account that it was given to. A revoked token has no entry, unless it is an initial
 	// one, so that adding and revoking tokens does not grow the map.
-	owners         map[tokenID]uint32
+	owners map[tokenID]uint32
+	// earlierOwners has the other accounts with that ID. A move can bring together two that were given the same secret.
+	earlierOwners  map[tokenID][]uint32
 	voidGeneration uint64
 	voidScanIndex  int // no served account below this Index has a void token
 }
@@ -22,24 +24,69 @@ type tokenIndex struct {
 // VoidGeneration returns the latest data loss that has voided all earlier tokens, or 0.
 func (s *State) VoidGeneration() uint64 { return s.tokens.voidGeneration }
 
-// FindTokenOwner returns the last account that was given a token with the ID of hash, or nil.
+// FindTokenOwner returns an account that was given a token with the ID of hash, or nil. It prefers one that hash opens.
 func (s *State) FindTokenOwner(hash message.TokenHash) *Account {
-	if index, found := s.tokens.owners[tokenID(hash[:])]; found {
-		return s.accounts[index]
+	index, found := s.tokens.owners[tokenID(hash[:])]
+	if !found {
+		return nil
 	}
-	return nil
+	latest := s.accounts[index]
+	for _, earlier := range s.tokens.earlierOwners[tokenID(hash[:])] {
+		if other := s.accounts[earlier]; other.rankToken(hash) > latest.rankToken(hash) {
+			latest = other
+		}
+	}
+	return latest
+}
+
+// rankToken returns 2 if hash opens the account, 1 if it would but the account is not served, and else 0.
+func (a *Account) rankToken(hash message.TokenHash) int {
+	switch {
+	case !a.AcceptsToken(hash):
+		return 0
+	case a.IsServed():
+		return 2
+	}
+	return 1
+}
+
+func (a *Account) holdsTokenID(id tokenID) bool {
+	for token := range a.HeldTokens {
+		if tokenID(token.Hash[:]) == id {
+			return true
+		}
+	}
+	return false
 }
 
 // IsTokenIDUsed reports whether an account holds a token with the ID of hash.
 func (s *State) IsTokenIDUsed(hash message.TokenHash) bool {
-	if owner := s.FindTokenOwner(hash); owner != nil {
-		for token := range owner.HeldTokens {
-			if tokenID(token.Hash[:]) == tokenID(hash[:]) {
-				return true
-			}
+	id := tokenID(hash[:])
+	holdsID := func(index uint32) bool { return s.accounts[index].holdsTokenID(id) }
+	index, found := s.tokens.owners[id]
+	return found && (holdsID(index) || slices.ContainsFunc(s.tokens.earlierOwners[id], holdsID))
+}
+
+// indexToken makes owner the latest owner of id.
+func (s *State) indexToken(owner *Account, id tokenID) {
+	s.unindexToken(owner, id)
+	if index, found := s.tokens.owners[id]; found && s.accounts[index].holdsTokenID(id) {
+		s.tokens.earlierOwners[id] = append(s.tokens.earlierOwners[id], index)
+	}
+	s.tokens.owners[id] = owner.index
+}
+
+// unindexToken removes owner from the owners of id.
+func (s *State) unindexToken(owner *Account, id tokenID) {
+	earlier := slices.DeleteFunc(s.tokens.earlierOwners[id], func(index uint32) bool { return index == owner.index })
+	if index, found := s.tokens.owners[id]; found && index == owner.index {
+		if delete(s.tokens.owners, id); len(earlier) > 0 {
+			s.tokens.owners[id], earlier = earlier[len(earlier)-1], earlier[:len(earlier)-1]
 		}
 	}
-	return false
+	if delete(s.tokens.earlierOwners, id); len(earlier) > 0 {
+		s.tokens.earlierOwners[id] = earlier
+	}
 }
 
 // FindVoidTokenAccount returns a served account that has a void token, or nil. It takes amortized constant time.
@@ -114,7 +161,7 @@ func (a *Account) HeldTokens(yield func(record.Token) bool) {
 func (s *State) setInitialTokens(owner *Account, hashes []message.TokenHash) {
 	owner.initialTokens = append(owner.inlineTokens[:0], hashes...)
 	for _, hash := range hashes {
-		s.tokens.owners[tokenID(hash[:])] = owner.index
+		s.indexToken(owner, tokenID(hash[:]))
 	}
 	if owner.HasData() {
 		owner.data.checkedToken = message.TokenHash{}
@@ -144,12 +191,12 @@ func (s *State) setToken(owner *Account, token record.Token) {
 		s.tokens.rescanForVoidTokens(owner)
 	}
 	// Clients choose hashes, so a later token can have the ID of a removed one, and must keep its entry.
-	switch {
-	case index >= 0 && !isRemoved, s.IsTokenIDUsed(token.Hash):
+	switch id := tokenID(token.Hash[:]); {
+	case index >= 0 && !isRemoved:
 	case !isRemoved:
-		s.tokens.owners[tokenID(token.Hash[:])] = owner.index
-	case s.FindTokenOwner(token.Hash) == owner && !slices.Contains(owner.initialTokens, token.Hash):
-		delete(s.tokens.owners, tokenID(token.Hash[:]))
+		s.indexToken(owner, id)
+	case !owner.holdsTokenID(id) && !slices.Contains(owner.initialTokens, token.Hash):
+		s.unindexToken(owner, id)
 	}
 }
 
