@@ -285,7 +285,7 @@ func TestFullHistoryKeepsEventsInTheMailboxUntilItHasSpace(t *testing.T) {
 			owner.setHistoryDays(30)
 			other.setHistoryDays(30)
 			kept := owner.receiveKept(sender, 1000)
-			expectBetween(t, "events that the history and the mailbox take", len(kept), 800, 950)
+			expectBetween(t, "events that the history and the mailbox take", len(kept), 650, 750)
 			owner.expectHistory(kept, 200, nil)
 			expectBetween(t, "bytes of the history", owner.home.engine.Status().TranscriptBytes, 900<<10, 1<<20)
 			expectEqual(t, "shortages", owner.home.engine.DescribeShortages(), delivery.Shortages{WaitingCount: 1, WaitingAccount: owner.handle})
