@@ -35,4 +35,4 @@ After the failing run it had been changed twice: owners deleted a full history a
 - Every scenario now fails if compaction copies over 8 times the other appended bytes.
 - A retry may get 404 if the run has had more failures than `failed_messages`, as the settings say. Otherwise that is a violation.
 
-Before the fix, that form of seed 30064771099 appended 96 MB; with it, 2.3 MB.
+Without the fix, seed 30064771099 fails that check with 94 MB of copies; with it, they are 1.1 MB.

@@ -65,7 +65,7 @@ func (s *storage) getOwnerAllowance(owner *core.Account) int64 {
 	if owner.Policy().HistoryDays == 0 {
 		return s.getAllowance()
 	}
-	return min(s.getAllowance(), max(s.transcriptLog.GetFreeShare(owner), s.State.GetAllowance(s.getTotalLimit(), true)))
+	return min(s.getAllowance(), max(0, s.transcriptLog.GetFreeShare(owner))+s.State.GetAllowance(s.getTotalLimit(), true))
 }
 
 // isOversized reports whether a message of size bytes must wait for space. An account's last message may exceed
