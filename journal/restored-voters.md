@@ -18,7 +18,7 @@ A report has no spare field, and dc4c931b refuses trailing bytes. A separate fra
 report would leave an old machine without answers. Queries were always odd, so a restored member uses even ones, and sets the lowest bit
 in its answers. An old machine sees no difference, and counts as not restored.
 
-An image that nobody declares, a copy that dc4c931b made, and a damaged log give no evidence. The exhaustive model still has one failed
+For the logs of dc4c931b, the stamp of the host's own log shows a copy. An image that nobody declares and a damaged log give no evidence. The exhaustive model still has one failed
 disk, for which the rule never applies.
 
 `TestGroupFinishesRandomProcedures` fails in 8 of 16 seeds without the rule. On real processes, a restored machine of this release rejoined

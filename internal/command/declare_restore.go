@@ -21,8 +21,8 @@ clean shutdown. Run this after the restore and before the relay starts. The star
 its replicas have proved that it has every saved message, or after "accept-data-loss".
 A restore with tar, cp or rsync needs no declaration, and an unnecessary one only delays the start.
 
-A machine of a group copies what it lacks from the others. If most voters of a shard are restored, that
-shard waits for "accept-data-loss".`,
+At a machine of a group, run it after every restore. That copies what it lacks from the others.
+If most voters of a shard are restored, that shard waits for "accept-data-loss".`,
 		Example: "  hypermesh declare-restore --dir /var/lib/hypermesh/keys",
 		Args:    cobra.NoArgs,
 	}

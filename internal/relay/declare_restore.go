@@ -27,5 +27,5 @@ func DeclareRestore(directory config.Directory, openDirectory disk.Opener) (shar
 	for index := 0; index < shardCount && err == nil; index++ {
 		err = replica.DeclareRestore(getShardPath(string(directory), index), getShardPath(dataDirectory, index), openDirectory)
 	}
-	return shardCount, errors.Join(err, declareGroupRestore(dataDirectory))
+	return shardCount, errors.Join(err, replaceOrigins(listMemberPaths(dataDirectory), declaredOrigin))
 }

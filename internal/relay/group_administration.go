@@ -13,6 +13,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/group"
+	"mosaiccommons.example/hypermesh/internal/group/grouplink"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -167,10 +168,7 @@ func (a machineAdministration) AcceptDataLoss(context.Context) error {
 	if advice := a.machine.adviseOnLinks(view, view.listMachineIDs()); advice != "" { // the recovery would bar them with their data
 		return message.Refuse(message.CodeConflict, "%s. To give their data up, stop them first", advice)
 	}
-	recoverLog := func(name string, member *groupMember, hasLeader bool) {
-		if hasLeader { // which this machine may not hear
-			return
-		}
+	recoverLog := func(name string, member *groupMember) {
 		member.RunStep(func(now clock.Instant, member *group.Member) {
 			_, err := member.ForceRecovery(now)
 			if hasRecovered, firstRefusal = hasRecovered || err == nil, cmp.Or(firstRefusal, err); err != nil && member.GetLeader(now) == 0 {
@@ -179,15 +177,46 @@ func (a machineAdministration) AcceptDataLoss(context.Context) error {
 		})
 	}
 	for index, shard := range a.machine.shards {
-		if member := shard.member.Load(); member != nil && member.removedAt.Load() == 0 {
-			recoverLog(fmt.Sprint("shard ", index), member, view.hasLeader(index))
+		member := shard.member.Load()
+		if member == nil || member.removedAt.Load() != 0 || view.hasLeader(index) { // which this machine may not hear
+			continue
+		}
+		if later := view.findLaterCopy(index, member.GetStatus()); later != 0 {
+			remaining = append(remaining, fmt.Errorf("shard %d is not recovered: member %d has a more advanced log: force the recovery there", index, later))
+		} else {
+			recoverLog(fmt.Sprint("shard ", index), member)
 		}
 	}
-	if recoverLog("the list of machines", a.machine.roster, view.rosterLeader != 0); !hasRecovered {
+	if view.rosterLeader == 0 {
+		recoverLog("the list of machines", a.machine.roster)
+	}
+	if !hasRecovered {
 		remaining = []error{cmp.Or(append(remaining, firstRefusal, errAllLogsLed)...)}
 	}
 	if err := errors.Join(remaining...); err != nil {
-		return message.Refuse(message.CodeConflict, "%s", a.machine.nameMembers(err.Error()))
+		return message.Refuse(message.CodeConflict, "%s", a.machine.nameMembers(err.Error())+a.machine.adviseOnUpgrades(view))
 	}
 	return nil
+}
+
+// findLaterCopy returns a member of the shard at index that has more commits than own, and that own's configuration lacks, or 0.
+// The shard has moved while one of the two was absent, so they exchange no frames. ForceRecovery compares with all others.
+func (v *groupView) findLaterCopy(index int, own group.Status) group.MemberID {
+	for _, report := range v.reports {
+		other, isMember := report.Members[index]
+		if isMember && other.State != group.StateRemoved && !slices.Contains(own.Configuration.ListMembers(), other.ID) &&
+			cmp.Or(slices.Compare(other.Configuration.RecoveryTerms, own.Configuration.RecoveryTerms), cmp.Compare(other.Committed, own.Committed)) > 0 {
+			return other.ID
+		}
+	}
+	return 0
+}
+
+// adviseOnUpgrades returns a clause about the running machines whose release refuses a recovery beside restored voters, or "".
+func (m *groupMachine) adviseOnUpgrades(view *groupView) string {
+	outdated := slices.DeleteFunc(m.links.ListMachines(), func(machine grouplink.Machine) bool { return machine.RecordVersion != 0 || !view.hasReport(machine.ID) })
+	if len(outdated) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; if the machines %s refuse the command, upgrade them to this release and run it there again", m.formatNames(listIDs(outdated)...))
 }

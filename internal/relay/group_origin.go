@@ -8,15 +8,17 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
-// originFile, in the directory of a member, holds its own disk.Info.CreationID, which differs in a copy, or declaredOrigin.
+// originFile, in the directory of a member, holds its own disk.Info.CreationID, which differs in a copy, or one of the two words.
 // It is written once the member's log is current.
-const originFile, declaredOrigin = "origin", "restored"
+const originFile, declaredOrigin, copiedOrigin = "origin", "restored", "copied"
 
 // logOrigin is what that file shows.
 type logOrigin uint8
@@ -74,11 +76,35 @@ func (g *groupMember) saveOrigin() {
 	}
 }
 
-// declareGroupRestore marks the logs of all members in a data directory as restored.
-func declareGroupRestore(dataDirectory string) error {
-	paths, err := fs.Glob(os.DirFS(dataDirectory), groupDirectory+"/*/*/*[0-9]")
-	for _, path := range paths {
-		err = errors.Join(err, atomicfile.WriteBytes(filepath.Join(dataDirectory, path, originFile), []byte(declaredOrigin), 0o600))
+// listMemberPaths returns the directories of all members in a data directory.
+func listMemberPaths(dataDirectory string) []string {
+	paths, _ := fs.Glob(os.DirFS(dataDirectory), groupDirectory+"/*/*/*[0-9]") // the pattern is valid
+	for index, path := range paths {
+		paths[index] = filepath.Join(dataDirectory, path)
+	}
+	return paths
+}
+
+func replaceOrigins(memberPaths []string, content string) (err error) {
+	for _, path := range memberPaths {
+		err = errors.Join(err, atomicfile.WriteBytes(filepath.Join(path, originFile), []byte(content), 0o600))
 	}
 	return err
+}
+
+// markCopiedLogs takes the evidence for logs without an origin, such as an earlier release's, from the host's own log.
+// It must precede the start of that, which accepts the copy.
+func (r *Relay) markCopiedLogs() error {
+	paths := slices.DeleteFunc(listMemberPaths(r.getDataDirectory()), func(path string) bool {
+		origin, _ := readLogOrigin(path) // openMember reports an error
+		return origin != originUnknown
+	})
+	if len(paths) == 0 {
+		return nil
+	}
+	isCopied, err := replica.IsDataCopied(string(r.directory), r.getDataDirectory(), r.platform.OpenDirectory)
+	if err != nil || !isCopied {
+		return err
+	}
+	return replaceOrigins(paths, copiedOrigin)
 }

@@ -50,6 +50,9 @@ func (r *Relay) open(ctx context.Context) error {
 		return err
 	}
 	if r.shardKeys = deriveShardKeys(r.key); r.group != nil {
+		if err := r.markCopiedLogs(); err != nil {
+			return err
+		}
 		r.machine = newGroupMachine(r, *r.group)
 		r.shardKeys, r.limits.Process.MaxShards = append([]*identity.PrivateKey{r.key}, r.machine.shardKeys...), 1
 		if err := r.machine.openLinks(); err != nil {

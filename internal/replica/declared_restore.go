@@ -28,6 +28,29 @@ func DeclareRestore(keysPath, dataPath string, openDirectory disk.Opener) error 
 	return atomicfile.SyncDirectory(dataPath)
 }
 
+// IsDataCopied reports whether the data directory of a stopped log is known to be a copy of the one that it last used.
+func IsDataCopied(keysPath, dataPath string, openDirectory disk.Opener) (isCopied bool, err error) {
+	var state savedState
+	err = runOnDirectory(keysPath, openDirectory, func(keys disk.Directory, done disk.Completion) {
+		register, encoded, err := store.OpenRegister(keys, stateName)
+		if err == nil {
+			if register.Close(); encoded != nil {
+				state, err = decodeSavedState(encoded)
+			}
+		}
+		done(0, err)
+	})
+	if err != nil || state.dataStamp == 0 {
+		return false, err
+	}
+	err = runOnDirectory(dataPath, openDirectory, func(data disk.Directory, done disk.Completion) {
+		stamp, err := host.OpenStamp(data)
+		isCopied = stamp.CompareID(state.dataStamp, state.hasLegacyStamps) == host.StampReplaced
+		done(0, err)
+	})
+	return isCopied, err
+}
+
 // invalidateKeys removes from the keys directory all that would vouch for it: its stamp, a clean shutdown and the version marks.
 func invalidateKeys(keys disk.Directory, done disk.Completion) {
 	register, encoded, err := store.OpenRegister(keys, stateName)

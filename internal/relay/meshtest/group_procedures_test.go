@@ -4,6 +4,8 @@ package meshtest
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -64,7 +66,7 @@ func TestRestoredMajorityWaitsForAnAcceptedLoss(t *testing.T) {
 		relaytest.Must(machine.RunCommand("declare-restore"))
 	}
 	relaytest.RunTable(t, map[string][]restore{
-		"three copies": {unpack, unpack, unpack}, "three declarations": {declare, declare, declare},
+		"three copies":                 {unpack, unpack, unpack}, "three declarations": {declare, declare, declare},
 		"one copy and two empty disks": {wipe, unpack, wipe}, "two copies and an original": {unpack, declare, keep},
 	}, func(t *testing.T, mesh *relaytest.Mesh, restores []restore) {
 		group, member, outsider := startGroup(mesh)
@@ -94,6 +96,33 @@ func TestRestoredMajorityWaitsForAnAcceptedLoss(t *testing.T) {
 		member.Token = strings.Fields(relaytest.Must(member.Home.RunCommand("account", "token", "reissue", "--all")))[2]
 		if member.Deliver(outsider, "second"); len(member.ListEvents(client.EventDataLoss)) != 1 {
 			t.Errorf("the events are %+v, expected one data_loss", member.ListEvents())
+		}
+	})
+}
+
+// An earlier release has written no origin files, but the host's own log has identified its directory since its first start.
+func TestLogsWithoutOriginsWaitOnlyIfTheyAreCopies(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"copies": true, "originals": false}, func(t *testing.T, mesh *relaytest.Mesh, areCopies bool) {
+		group, member, outsider := startGroup(mesh)
+		for _, machine := range group.Machines {
+			relaytest.WaitUntil("the host's first start ends", func() bool { return strings.Contains(machine.ReadLog(), "the log is ready") })
+		}
+		for _, machine := range group.Machines {
+			machine.LosePower()
+			for _, path := range relaytest.Must(filepath.Glob(filepath.Join(machine.Data.Path, "group/*/*/*/origin"))) {
+				relaytest.Check(os.Remove(path))
+			}
+			if areCopies {
+				machine.Data.BackUp().Restore()
+			}
+		}
+		for _, machine := range group.Machines {
+			machine.Start()
+		}
+		if time.Sleep(10 * time.Second); areCopies {
+			expectOutage(t, mesh, member, "restored disk")
+		} else {
+			member.Deliver(outsider, "second")
 		}
 	})
 }
@@ -136,6 +165,27 @@ func TestRebootedMachineAcceptsNoLossBesideALeader(t *testing.T) {
 		expectErrorText(relaytest.GetError(rebooted.RunCommand(dataLossCommand, "--yes")), "has a leader")
 		relaytest.Must(rebooted.RunCommand("group", "remove", dead.String()))
 		member.At(rebooted).Deliver(users[1], "first")
+	})
+}
+
+func TestAcceptedLossPrefersTheCopyOfAMachineThatJoinedLater(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		group, members, outsider := startSpreadGroup(mesh, 3, 4)
+		outdated := group.Machines[0]
+		outdated.Stop()
+		added := group.AddMachine()
+		shards := added.GetOwnGroupStatus().Shards
+		moved := members[slices.IndexFunc(shards, func(shard client.GroupShard) bool { return !slices.Contains(shard.Voters, outdated.String()) })].At(added)
+		outsider.Deliver(moved, "confirmed")
+		time.Sleep(time.Second)
+		group.Machines[1].Kill()
+		group.Machines[2].Kill()
+		time.Sleep(3 * time.Second)
+		outdated.Start()
+		acceptDataLossAt(outdated, added)
+		group.WaitForLeader()
+		moved.ReissueToken()
+		moved.ExpectBodies("confirmed")
 	})
 }
 
