@@ -66,7 +66,7 @@ func TestRestoredMajorityWaitsForAnAcceptedLoss(t *testing.T) {
 		relaytest.Must(machine.RunCommand("declare-restore"))
 	}
 	relaytest.RunTable(t, map[string][]restore{
-		"three copies":                 {unpack, unpack, unpack}, "three declarations": {declare, declare, declare},
+		"three copies": {unpack, unpack, unpack}, "three declarations": {declare, declare, declare},
 		"one copy and two empty disks": {wipe, unpack, wipe}, "two copies and an original": {unpack, declare, keep},
 	}, func(t *testing.T, mesh *relaytest.Mesh, restores []restore) {
 		group, member, outsider := startGroup(mesh)
