@@ -111,7 +111,8 @@ func (m *groupMachine) adviseOnAwaitedMachines(view *groupView, awaited []layout
 	if advice := m.adviseOnLinks(view, absent); advice != "" || len(absent) == 0 {
 		return advice
 	}
-	return fmt.Sprintf(`start %s, or run "hypermesh accept-data-loss" if they are gone for good`, m.formatNames(absent...))
+	return fmt.Sprintf(`start %s; if they run, check the network and their addresses under "others" in %s; if they are gone for good, run "hypermesh accept-data-loss"`,
+		m.formatNames(absent...), config.GroupFile)
 }
 
 // adviseOnLinks names those of machines that are known to run, but do not exchange reports with this one. It returns "" if there is none.

@@ -301,6 +301,35 @@ func TestReaddressedMachineNamesItsAddress(t *testing.T) {
 	})
 }
 
+func TestGroupWithOnlyNewAddressesNamesTheStep(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, member, outsider := startGroup(mesh)
+		for _, machine := range group.Machines {
+			machine.Kill()
+			machine.ChangeAddress()
+			machine.Start()
+		}
+		for _, machine := range group.Machines {
+			correctAddress(machine)
+		}
+		time.Sleep(10 * time.Second)
+		first := group.Machines[0]
+		if !hasProblemText(first, problem.NotReady, `"others" in `+config.GroupFile) {
+			t.Errorf("the problems are %q, expected one that names the others' addresses", first.GetStatus().Problems)
+		}
+		first.Stop()
+		directory := config.Directory(first.Keys.Path)
+		settings := relaytest.Must(directory.ReadGroup())
+		for index := range settings.Others {
+			settings.Others[index].Address = group.Machines[index+1].GetGroupAddress()
+		}
+		relaytest.Check(directory.WriteGroup(*settings))
+		first.Start()
+		group.WaitForRedundancy()
+		member.Deliver(outsider, "second")
+	})
+}
+
 func TestRemovalDoesNotWaitForAnotherLostMachine(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		group, members, _ := startSpreadGroup(mesh, 5, 6)

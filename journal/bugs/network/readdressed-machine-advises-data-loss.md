@@ -6,3 +6,6 @@
 - **Fix.** An outage has a cause for everybody, and a remedy for the operator after 3 s. That names the command only for machines that no running one reaches, and otherwise the link that is missing. A follower allows three rounds of queries.
 - **Cost.** A lost majority is diagnosed 300 ms later. A changed address still needs an edit of `group.json`.
 - **Test.** `TestReaddressedMachineNamesItsAddress`, `TestRestoredMajorityWaitsForAnAcceptedLoss` and `group.TestFollowerDiagnosesAnElectionAfterLosingItsLeader` fail without it.
+
+A later check changed all addresses at once. No machine can then reach another, or tell that from their loss. The remedy and the guide now name
+`others` in `group.json` first, and `TestGroupWithOnlyNewAddressesNamesTheStep` follows that step.
