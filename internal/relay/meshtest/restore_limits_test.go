@@ -1,0 +1,64 @@
+package meshtest
+
+// Known issues: a restore that no reachable machine can contradict serves an old log.
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+// This is an expected failure: the machine has the same boot ID, files and mark, so it votes although it has lost acknowledged records.
+func TestRolledBackGroupMachineLosesADeliveredMessage(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, member, outsider := startGroup(mesh)
+		leader, followers := group.WaitForRedundancy()
+		restored, lagging := followers[0], followers[1]
+		lagging.Kill()
+		group.WaitForLeader(lagging)
+		snapshots, savedAt := []relaytest.Backup{restored.Keys.BackUp(), restored.Data.BackUp(), restored.Memory.BackUp()}, time.Now()
+		outsider.Deliver(member, "delivered")
+		leader.Kill()
+		restored.Kill()
+		for _, snapshot := range snapshots {
+			snapshot.RestoreImage()
+		}
+		restored.RewindUptime(time.Since(savedAt))
+		restored.Start()
+		lagging.Start()
+		group.WaitForLeader(leader)
+		leader.Start()
+		leader, _ = group.WaitForRedundancy()
+		if bodies := member.At(leader).ListBodies(); !slices.Equal(bodies, []string{"first"}) {
+			t.Errorf("the account has %q, expected the loss of the delivered message; remove the known issue", bodies)
+		}
+	})
+}
+
+// This is an expected failure: only the new primary stores the forced failover, and a start tolerates its absence.
+func TestBackupFromBeforeAForcedFailoverServesTheOldLog(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(11)
+		home, owner := relays[1], users[1]
+		time.Sleep(time.Minute)
+		backup := prepareLogLoss(mesh, home)
+		primary := mesh.FindNonReplica(home)
+		mesh.Partition(home, primary)
+		time.Sleep(time.Minute)
+		relaytest.Must(home.RunCommand("accept-data-loss", "--yes"))
+		owner.Deliver(owner, "after the failover")
+		home.LosePower()
+		primary.Kill()
+		time.Sleep(time.Second) // the partition drops their datagrams in transit
+		mesh.Heal()
+		backup.keys.Restore()
+		backup.data.Restore()
+		home.Restart()
+		if events := owner.ListEvents(client.EventMessage); len(events) > 0 {
+			t.Errorf("the account has the events %+v, expected neither the message nor data_loss; remove the known issue", events)
+		}
+	})
+}
