@@ -26,8 +26,8 @@ func TestUnnoticedRollbackLosesADeliveredMessage(t *testing.T) {
 		home.LosePower()
 		mesh.Heal()
 		sender.WaitForState(saved.ID, client.StateDelivered)
-		keys.RestoreInPlace()
-		data.RestoreInPlace()
+		keys.RestoreImage()
+		data.RestoreImage()
 		home.Restart()
 		sender.Deliver(recipient, "later")
 		if bodies := recipient.ListBodies(); !slices.Equal(bodies, []string{"probe", "later"}) {

@@ -72,7 +72,8 @@ func (b Backup) RestoreImage() {
 		if !entry.mode.IsDir() {
 			file := Must(os.Open(path))
 			info := Must(disk.ReadInfo(file))
-			b.disk.aliases[info.CreationID], b.disk.aliases[info.ChangeID] = entry.info.CreationID, entry.info.ChangeID
+			b.disk.aliases[aliasKey{id: info.CreationID}] = entry.info.CreationID
+			b.disk.aliases[aliasKey{id: info.ChangeID, isChangeID: true}] = entry.info.ChangeID
 			file.Close()
 		}
 	}

@@ -32,11 +32,17 @@ type Disk struct {
 	// syncedPrefixes has, by path, the bytes that a power loss restores. See disk.File.WriteUnsynced.
 	syncedPrefixes map[string][]byte
 	// aliases maps the IDs in the disk.Info of a restored image's files to those of the originals.
-	aliases map[uint64]uint64
+	aliases map[aliasKey]uint64
+}
+
+// aliasKey separates a file's two IDs, which are equal if it was created and written in one tick of the kernel's clock.
+type aliasKey struct {
+	id         uint64
+	isChangeID bool
 }
 
 func newDisk(path string) *Disk {
-	return &Disk{Path: path, writeLatency: defaultWriteLatency, syncedPrefixes: map[string][]byte{}, aliases: map[uint64]uint64{}}
+	return &Disk{Path: path, writeLatency: defaultWriteLatency, syncedPrefixes: map[string][]byte{}, aliases: map[aliasKey]uint64{}}
 }
 
 // SetWriteLatency sets the duration of each later write.
@@ -135,7 +141,7 @@ func (d *Disk) undoUnsyncedWrites() {
 func (d *Disk) readInfo(file *os.File) (disk.Info, error) {
 	info, err := disk.ReadInfo(file)
 	for _, id := range []*uint64{&info.CreationID, &info.ChangeID} {
-		if original, isRestored := d.aliases[*id]; isRestored {
+		if original, isRestored := d.aliases[aliasKey{*id, id == &info.ChangeID}]; isRestored {
 			*id = original
 		}
 	}
