@@ -41,6 +41,11 @@ finds its `to_id` by trying the accounts that the request can mean.
 have stopped, and refusing all handles then would stop a network whose publisher is away. A send with `to_id` or to an ID is safe. A first contact by
 handle is as current as the epoch that its 202 names.
 
+A later attempt refused bare handles while at most half of a relay's former peers, with itself, were responsive. On real processes it fixed the partition of
+`partitioned-relay-resolves-passed-handle`, but not that script's short pause. And with three of six relays killed, each of six sends in the next minute between two survivors got 503
+instead of 202, although no epoch had changed. A relay cannot tell that from the partition, and P5 lets messages go on there, so the rule was not kept. A limit on the epoch's age was not
+built: it stops a network whose publisher is away, and still misses any partition that is shorter than the limit.
+
 **A relay with a slightly slow clock can save messages in the earlier epoch until the adoption,** after a restart without its `manifests` file or a common step. That
 is no wrong answer: the 202 names the epoch, the peers hold it for 15 minutes after the adoption, the message arrives in it (P4), and the handles that
 differ are refused. The two scripts now assert the arrival in that epoch, and that the relay then joins the later one.
