@@ -25,7 +25,8 @@ of the log, or a 32nd of one that refuses messages. In a nearly full log, a quar
 
 A group's leader also took each transfer of its leadership for a full log, and began a trim whose copies were discarded: 955 KB instead of 323 KB in seed 30064771146. Copies now wait during a transfer.
 
-**Cost.** A start replays more once live records exceed about half of the capacity, at worst the whole log. While the indexes take three eighths, returning pairs stay in memory beyond `resident_pairs`.
+**Cost.** A start replays more once live records exceed about half of the capacity, at worst the whole log. While runs fill the pairs' budget, returning pairs stay in memory beyond `resident_pairs`.
+I first let the indexes take three eighths. Mail then kept only its least eighth, and in 2 of 300 scenarios accounts without a history could not retry their failed messages.
 
 ## The simulator
 
@@ -33,6 +34,6 @@ After the failing run it had been changed twice: owners deleted a full history a
 
 - A run keeps its full histories for its whole time. If only retries that got 429 are then pending, every relay must be ready, every follower caught up and each full history whole. Only then do the owners delete, and everything must end.
 - Every scenario now fails if compaction copies over 8 times the other appended bytes.
-- A retry may get 404 if the run has had more failures than `failed_messages`, as the settings say. Otherwise that is a violation.
+- A retry, or the status after its second failure, may get 404 if the run has had more failures than `failed_messages`, as the settings say. Otherwise that is a violation.
 
 Without the fix, seed 30064771099 fails that check with 94 MB of copies; with it, they are 1.1 MB.

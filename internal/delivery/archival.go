@@ -18,9 +18,6 @@ const (
 	maxResidentEntries = 1 << 17
 	// A run takes at most this part of the log's capacity, because a trim must have space to copy it whole.
 	runCapacityDivisor = 128
-	// A run keeps its copy of a pair that has returned to memory. So no run of pairs begins once the indexes take the
-	// eighths of the log's capacity that mail can yield.
-	maxIndexEighths = 3
 	// A pair stays in memory for minPairIdleTime after its last use, which covers its requests in flight.
 	minPairIdleTime      = time.Second
 	pairSamplingInterval = time.Second
@@ -115,7 +112,7 @@ func (c *compactor) planPairRun(now clock.Instant) (planned *archival, byteCount
 	}
 	c.archivalAt = now.Add(pairSamplingInterval)
 	c.receiver.SweepPairs(now, now) // which otherwise only a new pair causes
-	if c.estimateIndexBytes() >= c.Log.GetCapacity()/8*maxIndexEighths {
+	if !c.receiver.FitsPairRun() {
 		return nil, 0
 	}
 	selection := state.PairSelection{

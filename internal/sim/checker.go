@@ -277,6 +277,9 @@ func (w *world) hasRetryEnded(m *messageState) bool {
 		return false
 	}
 	status, err := c.getEngine().GetStatus(c.connection.session, m.id)
+	if getCode(err) == message.CodeNotFound && m.hasRetryNotice && w.hasDroppedFailures() {
+		return m.outcome == message.OutcomeNo
+	}
 	if err == nil && status.State == message.StateFailed {
 		return status.Outcome == m.outcome && (m.outcome != message.OutcomeUnknown || !m.isRecipientHosted)
 	}

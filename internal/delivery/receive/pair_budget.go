@@ -31,6 +31,10 @@ func (r *Receiver) ExceedsPairBudget() bool {
 	return r.isStarted && r.estimatePairBytes() >= r.getPairBudget()/pairReserveDivisor*(pairReserveDivisor-1)
 }
 
+// FitsPairRun reports whether more pairs may be archived. A run keeps its copy of a pair that has returned to memory, so
+// the archive can fill the budget without any new pair.
+func (r *Receiver) FitsPairRun() bool { return r.state.PairArchive().ByteCount() < r.getPairBudget() }
+
 func (r *Receiver) fitsNewPair(recipient *state.Account) bool {
 	if !r.ExceedsPairBudget() {
 		return true
