@@ -26,7 +26,7 @@ of the log, or a 32nd of one that refuses messages. In a nearly full log, a quar
 A group's leader also took each transfer of its leadership for a full log, and began a trim whose copies were discarded: 955 KB instead of 323 KB in seed 30064771146. Copies now wait during a transfer.
 
 **Cost.** A start replays more once live records exceed about half of the capacity, at worst the whole log. While runs fill the pairs' budget, returning pairs stay in memory beyond `resident_pairs`.
-I first let the indexes take three eighths. Mail then kept only its least eighth, and in 2 of 300 scenarios accounts without a history could not retry their failed messages.
+I first let the indexes take three eighths. Mail then kept about an eighth, and in 2 of 300 scenarios accounts without a history could not retry their failed messages.
 
 ## The simulator
 
@@ -37,3 +37,6 @@ After the failing run it had been changed twice: owners deleted a full history a
 - A retry, or the status after its second failure, may get 404 if the run has had more failures than `failed_messages`, as the settings say. Otherwise that is a violation.
 
 Without the fix, seed 30064771099 fails that check with 94 MB of copies; with it, they are 1.1 MB.
+
+299 of the first 300 such scenarios pass. In 30064771227, an account without a history never acknowledges, and holds 71 KB when the pairs' runs lower the mail's limit to 99 KB. The others
+then have only their reserve, which their own failed messages fill, so their retries get 429 until those expire. That is the stated rule, but the simulator expects every retry to be saved. I added no exception for it.
