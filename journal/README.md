@@ -245,19 +245,23 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [A restart without rebuilding the ring](rejoining.md)
 - [A review of relaxed checks, and a second attack on late tails](review-of-relaxed-checks.md)
 - [A second attempt to break the rules](second-check-of-the-rules.md)
+- [Bounded write amplification](bounded-write-amplification.md)
 - [Cache misses and wake-ups of busy relays](busy-relay-cache-misses.md)
 - [Disk calls that leave the runtime asleep](quiet-disk-calls.md)
 - [Histories and free space](history-and-free-space.md)
 - [History is confirmed data](history-is-confirmed-data.md)
 - [Lost recreations with histories, contacts, shared bodies and the pool](check-of-lost-recreations.md)
+- [Measuring where a run's time goes](time-breakdown.md)
 - [One budget for the probes of a shard](probe-budget.md)
 - [One gate for final answers](answer-gate.md)
 - [Overlapping the sender's commit with forwarding](tentative-forwarding.md)
 - [Restored voters](restored-voters.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [The three speed targets that remain missed](remaining-speed-targets.md)
+- [Two connections between a group's machines](group-lanes.md)
 - [Upgrading a group one machine at a time](rolling-upgrades.md)
 - [What a phone's send costs after it is delivered](phone-checkpoints.md)
 - [What a small group costs](small-groups.md)
 - [What a wake-up costs, and the last milliseconds of a batch](cold-wake-ups.md)
+- [What the bug fixes after dc4c931b cost in calm traffic](cost-of-the-bug-fixes.md)
 - [Why a read still waits for a replica](read-barrier.md)
