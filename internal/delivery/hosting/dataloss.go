@@ -44,6 +44,7 @@ func (l *Salvager) ReportDataLoss(now clock.Instant) {
 			l.notifyAccount(now, owner)
 		}
 	}
+	l.markSurvivingBlocks(now)
 	reported := l.State.NewGapsRecord()
 	reported.NotifiedGeneration = l.Log.DataLossGeneration()
 	reported.Gaps.Merge(dedup.Gaps{CompleteFrom: l.Epochs.Active.Number + 1, IsOpen: true})

@@ -37,6 +37,14 @@ func (q *quarantine) mergeOperatorBlock(now clock.Instant, sender identity.Accou
 	q.appendEntry(now, q.InternAccount(sender), salvage.Entry{Quarantine: record.Quarantine{Origin: origin}, Late: late}, isBlocked != q.State.OperatorBlocks().Contains(sender))
 }
 
+// markSurvivingBlocks gives each sender that is blocked at a loss an entry that any late list replaces. A late list lifts no block
+// without an entry, because an earlier release may have confirmed that one since the loss.
+func (q *quarantine) markSurvivingBlocks(now clock.Instant) {
+	for _, sender := range q.State.OperatorBlocks() {
+		q.mergeOperatorBlock(now, sender, true, record.Origin{})
+	}
+}
+
 // PreviewOperatorBlocks notes a late list of the operator's blocks.
 func (l *Salvager) PreviewOperatorBlocks(ids []identity.AccountID, origin record.Origin) {
 	if l.lateBlocks.origin.Compare(origin) < 0 {
@@ -50,7 +58,11 @@ func (l *Salvager) HandleOperatorBlocks(now clock.Instant, origin record.Origin)
 		return
 	}
 	present, late := l.State.OperatorBlocks(), l.lateBlocks.ids
-	senders := slices.DeleteFunc(slices.Concat(present, late), func(id identity.AccountID) bool { return present.Contains(id) == late.Contains(id) })
+	isReported := l.Log.DataLossGeneration() <= l.State.NotifiedGeneration()
+	senders := slices.DeleteFunc(slices.Concat(present, late), func(id identity.AccountID) bool {
+		_, hasEntry := findOperatorBlockEntry(l.FindAccount(id))
+		return present.Contains(id) == late.Contains(id) || present.Contains(id) && isReported && !hasEntry // see markSurvivingBlocks
+	})
 	for _, sender := range l.ListAccounts(state.SubsetQuarantined) { // from a shorter copy
 		if stored, _ := findOperatorBlockEntry(sender); stored.IsPending {
 			senders = append(senders, sender.ID())
