@@ -1,6 +1,7 @@
 package delivery_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -57,10 +58,29 @@ func TestSenderWhoseRecreationIsLostAndRegainedReachesItsPeer(t *testing.T) {
 	tail := sender.loseRecreation(recipient)
 	sender.deliverEach(recipient, "lost", "before")
 	sender.home.receiveLateTail(tail)
+	expectCode(t, sender.home.engine.AcknowledgeLazily(sender.world.now, sender.session, sender.cursor), message.CodeUnauthorized)
+	devices, err := sender.home.engine.ListAccountDevices(sender.account.ID)
+	sender.world.check(err)
+	isListed := slices.ContainsFunc(devices, func(device message.Device) bool { return device.Token == sender.session.Token })
+	expectEqual(t, "presence of the former token, which a void one would keep", isListed, false)
 	sender.session.Token = message.HashToken("created") // the recreation has revoked the former one
 	sender.putToken(sender.session.Token, true, sender.world.check)
 	sender.deliverEach(recipient, "regained", "lost")
 	recipient.expectBodies("before", "lost", "regained")
+}
+
+func TestLostRecreationDeletesTheDeviceNamesOfRevokedTokens(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	tail := sender.loseRecreation(recipient)
+	named := message.HashToken("named")
+	sender.putToken(named, false, w.check)
+	w.runFor(time.Second)
+	getName := func() string { return sender.home.engine.Salvage.FindAccount(sender.account.ID).GetDevice(named).Name }
+	expectEqual(t, "stored name before the tail", getName(), "phone")
+	sender.home.receiveLateTail(tail)
+	expectEqual(t, "stored name", getName(), "")
+	sender.home.restart()
+	expectEqual(t, "stored name after a restart", getName(), "")
 }
 
 func TestMessagesAfterALostRecreationOutlastAnEpochChange(t *testing.T) {

@@ -89,6 +89,9 @@ func TestLostRecreationDeletesOnlyTheFormerOwnersSettings(t *testing.T) {
 		loss.keys = home.Keys.BackUp()
 		replicas := loss.acceptLoss()
 		account.ReissueToken()
+		if devices := relaytest.Must(account.API().ListDevices(ctx)); !strings.Contains(fmt.Sprint(devices), "former phone") {
+			t.Fatalf("the revived account has the devices %+v, expected the former owner's name before the tail returns", devices)
+		}
 		relaytest.Check(account.API().SetBlocked(ctx, users[4].Handle, true))
 		relaytest.Check(account.API().SetAllowed(ctx, users[5].Handle, true))
 		if account.SetStrangerQuota(7); isMoved {
@@ -105,8 +108,8 @@ func TestLostRecreationDeletesOnlyTheFormerOwnersSettings(t *testing.T) {
 			if preferences := relaytest.Must(account.API().GetPreferences(ctx)); preferences.HistoryDays != 0 || preferences.StrangerQuota != 7 {
 				t.Errorf("the next creation has %+v, expected no history and the quota since the loss", preferences)
 			}
-			if devices := relaytest.Must(account.API().ListDevices(ctx)); strings.Contains(fmt.Sprint(devices), "former") {
-				t.Errorf("the next creation has the devices %+v, expected no name of the former owner's", devices)
+			if devices := relaytest.Must(account.API().ListDevices(ctx)); len(devices) != 1 || strings.Contains(fmt.Sprint(devices), "former") {
+				t.Errorf("the next creation has the devices %+v, expected only its new one, and no name of the former owner's", devices)
 			}
 			account.Home.Restart()
 			account.Home.WaitUntilReady()
