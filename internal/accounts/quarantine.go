@@ -7,6 +7,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -19,7 +20,12 @@ func (c *Coordinator) ListQuarantine(t *Task) (listed []hosting.Quarantined, err
 		return nil, err
 	}
 	for _, s := range c.shards.running {
-		s.driver.ReadNode(func(n *node.Node) { listed = slices.AppendSeq(listed, n.Delivery.Salvage.ListQuarantine()) })
+		for _, entry := range readValue(s, func(n *node.Node) []hosting.Quarantined { return slices.Collect(n.Delivery.Salvage.ListQuarantine()) }) {
+			if home, changes := c.shards.readSiblingChanges(s, entry.Account); changes != nil {
+				home.driver.ReadNode(func(n *node.Node) { entry = n.Delivery.Salvage.DescribeSiblingChanges(entry, changes) })
+			}
+			listed = append(listed, entry)
+		}
 	}
 	return listed, nil
 }
@@ -66,6 +72,22 @@ func (set *shardSet) readSiblingChanges(source *shard, id identity.AccountID) (h
 		return nil, nil
 	}
 	return newest.shard, changes
+}
+
+// forwardReplacements gives the newest of copies the lost recreations that its siblings have queued. Their transfer has no route
+// while the epoch lists a key that only the quarantine has.
+func forwardReplacements(id identity.AccountID, copies []accountCopy) {
+	for _, source := range copies[1:] {
+		replacements := readValue(source.shard, func(n *node.Node) []record.Replacement {
+			if !n.IsRecovered() {
+				return nil
+			}
+			return n.Delivery.Salvage.ListNextReplacements(id)
+		})
+		if len(replacements) > 0 && len(copies[0].Keys) > 0 {
+			copies[0].shard.runStep(func(now clock.Instant, n *node.Node) { n.Delivery.Salvage.ApplySiblingReplacements(now, id, replacements) })
+		}
+	}
 }
 
 // DiscardQuarantine deletes the quarantined changes of account.

@@ -69,15 +69,18 @@ func (r *reconciler) placeRestoredAccounts(t *Task, home *shard, ids []identity.
 }
 
 // inspectDiscardedAccounts finds the shards that s has moved accounts to, which a log without a registry
-// does not name otherwise. It enqueues the accounts that have left the relay from s.
+// does not name otherwise. It enqueues the accounts that have left the relay from s, and those with pending transfers.
 func (r *reconciler) inspectDiscardedAccounts(s *shard) {
 	var departed []identity.AccountID
+	transferring := readValue(s, func(n *node.Node) []identity.AccountID { return n.Delivery.Accounts.ListTransferringAccounts() })
 	for id, destination := range readValue(s, func(n *node.Node) map[identity.AccountID]identity.RelayTag {
 		return n.Delivery.Accounts.ListDiscardedAccounts()
 	}) {
-		if target := r.shards.findIndex(destination); target > 0 {
+		target := r.shards.findIndex(destination)
+		if target > 0 {
 			r.placement.addKnownShard(target)
-		} else if s.index > 0 {
+		}
+		if target <= 0 && s.index > 0 || target >= 0 && slices.Contains(transferring, id) {
 			departed = append(departed, id)
 		}
 	}
@@ -125,6 +128,7 @@ func (r *reconciler) reconcileCopies(t *Task, id identity.AccountID) error {
 	r.shards.supersedeOutdatedCopies(id)
 	r.shards.discardSupersededCopies(id)
 	copies := r.shards.listCopies(id)
+	forwardReplacements(id, copies)
 	delete(r.conflicts, id)
 	if conflict := r.shards.describeConflict(id, copies); conflict != "" {
 		r.conflicts[id] = conflict

@@ -29,12 +29,13 @@ func (h *AccountManager) HasAccountLeft(id identity.AccountID, lineage identity.
 	return owner != nil && owner.HasLeft(lineage, moveCounter)
 }
 
-// ListDiscardedAccounts returns the destination of each discarded account, or 0 for a deleted one.
+// ListDiscardedAccounts returns the destination of each discarded account, or 0 for a deleted one. That includes one whose
+// return has not finished.
 func (h *AccountManager) ListDiscardedAccounts() map[identity.AccountID]identity.RelayTag {
 	destinations := map[identity.AccountID]identity.RelayTag{}
 	for _, owner := range h.ListAccounts(state.SubsetInactive) {
-		if owner.Home().Phase == record.PhaseDiscarded {
-			destinations[owner.ID()] = owner.FindDestination()
+		if phase, destination := owner.Home().Phase, FindClientDestination(owner); phase == record.PhaseDiscarded || phase == record.PhaseImporting && destination != 0 {
+			destinations[owner.ID()] = destination
 		}
 	}
 	return destinations

@@ -56,6 +56,7 @@ func (l *Salvager) mergeDeletions(now clock.Instant, owner *core.Account, late *
 			l.applyReplacement(now, owner, replacement)
 		} else if len(owner.Keys()) > 0 || isElsewhere(owner) {
 			l.accounts.transfers.queueRecord(now, owner, &record.Record{Kind: record.KindReplacement, Replacement: replacement})
+			l.accounts.outdated = append(l.accounts.outdated, owner.ID()) // for ListNextReplacements
 		}
 	}
 }

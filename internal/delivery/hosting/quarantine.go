@@ -122,8 +122,16 @@ func (q *quarantine) describePlan(owner *core.Account, plan salvage.Plan) Quaran
 	if described.IsBlockedByOperator = plan.IsBlockedByOperator; plan.Ending != nil {
 		described.IsDeleted, described.MovedTo = plan.Ending.Destination == 0, plan.Ending.Destination
 	}
-	for _, late := range plan.Settings {
+	return q.describeSettings(owner, plan.Settings, described)
+}
+
+// describeSettings returns described with what applySettings would change in owner, instead of the settings that it has.
+func (q *quarantine) describeSettings(owner *core.Account, settings []*record.Record, described Quarantined) Quarantined {
+	described.Blocked, described.Unblocked, described.Allowed, described.Disallowed = nil, nil, nil, nil
+	described.Preferences, described.Restriction = nil, nil
+	for _, late := range settings {
 		switch present := owner.Policy(); {
+		case !salvage.DiffersFrom(&owner.Account, late):
 		case late.Kind == record.KindBlock && late.Relation == record.RelationBlocked:
 			described.Blocked = append(described.Blocked, q.Epochs.GetName(late.Peer))
 		case late.Kind == record.KindBlock && late.Relation == record.RelationAllowed:
@@ -133,8 +141,8 @@ func (q *quarantine) describePlan(owner *core.Account, plan salvage.Plan) Quaran
 		case late.Kind == record.KindBlock:
 			described.Unblocked = append(described.Unblocked, q.Epochs.GetName(late.Peer))
 		default:
-			if late.Policy.Preferences != present.Preferences {
-				described.Preferences = &late.Policy.Preferences
+			if merged := salvage.MergePolicy(&owner.Account, late.Policy); merged.Preferences != present.Preferences {
+				described.Preferences = &merged.Preferences
 			}
 			if late.Policy.Restriction != present.Restriction {
 				described.Restriction = &late.Policy.Restriction

@@ -50,6 +50,41 @@ func (l *Salvager) ReadSiblingChanges(id identity.AccountID, lineage identity.Li
 // HasKeys reports whether the changes include the import of the account.
 func (c *SiblingChanges) HasKeys() bool { return len(c.plan.Restored) > 0 }
 
+// DescribeSiblingChanges corrects listed, the sibling's description of changes, by comparing the settings with this log's copy.
+func (l *Salvager) DescribeSiblingChanges(listed Quarantined, changes *SiblingChanges) Quarantined {
+	if owner := l.FindAccount(listed.Account); owner != nil {
+		return l.describeSettings(owner, changes.plan.Settings, listed)
+	}
+	return listed
+}
+
+// ListNextReplacements returns the replacements among the account's pending transfers that no message precedes.
+func (l *Salvager) ListNextReplacements(id identity.AccountID) (replacements []record.Replacement) {
+	owner := l.FindAccount(id)
+	if !l.IsPromoted() || owner == nil {
+		return nil
+	}
+	for _, stored := range owner.PendingTransfers() {
+		var late record.Record
+		if late.Decode([]byte(stored.Content)) != nil || late.Kind == record.KindEvent && late.Event.HasContent() {
+			break
+		}
+		if late.Kind == record.KindReplacement {
+			replacements = append(replacements, late.Replacement)
+		}
+	}
+	return replacements
+}
+
+// ApplySiblingReplacements takes a sibling's result of ListNextReplacements, if the account is served here. Repeating it is harmless.
+func (l *Salvager) ApplySiblingReplacements(now clock.Instant, id identity.AccountID, replacements []record.Replacement) {
+	if owner := l.FindAccount(id); l.IsPromoted() && owner != nil && owner.IsServed() {
+		for _, replacement := range replacements {
+			l.applyReplacement(now, owner, replacement)
+		}
+	}
+}
+
 // ApplySiblingChanges applies changes to an account that is served here, or that the sibling has superseded if they have its
 // keys. It calls done once that is committed. Repeating it is harmless.
 func (l *Salvager) ApplySiblingChanges(now clock.Instant, id identity.AccountID, changes *SiblingChanges, done func(error)) {
