@@ -85,7 +85,9 @@ func forwardReplacements(id identity.AccountID, copies []accountCopy) {
 			return n.Delivery.Salvage.ListNextReplacements(id)
 		})
 		if len(replacements) > 0 && len(copies[0].Keys) > 0 {
-			copies[0].shard.runStep(func(now clock.Instant, n *node.Node) { n.Delivery.Salvage.ApplySiblingReplacements(now, id, replacements) })
+			copies[0].shard.runStep(func(now clock.Instant, n *node.Node) {
+				n.Delivery.Salvage.ApplySiblingReplacements(now, id, replacements)
+			})
 		}
 	}
 }

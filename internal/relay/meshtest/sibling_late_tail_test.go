@@ -42,7 +42,9 @@ func TestQuarantineListsTheRestrictionThatItChangesOnASibling(t *testing.T) {
 		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
 		for _, owner := range owners {
 			owner.ReissueToken()
-			isListed := slices.ContainsFunc(listed, func(entry client.QuarantinedAccount) bool { return entry.Account == owner.Handle && entry.Restriction != nil })
+			isListed := slices.ContainsFunc(listed, func(entry client.QuarantinedAccount) bool {
+				return entry.Account == owner.Handle && entry.Restriction != nil
+			})
 			if isLifted := owner.TrySend("user0", "probe") == nil; isLifted != isListed {
 				t.Errorf("the suspension of %s is lifted: %t, and was listed: %t; expected equal values", owner, isLifted, isListed)
 			}
