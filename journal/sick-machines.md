@@ -48,6 +48,7 @@ damage before the third has that commit. It then truncates its log. Verifying ev
 
 ## What remains
 
-- A leader that is slow for a reason other than its disk or stolen CPU time, such as a cgroup's quota, keeps its shards.
+- A leader that is slow for a reason other than its disk or stolen CPU time, such as a cgroup's quota, keeps its shards. Counting throttled time as stolen was not built:
+  a quota throttles only the machine that leads, so equally limited machines would pass a shard around. A hypervisor's cap may already do that; no run has tried it.
 - The two space budgets share only the reservation and the rule for acknowledgements.
 - An engine's step still waits for a page of the archive, though no longer with the member's mutex. After 1 s the leadership moves.

@@ -93,16 +93,17 @@ func (h *Handler) deferDenials(runs []eventRun) {
 	}
 }
 
-// getStream opens the adopter's stream with the first subscription's token. If that fails, it tells the client and returns nil.
+// getStream opens the adopter's stream for the first subscription. If that fails, it tells the client and returns nil.
 func (a *adoptedEvents) getStream(s *eventStream, destination *adopter, first client.AccountCursor) io.Writer {
 	if requests := a.streams[destination]; requests != nil {
 		return requests
 	}
 	response := s.response
-	requests, err := destination.openStream(s.opener.attachTo(response.ctx), "/v1/streams/events", a.query, first.Account, first.Token,
+	name, token, isOpener := destination.selectOpener(&s.opener, first.Account, first.Token)
+	requests, err := destination.openStream(s.opener.attachTo(response.ctx), "/v1/streams/events", a.query, name, token,
 		func(lines []byte) { response.writeBatch(removeStreamError(lines)) }, func() { response.end(errAdopterLost) })
 	switch {
-	case isTemporary(err):
+	case isTemporary(err) || err != nil && isOpener:
 		response.end(err)
 	case err != nil:
 		writeSubscriptionError(s, first.Account, err)

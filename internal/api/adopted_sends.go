@@ -155,12 +155,13 @@ func (s *adoptedSends) resolveDenials(lines []forwardedLine) {
 // registerLine returns the stream that will answer line, or completes it.
 func (s *adoptedSends) registerLine(line forwardedLine) *adoptedSendStream {
 	stream, err := s.streams[line.target], error(nil)
+	name, token, isOpener := line.target.selectOpener(&s.owner.opener, line.request.From, s.selectToken(line.requestLine))
 	if stream == nil {
 		stream = &adoptedSendStream{}
-		stream.requests, err = line.target.openStream(s.ctx, "/v1/streams/messages", url.Values{}, line.request.From, s.selectToken(line.requestLine),
+		stream.requests, err = line.target.openStream(s.ctx, "/v1/streams/messages", url.Values{}, name, token,
 			func(lines []byte) { s.handleResults(stream, lines) }, func() { s.fail(errAdopterLost) })
 	}
-	if isTemporary(err) {
+	if isTemporary(err) || err != nil && isOpener {
 		s.fail(err)
 	}
 	s.mutex.Lock()

@@ -19,6 +19,15 @@ const (
 	maxAdopterLineSize = 1 << 20
 )
 
+// selectOpener returns the account that opens the stream for the lines of opener's own. That is opener itself if a has adopted it, so
+// that the stream does not depend on the shard of its first line. Otherwise it is that line's account, name with token.
+func (a *adopter) selectOpener(opener *caller, name, token string) (openerName, openerToken string, isOpener bool) {
+	if opener.adopter == a {
+		return opener.session.Account.String(), opener.bearer, true
+	}
+	return name, token, false
+}
+
 // openStream opens a stream as the account name, and returns its request body. It passes the adopter's lines, several at a
 // time, to handleLines, and then calls handleEnd. Both run on one goroutine. The stream ends with ctx.
 func (a *adopter) openStream(ctx context.Context, path string, query url.Values, name, token string, handleLines func([]byte), handleEnd func()) (io.Writer, error) {

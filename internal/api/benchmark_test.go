@@ -147,6 +147,7 @@ func measureCPUPerMessage(b *testing.B, shardCount int, sendMessages func(*clien
 	defer file.Close()
 	server := exec.CommandContext(b.Context(), os.Args[0])
 	server.Env, server.ExtraFiles = append(os.Environ(), serverVariable+"="+strconv.Itoa(shardCount)), []*os.File{file}
+	server.Stderr = os.Stderr
 	apitest.RequireNoError(b, server.Start())
 	relay, err := client.New("http://"+listener.Addr().String(), client.Options{})
 	apitest.RequireNoError(b, err)
@@ -242,3 +243,5 @@ func BenchmarkLargeRelay(b *testing.B) {
 
 func (*nullShard) PrefetchSubmissions([]message.SubmissionFrom) {}
 func (*nullShard) PrefetchSessions([]*message.Session)          {}
+
+func (*nullShard) IsTokenDormant(message.Session) bool { return false }

@@ -242,3 +242,38 @@ func TestSecondAdopterIsRefusedWhileTheFirstAnswers(t *testing.T) {
 		relaytest.Must(startAdoption(second, source).Wait())
 	})
 }
+
+func TestStoppedShardEndsNoStreamAtAnAdoptedURL(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, members, outsider := startSpreadGroup(mesh, 6, 2)
+		accounts := []*relaytest.Account{nil, nil}
+		for index := 0; slices.Contains(accounts, nil); index++ {
+			created := outsider.Home.CreateAccount(fmt.Sprint("adopted", index))
+			accounts[group.FindShard(created)] = created
+		}
+		mesh.PublishEpoch()
+		relaytest.Must(startAdoption(members[0].Home, outsider.Home).Wait())
+		served, stopped := accounts[0], accounts[1]
+		group.ShardIndex = 1
+		leader, followers := group.WaitForRedundancy() // they store no other shard
+		leader.Kill()
+		followers[0].Kill()
+		time.Sleep(15 * time.Second)
+
+		lines := relaytest.Must(served.API().OpenSendStream(t.Context()))
+		defer lines.Close()
+		text := client.Message{To: served.Handle, Body: "text"}
+		relaytest.Check(lines.Send(client.SendRequest{From: stopped.Handle, Token: stopped.Token, Message: text}, client.SendRequest{Message: text}))
+		if first, second := receiveResult(lines), receiveResult(lines); first.Error == nil || second.Error != nil {
+			t.Fatalf("the lines got %v and %v, expected a refusal of only the first", first.Error, second.Error)
+		}
+		events := relaytest.Must(served.API().OpenEventStream(t.Context(), client.EventMessage))
+		defer events.Close()
+		relaytest.Check(events.Subscribe(client.AccountCursor{Account: stopped.Handle, Token: stopped.Token}, client.AccountCursor{Account: served.Handle}))
+		relaytest.FinishWithin(time.Minute, func() {
+			for event := (client.Event{}); event.Body != text.Body; {
+				relaytest.Check(events.Receive(&event))
+			}
+		})
+	})
+}
