@@ -71,7 +71,7 @@ type nullShard struct {
 }
 
 type nullAccount struct {
-	notify      func()
+	watchers    []message.Watcher
 	unreadCount int
 }
 
@@ -94,13 +94,14 @@ func (s *nullShard) DefersInput() bool { return false }
 func (s *nullShard) Authenticate(handle string, _ message.TokenHash) (session message.Session, _ error) {
 	copy(session.Account[:], handle)
 	if s.accounts[session.Account] == nil {
-		s.accounts[session.Account] = &nullAccount{notify: func() {}}
+		s.accounts[session.Account] = &nullAccount{}
 	}
 	return session, nil
 }
 
 func (s *nullShard) Watch(session message.Session, watcher message.Watcher) error {
-	s.accounts[session.Account].notify = watcher.NotifyOfEvents
+	owner := s.accounts[session.Account]
+	owner.watchers = append(owner.watchers, watcher)
 	return nil
 }
 
@@ -113,7 +114,9 @@ func (s *nullShard) Submit(_ clock.Instant, session message.Session, _ *message.
 	done(message.Saved{Epoch: 1, Deadline: s.now}, nil)
 	sender := s.accounts[session.Account]
 	sender.unreadCount += 3
-	sender.notify()
+	for _, watcher := range sender.watchers {
+		watcher.NotifyOfEvents()
+	}
 }
 
 func (*nullShard) AcknowledgeLazily(clock.Instant, message.Session, message.Cursor) error { return nil }
