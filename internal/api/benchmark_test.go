@@ -100,8 +100,9 @@ func (s *nullShard) Authenticate(handle string, _ message.TokenHash) (session me
 }
 
 func (s *nullShard) Watch(session message.Session, watcher message.Watcher) error {
-	owner := s.accounts[session.Account]
-	owner.watchers = append(owner.watchers, watcher)
+	if owner := s.accounts[session.Account]; !slices.Contains(owner.watchers, watcher) {
+		owner.watchers = append(owner.watchers, watcher)
+	}
 	return nil
 }
 
