@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -347,13 +348,15 @@ func (r *testRelay) start() {
 func (r *testRelay) checkReplay() {
 	log := &r.log
 	interval := max((log.end-log.start)/4, r.checkedEnd/8)
-	if r.engine == nil || r.hasEarlierCheckpoint || log.end >= r.checkedEnd && log.end-r.checkedEnd <= min(interval, log.end-min(log.end, 4<<10)) {
+	if r.engine == nil || log.end >= r.checkedEnd && log.end-r.checkedEnd <= min(interval, log.end-min(log.end, 4<<10)) {
 		return
 	}
 	r.checkedEnd = log.end
 	coldReadCount := log.coldReadCount
 	for _, engine := range r.listEngines() {
-		if err := engine.CheckReplay(r.world.now); err != nil {
+		err := engine.CheckReplay(r.world.now)
+		differsOnlyInDuplicateBytes := err != nil && strings.Contains(err.Error(), "duplicate bytes") && !strings.Contains(err.Error(), "\n")
+		if err != nil && !(r.hasEarlierCheckpoint && differsOnlyInDuplicateBytes) {
 			r.world.t.Errorf("relay %d, promoted %t: %v", r.index, engine.IsPromoted(), err)
 		}
 	}

@@ -76,6 +76,7 @@ type messageState struct {
 
 	hasAutoRetry bool
 	isForgotten  bool
+	isAbandoned  bool // its last notice has the reason forgotten
 	isDropped    bool // beyond Limits.FailedMessages, before its retry was saved
 	isOverdue    bool // a failure notice has had retry_until
 	isLate       bool // it has arrived in a later epoch than it was saved in
@@ -138,15 +139,21 @@ func (c *checker) recordRetry(retrier *client, name deliveryName, failure *messa
 	c.retried = append(c.retried, m)
 }
 
-// hasDroppedFailures reports whether there have been more failures than a relay keeps for their status and retry.
-func (w *world) hasDroppedFailures() bool {
-	return w.checker.failureCount > w.plan.Limits.Delivery.FailedMessages
+// hasDroppedFailures reports whether the home of sender has had more failures than it keeps for their status and retry.
+func (w *world) hasDroppedFailures(sender *client) bool {
+	failureCount := 0
+	for _, c := range w.clients {
+		if c != nil && c.groupShard == sender.groupShard && (c.groupShard != nil || c.relay == sender.relay) {
+			failureCount += c.failureCount
+		}
+	}
+	return failureCount > w.plan.Limits.Delivery.FailedMessages
 }
 
 // recordUnknownRetry follows the answer that the relay does not know a failed message.
 func (w *world) recordUnknownRetry(name deliveryName) {
 	m := w.checker.getMessage(name)
-	if m.isDropped = w.hasDroppedFailures(); !m.isDropped {
+	if m.isDropped = w.hasDroppedFailures(m.retrier); !m.isDropped {
 		w.checker.addViolation("P7: the relay does not know failed message %s at its retry", name.id)
 	}
 }
@@ -223,12 +230,16 @@ func (w *world) recordEvent(offset time.Duration, account workload.Account, even
 		if !event.RetryUntil.IsZero() && m.scheduledAt != 0 && !m.hasAutoRetry && !w.mayLackAge(account, m.scheduledAt, offset) {
 			w.checker.addViolation("P1: message %s has a provisional notice at %v, although its relay knows its age", m.id, offset)
 		}
+		if event.Type == message.EventFailed {
+			w.clients[account].failureCount++
+		}
 		if event.Type == message.EventFailed && m.outcome == "" {
 			w.checker.failureCount++
 		} else if event.Reason == record.ReasonForgotten.String() && m.isRecipientHosted && !m.isRetried && !m.isForgotten {
 			m.isForgotten = true
 			w.checker.forgottenCount++
 		}
+		m.isAbandoned = event.Reason == record.ReasonForgotten.String()
 		m.outcome, m.isOverdue = event.Outcome, m.isOverdue || !event.RetryUntil.IsZero()
 	}
 	if m.isRetrySubmitted && (event.Type == message.EventDelivered || event.Type == message.EventFailed) {
@@ -269,15 +280,16 @@ func (w *world) countPendingMessages() int {
 // hasRetryEnded reports whether the status of a retried message is final and matches its notices, and a slow recipient has read it.
 func (w *world) hasRetryEnded(m *messageState) bool {
 	c := m.retrier
-	if m.isDropped {
-		return true
-	}
 	isUnread := m.outcome == message.OutcomeYes && m.receiveCount == 0 // its recipient may be a slow reader
-	if len(c.retries) > 0 || !c.connection.isOpen || c.connection.isReadScheduled || isUnread {
+	isQueued := slices.ContainsFunc(c.retries, func(name deliveryName) bool { return name.id == m.id })
+	if isQueued || !c.connection.isOpen || c.connection.isReadScheduled || isUnread {
 		return false
 	}
+	if m.isDropped {
+		return m.outcome != message.OutcomeUnknown || m.isAbandoned || !m.isRecipientHosted
+	}
 	status, err := c.getEngine().GetStatus(c.connection.session, m.id)
-	if getCode(err) == message.CodeNotFound && m.hasRetryNotice && w.hasDroppedFailures() {
+	if getCode(err) == message.CodeNotFound && m.hasRetryNotice && w.hasDroppedFailures(c) {
 		return m.outcome == message.OutcomeNo
 	}
 	if err == nil && status.State == message.StateFailed {

@@ -39,6 +39,7 @@ type client struct {
 
 	history           []keptEvent // see checkHistory
 	hasDeletedHistory bool
+	failureCount      int // of failed events that it has read
 
 	isMoving bool // from the export of its account to the import
 

@@ -32,8 +32,8 @@ func (c *client) recordKeptEvent(event *message.Event) {
 // deletes nothing while more than refused retries is pending, and first requires each such history to be whole.
 func (w *world) deleteFullHistories() (hasDeleted bool) {
 	pendingCount := w.countPendingMessages()
-	for _, m := range w.checker.retried {
-		if c := m.retrier; !m.isDropped && slices.ContainsFunc(c.retries, func(name deliveryName) bool { return c.refusedRetries[name] }) {
+	for name, m := range w.checker.messages {
+		if m.isRetried && m.retrier.refusedRetries[name] {
 			pendingCount--
 		}
 	}

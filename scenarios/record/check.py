@@ -21,7 +21,6 @@ BOUNDS = {
     "passing_handle": "It gets 503 once the relay knows that the handle will pass to another account",
     "hidden_epoch": "or while a partition hides the epoch",
     "uncommitted_receipt": "or its receipt cannot be committed",
-    "late_write": "`unavailable`: the write may still complete",
     "full_replica": "A replica that is short of space tells each owner its share. The owner keeps its accounts within that",
     "paused_batch": "The next line gets 503 `not_ready`, and the stream ends",
     "renamed_recipient": "a rename can hide its `to_id`",
@@ -175,9 +174,7 @@ class Checker:
                 if any(earlier["time"] < row["start"] for earlier in saved + own):
                     self.report(f"repetition_refused_{row['status']}", name, row["to"], row["reply"])
                 elif not self.is_refusal_correct(message, row):
-                    is_suspended = "suspended" in row["reply"]["error"]["message"] and any(
-                        fault["action"] == "suspend" and fault["sender"] == sender and fault["start"] < row["time"] and not fault["has_ended"] for fault in self.rows["fault"])
-                    self.report(f"valid_send_refused_{row['status']}", name, row["to"], row["reply"], bound=is_suspended and "late_write")
+                    self.report(f"valid_send_refused_{row['status']}", name, row["to"], row["reply"])
         if own:  # the deadline tells which request has saved the message
             starts = [row["start"] for row in attempts if row["status"] == 202 or is_ambiguous(row)]
             self.check_calendar_time("saved_by_refused_request", message, own[0]["time"], lambda offset: min(starts, default=math.inf) + offset <= own[0]["deadline"] - self.timeout)
@@ -223,6 +220,11 @@ class Checker:
     def is_cut_off(self, account, start, end):
         """Reports whether the account's relay has lost links to other relays between start and end."""
         return bool(self.list_partitions(start, end)) or any(fault["action"] in ("isolate", "stall", "cut") for fault in self.list_faults(account, start, end, includes_groups=True))
+
+    def is_handle_hidden(self, probe, epochs):
+        """Reports whether the relay has been cut off, with no gap of ACTIVATION_TIME, from the epoch that assigned the handle until probe."""
+        assigned_at = [later["time"] for earlier, later in zip(epochs, epochs[1:]) if earlier["handles"][probe["account"]] != probe["handle"]]
+        return bool(assigned_at) and all(self.is_cut_off(probe["account"], time, time + ACTIVATION_TIME) for time in range(math.floor(assigned_at[-1]), math.ceil(probe["start"]) - ACTIVATION_TIME + 1))
 
     def may_fail_to_commit(self, account, time):
         """Reports whether the account's log has lacked its disk or its other copies just before time. No partition between homes splits a group."""
@@ -410,8 +412,7 @@ class Checker:
             for row in reads:
                 self.statistics["register_reads"] += 1
                 if (count := bisect.bisect_left(times, row["start"])) and row["value"] < highest[count - 1]:
-                    self.report("setting_regressed", account, row["time"], row["value"], highest[count - 1], self.describe_faults(account, row["start"] - 15, row["time"]),
-                                bound=any(write["value"] == row["value"] and write["was_ambiguous"] for write in writes[account]) and "late_write")
+                    self.report("setting_regressed", account, row["time"], row["value"], highest[count - 1], self.describe_faults(account, row["start"] - 15, row["time"]))
         for row in self.rows["register_write"] + self.rows["token_put"] + self.rows["token_delete"] + self.rows["history_deletion"]:
             self.statistics[row["kind"]] += 1
             if row["status"] >= 300 and not (row["kind"] == "token_delete" and row["status"] == 404 and row["was_ambiguous"]):
@@ -426,8 +427,7 @@ class Checker:
             is_current = all(epoch["handles"][row["account"]] == row["handle"] for epoch in recent) or not row["handle"]
             if row["status"] == 200 and not row["is_own"] or row["status"] in (400, 401, 404, 500) or row["status"] == 403 and is_current:
                 self.report(f"handle_probe_{row['status']}", row, self.describe_faults(row["account"], row["start"] - ACTIVATION_TIME, row["time"]),
-                            bound=row["status"] == 403 and any(epoch["handles"][row["account"]] != row["handle"] for epoch in epochs)
-                            and self.is_cut_off(row["account"], row["start"] - ACTIVATION_TIME, row["time"]) and "hidden_epoch")
+                            bound=row["status"] == 403 and self.is_handle_hidden(row, epochs) and "hidden_epoch")
         for row in self.rows["restricted_probe"]:
             if row["status"] == 200:
                 self.report("restricted_token_revoked_another", row)
@@ -502,10 +502,7 @@ class Checker:
                 missing = [event["name"] for index, (event, item) in enumerate(zip(expected, list_contents(expected))) if item not in present and (row["is_final"] or event["time"] < row["start"])
                            and (self.messages[event["name"]]["time"] > may_be_deleted_until or index > first_index and not has_concurrent_deletion)]
                 if missing:
-                    last_missing_index = [event["name"] for event in expected].index(missing[-1])  # a deletion removes only a prefix
-                    self.report("history_lost", account, row["conversation"], row["time"], len(missing), "of", len(expected), missing[0], bound=any(
-                        deletion["account"] == account and deletion["conversation"] in (None, row["conversation"]) and deletion["was_ambiguous"] and deletion["start"] < row["time"]
-                        for deletion in self.rows["history_deletion"]) and not any(item in present for item in list_contents(expected[:last_missing_index])) and "late_write")
+                    self.report("history_lost", account, row["conversation"], row["time"], len(missing), "of", len(expected), missing[0])
 
     def check_ephemeral_messages(self):
         sends = {row["name"]: row for row in self.rows["ephemeral"]}

@@ -182,6 +182,13 @@ cases = {
     "suspended_account_sent": records + [{**in_force, "action": "suspend"}],
     "refused_stranger_arrived": set_stranger_marks(True) + [{**in_force, "action": "policy", "change": {"accept": "followed"}}],
     "setting_regressed": edit_rows("register_read", value=0),
+    "setting_regressed to an ambiguous write": [{**row, "was_ambiguous": True} if row["kind"] == "register_write" else row for row in records]
+    + [{**baseline.rows["register_read"][0], "start": 4000, "time": 4001, "value": 1}],
+    "history_lost long after an ambiguous deletion": [{**row, "events": []} if row["kind"] == "history" and row["is_final"] and row["account"] == deletion["account"] else row for row in records]
+    + [{"kind": kind, **deletion, "start": 0, "time": 0, "was_ambiguous": True} for kind in ("history_deletion_start", "history_deletion")],
+    "handle_probe_403 in a partition long after a rename": records + [{"kind": "fault", "action": "partition", "start": 3999, "time": 4002}] + [
+        {"kind": "handle_probe", "account": account, "handle": handle, "start": 4000, "time": 4001, "status": 403, "is_own": False}
+        for account, handle in baseline.rows["epoch"][-1]["handles"].items() if baseline.rows["epoch"][0]["handles"][account] != handle],
     "history_evicted": records + [{"kind": "history_evicted"}],
     "deleted_history_returned": [{**row, "start": 4000, "time": 4001} if row["kind"] == "history" else row for row in records]
     + [{"kind": kind, **deletion} for kind in ("history_deletion_start", "history_deletion")],

@@ -129,7 +129,7 @@ func (r *procedureRun) startSpareMachine() *relaytest.Relay {
 		spare.Data.Wipe()
 	}
 	spare.Start()
-	relaytest.WaitUntil(fmt.Sprint(spare, " reports its removal"), func() bool { return hasProblemText(spare, problem.NotReady, "was removed") })
+	relaytest.WaitWithin(3*time.Second, fmt.Sprint(spare, " reports its removal"), func() bool { return hasProblemText(spare, problem.NotReady, "was removed") })
 	return spare
 }
 
