@@ -356,7 +356,7 @@ func (r *testRelay) checkReplay() {
 	for _, engine := range r.listEngines() {
 		err := engine.CheckReplay(r.world.now)
 		differsOnlyInDuplicateBytes := err != nil && strings.Contains(err.Error(), "duplicate bytes") && !strings.Contains(err.Error(), "\n")
-		if err != nil && !(r.hasEarlierCheckpoint && differsOnlyInDuplicateBytes) {
+		if err != nil && (!r.hasEarlierCheckpoint || !differsOnlyInDuplicateBytes) {
 			r.world.t.Errorf("relay %d, promoted %t: %v", r.index, engine.IsPromoted(), err)
 		}
 	}
