@@ -1,6 +1,7 @@
 package delivery_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -247,4 +248,24 @@ func TestLateTailOmitsADiscardedMessage(t *testing.T) {
 	w.runFor(2 * time.Second)
 	recipient.reissueToken()
 	recipient.expectBodies("saved")
+}
+
+func TestRetryOfALoggedMessageIsNoSecondCopy(t *testing.T) {
+	w, sender, recipient, _ := newDistantRelays(t)
+	w.captureRequests, w.dropRequest = true, dropConfirmations
+	first := sender.send(recipient, "first")
+	sender.send(recipient, "second")
+	w.runFor(commitDelay + 2*time.Millisecond)
+	confirmations := slices.Clone(w.requests[2:])
+	w.dropRequest = nil
+	sender.home.engine.Cancel(w.now, sender.session, first.Saved.ID, w.check)
+	w.runFor(commitDelay / 2)
+	sender.retry(first.Saved.ID) // it leaves with the cancellation's commit, before its own
+	w.runFor(commitDelay/2 + hopDelay + 5*time.Millisecond)
+	expectEqual(t, "tentative messages", recipient.home.getCount("tentative_messages.logged")+recipient.home.getCount("tentative_messages.held"), 3)
+	for _, confirmation := range confirmations {
+		w.deliverRequest(confirmation)
+	}
+	w.runFor(5 * time.Second)
+	recipient.expectBodies("first", "second")
 }

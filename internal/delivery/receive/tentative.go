@@ -81,6 +81,9 @@ func (r *Receiver) isPlainArrival(now clock.Instant, from *Source, pair *dedup.P
 	pair.UnifyLineage(&attempt.Descriptor)
 	isInOrder := !pair.Watermark().Less(attempt.Previous)
 	if latest := r.tentatives.latestOfPair[pair.Key]; latest != nil {
+		if attempt.IsRetry() { // an earlier send of its ID may be among them, and the pair does not have those yet
+			return false
+		}
 		isInOrder = attempt.Previous == latest.attempt.Sequence && attempt.Previous.Incarnation == attempt.Sequence.Incarnation && attempt.Lineage == latest.attempt.Lineage
 	}
 	needsOtherRecord := attempt.Forgery != nil || pair.IsReplacedBy(&attempt.Descriptor) || r.isRequest(from) || r.isInGap(from, &attempt.Descriptor)

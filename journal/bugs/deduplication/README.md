@@ -49,4 +49,5 @@ never `no`, and sends nothing again. Clients match a reply by its key, and tell 
 - [The console's Retry added a copy after the key had expired](console-retry-repeats-after-key-expiry.md)
 - [The echo bot replied twice after a long absence](echobot-repeats-reply-after-retention.md)
 - [The echo bot skipped a new message with a reused key](echobot-skips-message-of-reused-key.md)
+- [The retry of a tentative message arrived a second time](retry-of-tentative-message-arrives-twice.md)
 - [Two clean restarts forgot idempotency keys](second-restart-forgets-idempotency-keys.md)

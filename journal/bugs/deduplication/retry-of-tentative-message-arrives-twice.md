@@ -1,0 +1,8 @@
+# The retry of a tentative message arrived a second time
+
+- **Found by** one of 24 recorded runs on real processes.
+- **Symptom.** One delivery of a message to several recipients was in its mailbox twice, under one ID. That run's record was not kept, so the cause below came from reading the code.
+- **Cause.** A tentative message is decided on by the pair's state, which lacks the unconfirmed messages before it. So with a late confirmation, a message that was cancelled and retried at once, with another between its two sends, was logged twice, and both were confirmed. dc4c931b has that too. The model of tentative messages omits cancellations.
+- **Fix.** A retry is not logged behind unconfirmed messages. It is held, and decided on as an ordinary attempt once it is confirmed.
+- **Cost.** Such a retry takes one more round trip to a replica.
+- **Test.** `delivery.TestRetryOfALoggedMessageIsNoSecondCopy`, which fails without the fix.
