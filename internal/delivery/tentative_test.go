@@ -258,9 +258,9 @@ func TestRetryOfALoggedMessageIsNoSecondCopy(t *testing.T) {
 	w.runFor(commitDelay + 2*time.Millisecond)
 	confirmations := slices.Clone(w.requests[2:])
 	w.dropRequest = nil
-	sender.home.engine.Cancel(w.now, sender.session, first.Saved.ID, w.check)
+	sender.home.engine.Cancel(w.now, sender.session, first.ID, w.check)
 	w.runFor(commitDelay / 2)
-	sender.retry(first.Saved.ID) // it leaves with the cancellation's commit, before its own
+	sender.retry(first.ID) // it leaves with the cancellation's commit, before its own
 	w.runFor(commitDelay/2 + hopDelay + 5*time.Millisecond)
 	expectEqual(t, "tentative messages", recipient.home.getCount("tentative_messages.logged")+recipient.home.getCount("tentative_messages.held"), 3)
 	for _, confirmation := range confirmations {
