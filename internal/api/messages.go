@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"net/http"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -96,6 +97,7 @@ func (h *Handler) cancelMessage(w http.ResponseWriter, r *http.Request, account 
 		service.Cancel(now, account.session, id, func(err error) { done(status, err) })
 		if read, err := service.GetStatus(account.session, id); err == nil && read.State != message.StatePending {
 			status = &read
+			clearRetryEnds(status)
 		}
 	})
 	if err != nil {
@@ -105,6 +107,15 @@ func (h *Handler) cancelMessage(w http.ResponseWriter, r *http.Request, account 
 		return writeJSON(w, http.StatusOK, convertStatus(cancelled))
 	}
 	return reportLateRefusal(err)
+}
+
+// clearRetryEnds makes status what it is once its cancellation is committed: no restart can then resume an attempt.
+func clearRetryEnds(status *message.Status) {
+	if status.RetryUntil = (time.Time{}); status.Deliveries != nil {
+		for index := range status.Deliveries.Undelivered {
+			clearRetryEnds(&status.Deliveries.Undelivered[index])
+		}
+	}
 }
 
 // reportLateRefusal takes the error of a request that may have taken effect. Any code but CodeUnavailable would deny that.

@@ -150,18 +150,18 @@ func TestWriteThatCommitsARecordWaitsForNoBarrier(t *testing.T) {
 }
 
 func TestCancellationSucceedsIfItsAccountIsExportedDuringItsCommit(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+	relaytest.RunTable(t, map[string]bool{"plain": false, "auto_retry": true}, func(t *testing.T, mesh *relaytest.Mesh, hasAutoRetry bool) {
 		relays, users := mesh.Start(5)
 		sender, former := users[0], users[0].API()
 		relays[1].Stop()
 		relays[0].SetRoundTrip(400 * time.Millisecond)
 		time.Sleep(time.Minute)
-		saved := sender.Save(client.Message{To: users[1].Handle, Body: "hello"})
+		saved := sender.Save(client.Message{To: users[1].Handle, Body: "hello", AutoRetry: hasAutoRetry})
 		time.Sleep(2 * time.Second)
 		var cancelling sync.WaitGroup
 		relaytest.Go(t, &cancelling, func() {
-			if status, err := former.CancelMessage(t.Context(), saved.ID); err != nil || status.Reason != "cancelled" {
-				t.Errorf("the cancellation returned %+v and %v, expected the reason cancelled", status, err)
+			if status, err := former.CancelMessage(t.Context(), saved.ID); err != nil || status.Reason != "cancelled" || !status.RetryUntil.IsZero() {
+				t.Errorf("the cancellation returned %+v and %v, expected the reason cancelled and no retry_until", status, err)
 			}
 		})
 		time.Sleep(50 * time.Millisecond)

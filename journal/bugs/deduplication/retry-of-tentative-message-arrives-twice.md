@@ -6,6 +6,6 @@
 - **Fix.** A retry is not logged behind unconfirmed messages. It is held, and decided on as an ordinary attempt once it is confirmed.
 - **Cost.** Such a retry takes one more round trip to a replica.
 - **Not confirmed.** This may not be what the recorded run showed. A link is ordered, so the confirmation must take a slower path than the retry. On one direct link with 10 and 25% loss, about 9,000
-  such retries gave no duplicate without the fix. Nor did dozens of recorded runs with eight times the cancellations. In the failing run the recipient's relay had a full disk, a reboot
+  such retries gave no duplicate without the fix. Nor did 70 recorded runs, 56 of them with eight times the cancellations, or over 30 with the fix and more lists, moves and reboots. In the failing run the recipient's relay had a full disk, a reboot
   and a restart, and was the target or source of three moves. `.ci/real-faults` now keeps the record of a violation.
 - **Test.** `delivery.TestRetryOfALoggedMessageIsNoSecondCopy`, which fails without the fix.
