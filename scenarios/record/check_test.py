@@ -98,6 +98,7 @@ array_id, array_recipient = next(events[0]["id"].split("/") for name, events in 
 array_send = next(row for row in records if row["kind"] == "send" and row["status"] == 202 and row["reply"]["id"] == array_id)
 sign_up = {"kind": "sign_up", "status": 200, "invitation": "a", "account_id": "a", "error": None}
 swapped = {first["id"]: second, second["id"]: first}
+last_epoch = baseline.rows["epoch"][-1]
 cases = {
     "lost": edit_events(("message", "delivered"), lambda row: []),
     "false_delivered": edit_events(("message",), lambda row: []),
@@ -186,9 +187,10 @@ cases = {
     + [{**baseline.rows["register_read"][0], "start": 4000, "time": 4001, "value": 1}],
     "history_lost long after an ambiguous deletion": [{**row, "events": []} if row["kind"] == "history" and row["is_final"] and row["account"] == deletion["account"] else row for row in records]
     + [{"kind": kind, **deletion, "start": 0, "time": 0, "was_ambiguous": True} for kind in ("history_deletion_start", "history_deletion")],
-    "handle_probe_403 in a partition long after a rename": records + [{"kind": "fault", "action": "partition", "start": 3999, "time": 4002}] + [
-        {"kind": "handle_probe", "account": account, "handle": handle, "start": 4000, "time": 4001, "status": 403, "is_own": False}
-        for account, handle in baseline.rows["epoch"][-1]["handles"].items() if baseline.rows["epoch"][0]["handles"][account] != handle],
+    "handle_probe_403 in a partition long after a rename": records + [
+        {**last_epoch, "number": last_epoch["number"] + 1, "time": 3000, "handles": {**last_epoch["handles"], "user0": "renamed"}},
+        {"kind": "fault", "action": "partition", "start": 3999, "time": 4002},
+        {"kind": "handle_probe", "account": "user0", "handle": "renamed", "start": 4000, "time": 4001, "status": 403, "is_own": False}],
     "history_evicted": records + [{"kind": "history_evicted"}],
     "deleted_history_returned": [{**row, "start": 4000, "time": 4001} if row["kind"] == "history" else row for row in records]
     + [{"kind": kind, **deletion} for kind in ("history_deletion_start", "history_deletion")],
