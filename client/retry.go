@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 )
@@ -23,28 +24,35 @@ const (
 	// maxRetryAfter caps Error.RetryAfter, because the cause of a refusal can end earlier.
 	maxRetryAfter = 10 * time.Second
 
-	// generatedKeyPrefix starts the idempotency keys of this package. A message that has one repeats an earlier call.
+	// generatedKeyPrefix starts the idempotency keys of this package. A message that has one repeats an earlier call, whose
+	// request may still be waiting at the relay, so no refusal settles it.
 	generatedKeyPrefix = "generated_"
 )
 
+// unsavedKeyCodes are the refusals of a message that follow the relay's lookup of its idempotency key, or that an earlier
+// call with the same message would have got too.
+var unsavedKeyCodes = []Code{CodeInvalid, CodeTooLarge, CodeUnknownRecipient, CodeNotEnrolled, CodeRecipientChanged}
+
 // SendError reports that a relay did not confirm a message.
 type SendError struct {
-	// Delivery is DeliveryNo if the message was not and will not be sent. It is DeliveryUnknown
-	// if an attempt got no definite answer, whatever later attempts got, and in a call that repeats a generated key.
-	// A caller that repeats a key of its own must remember the DeliveryUnknown of an earlier call.
-	Delivery       Delivery
+	// Delivery is DeliveryNo if the message was not and will not be sent, by this call or an earlier one with its key. So if the
+	// caller has set Message.IdempotencyKey, it is DeliveryUnknown unless the relay's refusal shows that it lacks that key.
+	Delivery Delivery
+	// CallDelivery is DeliveryNo if this call had no effect, and DeliveryUnknown if one of its attempts got no definite answer.
+	// It is the message's outcome only if the caller knows that no earlier call had the key.
+	CallDelivery   Delivery
 	IdempotencyKey string // identifies the message in a later attempt with the same token
 	Cause          error  // of the last attempt; an *Error if the relay answered
 }
 
 func (e *SendError) Error() string {
 	switch {
-	case e.Delivery != DeliveryNo:
-		return fmt.Sprintf("the message with idempotency key %q may have been sent: %v", e.IdempotencyKey, e.Cause)
-	case e.IdempotencyKey == "" || strings.HasPrefix(e.IdempotencyKey, generatedKeyPrefix):
+	case e.Delivery == DeliveryNo:
 		return fmt.Sprintf("the message was not sent: %v", e.Cause)
+	case e.CallDelivery == DeliveryNo:
+		return fmt.Sprintf("this call had no effect, but an earlier one with idempotency key %q may have sent the message: %v", e.IdempotencyKey, e.Cause)
 	default:
-		return fmt.Sprintf("the message was not sent, unless by an earlier call with idempotency key %q: %v", e.IdempotencyKey, e.Cause)
+		return fmt.Sprintf("the message with idempotency key %q may have been sent: %v", e.IdempotencyKey, e.Cause)
 	}
 }
 
@@ -52,13 +60,15 @@ func (e *SendError) Unwrap() error { return e.Cause }
 
 // prepareMessage gives message an idempotency key if it has none, and returns its initial SendError.
 func prepareMessage(message *Message) SendError {
-	if strings.HasPrefix(message.IdempotencyKey, generatedKeyPrefix) {
-		return SendError{Delivery: DeliveryUnknown, IdempotencyKey: message.IdempotencyKey}
+	if message.IdempotencyKey != "" {
+		return SendError{Delivery: DeliveryUnknown, CallDelivery: DeliveryNo, IdempotencyKey: message.IdempotencyKey}
 	}
-	if message.IdempotencyKey == "" {
-		message.IdempotencyKey = generatedKeyPrefix + cryptorand.Text()
-	}
-	return SendError{Delivery: DeliveryNo, IdempotencyKey: message.IdempotencyKey}
+	message.IdempotencyKey = generatedKeyPrefix + cryptorand.Text()
+	return SendError{Delivery: DeliveryNo, CallDelivery: DeliveryNo, IdempotencyKey: message.IdempotencyKey}
+}
+
+func (e *SendError) recordUnansweredAttempt() {
+	e.Delivery, e.CallDelivery = DeliveryUnknown, DeliveryUnknown
 }
 
 func (e *SendError) recordAttempt(cause error) {
@@ -70,7 +80,16 @@ func (e *SendError) recordAttempt(cause error) {
 		return
 	}
 	if !isDialFailure(cause) && !isHandshakeFailure(cause) {
-		e.Delivery = DeliveryUnknown
+		e.recordUnansweredAttempt()
+	}
+}
+
+// recordMessageAttempt is recordAttempt for a cause that concerns this message alone, and not a batch or a connection.
+func (e *SendError) recordMessageAttempt(cause error) {
+	e.recordAttempt(cause)
+	refusal, isRefusal := errors.AsType[*Error](cause)
+	if isRefusal && !refusal.IsTemporary() && slices.Contains(unsavedKeyCodes, refusal.Code) && !strings.HasPrefix(e.IdempotencyKey, generatedKeyPrefix) {
+		e.Delivery = e.CallDelivery
 	}
 }
 
@@ -80,7 +99,7 @@ func (e *SendError) recordAttempt(cause error) {
 func (a *Account) Send(ctx context.Context, message Message) (Saved, error) {
 	if message.Ephemeral {
 		if _, err := a.SendOnce(ctx, message); err != nil {
-			failure := SendError{Delivery: DeliveryNo}
+			failure := SendError{Delivery: DeliveryNo, CallDelivery: DeliveryNo}
 			failure.recordAttempt(err)
 			return Saved{}, &failure
 		}
@@ -97,7 +116,7 @@ func (a *Account) Send(ctx context.Context, message Message) (Saved, error) {
 		if err == nil {
 			return saved, nil
 		}
-		failure.recordAttempt(err)
+		failure.recordMessageAttempt(err)
 		if isPermanent(err) || !retries.waitForRetry(ctx, err) || a.client.readClocks().hasReached(expiresAt) || a.client.isPastAcceptBy(&message) {
 			return Saved{}, &failure
 		}

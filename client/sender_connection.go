@@ -183,7 +183,7 @@ func (l *sendLoop) disconnect(cause error) {
 	}
 	for l.unanswered.Len() > 0 {
 		if pending := l.unanswered.PopFront(); !pending.isComplete {
-			pending.failure.Delivery = DeliveryUnknown
+			pending.failure.recordUnansweredAttempt()
 		}
 	}
 	for queue := range l.queues {

@@ -138,7 +138,7 @@ func (l *sendLoop) handleResult(received receivedResult) {
 		l.opener.client.pins.recordPins(pending.keys, &pending.request.Message, &pending.saved)
 		l.completeMessage(pending)
 	default:
-		pending.failure.recordAttempt(refusal)
+		pending.failure.recordMessageAttempt(refusal)
 		if !refusal.IsTemporary() {
 			l.completeMessage(pending)
 		}
@@ -193,7 +193,7 @@ func (l *sendLoop) hasFrontExpired(queue *pairQueue, now dualTime) bool {
 
 func (l *sendLoop) failMessage(pending *PendingMessage) {
 	if pending.queue.followMerges().unansweredCount > 0 {
-		pending.failure.Delivery = DeliveryUnknown
+		pending.failure.recordUnansweredAttempt()
 	}
 	l.completeWithLastError(pending)
 }

@@ -82,6 +82,24 @@ func TestRefusalAfterLostResponseHasUnknownDelivery(t *testing.T) {
 	})
 }
 
+func TestOwnKeyGetsDeliveryNoOnlyIfTheRelayLacksIt(t *testing.T) {
+	runWithEachSendMethod(t, func(t *testing.T, server *apitest.Server, send sendFunc) {
+		account, saved := server.OpenAccount("alice"), client.Message{To: "bob", IdempotencyKey: "saved"}
+		_, err := send(account, t.Context(), saved)
+		apitest.RequireNoError(t, err)
+		server.Update(func() {
+			server.CheckSubmission = func(*message.Submission) error { return &message.Refusal{Code: message.CodeUnknownRecipient} }
+		})
+		_, err = send(account, t.Context(), client.Message{To: "nobody", IdempotencyKey: "unsaved"})
+		requireSendError(t, err, client.DeliveryNo, client.CodeUnknownRecipient)
+		_, err = send(account, t.Context(), client.Message{To: "nobody", IdempotencyKey: "generated_key"})
+		requireSendError(t, err, client.DeliveryUnknown, client.CodeUnknownRecipient)
+		server.RevokeToken("alice")
+		_, err = send(account, t.Context(), saved)
+		requireSendError(t, err, client.DeliveryUnknown, client.CodeUnauthorized)
+	})
+}
+
 func TestSendTimeout(t *testing.T) {
 	runWithEachSendMethod(t, func(t *testing.T, server *apitest.Server, send sendFunc) {
 		relay, err := client.New(server.URL, client.Options{SendTimeout: 300 * time.Millisecond})

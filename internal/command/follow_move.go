@@ -32,7 +32,7 @@ func followMove(command *cobra.Command, account *client.Account, cause error) (*
 // It also returns the account that has answered.
 func callAcrossMove[T any](command *cobra.Command, account *client.Account, call func(*client.Account) (T, error)) (T, *client.Account, error) {
 	result, err := call(account)
-	if unsent, isSend := errors.AsType[*client.SendError](err); !namesNewHome(err) || isSend && unsent.Delivery != client.DeliveryNo {
+	if unsent, isSend := errors.AsType[*client.SendError](err); !namesNewHome(err) || isSend && unsent.CallDelivery != client.DeliveryNo {
 		return result, account, err
 	}
 	moved, moveError := followMove(command, account, err)

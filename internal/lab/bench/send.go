@@ -128,7 +128,7 @@ func (c *relayClient) recordReply(number history.Number, saved *client.Saved, er
 func classifyError(err error) (cause string, isUnsent bool) {
 	if failure, ok := errors.AsType[*client.SendError](err); ok {
 		cause, _ = classifyError(failure.Cause)
-		return cause, failure.Delivery == client.DeliveryNo
+		return cause, failure.CallDelivery == client.DeliveryNo // each row has its own key, and one call
 	}
 	if refusal, ok := errors.AsType[*client.Error](err); ok {
 		return string(refusal.Code), refusal.Status < http.StatusInternalServerError || refusal.Code == client.CodeNotReady

@@ -8,8 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
-// This is an expected failure: the Go client's SendError covers only the attempts of one call, unless the client generated the key.
-func TestGoClientDeniesARepeatedKeyDuringAnOutage(t *testing.T) {
+func TestGoClientDoesNotDenyARepeatedKeyDuringAnOutage(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(3)
 		payment := client.Message{To: users[2].Handle, Body: "payment", IdempotencyKey: "key"}
@@ -17,8 +16,8 @@ func TestGoClientDeniesARepeatedKeyDuringAnOutage(t *testing.T) {
 		relays[1].Stop()
 		account := mesh.AddDevice().NewClient(users[1]) // it has no connection that could break during an attempt
 		_, err := account.Send(t.Context(), payment)
-		if failure, isFailure := errors.AsType[*client.SendError](err); !isFailure || failure.Delivery != client.DeliveryNo {
-			t.Errorf("the repeated send returned %v, expected the delivery %q; remove the known issue", err, client.DeliveryNo)
+		if failure, isFailure := errors.AsType[*client.SendError](err); !isFailure || failure.Delivery != client.DeliveryUnknown || failure.CallDelivery != client.DeliveryNo {
+			t.Errorf("the repeated send returned %#v, expected Delivery %q and CallDelivery %q", err, client.DeliveryUnknown, client.DeliveryNo)
 		}
 	})
 }
