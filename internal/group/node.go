@@ -95,6 +95,7 @@ func (m *Member) handleMessage(now clock.Instant, sender *peer, message *raftpb.
 
 // processOutput runs until the node has nothing more to do, and no held frame is durable.
 func (m *Member) processOutput(now clock.Instant) {
+	var acknowledgement heldFrame // the last of those that have become durable, which implies the earlier ones
 	for m.state != StateStopped {
 		switch err := m.storage.getError(); {
 		case err != nil:
@@ -106,7 +107,17 @@ func (m *Member) processOutput(now clock.Instant) {
 			}
 		case m.held.Len() > 0 && m.held.Front().syncedEnd <= m.storage.file.Synced():
 			m.updateMark()
-			m.releaseFrame(now, m.held.PopFront())
+			if held := m.held.PopFront(); !m.isAcknowledgement(held) {
+				m.releaseFrame(now, held)
+			} else {
+				if acknowledgement.message != nil && !held.implies(acknowledgement) {
+					m.releaseFrame(now, acknowledgement)
+				}
+				acknowledgement = held
+			}
+		case acknowledgement.message != nil:
+			m.releaseFrame(now, acknowledgement)
+			acknowledgement = heldFrame{}
 		default:
 			m.updateMark()
 			m.continueTransfer(now)
@@ -114,6 +125,16 @@ func (m *Member) processOutput(now clock.Instant) {
 			return
 		}
 	}
+}
+
+// isAcknowledgement reports whether held tells another member that entries are stored.
+func (m *Member) isAcknowledgement(held heldFrame) bool {
+	return held.to != m.config.ID && held.message.GetType() == raftpb.MsgAppResp && !held.message.GetReject()
+}
+
+// implies takes two acknowledgements.
+func (f heldFrame) implies(earlier heldFrame) bool {
+	return f.to == earlier.to && f.message.GetTerm() == earlier.message.GetTerm() && f.message.GetIndex() >= earlier.message.GetIndex()
 }
 
 func (m *Member) releaseFrame(now clock.Instant, held heldFrame) {
