@@ -1,92 +1,85 @@
 package group
 
 import (
-	"time"
-
 	"github.com/gammazero/deque"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
-// A follower that returns shares the leader's uplink and processors with the followers on which commits depend. So the
-// appends to a lagging follower are paced by its responses: each releases two while commits are prompt, and none while they
-// are delayed. One is always in flight, and each tick releases one in case that was lost. To the library that is only a slower link.
+// No commit waits for a lagging follower, but its entries share the leader's uplink and its own downlink with the frames on which commits
+// depend. So it catches up from spare capacity only. Each of its acknowledgements releases twice what it covers while the link
+// has no queue, and nothing while it has. To the library that is only a slower link.
 
-// maxCommitQueueing is how much longer than twice the fastest commit one may take before a catch-up yields.
-const maxCommitQueueing = 50 * time.Millisecond
+// minPacedBytes stay in flight to a lagging follower, so that it always makes progress.
+const minPacedBytes = maxAppendBytes / 2
 
 // pacedAppends is the appends that wait for one lagging follower.
 type pacedAppends struct {
-	queue         deque.Deque[*raftpb.Message]
-	inflightIndex uint64 // of the last entry that has left the queue; 0 once it is acknowledged
+	queue deque.Deque[*raftpb.Message]
+	// The entries after ackedIndex, up to sentIndex, are in flight. ackedIndex is 0 while the library probes the follower.
+	ackedIndex, sentIndex uint64
+	creditBytes           int64 // that the last acknowledgement may still release
 }
 
-// commitTimer measures the time from a proposal to its commit, for one proposal at a time.
-type commitTimer struct {
-	index            uint64 // 0 if none is in progress
-	proposedAt       clock.Instant
-	latest, shortest time.Duration
-}
-
-func (t *commitTimer) recordProposal(now clock.Instant, index uint64) {
-	if t.index == 0 {
-		t.index, t.proposedAt = index, now
-	}
-}
-
-func (t *commitTimer) recordCommit(now clock.Instant, commitIndex uint64) {
-	if t.index != 0 && t.index <= commitIndex {
-		if t.index, t.latest = 0, now.Sub(t.proposedAt); t.shortest == 0 || t.latest < t.shortest {
-			t.shortest = t.latest
-		}
-	}
-}
-
-// isDelayed is false while no commit is in progress.
-func (t *commitTimer) isDelayed(now clock.Instant) bool {
-	return t.index != 0 && max(t.latest, now.Sub(t.proposedAt)) > 2*t.shortest+maxCommitQueueing
-}
-
-// sendAppend sends message, or queues it if the follower lags and has another in flight.
+// sendAppend sends message, or queues it if the follower lags. Its lag includes the entries in flight, because those may wait in a socket.
 func (m *Member) sendAppend(now clock.Instant, follower *peer, message *raftpb.Message) {
 	s, paced := m.storage, &follower.paced
-	isLagging := s.getEndAt(message.GetIndex())+maxCaughtUpLagBytes < s.getEndAt(s.commit)
+	isLagging := paced.ackedIndex != 0 && m.countBytesBetween(paced.ackedIndex, s.commit) > maxCaughtUpLagBytes
 	switch hasEntries := len(message.Entries) > 0; {
 	case paced.queue.Len() == 0 && (!isLagging || !hasEntries):
-		m.sendFrame(now, follower.id, frame{message: message})
-	case hasEntries: // an empty one only reveals a loss, which the queued ones do too
-		if paced.queue.PushBack(message); paced.inflightIndex == 0 {
-			m.releaseAppends(now, follower, 1)
-		}
+		m.transmitAppend(now, follower, message)
+	case hasEntries: // an empty one only reveals a loss, as probeForLoss does
+		paced.queue.PushBack(message)
+		m.releaseAppends(now, follower)
 	}
 }
 
-// paceAppends takes the response to an append before the library does.
+// countBytesBetween returns the size of the records after the entry at index first, up to the one at index last.
+func (m *Member) countBytesBetween(first, last uint64) int64 {
+	return max(0, int64(m.storage.getEndAt(last))-int64(m.storage.getEndAt(first)))
+}
+
+func (m *Member) transmitAppend(now clock.Instant, follower *peer, message *raftpb.Message) {
+	follower.paced.sentIndex = message.GetIndex() + uint64(len(message.Entries))
+	m.sendFrame(now, follower.id, frame{message: message})
+}
+
+// paceAppends takes a leader's response to an append before the library does.
 func (m *Member) paceAppends(now clock.Instant, follower *peer, response *raftpb.Message) {
-	paced := &follower.paced
-	if response.GetReject() { // the library sends all of them again
+	switch paced := &follower.paced; {
+	case response.GetReject(): // the library sends all of them again
 		*paced = pacedAppends{}
-	} else if response.GetIndex() >= paced.inflightIndex {
-		paced.inflightIndex = 0
-	}
-	if paced.queue.Len() > 0 && !m.mustCatchUpYield(now) {
-		m.releaseAppends(now, follower, 2)
-	} else if paced.inflightIndex == 0 {
-		m.releaseAppends(now, follower, 1)
+	case response.GetIndex() > paced.ackedIndex:
+		if paced.creditBytes = 0; paced.queue.Len() > 0 && !m.mustCatchUpYield(now, follower.id) {
+			paced.creditBytes = 2 * m.countBytesBetween(paced.ackedIndex, response.GetIndex())
+		}
+		paced.ackedIndex = response.GetIndex()
+		m.releaseAppends(now, follower)
 	}
 }
 
-func (m *Member) releaseAppends(now clock.Instant, follower *peer, count int) {
-	for paced := &follower.paced; count > 0 && paced.queue.Len() > 0; count-- {
+func (m *Member) releaseAppends(now clock.Instant, follower *peer) {
+	for paced := &follower.paced; paced.queue.Len() > 0; {
+		if paced.creditBytes <= 0 && m.countBytesBetween(paced.ackedIndex, paced.sentIndex) >= minPacedBytes {
+			return
+		}
 		message := paced.queue.PopFront()
-		paced.inflightIndex = message.GetIndex() + uint64(len(message.Entries))
-		m.sendFrame(now, follower.id, frame{message: message})
+		m.transmitAppend(now, follower, message)
+		paced.creditBytes -= m.countBytesBetween(message.GetIndex(), paced.sentIndex)
+	}
+}
+
+// probeForLoss sends an empty append, which a paced follower rejects if it lacks any of the entries in flight.
+func (m *Member) probeForLoss(now clock.Instant, follower *peer) {
+	if follower.paced.queue.Len() > 0 {
+		next := follower.paced.queue.Front()
+		m.sendFrame(now, follower.id, frame{message: &raftpb.Message{Type: next.Type, Term: next.Term, LogTerm: next.LogTerm, Index: next.Index, Commit: next.Commit}})
 	}
 }
 
 // mustCatchUpYield is false if commits wait for a lagging follower itself.
-func (m *Member) mustCatchUpYield(now clock.Instant) bool {
-	return m.commitTimer.isDelayed(now) && !m.isDiskStalled(now) &&
-		m.active.isQuorum(func(id MemberID) bool { return m.isResponsive(now, id) && m.isCaughtUp(id) })
+func (m *Member) mustCatchUpYield(now clock.Instant, follower MemberID) bool {
+	return m.config.HasQueue != nil && m.config.HasQueue(follower) && !m.isDiskStalled(now) &&
+		m.active.isQuorum(func(id MemberID) bool { return id != follower && m.isResponsive(now, id) && m.isCaughtUp(id) })
 }

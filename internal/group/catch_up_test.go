@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -94,4 +96,46 @@ func TestCatchUpReadsTheDiskOnlyInOffloadedJobs(t *testing.T) {
 		t.Errorf("the leader has read entry %d within a step, expected none", read.GetIndex())
 	}
 	w.waitForConvergence()
+}
+
+// The entries in flight to a follower wait in its downlink, in front of what its machine's other shards need.
+func TestCatchUpKeepsNoQueueOnTheFollowersDownlink(t *testing.T) {
+	const maxQueueingDelay = 200 * time.Millisecond
+	w := newWorld(t, 1)
+	w.limits = DefaultLimits()
+	leader, follower := w.startGroup(3).waitForLeader(), w.listFollowers()[0]
+	w.startSteadyLoad(leader)
+	follower.downlinkRate = 0.5e6
+	w.runFor(8 * time.Second)
+	follower.downlinkRate = 1.25e6
+	w.waitUntil("the end of the catch-up", func() bool {
+		if delay := follower.downlink.idleAt.Sub(w.now); delay > maxQueueingDelay {
+			w.failf("the follower's downlink queues for %v, expected at most %v", delay, maxQueueingDelay)
+		}
+		return leader.member.isCaughtUp(follower.id)
+	})
+	w.waitForConvergence()
+}
+
+func TestOneWriteCausesOneAcknowledgement(t *testing.T) {
+	const syncTime, proposalCount = 50 * time.Millisecond, 100
+	w, leader, followers := startIdleGroup(t)
+	follower, responseCount := followers[0], 0
+	follower.disk.Latency = syncTime
+	send := follower.member.config.Send
+	follower.member.config.Send = func(to MemberID, encoded []byte) {
+		if sent, _ := decodeFrame(encoded); sent.message.GetType() == raftpb.MsgAppResp {
+			responseCount++
+		}
+		send(to, encoded)
+	}
+	syncCount := follower.member.config.Syncs.Value
+	for range proposalCount {
+		leader.call(func() { leader.getStore().writeKey(1, 100, true) })
+		w.runFor(time.Millisecond)
+	}
+	w.waitUntil("the last acknowledgement", func() bool { return leader.member.getMatchIndex(follower.id) == leader.member.storage.getLastIndex() })
+	if syncCount = follower.member.config.Syncs.Value - syncCount; uint64(responseCount) > syncCount {
+		t.Errorf("the follower has sent %d responses after %d writes, expected at most one for each", responseCount, syncCount)
+	}
 }

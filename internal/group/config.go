@@ -42,6 +42,8 @@ type Config struct {
 	Offload func(work func(), done func(now clock.Instant))
 	// ScaleTimeout lengthens the timeouts that suspect a member, while the members are slow. It must not block, and may be nil.
 	ScaleTimeout func(time.Duration) time.Duration
+	// HasQueue reports whether the appends to a member wait for the network. It must not block, and may be nil.
+	HasQueue func(to MemberID) bool
 	// Marks lets a restarted process skip the rejoin. If it is nil, every start needs all other voters.
 	Marks MarkStore
 	// IsRestored says that Directory may be an old copy. A matching Mark refutes that.

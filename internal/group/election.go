@@ -158,7 +158,7 @@ func (m *Member) tickLeader(now clock.Instant) {
 	m.election.leaderHeardAt = now
 	m.node.Tick()
 	for _, follower := range m.peers {
-		m.releaseAppends(now, follower, 1)
+		m.probeForLoss(now, follower)
 		if index := m.getMatchIndex(follower.id); index != follower.matchIndex || index >= m.storage.commit {
 			follower.matchIndex, follower.storedAt = index, now
 		}

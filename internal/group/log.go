@@ -335,9 +335,7 @@ func (m *Member) proposeRecords(now clock.Instant) {
 	}
 	if len(entries) > 0 {
 		m.proposeEntries(entries)
-		firstIndex := m.storage.getLastIndex() + 1 // the library has not passed them to storage yet
-		m.barriers.attachToProposal(firstIndex)
-		m.commitTimer.recordProposal(now, firstIndex)
+		m.barriers.attachToProposal(m.storage.getLastIndex() + 1) // the library has not passed them to storage yet
 	}
 	if l.pending = l.pending[:0]; cap(l.pending) > 2*lazyBatchBytes/bundle.MaxSize {
 		l.pending = nil // the buffers of a burst

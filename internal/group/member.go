@@ -65,15 +65,14 @@ type Member struct {
 	reserved         store.Reservation
 	quorumSpaceBytes int64 // as of the last tick as the leader
 
-	isRestored  bool // see restored.go
-	election    election
-	rejoin      rejoin
-	transfer    transfer
-	barriers    barriers
-	clock       groupClock
-	commitTimer commitTimer
-	readAhead   *readAhead // another one in each leadership
-	log         *Log       // nil until OpenLog
+	isRestored bool // see restored.go
+	election   election
+	rejoin     rejoin
+	transfer   transfer
+	barriers   barriers
+	clock      groupClock
+	readAhead  *readAhead // another one in each leadership
+	log        *Log       // nil until OpenLog
 }
 
 // peer is what a member has last heard from another.
@@ -173,7 +172,7 @@ func (m *Member) setState(next State) {
 		m.closeLeadingLog()
 	}
 	if m.state.isLeading() && !next.isLeading() {
-		m.commitTimer, m.readAhead = commitTimer{}, new(readAhead)
+		m.readAhead = new(readAhead)
 		for _, follower := range m.peers {
 			follower.paced = pacedAppends{}
 		}

@@ -64,9 +64,9 @@ func (m *Member) handleMessage(now clock.Instant, sender *peer, message *raftpb.
 		if isCurrent {
 			sender.respondedAt = now
 		}
-		if isCurrent && message.GetType() == raftpb.MsgAppResp {
+		if message.GetType() == raftpb.MsgAppResp && m.state.isLeading() && message.GetTerm() == m.storage.term {
 			// The follower has lost what it acknowledged, or the response is late. The library would send the same append again, without a pause.
-			if message.GetReject() && m.state.isLeading() && message.GetTerm() == m.storage.term && message.GetIndex() <= m.getMatchIndex(sender.id) {
+			if message.GetReject() && message.GetIndex() <= m.getMatchIndex(sender.id) {
 				return
 			}
 			m.paceAppends(now, sender, message)
@@ -162,7 +162,6 @@ func (m *Member) handleReady(now clock.Instant, ready *raft.Ready) {
 	}
 	m.checkFloor()
 	m.applyCommit()
-	m.commitTimer.recordCommit(now, m.storage.commit)
 }
 
 // storeReady writes the term before the entries and the snapshot of that term.

@@ -67,11 +67,13 @@ type machine struct {
 	disk  *disk.Memory
 	mark  Mark
 
-	member       *Member // nil while the process is down
-	log          *Log
-	application  application
-	wakeAt       clock.Instant
-	uplinkIdleAt clock.Instant
+	member           *Member // nil while the process is down
+	log              *Log
+	application      application
+	wakeAt           clock.Instant
+	uplink, downlink line
+	downlinkRate     int64                      // like world.uplinkRate
+	queueingDelays   map[MemberID]time.Duration // of the last frame that has arrived at each receiver
 
 	isPaused bool
 	deferred []func() // until the pause ends
@@ -131,7 +133,7 @@ func (w *world) startGroup(voterCount int) *world {
 
 func (w *world) addMachine() *machine {
 	w.lastID++
-	m := &machine{world: w, id: w.lastID}
+	m := &machine{world: w, id: w.lastID, queueingDelays: map[MemberID]time.Duration{}}
 	m.disk = disk.NewMemory(w.random.Uint64(), func(delay time.Duration, complete func(clock.Instant)) {
 		w.schedule(delay, func() { m.call(func() { complete(w.now) }) })
 	})
@@ -268,20 +270,27 @@ func (w *world) sendFrame(from, to MemberID, frame []byte) {
 			}
 		})
 	}
-	w.schedule(w.getMachine(from).queueOnUplink(len(frame))+w.roundTrip/2+w.drawDuration(w.jitter), deliver)
+	sender := w.getMachine(from)
+	queueingDelay := max(sender.uplink.queueBytes(w.now, len(frame), w.uplinkRate), receiver.downlink.queueBytes(w.now, len(frame), receiver.downlinkRate))
+	w.schedule(queueingDelay+w.roundTrip/2+w.drawDuration(w.jitter), func() {
+		sender.queueingDelays[to] = queueingDelay
+		deliver()
+	})
 	if w.random.Float64() < w.replayRate {
 		w.schedule(w.drawDuration(maxReplayDelay), deliver)
 	}
 }
 
-// queueOnUplink returns the time until byteCount more bytes have left the machine.
-func (m *machine) queueOnUplink(byteCount int) time.Duration {
-	w := m.world
-	if w.uplinkRate == 0 {
+// line is one direction of a machine's network interface.
+type line struct{ idleAt clock.Instant }
+
+// queueBytes returns the time until byteCount more bytes have passed at rate.
+func (l *line) queueBytes(now clock.Instant, byteCount int, rate int64) time.Duration {
+	if rate == 0 {
 		return 0
 	}
-	m.uplinkIdleAt = max(m.uplinkIdleAt, w.now).Add(time.Duration(byteCount) * time.Second / time.Duration(w.uplinkRate))
-	return m.uplinkIdleAt.Sub(w.now)
+	l.idleAt = max(l.idleAt, now).Add(time.Duration(byteCount) * time.Second / time.Duration(rate))
+	return l.idleAt.Sub(now)
 }
 
 // checkReportRate detects members that answer each other's answers. A Raft frame can also cause a report, and
@@ -318,7 +327,7 @@ func (m *machine) buildConfig() Config {
 	return Config{
 		ID: m.id, Name: "shard", Directory: m.disk, Marks: m, Random: rand.NewChaCha8(seed), Logger: logger,
 		Syncs: new(counter.Counter), Limits: w.limits, Send: func(to MemberID, frame []byte) { w.sendFrame(m.id, to, frame) },
-		Offload: m.offload,
+		Offload: m.offload, HasQueue: func(to MemberID) bool { return m.queueingDelays[to] > 50*time.Millisecond },
 	}
 }
 

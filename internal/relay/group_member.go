@@ -59,8 +59,8 @@ func (m *groupMachine) openMember(index int, id group.MemberID) (_ *groupMember,
 	configured := group.Config{
 		ID: id, Name: "log-" + name, Key: grouplink.DeriveKey(m.shardKeys[0].Seed(), "log "+name),
 		Send:         func(to group.MemberID, frame []byte) { m.links.Send(id, to, index, frame) },
-		ScaleTimeout: m.links.ScaleTimeout,
-		Random:       rand.NewChaCha8(rawio.ReadSeed()), Logger: host.logger, Syncs: &opened.syncs, Limits: limits,
+		ScaleTimeout: m.links.ScaleTimeout, HasQueue: m.links.HasQueue,
+		Random: rand.NewChaCha8(rawio.ReadSeed()), Logger: host.logger, Syncs: &opened.syncs, Limits: limits,
 	}
 	origin, err := readLogOrigin(opened.path)
 	if err != nil {

@@ -3,6 +3,7 @@ package grouplink
 import (
 	"log/slog"
 	"net"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,7 +30,7 @@ func startMachines(t *testing.T, handleFrame func(from, to group.MemberID, shard
 		network, err := New(t.Context(), Config{
 			Seed: identity.Seed{1}, Self: machines[index], Others: []Machine{machines[1-index]}, Listener: listeners[index], Logger: slog.New(slog.DiscardHandler),
 			HandleFrame: handleFrame, HandleLinkChange: func() { linkChanges <- struct{}{} }, SaveMachines: func([]Machine) error { return nil },
-			IsRemoved: func(group.MemberID) bool { return false }, GetConditions: func(string) (time.Duration, bool) { return 0, false },
+			IsRemoved: func(group.MemberID) bool { return false }, HasLeft: func(group.MemberID) bool { return false }, GetConditions: func(string) (time.Duration, bool) { return 0, false },
 		})
 		if err != nil {
 			t.Fatal(err)
@@ -93,4 +94,29 @@ func TestStalledBulkLaneStopsControlFramesAndASlowOneDoesNot(t *testing.T) {
 		link.bulkProgress.recordAnswer()
 		expectControlFrame("resumed", true)
 	})
+}
+
+func TestLinkHasAQueueWhileItsReceiverReadsNothing(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports a socket's queue")
+	}
+	resumed := make(chan struct{})
+	networks := startMachines(t, func(group.MemberID, group.MemberID, int, []byte) {
+		select {
+		case <-resumed:
+		case <-t.Context().Done():
+		}
+	})
+	appendFrame := append([]byte{1, 1}, make([]byte, 40<<10)...)
+	waitForQueue := func(isExpected bool, poll func()) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); networks[0].HasQueue(2) != isExpected; time.Sleep(time.Millisecond) {
+			if poll(); time.Now().After(deadline) {
+				t.Fatalf("HasQueue is %t, expected %t", !isExpected, isExpected)
+			}
+		}
+	}
+	waitForQueue(true, func() { networks[0].Send(1, 2, 0, appendFrame) })
+	close(resumed)
+	waitForQueue(false, func() { networks[0].Send(1, 2, 0, appendFrame[:2]) })
 }

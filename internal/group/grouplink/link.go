@@ -52,6 +52,7 @@ type Link struct {
 	transport *http.Transport
 	queues    [laneCount]*frameQueue
 
+	bulkSocket   net.Conn
 	bulkProgress bulkProgress
 }
 
@@ -195,6 +196,7 @@ func (p *peer) runLink(machine Machine, lanes [laneCount]laneConnection) error {
 		return apiConnection{dialled, lifetime}, dialled.SetDeadline(time.Time{})
 	})
 	defer link.transport.CloseIdleConnections()
+	link.bulkSocket = lanes[LaneBulk].NetConn()
 	getDelay := func() time.Duration {
 		delay, _ := n.config.GetConditions(machine.Address)
 		return delay

@@ -206,6 +206,12 @@ func (n *Network) Send(from, to group.MemberID, shardIndex int, frame []byte) {
 	}
 }
 
+// HasQueue implements group.Config.HasQueue.
+func (n *Network) HasQueue(to group.MemberID) bool {
+	link := n.FindLink(layout.GetMachine(to))
+	return link != nil && hasQueue(link.bulkSocket)
+}
+
 // GetLoopback returns a Link to this machine's own API, which has no socket. It carries no frames.
 func (n *Network) GetLoopback() *Link { return n.loopback }
 
