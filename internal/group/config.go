@@ -22,6 +22,8 @@ const (
 	reelectionTimeout = leaderTimeout
 	// campaignStagger separates the campaigns of successive voters, so that they rarely split a vote.
 	campaignStagger = 150 * time.Millisecond
+	// maxElectionDoublingCount lets an election succeed with writes of about 10 s, after which a disk counts as failed.
+	maxElectionDoublingCount = 4
 	// diskStallTimeout is how long a write or a read may take before its member gives up leadership.
 	diskStallTimeout = time.Second
 	// maxHeldFrames may wait for a stalled disk. The member then takes no further part in Raft, except for heartbeats.

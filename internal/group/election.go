@@ -79,6 +79,14 @@ func (m *Member) drawCampaignJitter() time.Duration {
 	return time.Duration(m.config.Random.Uint64() % uint64(campaignStagger))
 }
 
+// drawElectionTimeout returns how long a vote waits for its leader. The jitter ends a split vote. The other voters' disks may need
+// any time, so it doubles with each further term that has begun since the last commit.
+func (m *Member) drawElectionTimeout(now clock.Instant) time.Duration {
+	committedTerm, _ := m.storage.Term(m.storage.commit)
+	doublingCount := min(max(m.storage.term, committedTerm+1)-committedTerm-1, maxElectionDoublingCount)
+	return (m.getCampaignDelay(now) + m.scaleTimeout(m.drawCampaignJitter())) << doublingCount
+}
+
 // canCampaign excludes a member that is still replaying older configurations. Their quorums, such as a sole voter's,
 // may be ones that no rejoining member asks.
 func (m *Member) canCampaign() bool {

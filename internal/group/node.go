@@ -143,8 +143,7 @@ func (m *Member) releaseFrame(now clock.Instant, held heldFrame) {
 		return
 	}
 	if message := held.message; message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgVoteResp && !message.GetReject() {
-		// From now rather than from the start of the write, so that a slow disk cannot prevent an election. The jitter ends a split vote.
-		m.election.campaignAt = now.Add(m.getCampaignDelay(now) + m.scaleTimeout(m.drawCampaignJitter()))
+		m.election.campaignAt = now.Add(m.drawElectionTimeout(now)) // from now rather than from the start of the write
 	}
 	m.sendFrame(now, held.to, held.frame)
 }
