@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// balanceDelay is how long the leaders must have been uneven, among the same machines, before they are moved. A handover
-	// rebuilds a ring, so it should follow neither a failover nor the return of a machine that fails again.
-	balanceDelay = 10 * time.Second
+	// balanceDelay is how long the leaders must have been uneven, among the same machines, before they are moved. It keeps a
+	// handover apart from a failover. The timeout factor does not apply, because uneven leaders make a group slow.
+	balanceDelay = 3 * time.Second
 	// unreadyBalanceDelay applies instead while a shard is not ready, as when a backlog delays its ring. It is finite
 	// because the uneven leaders may be the cause.
 	unreadyBalanceDelay = 2 * time.Minute
@@ -194,7 +194,7 @@ func trackRemoval(now clock.Instant, member *groupMember, own group.Status, view
 
 // planLeaders sets each nextLeader, and isBalanced.
 func (s *supervisor) planLeaders(now clock.Instant, view *groupView) {
-	leaderships, servingLeaders, delay := make([]layout.Leadership, len(view.shards)), view.listLeaders(), s.links.ScaleTimeout(chooseBalanceDelay(view))
+	leaderships, servingLeaders, delay := make([]layout.Leadership, len(view.shards)), view.listLeaders(), chooseBalanceDelay(view)
 	view.isBalanced = true
 	for index := range view.shards {
 		viewed := &view.shards[index]

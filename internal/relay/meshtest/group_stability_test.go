@@ -25,6 +25,25 @@ func setGroupRoundTrip(machine *relaytest.Relay, roundTrip time.Duration) {
 	machine.SetConditions(conditions)
 }
 
+func TestReturnedMachineOfASlowGroupLeadsWithinSeconds(t *testing.T) {
+	const maxDelay = 6 * time.Second
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, members, _ := startSpreadGroup(mesh, 3, 6)
+		machines, asked := group.Machines, group.Machines[2]
+		machines[0].Kill()
+		waitForLeaderCounts(asked, machines, 0, 3, 3)
+		setGroupRoundTrip(asked, 2*time.Second)
+		relaytest.WaitUntil("a high timeout factor", func() bool { return relaytest.Must(asked.Client.GetHome(t.Context())).TimeoutFactor > 4 })
+		setGroupRoundTrip(asked, 0)
+		deliverInRing(members, asked, "absent")
+		machines[0].Start()
+		startedAt := time.Now()
+		if waitForLeaderCounts(asked, machines, 2, 2, 2); time.Since(startedAt) > maxDelay {
+			t.Errorf("the leaders were even %v after the return, expected at most %v", time.Since(startedAt), maxDelay)
+		}
+	})
+}
+
 func TestSlowGroupStopsElecting(t *testing.T) {
 	// Each function slows a machine for duration.
 	relaytest.RunTable(t, map[string]func(machine *relaytest.Relay, duration time.Duration){
@@ -65,6 +84,28 @@ func TestSlowGroupStopsElecting(t *testing.T) {
 		deliverInRing(members, survivor, "killed")
 		if elapsed := time.Since(failedAt); timeout < 3*time.Second || elapsed > timeout*3/4 {
 			t.Errorf("the failover after a kill took %v at a timeout of %v, expected at most three quarters of one of 3s or more", elapsed, timeout)
+		}
+	})
+}
+
+// No machine serves better than another while the whole group reaches no other relay.
+func TestIsolatedGroupStopsHandingOver(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		others, _ := mesh.Start(2)
+		group := mesh.StartShardedGroup(3, 3)
+		group.CreateAccountOnEachShard("member")
+		mesh.PublishEpoch()
+		group.WaitForRedundancy()
+		asked := group.Machines[0]
+		first := sumTerms(asked)
+		for _, other := range others {
+			other.LosePower()
+		}
+		group.Machines[1].Stop()
+		group.Machines[1].Start()
+		time.Sleep(time.Minute)
+		if termCount := sumTerms(asked) - first; termCount > 3 {
+			t.Errorf("%d terms have begun, expected the restart's and at most one more for each other machine", termCount)
 		}
 	})
 }
