@@ -133,12 +133,18 @@ func (s *groupShard) reconcileVoters(assigned []layout.MachineID) (described lay
 	current, r := &status.Configuration, leader.machine.relay
 	isOutdated := leader.term.checkOutdated(r.Now())
 	described = layout.Leadership{Leader: leader.machine.id, MustMove: !slices.Contains(assigned, leader.machine.id)}
+	var currentSuccessors []layout.MachineID // in package relay, the others cannot lead
 	for _, follower := range status.Followers {
 		if follower.CanLead {
 			successor := s.group.machines[layout.GetMachine(follower.ID)-1]
 			described.Successors = append(described.Successors, successor.id)
-			described.MustMove = described.MustMove || isOutdated && successor.relay.IsRunning() && successor.relay.node.IsCurrent(successor.relay.Now())
+			if isOutdated && successor.relay.IsRunning() && successor.relay.node.IsCurrent(successor.relay.Now()) {
+				currentSuccessors = append(currentSuccessors, successor.id)
+			}
 		}
+	}
+	if len(currentSuccessors) > 0 {
+		described.MustMove, described.Successors = true, currentSuccessors
 	}
 	if target := layout.ChooseTarget(current, assigned, leader.id); !slices.Equal(target, current.TargetVoters) {
 		_ = leader.SetVoters(r.Now(), target) // the next poll repeats it

@@ -67,6 +67,9 @@ func (s *shard) openNode(hosted []node.Account) (err error) {
 		Wall:       r.Wall, Random: r.NewRandom(), Counters: s.counters, Logger: r.logger,
 	}
 	r.coordinator.ConnectNode(s.index, &config)
+	if r.machine != nil {
+		config.IsOwnMachine = r.machine.group.isOwnMachine
+	}
 	if len(r.shards) > 1 {
 		config.ShardIndex, config.ShardIDs, config.Hosting = s.index, r.shardIDs, r.hosting
 	}
