@@ -40,7 +40,7 @@ drains until about 18 s after the burst, with a p99 of 2 to 5 s, and only then o
   The limit is probably the kernel's bound on a socket's packets in a local queue, so a bottleneck on another host may behave differently. That was not tested.
 - No election happens, and no link ends. The stalled shards drop 3,400 requests a second as `log_stalled`, and probes and retransmissions replace them.
 
-Two things are left to try. A follower should grant its catch-up credit, since only it knows its own commits' delay. And responses are cumulative, so the control
+[The cause was another one](catch-up-from-spare-capacity.md), and is fixed. At the time, two things were left to try. A follower should grant its catch-up credit, since only it knows its own commits' delay. And responses are cumulative, so the control
 lane needs only each member's latest, which requires that the queue stays in the process (`TCP_NOTSENT_LOWAT`).
 
 ## Cost
