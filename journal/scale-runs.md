@@ -477,3 +477,9 @@ These are single runs on different hosts, and the largest group had two shards i
 The CPU time is unchanged, although side-by-side runs had shown gains of 8% for small relays and 15% for small groups.
 
 A full-size run of this code is the next thing to do. Its first question is whether a takeover with 15,000 peers a shard ends before it causes another.
+
+## 37. Where the time goes
+
+**Question.** Before anything is made faster: how far is each phase of the rehearsal from what its machines and network allow, and do the machines compute, send, write or wait
+meanwhile? Which relays are last after the hubs' pause, the cut and the failover, and on what do the largest group's leaders spend their time then? Loopback neither saturates nor
+loses packets, and 4,000 relays need more cores than one host has. The machines, schedule and seed are those of run 36.
