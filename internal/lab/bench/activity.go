@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -49,9 +50,10 @@ func (a *activity) deriveRates(previous activity) {
 	}
 }
 
-// measureRoundTrip sets ShardSummary.RoundTrip. It precedes the trace, whose queues would add to the links' round trips.
+// measureRoundTrip sets ShardSummary.RoundTrip and NearestRoundTrip. It precedes the trace, whose queues would add to the links' round trips.
 func (m *monitor) measureRoundTrip(ctx context.Context) {
 	roundTrip, processes := m.run.options.Cluster.Conditions.RoundTrip.Duration, m.run.listResponsiveRelays()
+	nearestRoundTrip := roundTrip
 	if roundTrip == 0 {
 		ctx, cancel := context.WithTimeout(ctx, -m.run.getOffset()-baselineLead)
 		defer cancel()
@@ -65,6 +67,9 @@ func (m *monitor) measureRoundTrip(ctx context.Context) {
 			}
 		}
 		roundTrip = time.Duration(computeSpread(samples).Median * float64(time.Millisecond))
+		if len(samples) > 0 {
+			nearestRoundTrip = time.Duration(slices.Min(samples) * float64(time.Millisecond))
+		}
 	}
-	m.update(func(s *ShardSummary) { s.RoundTrip = roundTrip })
+	m.update(func(s *ShardSummary) { s.RoundTrip, s.NearestRoundTrip = roundTrip, nearestRoundTrip })
 }

@@ -34,7 +34,7 @@ type Breakdown struct {
 }
 
 // Limit is the latency of a message that never waits for a processor or a queue: half a round trip for each hop, and one commit,
-// because those of its two homes overlap. A commit is a round trip to the replica and a write; between two groups it is shorter.
+// because those of its two homes overlap. A commit is a write and a round trip to the nearest peer, as a replica is.
 type Limit struct {
 	RoundTripMillis float64 `json:"round_trip_ms"` // the option, or else the median of some links before the trace
 	CommitMillis    float64 `json:"commit_ms"`
@@ -76,11 +76,12 @@ func averageSamples(samples []MachineSample, endSecond float64) (use MachineUse)
 
 func (r *Result) addBreakdown(summaries []*ShardSummary) {
 	b, machines := &r.Breakdown, make([]MachineUse, len(summaries))
-	var writeMillis, roundTrips, delayRatios, utilizations []float64
+	var writeMillis, roundTrips, nearestRoundTrips, delayRatios, utilizations []float64
 	coreCount := 0.0
 	for index, summary := range summaries {
 		machines[index] = averageSamples(summary.Machine, r.Phases[history.PhaseSeen].MostFinished)
 		writeMillis, roundTrips = append(writeMillis, machines[index].DiskWriteMillis), append(roundTrips, float64(summary.RoundTrip)/float64(time.Millisecond))
+		nearestRoundTrips = append(nearestRoundTrips, float64(summary.NearestRoundTrip)/float64(time.Millisecond))
 		coreCount += machines[index].cores
 		for _, relay := range summary.Relays {
 			delayRatios, utilizations = append(delayRatios, relay.ProcessorDelayRatio), append(utilizations, relay.ShardUtilization)
@@ -96,7 +97,7 @@ func (r *Result) addBreakdown(summaries []*ShardSummary) {
 
 	l := &b.Limit
 	l.RoundTripMillis, l.MedianHops, l.P99Hops = computeSpread(roundTrips).Median, r.Hops.Quantile(500), r.Hops.Quantile(990)
-	l.CommitMillis, l.ProcessorSeconds = l.RoundTripMillis+medianWriteMillis, divide(r.RelayCPUSeconds+r.EmbeddingCPUSeconds, coreCount)
+	l.CommitMillis, l.ProcessorSeconds = computeSpread(nearestRoundTrips).Median+medianWriteMillis, divide(r.RelayCPUSeconds+r.EmbeddingCPUSeconds, coreCount)
 	l.P50Millis, l.P99Millis = float64(l.MedianHops)*l.RoundTripMillis/2+l.CommitMillis, float64(l.P99Hops)*l.RoundTripMillis/2+l.CommitMillis
 }
 

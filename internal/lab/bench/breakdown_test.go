@@ -3,6 +3,7 @@ package bench
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/lab/history"
 )
@@ -20,5 +21,16 @@ func TestSlowRelaysAreRankedByTheirExcessAndExplained(t *testing.T) {
 	}
 	if expected := []string{"a fault", "a slower machine", "more work", "waiting for others"}; !slices.Equal(causes, expected) {
 		t.Errorf("the causes are %q, expected %q, and none for the large relay", causes, expected)
+	}
+}
+
+func TestLimitCountsACommitAtTheNearestPeer(t *testing.T) {
+	result := &Result{Report: &history.Report{}}
+	result.Hops = history.Counts{0, 98, 0, 2}
+	result.addBreakdown([]*ShardSummary{{
+		History: &history.Summary{}, RoundTrip: 80 * time.Millisecond, NearestRoundTrip: 4 * time.Millisecond, Machine: []MachineSample{{DiskWriteMillis: 1}},
+	}})
+	if limit := result.Breakdown.Limit; limit.P50Millis != 45 || limit.P99Millis != 125 {
+		t.Errorf("the limit is %+v, expected 45 ms for one hop and 125 ms for three", limit)
 	}
 }

@@ -27,25 +27,26 @@ type ShardSummary struct {
 	IsResumed bool      // if so, all but History covers only the time since then
 	History   *history.Summary
 
-	StartupTime     time.Duration
-	RoundTrip       time.Duration // see Limit
-	MeasuredTime    time.Duration
-	BenchCPU        time.Duration
-	MaxDispatchLag  time.Duration
-	RestartSeconds  []float64
-	FailoverSeconds []float64
-	EpochChanges    []EpochChange
-	Relays          []RelaySummary
-	Counters        map[string]uint64
-	CounterChanges  map[int]map[string]uint64 // see sampleRouting
-	Resources       []ResourceSample
-	Machine         []MachineSample
-	Digests         map[uint64][]string
-	HeldSeconds     map[uint64]float64 // by epoch: when a relay was first seen to hold it; empty if IsResumed
-	StreamErrors    map[string]int
-	Faults          []FaultSummary // in shard 0 only
-	ProblemCount    int
-	Problems        []string // the first few
+	StartupTime      time.Duration
+	RoundTrip        time.Duration // see Limit
+	NearestRoundTrip time.Duration // the shortest of those links
+	MeasuredTime     time.Duration
+	BenchCPU         time.Duration
+	MaxDispatchLag   time.Duration
+	RestartSeconds   []float64
+	FailoverSeconds  []float64
+	EpochChanges     []EpochChange
+	Relays           []RelaySummary
+	Counters         map[string]uint64
+	CounterChanges   map[int]map[string]uint64 // see sampleRouting
+	Resources        []ResourceSample
+	Machine          []MachineSample
+	Digests          map[uint64][]string
+	HeldSeconds      map[uint64]float64 // by epoch: when a relay was first seen to hold it; empty if IsResumed
+	StreamErrors     map[string]int
+	Faults           []FaultSummary // in shard 0 only
+	ProblemCount     int
+	Problems         []string // the first few
 }
 
 // RelaySummary describes one relay in the measured interval.
