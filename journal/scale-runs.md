@@ -483,3 +483,29 @@ A full-size run of this code is the next thing to do. Its first question is whet
 **Question.** Before anything is made faster: how far is each phase of the rehearsal from what its machines and network allow, and do the machines compute, send, write or wait
 meanwhile? Which relays are last after the hubs' pause, the cut and the failover, and on what do the largest group's leaders spend their time then? Loopback neither saturates nor
 loses packets, and 4,000 relays need more cores than one host has. The machines, schedule and seed are those of run 36.
+
+### The rehearsal at `f2f5a60f`
+
+[The table](where-the-time-goes.md) has the figures and the conclusions. The run cost 50 core-hours, and was drained until no outcome was open, 307 s after the load.
+Of 7,050,000 sends, 6,775,450 were saved: 6,705,497 were delivered, and 69,953 failed with a notice. There was no violation.
+
+| | Run 36 | Run 37 |
+|---|---|---|
+| All relays were ready after, s | 27 | 37 |
+| p99 of the whole run, s | 0.48 | 1.3 |
+| Worst window, s | 7.6 | 9.2 |
+| p99 of the backlog, from the end of its fault, s | 9.4 | 10.6 |
+| The largest group saves again after its loss, s | 1.1 | 1.8 |
+| CPU a message from second 20 to 430, µs | 2,707 | 2,505 |
+
+These are single runs on different hosts, so they do not show that the code became slower. The largest group's hosts withheld 1.3, 2.1 and 2.5 cores on average. This run also had `benchmarks/observe` on every machine,
+and `perf` at 29 Hz on five, including those three. I did not measure their cost. The host that lost power started again after 30 s.
+
+It was the first use of [meshlab's tables](time-breakdown.md) on many machines:
+
+| Finding | Answer |
+|---|---|
+| The limit of the p50, 131 ms, exceeded the measured 70 ms. A commit was counted as a round trip between sites. | It now takes the nearest peer's. |
+| Every large relay's cause was "a fault", since the schedule names most of them at some time. The tables also cover only the whole run. | Not changed. The figures for each phase are from the summaries' seconds, the histories and `benchmarks/observe`. |
+| The bytes of a machine were counted on the tunnel and on the interfaces below it. | The manual says so. |
+| A group's pause can report a failover of 0.02 s, probably when one shard of the run saves a send before another has stopped the leader. | Not changed. The largest of the block's values is the one to use. |
