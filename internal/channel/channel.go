@@ -43,11 +43,13 @@ type channel struct {
 	keepalives *[link.ProtocolLimit]time.Duration
 	// unacknowledged is set before the Port is told of the end.
 	unacknowledged []positionedFrame
+	isWithdrawn    bool // likewise; see link.Info
 
 	// Of the Port.
 	peer        link.Peer
 	isSilent    bool
 	isClosing   bool
+	isDown      bool // it has read recordDown
 	portHolders link.ProtocolSet
 	deferred    *deferredRecords // nil unless the Port is behind
 }
@@ -83,6 +85,7 @@ type processLink struct {
 	countedBacklogs    [streamCount]int32 // the part of backlogs that has reached the Transport
 	shards             []*remoteShard
 	announcementBudget *ratelimit.Bucket // nil until the first
+	unannounced        portSet           // the Ports whose announcement waits for their first frame; see Attachment.Peers
 }
 
 type stream int

@@ -42,7 +42,7 @@ func (r *router) HandlePeerSilent(_ clock.Instant, peer link.Peer, isSilent bool
 func (r *router) HandlePeerDown(now clock.Instant, peer link.Peer) {
 	r.HandleChange(peer)
 	l := r.links[peer]
-	for len(l.shards) > 0 {
+	for l.unannounced = 0; len(l.shards) > 0; {
 		r.removeShard(now, l.shards[0])
 	}
 	r.links[peer], l.peer = nil, link.NoPeer

@@ -51,8 +51,7 @@ func (s *Switch) sendFrame(now clock.Instant, c *channel, kind recordKind, frame
 	}
 	switch {
 	case !c.isEnded:
-		s.buffer = c.appendHeader(s.buffer[:0])
-		s.transport.QueueFrame(now, l.peer, frameClasses[kind], s.buffer, frame)
+		s.router.queueFrame(now, c, frameClasses[kind], frame)
 	case l.peer != link.NoPeer:
 		s.router.HandleChange(l.peer)
 	}

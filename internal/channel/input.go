@@ -139,6 +139,7 @@ func (p *Port) handleRecord(now clock.Instant, c *channel, kind recordKind, fram
 		p.addChannel(now, c)
 	case c.peer == link.NoPeer: // a later channel to its shard has overtaken it
 	case kind == recordDown:
+		c.isDown = true
 		p.removeChannel(now, c)
 	case c.isClosing:
 	case kind == recordFrame:

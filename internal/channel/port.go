@@ -259,6 +259,7 @@ func (p *Port) Info(peer link.Peer) link.Info {
 	info := c.shard.link.readInfo()
 	info.Relay, info.Silent, info.Held = c.shard.id, c.isSilent, info.Held || c.portHolders != 0
 	info.Features &= p.features & c.shard.features
+	info.Term, info.Withdrawn = c.shard.term, c.isDown && c.isWithdrawn
 	if c.twin != nil {
 		info.Advertised, info.LastHeard = p.GetOwnEndpoint(), p.readAt
 	}

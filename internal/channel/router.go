@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"iter"
 	"math/bits"
 	"net/netip"
 	"slices"
@@ -22,6 +23,7 @@ type router struct {
 	transport          *transport.Transport
 	handleUnknownShard func(identity.RelayTag)
 	counters           counters
+	header             []byte
 
 	ports  []*Port
 	links  []*processLink                     // by the Transport's link.Peer
@@ -31,7 +33,7 @@ type router struct {
 	awaitedEndpoints map[netip.AddrPort]portSet // likewise, for any relay there
 }
 
-func (r *router) addPort(now clock.Instant, port *Port) {
+func (r *router) addPort(now clock.Instant, port *Port, peers []identity.RelayID) {
 	var used portSet
 	for _, other := range r.ports {
 		used |= 1 << other.index
@@ -42,12 +44,45 @@ func (r *router) addPort(now clock.Instant, port *Port) {
 		r.removeShard(now, shard)
 		r.postponeShard(port, shard.link, shard.announcement)
 	}
-	r.transport.BroadcastFrame(now, port.announcementFrame) // there is no link yet if it has the first slot
+	for _, id := range peers {
+		if shard := r.shards[id.Tag()]; shard != nil && shard.id == id && shard.findChannel(port) == nil {
+			shard.link.unannounced |= 1 << port.index
+			r.addChannel(port, shard)
+		}
+	}
+	r.transport.MulticastFrame(now, r.listAnnouncedLinks(port), port.announcementFrame) // there is no link yet if it has the first slot
+}
+
+// listAnnouncedLinks yields the links on which the announcement of port does not wait for a frame.
+func (r *router) listAnnouncedLinks(port *Port) iter.Seq[link.Peer] {
+	return func(yield func(link.Peer) bool) {
+		for peer := range r.transport.Peers() {
+			if r.links[peer].unannounced&(1<<port.index) == 0 && !yield(peer) {
+				return
+			}
+		}
+	}
+}
+
+// queueFrame sends frame on c, after the announcement of its Port if that has waited. An empty frame opens the channel.
+func (r *router) queueFrame(now clock.Instant, c *channel, class transport.FrameClass, frame []byte) {
+	r.flushAnnouncement(now, c)
+	r.header = c.appendHeader(r.header[:0])
+	r.transport.QueueFrame(now, c.shard.link.peer, class, r.header, frame)
+}
+
+func (r *router) flushAnnouncement(now clock.Instant, c *channel) {
+	if l := c.shard.link; l.unannounced&(1<<c.port.index) != 0 {
+		l.unannounced &^= 1 << c.port.index
+		r.transport.QueueFrame(now, l.peer, transport.FrameControl, nil, c.port.announcementFrame)
+	}
 }
 
 func (r *router) removePort(now clock.Instant, port *Port) {
 	r.ports = slices.DeleteFunc(r.ports, func(other *Port) bool { return other == port })
+	r.transport.MulticastFrame(now, r.listAnnouncedLinks(port), beginFrame(nil, kindWithdrawal, port.slot))
 	for peer := range r.transport.Peers() {
+		r.links[peer].unannounced &^= 1 << port.index
 		for _, shard := range r.links[peer].shards {
 			if c := shard.findChannel(port); c != nil {
 				shard.channels = slices.DeleteFunc(shard.channels, func(other *channel) bool { return other == c })
@@ -55,7 +90,6 @@ func (r *router) removePort(now clock.Instant, port *Port) {
 			}
 		}
 	}
-	r.transport.BroadcastFrame(now, beginFrame(nil, kindWithdrawal, port.slot))
 	for _, sibling := range r.ports {
 		if sibling.slot != firstSlot {
 			r.awaitShard(port.id.Tag(), 1<<sibling.index)
@@ -77,6 +111,9 @@ func (r *router) postponeShard(port *Port, l *processLink, announced announcemen
 // withdrawShard applies the withdrawal of the shard at a slot of l.
 func (r *router) withdrawShard(now clock.Instant, l *processLink, withdrawn slot) {
 	if shard := l.findShard(withdrawn); shard != nil {
+		for _, c := range shard.channels {
+			c.isWithdrawn = true
+		}
 		r.removeShard(now, shard)
 	}
 	for _, port := range r.ports {
@@ -196,6 +233,7 @@ func (r *router) removeShard(now clock.Instant, shard *remoteShard) {
 		for position, frame := range r.listUnacknowledged(c) {
 			c.unacknowledged = append(c.unacknowledged, positionedFrame{position, slices.Clone(frame)})
 		}
+		r.flushAnnouncement(now, c) // no frame may follow
 		r.endChannel(now, c)
 		c.port.pushInput(c, recordDown, nil)
 	}
@@ -206,7 +244,7 @@ func (r *router) removeShard(now clock.Instant, shard *remoteShard) {
 func (r *router) openChannels(now clock.Instant, shard *remoteShard, ports portSet) {
 	for _, port := range r.ports {
 		if ports&(1<<port.index) != 0 && shard.findChannel(port) == nil {
-			r.transport.QueueFrame(now, shard.link.peer, transport.FrameControl, r.addChannel(port, shard).appendHeader(nil), nil)
+			r.queueFrame(now, r.addChannel(port, shard), transport.FrameControl, nil)
 		}
 	}
 }

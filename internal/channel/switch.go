@@ -33,7 +33,6 @@ type Switch struct {
 	router    router
 	limits    transport.Limits // of one Port
 	nextSlot  slot
-	buffer    []byte
 
 	// For the Ports.
 	summary       summaryCell
@@ -72,6 +71,9 @@ type Attachment struct {
 	Term             uint64
 	WithheldFeatures link.Features
 	Counters         *counter.Set
+	// Peers are shards that the caller is going to greet. Channels open at once to those that a link serves, at this end only.
+	// The announcement on such a link shares the datagram of the first frame, so the caller sets the pace and the order.
+	Peers []identity.RelayID
 	// SignalInput, if set, is called on any goroutine when the Port gets input after having none. It must not block.
 	SignalInput func()
 }
@@ -90,7 +92,7 @@ func (s *Switch) Attach(now clock.Instant, attachment Attachment) *Port {
 	for _, sibling := range s.router.ports {
 		connectSiblings(s.self, port, sibling)
 	}
-	s.router.addPort(now, port)
+	s.router.addPort(now, port, attachment.Peers)
 	s.applyLimits()
 	return port
 }

@@ -8,8 +8,11 @@ type Features uint64
 // FeatureReplication is ProtocolReplica. The leader of a group withholds it, because its disk changes with each term.
 const FeatureReplication Features = 1
 
+// FeatureResumption is the overlay's frames by which a relay's successor and its peers keep each other's entries.
+const FeatureResumption Features = 4
+
 // SupportedFeatures is what this program can offer.
-const SupportedFeatures = FeatureReplication
+const SupportedFeatures = FeatureReplication | FeatureResumption
 
 // ExtendedFrameMarker starts a frame that consists of wire.Extensions and an ordinary frame. It lets
 // a later release add fields to any frame of any protocol, at no cost to the frames that have none.

@@ -87,6 +87,9 @@ type Info struct {
 	Silent     bool // a frame or keepalive is overdue for acknowledgement
 	Dormant    bool // it has been silent for the time after which other links end
 	Held       bool // by a protocol at either end
+	Withdrawn  bool // in HandlePeerDown: Relay has left Process, whose link remains
+	// Term is positive if Relay is a group's shard, and rises with each of its leaders.
+	Term uint64
 }
 
 // Links is the service that the transport offers to protocols.

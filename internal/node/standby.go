@@ -3,9 +3,11 @@ package node
 import (
 	"fmt"
 
+	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/group"
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -59,6 +61,15 @@ func (s *Standby) ReplayRecords(now clock.Instant) (isComplete bool, err error) 
 		engine.ReserveDueSpace()
 	}
 	return isComplete, nil
+}
+
+// DescribeTerm returns the attachment of a group's shard whose log has the given generation.
+func (c *Config) DescribeTerm(generation uint64) channel.Attachment {
+	attachment := channel.Attachment{Key: c.Key, Term: generation, WithheldFeatures: link.FeatureReplication, Counters: c.Counters}
+	if c.FormerRoutes != nil { // otherwise the overlay does not pace its greetings
+		attachment.Peers = c.FormerPeers.ListRelays()
+	}
+	return attachment
 }
 
 // Promote builds the rest of a node around the engine, once the log leads. The node then starts as after a restart

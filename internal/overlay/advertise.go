@@ -108,6 +108,7 @@ func (a *advertiser) handleAdvertise(peer *peerState, message advertiseFrame) {
 }
 
 func (a *advertiser) handleWithdraw(peer *peerState, message withdrawFrame) {
+	peer.host.hasWithdrawn = true
 	for _, v := range a.views.views {
 		for _, id := range message.accounts {
 			if account, exists := v.epoch.Snapshot.FindID(id); exists {

@@ -25,6 +25,9 @@ type announcer struct {
 	peers     *peerSet
 	makeHello func(*peerState) helloFrame
 	statement *ShardStatement // see Config
+	// prepareGreeting sets what precedes and follows the first hello.
+	prepareGreeting func(*peerState)
+	revisions       revisionRange
 
 	helloVersion   uint32
 	correctedAt    clock.Instant
@@ -36,19 +39,27 @@ type announcer struct {
 }
 
 // greetPeer sends the first hello of a link.
-func (a *announcer) greetPeer(peer *peerState) {
-	a.areAllOutdated = false
+func (a *announcer) greetPeer(peer *peerState) bool {
+	a.areAllOutdated, peer.isGreetingDeferred = false, false
 	peer.withdrawnCount, peer.firstHello = a.withdrawnCount, a.makeHello(peer).helloIdentity
-	a.flushAnnouncements(peer)
+	if peer.canResume {
+		a.prepareGreeting(peer)
+	}
+	return a.flushAnnouncements(peer)
 }
 
 // invalidateHello makes a new hello precede the next frame to each peer.
-func (a *announcer) invalidateHello() { a.helloVersion++ }
+func (a *announcer) invalidateHello() {
+	a.helloVersion++
+	a.revisions.latest++
+}
 
 // updatePeer sends peer what it lacks in the next Advance.
 func (a *announcer) updatePeer(peer *peerState) {
-	a.outdated.pushPeer(peer)
-	a.wakeAt(a.now)
+	if !peer.isGreetingDeferred {
+		a.outdated.pushPeer(peer)
+		a.wakeAt(a.now)
+	}
 }
 
 func (a *announcer) updateAllPeers() {
@@ -77,6 +88,8 @@ func (a *announcer) correctAllPeers() {
 }
 
 func (a *announcer) announceWithdrawal(id identity.AccountID) {
+	a.invalidateHello()
+	a.revisions.removed = a.revisions.latest
 	a.updateAllPeers()
 	a.withdrawals = append(a.withdrawals, id)
 	a.withdrawnCount++
@@ -94,10 +107,19 @@ func (a *announcer) advance() {
 
 // flushAnnouncements sends the hello and the withdrawals that peer lacks, and reports success.
 func (a *announcer) flushAnnouncements(peer *peerState) bool {
+	if peer.isGreetingDeferred {
+		return a.greetPeer(peer)
+	}
 	if a.statement != nil && !peer.isStatementSent {
 		if peer.isStatementSent = a.transmitFrame(peer, a.statement); !peer.isStatementSent {
 			return false
 		}
+	}
+	if peer.unsentResumption != nil {
+		if !a.transmitFrame(peer, peer.unsentResumption) {
+			return false
+		}
+		peer.unsentResumption = nil
 	}
 	if peer.helloVersion != a.helloVersion {
 		if !a.transmitFrame(peer, a.makeHello(peer)) {
@@ -105,6 +127,10 @@ func (a *announcer) flushAnnouncements(peer *peerState) bool {
 		}
 		peer.helloVersion, peer.helloSentAt = a.helloVersion, a.now
 	}
+	if len(peer.unsentWithdrawals) > 0 && !a.transmitFrame(peer, withdrawFrame{peer.unsentWithdrawals}) {
+		return false
+	}
+	peer.unsentWithdrawals = nil
 	peer.withdrawnCount = max(peer.withdrawnCount, a.withdrawnCount-len(a.withdrawals))
 	for peer.withdrawnCount < a.withdrawnCount {
 		missing := a.withdrawals[len(a.withdrawals)-(a.withdrawnCount-peer.withdrawnCount):]
@@ -113,6 +139,12 @@ func (a *announcer) flushAnnouncements(peer *peerState) bool {
 			return false
 		}
 		peer.withdrawnCount += len(missing)
+	}
+	if peer.canResume && peer.sentRevision != a.revisions.latest {
+		if !a.transmitFrame(peer, revisionFrame{a.revisions.latest}) {
+			return false
+		}
+		peer.sentRevision = a.revisions.latest
 	}
 	return true
 }

@@ -112,9 +112,12 @@ func (d *dialer) markReachable(info link.Info) bool {
 }
 
 // handleDeparture decides when a greeted peer whose link has ended is dialled again.
-func (d *dialer) handleDeparture(peer *peerState) {
+func (d *dialer) handleDeparture(peer *peerState, isWithdrawn bool) {
 	switch departed := peer.host; {
-	case peer.isBanned || peer.isSibling:
+	case peer.isBanned:
+	case (isWithdrawn || peer.isSibling) && peer.hasSuccessor(): // which greets this relay
+		departed.graceDeadline = d.now.Add(successionGracePeriod)
+	case peer.isSibling:
 	case departed.hasTimedOut:
 		d.recordTimeout(departed)
 	case departed.entryCounts[entryNearest] > 0:

@@ -32,7 +32,6 @@ type viewSet struct {
 
 	views          []*view // in order of priority: active, upcoming, superseded
 	active         *view
-	formerRoutes   *RouteSnapshot // until the relay has joined; may be nil
 	audits         auditTimer
 	follows        followFiller
 	verifier       ringVerifier
@@ -95,9 +94,6 @@ func (s *viewSet) getActiveCounts(counted *host) entryCounts {
 func (s *viewSet) addView(added *epoch.Epoch) {
 	v := newView(s.services, s, added)
 	v.relinker.isPunctual = s.active != nil && s.active.isBuilt && added.Number > max(s.active.epoch.Number, s.reportedNumber)
-	if s.formerRoutes != nil {
-		v.provisional.inheritRoutes(s.formerRoutes)
-	}
 	predecessor := s.findPredecessor(v)
 	s.views = append(s.views, v)
 	s.rankViews()
@@ -222,7 +218,7 @@ func (s *viewSet) advanceRings() {
 // pollStart reports whether a view that is not announced may start.
 func (s *viewSet) pollStart(v *view) bool {
 	switch {
-	case v == s.active || len(v.members.accounts) > 0:
+	case v == s.active || len(v.members.accounts) > 0 || s.inheritance.findView(v.epochRing) != nil:
 		return true
 	case s.findBase(v) == nil:
 		return s.pollTimer(max(v.addedAt, s.startedAt).Add(maxBaseWait))
@@ -249,7 +245,7 @@ func (s *viewSet) advanceBackground() {
 		if v.isAnnounced {
 			v.advanceBackground()
 		}
-		v.provisional.advance(v.far.hasFinished)
+		v.provisional.advance()
 	}
 	if s.active != nil {
 		s.follows.advance(s.active)
@@ -299,8 +295,10 @@ func (s *viewSet) handleBuilt(v *view) {
 	if !s.holder.isJoined {
 		s.holder.isJoined = true
 		s.formerPeers.finish()
-		s.formerRoutes = nil
-		s.holder.scheduleRebalancing()
+		s.inheritance.views, s.inheritance.hosts = nil, nil
+		if s.holder.scheduleRebalancing(); v.wasBuilt { // before a sweep thins the inherited entries by unknown shares
+			s.holder.rebalanceAt = s.now
+		}
 		s.follows.start()
 		s.logger.Info("joined the mesh", "epoch", v.epoch.Number, "accounts", v.members.countMembers(), "peers", s.peers.count)
 	}
@@ -344,10 +342,15 @@ func (s *viewSet) handleTrustChange(peer *peerState) {
 // handleLivenessChange follows the start or end of a suspicion.
 func (s *viewSet) handleLivenessChange(peer *peerState) {
 	if peer.isGreeted() {
-		peer.host.graceDeadline = 0
+		peer.host.graceDeadline, peer.host.lastAgreements = 0, nil
 	}
-	if peer.isSuspected && s.getActiveCounts(peer.host)[entryNearest] >= minGraceEntryCount {
-		peer.host.graceDeadline = s.now.Add(suspicionGracePeriod)
+	if peer.isGreeted() && peer.isSuspected {
+		peer.host.lastAgreements = s.listAgreements(peer.host)
+		if peer.hasSuccessor() {
+			peer.host.graceDeadline = s.now.Add(successionGracePeriod)
+		} else if s.getActiveCounts(peer.host)[entryNearest] >= minGraceEntryCount {
+			peer.host.graceDeadline = s.now.Add(suspicionGracePeriod)
+		}
 	}
 	for _, v := range s.views {
 		if v.table.isBound(peer) {

@@ -97,7 +97,17 @@ func (x *exchanger) isWorthwhile(peer *peerState) bool {
 	liveCount := float64(x.countRanks()) * spacingUnit / float64(x.selector.spacing)
 	entryCount := missingShare * 2 * float64(levelCount) * float64(ownCount) * float64(peer.host.accountCount) / liveCount
 	datagramCount := datagramsPerExchange + min(ownCount, peer.host.accountCount)/ranksPerDatagram
-	return entryCount > float64(datagramCount) || peer.isSibling && entryCount > 0 || x.members.isBulk() && x.formerPeers.isAwaited(peer)
+	return entryCount > float64(datagramCount) || peer.isSibling && entryCount > 0 || x.members.isBulk() && (x.formerPeers.isAwaited(peer) || x.hasMissedResumption(peer))
+}
+
+// hasMissedResumption reports whether the inherited ring entries that concern peer, or their absence, are not confirmed.
+func (x *exchanger) hasMissedResumption(peer *peerState) bool {
+	former := peer.host.predecessor
+	if former == nil || !former.isInherited() || former.isForgotten {
+		return x.isInherited && peer.host.hasOtherAgreements
+	}
+	counts := x.table.getHostCounts(former)
+	return x.isInherited && (peer.host.hasOtherAgreements || counts[entryNearest]+counts[entryFar] > 0)
 }
 
 func (x *exchanger) hasExchanged(peer *peerState) bool {
@@ -110,6 +120,9 @@ func (x *exchanger) hasExchangedWithHost(other *host) bool {
 
 // considerPeer queues an exchange with a bound peer, unless one has run or it is not worth it.
 func (x *exchanger) considerPeer(peer *peerState) {
+	if x.isInherited && x.role == roleActive && x.hasExchanged(peer) { // it has resumed
+		x.formerPeers.recordExchange(peer)
+	}
 	if x.running[peer] == nil && !x.hasExchanged(peer) && x.isWorthwhile(peer) {
 		x.addExchange(peer)
 		x.unstarted.pushPeer(peer)

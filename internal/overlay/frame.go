@@ -33,6 +33,8 @@ const (
 	kindExchangeRequest
 	kindAccountList
 	kindShard
+	kindRevision
+	kindResumption
 )
 
 // Length limits of the lists in a frame.
@@ -96,13 +98,17 @@ func decodeFrame(data []byte) (frame, error) {
 		message = readAccountList(&reader)
 	case kindShard:
 		message = readShardStatement(&reader)
+	case kindRevision:
+		message = revisionFrame{reader.Uint64()}
+	case kindResumption:
+		message = readResumption(&reader)
 	default:
 		return nil, reader.Err()
 	}
 	return message, reader.Finish()
 }
 
-// helloFrame is the first frame on a link, apart from a ShardStatement. It is repeated before any frame that depends on a change.
+// helloFrame is the first frame on a link, apart from a ShardStatement and a resumptionFrame. It is repeated before any frame that depends on a change.
 type helloFrame struct {
 	helloIdentity
 	accountCount uint32

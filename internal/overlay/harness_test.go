@@ -64,7 +64,7 @@ type testRelay struct {
 	overlay      *Overlay
 	forwarder    *forward.Forwarder
 	baseline     map[string]uint64        // counters at the start of a benchmark phase
-	frameCounts  [kindAccountList + 1]int // received since then, by kind
+	frameCounts  [kindResumption + 1]int // received since then, by kind
 	advances     advanceStatistics
 	nextBatchAt  clock.Instant
 	joinedAt     clock.Instant // or 0

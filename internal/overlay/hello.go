@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -16,8 +17,10 @@ type greeter struct {
 
 func (g *greeter) makeHello(peer *peerState) helloFrame {
 	relay := g.links.Info(peer.handle).Relay
+	remembered := g.hosts.departed[relay]
+	isJoined := g.holder.isJoined && (remembered == nil || !remembered.isInherited()) // to that peer it is a restart, unless they resume
 	hello := helloFrame{
-		helloIdentity: helloIdentity{g.holder.isJoined, g.accounts.digest, g.hosts.getRememberedDigest(relay)},
+		helloIdentity: helloIdentity{isJoined, g.accounts.digest, g.hosts.getRememberedDigest(relay)},
 		accountCount:  uint32(g.accounts.countAccounts()),
 	}
 	if g.views.active != nil {
@@ -33,10 +36,28 @@ func (g *greeter) makeHello(peer *peerState) helloFrame {
 	return hello
 }
 
+func (g *greeter) prepareGreeting(peer *peerState) {
+	own := g.views.describeResumption(g.hosts.departed[g.links.Info(peer.handle).Relay])
+	if own.isInherited {
+		if withdrawals, isComplete := g.inheritance.listWithdrawals(); isComplete {
+			peer.unsentWithdrawals = withdrawals
+		} else {
+			own.accounts = revisionRange{removed: math.MaxUint64}
+		}
+	}
+	peer.resumption.own, peer.unsentResumption = own, own
+}
+
+func (g *greeter) handleRevision(peer *peerState, revision uint64) {
+	memory := &peer.host.memory
+	memory.heard, memory.gained = revision, cmp.Or(memory.gained, revision)
+	g.hosts.heardCount++
+}
+
 func (g *greeter) handleHello(peer *peerState, hello helloFrame) {
 	isFirst := !peer.isGreeted()
-	if isFirst {
-		g.attachPeer(peer, hello.helloIdentity)
+	if isFirst && g.attachPeer(peer, hello.helloIdentity) {
+		hello.isJoined = true
 	}
 	peer.host.accountsDigest = hello.accountsDigest
 	g.peers.setJoined(peer, hello.isJoined)
@@ -56,15 +77,25 @@ func (g *greeter) handleHello(peer *peerState, hello helloFrame) {
 	}
 }
 
-func (g *greeter) attachPeer(peer *peerState, hello helloIdentity) {
+// attachPeer reports whether peer is a successor that has resumed, and so needs no join.
+func (g *greeter) attachPeer(peer *peerState, hello helloIdentity) (hasInherited bool) {
+	if peer.isGreetingDeferred {
+		g.announcer.greetPeer(peer)
+	}
+	for _, v := range g.views.views {
+		v.provisional.releaseUngreeted(peer)
+	}
 	if g.hosts.attachPeer(peer, hello) {
 		g.counters.linksResumed.Increment()
+		hasInherited = peer.resumption.canResume() && peer.resumption.other.isInherited
 	}
+	peer.resumption, peer.wasLost = resumptionFrames{}, peer.wasLost && !hasInherited
 	peer.host.address = g.dialer.getPeerAddress(peer)
 	if peer.wasLost {
 		g.dialer.redialLostNeighbours()
 	}
 	g.hosts.markChanged(peer.host.id)
+	return hasInherited
 }
 
 // compareEpochs binds peer in the views that its hello lists, and answers if the peer is mistaken

@@ -24,8 +24,15 @@ type host struct {
 	peer    *peerState   // nil after the link has ended
 	address relayAddress // as of the start or the end of its last link
 
-	// predecessor is the same relay before its restart, while this relay had entries for that.
+	// predecessor is the same relay before its restart or this relay's, while there were entries for that.
 	predecessor *host
+
+	// See resumptionFrame.
+	memory             revisionMemory
+	lastAgreements     []epochAgreement // nil while it is live
+	inheritedRevisions revisionRange    // of this relay's accounts in the snapshot; zero once it has resumed
+	hasOtherAgreements bool             // than the snapshot had, so predecessor may not be the nearest where it was
+	hasWithdrawn       bool             // an account, which an inherited view that is loaded later may name
 
 	accountsDigest  uint64      // from its last hello
 	entryCounts     entryCounts // in all views
@@ -45,6 +52,8 @@ type host struct {
 func (h *host) isLive() bool { return h.peer != nil && !h.peer.isSuspected }
 
 func (h *host) isBulk() bool { return h.accountCount >= minBulkAccountCount }
+
+func (h *host) isInherited() bool { return h.inheritedRevisions != revisionRange{} }
 
 // failsWith reports whether two hosts are nodes of one process, or the same host.
 func (h *host) failsWith(other *host) bool {
@@ -75,6 +84,10 @@ type hostSet struct {
 	freeIDs    []route.Host
 	departed   map[identity.RelayID]*host
 	departures deque.Deque[departure] // oldest first
+	inherited  []*host                // which depart at the first Advance
+	// inheritedCount adds to the limit of departures.
+	inheritedCount int
+	heardCount     uint64 // of revisionFrames
 	// changed holds the peers whose ring or follow entries have appeared or disappeared.
 	changed peerQueue
 }
@@ -92,30 +105,40 @@ func (s *hostSet) getRememberedDigest(relay identity.RelayID) uint64 {
 }
 
 // attachPeer gives peer its host at its first hello, and reports whether that is the host of an
-// earlier link. It is if both ends have joined and remember each other's present accounts, and so
-// both ends decide alike.
+// earlier link. It is if both ends have joined and remember each other's present accounts, or if their
+// resumptionFrames match. So both ends decide alike.
 func (s *hostSet) attachPeer(peer *peerState, hello helloIdentity) (isResumed bool) {
 	relay := s.links.Info(peer.handle).Relay
 	remembered := s.departed[relay]
 	delete(s.departed, relay)
-	isResumed = remembered != nil && hello.canResume(peer.firstHello) && peer.firstHello.canResume(hello)
+	isResumed = remembered != nil && (hello.canResume(peer.firstHello) && peer.firstHello.canResume(hello) || peer.resumption.canResume())
 	if isResumed {
+		remembered.lastAgreements, remembered.inheritedRevisions = nil, revisionRange{}
 		peer.host, peer.requestedQuota = remembered, max(peer.requestedQuota, remembered.requestedQuota)
 	} else {
-		peer.host = s.addHost(relay)
+		peer.host = s.addHost(&host{address: relayAddress{relay: relay}})
+		isKnownFromSnapshot := remembered == nil && s.inheritedCount > 0 || remembered != nil && remembered.isInherited()
+		peer.host.hasOtherAgreements = isKnownFromSnapshot && peer.resumption.haveOtherAgreements()
 	}
 	if remembered != nil {
 		peer.host.verifiedCount = remembered.verifiedCount
 	}
-	if remembered != nil && !hello.isJoined {
+	if remembered != nil && !isResumed && (!hello.isJoined || remembered.isInherited()) {
 		peer.host.predecessor, remembered.predecessor = remembered, nil
 	}
 	peer.host.peer, peer.host.graceDeadline = peer, 0
 	return isResumed
 }
 
-func (s *hostSet) addHost(relay identity.RelayID) *host {
-	added := &host{id: route.Host(len(s.byID)), address: relayAddress{relay: relay}, addedAt: s.now}
+// addInheritedHost precedes the first input.
+func (s *hostSet) addInheritedHost(inherited *host) {
+	s.departed[inherited.address.relay] = s.addHost(inherited)
+	s.inherited = append(s.inherited, inherited)
+	s.inheritedCount++
+}
+
+func (s *hostSet) addHost(added *host) *host {
+	added.id, added.addedAt = route.Host(len(s.byID)), s.now
 	if last := len(s.freeIDs) - 1; last >= 0 {
 		added.id, s.freeIDs = s.freeIDs[last], s.freeIDs[:last]
 	} else {
@@ -141,10 +164,17 @@ func (s *hostSet) detachPeer(peer *peerState) {
 // expireHosts forgets the hosts that have been away for dormantLifetime, and reports whether there was one.
 func (s *hostSet) expireHosts() (hasExpired bool) {
 	const expiryResolution = 20 * time.Second // so that one sweep serves many hosts
+	for _, inherited := range s.inherited {
+		if inherited.isInherited() {
+			inherited.departedAt = s.now
+			s.departures.PushBack(departure{inherited, s.now})
+		}
+	}
+	s.inherited = nil
 	for s.departures.Len() > 0 && s.hasBudget() {
 		oldest := s.departures.Front()
 		if oldest.host.peer == nil && oldest.host.departedAt == oldest.at && !oldest.host.isForgotten {
-			isOverLimit := s.departures.Len() > minDepartedLimit+s.accounts.countAccounts()
+			isOverLimit := s.departures.Len() > minDepartedLimit+s.inheritedCount+s.accounts.countAccounts()
 			if !isOverLimit && !s.pollTimer(oldest.at.Add(dormantLifetime).RoundUp(expiryResolution)) {
 				break
 			}

@@ -18,7 +18,14 @@ func (o *Overlay) HandlePeerUp(now clock.Instant, handle link.Peer) {
 	if remembered != nil && remembered.isBulk() { // if it has restarted, its exchange replaces the entries
 		remembered.graceDeadline = now.Add(joinerGracePeriod)
 	}
-	o.announcer.greetPeer(peer)
+	if remembered != nil && remembered.isInherited() {
+		o.greetings.pushPeer(peer)
+		for _, v := range o.views.views {
+			v.provisional.inheritPeer(peer)
+		}
+	} else {
+		o.announcer.greetPeer(peer)
+	}
 	o.discovery.continueVisit(peer, info)
 	o.tasks.resumeTasks(info.Relay)
 }
@@ -45,7 +52,8 @@ func (o *Overlay) HandlePeerDown(now clock.Instant, handle link.Peer) {
 	o.holder.setRole(peer, false, holdNone)
 	if departed := peer.host; departed != nil {
 		departed.address, departed.hasTimedOut = o.dialer.getPeerAddress(peer), info.Silent
-		o.dialer.handleDeparture(peer)
+		departed.lastAgreements = o.views.listAgreements(departed)
+		o.dialer.handleDeparture(peer, info.Withdrawn)
 		for _, v := range o.views.views {
 			v.setBound(peer, false)
 		}
@@ -54,6 +62,9 @@ func (o *Overlay) HandlePeerDown(now clock.Instant, handle link.Peer) {
 		if departed.isForgotten && departed.entryCounts != (entryCounts{}) {
 			o.views.scheduleSweeps()
 		}
+	}
+	for _, v := range o.views.views {
+		v.provisional.releaseUngreeted(peer)
 	}
 	o.peers.removePeer(peer)
 	o.tasks.resumeTasks(info.Relay)
@@ -65,6 +76,7 @@ func (o *Overlay) HandleFrame(now clock.Instant, handle link.Peer, data []byte) 
 	peer := o.peers.findPeer(handle)
 	decoded, err := decodeFrame(data)
 	statement, isStatement := decoded.(*ShardStatement)
+	resumption, isResumption := decoded.(*resumptionFrame)
 	switch hello, isHello := decoded.(helloFrame); {
 	case err != nil:
 		o.peers.banPeer(peer, o.counters.malformed)
@@ -72,6 +84,8 @@ func (o *Overlay) HandleFrame(now clock.Instant, handle link.Peer, data []byte) 
 		o.counters.unknownFrame.Increment()
 	case isStatement:
 		o.arbiter.handleShardStatement(peer, statement)
+	case isResumption:
+		peer.resumption.other = resumption
 	case isHello:
 		o.greeter.handleHello(peer, hello)
 		o.advertiser.queuePeer(peer)
@@ -84,6 +98,8 @@ func (o *Overlay) HandleFrame(now clock.Instant, handle link.Peer, data []byte) 
 
 func (o *Overlay) dispatchFrame(peer *peerState, decoded frame) {
 	switch message := decoded.(type) {
+	case revisionFrame:
+		o.greeter.handleRevision(peer, message.revision)
 	case referralRequest:
 		o.discovery.handleReferralRequest(peer, message)
 	case referralFrame:

@@ -81,9 +81,16 @@ func (v *view) checkEntries(totalHostCounts []entryCounts) error {
 
 func (v *view) checkSlots() error {
 	var pendingCount, deferredCount, awaitedRanks int
-	for _, current := range v.slots.slots {
+	digests := make([]uint32, len(v.slots.agreementDigests))
+	for id, current := range v.slots.slots {
+		if current.account != noAccount {
+			digests[current.host] += hashPair(v.slots.getOwner(slotID(id)), current.account, slotID(id).getSide())
+		}
 		pendingCount += countTrue(current.flags&slotPending != 0)
 		deferredCount += countTrue(current.flags&slotDeferred != 0)
+	}
+	if !slices.Equal(digests, v.slots.agreementDigests) {
+		return fmt.Errorf("the agreement digests are %v, recorded as %v", digests, v.slots.agreementDigests)
 	}
 	for _, running := range v.exchanger.running {
 		awaitedRanks += running.awaitedRanks

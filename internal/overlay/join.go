@@ -122,7 +122,7 @@ func (j *joiner) advance() (isFinished bool) {
 
 // isRejoined reports whether a slot is confirmed, and the exchanges with former peers vouch for that.
 func (j *joiner) isRejoined(id slotID) bool {
-	return j.slots.slots[id].account != noAccount && j.formerPeers.haveMostExchanged()
+	return j.slots.slots[id].account != noAccount && (j.formerPeers.haveMostExchanged() || j.isInherited && j.formerPeers.hadMostExchanged)
 }
 
 // finishRound reports whether the last round has ended.

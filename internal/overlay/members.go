@@ -73,8 +73,12 @@ func (s *memberSet) getKey(account graph.Index) geometry.Address {
 	return geometry.Address{Angle: geometry.Angle(s.ring.epoch.Addresses.Rank(account))}
 }
 
+func (s *memberSet) makePublishedEntry(account graph.Index) route.Entry {
+	return route.Entry{Account: account, Address: s.getKey(account), Host: route.Host(s.indexes[account])}
+}
+
 func (s *memberSet) markPublished(account graph.Index) {
-	s.published.Put(route.Entry{Account: account, Address: s.getKey(account), Host: route.Host(s.indexes[account])})
+	s.published.Put(s.makePublishedEntry(account))
 	if s.ranks != nil {
 		s.ranks.add(s.ring.epoch.Addresses.Rank(account))
 	}

@@ -55,8 +55,7 @@ func (n *nearestLinker) assignNeighbour(id slotID, neighbour route.Entry, peer *
 	current := &n.slots.slots[id]
 	former, wasBridged := current.account, current.isBridged
 	current.isBridged, current.hasRedirected = false, false
-	current.account, current.host = neighbour.Account, neighbour.Host
-	current.isAdjacent = n.slots.measureSlotGap(id) == 1
+	n.slots.setNeighbour(id, neighbour.Account, neighbour.Host)
 	current.searchedLevels &^= backupLevelBit
 	n.verifyEntry(neighbour, checkNearest)
 	n.counters.neighbourChanges.Increment()
@@ -182,8 +181,8 @@ func (n *nearestLinker) handleReply(peer *peerState, reply linkReply) {
 }
 
 func (n *nearestLinker) endAgreement(id slotID, remote graph.Index) {
-	if current := &n.slots.slots[id]; current.account == remote {
-		current.account = noAccount
+	if n.slots.slots[id].account == remote {
+		n.slots.clearNeighbour(id)
 		n.slots.scheduleRepair(id, 0)
 	}
 }

@@ -8,10 +8,10 @@
 // The parts form four layers, and each calls upward only through the functions that it is given:
 //
 //	Overlay                      passes each input to its part, and divides the work budget
-//	viewSet and frame handlers   greeter, advertiser, linkResponder, claimArbiter
+//	viewSet and frame handlers   greeter, greetingQueue, advertiser, linkResponder, claimArbiter
 //	view, one for each epoch     joiner, rejoiner, relinker, exchanger, repairer, nearestLinker, farLinker,
 //	                             prober and sweeper, on the epochState with its entryTable and memberSet
-//	services                     peerSet, hostSet, announcer, dialer, discovery, formerPeers,
+//	services                     peerSet, hostSet, inheritance, announcer, dialer, discovery, formerPeers,
 //	                             failureDetector, linkHolder, taskRunner, claimChecker and signatureWorker
 package overlay
 
@@ -97,6 +97,7 @@ type Overlay struct {
 	*services
 	views      *viewSet
 	greeter    *greeter
+	greetings  *greetingQueue
 	advertiser *advertiser
 	responder  *linkResponder
 	arbiter    *claimArbiter
@@ -114,10 +115,10 @@ func (o *Overlay) computeBudgets(now clock.Instant) (ringBudget, backgroundBudge
 	lateness := int(min(now.Sub(min(o.Deadline(), now)), maxLateness) / workUnit)
 	ringBudget, backgroundBudget = min(1+o.accounts.countAccounts()/accountsPerBudget, maxBudgetFactor)*workPerAdvance, workPerAdvance
 	switch active := o.views.active; {
-	case active != nil && active.provisional.inherited != nil: // messages wait only for the members to be published, and fail meanwhile
-		if ringBudget = max(workPerAdvance, lateness/backgroundLatenessDivisor); !active.isAnnounced {
-			ringBudget = int(maxPublishingTime / workUnit)
-		}
+	case o.views.hasUnloadedInheritance(): // messages wait only for the members to be published, and fail meanwhile
+		ringBudget = int(maxPublishingTime / workUnit)
+	case active != nil && active.wasBuilt && !active.isBuilt && o.greetings.waiting.Len() == 0: // the inherited entries carry them
+		ringBudget = max(workPerAdvance, lateness/backgroundLatenessDivisor)
 	case active == nil || !active.isBuilt:
 		ringBudget += lateness / ringLatenessDivisor
 	case o.views.hasUrgentWork():
@@ -140,6 +141,7 @@ func (o *Overlay) Advance(now clock.Instant) {
 	o.formerPeers.advance()
 	o.announcer.advance()
 	o.tasks.advance()
+	o.greetings.advance(o.views.pollGreeting)
 	o.views.advanceRings()
 	isExhausted := !o.hasBudget()
 
@@ -181,8 +183,8 @@ func (o *Overlay) RemoveAccount(now clock.Instant, id identity.AccountID) {
 		return
 	}
 	o.beginInput(now)
-	o.announcer.invalidateHello()
 	o.announcer.announceWithdrawal(id)
+	o.inheritance.recordWithdrawal(id)
 	for _, v := range o.views.views {
 		if account, exists := v.epoch.Snapshot.FindID(id); exists {
 			v.removeMember(account)

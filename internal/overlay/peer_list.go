@@ -13,8 +13,9 @@ import (
 
 const peerListVersion = 1
 
-// PeerList names the relays that host the nearest neighbours of a relay's accounts, those with the most first. It says
-// nothing about any account, and is valid on any machine. A relay that starts with its earlier list dials these at once.
+// PeerList names the relays that host the nearest neighbours of a relay's accounts, those with the most first, and for a
+// bulk relay then those of its far and follow entries. It says nothing about any account,
+// and is valid on any machine. A relay that starts with its earlier list dials these at once.
 type PeerList []ListedPeer
 
 // ListedPeer is an element of a PeerList.
@@ -77,15 +78,30 @@ func (o *Overlay) ListPeers() (list PeerList) {
 	if !o.IsJoined() {
 		return nil
 	}
+	isBulk := o.accounts.countAccounts() >= minBulkAccountCount
 	for _, listed := range o.hosts.byID {
-		if count := o.views.getActiveCounts(listed)[entryNearest]; count > 0 && !listed.isForgotten && !listed.isDistrusted() {
+		counts := o.views.getActiveCounts(listed)
+		if isListed := counts[entryNearest] > 0 || isBulk && counts[entryFar]+counts[entryFollow] > 0; isListed && !listed.isForgotten && !listed.isDistrusted() {
 			address := listed.address
 			if listed.peer != nil {
 				address = o.dialer.getPeerAddress(listed.peer)
 			}
-			list = append(list, ListedPeer{address, uint32(count)})
+			list = append(list, ListedPeer{address, uint32(counts[entryNearest])})
 		}
 	}
-	slices.SortStableFunc(list, func(a, b ListedPeer) int { return cmp.Compare(b.nearestCount, a.nearestCount) })
+	list.sortByNearestCount()
 	return list
+}
+
+func (l PeerList) sortByNearestCount() {
+	slices.SortStableFunc(l, func(a, b ListedPeer) int { return cmp.Compare(b.nearestCount, a.nearestCount) })
+}
+
+// ListRelays returns the IDs of the peers, in the same order.
+func (l PeerList) ListRelays() []identity.RelayID {
+	relays := make([]identity.RelayID, len(l))
+	for index, listed := range l {
+		relays[index] = listed.relay
+	}
+	return relays
 }

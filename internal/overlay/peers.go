@@ -28,11 +28,13 @@ type relayAddress struct {
 
 // peerState is the overlay's state for one link.
 type peerState struct {
-	handle    link.Peer
-	host      *host // nil until the peer's first hello
-	isSibling bool  // another node of this process
-	isClosed  bool
-	isBanned  bool
+	handle         link.Peer
+	host           *host // nil until the peer's first hello
+	isSibling      bool  // another node of this process
+	canResume      bool  // the link has link.FeatureResumption
+	isShardOfGroup bool
+	isClosed       bool
+	isBanned       bool
 
 	// From the peer's hello.
 	isJoined    bool
@@ -44,10 +46,16 @@ type peerState struct {
 
 	// announcer
 	isStatementSent bool
-	helloVersion    uint32 // of the last hello sent
-	helloSentAt     clock.Instant
-	firstHello      helloIdentity
-	withdrawnCount  int // withdrawals sent, or made before the link existed
+	// isGreetingDeferred is true while the first hello waits in the greetingQueue.
+	isGreetingDeferred bool
+	resumption         resumptionFrames
+	unsentResumption   *resumptionFrame
+	unsentWithdrawals  []identity.AccountID // those of the inheritance
+	sentRevision       uint64
+	helloVersion       uint32 // of the last hello sent
+	helloSentAt        clock.Instant
+	firstHello         helloIdentity
+	withdrawnCount     int // withdrawals sent, or made before the link existed
 
 	// discovery
 	isAnchor        bool
@@ -80,6 +88,9 @@ type peerState struct {
 
 func (p *peerState) isGreeted() bool { return p.host != nil }
 
+// hasSuccessor reports whether another process takes over a greeted peer that fails, with its entries.
+func (p *peerState) hasSuccessor() bool { return p.isShardOfGroup && p.host.isBulk() }
+
 // isPinned reports whether the peer is held, and keeps one entry, whatever accounts it hosts.
 func (p *peerState) isPinned() bool { return p.isAnchor || p.isSibling }
 
@@ -93,7 +104,7 @@ type peerSet struct {
 }
 
 func (s *peerSet) addPeer(handle link.Peer, info link.Info) *peerState {
-	peer := &peerState{handle: handle, isSibling: info.Sibling}
+	peer := &peerState{handle: handle, isSibling: info.Sibling, canResume: info.Features&link.FeatureResumption != 0, isShardOfGroup: info.Term > 0}
 	*dense.Locate(&s.states, handle) = peer
 	s.count++
 	if peer.isSibling {

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"hash/crc32"
 	"slices"
 	"testing"
 	"time"
@@ -91,22 +92,31 @@ func TestRingBecomesExactAfterARejoinWithOutdatedRoutes(t *testing.T) {
 }
 
 func FuzzRouteSnapshot(f *testing.F) {
-	ring := &epochRing{epoch: epochtest.New(16, 1)}
-	first, second := byte(ring.epoch.Addresses.AccountAtRank(0)), byte(ring.epoch.Addresses.AccountAtRank(1))
-	for _, entries := range [][]byte{{first, 0, 0, 0, 0, second, 0, 0, 0, 0}, {second, 0, 0, 0, 0, first, 0, 0, 0, 0}, {99, 0, 0, 0, 0}, {first, 0, 0, 0, 1}, {first}} {
-		encoded, _ := (&RouteSnapshot{epoch: ring.describeEpoch(), entries: entries}).MarshalBinary()
-		f.Add(encoded)
+	held := epochtest.New(2*minBulkAccountCount, 1)
+	m := newMesh(f, meshOptions{seed: 1, relayCount: 3, firstEpoch: held, chooseHome: func(m *mesh) int { return max(m.Random.IntN(8)-5, 0) }})
+	m.waitForRing(held, 20*time.Second)
+	sample, _ := m.relays[0].overlay.SnapshotRoutes().MarshalBinary()
+	body := sample[:len(sample)-crc32.Size]
+	f.Add(body)
+	for offset := 1; offset < len(body); offset += len(body) / 61 {
+		f.Add(body[:offset])
+		f.Add(slices.Concat(body[:offset], []byte{^body[offset]}, body[offset+1:]))
 	}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		parsed, err := ParseRouteSnapshot(data)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		parsed, err := ParseRouteSnapshot(appendChecksum(slices.Clone(body)))
 		if err != nil {
 			return
 		}
-		if table := parsed.buildTable(ring); table != nil {
-			for entry := range walkFromCursor(table, 0) {
-				if found, _ := table.GetStored(ring.getAddress(entry.Account)); found != entry || int(entry.Host) > len(parsed.hosts) {
-					t.Errorf("the table has %+v at the address of %+v, with %d hosts", found, entry, len(parsed.hosts))
-				}
+		alone := newMesh(t, meshOptions{seed: 1, relayCount: 1, firstEpoch: held, chooseHome: func(*mesh) int { return -1 }})
+		successor := alone.relays[0]
+		successor.Kill()
+		successor.accounts, successor.formerRoutes = m.relays[0].accounts, parsed
+		successor.Restart()
+		alone.RunFor(10 * time.Millisecond)
+		table := successor.overlay.Table(held)
+		for entry := range walkFromCursor(table, 0) {
+			if found, _ := table.GetStored(held.Addresses.Address(entry.Account)); found != entry {
+				t.Errorf("the table has %+v at the address of %+v", found, entry)
 			}
 		}
 	})

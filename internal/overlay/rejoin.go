@@ -23,6 +23,9 @@ type formerPeers struct {
 	undialled  PeerList
 	dials      deque.Deque[formerPeerDial] // in progress, oldest first
 	progressAt clock.Instant
+	isGreeting bool // the greetingQueue has peers left
+	// hadMostExchanged is the result of haveMostExchanged when the relay joined.
+	hadMostExchanged bool
 	// unexchanged holds the nearestCount of each peer whose exchange has not ended.
 	unexchanged                  map[identity.RelayID]uint32
 	totalCount, unexchangedCount uint64 // sums of nearestCount
@@ -36,6 +39,9 @@ type formerPeerDial struct {
 func (f *formerPeers) setList(list PeerList) {
 	f.undialled, f.unexchanged = list, make(map[identity.RelayID]uint32, len(list))
 	for _, listed := range list {
+		if listed.nearestCount == 0 {
+			continue
+		}
 		f.totalCount += uint64(listed.nearestCount) - uint64(f.unexchanged[listed.relay])
 		f.unexchanged[listed.relay] = listed.nearestCount
 	}
@@ -91,7 +97,7 @@ func (f *formerPeers) recordExchange(peer *peerState) {
 
 // pollBusy reports whether further exchanges with former peers can be expected.
 func (f *formerPeers) pollBusy() bool {
-	return len(f.undialled) > 0 || len(f.unexchanged) > 0 && !f.pollTimer(f.progressAt.Add(f.computeTimeout(dialTimeout, dialRoundTrips)))
+	return len(f.undialled) > 0 || f.isGreeting || len(f.unexchanged) > 0 && !f.pollTimer(f.progressAt.Add(f.computeTimeout(dialTimeout, dialRoundTrips)))
 }
 
 // haveMostExchanged reports whether the hosts of three quarters of the former nearest entries have listed their accounts.
@@ -111,7 +117,10 @@ func (f *formerPeers) areMostLinked() bool {
 }
 
 // finish follows the join. Peers that link later are treated like any other.
-func (f *formerPeers) finish() { f.unexchanged, f.totalCount, f.unexchangedCount = nil, 0, 0 }
+func (f *formerPeers) finish() {
+	f.hadMostExchanged = f.haveMostExchanged()
+	f.unexchanged, f.totalCount, f.unexchangedCount = nil, 0, 0
+}
 
 // rejoiner confirms the slots of a bulk relay that has restarted, without a lookup or a request for each.
 //
@@ -132,6 +141,9 @@ type rejoiner struct {
 
 // publishMembers reports whether all are published. A peer must not learn of the epoch before then.
 func (r *rejoiner) publishMembers() bool {
+	if r.members.areAllPublished() {
+		r.publishedCount = len(r.members.accounts)
+	}
 	for ; r.publishedCount < len(r.members.accounts) && r.hasBudget(); r.publishedCount++ {
 		r.publishMember(r.members.accounts[r.publishedCount])
 	}
@@ -143,7 +155,7 @@ func (r *rejoiner) confirmSlots() bool {
 	if matcher := r.exchanger.matcher; matcher.holdsRanks && r.formerPeers.pollBusy() || !matcher.offerHeldRanks() {
 		return false
 	}
-	if r.isActive && r.formerPeers.haveMostExchanged() {
+	if r.isActive && (r.isInherited || r.formerPeers.haveMostExchanged()) {
 		for rank, member := range r.members.listPublished(r.nextRank) {
 			if !r.hasBudget() {
 				return false
@@ -158,8 +170,16 @@ func (r *rejoiner) confirmSlots() bool {
 }
 
 // confirmSlot leaves a long gap to the joiner, because an exchange does not cover it.
+// An inherited slot stands if its neighbour has resumed and is still the nearest.
 func (r *rejoiner) confirmSlot(id slotID) {
 	if r.slots.slots[id].account != noAccount {
+		if current := r.slots.slots[id]; current.flags == slotPassive && r.slots.isConfirmed(id) {
+			r.slots.activateSlot(id)
+		} else if current.flags == slotPassive {
+			r.slots.clearNeighbour(id)
+		}
+	}
+	if r.isInherited || r.slots.slots[id].account != noAccount {
 		return
 	}
 	candidate, gap, exists := r.slots.findCandidate(id)

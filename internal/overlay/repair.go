@@ -21,6 +21,8 @@ const (
 	// since a stall of a large relay would otherwise cost all its peers two repairs.
 	minGraceEntryCount   = 32
 	suspicionGracePeriod = 2 * time.Second
+	// successionGracePeriod is that of a group's shard at every peer. It covers an election and the next leader's greetings.
+	successionGracePeriod = 5 * time.Second
 	// maxScannedRanks finds the nearest live account for 99.9% of slots when 10% of accounts are live.
 	maxScannedRanks = 64
 )

@@ -3,6 +3,8 @@ package overlay
 import (
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
+	"math"
 
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -12,28 +14,51 @@ import (
 )
 
 // routeSnapshotVersion is the first byte of an encoded RouteSnapshot. It differs from that of a PeerList.
-const routeSnapshotVersion = 0x81
+const routeSnapshotVersion = 0x82
 
-// RouteSnapshot is a copy of the active epoch's entries, with which a successor forwards until it has rebuilt its own.
+// RouteSnapshot is a copy of a bulk relay's hosts, entries and slots, which a successor inherits.
 type RouteSnapshot struct {
-	epoch   heldEpoch
-	hosts   []identity.RelayTag // by route.Host, less 1
-	entries []byte              // in ring order: an account's index in 4 bytes, and its route.Host as a varint
+	encoded []byte // with its version and checksum
 }
 
-// RouteRevision changes with the entries that a RouteSnapshot needs most. It is the zero value while there is none to take.
+// snapshotContent is a decoded RouteSnapshot. Its entries and slots number the hosts from 1.
+type snapshotContent struct {
+	revision   uint64
+	accountIDs []byte // back to back: all for which a peer may have an entry
+	views      []viewSnapshot
+	hosts      []*host
+}
+
+type viewSnapshot struct {
+	epoch         heldEpoch
+	isBuilt       bool
+	hasFarEntries bool
+	spacing       int64
+	entries       []byte // in ring order: an account's index in 4 bytes, and a varint of its host and flags
+	slots         []byte // for each member in ring order: its index, and for each side the neighbour, its host and searchedLevels
+}
+
+const flagBitCount = 4 // of route.Flags
+
+// RouteRevision changes with what a RouteSnapshot needs most. It is the zero value while there is none to take.
 type RouteRevision struct {
-	tag          epoch.Tag
-	ringRevision uint64
-	entryCount   int
+	tag                            epoch.Tag
+	ringRevision, accountsRevision uint64
+	heardCount                     uint64
+	entryCount                     int
 }
 
-// GetRouteRevision returns the zero value unless this is a bulk relay that has built its ring.
+// GetRouteRevision returns the zero value unless this is a bulk relay that has published its accounts.
 func (o *Overlay) GetRouteRevision() RouteRevision {
-	if v := o.views.active; v != nil && v.isBuilt && v.members.isBulk() && v.provisional.inherited == nil {
-		return RouteRevision{v.epoch.Tag, o.ringRevision, v.table.routes.Len()}
+	v := o.views.active
+	if v == nil || !v.isAnnounced || !v.members.isBulk() || !v.members.areAllPublished() || o.views.hasUnloadedInheritance() {
+		return RouteRevision{}
 	}
-	return RouteRevision{}
+	revision := RouteRevision{v.epoch.Tag, o.ringRevision, o.announcer.revisions.latest, o.hosts.heardCount, 0}
+	for _, held := range o.views.views {
+		revision.entryCount += held.table.routes.Len() + countTrue(held.isBuilt) + countTrue(held.far.hasFinished)
+	}
+	return revision
 }
 
 // SnapshotChangedRoutes returns a snapshot and its revision, or nil and known if there is no other to take.
@@ -46,74 +71,179 @@ func (o *Overlay) SnapshotChangedRoutes(known RouteRevision) (*RouteSnapshot, Ro
 
 // SnapshotRoutes returns Config.FormerRoutes for a successor, in about 10 ns an entry. GetRouteRevision must not be zero.
 func (o *Overlay) SnapshotRoutes() *RouteSnapshot {
-	v := o.views.active
-	snapshot := &RouteSnapshot{epoch: v.describeEpoch(), entries: make([]byte, 0, 5*v.table.routes.Len())}
-	numbers, numbersByRelay := make([]route.Host, len(o.hosts.byID)), map[identity.RelayTag]route.Host{}
+	var views []*view
+	size := len(identity.AccountID{})*len(o.accounts.ids) + 96*len(o.hosts.byID)
+	for _, v := range o.views.views[:min(len(o.views.views), maxHelloEpochs)] {
+		if v.isAnnounced {
+			views, size = append(views, v), size+7*v.table.routes.Len()+20*v.members.countMembers()
+		}
+	}
+	data := binary.LittleEndian.AppendUint64(append(make([]byte, 0, size), routeSnapshotVersion), o.announcer.revisions.latest)
+	data = appendSection(data, o.appendAccountIDs)
+
+	var hosts []*host
+	numbers := make([]route.Host, len(o.hosts.byID))
 	for id, listed := range o.hosts.byID {
-		if listed == nil || listed.isForgotten || listed.isDistrusted() {
-			continue
-		}
-		tag := listed.address.relay.Tag() // which a host shares with its predecessor
-		if numbersByRelay[tag] == 0 {
-			snapshot.hosts = append(snapshot.hosts, tag)
-			numbersByRelay[tag] = route.Host(len(snapshot.hosts))
-		}
-		numbers[id] = numbersByRelay[tag]
-	}
-	for entry := range walkFromCursor(&v.table.routes, 0) {
-		if entry.Host == route.Self || numbers[entry.Host] != 0 {
-			snapshot.entries = binary.AppendUvarint(binary.LittleEndian.AppendUint32(snapshot.entries, uint32(entry.Account)), uint64(numbers[entry.Host]))
+		if listed != nil && !listed.isDistrusted() && (listed.peer != nil || o.hosts.departed[listed.address.relay] == listed) {
+			hosts = append(hosts, listed)
+			numbers[id] = route.Host(len(hosts))
 		}
 	}
-	return snapshot
+	data = appendList(data, views, func(data []byte, v *view) []byte { return v.appendSnapshot(data, numbers) })
+	data = appendList(data, hosts, func(data []byte, listed *host) []byte { return o.appendHost(data, listed, views) })
+	return &RouteSnapshot{appendChecksum(data)}
 }
 
-// buildTable returns a table in which no host is bound, or nil unless s is a valid snapshot of ring.
-func (s *RouteSnapshot) buildTable(ring *epochRing) *route.Table {
-	if s.epoch != ring.describeEpoch() {
+// appendSection appends the size of what appendBody appends, in 4 bytes, and then that.
+func appendSection(data []byte, appendBody func([]byte) []byte) []byte {
+	start := len(data)
+	data = appendBody(append(data, 0, 0, 0, 0))
+	binary.LittleEndian.PutUint32(data[start:], uint32(len(data)-start-4))
+	return data
+}
+
+func readSection(reader *wire.Reader) []byte {
+	size := reader.Uint32()
+	if uint64(size) > uint64(reader.Len()) {
+		reader.Fail()
 		return nil
 	}
-	table, reader := &route.Table{}, wire.NewReader(s.entries)
+	return reader.Next(int(size))
+}
+
+func (o *Overlay) appendAccountIDs(data []byte) []byte {
+	hasRemovedIDs := len(o.accounts.ids) != o.accounts.countAccounts()
+	for _, id := range o.accounts.ids {
+		if !hasRemovedIDs || o.accounts.byID[id] != nil {
+			data = appendAccountID(data, id)
+		}
+	}
+	for _, id := range o.listUnsentWithdrawals() {
+		data = appendAccountID(data, id)
+	}
+	return data
+}
+
+// appendSnapshot omits the entries and slots of the hosts that have no number.
+func (v *view) appendSnapshot(data []byte, numbers []route.Host) []byte {
+	held := v.describeEpoch()
+	data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, uint64(held.tag)), held.digest)
+	data = wire.AppendBool(wire.AppendBool(data, v.isBuilt || v.wasBuilt), v.far.hasFinished)
+	data = binary.AppendUvarint(data, uint64(v.selector.spacing))
+	data = appendSection(data, func(data []byte) []byte {
+		for entry := range walkFromCursor(&v.table.routes, 0) {
+			if entry.Host == route.Self || numbers[entry.Host] != 0 {
+				data = binary.LittleEndian.AppendUint32(data, uint32(entry.Account))
+				data = binary.AppendUvarint(data, uint64(numbers[entry.Host])<<flagBitCount|uint64(entry.Flags))
+			}
+		}
+		return data
+	})
+	return appendSection(data, func(data []byte) []byte {
+		for _, member := range v.members.listPublished(0) {
+			data = binary.LittleEndian.AppendUint32(data, uint32(v.members.accounts[member]))
+			for direction := range sideCount {
+				saved := v.slots.slots[makeSlotID(member, direction)]
+				if saved.flags&^slotPassive != 0 || saved.host != route.Self && numbers[saved.host] == 0 {
+					saved.account = noAccount
+				}
+				data = binary.AppendUvarint(binary.LittleEndian.AppendUint32(data, uint32(saved.account)), uint64(numbers[saved.host]))
+				data = binary.AppendUvarint(data, uint64(saved.searchedLevels))
+			}
+		}
+		return data
+	})
+}
+
+func (o *Overlay) appendHost(data []byte, listed *host, views []*view) []byte {
+	address, quota, described := listed.address, listed.requestedQuota, o.views.describeResumption(listed)
+	if listed.peer != nil {
+		quota = listed.peer.requestedQuota
+	}
+	data = appendRelayAddress(data, address)
+	data = binary.LittleEndian.AppendUint64(data, listed.memory.heard)
+	latest := o.announcer.revisions.latest
+	for _, number := range [...]uint64{
+		listed.memory.heard - listed.memory.gained, latest - described.accounts.latest, latest - described.accounts.removed,
+		uint64(listed.accountCount), uint64(quota), uint64(listed.verifiedCount), uint64(o.views.getActiveCounts(listed)[entryNearest]),
+	} {
+		data = binary.AppendUvarint(data, number)
+	}
+	for _, v := range views {
+		var digest uint32
+		for _, agreed := range described.agreements {
+			if agreed.tag == v.epoch.Tag {
+				digest = agreed.digest
+			}
+		}
+		data = binary.AppendUvarint(data, uint64(digest))
+	}
+	return data
+}
+
+// decode also returns the hosts that had nearest entries, in no order.
+func (s *RouteSnapshot) decode() (content snapshotContent, peers PeerList, err error) {
+	reader := wire.NewReader(s.encoded[1 : len(s.encoded)-crc32.Size])
+	readCount := func() int { return int(min(reader.Uvarint(), math.MaxInt32)) }
+	content.revision, content.accountIDs = reader.Uint64(), readSection(&reader)
+	content.views = readList(&reader, maxHelloEpochs, func(reader *wire.Reader) viewSnapshot {
+		return viewSnapshot{
+			heldEpoch{tag: epoch.Tag(reader.Uint64()), digest: reader.Uint64()}, reader.Bool(), reader.Bool(), max(int64(readCount()), spacingUnit),
+			readSection(reader), readSection(reader),
+		}
+	})
+	content.hosts = make([]*host, reader.Count(len(identity.RelayID{})))
+	for index := range content.hosts {
+		read := &host{address: readRelayAddress(&reader), memory: revisionMemory{heard: reader.Uint64()}}
+		read.memory.gained = read.memory.heard - reader.Uvarint()
+		read.inheritedRevisions.latest, read.inheritedRevisions.removed = content.revision-reader.Uvarint(), content.revision-reader.Uvarint()
+		read.accountCount, read.requestedQuota, read.verifiedCount = readCount(), int32(readCount()), uint8(min(readCount(), probationClaimCount))
+		if nearestCount := readCount(); nearestCount > 0 {
+			peers = append(peers, ListedPeer{read.address, uint32(nearestCount)})
+		}
+		read.lastAgreements = make([]epochAgreement, len(content.views))
+		for position, saved := range content.views {
+			read.lastAgreements[position] = epochAgreement{saved.epoch.tag, uint32(reader.Uvarint())}
+		}
+		content.hosts[index] = read
+	}
+	if len(content.accountIDs)%len(identity.AccountID{}) != 0 {
+		reader.Fail()
+	}
+	return content, peers, reader.Finish()
+}
+
+// visitEntries passes on batches of the saved entries with their addresses, until one is invalid in ring. Their hosts are numbers of the snapshot.
+func (s viewSnapshot) visitEntries(ring *epochRing, visit func([]route.Entry)) {
+	reader, minAngle := wire.NewReader(s.entries), uint64(0)
 	for batch := make([]route.Entry, 0, 256); reader.Len() > 0; batch = batch[:0] {
 		for len(batch) < cap(batch) && reader.Len() > 0 {
-			account, id := graph.Index(reader.Uint32()), reader.Uvarint()
-			if reader.Err() != nil || !ring.hasAccount(account) || id > uint64(len(s.hosts)) {
-				return nil
+			account, packed := graph.Index(reader.Uint32()), reader.Uvarint()
+			if reader.Err() != nil || !ring.hasAccount(account) {
+				return
 			}
-			batch = append(batch, route.Entry{Account: account, Host: route.Host(id)})
+			batch = append(batch, route.Entry{Account: account, Host: route.Host(packed >> flagBitCount), Flags: route.Flags(packed & (1<<flagBitCount - 1))})
 		}
 		for index := range batch { // a loop of its own, so that the cache misses overlap
 			batch[index].Address = ring.getAddress(batch[index].Account)
 		}
-		if !table.AppendEntries(batch) {
-			return nil
+		for _, entry := range batch {
+			if uint64(entry.Address.Angle) < minAngle {
+				return
+			}
+			minAngle = uint64(entry.Address.Angle) + 1
 		}
+		visit(batch)
 	}
-	return table
 }
 
-// MarshalBinary implements encoding.BinaryMarshaler.
-func (s *RouteSnapshot) MarshalBinary() ([]byte, error) {
-	data := append(make([]byte, 0, 32+8*len(s.hosts)+len(s.entries)), routeSnapshotVersion)
-	data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, uint64(s.epoch.tag)), s.epoch.digest)
-	data = binary.AppendUvarint(data, uint64(len(s.hosts)))
-	for _, tag := range s.hosts {
-		data = binary.LittleEndian.AppendUint64(data, uint64(tag))
-	}
-	return appendChecksum(append(data, s.entries...)), nil
-}
+// MarshalBinary implements encoding.BinaryMarshaler. The caller must not modify the result.
+func (s *RouteSnapshot) MarshalBinary() ([]byte, error) { return s.encoded, nil }
 
 // ParseRouteSnapshot returns a snapshot that refers to data.
 func ParseRouteSnapshot(data []byte) (*RouteSnapshot, error) {
-	reader, isIntact := openChecksummed(data, routeSnapshotVersion)
-	if !isIntact {
+	if _, isIntact := openChecksummed(data, routeSnapshotVersion); !isIntact {
 		return nil, errors.New("the route snapshot is damaged, or has an unknown version")
 	}
-	parsed := &RouteSnapshot{epoch: heldEpoch{tag: epoch.Tag(reader.Uint64()), digest: reader.Uint64()}}
-	parsed.hosts = make([]identity.RelayTag, reader.Count(8))
-	for index := range parsed.hosts {
-		parsed.hosts[index] = identity.RelayTag(reader.Uint64())
-	}
-	parsed.entries = reader.Rest()
-	return parsed, reader.Finish()
+	return &RouteSnapshot{data}, nil
 }

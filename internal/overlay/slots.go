@@ -7,6 +7,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/dense"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/route"
@@ -65,6 +66,8 @@ type slotTable struct {
 	*epochState
 	selector *ringSelector
 	slots    []slot // by slotID
+	// agreementDigests has, by route.Host, the sum of hashPair over the slots whose neighbour it hosts.
+	agreementDigests []uint32
 
 	queue        deque.Deque[slotID]
 	pendingCount int                // slots with slotPending
@@ -93,6 +96,29 @@ func (t *slotTable) addMissingSlots() {
 
 // getOwner returns the account of the slot's member, or noAccount if it has been removed.
 func (t *slotTable) getOwner(id slotID) graph.Index { return t.members.accounts[id.getMember()] }
+
+// setNeighbour is the only change of the account or host of a slot. account may be noAccount.
+func (t *slotTable) setNeighbour(id slotID, account graph.Index, owner route.Host) {
+	current := &t.slots[id]
+	if current.account != noAccount {
+		t.agreementDigests[current.host] -= hashPair(t.getOwner(id), current.account, id.getSide())
+	}
+	current.account, current.host = account, owner
+	if account != noAccount {
+		*dense.Locate(&t.agreementDigests, owner) += hashPair(t.getOwner(id), account, id.getSide())
+	}
+	current.isAdjacent = t.measureSlotGap(id) == 1
+}
+
+func (t *slotTable) clearNeighbour(id slotID) { t.setNeighbour(id, noAccount, t.slots[id].host) }
+
+// getAgreementDigest accepts a nil host.
+func (t *slotTable) getAgreementDigest(other *host) uint32 {
+	if other == nil || int(other.id) >= len(t.agreementDigests) {
+		return 0
+	}
+	return t.agreementDigests[other.id]
+}
 
 // findCandidate returns the nearest live entry on the slot's side, and its gap. Without one the gap is
 // the whole ring.

@@ -15,6 +15,7 @@ type services struct {
 	accounts    *accountSet
 	peers       *peerSet
 	hosts       *hostSet
+	inheritance *inheritance
 	announcer   *announcer
 	dialer      *dialer
 	discovery   *discovery
@@ -49,6 +50,8 @@ type epochState struct {
 	isReduced   bool // see Limits.ReducedAdvertisedEntries
 	isAnnounced bool // peers are told that this relay holds the epoch
 	isBuilt     bool // the initial members have been linked into the ring
+	isInherited bool // it began with the entries and slots of a RouteSnapshot
+	wasBuilt    bool // in that snapshot
 	announcedAt clock.Instant
 }
 
@@ -123,6 +126,7 @@ func (e *epochState) admitEntry(peer *peerState, account graph.Index, flags rout
 	case flags&^route.Verified == 0 && (!isAdvertised || !e.evictFor(peer, account)):
 		return route.Entry{}, false
 	}
+	peer.host.memory.gained = peer.host.memory.heard
 	if exists {
 		if e.table.getHost(existing).address.relay == peer.host.address.relay { // which has restarted
 			flags |= existing.Flags & route.Verified

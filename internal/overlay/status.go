@@ -40,7 +40,7 @@ func (o *Overlay) IsJoined() bool { return o.holder.isJoined }
 // provisional ones while that is rebuilt, which takes many seconds on a saturated relay.
 func (o *Overlay) IsRoutable() bool {
 	v := o.views.active
-	return o.IsJoined() || v != nil && v.isAnnounced && v.provisional.inherited != nil && o.formerPeers.areMostLinked()
+	return o.IsJoined() || v != nil && v.isAnnounced && v.wasBuilt && o.formerPeers.areMostLinked()
 }
 
 // Status takes time in proportion to the number of epochs.

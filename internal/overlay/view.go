@@ -139,9 +139,12 @@ func (v *view) prepareAnnouncement(getLeadTime func() time.Duration) {
 		return
 	}
 	v.selector.updateBands(0)
+	if saved := v.inheritance.findView(v.epochRing); saved != nil && v.members.isBulk() && v.members.published.Len() == 0 {
+		v.inheritRing(saved)
+	}
 	base := v.listener.findBase(v)
 	switch {
-	case base == nil && v.members.isBulk() && v.formerPeers.totalCount > 0:
+	case v.isInherited || base == nil && v.members.isBulk() && v.formerPeers.totalCount > 0:
 		if !v.rejoiner.publishMembers() {
 			return
 		}

@@ -20,7 +20,7 @@ func (v *view) setBound(peer *peerState, isBound bool) {
 	v.claims.suspendRequests(peer, v.epochRing, !isBound)
 	v.handleLivenessChange(peer.host, isBound)
 	// A link of a later date is not for the ring, unless it brings a nearest neighbour.
-	if isBound && v.exchanger.hasConsideredPeers() && (!v.far.hasFinished || peer.host.addedAt <= v.announcedAt) {
+	if isBound && v.exchanger.hasConsideredPeers() && (!v.far.hasFinished || peer.host.addedAt <= v.announcedAt || v.exchanger.hasMissedResumption(peer)) {
 		v.exchanger.considerPeer(peer)
 	}
 }
@@ -84,6 +84,7 @@ func (v *view) removeMember(account graph.Index) {
 	v.follows.reviewMember(int(v.members.indexes[account]))
 	for direction := range sideCount {
 		v.slots.activateSlot(v.members.getSlotID(account, direction))
+		v.slots.clearNeighbour(v.members.getSlotID(account, direction))
 	}
 	v.members.removeMember(account)
 	if entry, exists := v.table.getEntry(account); exists && entry.Host == route.Self {

@@ -25,12 +25,13 @@ func New(config Config) *Overlay {
 	config.setDefaultCallbacks(env)
 	shared := newServices(env, config)
 	views := &viewSet{
-		services: shared, getActivationTime: config.GetActivationTime, formerRoutes: config.FormerRoutes,
+		services: shared, getActivationTime: config.GetActivationTime,
 		audits: auditTimer{environment: env, auditAt: clock.Never}, follows: followFiller{services: shared}, verifier: ringVerifier{services: shared},
 	}
 	o := &Overlay{
 		services: shared, views: views,
 		greeter:    &greeter{services: shared, views: views, allowDormancy: config.AllowDormancy},
+		greetings:  &greetingQueue{services: shared},
 		advertiser: &advertiser{services: shared, views: views},
 		responder:  &linkResponder{services: shared, views: views},
 		arbiter:    &claimArbiter{services: shared, views: views},
@@ -82,6 +83,13 @@ func newServices(env *environment, config Config) *services {
 		announcer: s.announcer, dialer: s.dialer, discovery: s.discovery, holder: s.holder,
 	}
 	s.formerPeers = &formerPeers{environment: env, peers: s.peers, tasks: s.tasks}
+	firstRevision := 1 + env.random.Uint64N(1<<62)
+	s.announcer.revisions, s.inheritance = revisionRange{firstRevision, firstRevision}, &inheritance{environment: env, accounts: s.accounts}
+	if config.FormerRoutes != nil {
+		if peers := s.adoptSnapshot(config.FormerRoutes); len(config.FormerPeers) == 0 { // the former run had not joined
+			config.FormerPeers = peers
+		}
+	}
 	s.formerPeers.setList(config.FormerPeers)
 	s.worker = &signatureWorker{environment: env, offload: config.Offload}
 	s.claims = &claimChecker{
@@ -95,7 +103,7 @@ func newServices(env *environment, config Config) *services {
 
 // connectCallbacks sets every function by which a part calls a higher layer.
 func (o *Overlay) connectCallbacks(config Config) {
-	o.announcer.makeHello = o.greeter.makeHello
+	o.announcer.makeHello, o.announcer.prepareGreeting = o.greeter.makeHello, o.greeter.prepareGreeting
 	o.discovery.holdsActiveEpoch, o.discovery.probeThrough = o.views.holdsActiveEpoch, o.views.probeThrough
 	o.holder.getActiveCounts = o.views.getActiveCounts
 	o.views.handleNewMembers = o.advertiser.queueAllPeers

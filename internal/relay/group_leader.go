@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/api"
-	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/group/layout"
-	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/node"
 )
 
@@ -118,7 +116,7 @@ func (t *term) promoteStandby(configured node.Config, groupClock clock.Boot) err
 	m, s := t.machine, t.primary
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	configured.Links = t.attachShard(s, channel.Attachment{Term: t.log.Generation(), WithheldFeatures: link.FeatureReplication})
+	configured.Links = t.attachShard(s, configured.DescribeTerm(t.log.Generation()))
 	promoted, err := t.standby.Promote(s.beginStep(), configured, groupClock)
 	if err != nil {
 		return err
@@ -175,6 +173,7 @@ func (t *term) handOver(successor group.MemberID) {
 	t.logger.Info("this machine hands a shard over", "group_shard", t.owner.index, "successor", layout.GetMachine(successor),
 		"overloaded", t.health.Load().isOverloaded, "stolen_percent", t.machine.stolenPercent.Load())
 	t.sharePeerList()
+	t.shareRoutes()
 	t.finishRequests()
 	t.waitUntil(handoverTimeout, func(now clock.Instant, n *node.Node) bool {
 		n.Log.ScheduleCommit(now) // of receipts and acknowledgements, which otherwise wait for a later record

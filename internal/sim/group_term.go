@@ -4,13 +4,11 @@ import (
 	"errors"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/lab/history"
-	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/overlay"
 )
@@ -102,7 +100,7 @@ func (t *term) startNode(now clock.Instant) (err error) {
 	config, r, s := t.config, t.member.machine.relay, t.member.shard
 	config.Loader, config.ListRenamed, config.EpochState, config.FormerPeers = &r.loader, r.loader.ListRenamed, r.files.epochState, s.peers
 	config.Bootstrap, config.Remembered, config.FormerRoutes = r.listBootstrap(), r.node.Overlay.ListRememberedEndpoints(), s.routes
-	config.Links = r.links.Attach(now, channel.Attachment{Key: s.key, Term: t.log.Generation(), WithheldFeatures: link.FeatureReplication, Counters: config.Counters})
+	config.Links = r.links.Attach(now, config.DescribeTerm(t.log.Generation()))
 	groupClock := t.member.GetClock()
 	if groupClock.ID != s.clockID {
 		s.clockID, s.newClocks = groupClock.ID, append(s.newClocks, r.world.getOffset(now))

@@ -1,11 +1,13 @@
 package transport
 
 import (
+	"iter"
 	"time"
 
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 // What goes to all links leaves in batches, 64,000 links a second. Sent in one step, the datagrams for 36,000 would
@@ -20,8 +22,13 @@ type broadcastQueue struct {
 
 // BroadcastFrame is QueueFrame for the control stream of every link.
 func (t *Transport) BroadcastFrame(now clock.Instant, frame []byte) {
+	t.MulticastFrame(now, t.Peers(), frame)
+}
+
+// MulticastFrame is BroadcastFrame for the links of peers.
+func (t *Transport) MulticastFrame(now clock.Instant, peers iter.Seq[link.Peer], frame []byte) {
 	defer t.paceFlushes(now, len(t.flushQueue))
-	for peer := range t.Peers() {
+	for peer := range peers {
 		t.QueueFrame(now, peer, FrameControl, nil, frame)
 	}
 }
