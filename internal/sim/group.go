@@ -198,6 +198,7 @@ func (s *groupShard) transferLeadership(successor layout.MachineID) (hasBegun bo
 	}
 	r := leader.machine.relay
 	defer r.Poll()
+	leader.term.shareRoutes()
 	return leader.TransferLeadership(r.Now(), layout.FindMember(status.Configuration.Voters, successor)) == nil
 }
 

@@ -23,7 +23,13 @@ type term struct {
 
 	hasBeenReady bool
 	currentAt    clock.Instant // of the last check at which it had no node, or a current one
+
+	shareAt         clock.Instant
+	sharingInterval time.Duration
+	sharedRevision  overlay.RouteRevision
 }
+
+const maxSharingInterval = 8 * time.Second
 
 // outdatedTimeout is that of package relay, after which a leader that reaches no peer or lacks their epoch hands over.
 const outdatedTimeout = 2 * time.Second
@@ -87,6 +93,9 @@ func (t *term) advance(now clock.Instant) (err error) {
 	}
 	t.node.Links.ReadAllInput(now)
 	t.node.Advance(now)
+	if now >= t.shareAt {
+		t.shareRoutes()
+	}
 	m.shard.moveClients()
 	if !t.hasBeenReady && m.shard.home == t && t.node.CheckReady(now) == nil {
 		t.config.Logger.Info("ready")
@@ -109,6 +118,18 @@ func (t *term) startNode(now clock.Instant) (err error) {
 		t.node.SetShardCount(len(s.group.shards))
 	}
 	return err
+}
+
+// shareRoutes gives the next leader a snapshot, which is as old as in package relay when it takes over. It accepts a nil t.
+func (t *term) shareRoutes() {
+	if t == nil || t.node == nil {
+		return
+	}
+	t.sharingInterval = min(max(2*t.sharingInterval, time.Second), maxSharingInterval)
+	t.shareAt = t.member.machine.relay.Now().Add(t.sharingInterval)
+	if routes, revision := t.node.Overlay.SnapshotChangedRoutes(t.sharedRevision); routes != nil {
+		t.member.shard.routes, t.sharedRevision = routes, revision
+	}
 }
 
 // checkReplay is relay.checkReplay for a leader or a follower. It accepts a nil t.
@@ -134,9 +155,6 @@ func (m *member) closeTerm() {
 	}
 	if peers := t.node.Overlay.ListPeers(); len(peers) > 0 {
 		s.peers = peers
-	}
-	if t.node.Overlay.GetRouteRevision() != (overlay.RouteRevision{}) {
-		s.routes = t.node.Overlay.SnapshotRoutes()
 	}
 	t.node.LeaveSiblings()
 	history.AddCounts(r.pastCounts, t.config.Counters.Values())

@@ -18,9 +18,10 @@ type Relay struct {
 	Key *identity.PrivateKey
 	ID  identity.RelayID
 	// These configure the Transport from the next Restart on.
-	Limits    transport.Limits
-	NetworkID [32]byte
-	Advertise netip.AddrPort
+	Limits           transport.Limits
+	NetworkID        [32]byte
+	Advertise        netip.AddrPort
+	WithheldFeatures link.Features
 
 	// These are replaced on every Restart.
 	Transport *transport.Transport
@@ -46,7 +47,7 @@ func (r *Relay) Restart() {
 	r.Random, r.Counters, r.machines = r.network.NewRandom(), new(counter.Set), nil
 	r.Transport = transport.New(transport.Config{
 		Key: r.Key, NetworkID: r.NetworkID, Advertise: r.Advertise, Limits: r.Limits, Random: r.Random, Counters: r.Counters, Output: r.Host, Offload: r.Offload,
-		LocalEndpoints: r.ListLocalEndpoints(), Streams: r.Streams(), KeyAgreement: r.network.KeyAgreement,
+		LocalEndpoints: r.ListLocalEndpoints(), Streams: r.Streams(), KeyAgreement: r.network.KeyAgreement, WithheldFeatures: r.WithheldFeatures,
 	})
 	r.boot(r)
 	r.Start(relayProcess{r})
