@@ -63,7 +63,7 @@ type testRelay struct {
 	movedAway    []identity.AccountID
 	overlay      *Overlay
 	forwarder    *forward.Forwarder
-	baseline     map[string]uint64        // counters at the start of a benchmark phase
+	baseline     map[string]uint64       // counters at the start of a benchmark phase
 	frameCounts  [kindResumption + 1]int // received since then, by kind
 	advances     advanceStatistics
 	nextBatchAt  clock.Instant
