@@ -300,6 +300,8 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 	// Submit refuses during the call. A later CodeUnavailable concerns a message that is in the log in order.
 	if isOrdered && (isTemporary(result.err) || message.HasCode(result.err, codePredecessorRefused)) { // that may have been of one spelling
 		suspended.suspendPair(service, &line.request.SendRequest, result.err)
+	} else if result.err != nil && (message.HasCode(result.err, message.CodeRecipientChanged) || message.HasCode(result.err, message.CodeUnknownRecipient)) {
+		suspended.suspendIntendedPairs(service, &line.request.SendRequest)
 	}
 	if line.err != nil {
 		return ungatedAnswer

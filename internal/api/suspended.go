@@ -33,6 +33,10 @@ type pairMember struct {
 // anyID stands for the account of a handle that the relay is too late to resolve. Any line by ID may be to that account.
 var anyID = pairMember{name: "\x00"} // no handle has that character
 
+// markIntended returns the member for an account that a line named by its to_id, but not by its handle. Only lines that resolve
+// to that account check it, so further lines with the handle get their own refusal.
+func markIntended(id identity.AccountID) pairMember { return pairMember{id: id, name: anyID.name} }
+
 // listPairMembers returns the members under which the account with that name can be suspended. The first is the one
 // to suspend it under. The handle counts too, because an earlier line may have preceded the epoch that lists it.
 func listPairMembers(service message.Service, name string) [3]pairMember {
@@ -46,6 +50,9 @@ func listPairMembers(service message.Service, name string) [3]pairMember {
 func hashPair(from, to pairMember) uint64 {
 	return maphash.Comparable(pairSeed, [2]pairMember{from, to})
 }
+
+// anySpelling stands for the spelling of a line that its client need not resend.
+const anySpelling = 0
 
 // hashSpelling identifies the names of a pair as the client wrote them.
 func hashSpelling(from, to string) uint64 {
@@ -90,6 +97,7 @@ func (s *suspendedPairs) admitPair(service message.Service, request *client.Send
 		for _, to := range recipients {
 			hashes = append(hashes, hashPair(from, to))
 		}
+		hashes = append(hashes, hashPair(from, markIntended(recipients[0].id)))
 		if id, isID := identity.ParseAccountID(expectedID); isID {
 			hashes = append(hashes, hashPair(from, pairMember{id: id}))
 		}
@@ -103,7 +111,7 @@ func (s *suspendedPairs) admitPair(service message.Service, request *client.Send
 		}
 		delete(s.spellings, hash)
 		s.accountCount.Add(-1)
-		if refusedSpelling != spelling {
+		if refusedSpelling != spelling && refusedSpelling != anySpelling {
 			s.addLocked(refusedSpelling, refusedSpelling)
 		}
 	}
@@ -127,6 +135,18 @@ func (s *suspendedPairs) suspendPair(service message.Service, request *client.Se
 			if isUnlisted := recipients[0].name != ""; expectedID == "" && (isUnlisted || errors.Is(cause, message.ErrOutdatedHandle)) {
 				s.addLocked(hashPair(from, anyID), spelling)
 			}
+		}
+	}
+}
+
+// suspendIntendedPairs follows a final refusal of a handle of request. A partition may hide the epoch in which that names its to_id.
+// A client that loses the result repeats the line, which that epoch then saves, so no later line may overtake it.
+func (s *suspendedPairs) suspendIntendedPairs(service message.Service, request *client.SendRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, expectedID := range listRecipients(&request.Message) {
+		if id, isID := identity.ParseAccountID(expectedID); isID && request.IdempotencyKey != "" {
+			s.addLocked(hashPair(listPairMembers(service, request.From)[0], markIntended(id)), anySpelling)
 		}
 	}
 }

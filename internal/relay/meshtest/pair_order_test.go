@@ -4,6 +4,7 @@ package meshtest
 // A refusal of one pair delays no other.
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"testing"
@@ -140,5 +141,63 @@ func TestLineByIDDoesNotOvertakeARefusedLineByANewHandle(t *testing.T) {
 		defer stream.Close()
 		resendInOrder(stream, lines...)
 		recipient.WaitForBodies("0", "1")
+	})
+}
+
+// repeatBatchAcrossHiddenRename sends a line by a new handle and one by ID while a partition hides the rename, and repeats both
+// afterwards, as a client does that has lost the results. It returns the recipient once that has both messages.
+func repeatBatchAcrossHiddenRename(t *testing.T, mesh *relaytest.Mesh, hasID bool) *relaytest.Account {
+	_, users := mesh.Start(6)
+	sender, recipient := users[1], users[2]
+	mesh.Partition(sender.Home, recipient.Home)
+	recipient.Rename("renamed")
+	mesh.PublishEpoch(mesh.ListRunningRelays(sender.Home, recipient.Home)...)
+	lines := listLines(recipient)[:2]
+	if hasID {
+		lines[0].ToID = recipient.ID
+	}
+	lost := relaytest.Must(sender.API().OpenSendStream(t.Context()))
+	relaytest.Check(lost.Send(lines...))
+	relaytest.ExpectRefusal(receiveResult(lost).Error, client.CodeUnknownRecipient)
+	receiveResult(lost)
+	lost.Close()
+	mesh.Heal()
+	time.Sleep(2 * time.Minute)
+	stream := relaytest.Must(sender.API().OpenSendStream(t.Context()))
+	defer stream.Close()
+	resendInOrder(stream, lines...)
+	relaytest.WaitUntil("both messages arrive", func() bool { return len(recipient.ListBodies()) == 2 })
+	return recipient
+}
+
+func TestRepeatedBatchKeepsItsOrderAcrossAHiddenRename(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) { repeatBatchAcrossHiddenRename(t, mesh, true).ExpectBodies("0", "1") })
+}
+
+// This is an expected failure: without to_id, the relay cannot tell a handle of a hidden epoch from a mistyped one.
+func TestHiddenRenameReordersARepeatedBatchWithoutToID(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		repeatBatchAcrossHiddenRename(t, mesh, false).ExpectBodies("1", "0") // once this fails, remove the known issue
+	})
+}
+
+func TestRefusedHandleHoldsOnlyLinesToItsToID(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(4)
+		stale := client.Message{To: "user3", ToID: users[2].ID}
+		lines := []client.SendRequest{{Message: stale}, {Message: stale}, {Message: client.Message{To: "user3"}}, {Message: client.Message{To: users[2].ID, Body: "by ID"}}}
+		for index := range lines {
+			lines[index].IdempotencyKey = strconv.Itoa(index)
+		}
+		stream := relaytest.Must(users[1].API().OpenSendStream(t.Context()))
+		defer stream.Close()
+		relaytest.Check(stream.Send(lines...))
+		for index, expected := range []client.Code{client.CodeRecipientChanged, client.CodeRecipientChanged, "", client.CodePredecessorRefused} {
+			if actual := cmp.Or(receiveResult(stream).Error, &client.Error{}).Code; actual != expected {
+				t.Errorf("line %d has the code %q, expected %q", index, actual, expected)
+			}
+		}
+		resendInOrder(stream, lines[3])
+		users[2].WaitForBodies("by ID")
 	})
 }
