@@ -92,6 +92,21 @@ func forwardReplacements(id identity.AccountID, copies []accountCopy) {
 	}
 }
 
+// recordRestrictionChoice tells each shard to which a late tail can return, since that need not be the account's.
+func (set *shardSet) recordRestrictionChoice(t *Task, id identity.AccountID, restriction message.Restriction, fields []message.PolicyField) error {
+	for _, s := range set.running {
+		if !s.hasDataLoss() {
+			continue
+		}
+		if err := s.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) {
+			n.Delivery.Salvage.RecordRestrictionChoice(now, id, restriction, fields, done)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // DiscardQuarantine deletes the quarantined changes of account.
 func (c *Coordinator) DiscardQuarantine(t *Task, account string) error {
 	return c.resolveQuarantine(t, account, func(s *shard, id identity.AccountID) error {

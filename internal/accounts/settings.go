@@ -103,13 +103,13 @@ func (c *Coordinator) UpdateRestriction(t *Task, account string, update client.R
 	if err != nil {
 		return message.Restriction{}, err
 	}
-	return commitResult(t, c.shards.getHome(record), func(now clock.Instant, n *node.Node, done func(message.Restriction, error)) {
+	var fields []message.PolicyField
+	restriction, err := commitResult(t, c.shards.getHome(record), func(now clock.Instant, n *node.Node, done func(message.Restriction, error)) {
 		restriction, err := n.Delivery.GetRestriction(record.ID)
 		if err != nil {
 			done(restriction, err)
 			return
 		}
-		var fields []message.PolicyField
 		if update.Suspended != nil {
 			restriction.IsSuspended, fields = *update.Suspended, append(fields, message.FieldIsSuspended)
 		}
@@ -118,4 +118,8 @@ func (c *Coordinator) UpdateRestriction(t *Task, account string, update client.R
 		}
 		n.Delivery.SetRestriction(now, record.ID, restriction, fields, func(err error) { done(restriction, err) })
 	})
+	if err != nil {
+		return restriction, err
+	}
+	return restriction, c.shards.recordRestrictionChoice(t, record.ID, restriction, fields)
 }

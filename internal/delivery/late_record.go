@@ -32,6 +32,8 @@ func (e *Engine) PreviewLateRecord(generation uint64, position store.Position, d
 	case late.Decode(data) != nil: // HandleLateRecord reports the error
 	case late.Kind == record.KindContent:
 		e.Salvage.PreviewContent(late.Content)
+	case late.Kind == record.KindGaps && late.Account == identity.AccountID{}:
+		e.Salvage.PreviewEarlierLoss(late.NotifiedGeneration)
 	case late.Kind == record.KindOperatorBlocks && !e.OperatorBlocks.isCopy:
 		e.Salvage.PreviewOperatorBlocks(late.OperatorBlocks, record.Origin{Generation: generation, Position: uint64(position)})
 	case late.Account != identity.AccountID{}:

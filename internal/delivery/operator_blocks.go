@@ -75,6 +75,9 @@ func (b OperatorBlocks) appendList(now clock.Instant, ids []identity.AccountID) 
 		if err := s.storage.CheckSettingSpace(); err != nil {
 			return err
 		}
+		if s.State.NotifiedGeneration() > 0 { // see hosting.Salvager.PreviewEarlierLoss
+			s.events.AppendRecord(now, s.State.NewGapsRecord(), true)
+		}
 		s.events.AppendRecord(now, &record.Record{Kind: record.KindOperatorBlocks, OperatorBlocks: ids}, true)
 	}
 	return nil

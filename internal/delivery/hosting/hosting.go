@@ -139,13 +139,19 @@ func (h *AccountManager) mergeListing(now clock.Instant, owner *core.Account, li
 	if owner.HasLeft(listed.Lineage, listed.MoveCounter) {
 		return nil
 	}
+	h.withholdFormerCreation(now, owner, listed.Lineage)
 	if owner.Home().Phase == record.PhaseDiscarded {
-		h.withholdFormerCreation(now, owner, listed.Lineage)
 		h.clearHistory(now, owner)
 	}
 	change := describeListing(owner, listed, isLogged)
-	if change != nil && listed.Lineage != owner.Home().Lineage && len(owner.Transcript().Items()) > 0 {
-		h.events.Transcripts.Clear(now, owner, message.HistoryDeleted) // the log may lack a deletion, and the account have another owner
+	if change == nil || listed.Lineage == owner.Home().Lineage {
+		return change
+	}
+	if len(owner.Transcript().Items()) > 0 { // the log may lack a deletion, and the account have another owner
+		h.events.Transcripts.Clear(now, owner, message.HistoryDeleted)
+	}
+	if owner.IsServed() && h.Log.DataLossGeneration() > h.State.NotifiedGeneration() {
+		h.withholdMailbox(now, owner)
 	}
 	return change
 }
@@ -256,10 +262,11 @@ func (h *AccountManager) removeAccount(now clock.Instant, id identity.AccountID,
 	case owner == nil:
 		done(message.Refuse(message.CodeNotFound, "account %s is not hosted on this relay", id))
 	default:
-		start := record.Origin{Generation: h.Log.Generation(), Position: uint64(h.Log.End())}
+		start := h.quarantine.getNextOrigin()
 		h.markChanged(now, owner)
 		h.discardAccount(now, owner, editHome(owner))
 		if owner.Home().Phase == record.PhaseDiscarded && owner.FindDestination() == 0 {
+			h.deleteWithheldMailbox(now, owner)
 			h.recordDeletion(now, owner, record.Deletion{Origin: start, FirstGeneration: h.Log.DataLossGeneration(), Lineage: owner.Home().Lineage})
 		}
 		h.events.AwaitCommit(now, core.Completion{Done: done})

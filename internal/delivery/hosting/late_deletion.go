@@ -24,15 +24,21 @@ func (h *AccountManager) recordDeletion(now clock.Instant, owner *core.Account, 
 	}
 }
 
-// withholdFormerCreation precedes a change to lineage. If the present one has moved away, what this log has or will get for
-// it goes to the quarantine.
+// withholdFormerCreation precedes a change to lineage. What this log has or will get for a creation that has moved away, or
+// that only lost records have, goes to the quarantine. An account that has only lost its keys keeps its mailbox.
 func (h *AccountManager) withholdFormerCreation(now clock.Instant, owner *core.Account, lineage identity.Lineage) {
-	if lineage == owner.Home().Lineage || owner.Home().Phase != record.PhaseDiscarded || owner.FindDestination() == 0 {
+	if lineage == owner.Home().Lineage || len(owner.Keys()) > 0 || owner.LacksKeys() {
 		return
 	}
 	appendEntry := func(late *record.Record, isPending bool) {
-		origin := record.Origin{Generation: h.Log.Generation(), Position: uint64(h.Log.End())}
-		h.quarantine.appendEntry(now, owner, salvage.Entry{Quarantine: record.Quarantine{Origin: origin}, Late: late}, isPending)
+		h.quarantine.appendEntry(now, owner, salvage.Entry{Quarantine: record.Quarantine{Origin: h.quarantine.getNextOrigin()}, Late: late}, isPending)
+	}
+	if owner.Home().Phase != record.PhaseDiscarded || owner.FindDestination() == 0 {
+		// At the start that accepts the first loss, the keys directory lists only creations from before it.
+		if lineage != 0 && max(h.State.NotifiedGeneration(), h.State.VoidGeneration()) > 0 {
+			appendEntry(salvage.NewCreationMarker(lineage), false)
+		}
+		return
 	}
 	for _, stored := range owner.PendingTransfers() {
 		if late := new(record.Record); late.Decode([]byte(stored.Content)) == nil && late.Kind == record.KindEvent && isMergeable(&late.Event) {
@@ -42,6 +48,33 @@ func (h *AccountManager) withholdFormerCreation(now clock.Instant, owner *core.A
 	h.transfers.releaseTransfers(now, owner, owner.NextTransferIndex())
 	if h.Log.DataLossGeneration() > 0 {
 		appendEntry(salvage.NewRecreationMarker(), false)
+	}
+}
+
+// withholdMailbox follows a loss after which the keys directory has another creation than the log. The lost records may delete
+// the log's, so its messages go to the quarantine, with generation 0 as their origin. Its sent events go as its history does.
+func (h *AccountManager) withholdMailbox(now clock.Instant, owner *core.Account) {
+	h.receiver.DiscardTentativeMessages(now, &owner.Account)
+	for _, entry := range slices.Clone(owner.Entries()) {
+		event, err := h.events.ReadEvent(entry.Position)
+		if err != nil || !event.HasContent() { // a failed read has stopped the relay
+			continue
+		}
+		if event.Type == record.TypeMessage {
+			withheld := &record.Record{Kind: record.KindEvent, Account: owner.ID(), Event: *event}
+			withheld.Event.Roles, withheld.Event.LostStamp = record.RoleLate, protocol.Sequence{Counter: math.MaxUint64} // see releaseEvent and mergeReceived
+			h.quarantine.appendEntry(now, owner, salvage.Entry{Quarantine: record.Quarantine{Origin: record.Origin{Position: uint64(entry.Position)}}, Late: withheld}, true)
+		}
+		h.events.AppendSetting(now, owner, &record.Record{Kind: record.KindDiscard, Stamp: entry.Stamp}, true)
+	}
+}
+
+// deleteWithheldMailbox follows a deletion of the creation that withholdMailbox was called for.
+func (h *AccountManager) deleteWithheldMailbox(now clock.Instant, owner *core.Account) {
+	for _, entry := range salvage.ListEntries(&owner.Account) {
+		if entry.IsPending && entry.Late.Kind == record.KindEvent && entry.Origin.Generation == 0 {
+			h.quarantine.appendEntry(now, owner, entry, false)
+		}
 	}
 }
 
@@ -63,7 +96,7 @@ func (l *Salvager) mergeDeletions(now clock.Instant, owner *core.Account, late *
 
 // applyReplacement prepares an account that a backup has revived for a later lineage. It has the effect of the lost deletion
 // on all that the account first wrote before that lineage. What has no incarnation to tell goes too: the tokens, which may
-// have been reissued to the former owner, the history and the recent peers. An account without a data loss was never revived.
+// have been reissued to the former owner, and the recent peers. An account without a data loss was never revived.
 func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, replacement record.Replacement) {
 	// A repetition would remove the successor's messages. No event has this stamp, and it moves with the account.
 	marker := protocol.Sequence{Incarnation: math.MaxUint64, Counter: uint64(replacement.Successor)}
@@ -75,8 +108,9 @@ func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, repl
 		return replacement.Covers(firstStamp.Incarnation) && firstStamp.Less(lossStamp)
 	}
 	l.revokeTokens(now, owner)
+	l.deleteHistory(now, owner, replacement, isDeleted)
 	l.deleteSettings(now, owner, replacement)
-	l.events.Transcripts.Clear(now, owner, message.HistoryDeleted) // whole, because a recovered message can be anywhere in it
+	l.accounts.deleteWithheldMailbox(now, owner)
 	l.sender.DeleteSends(now, owner, isDeleted)
 	home := owner.NewHomeRecord()
 	for _, entry := range slices.Clone(owner.Entries()) {
@@ -84,7 +118,7 @@ func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, repl
 			home.Freed = entry.Stamp
 		} else if event, err := l.events.ReadEvent(entry.Position); err == nil && isLeftOver(event, replacement, isDeleted) { // a failed read has stopped the relay
 			if event.Type == record.TypeMessage && replacement.WithholdsRecovered {
-				l.withholdEvent(now, owner, event, record.Origin{Generation: l.events.Generation, Position: uint64(l.Log.End())})
+				l.withholdEvent(now, owner, event, l.getNextOrigin())
 			}
 			l.events.AppendSetting(now, owner, &record.Record{Kind: record.KindDiscard, Stamp: entry.Stamp}, true)
 		}
@@ -116,6 +150,34 @@ func isLeftOver(event *record.Event, replacement record.Replacement, isDeleted f
 	return event.Type == record.TypeTokenCreated
 }
 
+// deleteHistory is the part of applyReplacement for the history, in which the same events stay as in the mailbox.
+func (l *Salvager) deleteHistory(now clock.Instant, owner *core.Account, replacement record.Replacement, isDeleted func(protocol.Sequence) bool) {
+	log := &l.events.Transcripts
+	floor := slices.MinFunc([]protocol.Sequence{
+		{Incarnation: replacement.Through, Counter: math.MaxUint64}, owner.MoveState().Loss.Stamp, owner.Transcript().Bounds().Through,
+	}, protocol.Sequence.Compare)
+	log.RaiseFloor(now, owner, floor, message.HistoryDeleted, log.GetDate(now))
+	var kept record.Record
+	for index := 0; index < len(owner.Transcript().Items()); { // a recovered message can be anywhere in the rest
+		items := owner.Transcript().Items()[index:]
+		items = items[:core.CountPackable(items)]
+		isChanged := items[len(items)-1].IsUnpacked() // which must not precede a chunk
+		chunk, err := log.Pack(owner, items, func(event *record.KeptEvent) bool {
+			isDropped := kept.Decode(event.Record) != nil || isLeftOver(&kept.Event, replacement, isDeleted)
+			isChanged = isChanged || isDropped
+			return isDropped
+		})
+		if err != nil { // a failed read has stopped the relay
+			return
+		}
+		last := chunk.Chunk.Last
+		if isChanged {
+			l.events.AppendRecord(now, chunk, true)
+		}
+		index = owner.Transcript().FindItemAfter(last)
+	}
+}
+
 // deleteSettings is the part of applyReplacement for what the owner has chosen. The operator's restriction outlasts a deletion.
 func (l *Salvager) deleteSettings(now clock.Instant, owner *core.Account, replacement record.Replacement) {
 	for _, peer := range slices.Concat(owner.Blocked(), owner.Allowed()) {
@@ -125,7 +187,8 @@ func (l *Salvager) deleteSettings(now clock.Instant, owner *core.Account, replac
 	}
 	policy := owner.Policy()
 	for field, setIn := range policy.SetIn {
-		if replacement.Covers(setIn) {
+		keepsHistory := message.PolicyField(field) == message.FieldHistoryDays && len(owner.Transcript().Items()) > 0 // that since the loss
+		if replacement.Covers(setIn) && !keepsHistory {
 			policy.SetField(message.PolicyField(field), &record.Policy{}, 0)
 		}
 	}

@@ -15,10 +15,36 @@ import (
 // wherever it is hosted. The entry's record has the sender alone for a block, and an empty list for an unblocking. A choice since
 // the loss is a decided entry with a later origin, so no late list reverts it.
 
-// lateOperatorBlocks is the latest list in the late tails.
+// lateOperatorBlocks has the lists of the late tails. Each loss begins a branch of the log, which may lack any earlier record. So
+// a list is complete only for its own branch.
 type lateOperatorBlocks struct {
-	origin record.Origin
-	ids    state.OperatorBlocks
+	positions map[uint64]uint64               // of the latest list, by generation
+	lists     map[uint64]state.OperatorBlocks // by generation
+	losses    map[uint64]bool                 // the generations at which branches begin
+}
+
+func newLateOperatorBlocks() lateOperatorBlocks {
+	return lateOperatorBlocks{map[uint64]uint64{}, map[uint64]state.OperatorBlocks{}, map[uint64]bool{}}
+}
+
+// findFirstGeneration returns the generation at which the branch of generation begins.
+func (b *lateOperatorBlocks) findFirstGeneration(generation uint64) (first uint64) {
+	for loss := range b.losses {
+		if loss <= generation {
+			first = max(first, loss)
+		}
+	}
+	return first
+}
+
+// isLatestOfBranch takes the origin of a previewed list.
+func (b *lateOperatorBlocks) isLatestOfBranch(origin record.Origin) bool {
+	for generation := range b.lists {
+		if generation > origin.Generation && b.findFirstGeneration(generation) <= origin.Generation {
+			return false
+		}
+	}
+	return b.positions[origin.Generation] == origin.Position
 }
 
 func findOperatorBlockEntry(sender *core.Account) (entry record.Quarantine, found bool) {
@@ -47,24 +73,28 @@ func (q *quarantine) markSurvivingBlocks(now clock.Instant) {
 
 // PreviewOperatorBlocks notes a late list of the operator's blocks.
 func (l *Salvager) PreviewOperatorBlocks(ids []identity.AccountID, origin record.Origin) {
-	if l.lateBlocks.origin.Compare(origin) < 0 {
-		l.lateBlocks = lateOperatorBlocks{origin, slices.Clone(ids)}
+	if late := &l.lateBlocks; late.positions[origin.Generation] <= origin.Position {
+		late.positions[origin.Generation], late.lists[origin.Generation] = origin.Position, slices.Clone(ids)
 	}
 }
 
-// HandleOperatorBlocks quarantines the differences of the previewed list at origin, if that is the latest.
+// PreviewEarlierLoss notes that the log of a late tail had continued from a loss in generation. Such a record accompanies each list.
+func (l *Salvager) PreviewEarlierLoss(generation uint64) { l.lateBlocks.losses[generation] = true }
+
+// HandleOperatorBlocks quarantines the differences of the previewed list at origin, if that is the latest of its branch.
 func (l *Salvager) HandleOperatorBlocks(now clock.Instant, origin record.Origin) {
-	if origin != l.lateBlocks.origin {
+	if !l.lateBlocks.isLatestOfBranch(origin) {
 		return
 	}
-	present, late := l.State.OperatorBlocks(), l.lateBlocks.ids
+	present, late := l.State.OperatorBlocks(), l.lateBlocks.lists[origin.Generation]
+	firstGeneration := l.lateBlocks.findFirstGeneration(origin.Generation)
 	isReported := l.Log.DataLossGeneration() <= l.State.NotifiedGeneration()
 	senders := slices.DeleteFunc(slices.Concat(present, late), func(id identity.AccountID) bool {
 		_, hasEntry := findOperatorBlockEntry(l.FindAccount(id))
 		return present.Contains(id) == late.Contains(id) || present.Contains(id) && isReported && !hasEntry // see markSurvivingBlocks
 	})
 	for _, sender := range l.ListAccounts(state.SubsetQuarantined) { // from a shorter copy
-		if stored, _ := findOperatorBlockEntry(sender); stored.IsPending {
+		if stored, _ := findOperatorBlockEntry(sender); stored.IsPending && (stored.Origin.Generation >= firstGeneration || stored.Origin == record.Origin{}) {
 			senders = append(senders, sender.ID())
 		}
 	}
@@ -90,7 +120,7 @@ func (q *quarantine) QuarantineCopiedBlocks(now clock.Instant, copied []identity
 // RecordOperatorChoice follows each command that blocks or unblocks sender, and ends its quarantined change.
 func (q *quarantine) RecordOperatorChoice(now clock.Instant, sender identity.AccountID) {
 	if _, found := findOperatorBlockEntry(q.FindAccount(sender)); found || q.Log.DataLossGeneration() > 0 {
-		q.mergeOperatorBlock(now, sender, q.State.OperatorBlocks().Contains(sender), record.Origin{Generation: q.Log.Generation(), Position: uint64(q.Log.End())})
+		q.mergeOperatorBlock(now, sender, q.State.OperatorBlocks().Contains(sender), q.getNextOrigin())
 	}
 }
 

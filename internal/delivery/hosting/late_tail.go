@@ -68,7 +68,7 @@ func (l *Salvager) handleSelfContainedRecord(now clock.Instant, late *record.Rec
 	case late.Kind != record.KindEvent || !isMergeable(event) || summary.IsDiscarded(event):
 	case salvage.WasPurgedAfter(&owner.Account, origin) || summary.WasDeletedAfter(&owner.Account, origin):
 	case isInQuarantine(owner, late, origin):
-	case !summary.IsAcknowledged(event) && (event.HasContent() && summary.PrecedesRecreation(origin) || summary.IsOnlyInQuarantine(&owner.Account)):
+	case !summary.IsAcknowledged(event) && (event.HasContent() && summary.PrecedesRecreation(origin) || summary.PrecedesCreation(origin) || summary.IsOnlyInQuarantine(&owner.Account)):
 		l.withholdEvent(now, owner, event, origin)
 	case owner.Home().Phase == record.PhaseActive:
 		l.notifyAccount(now, owner)
@@ -123,9 +123,9 @@ func (l *Salvager) mergeVoidToken(now clock.Instant, owner *core.Account, summar
 	origin, late := summary.GetTokenOrigin(hash), &record.Record{Kind: record.KindToken, Token: record.Token{Hash: hash, Status: record.TokenVoid}}
 	switch {
 	case summary.WasDeletedAfter(&owner.Account, origin) || summary.PrecedesRecreation(origin) || isInQuarantine(owner, late, origin):
-	case len(owner.Keys()) > 0 && (len(summary.Lineages) == 0 || summary.HasLineageThatRemains(&owner.Account)):
+	case len(owner.Keys()) > 0 && !summary.PrecedesCreation(origin) && (len(summary.Lineages) == 0 || summary.HasLineageThatRemains(&owner.Account)):
 		l.addVoidToken(now, owner, hash)
-	case summary.HasLineageThatRemains(&owner.Account): // an account without keys would pass it to its next creation
+	case summary.HasLineageThatRemains(&owner.Account): // it belongs to a creation whose keys are in the quarantine
 		l.appendEntry(now, owner, salvage.Entry{Quarantine: record.Quarantine{Origin: origin}, Late: late}, true)
 	}
 }

@@ -50,6 +50,7 @@ func New(config Config) Parts {
 		Environment: shared, events: events, sender: sender, receiver: config.Receiver, accounts: accounts,
 		quarantine:   &quarantine{Environment: shared, events: events, accounts: accounts, mover: mover},
 		summaries:    map[identity.AccountID]*salvage.Summary{},
+		lateBlocks:   newLateOperatorBlocks(),
 		lateContents: map[record.ContentKey][]byte{},
 	}
 	accounts.quarantine = salvager.quarantine

@@ -60,6 +60,21 @@ func (q *quarantine) appendEntry(now clock.Instant, owner *core.Account, entry s
 	q.events.AppendSetting(now, owner, &record.Record{Kind: record.KindQuarantine, Quarantine: stored}, true)
 }
 
+// RecordRestrictionChoice follows a command that has given fields their values in restriction, on any shard. No earlier late
+// record reverts those. It calls done once that is committed.
+func (q *quarantine) RecordRestrictionChoice(now clock.Instant, id identity.AccountID, restriction message.Restriction, fields []message.PolicyField, done func(error)) {
+	for _, field := range fields {
+		choice := &record.Record{Kind: record.KindRestrictionChoice, Field: field, Policy: record.Policy{Restriction: restriction}}
+		q.appendEntry(now, q.InternAccount(id), salvage.Entry{Quarantine: record.Quarantine{Origin: q.getNextOrigin()}, Late: choice}, false)
+	}
+	q.events.AwaitCommit(now, core.Completion{Done: done})
+}
+
+// getNextOrigin follows the origins of all records so far, including the lost ones.
+func (q *quarantine) getNextOrigin() record.Origin {
+	return record.Origin{Generation: q.Log.Generation(), Position: uint64(q.Log.End())}
+}
+
 // addVoidToken adds a token that only late records have, with its name. The lost cursor may pass events since the loss,
 // so the device starts at the oldest one.
 func (q *quarantine) addVoidToken(now clock.Instant, owner *core.Account, hash message.TokenHash) {
@@ -141,7 +156,7 @@ func (q *quarantine) describeSettings(owner *core.Account, settings []*record.Re
 		case late.Kind == record.KindBlock:
 			described.Unblocked = append(described.Unblocked, q.Epochs.GetName(late.Peer))
 		default:
-			if merged := salvage.MergePolicy(&owner.Account, late.Policy); merged.Preferences != present.Preferences {
+			if merged := salvage.MergePolicy(&owner.Account, late.Policy); salvage.ChangesPreferences(&owner.Account, late.Policy) {
 				described.Preferences = &merged.Preferences
 			}
 			if late.Policy.Restriction != present.Restriction {

@@ -15,25 +15,26 @@ import (
 
 // SiblingChanges is the quarantine of an account in a log that lacks its keys. It shares no memory with that log's state.
 type SiblingChanges struct {
+	lineage identity.Lineage // of the copy that they apply to
 	plan    salvage.Plan
 	entries []salvage.Entry
 	ended   []record.Token // revoked or replaced
 }
 
-// ReadSiblingChanges returns nil unless the account's quarantined changes concern lineage, and leave it on this relay.
+// ReadSiblingChanges returns nil unless the account's quarantined changes concern lineage or its successor, and end in no move.
 func (l *Salvager) ReadSiblingChanges(id identity.AccountID, lineage identity.Lineage) *SiblingChanges {
 	owner := l.FindAccount(id)
 	if !l.HasQuarantine(id) || len(owner.Keys()) > 0 {
 		return nil
 	}
-	changes := &SiblingChanges{plan: salvage.MakePlan(&owner.Account), entries: listApplicableEntries(owner)}
+	changes := &SiblingChanges{lineage: lineage, plan: salvage.MakePlan(&owner.Account), entries: listApplicableEntries(owner)}
 	hasLineage := owner.Home().Lineage == lineage || slices.ContainsFunc(changes.entries, func(entry salvage.Entry) bool {
 		return entry.Late.Kind == record.KindHome && entry.Late.Home.Lineage == lineage
 	})
-	if !hasLineage || changes.plan.Ending != nil || slices.ContainsFunc(changes.plan.Restored, func(late *record.Record) bool { return late.Home.Lineage != lineage }) {
+	if !hasLineage || changes.plan.Ending != nil && changes.plan.Ending.Destination != 0 {
 		return nil
 	}
-	if len(changes.plan.Restored) > 0 { // a setting that equals this log's default is not pending, but the sibling's may differ
+	if changes.HasKeys() { // a setting that equals this log's default is not pending, but the sibling's may differ
 		changes.plan.Settings = nil
 		for _, entry := range changes.entries {
 			if kind := entry.Late.Kind; kind == record.KindPurge {
@@ -48,7 +49,9 @@ func (l *Salvager) ReadSiblingChanges(id identity.AccountID, lineage identity.Li
 }
 
 // HasKeys reports whether the changes include the import of the account.
-func (c *SiblingChanges) HasKeys() bool { return len(c.plan.Restored) > 0 }
+func (c *SiblingChanges) HasKeys() bool {
+	return slices.ContainsFunc(c.plan.Restored, func(late *record.Record) bool { return late.Home.Lineage == c.lineage })
+}
 
 // DescribeSiblingChanges corrects listed, the sibling's description of changes, by comparing the settings with this log's copy.
 func (l *Salvager) DescribeSiblingChanges(listed Quarantined, changes *SiblingChanges) Quarantined {
@@ -90,7 +93,11 @@ func (l *Salvager) ApplySiblingReplacements(now clock.Instant, id identity.Accou
 func (l *Salvager) ApplySiblingChanges(now clock.Instant, id identity.AccountID, changes *SiblingChanges, done func(error)) {
 	owner := l.FindAccount(id)
 	for _, late := range changes.plan.Restored {
-		l.revertLostRebalance(now, owner, late)
+		if late.Home.Lineage == changes.lineage {
+			l.revertLostRebalance(now, owner, late)
+		} else if owner.IsServed() {
+			l.restoreHome(now, owner, late)
+		}
 	}
 	if !owner.IsServed() {
 		done(newNotHomeError(id))
@@ -110,6 +117,10 @@ func (l *Salvager) ApplySiblingChanges(now clock.Instant, id identity.AccountID,
 			l.releaseEvent(now, owner, &released)
 		}
 	}
+	if changes.plan.Ending != nil {
+		l.mover.SupersedeAccount(now, id, 0)
+	}
+	l.accounts.outdated = append(l.accounts.outdated, id)
 	l.events.AwaitCommit(now, core.Completion{Done: done})
 }
 
@@ -130,5 +141,11 @@ func (l *Salvager) revertLostRebalance(now clock.Instant, owner *core.Account, l
 
 // ResolveSiblingChanges ends the entries that changes was read from, and calls done once that is committed.
 func (l *Salvager) ResolveSiblingChanges(now clock.Instant, id identity.AccountID, changes *SiblingChanges, done func(error)) {
-	l.resolveEntries(now, l.FindAccount(id), changes.entries, done)
+	owner := l.FindAccount(id)
+	for _, late := range changes.plan.Restored {
+		if isElsewhere(owner) { // an epoch may list only this creation's key
+			l.accounts.transfers.keepTransferKeys(now, owner, late.Credentials.Keys)
+		}
+	}
+	l.resolveEntries(now, owner, changes.entries, done)
 }

@@ -92,5 +92,5 @@ func (r *Record) IsExportOf(account identity.AccountID) bool {
 var localKinds = []Kind{
 	KindPurge, KindTick, KindShard, KindClock, KindPendingTransfer, KindTransferKey, KindQuarantine,
 	KindPage, KindRun, KindEvictions, KindEventReferences, KindCheckpoint, KindConfirmation, KindDiscard, KindOperatorBlocks,
-	KindContent, KindContentLocations, KindTranscriptItems, KindSharedEntries,
+	KindContent, KindContentLocations, KindTranscriptItems, KindSharedEntries, KindRestrictionChoice,
 }

@@ -34,45 +34,46 @@ type Kind uint8
 
 // The kinds of record.
 const (
-	KindEvent            Kind = iota // Event
-	KindPair                         // Peer, Pair: a change to what the account remembers about sender Peer
-	KindHistory                      // History: delivered messages of any accounts
-	KindGaps                         // Gaps of the account; or without one, Gaps of the relay, NotifiedGeneration and VoidGeneration
-	KindToken                        // Token, Freed
-	KindBlock                        // Peer, Relation, BlockedIn, SetIn
-	KindHome                         // Home, Freed, Credentials
-	KindPurge                        // deletes the account's events, outgoing messages, tokens and settings
-	KindMergedStamps                 // MergedStamps
-	KindTick                         // a minute of uptime has passed since the previous one
-	KindAgedPair                     // as KindPair, and PairAge
-	KindDevice                       // Device
-	KindPolicy                       // Policy
-	KindRewoundPair                  // Peer, Pair: the watermark and floor that replace forged ones
-	KindAgedHistory                  // as KindHistory, and HistoryAge
-	KindShard                        // ShardIndex, ShardMembership: an entry of the shard registry
-	KindMoveState                    // MoveState
-	KindPendingTransfer              // PendingTransfer
-	KindTransferKey                  // TransferKey
-	KindReleased                     // Peer, Released
-	KindClock                        // obsolete: a reading of the clocks, which is skipped
-	KindKeyBinding                   // KeyBinding
-	KindQuarantine                   // Quarantine
-	KindPage                         // Page: a page of an archive.Run, which has no effect until a record of KindRun names it
-	KindRun                          // Run
-	KindEvictions                    // Evictions
-	KindEventReferences              // EventReferences
-	KindCheckpoint                   // ReplayStart
-	KindConfirmation                 // Stamp, Peer, Pair: the tentative message at Stamp is accepted, and makes that change to its pair
-	KindDiscard                      // Stamp: the event at Stamp is removed
-	KindReplacement                  // Replacement
-	KindPeerList                     // PeerList
-	KindOperatorBlocks               // OperatorBlocks
-	KindContent                      // Content: that of the events that refer to it
-	KindContentLocations             // ContentLocations
-	KindTranscriptChunk              // Chunk
-	KindTranscriptItems              // TranscriptItems
-	KindTranscriptBounds             // TranscriptBounds
-	KindSharedEntries                // SharedEntries
+	KindEvent             Kind = iota // Event
+	KindPair                          // Peer, Pair: a change to what the account remembers about sender Peer
+	KindHistory                       // History: delivered messages of any accounts
+	KindGaps                          // Gaps of the account; or without one, Gaps of the relay, NotifiedGeneration and VoidGeneration
+	KindToken                         // Token, Freed
+	KindBlock                         // Peer, Relation, BlockedIn, SetIn
+	KindHome                          // Home, Freed, Credentials
+	KindPurge                         // deletes the account's events, outgoing messages, tokens and settings
+	KindMergedStamps                  // MergedStamps
+	KindTick                          // a minute of uptime has passed since the previous one
+	KindAgedPair                      // as KindPair, and PairAge
+	KindDevice                        // Device
+	KindPolicy                        // Policy
+	KindRewoundPair                   // Peer, Pair: the watermark and floor that replace forged ones
+	KindAgedHistory                   // as KindHistory, and HistoryAge
+	KindShard                         // ShardIndex, ShardMembership: an entry of the shard registry
+	KindMoveState                     // MoveState
+	KindPendingTransfer               // PendingTransfer
+	KindTransferKey                   // TransferKey
+	KindReleased                      // Peer, Released
+	KindClock                         // obsolete: a reading of the clocks, which is skipped
+	KindKeyBinding                    // KeyBinding
+	KindQuarantine                    // Quarantine
+	KindPage                          // Page: a page of an archive.Run, which has no effect until a record of KindRun names it
+	KindRun                           // Run
+	KindEvictions                     // Evictions
+	KindEventReferences               // EventReferences
+	KindCheckpoint                    // ReplayStart
+	KindConfirmation                  // Stamp, Peer, Pair: the tentative message at Stamp is accepted, and makes that change to its pair
+	KindDiscard                       // Stamp: the event at Stamp is removed
+	KindReplacement                   // Replacement
+	KindPeerList                      // PeerList
+	KindOperatorBlocks                // OperatorBlocks
+	KindContent                       // Content: that of the events that refer to it
+	KindContentLocations              // ContentLocations
+	KindTranscriptChunk               // Chunk
+	KindTranscriptItems               // TranscriptItems
+	KindTranscriptBounds              // TranscriptBounds
+	KindSharedEntries                 // SharedEntries
+	KindRestrictionChoice             // Field, Policy: what the operator has set since a loss; it is stored only in a Quarantine
 	kindLimit
 )
 
@@ -130,6 +131,7 @@ type Record struct {
 	VoidGeneration     uint64              // the latest data loss that has voided all earlier tokens, or 0
 	MergedStamps       []protocol.Sequence // stamps of messages that a late log tail must not add
 	Relation           Relation
+	Field              message.PolicyField
 	BlockedIn          protocol.Incarnation // of a block that a later home may lack, or 0
 	SetIn              protocol.Incarnation // in which the owner chose Relation, or 0; see Replacement.Covers
 	MoveState          MoveState
@@ -211,6 +213,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = r.Device.append(buffer)
 	case KindPolicy:
 		buffer = r.Policy.append(buffer)
+	case KindRestrictionChoice:
+		buffer = r.Policy.append(append(buffer, byte(r.Field)))
 	case KindBlock:
 		buffer = append(append(buffer, r.Peer[:]...), byte(r.Relation))
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(r.BlockedIn)), uint64(r.SetIn))
@@ -322,6 +326,9 @@ func (r *Record) Decode(data []byte) error {
 		}
 	case KindDevice:
 		r.Device = readDevice(&reader, found)
+	case KindRestrictionChoice:
+		r.Field = readEnum(&reader, message.PolicyFieldCount)
+		fallthrough
 	case KindPolicy:
 		r.Policy = readPolicy(&reader, found)
 	case KindBlock:

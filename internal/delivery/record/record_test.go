@@ -72,6 +72,7 @@ func listTestRecords() []Record {
 		{Kind: KindEvent, Account: account, Event: Event{Roles: RoleLate, LostStamp: sequence, PeerHandle: []byte("peer"), Content: []byte{0, 0}}},
 		{Kind: KindToken, Account: account, Token: Token{Acknowledged: mailbox.Cursor{BeforeLoss: sequence}}},
 		{Kind: KindTick},
+		{Kind: KindRestrictionChoice, Account: account, Field: message.FieldIsSuspended, Policy: Policy{Restriction: message.Restriction{IsSuspended: true}}},
 		{Kind: KindEvent, Account: account, Event: Event{Roles: RoleMailbox, IsTentative: true, PeerHandle: []byte("peer"), Content: []byte{0, 0}}},
 		{Kind: KindConfirmation, Account: account, Stamp: sequence, Peer: peer, Pair: dedup.State{Watermark: sequence, Accepted: []dedup.Accepted{{Sequence: sequence}}}},
 		{Kind: KindDiscard, Account: account, Stamp: sequence},

@@ -16,7 +16,7 @@ const (
 
 // GetVersion returns the version in which the records of kind k are written. A new field needs a new kind.
 func (k Kind) GetVersion() Version {
-	if k == KindSharedEntries {
+	if k == KindSharedEntries || k == KindRestrictionChoice {
 		return 4
 	}
 	return BaseVersion

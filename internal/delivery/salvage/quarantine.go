@@ -22,7 +22,8 @@ func DecodeEntry(stored record.Quarantine) (entry Entry, err error) {
 	return entry, entry.Late.Decode(stored.Record)
 }
 
-// ListEntries returns the account's entries in the order of their origins.
+// ListEntries returns the account's entries in the order of their origins. A record of KindPolicy has all fields, whichever it
+// changed, so it gets those that the operator has chosen later.
 func ListEntries(a *state.Account) (entries []Entry) {
 	for stored := range a.QuarantineEntries {
 		entry, _ := DecodeEntry(stored) // State.Apply has checked it
@@ -31,6 +32,14 @@ func ListEntries(a *state.Account) (entries []Entry) {
 	slices.SortFunc(entries, func(a, b Entry) int {
 		return cmp.Or(a.Origin.Compare(b.Origin), slices.Compare(a.Record, b.Record))
 	})
+	var policy *record.Policy
+	for _, entry := range entries {
+		if late := entry.Late; late.Kind == record.KindPolicy {
+			policy = &late.Policy
+		} else if late.Kind == record.KindRestrictionChoice && policy != nil {
+			policy.SetField(late.Field, &late.Policy, 0)
+		}
+	}
 	return entries
 }
 
@@ -52,13 +61,24 @@ func DiffersFrom(a *state.Account, late *record.Record) bool {
 	case record.KindEvent, record.KindOperatorBlocks:
 		return true
 	case record.KindBlock:
-		return late.Relation != a.GetRelation(late.Peer)
+		return late.Relation != a.GetRelation(late.Peer) || hasSettingsElsewhere(a)
 	case record.KindPolicy:
-		return MergePolicy(a, late.Policy).Preferences != a.Policy().Preferences || late.Policy.Restriction != a.Policy().Restriction
+		return ChangesPreferences(a, late.Policy) || late.Policy.Restriction != a.Policy().Restriction
 	case record.KindHome:
 		return canRestore(a, late) || isEndedBy(a, late.Home)
 	}
 	return false
+}
+
+// hasSettingsElsewhere reports whether the owner's settings have moved to another log. The default values in this one then say nothing.
+func hasSettingsElsewhere(a *state.Account) bool {
+	return a.Home().Phase == record.PhaseDiscarded && a.FindDestinationOf(a.Home()) != 0
+}
+
+// ChangesPreferences reports whether applying late would, or may, change what the owner has chosen.
+func ChangesPreferences(a *state.Account, late record.Policy) bool {
+	merged, present := MergePolicy(a, late), a.Policy()
+	return merged.Preferences != present.Preferences || merged.SetIn != present.SetIn && hasSettingsElsewhere(a)
 }
 
 // MergePolicy returns late with the preferences that the owner has chosen since. A record has all fields, whichever it changed,

@@ -24,6 +24,7 @@ type Summary struct {
 	receiptOrigins   map[message.ID]record.Origin        // of the latest receipt of each message
 	successions      map[identity.Lineage]succession
 	latestRecreation record.Origin // of the deletion that precedes it; see NoteRecreations
+	createdAt        record.Origin // see PrecedesCreation
 
 	IsMerged bool // no record was added since the caller has set it
 }
@@ -32,6 +33,7 @@ type Summary struct {
 type Lineage struct {
 	Keys        []*identity.PrivateKey
 	MoveCounter uint32
+	firstOrigin record.Origin
 }
 
 // NewSummary returns the summary of no record.
@@ -107,7 +109,10 @@ func (s *Summary) addCredentials(home record.Home, credentials *record.Credentia
 	for _, hash := range credentials.InitialTokens {
 		s.addToken(record.Token{Hash: hash, Status: record.TokenAdded}, origin)
 	}
-	lineage := s.Lineages[home.Lineage]
+	lineage, isKnown := s.Lineages[home.Lineage]
+	if !isKnown || origin.Compare(lineage.firstOrigin) < 0 {
+		lineage.firstOrigin = origin
+	}
 	lineage.Keys = UniteKeys(lineage.Keys, credentials.Keys)
 	if home.Phase != record.PhaseImporting { // whose move counter was never served
 		lineage.MoveCounter = max(lineage.MoveCounter, home.MoveCounter)

@@ -47,11 +47,34 @@ func summarizeEntries(owner *state.Account, entries []Entry) *Summary {
 // had moved away. Only another relay can know whether that was deleted.
 func NewRecreationMarker() *record.Record { return &record.Record{Kind: record.KindReplacement} }
 
-// NoteRecreations prepares PrecedesRecreation. The quarantine must already have the lineages of the tails.
+// NewCreationMarker is NewRecreationMarker for a log that had no former creation, or had deleted it. Lost records may have one.
+func NewCreationMarker(lineage identity.Lineage) *record.Record {
+	return &record.Record{Kind: record.KindReplacement, Replacement: record.Replacement{Successor: lineage}}
+}
+
+// noteCreation takes the marker of the creation of created.
+func (s *Summary) noteCreation(created identity.Lineage, createdAt record.Origin) {
+	if late, isRepeated := s.Lineages[created]; isRepeated && late.firstOrigin.Compare(createdAt) < 0 {
+		createdAt = late.firstOrigin
+	}
+	for _, late := range s.Lineages {
+		if late.firstOrigin.Compare(createdAt) < 0 {
+			s.createdAt = createdAt
+		}
+	}
+}
+
+// PrecedesCreation reports whether the account's latest creation follows origin, and the tails have an earlier one.
+func (s *Summary) PrecedesCreation(origin record.Origin) bool { return origin.Compare(s.createdAt) < 0 }
+
+// NoteRecreations prepares PrecedesRecreation and PrecedesCreation. The quarantine must already have the lineages of the tails.
 func (s *Summary) NoteRecreations(owner *state.Account) {
 	entries := ListEntries(owner)
-	marker, _ := owner.FindQuarantineEntry(state.FindQuarantineSubject(NewRecreationMarker(), record.Origin{}))
-	if _, isRepeated := s.Lineages[owner.Home().Lineage]; !isRepeated && s.latestRecreation.Compare(marker.Origin) < 0 { // else the tails have this very creation
+	stored, _ := owner.FindQuarantineEntry(state.FindQuarantineSubject(NewRecreationMarker(), record.Origin{}))
+	marker, _ := DecodeEntry(stored) // without an entry, its fields are zero
+	if created := marker.Late.Replacement.Successor; created != 0 {
+		s.noteCreation(created, marker.Origin)
+	} else if _, isRepeated := s.Lineages[owner.Home().Lineage]; !isRepeated && s.latestRecreation.Compare(marker.Origin) < 0 { // else the tails have this very creation
 		s.latestRecreation = marker.Origin
 	}
 	for _, deletion := range append(slices.Clone(s.Deletions), owner.MoveState().Deletion) {

@@ -111,6 +111,8 @@ func FindQuarantineSubject(late *record.Record, origin record.Origin) Quarantine
 		return QuarantineSubject(binary.BigEndian.AppendUint64(subject, origin.Generation))
 	case late.Kind == record.KindBlock:
 		return QuarantineSubject(append(subject, late.Peer[:]...))
+	case late.Kind == record.KindRestrictionChoice:
+		return QuarantineSubject(append(subject, byte(late.Field)))
 	case late.Kind == record.KindDevice:
 		return QuarantineSubject(append(subject, late.Device.Hash[:]...))
 	case late.Kind == record.KindToken: // one that is withheld

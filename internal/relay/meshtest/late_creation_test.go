@@ -3,6 +3,7 @@ package meshtest
 // Invariant: an account gets no message, token or device name from another creation unless the operator applies it.
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -161,6 +162,130 @@ func TestNewCreationAtAFormerHomeGetsNoTokenOfALostCreation(t *testing.T) {
 		mesh.PublishEpoch()
 		if devices := relaytest.Must(created.API().ListDevices(ctx)); len(devices) != 1 {
 			t.Errorf("the new creation has the devices %+v, expected only its own", devices)
+		}
+	})
+}
+
+// No record deletes the lost creation, and the operator creates the account before its tail returns.
+func TestLostCreationWaitsInTheQuarantineOfTheNext(t *testing.T) {
+	type history struct{ isApplied, isImported, isSecondLost bool }
+	relaytest.RunTable(t, map[string]history{
+		"discarded": {}, "applied": {isApplied: true}, "imported": {isImported: true}, "second loss": {isSecondLost: true},
+	}, func(t *testing.T, mesh *relaytest.Mesh, h history) {
+		relays, users := mesh.Start(12)
+		home, ctx := relays[1], t.Context()
+		loss := prepareLogLoss(mesh, home)
+		lost := home.CreateAccount("newcomer")
+		mesh.PublishEpoch()
+		relaytest.Check(lost.API().SetBlocked(ctx, "user3", true))
+		users[0].Deliver(lost, "for the lost creation")
+		replicas := loss.acceptLoss()
+		creator := home
+		if h.isImported {
+			creator = findRunningUser(mesh, users, home).Home
+		} else if h.isSecondLost {
+			loss = prepareLogLoss(mesh, home)
+		}
+		created := creator.CreateAccount(lost.Handle)
+		if mesh.PublishEpoch(); h.isImported {
+			created.Move(home)
+		}
+		if created.Deliver(created, "own"); h.isSecondLost {
+			loss.keys = home.Keys.BackUp()
+			replicas = append(replicas, loss.acceptLoss()...)
+			created.ReissueToken()
+		}
+		loss.returnTail(replicas)
+		created.ExpectBodies("own")
+		if devices := relaytest.Must(created.API().ListDevices(ctx)); len(devices) != 1 {
+			t.Errorf("the new creation has the devices %+v, expected only its own", devices)
+		}
+		expectQuarantine(ctx, home, client.QuarantinedAccount{Account: lost.Handle, Keys: true, Withheld: 1, Blocked: []string{"user3"}})
+		expected := []string{"own"}
+		if h.isApplied {
+			relaytest.Must(home.RunCommand("quarantine", "apply", lost.Handle))
+			lost.ReissueToken()
+			expected = append(expected, "for the lost creation")
+			lost.ExpectBodies(expected...)
+		} else {
+			relaytest.Must(home.RunCommand("quarantine", "discard", lost.Handle, "--yes"))
+		}
+		home.Restart()
+		time.Sleep(time.Minute)
+		created.ExpectBodies(expected...)
+	})
+}
+
+// The keys directory has the account's next creation, and the log the former one.
+func TestMailboxOfAnotherCreationThanTheKeysWaitsInTheQuarantine(t *testing.T) {
+	relaytest.RunTable(t, map[string]string{"same owner": "apply", "another owner": "discard", "tail": ""}, func(t *testing.T, mesh *relaytest.Mesh, decision string) {
+		relays, users := mesh.Start(8)
+		home, ctx := relays[1], t.Context()
+		users[0].Deliver(users[1], "for the former owner")
+		users[1].Deliver(users[0], "from the former owner")
+		loss := prepareLogLoss(mesh, home)
+		created := replaceAccount(ctx, mesh, users[1])
+		loss.keys = home.Keys.BackUp()
+		replicas := loss.acceptLoss()
+		created.ReissueToken()
+		for range 2 {
+			if events := created.ListEvents(client.EventMessage, client.EventSent); len(events) > 0 {
+				t.Errorf("the new owner reads %+v, expected no message", events)
+			}
+			expectQuarantine(ctx, home, client.QuarantinedAccount{Account: created.Handle, Withheld: 1})
+			home.Restart()
+			home.WaitUntilReady()
+		}
+		var expected []string
+		switch decision {
+		case "apply":
+			relaytest.Must(home.RunCommand("quarantine", decision, created.Handle))
+			expected = []string{"for the former owner"}
+		case "discard":
+			relaytest.Must(home.RunCommand("quarantine", decision, created.Handle, "--yes"))
+		default:
+			loss.returnTail(replicas)
+			replaceRevokedToken(created)
+		}
+		expectQuarantine(ctx, home)
+		created.ExpectBodies(expected...)
+	})
+}
+
+func TestLateRecreationDeletesOnlyTheFormerOwnersHistory(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"old keys": false, "current keys": true}, func(t *testing.T, mesh *relaytest.Mesh, hasCurrentKeys bool) {
+		relays, users := mesh.Start(12)
+		home, account, ctx := relays[1], users[1], t.Context()
+		keepHistory(account)
+		account.Deliver(account, "in the backup")
+		account.AcknowledgeEvents()
+		loss := prepareLogLoss(mesh, home)
+		users[0].Deliver(account, "in the tail")
+		time.Sleep(5 * time.Second)
+		lagging := home.ListReplicas()[0]
+		lagging.Kill()
+		relaytest.WaitUntil("the replica is replaced", func() bool { return !slices.Contains(home.ListReplicas(), lagging) })
+		if replaceAccount(ctx, mesh, account); hasCurrentKeys {
+			loss.keys = home.Keys.BackUp()
+		}
+		replicas := loss.acceptLoss()
+		if account.ReissueToken(); !hasCurrentKeys {
+			account.RotateKey()
+			mesh.PublishEpoch()
+		}
+		sender := mesh.ListRunningRelays(home)[0].CreateAccount("sender")
+		mesh.PublishEpoch()
+		sender.Deliver(account, "first")
+		loss.returnTail([]*relaytest.Relay{lagging})
+		account.Deliver(sender, "second")
+		account.ExpectBodies("first", "in the tail")
+		account.AcknowledgeEvents()
+		loss.returnTail(replicas)
+		replaceRevokedToken(account)
+		for range 2 {
+			expectHistory(ctx, account, []string{"second", "first"})
+			home.Restart()
+			time.Sleep(time.Minute)
 		}
 	})
 }

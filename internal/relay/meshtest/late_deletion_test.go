@@ -161,6 +161,8 @@ func TestLostRecreationMixesNoMailboxesAfterAMove(t *testing.T) {
 		if revived.ReissueToken(); !h.hasCurrentKeys {
 			revived.RotateKey()
 			mesh.PublishEpoch()
+		} else {
+			relaytest.Must(home.RunCommand("quarantine", "apply", revived.Handle)) // so the backup's message moves too
 		}
 		sender := findRunningUser(mesh, users, home)
 		sender.Deliver(revived, "before the move")

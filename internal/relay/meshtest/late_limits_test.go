@@ -1,87 +1,27 @@
 package meshtest
 
-// Known issues: after an accepted loss, a relay cannot always tell which owner or which choice is the latest.
+// Known issues: after an accepted loss, a relay cannot always tell which owner or home is the latest.
 
 import (
 	"slices"
 	"testing"
 	"time"
 
-	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
-// This is an expected failure: a policy record has all fields, and does not say when its restriction was set.
-func TestQuarantinedPreferenceLiftsALaterSuspension(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		relays, users := mesh.Start(8)
-		home, owner, ctx := relays[1], users[1], t.Context()
-		loss := prepareLogLoss(mesh, home)
-		owner.SetStrangerQuota(3)
-		replicas := loss.acceptLoss()
-		relaytest.Must(home.Admin.UpdateRestriction(ctx, owner.Handle, client.RestrictionUpdate{Suspended: new(true)}))
-		loss.returnTail(replicas)
-		relaytest.Must(home.RunCommand("quarantine", "apply", owner.Handle))
-		if relaytest.Must(home.Admin.GetRestriction(ctx, owner.Handle)).Suspended {
-			t.Error("the account is still suspended; remove the known issue")
-		}
-	})
-}
-
-// This is an expected failure: only the missing records show that the account has another owner.
-func TestLostRecreationShowsTheFormerOwnersMessages(t *testing.T) {
+// This is an expected failure: if the keys directory is as old as the log, only the missing records show that the account has another owner.
+func TestLostRecreationWithOldKeysShowsTheFormerOwnersMessages(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(8)
 		home := relays[1]
 		users[0].Deliver(users[1], "for the former owner")
 		loss := prepareLogLoss(mesh, home)
 		created := replaceAccount(t.Context(), mesh, users[1])
-		loss.keys = home.Keys.BackUp()
 		loss.acceptLoss()
-		created.ReissueToken()
+		created.Token = relaytest.Must(home.Admin.CreateUnrestrictedToken(t.Context(), created.ID)).Token
 		if bodies := created.ListBodies(); !slices.Equal(bodies, []string{"for the former owner"}) {
 			t.Errorf("the new owner reads %q, expected the former owner's message; remove the known issue", bodies)
-		}
-	})
-}
-
-// This is an expected failure: no record separates the lost creation from the later one.
-func TestLateCreationJoinsTheNextOwnersMailbox(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		relays, users := mesh.Start(8)
-		home := relays[1]
-		loss := prepareLogLoss(mesh, home)
-		lost := home.CreateAccount("newcomer")
-		mesh.PublishEpoch()
-		users[0].Deliver(lost, "for the former owner")
-		replicas := loss.acceptLoss()
-		created := home.CreateAccount(lost.Handle)
-		mesh.PublishEpoch()
-		loss.returnTail(replicas)
-		if bodies := created.ListBodies(); !slices.Equal(bodies, []string{"for the former owner"}) {
-			t.Errorf("the new owner reads %q, expected the former owner's message; remove the known issue", bodies)
-		}
-	})
-}
-
-// This is an expected failure: an event of the history does not say which creation it belongs to.
-func TestLateRecreationDeletesTheHistorySinceTheLoss(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		relays, users := mesh.Start(8)
-		home, ctx := relays[1], t.Context()
-		loss := prepareLogLoss(mesh, home)
-		created := replaceAccount(ctx, mesh, users[1])
-		loss.keys = home.Keys.BackUp()
-		replicas := loss.acceptLoss()
-		created.ReissueToken()
-		keepHistory(created)
-		findRunningUser(mesh, users, home).Deliver(created, "since the loss")
-		created.AcknowledgeEvents()
-		expectHistory(ctx, created, []string{"since the loss"})
-		loss.returnTail(replicas)
-		replaceRevokedToken(created)
-		if history := listHistory(ctx, created); len(history) > 0 {
-			t.Errorf("the history is %q, expected its deletion; remove the known issue", history)
 		}
 	})
 }
@@ -102,6 +42,28 @@ func TestLateMessageMissesAMovedAccountWithARotatedKey(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		if bodies := owner.ListBodies(); len(bodies) > 0 {
 			t.Errorf("the account has %q, expected no late message; remove the known issue", bodies)
+		}
+		expectStatusText(home, "accounts that have left", true)
+		owner.Move(home) // the workaround
+		owner.WaitForBodies("in the tail")
+	})
+}
+
+// This is an expected failure: an account's latest policy record replaces the others, although it may be of another branch of the log.
+func TestSecondLossDropsAnEarlierRestriction(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(12)
+		ctx, home, owner := t.Context(), relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		restrictAccount(owner, "--suspended")
+		first := loss.acceptLoss()
+		owner.ReissueToken()
+		loss = prepareLogLoss(mesh, home)
+		owner.SetStrangerQuota(3)
+		loss.returnTail(append(first, loss.acceptLoss()...))
+		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
+		if relaytest.Must(home.Admin.GetRestriction(ctx, owner.Handle)).Suspended {
+			t.Error("the account is suspended; remove the known issue")
 		}
 	})
 }

@@ -61,6 +61,7 @@ func TestLostRecreationKeepsUnreadMessagesOutOfTheNextHistory(t *testing.T) {
 		loss.keys = home.Keys.BackUp()
 		replicas := loss.acceptLoss()
 		if account.ReissueToken(); isMoved {
+			relaytest.Must(home.RunCommand("quarantine", "apply", account.Handle)) // so the backup's message moves too
 			account.Move(findRunningUser(mesh, users, home).Home)
 		}
 		keepHistory(account)
@@ -194,6 +195,7 @@ func TestMessagesOfAHiddenCreationWaitInTheQuarantine(t *testing.T) {
 		}
 		if h.isMoved {
 			account.ReissueToken()
+			relaytest.Must(home.RunCommand("quarantine", "discard", account.Handle, "--yes")) // the first creation's message
 			account.Move(findRunningUser(mesh, users, home).Home)
 		}
 		for _, replicas := range tails {

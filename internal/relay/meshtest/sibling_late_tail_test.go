@@ -74,50 +74,83 @@ func TestLostRecreationRevokesTheTokensOnASibling(t *testing.T) {
 	})
 }
 
-// This is an expected failure: a quarantined creation of another lineage is restored on the shard that wrote it.
-func TestAppliedRecreationDuplicatesARebalancedAccount(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		home := loseRecreationsAndRebalance(t, mesh)[0].Home
-		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
-		expectStatusText(home, "exists on shards", true) // once this fails, remove the known issue
-	})
-}
-
-// This is an expected failure: a late setting is pending only if it differs from the discarded copy, which has default values.
-func TestRebalanceDropsALostUnblocking(t *testing.T) {
+func TestAppliedRecreationKeepsOneCopyOfARebalancedAccount(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		loss, owners := startBeforeLossAndRebalance(mesh)
-		setBlocked := func(isBlocked bool) {
-			for _, owner := range owners {
-				relaytest.Check(owner.API().SetBlocked(t.Context(), "user3", isBlocked))
-			}
+		ctx, home := t.Context(), loss.home
+		for index, former := range owners {
+			owners[index] = replaceAccount(ctx, mesh, former)
+			relaytest.Check(owners[index].API().SetBlocked(ctx, "user3", true))
+			owners[index].Deliver(owners[index], "for the new owner")
 		}
-		setBlocked(true)
-		loss = prepareLogLoss(mesh, loss.home)
-		setBlocked(false)
 		loss.returnTail(loss.acceptLossAndRebalance())
-		if listed := relaytest.Must(loss.home.Admin.ListQuarantine(t.Context())); len(listed) != 1 {
-			t.Errorf("the quarantine is %+v, expected only the account that stayed; if it has both, remove the known issue", listed)
+		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
+		for _, owner := range owners {
+			owner.ReissueToken()
+			owner.WaitForBodies("for the new owner")
+		}
+		for range 2 {
+			expectQuarantine(ctx, home)
+			expectStatusText(home, "exists on shards", false)
+			expectShardSizes(home, 1, 1)
+			for _, owner := range owners {
+				if blocked := relaytest.Must(owner.API().ListBlocked(ctx)); !slices.Equal(blocked, []string{"user3"}) {
+					t.Errorf("%s blocks %q, expected user3", owner, blocked)
+				}
+			}
+			owners[0].Deliver(owners[1], "sent")
+			owners[1].Deliver(owners[0], "answered")
+			home.Restart()
+			home.WaitUntilReady()
 		}
 	})
 }
 
-// This is an expected failure: the latest late list counts as complete, although its branch of the log never had the first block.
-func TestSecondLossDropsAnOperatorBlock(t *testing.T) {
+func TestAppliedDeletionSupersedesARebalancedAccount(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		relays, _ := mesh.Start(12)
-		ctx, home := t.Context(), relays[1]
-		var tails [][]*relaytest.Relay
-		for _, sender := range []string{"user4", "user5"} {
-			loss := prepareLogLoss(mesh, home)
-			relaytest.Check(home.Admin.SetBlocked(ctx, sender, true))
-			tails = append(tails, loss.acceptLoss())
+		loss, owners := startBeforeLossAndRebalance(mesh)
+		for _, owner := range owners {
+			owner.Delete()
 		}
-		for _, replicas := range tails {
-			logLoss{home: home}.returnTail(replicas)
+		replicas := loss.acceptLossAndRebalance()
+		for _, owner := range owners {
+			owner.ReissueToken()
+		}
+		loss.returnTail(replicas)
+		relaytest.Must(loss.home.RunCommand("quarantine", "apply", "--all"))
+		expectQuarantine(t.Context(), loss.home)
+		for _, owner := range owners {
+			owner.ExpectReadRefusal(client.CodeForbidden)
+		}
+	})
+}
+
+func TestLostReturnToADefaultFollowsALaterRebalance(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		loss, owners := startBeforeLossAndRebalance(mesh)
+		ctx, home := t.Context(), loss.home
+		changeSettings := func(isBlocked bool, historyDays string) {
+			for _, owner := range owners {
+				relaytest.Check(owner.API().SetBlocked(ctx, "user3", isBlocked))
+				relaytest.Must(runOwnerCommand(owner, "preferences", "--history-days", historyDays))
+			}
+		}
+		changeSettings(true, "30")
+		loss = prepareLogLoss(mesh, home)
+		changeSettings(false, "0")
+		loss.returnTail(loss.acceptLossAndRebalance())
+		listed := relaytest.Must(home.Admin.ListQuarantine(ctx))
+		if len(listed) != 2 || slices.ContainsFunc(listed, func(entry client.QuarantinedAccount) bool { return len(entry.Unblocked) != 1 || entry.Preferences == nil }) {
+			t.Errorf("the quarantine is %+v, expected an unblocking and preferences for both accounts", listed)
 		}
 		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
-		expectOperatorBlocks(ctx, home, "user5") // once it has user4 too, remove the known issue
+		expectQuarantine(ctx, home)
+		for _, owner := range owners {
+			owner.ReissueToken()
+			if blocked, preferences := relaytest.Must(owner.API().ListBlocked(ctx)), relaytest.Must(owner.API().GetPreferences(ctx)); len(blocked) > 0 || preferences.HistoryDays != 0 {
+				t.Errorf("%s blocks %q and has %+v, expected the default values", owner, blocked, preferences)
+			}
+		}
 	})
 }
 
