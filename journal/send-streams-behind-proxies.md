@@ -100,3 +100,7 @@ An event stream without the blank lines is read whole before its response.
 The exception is recognition, not proof. A Go program with the default `User-Agent` that writes the four lines at once, is idle for over 1 s, and then writes
 without having the header can still get other lines' results behind such a proxy. The present client has its own `User-Agent`, so the exception can be deleted once dc4c931b need not be served.
 Substreams between a group's machines are upgraded connections without a proxy, and are unchanged.
+
+Refusing always was then built, as commit 466d56a3, and run on real processes. A group of that build adopted a relay of dc4c931b, which forwards its clients' streams. Batches to that relay
+then failed, the first line with a final 400. With the exception, they were saved. The released relay writes the four blank lines, no probe and no header but `Authorization`, so nothing tells it from the idle writer.
+The exception therefore stays for as long as relays must work beside dc4c931b.

@@ -1363,7 +1363,7 @@ components:
         auto_retry: {type: boolean}
         accept_by: {type: string, format: date-time}
         ephemeral: {type: boolean}
-        resume: {type: boolean, description: "Accept this line although the pair's previous line got a temporary refusal."}
+        resume: {type: boolean, description: "Accept this line although the pair's previous line got a temporary refusal, or one of its handle."}
     SendResult:
       type: object
       description: Has either error, or id, epoch and deadline.

@@ -7,4 +7,4 @@
   message, which may be the former creation's. The transfer stays queued, and its repetition has no effect.
 - **Cost.** None in format. Each reconciliation reads the account's pending transfers on the other shards.
 - **Test.** `meshtest.TestLostRecreationRevokesTheTokensOnASibling` fails without the fix. It does not cover a restart between the merge and the reconciliation.
-- **Still open.** [Applying that recreation](applied-recreation-duplicates-rebalanced-account.md).
+- **Fixed later.** [Applying that recreation](applied-recreation-duplicates-rebalanced-account.md).
