@@ -171,7 +171,9 @@ func repeatBatchAcrossHiddenRename(t *testing.T, mesh *relaytest.Mesh, hasID boo
 }
 
 func TestRepeatedBatchKeepsItsOrderAcrossAHiddenRename(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) { repeatBatchAcrossHiddenRename(t, mesh, true).ExpectBodies("0", "1") })
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		repeatBatchAcrossHiddenRename(t, mesh, true).ExpectBodies("0", "1")
+	})
 }
 
 // This is an expected failure: without to_id, the relay cannot tell a handle of a hidden epoch from a mistyped one.

@@ -140,7 +140,9 @@ func TestLostReturnToADefaultFollowsALaterRebalance(t *testing.T) {
 		changeSettings(false, "0")
 		loss.returnTail(loss.acceptLossAndRebalance())
 		listed := relaytest.Must(home.Admin.ListQuarantine(ctx))
-		if len(listed) != 2 || slices.ContainsFunc(listed, func(entry client.QuarantinedAccount) bool { return len(entry.Unblocked) != 1 || entry.Preferences == nil }) {
+		if len(listed) != 2 || slices.ContainsFunc(listed, func(entry client.QuarantinedAccount) bool {
+			return len(entry.Unblocked) != 1 || entry.Preferences == nil
+		}) {
 			t.Errorf("the quarantine is %+v, expected an unblocking and preferences for both accounts", listed)
 		}
 		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
