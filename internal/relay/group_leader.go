@@ -143,11 +143,13 @@ func (m *groupMachine) listKnownEndpoints() knownEndpoints {
 	return known
 }
 
+// reportLogChanges shows a commit before the node's step, so that the barrier of its replies leaves with that step's proposal.
 func (t *term) reportLogChanges() {
+	showProgress := func(clock.Instant) { t.log.ShowProgress() }
 	for {
 		select {
 		case <-t.log.Changes():
-			t.primary.postCompletion(func(clock.Instant) {})
+			t.primary.postCompletion(showProgress)
 		case <-t.running.Done():
 			return
 		}

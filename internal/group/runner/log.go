@@ -96,6 +96,13 @@ func (l *Log) Advance(clock.Instant) {
 	l.hasInput = false
 }
 
+// ShowProgress may be called between the engine's steps. It proposes nothing, and makes Advance due.
+func (l *Log) ShowProgress() {
+	defer l.lock().unlock()
+	l.showProgress()
+	l.hasInput = true
+}
+
 func (l *Log) lock() *Log {
 	l.runner.mutex.Lock()
 	return l
