@@ -52,14 +52,9 @@ type Log struct {
 
 	start, committed, end store.Position
 
-	pending    []pendingEntry // not yet proposed
+	pending    []Bundle // not yet proposed
 	proposeAt  clock.Instant
 	proposedAt clock.Instant
-}
-
-type pendingEntry struct {
-	start store.Position
-	data  []byte
 }
 
 // OpenLog returns a Log that starts at the group's trim point, and ends the previous one. If that one was leading,
@@ -205,7 +200,7 @@ func (l *Log) addPendingEntry(start store.Position, data []byte) (index int) {
 	if index < cap(l.pending) {
 		buffer = l.pending[:index+1][index].data
 	}
-	l.pending = append(l.pending, pendingEntry{start, append(buffer[:0], data...)})
+	l.pending = append(l.pending, Bundle{start, append(buffer[:0], data...)})
 	return index
 }
 
@@ -233,31 +228,47 @@ func (l *Log) Trim(now clock.Instant, before store.Position) {
 // Read returns the record at position in buffer's memory, and the position of the next record.
 // An error of the disk also stops the member.
 func (l *Log) Read(position store.Position, buffer []byte) (record []byte, next store.Position, err error) {
-	start, data, err := l.findBundle(position)
+	found, err := l.FindBundle(position)
 	if err != nil {
 		return nil, 0, err
 	}
-	record, nextOffset, err := bundle.GetRecord(buffer, data, int(position-start))
+	return found.Read(position, buffer)
+}
+
+// Bundle is the data of one entry, and the position of its first record. A committed one never changes, so it may be read on any goroutine.
+type Bundle struct {
+	start store.Position
+	data  []byte
+}
+
+// Contains is false for the zero Bundle.
+func (b Bundle) Contains(position store.Position) bool {
+	return b.start <= position && position < b.start+getEntrySpan(b.data)
+}
+
+// Read is Log.Read for a position that b contains.
+func (b Bundle) Read(position store.Position, buffer []byte) (record []byte, next store.Position, err error) {
+	record, nextOffset, err := bundle.GetRecord(buffer, b.data, int(position-b.start))
 	if err != nil {
 		return nil, 0, fmt.Errorf("no record starts at position %d: %w", position, err)
 	}
-	return append(buffer[:0], record...), start + store.Position(nextOffset), nil
+	return append(buffer[:0], record...), b.start + store.Position(nextOffset), nil
 }
 
-func (l *Log) findBundle(position store.Position) (start store.Position, data []byte, err error) {
+// FindBundle returns the Bundle that contains position. It fails as Read does.
+func (l *Log) FindBundle(position store.Position) (Bundle, error) {
 	s := l.member.storage
 	switch {
 	case l.err != nil:
-		return 0, nil, l.err
+		return Bundle{}, l.err
 	case position < l.start || position >= l.end:
-		return 0, nil, fmt.Errorf("%w: %d is not in [%d, %d)", store.ErrOutOfRange, position, l.start, l.end)
+		return Bundle{}, fmt.Errorf("%w: %d is not in [%d, %d)", store.ErrOutOfRange, position, l.start, l.end)
 	case position >= s.end:
-		found := l.pending[sort.Search(len(l.pending), func(index int) bool { return l.pending[index].start > position })-1]
-		return found.start, found.data, nil
+		return l.pending[sort.Search(len(l.pending), func(index int) bool { return l.pending[index].start > position })-1], nil
 	}
 	index := s.findEntry(position)
 	entry, err := s.readEntry(index)
-	return s.getEndAt(index - 1), entry.GetData(), err
+	return Bundle{s.getEndAt(index - 1), entry.GetData()}, err
 }
 
 // FindRecord returns the position of the first record of the entry that contains position, which is from Start to End.

@@ -26,7 +26,8 @@ type Log struct {
 	shown      progress
 	start, end store.Position
 	trim       store.Position
-	hasInput   bool // for the member, since the last Advance
+	hasInput   bool         // for the member, since the last Advance
+	lastRead   group.Bundle // a committed one, whose further records need no mutex
 }
 
 // progress is the part of a group.Log that the member changes.
@@ -160,11 +161,21 @@ func (l *Log) StartBarrier() group.BarrierID {
 }
 
 func (l *Log) Read(position store.Position, buffer []byte) (record []byte, next store.Position, err error) {
+	if l.lastRead.Contains(position) && position >= l.start && l.shown.err == nil {
+		return l.lastRead.Read(position, buffer)
+	}
 	defer l.lock().unlock()
 	if load := l.shared.FindLoad(position); load != nil && !l.waitForLoadLocked(load) || l.shared.Err() != nil {
 		return nil, 0, errEnded
 	}
-	return l.shared.Read(position, buffer)
+	found, err := l.shared.FindBundle(position)
+	if err != nil {
+		return nil, 0, err
+	}
+	if position < l.shown.committed {
+		l.lastRead = found
+	}
+	return found.Read(position, buffer)
 }
 
 // waitForLoadLocked releases the mutex meanwhile. A stalled disk makes the member pass its leadership on, which ends a leading Log and this wait.

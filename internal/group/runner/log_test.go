@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"bytes"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -135,5 +136,35 @@ func TestEndOfTheLogEndsAReadThatWaitsForTheDisk(t *testing.T) {
 	}()
 	if _, _, err := log.Read(position, nil); err == nil {
 		t.Error("Read has returned no error")
+	}
+}
+
+// appendCommitted returns the position of the first of count records, which have their number in each byte.
+func appendCommitted(log *Log, count, size int) (first store.Position) {
+	first = log.End()
+	for number := range count {
+		log.Append(0, bytes.Repeat([]byte{byte(number)}, size), true)
+	}
+	for log.Advance(0); log.Committed() < log.End(); log.Advance(0) {
+		<-log.Changes()
+	}
+	return first
+}
+
+func TestReadReturnsEachRecordUntilTheLogEnds(t *testing.T) {
+	const count, size = 50, 300
+	r, log, _ := startSoleVoter(t, new(hangingDirectory))
+	position, last := appendCommitted(log, count, size), store.Position(0)
+	for number := range count {
+		record, next, err := log.Read(position, nil)
+		if err != nil || !bytes.Equal(record, bytes.Repeat([]byte{byte(number)}, size)) {
+			t.Fatalf("record %d is %v with the error %v, expected %d such bytes", number, record, err, size)
+		}
+		last, position = position, next
+	}
+	r.OpenLog()
+	log.Advance(0)
+	if _, _, err := log.Read(last, nil); err == nil {
+		t.Error("Read has returned no error after the end of the Log")
 	}
 }
