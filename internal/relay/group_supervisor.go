@@ -15,12 +15,9 @@ const (
 	// balanceDelay is how long the leaders must have been uneven, among the same machines, before they are moved. It keeps a
 	// handover apart from a failover. The timeout factor does not apply, because uneven leaders make a group slow.
 	balanceDelay = 3 * time.Second
-	// unreadyBalanceDelay applies instead while a shard is not ready, as when a backlog delays its ring. It is finite
-	// because the uneven leaders may be the cause.
-	unreadyBalanceDelay = 2 * time.Minute
 	// absenceDelay is how long a machine may be silent, or have a failing disk, before it loses the copies that it has not finished.
 	absenceDelay = 10 * time.Second
-	// balanceRequestLifetime is how long "group rebalance" waives both.
+	// balanceRequestLifetime is how long "group rebalance" waives balanceDelay.
 	balanceRequestLifetime = 5 * time.Second
 	// settlingTime is how long no leader must have changed, so that all machines plan from the same reports.
 	settlingTime = 200 * time.Millisecond
@@ -228,9 +225,6 @@ func chooseBalanceDelay(view *groupView) time.Duration {
 		if report.RequestsBalance {
 			return settlingTime
 		}
-	}
-	if slices.ContainsFunc(view.shards, func(viewed shardView) bool { return viewed.Refusal != "" }) {
-		return unreadyBalanceDelay
 	}
 	return balanceDelay
 }

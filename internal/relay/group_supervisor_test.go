@@ -8,14 +8,14 @@ import (
 	"mosaiccommons.example/hypermesh/internal/group/layout"
 )
 
-func TestUnreadyShardPostponesBalancingUnlessAnOperatorRequestsIt(t *testing.T) {
+func TestOnlyAnOperatorsRequestChangesTheBalanceDelay(t *testing.T) {
 	view := &groupView{shards: make([]shardView, 3), reports: map[layout.MachineID]machineReport{1: {}}}
 	if delay := chooseBalanceDelay(view); delay != balanceDelay {
 		t.Errorf("the delay is %v with ready shards, expected %v", delay, balanceDelay)
 	}
 	view.shards[1].Refusal = "the relay is still linking to its ring neighbours"
-	if delay := chooseBalanceDelay(view); delay != unreadyBalanceDelay {
-		t.Errorf("the delay is %v with an unready shard, expected %v", delay, unreadyBalanceDelay)
+	if delay := chooseBalanceDelay(view); delay != balanceDelay {
+		t.Errorf("the delay is %v with an unready shard, expected %v", delay, balanceDelay)
 	}
 	view.reports[2] = machineReport{RequestsBalance: true}
 	if delay := chooseBalanceDelay(view); delay != settlingTime {
