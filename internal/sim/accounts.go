@@ -22,7 +22,8 @@ type Move struct {
 	Offset, Transit time.Duration // of the export; from then to the import
 	Account         workload.Account
 	To              int
-	IsDiscarded     bool // at the old home, after the import
+	IsDiscarded     bool  // at the old home, after the import
+	Next            *Move // of the same account, or nil; its Offset counts from the end of this one
 }
 
 // Replacement creates an account again, as after the loss of its key. The last of Plan.Epochs lists the
@@ -73,6 +74,9 @@ func (w *world) scheduleAccountChanges() {
 	}
 	for _, move := range w.plan.Moves {
 		w.scheduleExport(move)
+	}
+	for _, block := range w.plan.Blocks {
+		w.scheduleBlock(block)
 	}
 	for _, replacement := range w.plan.Replacements {
 		w.network.After(replacement.Offset, func() { w.replaceClient(replacement) })
@@ -132,7 +136,7 @@ func (w *world) scheduleExport(move Move) {
 	w.scheduleCommand(move.Offset, &command{
 		name: "export " + c.handle, getRelay: func() *relay { return c.relay },
 		run: func(coordinator *accounts.Coordinator, t *accounts.Task) error {
-			c.isMoving = true
+			c.isMoving, c.exportedAt = true, w.getOffset(w.network.Now())
 			export.Reset()
 			return coordinator.ExportAccount(t, c.id.String(), sdk.Move{To: newHome.shardIDs[0].String()}, &export)
 		},
@@ -155,14 +159,22 @@ func (w *world) scheduleImport(move Move, export []byte) {
 		},
 		onSuccess: func() {
 			if c.changeRelay(newHome); move.IsDiscarded {
-				w.scheduleDiscard(oldHome, c)
+				w.scheduleDiscard(oldHome, move)
+			} else {
+				w.scheduleNextMove(move)
 			}
 		},
 	})
 }
 
-func (w *world) scheduleDiscard(oldHome *relay, c *client) {
-	attemptCount := 0
+func (w *world) scheduleNextMove(finished Move) {
+	if finished.Next != nil {
+		w.scheduleExport(*finished.Next)
+	}
+}
+
+func (w *world) scheduleDiscard(oldHome *relay, move Move) {
+	c, attemptCount := w.clients[move.Account], 0
 	w.scheduleCommand(0, &command{
 		name: "discard " + c.handle, getRelay: func() *relay { return oldHome },
 		run: func(coordinator *accounts.Coordinator, t *accounts.Task) error {
@@ -176,6 +188,7 @@ func (w *world) scheduleDiscard(oldHome *relay, c *client) {
 				return err
 			}
 		},
+		onSuccess: func() { w.scheduleNextMove(move) },
 	})
 }
 

@@ -34,6 +34,7 @@ type checker struct {
 	saved      []*messageState // in order of their replies
 	retried    []*messageState
 	tokens     []*issuedToken
+	ledger     retryLedger
 	violations []string
 	// Beyond Limits.FailedMessages, the oldest failures end as forgotten. The history expects a settlement of each.
 	failureCount, forgottenCount int
@@ -91,7 +92,10 @@ type messageState struct {
 }
 
 func newChecker() checker {
-	return checker{messages: map[deliveryName]*messageState{}, cancelled: map[message.ID]bool{}, autoRetrySends: map[history.Number]*autoRetrySend{}}
+	return checker{
+		messages: map[deliveryName]*messageState{}, cancelled: map[message.ID]bool{}, autoRetrySends: map[history.Number]*autoRetrySend{},
+		ledger: retryLedger{messages: map[message.ID]*ledgerMessage{}, deliveries: map[deliveryName]*ledgerDelivery{}},
+	}
 }
 
 func (c *checker) recordAutoRetrySend(number history.Number) {
@@ -159,6 +163,9 @@ func (w *world) recordUnknownRetry(name deliveryName) {
 }
 
 func (w *world) recordSaved(offset time.Duration, number history.Number, saved message.Saved, isRepeated bool) {
+	if w.recordLedgerReply(offset, number, saved.ID) {
+		return
+	}
 	m := w.checker.getMessage(w.nameRow(saved.ID, number))
 	if m.isRetried { // a repeated send was answered after the retry, so the reply describes the second life
 		return
@@ -209,6 +216,9 @@ func (w *world) recordSentEvent(offset time.Duration, event *message.Event) {
 }
 
 func (w *world) recordEvent(offset time.Duration, account workload.Account, event *message.Event) {
+	if w.recordLedgerEvent(account, event) {
+		return
+	}
 	m := w.checker.getMessage(w.nameDelivery(account, event))
 	switch event.Type {
 	case message.EventDataLoss:
@@ -258,9 +268,8 @@ func (w *world) mayLackAge(sender workload.Account, scheduledAt, offset time.Dur
 	if s := w.clients[sender].groupShard; s != nil {
 		return slices.ContainsFunc(s.newClocks, isSince)
 	}
-	return home.bootedAt >= scheduledAt ||
-		slices.ContainsFunc(w.plan.ClockSteps, func(step ClockStep) bool { return step.Relay == home.Index && isSince(step.Offset) }) ||
-		slices.ContainsFunc(w.plan.Moves, func(move Move) bool { return move.Account == sender && isSince(move.Offset) })
+	return home.bootedAt >= scheduledAt || isSince(w.clients[sender].exportedAt) ||
+		slices.ContainsFunc(w.plan.ClockSteps, func(step ClockStep) bool { return step.Relay == home.Index && isSince(step.Offset) })
 }
 
 // countPendingMessages returns the number of messages whose senders still expect a notice.
@@ -274,7 +283,7 @@ func (w *world) countPendingMessages() int {
 			count++
 		}
 	}
-	return count
+	return count + w.checker.ledger.countUndelivered()
 }
 
 // hasRetryEnded reports whether the status of a retried message is final and matches its notices, and a slow recipient has read it.

@@ -41,7 +41,8 @@ type client struct {
 	hasDeletedHistory bool
 	failureCount      int // of failed events that it has read
 
-	isMoving bool // from the export of its account to the import
+	isMoving   bool          // from the export of its account to the import
+	exportedAt time.Duration // offset of the latest attempt to export it; 0 without one
 
 	connection connection
 }
@@ -129,8 +130,12 @@ func (c *client) followAccount() error {
 	return nil
 }
 
-// NotifyOfEvents implements message.Watcher.
-func (c *client) NotifyOfEvents() { c.scheduleRead() }
+// NotifyOfEvents implements message.Watcher. A former home may call it while the present one is down.
+func (c *client) NotifyOfEvents() {
+	if c.connection.isOpen {
+		c.scheduleRead()
+	}
+}
 
 func (c *client) openSession(now clock.Instant) {
 	service := c.getEngine()
@@ -186,17 +191,21 @@ func (c *client) submitSends(now clock.Instant) {
 	}
 }
 
-func (c *client) submitSend(now clock.Instant, s *send) {
+func (c *client) buildSubmission(number history.Number) *message.Submission {
 	load := c.relay.world.plan.Workload
-	row := load.Trace[s.number]
-	submission := message.Submission{To: load.Handles[row.Recipient], Content: history.BuildMessageContent(nil, load, int(s.number))}
-	for _, handle := range load.ListRecipients(int(s.number)) {
+	submission := &message.Submission{To: load.Handles[load.Trace[number].Recipient], Content: history.BuildMessageContent(nil, load, int(number))}
+	for _, handle := range load.ListRecipients(int(number)) {
 		submission.Addressees = append(submission.Addressees, message.Addressee{To: handle})
 	}
-	submission.AutoRetry = c.relay.world.plan.hasAutoRetry(s.number)
+	submission.AutoRetry = c.relay.world.plan.hasAutoRetry(number)
 	if c.profile.RepeatsUnconfirmed {
-		submission.IdempotencyKey = strconv.Itoa(int(s.number))
+		submission.IdempotencyKey = strconv.Itoa(int(number))
 	}
+	return submission
+}
+
+func (c *client) submitSend(now clock.Instant, s *send) {
+	submission := c.buildSubmission(s.number)
 	if submission.AutoRetry {
 		c.relay.RunShared(func() {
 			for number := range c.relay.world.recorder.ListRows(s.number) {
@@ -207,7 +216,7 @@ func (c *client) submitSend(now clock.Instant, s *send) {
 	s.attemptCount++
 	s.isWaiting = true
 	engine := c.getEngine()
-	engine.Submit(now, c.connection.session, &submission, func(saved message.Saved, err error) {
+	engine.Submit(now, c.connection.session, submission, func(saved message.Saved, err error) {
 		if c.groupShard == nil || engine == c.connection.watched { // or the client has left a paused leader
 			c.handleReply(s, saved, err)
 		}
@@ -229,6 +238,10 @@ func (c *client) handleReply(s *send, saved message.Saved, err error) {
 				c.noticeDueAt[name] = c.relay.Now().Add(history.NoticeDeadline)
 			}
 			c.relay.recordObservation(func(offset time.Duration) { w.recordSaved(offset, number, saved, s.attemptCount > 1) })
+		}
+		c.scheduleReissue(saved.ID, 70, (*client).requestCancel)
+		if c.profile.RepeatsUnconfirmed {
+			c.scheduleRepetition(s.number, saved.ID)
 		}
 	case c.profile.RepeatsUnconfirmed && (code == message.CodeUnavailable || s.attemptCount > 1 && code.IsTemporary()):
 		c.scheduleInput(repeatInterval, func(now clock.Instant) {
@@ -302,6 +315,9 @@ func (c *client) handleEvent(event *message.Event) {
 	}
 	if c.noticeDueAt != nil && (event.Type == message.EventDelivered || event.Type == message.EventFailed) {
 		c.noticeDueAt[name] = clock.Never
+	}
+	if event.Type == message.EventFailed || event.Type == message.EventSettled {
+		c.scheduleReissue(event.ID, 40, (*client).requestRetry)
 	}
 	isOverdue := !event.RetryUntil.IsZero()
 	if isOverdue && c.profile.CancelsOverdue && event.ID[1]%4 == 0 {

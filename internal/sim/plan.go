@@ -55,6 +55,10 @@ type Plan struct {
 	Creations    []Creation
 	TokenChanges []TokenChange
 	Invitations  []Invitation
+	Blocks       []Block
+
+	// ReissuedPercent of the messages before QuietAt may be cancelled and retried repeatedly. Blocks requires it.
+	ReissuedPercent int
 
 	// QuietAt, if positive, is the offset by which every fault has ended and every relay has had
 	// time to embed the last epoch. It enables the liveness checks.

@@ -34,7 +34,7 @@ type generator struct {
 // minute of overlapping faults under load, and sends after the recovery. At most one relay's disks
 // lose data, which is the fault model of the promises.
 func NewRandomPlan(seed uint64) *Plan {
-	hasLists := seed >= FirstListSeed
+	hasLists := seed >= FirstListSeed || seed >= FirstReissueSeed && seed%4 > 0
 	seed %= FirstListSeed
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), load: new(workload.Workload)}
 	g.load.RelayCount = choose(g, 3, 4, 6, 10, 16, 24, 32)
@@ -49,6 +49,8 @@ func NewRandomPlan(seed uint64) *Plan {
 	g.drawEnvironment()
 	g.scaleLimits()
 	switch {
+	case seed >= FirstReissueSeed:
+		g.addReissueFaults()
 	case seed >= FirstLimitSeed:
 		g.addLimitFaults()
 		return g.plan

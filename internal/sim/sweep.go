@@ -39,7 +39,8 @@ type SeedFailure struct {
 
 // RunSweep runs the random scenarios of seedCount seeds from firstSeed on, a quarter as many that change
 // accounts and clocks, a quarter each with shards and with a group, and a tenth each with auto-retry and with sign-ups. A fifth of those
-// run again with several recipients, and a further tenth exhaust the storage. It uses only the Workers and Progress of options.
+// run again with several recipients, a further tenth exhaust the storage, and a further quarter cancel and retry.
+// It uses only the Workers and Progress of options.
 func RunSweep(ctx context.Context, firstSeed uint64, seedCount int, options Options) (*Sweep, error) {
 	sweep := &Sweep{Failures: []SeedFailure{}, Counters: map[string]uint64{}}
 	var mutex sync.Mutex
@@ -82,6 +83,9 @@ func listSeeds(first uint64, count int) (seeds []uint64) {
 		}
 		if seed%10 == 0 && seed < FirstAccountSeed { // its messages always have several recipients
 			seeds = append(seeds, FirstLimitSeed+seed/10)
+		}
+		if seed%4 == 0 && seed < FirstAccountSeed {
+			seeds = append(seeds, FirstReissueSeed+seed/4)
 		}
 	}
 	return seeds

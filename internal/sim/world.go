@@ -179,6 +179,7 @@ func (w *world) runTrace(ctx context.Context) {
 	checkDrained := func() bool {
 		w.scheduleSends()
 		w.checkTokens(false)
+		w.retryFailedReissues()
 		return w.areGroupsReady() && w.getOffset(w.network.Now()) > end && w.countPendingMessages() == 0 && len(w.pendingCommands) == 0 && w.countReadyRelays() == len(w.relays)
 	}
 	for timeout := end + drainTimeout; !w.runUntil(ctx, timeout, checkDrained); timeout = drainTimeout {
@@ -193,6 +194,7 @@ func (w *world) runTrace(ctx context.Context) {
 	}
 	w.network.RunFor(time.Second) // for duplicates that are still in flight
 	w.checkMessages()
+	w.checkLedgerOrder()
 	w.checkTokens(true)
 	w.checkHistories()
 	w.checkSignUps()
