@@ -38,6 +38,8 @@ BATCH_PAUSE = 1  # seconds without a line that end a batch
 RECOVERY_TIME = 20  # seconds after a fault in which sends may still be refused
 ACTIVATION_TIME = 10  # seconds from its publication in which a relay without a fault activates an epoch
 OUTAGE_CAUSES = ("has no majority", "no machine that has a copy", "cannot trust its copy")
+STORAGE_CAUSES = ("the relay's storage", "too many unacknowledged events")
+SPACE_REPORT_TIME = 3  # seconds in which a replica notices free space, and tells the owners of its logs
 ELECTION_MARGIN = 2  # seconds in which a machine may not yet know that its leader is gone
 REPORTED_COUNTERS = ("delivery_tentative", "delivery_checkpoints", "delivery_archived_runs", "delivery_restored_pairs")
 
@@ -444,8 +446,9 @@ class Checker:
                 if not error.get("retry_after_ms"):
                     self.report("no_retry_after", row["name"], error)
                 if error["code"] != "predecessor_refused" and not self.describe_faults(self.messages[row["name"]]["sender"], row["start"] - RECOVERY_TIME, row["time"]):
-                    is_full = row["status"] == 429 and any(fault["action"] == "fill" and fault["start"] < row["time"] and row["start"] < fault["time"] + RECOVERY_TIME for fault in self.rows["fault"])
-                    has_paused = row["mode"] == "batch" and row["time"] - row["start"] >= BATCH_PAUSE and "after the response had started" in error["message"]
+                    is_full = any(cause in error["message"] for cause in STORAGE_CAUSES) and any(
+                        row["relay"] in fault.get("replicated_relays", ()) and fault["start"] < row["time"] and row["start"] < fault["time"] + SPACE_REPORT_TIME for fault in self.rows["fault"])
+                    has_paused = row["mode"] == "batch" and row["pause"] >= BATCH_PAUSE - CLOCK_TOLERANCE and "after the response had started" in error["message"]
                     is_passing = "the handle belongs to another account" in error["message"] and self.has_changed_handle(row, row["start"])
                     self.report("refused_without_own_fault", row["name"], row["time"], error["message"], bound=is_passing and "passing_handle" or is_full and "full_replica" or has_paused and "paused_batch")
 

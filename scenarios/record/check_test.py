@@ -75,10 +75,16 @@ def edit_rows(kind, **fields):
     return [{**row, **fields} if row["kind"] == kind else row for row in records]
 
 
-def add_send(start, status, code, text="", **fields):
+def add_send(start, status, code, text="", duration=0, **fields):
     """Adds a refused repetition of first, start seconds after its arrival."""
     time = first["time"] + start
-    return records + [{**first_send, "mode": "batch", "start": time, "time": time, "status": status, "reply": {"error": {"code": code, "message": text, **fields}}}]
+    return records + [{**first_send, "mode": "batch", "start": time, "time": time + duration, "pause": 0, "status": status, "reply": {"error": {"code": code, "message": text, **fields}}}]
+
+
+def refuse_beside_full_disk(text, replicated_relays, end=22):
+    """Adds a 429 that is 21 seconds after the arrival of first, and a full disk at another relay until end seconds after that arrival."""
+    fault = {"kind": "fault", "action": "fill", "relay": -1, "start": first["time"], "time": first["time"] + end, "replicated_relays": replicated_relays}
+    return add_send(21, 429, "overloaded", text, retry_after_ms=1) + [fault]
 
 
 def set_accept_by(seconds):
@@ -174,6 +180,10 @@ cases = {
     "no_retry_after": add_send(1, 429, "overloaded"),
     "refused_without_own_fault": add_send(21, 503, "not_ready", "the handle belongs to another account", retry_after_ms=1),
     "refused_without_own_fault in a batch without a pause": add_send(21, 503, "not_ready", "after the response had started", retry_after_ms=1),
+    "refused_without_own_fault in a slow batch without a pause": add_send(21, 503, "not_ready", "after the response had started", duration=2, retry_after_ms=1),
+    "refused_without_own_fault beside a full disk that is no replica": refuse_beside_full_disk("the relay's storage is full", []),
+    "refused_without_own_fault for load beside a full replica": refuse_beside_full_disk("the relay's send queue is full", [first_send["relay"]]),
+    "refused_without_own_fault long after a full replica": refuse_beside_full_disk("the relay's storage is full", [first_send["relay"]], end=15),
     "wrong_to_id": records + [{**first_send, "reply": {**first_send["reply"], "to": "other"}}],
     "reply_without_recipients": records + [{**array_send, "to": [], "reply": {key: value for key, value in array_send["reply"].items() if key != "recipients"}}],
     "wrong_handle_in_event": edit_events(("message",), set_fields(shown_from="other")),

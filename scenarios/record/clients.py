@@ -2,7 +2,7 @@
 from connection import CONNECTION_ERRORS, Connection, call_admin, call_api
 from check import is_ambiguous
 from recorder import convert_names, get_time, names_by_id, start_task, state, users, write_record
-import asyncio, base64, contextlib, datetime, hashlib, random, uuid
+import asyncio, base64, contextlib, datetime, hashlib, itertools, random, uuid
 
 SEND_MODES = ("single", "stream", "batch", "socket")
 unsettled_deliveries = set()
@@ -161,11 +161,12 @@ async def request_action(user, message_id, action, delay):
 async def send_batch(user, messages, mode):
     """Sends messages in order on one connection, and returns their (status, reply). Mode "single" stops at the first that is not saved."""
     relay, token, start, results = user.relay, user.token, get_time(), []
-    timeout = random.choice((2, 15, 15, 70))
+    timeout, written_times = random.choice((2, 15, 15, 70)), []  # of the header and of each line
 
     def store_result(status, reply):
         name, digest = hash_content(messages[len(results)])
-        write_record("send", name=name, hash=digest, relay=relay.index, mode=mode, start=start, status=status, reply=reply, to=messages[len(results)]["to"])
+        pause = max((later - earlier for earlier, later in itertools.pairwise(written_times[:len(results) + 2])), default=0)
+        write_record("send", name=name, hash=digest, relay=relay.index, mode=mode, start=start, status=status, reply=reply, to=messages[len(results)]["to"], pause=round(pause, 4))
         results.append((status, reply))
 
     state.request_count += 1
@@ -183,6 +184,7 @@ async def send_batch(user, messages, mode):
                     status = await connection.open_socket(user.path + "/socket?send_only=true", token)
                 else:
                     await connection.send_header("POST", "/v1/streams/messages?account=" + user.id, token, "Transfer-Encoding: chunked\r\n")
+                written_times.append(get_time())
                 if mode == "stream":
                     status = await connection.open_stream()
                 if mode == "batch" or status in (101, 200):
@@ -190,6 +192,7 @@ async def send_batch(user, messages, mode):
                     for message in messages:
                         if not connection.writer.is_closing():
                             connection.write_line({"op": "send", **message} if mode == "socket" else message)
+                            written_times.append(get_time())
                         await asyncio.sleep(gap)
                 if mode == "batch":
                     connection.writer.write(b"0\r\n\r\n")

@@ -136,6 +136,13 @@ def fill_disk(path, free_bytes):
         file.truncate(max(0, size - free_bytes))
 
 
+async def list_replicated_homes(holders):
+    """Returns the indexes of the homes of which one of the machines holders stores a log."""
+    statuses = await asyncio.gather(*(holder.fetch_status() for holder in holders))
+    endpoints = {held["endpoint"] for status in statuses for held in status.get("held_logs") or ()}
+    return {home.index for home in homes if not home.is_group and home.machines[0].list_endpoints()[0] in endpoints}
+
+
 async def record_slow_start(machine, fields):
     """Extends the fault with those fields for as long as its relay waits for peers."""
     with record_fault("start", **fields):
@@ -175,9 +182,11 @@ async def fail_machine(home, machine, action, duration):
             filled = home.machines[:] if random.random() < 0.5 else [machine]
             free_bytes = fields["free_bytes"] = random.choice((0, 4, 20, 40, 70)) << 20
             fields["is_group"] &= len(filled) == 1  # otherwise the group is full like a single relay
+            owners = await list_replicated_homes(filled)
             for member in filled:
                 await asyncio.to_thread(fill_disk, member.disk_path, free_bytes)
             await sleep_during_load(duration)
+            fields["replicated_relays"] = sorted(owners | await list_replicated_homes(filled))
             for member in filled:
                 await asyncio.to_thread(os.remove, member.disk_path + "/filler")
         elif action == "freeze":
