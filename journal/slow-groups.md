@@ -44,4 +44,3 @@ Without those readings it reached 25.7 s, and the backlog lasted as long as the 
 
 - The simulator has no links between machines, and so keeps the factor at 1.
 - Balancing counts shards and not capacity, so a machine with two starved followers keeps all that it leads.
-- The TypeScript client does not read `timeout_factor`.

@@ -2,22 +2,28 @@ package relay
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"math"
 	"os"
+	"path"
+	"strings"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
-// A hypervisor can withhold most of one machine's CPU time while the others have idle cores. The share that it withholds
-// hardly depends on which machine leads, so unlike a queue or a late timer it shows whether a handover would help.
+// A hypervisor or a cgroup's quota can withhold most of one machine's CPU time while the others have idle cores. Unlike a
+// queue or a late timer, the share that it withholds shows whether a handover would help. A cap withholds time only under
+// load, so a machine remembers its share: otherwise a leadership would alternate between equally capped machines.
 const (
-	// starvationWindow is the time constant of the averages.
+	// starvationWindow is the time constant of the averages, and starvationMemory that of the decay of their highest share.
 	starvationWindow    = 10 * time.Second
+	starvationMemory    = 10 * time.Minute
 	stealSampleInterval = 2 * time.Second
 	minStarvedPercent   = 50
+	microsecondsPerTick = 10_000
 )
 
 // isStarved reports whether a machine with stolenPercent is much slower than one with otherPercent.
@@ -30,7 +36,7 @@ func updateAverage(average, value float64, elapsed time.Duration) float64 {
 	return value + (average-value)*math.Exp(-elapsed.Seconds()/starvationWindow.Seconds())
 }
 
-// cpuTicks is the time that all processors of a machine have run, and that the hypervisor has kept them waiting.
+// cpuTicks is the time that processors have run, and that the hypervisor or the quota has kept them waiting.
 type cpuTicks struct{ busy, stolen float64 }
 
 // parseCPUTicks reads the first line of /proc/stat; see proc_stat(5).
@@ -40,24 +46,71 @@ func parseCPUTicks(input io.Reader) (cpuTicks, error) {
 	return cpuTicks{user + nice + system + interrupts + softInterrupts, stolen}, err
 }
 
-func readCPUTicks() (cpuTicks, error) {
-	file, err := os.Open("/proc/stat")
-	if err != nil {
-		return cpuTicks{}, err
+// parseCgroupTicks reads the cpu.stat of a cgroup of version 2. That has no throttled_usec without a CPU controller.
+func parseCgroupTicks(input io.Reader) (cpuTicks, error) {
+	values, lines := map[string]float64{}, bufio.NewScanner(input)
+	for lines.Scan() {
+		var name string
+		var microseconds float64
+		if _, err := fmt.Sscan(lines.Text(), &name, &microseconds); err != nil {
+			return cpuTicks{}, err
+		}
+		values[name] = microseconds / microsecondsPerTick
 	}
-	defer file.Close()
-	return parseCPUTicks(file)
+	return cpuTicks{values["usage_usec"], values["throttled_usec"]}, lines.Err()
+}
+
+// findCgroupStatPath takes the content of /proc/self/cgroup; see cgroups(7). It returns "" without a cgroup of version 2.
+func findCgroupStatPath(membership string) string {
+	for line := range strings.Lines(membership) {
+		if name, isUnified := strings.CutPrefix(strings.TrimSpace(line), "0::"); isUnified {
+			return path.Join("/sys/fs/cgroup", name, "cpu.stat")
+		}
+	}
+	return ""
+}
+
+// starvationMeter follows one file of cumulative times.
+type starvationMeter struct {
+	path  string
+	parse func(io.Reader) (cpuTicks, error)
+
+	former  *cpuTicks // nil before the first sample
+	average cpuTicks
+	percent float64 // a decaying maximum of the stolen share
+}
+
+// addSample takes the reading that follows the former by stealSampleInterval.
+func (s *starvationMeter) addSample(current cpuTicks) {
+	if s.former != nil {
+		s.average.busy = updateAverage(s.average.busy, max(0, current.busy-s.former.busy), stealSampleInterval)
+		s.average.stolen = updateAverage(s.average.stolen, max(0, current.stolen-s.former.stolen), stealSampleInterval)
+	}
+	remembered := s.percent * math.Exp(-stealSampleInterval.Seconds()/starvationMemory.Seconds())
+	s.former, s.percent = &current, max(remembered, 100*s.average.stolen/(1+s.average.stolen+s.average.busy))
+}
+
+// readSample reports whether the system has the file.
+func (s *starvationMeter) readSample() (isRead bool) {
+	content, err := os.ReadFile(s.path)
+	if err != nil {
+		return false
+	}
+	current, err := s.parse(bytes.NewReader(content))
+	if err == nil {
+		s.addSample(current)
+	}
+	return err == nil
 }
 
 // watchStolenShare leaves stolenPercent at 0 on a system without /proc/stat.
 func (m *groupMachine) watchStolenShare() {
-	var average cpuTicks
-	for former, err := readCPUTicks(); err == nil && clock.SleepUntilTick(m.host.running, stealSampleInterval); {
-		if current, readError := readCPUTicks(); readError == nil {
-			average.busy = updateAverage(average.busy, max(0, current.busy-former.busy), stealSampleInterval)
-			average.stolen = updateAverage(average.stolen, max(0, current.stolen-former.stolen), stealSampleInterval)
-			former = current
-			m.stolenPercent.Store(int32(100 * average.stolen / (1 + average.stolen + average.busy)))
-		}
+	membership, _ := os.ReadFile("/proc/self/cgroup") // without it, quota reads nothing
+	hypervisor := starvationMeter{path: "/proc/stat", parse: parseCPUTicks}
+	quota := starvationMeter{path: findCgroupStatPath(string(membership)), parse: parseCgroupTicks}
+	for isSupported := hypervisor.readSample(); isSupported && clock.SleepUntilTick(m.host.running, stealSampleInterval); {
+		hypervisor.readSample()
+		quota.readSample()
+		m.stolenPercent.Store(int32(max(hypervisor.percent, quota.percent)))
 	}
 }

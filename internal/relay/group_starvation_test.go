@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/group/layout"
@@ -39,5 +40,37 @@ func TestCPUTicksAreParsed(t *testing.T) {
 	ticks, err := parseCPUTicks(strings.NewReader("cpu  100 20 30 9000 50 4 5 700 0 0\ncpu0 1 2 3 4 5 6 7 8 0 0\n"))
 	if expected := (cpuTicks{busy: 159, stolen: 700}); err != nil || ticks != expected {
 		t.Errorf("the ticks are %+v with the error %v, expected %+v", ticks, err, expected)
+	}
+}
+
+func TestThrottledTimeOfACgroupCountsAsStolen(t *testing.T) {
+	if path := findCgroupStatPath("1:cpu:/other\n0::/system.slice/hypermesh.service\n"); path != "/sys/fs/cgroup/system.slice/hypermesh.service/cpu.stat" {
+		t.Errorf("the path is %q, expected that of the unified hierarchy", path)
+	}
+	ticks, err := parseCgroupTicks(strings.NewReader("usage_usec 1000000\nuser_usec 600000\nnr_periods 10\nnr_throttled 9\nthrottled_usec 3000000\n"))
+	if expected := (cpuTicks{busy: 100, stolen: 300}); err != nil || ticks != expected {
+		t.Errorf("the ticks are %+v with the error %v, expected %+v", ticks, err, expected)
+	}
+}
+
+// Both machines lose three quarters of their CPU time while they lead, and none while they follow.
+func TestLeadershipRarelyAlternatesBetweenEquallyCappedMachines(t *testing.T) {
+	const maxHandoverCount = 10
+	var meters [2]starvationMeter
+	var totals [2]cpuTicks
+	leader, handoverCount := 0, 0
+	for range time.Hour / stealSampleInterval {
+		totals[leader].busy += 200
+		totals[leader].stolen += 600
+		totals[1-leader].busy += 100
+		for index := range meters {
+			meters[index].addSample(totals[index])
+		}
+		if isStarved(int32(meters[leader].percent), int32(meters[1-leader].percent)) {
+			leader, handoverCount = 1-leader, handoverCount+1
+		}
+	}
+	if handoverCount == 0 || handoverCount > maxHandoverCount {
+		t.Errorf("the leadership has moved %d times in an hour, expected 1 to %d", handoverCount, maxHandoverCount)
 	}
 }
