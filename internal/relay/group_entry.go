@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api"
@@ -77,13 +78,34 @@ func (m *groupMachine) hasJoinedWith(join client.GroupJoin) bool {
 		cmp.Or(join.Name, formatDefaultName(self.ID)) == self.Name && requested.Self.Address == self.Address && requested.Self.URL == self.URL
 }
 
+// awaitOwnRole returns once the machine knows from its group whether it is still part of it. Its own roster can be from before its removal.
+func (m *groupMachine) awaitOwnRole(ctx context.Context) error {
+	for timeout := time.After(api.RouteTimeout); ; {
+		changed := m.viewChanges.watch()
+		if roster := m.roster.GetStatus(); roster.Leader != 0 || m.mayJoinAgain(roster) {
+			return nil
+		}
+		select {
+		case <-changed:
+			continue
+		case <-timeout:
+		case <-ctx.Done():
+		}
+		return groupRoutes{m}.DescribeOutage(api.RosterIndex)
+	}
+}
+
 // JoinGroup can be repeated.
 func (a groupAdministration) JoinGroup(ctx context.Context, join client.GroupJoin) (client.GroupMembership, error) {
 	r := a.relay
 	r.entryMutex.Lock()
 	defer r.entryMutex.Unlock()
-	if m := r.machine; m != nil && !m.mayJoinAgain(m.roster.GetStatus()) && m.hasJoinedWith(join) {
-		return client.GroupMembership{RelayID: m.getRelayID().String(), Machine: m.settings.Self.Name, AdminToken: r.adminToken}, nil
+	if m := r.machine; m != nil {
+		if err := m.awaitOwnRole(ctx); err != nil {
+			return client.GroupMembership{}, err
+		} else if !m.mayJoinAgain(m.roster.GetStatus()) && m.hasJoinedWith(join) {
+			return client.GroupMembership{RelayID: m.getRelayID().String(), Machine: m.settings.Self.Name, AdminToken: r.adminToken}, nil
+		}
 	}
 	joined, err := r.prepareEntry(ctx, join.GroupMachineSettings, (*groupMachine).mayJoinAgain)
 	if err != nil {
