@@ -33,6 +33,8 @@ type Group interface {
 	FindRoute(shardIndex int) (Route, <-chan struct{})
 	// DescribeOutage returns why there is no route, as a *message.Refusal.
 	DescribeOutage(shardIndex int) error
+	// IsResuming reports whether a request that is read now may have waited through a pause of this machine.
+	IsResuming() bool
 	// GetLoopback returns a link to this machine.
 	GetLoopback() MachineLink
 	// FindMachine returns the link to the machine with that name, which is nil for this machine.

@@ -32,6 +32,7 @@ const (
 var (
 	errNotForwarded = message.RefuseTemporarily(message.CodeNotReady, "the other machine of the group is unreachable")
 	errSenderGone   = message.RefuseTemporarily(message.CodeNotReady, "the connection was closed or half-closed before the request was served")
+	errResuming     = message.RefuseTemporarily(message.CodeNotReady, "the request may have waited through a pause of this machine, and could undo a later one; repeat it")
 	errLeaderLost   = &message.Refusal{
 		Code: message.CodeUnavailable, RetryAfter: resumptionDelay,
 		Detail: "the machine that had the request has failed, and its outcome is unknown; repeat the same request",
@@ -58,7 +59,8 @@ func (r Route) serveRequest(w http.ResponseWriter, request *http.Request) error 
 }
 
 // followRoute forwards r if another machine leads the shard, and otherwise calls serve. It drops a write whose sender has given up,
-// as during a pause of this machine, because that may since have completed later writes at another.
+// because that may since have completed later writes at another machine. A proxy or a partition can hide that, so after a pause
+// it also refuses the methods that replace a value.
 func (h *Handler) followRoute(w http.ResponseWriter, r *http.Request, shardIndex int, serve func(Route) error) error {
 	if h.config.Group == nil {
 		return serve(Route{})
@@ -67,6 +69,8 @@ func (h *Handler) followRoute(w http.ResponseWriter, r *http.Request, shardIndex
 		switch {
 		case !isRead(r) && findConnection(r).isClosedByPeer():
 			return errSenderGone
+		case (r.Method == http.MethodPut || r.Method == http.MethodDelete) && h.config.Group.IsResuming():
+			return errResuming
 		case route.Leader == nil:
 			return serve(route)
 		}
@@ -126,7 +130,9 @@ func (h *Handler) forwardRequest(w http.ResponseWriter, r *http.Request, link Ma
 			request.Out.URL.Scheme, request.Out.URL.Host, request.Out.URL.RawQuery = "http", "group", r.URL.RawQuery
 			request.Out.Header.Set(hopCountHeader, strconv.Itoa(hopCount+1))
 			request.Out.Header.Set(acceptanceHeader, "true")
-			if hasProxyHeader(r) { // ReverseProxy removes most of them
+			if isHTTP10(r) {
+				request.Out.Header.Set("Via", viaHTTP10)
+			} else if hasProxyHeader(r) { // ReverseProxy removes most of them
 				request.Out.Header.Set("Via", cmp.Or(r.Header.Get("Via"), "1.1 proxy"))
 			}
 		},

@@ -80,7 +80,7 @@ paths:
         - {name: after, in: query, schema: {type: string}, description: A cursor. The default is the last one that this token acknowledged.}
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: Overrides after.}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}, description: Capped at 10000.}
-        - {name: wait, in: query, schema: {type: string, example: 10s}, description: How long to wait for a first event. Capped at 5m.}
+        - {name: wait, in: query, schema: {type: string, example: 10s}, description: How long to wait for a first event. Capped at 5m; over HTTP/1.0 at 45s.}
         - {$ref: '#/components/parameters/Types'}
       responses:
         '200':

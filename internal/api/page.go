@@ -16,7 +16,14 @@ const (
 	maxResponseBytes = 4 << 20
 	maxPageDuration  = 10 * time.Second
 	maxWait          = 5 * time.Minute
+	// With its default settings, nginx speaks HTTP/1.0 and gives 504 after 60 s without a response.
+	maxHTTP10Wait = 45 * time.Second
+	viaHTTP10     = "1.0 proxy" // marks such a request between a group's machines
 )
+
+func isHTTP10(r *http.Request) bool {
+	return !r.ProtoAtLeast(1, 1) || isForwarded(r) && r.Header.Get("Via") == viaHTTP10
+}
 
 func parseWait(text string) (time.Duration, error) {
 	wait, err := time.ParseDuration(cmp.Or(text, "0"))
@@ -47,6 +54,9 @@ func (h *Handler) writePage(w http.ResponseWriter, r *http.Request, account call
 	wait, waitError := parseWait(query.Get("wait"))
 	if err := cmp.Or(queryError, limitError, waitError); err != nil {
 		return err
+	}
+	if isHTTP10(r) {
+		wait = min(wait, maxHTTP10Wait)
 	}
 	extendDeadlines(w, wait+requestTimeout)
 	after = after.MakeAbsolute() // only a checkpoint has a relative cursor

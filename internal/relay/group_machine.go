@@ -54,7 +54,8 @@ type groupMachine struct {
 	changes           broadcast    // of what view is computed from
 	viewChanges       broadcast
 
-	admissionMutex commitMutex // held while a machine is added
+	pauses         pauseDetector // see watchHost
+	admissionMutex commitMutex   // held while a machine is added
 	formerCounters counterTotals
 }
 
@@ -167,9 +168,10 @@ func (m *groupMachine) open(front *api.Handler, createsGroup bool) (err error) {
 	return nil
 }
 
-// watchHost updates isHostCurrent. It also spares the operator the confirmation of a first start: the host's log has no account, so nothing can be lost.
+// watchHost updates isHostCurrent and pauses. It also spares the operator the confirmation of a first start: the host's log has no account, so nothing can be lost.
 func (m *groupMachine) watchHost() {
 	for isRecovered := false; clock.SleepUntilTick(m.host.running, termCheckInterval); {
+		m.pauses.recordTick(m.host.systemClock.readClock())
 		if m.isHostCurrent.Store(m.host.primary.isCurrent()); isRecovered {
 			continue
 		}

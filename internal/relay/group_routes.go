@@ -41,6 +41,8 @@ func (m groupRoutes) FindRoute(shardIndex int) (route api.Route, changed <-chan 
 	return api.Route{OutageDuration: m.host.systemClock.readClock().Sub(routedAt)}, changed
 }
 
+func (m groupRoutes) IsResuming() bool { return m.pauses.isResuming(m.host.systemClock.readClock()) }
+
 func (m groupRoutes) DescribeOutage(shardIndex int) error {
 	view := m.view.Load()
 	outage := m.explainRosterOutage(view).String() // only the operator's requests need the roster

@@ -5,5 +5,8 @@
 - **Cause.** Once the account has left, the answer is the status from before the commit, when a restart could still have undone the cancellation.
 - **Fix.** That status is used only after the commit, so it omits `retry_until`.
 - **Cost.** None.
-- **Not traced.** One of those runs also had a 503 at a group, "the relay's epoch lacks an account or key", outside any fault of that relay.
+- **Another finding.** One of those runs also had a 503 at a group, "the relay's epoch lacks an account or key", outside any fault of that relay. That record was lost, so a group was asked for an
+  unlisted handle about 100 times a second, in three runs with renames and faults. All four such refusals that began over 3 s after its own faults did so at an activation, and ended within 0.6 s.
+  In the two whose logs were read, one shard had activated 0.2 and 0.7 s after the first relay. A manifest's age omits its time in transit, which can explain that.
+  [The design](../../../docs/design/epochs.md#clocks) gives 503 while most peers are in a later epoch, so the answer is right. The checker still reports it.
 - **Test.** `meshtest.TestCancellationSucceedsIfItsAccountIsExportedDuringItsCommit/auto_retry`, which fails without the fix. No recorded run has repeated the case since.
