@@ -6,7 +6,7 @@
 - **Cause.** Each exception was added after the run that needed it.
 - **Fix.** All of them were removed, and the rules, requests and faults of the independent check were added. A late notice is excused only if its relay was down in the last 5 s before it was due, and only until 30 s after
   that outage. A wrong calendar no longer disables a rule: the record has the offset, which must explain the finding.
-- **Test.** `check_test.py` has 90 falsifications instead of 44. Those named "in elections" and the four of late notices have the circumstances that were excused.
+- **Test.** `check_test.py` has 94 falsifications instead of 44. Those named "in elections" and the four of late notices have the circumstances that were excused.
 
 ## What the runs then reported
 
@@ -18,8 +18,8 @@
 | A setting went back by eight confirmed writes | A paused leader had a forwarded write in its socket, for which the client had got `unavailable`. It passed that on to its successor 8 s later. | A violation, and [fixed](../api/abandoned-write-overwrites-later-ones.md) |
 | 403 for an account's new handle | A partition hid the epoch. | Excused if the relay has been cut off since that epoch |
 | A repeated key's 202 lacked `recipients` | `matchListRepetition` cannot recover them after a rename. | Excused if one of its handles has changed its owner |
-| 429 without a fault of the sender's relay | A replica's disk was nearly full, which lowers the owner's shares. The refusal blames the account's unacknowledged events. | Excused for 20 s after a full disk |
-| 503 within a batch, without a fault | The load script had paused for over 1 s on saturated cores, which ends a batch. | Excused if the batch has lasted that long |
+| 429 without a fault of the sender's relay | A replica's disk was nearly full, which lowers the owner's shares. The refusal blames the account's unacknowledged events. | Excused only if it names the storage, the full machine holds that relay's log, and the disk was full at most 3 s before. It had been any 429 within 20 s of any full disk. |
+| 503 within a batch, without a fault | The load script had paused for over 1 s on saturated cores, which ends a batch. | Excused only if the script has recorded such a pause before that line. It had been any batch that lasted that long. |
 | 403 for a current handle, once | A group's machine led a shard 2 s after a long pause, and still routed its clients' requests by the epoch from before it. | A violation |
 
 Letting the lead decay with each timer that runs in time was considered and not tried. It could undo [the ramp that keeps a starved relay's notices in time](../../notice-lead.md), and a late notice is worse than an early one.
