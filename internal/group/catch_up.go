@@ -19,6 +19,7 @@ type pacedAppends struct {
 	queue deque.Deque[*raftpb.Message]
 	// The entries after ackedIndex, up to sentIndex, are in flight. ackedIndex is 0 while the library probes the follower.
 	ackedIndex, sentIndex uint64
+	ackedAt               clock.Instant
 	creditBytes           int64 // that the last acknowledgement may still release
 }
 
@@ -54,7 +55,7 @@ func (m *Member) paceAppends(now clock.Instant, follower *peer, response *raftpb
 		if paced.creditBytes = 0; paced.queue.Len() > 0 && !m.mustCatchUpYield(now, follower.id) {
 			paced.creditBytes = 2 * m.countBytesBetween(paced.ackedIndex, response.GetIndex())
 		}
-		paced.ackedIndex = response.GetIndex()
+		paced.ackedIndex, paced.ackedAt = response.GetIndex(), now
 		m.releaseAppends(now, follower)
 	}
 }
@@ -78,8 +79,14 @@ func (m *Member) probeForLoss(now clock.Instant, follower *peer) {
 	}
 }
 
-// mustCatchUpYield is false if commits wait for a lagging follower itself.
+// mustCatchUpYield is false if commits wait for the lagging follower itself.
 func (m *Member) mustCatchUpYield(now clock.Instant, follower MemberID) bool {
-	return m.config.HasQueue != nil && m.config.HasQueue(follower) && !m.isDiskStalled(now) &&
-		m.active.isQuorum(func(id MemberID) bool { return id != follower && m.isResponsive(now, id) && m.isCaughtUp(id) })
+	isCommitting := func(id MemberID) bool {
+		if id == m.config.ID {
+			return !m.isDiskStalled(now)
+		}
+		other := &m.getPeer(id).paced
+		return id != follower && m.isCaughtUp(id) && (other.ackedIndex == m.storage.getLastIndex() || isRecent(now, other.ackedAt, leaderTimeout))
+	}
+	return m.config.HasQueue != nil && m.config.HasQueue(follower) && m.active.isQuorum(isCommitting)
 }

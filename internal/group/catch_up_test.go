@@ -139,3 +139,16 @@ func TestOneWriteCausesOneAcknowledgement(t *testing.T) {
 		t.Errorf("the follower has sent %d responses after %d writes, expected at most one for each", responseCount, syncCount)
 	}
 }
+
+// Other traffic keeps a queue on the link, and the follower that was ahead still answers heartbeats.
+func TestCatchUpDoesNotYieldWhileTheOtherFollowersDiskIsStalled(t *testing.T) {
+	const timeout = 3 * time.Second
+	w, leader, followers, _ := startLaggingFollower(t, 80*time.Millisecond, 100e6)
+	leader.member.config.HasQueue = func(MemberID) bool { return true }
+	w.runFor(300 * time.Millisecond)
+	followers[1].disk.Latency = time.Hour
+	w.runFor(100 * time.Millisecond)
+	if end := leader.log.End(); !w.runUntil(timeout, func() bool { return leader.log.Committed() > end }) {
+		w.failf("no record is committed within %v, expected the lagging follower to get the whole link", timeout)
+	}
+}
