@@ -97,14 +97,13 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.receiver.FlushAnswers(now)
 	e.sender.SendMessages(now)
 	e.keyring.StartBatches(now)
-	e.events.ExpireCommitWaits(now, e.sender.GetOvertakingLead())
+	e.events.ExpireCommitWaits(now)
 	e.events.WakeUps.RunDueChecks(now)
 	e.recordListings(now)
 	e.reserveDueSpace()
 	e.keeper.advanceTranscripts(now)
 	e.compactor.advanceCompaction(now)
 	e.Loader.StartJob()
-	e.sender.FinishAdvance()
 }
 
 // Deadline returns when Advance is next needed.
@@ -115,8 +114,7 @@ func (e *Engine) Deadline() clock.Instant {
 	if e.hasPackets() || e.receiver.HasAnswersToFlush() || e.keyring.CanStartBatch() || e.Loader.CanStartJob() || e.canRecordListings() {
 		return 0
 	}
-	commitDeadline := e.events.Commits.GetDeadline(e.sender.GetOvertakingLead())
-	return min(e.sender.Deadline(), e.receiver.GetDeadline(), commitDeadline, e.events.WakeUps.GetDeadline(), e.Parts.Deadline(), e.keeper.getDeadline(), e.compactor.getDeadline())
+	return min(e.sender.Deadline(), e.receiver.GetDeadline(), e.events.Commits.GetDeadline(), e.events.WakeUps.GetDeadline(), e.Parts.Deadline(), e.keeper.getDeadline(), e.compactor.getDeadline())
 }
 
 // Status is an operator's view of an Engine.

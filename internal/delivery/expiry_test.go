@@ -16,8 +16,7 @@ func (w *world) stallRelays(duration time.Duration) {
 	}
 }
 
-func TestStarvedRelayGivesNoticesWithTurnsToSpare(t *testing.T) {
-	const spareTurnCount = 3 // for the client's reads
+func TestStarvedRelayGivesANoticeInItsFirstStepAfterTheExpiry(t *testing.T) {
 	for _, turn := range []time.Duration{4 * time.Second, 16 * time.Second, 33 * time.Second} {
 		t.Run(turn.String(), func(t *testing.T) {
 			w, sender, recipient := newPair(t, nil)
@@ -28,7 +27,7 @@ func TestStarvedRelayGivesNoticesWithTurnsToSpare(t *testing.T) {
 				w.stallRelays(turn)
 			}
 			expectEqual(t, "event", sender.events[0].Type, message.EventFailed)
-			expectBetween(t, "time of the notice", w.now.Sub(start), 2*time.Minute, 5*time.Minute-spareTurnCount*turn)
+			expectBetween(t, "time of the notice", w.now.Sub(start), w.limits.GetLifetime(), min(5*time.Minute, w.limits.GetLifetime()+turn))
 		})
 	}
 }
@@ -56,8 +55,7 @@ func TestPauseOrPastStarvationShortensNoLifetime(t *testing.T) {
 	}
 }
 
-// This is an expected failure: a few short pauses raise the lead as starvation does, and it decays over minutes.
-func TestRepeatedPausesShortenALaterLifetime(t *testing.T) {
+func TestRepeatedPausesShortenNoLifetime(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	recipient.home.crash()
 	saved := sender.send(recipient, "a")
@@ -65,6 +63,6 @@ func TestRepeatedPausesShortenALaterLifetime(t *testing.T) {
 		w.runFor(3 * time.Second)
 		w.stallRelays(2 * time.Second)
 	}
-	w.runFor(205 * time.Second)
-	expectEqual(t, "state after 255 s", sender.getStatus(saved.ID).State, message.StateFailed)
+	w.runFor(214 * time.Second)
+	expectEqual(t, "state after 264 s", sender.getStatus(saved.ID).State, message.StatePending)
 }

@@ -247,8 +247,9 @@ func (n *Node) buildReplicator(config Config) (err error) {
 
 func (n *Node) buildDelivery(now clock.Instant, config Config, sender forward.Sender, shortcuts core.Shortcuts) {
 	var localLog delivery.LocalLog
-	if n.Replicator != nil {
-		localLog = n.Replicator.Log()
+	awaitReadBarrier := n.Replication.AwaitReadBarrier
+	if n.Replicator != nil { // a single relay gives its notices without a replica
+		localLog, awaitReadBarrier = n.Replicator.Log(), nil
 	}
 	n.Delivery = delivery.New(delivery.Dependencies{
 		Sender: sender, Shortcuts: shortcuts, Log: n.Log, LocalLog: localLog, Offload: config.Offload, Limits: config.Limits.Delivery,
@@ -259,6 +260,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config, sender forward.Se
 		HasCopiedBlocks:  config.ShardIndex > 0,
 		WakeDevice:       config.WakeDevice,
 		GetRecordVersion: config.GetRecordVersion,
+		AwaitReadBarrier: awaitReadBarrier,
 	})
 	n.initialAccounts = make([]identity.AccountID, 0, len(config.Accounts))
 	for _, account := range config.Accounts {

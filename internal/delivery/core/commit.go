@@ -23,6 +23,8 @@ type CommitQueues struct {
 	Completions     deque.Deque[Completion]
 	Publications    deque.Deque[Publication]
 	overdueAt       clock.Instant // no later than that of any publication
+	confirmedAt     clock.Instant // no other Engine had replaced this one by then; see ExpireCommitWaits
+	isConfirming    bool
 	hidden          []Publication // see PublishNext
 	unnotified      []*Account
 	changeEnds      map[ChangeSubject]store.Position // each is committed once Log.Committed reaches its value
@@ -75,13 +77,13 @@ func (q *CommitQueues) PostponeExpiry(expiresAt clock.Instant) {
 }
 
 // GetDeadline returns when EventLog.ExpireCommitWaits is next needed.
-func (q *CommitQueues) GetDeadline(overtakingLead time.Duration) clock.Instant {
+func (q *CommitQueues) GetDeadline() clock.Instant {
 	deadline := clock.Never
 	if q.Completions.Len() > 0 {
 		deadline = q.Completions.Front().ExpiresAt
 	}
-	if q.Publications.Len() > 0 && q.overdueAt != clock.Never {
-		deadline = min(deadline, q.overdueAt.Add(-overtakingLead))
+	if q.Publications.Len() > 0 && !q.isConfirming {
+		deadline = min(deadline, q.overdueAt)
 	}
 	return deadline
 }
@@ -168,16 +170,21 @@ func (q *CommitQueues) NotifyAccounts() {
 }
 
 // ExpireCommitWaits handles a log that has stopped committing. A provisional notice does not wait
-// for the local sync either, since the disk may be full; a restart that loses it issues it again.
-func (l *EventLog) ExpireCommitWaits(now clock.Instant, overtakingLead time.Duration) {
+// for the local sync either, since the disk may be full; a restart that loses it issues it again. In a
+// group it waits for a read barrier, because a successor may have revoked the token of an open stream.
+func (l *EventLog) ExpireCommitWaits(now clock.Instant) {
 	queues := &l.Commits
 	for queues.Completions.Len() > 0 && queues.Completions.Front().ExpiresAt <= now {
 		l.Counters.CommitTimeouts.Increment()
 		waiter := queues.Completions.PopFront()
 		waiter.finish(ErrCommitTimeout)
 	}
-	if cutoff := now.Add(overtakingLead); queues.overdueAt <= cutoff {
-		l.revealNotices(now, cutoff.Add(l.Limits.GetNoticeMargin()/4)) // the addition limits the rate of scans
+	if queues.confirmedAt < queues.overdueAt && queues.overdueAt <= now && !queues.isConfirming {
+		queues.isConfirming = true
+		l.confirmLeadership(now, func(error) { queues.confirmedAt, queues.isConfirming = now, false })
+	}
+	if queues.overdueAt <= queues.confirmedAt {
+		l.revealNotices(now, queues.confirmedAt.Add(l.Limits.GetNoticeMargin()/4)) // the addition limits the rate of scans
 	}
 	queues.NotifyAccounts()
 }

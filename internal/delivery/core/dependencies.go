@@ -40,6 +40,9 @@ type Dependencies struct {
 	WakeDevice func(message.WakeUp)
 	// GetRecordVersion returns the latest version that every machine which replays Log reads. It is nil if only this one does.
 	GetRecordVersion func() record.Version
+	// AwaitReadBarrier calls done with nil once a majority has confirmed that this Engine leads, and never if it does not.
+	// It is nil outside a group.
+	AwaitReadBarrier func(now clock.Instant, done func(error))
 	Limits           Limits
 }
 

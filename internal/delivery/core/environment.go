@@ -35,6 +35,7 @@ type Environment struct {
 	Buffers    Buffers
 
 	getRecordVersion func() record.Version
+	awaitReadBarrier func(now clock.Instant, done func(error))
 	err              error           // see EventLog.StopOnError
 	archiveBuffers   *archiveBuffers // nil until it is needed
 }
@@ -72,6 +73,15 @@ func (e *Environment) CanAppend(kind record.Kind) bool {
 	return e.getRecordVersion == nil || kind.GetVersion() <= e.getRecordVersion()
 }
 
+// confirmLeadership is Dependencies.AwaitReadBarrier, but calls done at once outside a group.
+func (e *Environment) confirmLeadership(now clock.Instant, done func(error)) {
+	if e.awaitReadBarrier == nil {
+		done(nil)
+		return
+	}
+	e.awaitReadBarrier(now, done)
+}
+
 // StepsPerAdvance bounds the timers, conversations and requests that one Advance handles, each to about
 // a millisecond. After a pause all of them are due, and must not keep the driver from its sockets.
 const StepsPerAdvance = 256
@@ -82,7 +92,7 @@ func NewEnvironment(dependencies Dependencies) *Environment {
 		Shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}), LocalLog: cmp.Or[LocalLog](dependencies.LocalLog, noLocalLog{}),
 		Log: dependencies.Log, Random: rand.New(dependencies.Random), Wall: dependencies.Wall,
 		Offload: dependencies.Offload, Loader: Loader{offload: dependencies.Offload}, Logger: dependencies.Logger, Limits: dependencies.Limits, Counters: registerCounters(dependencies.Counters),
-		Epochs: EpochSet{EpochStatus: dependencies.Epochs}, getRecordVersion: dependencies.GetRecordVersion,
+		Epochs: EpochSet{EpochStatus: dependencies.Epochs}, getRecordVersion: dependencies.GetRecordVersion, awaitReadBarrier: dependencies.AwaitReadBarrier,
 	}
 }
 

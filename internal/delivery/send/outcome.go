@@ -31,9 +31,19 @@ func (o *outbox) appendOutcome(now clock.Instant, c *conversation, resolved *out
 	c.outcomeEnd, resolved.outcomeEnd = position+1, position+1
 	if eventType != record.TypeSettled {
 		resolved.failureEnd = resolved.outcomeEnd
-		o.events.Commits.SetNoticeDeadline(max(now, resolved.expiresAt).Add(o.Limits.GetNoticeMargin() / 2))
+		o.events.Commits.SetNoticeDeadline(o.getOvertakingTime(now, resolved, eventType))
 	}
 	o.secondShares.updateCharge(resolved)
+}
+
+// getOvertakingTime returns when the outcome of resolved is shown even without its commit. If a failure is late, that is at
+// once, so a starved relay needs one step for it. A receipt gets time to commit, since it would be shown as a failure.
+func (o *outbox) getOvertakingTime(now clock.Instant, resolved *outgoing, eventType record.Type) clock.Instant {
+	start := resolved.expiresAt
+	if eventType == record.TypeDelivered {
+		start = max(now, start)
+	}
+	return start.Add(o.Limits.GetNoticeMargin() / 2)
 }
 
 // completeMessage records the delivery of the pending message at index.

@@ -60,10 +60,6 @@ func (s *scheduler) getDeadline() clock.Instant {
 	if s.ready.Len() > 0 {
 		return 0
 	}
-	return s.getTimerDeadline()
-}
-
-func (s *scheduler) getTimerDeadline() clock.Instant {
 	return min(s.timers.Deadline(), s.uncommitted.getDeadline(), s.expiries.getDeadline(), s.flow.Deadline())
 }
 

@@ -160,17 +160,9 @@ func (s *Sender) SendMessages(now clock.Instant) {
 	s.dispatcher.sendRequests(now, maxSteps)
 }
 
-// FinishAdvance ends an Advance of the engine. The next one measures its lag from the deadline at this time.
-func (s *Sender) FinishAdvance() { s.scheduler.expiries.dueAt = s.scheduler.getDeadline() }
-
 // Deadline returns when ExpireMessages and SendMessages are next needed.
 func (s *Sender) Deadline() clock.Instant {
 	return min(s.scheduler.getDeadline(), s.submitter.getDeadline(), s.returns.getDeadline())
-}
-
-// GetOvertakingLead returns how long before its deadline an uncommitted notice is shown.
-func (s *Sender) GetOvertakingLead() time.Duration {
-	return s.scheduler.expiries.getOvertakingLead(&s.Limits)
 }
 
 // HasMessagesInFlight reports whether a submission is queued, or a message for a reachable destination is pending.

@@ -14,7 +14,6 @@ import (
 
 // RestoreMessages gives all replayed messages their volatile state, also those of accounts that are not served.
 func (s *Sender) RestoreMessages(now clock.Instant) {
-	s.scheduler.expiries.advancedAt = now
 	for stored := range s.State.Messages {
 		s.outbox.restoreMessage(now, stored, s.State.GetMinAge(stored))
 	}
