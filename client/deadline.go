@@ -27,15 +27,34 @@ const (
 	// missingNoticeTimeout replaces silenceTimeout once a status shows that a failed event is due. It exceeds a
 	// stream's keepalive interval, and leaves time to reconnect within 5 minutes of the send.
 	missingNoticeTimeout = 17 * time.Second
+	// noticeTimeout is how long after its deadline a message waits for an event or a status. It exceeds
+	// missingNoticeTimeout, and ends within 5 minutes of the send.
+	noticeTimeout = 25 * time.Second
 )
 
 type trackedMessage struct {
 	pair
 	messageID, recipientID string    // the latter only for one of Message.Recipients
-	deadline               time.Time // on the local clock
 	relayDeadline          time.Time // as in Saved
-	hasAutoRetry           bool
-	hasFailed              bool // according to its status
+	// These are on the local clock. noticeAt is zero until deadline is seen to have passed, so a pause of this process
+	// leaves the relay all of noticeTimeout.
+	deadline, probeAt, noticeAt time.Time
+	hasAutoRetry                bool
+	failure                     *MessageStatus // nil unless its status has shown one
+}
+
+// buildNotice returns the failed event that stands in for the relay's.
+func (m *trackedMessage) buildNotice() Event {
+	notice := Event{
+		Type: EventFailed, Account: m.from, ID: m.messageID, To: m.to, ToID: m.recipientID,
+		Reason: ReasonRelayUnreachable, Delivery: DeliveryUnknown, Deadline: m.relayDeadline,
+	}
+	if m.failure != nil {
+		notice.Reason, notice.Delivery, notice.RetryUntil = m.failure.Reason, m.failure.Delivery, m.failure.RetryUntil
+	} else if m.hasAutoRetry {
+		notice.RetryUntil = notice.Deadline.Add(DefaultAutoRetryPeriod)
+	}
+	return notice
 }
 
 // deadlineTracker holds the saved messages whose outcome a Follower has not seen, by ID. A message with
@@ -63,7 +82,11 @@ func precedesSend(outcomeDeadline, sendDeadline time.Time) bool {
 func (a *Account) ConvertDeadline(saved Saved) time.Time { return a.client.convertDeadline(saved) }
 
 func (c *Client) convertDeadline(saved Saved) time.Time {
-	return time.Now().Add(min(time.Until(saved.Deadline)-time.Duration(c.clockOffset.Load()), maxOutcomeWait))
+	return time.Now().Add(min(c.getRemainingTime(saved), maxOutcomeWait))
+}
+
+func (c *Client) getRemainingTime(saved Saved) time.Duration {
+	return time.Until(saved.Deadline) - time.Duration(c.clockOffset.Load())
 }
 
 // submittedSend is what a failure notice needs from a request.
@@ -85,8 +108,8 @@ func (c *Client) trackMessage(send submittedSend, saved Saved) {
 			continue
 		}
 		tracked := trackedMessage{
-			pair: pair{account, cmp.Or(send.recipient, saved.To)}, messageID: saved.ID,
-			deadline: c.convertDeadline(saved), relayDeadline: saved.Deadline, hasAutoRetry: send.hasAutoRetry || saved.AutoRetry,
+			pair: pair{account, cmp.Or(send.recipient, saved.To)}, messageID: saved.ID, hasAutoRetry: send.hasAutoRetry || saved.AutoRetry,
+			relayDeadline: saved.Deadline, deadline: time.Now().Add(c.getRemainingTime(saved)), probeAt: c.convertDeadline(saved),
 		}
 		if len(saved.Recipients) == 0 {
 			follower.deadlines.addMessage(saved.ID, tracked)
@@ -150,79 +173,114 @@ func (t *deadlineTracker) resolveMessage(id string, outcomeDeadline time.Time) b
 	return wasPending
 }
 
-// postponeDeadline sets the local deadline of a message, if it is tracked.
-func (t *deadlineTracker) postponeDeadline(id string, deadline time.Time) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if tracked, isPending := t.pending[id]; isPending {
-		tracked.deadline = deadline
-		t.pending[id] = tracked
-	}
-}
-
-// awaitNotice gives the stream missingNoticeTimeout for the event of a failed message. It returns false if it has done so before.
-func (t *deadlineTracker) awaitNotice(id string) bool {
+// recordStatus takes a pending or failed status of a message, if that is tracked.
+func (t *deadlineTracker) recordStatus(id string, status MessageStatus) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	tracked, isPending := t.pending[id]
-	if !isPending || tracked.hasFailed {
-		return false
+	if !isPending {
+		return
 	}
-	tracked.hasFailed, tracked.deadline = true, time.Now().Add(missingNoticeTimeout)
+	if now := time.Now(); status.State == StatePending {
+		tracked.probeAt, tracked.noticeAt, tracked.failure = now.Add(pendingProbeInterval), time.Time{}, nil
+	} else {
+		tracked.probeAt, tracked.deadline, tracked.failure = now.Add(missingNoticeTimeout), now, &status
+	}
 	t.pending[id] = tracked
-	return true
 }
 
-// listOverdue returns a failure notice for each pending message whose deadline has passed.
-func (t *deadlineTracker) listOverdue(now time.Time) (notices []Event) {
+// listDueProbes returns the keys of the messages whose status is to be requested.
+func (t *deadlineTracker) listDueProbes(now time.Time) (keys []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, tracked := range t.pending {
-		if now.After(tracked.deadline) {
-			notice := Event{
-				Type: EventFailed, Account: tracked.from, ID: tracked.messageID, To: tracked.to, ToID: tracked.recipientID,
-				Reason: ReasonRelayUnreachable, Delivery: DeliveryUnknown, Deadline: tracked.relayDeadline,
-			}
-			if tracked.hasAutoRetry {
-				notice.RetryUntil = notice.Deadline.Add(DefaultAutoRetryPeriod)
-			}
-			notices = append(notices, notice)
+	for key, tracked := range t.pending {
+		if now.After(tracked.probeAt) {
+			keys = append(keys, key)
 		}
 	}
-	return notices
+	return keys
 }
 
-// reportOverdue raises the failures that the relay cannot. A relay that answers a status request
-// has the real outcome in the event stream, which is reopened if it stays silent.
-func (f *Follower) reportOverdue() {
-	isReachable := true
-	for _, notice := range f.deadlines.listOverdue(time.Now()) {
-		hasOutcome, key := false, formatDeliveryKey(notice.ID, notice.ToID)
-		if isReachable {
-			ctx, cancel := context.WithTimeout(f.running, statusProbeTimeout)
-			name, _ := f.getCurrentName(notice.Account)
-			status, err := f.opener.client.Account(name, f.tokens[notice.Account]).GetMessageStatus(ctx, notice.ID)
-			cancel()
-			if notice.ToID != "" {
-				status = status.selectRecipient(notice.ToID)
-			}
-			if err == nil && status.State == StatePending {
-				f.deadlines.postponeDeadline(key, time.Now().Add(pendingProbeInterval))
-				continue
-			}
-			if err == nil && status.State == StateFailed {
-				f.abortSilentStreams()
-				if f.deadlines.awaitNotice(key) {
-					continue
-				}
-			}
-			hasOutcome = err == nil || hasCode(err, CodeNotFound)
-			isReachable = hasOutcome || isPermanent(err) // a refusal of one account says nothing about the others
-		}
-		if f.deadlines.resolveMessage(key, notice.Deadline) && !hasOutcome && offerValue(f.running, nil, f.events, notice) != nil {
-			return
+// listDueNotices returns the keys of the messages whose noticeTimeout has ended, and starts that of those whose deadline has passed.
+func (t *deadlineTracker) listDueNotices(now time.Time) (keys []string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for key, tracked := range t.pending {
+		if !tracked.noticeAt.IsZero() && !now.Before(tracked.noticeAt) {
+			keys = append(keys, key)
+		} else if tracked.noticeAt.IsZero() && now.After(tracked.deadline) {
+			tracked.noticeAt = now.Add(noticeTimeout)
+			t.pending[key] = tracked
 		}
 	}
+	return keys
+}
+
+func (t *deadlineTracker) findMessage(key string) (tracked trackedMessage, isPending bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	tracked, isPending = t.pending[key]
+	return tracked, isPending
+}
+
+// watchDeadlines raises the notices that neither a stream nor a status has made unnecessary. It waits for no request, so
+// they are in time however slowly the relay answers, and however often a group's leader changes.
+func (f *Follower) watchDeadlines() {
+	for ticks := time.Tick(maintenanceInterval); ; {
+		select {
+		case <-f.running.Done():
+			return
+		case <-ticks:
+		}
+		for _, key := range f.deadlines.listDueNotices(time.Now()) {
+			if tracked, isPending := f.deadlines.findMessage(key); isPending && !tracked.noticeAt.IsZero() {
+				f.raiseNotice(key, &tracked)
+			}
+		}
+	}
+}
+
+func (f *Follower) raiseNotice(key string, tracked *trackedMessage) {
+	if f.deadlines.resolveMessage(key, tracked.relayDeadline) {
+		_ = offerValue(f.running, nil, f.events, tracked.buildNotice()) // it fails only once the Follower has stopped
+	}
+}
+
+// probeOverdue requests the status of each message whose deadline has passed, and raises its notice at once if the relay is
+// unreachable. A relay that answers has the real outcome in the event stream, which is reopened if it stays silent.
+func (f *Follower) probeOverdue() {
+	isReachable := true
+	for _, key := range f.deadlines.listDueProbes(time.Now()) {
+		tracked, isPending := f.deadlines.findMessage(key)
+		if !isPending || !time.Now().After(tracked.probeAt) || f.running.Err() != nil {
+			continue
+		} else if !isReachable {
+			f.raiseNotice(key, &tracked)
+			continue
+		}
+		switch status, err := f.requestStatus(&tracked); {
+		case err == nil && status.State != StateDelivered:
+			if f.deadlines.recordStatus(key, status); status.State == StateFailed {
+				f.abortSilentStreams()
+			}
+		case err == nil || hasCode(err, CodeNotFound):
+			f.deadlines.resolveMessage(key, tracked.relayDeadline)
+		default:
+			isReachable = isPermanent(err) // a refusal of one account says nothing about the others
+			f.raiseNotice(key, &tracked)
+		}
+	}
+}
+
+func (f *Follower) requestStatus(tracked *trackedMessage) (MessageStatus, error) {
+	ctx, cancel := context.WithTimeout(f.running, statusProbeTimeout)
+	defer cancel()
+	name, _ := f.getCurrentName(tracked.from)
+	status, err := f.opener.client.Account(name, f.tokens[tracked.from]).GetMessageStatus(ctx, tracked.messageID)
+	if tracked.recipientID != "" {
+		status = status.selectRecipient(tracked.recipientID)
+	}
+	return status, err
 }
 
 func (f *Follower) abortSilentStreams() {

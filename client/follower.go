@@ -98,6 +98,7 @@ func (a *Account) Follow(options FollowOptions) *Follower {
 	if f.acceptsType(EventFailed) {
 		f.deadlines = newDeadlineTracker()
 		a.client.followers.Store(f, nil)
+		f.background.Go(f.watchDeadlines)
 	}
 	for _, positions := range groups {
 		f.background.Go(func() { f.streamEvents(positions) })
@@ -135,8 +136,9 @@ func (f *Follower) acceptsType(eventType EventType) bool {
 // Next waits for an event. Besides the requested types it returns:
 //   - EventCheckpoint, to be acknowledged like any other event;
 //   - EventError, when one account cannot be followed any longer;
-//   - EventFailed with ReasonRelayUnreachable and no cursor, for a message that this Client sent
-//     while the Follower was open, if its deadline passes while the relay is down.
+//   - EventFailed without a cursor, for a message that this Client sent while the Follower was open, if
+//     the relay is down at its deadline, or its event is still missing 25 s later. It has
+//     ReasonRelayUnreachable unless the message's status has shown the failure.
 //
 // If an exported account has pending sends, its error follows their failure notices, or the import.
 // OnRetry gets it at once.
@@ -321,7 +323,7 @@ func (f *Follower) runMaintenance() {
 		case <-f.flushDue:
 		case <-ticks:
 			if f.deadlines != nil {
-				f.reportOverdue()
+				f.probeOverdue()
 			}
 		}
 		// What may succeed later stays in f.processed. A failure of one account also ends its subscription.

@@ -45,8 +45,10 @@ export class Account {
   }
 
   /** Sends a failed message again under the same ID. Each recipient still sees it once. */
-  retry(id: string): Promise<Saved> {
-    return this.postRequest(`/messages/${encodeURIComponent(id)}/retry`);
+  async retry(id: string): Promise<Saved> {
+    const saved = await this.postRequest<Saved>(`/messages/${encodeURIComponent(id)}/retry`);
+    this.events.deadlines.trackMessage(saved);
+    return saved;
   }
 
   /** Stops the attempts of a message, which may still have arrived. */

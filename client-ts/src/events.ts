@@ -1,4 +1,5 @@
 import type { Account } from "./account.js";
+import { DeadlineTracker } from "./deadlines.js";
 import { captureError, isTemporary, type Outcome, type RelayError } from "./errors.js";
 import { sleep } from "./timers.js";
 import type { EventPage, MailboxEvent } from "./types.js";
@@ -20,6 +21,11 @@ export interface FollowOptions {
   after?: string;
   /** How long one request waits for an event. The default is 30, or 5 with a group. A browser has six HTTP/1.1 connections to a relay for all its tabs. */
   waitSeconds?: number;
+  /**
+   * By default, handleEvents gets a failed event for each message that the account saves while follow runs, and whose outcome is still missing 20 s after
+   * its deadline. It has the previous event's cursor, and the reason "relay_unreachable" unless the message's status shows the failure. The relay's own outcome follows.
+   */
+  reportsMissedDeadlines?: boolean;
   /** Makes follow return. */
   signal?: AbortSignal;
 }
@@ -31,6 +37,8 @@ const mayBeFull = (page: EventPage, durationMillis: number) => page.events.lengt
 export class EventFeed {
   /** The relay's time at the last page of events, if more may follow it. */
   backlogTime: number | undefined;
+  /** Gets the account's confirmed sends. */
+  readonly deadlines: DeadlineTracker;
   readonly #account: Account;
   #position = { cursor: "" }; // replaced whenever an open read becomes outdated
   #hasNewestEvents = false;
@@ -41,17 +49,28 @@ export class EventFeed {
 
   constructor(account: Account) {
     this.#account = account;
+    this.deadlines = new DeadlineTracker(account);
   }
 
   /** Reads until signal is aborted, across reconnections and failovers. It rejects on a permanent error. One call may run at a time. */
-  async follow({ handleEvents, handleConnection, handleGap, after, waitSeconds, signal }: FollowOptions): Promise<void> {
+  async follow(options: FollowOptions): Promise<void> {
+    this.deadlines.setRunning(options.reportsMissedDeadlines ?? true);
+    try {
+      await this.#readPages(options);
+    } finally {
+      this.deadlines.setRunning(false);
+    }
+  }
+
+  async #readPages({ handleEvents, handleConnection, handleGap, after, waitSeconds, signal }: FollowOptions): Promise<void> {
     this.#startAfter(after ?? "");
     for (let isConnected = false, isAwaited = false, failureCount = 0; !signal?.aborted; ) {
       const position = this.#position, startedAt = performance.now(), readNumber = ++this.#startedReadCount;
       const controller = new AbortController(), isLongPoll: boolean = isConnected && !isAwaited;
       this.#longPoll = isLongPoll ? controller : undefined;
       const pollSeconds: number = isLongPoll ? waitSeconds ?? (this.#account.relay.isGroup ? defaultGroupWaitSeconds : defaultWaitSeconds) : 0;
-      const [page, error]: Outcome<EventPage> = await captureError(this.#readPage(position.cursor, pollSeconds, failureCount, controller, signal));
+      const reading = captureError(this.#readPage(position.cursor, pollSeconds, failureCount, controller, signal));
+      const [page, error]: Outcome<EventPage> = await this.#reportNoticesUntil(reading, controller, handleEvents);
       isConnected = !error;
       this.#longPoll = undefined;
       if (signal?.aborted || position !== this.#position || (error && controller.signal.reason === awaitedReason)) continue;
@@ -63,6 +82,7 @@ export class EventFeed {
         this.backlogTime = this.#hasNewestEvents ? undefined : this.#account.relay.getTime();
         try {
           handleConnection?.(null);
+          this.deadlines.recordOutcomes(page.events);
           await handleEvents(page.events);
         } catch (cause) {
           this.#startAfter(cursor);
@@ -110,7 +130,23 @@ export class EventFeed {
     const page = await this.#account.getResource<EventPage>(formatReadPath(cursor, 0));
     if (position !== this.#position || position.cursor !== cursor) return null;
     this.#position = { cursor: page.cursor };
+    this.deadlines.recordOutcomes(page.events);
     return page.events;
+  }
+
+  /** Passes the notices that become due to handleEvents, so that they wait for no read, and interrupt none. */
+  async #reportNoticesUntil(reading: Promise<Outcome<EventPage>>, controller: AbortController, handleEvents: FollowOptions["handleEvents"]): Promise<Outcome<EventPage>> {
+    for (let result; !result; result = await Promise.race([reading, this.deadlines.waitForNotices()])) {
+      const notices = this.deadlines.listNotices(this.#position.cursor);
+      try {
+        if (notices.length > 0) await handleEvents(notices);
+      } catch (cause) {
+        controller.abort();
+        throw cause;
+      }
+      this.deadlines.recordOutcomes(notices);
+    }
+    return reading;
   }
 
   #startAfter(cursor: string): void {

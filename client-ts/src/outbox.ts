@@ -250,6 +250,7 @@ export class Outbox {
       else if (entry.hasUncheckedKey && unsavedKeyCodes.includes(error.code ?? "")) Object.assign(entry, { mayBeSent: false, hasUncheckedKey: false });
       return entry.id ? 0 : this.#recordError(entry, error);
     }
+    this.#account.events.deadlines.trackMessage(saved, entry.message.auto_retry);
     this.#confirmEntry(entry, saved.id);
     this.#options.handleConfirmation?.(entry, saved);
     return 0;

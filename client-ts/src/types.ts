@@ -31,9 +31,11 @@ export interface Recipients {
 /** The relay's confirmation of a send. By `deadline` the message has a `delivered` or a `failed` event. */
 export interface Saved extends Recipients {
   id: string;
+  to?: string;
   to_id?: string;
   epoch: number;
   deadline: string;
+  auto_retry?: boolean;
 }
 
 export type Delivery = "no" | "unknown" | "yes";

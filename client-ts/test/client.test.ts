@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createHash } from "node:crypto";
-import { Account, Outbox, Relay, RelayError, type OutboxEntry, SendError } from "../src/index.js";
-import { bobID, FakeGroup, refuse, useVirtualTime } from "./fake_group.js";
+import { Account, Outbox, Relay, RelayError, type MailboxEvent, type OutboxEntry, SendError } from "../src/index.js";
+import { bobID, FakeGroup, refuse, respond, useVirtualTime } from "./fake_group.js";
 
 const listBodies = (group: FakeGroup) => group.saved.map(({ body }) => body);
 const getDelivery = (send: Promise<unknown>) => send.then(() => "saved", (error: unknown) => (error instanceof SendError ? error.delivery : error));
@@ -221,4 +221,56 @@ await test("a move is followed only to the named relay, over TLS, and once it se
   isImported = true;
   assert.equal((await account.followMove(moved)).relay.url, "https://new");
   assert.deepEqual([...hostsWithToken], ["new"]);
+});
+
+const respondAfter = (millis: number, response: () => Response) => new Promise<Response>((resolve) => setTimeout(() => { resolve(response()); }, millis));
+const isStatusPath = (path: string) => path.includes("/messages/");
+const answerStatus = (millis: number, status: object) => (path: string) => (isStatusPath(path) ? respondAfter(millis, () => respond(200, status)) : new Promise<never>(() => undefined));
+const messageCount = 10;
+
+// Each case has the answer to every request after the sends, and the reasons of the expected notices.
+const outages: Record<string, [FakeGroup["interceptRequest"], string[]]> = {
+  "has no leader": [() => respondAfter(5000, () => refuse(503, "not_ready")), Array<string>(messageCount).fill("relay_unreachable")],
+  "is silent": [() => new Promise(() => undefined), Array<string>(messageCount).fill("relay_unreachable")],
+  "serves no event, and slowly a failed status": [answerStatus(3000, { state: "failed", reason: "no_route", delivery: "no" }), ["no_route", ...Array<string>(messageCount - 1).fill("relay_unreachable")]],
+  "serves no event, but a delivered status": [answerStatus(0, { state: "delivered" }), []],
+  "serves no event, but a pending status": [answerStatus(0, { state: "pending" }), []],
+};
+
+for (const [outage, [interceptRequest, expectedReasons]] of Object.entries(outages)) {
+  await test(`follow gives the due notices within 5 minutes while the relay ${outage}`, async (context) => {
+    const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token"), stopping = new AbortController();
+    const events: MailboxEvent[] = [], listNotices = () => events.filter((event) => event.type === "failed");
+    const following = account.events.follow({ signal: stopping.signal, handleEvents: (page) => { events.push(...page); } });
+    const sends = Promise.all(Array.from({ length: messageCount }, () => account.send({ to: bobID, body: "text" })));
+    await runFor(10);
+    group.interceptRequest = interceptRequest;
+    await runFor(259);
+    assert.deepEqual(listNotices(), []);
+    await runFor(30);
+    assert.deepEqual(listNotices().map(({ reason }) => reason), expectedReasons);
+    assert.deepEqual(listNotices().map(({ id }) => id), (await sends).slice(0, expectedReasons.length).map(({ id }) => id));
+    await runFor(60);
+    assert.deepEqual(listNotices().map(({ cursor }) => cursor), expectedReasons.map(() => String(messageCount)));
+    stopping.abort();
+    await following;
+  });
+}
+
+await test("follow adds no notice to an outcome that precedes its confirmation, but does to one that precedes a retry", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token"), stopping = new AbortController();
+  const formatDeadline = (seconds: number) => new Date(1000 * seconds).toISOString(), reasons: string[] = [];
+  const pages = [["first", "retried"].map((id) => ({ type: "failed", id, to_id: bobID, reason: `timeout of ${id}`, deadline: formatDeadline(270) }))];
+  group.interceptRequest = (path) => respondAfter(path.endsWith("/events") ? 500 : 2000, () => {
+    if (path.endsWith("/messages")) return respond(202, { id: "first", to_id: bobID, deadline: formatDeadline(270) });
+    if (path.endsWith("/retry")) return respond(202, { id: "retried", to_id: bobID, deadline: formatDeadline(271) });
+    return pages.length > 0 && path.endsWith("/events") ? respond(200, { events: pages.pop(), cursor: "2" }) : refuse(503, "not_ready");
+  });
+  const following = account.events.follow({ signal: stopping.signal, handleEvents: (page) => { for (const event of page) if (event.type === "failed") reasons.push(`${event.id}: ${event.reason}`); } });
+  const requests = Promise.all([account.send({ to: bobID, body: "text" }), account.retry("retried")]);
+  await runFor(300);
+  await requests;
+  assert.deepEqual(reasons, ["first: timeout of first", "retried: timeout of retried", "retried: relay_unreachable"]);
+  stopping.abort();
+  await following;
 });

@@ -5,7 +5,7 @@ export const bobID = "b".repeat(32);
 
 export type MachineState = "serving" | "killed" | "frozen" | "leaderless" | "other relay";
 
-const respond = (status: number, body: unknown) => Response.json(body, { status, headers: { "Hypermesh-Group": "true" } });
+export const respond = (status: number, body: unknown) => Response.json(body, { status, headers: { "Hypermesh-Group": "true" } });
 export const refuse = (status: number, code: string) => respond(status, { error: { status, code, message: code } });
 
 /** A group of three machines behind a fetch function. It saves each idempotency key once, and shows each saved message as an event. */
@@ -20,6 +20,9 @@ export class FakeGroup {
   /** May replace the outcome of a send. save stores its message, and returns the usual response. */
   interceptSend = (_message: Message, save: () => Response): Response => save();
 
+  /** May answer a request in place of a machine, whatever its state. */
+  interceptRequest: (path: string) => Promise<Response> | undefined = () => undefined;
+
   connect(options: RelayOptions = {}): Relay {
     return new Relay("https://a", { ...options, fetch: (url, request) => this.#handleRequest(new URL(url), request) });
   }
@@ -27,8 +30,10 @@ export class FakeGroup {
   async #handleRequest({ host, pathname, searchParams }: URL, request: RequestInit): Promise<Response> {
     const state = this.states.get(this.selectMachine(host)) ?? "serving";
     this.requestedPaths.push(pathname);
+    const intercepted = this.interceptRequest(pathname);
     const waitForAbort = () => new Promise<never>((_, reject) => request.signal?.addEventListener("abort", () => { reject(new Error("aborted")); }));
     if (new Headers(request.headers).has("Authorization")) this.hostsWithToken.add(host);
+    if (intercepted) return Promise.race([intercepted, waitForAbort()]);
     if (state === "killed") throw new TypeError("fetch failed");
     if (state === "frozen" || (state === "leaderless" && pathname !== "/v1/home")) return waitForAbort();
     if (pathname === "/v1/home") return respond(200, { relay_id: state === "other relay" ? "other" : "group", urls: this.urls, leader_url: state === "leaderless" ? undefined : "https://c" });
@@ -49,7 +54,7 @@ export class FakeGroup {
 
   #saveMessage(message: Message): Response {
     if (!this.saved.some((earlier) => earlier.idempotency_key === message.idempotency_key)) this.saved.push(message);
-    return respond(202, { id: message.idempotency_key });
+    return respond(202, { id: message.idempotency_key, to_id: bobID, deadline: new Date(Date.now() + 270000).toISOString() });
   }
 }
 

@@ -35,6 +35,7 @@ async function followAccount(account) {
   try {
     await account.events.follow({
       waitSeconds: 2, // a browser has six HTTP/1.1 connections to a relay for all its tabs
+      reportsMissedDeadlines: false, // Outcomes does, also for the messages of other tabs and devices
       handleEvents: (events) => conversations?.handleEvents(events),
       handleGap: () => conversations?.handleGap(),
       handleConnection: (error) => {

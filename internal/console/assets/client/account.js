@@ -44,8 +44,10 @@ export class Account {
         return this.getResource(`/messages/${encodeURIComponent(id)}`);
     }
     /** Sends a failed message again under the same ID. Each recipient still sees it once. */
-    retry(id) {
-        return this.postRequest(`/messages/${encodeURIComponent(id)}/retry`);
+    async retry(id) {
+        const saved = await this.postRequest(`/messages/${encodeURIComponent(id)}/retry`);
+        this.events.deadlines.trackMessage(saved);
+        return saved;
     }
     /** Stops the attempts of a message, which may still have arrived. */
     cancel(id) {

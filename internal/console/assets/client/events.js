@@ -1,3 +1,4 @@
+import { DeadlineTracker } from "./deadlines.js";
 import { captureError, isTemporary } from "./errors.js";
 import { sleep } from "./timers.js";
 const reconnectDelayMillis = 1000;
@@ -11,6 +12,8 @@ const mayBeFull = (page, durationMillis) => page.events.length >= 1000 || JSON.s
 export class EventFeed {
     /** The relay's time at the last page of events, if more may follow it. */
     backlogTime;
+    /** Gets the account's confirmed sends. */
+    deadlines;
     #account;
     #position = { cursor: "" }; // replaced whenever an open read becomes outdated
     #hasNewestEvents = false;
@@ -20,16 +23,27 @@ export class EventFeed {
     #readWaiters = []; // each gets the result of the next read of follow
     constructor(account) {
         this.#account = account;
+        this.deadlines = new DeadlineTracker(account);
     }
     /** Reads until signal is aborted, across reconnections and failovers. It rejects on a permanent error. One call may run at a time. */
-    async follow({ handleEvents, handleConnection, handleGap, after, waitSeconds, signal }) {
+    async follow(options) {
+        this.deadlines.setRunning(options.reportsMissedDeadlines ?? true);
+        try {
+            await this.#readPages(options);
+        }
+        finally {
+            this.deadlines.setRunning(false);
+        }
+    }
+    async #readPages({ handleEvents, handleConnection, handleGap, after, waitSeconds, signal }) {
         this.#startAfter(after ?? "");
         for (let isConnected = false, isAwaited = false, failureCount = 0; !signal?.aborted;) {
             const position = this.#position, startedAt = performance.now(), readNumber = ++this.#startedReadCount;
             const controller = new AbortController(), isLongPoll = isConnected && !isAwaited;
             this.#longPoll = isLongPoll ? controller : undefined;
             const pollSeconds = isLongPoll ? waitSeconds ?? (this.#account.relay.isGroup ? defaultGroupWaitSeconds : defaultWaitSeconds) : 0;
-            const [page, error] = await captureError(this.#readPage(position.cursor, pollSeconds, failureCount, controller, signal));
+            const reading = captureError(this.#readPage(position.cursor, pollSeconds, failureCount, controller, signal));
+            const [page, error] = await this.#reportNoticesUntil(reading, controller, handleEvents);
             isConnected = !error;
             this.#longPoll = undefined;
             if (signal?.aborted || position !== this.#position || (error && controller.signal.reason === awaitedReason))
@@ -42,6 +56,7 @@ export class EventFeed {
                 this.backlogTime = this.#hasNewestEvents ? undefined : this.#account.relay.getTime();
                 try {
                     handleConnection?.(null);
+                    this.deadlines.recordOutcomes(page.events);
                     await handleEvents(page.events);
                 }
                 catch (cause) {
@@ -91,7 +106,24 @@ export class EventFeed {
         if (position !== this.#position || position.cursor !== cursor)
             return null;
         this.#position = { cursor: page.cursor };
+        this.deadlines.recordOutcomes(page.events);
         return page.events;
+    }
+    /** Passes the notices that become due to handleEvents, so that they wait for no read, and interrupt none. */
+    async #reportNoticesUntil(reading, controller, handleEvents) {
+        for (let result; !result; result = await Promise.race([reading, this.deadlines.waitForNotices()])) {
+            const notices = this.deadlines.listNotices(this.#position.cursor);
+            try {
+                if (notices.length > 0)
+                    await handleEvents(notices);
+            }
+            catch (cause) {
+                controller.abort();
+                throw cause;
+            }
+            this.deadlines.recordOutcomes(notices);
+        }
+        return reading;
     }
     #startAfter(cursor) {
         this.#position = { cursor };

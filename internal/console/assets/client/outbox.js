@@ -210,6 +210,7 @@ export class Outbox {
                 Object.assign(entry, { mayBeSent: false, hasUncheckedKey: false });
             return entry.id ? 0 : this.#recordError(entry, error);
         }
+        this.#account.events.deadlines.trackMessage(saved, entry.message.auto_retry);
         this.#confirmEntry(entry, saved.id);
         this.#options.handleConfirmation?.(entry, saved);
         return 0;

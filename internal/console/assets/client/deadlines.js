@@ -1,0 +1,122 @@
+import { captureError } from "./errors.js";
+const checkIntervalMillis = 1000;
+// With the two checks that they need, these end within the 30 s between the default deadline and 5 minutes.
+const eventTimeoutMillis = 20000;
+const statusTimeoutMillis = 5000;
+const defaultAutoRetryPeriodMillis = 7 * 24 * 3600 * 1000;
+const maxRecentOutcomes = 4096;
+/** Makes a failed event for each saved message whose outcome is not read in time. Only the local clock decides when. */
+export class DeadlineTracker {
+    #account;
+    #deliveries = new Map(); // by the IDs of the message and the recipient
+    #dueDeliveries = new Set(); // a subset
+    #recentOutcomes = new Map(); // their deadlines, because an outcome can precede the response to its send
+    #isRunning = false;
+    #timer;
+    #wakeReader;
+    constructor(account) {
+        this.#account = account;
+    }
+    /** While it is not running, it tracks no further message and has no timer. */
+    setRunning(isRunning) {
+        this.#isRunning = isRunning;
+        this.#scheduleCheck();
+    }
+    trackMessage(saved, requestsAutoRetry = false) {
+        if (!this.#isRunning)
+            return;
+        const { id, deadline } = saved, relayDeadline = Date.parse(deadline);
+        for (const [index, to_id] of (saved.recipient_ids ?? [saved.to_id ?? ""]).entries()) {
+            if ((this.#recentOutcomes.get(id + to_id) ?? -Infinity) >= relayDeadline)
+                continue;
+            const to = saved.recipients?.[index] ?? saved.to ?? to_id;
+            const notice = { type: "failed", account: this.#account.name, id, to, to_id, deadline, reason: "relay_unreachable", delivery: "unknown" };
+            if (requestsAutoRetry || saved.auto_retry)
+                notice.retry_until = new Date(relayDeadline + defaultAutoRetryPeriodMillis).toISOString();
+            this.#deleteDelivery(id + to_id);
+            this.#deliveries.set(id + to_id, { notice, deadline: Date.now() + relayDeadline - this.#account.relay.getTime() });
+        }
+        this.#scheduleCheck();
+    }
+    recordOutcomes(events) {
+        for (const event of events) {
+            if (event.type !== "delivered" && event.type !== "failed")
+                continue;
+            const key = event.id + event.to_id, tracked = this.#deliveries.get(key);
+            if (tracked && Date.parse(event.deadline) < Date.parse(tracked.notice.deadline))
+                continue; // of the send before a retry
+            this.#deleteDelivery(key);
+            this.#recentOutcomes.set(key, Date.parse(event.deadline));
+            for (const oldest of this.#recentOutcomes.keys()) {
+                if (this.#recentOutcomes.size <= maxRecentOutcomes)
+                    break;
+                this.#recentOutcomes.delete(oldest);
+            }
+        }
+    }
+    /** Returns the notices that are due. They stay so until they are passed to recordOutcomes. */
+    listNotices(cursor) {
+        return [...this.#dueDeliveries].map(({ notice }) => ({ ...notice, cursor }));
+    }
+    /** Resolves once a notice is due, unless it is called again before. */
+    waitForNotices() {
+        return new Promise((resolve) => {
+            this.#wakeReader = () => { resolve(undefined); };
+            if (this.#dueDeliveries.size > 0)
+                this.#wakeReader();
+        });
+    }
+    #deleteDelivery(key) {
+        const tracked = this.#deliveries.get(key);
+        if (tracked)
+            this.#dueDeliveries.delete(tracked);
+        this.#deliveries.delete(key);
+    }
+    #scheduleCheck() {
+        if (this.#isRunning && this.#deliveries.size > 0) {
+            this.#timer ??= setTimeout(() => { this.#checkDeadlines(); }, checkIntervalMillis);
+            return;
+        }
+        clearTimeout(this.#timer);
+        this.#timer = undefined;
+    }
+    #checkDeadlines() {
+        const now = Date.now(), overdue = [];
+        for (const tracked of this.#deliveries.values()) {
+            if (now > tracked.deadline)
+                tracked.probeAt ??= now + eventTimeoutMillis;
+            if (now < (tracked.probeAt ?? Infinity))
+                continue;
+            tracked.probeAt = Infinity;
+            overdue.push(tracked);
+        }
+        this.#timer = undefined;
+        this.#scheduleCheck();
+        void this.#probeDeliveries(overdue);
+    }
+    /** All requests share one timeout. A delivery without a status by then has an unknown outcome. */
+    async #probeDeliveries(overdue) {
+        const { relay, path, token } = this.#account, endsAt = Date.now() + statusTimeoutMillis;
+        for (const tracked of overdue) {
+            const { notice } = tracked, key = notice.id + notice.to_id, timeoutMillis = endsAt - Date.now();
+            if (this.#deliveries.get(key) !== tracked)
+                continue;
+            const [whole, error] = timeoutMillis > 0 ? await captureError(relay.call("GET", `${path}/messages/${notice.id}`, token, undefined, { timeoutMillis, isIdempotent: false })) : [];
+            const status = whole?.recipient_count ? whole.undelivered?.find(({ to_id }) => to_id === notice.to_id) ?? { state: "delivered" } : whole;
+            if (this.#deliveries.get(key) !== tracked)
+                continue;
+            if (status?.state === "pending") {
+                tracked.probeAt = undefined;
+            }
+            else if (status?.state === "delivered" || error?.code === "not_found") {
+                this.#deleteDelivery(key);
+            }
+            else {
+                if (status)
+                    Object.assign(notice, { reason: status.reason, delivery: status.delivery, retry_until: status.retry_until });
+                this.#dueDeliveries.add(tracked);
+                this.#wakeReader?.();
+            }
+        }
+    }
+}

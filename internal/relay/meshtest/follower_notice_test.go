@@ -1,0 +1,177 @@
+package meshtest
+
+// Invariant: a Follower returns an outcome of each message of its Client within 5 minutes, however little its relay serves.
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+const noticeCount = 20
+
+// sendToStoppedRelay returns a function that counts by their reason the first failed events of noticeCount messages.
+func sendToStoppedRelay(t *testing.T, sender *client.Account, recipient *relaytest.Account) (countNotices func() map[string]int) {
+	recipient.Home.Stop()
+	listEvents := collectEvents(t, sender.Follow(client.FollowOptions{}))
+	for range noticeCount {
+		relaytest.Must(sender.Send(t.Context(), client.Message{To: recipient.ID}))
+	}
+	return func() map[string]int {
+		counts, hasFailed := map[string]int{}, map[string]bool{}
+		for _, event := range listEvents() {
+			if event.Type == client.EventFailed && !hasFailed[event.ID] {
+				counts[event.Reason], hasFailed[event.ID] = counts[event.Reason]+1, true
+			}
+		}
+		return counts
+	}
+}
+
+func expectNoticeTotal(t *testing.T, counts map[string]int, expected int) {
+	t.Helper()
+	total := 0
+	for _, count := range counts {
+		total += count
+	}
+	if total != expected {
+		t.Fatalf("the follower has returned the notices %v, expected %d in all", counts, expected)
+	}
+}
+
+func TestFollowerGivesNoticesWhileItsShardLacksALeader(t *testing.T) {
+	// Each function runs from 260 s after the sends, for under 40 s.
+	relaytest.RunTable(t, map[string]func(*relaytest.Group){
+		"no majority": func(group *relaytest.Group) {
+			group.Machines[1].Kill()
+			group.Machines[2].Kill()
+		},
+		"every leader is killed": func(group *relaytest.Group) {
+			for start := time.Now(); time.Since(start) < 39*time.Second; time.Sleep(100 * time.Millisecond) {
+				for _, machine := range group.Machines {
+					if status := machine.GetOwnGroupStatus(); status != nil && status.Shards[0].Leader == status.Machine {
+						machine.Kill()
+						machine.Start()
+					}
+				}
+			}
+		},
+	}, func(t *testing.T, mesh *relaytest.Mesh, removeLeaders func(*relaytest.Group)) {
+		group, members, outsider := startSpreadGroup(mesh, 3, 1)
+		countNotices := sendToStoppedRelay(t, mesh.AddDevice().NewClient(members[0]), outsider)
+		dueAt := time.Now().Add(5 * time.Minute)
+		time.Sleep(260 * time.Second)
+		expectNoticeTotal(t, countNotices(), 0)
+		removeLeaders(group)
+		time.Sleep(time.Until(dueAt))
+		expectNoticeTotal(t, countNotices(), noticeCount)
+	})
+}
+
+// backloggedTransport stands for a relay that answers requests after statusDelay, but whose event streams are minutes behind.
+type backloggedTransport struct {
+	http.RoundTripper
+	statusDelay  time.Duration
+	isBacklogged atomic.Bool
+}
+
+func (b *backloggedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.Contains(request.URL.Path, "/messages/") {
+		clock.Sleep(request.Context(), b.statusDelay)
+	}
+	response, err := b.RoundTripper.RoundTrip(request)
+	if err == nil && request.URL.Path == "/v1/streams/events" {
+		response.Body = backloggedBody{response.Body, &b.isBacklogged}
+	}
+	return response, err
+}
+
+type backloggedBody struct {
+	io.ReadCloser
+	isBacklogged *atomic.Bool
+}
+
+// Read replaces the lines with keepalives.
+func (b backloggedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if b.isBacklogged.Load() {
+		count = copy(buffer[:count], "\n")
+	}
+	return count, err
+}
+
+func TestFollowerGivesNoticesWhileItsStreamIsBehind(t *testing.T) {
+	relaytest.RunTable(t, map[string]time.Duration{"prompt status": 0, "slow status": 4 * time.Second}, func(t *testing.T, mesh *relaytest.Mesh, statusDelay time.Duration) {
+		_, users := mesh.Start(4)
+		transport := &backloggedTransport{RoundTripper: &http.Transport{DialContext: mesh.AddDevice().Dial}, statusDelay: statusDelay}
+		sender := relaytest.Must(client.New(users[1].Home.GetURL(), client.Options{Transport: transport})).Account(users[1].Handle, users[1].Token)
+		start := time.Now()
+		countNotices := sendToStoppedRelay(t, sender, users[3])
+		time.Sleep(time.Minute)
+		transport.isBacklogged.Store(true)
+		relaytest.Must(sender.Send(t.Context(), client.Message{To: users[2].ID, Body: "delivered, so it needs no notice"}))
+		time.Sleep(time.Until(start.Add(5 * time.Minute)))
+		counts := countNotices()
+		expectNoticeTotal(t, counts, noticeCount)
+		if unknownCount := counts[client.ReasonRelayUnreachable]; unknownCount == noticeCount || (unknownCount > 0) != (statusDelay > 0) {
+			t.Errorf("the notices are %v, expected the relay's reason in exactly those whose status was read", counts)
+		}
+		time.Sleep(2 * time.Minute)
+		expectNoticeTotal(t, countNotices(), noticeCount)
+	})
+}
+
+func TestDeposedLeaderShowsNoNoticeToARevokedToken(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(2)
+		group := mesh.StartGroup(3, "delivery.message_timeout=10s")
+		sender := group.CreateAccountOnEachShard("member")[0]
+		mesh.PublishEpoch()
+		leader, followers := group.WaitForRedundancy()
+		users[1].Home.Stop()
+		revoked := sender.AddToken()
+		sender.Send(users[1], "expires during the pause")
+		response := leader.SendRequest(t.Context(), http.MethodGet, "/v1/accounts/"+sender.ID+"/events",
+			http.Header{"Authorization": {"Bearer " + revoked.Token}, "Accept": {"text/event-stream"}}, "")
+		defer response.Body.Close()
+		time.Sleep(time.Second)
+		leader.Pause()
+		group.WaitForLeader(leader)
+		revoked.At(followers[0]).Revoke()
+		time.Sleep(11 * time.Second)
+		mesh.Partition(leader)
+		leader.Resume()
+		if lines, _ := io.ReadAll(response.Body); !strings.Contains(string(lines), `"sent"`) || strings.Contains(string(lines), `"failed"`) {
+			t.Errorf("the stream of the revoked token has %s, expected the sent event and no failed one", lines)
+		}
+	})
+}
+
+func TestGroupThatCannotCommitShowsANotice(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, members, outsider := startSpreadGroup(mesh, 3, 1)
+		outsider.Home.Stop()
+		saved := members[0].Send(outsider, "expires while the disks are stalled")
+		ctx, cancel := context.WithDeadline(t.Context(), saved.Deadline)
+		defer cancel()
+		time.AfterFunc(time.Until(saved.Deadline)-5100*time.Millisecond, func() {
+			for _, machine := range group.Machines {
+				machine.Data.StallWrites()
+			}
+		})
+		for event := range readServerSentEvents(ctx, members[0], "types=failed") {
+			if event.Type == client.EventFailed {
+				return
+			}
+		}
+		t.Error("the stream has no failed event by the deadline")
+	})
+}
