@@ -27,7 +27,6 @@ var (
 	errOwnHistory = message.RefuseTemporarily(message.CodeOverloaded, "this account's history and mailbox fill its shares of the relay's storage; delete conversations, or lower history_days")
 	errOwnLists   = message.RefuseTemporarily(message.CodeOverloaded, "this account's block and allow lists fill its share of the relay's storage")
 	errOwnEvents  = message.RefuseTemporarily(message.CodeOverloaded, "this account has too many unacknowledged events; acknowledge them with each of its tokens")
-	errOwnShare   = message.RefuseTemporarily(message.CodeOverloaded, "this account's recent and undelivered messages fill its share of the relay's storage")
 )
 
 // storage decides how much of the log each account may use.
@@ -104,7 +103,7 @@ func (s *storage) CheckStorage(now clock.Instant, owner *core.Account, recipient
 		return eventBytes < s.Limits.MailboxBytes && eventBytes+historyBytes+messageBytes < allowance && (!hasAutoRetry || 2*messageBytes < allowance)
 	}
 	retainedBytes := owner.Usage()[quota.ClassRetained] + send.EstimateQueuedCharge(owner)
-	refusal, cause := errOwnShare, s.Counters.RefusedStorage
+	refusal, cause := send.ErrOwnShare, s.Counters.RefusedStorage
 	switch {
 	case !s.Log.HasFreeSpace() || s.isOversized(size, allowance) || historyBytes > 0 && s.State.History().Len() >= s.Limits.MaxHistoryMessages:
 		refusal = errStorageFull

@@ -203,6 +203,43 @@ func TestDeadRecipientsRefuseNoOtherConversation(t *testing.T) {
 	}
 }
 
+func TestFailuresThatFillBothSharesCanBeRetried(t *testing.T) {
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.TotalMailboxBytes = 1 << 20 })
+	recipient.home.crash()
+	var ids []message.ID
+	sendUntilRefused := func() {
+		for range 100 {
+			saved := sender.submit(&message.Submission{To: recipient.handle, Content: message.Content{Body: make([]byte, 15000)}})
+			w.runFor(time.Second)
+			if readAndAcknowledge(sender); saved.err != nil {
+				return
+			}
+			ids = append(ids, saved.ID)
+		}
+	}
+	sendUntilRefused()
+	firstCount := len(ids)
+	for range 10 {
+		w.runFor(5 * time.Minute)
+		readAndAcknowledge(sender)
+		for _, id := range ids {
+			retried := sender.retry(id)
+			w.runFor(100 * time.Millisecond)
+			w.check(retried.err)
+		}
+		sendUntilRefused()
+	}
+	expectBetween(t, "saved messages, for which retries must free no share", len(ids), 10, firstCount+1)
+	recipient.home.start()
+	for range 60 {
+		w.runFor(time.Second)
+		readAndAcknowledge(recipient)
+	}
+	for _, id := range ids {
+		expectEqual(t, "state", sender.getStatus(id).State, message.StateDelivered)
+	}
+}
+
 func TestOutcomesAddNothingToWhatASenderIsCharged(t *testing.T) {
 	w := newWorld(t, 1, 3, 6, nil)
 	home, sender := w.relays[0], w.users[0]

@@ -1,6 +1,8 @@
 package send
 
 import (
+	"errors"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
@@ -9,6 +11,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
+
+// ErrOwnShare is the result of Storage.CheckStorage if only the sender's retained messages leave no space.
+var ErrOwnShare = refuseOverloaded("this account's recent and undelivered messages fill its share of the relay's storage")
 
 var errListShare = refuseOverloaded("this account's undelivered messages fill the part of its share of the relay's storage that lists may use")
 
@@ -36,7 +41,7 @@ func (s *submitter) admitMessage(now clock.Instant, sender *core.Account, delive
 	for index := range deliveries {
 		added := &deliveries[index]
 		var err error
-		if added.admitted, err = s.admitDelivery(now, sender, added.recipient, size+(len(deliveries)-1)*state.ChargeOverhead, hasAutoRetry); err == nil {
+		if added.admitted, err = s.admitDelivery(now, sender, added, size+(len(deliveries)-1)*state.ChargeOverhead, hasAutoRetry); err == nil {
 			if added.admitted == admittedToSecondShare {
 				secondShareCount++
 			}
@@ -54,12 +59,15 @@ func (s *submitter) admitMessage(now clock.Instant, sender *core.Account, delive
 	return nil
 }
 
-func (s *submitter) admitDelivery(now clock.Instant, sender *core.Account, recipient identity.AccountID, totalSize int, hasAutoRetry bool) (admissionResult, error) {
-	isInSecondShare, err := s.storage.CheckStorage(now, sender, recipient, totalSize, hasAutoRetry)
+func (s *submitter) admitDelivery(now clock.Instant, sender *core.Account, added *delivery, totalSize int, hasAutoRetry bool) (admissionResult, error) {
+	isInSecondShare, err := s.storage.CheckStorage(now, sender, added.recipient, totalSize, hasAutoRetry)
+	if failed := added.replaced; failed != nil && failed.refusedCharge == 0 && errors.Is(err, ErrOwnShare) { // a retry takes over its failure's space
+		isInSecondShare, err = failed.secondShareCharge != 0, nil
+	}
 	if err != nil {
 		return refused, err
 	}
-	if err := s.checkQueues(now, sender, recipient); err != nil {
+	if err := s.checkQueues(now, sender, added.recipient); err != nil {
 		return refused, err
 	}
 	if isInSecondShare {

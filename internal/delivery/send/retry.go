@@ -89,6 +89,7 @@ func (s *submitter) saveRetry(now clock.Instant, failed *outgoing, deadline int6
 	var deliveries [1]delivery
 	if err == nil {
 		deliveries[0] = s.newDelivery(recipient, s.Epochs.Active.Snapshot.Handle(recipient))
+		deliveries[0].replaced = failed
 		err = s.admitMessage(now, sender, deliveries[:], failed.Size(), failed.HasAutoRetry())
 	}
 	if err == nil && getSenderState(sender).submissions.mustWait(now, s.Log) {

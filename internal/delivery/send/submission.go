@@ -35,6 +35,7 @@ type delivery struct {
 	recipientKey protocol.KeyTag
 	handle       string
 	admitted     admissionResult
+	replaced     *outgoing // by a retry
 }
 
 func (s *submission) getCharge() int64 {
