@@ -1,5 +1,7 @@
 # Notices in time on a starved relay
 
+This lead [has been removed](notices-without-a-leader.md#a-starved-relay).
+
 **Problem.** At full size, 176 notices came after 310 to 320 s, from relays whose steps took up to 33 s ([the search for the cause](late-notices-under-saturation.md)).
 A message expires after 265 s, which left 35 s.
 

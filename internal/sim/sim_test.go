@@ -81,15 +81,6 @@ func TestRegressionSeedsKeepEveryPromise(t *testing.T) {
 	}
 }
 
-// This is an expected failure: in both scenarios, a relay's space for mail stays full, and it refuses retries for the rest of the run.
-func TestFullStorageLeavesRetriesWithoutAnOutcome(t *testing.T) {
-	for _, seed := range []uint64{FirstLimitSeed + 190, FirstLimitSeed + 259} {
-		if _, err := CheckSeed(t.Context(), seed); err == nil || !strings.Contains(err.Error(), "no final outcome") {
-			t.Errorf("seed %d: %v, expected messages without a final outcome; remove the known issue", seed, err)
-		}
-	}
-}
-
 // These plans leave the fault model, so the checks must fail.
 func TestChecksDetectViolations(t *testing.T) {
 	all := []int{0, 1, 2, 3}

@@ -156,7 +156,7 @@ func TestRotatedKeyUndoesWhatAFormerHomeHasForged(t *testing.T) {
 	clustertest.ExpectBodies(t, alice, "forged", "genuine")
 }
 
-func TestStarvedRelayFailsAWaitingMessageBeforeItsUsualTime(t *testing.T) {
+func TestStarvedRelayFailsNoWaitingMessageBeforeItsUsualTime(t *testing.T) {
 	const timeout, usualMargin = 40 * time.Second, 4 * time.Second
 	c := clustertest.StartClusterWithOptions(t, 3, cluster.Options{Limits: []string{"delivery.message_timeout=" + timeout.String(), "delivery.probe_interval=250ms"}})
 	c.KillRelay(1)
@@ -168,7 +168,7 @@ func TestStarvedRelayFailsAWaitingMessageBeforeItsUsualTime(t *testing.T) {
 		time.Sleep(time.Second)
 		starved.Signal(syscall.SIGCONT)
 	}
-	if failed := clustertest.WaitForEvents(t, alice, client.EventFailed, 1)[0]; failed.ID != saved.ID || time.Until(saved.Deadline) <= usualMargin {
-		t.Errorf("the first notice is %+v, %v before the deadline; expected one for %s, over %v before", failed, time.Until(saved.Deadline), saved.ID, usualMargin)
+	if failed := clustertest.WaitForEvents(t, alice, client.EventFailed, 1)[0]; failed.ID != saved.ID || time.Until(saved.Deadline) > usualMargin {
+		t.Errorf("the first notice is %+v, %v before the deadline; expected one for %s, at most %v before", failed, time.Until(saved.Deadline), saved.ID, usualMargin)
 	}
 }

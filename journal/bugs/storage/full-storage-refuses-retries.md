@@ -2,6 +2,8 @@
 
 - **Found by** the simulator, with seeds 30064771227 and 30064771331.
 - **Symptom.** Retries got 429 for 15 minutes, so their messages had no final outcome. That breaks the promise that a full recipient causes no refusal for the other accounts of its relay.
-- **Cause.** In the first seed, an account that never acknowledges holds most of the space for mail after the pairs' runs have lowered that limit. The others have only their reserve, which their failed messages fill. The second has the same refusal, and also a 404 for one retry; neither was traced.
-- **Fix.** None yet. A retry could reuse the charge of the failure that it replaces.
-- **Test.** `sim.TestFullStorageLeavesRetriesWithoutAnOutcome`, an expected failure. About one such seed in a hundred shows the symptom, and any change of the frames picks others: 30064771262 has replaced the first.
+- **Cause.** An account that never acknowledges held most of the space for mail. The others had only their reserve, which their failed messages filled. A retry was checked like a new message, although its record replaces its failure's.
+- **Fix.** Retained messages no longer refuse a retry, which stays in the share that its failure was in. Otherwise it would free the second share for new messages, without end. A delivery that failed at once has had no share, and still needs one. Unacknowledged events and a full log still refuse it.
+- **Cost.** A share can be exceeded by the notices that its retried messages may cause.
+- **Test.** `TestFailuresThatFillBothSharesCanBeRetried`, which fails without the fix, and also if a retry changes its share. It replaces an expected failure with those two seeds, because any change of the frames makes other seeds reach the bug.
+- **What remains.** With the fix, the first seed passed. In the second, a retry got 404: the relay had dropped that failure beyond `failed_messages`, 16 there, as documented. The checker allows that only once the clients have *read* 17 failures, and slow readers had read 12. It was left as strict as it is.
