@@ -54,6 +54,10 @@ only their number can fall. A failure now overtakes its commit 2.5 s after its *
 Real processes: 6 relays, 600 messages/s for 340 s, half to one account and a tenth to accounts without a relay, default timeouts. From 50 s to 370 s that account's relay is stopped, and runs for 3 ms
 in between. The three builds ran at the same time. The runs end 50 s after the load, so they count the notices that were due, and say nothing about loss.
 
-TABLE
+| Build | Late notices, stopped for 1 s | Stopped for 3 s | Failures, stopped for 1 s | Stopped for 3 s |
+|---|---|---|---|---|
+| With the lead | 0, 0 | 0 | 27,292, 24,334 | 20,733 |
+| Without it | 230, 66 | 123 | 16,017, 15,604 | 25,229 |
+| And a late failure is shown at once | **0, 0** | **0** | 10,660, 11,453 | 25,286 |
 
 The failures include those of the accounts without a relay.

@@ -8,7 +8,6 @@ from deliveries import add_suffix, split_deliveries
 
 BOUNDS = {
     "sender_relay_down": "The sender's relay is down, or is still waiting for its peers after a start",
-    "starved": "The relay is starved of CPU",
     "rebooted_or_moved": "The relay has rebooted, or the account has moved",
     "calendar_stepped": "The relay restarts after its calendar has stepped forward",
     "wrong_calendar": "A calendar clock is wrong or steps",
@@ -368,11 +367,10 @@ class Checker:
                 self.report("blocked_without_block", name)
             return
         deadline = message["time"] + self.timeout if self.list_clock_offsets(sender, notice["time"]) else notice["deadline"]
-        is_starved = notice["time"] >= deadline - self.timeout / 2 - NOTICE_LEAD and any(fault["action"] == "starve" for fault in self.list_faults(sender, 0, notice["time"], includes_groups=True))
         if reason == "storage_error":  # a receipt that is not committed by the deadline is shown as a failure, and then as a settlement
             has_arrived = notice["delivery"] == "unknown" and any(map(is_delivered, self.notices[notice["id"]]))
             self.report("failed_storage_error", name, self.describe_faults(sender, notice["time"] - RECONNECTION_TIME, notice["time"]),
-                        bound=has_arrived and (self.may_fail_to_commit(sender, notice["time"]) and "uncommitted_receipt" or is_starved and "starved"))
+                        bound=has_arrived and self.may_fail_to_commit(sender, notice["time"]) and "uncommitted_receipt")
         elif reason in ("superseded", "data_loss", "key_unusable", "unsupported"):
             self.report("failed_" + reason, name, self.describe_faults(sender, notice["time"] - 20, notice["time"]))
         elif reason == "epoch_unavailable":
@@ -382,7 +380,7 @@ class Checker:
         if not (faults or recipient_faults or policies or self.list_partitions(message["time"], notice["time"])):
             self.report("failed_without_outage", name, reason)
         if notice["time"] < deadline - NOTICE_LEAD:
-            self.report("early_failure", name, round(deadline - notice["time"]), reason, self.describe_faults(sender, 0, notice["time"]), bound=provisional_bound or is_starved and "starved")
+            self.report("early_failure", name, round(deadline - notice["time"]), reason, self.describe_faults(sender, 0, notice["time"]), bound=provisional_bound)
 
     def check_policies(self):
         """A send that starts after a confirmed block, refusal of strangers or suspension must not pass before that is undone."""
