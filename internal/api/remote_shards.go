@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -102,7 +103,7 @@ func (h *Handler) probeTokens(ctx context.Context, probes []tokenProbe) ([]outco
 	return answers, h.getShard(0).gate.awaitConfirmation(ctx, denialAnswer, nil)
 }
 
-// mergeAnswers is the function of that name for all remote shards. One that cannot answer may be the token's, so the refusal
+// mergeAnswers is the function of that name for all remote shards. One that cannot answer may be an unknown token's, so the refusal
 // becomes temporary, unless its repetition could then follow a later line of its pair: an import may make the token valid.
 func (r *remoteShards) mergeAnswers(ctx context.Context, refusals []*shardRefusal) {
 	probes, names, listedShards := make([]tokenProbe, len(refusals)), make([]string, len(refusals)), make([]int, len(refusals))
@@ -121,7 +122,7 @@ func (r *remoteShards) mergeAnswers(ctx context.Context, refusals []*shardRefusa
 		}
 	}
 	for _, refusal := range refusals {
-		if failure := cmp.Or(failures...); failure != nil && isUnknownToken(refusal.cause) {
+		if failure := cmp.Or(failures...); failure != nil && isUnknownToken(refusal.cause) && !errors.Is(refusal.cause, message.ErrVoidToken) {
 			if refusal.cause = failure; refusal.staysFinal {
 				refusal.cause = message.Refuse(message.CodeForbidden, "the token does not open account %.80q; a shard that may know the token does not answer", refusal.name)
 			}

@@ -37,7 +37,7 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 		return session, err
 	}
 	if owner := s.FindAccount(id); found && owner != nil && isVoidOrReplaced(owner, token) {
-		return message.Session{}, s.refuseAccount(id, errVoidToken)
+		return message.Session{}, s.refuseAccount(id, message.ErrVoidToken)
 	}
 	tokenOwner := core.ToAccount(s.State.FindTokenOwner(token))
 	opensOtherAccount := tokenOwner != nil && tokenOwner.AcceptsToken(token)
@@ -95,7 +95,7 @@ func (s *sessions) checkSession(session message.Session) (*core.Account, error) 
 		return nil, s.refuseAccount(session.Account, core.ErrUnauthorized)
 	case owner.AcceptsToken(session.Token):
 	case isVoidOrReplaced(owner, session.Token):
-		return nil, s.refuseAccount(session.Account, errVoidToken)
+		return nil, s.refuseAccount(session.Account, message.ErrVoidToken)
 	default:
 		return nil, s.refuseAccount(session.Account, core.ErrUnauthorized)
 	}

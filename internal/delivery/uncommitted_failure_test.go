@@ -75,8 +75,8 @@ func TestLostRefusalKeepsItsReasonAfterAnUnblocking(t *testing.T) {
 	expectEqual(t, "reason", sender.getStatus(saved.ID).Reason, "blocked")
 }
 
-// This is an expected failure: a later message does not wait for the commit of an expiry, and bars the expired one.
-func TestLaterMessageSupersedesAnUncommittedExpiry(t *testing.T) {
+// A later message does not wait for the commit of an expiry, and bars the expired one.
+func TestUndoneExpiryKeepsItsReasonAfterALaterMessage(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	w.dropRequest = func(forward.Request) bool { return true }
 	saved := sender.send(recipient, "expired")
@@ -92,5 +92,5 @@ func TestLaterMessageSupersedesAnUncommittedExpiry(t *testing.T) {
 	recipient.expectBodies("later")
 	status := sender.getStatus(saved.ID)
 	expectEqual(t, "outcome", status.Outcome, message.OutcomeNo)
-	expectEqual(t, "reason", status.Reason, "superseded")
+	expectEqual(t, "reason", status.Reason, "no_answer")
 }

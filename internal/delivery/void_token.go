@@ -16,10 +16,7 @@ import (
 // of a superseded copy, or an import that may repeat a lost one. Nothing makes a void token valid again.
 // It keeps its device's name, cursor and events until ReplaceToken gives those to a new token.
 
-var errVoidToken = message.Refuse(message.CodeUnauthorized, "the token is void, because the account continued without records that may have revoked it, "+
-	`as after a data loss or a forced move; the relay's operator issues this device's new token with "hypermesh account token reissue"`)
-
-// isVoidOrReplaced reports whether errVoidToken is the reason why the token does not open the account.
+// isVoidOrReplaced reports whether message.ErrVoidToken is the reason why the token does not open the account.
 func isVoidOrReplaced(a *core.Account, hash message.TokenHash) bool {
 	token := a.GetToken(hash)
 	return token.Status == record.TokenReplaced || a.IsHeld(token) && a.IsVoid(token)

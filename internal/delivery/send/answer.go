@@ -137,7 +137,11 @@ func (d *dispatcher) applyVerdict(now clock.Instant, c *conversation, index int,
 		d.outbox.completeMessage(now, c, index)
 		d.transmitter.bindMessages(now, c)
 	case protocol.VerdictBarred:
-		d.outbox.failMessage(now, c, index, record.OutcomeNo, record.ReasonSuperseded)
+		reason := record.ReasonSuperseded
+		if answered.IsOverdue() { // an earlier run may have given up on it for the reason of its notice
+			reason = answered.Reason()
+		}
+		d.outbox.failMessage(now, c, index, record.OutcomeNo, reason)
 	case protocol.VerdictBlocked:
 		d.outbox.failMessage(now, c, index, record.OutcomeNo, record.ReasonBlocked)
 	case protocol.VerdictUnsupported:

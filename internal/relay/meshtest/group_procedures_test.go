@@ -373,6 +373,11 @@ func TestLostShardStopsNoOtherAndReturnsWithALateSurvivor(t *testing.T) {
 				t.Errorf("the token of %s is still void", member)
 			}
 		}
+		if !slices.ContainsFunc(members, func(member *relaytest.Account) bool {
+			return relaytest.GetRefusal(relaytest.GetError(member.At(added).ReadEvents(""))).Code == client.CodeUnauthorized
+		}) {
+			t.Errorf("no replaced token gets 401 while the shards %v are lost, expected those of the recovered shards to", lostShards)
+		}
 
 		lost[0].Start()
 		acceptDataLossAt(lost[0])
