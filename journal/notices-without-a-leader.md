@@ -56,8 +56,9 @@ in between. The three builds ran at the same time. The runs end 50 s after the l
 
 | Build | Late notices, stopped for 1 s | Stopped for 3 s | Failures, stopped for 1 s | Stopped for 3 s |
 |---|---|---|---|---|
-| With the lead | 0, 0 | 0 | 27,292, 24,334 | 20,733 |
-| Without it | 230, 66 | 123 | 16,017, 15,604 | 25,229 |
-| And a late failure is shown at once | **0, 0** | **0** | 10,660, 11,453 | 25,286 |
+| With the lead | 0, 0, 0 | 0 | 27,292, 24,334, 14,118 | 20,733 |
+| Without it | 230, 66, 87 | 123 | 16,017, 15,604, 13,707 | 25,229 |
+| And a late failure is shown at once | 0, 0, **27** | 0 | 10,660, 11,453, 10,876 | 25,286 |
 
-The failures include those of the accounts without a relay.
+The failures include those of the accounts without a relay. The last build was kept. It is **worse than the lead at 0.3% of a core**: one run of three had notices after 311 s. The lead also had late ones
+at that share [when it was built](notice-lead.md#measurements), and it cost messages on every saturated relay. The libraries' own notices do not depend on the relay's share.
