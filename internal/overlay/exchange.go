@@ -102,12 +102,11 @@ func (x *exchanger) isWorthwhile(peer *peerState) bool {
 
 // hasMissedResumption reports whether the inherited ring entries that concern peer, or their absence, are not confirmed.
 func (x *exchanger) hasMissedResumption(peer *peerState) bool {
-	former := peer.host.predecessor
-	if former == nil || !former.isInherited() || former.isForgotten {
-		return x.isInherited && peer.host.hasOtherAgreements
+	var counts entryCounts
+	if former := peer.host.predecessor; former != nil && former.isInherited() && !former.isForgotten {
+		counts = x.table.getHostCounts(former)
 	}
-	counts := x.table.getHostCounts(former)
-	return x.isInherited && (peer.host.hasOtherAgreements || counts[entryNearest]+counts[entryFar] > 0)
+	return x.isInherited && !peer.host.isResumed && (x.hasOtherAgreements(peer.host) || counts[entryNearest]+counts[entryFar] > 0)
 }
 
 func (x *exchanger) hasExchanged(peer *peerState) bool {

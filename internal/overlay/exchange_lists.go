@@ -290,7 +290,7 @@ func (m *listMatcher) findFormerEntry(peer *peerState, account graph.Index) (rou
 // wasNeighbourBeforeRestart reports whether the former entry of account is a nearest one; see rejoiner.
 func (m *listMatcher) wasNeighbourBeforeRestart(peer *peerState, account graph.Index) bool {
 	former, exists := m.findFormerEntry(peer, account)
-	return exists && getEntryKind(former) == entryNearest && !peer.host.hasOtherAgreements
+	return exists && getEntryKind(former) == entryNearest && !m.hasOtherAgreements(peer.host)
 }
 
 // renewEntries is offerRank for ascending ranks of a peer whose far entries have been chosen before its restart.

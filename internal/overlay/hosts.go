@@ -6,6 +6,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
@@ -31,7 +32,8 @@ type host struct {
 	memory             revisionMemory
 	lastAgreements     []epochAgreement // nil while it is live
 	inheritedRevisions revisionRange    // of this relay's accounts in the snapshot; zero once it has resumed
-	hasOtherAgreements bool             // than the snapshot had, so predecessor may not be the nearest where it was
+	differingEpochs    []epoch.Tag      // in which its agreements were not those of the snapshot
+	isResumed          bool             // its entries are those of an earlier link
 	hasWithdrawn       bool             // an account, which an inherited view that is loaded later may name
 
 	accountsDigest  uint64      // from its last hello
@@ -111,14 +113,16 @@ func (s *hostSet) attachPeer(peer *peerState, hello helloIdentity) (isResumed bo
 	relay := s.links.Info(peer.handle).Relay
 	remembered := s.departed[relay]
 	delete(s.departed, relay)
+	isKnownFromSnapshot := remembered == nil && s.inheritedCount > 0 || remembered != nil && remembered.isInherited()
 	isResumed = remembered != nil && (hello.canResume(peer.firstHello) && peer.firstHello.canResume(hello) || peer.resumption.canResume())
 	if isResumed {
 		remembered.lastAgreements, remembered.inheritedRevisions = nil, revisionRange{}
 		peer.host, peer.requestedQuota = remembered, max(peer.requestedQuota, remembered.requestedQuota)
 	} else {
 		peer.host = s.addHost(&host{address: relayAddress{relay: relay}})
-		isKnownFromSnapshot := remembered == nil && s.inheritedCount > 0 || remembered != nil && remembered.isInherited()
-		peer.host.hasOtherAgreements = isKnownFromSnapshot && peer.resumption.haveOtherAgreements()
+	}
+	if peer.host.isResumed = isResumed; isKnownFromSnapshot {
+		peer.host.differingEpochs = peer.resumption.listDifferingEpochs()
 	}
 	if remembered != nil {
 		peer.host.verifiedCount = remembered.verifiedCount

@@ -222,3 +222,32 @@ func TestRingConvergesAfterRandomFaultsAndSuccessions(t *testing.T) {
 		})
 	}
 }
+
+func TestSuccessorContinuesTheRelinkingOfAnUpcomingEpoch(t *testing.T) {
+	for _, elapsed := range []time.Duration{time.Second, 14 * time.Second} {
+		t.Run(elapsed.String(), func(t *testing.T) {
+			t.Parallel()
+			countWork := func(hasSuccessor bool) int {
+				m, large := newMeshWithGaps(t, 1)
+				m.leadTime = 40 * time.Second
+				next := makeRevisedEpoch(t, m.active, 0.1)
+				m.addEpoch(next)
+				m.RunFor(elapsed)
+				count := -large.countRequests()
+				if m.leadTime -= elapsed; hasSuccessor {
+					saveRoutes(t, large)
+					large.Restart()
+					count = 0
+				}
+				m.RunFor(2 * time.Second)
+				earlyCount := count + large.countRequests()
+				m.waitForRing(next, m.leadTime-2*time.Second)
+				t.Logf("successor %v: %d lookups and link requests in the first 2 s, and %d in all", hasSuccessor, earlyCount, count+large.countRequests())
+				return earlyCount
+			}
+			if with, without := countWork(true), countWork(false); with > 2*without+16 {
+				t.Errorf("the successor made %d lookups and link requests in 2 s, and an undisturbed relay %d", with, without)
+			}
+		})
+	}
+}

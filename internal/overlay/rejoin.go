@@ -172,10 +172,10 @@ func (r *rejoiner) confirmSlots() bool {
 // confirmSlot leaves a long gap to the joiner, because an exchange does not cover it.
 // An inherited slot stands if its neighbour has resumed and is still the nearest.
 func (r *rejoiner) confirmSlot(id slotID) {
-	if r.slots.slots[id].account != noAccount {
-		if current := r.slots.slots[id]; current.flags == slotPassive && r.slots.isConfirmed(id) {
+	if current := r.slots.slots[id]; current.account != noAccount && current.flags == slotPassive {
+		if r.slots.isConfirmed(id) && (current.isAdjacent || !r.hasOtherAgreements(r.hosts.byID[current.host])) {
 			r.slots.activateSlot(id)
-		} else if current.flags == slotPassive {
+		} else {
 			r.slots.clearNeighbour(id)
 		}
 	}

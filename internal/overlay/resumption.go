@@ -16,7 +16,8 @@ import (
 //
 //   - Neither has an entry for an account that the other has ceased to host, except for those that the successor withdraws.
 //     A relay's revision rises with each change of its accounts, and starts at a random number, so that two runs share none.
-//   - Both have the same pairs of nearest neighbours.
+//   - Both have the same pairs of nearest neighbours in the active epoch. Where they differ in another, as they do while that
+//     is relinked, the successor only agrees those again that could hide an account.
 //
 // Otherwise they exchange, as after a restart without a snapshot. So the age of a snapshot costs only time.
 
@@ -66,7 +67,7 @@ type resumptionFrame struct {
 	isRemembered bool // the sender has dormant entries for the receiver, which memory describes
 	accounts     revisionRange
 	memory       revisionMemory
-	agreements   []epochAgreement
+	agreements   []epochAgreement // the active epoch first
 }
 
 func (f *resumptionFrame) appendTo(buffer []byte) []byte {
@@ -92,15 +93,25 @@ func readResumption(reader *wire.Reader) *resumptionFrame {
 type resumptionFrames struct{ own, other *resumptionFrame }
 
 func (f resumptionFrames) canResume() bool {
-	return f.own != nil && f.other != nil && (f.own.isInherited || f.other.isInherited) && !f.haveOtherAgreements() &&
+	if f.own == nil || f.other == nil || !f.own.isInherited && !f.other.isInherited {
+		return false
+	}
+	isActive := func(tag epoch.Tag) bool { return tag == f.own.agreements[0].tag || tag == f.other.agreements[0].tag }
+	return !slices.ContainsFunc(f.listDifferingEpochs(), isActive) &&
 		(!f.own.isRemembered || f.other.accounts.covers(f.own.memory)) && (!f.other.isRemembered || f.own.accounts.covers(f.other.memory))
 }
 
-// haveOtherAgreements compares the epochs that both frames list.
-func (f resumptionFrames) haveOtherAgreements() bool {
-	return f.own != nil && f.other != nil && slices.ContainsFunc(f.own.agreements, func(own epochAgreement) bool {
-		return slices.ContainsFunc(f.other.agreements, func(other epochAgreement) bool { return other.tag == own.tag && other.digest != own.digest })
-	})
+// listDifferingEpochs returns those that both frames list, with different agreements.
+func (f resumptionFrames) listDifferingEpochs() (tags []epoch.Tag) {
+	if f.own == nil || f.other == nil {
+		return nil
+	}
+	for _, own := range f.own.agreements {
+		if slices.ContainsFunc(f.other.agreements, func(other epochAgreement) bool { return other.tag == own.tag && other.digest != own.digest }) {
+			tags = append(tags, own.tag)
+		}
+	}
+	return tags
 }
 
 // listAgreements returns those with a host as of when it was last live, since a repair around it tells it nothing. other may be nil.

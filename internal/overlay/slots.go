@@ -112,6 +112,13 @@ func (t *slotTable) setNeighbour(id slotID, account graph.Index, owner route.Hos
 
 func (t *slotTable) clearNeighbour(id slotID) { t.setNeighbour(id, noAccount, t.slots[id].host) }
 
+func (t *slotTable) countUnagreed() (count int) {
+	for _, current := range t.slots {
+		count += countTrue(current.account == noAccount)
+	}
+	return count
+}
+
 // getAgreementDigest accepts a nil host.
 func (t *slotTable) getAgreementDigest(other *host) uint32 {
 	if other == nil || int(other.id) >= len(t.agreementDigests) {

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -61,6 +62,11 @@ func (e *epochState) makeClaimKey(peer *peerState, account graph.Index) claimKey
 
 func (e *epochState) findHosted(account graph.Index) *hostedAccount {
 	return e.accounts.findAccount(e.getAccountKey(account))
+}
+
+// hasOtherAgreements reports whether a host's differed from the inherited ones in this epoch. It accepts nil.
+func (e *epochState) hasOtherAgreements(other *host) bool {
+	return other != nil && slices.Contains(other.differingEpochs, e.epoch.Tag)
 }
 
 // checkAddress bans a peer that claims another address than the table whose digest it announced.

@@ -149,21 +149,29 @@ func (v *view) prepareAnnouncement(getLeadTime func() time.Duration) {
 			return
 		}
 		v.relinker.memberCount, v.rejoiner.isActive, v.exchanger.matcher.holdsRanks = 0, true, true
-		v.joiner.publishFirstMember()
+		if v.joiner.publishFirstMember(); v.isInherited && v.role == roleUpcoming { // the former run's relinking goes on
+			v.relinker.memberCount, v.relinker.missingCount = len(v.members.accounts), v.slots.countUnagreed()
+			v.scheduleRelinking(getLeadTime())
+		}
 	case base == nil:
 		v.relinker.memberCount = 0
 		v.joiner.publishFirstMember()
 	case !v.relinker.copyBase(base.slots):
 		return
 	default:
-		plan := makeRelinkPlan(v.now, getLeadTime())
-		v.exchanger.schedule, v.relinker.schedule, v.far.schedule = plan.exchanges, plan.nearest, plan.far
-		v.exchanger.missingShare, v.relinker.copySource = v.relinker.getMissingShare(), nil
-		v.joiner.skipMembers(v.relinker.memberCount)
+		v.scheduleRelinking(getLeadTime())
 		v.sweeper.sweepNow()
 	}
 	v.isAnnounced, v.announcedAt = true, v.now
 	v.listener.handleAnnounced(v)
+}
+
+// scheduleRelinking leaves the published members to the relinker.
+func (v *view) scheduleRelinking(leadTime time.Duration) {
+	plan := makeRelinkPlan(v.now, leadTime)
+	v.exchanger.schedule, v.relinker.schedule, v.far.schedule = plan.exchanges, plan.nearest, plan.far
+	v.exchanger.missingShare, v.relinker.copySource = v.relinker.getMissingShare(), nil
+	v.joiner.skipMembers(v.relinker.memberCount)
 }
 
 // advanceRing does the work on nearest entries, on which delivery depends.
@@ -174,7 +182,7 @@ func (v *view) advanceRing() {
 	v.exchanger.advance()
 	isExchanging := v.exchanger.pollBusy()
 	v.repairer.advance(isExchanging)
-	if !isExchanging && v.relinker.startScans() && v.rejoiner.confirmSlots() && v.joiner.advance() {
+	if !isExchanging && v.rejoiner.confirmSlots() && v.relinker.startScans() && v.joiner.advance() {
 		v.finishBuild()
 	}
 	v.prober.advance()
