@@ -109,6 +109,39 @@ func TestHigherTermTakesAShardOverWithoutAHandshake(t *testing.T) {
 	observer.expectEvents("down")
 }
 
+func TestAnnouncementToAListedPeerSharesTheDatagramOfTheFirstFrame(t *testing.T) {
+	network, key := newNetwork(1), makeKey(0, 99)
+	former, next := addProcess(t, network, 1), addProcess(t, network, 1)
+	deposed := former.attachShard(key, 5)
+	listed, unlisted := addProcess(t, network, 1).shards[0], addProcess(t, network, 1).shards[0]
+	for _, observer := range []*testShard{listed, unlisted} {
+		observer.connectTo(deposed)
+		observer.connectTo(next.shards[0])
+		network.RunFor(time.Second)
+		observer.expectEvents("up", "up", "up")
+	}
+	elected := next.attachShard(key, 6, listed.id)
+	network.RunFor(time.Second)
+	listed.expectEvents()
+	unlisted.expectEvents("down", "up")
+
+	sentCount := int(next.counters.Values()["link_datagrams_sent"])
+	elected.sendFrame(elected.findPeer(listed), 100)
+	network.RunFor(roundTrip/2 + time.Millisecond)
+	next.expectCount("link_datagrams_sent", sentCount+1)
+	listed.expectEvents("down", "up")
+	if peer := listed.findPeer(elected); listed.peers[peer].receivedCount != 1 || listed.Info(peer).Term != 6 {
+		t.Errorf("the peer has %d frames and the term %d, expected 1 and 6", listed.peers[peer].receivedCount, listed.Info(peer).Term)
+	}
+
+	isWithdrawn := false
+	listed.onDown = func(peer link.Peer) { isWithdrawn = listed.Info(peer).Withdrawn }
+	next.detachShard(elected)
+	if network.RunFor(time.Second); !isWithdrawn {
+		t.Error("Info.Withdrawn is false after a withdrawal")
+	}
+}
+
 func TestSiblingFollowsAShardThatIsAnnouncedBeforeItIsDetached(t *testing.T) {
 	network, key := newNetwork(1), makeKey(0, 99)
 	former, next := addProcess(t, network, 2), addProcess(t, network, 1)

@@ -78,9 +78,9 @@ func (p *testProcess) restart(shardCount int) {
 	p.Start(p)
 }
 
-func (p *testProcess) attachShard(key *identity.PrivateKey, term uint64) *testShard {
+func (p *testProcess) attachShard(key *identity.PrivateKey, term uint64, peers ...identity.RelayID) *testShard {
 	s := &testShard{process: p, id: identity.RelayID(key.Public()), peers: map[link.Peer]*testPeer{}}
-	s.Port = p.links.Attach(p.Now(), channel.Attachment{Key: key, Term: term, Counters: new(counter.Set)})
+	s.Port = p.links.Attach(p.Now(), channel.Attachment{Key: key, Term: term, Peers: peers, Counters: new(counter.Set)})
 	s.Register(link.ProtocolForward, s)
 	p.shards = append(p.shards, s)
 	return s

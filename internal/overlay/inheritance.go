@@ -133,7 +133,9 @@ func (v *view) inheritRing(saved *viewSnapshot) {
 	v.inheritSlots(saved.slots)
 
 	v.selector.spacing, v.far.hasFinished = saved.spacing, saved.hasFarEntries
-	v.selector.updateBands(0)
+	if v.selector.updateBands(0); saved.hasFarEntries && v.role != roleUpcoming {
+		v.far.startedAt = v.now // so the next pass is a routine one
+	}
 	v.isInherited, v.wasBuilt = true, saved.isBuilt
 	for _, inherited := range v.inheritance.hosts {
 		if saved.isBuilt && !inherited.isForgotten {

@@ -251,3 +251,24 @@ func TestSuccessorContinuesTheRelinkingOfAnUpcomingEpoch(t *testing.T) {
 		})
 	}
 }
+
+// BenchmarkSuccession measures the steps that hold a node, for a relay with 66,000 accounts and 400,000 entries.
+func BenchmarkSuccession(b *testing.B) {
+	m := newMesh(b, meshOptions{seed: 1, relayCount: 6, accountCount: 400_000, isLarge: true, latency: time.Millisecond})
+	m.RunFor(time.Minute)
+	large := m.relays[5]
+	b.Run("snapshot", func(b *testing.B) {
+		for b.Loop() {
+			large.formerRoutes = large.overlay.SnapshotRoutes()
+		}
+		encoded, _ := large.formerRoutes.MarshalBinary()
+		b.ReportMetric(float64(large.overlay.Table(m.active).Len()), "entries")
+		b.ReportMetric(float64(len(encoded)), "bytes")
+	})
+	b.Run("inherit", func(b *testing.B) {
+		for b.Loop() {
+			large.Restart()
+			large.overlay.Advance(large.Now())
+		}
+	})
+}

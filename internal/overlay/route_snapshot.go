@@ -5,6 +5,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"math"
+	"slices"
+	"sync"
 
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -18,7 +20,7 @@ const routeSnapshotVersion = 0x82
 
 // RouteSnapshot is a copy of a bulk relay's hosts, entries and slots, which a successor inherits.
 type RouteSnapshot struct {
-	encoded []byte // with its version and checksum
+	getEncoding func() []byte // with its version and checksum
 }
 
 // snapshotContent is a decoded RouteSnapshot. Its entries and slots number the hosts from 1.
@@ -35,7 +37,7 @@ type viewSnapshot struct {
 	hasFarEntries bool
 	spacing       int64
 	entries       []byte // in ring order: an account's index in 4 bytes, and a varint of its host and flags
-	slots         []byte // for each member in ring order: its index, and for each side the neighbour, its host and searchedLevels
+	slots         []byte // for each member: its index, and for each side the neighbour, its host and searchedLevels
 }
 
 const flagBitCount = 4 // of route.Flags
@@ -69,18 +71,9 @@ func (o *Overlay) SnapshotChangedRoutes(known RouteRevision) (*RouteSnapshot, Ro
 	return nil, known
 }
 
-// SnapshotRoutes returns Config.FormerRoutes for a successor, in about 10 ns an entry. GetRouteRevision must not be zero.
+// SnapshotRoutes returns Config.FormerRoutes for a successor. GetRouteRevision must not be zero. It copies the tables,
+// and leaves their encoding to the first use of the result, which need not hold the node.
 func (o *Overlay) SnapshotRoutes() *RouteSnapshot {
-	var views []*view
-	size := len(identity.AccountID{})*len(o.accounts.ids) + 96*len(o.hosts.byID)
-	for _, v := range o.views.views[:min(len(o.views.views), maxHelloEpochs)] {
-		if v.isAnnounced {
-			views, size = append(views, v), size+7*v.table.routes.Len()+20*v.members.countMembers()
-		}
-	}
-	data := binary.LittleEndian.AppendUint64(append(make([]byte, 0, size), routeSnapshotVersion), o.announcer.revisions.latest)
-	data = appendSection(data, o.appendAccountIDs)
-
 	var hosts []*host
 	numbers := make([]route.Host, len(o.hosts.byID))
 	for id, listed := range o.hosts.byID {
@@ -89,9 +82,23 @@ func (o *Overlay) SnapshotRoutes() *RouteSnapshot {
 			numbers[id] = route.Host(len(hosts))
 		}
 	}
-	data = appendList(data, views, func(data []byte, v *view) []byte { return v.appendSnapshot(data, numbers) })
-	data = appendList(data, hosts, func(data []byte, listed *host) []byte { return o.appendHost(data, listed, views) })
-	return &RouteSnapshot{appendChecksum(data)}
+	var views []*view
+	var encoders []func([]byte) []byte
+	head := binary.LittleEndian.AppendUint64([]byte{routeSnapshotVersion}, o.announcer.revisions.latest)
+	head = appendSection(slices.Grow(head, len(identity.AccountID{})*(len(o.accounts.ids)+1)), o.appendAccountIDs)
+	size := len(head)
+	for _, v := range o.views.views[:min(len(o.views.views), maxHelloEpochs)] {
+		if v.isAnnounced {
+			views, encoders = append(views, v), append(encoders, v.copyForSnapshot(numbers))
+			size += 7*v.table.routes.Len() + 20*len(v.members.accounts)
+		}
+	}
+	tail := appendList(make([]byte, 0, 80*len(hosts)), hosts, func(data []byte, listed *host) []byte { return o.appendHost(data, listed, views) })
+	return &RouteSnapshot{sync.OnceValue(func() []byte {
+		data := append(make([]byte, 0, size+len(tail)), head...)
+		data = appendList(data, encoders, func(data []byte, appendView func([]byte) []byte) []byte { return appendView(data) })
+		return appendChecksum(append(data, tail...))
+	})}
 }
 
 // appendSection appends the size of what appendBody appends, in 4 bytes, and then that.
@@ -124,43 +131,44 @@ func (o *Overlay) appendAccountIDs(data []byte) []byte {
 	return data
 }
 
-// appendSnapshot omits the entries and slots of the hosts that have no number.
-func (v *view) appendSnapshot(data []byte, numbers []route.Host) []byte {
-	held := v.describeEpoch()
-	data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, uint64(held.tag)), held.digest)
-	data = wire.AppendBool(wire.AppendBool(data, v.isBuilt || v.wasBuilt), v.far.hasFinished)
-	data = binary.AppendUvarint(data, uint64(v.selector.spacing))
-	data = appendSection(data, func(data []byte) []byte {
-		for entry := range walkFromCursor(&v.table.routes, 0) {
+// copyForSnapshot returns the function that appends the view as it is now, without the entries and slots of the hosts that have no number.
+func (v *view) copyForSnapshot(numbers []route.Host) func([]byte) []byte {
+	held, entries, members, slots := v.describeEpoch(), v.table.routes.CopyEntries(), slices.Clone(v.members.accounts), slices.Clone(v.slots.slots)
+	head := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(held.tag)), held.digest)
+	head = binary.AppendUvarint(wire.AppendBool(wire.AppendBool(head, v.isBuilt || v.wasBuilt), v.far.hasFinished), uint64(v.selector.spacing))
+	appendEntries := func(data []byte) []byte {
+		for entry := range entries {
 			if entry.Host == route.Self || numbers[entry.Host] != 0 {
 				data = binary.LittleEndian.AppendUint32(data, uint32(entry.Account))
 				data = binary.AppendUvarint(data, uint64(numbers[entry.Host])<<flagBitCount|uint64(entry.Flags))
 			}
 		}
 		return data
-	})
-	return appendSection(data, func(data []byte) []byte {
-		for _, member := range v.members.listPublished(0) {
-			data = binary.LittleEndian.AppendUint32(data, uint32(v.members.accounts[member]))
-			for direction := range sideCount {
-				saved := v.slots.slots[makeSlotID(member, direction)]
-				if saved.flags&^slotPassive != 0 || saved.host != route.Self && numbers[saved.host] == 0 {
-					saved.account = noAccount
-				}
-				data = binary.AppendUvarint(binary.LittleEndian.AppendUint32(data, uint32(saved.account)), uint64(numbers[saved.host]))
-				data = binary.AppendUvarint(data, uint64(saved.searchedLevels))
+	}
+	appendSlots := func(data []byte) []byte {
+		for index, saved := range slots {
+			if id := slotID(index); id.getSide() == 0 {
+				data = binary.LittleEndian.AppendUint32(data, uint32(members[id.getMember()]))
 			}
+			if saved.flags&^slotPassive != 0 || saved.host != route.Self && numbers[saved.host] == 0 {
+				saved.account = noAccount
+			}
+			data = binary.AppendUvarint(binary.LittleEndian.AppendUint32(data, uint32(saved.account)), uint64(numbers[saved.host]))
+			data = binary.AppendUvarint(data, uint64(saved.searchedLevels))
 		}
 		return data
-	})
+	}
+	return func(data []byte) []byte {
+		return appendSection(appendSection(append(data, head...), appendEntries), appendSlots)
+	}
 }
 
 func (o *Overlay) appendHost(data []byte, listed *host, views []*view) []byte {
-	address, quota, described := listed.address, listed.requestedQuota, o.views.describeResumption(listed)
+	quota, described := listed.requestedQuota, o.views.describeResumption(listed)
 	if listed.peer != nil {
 		quota = listed.peer.requestedQuota
 	}
-	data = appendRelayAddress(data, address)
+	data = appendRelayAddress(data, listed.address)
 	data = binary.LittleEndian.AppendUint64(data, listed.memory.heard)
 	latest := o.announcer.revisions.latest
 	for _, number := range [...]uint64{
@@ -183,7 +191,8 @@ func (o *Overlay) appendHost(data []byte, listed *host, views []*view) []byte {
 
 // decode also returns the hosts that had nearest entries, in no order.
 func (s *RouteSnapshot) decode() (content snapshotContent, peers PeerList, err error) {
-	reader := wire.NewReader(s.encoded[1 : len(s.encoded)-crc32.Size])
+	encoded := s.getEncoding()
+	reader := wire.NewReader(encoded[1 : len(encoded)-crc32.Size])
 	readCount := func() int { return int(min(reader.Uvarint(), math.MaxInt32)) }
 	content.revision, content.accountIDs = reader.Uint64(), readSection(&reader)
 	content.views = readList(&reader, maxHelloEpochs, func(reader *wire.Reader) viewSnapshot {
@@ -238,12 +247,12 @@ func (s viewSnapshot) visitEntries(ring *epochRing, visit func([]route.Entry)) {
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler. The caller must not modify the result.
-func (s *RouteSnapshot) MarshalBinary() ([]byte, error) { return s.encoded, nil }
+func (s *RouteSnapshot) MarshalBinary() ([]byte, error) { return s.getEncoding(), nil }
 
 // ParseRouteSnapshot returns a snapshot that refers to data.
 func ParseRouteSnapshot(data []byte) (*RouteSnapshot, error) {
 	if _, isIntact := openChecksummed(data, routeSnapshotVersion); !isIntact {
 		return nil, errors.New("the route snapshot is damaged, or has an unknown version")
 	}
-	return &RouteSnapshot{data}, nil
+	return &RouteSnapshot{func() []byte { return data }}, nil
 }
