@@ -113,6 +113,7 @@ func (a *advertiser) handleWithdraw(peer *peerState, message withdrawFrame) {
 		for _, id := range message.accounts {
 			if account, exists := v.epoch.Snapshot.FindID(id); exists {
 				v.removeOwnedEntry(peer, account)
+				v.exchanger.matcher.recordWithdrawal(peer, account)
 			}
 		}
 	}

@@ -106,7 +106,7 @@ func (x *exchanger) hasMissedResumption(peer *peerState) bool {
 	if former := peer.host.predecessor; former != nil && former.isInherited() && !former.isForgotten {
 		counts = x.table.getHostCounts(former)
 	}
-	return x.isInherited && !peer.host.isResumed && (x.hasOtherAgreements(peer.host) || counts[entryNearest]+counts[entryFar] > 0)
+	return x.isInherited && (x.hasOtherAgreements(peer.host) || counts[entryNearest]+counts[entryFar] > 0)
 }
 
 func (x *exchanger) hasExchanged(peer *peerState) bool {
@@ -133,6 +133,14 @@ func (x *exchanger) repeatExchange(peer *peerState) {
 	if x.hasExchanged(peer) {
 		x.exchanged[peer.host.id] = nil
 		x.considerPeer(peer)
+	}
+}
+
+// inheritExchange counts the former run's entries for a host as an exchange, unless their agreements have differed.
+func (x *exchanger) inheritExchange(inherited *host) {
+	exchanged := dense.Locate(&x.exchanged, inherited.id)
+	if *exchanged = nil; x.wasBuilt && !x.hasOtherAgreements(inherited) {
+		*exchanged = inherited
 	}
 }
 

@@ -37,6 +37,23 @@ type listMatcher struct {
 	heldLists   deque.Deque[farList]
 	holdsRanks  bool
 	queuedRanks int // in all three
+	// withdrawn holds the accounts that peers have withdrawn while lists were queued, which may still name them.
+	withdrawn map[listedAccount]bool
+}
+
+type listedAccount struct {
+	peer    *peerState
+	account graph.Index
+}
+
+func (m *listMatcher) recordWithdrawal(peer *peerState, account graph.Index) {
+	if m.queuedRanks == 0 || len(m.withdrawn) >= minQueuedRanks {
+		return
+	}
+	if m.withdrawn == nil {
+		m.withdrawn = map[listedAccount]bool{}
+	}
+	m.withdrawn[listedAccount{peer, account}] = true
 }
 
 type queuedList struct {
@@ -137,6 +154,9 @@ func (m *listMatcher) offerFarRanks() bool {
 	}
 	if m.isIdle() {
 		m.inbox, m.farLists = deque.Deque[queuedList]{}, deque.Deque[farList]{}
+	}
+	if m.queuedRanks == 0 {
+		m.withdrawn = nil
 	}
 	return true
 }
@@ -251,6 +271,9 @@ func (m *listMatcher) offerRank(peer *peerState, rank int) {
 	}
 	m.spendBudget(2 * entryCost)
 	account := m.epoch.Addresses.AccountAtRank(rank)
+	if m.withdrawn[listedAccount{peer, account}] {
+		return
+	}
 	wasNeighbour := flags&route.Nearest != 0 && m.wasNeighbourBeforeRestart(peer, account)
 	entry, isAdmitted := m.admitEntry(peer, account, flags, false)
 	if flags&route.Nearest == 0 {
@@ -308,7 +331,7 @@ func (m *listMatcher) renewEntries(peer *peerState, ranks []uint32) {
 		m.spendBudget(entryCost)
 		rank := m.epoch.Addresses.Rank(former.Account)
 		switch _, isListed := slices.BinarySearch(ranks, uint32(rank)); {
-		case !isListed:
+		case !isListed || m.withdrawn[listedAccount{peer, former.Account}]:
 		case former.Flags&route.Nearest != 0 || peer.host.isDistrusted():
 			nearestRanks = append(nearestRanks, rank)
 		default:

@@ -89,6 +89,11 @@ func (g *greeter) attachPeer(peer *peerState, hello helloIdentity) (hasInherited
 		g.counters.linksResumed.Increment()
 		hasInherited = peer.resumption.canResume() && peer.resumption.other.isInherited
 	}
+	for _, v := range g.views.views {
+		if v.hasOtherAgreements(peer.host) {
+			v.exchanger.inheritExchange(peer.host)
+		}
+	}
 	peer.resumption, peer.wasLost = resumptionFrames{}, peer.wasLost && !hasInherited
 	peer.host.address = g.dialer.getPeerAddress(peer)
 	if peer.wasLost {

@@ -33,7 +33,6 @@ type host struct {
 	lastAgreements     []epochAgreement // nil while it is live
 	inheritedRevisions revisionRange    // of this relay's accounts in the snapshot; zero once it has resumed
 	differingEpochs    []epoch.Tag      // in which its agreements were not those of the snapshot
-	isResumed          bool             // its entries are those of an earlier link
 	hasWithdrawn       bool             // an account, which an inherited view that is loaded later may name
 
 	accountsDigest  uint64      // from its last hello
@@ -121,7 +120,7 @@ func (s *hostSet) attachPeer(peer *peerState, hello helloIdentity) (isResumed bo
 	} else {
 		peer.host = s.addHost(&host{address: relayAddress{relay: relay}})
 	}
-	if peer.host.isResumed = isResumed; isKnownFromSnapshot {
+	if peer.host.differingEpochs = nil; isKnownFromSnapshot {
 		peer.host.differingEpochs = peer.resumption.listDifferingEpochs()
 	}
 	if remembered != nil {

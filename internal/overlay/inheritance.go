@@ -6,7 +6,6 @@ import (
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/dense"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/route"
@@ -138,8 +137,8 @@ func (v *view) inheritRing(saved *viewSnapshot) {
 	}
 	v.isInherited, v.wasBuilt = true, saved.isBuilt
 	for _, inherited := range v.inheritance.hosts {
-		if saved.isBuilt && !inherited.isForgotten {
-			*dense.Locate(&v.exchanger.exchanged, inherited.id) = inherited
+		if !inherited.isForgotten {
+			v.exchanger.inheritExchange(inherited)
 		}
 	}
 	for peer := range v.peers.listAll() {

@@ -109,6 +109,15 @@ func TestSuccessorCorrectsOutdatedEntries(t *testing.T) {
 		"a peer's accounts deleted": func(m *mesh, _ *testRelay) { removeAccounts(m.relays[14], 5) },
 		"a peer's accounts moved":   func(m *mesh, _ *testRelay) { moveAccounts(m.relays[14], m.relays[12], 5) },
 		"a new neighbour":           func(m *mesh, _ *testRelay) { addAccounts(m, m.relays[3]) },
+		"a peer's accounts added":   func(m *mesh, _ *testRelay) { addAccounts(m, m.relays[12]) },
+		"a peer's accounts added in two epochs": func(m *mesh, large *testRelay) {
+			m.addEpoch(makeRevisedEpoch(m.tb, m.active, 0))
+			m.RunFor(5 * time.Second)
+			if large.overlay.views.views[1].isBuilt {
+				saveRoutes(m.tb, large)
+			}
+			addAccounts(m, m.relays[12])
+		},
 		"a peer restarted with fewer accounts": func(m *mesh, _ *testRelay) {
 			m.relays[13].Kill()
 			m.relays[13].accounts = m.relays[13].accounts[5:]

@@ -319,3 +319,18 @@ func TestAccountAddedWhileAnEpochSpreadsIsLinkedInIt(t *testing.T) {
 	late.addEpoch(next)
 	m.waitForRing(next, m.leadTime)
 }
+
+func TestWithdrawalOvertakesAQueuedAccountList(t *testing.T) {
+	t.Parallel()
+	m, large := newMeshWithGaps(t, 1)
+	large.Restart()
+	if !m.RunUntil(time.Second, func() bool { return large.getCount("overlay_exchanges") == len(large.formerPeers) }) {
+		t.Fatal("the exchanges have not ended")
+	}
+	large.nextBatchAt = m.Now().Add(time.Second) // before it has offered the far ranks
+	for _, account := range slices.Clone(m.relays[14].accounts[:50]) {
+		m.relays[14].removeAccount(account.ID)
+	}
+	m.RunFor(5 * time.Second)
+	m.requireTrueEntries()
+}

@@ -9,7 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 )
 
-func saveRoutes(t *testing.T, r *testRelay) {
+func saveRoutes(t testing.TB, r *testRelay) {
 	encoded, _ := r.overlay.SnapshotRoutes().MarshalBinary()
 	parsed, err := ParseRouteSnapshot(encoded)
 	if err != nil {

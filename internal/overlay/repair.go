@@ -114,7 +114,7 @@ func (r *repairer) recheckSlot(id slotID) {
 	candidate, gap, exists := r.slots.findCandidate(id)
 	switch {
 	case exists && r.slots.hasAgreed(id, candidate):
-	case exists && gap == 1 && r.isReturningNeighbour(candidate):
+	case exists && gap == 1 && current.wasAdjacent && r.isReturningNeighbour(candidate):
 		r.nearest.confirmSilently(id, candidate)
 	case current.flags&slotDeferred != 0 && r.members.isBulk(): // keeps its back-off
 	case exists && current.account != noAccount && current.flags&slotDeferred == 0 && !current.hasRedirected && r.canBridge(id, candidate, gap):

@@ -298,3 +298,19 @@ func TestMassFailureIsDetectedOnLinksWithoutKeepalives(t *testing.T) {
 		t.Errorf("%d of %d links to killed relays look live, expected at most a tenth", countUndetected(), linkCount)
 	}
 }
+
+// The new account is next to one of the silent relay, whose entry is still a nearest one for another account.
+func TestAccountThatJoinsDuringASilenceTellsItsReturningNeighbour(t *testing.T) {
+	t.Parallel()
+	m, large := newMeshWithGaps(t, 2)
+	m.Partition(large.Host)
+	m.generateTraffic()
+	m.RunFor(4 * time.Second)
+	for _, account := range m.listAbsentAccounts()[:100] {
+		m.relays[14].addAccount(account)
+	}
+	m.RunFor(4 * time.Second)
+	m.Heal()
+	m.generateTraffic()
+	m.waitForRing(m.active, 10*time.Second)
+}

@@ -11,15 +11,16 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-// A successor that has inherited a RouteSnapshot and each of its peers resume their entries for each other, as after a pause,
-// if nothing that concerns the two has changed since the snapshot. Each sends one resumptionFrame, and both decide alike:
+// A successor that has inherited a RouteSnapshot and each of its peers resume their entries for each other, as after a pause.
+// Each sends one resumptionFrame, which shows what has changed between the two since the snapshot:
 //
-//   - Neither has an entry for an account that the other has ceased to host, except for those that the successor withdraws.
-//     A relay's revision rises with each change of its accounts, and starts at a random number, so that two runs share none.
-//   - Both have the same pairs of nearest neighbours in the active epoch. Where they differ in another, as they do while that
-//     is relinked, the successor only agrees those again that could hide an account.
+//   - They resume unless either may have an entry for an account that the other has ceased to host, apart from those that
+//     the successor withdraws. A relay's revision rises with each change of its accounts, and starts at a random number, so
+//     that two runs share none. Both ends decide alike. Otherwise they exchange, as after a restart without a snapshot.
+//   - In an epoch in which their pairs of nearest neighbours differ, the successor exchanges in any case, and agrees again
+//     each slot with that peer that could hide an account.
 //
-// Otherwise they exchange, as after a restart without a snapshot. So the age of a snapshot costs only time.
+// So the age of a snapshot costs only time.
 
 // revisionRange describes the accounts of a relay.
 type revisionRange struct {
@@ -67,7 +68,7 @@ type resumptionFrame struct {
 	isRemembered bool // the sender has dormant entries for the receiver, which memory describes
 	accounts     revisionRange
 	memory       revisionMemory
-	agreements   []epochAgreement // the active epoch first
+	agreements   []epochAgreement
 }
 
 func (f *resumptionFrame) appendTo(buffer []byte) []byte {
@@ -93,11 +94,7 @@ func readResumption(reader *wire.Reader) *resumptionFrame {
 type resumptionFrames struct{ own, other *resumptionFrame }
 
 func (f resumptionFrames) canResume() bool {
-	if f.own == nil || f.other == nil || !f.own.isInherited && !f.other.isInherited {
-		return false
-	}
-	isActive := func(tag epoch.Tag) bool { return tag == f.own.agreements[0].tag || tag == f.other.agreements[0].tag }
-	return !slices.ContainsFunc(f.listDifferingEpochs(), isActive) &&
+	return f.own != nil && f.other != nil && (f.own.isInherited || f.other.isInherited) &&
 		(!f.own.isRemembered || f.other.accounts.covers(f.own.memory)) && (!f.other.isRemembered || f.own.accounts.covers(f.other.memory))
 }
 

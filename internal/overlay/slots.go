@@ -33,6 +33,7 @@ type slot struct {
 	host          route.Host
 	flags         slotFlags
 	isAdjacent    bool  // account is at the next rank, so no other can come between
+	wasAdjacent   bool  // it has been at some time, so that account's relay has had an entry for the member
 	isBridged     bool  // account stands in for one on a failed bulk relay, without a request
 	hasRedirected bool  // a requester, which then awaits a request if account fails
 	failureCount  uint8 // of its tasks since it was last confirmed
@@ -108,6 +109,7 @@ func (t *slotTable) setNeighbour(id slotID, account graph.Index, owner route.Hos
 		*dense.Locate(&t.agreementDigests, owner) += hashPair(t.getOwner(id), account, id.getSide())
 	}
 	current.isAdjacent = t.measureSlotGap(id) == 1
+	current.wasAdjacent = current.wasAdjacent || current.isAdjacent
 }
 
 func (t *slotTable) clearNeighbour(id slotID) { t.setNeighbour(id, noAccount, t.slots[id].host) }
