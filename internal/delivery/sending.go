@@ -78,3 +78,13 @@ func (e *Engine) HandleResume(now clock.Instant, isStarved bool) {
 
 // ShareKeys lets the Engine save the key agreements that the relay's other Engines have just made.
 func (e *Engine) ShareKeys(shared *sealing.SharedKeys) { e.keyring.ShareKeys(shared) }
+
+// SwapKeyCache is sealing.Keyring.SwapCache.
+func (e *Engine) SwapKeyCache(now clock.Instant, cache *sealing.KeyCache) {
+	e.keyring.SwapCache(now, cache)
+}
+
+// GetKeyUpdate is sealing.Keyring.GetUpdate.
+func (e *Engine) GetKeyUpdate(cursor sealing.KeyCursor) sealing.KeyUpdate {
+	return e.keyring.GetUpdate(cursor)
+}

@@ -6,6 +6,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -70,6 +71,11 @@ func (c *Config) DescribeTerm(generation uint64) channel.Attachment {
 		attachment.Peers = c.FormerPeers.ListRelays()
 	}
 	return attachment
+}
+
+// SwapKeyCache exchanges the engine's pair keys for those of cache, also after Promote.
+func (s *Standby) SwapKeyCache(now clock.Instant, cache *sealing.KeyCache) {
+	s.node.Delivery.SwapKeyCache(now, cache)
 }
 
 // Promote builds the rest of a node around the engine, once the log leads. The node then starts as after a restart

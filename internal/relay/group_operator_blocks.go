@@ -41,6 +41,7 @@ func (a *termAdministration) SetBlocked(ctx context.Context, sender string, isBl
 func (a *termAdministration) listHandlers() []api.ShardHandler {
 	return []api.ShardHandler{
 		callFindHandleUse.Bind(a.term.findHandleUse),
+		callGetPairKeys.Bind(a.term.getPairKeys),
 		callListBlocks.Bind(func(ctx context.Context, _ bool) ([]identity.AccountID, error) { return a.listBlocks(ctx) }),
 		callFetchBlocks.Bind(func(ctx context.Context, _ bool) (bool, error) { return true, a.fetchBlocks(ctx, true) }),
 	}

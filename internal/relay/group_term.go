@@ -15,6 +15,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/group/runner"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -47,6 +48,7 @@ type term struct {
 	hosted   []node.Account // see groupMachine.initialAccounts
 	standby  *node.Standby
 	shardMap shardMap
+	pairKeys *sealing.KeyCache // outlasts the term; see lendPairKeys
 
 	isReplayed, isLeading atomic.Bool // as of the latest batch, while it follows
 	replayChanges         broadcast   // of those
@@ -62,12 +64,14 @@ type term struct {
 
 // runTerms runs one term after another, until the member ends or is removed.
 func (s *groupShard) runTerms(member *groupMember, front *api.Handler) {
+	pairKeys := sealing.NewReplicatedKeyCache(s.machine.host.limits.Delivery.PairKeys)
 	for member.lifetime.Err() == nil {
-		t, err := s.openTerm(member, front)
+		t, err := s.openTerm(member, front, pairKeys)
 		if err == nil {
 			err = t.followLog()
 		}
 		if err == nil {
+			t.lendPairKeys()
 			err = t.lead()
 		}
 		t.close()
@@ -92,14 +96,14 @@ func (s *groupShard) suspendTerms(member *groupMember, cause error) {
 }
 
 // openTerm returns a term that must be closed, also after an error.
-func (s *groupShard) openTerm(member *groupMember, front *api.Handler) (*term, error) {
+func (s *groupShard) openTerm(member *groupMember, front *api.Handler, pairKeys *sealing.KeyCache) (*term, error) {
 	m, loaded := s.machine, s.machine.host.configuration
 	loaded.key, loaded.limits.Process.MaxShards = m.shardKeys[0], 1
 	loaded.limits.Process.SignUpPool = dividePool(loaded.limits.Process.SignUpPool, len(m.shards))
 	running, fail := context.WithCancelCause(member.lifetime)
 	r := newRelay(running, fail, loaded, m.host.process)
 	member.SetDraining(true)
-	t := &term{Relay: r, machine: m, owner: s, member: member, log: member.OpenLog(), front: front}
+	t := &term{Relay: r, machine: m, owner: s, member: member, log: member.OpenLog(), front: front, pairKeys: pairKeys}
 	t.close = sync.OnceFunc(t.releaseResources)
 	r.shardKeys, r.shardIDs = m.shardKeys[s.index:s.index+1], m.shardIDs[s.index:s.index+1]
 	r.primary.listedIndex, r.primary.batcher.countExchanges = s.index, t.exchangeCount.Load
@@ -141,11 +145,12 @@ func (t *term) releaseResources() {
 // followLog replays the log until that leads. The machine leaves the leadership to others while it drains,
 // is behind with the replay or the epochs, or is cut off from the mesh.
 func (t *term) followLog() error {
-	var replayer sync.WaitGroup
-	defer replayer.Wait()
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	following, stop := context.WithCancel(t.running)
 	defer stop()
-	replayer.Go(func() { t.replayLog(following) })
+	workers.Go(func() { t.replayLog(following) })
+	workers.Go(func() { t.replicatePairKeys(following) })
 	for m := t.machine; ; {
 		changed, viewChanged := t.replayChanges.watch(), m.viewChanges.watch()
 		isReplayed := t.isReplayed.Load()

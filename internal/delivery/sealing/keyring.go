@@ -71,7 +71,7 @@ func (p Pair) computeName() pairName {
 type Keyring struct {
 	offload      Offload
 	shared       *SharedKeys
-	keys         keyCache
+	keys         KeyCache
 	inlineBudget ratelimit.Bucket
 	agreements   *counter.Counter
 
