@@ -205,6 +205,9 @@ func (c *Client) sendRequest(ctx context.Context, r request) (io.ReadCloser, err
 }
 
 func (c *Client) sendRequestTo(ctx context.Context, machineURL string, r request) (io.ReadCloser, http.Header, error) {
+	if buffered, isBuffered := r.body.(*bytes.Reader); isBuffered { // net/http can read such a body and then fail to dial, so each attempt has its own reader
+		r.body = new(*buffered)
+	}
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, r.formatURL(machineURL), r.body)
 	if err != nil {
 		return nil, nil, err
