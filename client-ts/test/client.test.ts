@@ -147,6 +147,20 @@ await test("a stored outbox repeats an interrupted send under its key, but not w
   assert.deepEqual([own.entries.length, other.entries[0]?.state, listBodies(group)], [0, "unsent", ["1"]]);
 });
 
+await test("a request waits longer for a machine of a slow group", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup();
+  group.timeoutFactor = 4;
+  const account = await group.connect().signIn("token");
+  await runFor(1);
+  group.states.set("a", "frozen");
+  const send = account.send({ to: bobID, body: "slow" });
+  await runFor(4);
+  assert.deepEqual(listBodies(group), []);
+  await runFor(8);
+  assert.deepEqual(listBodies(group), ["slow"]);
+  await send;
+});
+
 for (const state of ["killed", "frozen", "leaderless"] as const) {
   await test(`sends and reads leave a machine that is ${state}`, async (context) => {
     const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token");

@@ -17,6 +17,7 @@ export class FakeGroup {
   /** Returns the machine that gets a request for host, as a load balancer does. */
   selectMachine = (host: string): string => host;
   urls = ["https://a", "https://b", "https://c"];
+  timeoutFactor: number | undefined;
   /** May replace the outcome of a send. save stores its message, and returns the usual response. */
   interceptSend = (_message: Message, save: () => Response): Response => save();
 
@@ -36,7 +37,7 @@ export class FakeGroup {
     if (intercepted) return Promise.race([intercepted, waitForAbort()]);
     if (state === "killed") throw new TypeError("fetch failed");
     if (state === "frozen" || (state === "leaderless" && pathname !== "/v1/home")) return waitForAbort();
-    if (pathname === "/v1/home") return respond(200, { relay_id: state === "other relay" ? "other" : "group", urls: this.urls, leader_url: state === "leaderless" ? undefined : "https://c" });
+    if (pathname === "/v1/home") return respond(200, { relay_id: state === "other relay" ? "other" : "group", urls: this.urls, timeout_factor: this.timeoutFactor, leader_url: state === "leaderless" ? undefined : "https://c" });
     if (pathname === "/v1/whoami") return respond(200, { account: "alice", id: "a".repeat(32), token_id: "1" });
     if (/^\/v1\/addresses\/(c{32}|d{32})$/.test(pathname)) return respond(200, { account: pathname.slice(-3), id: pathname.slice(14) });
     if (pathname.startsWith("/v1/addresses/")) return ["bob", bobID].includes(pathname.slice(14)) ? respond(200, { account: "bob", id: bobID }) : refuse(404, "not_found");

@@ -53,6 +53,9 @@ func (g *generator) addReissueFaults() {
 		g.addFault(offset, Degrade)
 		g.addFault(offset+g.drawDuration(faultPeriod/2), Repair)
 	}
+	if g.IntN(3) == 0 {
+		g.addEpochs()
+	}
 	g.quietAfter = 2 * faultPeriod
 }
 

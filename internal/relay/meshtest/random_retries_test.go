@@ -212,8 +212,12 @@ func TestRetriedListsArriveOnceThroughRandomFaults(t *testing.T) {
 		accounts = append(accounts[:3], homes[0].CreateAccount("second"))
 		homes[0].AddShards(2)
 		accounts = append(accounts, homes[0].CreateAccountOnShard(1))
+		if seed%2 == 1 { // the faults and requests of a group go to one of its machines
+			group := mesh.StartShardedGroup(3, 2, limits[:4]...)
+			homes, accounts = append(homes[:3:3], group.Machines[0]), append(accounts, group.CreateAccountOnEachShard("member")...)
+		}
 		mesh.PublishEpoch()
-		for _, r := range relays {
+		for _, r := range mesh.Relays {
 			r.SetRoundTrip(80 * time.Millisecond)
 		}
 		var users []*retryingUser
