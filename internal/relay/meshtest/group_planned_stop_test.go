@@ -1,64 +1,70 @@
 package meshtest
 
-// Invariant: the planned stop of a machine refuses no line of a stream at another machine. The stream ends, and its client continues on a new one.
+// Invariant: the planned stop of a machine refuses no send, not even one that waits there for a successor. A removed machine holds none.
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
-	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
-// streamLines writes a line of each of senders in turn on one stream, until that ends or ctx does. It reports each refused line.
-func streamLines(ctx context.Context, t *testing.T, mesh *relaytest.Mesh, machine *relaytest.Relay, senders []*relaytest.Account, recipient *relaytest.Account) {
-	stream, err := newPlainClient(mesh, senders[0].At(machine)).OpenSendStream(ctx)
+// sendOnNewStream returns the refusal of the stream or its line, or the error of its connection.
+func sendOnNewStream(ctx context.Context, api *client.Account, line client.SendRequest) error {
+	stream, err := api.OpenSendStream(ctx)
 	if err != nil {
-		if ctx.Err() == nil {
-			t.Errorf("%s has refused a stream: %v", machine, err)
-		}
-		return
+		return err
 	}
-	var writing sync.WaitGroup
-	defer writing.Wait()
 	defer stream.Close()
-	writing.Go(func() {
-		for number := 0; stream.Send(buildLine(senders[number%len(senders)], recipient, fmt.Sprint(machine, time.Now()))) == nil; number++ {
-			time.Sleep(5 * time.Millisecond)
-		}
-	})
-	for result := (client.SendResult{}); stream.Receive(&result) == nil; result = (client.SendResult{}) {
-		if result.Error != nil {
-			t.Errorf("%s has refused a line: %v", machine, result.Error)
-		}
+	var result client.SendResult
+	if err = errors.Join(stream.Send(line), stream.Receive(&result)); err == nil && result.Error != nil {
+		return result.Error
 	}
+	return err
 }
 
-func TestPlannedStopRefusesNoLineAtAnotherMachine(t *testing.T) {
+func TestPlannedStopRefusesNoLine(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		group, members, outsider := startSpreadGroup(mesh, 3, 6)
-		for _, r := range mesh.Relays {
-			r.SetConditions(config.Conditions{RoundTrip: clock.Duration{Duration: 80 * time.Millisecond}, GroupRoundTrip: clock.Duration{Duration: 2 * time.Millisecond}})
+		group, members, outsider := startSpreadGroup(mesh, 3, 3)
+		waitForLeaderCounts(group.Machines[0], group.Machines, 1, 1, 1)
+		for _, successor := range group.Machines[1:] { // each then takes a while to confirm its epoch
+			successor.SetRoundTrip(600 * time.Millisecond)
 		}
-		waitForLeaderCounts(group.Machines[0], group.Machines, 2, 2, 2)
 		ctx, stop := context.WithCancel(t.Context())
-		var streaming sync.WaitGroup
-		defer streaming.Wait()
+		var sending sync.WaitGroup
+		defer sending.Wait()
 		defer stop()
-		for _, machine := range group.Machines[1:] {
-			relaytest.Go(t, &streaming, func() {
-				for ctx.Err() == nil {
-					streamLines(ctx, t, mesh, machine, members, outsider)
-				}
-			})
+		for _, machine := range group.Machines {
+			for _, member := range members {
+				api := newPlainClient(mesh, member.At(machine))
+				relaytest.Go(t, &sending, func() {
+					for number := 0; ctx.Err() == nil; number++ {
+						err := sendOnNewStream(ctx, api, buildLine(member, outsider, fmt.Sprint(machine, "/", number)))
+						if refusal, isRefusal := errors.AsType[*client.Error](err); isRefusal {
+							t.Errorf("%s has refused a line of %s: %v", machine, member, refusal)
+						}
+						time.Sleep(10 * time.Millisecond)
+					}
+				})
+			}
 		}
-		time.Sleep(time.Second)
+		time.Sleep(100 * time.Millisecond)
 		group.Machines[0].Stop()
-		time.Sleep(time.Second)
+		time.Sleep(300 * time.Millisecond)
+	})
+}
+
+func TestRemovedMachineRefusesAtOnce(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, member, _ := startGroup(mesh)
+		removed := group.AddMachine()
+		relaytest.Must(group.Machines[0].RunCommand("group", "remove", removed.String()))
+		time.Sleep(2 * time.Second)
+		relaytest.FinishWithin(100*time.Millisecond, func() { expectOutage(t, mesh, member.At(removed), "removed") })
 	})
 }
