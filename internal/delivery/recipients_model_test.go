@@ -55,7 +55,8 @@ func TestPromisesHoldUnderRandomFaultsWithSeveralRecipients(t *testing.T) {
 				m.sendList()
 				m.runAndRead(time.Duration(m.random.ExpFloat64() * float64(300*time.Millisecond)))
 			}
-			m.healAndCheckLists()
+			m.healRelays()
+			m.checkLists()
 		})
 	}
 }
@@ -65,23 +66,34 @@ func (m *listModel) sendList() {
 	if from.home.engine == nil {
 		return
 	}
-	tracked := &trackedList{from: from, engine: from.home.engine, isOrdered: true, isReceived: map[*user]bool{}, outcomes: map[string]message.Outcome{}}
+	var recipients []*user
 	for _, index := range m.random.Perm(len(m.users))[:2+m.random.IntN(len(m.users)-1)] {
-		tracked.recipients = append(tracked.recipients, m.users[index])
+		recipients = append(recipients, m.users[index])
 	}
 	if len(m.lists)%4 == 0 { // a list that is long enough to be stored once, and recurs
-		tracked.recipients = m.users
+		recipients = m.users
 	}
+	m.submitList(from, recipients)
+	if earlier := m.lists[max(0, len(m.lists)-1-m.random.IntN(100))]; earlier.from.home.engine != nil && !earlier.request.ID.IsZero() && m.random.IntN(4) == 0 {
+		m.retryList(earlier)
+	}
+}
+
+func (m *listModel) submitList(from *user, recipients []*user) *trackedList {
+	tracked := &trackedList{from: from, recipients: recipients, engine: from.home.engine, isOrdered: true, isReceived: map[*user]bool{}, outcomes: map[string]message.Outcome{}}
 	tracked.submission = newListSubmission(strconv.Itoa(len(m.lists)), tracked.recipients...)
 	tracked.submission.AutoRetry, m.lists = m.random.IntN(4) == 0, append(m.lists, tracked)
 	if tracked.request = from.submit(tracked.submission); tracked.request.err == nil {
 		m.unconfirmedLists = append(m.unconfirmedLists, tracked)
 	}
 	from.home.engine.Acknowledge(m.now, from.session, from.cursor, func(error) {})
-	if earlier := m.lists[max(0, len(m.lists)-1-m.random.IntN(100))]; earlier.from.home.engine != nil && !earlier.request.ID.IsZero() && m.random.IntN(4) == 0 {
-		earlier.isOrdered, earlier.retriedID, earlier.engine = false, earlier.request.ID, earlier.from.home.engine
-		earlier.request, m.unconfirmedLists = earlier.from.retry(earlier.retriedID), append(m.unconfirmedLists, earlier)
-	}
+	return tracked
+}
+
+// retryList takes a message whose latest request was confirmed.
+func (m *listModel) retryList(earlier *trackedList) {
+	earlier.isOrdered, earlier.retriedID, earlier.engine = false, earlier.request.ID, earlier.from.home.engine
+	earlier.request, m.unconfirmedLists = earlier.from.retry(earlier.retriedID), append(m.unconfirmedLists, earlier)
 }
 
 func (m *listModel) runAndRead(duration time.Duration) {
@@ -142,7 +154,7 @@ func (m *listModel) checkListEvent(reader *user, event *message.Event) {
 	}
 }
 
-func (m *listModel) healAndCheckLists() {
+func (m *listModel) healRelays() {
 	m.lossRate, m.duplicationRate = 0, 0
 	for _, relay := range m.relays {
 		if relay.isCutOff, relay.log.isFull = false, false; relay.engine == nil {
@@ -153,6 +165,9 @@ func (m *listModel) healAndCheckLists() {
 	for range 40 {
 		m.runAndRead(5 * time.Second)
 	}
+}
+
+func (m *listModel) checkLists() {
 	expectEqual(m.t, "number of unconfirmed requests", len(m.unconfirmedLists), 0)
 	receivedCount := 0
 	for number, tracked := range m.lists {
