@@ -59,6 +59,8 @@ func TestBacklogStopsGrowingOnceItQueues(t *testing.T) {
 
 // fakeShortcuts has one link to the home of every account, or none.
 type fakeShortcuts struct {
+	self  identity.RelayTag
+	tags  map[identity.AccountID]identity.RelayTag // from receipts
 	peer  link.Peer
 	homes map[identity.AccountID]link.Peer // override peer
 }
@@ -74,12 +76,20 @@ func (w *world) enableShortcuts() {
 	}
 }
 
-func (s *fakeShortcuts) FindPeer(id identity.AccountID) link.Peer                     { return cmp.Or(s.homes[id], s.peer) }
-func (*fakeShortcuts) DescribeHome(bool) shortcut.Home                                { return shortcut.Home{} }
-func (*fakeShortcuts) RecordReceipt(clock.Instant, identity.AccountID, shortcut.Home) {}
-func (*fakeShortcuts) PrefetchHome(identity.AccountID)                                {}
+func (s *fakeShortcuts) FindPeer(id identity.AccountID) link.Peer { return cmp.Or(s.homes[id], s.peer) }
+func (s *fakeShortcuts) DescribeHome(bool) shortcut.Home          { return shortcut.Home{Tag: s.self} }
+func (*fakeShortcuts) PrefetchHome(identity.AccountID)            {}
 func (*fakeShortcuts) RecordMessage(clock.Instant, identity.AccountID, shortcut.Home, int) bool {
 	return false
+}
+
+func (s *fakeShortcuts) FindHome(id identity.AccountID) (tag identity.RelayTag, isKnown bool) {
+	tag, isKnown = s.tags[id]
+	return tag, isKnown
+}
+
+func (s *fakeShortcuts) RecordReceipt(_ clock.Instant, id identity.AccountID, home shortcut.Home) {
+	s.tags[id] = home.Tag
 }
 
 func TestNewMessageProbesAtOnceWhenTheRecipientsHomeAnswersAgain(t *testing.T) {
@@ -111,13 +121,14 @@ func TestNewMessagesAddNoCopiesToAQueueAtTheRecipientsHome(t *testing.T) {
 }
 
 func TestNewLinkToAHomeEndsTheBackoffOfItsDestinations(t *testing.T) {
-	for returned, expected := range map[link.Peer][]string{1: {"old"}, 2: nil} {
+	for returned, expected := range map[int][]string{1: {"old"}, 2: nil} {
 		w, sender, recipient := newPair(t, nil)
+		sender.home.homeLink.tags[recipient.account.ID] = recipient.home.homeLink.self
 		w.reportAbsence(func(forward.Request) bool { return true })
 		sender.send(recipient, "old")
 		w.runFor(10 * time.Second)
 		w.dropRequest, sender.home.homeLink.peer = nil, 1
-		sender.home.engine.HandleHomeReturn(w.now, returned)
+		sender.home.engine.HandleHomeReturn(w.now, w.relays[returned].homeLink.self, true)
 		w.runFor(300 * time.Millisecond)
 		recipient.expectBodies(expected...)
 	}

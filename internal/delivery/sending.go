@@ -5,7 +5,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
-	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -62,8 +62,8 @@ func (e *Engine) HandleRouteChange(now clock.Instant, held *epoch.Epoch, recipie
 }
 
 // HandleHomeReturn is that of send.Sender.
-func (e *Engine) HandleHomeReturn(now clock.Instant, peer link.Peer) {
-	e.sender.HandleHomeReturn(now, peer)
+func (e *Engine) HandleHomeReturn(now clock.Instant, tag identity.RelayTag, isNewChannel bool) {
+	e.sender.HandleHomeReturn(now, tag, isNewChannel)
 }
 
 // HandleResume must be called when the relay runs again after a long pause. If it isStarved, the pause was a

@@ -19,6 +19,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -284,6 +285,7 @@ func (r *testRelay) listEngines() []*delivery.Engine {
 
 // newEngine returns a Standby on the relay's log, with the world's epochs.
 func (r *testRelay) newEngine() *delivery.Engine {
+	r.homeLink.self, r.homeLink.tags = identity.RelayTag(1+r.index), map[identity.AccountID]identity.RelayTag{}
 	w := r.world
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], w.random.Uint64())

@@ -189,7 +189,9 @@ func (n *Node) buildMesh(config Config, accountCount int) {
 	n.Tracer = forward.NewTracer(n.Forwarder)
 	n.Shortcuts = shortcut.New(shortcut.Config{
 		Self: self, Links: n.Links, Limits: scaleShortcutLimits(config.Limits.Shortcut, accountCount), Counters: config.Counters,
-		HandleReturn: func(now clock.Instant, peer link.Peer) { n.Delivery.HandleHomeReturn(now, peer) },
+		HandleReturn: func(now clock.Instant, tag identity.RelayTag, isNew bool) {
+			n.Delivery.HandleHomeReturn(now, tag, isNew)
+		},
 	})
 	logger := config.Logger // a closure over config would keep its accounts in memory
 	accounts := make([]identity.Account, len(config.Accounts))

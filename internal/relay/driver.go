@@ -1,10 +1,13 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"os"
 	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +31,8 @@ const (
 	minInputSlice, maxInputSlice = 8 * time.Millisecond, 64 * time.Millisecond
 	framesPerClockCheck          = 16
 )
+
+var xFrames, _ = strconv.Atoi(cmp.Or(os.Getenv("X_FRAMES"), "4096"))
 
 // driver runs a node in real time. A step is one hold of its mutex: some input, and then Advance
 // unless the driver batches.
@@ -219,7 +224,7 @@ func (d *driver) readInput(now clock.Instant) (hasMore bool) {
 			d.hasFrame = true
 		}
 		count++
-		return count%framesPerClockCheck != 0 || d.readClock() < end
+		return count < xFrames || count%framesPerClockCheck != 0 || d.readClock() < end
 	})
 	d.inputReadAt = d.readClock()
 	return hasMore

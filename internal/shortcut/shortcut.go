@@ -62,7 +62,7 @@ type Config struct {
 	Limits   Limits
 	Counters *counter.Set
 	// HandleReturn, if set, reports a link that is new, or answers again after minOutageDuration.
-	HandleReturn func(now clock.Instant, peer link.Peer)
+	HandleReturn func(now clock.Instant, tag identity.RelayTag, isNew bool)
 }
 
 // Table holds the homes of a relay's recent correspondents, and the links to them. It is a
@@ -76,7 +76,7 @@ type Table struct {
 	payoff     payoffEstimator
 	keeper     linkKeeper
 
-	handleReturn func(now clock.Instant, peer link.Peer)
+	handleReturn func(now clock.Instant, tag identity.RelayTag, isNew bool)
 	silentSince  map[link.Peer]clock.Instant
 }
 
@@ -90,7 +90,7 @@ func makeKey(account identity.AccountID) accountKey {
 // New returns an empty Table.
 func New(config Config) *Table {
 	if config.HandleReturn == nil {
-		config.HandleReturn = func(clock.Instant, link.Peer) {}
+		config.HandleReturn = func(clock.Instant, identity.RelayTag, bool) {}
 	}
 	return &Table{
 		self: config.Self, links: config.Links, maxEntries: config.Limits.MaxEntries,
@@ -99,9 +99,14 @@ func New(config Config) *Table {
 	}
 }
 
+// FindHome returns the relay that was last known to host account.
+func (t *Table) FindHome(account identity.AccountID) (tag identity.RelayTag, isKnown bool) {
+	return t.homes.Find(makeKey(account))
+}
+
 // FindPeer returns the responsive link to the relay that was last known to host account, or link.NoPeer.
 func (t *Table) FindPeer(account identity.AccountID) link.Peer {
-	home, exists := t.homes.Find(makeKey(account))
+	home, exists := t.FindHome(account)
 	if !exists {
 		return link.NoPeer
 	}
@@ -182,7 +187,7 @@ func (t *Table) Advance(now clock.Instant) {
 // HandlePeerUp implements link.Handler.
 func (t *Table) HandlePeerUp(now clock.Instant, peer link.Peer) {
 	t.keeper.addLink(now, peer)
-	t.handleReturn(now, peer)
+	t.handleReturn(now, t.links.Info(peer).Relay.Tag(), true)
 }
 
 // HandlePeerDown implements link.Handler.
@@ -198,7 +203,7 @@ func (t *Table) HandlePeerSilent(now clock.Instant, peer link.Peer, isSilent boo
 		return
 	}
 	if now.Sub(t.silentSince[peer]) >= minOutageDuration {
-		t.handleReturn(now, peer)
+		t.handleReturn(now, t.links.Info(peer).Relay.Tag(), false)
 	}
 	delete(t.silentSince, peer)
 }

@@ -26,6 +26,7 @@ const (
 	maxShortSojourn    = 500 * time.Millisecond
 	resumeDuration     = 5 * time.Second
 	maxQueueSeconds    = 3
+	maxCreditWait      = 10 * time.Second
 	maxNewPairSeconds  = 1
 	// Deliveries understate what a relay can do when it has been idle or cut off. So one second of work
 	// is at least minWorkCount messages, plus one for every accountsPerMessage hosted accounts.
@@ -103,6 +104,7 @@ type Request struct {
 	NeedsAgreement func() bool
 	Congestion     ratelimit.Congestion
 	CommitWait     time.Duration // see load.Meter.GetCommitWait
+	CreditWait     time.Duration // see flow.Destination.GetCreditWait
 }
 
 // Controller is the admission control of one relay.
@@ -170,6 +172,8 @@ func (c *Controller) Check(now clock.Instant, request *Request) Cause {
 	// A sender's share of a limit is larger than a destination's, so that one destination cannot fill it.
 	case mustWait && ExceedsShare(max(sender.Len()/3, destination.Len()), total.Len(), c.limits.Pending/4*3):
 		return CauseWaitingFull
+	case request.CreditWait > maxCreditWait && sender.Len() > 0:
+		return CauseSlowDestination
 	case mustWait:
 		return CauseNone
 	case total.Len() >= c.limits.Pending:

@@ -70,6 +70,7 @@ type Admission interface {
 
 // Shortcuts learns where correspondents live from their sealed packets. See shortcut.Table.
 type Shortcuts interface {
+	FindHome(account identity.AccountID) (tag identity.RelayTag, isKnown bool)
 	FindPeer(account identity.AccountID) link.Peer
 	PrefetchHome(account identity.AccountID)
 	DescribeHome(isOffering bool) shortcut.Home
@@ -79,9 +80,10 @@ type Shortcuts interface {
 
 type noShortcuts struct{}
 
-func (noShortcuts) FindPeer(identity.AccountID) link.Peer { return link.NoPeer }
-func (noShortcuts) PrefetchHome(identity.AccountID)       {}
-func (noShortcuts) DescribeHome(bool) shortcut.Home       { return shortcut.Home{} }
+func (noShortcuts) FindHome(identity.AccountID) (identity.RelayTag, bool) { return 0, false }
+func (noShortcuts) FindPeer(identity.AccountID) link.Peer                 { return link.NoPeer }
+func (noShortcuts) PrefetchHome(identity.AccountID)                       {}
+func (noShortcuts) DescribeHome(bool) shortcut.Home                       { return shortcut.Home{} }
 func (noShortcuts) RecordMessage(clock.Instant, identity.AccountID, shortcut.Home, int) bool {
 	return false
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/flatmap"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
@@ -12,7 +14,7 @@ const (
 	// initialWindowBytes is about ten small requests, as in TCP (RFC 6928).
 	initialWindowBytes = 8 << 10
 	minWindowBytes     = 1 // one request at a time
-	// A destination's window grows to slowStartFloorBytes even if its answers slow down. Otherwise one quick
+	// A home's window grows to slowStartFloorBytes even if its answers slow down. Otherwise one quick
 	// answer after an outage would hold the whole backlog at one request in each round trip.
 	slowStartFloorBytes = initialWindowBytes / 2
 	// maxRelayWindowBytes carries 100,000 small requests a second at a round trip of 200 ms.
@@ -28,7 +30,7 @@ const (
 
 // Config holds the settings and dependencies of a Controller.
 type Config struct {
-	// MaxWindowBytes limits the window of one destination.
+	// MaxWindowBytes limits the window of one home.
 	MaxWindowBytes int64
 	// The pause between probes of a destination in StateProbing grows to ProbeInterval, or up to
 	// MaxProbeInterval if there are many such destinations.
@@ -44,12 +46,15 @@ type Config struct {
 type Controller struct {
 	config Config
 
-	urgent      list[Flow]
-	urgentBytes int64 // in flight
-	awaited     list[Flow]
-	ready       list[Destination]
-	window      window
-	pausedUntil clock.Instant // of scheduled requests; see congestedInterval
+	homes       flatmap.Map[identity.RelayTag, *home]
+	unknownHome home // of the destinations that have not answered yet. Its scheduled lane has only the relay's window.
+
+	urgent, scheduled             list[lane]
+	urgentProbes, scheduledProbes list[Destination] // whose probe is due
+	isProbeTurn                   bool              // probes and other scheduled requests alternate
+	urgentBytes                   int64             // in flight
+	window                        window
+	pausedUntil                   clock.Instant // of scheduled requests; see congestedInterval
 
 	roundTrip relayRoundTrip
 	outages   outageSet
@@ -58,35 +63,45 @@ type Controller struct {
 
 // New returns a Controller without flows.
 func New(config Config) *Controller {
-	return &Controller{config: config, window: window{size: initialWindowBytes}}
+	c := &Controller{config: config, window: window{size: initialWindowBytes}}
+	c.unknownHome.initialize(0)
+	c.unknownHome.scheduled.window.size = maxRelayWindowBytes
+	return c
 }
 
 // OpenDestination initializes d.
 func (c *Controller) OpenDestination(d *Destination) {
-	*d = Destination{node: node[Destination]{item: d}, window: window{size: initialWindowBytes}}
+	*d = Destination{node: node[Destination]{item: d}, homeNode: node[Destination]{item: d}, home: &c.unknownHome}
 }
 
 // CloseDestination forgets d, whose flows must have been closed.
 func (c *Controller) CloseDestination(d *Destination) {
 	d.node.unlink()
 	c.outages.setState(d, StateOpen)
+	c.leaveHome(d, d.home)
 }
 
 // OpenFlow initializes f. correlationID identifies it to the caller.
 func (c *Controller) OpenFlow(f *Flow, correlationID uint64, sender *Sender, d *Destination) {
-	*f = Flow{correlationID: correlationID, sender: sender, destination: d, node: node[Flow]{item: f}}
+	*f = Flow{correlationID: correlationID, sender: sender, destination: d, node: node[Flow]{item: f}, siblingNode: node[Flow]{item: f}}
+	d.flows.pushBack(&f.siblingNode)
 }
 
 // CloseFlow forgets f and its requests in flight.
 func (c *Controller) CloseFlow(now clock.Instant, f *Flow) {
 	c.Dequeue(now, f)
 	c.ReleaseAll(now, f)
+	f.siblingNode.unlink()
 }
 
-// RecordNewMessage makes the next requests of f urgent. The caller then calls Enqueue.
-func (c *Controller) RecordNewMessage(now clock.Instant, f *Flow) {
-	if now >= f.urgentUntil {
-		f.urgentCredit, f.awaitedBytes = 0, 0
+// RecordNewMessage makes the next requests of f urgent. waitingCount of the pair's messages have stalled, or follow
+// one that has. The caller then calls Enqueue.
+func (c *Controller) RecordNewMessage(now clock.Instant, f *Flow, waitingCount int) {
+	if f.node.list != &f.destination.home.urgent.flows {
+		f.expireUrgency(now)
+	}
+	if waitingCount > 0 && waitingCount <= maxAwaitedCount {
+		f.awaitedBytes = awaitedTurnBytes
 	}
 	f.urgentCredit, f.urgentUntil = max(f.urgentCredit+urgentRequestsPerMessage, minUrgentRequests), now.Add(urgentDuration)
 	if d := f.destination; d.state != StateOpen {
@@ -100,24 +115,21 @@ func (c *Controller) RecordNewMessage(now clock.Instant, f *Flow) {
 // Enqueue records that f has a request to send. A flow that is already queued keeps its position,
 // unless it has become urgent.
 func (c *Controller) Enqueue(now clock.Instant, f *Flow) {
-	d := f.destination
-	switch isUrgent := f.isUrgent(now); {
-	case f.node.list == &c.urgent:
-		return
-	case isUrgent && d.state == StateOpen:
+	d, isUrgent := f.destination, f.isUrgent(now)
+	queue := &d.home.scheduled.flows
+	if d.state != StateOpen {
+		queue = &d.queue
+	} else if isUrgent {
+		queue = &d.home.urgent.flows
+	}
+	switch {
+	case d.state != StateOpen && isUrgent && f != d.outage.hintedFlow: // it makes the best probe, because its latency still matters
 		f.node.unlink()
-		c.urgent.pushBack(&f.node)
-	case c.isAwaited(now, f):
-		if f.node.list != &c.awaited {
-			f.node.unlink()
-			c.awaited.pushBack(&f.node)
-		}
-	case isUrgent && f != d.outage.hintedFlow: // it makes the best probe, because its latency still matters
+		queue.pushFront(&f.node)
+	case f.node.list != queue:
 		f.node.unlink()
-		d.queue.pushFront(&f.node)
-	case f.node.list != &d.queue:
-		f.node.unlink()
-		d.queue.pushBack(&f.node)
+		queue.pushBack(&f.node)
+		f.queuedAt = now
 	}
 	c.updateDestination(now, d)
 }
@@ -130,63 +142,70 @@ func (c *Controller) Dequeue(now clock.Instant, f *Flow) {
 	}
 }
 
-// updateDestination queues d if it can send, and otherwise has it wait for an answer or its probe.
+// updateDestination queues the lanes of d's home if they can send, and d if its probe is due.
 func (c *Controller) updateDestination(now clock.Instant, d *Destination) {
-	sendAt := clock.Never
+	if c.updateHome(d.home); d.state == StateOpen {
+		return
+	}
+	probeAt := clock.Never
 	switch {
 	case d.queue.isEmpty():
 		d.node.unlink()
-	case !d.canSend(now):
+	case now < d.outage.getProbeTime():
 		d.node.unlink()
-		sendAt = d.getSendTime()
-	case d.state != StateOpen && !c.probes.requestPermit(now, d):
-	case d.state != StateOpen && d.queue.front.item.isUrgent(now):
-		c.urgent.pushBack(&d.queue.popFront().node)
-		fallthrough
-	default:
-		if d.node.list != &c.ready {
+		probeAt = d.outage.getProbeTime()
+	case c.probes.requestPermit(now, d):
+		due := &c.scheduledProbes
+		if d.queue.front.item.isUrgent(now) {
+			due = &c.urgentProbes
+		}
+		if d.node.list != due {
 			d.node.unlink()
-			c.ready.pushBack(&d.node)
+			due.pushBack(&d.node)
 		}
 	}
-	c.outages.timers.SetTimer(&d.timer, d, sendAt)
+	c.outages.timers.SetTimer(&d.timer, d, probeAt)
 }
 
 // Grant permits one request.
 type Grant struct {
 	Flow     *Flow
 	isUrgent bool
-	// IsDeferrable says that no new message waits for the request, so a congested recipient may refuse it.
-	IsDeferrable bool
 }
 
 // Deadline returns when Next or TakePresenceCheck has a result or other work to do.
 func (c *Controller) Deadline() clock.Instant {
 	timerAt := min(c.outages.timers.Deadline(), c.outages.presence.getDeadline(), c.probes.getDeadline())
 	switch {
-	case !c.urgent.isEmpty() || c.canSendAwaited():
+	case !c.urgent.isEmpty() || !c.urgentProbes.isEmpty():
 		return 0
-	case !c.ready.isEmpty() && c.window.hasSpace():
+	case c.canSendScheduled():
 		return min(c.pausedUntil, timerAt)
 	}
 	return timerAt
 }
 
+func (c *Controller) hasScheduledRequest() bool {
+	return !c.scheduled.isEmpty() || !c.scheduledProbes.isEmpty()
+}
+
+func (c *Controller) canSendScheduled() bool { return c.hasScheduledRequest() && c.window.hasSpace() }
+
 // Next does a constant amount of the work that is due, and may dequeue a flow that can send one
 // request. The caller then calls RecordSend if it does, and Enqueue if the flow has another one.
-// Destinations take turns, and so do the flows of each.
+// Homes take turns, and so do the flows of each.
 func (c *Controller) Next(now clock.Instant) (grant Grant, isGranted bool) {
 	switch {
+	case !c.urgentProbes.isEmpty():
+		return Grant{Flow: c.urgentProbes.popFront().queue.popFront(), isUrgent: true}, true
 	case !c.urgent.isEmpty():
-		f := c.urgent.popFront()
-		if d := f.destination; f.isUrgent(now) && (d.state == StateOpen || d.canSend(now)) {
+		f := takeTurn(&c.urgent)
+		if f.isUrgent(now) {
+			if h := f.destination.home; f.awaitedBytes > 0 { // it stays in front until its backlog has left
+				h.urgent.flows.pushFront(&f.node)
+				c.updateHome(h)
+			}
 			return Grant{Flow: f, isUrgent: true}, true
-		}
-		c.Enqueue(now, f)
-	case c.canSendAwaited():
-		f := c.awaited.front.item // it stays in front until its backlog has left
-		if c.isAwaited(now, f) {
-			return Grant{Flow: f}, true
 		}
 		c.Enqueue(now, f)
 	case c.outages.timers.Deadline() <= now:
@@ -195,19 +214,21 @@ func (c *Controller) Next(now clock.Instant) (grant Grant, isGranted bool) {
 		d := c.probes.waiting.popFront()
 		c.probes.takePermit(now, d)
 		c.updateDestination(now, d)
-	case !c.ready.isEmpty() && c.window.hasSpace() && now >= c.pausedUntil:
-		d := c.ready.popFront()
-		if d.queue.isEmpty() {
-			break
+	case c.canSendScheduled() && now >= c.pausedUntil:
+		if c.isProbeTurn = !c.scheduledProbes.isEmpty() && (!c.isProbeTurn || c.scheduled.isEmpty()); c.isProbeTurn {
+			return Grant{Flow: c.scheduledProbes.popFront().queue.popFront()}, true
 		}
-		grant = Grant{Flow: d.queue.popFront()}
-		grant.IsDeferrable = now >= grant.Flow.awaitedUntil
-		if !d.queue.isEmpty() {
-			c.ready.pushBack(&d.node)
-		}
-		return grant, true
+		return Grant{Flow: takeTurn(&c.scheduled)}, true
 	}
 	return Grant{}, false
+}
+
+// takeTurn dequeues the first flow of the first lane of ready.
+func takeTurn(ready *list[lane]) *Flow {
+	first := ready.popFront()
+	f := first.flows.popFront()
+	first.updateNode(ready)
+	return f
 }
 
 // Ticket stands for one request in flight. The zero Ticket stands for none.
@@ -231,8 +252,7 @@ func (f *Flow) getBytes(ticket Ticket) (urgentBytes, scheduledBytes int64) {
 // RecordSend records that grant was used for a request of byteCount bytes.
 func (c *Controller) RecordSend(now clock.Instant, grant Grant, byteCount int64) Ticket {
 	f, d := grant.Flow, grant.Flow.destination
-	f.urgentCredit = max(f.urgentCredit-1, 0)
-	f.awaitedBytes = max(f.awaitedBytes-int32(byteCount), 0)
+	f.urgentCredit, f.awaitedBytes = max(f.urgentCredit-1, 0), max(f.awaitedBytes-int32(byteCount), 0)
 	if grant.isUrgent {
 		c.addBytes(f, byteCount, 0)
 	} else {
@@ -258,7 +278,7 @@ func (c *Controller) addBytes(f *Flow, urgentBytes, scheduledBytes int64) {
 	f.sender.urgentBytes += urgentBytes
 	c.urgentBytes += urgentBytes
 	f.scheduledBytes += scheduledBytes
-	f.destination.window.usedBytes += scheduledBytes
+	f.destination.home.addBytes(urgentBytes, scheduledBytes)
 	c.window.usedBytes += scheduledBytes
 }
 

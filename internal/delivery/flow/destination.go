@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/rtt"
 )
 
 // State says what is known about a destination.
@@ -30,17 +29,17 @@ const (
 
 // Destination is the state of one recipient. It must not be copied after OpenDestination.
 type Destination struct {
-	state State
-	queue list[Flow]        // flows with a scheduled request or a probe to send
-	node  node[Destination] // in Controller.ready while the front of queue needs only the relay's window, or in probeBudget.waiting
+	state    State
+	flows    list[Flow] // all of them
+	home     *home
+	homeNode node[Destination] // in home.destinations
+	// isPresumedOpen says that another destination's answer has ended its outage. The next one is then its own, and not its home's.
+	isPresumedOpen bool
 
-	timer clock.Timer // runs until the next probe or the end of a deferral, while queue is not empty
+	queue list[Flow]        // in an outage, the flows that have a request to send
+	node  node[Destination] // in a list of due probes, or in probeBudget.waiting
+	timer clock.Timer       // runs until the next probe, while queue is not empty
 
-	deferredUntil clock.Instant // see RecordDeferral
-	deferralCount uint8         // since the last answer, less the probes that have failed
-
-	window         window
-	roundTrip      rtt.Estimator
 	answeredSentAt clock.Instant // when the latest request that has been answered was sent
 
 	// queueReport is the latest one, unless an answer or a report of no route has followed it.
@@ -91,35 +90,13 @@ func (d *Destination) NeedsReturnHint(now clock.Instant) bool {
 // IsReportedQueued reports whether the latest reply about d said that a request waits in a queue.
 func (d *Destination) IsReportedQueued() bool { return d.queueReport == ReportQueued }
 
-// ListQueuedFlows yields the flows that wait for the destination's window or for its next probe.
-func (d *Destination) ListQueuedFlows() iter.Seq[*Flow] {
-	return func(yield func(*Flow) bool) {
-		for current := d.queue.front; current != nil; current = current.next {
-			if !yield(current.item) {
-				return
-			}
-		}
-	}
-}
+// ListFlows yields the flows of d.
+func (d *Destination) ListFlows() iter.Seq[*Flow] { return d.flows.listItems() }
 
 // isBusy reports whether the destination's relay is reachable, but has more requests than it can answer.
 func (d *Destination) isBusy() bool { return d.queueReport != reportNone }
 
-// canSend reports whether the destination permits a scheduled request.
-func (d *Destination) canSend(now clock.Instant) bool {
-	return now >= d.getSendTime()
-}
-
-// getSendTime returns when canSend becomes true without an answer.
-func (d *Destination) getSendTime() clock.Instant {
-	switch {
-	case d.state != StateOpen:
-		return max(d.outage.probeAt, d.outage.timeoutAt)
-	case d.window.hasSpace():
-		return d.deferredUntil
-	}
-	return clock.Never
-}
+func (o *outage) getProbeTime() clock.Instant { return max(o.probeAt, o.timeoutAt) }
 
 const (
 	// New messages share the queue in front of a recipient, so a backlog adds at most about this to it.

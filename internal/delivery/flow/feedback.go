@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/rtt"
 )
 
 // Answer describes an authenticated answer.
@@ -11,37 +13,67 @@ type Answer struct {
 	SentAt   clock.Instant // of the request
 	IsSample bool          // SentAt is certain, and the recipient did not wait for another request
 	IsLocal  bool          // this relay hosts the recipient
+
+	Home       identity.RelayTag // of the shard that has answered
+	QueueDelay time.Duration     // of that shard
 }
 
-// RecordAnswer opens the destination of f, adjusts both windows and releases the request of ticket.
+// RecordAnswer opens the destination of f and its home, adjusts the windows and releases the request of ticket.
 func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, answer Answer) {
 	urgentBytes, scheduledBytes := f.getBytes(*ticket)
 	d, roundTrip := f.destination, now.Sub(answer.SentAt)
-	f.failureCount, d.answeredSentAt = 0, max(d.answeredSentAt, answer.SentAt)
+	wasRouted := d.home == &c.unknownHome
+	queueDelay := min(answer.QueueDelay, roundTrip)
+	if signalKind == 2 {
+		if queueDelay = 0; !wasRouted && answer.IsSample && d.home.roundTrip.HasSample() {
+			queueDelay = max(0, roundTrip-d.home.roundTrip.Minimum())
+		}
+	} else if signalKind == 0 {
+		queueDelay = 0
+	}
+	d.home.recordQueueDelay(now, urgentBytes, queueDelay)
+	c.SetHome(now, d, answer.Home)
+	h := d.home
+	h.answeredSentAt, h.answeredAt = max(h.answeredSentAt, answer.SentAt), now
+	f.failureCount, d.answeredSentAt, d.isPresumedOpen = 0, max(d.answeredSentAt, answer.SentAt), false
 	if d.state != StateOpen {
+		if (h.isDown || !h.roundTrip.HasSample()) && now.Sub(d.outage.startedAt) > c.config.ProbeInterval { // every relay may have a backlog for it
+			h.scheduled.window.size, h.roundTrip = minWindowBytes, rtt.Estimator{}
+		}
 		c.probes.addCredit(now, returnCredit)
 		c.endOutage(now, d, answer.SentAt)
 	} else if !answer.IsLocal {
 		c.probes.addCredit(now, answerCredit)
 	}
-	d.queueReport, d.deferralCount = reportNone, 0
+	if h.isDown {
+		c.reopenHome(now, h)
+	}
+	d.queueReport = reportNone
 	if answer.IsSample {
-		c.addSample(now, d, roundTrip, answer.IsLocal)
+		c.addSample(now, h, roundTrip, wasRouted, answer.IsLocal)
 	}
-	// The queue in front of one recipient shows only in the delay of its answers. The window doubles
-	// in each round trip until it does, and then shrinks by a quarter.
-	switch {
-	case d.window.size < slowStartFloorBytes && roundTrip <= maxPathRoundTrip && !d.queue.isEmpty():
-		d.window.grow(urgentBytes+scheduledBytes, min(slowStartFloorBytes, c.config.MaxWindowBytes))
-	case isQueued(roundTrip, d.roundTrip.Minimum()):
-		d.window.shrink(scheduledBytes/4, initialWindowBytes)
-	case d.queue.isEmpty():
-		d.window.decay(urgentBytes+scheduledBytes, initialWindowBytes)
-	case d.window.size < 2*c.window.size: // a size that the relay's window has never let through is no evidence
-		d.window.grow(urgentBytes+scheduledBytes, c.config.MaxWindowBytes)
-	}
+	c.adjustHomeWindow(h, urgentBytes, scheduledBytes, roundTrip, queueDelay)
 	c.adjustRelayWindow(now, urgentBytes, scheduledBytes)
 	c.Release(now, f, ticket)
+}
+
+// adjustHomeWindow doubles the window of scheduled requests in each round trip until the answers show a queue
+// anywhere on the path, and then shrinks it by a quarter.
+func (c *Controller) adjustHomeWindow(h *home, urgentBytes, scheduledBytes int64, roundTrip, queueDelay time.Duration) {
+	window, isIdle := &h.scheduled.window, h.scheduled.flows.isEmpty()
+	switch {
+	case queueDelay > 0 || !h.urgent.flows.isEmpty():
+		window.shrink(scheduledBytes/2, minWindowBytes)
+	case window.size < slowStartFloorBytes && roundTrip <= maxPathRoundTrip && !isIdle:
+		window.grow(urgentBytes+scheduledBytes, min(slowStartFloorBytes, c.config.MaxWindowBytes))
+	case isQueued(roundTrip, h.roundTrip.Minimum()):
+		window.shrink(scheduledBytes/4, initialWindowBytes)
+	case isIdle:
+		window.decay(urgentBytes+scheduledBytes, initialWindowBytes)
+	case window.size < 2*c.window.size: // a size that the relay's window has never let through is no evidence
+		window.grow(urgentBytes+scheduledBytes, c.config.MaxWindowBytes)
+	}
+	window.size = max(window.size, h.urgent.window.usedBytes/8)
 }
 
 // adjustRelayWindow handles the end of requests. In each round trip a full window grows by half, or shrinks by a
@@ -53,7 +85,7 @@ func (c *Controller) adjustRelayWindow(now clock.Instant, urgentBytes, scheduled
 		c.window.shrink(scheduledBytes/4, minWindowBytes)
 	case c.window.size < provenBytes:
 		c.window.grow(urgentBytes+scheduledBytes/2, provenBytes)
-	case c.ready.isEmpty():
+	case !c.hasScheduledRequest():
 		c.window.decay(urgentBytes+scheduledBytes, initialWindowBytes)
 	default:
 		c.window.grow(scheduledBytes/2, maxRelayWindowBytes)
@@ -122,23 +154,28 @@ func (c *Controller) endRequests(now clock.Instant, f *Flow) {
 // destination is still in StateOpen, the caller repeats that request. Otherwise it starts over.
 func (c *Controller) RecordFailure(now clock.Instant, f *Flow, sentAt clock.Instant, failure Failure) {
 	const maxBackoffCount = 4
-	d := f.destination
+	d, h := f.destination, f.destination.home
 	f.failureCount = min(f.failureCount+1, maxBackoffCount)
 	if failure == FailureCrowded && c.outages.auditHalvings < minCrowdedHalvings {
 		failure = FailureAbsent
 	}
 	wasBusy := d.isBusy()
 	if failure != FailureTimeout {
-		d.queueReport, f.awaitedUntil = reportNone, min(f.awaitedUntil, f.urgentUntil)
+		d.queueReport = reportNone
 	}
 	switch {
 	case d.state != StateOpen:
 		c.recordProbeFailure(now, d, failure, wasBusy)
 	case d.answeredSentAt > sentAt: // a later request has been answered, so only this one was lost
+	case failure == FailureTimeout && h != &c.unknownHome && now < h.queueEndsAt: // overload is no outage
+		f.failureCount = 1
 	case f.failureCount >= failure.getLimit():
 		c.startOutage(now, d, sentAt, failure)
-	case failure == FailureTimeout:
-		d.window.shrink(f.scheduledBytes/2, minWindowBytes)
+		if h != &c.unknownHome && h.answeredSentAt < sentAt && !d.isPresumedOpen && usesHomeOutage {
+			h.isDown = true
+		}
+	case failure == FailureTimeout && h != &c.unknownHome:
+		h.scheduled.window.shrink(f.scheduledBytes/2, minWindowBytes)
 	}
 	if d.state != StateOpen {
 		f.failureCount = 1

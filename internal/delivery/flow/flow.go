@@ -15,6 +15,7 @@ const (
 	// first retries and probes, or a short backlog that it cannot overtake.
 	minUrgentRequests, urgentRequestsPerMessage = 8, 3
 	urgentDuration                              = 2 * time.Second
+	// A new message cannot overtake its pair's backlog, so one of up to maxAwaitedCount messages becomes urgent too.
 )
 
 // Sender is the state of one hosted account. The zero value is ready for use.
@@ -25,14 +26,16 @@ type Flow struct {
 	correlationID uint64
 	sender        *Sender
 	destination   *Destination
-	node          node[Flow] // in Controller.urgent, Controller.awaited or Destination.queue while it has a request to send
+	node          node[Flow] // in a lane of its home, or in Destination.queue, while it has a request to send
+	siblingNode   node[Flow] // in Destination.flows
 
 	urgentBytes, scheduledBytes int64 // in flight
-	urgentUntil, awaitedUntil   clock.Instant
-	urgentCredit                int32  // requests
-	awaitedBytes                int32  // see RecordAwaitedBacklog
-	ticketSerial                uint16 // see ReleaseAll
-	failureCount                uint8  // since its last answer
+	urgentUntil                 clock.Instant
+	queuedAt                    clock.Instant // when node joined its list
+	urgentCredit                int32         // requests
+	awaitedBytes                int32         // what remains of its backlog's turn
+	ticketSerial                uint16        // see ReleaseAll
+	failureCount                uint8         // since its last answer
 }
 
 // CorrelationID returns the value that was passed to OpenFlow.
@@ -43,6 +46,15 @@ func (f *Flow) IsStalled() bool {
 	return f.destination.state != StateOpen || f.failureCount >= maxFailureCount
 }
 
+// isUrgent does not depend on the time while the destination is open, so a wait for credit costs no priority.
 func (f *Flow) isUrgent(now clock.Instant) bool {
-	return f.urgentCredit > 0 && now < f.urgentUntil && f.urgentBytes < maxUrgentBytes-f.sender.urgentBytes
+	isRecent := now < f.urgentUntil || !f.IsStalled()
+	return f.urgentCredit+f.awaitedBytes > 0 && isRecent && f.urgentBytes < maxUrgentBytes-f.sender.urgentBytes
+}
+
+// expireUrgency keeps an outage's whole backlog from being urgent at its end.
+func (f *Flow) expireUrgency(now clock.Instant) {
+	if now >= f.urgentUntil {
+		f.urgentCredit, f.awaitedBytes = 0, 0
+	}
 }

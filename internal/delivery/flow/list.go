@@ -1,5 +1,7 @@
 package flow
 
+import "iter"
+
 // list is an intrusive doubly linked list, so moving an item between lists allocates nothing.
 type list[T any] struct{ front, back *node[T] }
 
@@ -19,6 +21,18 @@ func (l *list[T]) pushFront(added *node[T]) { l.insert(added, nil, l.front) }
 func (l *list[T]) insert(added, previous, next *node[T]) {
 	added.list, added.previous, added.next = l, previous, next
 	*l.findForwardLink(previous), *l.findBackwardLink(next) = added, added
+}
+
+// listItems yields the items in order. The caller may unlink the current one.
+func (l *list[T]) listItems() iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		for current := l.front; current != nil; {
+			item := current.item
+			if current = current.next; !yield(item) {
+				return
+			}
+		}
+	}
 }
 
 // popFront removes and returns the first item of a list that is not empty.

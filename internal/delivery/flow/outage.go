@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/rtt"
 )
 
 const (
@@ -81,6 +80,32 @@ func (c *Controller) startOutage(now clock.Instant, d *Destination, sentAt clock
 	if failure == FailureTimeout { // a quick probe would join whatever queue delays the others
 		d.outage.probeAt = sentAt.Add(c.AddJitter(c.config.ProbeInterval))
 	}
+	c.requeueFlows(now, d)
+}
+
+// requeueFlows moves the queued flows of d to the queue for its state.
+func (c *Controller) requeueFlows(now clock.Instant, d *Destination) {
+	for f := range d.flows.listItems() {
+		if f.node.list != nil {
+			c.Enqueue(now, f)
+		}
+	}
+}
+
+// openDestination ends the outage of d. After a long one, only the flows with a message from about the time of the return stay urgent.
+func (c *Controller) openDestination(now clock.Instant, d *Destination) {
+	returnedAt := now
+	if d.home.returnedAt > d.outage.startedAt {
+		returnedAt = max(d.home.returnedAt, now.Add(-maxTimeout))
+	}
+	if returnedAt.Sub(d.outage.startedAt) > c.config.ProbeInterval {
+		for f := range d.flows.listItems() {
+			f.expireUrgency(returnedAt.Add(margin))
+		}
+	}
+	c.outages.setState(d, StateOpen)
+	d.node.unlink()
+	c.requeueFlows(now, d)
 }
 
 func (c *Controller) drawAudit() bool { return c.config.Random.IntN(1<<c.outages.auditHalvings) == 0 }
@@ -110,10 +135,6 @@ func (c *Controller) recordProbeFailure(now clock.Instant, d *Destination, failu
 	if state := selectState(failure); state != d.state && !d.outage.isHinted && !isStillAbsent {
 		c.outages.setState(d, state)
 		c.scheduleProbe(d)
-	}
-	if d.deferralCount > 0 { // that relay was reachable, so the outage's age says nothing about the next probe
-		d.deferralCount--
-		c.advanceProbe(now, d, minDeferralPause)
 	}
 }
 
@@ -210,26 +231,17 @@ func (c *Controller) RecordReturnHint(now clock.Instant, d *Destination) {
 	}
 }
 
-// endOutage opens d, which has answered the request of sentAt. After a long outage every relay may have
-// a backlog for it, so its window starts anew.
+// endOutage opens d, which has answered the request of sentAt.
 func (c *Controller) endOutage(now clock.Instant, d *Destination, sentAt clock.Instant) {
 	// No hint has announced this answer. Long after the report that may be a lost hint, unless the probe was deflected.
 	isDeflected := d.outage.deflection.pairAt == d.outage.probedAt
 	if d.state == StateAbsent && (now.Sub(d.outage.startedAt) < absenceLifetime || isDeflected) {
 		c.outages.auditHalvings = 0
 	}
-	c.outages.setState(d, StateOpen)
+	c.openDestination(now, d)
 	if duration := now.Sub(d.outage.startedAt); duration > c.config.ProbeInterval {
-		d.window.size, d.roundTrip = minWindowBytes, rtt.Estimator{}
 		if !d.isBusy() || d.queueReportAt < sentAt { // otherwise its relay has no space for more
 			c.probeOthers(now, duration, d.isBusy())
-		}
-	}
-	for current := d.queue.front; current != nil; {
-		f := current.item
-		current = current.next
-		if f.isUrgent(now) || c.isAwaited(now, f) {
-			c.Enqueue(now, f)
 		}
 	}
 }

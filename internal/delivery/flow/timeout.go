@@ -21,8 +21,8 @@ const (
 	maxTimeout        = 10 * time.Second
 )
 
-// relayRoundTrip estimates the round trip to a destination that has no sample of its own. Each
-// destination contributes its first sample, so that a busy one does not dominate.
+// relayRoundTrip estimates the round trip to a home that has no sample of its own. Only the first samples of homes
+// and of their new destinations count, so that a busy one does not dominate.
 type relayRoundTrip struct {
 	rtt.Estimator
 	lateSampleAt clock.Instant
@@ -41,16 +41,18 @@ func (r *relayRoundTrip) addSample(now clock.Instant, sample time.Duration) {
 	r.AddSample(sample)
 }
 
-func (c *Controller) addSample(now clock.Instant, d *Destination, sample time.Duration, isLocal bool) {
-	switch {
-	case sample > maxTimeout: // either relay was paused
-	case d.roundTrip.HasSample():
-		d.roundTrip.AddSample(sample)
-	default:
-		d.roundTrip = rtt.New(sample, sample/4)
-		if !isLocal {
-			c.roundTrip.addSample(now, sample)
-		}
+// addSample takes the round trip of a request to h, which wasRouted there before its home was known.
+func (c *Controller) addSample(now clock.Instant, h *home, sample time.Duration, wasRouted, isLocal bool) {
+	if sample > maxTimeout { // either relay was paused
+		return
+	}
+	if !isLocal && (wasRouted || !h.roundTrip.HasSample()) {
+		c.roundTrip.addSample(now, sample)
+	}
+	if !h.roundTrip.HasSample() {
+		h.roundTrip = rtt.New(sample, sample/4)
+	} else if !wasRouted {
+		h.roundTrip.AddSample(sample)
 	}
 }
 
@@ -64,8 +66,8 @@ func computeTimeout(estimator *rtt.Estimator) time.Duration {
 }
 
 func (c *Controller) selectEstimator(f *Flow) *rtt.Estimator {
-	if f.destination.roundTrip.HasSample() {
-		return &f.destination.roundTrip
+	if own := &f.destination.home.roundTrip; own.HasSample() {
+		return own
 	}
 	return &c.roundTrip.Estimator
 }
@@ -82,6 +84,7 @@ func (c *Controller) GetRoundTrip(f *Flow) time.Duration {
 // hops' delay sooner than an answer can, so congestion multiplies the lower bound.
 func (c *Controller) GetFirstTimeout(now clock.Instant, f *Flow) time.Duration {
 	lowerBound := time.Duration(float64(minTimeout) * float64(max(1, c.config.GetCongestion(now))))
+	lowerBound += 2 * max(0, f.destination.home.queueEndsAt.Sub(now))
 	return max(computeTimeout(c.selectEstimator(f)), min(lowerBound, maxTimeout))
 }
 
@@ -89,7 +92,29 @@ func (c *Controller) GetFirstTimeout(now clock.Instant, f *Flow) time.Duration {
 func (c *Controller) GetTimeout(now clock.Instant, f *Flow) time.Duration {
 	timeout := c.GetFirstTimeout(now, f)
 	if f.failureCount > 0 {
-		return max(timeout, min(backoffFactor*timeout, maxBackoffTimeout))
+		return backOff(timeout)
 	}
 	return timeout
+}
+
+func backOff(timeout time.Duration) time.Duration {
+	return max(timeout, min(backoffFactor*timeout, maxBackoffTimeout))
+}
+
+// GetTimeoutTime returns when a request of f that was sent at sentAt counts as lost. A home answers in about the order of
+// arrival, so the timeout starts again with each answer to an earlier request, up to maxTimeout in all.
+//
+// A request that isOnLink has taken a responsive channel to its home, which loses nothing. So it counts as queued, unless
+// the home has answered a much later one. If only its receipt was lost, the recipient is not waiting for it.
+func (c *Controller) GetTimeoutTime(now clock.Instant, f *Flow, sentAt clock.Instant, isOnLink bool) clock.Instant {
+	h, timeout := f.destination.home, c.GetTimeout(now, f)
+	switch {
+	case !usesLinkTimeout || f.destination.state != StateOpen || h == &c.unknownHome:
+		return sentAt.Add(timeout)
+	case isOnLink && h.answeredSentAt < sentAt.Add(timeout):
+		timeout = backOff(c.GetFirstTimeout(now, f))
+	case h.answeredSentAt > sentAt:
+		return sentAt.Add(timeout)
+	}
+	return min(max(sentAt, h.answeredAt).Add(timeout), sentAt.Add(maxTimeout))
 }

@@ -84,3 +84,11 @@ func (m *Meter) GetLinkCongestion(now clock.Instant) ratelimit.Congestion {
 func (m *Meter) HasSpareCapacity(now clock.Instant) bool {
 	return !m.GetLocalCongestion(now).IsPresent() && !m.getLinkCongestion(now).IsPresent()
 }
+
+// GetQueueDelay returns the longest queue of the shard, or 0 while it has spare capacity.
+func (m *Meter) GetQueueDelay(now clock.Instant) time.Duration {
+	if congestion := max(m.GetLocalCongestion(now), m.getLinkCongestion(now)); congestion.IsPresent() {
+		return congestion.AsDelay()
+	}
+	return 0
+}

@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"encoding/binary"
+	"math"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/shortcut"
@@ -42,8 +44,13 @@ func (v Verdict) IsRefusal() bool {
 // flagAnswerHasExtensions is set in the byte of the verdict if wire.Extensions end the answer.
 const flagAnswerHasExtensions = 0x80
 
-// fieldHorizon is the extension field that holds Answer.Horizon.
-const fieldHorizon wire.ExtensionKey = 2
+// The extension fields of an Answer.
+const (
+	fieldHorizon    wire.ExtensionKey = 2
+	fieldQueueDelay wire.ExtensionKey = 4 // one byte, in units of queueDelayUnit
+)
+
+const queueDelayUnit = 10 * time.Millisecond
 
 // Answer is the verdict on one attempt or cancel request.
 type Answer struct {
@@ -53,6 +60,8 @@ type Answer struct {
 	Verdict  Verdict
 	// Horizon is set with VerdictForgotten if the only obstacle is that SavedAt does not follow it.
 	Horizon Timestamp
+	// QueueDelay is the longest queue of the answering shard, or 0 if that has spare capacity. It sets the sender's credit.
+	QueueDelay time.Duration
 }
 
 // Append appends a to a reply, which starts with the encodings of Reply.Home and Reply.Watermark.
@@ -60,9 +69,17 @@ func (a *Answer) Append(buffer []byte) []byte {
 	start := len(buffer)
 	buffer = a.Sequence.Append(append(append(buffer, byte(a.Verdict)), a.ID[:]...))
 	buffer = binary.AppendUvarint(buffer, uint64(a.Attempt))
+	var storage [32]byte
+	extensions := wire.Extensions(storage[:0])
 	if a.Horizon != (Timestamp{}) {
+		extensions = extensions.Add(fieldHorizon, a.Horizon.Append(nil))
+	}
+	if units := min(a.QueueDelay/queueDelayUnit, math.MaxUint8); units > 0 {
+		extensions = extensions.Add(fieldQueueDelay, []byte{byte(units)})
+	}
+	if len(extensions) > 0 {
 		buffer[start] |= flagAnswerHasExtensions
-		buffer = wire.AppendBytes(buffer, wire.Extensions(nil).Add(fieldHorizon, a.Horizon.Append(nil)))
+		buffer = wire.AppendBytes(buffer, extensions)
 	}
 	return buffer
 }
@@ -78,10 +95,15 @@ func readAnswer(reader *wire.Reader) (answer Answer) {
 		extensions = reader.Extensions()
 	}
 	for key, value := range extensions.All() {
-		if field := wire.NewReader(value); key == fieldHorizon {
-			if answer.Horizon = ReadTimestamp(&field); field.Err() != nil {
-				reader.Fail()
-			}
+		field := wire.NewReader(value)
+		switch key {
+		case fieldHorizon:
+			answer.Horizon = ReadTimestamp(&field)
+		case fieldQueueDelay:
+			answer.QueueDelay = time.Duration(field.Uint8()) * queueDelayUnit
+		}
+		if field.Err() != nil {
+			reader.Fail()
 		}
 	}
 	if answer.Verdict == 0 || answer.Verdict >= verdictLimit || !extensions.IsSupported() {

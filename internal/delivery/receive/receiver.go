@@ -3,6 +3,7 @@ package receive
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
@@ -18,9 +19,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// longQueueBytes of unopened requests are about a thousand key agreements, or 50 ms of one core. A relay that
-// keeps up has far fewer, and one that does not may need ten times as long.
-const longQueueBytes = 1 << 20
+// longAgreementDelay is that of a thousand key agreements on a relay that keeps up. A longer wait could outlast the sender's timeout.
+const longAgreementDelay = 200 * time.Millisecond
 
 // Receiver opens requests, decides on their messages, and answers them. It is not safe for concurrent use.
 type Receiver struct {
@@ -159,7 +159,7 @@ func (r *Receiver) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 		r.replier.replyBusy(now, arrival.Return, r.counters.unopenedFull)
 		return
 	}
-	if !ready && r.unopenedBytes > longQueueBytes || r.log.IsBacklogged(now) {
+	if !ready && r.keyring.GetQueueDelay() > longAgreementDelay || r.log.IsBacklogged(now) {
 		r.replier.reportQueued(now, arrival.Return) // see flow.Controller.RecordQueueReport
 	}
 	if ready {

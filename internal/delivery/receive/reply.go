@@ -51,10 +51,11 @@ type queuedAnswer struct {
 type replier struct {
 	*environment
 
-	final     deque.Deque[queuedAnswer]
-	interim   deque.Deque[queuedAnswer]
-	committed store.Position
-	resumedAt clock.Instant
+	final      deque.Deque[queuedAnswer]
+	interim    deque.Deque[queuedAnswer]
+	committed  store.Position
+	resumedAt  clock.Instant
+	queueDelay time.Duration // of the shard, during flushAnswers
 	// confirmationEnd follows the latest record of record.KindConfirmation, which a final answer reflects but is not urgent.
 	confirmationEnd store.Position
 	open            [openReplyCount]openReply // indexed by a hash of the pair; empty between calls
@@ -119,6 +120,7 @@ func (r *replier) flushAnswers(now clock.Instant) {
 	}
 	r.final.SetBaseCap(min(r.final.Cap(), retainedAnswerCount))
 	r.interim.SetBaseCap(min(r.interim.Cap(), retainedAnswerCount))
+	r.queueDelay = r.load.GetQueueDelay(now)
 	for r.hasCommittedAnswer() {
 		if queued := r.final.PopFront(); queued.hiddenBy != nil && queued.hiddenBy.stage != stageEnded {
 			queued.hiddenBy.hiddenReceipts = append(queued.hiddenBy.hiddenReceipts, queued)
@@ -137,6 +139,7 @@ func (r *replier) flushAnswers(now clock.Instant) {
 
 func (r *replier) addToReply(now clock.Instant, queued *queuedAnswer) {
 	route := &queued.route
+	queued.answer.QueueDelay = r.queueDelay
 	if route.local != nil {
 		r.host.HandleLocalAnswer(now, route.local, queued.watermark, queued.answer)
 		return

@@ -39,6 +39,10 @@ func (r *Receiver) receiveTentative(now clock.Instant, from *Source, attempt *pr
 		r.counters.duplicate.Increment()
 		return
 	}
+	if _, isConfirmed := set.earlyNonces.Find(attempt.Nonce); isConfirmed {
+		r.ReceiveMessage(now, from, attempt)
+		return
+	}
 	added := &tentative{from: *from, attempt: *attempt}
 	switch pair := r.openPair(now, from); {
 	case pair != nil && r.shouldLog(now, from, pair, attempt) && r.recordKeyRetention(now, pair, attempt.KeyRetention) && r.isPlainArrival(now, from, pair, &added.attempt):
@@ -92,6 +96,8 @@ func (r *Receiver) isPlainArrival(now clock.Instant, from *Source, pair *dedup.P
 
 func (r *Receiver) receiveConfirmation(now clock.Instant, nonce protocol.Nonce) {
 	switch confirmed := r.tentatives.byNonce[nonce]; {
+	case confirmed == nil && r.unopenedBytes > 0:
+		r.tentatives.earlyNonces.Put(nonce, struct{}{}, earlyNonceCount)
 	case confirmed == nil:
 		r.counters.unknownNonce.Increment()
 	case confirmed.stage == stageHeld:

@@ -7,11 +7,15 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
+	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // loggingPause bounds the share of time in which any number of senders can hide one mailbox's events.
 const loggingPause = 25 * protocol.ConfirmationTimeout
+
+// earlyNonceCount exceeds the requests that wait for their keys in a shard whose senders follow its credit.
+const earlyNonceCount = 4096
 
 type tentativeStage uint8
 
@@ -48,6 +52,8 @@ type tentativeSet struct {
 	byNonce   map[protocol.Nonce]*tentative // the unresolved ones
 	byExpiry  deque.Deque[*tentative]       // the front is unresolved
 	heldBytes int64
+	// earlyNonces are the confirmations that have overtaken a request which waits for its key.
+	earlyNonces flatmap.Generations[protocol.Nonce, struct{}]
 
 	latestOfPair map[dedup.Key]*tentative // of the logged, unresolved ones
 	byMailbox    map[*state.Account]mailboxQueue

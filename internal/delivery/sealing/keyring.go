@@ -81,7 +81,7 @@ type Keyring struct {
 	queuedCount int // jobs that no worker has taken
 
 	workerCount, busyWorkers int
-	batchSize                int // see turnaroundPerAgreement
+	turnaround               time.Duration // of the latest batch
 }
 
 type job struct {
@@ -130,9 +130,14 @@ func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
 	return key, true
 }
 
-// GetQueueDelay estimates how long a further agreement would wait.
+// GetQueueDelay estimates how long a further agreement would wait. On a saturated machine that is longer than the
+// queue suggests, as the latest batch shows.
 func (k *Keyring) GetQueueDelay() time.Duration {
-	return time.Duration(len(k.jobs)) * turnaroundPerAgreement
+	delay := time.Duration(len(k.jobs)) * turnaroundPerAgreement
+	if len(k.jobs) > minBatchSize {
+		return max(delay, k.turnaround)
+	}
+	return delay
 }
 
 // HasKey reports whether the pair's key is cached.
@@ -203,7 +208,7 @@ func deriveKeys(batch []*job, shared *SharedKeys) {
 
 func (k *Keyring) takeBatch() []*job {
 	// The idle workers share what is queued.
-	batchSize := max(minBatchSize, min(k.batchSize, k.queuedCount/(k.workerCount-k.busyWorkers)))
+	batchSize := max(minBatchSize, min(int(k.turnaround/turnaroundPerAgreement), maxBatchSize, k.queuedCount/(k.workerCount-k.busyWorkers)))
 	batch := make([]*job, 0, min(batchSize, len(k.jobs)))
 	for len(batch) < batchSize && k.schedule.Len() > 0 {
 		queue := k.schedule.PopFront()
@@ -221,7 +226,7 @@ func (k *Keyring) takeBatch() []*job {
 
 func (k *Keyring) finishBatch(now clock.Instant, batch []*job, turnaround time.Duration) {
 	k.busyWorkers--
-	k.batchSize = int(min(turnaround/turnaroundPerAgreement, maxBatchSize))
+	k.turnaround = turnaround
 	k.StartBatches(now) // the next one overlaps the callbacks, and does not wait for a driver that batches
 	k.agreements.Add(len(batch))
 	for _, finished := range batch {

@@ -109,6 +109,7 @@ func (s *submitter) checkQueues(now clock.Instant, sender *core.Account, recipie
 		Queues:         admission.Queues{Sender: &getSenderState(sender).pending, Destination: &empty, Pair: &empty},
 		NeedsAgreement: func() bool { return s.needsAgreement(sender, recipient) },
 		Congestion:     s.Load.GetLinkCongestion(now), CommitWait: s.Load.GetCommitWait(now),
+		CreditWait: s.scheduler.flow.GetCreditWait(s.Shortcuts.FindHome(recipient)),
 	}
 	if target, c, isStalled := s.scheduler.findPairState(sender, recipient); target != nil {
 		request.Destination, request.IsStalled = &target.pending, isStalled

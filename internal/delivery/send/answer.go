@@ -25,12 +25,11 @@ func (d *dispatcher) handleFailure(now clock.Instant, correlationID uint64, fail
 
 func (d *dispatcher) handleReply(now clock.Instant, correlationID uint64, payload []byte) {
 	switch c := d.scheduler.findByCorrelationID(correlationID); {
-	case len(payload) > 0 && !sealing.IsBusyReply(payload) && !sealing.IsDeferralReply(payload):
+	case sealing.IsDeferralReply(payload): // to an ephemeral message
+	case len(payload) > 0 && !sealing.IsBusyReply(payload):
 		d.applyReply(now, c, payload)
 	case c == nil:
 		d.Counters.LateReplies.Increment()
-	case sealing.IsDeferralReply(payload):
-		d.scheduler.applyDeferralReport(now, c)
 	case len(payload) == 0:
 		d.Counters.ReportedQueued.Increment()
 		d.scheduler.applyQueueReport(now, c, flow.ReportQueued)
@@ -47,6 +46,7 @@ func (d *dispatcher) applyReply(now clock.Instant, c *conversation, payload []by
 		return
 	}
 	d.Shortcuts.RecordReceipt(now, c.destination.id, reply.Home)
+	c.destination.home = reply.Home.Tag
 	for index := range reply.Answers {
 		d.applyAnswer(now, c, reply.Watermark, &reply.Answers[index])
 	}
@@ -108,7 +108,7 @@ func (d *dispatcher) applyAnswer(now clock.Instant, c *conversation, watermark p
 // describeAnswer returns what flow control learns from an answer. Only the times of a message's first
 // and latest attempts are kept, and none from before a restart.
 func describeAnswer(answered *outgoing, answer *protocol.Answer) flow.Answer {
-	described := flow.Answer{SentAt: answered.sentAt}
+	described := flow.Answer{SentAt: answered.sentAt, QueueDelay: answer.QueueDelay}
 	if answer.Attempt == 1 {
 		described.SentAt = answered.firstSentAt
 	}

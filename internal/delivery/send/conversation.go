@@ -24,7 +24,8 @@ type destination struct {
 	pending           admission.Queue
 	flow              flow.Destination
 	path              pathChoice
-	reason            record.Reason // of the latest failed request
+	home              identity.RelayTag // of the latest sealed reply
+	reason            record.Reason     // of the latest failed request
 }
 
 func (d *destination) isOpen() bool { return d.flow.State() == flow.StateOpen }

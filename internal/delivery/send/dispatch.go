@@ -61,12 +61,12 @@ func (d *dispatcher) sendRequests(now clock.Instant, maxSteps int) {
 			continue
 		}
 		c := d.scheduler.findByCorrelationID(grant.Flow.CorrelationID())
-		switch c.findNextRequest(now, d.Limits.WindowBytes, d.Log.Committed()) {
-		case requestMessage:
+		switch kind := c.findNextRequest(now, d.Limits.WindowBytes, d.Log.Committed()); {
+		case d.scheduler.joinHomeOutage(now, c.destination):
+		case kind == requestMessage:
 			d.sendMessage(now, c, grant)
-		case requestCancel:
+		case kind == requestCancel:
 			d.sendCancels(now, c, grant)
-		case requestNone:
 		}
 		d.scheduler.scheduleConversation(now, c)
 	}
@@ -95,8 +95,7 @@ func (d *dispatcher) sendMessage(now clock.Instant, c *conversation, grant flow.
 	}
 	next := c.queue.At(index)
 	isPathWorking := index > 0 && index == c.sentCount
-	// An active message is work in progress, which admission bounds. Its deferral would only repeat that work.
-	switch result := d.transmitter.transmitMessage(now, c, index, grant.IsDeferrable && next.class.IsWaiting()); {
+	switch result := d.transmitter.transmitMessage(now, c, index); {
 	case result == sendAwaited:
 	case result == sendBlocked:
 		d.scheduler.deferConversation(now, c)

@@ -77,6 +77,9 @@ func (s *scheduler) openConversation(sender *core.Account, recipient identity.Ac
 		target = r.spareDestinations.get()
 		*target = destination{id: recipient, path: r.variedPaths[recipient]}
 		s.flow.OpenDestination(&target.flow)
+		if home, isKnown := s.Shortcuts.FindHome(recipient); isKnown {
+			s.flow.SetHome(0, &target.flow, home)
+		}
 		delete(r.variedPaths, recipient)
 		r.destinations.Put(recipient, target)
 	} else if existing := r.findConversation(sender, target); existing != nil {

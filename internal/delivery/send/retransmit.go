@@ -8,6 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 const (
@@ -17,8 +18,6 @@ const (
 	minScanInterval = 10 * time.Millisecond
 	// maxScanInterval has a long timeout computed again, since it must not outlast the congestion that caused it.
 	maxScanInterval = time.Second
-	// Other paths end at the same congested home. Some attempts take one all the same, in case the shortcut is wrong.
-	deferralsPerRoutedAttempt = 4
 )
 
 // lossEvidence is what the recipient's answers and other relays' reports say about the attempts in flight.
@@ -76,28 +75,20 @@ func (s *scheduler) applyQueueReport(now clock.Instant, c *conversation, report 
 	}
 }
 
-// applyDeferralReport has c start over once flow control permits. A false report leads to a varied path, as a loss does.
-func (s *scheduler) applyDeferralReport(now clock.Instant, c *conversation) {
-	if subject, _ := c.findOldestRequest(); subject != nil && c.sentCount > 0 && s.flow.RecordDeferral(now, &c.flow) {
-		c.reason = record.ReasonRecipientBusy
-		c.destination.path.recordLoss(subject.variation)
-		if subject.variation == shortcutPath && s.Random.IntN(deferralsPerRoutedAttempt) != 0 {
-			subject.variation = shortestPath // so that the next attempt takes the shortcut again
-		}
-		c.rewindWindow()
-		s.markReady(c)
-	}
-}
-
 // detectLosses runs at c.retryAt, and sets it again. As in QUIC (RFC 9002), a timeout repeats only the
 // oldest request, whose answer then shows which others are missing.
 func (s *scheduler) detectLosses(now clock.Instant, c *conversation) {
 	c.retryAt = clock.Never
 	subject, sentAt := c.findOldestRequest()
-	timeoutAt := max(sentAt, c.loss.progressAt).Add(s.flow.GetTimeout(now, &c.flow))
+	tookShortcut := subject != nil && subject.variation == shortcutPath
+	isOnLink := tookShortcut && s.Shortcuts.FindPeer(c.destination.id) == subject.home
+	timeoutAt := max(s.flow.GetTimeoutTime(now, &c.flow, sentAt, isOnLink), c.loss.progressAt.Add(s.flow.GetTimeout(now, &c.flow)))
 	switch {
 	case subject == nil: // no timeout runs, so later requests must not keep the oldest out of the windows
 		s.flow.ReleaseAll(now, &c.flow)
+	case tookShortcut && c.sentCount > 0 && c.flow.HasChannelEnded(sentAt):
+		s.restartOnNewChannel(now, c)
+		return
 	case c.loss.reportedFailure != 0 || timeoutAt <= now:
 		s.failRequest(now, c, subject, sentAt)
 		return
@@ -142,11 +133,38 @@ func (s *scheduler) failRequest(now clock.Instant, c *conversation, subject *out
 		c.markLost(0)
 	}
 	if wasOpen && !target.isOpen() {
-		target.path.startOutage()
-		for queued := range target.flow.ListQueuedFlows() {
-			s.markWaiting(s.findByCorrelationID(queued.CorrelationID()))
+		s.startOutage(target)
+	}
+}
+
+// joinHomeOutage starts an outage of target if its home is down and has no link that answers, and reports whether it did.
+func (s *scheduler) joinHomeOutage(now clock.Instant, target *destination) bool {
+	if !target.flow.MayShareOutage() || s.Shortcuts.FindPeer(target.id) != link.NoPeer {
+		return false
+	}
+	s.flow.JoinOutage(now, &target.flow)
+	s.startOutage(target)
+	return true
+}
+
+// startOutage follows the start of an outage in flow control.
+func (s *scheduler) startOutage(target *destination) {
+	target.path.startOutage()
+	for stalled := range target.flow.ListFlows() {
+		s.markWaiting(s.findByCorrelationID(stalled.CorrelationID()))
+	}
+}
+
+// restartOnNewChannel has c start over, because its requests have ended with their channel. That is no fault of
+// the shortcut, so a first attempt's repetition may take it again.
+func (s *scheduler) restartOnNewChannel(now clock.Instant, c *conversation) {
+	for index := range c.sentCount {
+		if sent := c.queue.At(index); sent.variation == shortcutPath && sent.attempts == 1 {
+			sent.variation = shortestPath
 		}
 	}
+	c.rewindWindow()
+	s.flow.ReleaseAll(now, &c.flow)
 }
 
 // restartRetryTimer keeps the timeout running while c has a request in flight.

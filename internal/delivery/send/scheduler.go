@@ -104,11 +104,10 @@ func (s *scheduler) enqueueMessage(now clock.Instant, c *conversation, added *ou
 
 func (s *scheduler) releaseMessage(now clock.Instant, c *conversation, arrival arrivalKind) {
 	if arrival == arrivalNew {
-		s.flow.RecordNewMessage(now, &c.flow)
+		s.flow.RecordNewMessage(now, &c.flow, c.pending.CountWaiting())
 		if c.destination.flow.NeedsReturnHint(now) && s.Shortcuts.FindPeer(c.destination.id) != link.NoPeer { // its home answers again
 			s.applyReturnHint(now, c.destination.id)
 		}
-		s.flow.RecordAwaitedBacklog(now, &c.flow, c.pending.CountWaiting())
 	}
 	s.markReady(c)
 }
@@ -150,6 +149,12 @@ func (s *scheduler) recordRequest(now clock.Instant, c *conversation, grant flow
 
 // markResponsive records that the recipient has answered a request of c.
 func (s *scheduler) markResponsive(now clock.Instant, c *conversation, ticket *flow.Ticket, answer flow.Answer) {
+	if answer.Home = c.destination.home; c.channel.local != nil {
+		answer.Home = s.Shortcuts.DescribeHome(false).Tag
+	}
+	if flow.UsesOwnDelay {
+		answer.QueueDelay = max(answer.QueueDelay, s.Load.GetQueueDelay(now))
+	}
 	s.flow.RecordAnswer(now, &c.flow, ticket, answer)
 	c.loss.reportedFailure = 0
 	c.destination.reason = record.ReasonNone
@@ -181,5 +186,17 @@ func (s *scheduler) applyReturnHint(now clock.Instant, recipient identity.Accoun
 	if target := s.destinations.Get(recipient); target != nil && !target.isOpen() {
 		target.path.recordReturnHint(now)
 		s.flow.RecordReturnHint(now, &target.flow)
+	}
+}
+
+// applyHomeReturn probes the destinations of the shard with tag, and repeats the requests that its former channel has taken.
+func (s *scheduler) applyHomeReturn(now clock.Instant, tag identity.RelayTag, isNewChannel bool) {
+	for returned := range s.flow.RecordHomeReturn(now, tag, isNewChannel) {
+		c := s.findByCorrelationID(returned.CorrelationID())
+		s.applyReturnHint(now, c.destination.id)
+		if isNewChannel && c.sentCount > 0 {
+			c.retryAt = now
+			s.markReady(c)
+		}
 	}
 }

@@ -48,7 +48,6 @@ type Sender struct {
 	outbox     *outbox
 	dispatcher *dispatcher
 	submitter  *submitter
-	returns    homeReturns
 	shutdown   bindingShutdown
 	*prefetcher
 }
@@ -64,7 +63,7 @@ func New(config Config) *Sender {
 		confirmations: confirmationBatch{indexByHome: map[link.Peer]int{}},
 	}
 	return &Sender{
-		Environment: shared, events: events, scheduler: scheduler, outbox: outbox, returns: homeReturns{scheduler: scheduler},
+		Environment: shared, events: events, scheduler: scheduler, outbox: outbox,
 		dispatcher: &dispatcher{Environment: shared, events: events, scheduler: scheduler, outbox: outbox, transmitter: transmitter},
 		submitter:  &submitter{Environment: shared, events: events, scheduler: scheduler, outbox: outbox, keyring: config.Keyring, admission: config.Admission},
 		prefetcher: &prefetcher{Environment: shared, events: events, scheduler: scheduler, outbox: outbox, keyring: config.Keyring},
@@ -118,11 +117,9 @@ func (s *Sender) HandleReturnHint(now clock.Instant, recipient identity.AccountI
 	s.scheduler.applyReturnHint(now, recipient)
 }
 
-// HandleHomeReturn probes the recipients that peer was last known to host, because its link is new or has ended a long silence.
-func (s *Sender) HandleHomeReturn(now clock.Instant, peer link.Peer) {
-	if status := s.scheduler.flow.Status(); status.ProbingDestinations+status.AbsentDestinations > 0 {
-		s.returns.addLink(now, peer)
-	}
+// HandleHomeReturn takes the news that the channel to the shard with tag is new, or has ended a long silence.
+func (s *Sender) HandleHomeReturn(now clock.Instant, tag identity.RelayTag, isNewChannel bool) {
+	s.scheduler.applyHomeReturn(now, tag, isNewChannel)
 }
 
 // HandleResume takes the sends that follow a pause of the relay for a burst, and no overload.
@@ -149,7 +146,6 @@ func (s *Sender) ExpireMessages(now clock.Instant) { s.outbox.expireMessages(now
 
 // SendMessages saves the queued submissions, and sends the requests that flow control allows.
 func (s *Sender) SendMessages(now clock.Instant) {
-	s.returns.probeDestinations(now)
 	s.submitter.saveQueuedSubmissions(now)
 	if s.scheduler.uncommitted.getDeadline() <= now {
 		s.scheduler.releaseSynced(now)
@@ -162,7 +158,7 @@ func (s *Sender) SendMessages(now clock.Instant) {
 
 // Deadline returns when ExpireMessages and SendMessages are next needed.
 func (s *Sender) Deadline() clock.Instant {
-	return min(s.scheduler.getDeadline(), s.submitter.getDeadline(), s.returns.getDeadline())
+	return min(s.scheduler.getDeadline(), s.submitter.getDeadline())
 }
 
 // HasMessagesInFlight reports whether a submission is queued, or a message for a reachable destination is pending.

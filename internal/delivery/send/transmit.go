@@ -99,7 +99,7 @@ func (t *transmitter) awaitChannel(c *conversation, binding sealing.Binding, pai
 }
 
 // transmitMessage makes one attempt to deliver the pending message at index.
-func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index int, isDeferrable bool) sendResult {
+func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index int) sendResult {
 	sent := c.queue.At(index)
 	if !sent.mayLeave(t.Log.Committed()) {
 		return sendAwaited
@@ -144,7 +144,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	if c.channel.local != nil {
 		t.source = receive.NewLocalSource(&c.channel.local.Account, c.sender.ID(), pinned.Snapshot.Handle(c.channel.binding.Sender), pinned.Number, c)
 		t.local.ReceiveMessage(now, &t.source, &t.attempt)
-	} else if !t.sendAttempt(now, c, pinned, sent, isDeferrable) {
+	} else if !t.sendAttempt(now, c, pinned, sent) {
 		sent.nonce = 0
 		return sendRejected
 	}
@@ -158,7 +158,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 }
 
 // sendAttempt seals and sends t.attempt. A retry always carries the content, so delivery never depends on another recipient.
-func (t *transmitter) sendAttempt(now clock.Instant, c *conversation, pinned *epoch.Epoch, sent *outgoing, isDeferrable bool) bool {
+func (t *transmitter) sendAttempt(now clock.Instant, c *conversation, pinned *epoch.Epoch, sent *outgoing) bool {
 	t.choosePath(now, c, sent, sent.attempts > 1)
 	attempt, id := &t.attempt, t.attempt.GetMessageID()
 	switch {
@@ -168,13 +168,9 @@ func (t *transmitter) sendAttempt(now clock.Instant, c *conversation, pinned *ep
 		t.packer.PackRecipients(attempt, pinned)
 	}
 	t.Buffers.Plaintext = attempt.Append(t.Buffers.Plaintext[:0])
-	packet := t.sealRequest(c)
-	if isDeferrable {
-		sealing.MarkDeferrable(packet)
-	}
-	isSent := t.sendPacket(now, c, pinned, sent, packet)
-	// A home may not open a deferrable request, or one for a recipient that has stopped answering.
-	if mayBeUnopened := isDeferrable || !c.destination.isOpen(); isSent && sent.FanOut().IsShared() && !attempt.OmitsContent && !mayBeUnopened {
+	isSent := t.sendPacket(now, c, pinned, sent, t.sealRequest(c))
+	// A home may not open a request for a recipient that has stopped answering.
+	if isSent && sent.FanOut().IsShared() && !attempt.OmitsContent && c.destination.isOpen() {
 		t.sentContents.addContent(now, id, sent.home)
 	}
 	return isSent
