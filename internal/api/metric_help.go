@@ -75,7 +75,7 @@ var metricHelp = map[string]string{
 
 	"forward_arrivals":         "Requests that reached their target account here, by routing mode.",
 	"forward_busy_notices":     "Notices to peers that this relay's budget for transit is running out.",
-	"forward_deferrals":        "Requests of a backlog that were refused for now, because the link to their next hop had a queue.",
+	"forward_deferrals":        "Deferrable requests that were refused, because the link to their next hop had a queue.",
 	"forward_deflections":      "Requests that were sent to another peer than the best next hop, which was not usable.",
 	"forward_detours":          "Requests that started routing afresh from this relay.",
 	"forward_dropped":          "Packets that were discarded without an answer, by reason.",

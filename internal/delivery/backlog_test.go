@@ -41,7 +41,7 @@ func TestBacklogThatANewMessageWaitsBehindArrivesFirst(t *testing.T) {
 	expectBetween(t, "messages of another pair", len(recipients[0].readNewEvents()), 1, messageCount*2/3)
 }
 
-func TestCongestedRecipientDefersBacklogsAndTakesNewMessages(t *testing.T) {
+func TestCongestedRecipientSlowsBacklogsAndTakesNewMessages(t *testing.T) {
 	const recipientCount, messageCount = 100, 20
 	w, sender, recipients := newBacklog(t, recipientCount, messageCount)
 	home := recipients[0].home
@@ -56,13 +56,25 @@ func TestCongestedRecipientDefersBacklogsAndTakesNewMessages(t *testing.T) {
 		w.check(w.users[2].send(recipients[0], strconv.Itoa(number)).err)
 		w.runFor(100 * time.Millisecond)
 	}
-	expectBetween(t, "deferred requests", home.getCount("packets_rejected.deferred"), 1, recipientCount*messageCount/2)
+	expectEqual(t, "requests that it has refused", home.getCount("packets_rejected.deferred"), 0)
 	expectBetween(t, "messages in 2 s of congestion", home.getCount("messages_received")-receivedCount, 20, 160)
 	expectEqual(t, "retransmissions of new messages", w.users[2].home.getCount("attempts.retransmission"), 0)
 
 	w.replicaDelay = 5 * time.Millisecond
 	w.runFor(5 * time.Second)
 	expectEqual(t, "delivered messages", sender.home.getCount("messages_delivered"), recipientCount*messageCount)
+}
+
+// At the smallest windows, the backlog would need over ten minutes.
+func TestBacklogMeetsItsDeadlineInLastingCongestion(t *testing.T) {
+	const recipientCount, messageCount = 100, 300
+	for index, name := range []string{"sender", "recipient"} {
+		w, sender, recipients := newBacklog(t, recipientCount, messageCount)
+		w.relays[index].congestion = 5
+		w.reportRouteChanges(recipients)
+		w.runFor(5 * time.Minute)
+		expectEqual(t, "delivered messages with a congested "+name, sender.home.getCount("messages_delivered"), recipientCount*messageCount)
+	}
 }
 
 func TestFalseDeferralsLeadToAnotherPath(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/shortcut"
 )
 
@@ -132,4 +133,103 @@ func TestNewLinkToAHomeEndsTheBackoffOfItsDestinations(t *testing.T) {
 		w.runFor(300 * time.Millisecond)
 		recipient.expectBodies(expected...)
 	}
+}
+
+// newLinkedHome returns a sender that has a link to the home of recipients, and knows that it hosts them.
+func newLinkedHome(t *testing.T, recipientCount int) (w *world, sender *user, recipients []*user) {
+	w = newWorld(t, 1, 2, 2*recipientCount, nil)
+	w.latency, w.jitter, sender = 40*time.Millisecond, 0, w.users[0]
+	sender.home.homeLink.peer = 1
+	for index := 1; index < len(w.users); index += 2 {
+		recipients = append(recipients, w.users[index])
+	}
+	w.sendToEach(sender, recipients, "first")
+	w.runFor(2 * time.Second)
+	return w, sender, recipients
+}
+
+func (w *world) sendToEach(sender *user, recipients []*user, body string) {
+	w.requestCount = 0
+	for _, recipient := range recipients {
+		w.check(sender.send(recipient, body+" "+recipient.handle).err)
+	}
+}
+
+func TestRequestOnAResponsiveLinkIsNotRepeatedDuringAShortStall(t *testing.T) {
+	w, sender, recipients := newLinkedHome(t, 50)
+	recipients[0].home.log.isReplicaStalled = true
+	w.sendToEach(sender, recipients, "second")
+	w.runFor(1500 * time.Millisecond)
+	recipients[0].home.log.resumeReplica()
+	w.runFor(time.Second)
+	expectEqual(t, "requests", w.requestCount, len(recipients))
+	expectEqual(t, "delivered messages", sender.home.getCount("messages_delivered"), 2*len(recipients))
+}
+
+func TestNewChannelRepeatsTheRequestsOfTheFormerOneAtOnce(t *testing.T) {
+	w, sender, recipients := newLinkedHome(t, 50)
+	w.dropRequest = func(forward.Request) bool { return true }
+	w.sendToEach(sender, recipients, "second")
+	w.runFor(300 * time.Millisecond)
+	w.dropRequest = func(request forward.Request) bool { return request.Home == link.NoPeer } // its ring is not built yet
+	sender.home.engine.HandleHomeReturn(w.now, recipients[0].home.homeLink.self, true)
+	w.runFor(200 * time.Millisecond)
+	expectEqual(t, "delivered messages", sender.home.getCount("messages_delivered"), 2*len(recipients))
+}
+
+func TestHomeThatIsDownGetsFewProbesAndOneAnswerReleasesAllItsDestinations(t *testing.T) {
+	w, sender, recipients := newLinkedHome(t, 200)
+	sender.home.homeLink.peer = link.NoPeer
+	w.reportAbsence(func(forward.Request) bool { return true })
+	w.sendToEach(sender, recipients[:1], "second")
+	w.runFor(time.Second)
+	w.sendToEach(sender, recipients[1:], "second")
+	w.runFor(time.Second)
+	expectBetween(t, "requests for 200 destinations", w.requestCount, 4, 20)
+	w.dropRequest = nil
+	w.runFor(time.Second)
+	expectEqual(t, "delivered messages", sender.home.getCount("messages_delivered"), 2*len(recipients))
+}
+
+func TestAccountThatHasLeftADeadHomeGetsItsMessageWithinTheProbeInterval(t *testing.T) {
+	w, sender, recipients := newLinkedHome(t, 200)
+	moved := w.users[len(w.users)-1]
+	for _, recipient := range recipients {
+		sender.home.homeLink.tags[recipient.account.ID] = 99
+	}
+	sender.home.homeLink.peer = link.NoPeer
+	w.reportAbsence(func(request forward.Request) bool {
+		return request.Epoch.Snapshot.ID(request.Target) != moved.account.ID
+	})
+	w.sendToEach(sender, recipients[:1], "second")
+	w.runFor(time.Second)
+	w.sendToEach(sender, recipients[1:], "second")
+	w.runFor(4500 * time.Millisecond)
+	moved.expectBodies("first "+moved.handle, "second "+moved.handle)
+}
+
+// The home answers at about a tenth of the rate of sends, and another home's receipts are quick.
+func TestOverloadedHomeCausesRefusalsForItAloneAndNoFailure(t *testing.T) {
+	w := newWorld(t, 1, 3, 3000, nil)
+	refusedCount, quick := 0, w.users[2]
+	w.relays[1].congestion = 20
+	w.dropRequest = func(request forward.Request) bool {
+		isDelayed := request.Epoch.Snapshot.ID(request.Target) != quick.account.ID
+		if isDelayed {
+			w.schedule(2*time.Second, func() { w.deliverRequest(capturedRequest{request, w.relays[0]}) })
+		}
+		return isDelayed
+	}
+	for number := range 3000 {
+		sender := w.users[3*w.random.IntN(20)]
+		if err := sender.send(w.users[1+3*w.random.IntN(50)], strconv.Itoa(number)).err; err != nil {
+			expectCode(t, err, message.CodeOverloaded)
+			refusedCount++
+		}
+		w.check(sender.send(quick, "other "+strconv.Itoa(number)).err)
+		w.runFor(20 * time.Millisecond)
+	}
+	expectBetween(t, "refusals", refusedCount, 1000, 2900)
+	w.runFor(5 * time.Minute)
+	expectEqual(t, "delivered messages", w.relays[0].getCount("messages_delivered"), 6000-refusedCount)
 }

@@ -127,6 +127,21 @@ func TestLateConfirmationSavesTheRetry(t *testing.T) {
 	recipient.expectBodies(bodies...)
 }
 
+func TestConfirmationThatOvertakesAKeyAgreementSavesTheRetry(t *testing.T) {
+	const pairCount = 50 // more than get their keys inline
+	w := newWorld(t, 1, 2, 2*pairCount, nil)
+	w.latency, w.replicaDelay = hopDelay, commitDelay
+	w.enableTentativeMessages()
+	w.runFor(2 * time.Second)
+	w.relays[1].offloadDelay = 2 * commitDelay
+	for index := 0; index < len(w.users); index += 2 {
+		w.users[index].send(w.users[index+1], "a")
+	}
+	w.runFor(2 * time.Second)
+	expectEqual(t, "messages that the first attempt delivered", w.relays[0].getCount("first_attempts_delivered"), pairCount)
+	expectEqual(t, "discarded messages", w.relays[1].getCount("tentative_discards"), 0)
+}
+
 func TestMessageIsHiddenUntilItsConfirmationIsSynced(t *testing.T) {
 	w, sender, recipient, _ := newDistantRelays(t)
 	sender.send(recipient, "m")

@@ -1,13 +1,10 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
-	"os"
 	"runtime"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,9 +27,10 @@ const (
 	// while the receipts for earlier ones wait.
 	minInputSlice, maxInputSlice = 8 * time.Millisecond, 64 * time.Millisecond
 	framesPerClockCheck          = 16
+	// A process that waits for a processor does little in a slice, but takes as many sends in a step as any other. Input
+	// finishes earlier work, and credit bounds it, so it gets a larger count than those.
+	minFramesPerStep = 4096
 )
-
-var xFrames, _ = strconv.Atoi(cmp.Or(os.Getenv("X_FRAMES"), "4096"))
 
 // driver runs a node in real time. A step is one hold of its mutex: some input, and then Advance
 // unless the driver batches.
@@ -224,7 +222,7 @@ func (d *driver) readInput(now clock.Instant) (hasMore bool) {
 			d.hasFrame = true
 		}
 		count++
-		return count < xFrames || count%framesPerClockCheck != 0 || d.readClock() < end
+		return count < minFramesPerStep || count%framesPerClockCheck != 0 || d.readClock() < end
 	})
 	d.inputReadAt = d.readClock()
 	return hasMore

@@ -26,8 +26,10 @@ const (
 	maxShortSojourn    = 500 * time.Millisecond
 	resumeDuration     = 5 * time.Second
 	maxQueueSeconds    = 3
-	maxCreditWait      = 10 * time.Second
-	maxNewPairSeconds  = 1
+	// maxCreditWait bounds the queue for one overloaded home, which the quick receipts of others would hide. It leaves
+	// time for the backlog that new messages wait behind after an outage.
+	maxCreditWait     = 10 * time.Second
+	maxNewPairSeconds = 1
 	// Deliveries understate what a relay can do when it has been idle or cut off. So one second of work
 	// is at least minWorkCount messages, plus one for every accountsPerMessage hosted accounts.
 	minWorkCount       = 64
@@ -46,7 +48,7 @@ const (
 	CauseWaitingFull           // the part of Limits.Pending that stalled recipients may use
 	CausePendingFull           // Limits.Pending
 	CauseActiveFull            // Limits.Active
-	CauseSlowDestination       // the recipient's messages
+	CauseSlowDestination       // the recipient's messages, or those for its home
 	CauseOverload              // the messages for all other recipients
 	CauseCongestion            // the relay's links
 	CauseCount
@@ -104,7 +106,7 @@ type Request struct {
 	NeedsAgreement func() bool
 	Congestion     ratelimit.Congestion
 	CommitWait     time.Duration // see load.Meter.GetCommitWait
-	CreditWait     time.Duration // see flow.Destination.GetCreditWait
+	CreditWait     time.Duration // see flow.Controller.GetCreditWait
 }
 
 // Controller is the admission control of one relay.

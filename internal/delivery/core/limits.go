@@ -32,7 +32,7 @@ type Limits struct {
 	PendingMessages int `json:"pending_messages"`
 	// PendingPerDestination limits the pending messages to one recipient.
 	PendingPerDestination int `json:"pending_per_destination"`
-	// WindowBytes limits the unanswered messages of one pair, and the window of one destination.
+	// WindowBytes limits the unanswered messages of one pair, and the window of one home.
 	WindowBytes int64 `json:"window_bytes"`
 	// QueuedSubmissionBytes limits the submissions that wait for their turn at a backlogged log.
 	QueuedSubmissionBytes int64 `json:"queued_submission_bytes"`

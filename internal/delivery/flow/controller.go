@@ -49,12 +49,12 @@ type Controller struct {
 	homes       flatmap.Map[identity.RelayTag, *home]
 	unknownHome home // of the destinations that have not answered yet. Its scheduled lane has only the relay's window.
 
-	urgent, scheduled             list[lane]
-	urgentProbes, scheduledProbes list[Destination] // whose probe is due
-	isProbeTurn                   bool              // probes and other scheduled requests alternate
-	urgentBytes                   int64             // in flight
-	window                        window
-	pausedUntil                   clock.Instant // of scheduled requests; see congestedInterval
+	urgent, scheduled, scheduledUnknown list[lane]        // that can send; the last has only that of unknownHome
+	urgentProbes, scheduledProbes       list[Destination] // whose probe is due
+	turnCount                           int               // see takeScheduled
+	urgentBytes                         int64             // in flight
+	window                              window
+	pausedUntil                         clock.Instant // of scheduled requests; see congestedInterval
 
 	roundTrip relayRoundTrip
 	outages   outageSet
@@ -186,7 +186,7 @@ func (c *Controller) Deadline() clock.Instant {
 }
 
 func (c *Controller) hasScheduledRequest() bool {
-	return !c.scheduled.isEmpty() || !c.scheduledProbes.isEmpty()
+	return !c.scheduled.isEmpty() || !c.scheduledUnknown.isEmpty() || !c.scheduledProbes.isEmpty()
 }
 
 func (c *Controller) canSendScheduled() bool { return c.hasScheduledRequest() && c.window.hasSpace() }
@@ -197,7 +197,7 @@ func (c *Controller) canSendScheduled() bool { return c.hasScheduledRequest() &&
 func (c *Controller) Next(now clock.Instant) (grant Grant, isGranted bool) {
 	switch {
 	case !c.urgentProbes.isEmpty():
-		return Grant{Flow: c.urgentProbes.popFront().queue.popFront(), isUrgent: true}, true
+		return Grant{Flow: c.takeProbe(now, &c.urgentProbes), isUrgent: true}, true
 	case !c.urgent.isEmpty():
 		f := takeTurn(&c.urgent)
 		if f.isUrgent(now) {
@@ -215,19 +215,30 @@ func (c *Controller) Next(now clock.Instant) (grant Grant, isGranted bool) {
 		c.probes.takePermit(now, d)
 		c.updateDestination(now, d)
 	case c.canSendScheduled() && now >= c.pausedUntil:
-		if c.isProbeTurn = !c.scheduledProbes.isEmpty() && (!c.isProbeTurn || c.scheduled.isEmpty()); c.isProbeTurn {
-			return Grant{Flow: c.scheduledProbes.popFront().queue.popFront()}, true
-		}
-		return Grant{Flow: takeTurn(&c.scheduled)}, true
+		return Grant{Flow: c.takeScheduled(now)}, true
 	}
 	return Grant{}, false
 }
 
-// takeTurn dequeues the first flow of the first lane of ready.
-func takeTurn(ready *list[lane]) *Flow {
-	first := ready.popFront()
-	f := first.flows.popFront()
-	first.updateNode(ready)
+// takeScheduled serves known homes, unknown ones and probes in turn, because the last two may each stand for many homes.
+func (c *Controller) takeScheduled(now clock.Instant) *Flow {
+	for {
+		switch c.turnCount = (c.turnCount + 1) % 3; {
+		case c.turnCount == 0 && !c.scheduled.isEmpty():
+			return takeTurn(&c.scheduled)
+		case c.turnCount == 1 && !c.scheduledUnknown.isEmpty():
+			return takeTurn(&c.scheduledUnknown)
+		case c.turnCount == 2 && !c.scheduledProbes.isEmpty():
+			return c.takeProbe(now, &c.scheduledProbes)
+		}
+	}
+}
+
+// takeProbe dequeues the first flow of the first destination of due. Its other flows remain due until RecordSend.
+func (c *Controller) takeProbe(now clock.Instant, due *list[Destination]) *Flow {
+	d := due.popFront()
+	f := d.queue.popFront()
+	c.updateDestination(now, d)
 	return f
 }
 

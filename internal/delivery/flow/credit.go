@@ -1,51 +1,58 @@
 package flow
 
 import (
-	"os"
-	"strconv"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
-const maxCreditBytes = 16 << 20
-
-func getEnv(name string, fallback int) int {
-	if value, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return value
-	}
-	return fallback
-}
-
-var (
-	minCreditBytes   = int64(getEnv("X_MINCREDIT", 8<<10))
-	targetQueueDelay = time.Duration(getEnv("X_TARGET", 300)) * time.Millisecond
-	signalKind       = getEnv("X_SIGNAL", 1)
-	UsesOwnDelay     = getEnv("X_OWN", 0) == 1
-	usesLinkTimeout  = getEnv("X_LINKTIMEOUT", 1) == 1
-	reopensOnLink    = getEnv("X_REOPEN", 0) == 1
-	waitDivisor      = time.Duration(getEnv("X_WAITDIV", 4))
-	maxAwaitedCount  = getEnv("X_AWAITED", 64)
-	awaitedTurnBytes = int32(getEnv("X_TURN", 64<<10))
-	margin           = time.Duration(getEnv("X_MARGIN", 1500)) * time.Millisecond
-	usesHomeOutage   = getEnv("X_HOMEOUTAGE", 1) == 1
+const (
+	// A home without a queue grants maxCreditBytes, which no relay uses up. minCreditBytes is about ten small requests.
+	minCreditBytes, maxCreditBytes = 8 << 10, maxRelayWindowBytes
+	// targetQueueDelay is the queue at which credit stays the same. A shorter one costs a saturated shard its large batches.
+	targetQueueDelay = 300 * time.Millisecond
+	// A quarter of the wait for credit is added to the target, up to maxTargetQueueDelay. So all of a home's senders wait about
+	// equally long, and a delay that none of them causes, such as a slow disk's, does not keep them at minCreditBytes.
+	waitsPerTarget, maxTargetQueueDelay = 4, 4 * targetQueueDelay
 )
 
-// adjustCredit handles the answer to an urgent request of byteCount bytes, which is still in flight.
-func adjustCredit(now clock.Instant, urgent *lane, byteCount int64, queueDelay time.Duration) {
-	credit, target := &urgent.window, targetQueueDelay
-	if !urgent.flows.isEmpty() {
-		target += min(now.Sub(urgent.flows.front.item.queuedAt)/waitDivisor, 3*targetQueueDelay)
-	}
-	switch change := int64(float64(byteCount) * max(1-float64(queueDelay)/float64(target), -0.5)); {
+// recordQueueDelay handles the queueing delay that h has reported in its answer to a request of urgentBytes, which is
+// still in flight. In a round trip, the credit doubles without a queue, and halves at one and a half times the target.
+func (h *home) recordQueueDelay(now clock.Instant, urgentBytes int64, queueDelay time.Duration) {
+	h.answeredAt, h.queueEndsAt = now, max(h.queueEndsAt, now.Add(queueDelay))
+	credit := &h.urgent.window
+	target := min(targetQueueDelay+h.getCreditWait()/waitsPerTarget, maxTargetQueueDelay)
+	switch change := int64(float64(urgentBytes) * max(1-float64(queueDelay)/float64(target), -0.5)); {
 	case change < 0:
 		if credit.size == maxCreditBytes {
 			credit.size = credit.usedBytes
 		}
 		credit.size = max(credit.size+change, minCreditBytes)
-	case !urgent.flows.isEmpty():
+	case !h.urgent.flows.isEmpty():
 		credit.grow(change, maxCreditBytes)
 	case queueDelay == 0:
 		credit.size = maxCreditBytes
 	}
+}
+
+// getCreditWait counts only until the latest answer, because silence is an outage and no overload.
+func (h *home) getCreditWait() time.Duration {
+	if h.urgent.flows.isEmpty() {
+		return 0
+	}
+	return max(0, h.answeredAt.Sub(h.urgent.flows.front.item.queuedAt))
+}
+
+// GetCreditWait returns how long the first flow in line has waited for the credit of the shard with tag. Unless that
+// isKnown, it is the wait of the requests whose home is unknown.
+func (c *Controller) GetCreditWait(tag identity.RelayTag, isKnown bool) time.Duration {
+	h := &c.unknownHome
+	if isKnown {
+		h = c.homes.Get(tag)
+	}
+	if h == nil {
+		return 0
+	}
+	return h.getCreditWait()
 }

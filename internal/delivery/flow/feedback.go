@@ -5,7 +5,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/rtt"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
 // Answer describes an authenticated answer.
@@ -16,30 +16,29 @@ type Answer struct {
 
 	Home       identity.RelayTag // of the shard that has answered
 	QueueDelay time.Duration     // of that shard
+	IsLate     bool              // the message had used up half of its lifetime
+}
+
+// getTolerance returns the queueing delay to which a backlog does not yield. A late one would otherwise miss its deadline.
+func (a *Answer) getTolerance() time.Duration {
+	if a.IsLate {
+		return maxTargetQueueDelay
+	}
+	return 0
 }
 
 // RecordAnswer opens the destination of f and its home, adjusts the windows and releases the request of ticket.
 func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, answer Answer) {
 	urgentBytes, scheduledBytes := f.getBytes(*ticket)
 	d, roundTrip := f.destination, now.Sub(answer.SentAt)
-	wasRouted := d.home == &c.unknownHome
-	queueDelay := min(answer.QueueDelay, roundTrip)
-	if signalKind == 2 {
-		if queueDelay = 0; !wasRouted && answer.IsSample && d.home.roundTrip.HasSample() {
-			queueDelay = max(0, roundTrip-d.home.roundTrip.Minimum())
-		}
-	} else if signalKind == 0 {
-		queueDelay = 0
-	}
+	wasRouted := !c.isKnown(d.home)
+	queueDelay := min(answer.QueueDelay, roundTrip) // a shard serves its peers in turn, so this relay may not be in that queue
 	d.home.recordQueueDelay(now, urgentBytes, queueDelay)
 	c.SetHome(now, d, answer.Home)
 	h := d.home
 	h.answeredSentAt, h.answeredAt = max(h.answeredSentAt, answer.SentAt), now
 	f.failureCount, d.answeredSentAt, d.isPresumedOpen = 0, max(d.answeredSentAt, answer.SentAt), false
 	if d.state != StateOpen {
-		if (h.isDown || !h.roundTrip.HasSample()) && now.Sub(d.outage.startedAt) > c.config.ProbeInterval { // every relay may have a backlog for it
-			h.scheduled.window.size, h.roundTrip = minWindowBytes, rtt.Estimator{}
-		}
 		c.probes.addCredit(now, returnCredit)
 		c.endOutage(now, d, answer.SentAt)
 	} else if !answer.IsLocal {
@@ -52,21 +51,22 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 	if answer.IsSample {
 		c.addSample(now, h, roundTrip, wasRouted, answer.IsLocal)
 	}
-	c.adjustHomeWindow(h, urgentBytes, scheduledBytes, roundTrip, queueDelay)
-	c.adjustRelayWindow(now, urgentBytes, scheduledBytes)
+	c.adjustHomeWindow(h, urgentBytes, scheduledBytes, roundTrip, queueDelay, answer.getTolerance())
+	c.adjustRelayWindow(now, urgentBytes, scheduledBytes, answer.getTolerance())
 	c.Release(now, f, ticket)
 }
 
-// adjustHomeWindow doubles the window of scheduled requests in each round trip until the answers show a queue
-// anywhere on the path, and then shrinks it by a quarter.
-func (c *Controller) adjustHomeWindow(h *home, urgentBytes, scheduledBytes int64, roundTrip, queueDelay time.Duration) {
+// adjustHomeWindow doubles the window of scheduled requests in each round trip. It halves while the home has a queue or
+// urgent requests wait, and shrinks by a quarter while the round trips show a queue on the path. A backlog keeps an
+// eighth of what urgent requests have in flight.
+func (c *Controller) adjustHomeWindow(h *home, urgentBytes, scheduledBytes int64, roundTrip, queueDelay, tolerance time.Duration) {
 	window, isIdle := &h.scheduled.window, h.scheduled.flows.isEmpty()
 	switch {
-	case queueDelay > 0 || !h.urgent.flows.isEmpty():
-		window.shrink(scheduledBytes/2, minWindowBytes)
 	case window.size < slowStartFloorBytes && roundTrip <= maxPathRoundTrip && !isIdle:
 		window.grow(urgentBytes+scheduledBytes, min(slowStartFloorBytes, c.config.MaxWindowBytes))
-	case isQueued(roundTrip, h.roundTrip.Minimum()):
+	case queueDelay > tolerance || !h.urgent.flows.isEmpty() && tolerance == 0:
+		window.shrink(scheduledBytes/2, slowStartFloorBytes)
+	case isQueued(roundTrip-tolerance, h.roundTrip.Minimum()):
 		window.shrink(scheduledBytes/4, initialWindowBytes)
 	case isIdle:
 		window.decay(urgentBytes+scheduledBytes, initialWindowBytes)
@@ -78,10 +78,10 @@ func (c *Controller) adjustHomeWindow(h *home, urgentBytes, scheduledBytes int64
 
 // adjustRelayWindow handles the end of requests. In each round trip a full window grows by half, or shrinks by a
 // quarter during congestion. Urgent requests may go to other relays than a backlog does, so they grow it only to what they have in flight.
-func (c *Controller) adjustRelayWindow(now clock.Instant, urgentBytes, scheduledBytes int64) {
+func (c *Controller) adjustRelayWindow(now clock.Instant, urgentBytes, scheduledBytes int64, tolerance time.Duration) {
 	provenBytes := max(initialWindowBytes, c.urgentBytes)
 	switch {
-	case c.config.GetCongestion(now).IsPresent():
+	case c.config.GetCongestion(now).AsDelay() >= max(tolerance, ratelimit.CongestedDelay):
 		c.window.shrink(scheduledBytes/4, minWindowBytes)
 	case c.window.size < provenBytes:
 		c.window.grow(urgentBytes+scheduledBytes/2, provenBytes)
@@ -146,7 +146,7 @@ func (c *Controller) RecordQueueReport(now clock.Instant, f *Flow, byteCount int
 func (c *Controller) getMinWindowBytes() int64 { return max(minWindowBytes, c.urgentBytes/4) }
 
 func (c *Controller) endRequests(now clock.Instant, f *Flow) {
-	c.adjustRelayWindow(now, 0, f.scheduledBytes)
+	c.adjustRelayWindow(now, 0, f.scheduledBytes, 0)
 	c.ReleaseAll(now, f)
 }
 
@@ -167,14 +167,12 @@ func (c *Controller) RecordFailure(now clock.Instant, f *Flow, sentAt clock.Inst
 	case d.state != StateOpen:
 		c.recordProbeFailure(now, d, failure, wasBusy)
 	case d.answeredSentAt > sentAt: // a later request has been answered, so only this one was lost
-	case failure == FailureTimeout && h != &c.unknownHome && now < h.queueEndsAt: // overload is no outage
+	case failure == FailureTimeout && c.isKnown(h) && now < h.queueEndsAt: // overload is no outage
 		f.failureCount = 1
 	case f.failureCount >= failure.getLimit():
 		c.startOutage(now, d, sentAt, failure)
-		if h != &c.unknownHome && h.answeredSentAt < sentAt && !d.isPresumedOpen && usesHomeOutage {
-			h.isDown = true
-		}
-	case failure == FailureTimeout && h != &c.unknownHome:
+		h.isDown = h.isDown || c.isKnown(h) && h.answeredSentAt < sentAt && !d.isPresumedOpen
+	case failure == FailureTimeout && c.isKnown(h):
 		h.scheduled.window.shrink(f.scheduledBytes/2, minWindowBytes)
 	}
 	if d.state != StateOpen {

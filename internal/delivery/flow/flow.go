@@ -7,15 +7,17 @@ import (
 )
 
 const (
-	// maxUrgentBytes is what one sender may have in flight outside the windows. A flow may hold no more of
+	// maxUrgentBytes is what one sender may have in flight in urgent requests. A flow may hold no more of
 	// it than is free. So a stalled recipient leaves half to the others, and a burst puts under a second
 	// of the slowest link, 5 Mbit/s, in front of one recipient.
 	maxUrgentBytes = 1 << 20
-	// For urgentDuration after a new message, its flow may send urgent requests: the message itself, its
-	// first retries and probes, or a short backlog that it cannot overtake.
+	// A new message lets its flow send urgent requests: the message itself and its first retries. In an outage
+	// that lasts for urgentDuration, and covers the first probes.
 	minUrgentRequests, urgentRequestsPerMessage = 8, 3
 	urgentDuration                              = 2 * time.Second
-	// A new message cannot overtake its pair's backlog, so one of up to maxAwaitedCount messages becomes urgent too.
+	// A new message cannot overtake its pair's backlog, so one of up to maxAwaitedCount messages is awaited:
+	// awaitedTurnBytes of it are urgent too, and leave in one turn.
+	maxAwaitedCount, awaitedTurnBytes = 64, 64 << 10
 )
 
 // Sender is the state of one hosted account. The zero value is ready for use.
@@ -52,7 +54,6 @@ func (f *Flow) isUrgent(now clock.Instant) bool {
 	return f.urgentCredit+f.awaitedBytes > 0 && isRecent && f.urgentBytes < maxUrgentBytes-f.sender.urgentBytes
 }
 
-// expireUrgency keeps an outage's whole backlog from being urgent at its end.
 func (f *Flow) expireUrgency(now clock.Instant) {
 	if now >= f.urgentUntil {
 		f.urgentCredit, f.awaitedBytes = 0, 0

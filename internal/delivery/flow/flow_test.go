@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
@@ -18,6 +19,8 @@ type testRelay struct {
 	now        clock.Instant
 	congestion ratelimit.Congestion
 	inFlight   []testRequest
+	homeTags   map[*Destination]identity.RelayTag // that the answers name
+	queueDelay time.Duration                      // that the answers report
 }
 
 type testRequest struct {
@@ -27,7 +30,7 @@ type testRequest struct {
 }
 
 func newTestRelay() *testRelay {
-	r := &testRelay{now: clock.Instant(time.Hour)}
+	r := &testRelay{now: clock.Instant(time.Hour), homeTags: map[*Destination]identity.RelayTag{}}
 	r.Controller = New(Config{
 		MaxWindowBytes: 4 << 20, ProbeInterval: 4 * time.Second, MaxProbeInterval: 25 * time.Second, MessageLifetime: 265 * time.Second,
 		GetCongestion: func(clock.Instant) ratelimit.Congestion { return r.congestion }, Random: rand.New(rand.NewPCG(1, 1)),
@@ -35,10 +38,11 @@ func newTestRelay() *testRelay {
 	return r
 }
 
-// openBacklog returns a queued flow to a new destination.
+// openBacklog returns a queued flow to a new destination, whose home is unknown and has no other.
 func (r *testRelay) openBacklog(sender *Sender) *Flow {
 	f, d := new(Flow), new(Destination)
 	r.OpenDestination(d)
+	r.homeTags[d] = identity.RelayTag(len(r.homeTags) + 1)
 	r.OpenFlow(f, 0, sender, d)
 	r.Enqueue(r.now, f)
 	return f
@@ -63,11 +67,16 @@ func (r *testRelay) runRoundTrips(count int, roundTrip time.Duration) (requestCo
 		r.sendGranted()
 		r.now, requestCount = r.now.Add(roundTrip), len(r.inFlight)
 		for _, request := range r.inFlight {
-			r.RecordAnswer(r.now, request.flow, &request.ticket, Answer{SentAt: request.sentAt, IsSample: true})
+			r.answerRequest(&request)
 		}
 		r.inFlight = nil
 	}
 	return requestCount
+}
+
+func (r *testRelay) answerRequest(request *testRequest) {
+	answer := Answer{SentAt: request.sentAt, IsSample: true, Home: r.homeTags[request.flow.destination], QueueDelay: r.queueDelay}
+	r.RecordAnswer(r.now, request.flow, &request.ticket, answer)
 }
 
 func (r *testRelay) failRequests(f *Flow, failure Failure) {
@@ -102,14 +111,14 @@ func TestRelayWindowFollowsCongestionAndIsSharedEvenly(t *testing.T) {
 	expectBetween(t, "requests after the congestion", r.runRoundTrips(12, 100*time.Millisecond), 50, 300)
 }
 
-func TestDestinationWindowShrinksWhileAnswersAreLate(t *testing.T) {
+func TestHomeWindowShrinksWhileAnswersAreLate(t *testing.T) {
 	r := newTestRelay()
 	r.openBacklog(new(Sender))
 	expectBetween(t, "requests without a queue", r.runRoundTrips(10, 100*time.Millisecond), 200, 400)
 	expectBetween(t, "requests with a queue", r.runRoundTrips(20, 400*time.Millisecond), 8, 8)
 }
 
-func TestDestinationWindowDoesNotGrowWhileTheRelayWindowLimitsIt(t *testing.T) {
+func TestHomeWindowDoesNotGrowWhileTheRelayWindowLimitsIt(t *testing.T) {
 	r := newTestRelay()
 	r.openBacklog(new(Sender))
 	r.congestion = 2
@@ -141,7 +150,7 @@ func TestUrgentRequestsPassFullWindowsWithinTheSendersAllowance(t *testing.T) {
 	openUrgent := func(sender *Sender, messageCount int) *Flow {
 		f := r.openBacklog(sender)
 		for range messageCount {
-			r.RecordNewMessage(r.now, f)
+			r.RecordNewMessage(r.now, f, 0)
 		}
 		r.Enqueue(r.now, f)
 		return f
@@ -158,7 +167,7 @@ func TestUrgentRequestsPassFullWindowsWithinTheSendersAllowance(t *testing.T) {
 func TestAnswerReleasesOnlyItsOwnRequest(t *testing.T) {
 	r := newTestRelay()
 	f := r.openBacklog(new(Sender))
-	r.RecordNewMessage(r.now, f)
+	r.RecordNewMessage(r.now, f, 0)
 	r.Enqueue(r.now, f)
 	r.sendGranted()
 	r.Release(r.now, f, &r.inFlight[0].ticket)
@@ -205,27 +214,6 @@ func TestDestinationPassesThroughEveryState(t *testing.T) {
 	expectBetween(t, "deadline after the close", r.Deadline(), clock.Never, clock.Never)
 }
 
-func TestProbeThatFailsAfterADeferralIsRepeatedSoonAndOnce(t *testing.T) {
-	for _, failure := range []Failure{FailureTimeout, FailureNoRoute, FailureAbsent} {
-		r := newTestRelay()
-		f := r.openBacklog(new(Sender))
-		for end := r.now.Add(time.Minute); r.now < end; r.now = max(r.now, r.Deadline()) {
-			r.failRequests(f, FailureNoRoute)
-		}
-		r.sendGranted()
-		r.RecordDeferral(r.now, f)
-		r.now = r.Deadline()
-		r.failRequests(f, failure)
-		expectBetween(t, "pause after the first failure", r.Deadline().Sub(r.now), 0, minDeferralPause)
-		probeCount := 0
-		for end := r.now.Add(3 * time.Second); r.Deadline() < end; probeCount++ {
-			r.now = max(r.now, r.Deadline())
-			r.failRequests(f, failure)
-		}
-		expectBetween(t, "probes in the next 3 s", probeCount, 1, 2) // a deflected one has its complement
-	}
-}
-
 func TestReturnHintRestartsTheBackoff(t *testing.T) {
 	for _, failure := range []Failure{FailureTimeout, FailureNoRoute, FailureAbsent} {
 		r := newTestRelay()
@@ -267,7 +255,7 @@ func TestProbesOfAllDestinationsAreBoundedByAnswers(t *testing.T) {
 	expectBetween(t, "probes in a minute without an answer", probeCount, 29_000, 33_000)
 
 	renewed := r.probes.waiting.back.item.queue.front.item
-	r.RecordNewMessage(r.now, renewed)
+	r.RecordNewMessage(r.now, renewed, 0)
 	r.Enqueue(r.now, renewed)
 	r.now = r.now.Add(probeCost)
 	expectBetween(t, "probes for a new message", r.sendGranted()[renewed], 1, 1)
@@ -275,7 +263,7 @@ func TestProbesOfAllDestinationsAreBoundedByAnswers(t *testing.T) {
 	for range 100 {
 		for _, request := range r.inFlight {
 			r.Dequeue(r.now, request.flow)
-			r.RecordAnswer(r.now, request.flow, &request.ticket, Answer{SentAt: request.sentAt})
+			r.answerRequest(&request)
 		}
 		r.now, r.inFlight = r.now.Add(roundTrip), nil
 		r.sendGranted()
@@ -300,23 +288,4 @@ func TestProbeIsNotRepeatedBeforeItsTimeout(t *testing.T) {
 	expectBetween(t, "probes after a report of a queue", countProbes(time.Second), 0, 0)
 	r.RecordFailure(r.now, f, r.now, FailureNoRoute)
 	expectBetween(t, "probes just after a failure", countProbes(50*time.Millisecond), 1, 1)
-}
-
-func TestNewMessageIsNotDeferrableUnlessItsDestinationIsUnreachable(t *testing.T) {
-	for failure, expected := range map[Failure]bool{FailureTimeout: false, FailureNoRoute: true, FailureAbsent: true} {
-		r := newTestRelay()
-		f := r.openBacklog(new(Sender))
-		r.RecordNewMessage(r.now, f)
-		r.RecordAwaitedBacklog(r.now, f, 3)
-		r.failRequests(f, failure)
-		r.now = r.now.Add(2 * urgentDuration)
-		r.Enqueue(r.now, f)
-		grant, isGranted := r.Next(r.now)
-		for !isGranted && r.Deadline() <= r.now {
-			grant, isGranted = r.Next(r.now)
-		}
-		if !isGranted || grant.IsDeferrable != expected {
-			t.Errorf("after failure %d, isGranted is %t and IsDeferrable %t, expected true and %t", failure, isGranted, grant.IsDeferrable, expected)
-		}
-	}
 }

@@ -2,7 +2,6 @@ package flow
 
 import (
 	"iter"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -12,17 +11,16 @@ import (
 // home is the state of the shard that hosts some destinations. That shard is their bottleneck, and fails as
 // one, so they share its queues, its timeout and its outage. It exists while it has a destination.
 type home struct {
-	tag          identity.RelayTag
-	destinations list[Destination]
-
+	tag               identity.RelayTag
+	destinations      list[Destination]
 	urgent, scheduled lane
 
 	roundTrip      rtt.Estimator
-	answeredSentAt clock.Instant // when the latest request that has been answered was sent
 	answeredAt     clock.Instant
+	answeredSentAt clock.Instant // when the latest request that has been answered was sent
 	queueEndsAt    clock.Instant // when the queues that its answers have reported would be gone
-	returnedAt     clock.Instant // when its channel last opened, or ended a long silence
 	linkedAt       clock.Instant // when its latest channel opened
+	returnedAt     clock.Instant // linkedAt, or the later end of a long silence
 
 	isDown  bool          // a destination has started an outage, and none has answered since
 	probeAt clock.Instant // of the next destination that joins that outage
@@ -31,7 +29,7 @@ type home struct {
 // lane holds one class of a home's requests. The window of the urgent lane is the home's credit.
 type lane struct {
 	flows  list[Flow] // that have a request to send
-	node   node[lane] // in Controller.urgent or Controller.scheduled while the first of flows fits in window
+	node   node[lane] // in a list of the Controller while the first of flows fits in window
 	window window
 }
 
@@ -41,10 +39,9 @@ func (h *home) initialize(tag identity.RelayTag) {
 	h.scheduled = lane{node: node[lane]{item: &h.scheduled}, window: window{size: initialWindowBytes}}
 }
 
-// recordQueueDelay handles the queueing delay that an answer of h reports, for a request of urgentBytes.
-func (h *home) recordQueueDelay(now clock.Instant, urgentBytes int64, queueDelay time.Duration) {
-	h.answeredAt, h.queueEndsAt = now, max(h.queueEndsAt, now.Add(queueDelay))
-	adjustCredit(now, &h.urgent, urgentBytes, queueDelay)
+func (h *home) addBytes(urgentBytes, scheduledBytes int64) {
+	h.urgent.window.usedBytes += urgentBytes
+	h.scheduled.window.usedBytes += scheduledBytes
 }
 
 // updateNode keeps l in ready for as long as it can send. A lane that is there keeps its position.
@@ -56,64 +53,70 @@ func (l *lane) updateNode(ready *list[lane]) {
 	}
 }
 
-func (c *Controller) updateHome(h *home) {
-	h.urgent.updateNode(&c.urgent)
-	h.scheduled.updateNode(&c.scheduled)
+// takeTurn dequeues the first flow of the first lane of ready.
+func takeTurn(ready *list[lane]) *Flow {
+	first := ready.popFront()
+	f := first.flows.popFront()
+	first.updateNode(ready)
+	return f
 }
 
-// SetHome records that the shard with tag hosts d.
+func (c *Controller) updateHome(h *home) {
+	h.urgent.updateNode(&c.urgent)
+	if c.isKnown(h) {
+		h.scheduled.updateNode(&c.scheduled)
+	} else {
+		h.scheduled.updateNode(&c.scheduledUnknown)
+	}
+}
+
+func (c *Controller) isKnown(h *home) bool { return h != &c.unknownHome }
+
+// SetHome records that the shard with tag hosts d. The requests of d move there, whether they are queued or in flight.
 func (c *Controller) SetHome(now clock.Instant, d *Destination, tag identity.RelayTag) {
-	if d.home != &c.unknownHome && d.home.tag == tag {
+	previous := d.home
+	if c.isKnown(previous) && previous.tag == tag {
 		return
 	}
-	next := c.homes.Get(tag)
-	if next == nil {
-		next = new(home)
-		next.initialize(tag)
-		c.homes.Put(tag, next)
+	if d.home = c.homes.Get(tag); d.home == nil {
+		d.home = new(home)
+		d.home.initialize(tag)
+		c.homes.Put(tag, d.home)
 	}
-	previous := d.home
-	d.home = next
 	for f := range d.flows.listItems() {
 		previous.addBytes(-f.urgentBytes, -f.scheduledBytes)
-		next.addBytes(f.urgentBytes, f.scheduledBytes)
-		if f.node.list != nil {
-			c.Enqueue(now, f)
-		}
+		d.home.addBytes(f.urgentBytes, f.scheduledBytes)
 	}
+	c.requeueFlows(now, d)
 	c.leaveHome(d, previous)
-	next.destinations.pushBack(&d.homeNode)
-	c.updateHome(next)
+	d.home.destinations.pushBack(&d.homeNode)
+	c.updateHome(d.home)
 }
 
 func (c *Controller) leaveHome(d *Destination, h *home) {
 	d.homeNode.unlink()
 	c.updateHome(h)
-	if h != &c.unknownHome && h.destinations.isEmpty() {
+	if c.isKnown(h) && h.destinations.isEmpty() {
 		c.homes.Delete(h.tag)
 	}
 }
 
-func (h *home) addBytes(urgentBytes, scheduledBytes int64) {
-	h.urgent.window.usedBytes += urgentBytes
-	h.scheduled.window.usedBytes += scheduledBytes
+// RecordHomeReturn records that the channel to the shard with tag is new, or has ended a long silence.
+func (c *Controller) RecordHomeReturn(now clock.Instant, tag identity.RelayTag, isNewChannel bool) {
+	if h := c.homes.Get(tag); h != nil {
+		if h.probeAt, h.returnedAt = 0, now; isNewChannel {
+			h.linkedAt = now
+		}
+	}
 }
 
-// RecordHomeReturn records that the link to the shard with tag answers again, or that a new channel leads there.
-// It yields the flows of that shard's destinations.
-func (c *Controller) RecordHomeReturn(now clock.Instant, tag identity.RelayTag, isNewChannel bool) iter.Seq[*Flow] {
-	h := c.homes.Get(tag)
-	if h != nil && isNewChannel {
-		h.linkedAt = now
-	}
-	if h != nil && reopensOnLink && h.isDown {
-		c.reopenHome(now, h)
-	}
+// ListHomeFlows yields the flows to the shard with tag.
+func (c *Controller) ListHomeFlows(tag identity.RelayTag) iter.Seq[*Flow] {
 	return func(yield func(*Flow) bool) {
+		h := c.homes.Get(tag)
 		if h == nil {
 			return
 		}
-		h.probeAt, h.returnedAt = 0, now
 		for d := range h.destinations.listItems() {
 			for f := range d.flows.listItems() {
 				if !yield(f) {
@@ -132,7 +135,7 @@ func (f *Flow) HasChannelEnded(sentAt clock.Instant) bool {
 // MayShareOutage reports whether d is open although its home is down.
 func (d *Destination) MayShareOutage() bool { return d.home.isDown && d.state == StateOpen }
 
-// JoinOutage starts an outage of d without a failure of its own. Its home then gets one probe in each
+// JoinOutage starts an outage of d without a failure of its own. Its home then gets one first probe in each
 // minProbeInterval. But d may have moved, so its own follows within Config.ProbeInterval.
 func (c *Controller) JoinOutage(now clock.Instant, d *Destination) {
 	h := d.home
@@ -151,17 +154,4 @@ func (c *Controller) reopenHome(now clock.Instant, h *home) {
 			c.openDestination(now, d)
 		}
 	}
-}
-
-// GetCreditWait returns how long the first flow in line has waited for the credit of the shard with tag, or of unknown ones.
-// It is 0 unless that shard answers: silence is an outage, in which messages wait.
-func (c *Controller) GetCreditWait(tag identity.RelayTag, isKnown bool) time.Duration {
-	h := &c.unknownHome
-	if isKnown {
-		h = c.homes.Get(tag)
-	}
-	if h == nil || h.urgent.flows.isEmpty() {
-		return 0
-	}
-	return h.answeredAt.Sub(h.urgent.flows.front.item.queuedAt)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/rtt"
 )
 
 const (
@@ -32,6 +33,9 @@ const (
 	rareProbeInterval = 10 * time.Second
 	// crowdedProbeInterval keeps the probes of 40,000 relays for one account to 1,300 a second.
 	crowdedProbeInterval = 30 * time.Second
+
+	// returnDelay is about how long before its sender notices that an outage ends.
+	returnDelay = 500 * time.Millisecond
 
 	// probesPerReturn makes probing spread like an epidemic once over an eighth of the unreachable
 	// destinations have returned, as when a partition heals.
@@ -83,7 +87,7 @@ func (c *Controller) startOutage(now clock.Instant, d *Destination, sentAt clock
 	c.requeueFlows(now, d)
 }
 
-// requeueFlows moves the queued flows of d to the queue for its state.
+// requeueFlows moves the queued flows of d to the queue for its state and its home.
 func (c *Controller) requeueFlows(now clock.Instant, d *Destination) {
 	for f := range d.flows.listItems() {
 		if f.node.list != nil {
@@ -92,7 +96,8 @@ func (c *Controller) requeueFlows(now clock.Instant, d *Destination) {
 	}
 }
 
-// openDestination ends the outage of d. After a long one, only the flows with a message from about the time of the return stay urgent.
+// openDestination ends the outage of d. After a long one, only the flows with a message since the return stay urgent,
+// or most of the backlog would be.
 func (c *Controller) openDestination(now clock.Instant, d *Destination) {
 	returnedAt := now
 	if d.home.returnedAt > d.outage.startedAt {
@@ -100,7 +105,7 @@ func (c *Controller) openDestination(now clock.Instant, d *Destination) {
 	}
 	if returnedAt.Sub(d.outage.startedAt) > c.config.ProbeInterval {
 		for f := range d.flows.listItems() {
-			f.expireUrgency(returnedAt.Add(margin))
+			f.expireUrgency(returnedAt.Add(urgentDuration - returnDelay))
 		}
 	}
 	c.outages.setState(d, StateOpen)
@@ -240,6 +245,9 @@ func (c *Controller) endOutage(now clock.Instant, d *Destination, sentAt clock.I
 	}
 	c.openDestination(now, d)
 	if duration := now.Sub(d.outage.startedAt); duration > c.config.ProbeInterval {
+		if h := d.home; h.isDown || !h.roundTrip.HasSample() { // every relay may have a backlog for it
+			h.scheduled.window.size, h.roundTrip = minWindowBytes, rtt.Estimator{}
+		}
 		if !d.isBusy() || d.queueReportAt < sentAt { // otherwise its relay has no space for more
 			c.probeOthers(now, duration, d.isBusy())
 		}

@@ -81,7 +81,7 @@ func (c *Controller) GetRoundTrip(f *Flow) time.Duration {
 }
 
 // GetFirstTimeout is GetTimeout before any failure or queue report. The links show a growing queue several
-// hops' delay sooner than an answer can, so congestion multiplies the lower bound.
+// hops' delay sooner than an answer can, so congestion multiplies the lower bound. A queue that the home has reported adds to it.
 func (c *Controller) GetFirstTimeout(now clock.Instant, f *Flow) time.Duration {
 	lowerBound := time.Duration(float64(minTimeout) * float64(max(1, c.config.GetCongestion(now))))
 	lowerBound += 2 * max(0, f.destination.home.queueEndsAt.Sub(now))
@@ -109,7 +109,7 @@ func backOff(timeout time.Duration) time.Duration {
 func (c *Controller) GetTimeoutTime(now clock.Instant, f *Flow, sentAt clock.Instant, isOnLink bool) clock.Instant {
 	h, timeout := f.destination.home, c.GetTimeout(now, f)
 	switch {
-	case !usesLinkTimeout || f.destination.state != StateOpen || h == &c.unknownHome:
+	case f.destination.state != StateOpen || !c.isKnown(h):
 		return sentAt.Add(timeout)
 	case isOnLink && h.answeredSentAt < sentAt.Add(timeout):
 		timeout = backOff(c.GetFirstTimeout(now, f))

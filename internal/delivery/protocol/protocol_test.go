@@ -79,7 +79,7 @@ func TestUnknownAnswerIsNotFinalAndHidesNoOther(t *testing.T) {
 		encoded = (&Answer{Verdict: VerdictDelivered | flagAnswerHasExtensions}).Append(encoded)
 		encoded = wire.AppendBytes(encoded, wire.Extensions(nil).Add(key, nil))
 	}
-	last := Answer{Verdict: VerdictForgotten, Horizon: Timestamp{3, 4}}
+	last := Answer{Verdict: VerdictForgotten, Horizon: Timestamp{3, 4}, QueueDelay: 350 * time.Millisecond}
 	expected := []Answer{{Verdict: VerdictBusy}, {Verdict: VerdictBusy}, {Verdict: VerdictDelivered}, last}
 	var reply Reply
 	if err := reply.Decode(last.Append(encoded)); err != nil || !slices.Equal(reply.Answers, expected) {

@@ -10,8 +10,8 @@ import (
 // one request for every requestsPerDeferrable others, and at least one every maxDeferrableInterval.
 const requestsPerDeferrable, maxDeferrableInterval = 8, 15 * time.Millisecond
 
-// deferralGate refuses deferrable requests while the shard is congested, before they cost a key agreement or
-// a record. So its queues hold only new messages, and the backlog that those wait behind.
+// deferralGate refuses deferrable requests while the shard is congested, before they cost a key agreement or a
+// record. Those are ephemeral messages, and the backlog of a relay of release dc4c931b, which follows no credit.
 type deferralGate struct {
 	otherCount int // since admittedAt
 	admittedAt clock.Instant

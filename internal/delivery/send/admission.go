@@ -93,7 +93,7 @@ var queueRefusals = [admission.CauseCount]*message.Refusal{
 	admission.CauseWaitingFull:     refuseOverloaded("too many messages are waiting for unreachable recipients"),
 	admission.CausePendingFull:     refuseOverloaded("the relay's send queue is full"),
 	admission.CauseActiveFull:      refuseOverloaded("this account's or recipient's share of the relay's send queue is full"),
-	admission.CauseSlowDestination: refuseOverloaded("messages for this recipient are sent faster than it receives them"),
+	admission.CauseSlowDestination: refuseOverloaded("messages for this recipient or its relay are sent faster than it receives them"),
 	admission.CauseOverload:        refuseOverloaded("messages are sent faster than the relay delivers them"),
 	admission.CauseCongestion:      refuseOverloaded("the relay's links are congested"),
 }

@@ -91,7 +91,7 @@ func (d *dispatcher) applyAnswer(now clock.Instant, c *conversation, watermark p
 		return
 	}
 	feedback := describeAnswer(answered, answer)
-	feedback.IsLocal = c.channel.local != nil
+	feedback.IsLocal, feedback.IsLate = c.channel.local != nil, !answered.IsOverdue() && answered.expiresAt.Sub(now) < d.Limits.GetLifetime()/2
 	if isLatest && answered.state != attemptHeld {
 		c.destination.path.recordAnswer(now, answered.variation, feedback.SentAt, &d.Counters)
 	}

@@ -152,9 +152,6 @@ func (s *scheduler) markResponsive(now clock.Instant, c *conversation, ticket *f
 	if answer.Home = c.destination.home; c.channel.local != nil {
 		answer.Home = s.Shortcuts.DescribeHome(false).Tag
 	}
-	if flow.UsesOwnDelay {
-		answer.QueueDelay = max(answer.QueueDelay, s.Load.GetQueueDelay(now))
-	}
 	s.flow.RecordAnswer(now, &c.flow, ticket, answer)
 	c.loss.reportedFailure = 0
 	c.destination.reason = record.ReasonNone
@@ -191,7 +188,8 @@ func (s *scheduler) applyReturnHint(now clock.Instant, recipient identity.Accoun
 
 // applyHomeReturn probes the destinations of the shard with tag, and repeats the requests that its former channel has taken.
 func (s *scheduler) applyHomeReturn(now clock.Instant, tag identity.RelayTag, isNewChannel bool) {
-	for returned := range s.flow.RecordHomeReturn(now, tag, isNewChannel) {
+	s.flow.RecordHomeReturn(now, tag, isNewChannel)
+	for returned := range s.flow.ListHomeFlows(tag) {
 		c := s.findByCorrelationID(returned.CorrelationID())
 		s.applyReturnHint(now, c.destination.id)
 		if isNewChannel && c.sentCount > 0 {
