@@ -233,6 +233,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 
 ## Other decisions
 
+- [A follower catches up from spare capacity only](catch-up-from-spare-capacity.md)
 - [A group on real machines](groups-on-real-machines.md)
 - [A group with one sick machine](sick-machines.md)
 - [A large relay's pause: dormant links, and sends that expire](dormant-links.md)
@@ -245,13 +246,16 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [A restart without rebuilding the ring](rejoining.md)
 - [A review of relaxed checks, and a second attack on late tails](review-of-relaxed-checks.md)
 - [A second attempt to break the rules](second-check-of-the-rules.md)
+- [A shard's followers keep its pair keys](inherited-pair-keys.md)
 - [Bounded write amplification](bounded-write-amplification.md)
 - [Cache misses and wake-ups of busy relays](busy-relay-cache-misses.md)
 - [Disk calls that leave the runtime asleep](quiet-disk-calls.md)
 - [Histories and free space](history-and-free-space.md)
 - [History is confirmed data](history-is-confirmed-data.md)
+- [Late records need to know when something began](late-records-and-beginnings.md)
 - [Lost recreations with histories, contacts, shared bodies and the pool](check-of-lost-recreations.md)
 - [Measuring where a run's time goes](time-breakdown.md)
+- [Notices without a leader, and without a lead](notices-without-a-leader.md)
 - [One budget for the probes of a shard](probe-budget.md)
 - [One gate for final answers](answer-gate.md)
 - [Overlapping the sender's commit with forwarding](tentative-forwarding.md)
@@ -264,4 +268,5 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [What a small group costs](small-groups.md)
 - [What a wake-up costs, and the last milliseconds of a batch](cold-wake-ups.md)
 - [What the bug fixes after dc4c931b cost in calm traffic](cost-of-the-bug-fixes.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Why a read still waits for a replica](read-barrier.md)
