@@ -45,9 +45,10 @@ func TestCongestedRecipientSlowsBacklogsAndTakesNewMessages(t *testing.T) {
 	const recipientCount, messageCount = 100, 20
 	w, sender, recipients := newBacklog(t, recipientCount, messageCount)
 	home := recipients[0].home
-	w.check(w.users[2].send(recipients[0], "fast commit").err)
+	w.dropRequest = func(forward.Request) bool { return true } // or a probe would release the backlog before the congestion
+	w.check(recipients[1].send(recipients[0], "fast commit").err)
 	w.runFor(time.Second)
-	w.replicaDelay = 300 * time.Millisecond
+	w.dropRequest, w.replicaDelay = nil, 300*time.Millisecond
 	w.reportRouteChanges(recipients)
 	w.runFor(500 * time.Millisecond)
 
