@@ -110,8 +110,7 @@ func (m *groupMachine) getRelayID() identity.RelayID { return m.shardIDs[0] }
 
 // isOwnMachine is node.Config.IsOwnMachine.
 func (m *groupMachine) isOwnMachine(id identity.RelayID) bool {
-	text := id.String()
-	return slices.Contains(m.shardIDs, id) || slices.ContainsFunc(m.links.ListMachines(), func(machine grouplink.Machine) bool { return machine.RelayID == text })
+	return slices.Contains(m.shardIDs, id) || m.links.HasRelayID(id)
 }
 
 // openLinks precedes the host's node, which asks them for the other machines.

@@ -12,6 +12,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"io"
 	"log/slog"
@@ -136,6 +137,20 @@ func (n *Network) findPeer(id group.MemberID) *peer {
 // ListMachines returns this machine and all that it has ever known, by ID.
 func (n *Network) ListMachines() []Machine {
 	return slices.SortedFunc(slices.Values(append(n.listOthers(), n.config.Self)), func(a, b Machine) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// HasRelayID reports whether a machine of ListMachines has that Machine.RelayID. It allocates nothing, because each step of a node asks.
+func (n *Network) HasRelayID(id identity.RelayID) bool {
+	var text [2 * len(id)]byte
+	hex.Encode(text[:], id[:])
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, other := range n.peers {
+		if other.machine.Load().RelayID == string(text[:]) {
+			return true
+		}
+	}
+	return n.config.Self.RelayID == string(text[:])
 }
 
 func (n *Network) listOthers() (others []Machine) {
