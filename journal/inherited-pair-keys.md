@@ -17,7 +17,7 @@ One machine was killed at 30 s and restarted at 42 s, without a limit on CPU tim
 | Their CPU time a message before, µs | 9.9 | 17.6 | 15.2 |
 | The overlay's, µs | 4.0 | 7.6 | 6.2 |
 | The garbage collector's workers, µs | 1.1 | 2.5 | 3.2 |
-| First attempts that take a shortcut | 79% | 70% | 73% |
+| First attempts that take a shortcut | 82% | 70% | 76% |
 
 So a moved shard made an agreement for 0.6 of its messages instead of 0.2. Neither loads of archived pairs nor of pending messages' records showed in the profile, but this workload's pairs are too young to be archived.
 The shortcuts stay cold. A correspondent's first message or receipt restores its entry, and routing costs the leader itself little.
@@ -62,6 +62,8 @@ Each machine is limited to a quarter of a core, so the load is about 90% of the 
 | p50 from 48 to 60 s, s | 4.1, 10.6, 1.1 | 0.7, 0.8, 0.5 |
 | Refusals, thousands | 87, 41, 15 | 40, 40, 17 |
 
+That workload is too short to overflow the list of changes. With three shards and 50% new pairs it does, so a restarted machine copies the whole cache. It then made 0.51 agreements a message as a leader.
+
 **It does not end the collapse by itself:** all six runs still had a p99 of over 8 s at the end.
 
 ## Cost
@@ -69,6 +71,8 @@ Each machine is limited to a quarter of a core, so the load is about 90% of the 
 | | Before | After |
 |---|---|---|
 | Bytes between the machines, a message; one run | 955 | 983 |
+| Share of the calls and the changes in the calm profiles of three runs | | about 1.4% |
 | A follower's memory for each shard | | The leader's cache, at most 24 MB by default, and 1.5 MB of changes |
 
 Each change is 48 bytes for each follower. So traffic in which every message starts a pair would add 10% at these sizes, and not 3%.
+Ephemeral messages do not grow the log, so their keys wait for other traffic.
