@@ -6,6 +6,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // AddAccount starts to host an account, or adds a key to a hosted one.
@@ -20,12 +21,40 @@ func (n *Node) AddAccount(now clock.Instant, account Account) {
 	n.initialAccounts = append(n.initialAccounts, account.ID)
 }
 
+// pendingClaim is a claim to an account that waits until the log is committed up to end.
+type pendingClaim struct {
+	account     identity.AccountID
+	moveCounter uint32
+	end         store.Position
+}
+
 // AnnounceAccount makes the overlay claim an active account under the keys and move counter that the log has for it.
+// The claim to an account that has moved waits for the commit: peers remember its move counter, so if a crash lost
+// the import, the claim would supersede the only copy.
 func (n *Node) AnnounceAccount(now clock.Instant, id identity.AccountID) {
-	if n.Delivery.Accounts.IsRetired(id) {
+	_, end := n.Delivery.GetLogEnds()
+	claim := pendingClaim{id, n.Delivery.Accounts.GetHosting(id).MoveCounter, store.Position(end)}
+	if claim.moveCounter > 0 && claim.end > n.Log.Committed() {
+		n.pendingClaims = append(n.pendingClaims, claim)
 		return
 	}
+	n.claimAccount(now, claim)
+}
+
+func (n *Node) announceCommittedClaims(now clock.Instant) {
+	for len(n.pendingClaims) > 0 && n.pendingClaims[0].end <= n.Log.Committed() {
+		n.claimAccount(now, n.pendingClaims[0])
+		n.pendingClaims = n.pendingClaims[1:]
+	}
+}
+
+// claimAccount has no effect if the account has moved again since claim.
+func (n *Node) claimAccount(now clock.Instant, claim pendingClaim) {
+	id := claim.account
 	hosting := n.Delivery.Accounts.GetHosting(id)
+	if n.Delivery.Accounts.IsRetired(id) || hosting.MoveCounter != claim.moveCounter {
+		return
+	}
 	for _, key := range hosting.Keys {
 		n.Overlay.AddAccount(now, identity.Account{ID: id, Key: key, Lineage: hosting.Lineage, MoveCounter: hosting.MoveCounter})
 	}

@@ -114,6 +114,7 @@ func (n *Node) reportLogProgress(now clock.Instant) {
 		n.recoverDelivery(now)
 	}
 	if n.recovered {
+		n.announceCommittedClaims(now)
 		n.Delivery.HandleLogProgress(now)
 	}
 }

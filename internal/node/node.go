@@ -107,6 +107,7 @@ type Node struct {
 	initialAccounts        []identity.AccountID // until recovery
 	laterHomes             []hosting.LaterHome  // see handleLaterHomes
 	laterHomesDueAt        clock.Instant
+	pendingClaims          []pendingClaim // in log order; see AnnounceAccount
 	progress               logProgress
 	refusal                *message.Refusal // why sends are refused, as of the last Advance
 	isolatedAt             clock.Instant    // from then on it counts as cut off

@@ -8,4 +8,7 @@
 - **Not confirmed.** This may not be what the recorded run showed. A link is ordered, so the confirmation must take a slower path than the retry. On one direct link with 10 and 25% loss, about 9,000
   such retries gave no duplicate without the fix. Nor did 70 recorded runs, 56 of them with eight times the cancellations, or over 30 with the fix and more lists, moves and reboots. In the failing run the recipient's relay had a full disk, a reboot
   and a restart, and was the target or source of three moves. `.ci/real-faults` now keeps the record of a violation.
-- **Test.** `delivery.TestRetryOfALoggedMessageIsNoSecondCopy`, which fails without the fix.
+- **Second search.** Another developer read the deduplication, retries, lists and moves, and found no other cause. Nor did these, which combine lists, cancellations and retries with full disks, restarts and moves:
+  over 4,000 seeds of the simulator (from `sim.FirstReissueSeed`), 1,000 of `meshtest.TestRetriedListsArriveOnceThroughRandomFaults`, and over ten recorded runs. The simulator's links are ordered, so it misses the cause above
+  too (0 of 300 seeds without the fix). The delivery model reorders packets: it finds that cause in about one seed of five, and passes 500 with the fix.
+- **Tests.** `delivery.TestRetryOfALoggedMessageIsNoSecondCopy` and `delivery.TestPromisesHoldUnderRandomFaultsWithPromptCancellationsAndRetries`, which fail without the fix.
