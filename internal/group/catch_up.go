@@ -17,10 +17,10 @@ const minPacedBytes = maxAppendBytes / 2
 // pacedAppends is the appends that wait for one lagging follower.
 type pacedAppends struct {
 	queue deque.Deque[*raftpb.Message]
-	// The entries after ackedIndex, up to sentIndex, are in flight. ackedIndex is 0 while the library probes the follower.
-	ackedIndex, sentIndex uint64
-	ackedAt               clock.Instant
-	creditBytes           int64 // that the last acknowledgement may still release
+	// The entries after ackedIndex and before the queue are in flight. It is 0 while the library probes the follower.
+	ackedIndex  uint64
+	ackedAt     clock.Instant
+	creditBytes int64 // that the last acknowledgement may still release
 }
 
 // sendAppend sends message, or queues it if the follower lags. Its lag includes the entries in flight, because those may wait in a socket.
@@ -29,7 +29,7 @@ func (m *Member) sendAppend(now clock.Instant, follower *peer, message *raftpb.M
 	isLagging := paced.ackedIndex != 0 && m.countBytesBetween(paced.ackedIndex, s.commit) > maxCaughtUpLagBytes
 	switch hasEntries := len(message.Entries) > 0; {
 	case paced.queue.Len() == 0 && (!isLagging || !hasEntries):
-		m.transmitAppend(now, follower, message)
+		m.sendFrame(now, follower.id, frame{message: message})
 	case hasEntries: // an empty one only reveals a loss, as probeForLoss does
 		paced.queue.PushBack(message)
 		m.releaseAppends(now, follower)
@@ -39,11 +39,6 @@ func (m *Member) sendAppend(now clock.Instant, follower *peer, message *raftpb.M
 // countBytesBetween returns the size of the records after the entry at index first, up to the one at index last.
 func (m *Member) countBytesBetween(first, last uint64) int64 {
 	return max(0, int64(m.storage.getEndAt(last))-int64(m.storage.getEndAt(first)))
-}
-
-func (m *Member) transmitAppend(now clock.Instant, follower *peer, message *raftpb.Message) {
-	follower.paced.sentIndex = message.GetIndex() + uint64(len(message.Entries))
-	m.sendFrame(now, follower.id, frame{message: message})
 }
 
 // paceAppends takes a leader's response to an append before the library does.
@@ -62,12 +57,12 @@ func (m *Member) paceAppends(now clock.Instant, follower *peer, response *raftpb
 
 func (m *Member) releaseAppends(now clock.Instant, follower *peer) {
 	for paced := &follower.paced; paced.queue.Len() > 0; {
-		if paced.creditBytes <= 0 && m.countBytesBetween(paced.ackedIndex, paced.sentIndex) >= minPacedBytes {
+		if paced.creditBytes <= 0 && m.countBytesBetween(paced.ackedIndex, paced.queue.Front().GetIndex()) >= minPacedBytes {
 			return
 		}
 		message := paced.queue.PopFront()
-		m.transmitAppend(now, follower, message)
-		paced.creditBytes -= m.countBytesBetween(message.GetIndex(), paced.sentIndex)
+		m.sendFrame(now, follower.id, frame{message: message})
+		paced.creditBytes -= m.countBytesBetween(message.GetIndex(), message.GetIndex()+uint64(len(message.Entries)))
 	}
 }
 

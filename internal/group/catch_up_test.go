@@ -1,6 +1,7 @@
 package group
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -150,5 +151,49 @@ func TestCatchUpDoesNotYieldWhileTheOtherFollowersDiskIsStalled(t *testing.T) {
 	w.runFor(100 * time.Millisecond)
 	if end := leader.log.End(); !w.runUntil(timeout, func() bool { return leader.log.Committed() > end }) {
 		w.failf("no record is committed within %v, expected the lagging follower to get the whole link", timeout)
+	}
+}
+
+// The follower has committed entries whose acknowledgements were lost. It drops an append that starts before its commit index.
+func TestCatchUpEndsAfterLostAcknowledgements(t *testing.T) {
+	w := newWorld(t, 1)
+	w.limits = DefaultLimits()
+	leader, follower := w.startGroup(3).waitForLeader(), w.listFollowers()[0]
+	w.startSteadyLoad(leader)
+	w.runFor(time.Second)
+	w.isolate(follower, true, false)
+	w.runFor(15 * time.Millisecond)
+	follower.kill()
+	w.isolate(follower, false, false)
+	w.runFor(2 * time.Second)
+	follower.start()
+	w.waitUntil("the end of the catch-up", func() bool { return leader.member.isCaughtUp(follower.id) })
+}
+
+// The logs of TestRandomFaults are too small for a follower to be paced.
+func TestCatchUpEndsAfterRandomFaultsOfTheFollower(t *testing.T) {
+	for seed := range uint64(max(1, *seedCount/10)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed)
+			w.limits = DefaultLimits()
+			w.limits.CacheBytes = 1 << 20
+			leader, follower := w.startGroup(3).waitForLeader(), w.listFollowers()[0]
+			leader.member.config.HasQueue = func(MemberID) bool { return w.random.IntN(4) == 0 }
+			w.startSteadyLoad(leader)
+			for round := range 12 {
+				w.isolate(follower, w.random.IntN(3) == 0, w.random.IntN(3) == 0)
+				w.lossRate, w.replayRate, w.jitter = w.random.Float64()/20, w.random.Float64()/20, w.drawDuration(time.Millisecond)
+				w.runFor(w.drawDuration(50 * time.Millisecond))
+				if round == 0 || w.random.IntN(4) == 0 {
+					follower.kill()
+					w.runFor(time.Second + w.drawDuration(time.Second))
+					follower.start()
+				}
+			}
+			w.isolate(follower, false, false)
+			w.lossRate, w.replayRate, w.jitter = 0, 0, 0
+			w.waitUntil("the end of the catch-up", func() bool { return leader.member.isCaughtUp(follower.id) })
+		})
 	}
 }
