@@ -172,7 +172,7 @@ func TestCatchUpEndsAfterLostAcknowledgements(t *testing.T) {
 
 // The logs of TestRandomFaults are too small for a follower to be paced.
 func TestCatchUpEndsAfterRandomFaultsOfTheFollower(t *testing.T) {
-	for seed := range uint64(max(1, *seedCount/10)) {
+	for seed := range max(1, *seedCount/10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed)
