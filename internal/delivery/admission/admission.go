@@ -106,7 +106,7 @@ type Request struct {
 	NeedsAgreement func() bool
 	Congestion     ratelimit.Congestion
 	CommitWait     time.Duration // see load.Meter.GetCommitWait
-	CreditWait     time.Duration // see flow.Controller.GetCreditWait
+	CreditWait     time.Duration // of the recipient, or of the other destinations of its home
 }
 
 // Controller is the admission control of one relay.

@@ -47,7 +47,7 @@ type Controller struct {
 	config Config
 
 	homes       flatmap.Map[identity.RelayTag, *home]
-	unknownHome home // of the destinations that have not answered yet. Its scheduled lane has only the relay's window.
+	unknownHome home // of the destinations that have not answered yet. It has no windows of its own.
 
 	urgent, scheduled, scheduledUnknown list[lane]        // that can send; the last has only that of unknownHome
 	urgentProbes, scheduledProbes       list[Destination] // whose probe is due
@@ -72,6 +72,7 @@ func New(config Config) *Controller {
 // OpenDestination initializes d.
 func (c *Controller) OpenDestination(d *Destination) {
 	*d = Destination{node: node[Destination]{item: d}, homeNode: node[Destination]{item: d}, home: &c.unknownHome}
+	d.urgent.node.item, d.scheduled.node.item = &d.urgent, &d.scheduled
 }
 
 // CloseDestination forgets d, whose flows must have been closed.
@@ -97,7 +98,7 @@ func (c *Controller) CloseFlow(now clock.Instant, f *Flow) {
 // RecordNewMessage makes the next requests of f urgent. waitingCount of the pair's messages have stalled, or follow
 // one that has. The caller then calls Enqueue.
 func (c *Controller) RecordNewMessage(now clock.Instant, f *Flow, waitingCount int) {
-	if f.node.list != &f.destination.home.urgent.flows {
+	if f.node.list != &f.destination.urgent.flows {
 		f.expireUrgency(now)
 	}
 	if waitingCount > 0 && waitingCount <= maxAwaitedCount {
@@ -116,27 +117,31 @@ func (c *Controller) RecordNewMessage(now clock.Instant, f *Flow, waitingCount i
 // unless it has become urgent.
 func (c *Controller) Enqueue(now clock.Instant, f *Flow) {
 	d, isUrgent := f.destination, f.isUrgent(now)
-	queue := &d.home.scheduled.flows
+	queue := &d.scheduled.flows
 	if d.state != StateOpen {
 		queue = &d.queue
 	} else if isUrgent {
-		queue = &d.home.urgent.flows
+		queue = &d.urgent.flows
 	}
 	switch {
 	case d.state != StateOpen && isUrgent && f != d.outage.hintedFlow: // it makes the best probe, because its latency still matters
 		f.node.unlink()
 		queue.pushFront(&f.node)
-	case f.node.list != queue:
+	case f.node.list == queue:
+	case f.hasTurn && f.awaitedBytes > 0 && queue == &d.urgent.flows:
+		f.keepTurn()
+	default:
 		f.node.unlink()
 		queue.pushBack(&f.node)
 		f.queuedAt = now
 	}
+	f.hasTurn = false
 	c.updateDestination(now, d)
 }
 
 // Dequeue records that f has no request to send.
 func (c *Controller) Dequeue(now clock.Instant, f *Flow) {
-	if f.node.list != nil {
+	if f.hasTurn = false; f.node.list != nil {
 		f.node.unlink()
 		c.updateDestination(now, f.destination)
 	}
@@ -144,6 +149,8 @@ func (c *Controller) Dequeue(now clock.Instant, f *Flow) {
 
 // updateDestination queues the lanes of d's home if they can send, and d if its probe is due.
 func (c *Controller) updateDestination(now clock.Instant, d *Destination) {
+	d.urgent.updateNode(now, &d.home.urgent)
+	d.scheduled.updateNode(now, &d.home.scheduled)
 	if c.updateHome(d.home); d.state == StateOpen {
 		return
 	}
@@ -193,18 +200,15 @@ func (c *Controller) canSendScheduled() bool { return c.hasScheduledRequest() &&
 
 // Next does a constant amount of the work that is due, and may dequeue a flow that can send one
 // request. The caller then calls RecordSend if it does, and Enqueue if the flow has another one.
-// Homes take turns, and so do the flows of each.
+// Homes take turns, and so do the destinations of each, and their flows.
 func (c *Controller) Next(now clock.Instant) (grant Grant, isGranted bool) {
 	switch {
 	case !c.urgentProbes.isEmpty():
 		return Grant{Flow: c.takeProbe(now, &c.urgentProbes), isUrgent: true}, true
 	case !c.urgent.isEmpty():
-		f := takeTurn(&c.urgent)
+		f := takeTurn(now, &c.urgent)
 		if f.isUrgent(now) {
-			if h := f.destination.home; f.awaitedBytes > 0 { // it stays in front until its backlog has left
-				h.urgent.flows.pushFront(&f.node)
-				c.updateHome(h)
-			}
+			f.hasTurn = true
 			return Grant{Flow: f, isUrgent: true}, true
 		}
 		c.Enqueue(now, f)
@@ -225,9 +229,9 @@ func (c *Controller) takeScheduled(now clock.Instant) *Flow {
 	for {
 		switch c.turnCount = (c.turnCount + 1) % 3; {
 		case c.turnCount == 0 && !c.scheduled.isEmpty():
-			return takeTurn(&c.scheduled)
+			return takeTurn(now, &c.scheduled)
 		case c.turnCount == 1 && !c.scheduledUnknown.isEmpty():
-			return takeTurn(&c.scheduledUnknown)
+			return takeTurn(now, &c.scheduledUnknown)
 		case c.turnCount == 2 && !c.scheduledProbes.isEmpty():
 			return c.takeProbe(now, &c.scheduledProbes)
 		}

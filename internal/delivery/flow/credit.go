@@ -13,46 +13,57 @@ const (
 	// targetQueueDelay is the queue at which credit stays the same. A shorter one costs a saturated shard its large batches.
 	targetQueueDelay = 300 * time.Millisecond
 	// A quarter of the wait for credit is added to the target, up to maxTargetQueueDelay. So all of a home's senders wait about
-	// equally long, and a delay that none of them causes, such as a slow disk's, does not keep them at minCreditBytes.
+	// equally long, and a delay that none of them causes, such as a slow disk's, does not keep many flows at minCreditBytes.
 	waitsPerTarget, maxTargetQueueDelay = 4, 4 * targetQueueDelay
 )
 
-// recordQueueDelay handles the queueing delay that h has reported in its answer to a request of urgentBytes, which is
+// adjustCredit handles the queueing delay that h has reported in its answer to a request of urgentBytes, which is
 // still in flight. In a round trip, the credit doubles without a queue, and halves at one and a half times the target.
-func (h *home) recordQueueDelay(now clock.Instant, urgentBytes int64, queueDelay time.Duration) {
-	h.answeredAt, h.queueEndsAt = now, max(h.queueEndsAt, now.Add(queueDelay))
-	credit := &h.urgent.window
-	target := min(targetQueueDelay+h.getCreditWait()/waitsPerTarget, maxTargetQueueDelay)
+func (h *home) adjustCredit(urgentBytes int64, queueDelay time.Duration) {
+	credit, target := &h.urgent.window, targetQueueDelay
+	if !h.urgent.isEmpty() {
+		next := h.urgent.queues.front.item
+		target = min(target+h.measureWait(next.flows.front.item.queuedAt)/waitsPerTarget, maxTargetQueueDelay)
+		// Any relay can answer in the name of h. An answer reports at most 2.6 s, so no report holds up a destination for long.
+		target = max(target, h.measureWait(next.queuedAt)/waitsPerTarget)
+	}
 	switch change := int64(float64(urgentBytes) * max(1-float64(queueDelay)/float64(target), -0.5)); {
 	case change < 0:
 		if credit.size == maxCreditBytes {
 			credit.size = credit.usedBytes
 		}
 		credit.size = max(credit.size+change, minCreditBytes)
-	case !h.urgent.flows.isEmpty():
+	case !h.urgent.isEmpty():
 		credit.grow(change, maxCreditBytes)
 	case queueDelay == 0:
 		credit.size = maxCreditBytes
 	}
 }
 
-// getCreditWait counts only until the latest answer, because silence is an outage and no overload.
-func (h *home) getCreditWait() time.Duration {
-	if h.urgent.flows.isEmpty() {
-		return 0
+// expireCredit follows a failure. Without it, requests that get no answer could use up a small credit for minutes.
+func (h *home) expireCredit(now clock.Instant) {
+	if now >= h.queueEndsAt {
+		h.urgent.window.size = maxCreditBytes
 	}
-	return max(0, h.answeredAt.Sub(h.urgent.flows.front.item.queuedAt))
 }
 
-// GetCreditWait returns how long the first flow in line has waited for the credit of the shard with tag. Unless that
-// isKnown, it is the wait of the requests whose home is unknown.
-func (c *Controller) GetCreditWait(tag identity.RelayTag, isKnown bool) time.Duration {
-	h := &c.unknownHome
-	if isKnown {
-		h = c.homes.Get(tag)
+// measureWait counts only until the latest answer, because silence is an outage and no overload.
+func (h *home) measureWait(queuedAt clock.Instant) time.Duration {
+	return max(0, h.answeredAt.Sub(queuedAt))
+}
+
+// GetCreditWait returns how long the first destination in line has waited for the credit of the shard with tag.
+func (c *Controller) GetCreditWait(tag identity.RelayTag) time.Duration {
+	if h := c.homes.Get(tag); h != nil && !h.urgent.isEmpty() {
+		return h.measureWait(h.urgent.queues.front.item.queuedAt)
 	}
-	if h == nil {
+	return 0
+}
+
+// GetCreditWait returns how long the first flow in line for d has waited for the credit of its home.
+func (d *Destination) GetCreditWait() time.Duration {
+	if d.urgent.flows.isEmpty() {
 		return 0
 	}
-	return h.getCreditWait()
+	return d.home.measureWait(d.urgent.flows.front.item.queuedAt)
 }

@@ -29,10 +29,11 @@ const (
 
 // Destination is the state of one recipient. It must not be copied after OpenDestination.
 type Destination struct {
-	state    State
-	flows    list[Flow] // all of them
-	home     *home
-	homeNode node[Destination] // in home.destinations
+	state             State
+	flows             list[Flow] // all of them
+	home              *home
+	homeNode          node[Destination] // in home.destinations
+	urgent, scheduled flowQueue         // while it is open
 	// isPresumedOpen says that another destination's answer has ended its outage. The next one is then its own, and not its home's.
 	isPresumedOpen bool
 

@@ -32,11 +32,12 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 	urgentBytes, scheduledBytes := f.getBytes(*ticket)
 	d, roundTrip := f.destination, now.Sub(answer.SentAt)
 	wasRouted := !c.isKnown(d.home)
-	queueDelay := min(answer.QueueDelay, roundTrip) // a shard serves its peers in turn, so this relay may not be in that queue
-	d.home.recordQueueDelay(now, urgentBytes, queueDelay)
+	queueDelay := min(answer.QueueDelay, roundTrip)                   // a shard serves its peers in turn, so this relay may not be in that queue
+	d.home.queueEndsAt = max(d.home.queueEndsAt, now.Add(queueDelay)) // other requests that are routed may meet it too
 	c.SetHome(now, d, answer.Home)
 	h := d.home
-	h.answeredSentAt, h.answeredAt = max(h.answeredSentAt, answer.SentAt), now
+	h.answeredSentAt, h.answeredAt, h.queueEndsAt = max(h.answeredSentAt, answer.SentAt), now, max(h.queueEndsAt, now.Add(queueDelay))
+	h.adjustCredit(urgentBytes, queueDelay)
 	f.failureCount, d.answeredSentAt, d.isPresumedOpen = 0, max(d.answeredSentAt, answer.SentAt), false
 	if d.state != StateOpen {
 		c.probes.addCredit(now, returnCredit)
@@ -60,11 +61,11 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 // urgent requests wait, and shrinks by a quarter while the round trips show a queue on the path. A backlog keeps an
 // eighth of what urgent requests have in flight.
 func (c *Controller) adjustHomeWindow(h *home, urgentBytes, scheduledBytes int64, roundTrip, queueDelay, tolerance time.Duration) {
-	window, isIdle := &h.scheduled.window, h.scheduled.flows.isEmpty()
+	window, isIdle := &h.scheduled.window, h.scheduled.isEmpty()
 	switch {
 	case window.size < slowStartFloorBytes && roundTrip <= maxPathRoundTrip && !isIdle:
 		window.grow(urgentBytes+scheduledBytes, min(slowStartFloorBytes, c.config.MaxWindowBytes))
-	case queueDelay > tolerance || !h.urgent.flows.isEmpty() && tolerance == 0:
+	case queueDelay > tolerance || !h.urgent.isEmpty() && tolerance == 0:
 		window.shrink(scheduledBytes/2, slowStartFloorBytes)
 	case isQueued(roundTrip-tolerance, h.roundTrip.Minimum()):
 		window.shrink(scheduledBytes/4, initialWindowBytes)
@@ -160,6 +161,7 @@ func (c *Controller) RecordFailure(now clock.Instant, f *Flow, sentAt clock.Inst
 		failure = FailureAbsent
 	}
 	wasBusy := d.isBusy()
+	h.expireCredit(now)
 	if failure != FailureTimeout {
 		d.queueReport = reportNone
 	}

@@ -28,7 +28,7 @@ type Flow struct {
 	correlationID uint64
 	sender        *Sender
 	destination   *Destination
-	node          node[Flow] // in a lane of its home, or in Destination.queue, while it has a request to send
+	node          node[Flow] // in a queue of its destination while it has a request to send
 	siblingNode   node[Flow] // in Destination.flows
 
 	urgentBytes, scheduledBytes int64 // in flight
@@ -37,6 +37,7 @@ type Flow struct {
 	urgentCredit                int32         // requests
 	awaitedBytes                int32         // what remains of its backlog's turn
 	ticketSerial                uint16        // see ReleaseAll
+	hasTurn                     bool          // from an urgent grant until the next Enqueue or Dequeue
 	failureCount                uint8         // since its last answer
 }
 

@@ -26,13 +26,6 @@ type home struct {
 	probeAt clock.Instant // of the next destination that joins that outage
 }
 
-// lane holds one class of a home's requests. The window of the urgent lane is the home's credit.
-type lane struct {
-	flows  list[Flow] // that have a request to send
-	node   node[lane] // in a list of the Controller while the first of flows fits in window
-	window window
-}
-
 func (h *home) initialize(tag identity.RelayTag) {
 	h.tag = tag
 	h.urgent = lane{node: node[lane]{item: &h.urgent}, window: window{size: maxCreditBytes}}
@@ -42,23 +35,6 @@ func (h *home) initialize(tag identity.RelayTag) {
 func (h *home) addBytes(urgentBytes, scheduledBytes int64) {
 	h.urgent.window.usedBytes += urgentBytes
 	h.scheduled.window.usedBytes += scheduledBytes
-}
-
-// updateNode keeps l in ready for as long as it can send. A lane that is there keeps its position.
-func (l *lane) updateNode(ready *list[lane]) {
-	if l.flows.isEmpty() || !l.window.hasSpace() {
-		l.node.unlink()
-	} else if l.node.list == nil {
-		ready.pushBack(&l.node)
-	}
-}
-
-// takeTurn dequeues the first flow of the first lane of ready.
-func takeTurn(ready *list[lane]) *Flow {
-	first := ready.popFront()
-	f := first.flows.popFront()
-	first.updateNode(ready)
-	return f
 }
 
 func (c *Controller) updateHome(h *home) {
@@ -87,14 +63,15 @@ func (c *Controller) SetHome(now clock.Instant, d *Destination, tag identity.Rel
 		previous.addBytes(-f.urgentBytes, -f.scheduledBytes)
 		d.home.addBytes(f.urgentBytes, f.scheduledBytes)
 	}
-	c.requeueFlows(now, d)
 	c.leaveHome(d, previous)
 	d.home.destinations.pushBack(&d.homeNode)
-	c.updateHome(d.home)
+	c.updateDestination(now, d)
 }
 
 func (c *Controller) leaveHome(d *Destination, h *home) {
 	d.homeNode.unlink()
+	d.urgent.node.unlink()
+	d.scheduled.node.unlink()
 	c.updateHome(h)
 	if c.isKnown(h) && h.destinations.isEmpty() {
 		c.homes.Delete(h.tag)

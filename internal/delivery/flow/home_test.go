@@ -80,7 +80,52 @@ func TestDelayThatNoSenderCausesLimitsTheWaitAndNotTheRate(t *testing.T) {
 	r.runRoundTrips(15, delay)
 	r.makeUrgent(flows...)
 	expectBetween(t, "requests in a round trip", r.runRoundTrips(40, delay), 1000, 4000)
-	expectBetween(t, "wait for credit", r.GetCreditWait(sharedTag, true), delay, 3*time.Second)
+	expectBetween(t, "wait for credit", r.GetCreditWait(sharedTag), delay, 3*time.Second)
+}
+
+func TestQueueOfAFirstAnswerLimitsNoUnknownHome(t *testing.T) {
+	r := newTestRelay()
+	first := r.openBacklog(new(Sender))
+	r.RecordNewMessage(r.now, first, 0)
+	r.Enqueue(r.now, first)
+	r.queueDelay = 2 * time.Second
+	r.runRoundTrips(1, 2*time.Second)
+	other := r.openBacklog(new(Sender))
+	r.makeUrgent(other)
+	r.sendGranted()
+	expectBetween(t, "requests for an unknown home", other.urgentBytes/requestBytes, 512, 512)
+}
+
+func TestPopularAccountTakesNoMoreTurnsThanAnotherOfItsHome(t *testing.T) {
+	r := newTestRelay()
+	flows := r.openAtHome(2)
+	hot, other := flows[0].destination, flows[1]
+	r.Dequeue(r.now, other)
+	r.makeUrgent(flows[0])
+	r.queueDelay = 2 * time.Second
+	r.runRoundTrips(15, 2*time.Second)
+	for range 1000 {
+		f := new(Flow)
+		r.OpenFlow(f, 0, new(Sender), hot)
+		r.makeUrgent(f)
+	}
+	r.runRoundTrips(10, 2*time.Second)
+	expectBetween(t, "wait of the popular account", hot.GetCreditWait(), 18*time.Second, 20*time.Second)
+	expectBetween(t, "wait of its home", r.GetCreditWait(sharedTag), 0, 2*time.Second)
+	r.makeUrgent(other)
+	r.sendGranted()
+	expectBetween(t, "urgent bytes for the other account", other.urgentBytes, minCreditBytes/2, minCreditBytes/2)
+}
+
+func TestCreditOutlastsNoQueueWhoseRequestsFail(t *testing.T) {
+	r := newTestRelay()
+	flows := r.openAtHome(2)
+	r.makeUrgent(flows...)
+	r.queueDelay = 2 * time.Second
+	r.runRoundTrips(15, 2*time.Second)
+	r.now = r.now.Add(r.queueDelay)
+	r.failRequests(flows[0], FailureTimeout)
+	expectBetween(t, "requests", r.countUrgentRequests(0, 0), 2*512, 2*512)
 }
 
 func TestSilenceOfAHomeIsNoWaitForCredit(t *testing.T) {
@@ -89,10 +134,10 @@ func TestSilenceOfAHomeIsNoWaitForCredit(t *testing.T) {
 	r.queueDelay = 2 * time.Second
 	r.runRoundTrips(15, 2*time.Second)
 	r.sendGranted()
-	wait := r.GetCreditWait(sharedTag, true)
+	wait := r.GetCreditWait(sharedTag)
 	r.now = r.now.Add(time.Minute)
 	r.sendGranted()
-	expectBetween(t, "wait for credit", r.GetCreditWait(sharedTag, true), wait, wait)
+	expectBetween(t, "wait for credit", r.GetCreditWait(sharedTag), wait, wait)
 }
 
 func TestBacklogYieldsToAHomesQueueButKeepsAShare(t *testing.T) {

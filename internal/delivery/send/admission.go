@@ -109,10 +109,13 @@ func (s *submitter) checkQueues(now clock.Instant, sender *core.Account, recipie
 		Queues:         admission.Queues{Sender: &getSenderState(sender).pending, Destination: &empty, Pair: &empty},
 		NeedsAgreement: func() bool { return s.needsAgreement(sender, recipient) },
 		Congestion:     s.Load.GetLinkCongestion(now), CommitWait: s.Load.GetCommitWait(now),
-		CreditWait: s.scheduler.flow.GetCreditWait(s.Shortcuts.FindHome(recipient)),
+	}
+	if home, isKnown := s.Shortcuts.FindHome(recipient); isKnown {
+		request.CreditWait = s.scheduler.flow.GetCreditWait(home)
 	}
 	if target, c, isStalled := s.scheduler.findPairState(sender, recipient); target != nil {
 		request.Destination, request.IsStalled = &target.pending, isStalled
+		request.CreditWait = max(request.CreditWait, target.flow.GetCreditWait())
 		if c != nil {
 			request.Pair = &c.pending
 		}
