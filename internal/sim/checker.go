@@ -153,7 +153,7 @@ func (w *world) hasDroppedFailures(sender *client) bool {
 	failureCount := 0
 	for _, c := range w.clients {
 		if c != nil && c.groupShard == sender.groupShard && (c.groupShard != nil || c.relay == sender.relay) {
-			failureCount += c.failureCount
+			failureCount += c.failureCount + c.countUnreadFailures()
 		}
 	}
 	return failureCount > w.plan.Limits.Delivery.FailedMessages

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -302,6 +303,21 @@ func (c *client) readEvents(clock.Instant) {
 			c.handleEvent(&page.Events[index])
 		}
 	}
+}
+
+// countUnreadFailures returns the number of failed events that the relay would show now. It does not move the cursor.
+func (c *client) countUnreadFailures() (failureCount int) {
+	if !c.connection.isOpen {
+		return 0
+	}
+	var page message.Page
+	_, _ = c.getEngine().ReadEvents(c.connection.session, c.cursor, math.MaxInt, &page) // a refusal leaves page empty
+	for _, event := range page.Events {
+		if event.Type == message.EventFailed {
+			failureCount++
+		}
+	}
+	return failureCount
 }
 
 func (c *client) handleEvent(event *message.Event) {

@@ -74,7 +74,7 @@ func TestSendsThatWaitedThroughSuspendAreNotSavedInDroppedEpoch(t *testing.T) {
 
 // Each of these scenarios once failed in a sweep. See journal/bugs/tests/failing-simulator-seeds.md.
 func TestRegressionSeedsKeepEveryPromise(t *testing.T) {
-	for _, seed := range []uint64{70183, 70908, 71372, 201969, 622557, 4294985159, 4295017495, 12884901912, 12884902069} {
+	for _, seed := range []uint64{70183, 70908, 71372, 201969, 622557, 4294985159, 4295017495, 12884901912, 12884902069, 30064771227, 30064771331} {
 		if _, err := CheckSeed(t.Context(), seed); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
