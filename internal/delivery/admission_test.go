@@ -1,11 +1,13 @@
 package delivery_test
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -229,4 +231,31 @@ func TestPausesOfAStarvedRelayDoNotSuspendAdmission(t *testing.T) {
 	sender.home.engine.HandleResume(w.now, true)
 	recipient.home.log.isReplicaStalled, sender.home.congestion = true, 3
 	sender.sendUntilRefused(recipient, 0, 500)
+}
+
+// Overload passes within seconds, so the client repeats a list that it refuses. Only a standing limit fails a delivery at once.
+func TestOverloadedHomeRefusesAListAndFailsNoDelivery(t *testing.T) {
+	const busyCount = 100
+	w := newWorld(t, 1, 3, 3*busyCount+3, nil)
+	sender, stalled, other, flooder := w.users[0], w.users[1], w.users[2], w.users[3]
+	getBusy := func(number int) *user { return w.users[4+3*(number%busyCount)] } // on the home of stalled
+	w.enableShortcuts()
+	for number := range busyCount {
+		flooder.deliverEach(getBusy(number), "so that its home is known")
+	}
+	sender.deliverEach(stalled, "likewise")
+	sender.deliverEach(other, "likewise")
+	stalledIndex, _ := w.epochs[0].Snapshot.FindID(stalled.account.ID)
+	w.dropRequest = func(request forward.Request) bool { return request.Target == stalledIndex }
+	sender.send(stalled, "waits")
+	w.runFor(30 * time.Second)
+	w.latency, stalled.home.congestion = 2*time.Second, 100 // which the home reports as its queue
+	var lists []*result
+	for number := range 1200 {
+		flooder.submit(&message.Submission{To: getBusy(number).handle, Content: message.Content{Body: make([]byte, 4000)}})
+		lists = append(lists, sender.sendToAll(strconv.Itoa(number), stalled, other))
+		w.runFor(100 * time.Millisecond)
+	}
+	expectEqual(t, "failed deliveries", sender.home.engine.Status().FailedMessages, 0)
+	expectBetween(t, "saved lists", len(slices.DeleteFunc(lists, func(saved *result) bool { return saved.err != nil })), 1, 1199)
 }

@@ -48,7 +48,7 @@ func (s *submitter) admitMessage(now clock.Instant, sender *core.Account, delive
 			continue
 		}
 		refusedCount++
-		if _, _, isStalled := s.scheduler.findPairState(sender, added.recipient); !isStalled || refusedCount == len(deliveries) || !s.fitsRefusal(sender) {
+		if _, _, isStalled := s.scheduler.findPairState(sender, added.recipient); !isStalled || isCausedByLoad(err) || refusedCount == len(deliveries) || !s.fitsRefusal(sender) {
 			return err
 		}
 	}
@@ -96,6 +96,11 @@ var queueRefusals = [admission.CauseCount]*message.Refusal{
 	admission.CauseSlowDestination: refuseOverloaded("messages for this recipient or its relay are sent faster than it receives them"),
 	admission.CauseOverload:        refuseOverloaded("messages are sent faster than the relay delivers them"),
 	admission.CauseCongestion:      refuseOverloaded("the relay's links are congested"),
+}
+
+// isCausedByLoad reports whether a refusal ends with an overload, and not only once a stalled recipient returns.
+func isCausedByLoad(refusal error) bool {
+	return errors.Is(refusal, queueRefusals[admission.CauseSlowDestination]) || errors.Is(refusal, queueRefusals[admission.CauseCongestion])
 }
 
 func refuseOverloaded(detail string) *message.Refusal {
