@@ -208,28 +208,50 @@ func TestAccountThatHasLeftADeadHomeGetsItsMessageWithinTheProbeInterval(t *test
 	moved.expectBodies("first "+moved.handle, "second "+moved.handle)
 }
 
-// The home answers at about a tenth of the rate of sends, and another home's receipts are quick.
+// The home answers at about a tenth of the rate of sends. Another home's quick receipts are frequent, or too rare to end a standing queue.
 func TestOverloadedHomeCausesRefusalsForItAloneAndNoFailure(t *testing.T) {
-	w := newWorld(t, 1, 3, 3000, nil)
-	refusedCount, quick := 0, w.users[2]
-	w.relays[1].congestion = 20
-	w.dropRequest = func(request forward.Request) bool {
-		isDelayed := request.Epoch.Snapshot.ID(request.Target) != quick.account.ID
-		if isDelayed {
-			w.schedule(2*time.Second, func() { w.deliverRequest(capturedRequest{request, w.relays[0]}) })
+	const sendCount = 3000
+	for _, otherInterval := range []int{1, 150} {
+		w := newWorld(t, 1, 3, 3000, nil)
+		refusedCount, quick := 0, w.users[2]
+		w.relays[1].congestion = 20
+		w.dropRequest = func(request forward.Request) bool {
+			isDelayed := request.Epoch.Snapshot.ID(request.Target) != quick.account.ID
+			if isDelayed {
+				w.schedule(2*time.Second, func() { w.deliverRequest(capturedRequest{request, w.relays[0]}) })
+			}
+			return isDelayed
 		}
-		return isDelayed
+		for number := range sendCount {
+			sender := w.users[3*w.random.IntN(20)]
+			if err := sender.send(w.users[1+3*w.random.IntN(50)], strconv.Itoa(number)).err; err != nil {
+				expectCode(t, err, message.CodeOverloaded)
+				refusedCount++
+			}
+			if number%otherInterval == 0 {
+				w.check(sender.send(quick, "other "+strconv.Itoa(number)).err)
+			}
+			w.runFor(20 * time.Millisecond)
+		}
+		expectBetween(t, "refusals", refusedCount, 1000, 2900)
+		w.runFor(5 * time.Minute)
+		expectEqual(t, "delivered messages", w.relays[0].getCount("messages_delivered"), sendCount+sendCount/otherInterval-refusedCount)
 	}
+}
+
+func TestHomeThatHangsAfterAQueueCausesNoRefusal(t *testing.T) {
+	w, sender, recipients := newLinkedHome(t, 500)
+	home := recipients[0].home
+	home.congestion, w.latency = 10, 500*time.Millisecond
 	for number := range 3000 {
-		sender := w.users[3*w.random.IntN(20)]
-		if err := sender.send(w.users[1+3*w.random.IntN(50)], strconv.Itoa(number)).err; err != nil {
-			expectCode(t, err, message.CodeOverloaded)
-			refusedCount++
+		if number == 300 {
+			home.log.isReplicaStalled = true
 		}
-		w.check(sender.send(quick, "other "+strconv.Itoa(number)).err)
+		w.check(w.users[2*w.random.IntN(500)].send(recipients[w.random.IntN(500)], strconv.Itoa(number)).err)
 		w.runFor(20 * time.Millisecond)
 	}
-	expectBetween(t, "refusals", refusedCount, 1000, 2900)
-	w.runFor(5 * time.Minute)
-	expectEqual(t, "delivered messages", w.relays[0].getCount("messages_delivered"), 6000-refusedCount)
+	home.congestion, w.latency = 0, 40*time.Millisecond
+	home.log.resumeReplica()
+	w.runFor(time.Minute)
+	expectEqual(t, "delivered messages", sender.home.getCount("messages_delivered"), 3000+len(recipients))
 }

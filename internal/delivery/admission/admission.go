@@ -69,6 +69,8 @@ const (
 	// ClassIsolated found a long queue at its destination. It stays out of the relay's, so that a few slow
 	// recipients are refused alone.
 	ClassIsolated
+	// ClassSlowHome found its home without credit, or silent. It is part of the queue for other such messages only.
+	ClassSlowHome
 	// ClassWaiting has or had a stalled recipient.
 	ClassWaiting
 	// ClassFollowing is behind its pair's messages of ClassWaiting, so its delay shows the outage and no overload.
@@ -90,7 +92,9 @@ type Queue struct {
 func (q *Queue) Len() int { return q.CountActive() + q.CountWaiting() }
 
 // CountActive returns the number of messages that are not waiting.
-func (q *Queue) CountActive() int { return int(q.counts[ClassShared] + q.counts[ClassIsolated]) }
+func (q *Queue) CountActive() int {
+	return int(q.counts[ClassShared] + q.counts[ClassIsolated] + q.counts[ClassSlowHome])
+}
 
 // CountWaiting returns the number of messages of ClassWaiting and ClassFollowing.
 func (q *Queue) CountWaiting() int { return int(q.counts[ClassWaiting] + q.counts[ClassFollowing]) }
@@ -101,7 +105,8 @@ type Queues struct{ Sender, Destination, Pair *Queue }
 // Request describes a message that a client sends, and the relay's load at that moment.
 type Request struct {
 	Queues
-	IsStalled bool // the recipient does not take the pair's messages at present
+	LacksCredit bool // the recipient's home is overloaded, and the message would wait for its credit
+	IsStalled   bool // the recipient does not take the pair's messages at present
 	// NeedsAgreement reports whether the relay lacks the pair's key. It is called only in overload.
 	NeedsAgreement func() bool
 	Congestion     ratelimit.Congestion
@@ -184,6 +189,8 @@ func (c *Controller) Check(now clock.Instant, request *Request) Cause {
 		return CauseActiveFull
 	case pair.CountActive() >= minPairCount && c.hasLongQueue(destination) && c.isStanding(now, total.CountActive(), destination.shortAt, request):
 		return CauseSlowDestination
+	case sender.CountActive() > 0 && request.LacksCredit && c.isStanding(now, int(total.counts[ClassShared]+total.counts[ClassSlowHome]), 0, request):
+		return CauseSlowDestination
 	case sender.CountActive() > 0 && c.isStanding(now, int(total.counts[ClassShared]), total.shortAt, request):
 		return CauseOverload
 	}
@@ -203,7 +210,7 @@ func (c *Controller) isTooLong(now clock.Instant, length int, request *Request) 
 }
 
 // Add counts a pending message, and returns its class for Remove.
-func (c *Controller) Add(now clock.Instant, queues Queues, isStalled bool) Class {
+func (c *Controller) Add(now clock.Instant, queues Queues, isStalled, isHomeSlow bool) Class {
 	if int(c.total.counts[ClassShared]) < c.getWorkCount() {
 		c.total.shortAt = now
 	}
@@ -216,7 +223,9 @@ func (c *Controller) Add(now clock.Instant, queues Queues, isStalled bool) Class
 	case c.hasLongQueue(queues.Destination) || queues.Destination.CountWaiting() > 0:
 		class = ClassIsolated
 	default:
-		queues.Destination.shortAt = now
+		if queues.Destination.shortAt = now; isHomeSlow {
+			class = ClassSlowHome
+		}
 	}
 	c.addCount(queues, class, 1)
 	return class

@@ -38,7 +38,7 @@ func TestEachLimitHasItsOwnCause(t *testing.T) {
 			if cause != CauseNone {
 				break
 			}
-			c.Add(now, queues, test.isStalled)
+			c.Add(now, queues, test.isStalled, false)
 			count++
 		}
 		if cause != test.expected || count != test.expectedCount {
@@ -50,7 +50,7 @@ func TestEachLimitHasItsOwnCause(t *testing.T) {
 func TestQuickReceiptShowsThatTheQueueIsNotStanding(t *testing.T) {
 	c, now, sender := New(Limits{1 << 20, 1 << 20, 1 << 20}), clock.Instant(time.Hour), new(Queue)
 	for range 1000 {
-		c.Add(now, Queues{sender, new(Queue), new(Queue)}, false)
+		c.Add(now, Queues{sender, new(Queue), new(Queue)}, false, false)
 	}
 	now = now.Add(2 * time.Second)
 	for _, step := range []struct {
@@ -83,11 +83,11 @@ func TestOnlyMessagesBehindStalledOnesWait(t *testing.T) {
 			if cause = c.Check(now, &Request{Queues: queues, Congestion: 2}); cause != CauseNone {
 				break
 			}
-			c.Add(now, queues, false)
+			c.Add(now, queues, false, false)
 		}
 		return count, cause
 	}
-	stalled := c.Add(now, queues, true)
+	stalled := c.Add(now, queues, true, false)
 	if count, cause := addUntilRefused(); cause != CauseNone {
 		t.Errorf("behind a stalled message, the cause is %d after %d messages, expected none", cause, count)
 	}

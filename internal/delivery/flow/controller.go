@@ -268,6 +268,9 @@ func (f *Flow) getBytes(ticket Ticket) (urgentBytes, scheduledBytes int64) {
 func (c *Controller) RecordSend(now clock.Instant, grant Grant, byteCount int64) Ticket {
 	f, d := grant.Flow, grant.Flow.destination
 	f.urgentCredit, f.awaitedBytes = max(f.urgentCredit-1, 0), max(f.awaitedBytes-int32(byteCount), 0)
+	if d.home.urgent.window.usedBytes == 0 {
+		d.home.busyAt = now
+	}
 	if grant.isUrgent {
 		c.addBytes(f, byteCount, 0)
 	} else {

@@ -67,3 +67,12 @@ func (d *Destination) GetCreditWait() time.Duration {
 	}
 	return d.home.measureWait(d.urgent.flows.front.item.queuedAt)
 }
+
+// LacksCredit reports whether a new message would wait for the credit of the shard with tag, although that answers.
+func (c *Controller) LacksCredit(now clock.Instant, tag identity.RelayTag) bool {
+	h := c.homes.Get(tag)
+	return h != nil && !h.urgent.window.hasSpace() && !h.isSilent(now)
+}
+
+// LacksCredit reports whether a new message for d would wait for the credit of its home.
+func (d *Destination) LacksCredit() bool { return !d.home.urgent.window.hasSpace() }

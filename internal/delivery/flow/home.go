@@ -17,6 +17,7 @@ type home struct {
 
 	roundTrip      rtt.Estimator
 	answeredAt     clock.Instant
+	busyAt         clock.Instant // when a request last found no urgent one in flight
 	answeredSentAt clock.Instant // when the latest request that has been answered was sent
 	queueEndsAt    clock.Instant // when the queues that its answers have reported would be gone
 	linkedAt       clock.Instant // when its latest channel opened
@@ -107,6 +108,16 @@ func (c *Controller) ListHomeFlows(tag identity.RelayTag) iter.Seq[*Flow] {
 // HasChannelEnded reports whether a request of f that took the channel to its home at sentAt has ended with that channel.
 func (f *Flow) HasChannelEnded(sentAt clock.Instant) bool {
 	return sentAt < f.destination.home.linkedAt
+}
+
+// isSilent reports whether h has had urgent requests in flight, and answered none, for as long as one on its link waits.
+func (h *home) isSilent(now clock.Instant) bool {
+	return h.urgent.window.usedBytes > 0 && now.Sub(max(h.answeredAt, h.busyAt)) >= backOff(minTimeout)
+}
+
+// IsHomeSilent reports whether the home of d is known, and has stopped answering.
+func (c *Controller) IsHomeSilent(now clock.Instant, d *Destination) bool {
+	return c.isKnown(d.home) && d.home.isSilent(now)
 }
 
 // MayShareOutage reports whether d is open although its home is down.

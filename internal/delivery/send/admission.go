@@ -116,7 +116,7 @@ func (s *submitter) checkQueues(now clock.Instant, sender *core.Account, recipie
 		Congestion:     s.Load.GetLinkCongestion(now), CommitWait: s.Load.GetCommitWait(now),
 	}
 	if home, isKnown := s.Shortcuts.FindHome(recipient); isKnown {
-		request.CreditWait = s.scheduler.flow.GetCreditWait(home)
+		request.CreditWait, request.LacksCredit = s.scheduler.flow.GetCreditWait(home), s.scheduler.flow.LacksCredit(now, home)
 	}
 	if target, c, isStalled := s.scheduler.findPairState(sender, recipient); target != nil {
 		request.Destination, request.IsStalled = &target.pending, isStalled

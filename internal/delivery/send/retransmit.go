@@ -114,13 +114,13 @@ func (s *scheduler) detectLosses(now clock.Instant, c *conversation) {
 // failRequest handles the timeout or reported failure of c's oldest request.
 func (s *scheduler) failRequest(now clock.Instant, c *conversation, subject *outgoing, sentAt clock.Instant) {
 	target := c.destination
-	wasOpen := target.isOpen()
+	wasOpen, isHomeSilent := target.isOpen(), s.flow.IsHomeSilent(now, &target.flow)
 	target.path.recordTimeout(subject.variation)
 	target.reason = cmp.Or(c.reason, target.reason)
 	s.flow.RecordFailure(now, &c.flow, sentAt, cmp.Or(c.loss.reportedFailure, flow.FailureTimeout))
 	c.loss.reportedFailure = 0
 	c.settlement.isInFlight = false
-	if c.flow.IsStalled() {
+	if c.flow.IsStalled() || isHomeSilent {
 		s.markWaiting(c)
 	}
 	switch {

@@ -91,7 +91,8 @@ const (
 func (s *scheduler) enqueueMessage(now clock.Instant, c *conversation, added *outgoing, arrival arrivalKind) {
 	added.conversation = c
 	if !added.IsOverdue() {
-		added.class = s.admission.Add(now, c.getQueues(), arrival == arrivalRestored || c.isStalled())
+		isHomeSlow := c.destination.flow.LacksCredit() || s.flow.IsHomeSilent(now, &c.destination.flow)
+		added.class = s.admission.Add(now, c.getQueues(), arrival == arrivalRestored || c.isStalled(), isHomeSlow)
 	}
 	c.floor.addOrigin(added)
 	c.queue.PushBack(added)
