@@ -46,7 +46,8 @@ type failureDetector struct {
 
 	silences, repeatedSilences deque.Deque[silence]
 
-	pingCount    int // that suspicions have paid for
+	pingCount    int           // that suspicions have paid for
+	failedAt     clock.Instant // the start of the first silence that has paid for them
 	pingAt       clock.Instant
 	pingedHandle [holdKeepalive + 1]int // by holdLevel, of the last peer pinged
 }
@@ -68,7 +69,8 @@ func (d *failureDetector) beginSilence(peer *peerState) {
 // endSilence returns whether peer was suspected.
 func (d *failureDetector) endSilence(peer *peerState) (wasSuspected bool) {
 	wasSuspected = peer.isSuspected
-	peer.isSuspected, peer.silentSince, peer.answeredAt = false, 0, d.now
+	d.peers.setSuspected(peer, false)
+	peer.silentSince, peer.answeredAt = 0, d.now
 	return wasSuspected
 }
 
@@ -93,7 +95,7 @@ func (d *failureDetector) suspectPeers(silences *deque.Deque[silence], delay tim
 			break
 		}
 		d.counters.suspicions.Increment()
-		oldest.peer.isSuspected = true
+		d.peers.setSuspected(oldest.peer, true)
 		d.handleSuspicion(oldest.peer)
 		d.addPings(oldest.peer)
 	}
@@ -105,7 +107,15 @@ func (d *failureDetector) addPings(suspected *peerState) {
 	if isKeepaliveLost || d.now.Sub(suspected.pingedAt) < maxStallDuration {
 		count = pingsPerFailedPing
 	}
+	if d.pingCount == 0 {
+		d.failedAt = suspected.silentSince
+	}
 	d.pingCount = min(d.pingCount+count, maxPingBatches*d.getPingBatchSize())
+}
+
+// isTestingPeers reports whether several failures, within suspicionGracePeriod, have paid for pings that have yet to be sent.
+func (d *failureDetector) isTestingPeers() bool {
+	return d.pingCount > pingsPerFailedPing && d.now.Sub(d.failedAt) < suspicionGracePeriod
 }
 
 func (d *failureDetector) getPingBatchSize() int {
@@ -127,10 +137,11 @@ func (d *failureDetector) sendPings() {
 }
 
 // pingHeldPeers pings count peers, nearest neighbours first, and reports whether that many needed it.
+// It includes those that it has just heard, since a failure may be one-way.
 func (d *failureDetector) pingHeldPeers(count int) bool {
 	for _, hold := range [...]holdLevel{holdKeepalive, holdOpen} {
 		for peer := range d.peers.listFrom(d.pingedHandle[hold]) {
-			if peer.hold == hold && d.now >= peer.pingedAt.Add(minSweepPingInterval) && d.pingPeer(peer) {
+			if peer.hold == hold && d.now >= peer.pingedAt.Add(minSweepPingInterval) && d.sendPing(peer) {
 				count--
 			}
 			if count == 0 {
@@ -145,7 +156,11 @@ func (d *failureDetector) pingHeldPeers(count int) bool {
 
 // pingPeer makes the transport test a link that has been quiet, and reports whether it did.
 func (d *failureDetector) pingPeer(peer *peerState) bool {
-	if peer.silentSince != 0 || d.now < max(peer.pingedAt, d.links.Info(peer.handle).LastHeard).Add(minPingInterval) {
+	return d.now >= max(peer.pingedAt, d.links.Info(peer.handle).LastHeard).Add(minPingInterval) && d.sendPing(peer)
+}
+
+func (d *failureDetector) sendPing(peer *peerState) bool {
+	if peer.silentSince != 0 {
 		return false
 	}
 	peer.pingedAt = d.now
