@@ -28,6 +28,8 @@ const (
 const (
 	pingsPerSuspicion  = 2
 	pingsPerFailedPing = 32
+	// The pings of others pay for a few too, so that a relay that has lost no nearest neighbour also finds the failure.
+	receivedPingsPerPing = 3
 
 	minPingInterval      = time.Second // for one peer
 	minSweepPingInterval = keepaliveInterval / 2
@@ -46,10 +48,11 @@ type failureDetector struct {
 
 	silences, repeatedSilences deque.Deque[silence]
 
-	pingCount    int           // that suspicions have paid for
-	failedAt     clock.Instant // the start of the first silence that has paid for them
-	pingAt       clock.Instant
-	pingedHandle [holdKeepalive + 1]int // by holdLevel, of the last peer pinged
+	pingCount         int           // that suspicions have paid for
+	failedAt          clock.Instant // when the first of them was paid for, or that silence began
+	receivedPingCount int
+	pingAt            clock.Instant
+	pingedHandle      [holdKeepalive + 1]int // by holdLevel, of the last peer pinged
 }
 
 type silence struct {
@@ -59,11 +62,15 @@ type silence struct {
 
 func (d *failureDetector) beginSilence(peer *peerState) {
 	peer.silentSince = d.now
-	if peer.answeredAt != 0 && d.now.Sub(peer.answeredAt) < flapMemory {
+	if d.isFlapping(peer) {
 		d.repeatedSilences.PushBack(silence{peer, d.now})
 	} else {
 		d.silences.PushBack(silence{peer, d.now})
 	}
+}
+
+func (d *failureDetector) isFlapping(peer *peerState) bool {
+	return peer.answeredAt != 0 && d.now.Sub(peer.answeredAt) < flapMemory
 }
 
 // endSilence returns whether peer was suspected.
@@ -107,8 +114,22 @@ func (d *failureDetector) addPings(suspected *peerState) {
 	if isKeepaliveLost || d.now.Sub(suspected.pingedAt) < maxStallDuration {
 		count = pingsPerFailedPing
 	}
+	d.payForPings(count, suspected.silentSince)
+}
+
+// handlePing ignores a peer that has been silent, whose ping may have waited through a partition.
+func (d *failureDetector) handlePing(peer *peerState) {
+	if peer.silentSince != 0 || d.isFlapping(peer) {
+		return
+	}
+	if d.receivedPingCount++; d.receivedPingCount%receivedPingsPerPing == 0 {
+		d.payForPings(1, d.now)
+	}
+}
+
+func (d *failureDetector) payForPings(count int, failedAt clock.Instant) {
 	if d.pingCount == 0 {
-		d.failedAt = suspected.silentSince
+		d.failedAt = failedAt
 	}
 	d.pingCount = min(d.pingCount+count, maxPingBatches*d.getPingBatchSize())
 }
