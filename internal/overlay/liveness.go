@@ -175,11 +175,14 @@ func (d *failureDetector) pingHeldPeers(count int) bool {
 	return false
 }
 
-// pingPeer makes the transport test a link that has been quiet, and reports whether it did.
-func (d *failureDetector) pingPeer(peer *peerState) bool {
-	return d.now >= max(peer.pingedAt, d.links.Info(peer.handle).LastHeard).Add(minPingInterval) && d.sendPing(peer)
+// pingPeer makes the transport test a link that has been quiet.
+func (d *failureDetector) pingPeer(peer *peerState) {
+	if d.now >= max(peer.pingedAt, d.links.Info(peer.handle).LastHeard).Add(minPingInterval) {
+		d.sendPing(peer)
+	}
 }
 
+// sendPing reports whether it sent one. A silent link is being tested already.
 func (d *failureDetector) sendPing(peer *peerState) bool {
 	if peer.silentSince != 0 {
 		return false
