@@ -66,6 +66,17 @@ That workload is too short to overflow the list of changes. With three shards an
 
 **It does not end the collapse by itself:** all six runs still had a p99 of over 8 s at the end.
 
+The same comparison on 842d86c3, which has the credit for each home, against that commit without the replication. The host's load average was 70 to 90.
+
+| | Cold | With inherited keys |
+|---|---|---|
+| Sends within 1 s, % | 38, 62, 52 | 34, 58, 73 |
+| p50 from 14 to 24 s, s | 2.9, 2.4, 4.7 | 2.6, 2.8, 1.0 |
+| p99 from 52 to 62 s, s | 7.7, 0.7, 1.0 | infinite, 1.1, 0.8 |
+| Refusals, thousands | 14, 4, 8 | 8, 3, 0 |
+
+There **the gain in latency is within the noise**, and only the refusals are fewer in each pair. The count of agreements remains the firm result.
+
 ## Cost
 
 | | Before | After |
