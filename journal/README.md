@@ -261,9 +261,11 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Overlapping the sender's commit with forwarding](tentative-forwarding.md)
 - [Restored voters](restored-voters.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
+- [The CPU time of a group in calm traffic](calm-group-cpu.md)
 - [The three speed targets that remain missed](remaining-speed-targets.md)
 - [Two connections between a group's machines](group-lanes.md)
 - [Upgrading a group one machine at a time](rolling-upgrades.md)
+- [What a group's replication costs in CPU time](barriers-with-proposals.md)
 - [What a phone's send costs after it is delivered](phone-checkpoints.md)
 - [What a small group costs](small-groups.md)
 - [What a wake-up costs, and the last milliseconds of a batch](cold-wake-ups.md)

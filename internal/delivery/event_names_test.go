@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // A relay that has lost its cache restores its log before it has the epochs of its events again.
@@ -20,4 +21,19 @@ func TestEventOfAMissingLaterEpochKeepsItsHandle(t *testing.T) {
 	expectEqual(t, "sender of the message", recipient.readNewEvents()[0].Peer, sender.handle)
 	events := sender.readNewEvents()
 	expectEqual(t, "recipient of sent and delivered", [2]string{events[0].Peer, events[1].Peer}, [2]string{recipient.handle, recipient.handle})
+}
+
+func TestListOfAMissingLaterEpochIsReadOnlyWithItsHandles(t *testing.T) {
+	w, sender, recipients := newListWorld(t, 2)
+	later, reader := w.changeEpoch(epochtest.Change{}), recipients[0]
+	sender.sendToAll("a", recipients...)
+	w.runFor(2 * time.Second)
+	reader.home.engine.RemoveEpoch(w.now, later)
+	reader.home.engine.ActivateEpoch(w.now, w.epochs[0])
+	_, err := reader.home.engine.ReadEvents(reader.session, "", 1, new(message.Page))
+	expectCode(t, err, message.CodeUnavailable)
+
+	reader.home.engine.AddEpoch(w.now, later)
+	names := reader.readNewEvents()[0].NamedRecipients.Names
+	expectEqual(t, "recipients", [2]string(names), [2]string{recipients[0].handle, recipients[1].handle})
 }

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -198,7 +199,11 @@ func (r *eventReader) appendStored(page *message.Page, owner *core.Account, stor
 		if owner.Policy().HistoryDays > 0 {
 			event.Conversation = transcript.IdentifyConversation(owner.ID(), stored.Peer, &event.Content)
 		}
-		event.NamedRecipients = r.Epochs.SelectNames(stored.Epoch).NameRecipients(event.Recipients)
+		names := r.Epochs.SelectNames(stored.Epoch)
+		if names.Active != r.Epochs.Active && names.Active == nil && len(event.Recipients) > 0 {
+			return fmt.Errorf("the relay has not loaded epoch %d again, which names the recipients of an event", stored.Epoch)
+		}
+		event.NamedRecipients = names.NameRecipients(event.Recipients)
 		if stored.Type == record.TypeSent && stored.FanOut.IsShared() {
 			event.Peer, event.PeerID = "", identity.AccountID{}
 		}
