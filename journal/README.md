@@ -249,6 +249,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [A shard's followers keep its pair keys](inherited-pair-keys.md)
 - [Bounded write amplification](bounded-write-amplification.md)
 - [Cache misses and wake-ups of busy relays](busy-relay-cache-misses.md)
+- [Credit for each home](credit.md)
 - [Disk calls that leave the runtime asleep](quiet-disk-calls.md)
 - [Histories and free space](history-and-free-space.md)
 - [History is confirmed data](history-is-confirmed-data.md)
@@ -262,6 +263,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Restored voters](restored-voters.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [The CPU time of a group in calm traffic](calm-group-cpu.md)
+- [The storms at the start and the end of a partition](partition-storms.md)
 - [The three speed targets that remain missed](remaining-speed-targets.md)
 - [Two connections between a group's machines](group-lanes.md)
 - [Upgrading a group one machine at a time](rolling-upgrades.md)

@@ -30,7 +30,7 @@ func TestListOfAMissingLaterEpochIsReadOnlyWithItsHandles(t *testing.T) {
 	w.runFor(2 * time.Second)
 	reader.home.engine.RemoveEpoch(w.now, later)
 	reader.home.engine.ActivateEpoch(w.now, w.epochs[0])
-	_, err := reader.home.engine.ReadEvents(reader.session, "", 1, new(message.Page))
+	_, err := reader.home.engine.ReadEvents(reader.session, reader.cursor, 1, new(message.Page))
 	expectCode(t, err, message.CodeUnavailable)
 
 	reader.home.engine.AddEpoch(w.now, later)

@@ -1,0 +1,83 @@
+# Credit for each home
+
+## The problem
+
+Steady overload cost little, but a transient left a shard behind for good. A sender kept its window, timeout and outage for each recipient *account*, while the
+bottleneck is that account's shard. New messages passed every window. So the queue formed in the links and in the shard, each pair timed out by itself, two timeouts
+made its destination "unreachable", and its further messages were admitted without limit. A group at 77% of its capacity then made 26 to 34% retransmissions after a
+failover, and never recovered. Starved relays failed 5 to 20% of what they had admitted.
+
+## The design
+
+[The manual](../docs/design/flow-control.md) has the rules. The sender keeps one state for each home: two queues, a credit, a window for the backlog, a timeout and an outage.
+A receipt reports its shard's queue, but only if there is one, so calm traffic has no further byte and no limit.
+
+| Removed | Replaced by |
+|---|---|
+| A window and a round-trip estimator for each destination | Those of its home |
+| The awaited class and its 2 MiB window | The urgent queue, within the credit |
+| Marking a backlog as deferrable, the pauses after a deferral, and their special probes | The backlog's window follows the reported queue. |
+| The scan of all conversations when a link opens | The home lists its destinations. |
+
+Not removed: the relay's window, the probe budget, queue reports, the stalled log's refusal, the readers' lag, the receive window and admission's rules. Most protect something
+that no receipt can report: the sender's own links, absent accounts, first contacts, a log that commits nothing. The recipient's deferral gate stays for ephemeral messages and for dc4c931b's
+backlogs. Admission even gained a class and two conditions. **So the design has fewer paths, but hardly fewer controllers.**
+
+## Which signal
+
+Commit a8c8e36c has all variants behind environment variables. Its credit rule is close to the final one; these runs used an earlier one, in which credit followed the bytes in flight downward.
+
+A group of three with six shards has half of 100,000 accounts, and 16 peers at 80 ms. Each machine gets a quarter of a core. Eight variants ran side by side on an idle 32-core machine, three times, at
+8,134 messages a second. That was meant to be 90% of the capacity. **It was about 100%,** because the eight runs slowed each other: the control without a fault was overloaded too. So the table shows behaviour in lasting overload, and no variant recovered.
+
+| One machine is down for 12 s | Sends within 1 s, % | Retransmissions, % | Refused, % |
+|---|---|---|---|
+| Queues for each home, and none of the rest | 18, 14, 18 | 28, 28, 34 | 13, 12, 14 |
+| Timeouts and outages for each home, longer input turns; no credit | 24, 18, 19 | 7, 21, 10 | 5, 5, 11 |
+| **That, and credit by the reported queue** | 30, 30, 26 | 8, 9, 3 | 21, 17, 23 |
+| Credit by the sender's own measure of delay, as in the earlier prototype | 19, 21, 19 | 8, 17, 5 | 28, 26, 27 |
+| By the reported queue or the sender's own, whichever is longer | 21, 16, 21 | 6, 5, 4 | 21, 16, 23 |
+| By the reported queue, with a target of 600 ms instead of 300 | 36, 27, 29 | 3, 9, 4 | 13, 12, 18 |
+| By the reported queue, without the longer input turns | 39, 28, 27 | 4, 6, 5 | 19, 18, 24 |
+
+- The timeouts remove most repetitions by themselves. Credit turns a queue of 15 to 20 s into refusals, and serves half as many more sends within a second.
+- The sender's own measure is worst. It takes the sender's own load for the home's, and a new home has no baseline.
+- Throttling a shard's own transmissions only moves its queue to where admission refuses it. In one run the p99 was 44 s, since all first contacts shared one minimal credit.
+- The longer input turn gains 1 to 6 points of refusals and nothing in latency. It removed the drops at the receive window in local runs, from 26,102 to 4,657 and 0. A slice of wall time is little work for a process that waits for a processor.
+- 600 ms was better in overload, and 300 ms should be better after a pause. The final rule has both: the target grows with the wait for credit.
+
+An absolute credit, a share of the shard's budget for each peer, was only thought through. It needs state for 15,000 peers, or a fair share that starts too high after an idle time, and at one request a peer it
+equals the rule above. Not reading send streams was not built: their window of 16,384 lines would hold 27 s of sends, with no refusal.
+
+## What failed on the way
+
+| First version | Effect | Now |
+|---|---|---|
+| The key agreements' queue was estimated at 200 µs a job. | On a starved shard it was over 1 s long, and reported a fifth of that. Warm requests overtook cold ones, which timed out and started outages. | The latest batch's turnaround counts, and a reported queue extends the timeout. |
+| Credit followed the bytes in flight down. | After a burst, some peers stayed at the minimum for seconds while others were unlimited. | It does so once. A peer that waits raises its target. |
+| Urgency expired 2 s after a message, also in a returning home's first seconds. | The first second after a pause had a p99 of 6.2 s, against dc4c931b's 3.1 s. | It is judged at the time of the return: 3.5 s. |
+| Messages without credit stayed out of admission's count. | The simulator's standing queue was 13 s instead of 5. | They have a count of their own. |
+| A wait of 3 s for credit refused sends. | 700 to 4,400 refusals after a pause. | 10 s |
+| A request on a responsive link waited 4 s, and any timeout restarted the others'. | A former home that drops requests cost 10 s. | 1.8 s, as after a report of a queue |
+| Any failed destination made its home down. | One absent account delayed a list to its idle relay. | Only while no link answers |
+| A new link opened all destinations without a probe. | Their requests delayed the resumed relay's first commit: 3.8 s instead of 3.5, with more copies. | One answer opens them. |
+
+An independent tester then found four more faults within 20 minutes, all of shared state: [unknown homes](bugs/delivery/slow-receipt-limits-unknown-homes.md), [a popular account](bugs/delivery/popular-account-takes-its-homes-credit.md),
+[a hung home](bugs/delivery/hung-home-refuses-other-conversations.md) and [a false home](bugs/delivery/false-home-takes-credit.md), which is still open. State for each account had isolated them for free.
+
+## Results
+
+These have the other changes of the same days too: [paced catch-up](catch-up-from-spare-capacity.md), [cheap takeovers](cheap-takeover.md), inherited pair keys and a balance delay of 3 s.
+An idle 32-core machine ran dc4c931b and 85926349 alternately, with six runs side by side. A run passes if its p99 is under 3 s from 50 to 60 s after the restart, or from 35 to 45 s after the burst.
+
+| Transient | Load | dc4c931b | Its control | 85926349 | Its control | Retransmissions, % |
+|---|---|---|---|---|---|---|
+| A machine is down for 12 s | 6,953/s, 77% | 0 of 3 | 2 of 3 | **3 of 3** | 3 of 3 | 26 to 34, now 2 to 4 |
+| | 8,134/s, 90% | 0 of 3 | 2 of 3 | 1 of 3 | 3 of 3 | 38 to 94, now 3 to 4 |
+| 2.5 times the load for 12 s, on a limited network | 85% | 0 of 3 | 3 of 3 | **3 of 3** | 3 of 3 | 35 to 38, now 0 |
+
+dc4c931b's first round lost processor time to the host, which explains its failed controls. At 90% the two failing runs were converging, with p99s of 7.3 and 2.4 s at the end. At 77% a 6 s window was first under 1 s from
+18, 24 and 36 s after the restart; after the burst, from 6, 6 and 12 s. **The target of 5 s is missed.** Two machines cannot carry that load, and a returned one must first catch up and take two shards.
+
+Two relays that are starved beside a busy loop, at 4,000 sends a second for 330 s, failed 19.5 and 5.1% of their saved deliveries with dc4c931b, and 15.6% without the early expiry alone. With 85926349, 11 of 616,716 failed,
+all of them deliveries of lists that were refused at once.
