@@ -509,3 +509,9 @@ It was the first use of [meshlab's tables](time-breakdown.md) on many machines:
 | Every large relay's cause was "a fault", since the schedule names most of them at some time. The tables also cover only the whole run. | Not changed. The figures for each phase are from the summaries' seconds, the histories and `benchmarks/observe`. |
 | The bytes of a machine were counted on the tunnel and on the interfaces below it. | The manual says so. |
 | A group's pause can report a failover of 0.02 s, probably when one shard of the run saves a send before another has stopped the leader. | Not changed. The largest of the block's values is the one to use. |
+
+## 38. The same run after the changes
+
+**Question.** Run 37 led to credit for each home, successors that inherit their ring and pair keys, paced catch-up, and fewer probes and lookups at a partition. Each was measured on one host or in the simulator.
+Together, on tunnels that saturate and hosts that withhold CPU time, do they shorten a takeover and the release of a cut's backlog, and does calm traffic pay for them? Does every promise still hold?
+4,000 relays need more cores than one host has. The machines, workload, seed, schedule and measurements are those of run 37.
