@@ -30,6 +30,9 @@ The journal's earlier explanation, that leaders pace by their own commits, was t
 A follower lags by what it has not acknowledged. A lagging one gets more only while its connection has no queue. That replaces the timer of commits and the frame for each tick,
 which alone were 400 KB/s a shard. An empty append now reveals a loss.
 
+The first version had two bugs. It [could wait for ever](bugs/network/paced-follower-never-catches-up.md). And like its predecessor it kept yielding while the other follower's disk was stalled,
+because that one still answers heartbeats; only acknowledgements count now (`TestCatchUpDoesNotYieldWhileTheOtherFollowersDiskIsStalled`).
+
 | Signal of a queue | Assessment |
 |---|---|
 | The leader's own commits, as before | It cannot see the follower's downlink. On a leader without spare CPU time it is always on: a returned machine's lag was 2 to 6 MB a shard 50 s after its restart, so it could not take the load that caused that. |
@@ -47,11 +50,17 @@ group its redundancy, and a failover would wait for the copy.
 |---|---|---|---|---|
 | f2f5a60f | 2 | infinite | never | 23, 15% |
 | One response for each write, alone | 1 | infinite | never | 18% |
+| The pacing alone | 1 | 0.4 | 14 s | 1% |
 | Both | 4 | 0.4 in each | 13 s in the traced run | 1% in each |
+| Both, with each home's credit (89da4e46) | 3 | 0.4, 0.4, 0.5 | 8 s in a traced run at 85926349 | 0, 1, 1% |
+| 85926349 at 93% instead of 85 | 1 | 0.3 | 13 s | 1% |
+| dc4c931b; the same without the burst | 1; 1 | infinite; 0.2 | | 36; 1% |
+
+That misses 5 s. I did not count the backlog. A median wait of 5 s at the burst's end suggests about 35,000 messages, for which 15% of the capacity needs over 30 s.
 
 One response for each write is kept, because it removes frames that say nothing. Keeping the control lane's queue in the process was not needed.
 
-In virtual time (`TestCatchUpYieldsToCommits`), a catch-up over a slow uplink still takes 2.6 s, and delays commits by 120 ms instead of 200. At a round trip of 80 ms it takes 0.85 s.
+In virtual time (`TestCatchUpYieldsToCommits`), a catch-up over a slow uplink still takes 2.6 s, and delays commits by 120 ms instead of 200. At a round trip of 80 ms it takes 0.8 s.
 
 ## Cost
 
