@@ -1,7 +1,7 @@
 # The storms at the start and the end of a partition
 
 With [4,000 relays](where-the-time-goes.md), cutting off a quarter for 30 s multiplied the datagrams by five, at both ends of the cut. The aim was at most twice the calm rate.
-**That is missed: the simulator goes from 3.2 times to 2.3 at the start, and from 2.9 to 2.4 at the end.** The lookups' hops, the largest cause on real machines, fall by about 60%. No frame changes.
+**That is missed: the simulator goes from 3.2 times to 2.3 at the start, and from 2.9 to 2.5 at the end.** The lookups' hops, the largest cause on real machines, fall by about 60%. No frame changes.
 
 ## Reproduction
 
@@ -36,6 +36,37 @@ A hop of a lookup, or a link request, takes about three datagrams. Of the start'
 | **Nearer.** A neighbour that stands in for a lost one causes no probe. | Only a nearer one suggests a second ring. |
 | **Pings.** They include peers that were just heard, and every third received ping pays for one. | This costs datagrams. See [below](#what-the-lookups-had-hidden). |
 
+## What each gains alone
+
+200 relays, with credit. Each cell has seeds 1, 2 and 3, or their mean. Rates are for each second of the 10 s.
+
+| Rules | Start, times calm | End, times calm | Start: probes of links | Link requests | Hops of lookups | End: hops of lookups | Backlog's p99, s |
+|---|---|---|---|---|---|---|---|
+| None | 3.15, 3.17, 3.23 | 2.88, 2.92, 2.96 | 4,350 | 1,680 | 2,610 | 3,060 | 0.89, 0.91, 1.08 |
+| Sample | 2.87, 2.89, 2.94 | 2.85, 2.81, 2.88 | 2,470 | 1,680 | 2,610 | 2,970 | 0.90, 0.90, 1.11 |
+| Far | 2.74, 2.75, 2.81 | 2.76, 2.77, 2.80 | 4,270 | 1,360 | 1,550 | 2,320 | 0.91, 0.90, 1.03 |
+| Budget | 3.10, 3.09, 3.14 | 2.51, 2.65, 2.57 | 4,320 | 1,680 | 2,200 | 1,390 | 0.99, 1.13, 1.10 |
+| Order | 2.99, 3.01, 3.04 | 2.83, 2.88, 2.92 | 4,340 | 1,200 | 2,620 | 2,990 | 0.89, 0.94, 1.03 |
+| Nearer | 3.06, 3.10, 3.16 | 2.86, 2.92, 2.96 | 4,350 | 1,660 | 2,220 | 3,030 | 0.89, 0.89, 1.02 |
+| Pings | 3.29, 3.31, 3.35 | 2.90, 2.98, 2.99 | 4,320 | 1,730 | 2,630 | 3,110 | 0.87, 0.90, 1.02 |
+| **All** | **2.31, 2.30, 2.36** | **2.43, 2.45, 2.50** | 2,440 | 840 | 950 | 1,220 | 1.10, 1.07, 1.08 |
+
+| Before; with all rules | 200 relays | 1,000 relays, one seed | 200 relays on 8 machines that saturate |
+|---|---|---|---|
+| Start, times calm | 3.2; 2.3 | 3.3; 2.5 | 2.9; 2.3 |
+| End, times calm | 2.9; 2.5 | 3.1; 2.6 | 3.3; 3.2 |
+| The start's worst second, 1,000 datagrams | 62; 38 | 257; 215 | at the capacity |
+| The end's | 107; 89 | 606; 515 | at the capacity |
+| Hops of lookups at the start | 2,610; 950 | 10,500; 4,200 | 2,610; 960 |
+| At the end | 3,060; 1,220 | 13,600; 3,800 | 1,590; 1,000 |
+| Messages within a side that take over 300 ms, in the first 10 s | 2, 10, 4; 3, 8, 6 | 65; 64 | 56, 106, 79; 41, 62, 34 |
+| Any that do so in the 10 s after the end | 35, 40, 59; 48, 73, 63 | 130; 187 | 2,600; 2,490 |
+| Backlog's p99, s | 0.96; 1.08 | 0.83; 0.88 | 9.3, 10.0, 9.7; 9.6, 10.1, 9.2 |
+
+**The backlog arrives no sooner, and without saturation 0.1 s later.** The machines of the last column each have five times the mean calm load as their capacity. There the backlog's own datagrams dominate.
+
+With 1,000 relays, three relays of the smaller side could not save during the cut, with and without the rules, because too few of their witnesses were on their side. Their messages are among those counted.
+
 ## What the lookups had hidden
 
 Two tests failed once there were fewer lookups. Both had passed by chance, since a lookup that happens to use a dead link detects it. Neither test was changed.
@@ -45,6 +76,18 @@ Two tests failed once there were fewer lookups. Both had passed by chance, since
   code, where the limit is 10%, and 10.3% with the first five rules. With received pings it is 3.6%, and at most 8.9%.
 
 The limits of `TestPartitionCausesNoStorm` are not the aim. My first guesses failed, and I set them between the figures before and after; its two latency limits hold before too.
+
+## A test of saturation that fails by chance
+
+`TestSaturatedMachineWithLittleSpareCapacityRecovers/loss` counts the time until the last send that takes over 1 s, and allows 25 s. Over seeds 1 to 7:
+
+| | Seconds |
+|---|---|
+| Before | 18.3, 14.7, 23.0, 18.8, **35.8**, **47.9**, 14.2 |
+| With the rules | **56.7**, 21.5, **53.1**, 13.5, 15.7, 25.0, **26.4** |
+
+With seed 1, which the test uses, the mesh recovers, and one send 57 s later takes 1.008 s. The machine goes on dropping datagrams after its recovery, 306 of 315 in the first 100 ms of a second:
+slow timers end on whole seconds, and all simulated relays share one clock. Keepalives without that rounding did not remove the bursts. **This is open.**
 
 ## Tried and dropped
 
