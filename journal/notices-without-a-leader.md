@@ -62,3 +62,17 @@ in between. The three builds ran at the same time. The runs end 50 s after the l
 
 The failures include those of the accounts without a relay. The last build was kept. It is **worse than the lead at 0.3% of a core**: one run of three had notices after 311 s. The lead also had late ones
 at that share [when it was built](notice-lead.md#measurements), and it cost messages on every saturated relay. The libraries' own notices do not depend on the relay's share.
+
+## Failures while every relay is up
+
+Real processes, all on two cores of a busy machine: a group of three and a single relay at niceness 15, each beside a busy loop, are offered 4,000 messages/s each for 330 s, and then drained.
+The epoch changes every 35 s. The runs did not alternate, and other load varied, so only large differences count. Cancelled messages are left out.
+
+| Build | Saved deliveries | With a `failed` event | Slowest arrival or notice |
+|---|---|---|---|
+| dc4c931b | 609,160, 668,899 | 5.1%, 19.5% | 265 s |
+| Without the lead | 658,052 | 15.6%, none of them early | 274 s |
+| And with credit for each home (85926349) | 616,716, 698,313 | 11, 0 | 91 s, 38 s |
+| And [overload refuses a whole list](bugs/delivery/overload-fails-delivery-of-list.md) | 432,837, 502,560, 640,651 | **0, 0, 0** | 115 s, 62 s, 21 s |
+
+So removing the lead alone gained nothing that these runs can show: the backlog was admitted without a limit, and then outlasted the whole lifetime too.
