@@ -247,6 +247,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [A review of relaxed checks, and a second attack on late tails](review-of-relaxed-checks.md)
 - [A second attempt to break the rules](second-check-of-the-rules.md)
 - [A shard's followers keep its pair keys](inherited-pair-keys.md)
+- [A takeover that keeps the ring](cheap-takeover.md)
 - [Bounded write amplification](bounded-write-amplification.md)
 - [Cache misses and wake-ups of busy relays](busy-relay-cache-misses.md)
 - [Credit for each home](credit.md)
@@ -272,5 +273,6 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [What a small group costs](small-groups.md)
 - [What a wake-up costs, and the last milliseconds of a batch](cold-wake-ups.md)
 - [What the bug fixes after dc4c931b cost in calm traffic](cost-of-the-bug-fixes.md)
+- [When a returned machine leads again](balance-delay.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Why a read still waits for a replica](read-barrier.md)

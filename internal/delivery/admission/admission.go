@@ -120,6 +120,7 @@ type Controller struct {
 	total           Queue
 	accountCount    int
 	throughput      throughputMeter
+	slowShortAt     clock.Instant // is total.shortAt for countSlowHomeQueue
 	resumedUntil    clock.Instant // see RecordResume
 	overloadedUntil clock.Instant // one burstDuration after the latest CauseOverload
 }
@@ -163,6 +164,11 @@ func (c *Controller) getWorkCount() int {
 	return max(minWorkCount+c.accountCount/accountsPerMessage, c.throughput.getRate())
 }
 
+// countSlowHomeQueue returns the length of the queue that a message without credit joins.
+func (c *Controller) countSlowHomeQueue() int {
+	return int(c.total.counts[ClassShared] + c.total.counts[ClassSlowHome])
+}
+
 func (c *Controller) hasLongQueue(destination *Queue) bool {
 	return destination.CountActive() >= c.getWorkCount()/2
 }
@@ -189,7 +195,7 @@ func (c *Controller) Check(now clock.Instant, request *Request) Cause {
 		return CauseActiveFull
 	case pair.CountActive() >= minPairCount && c.hasLongQueue(destination) && c.isStanding(now, total.CountActive(), destination.shortAt, request):
 		return CauseSlowDestination
-	case sender.CountActive() > 0 && request.LacksCredit && c.isStanding(now, int(total.counts[ClassShared]+total.counts[ClassSlowHome]), 0, request):
+	case sender.CountActive() > 0 && request.LacksCredit && c.isStanding(now, c.countSlowHomeQueue(), c.slowShortAt, request):
 		return CauseSlowDestination
 	case sender.CountActive() > 0 && c.isStanding(now, int(total.counts[ClassShared]), total.shortAt, request):
 		return CauseOverload
@@ -213,6 +219,9 @@ func (c *Controller) isTooLong(now clock.Instant, length int, request *Request) 
 func (c *Controller) Add(now clock.Instant, queues Queues, isStalled, isHomeSlow bool) Class {
 	if int(c.total.counts[ClassShared]) < c.getWorkCount() {
 		c.total.shortAt = now
+	}
+	if c.countSlowHomeQueue() < c.getWorkCount() {
+		c.slowShortAt = now
 	}
 	class := ClassShared
 	switch {
