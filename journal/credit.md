@@ -81,3 +81,30 @@ dc4c931b's first round lost processor time to the host, which explains its faile
 
 Two relays that are starved beside a busy loop, at 4,000 sends a second for 330 s, failed 19.5 and 5.1% of their saved deliveries with dc4c931b, and 15.6% without the early expiry alone. With 85926349, 11 of 616,716 failed,
 all of them deliveries of lists that were refused at once.
+With lists refused as a whole (c788c7ff), three runs had no failure.
+
+### Calm traffic, and a pause
+
+Three alternating runs on the idle machine, with [these workloads](cost-of-the-bug-fixes.md#method) and [this pause](slow-returns.md#alternating-runs), and new seeds:
+
+| Workload | Measure | dc4c931b | c66b19d4 |
+|---|---|---|---|
+| Groups | p99, ms | 303, 303, 307 | 307, 303, 303 |
+| | CPU a message, µs | 493, 458, 530 | 526, 455, 482 |
+| Dense | p99, ms | 217, 122, 291 | 299, 248, 152 |
+| | CPU a message, µs | 55, 54, 59 | 61, 54, 53 |
+| | Refused sends | 0, 0, 0 | **1,495, 121**, 0 |
+| A large relay pauses for 30 s | Worst 10 s, s | 7.1, 3.8, 3.8 | **5.4, 5.9, 4.8** |
+| | p99 of the backlog, s | 8.5, 6.7, 5.8 | 6.2, 6.6, 5.4 |
+| | Retransmissions, thousands | 255, 241, 237 | 151, 153, 153 |
+
+Calm traffic costs the same, so the aim of 0.8 of the CPU time is missed. **After a pause, the median of the worst window is worse:** 5.4 s against 3.8, although the ranges overlap and the backlog ends a little sooner.
+A deferral gave new messages stricter priority than a window that cannot shrink below 4 KiB for each peer.
+
+## What stands in the way
+
+| Target | Obstacle | Measurement |
+|---|---|---|
+| 1.5 s after a pause | The resumed relay's first commit comes after about 1 s, and the first second's messages wait behind their pairs' backlogs. | With 24 relays: sends saved after 0.9 to 1.4 s; 15,800 messages ahead of them, at about 35,000 a second. |
+| 5 s after a machine's return | It first catches up, and each handover between saturated machines stops a shard. | [Its shards serve after 11 to 18 s](balance-delay.md). |
+| Half of the capacity in an overload's first 2 s | [Key agreements and refusals](start-of-an-overload.md#second-attempt-the-roofline-of-the-first-2-s). Credit starts unlimited, so it changes nothing there. | 2% in one run of 85926349, and 67% in the first 10 s. |

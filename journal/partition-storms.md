@@ -3,6 +3,9 @@
 With [4,000 relays](where-the-time-goes.md), cutting off a quarter for 30 s multiplied the datagrams by five, at both ends of the cut. The aim was at most twice the calm rate.
 **That is missed: the simulator goes from 3.2 times to 2.3 at the start, and from 2.9 to 2.5 at the end.** The lookups' hops, the largest cause on real machines, fall by about 60%. No frame changes.
 
+**These rules are withdrawn.** They are in 1ac135bc, 8cef6ce6, 5c6b8f2c, d4ada6e0 and e55143fb, and [run 38](scale-runs.md) had them. With them [a test of saturation](#a-test-of-saturation-that-fails-by-chance) fails, and its cause is
+not fixed. Two things should precede their return. Each simulated relay needs its own clock phase, as a real process has from its start. And pings that pay for pings need a test that they die out.
+
 ## Reproduction
 
 `TestPartitionCausesNoStorm` scales down the full workload: Zipf placement, 50 accounts and 3.75 sends a second for each relay, four sites, and a tenth of the accounts hosted nowhere.

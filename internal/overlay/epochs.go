@@ -271,10 +271,8 @@ func (s *viewSet) addProbes(via *peerState, count int) {
 }
 
 func (s *viewSet) probeThrough(peer *peerState) {
-	for _, v := range s.views {
-		if !v.isReduced && v.table.isBound(peer) {
-			v.prober.probeThrough(peer)
-		}
+	if !s.isTooSlowForProbes(peer) {
+		s.addProbes(peer, probesPerNewLink)
 	}
 }
 
