@@ -83,6 +83,19 @@ Two relays that are starved beside a busy loop, at 4,000 sends a second for 330 
 all of them deliveries of lists that were refused at once.
 With lists refused as a whole (c788c7ff), three runs had no failure.
 
+### The same on a starved host
+
+The comparison was repeated with b79c0a65, which has the tester's fixes. The host withheld 130 to 660 CPU-seconds in each round, against under 80 in five of the six rounds above, so the loads were higher shares of the capacity.
+
+| Transient | dc4c931b | Its control | b79c0a65 | Its control |
+|---|---|---|---|---|
+| A machine is down, at 6,953/s | 0 of 3 | 2 of 3 | **1 of 2,** and a set-up error | 2 of 2 |
+| At 8,134/s | 0 of 2, and a set-up error | 0 of 3 | 0 of 2, and a set-up error | 1 of 2 |
+| The burst on a limited network | 0 of 3 | 3 of 3 | 3 of 3 | 3 of 3 |
+
+The failing run at 6,953/s had 19% retransmissions and was still 24 s behind; the two with set-up errors had 55 and 99%. **So stolen time together with a failover can still keep a group behind,** and the 3 of 3 above is not confirmed for the later code.
+The dense workload's cold start refused sends in 6 of 9 runs, against 3 of 9 with dc4c931b, all by the relay's own queue or a single destination's. Locally both had none in 6 runs. That difference is not explained.
+
 ### Calm traffic, and a pause
 
 Three alternating runs on the idle machine, with [these workloads](cost-of-the-bug-fixes.md#method) and [this pause](slow-returns.md#alternating-runs), and new seeds:

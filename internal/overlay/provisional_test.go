@@ -98,6 +98,9 @@ func FuzzRouteSnapshot(f *testing.F) {
 	sample, _ := m.relays[0].overlay.SnapshotRoutes().MarshalBinary()
 	body := sample[:len(sample)-crc32.Size]
 	f.Add(body)
+	if _, err := ParseRouteSnapshot(slices.Concat(sample[:len(sample)-1], []byte{^sample[len(sample)-1]})); err == nil {
+		f.Error("a snapshot with a wrong checksum was parsed, expected an error")
+	}
 	for offset := 1; offset < len(body); offset += len(body) / 61 {
 		f.Add(body[:offset])
 		f.Add(slices.Concat(body[:offset], []byte{^body[offset]}, body[offset+1:]))

@@ -168,7 +168,7 @@ func TestStarvedRelayFailsNoWaitingMessageBeforeItsUsualTime(t *testing.T) {
 		time.Sleep(time.Second)
 		starved.Signal(syscall.SIGCONT)
 	}
-	if failed := clustertest.WaitForEvents(t, alice, client.EventFailed, 1)[0]; failed.ID != saved.ID || time.Until(saved.Deadline) > usualMargin {
-		t.Errorf("the first notice is %+v, %v before the deadline; expected one for %s, at most %v before", failed, time.Until(saved.Deadline), saved.ID, usualMargin)
+	if failed := clustertest.WaitForEvents(t, alice, client.EventFailed, 1)[0]; failed.ID != saved.ID || time.Until(saved.Deadline) > usualMargin || time.Until(saved.Deadline) <= 0 {
+		t.Errorf("the first notice is %+v, %v before the deadline; expected one for %s, within %v before", failed, time.Until(saved.Deadline), saved.ID, usualMargin)
 	}
 }

@@ -19,7 +19,7 @@ const (
 
 // adjustCredit handles the queueing delay that h has reported in its answer to a request of urgentBytes, which is
 // still in flight. In a round trip, the credit doubles without a queue, and halves at one and a half times the target.
-func (h *home) adjustCredit(urgentBytes int64, queueDelay time.Duration) {
+func (h *home) adjustCredit(urgentBytes int64, roundTrip, queueDelay time.Duration) {
 	credit, target := &h.urgent.window, targetQueueDelay
 	if !h.urgent.isEmpty() {
 		next := h.urgent.queues.front.item
@@ -32,12 +32,18 @@ func (h *home) adjustCredit(urgentBytes int64, queueDelay time.Duration) {
 		if credit.size == maxCreditBytes {
 			credit.size = credit.usedBytes
 		}
-		credit.size = max(credit.size+change, minCreditBytes)
+		credit.size = max(credit.size+change, computeMinCredit(roundTrip))
 	case !h.urgent.isEmpty():
 		credit.grow(change, maxCreditBytes)
 	case queueDelay == 0:
 		credit.size = maxCreditBytes
 	}
+}
+
+// computeMinCredit keeps a rate of minCreditBytes in each maxPathRoundTrip, which a conversation does not exceed.
+func computeMinCredit(roundTrip time.Duration) int64 {
+	const maxRoundTrip = 3 * maxTimeout
+	return minCreditBytes * int64(min(max(roundTrip, maxPathRoundTrip), maxRoundTrip)) / int64(maxPathRoundTrip)
 }
 
 // expireCredit follows a failure. Without it, requests that get no answer could use up a small credit for minutes.

@@ -37,7 +37,7 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 	c.SetHome(now, d, answer.Home)
 	h := d.home
 	h.answeredSentAt, h.answeredAt, h.queueEndsAt = max(h.answeredSentAt, answer.SentAt), now, max(h.queueEndsAt, now.Add(queueDelay))
-	h.adjustCredit(urgentBytes, queueDelay)
+	h.adjustCredit(urgentBytes, roundTrip, queueDelay)
 	f.failureCount, d.answeredSentAt, d.isPresumedOpen = 0, max(d.answeredSentAt, answer.SentAt), false
 	if d.state != StateOpen {
 		c.probes.addCredit(now, returnCredit)

@@ -51,6 +51,14 @@ func TestCreditFollowsTheQueueThatAHomeReports(t *testing.T) {
 	expectBetween(t, "requests six round trips after it", r.countUrgentRequests(6, 100*time.Millisecond), floor<<6, floor<<6)
 }
 
+func TestLongRoundTripKeepsTheLeastRate(t *testing.T) {
+	const expected = 6 * minCreditBytes / requestBytes
+	r := newTestRelay()
+	r.makeUrgent(r.openAtHome(1)...)
+	r.queueDelay = time.Minute
+	expectBetween(t, "requests", r.countUrgentRequests(15, 6*maxPathRoundTrip), expected, expected)
+}
+
 func TestQueueOfOneHomeLimitsNoOther(t *testing.T) {
 	r := newTestRelay()
 	r.makeUrgent(r.openAtHome(4)...)
