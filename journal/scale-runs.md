@@ -463,7 +463,20 @@ This run does not show that full size now works. Its largest group had a quarter
 
 ### The rehearsal at `b1ec62a3`
 
-[The manual](../docs/performance.md#4000-relays) has the table. There was no violation, and all relays were ready after 27 s.
+There was no violation, and all relays were ready after 27 s. Of 7,050,000 sends, 6,789,870 were saved: 6,720,098 were delivered, and 69,772 failed with a notice.
+
+| Seconds | Events | p50, ms | p99, ms | Worst 10 s, ms | Greedy | CPU, µs |
+|---|---|---|---|---|---|---|
+| 20-40 | | 73 | 217 | 234 | 99.98% | **2,840** |
+| 40-140 | An epoch spreads, which moves 10% of the accounts | 68 | 248 | 770 | 99.99% | **2,600** |
+| 140-170 | It activates, and the relays of 20 hubs go silent | 69 | **2,097** | 3,899 | 99.8% | **3,023** |
+| 170-210 | They return | 60 | 139 | 180 | 99.95% | **2,324** |
+| 210-270 | A host loses power, and gets a new boot ID | 63 | 150 | 193 | 99.95% | **2,627** |
+| 270-300 | One of the four sites is cut off | 59 | **533** | 983 | 99.96% | **5,192** |
+| 300-340 | It returns | 68 | **4,850** | **7,275** | 99.06% | **2,462** |
+| 340-370 | The largest group loses a machine for good | 64 | 209 | 377 | 99.99% | **2,413** |
+| 370-430 | Twice the rate | 68 | 266 | 397 | 99.99% | **1,563** |
+| 20-430 | | 66 | **479** | **7,602** | 99.8% | **2,707** |
 
 | | Run 33 | Run 36 |
 |---|---|---|
@@ -515,3 +528,22 @@ It was the first use of [meshlab's tables](time-breakdown.md) on many machines:
 **Question.** Run 37 led to credit for each home, successors that inherit their ring and pair keys, paced catch-up, and fewer probes and lookups at a partition. Each was measured on one host or in the simulator.
 Together, on tunnels that saturate and hosts that withhold CPU time, do they shorten a takeover and the release of a cut's backlog, and does calm traffic pay for them? Does every promise still hold?
 4,000 relays need more cores than one host has. The machines, workload, seed, schedule and measurements are those of run 37.
+
+### The rehearsal at `cabcca2a`
+
+[The comparison](where-the-time-goes.md#run-38-after-the-changes) has the figures and the conclusions. The run cost 48 core-hours, and was drained until no outcome was open, 268 s after the load.
+Of 7,050,000 sends, 6,774,837 were saved: 6,707,347 were delivered, and 67,490 failed with a notice. There was no violation. The workload's files had the checksums of run 37's.
+
+**This commit had the [rules against a partition's storms](partition-storms.md), which were withdrawn during the run.** It lacks 115ce1b6, which admits a burst for a home without credit.
+
+| | Run 36 | Run 37 | Run 38 |
+|---|---|---|---|
+| All relays were ready after, s | 27 | 37 | 29 |
+| p99 of the whole run, s | 0.48 | 1.3 | 0.76 |
+| Worst window, s | 7.6 | 9.2 | 9.6 |
+| Worst window after the cut, s | 7.3 | 8.8 | 6.8 |
+| p99 of the backlog, from the end of its fault, s | 9.4 | 10.6 | 8.8 |
+| The largest group saves again after its loss, s | 1.1 | 1.8 | 1.0 |
+| CPU a message from second 20 to 430, µs | 2,707 | 2,505 | 2,527 |
+
+A takeover is cheaper, and a cut's backlog is hardly released sooner. Whether calm traffic pays for the changes is not settled. These are single runs on different hosts: run 36, before all these changes, still has the best p99.

@@ -4,7 +4,7 @@ These figures are from **4,000 relays, a tenth of the full size**, and from the 
 and this one 50, and the machine budget has room for few of the former. They are kept for code that passes the small reproductions.
 
 This is [run 37](scale-runs.md#37-where-the-time-goes), one run of `f2f5a60f`: 15,000 messages a second for 350 s and then 30,000 for 60 s, on 24 virtual machines with 8 cores, in four sites 80 ms apart.
-It was drained, and no message was lost, duplicated, reordered or looped, and no notice late. Processors differ between such machines by up to a factor of two, and their traffic passes a tunnel that uses their cores.
+It was drained, and no message was lost, duplicated, reordered or looped, and no notice late. [Run 38](#run-38-after-the-changes) repeats it after the changes that it led to. Processors differ between such machines by up to a factor of two, and their traffic passes a tunnel that uses their cores.
 
 ## The table
 
@@ -133,3 +133,98 @@ The machines are 44% idle, so less CPU time for a calm message would hardly move
 3. **The waits on idle machines:** the last messages of a failover, and the five minutes until failures are settled.
 4. **Stolen time,** which sets the p99 between the faults. A leader can leave such a host, but each move is a takeover, so this depends on the first.
 5. **CPU time in calm traffic,** last.
+
+## Run 38: after the changes
+
+[Run 38](scale-runs.md#38-the-same-run-after-the-changes), of `cabcca2a`, repeats run 37 with [credit](credit.md), [cheap takeovers](cheap-takeover.md), [inherited pair keys](inherited-pair-keys.md), [paced catch-up](catch-up-from-spare-capacity.md)
+and no early expiry. **It also had the [rules against a partition's storms](partition-storms.md), which have since been withdrawn,** so its figures from second 270 to 340 do not describe the current code. It was drained, and had no violation.
+
+**These are single runs on different hosts, and run 38's withheld half as much CPU time.** The largest group's withheld 0.3 to 0.6 cores instead of 1.3 to 2.5. So counts say more than latencies do.
+Among messages whose homes had under two stolen cores, the p99 went only from 591 to 537 ms, and the p50 from 55 to 59 ms. Those are a third of run 37's messages and 70% of run 38's.
+
+The limits and the definitions are those above. The shares are run 38's. **Bold** figures are worse.
+
+| Phase | Typical; slowest 1%, ms: 37 | 38 | Finished, s: 37 | 38 | Its limit, s | Computing | Kernel | Stolen | Idle | Waits | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Cold start | | | 32, 36, 37 | 27, 29, 29 | 13 | | | | | | No tail. The largest group made one handover instead of three. |
+| Calm | 62; 190 | **68**; 190 | | | | 14% | 26% | 15% | 44% | 26%; 14% | Further hops. |
+| An epoch spreads | 68; 541 | 63; 463 | 4, 5, 5 | 4, 5, **6** | 0.4 | 15% | 27% | 9% | 49% | 24%; 12% | 36% of the slowest 1% were of one group, which held an election at second 77. The power loss erased its former leader's record. |
+| The hubs pause | 85; 3,408 | 67; 1,819 | 8, 15, 16 | 4, 15, **23** | 0.7 | 16% | 28% | 9% | 48% | 26%; 13% | Waiting: four messages took over 12 s. 90% had arrived after 2.3 s instead of 6.5, and no second takeover followed. |
+| They return | 73; 1,360 | 63; 541 | 4, 8, 8 | 3, **15, 15** | 0.1 | 14% | 26% | 11% | 49% | 24%; 14% | A slower machine: the largest single relay's host withheld five cores from second 148 to 330. |
+| A host loses power | 62; 401 | 60; **778** | | | | 16% | 28% | 7% | 49% | 25%; 13% | That machine: 97% of the slowest 1% had a home with four or more stolen cores, against 22% of all. |
+| A site is cut off | 69; 942 | 60; 680 | 6, 12, 28 | **15, 28, 29** | 0 | 20% | 29% | 7% | 45% | 30%; 11% | That machine: 82% against 25%. |
+| It returns | 75; 6,160 | 61; 4,129 | 10, 16, 16 | 9, 15, **23** | 1 | 17% | 29% | 6% | 48% | 27%; 13% | Waiting for that site: 83% of the slowest 1% crossed the cut. The very last was a single message. |
+| Its first 10 s | 143; 8,782 | 93; 6,816 | | | | 26% | 36% | 6% | 32% | 47%; 17% | |
+| The largest group loses a machine | 69; 623 | 59; 137 | 2, 17, 17 | 1, 15, 16 | 0.7 | 14% | 27% | 7% | 52% | 21%; 11% | Waiting: five messages took over 12 s. 99% had arrived after 1.5 s instead of 15.6. |
+| Twice the rate | 70; 598 | 67; 352 | | | | 19% | 33% | 6% | 42% | 33%; 15% | A slower machine, and [its handover](#a-starved-leaders-handover-took-12-s): 73% of the slowest 1% were that group's. |
+| The load ends, until the last delivery | | | 7, 11, 15 | **12, 17, 28** | 3 | | | | | | That handover, and then relays that start: the slowest restart took 32 s instead of 22. |
+| The same, until every outcome is known | | | 249, 271, 307 | 228, 263, 268 | 3 | | | | | | Waiting, on idle machines. 1,049 were open after 130 s. |
+| The whole trace | 70; 1,311 | 63; 762 | 437, 441, 445 | **442, 447, 458** | 430 | 16% | 28% | 8% | 47% | 26%; 13% | The largest group had 25% of all messages, and 19% of the slowest 1% instead of 53%. |
+
+| A request: typical; slowest 1%, ms | Run 37 | Run 38 | Limits |
+|---|---|---|---|
+| Saved | 15; 487 | 13; 315 | 5; 5 |
+| Seen by its recipient | 70; 1,311 | 63; 762 | 45; 125 |
+| Reported to its sender | 141; 1,835 | 133; 1,196 | 85; 245 |
+
+**Calm traffic is at 1.5 times the limit. The whole run's p99 is six times the limit, and its worst 10 s, 9.6 s, are 77 times, which is no better.** A message costs 2,527 µs instead of 2,505,
+and **5 to 9% more in the phases without a fault**. The clients used 12% more too, with almost the same code, so the processors may have been slower.
+
+| Each second: run 37; run 38 | Calm | The hubs pause | The cut begins | It ends | The failover |
+|---|---|---|---|---|---|
+| Datagrams sent | 95,000; 92,000 | 255,000; 203,000 | 466,000; 354,000 | 492,000; 408,000 | 114,000; 92,000 |
+| Hops of delivery requests | 17,600; 17,600 | 28,600; 23,600 | 34,900; 33,200 | 69,300; 56,800 | 22,800; 21,400 |
+| Retransmissions among their attempts | 660; 570 | 3,300; 1,900 | 3,600; 3,400 | 15,700; 10,400 | 1,600; 1,300 |
+| Hops of lookups | 3,100; 2,300 | 33,400; 2,800 | 61,700; 34,200 | 75,700; 30,700 | 7,400; 1,700 |
+| Probes of links | 3,700; 2,100 | 16,600; 16,100 | 99,400; 58,500 | 54,900; 53,700 | 1,200; 1,100 |
+| Requests for a peer's accounts | 1,100; 850 | 8,000; 6,600 | 39,400; 23,200 | 11,500; 9,800 | 1,000; 230 |
+
+### Takeovers
+
+These are the takeovers of the eight largest groups, with 2,200 to 3,900 peers. "Further" is what the whole group did in the 10 s from the fault, less its earlier rate. For run 37's kill that gives 20, and the new leader alone 19.
+
+| Cause | Further datagrams a peer: 37 | 38 | Exchanges: 37 | 38 | From the election to the join, s: 37 | 38 |
+|---|---|---|---|---|---|---|
+| The kill | 20 | 3.9 | 4,000 | 2 | 3.5 | 3.1 |
+| The pause, as the epoch activates | 29, 25, 24, 23 | 12, 8.0, 8.0, 7.8, 7.1 | 2,400 to 3,500 | 5 to 16 | 4.5 to 6.8 | 4.2 to 6.7 |
+| An election while the epoch spreads | | 4.4 | | no further ones | | 25 |
+| The power loss | 13 | no large leader was there | 2,400 | | 2.7 | |
+| A handover; run 38's was during the release of the cut's backlog | 23 | 10 | 3,500 | 1,100 | 2.6 | **14** |
+
+Run 37's handover at second 152 and run 38's at 428 have no usable earlier rate. After the kill, the successor made no further key agreements, against 11,800, and sends were saved again after 0.8 to 1.0 s instead of 1.8.
+Each successor served within 0.4 s of its election, so messages did not wait for the join, but **the join is hardly sooner**. At the pause each still made 6,700 to 11,200 requests for peers' accounts.
+
+### The cut's backlog
+
+Half of it, 90% and 99% had arrived after 4.4, 7.9 and 9.1 s, against 4.8, 8.0 and 13.4. **Only the largest group's tail is gone,** with its 9,500 refusals for congestion, and its hosts were faster too. The others' 99% took 9.2 s instead of 9.4.
+In the first 2 s the returning site's hosts sent 40,000 to 57,000 packets a second, and each **dropped 1,900 to 4,900 a second**, against up to 1,000 for 6 s. Afterwards they sent 17,000 to 44,000 and dropped almost none.
+A third of the attempts in those 10 s were retransmissions, and recipients got 5,900 duplicates a second, as before.
+
+### A starved leader's handover took 12 s
+
+This caused the worst window. A host with five stolen cores ran the leader of a group with 5,500 accounts. The other two machines had at most one stolen core.
+
+| Second | The group's logs |
+|---|---|
+| 428.0 | The leader decides to hand over. Its member does not begin the transfer. |
+| 432.5 | Both followers' links to it time out, and return 1.3 s later. It steps down, and is a candidate. |
+| 438.1 | **It wins the election itself.** It begins a transfer, which ends without a successor after 0.75 s. |
+| 439.4 | It wins again, and transfers. The successor serves at 439.7. |
+
+**Neither follower became a candidate in the 7 s without a serving leader.** Probably the starved machine's round trips had raised the group's [timeout factor](../docs/design/groups.md#slow-machines). The run did not record it.
+Another starved leader, at second 308, handed over in 0.3 s.
+
+### Run 37's two unexplained findings
+
+- **The tail after the kill remains, for 5 messages instead of 124.** They arrived 13 to 16 s after it. All were sent in its first half second, and two between the group's own accounts. That is the pause of
+  [an absent destination](../docs/design/flow-control.md#destination-states), about 16 s, so I suspect a report of absence that no return hint followed. The record has no single message's attempts, so this is not shown.
+- **The refusals for storage remain: 3,581 instead of 4,771,** and 2,460 arrivals. All were between seconds 170 and 180, and the sends were at machines of the paused groups. By reading, `group.Log.HasFreeSpace` is false once the member no longer leads, and
+  `CheckStorage` takes that for full storage. So until its engine stops, a deposed leader refuses the sends that waited in its buffers with a wrong cause. The refusal is temporary, and the clients recorded only 83 `overloaded` in the whole run.
+
+### What stands in the way now
+
+1. **The end of a cut.** 90% of its backlog needs 8 s where 1 s would do, and the datagrams rise 4.4 times even with the withdrawn rules. Lookups' hops and probes still outnumber the requests' hops.
+2. **Starved hosts.** One set the p99 for 130 s, and a single relay cannot leave it. A group can, but its starved machine may keep winning elections.
+3. **The waits on idle machines:** the few messages that take 16 s after a takeover, and over four minutes until failures are settled.
+4. **A takeover at full size is not measured.** At 3.9 to 12 datagrams for each of 15,000 peers, it would need 1.3 to 4 s of a whole tunnel for each shard. This is arithmetic.
+5. **CPU time in calm traffic,** still last: the machines are 47% idle.
