@@ -63,8 +63,8 @@ func (h *Handler) openCommandStream(w http.ResponseWriter, r *http.Request, open
 	if !isFullDuplex(r) {
 		return h.openResponseStream(w, r, eventLines)
 	}
-	isOpen, err := readOpening(w, r)
-	source := io.Reader(r.Body)
+	opened, err := readOpening(w, r, isForwardedCommand)
+	source, isOpen := io.Reader(r.Body), opened != nil
 	if err == nil && !isOpen {
 		var body []byte
 		body, err = readFiniteBody(w, r, opener.reservation)

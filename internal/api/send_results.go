@@ -115,6 +115,7 @@ type resultQueue struct {
 	window, accountWindow *semaphore.Weighted
 	windowSize            int64
 	nextIndex             uint64 // owned by the pump
+	prefix                string // of each result; set before the first batch
 
 	mutex   sync.Mutex
 	batches deque.Deque[*resultBatch]
@@ -162,6 +163,7 @@ func (q *resultQueue) appendComplete(output []byte, destination *stream) (_ []by
 		batch.applyGateRefusals()
 		destination.handler.resolveRefusals(batch.size, func(index int) error { return batch.results[index].err })
 		for index := range batch.size {
+			output = append(output, q.prefix...)
 			if result := &batch.results[index]; len(result.remoteMembers) > 0 {
 				output = appendRemoteResult(output, q.nextIndex, result)
 			} else if result.err == nil {

@@ -17,14 +17,15 @@ var errLineTooLong = message.Refuse(message.CodeTooLarge, "the line exceeds the 
 // read before the response started, or follows the response's nonce.
 func (h *Handler) serveSendStream(w http.ResponseWriter, r *http.Request, opener caller) error {
 	var body io.Reader
+	var opened *openBody
 	needsHold := false
 	if isFullDuplex(r) {
 		findConnection(r).enableReadAhead()
-		isOpen, err := readOpening(w, r)
-		if err != nil {
+		var err error
+		if opened, err = readOpening(w, r, isForwardedSend); err != nil {
 			return err
 		}
-		body, needsHold = r.Body, !isOpen
+		body, needsHold = r.Body, opened == nil
 	} else {
 		buffered, err := readBody(w, r, maxBufferedBodySize)
 		if err != nil {
@@ -42,6 +43,11 @@ func (h *Handler) serveSendStream(w http.ResponseWriter, r *http.Request, opener
 	defer watchRevocation(opener, response).close()
 	lines := h.newSubmitter(opener, &pump{stream: response})
 	defer lines.close()
+	if opened != nil {
+		if opened.checkFirstLine(); opened.isForwarded {
+			lines.results.prefix = forwardedResultPrefix
+		}
+	}
 	if needsHold {
 		held.submitLines(lines, body, r.ContentLength >= 0)
 	} else {

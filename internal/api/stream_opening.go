@@ -25,28 +25,31 @@ const openStreamAdvice = `to keep a stream open, write four blank lines, wait fo
 
 var (
 	errNoOpening = message.RefuseTemporarily(message.CodeNotReady, "timeout: the request has been silent for %v; %s", openingTimeout, openStreamAdvice)
-	errNoNonce   = message.Refuse(message.CodeInvalid, "the first line does not repeat the nonce, so a proxy may have discarded parts of the request; the stream ends here; %s", openStreamAdvice)
+	errNoNonce   = message.Refuse(message.CodeInvalid, "the first line does not repeat the nonce, so a proxy may have discarded parts of the request; the stream ends here; upgrade the Go client, or %s", openStreamAdvice)
 	errNoSpace   = message.Refuse(message.CodeOverloaded, "the open requests of the account have reached the limit of %d bytes; %s", maxRequestBytesPerAccount, openStreamAdvice)
 )
 
-// readOpening reports whether the body of r has ndjson.Opening and no other line so far. It then sets the response's nonce, and
-// r.Body gives errNoNonce unless its next line repeats that. Otherwise r.Body gives the same bytes and error as without the call.
-func readOpening(w http.ResponseWriter, r *http.Request) (isOpen bool, err error) {
+// readOpening returns the rest of the body of r if that has ndjson.Opening and no other line so far, and sets the response's nonce.
+// Otherwise it returns nil, and r.Body gives the same bytes and error as without the call.
+func readOpening(w http.ResponseWriter, r *http.Request, isForwardedLine forwardedLineTest) (*openBody, error) {
 	controller, reader := http.NewResponseController(w), bufio.NewReader(r.Body)
 	_ = controller.SetReadDeadline(time.Now().Add(openingTimeout))
 	replaceBody(r, reader)
 	for readCount := 1; ; readCount++ {
 		if _, err := reader.Peek(reader.Buffered() + 1); errors.Is(err, os.ErrDeadlineExceeded) {
-			return false, errNoOpening
+			return nil, errNoOpening
 		} else if received, _ := reader.Peek(reader.Buffered()); err != nil || len(bytes.Trim(received, "\r\n")) > 0 {
-			return false, nil //nolint:nilerr // the next read of r.Body reports it
+			return nil, nil //nolint:nilerr,nilnil // the next read of r.Body reports it
 		} else if bytes.Count(received, []byte("\n")) >= len(ndjson.Opening) {
 			_ = controller.SetReadDeadline(time.Time{})
 			body := newOpenBody(reader)
-			body.mayOmitNonce = readCount == 1 && strings.HasPrefix(r.UserAgent(), "Go-http-client/") && body.staysBlank(pauseTimeout)
+			if readCount == 1 && hasForwarderHeaders(r) && body.staysBlank(pauseTimeout) {
+				account, token := readAccountName(r), strings.Clone(readBearerToken(r))
+				body.isForwardedLine = func(line []byte) bool { return isForwardedLine(line, account, token) }
+			}
 			w.Header().Set(ndjson.NonceHeader, body.nonce)
 			replaceBody(r, body)
-			return true, nil
+			return body, nil
 		}
 	}
 }
@@ -58,16 +61,17 @@ func replaceBody(r *http.Request, source io.Reader) {
 	}{source, r.Body}
 }
 
-// openBody is the request body after ndjson.Opening, without the line that repeats nonce. After errNoNonce it can be read only to discard it.
+// openBody is the request body after ndjson.Opening, without the line that repeats nonce. It gives errNoNonce if that line is
+// missing, and can then be read only to discard it.
 type openBody struct {
 	source *bufio.Reader
 	nonce  string
-	// mayOmitNonce is set for the Go client and the adopted relays of dc4c931b, which wait for the response header but know no
-	// nonce. They have the User-Agent of net/http, write the opening at once, and then write only blank lines.
-	mayOmitNonce bool
-	hasText      chan struct{} // is closed once source has more than blank lines, or err is set
-	isChecked    bool
-	err          error
+	// isForwardedLine is nil unless the request may be that of an adopted relay of dc4c931b.
+	isForwardedLine func(line []byte) bool
+	hasText         chan struct{} // is closed once source has more than blank lines, or err is set
+	isChecked       bool
+	isForwarded     bool
+	err             error
 }
 
 func newOpenBody(source *bufio.Reader) *openBody {
@@ -94,31 +98,43 @@ func (b *openBody) staysBlank(duration time.Duration) bool {
 }
 
 func (b *openBody) Read(buffer []byte) (int, error) {
-	if !b.isChecked {
-		<-b.hasText
-		b.isChecked = true
-		if b.err != nil {
-			return 0, b.err
-		} else if err := b.skipNonceLine(); err != nil {
-			return 0, err
-		}
+	b.checkFirstLine()
+	if err := b.err; err != nil {
+		b.err = nil
+		return 0, err
 	}
-	return b.source.Read(buffer)
+	size, err := b.source.Read(buffer)
+	if b.isForwarded && errors.Is(err, io.EOF) { // an adopted relay closes the connection instead
+		b.isForwarded, err = false, errNoNonce
+	}
+	return size, err
 }
 
-func (b *openBody) skipNonceLine() error {
+// checkFirstLine waits for the first line that is not blank, and sets err or isForwarded unless it repeats the nonce.
+func (b *openBody) checkFirstLine() {
+	if b.isChecked {
+		return
+	}
+	<-b.hasText
+	if b.isChecked = true; b.err != nil {
+		return
+	}
+	if b.isForwardedLine != nil {
+		b.source = bufio.NewReaderSize(b.source, ndjson.MaxLineSize)
+	}
 	for err := error(nil); ; _, err = b.source.Peek(b.source.Buffered() + 1) {
 		received, _ := b.source.Peek(b.source.Buffered())
 		switch line, _, isComplete := bytes.Cut(received, []byte("\n")); {
 		case !isComplete && err == nil:
+			continue
 		case ndjson.IsNonceLine(line, b.nonce):
-			_, err = b.source.Discard(len(line))
-			return err
-		case b.mayOmitNonce:
-			return nil
+			_, b.err = b.source.Discard(len(line))
+		case b.isForwardedLine != nil && b.isForwardedLine(line):
+			b.isForwarded = true
 		default:
-			return errNoNonce
+			b.err = errNoNonce
 		}
+		return
 	}
 }
 

@@ -30,7 +30,8 @@ func TestLineAfterTheResponseNeedsTheNonce(t *testing.T) {
 	}{
 		"with the nonce":            {"curl", []string{ndjson.Opening, wait, "\n", nonce, line}, [2]string{}},
 		"in Go with the nonce":      {goAgent, []string{ndjson.Opening, wait, nonce, line}, [2]string{}},
-		"the Go client of dc4c931b": {goAgent, []string{ndjson.Opening, "\n", "\n", wait, line}, [2]string{}},
+		"the Go client of dc4c931b": {goAgent, []string{ndjson.Opening, "\n", "\n", wait, line}, [2]string{refused, refused}},
+		"in Go after a pause":       {goAgent, append(append([]string{ndjson.Opening}, make([]string, 20)...), line), [2]string{refused, refused}},
 		"a finite request":          {"curl", []string{"\n", line, end}, [2]string{}},
 		"without waiting":           {"curl", []string{ndjson.Opening, line}, [2]string{refused, refused}},
 		"without the nonce":         {"curl", []string{ndjson.Opening, wait, line}, [2]string{refused, refused}},

@@ -10,7 +10,7 @@ const (
 	Opening = "\n\n\n\n"
 	// NonceHeader is in the response to an Opening. The request's next line repeats it.
 	NonceHeader = "Hypermesh-Nonce"
-	// UserAgent is that of clients that repeat the nonce. A relay delays its response to an Opening with the default of net/http.
+	// UserAgent is that of clients that repeat the nonce. With the default of net/http, a relay can delay its response to an Opening.
 	UserAgent = "hypermesh"
 )
 
