@@ -95,7 +95,7 @@ An event stream without the blank lines is read whole before its response.
 | Accept it after a silent delay, or if the four lines arrive in one read | Either stops one of the two writers above. A writer that is idle for longer passes both. |
 | Probe the path with padding after the header | A waiting client writes as soon as it has the header, before it has read the padding, and so looks like a proxied one. |
 | Refuse it always | It stops dc4c931b's `OpenSendStream` and `OpenEventStream`, and the streams that an adopted relay of that release forwards. Those wait for the header, and are safe. |
-| **Refuse it, except from programs that look like those** | Chosen. They have the `User-Agent` of net/http, write the four lines at once, and write nothing but blank lines for the next second. |
+| Refuse it, except from programs that look like those | Chosen at first. They have the `User-Agent` of net/http, write the four lines at once, and write nothing but blank lines for the next second. |
 
 The exception is recognition, not proof. A Go program with the default `User-Agent` that writes the four lines at once, is idle for over 1 s, and then writes
 without having the header can still get other lines' results behind such a proxy. The present client has its own `User-Agent`, so the exception can be deleted once dc4c931b need not be served.
@@ -103,4 +103,26 @@ Substreams between a group's machines are upgraded connections without a proxy, 
 
 Refusing always was then built, as commit 466d56a3, and run on real processes. A group of that build adopted a relay of dc4c931b, which forwards its clients' streams. Batches to that relay
 then failed, the first line with a final 400. With the exception, they were saved. The released relay writes the four blank lines, no probe and no header but `Authorization`, so nothing tells it from the idle writer.
-The exception therefore stays for as long as relays must work beside dc4c931b.
+So some exception stays for as long as relays must work beside dc4c931b.
+
+## An exception that confirms nothing to anybody else
+
+The idle writer was then run through Caddy: 495 of its 499 results named another line. No proof exists for the released relay, which reacts to nothing that the group can send. But it
+reads results as no other client does, since it discards all text up to the first comma. And its first line repeats the request's account and token, in one exact encoding.
+
+| Option | Result |
+|---|---|
+| Recognize the released Go client by its blank line every 100 ms | A writer with keepalives looks the same. That client can be upgraded first, so it is refused. |
+| Accept a first line only just after a header with a random delay | It leaves a probability, and refuses the relay on a slow path. |
+| Answer with 101, which a Go proxy refuses and the released relay accepts | By net/http's source, cancelling such a request closes no connection, so the relay would leak every stream. Not built. |
+| Require that `Accept-Encoding` is absent | A full-duplex Go proxy adds it, and the released relay works behind one. |
+| **Recognize the relay by its first line, and make its results invalid JSON** | Chosen |
+
+A stream without the nonce now needs all of these: Go's `User-Agent`, no `Content-Type` or `Accept`, an opening in one read, a silent second, and that first line. Each result of its sends starts with
+text that no JSON decoder takes. So a program that has all those traits by accident gets no confirmation, and fails on its first result without any proxy too.
+
+Events cannot be marked, since the released relay passes them on unchanged. Their commands confirm nothing, and a lost one deletes nothing. A proxy's discarding ends with the request or after 256 KiB,
+and that relay never ends a request, so such an end gets the 400. What remains needs a program that imitates the relay byte for byte and ignores the header: it can lose subscriptions within
+256 KiB of commands, or have lines saved that it cannot learn of.
+
+The cost is that `OpenSendStream` and `OpenEventStream` of dc4c931b get 400 with the advice, in 5 ms on real processes.
