@@ -1,12 +1,14 @@
 package overlay
 
 import (
+	"bytes"
 	"hash/crc32"
 	"slices"
 	"testing"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/route"
 )
 
 func saveRoutes(t testing.TB, r *testRelay) {
@@ -105,6 +107,10 @@ func FuzzRouteSnapshot(f *testing.F) {
 		f.Add(body[:offset])
 		f.Add(slices.Concat(body[:offset], []byte{^body[offset]}, body[offset+1:]))
 	}
+	content, _, _ := m.relays[0].overlay.SnapshotRoutes().decode()
+	for _, number := range []int{int(route.Self), 1, len(content.hosts), len(content.hosts) + 1, 1<<(7-flagBitCount) - 1} {
+		f.Add(replaceEntryHosts(body, content.views[0].entries, route.Host(number)))
+	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		parsed, err := ParseRouteSnapshot(appendChecksum(slices.Clone(body)))
 		if err != nil {
@@ -117,10 +123,24 @@ func FuzzRouteSnapshot(f *testing.F) {
 		successor.Restart()
 		alone.RunFor(10 * time.Millisecond)
 		table := successor.overlay.Table(held)
+		decoded, _, _ := parsed.decode()
 		for entry := range walkFromCursor(table, 0) {
-			if found, _ := table.GetStored(held.Addresses.Address(entry.Account)); found != entry {
-				t.Errorf("the table has %+v at the address of %+v", found, entry)
+			if found, _ := table.GetStored(held.Addresses.Address(entry.Account)); found != entry || int(entry.Host) > len(decoded.hosts) {
+				t.Errorf("the table has %+v at the address of %+v, with %d hosts", found, entry, len(decoded.hosts))
+			}
+			if entry.Host == route.Self && successor.overlay.accounts.byID[held.Snapshot.ID(entry.Account)] == nil {
+				t.Errorf("the table has %+v, whose account is not hosted", entry)
 			}
 		}
 	})
+}
+
+// replaceEntryHosts returns a copy of body in which every entry has the host number. entries is a section of body, and has hosts of one byte.
+func replaceEntryHosts(body, entries []byte, number route.Host) []byte {
+	const entrySize = 5
+	body = slices.Clone(body)
+	for entry := range slices.Chunk(body[bytes.Index(body, entries):][:len(entries)], entrySize) {
+		entry[entrySize-1] = entry[entrySize-1]&(1<<flagBitCount-1) | byte(number)<<flagBitCount
+	}
+	return body
 }

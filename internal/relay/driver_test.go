@@ -1,12 +1,19 @@
 package relay
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"mosaiccommons.example/hypermesh/internal/channel"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
 func TestRestoredMemoryRepeatsNoRandomNumber(t *testing.T) {
@@ -53,4 +60,46 @@ func TestDeferredInputRunsInTheNextBatchOrWhenTheDriverStops(t *testing.T) {
 		startInput() // no further batch would come
 		expectCount(2)
 	})
+}
+
+// slowFrameHandler takes frameCost of virtual time for each frame.
+type slowFrameHandler struct {
+	frameCost  time.Duration
+	frameCount int
+}
+
+func (*slowFrameHandler) HandlePeerUp(clock.Instant, link.Peer)           {}
+func (*slowFrameHandler) HandlePeerSilent(clock.Instant, link.Peer, bool) {}
+func (*slowFrameHandler) HandlePeerDown(clock.Instant, link.Peer)         {}
+
+func (h *slowFrameHandler) HandleFrame(clock.Instant, link.Peer, []byte) {
+	h.frameCount++
+	time.Sleep(h.frameCost)
+}
+
+// A starved process uses up its time slice with a few frames, while a step takes 1,024 sends whatever they cost.
+func TestStepOfAStarvedProcessReadsAFixedNumberOfFrames(t *testing.T) {
+	const queuedCount = 6000
+	for frameCost, expectedCount := range map[time.Duration]int{0: queuedCount, time.Millisecond: 4096} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &driver{systemClock: newSystemClock(newOSClock()), node: &node.Node{}}
+			now, key, handler := d.readClock(), identity.NewPrivateKey(identity.Seed{1}), &slowFrameHandler{frameCost: frameCost}
+			links := channel.NewSwitch(channel.Config{Transport: transport.Config{
+				Key: key, Limits: transport.DefaultLimits(), Random: rand.NewChaCha8([32]byte{}), Counters: new(counter.Set),
+			}})
+			d.node.Links = links.Attach(now, channel.Attachment{Key: key, Counters: new(counter.Set)})
+			d.node.Links.Register(link.ProtocolForward, handler)
+			sibling := links.Attach(now, channel.Attachment{Key: identity.NewPrivateKey(identity.Seed{2}), Counters: new(counter.Set)})
+			sibling.ReadAllInput(now)
+			d.readInput(now)
+			for index := range queuedCount {
+				if !sibling.Send(now, sibling.FindByTag(identity.RelayID(key.Public()).Tag()), []byte{byte(link.ProtocolForward), 0}) {
+					t.Fatalf("frame %d was refused", index)
+				}
+			}
+			if hasMore := d.readInput(now); handler.frameCount != expectedCount || hasMore != (expectedCount < queuedCount) {
+				t.Errorf("at %v a frame, a step read %d frames and has more: %v; expected %d of %d", frameCost, handler.frameCount, hasMore, expectedCount, queuedCount)
+			}
+		})
+	}
 }

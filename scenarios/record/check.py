@@ -444,7 +444,7 @@ class Checker:
                 if not error.get("retry_after_ms"):
                     self.report("no_retry_after", row["name"], error)
                 if error["code"] != "predecessor_refused" and not self.describe_faults(self.messages[row["name"]]["sender"], row["start"] - RECOVERY_TIME, row["time"]):
-                    is_full = any(cause in error["message"] for cause in STORAGE_CAUSES) and any(
+                    is_full = row["status"] == 429 and any(cause in error["message"] for cause in STORAGE_CAUSES) and any(
                         row["relay"] in fault.get("replicated_relays", ()) and fault["start"] < row["time"] and row["start"] < fault["time"] + SPACE_REPORT_TIME for fault in self.rows["fault"])
                     has_paused = row["mode"] == "batch" and row["pause"] >= BATCH_PAUSE - CLOCK_TOLERANCE and "after the response had started" in error["message"]
                     is_passing = "the handle belongs to another account" in error["message"] and self.has_changed_handle(row, row["start"])

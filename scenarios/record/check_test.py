@@ -81,10 +81,10 @@ def add_send(start, status, code, text="", duration=0, **fields):
     return records + [{**first_send, "mode": "batch", "start": time, "time": time + duration, "pause": 0, "status": status, "reply": {"error": {"code": code, "message": text, **fields}}}]
 
 
-def refuse_beside_full_disk(text, replicated_relays, end=22):
-    """Adds a 429 that is 21 seconds after the arrival of first, and a full disk at another relay until end seconds after that arrival."""
+def refuse_beside_full_disk(text, replicated_relays, end=22, status=429):
+    """Adds a refusal that is 21 seconds after the arrival of first, and a full disk at another relay until end seconds after that arrival."""
     fault = {"kind": "fault", "action": "fill", "relay": -1, "start": first["time"], "time": first["time"] + end, "replicated_relays": replicated_relays}
-    return add_send(21, 429, "overloaded", text, retry_after_ms=1) + [fault]
+    return add_send(21, status, "overloaded", text, retry_after_ms=1) + [fault]
 
 
 def set_accept_by(seconds):
@@ -183,6 +183,7 @@ cases = {
     "refused_without_own_fault in a slow batch without a pause": add_send(21, 503, "not_ready", "after the response had started", duration=2, retry_after_ms=1),
     "refused_without_own_fault beside a full disk that is no replica": refuse_beside_full_disk("the relay's storage is full", []),
     "refused_without_own_fault for load beside a full replica": refuse_beside_full_disk("the relay's send queue is full", [first_send["relay"]]),
+    "refused_without_own_fault with 503 beside a full replica": refuse_beside_full_disk("the relay's storage is full", [first_send["relay"]], status=503),
     "refused_without_own_fault long after a full replica": refuse_beside_full_disk("the relay's storage is full", [first_send["relay"]], end=15),
     "wrong_to_id": records + [{**first_send, "reply": {**first_send["reply"], "to": "other"}}],
     "reply_without_recipients": records + [{**array_send, "to": [], "reply": {key: value for key, value in array_send["reply"].items() if key != "recipients"}}],

@@ -167,11 +167,12 @@ func TestLostRecreationDeletesOnlyTheFormerOwnersSends(t *testing.T) {
 
 // No record deletes the second creation, and only the operator can know whether the third has the same owner.
 func TestMessagesOfAHiddenCreationWaitInTheQuarantine(t *testing.T) {
-	type history struct{ isThirdLost, isLaterTailFirst, isMoved, isSameOwner bool }
+	type history struct{ isThirdLost, isLaterTailFirst, isMoved, isSameOwner, isFirstDiscarded bool }
 	relaytest.RunTable(t, map[string]history{
 		"two losses": {isThirdLost: true}, "two losses, same owner": {isThirdLost: true, isSameOwner: true},
-		"later tail first": {isThirdLost: true, isLaterTailFirst: true}, "later tail first, same owner": {true, true, false, true},
-		"moved": {true, false, true, true}, "moved, later tail first": {true, true, true, true},
+		"later tail first": {isThirdLost: true, isLaterTailFirst: true}, "later tail first, same owner": {true, true, false, true, false},
+		"moved": {true, false, true, true, false}, "moved, later tail first": {true, true, true, true, false},
+		"moved empty": {true, false, true, true, true}, "moved empty, later tail first": {true, true, true, true, true},
 		"one loss": {}, "one loss, same owner": {isSameOwner: true},
 	}, func(t *testing.T, mesh *relaytest.Mesh, h history) {
 		relays, users := mesh.Start(12)
@@ -195,8 +196,17 @@ func TestMessagesOfAHiddenCreationWaitInTheQuarantine(t *testing.T) {
 		}
 		if h.isMoved {
 			account.ReissueToken()
-			relaytest.Must(home.RunCommand("quarantine", "discard", account.Handle, "--yes")) // the first creation's message
-			account.Move(findRunningUser(mesh, users, home).Home)
+			destination := findRunningUser(mesh, users, home).Home
+			_, err := account.TryExport(client.Move{To: destination.GetID()})
+			relaytest.ExpectErrorText(t, err, "quarantine") // which has the first creation's message
+			if h.isFirstDiscarded {
+				relaytest.Must(home.RunCommand("quarantine", "discard", account.Handle, "--yes"))
+				account.Move(destination)
+			} else { // so it moves too, and only the tails can delete it
+				relaytest.Must(home.RunCommand("quarantine", "apply", account.Handle))
+				account.Move(destination)
+				account.ExpectBodies("first")
+			}
 		}
 		for _, replicas := range tails {
 			logLoss{home: home}.returnTail(replicas)
