@@ -175,9 +175,13 @@ func (r *eventReader) appendToPage(page *message.Page, owner *core.Account, read
 }
 
 // appendStored appends the form of stored that clients see.
-func (r *eventReader) appendStored(page *message.Page, owner *core.Account, stored *record.Event, cursor message.Cursor) (err error) {
+func (r *eventReader) appendStored(page *message.Page, owner *core.Account, stored *record.Event, cursor message.Cursor) error {
+	peerName, err := r.getPeerName(stored)
+	if err != nil {
+		return err
+	}
 	page.Events = append(page.Events, message.Event{
-		Cursor: cursor, Type: stored.Type.Name(), ID: stored.GetMessageID(), Peer: r.getPeerName(stored), PeerID: stored.Peer,
+		Cursor: cursor, Type: stored.Type.Name(), ID: stored.GetMessageID(), Peer: peerName, PeerID: stored.Peer,
 		Hops: int(stored.Hops), Reason: stored.Reason.String(), Outcome: stored.Outcome.Name(),
 		AutoRetry: stored.Type == record.TypeSent && stored.HasAutoRetry, IsRecovered: stored.Roles&record.RoleLate != 0,
 		IsStranger: stored.IsStranger, Token: stored.Token,
@@ -200,8 +204,8 @@ func (r *eventReader) appendStored(page *message.Page, owner *core.Account, stor
 			event.Conversation = transcript.IdentifyConversation(owner.ID(), stored.Peer, &event.Content)
 		}
 		names := r.Epochs.SelectNames(stored.Epoch)
-		if names.Active != r.Epochs.Active && names.Active == nil && len(event.Recipients) > 0 {
-			return fmt.Errorf("the relay has not loaded epoch %d again, which names the recipients of an event", stored.Epoch)
+		if names.Active == nil && len(event.Recipients) > 0 {
+			return newMissingEpochError(stored.Epoch)
 		}
 		event.NamedRecipients = names.NameRecipients(event.Recipients)
 		if stored.Type == record.TypeSent && stored.FanOut.IsShared() {
@@ -211,14 +215,23 @@ func (r *eventReader) appendStored(page *message.Page, owner *core.Account, stor
 	return err
 }
 
-func (r *eventReader) getPeerName(stored *record.Event) string {
+// getPeerName fails instead of showing an ID for an account that may have a handle.
+func (r *eventReader) getPeerName(stored *record.Event) (string, error) {
 	switch active := r.Epochs.Active; {
 	case !stored.IsAboutMessage():
-		return ""
-	case active != nil && active.Number <= stored.Epoch && len(stored.PeerHandle) > 0: // the relay may lack a later epoch
-		return r.strings.copyString(stored.PeerHandle)
+		return "", nil
+	case (active == nil || active.Number <= stored.Epoch) && len(stored.PeerHandle) > 0: // the relay may lack a later epoch
+		return r.strings.copyString(stored.PeerHandle), nil
 	}
-	return r.Epochs.SelectNames(stored.Epoch).GetName(stored.Peer)
+	names := r.Epochs.SelectNames(stored.Epoch)
+	if names.Active == nil {
+		return "", newMissingEpochError(stored.Epoch)
+	}
+	return names.GetName(stored.Peer), nil
+}
+
+func newMissingEpochError(number uint64) error {
+	return fmt.Errorf("the relay has not loaded epoch %d again, which names the accounts of an event", number)
 }
 
 func (r *eventReader) formatCursor(owner *core.Account, cursor mailbox.Cursor) message.Cursor {

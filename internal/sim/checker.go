@@ -62,11 +62,6 @@ func (w *world) nameDelivery(account workload.Account, event *message.Event) del
 	if event.Type == message.EventMessage {
 		return deliveryName{event.ID, account}
 	}
-	if event.Peer == event.PeerID.String() { // the relay lacks the epoch of the event
-		if index := slices.IndexFunc(w.clients, func(c *client) bool { return c != nil && c.id == event.PeerID }); index >= 0 {
-			return deliveryName{event.ID, workload.Account(index)}
-		}
-	}
 	return deliveryName{event.ID, w.plan.Workload.FindAccount(event.Peer)}
 }
 

@@ -91,6 +91,7 @@ func (s *EpochSet) ResolveName(name string) (id identity.AccountID, found bool) 
 
 // SelectNames returns the set that names the accounts in an event of the epoch with that number. A relay that is late accepts messages
 // of an epoch before it activates that, and by then a handle of its active epoch may be another account's.
+// The result has no Active if the relay lacks that epoch.
 func (s *EpochSet) SelectNames(number uint64) *EpochSet {
 	if s.Active == nil || number <= s.Active.Number {
 		return s

@@ -72,7 +72,7 @@ func (s *DeliverySet) Count() (count int) {
 	return count
 }
 
-// An event of TypeSent without RoleMailbox is never shown, so no version reads its PeerHandle. That field holds the
+// A delivery of a list, of TypeSent and without RoleMailbox, is never shown, so no version reads its PeerHandle. That field holds the
 // deliveries of its message that have arrived, after deliveredSetPrefix, with which no handle starts.
 const deliveredSetPrefix = 0
 

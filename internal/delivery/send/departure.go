@@ -46,7 +46,7 @@ func (s *Sender) AppendTransitNotice(now clock.Instant, durable *state.Message) 
 	event := record.Event{
 		Roles: record.RoleMailbox, Type: record.TypeFailed, Outcome: record.OutcomeUnknown, Reason: record.ReasonNoAnswer,
 		Stamp: s.events.AllocateSequence(pending.sender), Descriptor: pending.describe(), Peer: pending.Recipient(),
-		Epoch: pending.Epoch(), Attempts: pending.attempts,
+		PeerHandle: s.outbox.findRecipientHandle(pending), Epoch: pending.Epoch(), Attempts: pending.attempts,
 	}
 	event.SetDeadlines(s.outbox.restateDeadline(now, pending), pending.AnnouncedDeadline())
 	if pending.outlastsNotice() {

@@ -16,6 +16,9 @@ func (o *outbox) appendOutcome(now clock.Instant, c *conversation, resolved *out
 		Descriptor: resolved.describe(), Peer: resolved.Recipient(), PeerHandle: c.recipientHandle,
 		Epoch: resolved.Epoch(), Attempts: resolved.attempts,
 	}
+	if len(event.PeerHandle) == 0 { // the conversation has had no send since it was opened
+		event.PeerHandle = o.findRecipientHandle(resolved)
+	}
 	event.SetDeadlines(resolved.deadline, resolved.AnnouncedDeadline())
 	switch {
 	case outcome == record.OutcomePending:
@@ -34,6 +37,22 @@ func (o *outbox) appendOutcome(now clock.Instant, c *conversation, resolved *out
 		o.events.Commits.SetNoticeDeadline(o.getOvertakingTime(now, resolved, eventType))
 	}
 	o.secondShares.updateCharge(resolved)
+}
+
+// findRecipientHandle returns the record.Event.PeerHandle of an outcome of sent, so that reading the outcome needs no epoch.
+// It is nil if neither an epoch nor the record of sent has the handle.
+func (o *outbox) findRecipientHandle(sent *outgoing) []byte {
+	if names := o.Epochs.SelectNames(sent.Epoch()); names.Active != nil {
+		return []byte(names.GetName(sent.Recipient()))
+	}
+	if sent.FanOut().IsShared() || !o.events.AwaitEventLoad(sent.Position()) { // the record of a list has no handles
+		return nil
+	}
+	stored, err := o.events.ReadMessage(&sent.Message)
+	if err != nil {
+		return nil
+	}
+	return slices.Clone(stored.PeerHandle)
 }
 
 // getOvertakingTime returns when the outcome of resolved is shown even without its commit. If a failure is late, that is at
