@@ -92,10 +92,10 @@ func forwardReplacements(id identity.AccountID, copies []accountCopy) {
 	}
 }
 
-// recordRestrictionChoice tells each shard to which a late tail can return, since that need not be the account's.
-func (set *shardSet) recordRestrictionChoice(t *Task, id identity.AccountID, restriction message.Restriction, fields []message.PolicyField) error {
+// recordRestrictionChoice tells each shard besides home to which a late tail can return.
+func (set *shardSet) recordRestrictionChoice(t *Task, home *shard, id identity.AccountID, restriction message.Restriction, fields []message.PolicyField) error {
 	for _, s := range set.running {
-		if !s.hasDataLoss() {
+		if s == home || !s.hasDataLoss() {
 			continue
 		}
 		if err := s.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) {

@@ -104,7 +104,8 @@ func (c *Coordinator) UpdateRestriction(t *Task, account string, update client.R
 		return message.Restriction{}, err
 	}
 	var fields []message.PolicyField
-	restriction, err := commitResult(t, c.shards.getHome(record), func(now clock.Instant, n *node.Node, done func(message.Restriction, error)) {
+	home := c.shards.getHome(record)
+	restriction, err := commitResult(t, home, func(now clock.Instant, n *node.Node, done func(message.Restriction, error)) {
 		restriction, err := n.Delivery.GetRestriction(record.ID)
 		if err != nil {
 			done(restriction, err)
@@ -116,10 +117,11 @@ func (c *Coordinator) UpdateRestriction(t *Task, account string, update client.R
 		if update.MessagesPerHour != nil {
 			restriction.MessagesPerHour, fields = *update.MessagesPerHour, append(fields, message.FieldMessagesPerHour)
 		}
+		n.Delivery.Salvage.RecordRestrictionChoice(now, record.ID, restriction, fields, func(error) {}) // first, so that no log has the policy alone
 		n.Delivery.SetRestriction(now, record.ID, restriction, fields, func(err error) { done(restriction, err) })
 	})
 	if err != nil {
 		return restriction, err
 	}
-	return restriction, c.shards.recordRestrictionChoice(t, record.ID, restriction, fields)
+	return restriction, c.shards.recordRestrictionChoice(t, home, record.ID, restriction, fields)
 }

@@ -60,8 +60,8 @@ func (q *quarantine) appendEntry(now clock.Instant, owner *core.Account, entry s
 	q.events.AppendSetting(now, owner, &record.Record{Kind: record.KindQuarantine, Quarantine: stored}, true)
 }
 
-// RecordRestrictionChoice follows a command that has given fields their values in restriction, on any shard. No earlier late
-// record reverts those. It calls done once that is committed.
+// RecordRestrictionChoice accompanies a command that gives fields their values in restriction, on any shard. No late record that
+// lacks the choice reverts those, even if the choice is late itself. It calls done once that is committed.
 func (q *quarantine) RecordRestrictionChoice(now clock.Instant, id identity.AccountID, restriction message.Restriction, fields []message.PolicyField, done func(error)) {
 	for _, field := range fields {
 		choice := &record.Record{Kind: record.KindRestrictionChoice, Field: field, Policy: record.Policy{Restriction: restriction}}

@@ -36,12 +36,17 @@ func (l *Salvager) ReadSiblingChanges(id identity.AccountID, lineage identity.Li
 	}
 	if changes.HasKeys() { // a setting that equals this log's default is not pending, but the sibling's may differ
 		changes.plan.Settings = nil
+		var policies salvage.PolicyMerger
 		for _, entry := range changes.entries {
-			if kind := entry.Late.Kind; kind == record.KindPurge {
+			entry.IsPending = true
+			if policies.AddEntry(&owner.Account, entry); entry.Late.Kind == record.KindPurge {
 				changes.plan.Settings = nil
-			} else if kind == record.KindBlock || kind == record.KindPolicy {
+			} else if entry.Late.Kind == record.KindBlock {
 				changes.plan.Settings = append(changes.plan.Settings, entry.Late)
 			}
+		}
+		if late := policies.GetPolicy(); late != nil {
+			changes.plan.Settings = append(changes.plan.Settings, late)
 		}
 	}
 	changes.ended = slices.DeleteFunc(slices.Clone(owner.Tokens()), func(token record.Token) bool { return !token.HasEnded() })

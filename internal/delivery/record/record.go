@@ -73,7 +73,7 @@ const (
 	KindTranscriptItems               // TranscriptItems
 	KindTranscriptBounds              // TranscriptBounds
 	KindSharedEntries                 // SharedEntries
-	KindRestrictionChoice             // Field, Policy: what the operator has set since a loss; it is stored only in a Quarantine
+	KindRestrictionChoice             // Field, Policy: what the operator has set; it is stored only in a Quarantine
 	kindLimit
 )
 

@@ -24,6 +24,7 @@ type Plan struct {
 func MakePlan(a *state.Account) (plan Plan) {
 	entries := ListEntries(a)
 	known := summarizeEntries(a, entries)
+	var policies PolicyMerger
 	for _, entry := range entries {
 		late := entry.Late
 		if known.PrecedesRecreation(entry.Origin) { // the choices of another owner; the operator's restriction outlasts a deletion
@@ -34,6 +35,7 @@ func MakePlan(a *state.Account) (plan Plan) {
 			plan.Ending.Destination = late.Policy.MovedTo // a discard keeps only this and the restriction
 			late.Policy.Preferences, late.Policy.SetIn = a.Policy().Preferences, a.Policy().SetIn
 		}
+		policies.AddEntry(a, entry)
 		switch isPending := entry.IsPending && DiffersFrom(a, late); {
 		case late.Kind == record.KindPurge:
 			plan.Settings = nil
@@ -50,12 +52,13 @@ func MakePlan(a *state.Account) (plan Plan) {
 			plan.Tokens = append(plan.Tokens, late.Token.Hash)
 		case isPending && late.Kind == record.KindEvent:
 			plan.Withheld = append(plan.Withheld, entry)
-		case isPending:
-			if late.Kind == record.KindPolicy {
-				late.Policy = MergePolicy(a, late.Policy)
-			}
+		case isPending && late.Kind == record.KindBlock:
 			plan.Settings = append(plan.Settings, late)
 		}
+	}
+	if late := policies.GetPolicy(); late != nil && DiffersFrom(a, late) {
+		late.Policy = MergePolicy(a, late.Policy)
+		plan.Settings = append(plan.Settings, late)
 	}
 	if len(plan.Restored) == 0 && len(a.Keys()) == 0 && a.Home().Phase == record.PhaseDiscarded && a.FindDestinationOf(a.Home()) == 0 {
 		plan.Settings = nil // the account is deleted

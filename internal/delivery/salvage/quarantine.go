@@ -32,12 +32,14 @@ func ListEntries(a *state.Account) (entries []Entry) {
 	slices.SortFunc(entries, func(a, b Entry) int {
 		return cmp.Or(a.Origin.Compare(b.Origin), slices.Compare(a.Record, b.Record))
 	})
-	var policy *record.Policy
+	var policies []*record.Policy
 	for _, entry := range entries {
 		if late := entry.Late; late.Kind == record.KindPolicy {
-			policy = &late.Policy
-		} else if late.Kind == record.KindRestrictionChoice && policy != nil {
-			policy.SetField(late.Field, &late.Policy, 0)
+			policies = append(policies, &late.Policy)
+		} else if late.Kind == record.KindRestrictionChoice {
+			for _, policy := range policies {
+				policy.SetField(late.Field, &late.Policy, 0)
+			}
 		}
 	}
 	return entries

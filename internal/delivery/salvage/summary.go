@@ -59,8 +59,8 @@ func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []by
 		s.receiptOrigins[late.Event.ID] = origin
 	case late.Kind == record.KindDiscard:
 		s.discarded[late.Stamp] = true
-	case late.Kind == record.KindQuarantine: // of an earlier loss
-		if entry, err := DecodeEntry(late.Quarantine); err == nil && entry.IsPending {
+	case late.Kind == record.KindQuarantine: // of an earlier loss, or a choice of the operator
+		if entry, err := DecodeEntry(late.Quarantine); err == nil && (entry.IsPending || entry.Late.Kind == record.KindRestrictionChoice) {
 			s.AddRecord(entry.Late, entry.Origin, entry.Record)
 			if entry.Late.Kind == record.KindEvent { // which is withheld
 				s.addLatest(entry.Late, entry.Origin, entry.Record)

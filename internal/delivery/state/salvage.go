@@ -107,7 +107,7 @@ func FindQuarantineSubject(late *record.Record, origin record.Origin) Quarantine
 	switch {
 	case late.Kind == record.KindHome && late.Credentials != nil && (len(late.Credentials.Keys) > 0 || late.Home.Phase == record.PhaseDiscarded):
 		return QuarantineSubject(binary.BigEndian.AppendUint32(subject, uint32(late.Home.Lineage)))
-	case late.Kind == record.KindPurge:
+	case late.Kind == record.KindPurge, late.Kind == record.KindPolicy: // another generation may be of another branch of the log
 		return QuarantineSubject(binary.BigEndian.AppendUint64(subject, origin.Generation))
 	case late.Kind == record.KindBlock:
 		return QuarantineSubject(append(subject, late.Peer[:]...))
@@ -119,7 +119,7 @@ func FindQuarantineSubject(late *record.Record, origin record.Origin) Quarantine
 		return QuarantineSubject(append(subject, late.Token.Hash[:]...))
 	case late.Kind == record.KindEvent: // one that is withheld
 		return QuarantineSubject(append(late.Event.Stamp.Append(subject), late.Event.ID[:]...))
-	case late.Kind == record.KindPolicy, late.Kind == record.KindOperatorBlocks, late.Kind == record.KindReplacement: // see salvage.NewRecreationMarker
+	case late.Kind == record.KindOperatorBlocks, late.Kind == record.KindReplacement: // see salvage.NewRecreationMarker
 		return QuarantineSubject(subject)
 	}
 	return ""

@@ -85,3 +85,48 @@ func TestTailsOfTwoLossesKeepEachOperatorChoice(t *testing.T) {
 		expectOperatorBlocks(ctx, home, "user4", "user5")
 	})
 }
+
+func TestTailsOfTwoLossesKeepEachFieldOfAPolicy(t *testing.T) {
+	type history struct{ isReversed, isTogether, appliesEach, discardsFirst, liftsSuspension bool }
+	relaytest.RunTable(t, map[string]history{
+		"in order": {}, "reversed": {isReversed: true}, "together": {isTogether: true}, "applied after each": {appliesEach: true},
+		"first discarded": {discardsFirst: true}, "lifted in the second": {liftsSuspension: true}, "lifted and reversed": {liftsSuspension: true, isReversed: true},
+	}, func(t *testing.T, mesh *relaytest.Mesh, h history) {
+		relays, users := mesh.Start(12)
+		ctx, home, owner := t.Context(), relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		relaytest.Must(home.Admin.UpdateRestriction(ctx, owner.Handle, client.RestrictionUpdate{MessagesPerHour: new(uint32(5))}))
+		relaytest.Must(owner.API().UpdatePreferences(ctx, client.PreferencesUpdate{HistoryDays: new(uint32(7))}))
+		restrictAccount(owner, "--suspended")
+		home.Restart() // so the removal of the limit has another generation than the limit
+		home.WaitUntilReady()
+		relaytest.Must(home.Admin.UpdateRestriction(ctx, owner.Handle, client.RestrictionUpdate{MessagesPerHour: new(uint32(0))}))
+		tails := [][]*relaytest.Relay{loss.acceptLoss()}
+		owner.ReissueToken()
+		loss = prepareLogLoss(mesh, home)
+		if h.liftsSuspension {
+			restrictAccount(owner, "--suspended=false")
+		}
+		owner.SetStrangerQuota(3)
+		if tails = append(tails, loss.acceptLoss()); h.isReversed {
+			slices.Reverse(tails)
+		} else if h.isTogether {
+			tails = [][]*relaytest.Relay{slices.Concat(tails...)}
+		}
+		for index, replicas := range tails {
+			if loss.returnTail(replicas); h.discardsFirst && index == 0 {
+				relaytest.Must(home.RunCommand("quarantine", "discard", owner.ID, "--yes"))
+			} else if h.appliesEach || index == len(tails)-1 {
+				relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
+			}
+		}
+		owner.ReissueToken()
+		restriction, preferences := relaytest.Must(home.Admin.GetRestriction(ctx, owner.Handle)), relaytest.Must(owner.API().GetPreferences(ctx))
+		if isSuspended := !h.discardsFirst && !h.liftsSuspension; restriction.Suspended != isSuspended || restriction.MessagesPerHour != 0 {
+			t.Errorf("the restriction is %+v, expected Suspended %t and no limit", restriction, isSuspended)
+		}
+		if hasHistory := !h.discardsFirst; preferences.StrangerQuota != 3 || (preferences.HistoryDays == 7) != hasHistory {
+			t.Errorf("the preferences are %+v, expected the quota 3, and the presence of 7 history days to be %t", preferences, hasHistory)
+		}
+	})
+}

@@ -48,22 +48,3 @@ func TestLateMessageMissesAMovedAccountWithARotatedKey(t *testing.T) {
 		owner.WaitForBodies("in the tail")
 	})
 }
-
-// This is an expected failure: an account's latest policy record replaces the others, although it may be of another branch of the log.
-func TestSecondLossDropsAnEarlierRestriction(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		relays, users := mesh.Start(12)
-		ctx, home, owner := t.Context(), relays[1], users[1]
-		loss := prepareLogLoss(mesh, home)
-		restrictAccount(owner, "--suspended")
-		first := loss.acceptLoss()
-		owner.ReissueToken()
-		loss = prepareLogLoss(mesh, home)
-		owner.SetStrangerQuota(3)
-		loss.returnTail(append(first, loss.acceptLoss()...))
-		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
-		if relaytest.Must(home.Admin.GetRestriction(ctx, owner.Handle)).Suspended {
-			t.Error("the account is suspended; remove the known issue")
-		}
-	})
-}
