@@ -271,8 +271,10 @@ func (s *viewSet) addProbes(via *peerState, count int) {
 }
 
 func (s *viewSet) probeThrough(peer *peerState) {
-	if !s.isTooSlowForProbes(peer) {
-		s.addProbes(peer, probesPerNewLink)
+	for _, v := range s.views {
+		if !v.isReduced && v.table.isBound(peer) {
+			v.prober.probeThrough(peer)
+		}
 	}
 }
 

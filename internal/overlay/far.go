@@ -14,6 +14,8 @@ const (
 	farRefreshDelay = 10 * time.Second // after a change of nearest neighbour, or a failed task
 	// farRepairsPerSecond bounds the tasks of later passes. Many relays lose the same peers at once.
 	farRepairsPerSecond = 8
+	// maxReplacedPeers is the most suspected peers whose far entries are replaced while their links last.
+	maxReplacedPeers = 8
 	// bulkFarLookupsPerSecond is what the window allows at 80 ms. It bounds the first pass where round trips
 	// are short, as between the nodes of one process.
 	bulkFarLookupsPerSecond = 128
@@ -201,10 +203,12 @@ func (f *farLinker) claimKnownEntry(id slotID, level int) bool {
 }
 
 // awaitsReturn reports whether entry is a ring entry that is not replaced while its host is remembered.
-// A bulk relay has too many entries, and is the host of too many, for an outage that is usually short.
+// A bulk relay has too many entries, and is the host of too many, for an outage that is usually short. So are
+// many peers that are silent at once, which suggests a partition, until their links end.
 func (f *farLinker) awaitsReturn(entry route.Entry) bool {
 	owner := f.table.getHost(entry)
-	return entry.Flags&route.Ring != 0 && !owner.isForgotten && (f.members.isBulk() || owner.isBulk())
+	isInMassFailure := owner.peer != nil && f.peers.suspectedCount > maxReplacedPeers
+	return entry.Flags&route.Ring != 0 && !owner.isForgotten && (f.members.isBulk() || owner.isBulk() || isInMassFailure)
 }
 
 // isBandReserved reports whether a band without a live entry has one that awaitsReturn.

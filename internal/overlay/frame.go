@@ -154,7 +154,7 @@ func readHello(reader *wire.Reader) helloFrame {
 	}
 }
 
-// pingFrame only elicits the transport's acknowledgement.
+// pingFrame elicits the transport's acknowledgement, and shows that its sender tests its peers.
 type pingFrame struct{}
 
 func (pingFrame) appendTo(buffer []byte) []byte { return append(buffer, byte(kindPing)) }

@@ -98,6 +98,8 @@ func (o *Overlay) HandleFrame(now clock.Instant, handle link.Peer, data []byte) 
 
 func (o *Overlay) dispatchFrame(peer *peerState, decoded frame) {
 	switch message := decoded.(type) {
+	case pingFrame:
+		o.detector.handlePing(peer)
 	case revisionFrame:
 		o.greeter.handleRevision(peer, message.revision)
 	case referralRequest:

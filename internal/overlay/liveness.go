@@ -28,6 +28,8 @@ const (
 const (
 	pingsPerSuspicion  = 2
 	pingsPerFailedPing = 32
+	// The pings of others pay for a few too, so that a relay that has lost no nearest neighbour also finds the failure.
+	receivedPingsPerPing = 3
 
 	minPingInterval      = time.Second // for one peer
 	minSweepPingInterval = keepaliveInterval / 2
@@ -46,9 +48,11 @@ type failureDetector struct {
 
 	silences, repeatedSilences deque.Deque[silence]
 
-	pingCount    int // that suspicions have paid for
-	pingAt       clock.Instant
-	pingedHandle [holdKeepalive + 1]int // by holdLevel, of the last peer pinged
+	pingCount         int           // that suspicions have paid for
+	failedAt          clock.Instant // when the first of them was paid for, or that silence began
+	receivedPingCount int
+	pingAt            clock.Instant
+	pingedHandle      [holdKeepalive + 1]int // by holdLevel, of the last peer pinged
 }
 
 type silence struct {
@@ -58,17 +62,22 @@ type silence struct {
 
 func (d *failureDetector) beginSilence(peer *peerState) {
 	peer.silentSince = d.now
-	if peer.answeredAt != 0 && d.now.Sub(peer.answeredAt) < flapMemory {
+	if d.isFlapping(peer) {
 		d.repeatedSilences.PushBack(silence{peer, d.now})
 	} else {
 		d.silences.PushBack(silence{peer, d.now})
 	}
 }
 
+func (d *failureDetector) isFlapping(peer *peerState) bool {
+	return peer.answeredAt != 0 && d.now.Sub(peer.answeredAt) < flapMemory
+}
+
 // endSilence returns whether peer was suspected.
 func (d *failureDetector) endSilence(peer *peerState) (wasSuspected bool) {
 	wasSuspected = peer.isSuspected
-	peer.isSuspected, peer.silentSince, peer.answeredAt = false, 0, d.now
+	d.peers.setSuspected(peer, false)
+	peer.silentSince, peer.answeredAt = 0, d.now
 	return wasSuspected
 }
 
@@ -93,7 +102,7 @@ func (d *failureDetector) suspectPeers(silences *deque.Deque[silence], delay tim
 			break
 		}
 		d.counters.suspicions.Increment()
-		oldest.peer.isSuspected = true
+		d.peers.setSuspected(oldest.peer, true)
 		d.handleSuspicion(oldest.peer)
 		d.addPings(oldest.peer)
 	}
@@ -105,7 +114,29 @@ func (d *failureDetector) addPings(suspected *peerState) {
 	if isKeepaliveLost || d.now.Sub(suspected.pingedAt) < maxStallDuration {
 		count = pingsPerFailedPing
 	}
+	d.payForPings(count, suspected.silentSince)
+}
+
+// handlePing ignores a peer that has been silent, whose ping may have waited through a partition.
+func (d *failureDetector) handlePing(peer *peerState) {
+	if peer.silentSince != 0 || d.isFlapping(peer) {
+		return
+	}
+	if d.receivedPingCount++; d.receivedPingCount%receivedPingsPerPing == 0 {
+		d.payForPings(1, d.now)
+	}
+}
+
+func (d *failureDetector) payForPings(count int, failedAt clock.Instant) {
+	if d.pingCount == 0 {
+		d.failedAt = failedAt
+	}
 	d.pingCount = min(d.pingCount+count, maxPingBatches*d.getPingBatchSize())
+}
+
+// isTestingPeers reports whether several failures, within suspicionGracePeriod, have paid for pings that have yet to be sent.
+func (d *failureDetector) isTestingPeers() bool {
+	return d.pingCount > pingsPerFailedPing && d.now.Sub(d.failedAt) < suspicionGracePeriod
 }
 
 func (d *failureDetector) getPingBatchSize() int {
@@ -127,10 +158,11 @@ func (d *failureDetector) sendPings() {
 }
 
 // pingHeldPeers pings count peers, nearest neighbours first, and reports whether that many needed it.
+// It includes those that it has just heard, since a failure may be one-way.
 func (d *failureDetector) pingHeldPeers(count int) bool {
 	for _, hold := range [...]holdLevel{holdKeepalive, holdOpen} {
 		for peer := range d.peers.listFrom(d.pingedHandle[hold]) {
-			if peer.hold == hold && d.now >= peer.pingedAt.Add(minSweepPingInterval) && d.pingPeer(peer) {
+			if peer.hold == hold && d.now >= peer.pingedAt.Add(minSweepPingInterval) && d.sendPing(peer) {
 				count--
 			}
 			if count == 0 {
@@ -143,9 +175,16 @@ func (d *failureDetector) pingHeldPeers(count int) bool {
 	return false
 }
 
-// pingPeer makes the transport test a link that has been quiet, and reports whether it did.
-func (d *failureDetector) pingPeer(peer *peerState) bool {
-	if peer.silentSince != 0 || d.now < max(peer.pingedAt, d.links.Info(peer.handle).LastHeard).Add(minPingInterval) {
+// pingPeer makes the transport test a link that has been quiet.
+func (d *failureDetector) pingPeer(peer *peerState) {
+	if d.now >= max(peer.pingedAt, d.links.Info(peer.handle).LastHeard).Add(minPingInterval) {
+		d.sendPing(peer)
+	}
+}
+
+// sendPing reports whether it sent one. A silent link is being tested already.
+func (d *failureDetector) sendPing(peer *peerState) bool {
+	if peer.silentSince != 0 {
 		return false
 	}
 	peer.pingedAt = d.now

@@ -28,7 +28,8 @@ type nearestLinker struct {
 	*epochState
 	slots *slotTable
 	// handleChange reports a new neighbour. peer is set if it was agreed by a request.
-	handleChange func(neighbour route.Entry, peer *peerState)
+	// isFarther means that it is no nearer than the one that it replaces, which is no sign of a second ring.
+	handleChange func(neighbour route.Entry, peer *peerState, isFarther bool)
 
 	changedAt clock.Instant
 	releases  deque.Deque[release]
@@ -53,7 +54,7 @@ func (n *nearestLinker) assignNeighbour(id slotID, neighbour route.Entry, peer *
 		return noAccount
 	}
 	current := &n.slots.slots[id]
-	former, wasBridged := current.account, current.isBridged
+	former, formerGap, wasBridged := current.account, n.slots.measureSlotGap(id), current.isBridged
 	current.isBridged, current.hasRedirected = false, false
 	n.slots.setNeighbour(id, neighbour.Account, neighbour.Host)
 	current.searchedLevels &^= backupLevelBit
@@ -61,7 +62,7 @@ func (n *nearestLinker) assignNeighbour(id slotID, neighbour route.Entry, peer *
 	n.counters.neighbourChanges.Increment()
 	n.ringRevision++
 	n.changedAt = n.now
-	n.handleChange(neighbour, peer)
+	n.handleChange(neighbour, peer, formerGap > 0 && n.slots.measureSlotGap(id) >= formerGap)
 	if former == neighbour.Account || wasBridged && n.table.getHost(neighbour) != nil && n.table.getHost(neighbour).isBulk() {
 		return noAccount
 	}

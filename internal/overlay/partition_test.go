@@ -6,12 +6,9 @@ import (
 )
 
 // The first half hears the probes of the second, which proves nothing about the other direction.
-//
-// This is an expected failure: the pings that follow a failure leave out the peers that have just been heard.
-func TestOneWayPartitionIsDetectedLate(t *testing.T) {
+func TestOneWayPartitionIsDetectedOnLinksThatStillReceive(t *testing.T) {
 	t.Parallel()
 	const timeout = 15 * time.Second
-	var slowest time.Duration
 	for seed := range uint64(12) {
 		options := topologies["90% hosted nowhere"]
 		options.seed = seed
@@ -23,10 +20,7 @@ func TestOneWayPartitionIsDetectedLate(t *testing.T) {
 			}
 		}
 		m.generateTraffic()
-		elapsed := m.waitForGroupRing(m.active, first, time.Minute)
-		slowest = max(slowest, elapsed+m.waitForGroupRing(m.active, second, time.Minute))
-	}
-	if slowest <= timeout {
-		t.Errorf("the rings were repaired within %v, expected over %v; remove the known issue", slowest, timeout)
+		elapsed := m.waitForGroupRing(m.active, first, timeout)
+		m.waitForGroupRing(m.active, second, timeout-elapsed)
 	}
 }

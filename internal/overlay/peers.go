@@ -97,10 +97,11 @@ func (p *peerState) isPinned() bool { return p.isAnchor || p.isSibling }
 // peerSet holds the peers by handle.
 type peerSet struct {
 	*environment
-	states      []*peerState // nil where there is no link
-	count       int
-	joinedCount int // of the peers with isJoined
-	siblings    []*peerState
+	states         []*peerState // nil where there is no link
+	count          int
+	joinedCount    int // of the peers with isJoined
+	suspectedCount int
+	siblings       []*peerState
 }
 
 func (s *peerSet) addPeer(handle link.Peer, info link.Info) *peerState {
@@ -119,6 +120,7 @@ func (s *peerSet) addPeer(handle link.Peer, info link.Info) *peerState {
 func (s *peerSet) removePeer(peer *peerState) {
 	s.states[peer.handle], peer.isClosed = nil, true
 	s.count--
+	s.suspectedCount -= countTrue(peer.isSuspected)
 	s.setJoined(peer, false)
 	s.siblings = slices.DeleteFunc(s.siblings, func(sibling *peerState) bool { return sibling == peer })
 }
@@ -126,6 +128,11 @@ func (s *peerSet) removePeer(peer *peerState) {
 func (s *peerSet) setJoined(peer *peerState, isJoined bool) {
 	s.joinedCount += countTrue(isJoined) - countTrue(peer.isJoined)
 	peer.isJoined = isJoined
+}
+
+func (s *peerSet) setSuspected(peer *peerState, isSuspected bool) {
+	s.suspectedCount += countTrue(isSuspected) - countTrue(peer.isSuspected)
+	peer.isSuspected = isSuspected
 }
 
 // listAll yields every peer in ascending order of handle.

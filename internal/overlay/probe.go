@@ -39,10 +39,10 @@ type prober struct {
 	via    *peerState // their first hop; a random peer if it is nil or not usable
 	cursor int        // the last member probed
 
-	neighbourBudget ratelimit.Bucket
-	deadEndBudget   ratelimit.Bucket
-	lastDeadEnd     graph.Index
-	lastDeadEndAt   clock.Instant
+	peerBudget    ratelimit.Bucket
+	deadEndBudget ratelimit.Bucket
+	lastDeadEnd   graph.Index
+	lastDeadEndAt clock.Instant
 }
 
 func (p *prober) addProbes(via *peerState, count int) {
@@ -54,8 +54,14 @@ func (e *environment) isTooSlowForProbes(peer *peerState) bool {
 	return !peer.isClosed && e.links.Info(peer.handle).RoundTrip > maxProbeRoundTrip
 }
 
-func (p *prober) probeNewNeighbour(peer *peerState) {
-	if !p.isTooSlowForProbes(peer) && p.neighbourBudget.Take(p.now, 1) {
+// probeThrough tests whether peer belongs to another ring. Once the ring is built, all such peers share a budget:
+// dozens return at the end of a partition, and one success pays for the other probes.
+func (p *prober) probeThrough(peer *peerState) {
+	switch {
+	case p.isTooSlowForProbes(peer):
+	case !p.isBuilt:
+		p.addProbes(peer, probesPerNewLink)
+	case p.peerBudget.Take(p.now, 1):
 		p.addProbes(peer, 1)
 	}
 }

@@ -58,10 +58,14 @@ func (r *repairer) hasCapacity() bool {
 	return r.tasks.hasCapacity(&r.group, r.tasks.getWindow())
 }
 
-// advance holds back a long queue during exchanges, which confirm most of its slots.
+// advance holds back a long queue during exchanges, which confirm most of its slots. It holds back any while the pings
+// of a mass failure are sent: requests would go to failed relays, or be redirected to them.
 func (r *repairer) advance(isExchanging bool) {
 	r.slots.retryDeferredSlots()
 	r.recheckSlots()
+	if r.isBuilt && r.detector.isTestingPeers() {
+		return
+	}
 	if !isExchanging || r.slots.queue.Len() < r.tasks.getWindow() {
 		r.startRepairs()
 	}

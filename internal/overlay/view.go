@@ -87,7 +87,7 @@ func newView(shared *services, listener viewListener, held *epoch.Epoch) *view {
 	}
 	v.prober = &prober{
 		epochState: state, slots: v.slots, handleSuccess: listener.handleProbeSuccess, group: taskGroup{ring: ring},
-		neighbourBudget: ratelimit.NewBucket(1, 4), deadEndBudget: ratelimit.NewBucket(0.1, 8), lastDeadEnd: noAccount,
+		peerBudget: ratelimit.NewBucket(1, 4), deadEndBudget: ratelimit.NewBucket(0.1, 8), lastDeadEnd: noAccount,
 	}
 	return v
 }
@@ -99,7 +99,7 @@ func (v *view) findBaseSlots() *slotTable {
 	return nil
 }
 
-func (v *view) handleNewNeighbour(neighbour route.Entry, peer *peerState) {
+func (v *view) handleNewNeighbour(neighbour route.Entry, peer *peerState, isFarther bool) {
 	v.far.schedulePass(farRefreshDelay)
 	v.sweeper.scheduleSweep(trimDelay)
 	if owner := v.table.getHost(neighbour); owner != nil && v.isAnnounced && len(owner.peer.otherEpochs) > 0 {
@@ -110,8 +110,8 @@ func (v *view) handleNewNeighbour(neighbour route.Entry, peer *peerState) {
 	}
 	v.exchanger.considerPeer(peer)
 	v.listener.shareEntry(v, peer, neighbour)
-	if v.isBuilt {
-		v.prober.probeNewNeighbour(peer)
+	if v.isBuilt && !isFarther {
+		v.prober.probeThrough(peer)
 	}
 }
 

@@ -153,9 +153,10 @@ func (t *Transport) pingIdleLinks(now clock.Instant) {
 	}
 }
 
-// handlePeerActivity follows an authenticated packet. If it is the first on a dormant link, a probe need not wait for its timer.
+// handlePeerActivity follows an authenticated packet. If it is the first on a dormant link, or since a skipped
+// probe, a probe need not wait for its timer.
 func (t *Transport) handlePeerActivity(now clock.Instant, s *session) {
-	if s.isDormant && now.Sub(s.lastHeard) >= rareProbeInterval {
+	if s.hasSkippedProbe || s.isDormant && now.Sub(s.lastHeard) >= rareProbeInterval {
 		t.queueProbe(now, s)
 		t.queueFlush(s)
 	}
@@ -230,7 +231,8 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 	}
 	t.monitor.SetLinkCount(len(t.byTag))
 	// The gateway's link carries all others, so its failure looks like a stall.
-	if s.role != roleGateway && !t.monitor.AdmitProbe(now, s.waitingSince, s.isSilent) {
+	isSkipped := t.shouldSkipProbe(s)
+	if !isSkipped && s.role != roleGateway && !t.monitor.AdmitProbe(now, s.waitingSince, s.isSilent) {
 		t.counters.probesDeferred.Increment()
 		s.wasStalled = s.wasStalled || t.monitor.IsStalled(now)
 		s.probeAt = now.Add(congestion.ProbeDeferral / 2).RoundUp(congestion.ProbeDeferral)
@@ -252,10 +254,15 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 	if s.probeCount >= minProbeCount && s.holders != 0 && s.servesOnlyRoutes() {
 		s.probeAt = max(s.probeAt, min(now.Add(min(now.Sub(s.waitingSince), rareProbeInterval)), s.waitingSince.Add(maxWait)))
 	}
-	t.queueProbe(now, s)
+	if isSkipped {
+		t.skipProbe(s)
+	} else {
+		t.queueProbe(now, s)
+	}
 }
 
 func (t *Transport) queueProbe(now clock.Instant, s *session) {
+	s.hasSkippedProbe = false
 	t.counters.probesSent.Increment()
 	s.pendingFlags |= flagPing
 	if s.sender != nil && !s.isDormant { // a paused peer's socket holds ten times as many empty probes
@@ -270,6 +277,11 @@ func (t *Transport) startWaiting(now clock.Instant, s *session) {
 
 func (t *Transport) setSilent(now clock.Instant, s *session, isSilent bool) {
 	s.isSilent = isSilent
+	if isSilent {
+		t.silentCount++
+	} else {
+		t.silentCount--
+	}
 	t.noteLinkChange(now, s)
 	t.multiplexer.HandlePeerSilent(now, s.peer, isSilent)
 }

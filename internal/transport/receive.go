@@ -188,6 +188,7 @@ func (t *Transport) handleAcknowledgement(now clock.Instant, s *session, ack ack
 	}
 	// Probes only ask for an acknowledgement, so none is awaited after this one. A congested peer delays theirs.
 	awaitsPacket := s.ackedNumber < s.lastEliciter.number && s.probeCount == 0
+	t.sendSkippedProbes(now, s)
 	s.waitingSince, s.probeCount = 0, 0
 	if awaitsPacket || s.sender != nil && s.sender.getFlightBytes() > 0 {
 		t.startWaiting(now, s)

@@ -52,6 +52,7 @@ type session struct {
 	hasRefusedTunnel   bool
 	isInbound          bool
 	isSilent           bool
+	hasSkippedProbe    bool // the latest timeout sent nothing; see shouldSkipProbe
 	isDormant          bool // silent for downTimeout
 	allowsDormancy     bool
 	wasStalled         bool // a stall has deferred a probe since the last acknowledgement, so probeCount does not measure loss
@@ -231,6 +232,9 @@ func (t *Transport) closeLink(s *session, cause *counter.Counter) {
 func (t *Transport) removeLink(now clock.Instant, s *session) {
 	t.multiplexer.HandlePeerDown(now, s.peer)
 	t.noteLinkChange(now, s)
+	if s.isSilent {
+		t.silentCount--
+	}
 	t.releaseSender(s)
 	for id := range s.streams {
 		t.releaseReassembly(&s.streams[id])

@@ -71,6 +71,9 @@ type Transport struct {
 	flushQueue     []*session // sessions with something to send in the next Advance
 	broadcasts     broadcastQueue
 
+	silentCount         int
+	skippedWaitingSince clock.Instant // at least the latest waitingSince of the links with hasSkippedProbe
+
 	ciphers      cipherCache
 	buffers      bufferPool
 	freeSenders  []*sender

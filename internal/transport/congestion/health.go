@@ -65,10 +65,15 @@ func (m *Monitor) SetLinkCount(count int) {
 // IsStalled reports whether probes are deferred because no peer answers.
 func (m *Monitor) IsStalled(now clock.Instant) bool { return m.health.isStalled(now) }
 
+// IsPeerAtFault reports whether another peer has acknowledged a packet that was sent at waitingSince or later.
+func (m *Monitor) IsPeerAtFault(waitingSince clock.Instant) bool {
+	return m.health.acknowledgedSentAt >= waitingSince
+}
+
 // AdmitProbe reports whether a link that has awaited an acknowledgement since waitingSince may send a probe.
 func (m *Monitor) AdmitProbe(now, waitingSince clock.Instant, isSilent bool) bool {
 	health := &m.health
-	isPeerAtFault := health.acknowledgedSentAt >= waitingSince
+	isPeerAtFault := m.IsPeerAtFault(waitingSince)
 	if isPeerAtFault && !m.GetLevel(now).IsPresent() {
 		return true
 	}
