@@ -23,8 +23,3 @@ func (i Instant) Sub(earlier Instant) time.Duration { return time.Duration(i - e
 // Wall converts an instant to the relay's calendar time, which can be wrong by any amount
 // and can step. Ordering and deduplication must not depend on it.
 type Wall func(Instant) time.Time
-
-// RoundUp returns the first multiple of unit at or after i. Slow timers use it to share wake-ups.
-func (i Instant) RoundUp(unit time.Duration) Instant {
-	return (i + Instant(unit) - 1) / Instant(unit) * Instant(unit)
-}

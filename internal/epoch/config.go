@@ -111,6 +111,7 @@ type Config struct {
 	ExpectsPeers bool
 
 	Limits   Limits
+	Phase    clock.Phase
 	Random   *rand.ChaCha8
 	Counters *counter.Set
 	Wall     clock.Wall

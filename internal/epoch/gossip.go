@@ -85,7 +85,7 @@ func (m *Manager) runGossipRound(now clock.Instant) {
 		peers[index] = peers[len(peers)-1]
 		peers = peers[:len(peers)-1]
 	}
-	g.round, g.nextRoundAt, g.peers = g.round+1, computeCoarseDeadline(now, delay), nil
+	g.round, g.nextRoundAt, g.peers = g.round+1, m.computeCoarseDeadline(now, delay), nil
 }
 
 // isPolling reports whether the relay waits for something that only peers can tell it: a manifest,

@@ -94,7 +94,7 @@ func (m *Manager) startFetch(now clock.Instant) {
 			r.lastError = err
 		}
 		if !r.awaitsSource || len(r.sources) == 0 {
-			r.retryAt = computeCoarseDeadline(now, min(maxRetryDelay, time.Duration(r.failureCount)*time.Second/failuresPerSecondOfDelay))
+			r.retryAt = m.computeCoarseDeadline(now, min(maxRetryDelay, time.Duration(r.failureCount)*time.Second/failuresPerSecondOfDelay))
 		}
 	})
 }
@@ -150,7 +150,7 @@ func (m *Manager) startLoad(now clock.Instant) {
 		// The snapshot may be damaged or gone, so it is fetched again.
 		r.failureCount++
 		r.stage, r.awaitsSource = stageManifest, false
-		r.retryAt = computeCoarseDeadline(now, min(maxRetryDelay, time.Duration(r.failureCount)*time.Second))
+		r.retryAt = m.computeCoarseDeadline(now, min(maxRetryDelay, time.Duration(r.failureCount)*time.Second))
 	})
 }
 
@@ -192,7 +192,7 @@ func (m *Manager) countLoaded() int {
 	return count
 }
 
-// computeCoarseDeadline returns the first whole second after now + delay, so that slow timers coincide.
-func computeCoarseDeadline(now clock.Instant, delay time.Duration) clock.Instant {
-	return now.Add(delay + time.Nanosecond).RoundUp(time.Second)
+// computeCoarseDeadline returns the first whole second of Config.Phase after now + delay, so that slow timers coincide.
+func (m *Manager) computeCoarseDeadline(now clock.Instant, delay time.Duration) clock.Instant {
+	return m.config.Phase.RoundUp(now.Add(delay+time.Nanosecond), time.Second)
 }

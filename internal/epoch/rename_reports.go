@@ -82,7 +82,7 @@ func (m *Manager) requestRenames(now clock.Instant, later *record) {
 		return
 	}
 	reports.requestCount++
-	reports.requestsAt = computeCoarseDeadline(now, min(maxRetryDelay, time.Duration(reports.requestCount)*time.Second/requestsPerSecondOfDelay))
+	reports.requestsAt = m.computeCoarseDeadline(now, min(maxRetryDelay, time.Duration(reports.requestCount)*time.Second/requestsPerSecondOfDelay))
 	for _, report := range reports.asked {
 		if !report.isReceived {
 			m.config.Links.Send(now, report.peer, pair.appendEncoding(newFrame(frameRenamesRequest)))

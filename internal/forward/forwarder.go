@@ -47,6 +47,7 @@ type Config struct {
 	Self     identity.RelayID
 	Links    link.Links
 	Limits   Limits
+	Phase    clock.Phase
 	Random   *rand.ChaCha8
 	Counters *counter.Set
 	// GetCongestion, if set, tells whether silence probably means overload, which detours would add to.

@@ -73,7 +73,7 @@ func (s *hintSender) getTimeoutDeadline() clock.Instant {
 	if s.sent.Len() == 0 {
 		return clock.Never
 	}
-	return s.sent.Front().sentAt.Add(hintTimeout).RoundUp(hintTimeout / 8)
+	return s.forwarder.config.Phase.RoundUp(s.sent.Front().sentAt.Add(hintTimeout), hintTimeout/8)
 }
 
 func (s *hintSender) sendDueHints(now clock.Instant) {

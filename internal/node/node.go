@@ -84,6 +84,8 @@ type Config struct {
 	Logger                 *slog.Logger
 }
 
+func (c *Config) derivePhase() clock.Phase { return clock.DerivePhase(c.Key.Public()) }
+
 // Node is the protocol state of one relay.
 type Node struct {
 	Links       *channel.Port
@@ -148,7 +150,7 @@ func (n *Node) connectProtocols(now clock.Instant, config Config) error {
 		Network: config.Network, Links: n.ExternalLinks(), Loader: config.Loader, ListRenamed: config.ListRenamed,
 		Observers: observers, ExpectsPeers: len(config.Bootstrap)+len(config.Remembered) > 0,
 		State: config.EpochState, SaveState: config.SaveEpochState, Limits: config.Limits.Epoch,
-		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
+		Phase: config.derivePhase(), Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 	})
 	if err != nil {
 		return err
@@ -170,7 +172,7 @@ func (n *Node) buildMesh(config Config, accountCount int) {
 	n.Links = config.Links
 	n.Links.RaiseLimits(n.linkLimits.scale())
 	n.Forwarder = forward.New(forward.Config{
-		Self: self, Links: n.Links, Limits: config.Limits.Forward, Random: config.Random, Counters: config.Counters,
+		Self: self, Links: n.Links, Limits: config.Limits.Forward, Phase: config.derivePhase(), Random: config.Random, Counters: config.Counters,
 		GetCongestion:    n.Links.GetCongestion,
 		ParseSender:      delivery.ParseSender,
 		GetDeferralReply: delivery.GetDeferralReply,
@@ -187,6 +189,7 @@ func (n *Node) buildMesh(config Config, accountCount int) {
 	})
 	n.Clock = peerclock.New(n.Links, config.Wall)
 	n.WarmLinks = overlay.NewWarmLinks(n.Links, n.allowWarmLinks)
+	n.WarmLinks.Phase = config.derivePhase()
 	n.Tracer = forward.NewTracer(n.Forwarder)
 	n.Shortcuts = shortcut.New(shortcut.Config{
 		Self: self, Links: n.Links, Limits: scaleShortcutLimits(config.Limits.Shortcut, accountCount), Counters: config.Counters,
@@ -211,7 +214,7 @@ func (n *Node) buildMesh(config Config, accountCount int) {
 		Relay: relayID, ShardStatement: statement,
 		Self: self, Accounts: accounts, Advertise: config.Advertise, Bootstrap: config.Bootstrap, Remembered: config.Remembered, RememberedIPv6: config.RememberedIPv6,
 		FormerPeers: config.FormerPeers, FormerRoutes: config.FormerRoutes, Links: n.Links, Sender: n.Forwarder, Limits: config.Limits.Overlay,
-		Random: config.Random, Counters: config.Counters, Logger: config.Logger,
+		Phase: config.derivePhase(), Random: config.Random, Counters: config.Counters, Logger: config.Logger,
 		Offload: config.Offload, ReportHosting: n.siblings.reportHosting,
 		GetQueueDelay:     n.Links.GetQueueDelay,
 		AllowDormancy:     n.Links.AllowDormancy,
@@ -233,7 +236,7 @@ func (n *Node) buildReplicator(config Config) (err error) {
 	links := externalLinks{n.Links, link.FeatureReplication}
 	n.Replicator, err = replica.New(replica.Config{
 		Key: config.Key, Links: links, Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica, Offload: config.Offload,
-		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
+		Phase: config.derivePhase(), Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		Machine: config.Machine, MayHaveRunElsewhere: config.MayHaveRunElsewhere, SaveNewKey: config.SaveNewKey,
 		GetReservedBytes: n.estimateSnapshotSpace, GetOwnStallTime: n.getStallTime, GetQueueDelay: n.Links.GetQueueDelay,
 		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed, FindProcess: n.Links.FindProcess,
@@ -256,7 +259,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config, sender forward.Se
 	}
 	n.Delivery = delivery.New(delivery.Dependencies{
 		Sender: sender, Shortcuts: shortcuts, Log: n.Log, LocalLog: localLog, Offload: config.Offload, Limits: config.Limits.Delivery,
-		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
+		Phase: config.derivePhase(), Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		Epochs: deliveryHost{n}, Admission: deliveryHost{n},
 		GetDateRange:     func(now clock.Instant) (time.Time, time.Time) { return n.Clock.GetRange(now) }, // a Standby has no Clock yet
 		IsOnOtherShard:   config.IsOnOtherShard,

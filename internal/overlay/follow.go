@@ -111,12 +111,12 @@ func (f *followFiller) endBackOff(delay time.Duration) {
 	f.passDelay, f.refillAt = 0, min(f.refillAt, f.startTimer(delay))
 }
 
-// pollCredit reports whether a lookup may start. Credits arrive on whole seconds.
+// pollCredit reports whether a lookup may start. Credits arrive on whole seconds of the phase.
 func (f *followFiller) pollCredit() bool {
 	if f.credits < 1 && f.pollTimer(f.refillAt) {
 		rate := f.holder.getLimits().FollowLookupsPerSecond
 		seconds := math.Ceil(min(1/rate, maxFollowPassDelay.Seconds()))
-		f.refillAt = f.now.Add(time.Duration(seconds-1)*time.Second + 1).RoundUp(time.Second)
+		f.refillAt = f.phase.RoundUp(f.now.Add(time.Duration(seconds-1)*time.Second+1), time.Second)
 		if !f.isOverloaded() {
 			f.credits, f.burstCount = f.credits+rate*seconds+float64(f.burstCount), 0
 		}

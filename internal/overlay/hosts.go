@@ -178,7 +178,7 @@ func (s *hostSet) expireHosts() (hasExpired bool) {
 		oldest := s.departures.Front()
 		if oldest.host.peer == nil && oldest.host.departedAt == oldest.at && !oldest.host.isForgotten {
 			isOverLimit := s.departures.Len() > minDepartedLimit+s.inheritedCount+s.accounts.countAccounts()
-			if !isOverLimit && !s.pollTimer(oldest.at.Add(dormantLifetime).RoundUp(expiryResolution)) {
+			if !isOverLimit && !s.pollTimer(s.phase.RoundUp(oldest.at.Add(dormantLifetime), expiryResolution)) {
 				break
 			}
 			hasExpired = true

@@ -45,6 +45,7 @@ type Config struct {
 	Links          link.Links
 	Sender         forward.Sender
 	Limits         Limits // must pass Validate
+	Phase          clock.Phase
 	Random         *rand.ChaCha8
 	Counters       *counter.Set
 	Logger         *slog.Logger

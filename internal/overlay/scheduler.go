@@ -34,6 +34,7 @@ type scheduler struct {
 	deadline clock.Instant
 	budget   int // work units left in this Advance
 
+	phase          clock.Phase
 	random         *rand.Rand
 	roundTrip      time.Duration // smoothed over recent links
 	readQueueDelay func(clock.Instant) time.Duration
@@ -56,11 +57,11 @@ func (s *scheduler) pollTimer(deadline clock.Instant) bool {
 }
 
 // startTimer requests an Advance after delay and returns its instant. Delays of a second or more
-// end on whole seconds, so that slow timers share wake-ups.
+// end on whole seconds of the phase, so that slow timers share wake-ups.
 func (s *scheduler) startTimer(delay time.Duration) clock.Instant {
 	deadline := s.now.Add(delay)
 	if delay >= time.Second {
-		deadline = deadline.RoundUp(time.Second)
+		deadline = s.phase.RoundUp(deadline, time.Second)
 	}
 	s.wakeAt(deadline)
 	return deadline
@@ -101,7 +102,7 @@ func (s *scheduler) pollTurn(span period, progress float64) bool {
 
 // pollBatch is pollTimer for the start of the batch in which deadline falls.
 func (s *scheduler) pollBatch(deadline clock.Instant) bool {
-	return deadline <= s.now || s.pollTimer(deadline.Add(1-batchInterval).RoundUp(batchInterval))
+	return deadline <= s.now || s.pollTimer(s.phase.RoundUp(deadline.Add(1-batchInterval), batchInterval))
 }
 
 // doubleDelay returns the next delay of an exponential back-off.

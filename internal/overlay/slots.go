@@ -327,7 +327,7 @@ func (t *slotTable) takeRetry() bool {
 	if t.retryBudget.Take(t.now, 1) {
 		return true
 	}
-	t.wakeAt(t.retryBudget.ReadyAt(1).RoundUp(batchInterval))
+	t.wakeAt(t.phase.RoundUp(t.retryBudget.ReadyAt(1), batchInterval))
 	return false
 }
 

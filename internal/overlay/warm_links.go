@@ -20,6 +20,8 @@ const (
 // shard over without a handshake. The links have no keepalive: one that the peer has lost costs its handshake then.
 // It is the link.Handler of link.ProtocolChannel.
 type WarmLinks struct {
+	Phase clock.Phase
+
 	links       link.Links
 	raiseLimits func(peerCount int)
 	list        PeerList
@@ -72,7 +74,7 @@ func (w *WarmLinks) Advance(now clock.Instant) {
 		}
 	}
 	if w.advanceAt = now.Add(warmStepInterval); w.nextIndex >= len(w.list) {
-		w.nextIndex, w.advanceAt = 0, now.Add(warmPassInterval).RoundUp(time.Second)
+		w.nextIndex, w.advanceAt = 0, w.Phase.RoundUp(now.Add(warmPassInterval), time.Second)
 	}
 }
 

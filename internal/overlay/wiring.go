@@ -16,7 +16,7 @@ import (
 // New returns an Overlay that starts to join at its first Advance.
 func New(config Config) *Overlay {
 	env := &environment{
-		scheduler: scheduler{random: rand.New(config.Random), readQueueDelay: config.GetQueueDelay},
+		scheduler: scheduler{phase: config.Phase, random: rand.New(config.Random), readQueueDelay: config.GetQueueDelay},
 		self:      config.Self, links: config.Links, limits: config.Limits, counters: registerCounters(config.Counters), logger: config.Logger,
 	}
 	if config.GetQueueDelay == nil {

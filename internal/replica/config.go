@@ -22,6 +22,7 @@ type Config struct {
 	Links link.Links
 	// Keys holds the membership. Data holds the relay's log and its copies of other relays' logs.
 	Keys, Data disk.Directory
+	Phase      clock.Phase
 	Random     *rand.ChaCha8
 	Counters   *counter.Set
 	Wall       clock.Wall

@@ -71,7 +71,7 @@ func (o *owner) isRecordBoundary(position store.Position) bool {
 // retireCopy has a former member delete its copy, once the primary has all that is committed.
 func (o *owner) retireCopy(now clock.Instant, r *membership.Remote) {
 	if !o.placer.IsPrimaryCurrent() || o.saving != nil {
-		o.timer.ScheduleRun(now.Add(protocol.RetryInterval).RoundUp(time.Second))
+		o.timer.ScheduleRun(o.env.Phase.RoundUp(now.Add(protocol.RetryInterval), time.Second))
 		return
 	}
 	o.env.SendFrame(now, r.Peer, o.placer.BuildConfigureFrame().AppendTo(protocol.BeginFrame(o.env.Frame, protocol.KindRetire, 0)))

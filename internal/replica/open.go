@@ -43,7 +43,7 @@ func New(config Config) (*Replicator, error) {
 		config.Logger.Warn("the limit replica.reboot_quorum is ignored, because it could serve an old log; a start after a clean shutdown needs only a quorum anyway")
 	}
 	env := &host.Environment{
-		ID: identity.RelayID(config.Key.Public()), Links: config.Links, Keys: config.Keys, Data: config.Data, Random: config.Random,
+		ID: identity.RelayID(config.Key.Public()), Links: config.Links, Keys: config.Keys, Data: config.Data, Phase: config.Phase, Random: config.Random,
 		Logger: config.Logger, Limits: config.Limits, Offload: config.Offload, FindProcess: config.FindProcess, IsBootstrap: config.IsBootstrap,
 		GetQueueDelay: config.GetQueueDelay, IsEndpointAllowed: config.IsEndpointAllowed, Machine: config.Machine, Counters: host.RegisterCounters(config.Counters), FreeBytes: config.Limits.MaxLogBytes,
 	}

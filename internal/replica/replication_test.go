@@ -314,7 +314,7 @@ func TestLostAcknowledgementsDoNotMakeTheSecondReplicaSlow(t *testing.T) {
 	owner := c.nodes[0]
 	second := owner.listMembers()[1]
 	c.Filter = func(from *simnet.Host, to netip.AddrPort, _ []byte) bool {
-		sinceSync := protocol.LazySyncInterval - (c.Now() + 1).RoundUp(protocol.LazySyncInterval).Sub(c.Now())
+		sinceSync := protocol.LazySyncInterval - clock.Phase(0).RoundUp(c.Now()+1, protocol.LazySyncInterval).Sub(c.Now())
 		return from != second.Host || to != owner.Endpoint || sinceSync > 100*time.Millisecond
 	}
 	owner.maxRecordSize, owner.writeInterval = 1000, 50*time.Millisecond

@@ -56,6 +56,7 @@ type Config struct {
 	Streams      StreamOutput // optional
 	Multiplexer  Multiplexer  // optional
 	Limits       Limits
+	Phase        clock.Phase
 	Logger       *slog.Logger // nil discards
 	Random       *rand.ChaCha8
 	Counters     *counter.Set

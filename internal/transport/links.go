@@ -43,7 +43,7 @@ func (t *Transport) CloseRelay(now clock.Instant, relay identity.RelayID, ban ti
 	}
 }
 
-// Hold implements link.Links. Keepalives are rounded up to whole seconds of the clock.
+// Hold implements link.Links. Keepalives are rounded up to whole seconds of Config.Phase.
 func (t *Transport) Hold(_ clock.Instant, peer link.Peer, holder link.Protocol, keepalive time.Duration) {
 	if s := t.getOpenLink(peer); s != nil {
 		s.holders.Set(holder, true)

@@ -168,7 +168,7 @@ func (t *Transport) answerInitiation(now clock.Instant, key initiationKey, attem
 	})
 	s.readOffer(&fields)
 	t.listener.unconfirmed[key] = s
-	t.timers.SetTimer(&s.timer, s, now.Add(confirmTimeout).RoundUp(time.Second))
+	t.timers.SetTimer(&s.timer, s, t.phase.RoundUp(now.Add(confirmTimeout), time.Second))
 	t.prepareResponse(s, attempt, handshake)
 }
 

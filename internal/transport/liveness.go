@@ -180,7 +180,7 @@ func (t *Transport) scheduleLink(s *session) {
 	if s.waitingSince != 0 {
 		deadline = min(s.probeAt, t.getSilenceDeadline(s))
 	} else {
-		deadline = min(s.getKeepaliveDeadline(), s.getIdleDeadline())
+		deadline = min(t.getKeepaliveDeadline(s), t.getIdleDeadline(s))
 	}
 	deadline = min(deadline, cmp.Or(s.ackAt, clock.Never), cmp.Or(s.refreshAt, clock.Never))
 	t.timers.SetTimer(&s.timer, s, min(deadline, s.congestion.GetPacerDeadline(s.roundTrip.Smoothed())))
@@ -201,10 +201,10 @@ func (t *Transport) runLinkTimers(now clock.Instant, s *session) {
 		if now >= s.probeAt {
 			t.probeLink(now, s)
 		}
-	case now >= s.getKeepaliveDeadline():
+	case now >= t.getKeepaliveDeadline(s):
 		t.counters.keepalivesSent.Increment()
 		s.pendingFlags |= flagPing
-	case now >= s.getIdleDeadline():
+	case now >= t.getIdleDeadline(s):
 		s.pendingFlags |= flagPing | flagIdle
 		s.lastUsed = now
 	}
@@ -235,7 +235,7 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 	if !isSkipped && s.role != roleGateway && !t.monitor.AdmitProbe(now, s.waitingSince, s.isSilent) {
 		t.counters.probesDeferred.Increment()
 		s.wasStalled = s.wasStalled || t.monitor.IsStalled(now)
-		s.probeAt = now.Add(congestion.ProbeDeferral / 2).RoundUp(congestion.ProbeDeferral)
+		s.probeAt = t.phase.RoundUp(now.Add(congestion.ProbeDeferral/2), congestion.ProbeDeferral)
 		return
 	}
 	timeout := t.getProbeTimeout(s)
@@ -303,7 +303,7 @@ func (t *Transport) getSilenceDeadline(s *session) clock.Instant {
 	return s.waitingSince.Add(max(t.getProbeTimeout(s)+s.roundTrip.Smoothed()+minTimerMargin, t.limits.MinSilence.Duration))
 }
 
-func (s *session) getKeepaliveDeadline() clock.Instant {
+func (t *Transport) getKeepaliveDeadline(s *session) clock.Instant {
 	var interval time.Duration
 	for _, requested := range s.keepalives {
 		if requested > 0 && (interval == 0 || requested < interval) {
@@ -316,15 +316,15 @@ func (s *session) getKeepaliveDeadline() clock.Instant {
 	case s.isInbound && s.wasPinged:
 		interval += keepaliveDeferral
 	}
-	return s.lastHeard.Add(interval).RoundUp(time.Second)
+	return t.phase.RoundUp(s.lastHeard.Add(interval), time.Second)
 }
 
-func (s *session) getIdleDeadline() clock.Instant {
+func (t *Transport) getIdleDeadline(s *session) clock.Instant {
 	switch {
 	case s.holders != 0:
 		return clock.Never
 	case s.isHeldByPeer:
-		return s.lastUsed.Add(heldIdleTimeout).RoundUp(time.Second)
+		return t.phase.RoundUp(s.lastUsed.Add(heldIdleTimeout), time.Second)
 	}
-	return s.lastUsed.Add(idleTimeout).RoundUp(time.Second)
+	return t.phase.RoundUp(s.lastUsed.Add(idleTimeout), time.Second)
 }

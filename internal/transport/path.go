@@ -194,7 +194,7 @@ const (
 // scheduleRefresh follows a flush on the path sent.
 func (t *Transport) scheduleRefresh(now clock.Instant, s *session, sent path) {
 	if t.tunnel.gateway != nil && sent.isDirect() && !sent.isStream && s.role == roleNone {
-		s.refreshAt = now.Add(refreshInterval).RoundUp(time.Second)
+		s.refreshAt = t.phase.RoundUp(now.Add(refreshInterval), time.Second)
 	}
 }
 

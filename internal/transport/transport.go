@@ -22,6 +22,7 @@ import (
 // Transport holds all links of one relay. It is not safe for concurrent use.
 type Transport struct {
 	self     identity.RelayID
+	phase    clock.Phase
 	limits   Limits
 	logger   *slog.Logger
 	random   *rand.ChaCha8
@@ -88,6 +89,7 @@ var _ link.Links = (*Transport)(nil)
 func New(config Config) *Transport {
 	t := &Transport{
 		self:            identity.RelayID(config.Key.Public()),
+		phase:           config.Phase,
 		gate:            NewFrameGate(config.Counters),
 		own:             ownAddress{configured: wire.UnmapEndpoint(config.Advertise), local: config.LocalEndpoints},
 		tunnel:          tunnel{checkAt: clock.Never, refreshBudget: ratelimit.NewBucket(refreshesPerSecond, refreshesPerSecond*refreshInterval.Seconds())},

@@ -22,6 +22,7 @@ type Dependencies struct {
 	Shortcuts Shortcuts // nil learns none
 	Log       Log
 	LocalLog  LocalLog // nil if a restart can lose any uncommitted record, as in a group
+	Phase     clock.Phase
 	Random    *rand.ChaCha8
 	Counters  *counter.Set
 	Wall      clock.Wall

@@ -19,6 +19,7 @@ type Environment struct {
 	Shortcuts  Shortcuts
 	Log        Log
 	LocalLog   LocalLog
+	Phase      clock.Phase
 	Random     *rand.Rand
 	Wall       clock.Wall
 	Boot       clock.Boot
@@ -90,7 +91,7 @@ const StepsPerAdvance = 256
 func NewEnvironment(dependencies Dependencies) *Environment {
 	return &Environment{
 		Shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}), LocalLog: cmp.Or[LocalLog](dependencies.LocalLog, noLocalLog{}),
-		Log: dependencies.Log, Random: rand.New(dependencies.Random), Wall: dependencies.Wall,
+		Log: dependencies.Log, Phase: dependencies.Phase, Random: rand.New(dependencies.Random), Wall: dependencies.Wall,
 		Offload: dependencies.Offload, Loader: Loader{offload: dependencies.Offload}, Logger: dependencies.Logger, Limits: dependencies.Limits, Counters: registerCounters(dependencies.Counters),
 		Epochs: EpochSet{EpochStatus: dependencies.Epochs}, getRecordVersion: dependencies.GetRecordVersion, awaitReadBarrier: dependencies.AwaitReadBarrier,
 	}

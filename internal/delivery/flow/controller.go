@@ -39,6 +39,7 @@ type Config struct {
 	MessageLifetime time.Duration
 	// GetCongestion returns the congestion of the relay's links.
 	GetCongestion func(clock.Instant) ratelimit.Congestion
+	Phase         clock.Phase
 	Random        *rand.Rand
 }
 

@@ -29,7 +29,7 @@ func (s *presenceSchedule) getDeadline() clock.Instant {
 // schedulePresenceCheck sets the next check of d, whose latest probe or check was at sentAt.
 func (c *Controller) schedulePresenceCheck(d *Destination, sentAt clock.Instant) {
 	if d.state == StateAbsent {
-		c.outages.presence.timers.SetTimer(&d.outage.presenceTimer, d, sentAt.Add(c.config.MaxProbeInterval).RoundUp(checkResolution))
+		c.outages.presence.timers.SetTimer(&d.outage.presenceTimer, d, c.config.Phase.RoundUp(sentAt.Add(c.config.MaxProbeInterval), checkResolution))
 	}
 }
 

@@ -135,7 +135,7 @@ func (d *dispatcher) sendCancels(now clock.Instant, c *conversation, grant flow.
 		interval = d.Limits.ProbeInterval.Duration << c.settlement.finalRequestCount
 		c.settlement.finalRequestCount++
 	}
-	c.settlement.dueAt = now.Add(minCancelInterval + d.scheduler.flow.AddJitter(interval)).RoundUp(time.Second)
+	c.settlement.dueAt = d.Phase.RoundUp(now.Add(minCancelInterval+d.scheduler.flow.AddJitter(interval)), time.Second)
 	if result != sendBlocked {
 		c.settlement.sentAt, c.settlement.isInFlight = now, true
 		c.settlement.requestCount++

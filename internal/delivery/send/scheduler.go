@@ -41,7 +41,7 @@ func newScheduler(shared *core.Environment) *scheduler {
 		Environment: shared,
 		flow: flow.New(flow.Config{
 			MaxWindowBytes: limits.WindowBytes, ProbeInterval: limits.ProbeInterval.Duration, MaxProbeInterval: limits.MaxProbeInterval.Duration,
-			MessageLifetime: limits.GetLifetime(), Random: shared.Random,
+			MessageLifetime: limits.GetLifetime(), Phase: shared.Phase, Random: shared.Random,
 			GetCongestion: shared.Load.GetLinkCongestion,
 		}),
 		admission: admission.New(admission.Limits{Pending: limits.PendingMessages, PerDestination: limits.PendingPerDestination, Active: limits.ActiveMessages}),

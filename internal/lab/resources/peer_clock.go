@@ -43,7 +43,7 @@ func (c *peerClock) readWallClock(instant clock.Instant) time.Time {
 func (c *peerClock) addTimer(deadline clock.Instant, expire func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	tick := max(int64(deadline.RoundUp(tickInterval))/int64(tickInterval), c.tick.Load()+1)
+	tick := max(int64(deadline.Add(tickInterval-1))/int64(tickInterval), c.tick.Load()+1)
 	c.timers[tick] = append(c.timers[tick], expire)
 }
 

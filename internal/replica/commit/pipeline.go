@@ -145,7 +145,7 @@ func (p *Pipeline) AppendRecord(now clock.Instant, record []byte, isUrgent bool,
 		p.flushAt = 0
 	} else if p.flushAt == clock.Never {
 		// An urgent record usually follows within half an interval, and its commit includes this one.
-		p.flushAt = now.Add(LazyFlushInterval / 2).RoundUp(LazyFlushInterval / 2)
+		p.flushAt = p.env.Phase.RoundUp(now.Add(LazyFlushInterval/2), LazyFlushInterval/2)
 	}
 	if backlog := int64(position - p.log.Synced()); backlog/8 > max(p.env.Limits.MaxUncommittedBytes, protocol.StreamWindow) {
 		p.env.Fail(fmt.Errorf("the disk has not accepted the last %d bytes of the log", backlog))

@@ -105,7 +105,7 @@ func (p *Pipeline) sendLazily(now clock.Instant, f *Follower) {
 	if s.lazyAt != 0 && now >= s.lazyAt {
 		isAckMissing := s.lazyUrgency == protocol.UrgencyCommit && s.acknowledged < min(s.lazyEnd, s.sent)
 		s.lazyUrgency = protocol.UrgencyLazy
-		if now >= s.lazyAt.RoundUp(protocol.LazySyncInterval) {
+		if now >= p.env.Phase.RoundUp(s.lazyAt, protocol.LazySyncInterval) {
 			s.lazyUrgency = protocol.UrgencyCommit
 		}
 		s.lazyEnd, s.lazyAt = p.flushed, 0
@@ -115,7 +115,7 @@ func (p *Pipeline) sendLazily(now clock.Instant, f *Follower) {
 		}
 	}
 	if s.lazyAt == 0 {
-		s.lazyAt = (now + 1).RoundUp(LazyFlushInterval)
+		s.lazyAt = p.env.Phase.RoundUp(now+1, LazyFlushInterval)
 	}
 	p.streamAt = min(p.streamAt, s.lazyAt)
 	for isSent := true; isSent && s.sent < s.lazyEnd; {

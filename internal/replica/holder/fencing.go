@@ -51,7 +51,7 @@ func (t *witnessTable) handlePeerUp(now clock.Instant, peer link.Peer) {
 func (t *witnessTable) handlePeerDown(now clock.Instant, peer link.Peer) {
 	info := t.Links.Info(peer)
 	if w := t.findOwner(info.Relay); w != nil {
-		w.absentSince, w.contactAt = info.LastHeard, now.Add(minOwnerContactInterval).RoundUp(time.Second)
+		w.absentSince, w.contactAt = info.LastHeard, t.Phase.RoundUp(now.Add(minOwnerContactInterval), time.Second)
 		t.contactAt = min(t.contactAt, w.contactAt)
 	}
 }
@@ -75,7 +75,7 @@ func (s *Service) contactOwners(now clock.Instant) {
 
 func (s *Service) contactOwner(now clock.Instant, w *namingOwner) {
 	duration := now.Sub(w.absentSince)
-	w.contactAt = now.Add(min(max(duration/contactsPerAbsence, minOwnerContactInterval), maxOwnerContactInterval)).RoundUp(time.Second)
+	w.contactAt = s.Phase.RoundUp(now.Add(min(max(duration/contactsPerAbsence, minOwnerContactInterval), maxOwnerContactInterval)), time.Second)
 	s.Links.Connect(now, w.Endpoint, w.ID)
 	switch {
 	case w.isFenced && now < w.depositUntil:

@@ -234,7 +234,7 @@ func (h *heldLog) sendReports(now clock.Instant) {
 	if h.hasEndedTransfers && !h.isReportDue {
 		h.hasEndedTransfers = !h.sendToOwner(now, current.AppendTo(protocol.BeginFrame(h.Frame, protocol.KindReport, 0)))
 	}
-	h.contactAt = now.Add(protocol.MaxContactInterval).RoundUp(time.Second)
+	h.contactAt = h.Phase.RoundUp(now.Add(protocol.MaxContactInterval), time.Second)
 }
 
 // isStreamConfirmed reports whether the owner has been told that its stream is open.
@@ -323,7 +323,7 @@ func (h *heldLog) contactOwner(now clock.Instant) {
 			h.Links.Connect(now, h.metadata.ownerEndpoint, h.ownerID)
 			h.countAbsence(now)
 		}
-		h.contactAt = now.Add(h.contactInterval).RoundUp(time.Second)
+		h.contactAt = h.Phase.RoundUp(now.Add(h.contactInterval), time.Second)
 	}
 	h.wakeAt = min(h.wakeAt, h.contactAt)
 }

@@ -136,7 +136,7 @@ func (s *Service) recordOwner(now clock.Instant, peer link.Peer, frame protocol.
 		t.sendHello(now, peer) // the default salt may have changed since the link came up
 	}
 	if w.Member != owner || !slices.Equal(w.named, named) || frame.IsRunning && len(w.statements) > 0 {
-		t.writeAt = min(t.writeAt, getLazyWriteTime(now))
+		t.writeAt = min(t.writeAt, t.getLazyWriteTime(now))
 	}
 	w.Member, w.named = owner, named
 	w.statements = slices.DeleteFunc(w.statements, func(s protocol.SignedStatement) bool { return frame.IsRunning || !w.namesRelay(s.Issuer) })
@@ -169,5 +169,5 @@ func (t *witnessTable) handleDeposit(now clock.Instant, peer link.Peer, ownerID 
 		t.Counters.RefusedSpace.Increment()
 		return
 	}
-	w.statements, t.writeAt = append(w.statements, deposited), min(t.writeAt, getLazyWriteTime(now))
+	w.statements, t.writeAt = append(w.statements, deposited), min(t.writeAt, t.getLazyWriteTime(now))
 }

@@ -10,8 +10,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/replica/protocol"
 )
 
-func getLazyWriteTime(now clock.Instant) clock.Instant {
-	return now.Add(protocol.WitnessSyncDelay).RoundUp(time.Second)
+func (t *witnessTable) getLazyWriteTime(now clock.Instant) clock.Instant {
+	return t.Phase.RoundUp(now.Add(protocol.WitnessSyncDelay), time.Second)
 }
 
 // findStoredVersion returns the version of the latest membership of ownerID, and its held log or nil.
@@ -48,7 +48,7 @@ func (s *Service) handleAnnounce(now clock.Instant, peer link.Peer, frame protoc
 	default:
 		writeAt := now
 		if !isUrgent {
-			writeAt = getLazyWriteTime(now)
+			writeAt = s.witnessTable.getLazyWriteTime(now)
 		}
 		s.witnessTable.storeEntry(witnessEntry{s.Links.Info(peer).Relay, frame.Version, slices.Clone(frame.SealedMembership), isUrgent}, writeAt)
 		s.recordOwner(now, peer, frame)

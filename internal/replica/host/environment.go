@@ -20,6 +20,7 @@ type Environment struct {
 	// The fields of replica.Config with these names.
 	Links             link.Links
 	Keys, Data        disk.Directory
+	Phase             clock.Phase
 	Random            *rand.ChaCha8
 	Logger            *slog.Logger
 	Limits            Limits

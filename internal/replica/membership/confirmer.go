@@ -73,7 +73,7 @@ func (c *Confirmer) announceMembership(now clock.Instant, buildFrame func() prot
 		case s.sendToWitness(now, w, buildFrame().AppendTo(protocol.BeginFrame(s.env.Frame, kind, 0))):
 			w.sentVersion, w.sentKind = m.Version, kind
 			if len(m.ListDistinctRelays()) > protocol.ReadQuorum { // otherwise w cannot fence this relay until the next version
-				w.sendAt = now.Add(protocol.WitnessSyncDelay).RoundUp(time.Second)
+				w.sendAt = s.env.Phase.RoundUp(now.Add(protocol.WitnessSyncDelay), time.Second)
 			}
 		}
 	}

@@ -24,7 +24,7 @@ func (s *Roster) dialRelay(now clock.Instant, m protocol.Member, d *Dialer) {
 		}
 		s.env.Links.Connect(now, m.Endpoint, m.ID)
 		d.connectInterval = min(d.connectInterval+time.Second, protocol.MaxContactInterval)
-		d.connectAt = now.Add(d.connectInterval).RoundUp(time.Second)
+		d.connectAt = s.env.Phase.RoundUp(now.Add(d.connectInterval), time.Second)
 	}
 	s.Timer.ScheduleRun(d.connectAt)
 }

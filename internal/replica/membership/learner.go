@@ -156,7 +156,7 @@ func (p *Placer) chooseUpgrade(now clock.Instant, worst *Remote) (learner protoc
 		growth = s.upgradeInterval + time.Second
 	}
 	s.upgradeInterval, s.refusalCountAtUpgrade = min(s.upgradeInterval+growth, maxUpgradeInterval), s.refusalCount
-	s.upgradeAt = now.Add(s.upgradeInterval).RoundUp(time.Second)
+	s.upgradeAt = p.env.Phase.RoundUp(now.Add(s.upgradeInterval), time.Second)
 	p.timer.ScheduleRun(s.upgradeAt)
 	return p.chooseCandidate(now, bound, worst.ID)
 }
@@ -196,7 +196,7 @@ func (p *Placer) chooseCandidate(now clock.Instant, bound cost, replaced identit
 		s.refusalCount = min(2*s.refusalCount+refusalsPerStep, math.MaxUint8*refusalsPerStep)
 		return p.chooseCandidate(now, bound, replaced)
 	case s.isActive:
-		p.timer.ScheduleRun(now.Add(protocol.MaxContactInterval).RoundUp(time.Second))
+		p.timer.ScheduleRun(p.env.Phase.RoundUp(now.Add(protocol.MaxContactInterval), time.Second))
 	}
 	return candidate, totalWeight > 0
 }

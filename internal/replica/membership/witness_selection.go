@@ -62,7 +62,7 @@ func (p *Placer) keepsWitness(now clock.Instant, w *Witness, next *Membership, c
 	if w.absentSince == 0 {
 		w.absentSince = now
 	}
-	return !canConfirm && p.roster.current.IsEstablished(w.ID) || !p.timer.PollDeadline(now, w.absentSince.Add(witnessAbsenceTimeout).RoundUp(time.Second))
+	return !canConfirm && p.roster.current.IsEstablished(w.ID) || !p.timer.PollDeadline(now, p.env.Phase.RoundUp(w.absentSince.Add(witnessAbsenceTimeout), time.Second))
 }
 
 // duplicatesWitness reports whether others has another shard of the relay of w. Both can be named while one has
