@@ -137,7 +137,7 @@ The machines are 44% idle, so less CPU time for a calm message would hardly move
 ## Run 38: after the changes
 
 [Run 38](scale-runs.md#38-the-same-run-after-the-changes), of `cabcca2a`, repeats run 37 with [credit](credit.md), [cheap takeovers](cheap-takeover.md), [inherited pair keys](inherited-pair-keys.md), [paced catch-up](catch-up-from-spare-capacity.md)
-and no early expiry. **It also had the [rules against a partition's storms](partition-storms.md), which have since been withdrawn,** so its figures from second 270 to 340 do not describe the current code. It was drained, and had no violation.
+and no early expiry. **It also had the [rules against a partition's storms](partition-storms.md), which were withdrawn for a time.** It was drained, and had no violation.
 
 **These are single runs on different hosts, and run 38's withheld half as much CPU time.** The largest group's withheld 0.3 to 0.6 cores instead of 1.3 to 2.5. So counts say more than latencies do.
 Among messages whose homes had under two stolen cores, the p99 went only from 591 to 537 ms, and the p50 from 55 to 59 ms. Those are a third of run 37's messages and 70% of run 38's.
@@ -217,7 +217,7 @@ Another starved leader, at second 308, handed over in 0.3 s.
 ### Run 37's two unexplained findings
 
 - **The tail after the kill remains, for 5 messages instead of 124.** They arrived 13 to 16 s after it. All were sent in its first half second, and two between the group's own accounts. That is the pause of
-  [an absent destination](../docs/design/flow-control.md#destination-states), about 16 s, so I suspect a report of absence that no return hint followed. The record has no single message's attempts, so this is not shown.
+  [an absent destination](../docs/design/flow-control.md#destination-states), about 16 s, so I suspect a report of absence that no return hint followed. The record has no single message's attempts, so it does not show this. The simulator [later did](bugs/delivery/hint-precedes-the-outage.md).
 - **The refusals for storage remain: 3,581 instead of 4,771,** and 2,460 arrivals. All were between seconds 170 and 180, and the sends were at machines of the paused groups. By reading, `group.Log.HasFreeSpace` is false once the member no longer leads, and
   `CheckStorage` takes that for full storage. So until its engine stops, a deposed leader refuses the sends that waited in its buffers with a wrong cause. The refusal is temporary, and the clients recorded only 83 `overloaded` in the whole run.
 

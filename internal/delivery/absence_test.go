@@ -249,3 +249,41 @@ func TestCrowdedDestinationGetsFewProbesAndReturnsOnItsHint(t *testing.T) {
 	w.runFor(time.Second)
 	recipient.expectBodies(bodies...)
 }
+
+// The neighbour's watch ends with its hint, so a sender that then believed the report would wait for about 16 s.
+func TestReturnHintOutdatesTheReportsOfEarlierRequests(t *testing.T) {
+	for name, hintDelay := range map[string]time.Duration{"before the report": -time.Millisecond, "after the report": time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			const returningCount = 20
+			w := newWorld(t, 1, 2, 2*(absentDestinationCount+returningCount), nil)
+			w.reportAbsence(func(forward.Request) bool { return true })
+			for index := range absentDestinationCount {
+				w.users[0].send(w.users[2*index+1], "old")
+			}
+			w.runFor(10 * time.Second) // confirmed reports make audits rare
+			engine, attemptCounts := w.relays[0].engine, map[graph.Index]int{}
+			dropAbsent := w.dropRequest
+			w.dropRequest = func(request forward.Request) bool {
+				count, isReturning := attemptCounts[request.Target]
+				if isReturning && count == 2 {
+					return false
+				}
+				if isReturning {
+					attemptCounts[request.Target]++
+				}
+				if count == 1 { // the second report starts an outage
+					w.schedule(w.latency+hintDelay, func() { engine.HandleRouteChange(w.now, request.Epoch, request.Target) })
+				}
+				return dropAbsent(request)
+			}
+			for index := range returningCount {
+				recipient := w.users[2*(absentDestinationCount+index)+1]
+				target, _ := w.epochs[0].Snapshot.FindHandle(recipient.handle)
+				attemptCounts[target] = 0
+				w.check(w.users[2+2*index].send(recipient, "new").err)
+			}
+			w.runFor(time.Second)
+			expectEqual(t, "deliveries", w.relays[0].getCount("messages_delivered"), returningCount)
+		})
+	}
+}

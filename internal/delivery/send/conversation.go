@@ -25,6 +25,7 @@ type destination struct {
 	flow              flow.Destination
 	path              pathChoice
 	home              identity.RelayTag // of the latest sealed reply
+	hintedAt          clock.Instant     // of the latest return hint
 	reason            record.Reason     // of the latest failed request
 }
 

@@ -117,6 +117,9 @@ func (s *scheduler) failRequest(now clock.Instant, c *conversation, subject *out
 	wasOpen, isHomeSilent := target.isOpen(), s.flow.IsHomeSilent(now, &target.flow)
 	target.path.recordTimeout(subject.variation)
 	target.reason = cmp.Or(c.reason, target.reason)
+	if c.loss.reportedFailure != 0 && target.hintedAt > sentAt { // a report of absence promises a hint, which may have been this one
+		c.loss.reportedFailure = flow.FailureNoRoute
+	}
 	s.flow.RecordFailure(now, &c.flow, sentAt, cmp.Or(c.loss.reportedFailure, flow.FailureTimeout))
 	c.loss.reportedFailure = 0
 	c.settlement.isInFlight = false

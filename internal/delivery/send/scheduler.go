@@ -181,7 +181,11 @@ func (s *scheduler) deferConversation(now clock.Instant, c *conversation) {
 }
 
 func (s *scheduler) applyReturnHint(now clock.Instant, recipient identity.AccountID) {
-	if target := s.destinations.Get(recipient); target != nil && !target.isOpen() {
+	target := s.destinations.Get(recipient)
+	if target == nil {
+		return
+	}
+	if target.hintedAt = now; !target.isOpen() {
 		target.path.recordReturnHint(now)
 		s.flow.RecordReturnHint(now, &target.flow)
 	}
