@@ -3,8 +3,8 @@
 With [4,000 relays](where-the-time-goes.md), cutting off a quarter for 30 s multiplied the datagrams by five, at both ends of the cut. The aim was at most twice the calm rate.
 **That is missed: the simulator goes from 3.2 times to 2.3 at the start, and from 2.9 to 2.5 at the end.** The lookups' hops, the largest cause on real machines, fall by about 60%. No frame changes.
 
-**These rules are withdrawn.** They are in 1ac135bc, 8cef6ce6, 5c6b8f2c, d4ada6e0 and e55143fb, and [run 38](scale-runs.md) had them. With them [a test of saturation](#a-test-of-saturation-that-fails-by-chance) fails, and its cause is
-not fixed. Two things should precede their return. Each simulated relay needs its own clock phase, as a real process has from its start. And pings that pay for pings need a test that they die out.
+The rules were withdrawn in b79c0a65, because [a test of saturation](#a-test-of-saturation-that-fails-by-chance) failed with them, and are back now that its cause is fixed. [Run 38](scale-runs.md) had them.
+`TestPingsThatPayForPingsDieOut` shows that received pings add at most half to those of the failures.
 
 ## Reproduction
 
@@ -90,7 +90,7 @@ The limits of `TestPartitionCausesNoStorm` are not the aim. My first guesses fai
 | With the rules | **56.7**, 21.5, **53.1**, 13.5, 15.7, 25.0, **26.4** |
 
 With seed 1, which the test uses, the mesh recovers, and one send 57 s later takes 1.008 s. The machine goes on dropping datagrams after its recovery, 306 of 315 in the first 100 ms of a second:
-slow timers end on whole seconds, and all simulated relays share one clock. Keepalives without that rounding did not remove the bursts. **This is open.**
+slow timers end on whole seconds, and all simulated relays share one clock. Keepalives without that rounding did not remove the bursts. [A phase for each relay](bugs/network/relays-share-a-timer-phase.md) did.
 
 ## Tried and dropped
 
