@@ -40,6 +40,19 @@ With the factor, a run of 10,000 relays had no storm of elections. But a leader 
 I stopped the leader of one shard with 50,000 accounts for 80% of the time, and added the corresponding steal time to its readings. It handed over after 10 s; the worst p99 of a second was 12.7 s, and then 0.22 s again.
 Without those readings it reached 25.7 s, and the backlog lasted as long as the load. These are single runs.
 
+## One slow machine
+
+One factor for the group let a single sick machine [keep its shards through stalls of 10 s](bugs/network/one-slow-machine-delays-failover.md), where a dead one loses them in a second.
+
+| Option | Assessment |
+|---|---|
+| Followers use only their own pair's factor | Not built. Each pair would learn alone, and the first stall of each would cause the elections of run 34. |
+| A machine with a high factor cannot lead, and hands over at once | Not built. It moves shards for delays that cause no election, and overloads the others. |
+| Waive the factor once a leader has announced its handover | Not built. It misses every sick machine whose steal time is not measured. |
+| **Apply at most twice the factor of the second slowest pair, and give the slowest machine no shard** | Chosen. If leading is what makes a machine slow, its successor is the second slow one, and the whole factor applies. So it adds one takeover for each shard at most, until the factor has decayed. |
+
+`TestSlowGroupStopsElecting` is unchanged. In 40 runs, 4 or 5 terms began during its first 6 delays, and 0 or 1 during the next 20. In the two runs that I traced, that one was a handover which evened the leaders.
+
 ## Not done
 
 - The simulator has no links between machines, and so keeps the factor at 1.

@@ -57,6 +57,7 @@ func (l *ringLog) GetDueTrim() store.Position               { return 0 }
 func (l *ringLog) RequestCapacity()                         {}
 func (l *ringLog) ReserveDueSpace(_, _ int64)               {}
 func (l *ringLog) HasAckSpace() (_, _ bool)                 { return true, true }
+func (l *ringLog) IsLeaving() bool                          { return false }
 func (l *ringLog) IsPrimaryFull() bool                      { return false }
 func (l *ringLog) GetSpareBytes() int64                     { return 1 << 40 }
 func (l *ringLog) ReserveCompactionSpace(int64)             {}

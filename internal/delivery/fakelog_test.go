@@ -21,7 +21,7 @@ type fakeLog struct {
 	generation, dataLossGeneration    uint64
 	voidGeneration, restoreGeneration uint64
 	isFull, isReplicaStalled          bool
-	isDiskStalled                     bool
+	isDiskStalled, isLeaving          bool
 	capacity                          int64                   // 0 is unlimited
 	compactionBudget                  int64                   // of each pass; 0 is unlimited
 	loaded                            map[store.Position]bool // nil keeps every record in memory
@@ -43,6 +43,7 @@ func (l *fakeLog) GetDueTrim() store.Position   { return 0 }
 func (l *fakeLog) RequestCapacity()             {}
 func (l *fakeLog) ReserveDueSpace(_, _ int64)   {}
 func (l *fakeLog) HasAckSpace() (_, _ bool)     { return true, true }
+func (l *fakeLog) IsLeaving() bool              { return l.isLeaving }
 func (l *fakeLog) IsPrimaryFull() bool          { return false }
 func (l *fakeLog) GetSpareBytes() int64         { return 1 << 40 }
 func (l *fakeLog) ReserveCompactionSpace(int64) {}

@@ -93,7 +93,7 @@ func (h moveHost) CheckImportSpace(now clock.Instant, owner *core.Account, piece
 	var refusal error
 	switch log := &h.engine.events.Transcripts; {
 	case !h.engine.Log.HasFreeSpace():
-		refusal = errStorageFull
+		refusal = h.engine.selectSpaceRefusal()
 	case !h.engine.fitsImport(owner, pieceSize-transcriptSize):
 		refusal = errImportTooLarge
 	case int64(transcriptSize) > max(0, log.GetFreeBytes(), log.GetFreeReserve(owner)):

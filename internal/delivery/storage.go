@@ -20,6 +20,7 @@ const smallMessageSize = 1 << 10
 
 var (
 	errStorageFull    = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage is full or behind")
+	errLeaving        = message.RefuseTemporarily(message.CodeNotReady, "the account's shard is changing its leader; repeat the request")
 	errImportTooLarge = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage has no room for this account; "+
 		"if its replicas are the limit, it now looks for larger ones, so repeat this; otherwise free disk space, raise replica.max_log_bytes or delivery.total_mailbox_bytes, or redirect the export")
 	errHistoryTooLarge = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage has no room for this account's history; histories may take a quarter of the log's capacity. "+
@@ -106,7 +107,9 @@ func (s *storage) CheckStorage(now clock.Instant, owner *core.Account, recipient
 	refusal, cause := send.ErrOwnShare, s.Counters.RefusedStorage
 	switch {
 	case !s.Log.HasFreeSpace() || s.isOversized(size, allowance) || historyBytes > 0 && s.State.History().Len() >= s.Limits.MaxHistoryMessages:
-		refusal = errStorageFull
+		if refusal = s.selectSpaceRefusal(); refusal == errLeaving {
+			cause = s.Counters.RefusedNotReady
+		}
 	case fitsShare(retainedBytes):
 		return false, nil
 	case fitsShare(s.sender.MeasureSecondShare(owner, recipient, allowance)):
@@ -117,6 +120,14 @@ func (s *storage) CheckStorage(now clock.Instant, owner *core.Account, recipient
 	cause.Increment()
 	s.reclaimSpace(now)
 	return false, refusal
+}
+
+// selectSpaceRefusal explains a lack of space that concerns all accounts.
+func (s *storage) selectSpaceRefusal() *message.Refusal {
+	if s.Log.IsLeaving() {
+		return errLeaving
+	}
+	return errStorageFull
 }
 
 // checkTokenEventSpace bounds the events of an owner who creates tokens and acknowledges nothing. The bound is above that of

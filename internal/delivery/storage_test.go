@@ -281,3 +281,15 @@ func TestLargeMessagesOfManySmallAccountsLeaveSpaceForOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestLeavingLeaderBlamesNoStorage(t *testing.T) {
+	w := newWorld(t, 1, 2, 2, nil)
+	local, remote := w.users[0], w.users[1]
+	local.home.log.isFull, local.home.log.isLeaving = true, true
+	expectCode(t, local.send(remote, "refused").err, message.CodeNotReady)
+	remote.send(local, "deferred")
+	w.runFor(time.Second)
+	expectEqual(t, "sends refused as not ready", local.home.getCount("sends_refused.not_ready"), 1)
+	expectEqual(t, "sends refused for storage", local.home.getCount("sends_refused.storage"), 0)
+	expectEqual(t, "arrivals rejected for storage", local.home.getCount("packets_rejected.storage_full"), 0)
+}

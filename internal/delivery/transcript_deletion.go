@@ -92,7 +92,7 @@ func (t *transcripts) rewriteItems(now clock.Instant, owner *core.Account, delet
 		}
 		if len(chunk.Chunk.Events) > 0 && !t.Log.HasFreeSpace() {
 			t.storage.reclaimSpace(now)
-			return errStorageFull
+			return t.storage.selectSpaceRefusal()
 		}
 		position.loadCount, position.bound, budget = 0, chunk.Chunk.Last, budget-int(packed[0].Size)-readCost*len(packed)
 		t.events.AppendRecord(now, chunk, true)

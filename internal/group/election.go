@@ -52,9 +52,20 @@ func (m *Member) postponeCampaign(now clock.Instant) {
 // SuspectLeader waives Config.ScaleTimeout for the present leader, because its process is known to have ended.
 func (m *Member) SuspectLeader(now clock.Instant) {
 	if e := &m.election; m.state == StateFollower && m.GetLeader(now) != 0 && !isRecent(now, e.leaderHeardAt, leaderTimeout) {
-		e.leaderHeardAt = now.Add(-m.scaleTimeout(leaderTimeout))
-		e.campaignAt = min(e.campaignAt, e.leaderHeardAt.Add(m.getCampaignDelay(now)+campaignStagger)) // the other voters learn of it a little later
+		m.expireLeader(now, campaignStagger) // the other voters learn of it a little later
 	}
+}
+
+// expireLeader acts as if the leader's timeout had just passed. The member campaigns delay after its slot.
+func (m *Member) expireLeader(now clock.Instant, delay time.Duration) {
+	e := &m.election
+	e.leaderHeardAt = now.Add(-m.scaleTimeout(leaderTimeout))
+	e.campaignAt = min(e.campaignAt, e.leaderHeardAt.Add(m.getCampaignDelay(now)+delay))
+}
+
+// isFromResigningLeader reports whether request shows that the leader has stepped down, and would only pass a further term on to a member like this one.
+func (m *Member) isFromResigningLeader(now clock.Instant, sender *peer, request *raftpb.Message) bool {
+	return request.GetType() == raftpb.MsgPreVote && request.GetTerm() > m.storage.term && sender.id == m.GetLeader(now) && !sender.canLead && m.canLead(now)
 }
 
 // PreferSuccessor names the voter that campaigns first if the leader fails, or 0. Voters that disagree may split a vote, which costs one more campaign.

@@ -53,6 +53,10 @@ func (m *Member) handleMessage(now clock.Instant, sender *peer, message *raftpb.
 	isCurrent := message.GetTerm() >= m.storage.term
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if m.isFromResigningLeader(now, sender, message) { // its next request gets support, because its log may be the only complete one
+			m.expireLeader(now, 0)
+			return
+		}
 		if !m.canSupportCandidate(now, sender.id, message) {
 			return
 		}

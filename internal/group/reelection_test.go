@@ -62,6 +62,19 @@ func TestLogEndsOnceItsMemberHearsAnotherLeader(t *testing.T) {
 	w.waitForConvergence()
 }
 
+func TestLogIsLeavingFromItsTransferOn(t *testing.T) {
+	w := newWorld(t, 1).startGroup(3)
+	leader := w.waitForLeader()
+	w.runFor(time.Second)
+	log := leader.log
+	wasLeaving := log.IsLeaving()
+	leader.call(func() { leader.member.SetDraining(true) })
+	isLeavingInTransfer := log.IsLeaving()
+	if w.waitUntil("the end of the log", func() bool { return log.Err() != nil }); wasLeaving || !isLeavingInTransfer || !log.IsLeaving() {
+		t.Errorf("IsLeaving is %t before, %t during and %t after a transfer, expected false, true and true", wasLeaving, isLeavingInTransfer, log.IsLeaving())
+	}
+}
+
 func TestDrainingLeaderChoosesAnotherSuccessorIfTheFirstDeclines(t *testing.T) {
 	w := newWorld(t, 1).startGroup(3)
 	leader, followers := w.waitForLeader(), w.listFollowers()
@@ -90,5 +103,39 @@ func TestSplitVoteIsNotRepeated(t *testing.T) {
 		if !w.runUntil(5*time.Second, func() bool { return w.findLeader() != nil }) {
 			t.Errorf("seed %d: there is no leader in term %d, expected one within 5s", seed, followers[0].member.storage.term)
 		}
+	}
+}
+
+func TestFormerLeaderThatCannotLeadIsNotElectedAgain(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(t, seed).startGroup(3)
+		former := w.waitForLeader()
+		w.runFor(time.Second)
+		term := former.member.storage.term
+		former.call(func() {
+			former.member.stepDown(w.now)
+			former.member.SetDraining(true)
+		})
+		w.runUntil(leaderTimeout, func() bool { return w.findLeader() != nil })
+		if leader := w.findLeader(); leader == nil || leader == former || leader.member.storage.term != term+1 {
+			t.Errorf("seed %d: the former leader is %v in term %d, expected another leader in term %d", seed, former.member.state, former.member.storage.term, term+1)
+		}
+	}
+}
+
+func TestFormerLeaderThatCannotLeadIsElectedIfItAloneHasTheCommits(t *testing.T) {
+	w := newWorld(t, 1).startGroup(3)
+	former, followers := w.waitForLeader(), w.listFollowers()
+	w.runFor(time.Second)
+	w.isolate(followers[0], false, true)
+	w.commitRecords(1, 100)
+	followers[1].kill()
+	clear(w.isCut)
+	former.call(func() {
+		former.member.stepDown(w.now)
+		former.member.SetDraining(true)
+	})
+	if !w.runUntil(leaderTimeout, func() bool { return former.member.state.isLeading() }) {
+		w.failf("the only member with all commits is %v after %v, expected it to lead", former.member.state, leaderTimeout)
 	}
 }

@@ -75,9 +75,12 @@ func (l *Log) getBulkSpace() int64 { return l.member.getBulkSpace(l.getSpace()) 
 func (l *Log) HasFreeSpace() bool {
 	limits, file := &l.member.config.Limits, l.member.storage.file
 	backlogBytes := int64(max(l.end-l.committed, file.End()-file.Synced()))
-	return l.IsLeading() && l.member.state != StateTransferring && l.member.fitsMessages(l.getSpace()) &&
+	return l.IsLeading() && !l.IsLeaving() && l.member.fitsMessages(l.getSpace()) &&
 		int64(l.end-l.start) < limits.MaxLogBytes && backlogBytes < limits.MaxUncommittedBytes
 }
+
+// IsLeaving reports whether the Log has ended, or its member transfers the leadership.
+func (l *Log) IsLeaving() bool { return l.err != nil || l.member.state == StateTransferring }
 
 // GetCompactionBudget returns how many bytes may be appended in order to trim earlier records.
 func (l *Log) GetCompactionBudget(store.Position) int64 {

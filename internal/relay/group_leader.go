@@ -174,6 +174,8 @@ func (t *term) finishRequests() {
 func (t *term) handOver(successor group.MemberID) {
 	t.logger.Info("this machine hands a shard over", "group_shard", t.owner.index, "successor", layout.GetMachine(successor),
 		"overloaded", t.health.Load().isOverloaded, "stolen_percent", t.machine.stolenPercent.Load())
+	// Each of the following steps needs the node, which a starved machine may not run for seconds. The member then transfers by itself.
+	defer time.AfterFunc(4*handoverTimeout, func() { t.member.SetDraining(true) }).Stop()
 	t.sharePeerList()
 	t.shareRoutes()
 	t.finishRequests()

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -19,7 +21,11 @@ func (r *Relay) getHome() client.Home {
 	}
 	view := m.view.Load()
 	home, leaders, mostShards := client.Home{RelayID: m.getRelayID().String(), ShardURLs: make([]string, len(view.shards))}, view.listLeaders(), 0
-	home.TimeoutFactor = m.links.ScaleTimeout(time.Second).Round(10 * time.Millisecond).Seconds()
+	factor := m.links.ScaleTimeout(time.Second).Seconds()
+	for _, report := range view.reports { // a client waits no longer for a slow machine than the others do
+		factor = min(factor, cmp.Or(report.TimeoutFactor, factor))
+	}
+	home.TimeoutFactor = math.Round(100*factor) / 100
 	for _, machine := range m.listMachines(view.roster.Configuration.ListMembers()) {
 		if machine.URL != "" {
 			home.URLs = append(home.URLs, machine.URL)

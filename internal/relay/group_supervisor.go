@@ -72,7 +72,7 @@ func (s *supervisor) updateView() {
 		})
 	}
 	own := machineReport{IsDraining: s.isDraining.Load(), RequestsBalance: now < clock.Instant(s.balanceRequestEnd.Load()), Members: map[int]memberReport{}}
-	own.StolenPercent, own.LinkedMachines = s.stolenPercent.Load(), s.listLinkedMachines()
+	own.StolenPercent, own.TimeoutFactor, own.LinkedMachines = s.stolenPercent.Load(), s.links.ScaleTimeout(time.Second).Seconds(), s.listLinkedMachines()
 	if view.roster.Leader == self {
 		own.RosterTarget = machines
 	}

@@ -24,6 +24,7 @@ type machineReport struct {
 	IsDraining      bool
 	RequestsBalance bool
 	StolenPercent   int32                // of the CPU time that it has lately needed
+	TimeoutFactor   float64              // see grouplink.Network.ScaleTimeout; 0 from an earlier release
 	Members         map[int]memberReport // by shard
 	LinkedMachines  []grouplink.Machine
 	// RosterTarget has the group's machines if this one leads the roster. It serves those whose own copy rejoins or is removed.
@@ -47,6 +48,11 @@ func (r machineReport) isLinkedTo(machine layout.MachineID) bool {
 	return r.LinkedMachines == nil || slices.Contains(listIDs(r.LinkedMachines), machine)
 }
 
+// isMuchSlowerThan reports whether the machine is starved beside other, or needs longer timeouts than other would grant it as a leader.
+func (r machineReport) isMuchSlowerThan(other machineReport) bool {
+	return isStarved(r.StolenPercent, other.StolenPercent) || other.TimeoutFactor > 0 && r.TimeoutFactor > 1.5*max(other.TimeoutFactor, 2)
+}
+
 // hasFailingDisk reports whether the machine's data disk is full or stalled, so that it cannot copy a log.
 func (r machineReport) hasFailingDisk() bool {
 	for _, member := range r.Members {
@@ -59,7 +65,7 @@ func (r machineReport) hasFailingDisk() bool {
 
 // omitProgress returns the report without the figures that every commit changes.
 func (r machineReport) omitProgress() machineReport {
-	r.Members, r.StolenPercent = maps.Clone(r.Members), 0
+	r.Members, r.StolenPercent, r.TimeoutFactor = maps.Clone(r.Members), 0, 0
 	for index, member := range r.Members {
 		member.Start, member.Committed, member.Followers = 0, 0, slices.Clone(member.Followers)
 		for position := range member.Followers {
@@ -194,7 +200,7 @@ func findDetour(self layout.MachineID, index int, reports map[layout.MachineID]m
 	return 0
 }
 
-// describeLeadership omits the followers that are about to leave the shard or are starved, unless the leader must move and has no other.
+// describeLeadership omits the followers that are about to leave the shard or are much slower, unless the leader must move and has no other.
 // An overloaded leader must also move if it is starved beside a follower.
 func (v *shardView) describeLeadership(reports map[layout.MachineID]machineReport) layout.Leadership {
 	var able, suitable, faster []layout.MachineID
@@ -205,7 +211,7 @@ func (v *shardView) describeLeadership(reports map[layout.MachineID]machineRepor
 		}
 		report, hasReport := reports[machine]
 		able = append(able, machine)
-		if !slices.Contains(v.assigned, machine) || isStarved(report.StolenPercent, reports[v.leader].StolenPercent) {
+		if !slices.Contains(v.assigned, machine) || report.isMuchSlowerThan(reports[v.leader]) {
 			continue
 		}
 		if suitable = append(suitable, machine); hasReport && isStarved(reports[v.leader].StolenPercent, report.StolenPercent) {

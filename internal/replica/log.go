@@ -132,6 +132,9 @@ func (l *Log) GetDueTrim() store.Position { return l.owner.placer.GetDueTrim() }
 // and the uncommitted backlog is below its limit. Append works regardless.
 func (l *Log) HasFreeSpace() bool { return l.pipeline.HasFreeSpace() }
 
+// IsLeaving is false: only a group's log passes to another machine.
+func (l *Log) IsLeaving() bool { return false }
+
 // GetCompactionBudget returns how many bytes may be appended in order to trim the records that precede before.
 func (l *Log) GetCompactionBudget(before store.Position) int64 {
 	return l.pipeline.GetBudget().GetCompactionBudget(l.Start(), before)

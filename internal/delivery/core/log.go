@@ -60,6 +60,8 @@ type Appender interface {
 type SpaceBudget interface {
 	// HasFreeSpace reports whether new messages may be appended. AppendSimilar works regardless.
 	HasFreeSpace() bool
+	// IsLeaving reports whether HasFreeSpace is false because another machine takes the log over, or may have.
+	IsLeaving() bool
 	// GetCompactionBudget returns how many bytes may be appended in order to trim the records that precede before.
 	// More might never be committed.
 	GetCompactionBudget(before store.Position) int64

@@ -179,8 +179,10 @@ func (r *Receiver) hasSpaceInLog(now clock.Instant) bool {
 	if r.log.HasFreeSpace() {
 		return true
 	}
-	r.counters.noSpace.Increment()
-	r.host.ReclaimSpace(now)
+	if !r.log.IsLeaving() {
+		r.counters.noSpace.Increment()
+		r.host.ReclaimSpace(now)
+	}
 	return false
 }
 

@@ -51,6 +51,7 @@ type Log interface {
 	End() store.Position
 	FindLoad(position store.Position) (load func())
 	HasFreeSpace() bool
+	IsLeaving() bool
 	GetCapacity() int64
 	RequestCapacity()
 	IsBacklogged(now clock.Instant) bool

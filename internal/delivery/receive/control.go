@@ -26,8 +26,7 @@ func (r *Receiver) ReceiveCancels(now clock.Instant, from *Source, kind protocol
 		if verdict == protocol.VerdictBusy {
 			break
 		}
-		if verdict == 0 && !r.log.HasFreeSpace() {
-			r.counters.noSpace.Increment()
+		if verdict == 0 && !r.hasSpaceInLog(now) {
 			break
 		}
 		if verdict == 0 {

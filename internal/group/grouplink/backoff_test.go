@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/group"
 )
 
 func TestTimeoutsFollowTheRoundTrips(t *testing.T) {
@@ -36,4 +38,37 @@ func TestTimeoutsFollowTheRoundTrips(t *testing.T) {
 		time.Sleep(time.Hour)
 		expectFactor("an hour", 1)
 	})
+}
+
+func TestOneSlowMachineAtMostDoublesTheTimeouts(t *testing.T) {
+	const slow = maxDoublingCount * backoffHalfLife
+	type pair struct {
+		ping     []byte
+		isLinked bool
+	}
+	for name, test := range map[string]struct {
+		pairs    []pair
+		expected float64
+	}{
+		"one is slow":                    {[]pair{{encodePing(slow, slow), true}, {encodePing(slow, 0), true}}, 2},
+		"the slow one has lost its link": {[]pair{{encodePing(slow, slow), false}, {encodePing(slow, 0), true}}, 2},
+		"the fast one is dead":           {[]pair{{encodePing(slow, slow), true}, {encodePing(0, 0), false}}, 16},
+		"another is less slow":           {[]pair{{encodePing(slow, slow), true}, {encodePing(slow, 0), true}, {encodePing(slow, slow/2), true}}, 8},
+		"all are slow":                   {[]pair{{encodePing(slow, slow), true}, {encodePing(slow, slow), true}}, 16},
+		"an earlier release":             {[]pair{{encodePing(slow, slow), true}, {encodePing(slow, 0)[:4], true}}, 16},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := Network{peers: map[group.MemberID]*peer{}}
+			for index, current := range test.pairs {
+				other := newPeer(&n, Machine{})
+				if n.peers[group.MemberID(index)] = other; current.isLinked {
+					other.link.Store(new(Link))
+				}
+				other.recordPing(time.Now(), current.ping)
+			}
+			if factor := n.ScaleTimeout(time.Second).Seconds(); factor != test.expected {
+				t.Errorf("%s: the factor is %v, expected %v", name, factor, test.expected)
+			}
+		})
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -38,6 +37,7 @@ type peer struct {
 	// unanswered outlasts a link that has fallen silent, whose successor then shows how long the silence was.
 	unanswered atomic.Pointer[ping]
 	endedAt    atomic.Pointer[time.Time] // when its process last closed a link; nil if it has not
+	backoff    backoff                   // of this pair of machines
 }
 
 func newPeer(network *Network, machine Machine) *peer {
@@ -241,18 +241,21 @@ func (p *peer) sendPings(link *Link) {
 		link.checkBulkLane(p.network.ScaleTimeout(silenceTimeout))
 		now := time.Now()
 		if sent := (&ping{now, p.network.backoff.getRemaining(now)}); p.unanswered.CompareAndSwap(nil, sent) {
-			link.queues[LaneControl].addFrames(kindPing, 0, nil, binary.LittleEndian.AppendUint32(nil, uint32(sent.remaining.Milliseconds())))
+			link.queues[LaneControl].addFrames(kindPing, 0, nil, encodePing(sent.remaining, p.backoff.getRemaining(now)))
 		}
 	}
 }
 
 func (p *peer) recordAnswer() {
 	if answered := p.unanswered.Swap(nil); answered != nil {
-		p.network.backoff.recordAnswer(time.Now(), *answered)
+		now := time.Now()
+		p.backoff.extend(now, p.network.backoff.recordAnswer(now, *answered))
+		p.network.updateBackoffLimit(now)
 	}
 }
 
 func (p *peer) setLink(link *Link) {
 	p.link.Store(link)
+	p.network.updateBackoffLimit(time.Now())
 	p.network.config.HandleLinkChange()
 }

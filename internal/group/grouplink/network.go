@@ -90,8 +90,10 @@ type Network struct {
 	goroutines  sync.WaitGroup
 	forwarded   chan net.Conn
 	loopback    *Link
-	backoff     backoff
 	hasLeft     atomic.Bool
+
+	backoff      backoff
+	backoffLimit atomic.Pointer[backoff] // of the second slowest pair; nil if no such pair is linked
 
 	savingMutex sync.Mutex // precedes mutex
 	mutex       sync.Mutex
@@ -335,7 +337,7 @@ func (n *Network) receiveFrames(connection *tls.Conn) error {
 			from, to := group.MemberID(binary.LittleEndian.Uint64(members)), group.MemberID(binary.LittleEndian.Uint64(members[8:]))
 			n.config.HandleFrame(from, to, int(frame[1]), members[memberHeaderSize:])
 		case frameKind(frame[0]) == kindPing && len(frame) >= frameHeaderSize+4:
-			n.backoff.extend(time.Now(), time.Duration(binary.LittleEndian.Uint32(frame[frameHeaderSize:]))*time.Millisecond)
+			source.recordPing(time.Now(), frame[frameHeaderSize:])
 			hasAnswered.Store(true)
 			answer := pingAnswer
 			if n.config.HasLeft(sender.ID) {

@@ -246,6 +246,11 @@ func (l *Log) HasFreeSpace() bool {
 	return l.shared.HasFreeSpace()
 }
 
+func (l *Log) IsLeaving() bool {
+	defer l.lock().unlock()
+	return l.shared.IsLeaving()
+}
+
 func (l *Log) GetCompactionBudget(before store.Position) int64 {
 	defer l.lock().unlock()
 	return l.shared.GetCompactionBudget(before)

@@ -109,3 +109,41 @@ func TestIsolatedGroupStopsHandingOver(t *testing.T) {
 		}
 	})
 }
+
+// One machine stalls again and again, and the other two answer each other promptly.
+func TestOneSlowMachineDelaysNoFailover(t *testing.T) {
+	const maxDelay = 2500 * time.Millisecond
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, members, outsider := startSpreadGroup(mesh, 3, 3)
+		slow, healthy := group.Machines[0], group.Machines[1]
+		waitForLeaderCounts(healthy, group.Machines, 1, 1, 1)
+		var settled uint64
+		for round := range 12 {
+			stall := time.Duration(round+3) * 500 * time.Millisecond
+			slow.Pause()
+			pausedAt, resumed := time.Now(), make(chan struct{})
+			time.AfterFunc(stall, func() {
+				slow.Resume()
+				close(resumed)
+			})
+			for _, member := range members {
+				relaytest.WaitUntil("a saved send", func() bool { return member.At(healthy).TrySend(outsider.Handle, "during the stall") == nil })
+			}
+			if elapsed := time.Since(pausedAt); elapsed > maxDelay {
+				t.Errorf("during a stall of %v all accounts had saved after %v, expected at most %v", stall, elapsed, maxDelay)
+			}
+			<-resumed
+			if time.Sleep(5 * time.Second); round == 4 {
+				settled = sumTerms(healthy)
+			}
+		}
+		if termCount := sumTerms(healthy) - settled; termCount > 0 {
+			t.Errorf("%d terms began during the last 7 stalls, expected that the slow machine gets no shard back", termCount)
+		}
+		if factor := relaytest.Must(slow.Client.GetHome(t.Context())).TimeoutFactor; factor > 2 {
+			t.Errorf("the slow machine tells its clients the timeout factor %v, expected at most 2", factor)
+		}
+		time.Sleep(5 * time.Minute)
+		waitForLeaderCounts(healthy, group.Machines, 1, 1, 1)
+	})
+}
