@@ -42,6 +42,7 @@ type world struct {
 	isPresent                     func(graph.Index) bool // answers presence checks; nil drops them
 	dropRequest                   func(forward.Request) bool
 	dropReplies                   bool
+	rewriteReply                  func(origin *testRelay, requestID uint64, payload []byte) []byte
 	requests                      []capturedRequest // only while captureRequests is set
 	captureRequests               bool
 	areMovesLocal                 bool // as between the shards of one relay
@@ -245,6 +246,9 @@ func (r *testRelay) Reply(_ clock.Instant, path forward.ReturnPath, payload []by
 	w, origin, copied := r.world, r.world.relays[path[0]], slices.Clone(payload)
 	if w.dropReplies {
 		return
+	}
+	if w.rewriteReply != nil {
+		copied = w.rewriteReply(origin, binary.LittleEndian.Uint64([]byte(path[1:])), copied)
 	}
 	w.transmit(func() {
 		if r.canReach(origin) {
