@@ -74,12 +74,12 @@ type Client struct {
 	machines     *machineSet
 	http         *http.Client
 	sendTimeout  time.Duration
-	minTimeout   time.Duration // Options.MinResponseTimeout
-	clockOffset  atomic.Int64  // the relay's clock minus the local one, in nanoseconds
-	hasRelayTime atomic.Bool   // a response had TimeHeader, which earlier versions do not send
-	hasSucceeded atomic.Bool   // a request got a 2xx status, so baseURL is right
-	pins         recipientPins
-	followers    sync.Map // its keys are the open Followers that track deadlines
+	minTimeout   time.Duration  // Options.MinResponseTimeout
+	clockOffset  atomic.Int64   // the relay's clock minus the local one, in nanoseconds
+	hasRelayTime atomic.Bool    // a response had TimeHeader, which earlier versions do not send
+	hasSucceeded atomic.Bool    // a request got a 2xx status, so baseURL is right
+	pins         *recipientPins // shared with the results of ConnectHome
+	followers    sync.Map       // its keys are the open Followers that track deadlines
 
 	readWallClock func() time.Time
 }
@@ -119,6 +119,7 @@ func New(baseURL string, options Options) (*Client, error) {
 		http:        &http.Client{Transport: transport, CheckRedirect: stopRedirect},
 		sendTimeout: cmp.Or(options.SendTimeout, DefaultSendTimeout),
 		minTimeout:  options.MinResponseTimeout,
+		pins:        new(recipientPins),
 
 		readWallClock: time.Now,
 	}

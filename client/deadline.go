@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -65,6 +66,9 @@ type deadlineTracker struct {
 	// An outcome can arrive before the send's own result does. These two generations hold the
 	// latest outcomes, each with the Deadline of its event.
 	recentOutcomes, olderOutcomes map[string]time.Time
+	// resolvedAt is when a status last made a notice unnecessary. Outcomes can be missing in any number with a healthy relay, as
+	// after repeated idempotency keys. So no delivery counts as unreachable while such statuses keep arriving.
+	resolvedAt time.Time
 }
 
 func newDeadlineTracker() *deadlineTracker {
@@ -189,7 +193,15 @@ func (t *deadlineTracker) recordStatus(id string, status MessageStatus) {
 	t.pending[id] = tracked
 }
 
-// listDueProbes returns the keys of the messages whose status is to be requested.
+// resolveByStatus is resolveMessage for a status that shows no failure to report.
+func (t *deadlineTracker) resolveByStatus(id string, sendDeadline time.Time) {
+	t.resolveMessage(id, sendDeadline)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.resolvedAt = time.Now()
+}
+
+// listDueProbes returns the keys of the messages whose status is to be requested. Those of one message are adjacent.
 func (t *deadlineTracker) listDueProbes(now time.Time) (keys []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -198,6 +210,7 @@ func (t *deadlineTracker) listDueProbes(now time.Time) (keys []string) {
 			keys = append(keys, key)
 		}
 	}
+	slices.Sort(keys)
 	return keys
 }
 
@@ -205,8 +218,9 @@ func (t *deadlineTracker) listDueProbes(now time.Time) (keys []string) {
 func (t *deadlineTracker) listDueNotices(now time.Time) (keys []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	isResolving := now.Sub(t.resolvedAt) < statusProbeTimeout
 	for key, tracked := range t.pending {
-		if !tracked.noticeAt.IsZero() && !now.Before(tracked.noticeAt) {
+		if !tracked.noticeAt.IsZero() && !now.Before(tracked.noticeAt) && (tracked.failure != nil || !isResolving) {
 			keys = append(keys, key)
 		} else if tracked.noticeAt.IsZero() && now.After(tracked.deadline) {
 			tracked.noticeAt = now.Add(noticeTimeout)
@@ -223,8 +237,8 @@ func (t *deadlineTracker) findMessage(key string) (tracked trackedMessage, isPen
 	return tracked, isPending
 }
 
-// watchDeadlines raises the notices that neither a stream nor a status has made unnecessary. It waits for no request, so
-// they are in time however slowly the relay answers, and however often a group's leader changes.
+// watchDeadlines raises the notices that neither a stream nor a status has made unnecessary. It waits for no request that
+// fails or shows a failure, so they are in time however slowly the relay answers, and however often a group's leader changes.
 func (f *Follower) watchDeadlines() {
 	for ticks := time.Tick(maintenanceInterval); ; {
 		select {
@@ -250,6 +264,7 @@ func (f *Follower) raiseNotice(key string, tracked *trackedMessage) {
 // unreachable. A relay that answers has the real outcome in the event stream, which is reopened if it stays silent.
 func (f *Follower) probeOverdue() {
 	isReachable := true
+	var whole MessageStatus // the latest result, which has all recipients
 	for _, key := range f.deadlines.listDueProbes(time.Now()) {
 		tracked, isPending := f.deadlines.findMessage(key)
 		if !isPending || !time.Now().After(tracked.probeAt) || f.running.Err() != nil {
@@ -258,13 +273,21 @@ func (f *Follower) probeOverdue() {
 			f.raiseNotice(key, &tracked)
 			continue
 		}
-		switch status, err := f.requestStatus(&tracked); {
+		var err error
+		if whole.ID != tracked.messageID {
+			whole, err = f.requestStatus(&tracked)
+		}
+		status := whole
+		if tracked.recipientID != "" {
+			status = whole.selectRecipient(tracked.recipientID)
+		}
+		switch {
 		case err == nil && status.State != StateDelivered:
 			if f.deadlines.recordStatus(key, status); status.State == StateFailed {
 				f.abortSilentStreams()
 			}
 		case err == nil || hasCode(err, CodeNotFound):
-			f.deadlines.resolveMessage(key, tracked.relayDeadline)
+			f.deadlines.resolveByStatus(key, tracked.relayDeadline)
 		default:
 			isReachable = isPermanent(err) // a refusal of one account says nothing about the others
 			f.raiseNotice(key, &tracked)
@@ -276,11 +299,7 @@ func (f *Follower) requestStatus(tracked *trackedMessage) (MessageStatus, error)
 	ctx, cancel := context.WithTimeout(f.running, statusProbeTimeout)
 	defer cancel()
 	name, _ := f.getCurrentName(tracked.from)
-	status, err := f.opener.client.Account(name, f.tokens[tracked.from]).GetMessageStatus(ctx, tracked.messageID)
-	if tracked.recipientID != "" {
-		status = status.selectRecipient(tracked.recipientID)
-	}
-	return status, err
+	return f.opener.client.Account(name, f.tokens[tracked.from]).GetMessageStatus(ctx, tracked.messageID)
 }
 
 func (f *Follower) abortSilentStreams() {

@@ -58,7 +58,7 @@ func (a *Admin) DescribeAdoption(ctx context.Context) (Move, error) {
 }
 
 // ConnectHome returns a client of the relay whose ID starts with relayID, at the first of urls to answer as that relay.
-// It sends no token. The client has the options of c, and if c uses https, so does it.
+// It sends no token. The client has the options and the pinned recipients of c, and if c uses https, so does it.
 func (c *Client) ConnectHome(ctx context.Context, relayID string, urls []string) (*Client, error) {
 	type answer struct {
 		url string
@@ -83,7 +83,11 @@ func (c *Client) ConnectHome(ctx context.Context, relayID string, urls []string)
 	for range urls {
 		next := <-answers
 		if next.err == nil {
-			return New(next.url, options)
+			home, err := New(next.url, options)
+			if err == nil {
+				home.pins = c.pins
+			}
+			return home, err
 		}
 		failures = append(failures, errors.New(next.err.Error())) // not wrapped: a refusal there says nothing about the account
 	}

@@ -45,7 +45,7 @@ func (a *Account) NewSender() *Sender {
 		opener: a, window: make(chan struct{}, maxPendingMessages),
 		enqueued: make(chan *PendingMessage), stopped: make(chan struct{}), stop: stop,
 	}
-	go (&sendLoop{Sender: sender, currentOpener: a, queueIndex: newQueueIndex(), queues: map[*pairQueue]bool{}}).run(ctx)
+	go (&sendLoop{Sender: sender, currentOpener: a, queueIndex: newQueueIndex(), queues: map[*pairQueue]bool{}, refusedKeys: map[pair]bool{}}).run(ctx)
 	return sender
 }
 

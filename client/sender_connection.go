@@ -130,7 +130,7 @@ func (l *sendLoop) startBatch(ctx context.Context) {
 		for pending := range queue.messages.Iter() {
 			if !pending.isComplete && len(body) < sizeLimit && !l.failIfExpired(pending, now) {
 				expiresAt = expiresAt.limitTo(pending.expiresAt)
-				l.addUnanswered(pending)
+				l.addUnanswered(pending, false)
 				body = appendLine(body, &pending.request)
 			}
 		}
@@ -174,7 +174,7 @@ func (l *sendLoop) disconnect(cause error) {
 		}
 	}
 	isBatchComplete := l.usesBatches && l.connection != nil && l.unanswered.Len() == 0 && errors.Is(cause, io.EOF)
-	l.connection, l.results = nil, nil
+	l.connection, l.results, l.refusedKeys = nil, nil, map[pair]bool{}
 	if !isBatchComplete {
 		l.connectionError, l.reconnectAt = cause, time.Now().Add(l.reconnects.computeDelay(cause))
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -36,6 +37,8 @@ type sendLoop struct {
 	*Sender
 	queueIndex
 	queues map[*pairQueue]bool
+	// refusedKeys has the pairs of the refused lines, which the relay suspends on that connection until a line has Resume.
+	refusedKeys map[pair]bool
 
 	connection      *sendConnection // nil while disconnected
 	currentOpener   *Account        // opener, until the relay refuses it
@@ -81,16 +84,21 @@ func (l *sendLoop) addMessage(queue *pairQueue, pending *PendingMessage) {
 	pending.queue = queue
 	queue.messages.PushBack(pending)
 	if !queue.isSuspended {
-		l.writeLine(pending)
+		l.writeLine(pending, false)
 	}
 }
 
 func (l *sendLoop) hasSocket() bool { return l.connection != nil && !l.usesBatches }
 
-func (l *sendLoop) addUnanswered(pending *PendingMessage) {
+// addUnanswered takes resumes only if no unanswered line shares a pair with pending.
+func (l *sendLoop) addUnanswered(pending *PendingMessage, resumes bool) {
 	l.opener.client.pins.applyPins(pending.keys, &pending.request.Message)
 	pending.queue = pending.queue.followMerges()
-	pending.request.Resume = pending.queue.unansweredCount == 0
+	if pending.request.Resume = resumes || pending.queue.unansweredCount == 0; pending.request.Resume {
+		for _, key := range pending.keys {
+			delete(l.refusedKeys, key)
+		}
+	}
 	if l.currentOpener != l.opener {
 		pending.request.Token = l.getToken(pending) // a line without one would use that of currentOpener
 	}
@@ -107,11 +115,11 @@ func (l *sendLoop) failIfExpired(pending *PendingMessage, now dualTime) bool {
 	return isExpired
 }
 
-func (l *sendLoop) writeLine(pending *PendingMessage) {
+func (l *sendLoop) writeLine(pending *PendingMessage, resumes bool) {
 	if l.failIfExpired(pending, l.opener.client.readClocks()) {
 		return
 	}
-	l.addUnanswered(pending)
+	l.addUnanswered(pending, resumes)
 	// The window already bounds the unsent bytes. If the WebSocket has failed, l.results reports it.
 	_ = writeSends(l.connection, []SendRequest{pending.request}, []SocketRequest{{Operation: OperationSend, SendRequest: pending.request}}, math.MaxInt)
 }
@@ -143,7 +151,14 @@ func (l *sendLoop) handleResult(received receivedResult) {
 			l.completeMessage(pending)
 		}
 	}
-	l.trimQueue(queue)
+	if refusal != nil && refusal.IsTemporary() {
+		for _, key := range pending.keys {
+			l.refusedKeys[key] = true
+		}
+	}
+	if l.trimQueue(queue); queue.retryAt.IsZero() {
+		l.resendQueue(queue)
+	}
 }
 
 func (l *sendLoop) completeMessage(pending *PendingMessage) {
@@ -173,16 +188,43 @@ func (l *sendLoop) sweepQueues(now dualTime) {
 		for l.trimQueue(queue); queue.messages.Len() > 0 && (isRejected || l.hasFrontExpired(queue, now)); l.trimQueue(queue) {
 			l.failMessage(queue.messages.Front())
 		}
-		if !queue.isSuspended || !l.hasSocket() || queue.unansweredCount > 0 || now.monotonic.Before(queue.retryAt) {
-			continue
-		}
-		queue.isSuspended, queue.retryAt = false, time.Time{}
-		for pending := range queue.messages.Iter() {
-			if !pending.isComplete {
-				l.writeLine(pending)
-			}
+		if !now.monotonic.Before(queue.retryAt) {
+			l.resendQueue(queue)
 		}
 	}
+}
+
+// resendQueue writes the lines of a suspended queue without an unanswered one. Resume covers all pairs of a line, so a line that
+// needs it waits for the results of those that share a pair with it. The queue then stays suspended, and its later lines for those pairs wait too.
+func (l *sendLoop) resendQueue(queue *pairQueue) {
+	if !queue.isSuspended || !l.hasSocket() || queue.unansweredCount > 0 {
+		return
+	}
+	// A handle and an ID can name one account, so with mixed forms any two lines may share a pair.
+	hasMixedForms := slices.ContainsFunc(queue.keys, func(key pair) bool { return key.getForm() != queue.keys[0].getForm() })
+	writtenKeys, heldKeys := map[pair]bool{}, map[pair]bool{}
+	for pending := range queue.messages.Iter() {
+		if pending.isComplete {
+			continue
+		}
+		keys, addedTo, needsResume := pending.keys, writtenKeys, containsAny(l.refusedKeys, pending.keys)
+		if hasMixedForms {
+			keys = []pair{{}}
+		}
+		if containsAny(heldKeys, keys) || needsResume && containsAny(writtenKeys, keys) {
+			addedTo = heldKeys
+		} else {
+			l.writeLine(pending, needsResume)
+		}
+		for _, key := range keys {
+			addedTo[key] = true
+		}
+	}
+	queue.isSuspended, queue.retryAt = len(heldKeys) > 0, time.Time{}
+}
+
+func containsAny(set map[pair]bool, keys []pair) bool {
+	return slices.ContainsFunc(keys, func(key pair) bool { return set[key] })
 }
 
 // hasFrontExpired reports whether the oldest message of queue has expired. An unanswered line may have been accepted in time.

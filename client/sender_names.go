@@ -122,6 +122,7 @@ func (l *sendLoop) removeQueue(queue *pairQueue) {
 	delete(l.queues, queue)
 	for _, key := range queue.keys {
 		delete(l.queuesByName, key)
+		delete(l.refusedKeys, key)
 		l.formCounts[key.getForm()]--
 	}
 	queue.keys = nil

@@ -221,3 +221,59 @@ func TestRefusedPairDoesNotDelayOthers(t *testing.T) {
 		t.Errorf("Enqueue after Close returned %v, expected ErrClosed", err)
 	}
 }
+
+// Resume on a queue's first line alone leaves the other pairs suspended, and their refused lines then suspend the shared pair again.
+func TestSenderRecoversFromARefusalOfOverlappingLists(t *testing.T) {
+	const messageCount = 2000
+	server := apitest.StartServer(t, api.Config{})
+	server.Update(func() { server.CheckSubmission = func(*message.Submission) error { return errOverloaded } })
+	relay, err := client.New(server.URL, client.Options{SendTimeout: 30 * time.Second}) // one line in each sweep would take 100 s
+	apitest.RequireNoError(t, err)
+	sender := relay.Account("alice", apitest.DeriveToken("alice")).NewSender()
+	defer sender.Close()
+	var expected []string
+	var pendingMessages []*client.PendingMessage
+	for index := range messageCount {
+		expected = append(expected, strconv.Itoa(index))
+		pending, err := sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{Recipients: []string{"bob", strconv.Itoa(index % 2)}, Body: expected[index]}})
+		apitest.RequireNoError(t, err)
+		pendingMessages = append(pendingMessages, pending)
+	}
+	server.Update(func() { server.CheckSubmission = nil })
+	for _, pending := range pendingMessages {
+		_, err := pending.Wait(t.Context())
+		apitest.RequireNoError(t, err)
+	}
+	if bodies := server.GetMailbox("bob").Bodies; !slices.Equal(bodies, expected) {
+		t.Errorf("bob received %v, expected 0 to %d in order", bodies, messageCount-1)
+	}
+}
+
+func TestRefusedPairDoesNotDelayOneThatASavedListConnectsToIt(t *testing.T) {
+	server := apitest.StartServer(t, api.Config{})
+	refusalCounts := map[string]int{}
+	server.Update(func() {
+		server.HoldsCommits = true // so the list is pending when the others are enqueued
+		server.CheckSubmission = func(submission *message.Submission) error {
+			if submission.To == "dead" || submission.To == "bob" && refusalCounts["bob"] == 0 {
+				refusalCounts[submission.To]++
+				return errOverloaded
+			}
+			return nil
+		}
+	})
+	relay, err := client.New(server.URL, client.Options{SendTimeout: 30 * time.Second})
+	apitest.RequireNoError(t, err)
+	sender := relay.Account("alice", apitest.DeriveToken("alice")).NewSender()
+	defer sender.Close()
+	var last *client.PendingMessage
+	for _, sent := range []client.Message{{Recipients: []string{"dead", "bob"}}, {To: "dead"}, {To: "bob"}} {
+		last, err = sender.Enqueue(t.Context(), client.SendRequest{Message: sent})
+		apitest.RequireNoError(t, err)
+	}
+	server.Update(func() { server.HoldsCommits = false })
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	_, err = last.Wait(ctx)
+	apitest.RequireNoError(t, err)
+}

@@ -42,6 +42,7 @@ export class EventFeed {
   readonly #account: Account;
   #position = { cursor: "" }; // replaced whenever an open read becomes outdated
   #hasNewestEvents = false;
+  #followCount = 0;
   #startedReadCount = 0;
   #handledReadNumber = 0; // reads of follow are numbered from 1
   #longPoll: AbortController | undefined; // of the open read of follow, if that waits for an event
@@ -54,11 +55,12 @@ export class EventFeed {
 
   /** Reads until signal is aborted, across reconnections and failovers. It rejects on a permanent error. One call may run at a time. */
   async follow(options: FollowOptions): Promise<void> {
+    const callNumber = ++this.#followCount;
     this.deadlines.setRunning(options.reportsMissedDeadlines ?? true);
     try {
       await this.#readPages(options);
     } finally {
-      this.deadlines.setRunning(false);
+      if (callNumber === this.#followCount) this.deadlines.setRunning(false); // an aborted call can end after the next has begun
     }
   }
 

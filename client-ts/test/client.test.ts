@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { createHash } from "node:crypto";
 import { Account, Outbox, Relay, RelayError, type MailboxEvent, type OutboxEntry, SendError } from "../src/index.js";
 import { bobID, FakeGroup, refuse, respond, useVirtualTime } from "./fake_group.js";
@@ -287,4 +287,45 @@ await test("follow adds no notice to an outcome that precedes its confirmation, 
   assert.deepEqual(reasons, ["first: timeout of first", "retried: timeout of retried", "retried: relay_unreachable"]);
   stopping.abort();
   await following;
+});
+
+/** Follows while send runs and for 299 s in all, and returns the reasons of the failed events. Only sends get an answer, unless answerRequest gives one. */
+async function listNoticeReasons(context: TestContext, answerRequest: FakeGroup["interceptRequest"], send: (account: Account, restartFollow: () => void) => Promise<unknown>): Promise<string[]> {
+  const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token"), reasons: string[] = [], calls: Promise<void>[] = [];
+  let stopping = new AbortController();
+  const restartFollow = () => {
+    stopping.abort();
+    stopping = new AbortController();
+    calls.push(account.events.follow({ signal: stopping.signal, handleEvents: (page) => { for (const event of page) if (event.type === "failed") reasons.push(event.reason); } }));
+  };
+  group.interceptRequest = (path) => answerRequest(path) ?? (path.endsWith("/messages") ? undefined : new Promise<never>(() => undefined));
+  restartFollow();
+  await Promise.all([send(account, restartFollow), runFor(299)]);
+  stopping.abort();
+  await Promise.all(calls);
+  return reasons;
+}
+
+await test("follow gives no notice for delivered lists whose statuses take longer than one timeout", async (context) => {
+  const recipientIDs = Array.from({ length: 20 }, (_, index) => index.toString().padStart(32, "0"));
+  let sendCount = 0, statusCount = 0;
+  const answerRequest = (path: string) => {
+    if (path.endsWith("/messages")) return Promise.resolve(respond(202, { id: String(sendCount++), recipient_ids: recipientIDs, deadline: new Date(0).toISOString() }));
+    return isStatusPath(path) ? respondAfter(1000, () => respond(200, { state: "delivered", recipient_count: 20, index: statusCount++ })) : undefined;
+  };
+  const reasons = await listNoticeReasons(context, answerRequest, (account) => Promise.all(Array.from({ length: 40 }, () => account.send({ to: recipientIDs, body: "text" }))));
+  assert.deepEqual([reasons, statusCount], [[], 40]);
+});
+
+await test("follow gives a notice within 5 minutes for a deadline of a clock that was fast", async (context) => {
+  const answerRequest = (path: string) => (path.endsWith("/retry") ? Promise.resolve(respond(202, { id: "1", to_id: bobID, deadline: new Date(3600000).toISOString() })) : undefined);
+  assert.deepEqual(await listNoticeReasons(context, answerRequest, (account) => account.retry("1")), ["relay_unreachable"]);
+});
+
+await test("a follow that starts before an aborted one has returned gives notices", async (context) => {
+  const reasons = await listNoticeReasons(context, () => undefined, (account, restartFollow) => {
+    restartFollow();
+    return account.send({ to: bobID, body: "text" });
+  });
+  assert.deepEqual(reasons, ["relay_unreachable"]);
 });

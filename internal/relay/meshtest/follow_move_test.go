@@ -106,3 +106,17 @@ func TestInboxFollowsAMoveAfterAcknowledgingACheckpoint(t *testing.T) {
 		inbox.WaitForOutput(time.Minute, "after")
 	})
 }
+
+func TestFollowedMoveKeepsThePinnedRecipients(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		ctx, sender, sent := t.Context(), users[0].API(), client.Message{To: users[1].Handle, Body: "private"}
+		relaytest.Must(sender.Send(ctx, sent))
+		users[0].Import(relays[2], relaytest.Must(users[0].TryExport(relaytest.Must(relays[2].Client.DescribeMove(ctx)))))
+		moved := relaytest.Must(sender.FollowMove(ctx, relaytest.GetError(sender.GetPreferences(ctx))))
+		users[1].Rename("former")
+		users[3].Rename(sent.To)
+		mesh.PublishEpoch(relays...)
+		relaytest.ExpectRefusal(relaytest.GetError(moved.Send(ctx, sent)), client.CodeRecipientChanged)
+	})
+}

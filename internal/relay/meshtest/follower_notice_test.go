@@ -3,9 +3,12 @@ package meshtest
 // Invariant: a Follower returns an outcome of each message of its Client within 5 minutes, however little its relay serves.
 
 import (
+	"bufio"
 	"context"
 	"io"
 	"net/http"
+	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -81,10 +84,12 @@ type backloggedTransport struct {
 	http.RoundTripper
 	statusDelay  time.Duration
 	isBacklogged atomic.Bool
+	statusCount  atomic.Int32
 }
 
 func (b *backloggedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if strings.Contains(request.URL.Path, "/messages/") {
+		b.statusCount.Add(1)
 		clock.Sleep(request.Context(), b.statusDelay)
 	}
 	response, err := b.RoundTripper.RoundTrip(request)
@@ -173,5 +178,59 @@ func TestGroupThatCannotCommitShowsANotice(t *testing.T) {
 			}
 		}
 		t.Error("the stream has no failed event by the deadline")
+	})
+}
+
+// The outcomes are acknowledged, so only the statuses show them, and those take 80 s in all.
+func TestFollowerGivesNoNoticeForRepeatedKeysOfDeliveredLists(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(4)
+		sendLists := func(sender *client.Account) {
+			for index := range 40 {
+				relaytest.Must(sender.Send(t.Context(), client.Message{Recipients: listHandles(users[1:]), IdempotencyKey: strconv.Itoa(index)}))
+			}
+		}
+		sendLists(users[0].API())
+		time.Sleep(time.Minute)
+		users[0].AcknowledgeEvents()
+		transport := &backloggedTransport{RoundTripper: &http.Transport{DialContext: mesh.AddDevice().Dial}, statusDelay: 2 * time.Second}
+		restarted := relaytest.Must(client.New(users[0].Home.GetURL(), client.Options{Transport: transport})).Account(users[0].Handle, users[0].Token)
+		listEvents := collectEvents(t, restarted.Follow(client.FollowOptions{}))
+		sendLists(restarted)
+		time.Sleep(10 * time.Minute)
+		if events := slices.DeleteFunc(listEvents(), func(event client.Event) bool { return event.Type != client.EventFailed }); len(events) > 0 || transport.statusCount.Load() != 40 {
+			t.Errorf("the follower has returned %d failed events after %d status requests, expected 0 after 40", len(events), transport.statusCount.Load())
+		}
+	})
+}
+
+// The relay runs for 3 ms in each turn. An open stream must get the notice in the turn of its expiry, since the deadline leaves no other.
+func TestStarvedRelaysNoticeReachesItsReaderWithinFiveMinutes(t *testing.T) {
+	relaytest.RunTable(t, map[string]time.Duration{"4 s": 4 * time.Second, "16 s": 16 * time.Second, "33 s": 33 * time.Second}, func(t *testing.T, mesh *relaytest.Mesh, turn time.Duration) {
+		relays, users := mesh.Start(4)
+		relays[3].Stop()
+		response := relays[1].SendRequest(t.Context(), http.MethodGet, "/v1/accounts/"+users[1].ID+"/events?types=failed", //nolint:bodyclose // deferred
+			http.Header{"Authorization": {"Bearer " + users[1].Token}, "Accept": {"text/event-stream"}}, "")
+		defer response.Body.Close()
+		var failedCount atomic.Int32
+		go func() {
+			for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+				if strings.Contains(lines.Text(), `"type":"failed"`) {
+					failedCount.Add(1)
+				}
+			}
+		}()
+		users[1].Send(users[3], "expires while its relay is starved")
+		dueAt := time.Now().Add(5 * time.Minute)
+		time.Sleep(264*time.Second%turn - 30*time.Millisecond + turn) // so one turn just precedes the expiry at 265 s
+		for time.Until(dueAt) > turn {
+			relays[1].Pause()
+			time.Sleep(turn)
+			relays[1].Resume()
+			time.Sleep(3 * time.Millisecond)
+		}
+		if failedCount.Load() == 0 {
+			t.Error("the stream has no failed event after the last turn within 5 minutes")
+		}
 	})
 }

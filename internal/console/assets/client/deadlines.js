@@ -3,6 +3,8 @@ const checkIntervalMillis = 1000;
 // With the two checks that they need, these end within the 30 s between the default deadline and 5 minutes.
 const eventTimeoutMillis = 20000;
 const statusTimeoutMillis = 5000;
+// A deadline may refer to a clock that has since been corrected, so none is taken to be further away than the default.
+const maxRemainingMillis = 270000;
 const defaultAutoRetryPeriodMillis = 7 * 24 * 3600 * 1000;
 const maxRecentOutcomes = 4096;
 /** Makes a failed event for each saved message whose outcome is not read in time. Only the local clock decides when. */
@@ -34,7 +36,7 @@ export class DeadlineTracker {
             if (requestsAutoRetry || saved.auto_retry)
                 notice.retry_until = new Date(relayDeadline + defaultAutoRetryPeriodMillis).toISOString();
             this.#deleteDelivery(id + to_id);
-            this.#deliveries.set(id + to_id, { notice, deadline: Date.now() + relayDeadline - this.#account.relay.getTime() });
+            this.#deliveries.set(id + to_id, { notice, deadline: Date.now() + Math.min(relayDeadline - this.#account.relay.getTime(), maxRemainingMillis) });
         }
         this.#scheduleCheck();
     }
@@ -94,14 +96,21 @@ export class DeadlineTracker {
         this.#scheduleCheck();
         void this.#probeDeliveries(overdue);
     }
-    /** All requests share one timeout. A delivery without a status by then has an unknown outcome. */
+    /**
+     * All requests share one timeout, and a delivery without a status by then has an unknown outcome. Each status that makes a notice
+     * unnecessary restarts it, because a healthy relay can lack any number of outcomes, as after repeated idempotency keys.
+     */
     async #probeDeliveries(overdue) {
-        const { relay, path, token } = this.#account, endsAt = Date.now() + statusTimeoutMillis;
+        const { relay, path, token } = this.#account;
+        let endsAt = Date.now() + statusTimeoutMillis, requestedID = "", whole, error;
         for (const tracked of overdue) {
             const { notice } = tracked, key = notice.id + notice.to_id, timeoutMillis = endsAt - Date.now();
             if (this.#deliveries.get(key) !== tracked)
                 continue;
-            const [whole, error] = timeoutMillis > 0 ? await captureError(relay.call("GET", `${path}/messages/${notice.id}`, token, undefined, { timeoutMillis, isIdempotent: false })) : [];
+            if (requestedID !== notice.id) { // one status has all recipients
+                requestedID = notice.id;
+                [whole, error] = timeoutMillis > 0 ? await captureError(relay.call("GET", `${path}/messages/${notice.id}`, token, undefined, { timeoutMillis, isIdempotent: false })) : [];
+            }
             const status = whole?.recipient_count ? whole.undelivered?.find(({ to_id }) => to_id === notice.to_id) ?? { state: "delivered" } : whole;
             if (this.#deliveries.get(key) !== tracked)
                 continue;
@@ -110,6 +119,7 @@ export class DeadlineTracker {
             }
             else if (status?.state === "delivered" || error?.code === "not_found") {
                 this.#deleteDelivery(key);
+                endsAt = Date.now() + statusTimeoutMillis;
             }
             else {
                 if (status)

@@ -17,6 +17,7 @@ export class EventFeed {
     #account;
     #position = { cursor: "" }; // replaced whenever an open read becomes outdated
     #hasNewestEvents = false;
+    #followCount = 0;
     #startedReadCount = 0;
     #handledReadNumber = 0; // reads of follow are numbered from 1
     #longPoll; // of the open read of follow, if that waits for an event
@@ -27,12 +28,14 @@ export class EventFeed {
     }
     /** Reads until signal is aborted, across reconnections and failovers. It rejects on a permanent error. One call may run at a time. */
     async follow(options) {
+        const callNumber = ++this.#followCount;
         this.deadlines.setRunning(options.reportsMissedDeadlines ?? true);
         try {
             await this.#readPages(options);
         }
         finally {
-            this.deadlines.setRunning(false);
+            if (callNumber === this.#followCount)
+                this.deadlines.setRunning(false); // an aborted call can end after the next has begun
         }
     }
     async #readPages({ handleEvents, handleConnection, handleGap, after, waitSeconds, signal }) {
