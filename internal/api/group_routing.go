@@ -150,7 +150,8 @@ func (h *Handler) forwardRequest(w http.ResponseWriter, r *http.Request, link Ma
 		}
 	}
 	_, _ = exchange.controller.SetReadDeadline(time.Time{}), exchange.controller.SetWriteDeadline(time.Time{}) // the leader's apply
-	proxy.ServeHTTP(w, outgoing)
+	proxy.ServeHTTP(w, outgoing)                                                                               // which panics if the response breaks
+	exchange.isComplete = true
 	return err
 }
 
@@ -165,6 +166,7 @@ type forwarding struct {
 	hasBody    bool
 	isSent     atomic.Bool
 	isAnswered bool // with a success
+	isComplete bool // the response has not been aborted
 
 	mutex      sync.Mutex
 	isPinned   bool
@@ -244,9 +246,13 @@ func (f *forwarding) finish() {
 	if f.isFinished = true; f.isPinned {
 		f.connection.updateState(removePin)
 	}
-	if !f.isAnswered { // the request may be served here next, and must not wait for its client forever
-		deadline := time.Now().Add(requestTimeout)
-		_, _ = f.controller.SetReadDeadline(deadline), f.controller.SetWriteDeadline(deadline)
+	deadline := time.Now().Add(requestTimeout) // the request may be served here next, and net/http reads the rest of its body
+	_, _ = f.controller.SetReadDeadline(deadline), f.controller.SetWriteDeadline(deadline)
+	switch {
+	case !f.isComplete && f.request.ProtoMajor == 1 && f.connection != nil:
+		f.connection.Close() // net/http would do so only after that read, whose deadline it can clear
+	case f.isAnswered && isFullDuplex(f.request):
+		_ = f.controller.SetReadDeadline(time.Now()) // as at the end of a stream that is served here
 	}
 }
 
