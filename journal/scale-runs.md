@@ -547,3 +547,12 @@ Of 7,050,000 sends, 6,774,837 were saved: 6,707,347 were delivered, and 67,490 f
 | CPU a message from second 20 to 430, µs | 2,707 | 2,505 | 2,527 |
 
 A takeover is cheaper, and a cut's backlog is hardly released sooner. Whether calm traffic pays for the changes is not settled. These are single runs on different hosts: run 36, before all these changes, still has the best p99.
+
+## 39. Full size again
+
+**Question.** Run 34 collapsed and was not drained. Since then timeouts back off, a starved leader hands over, senders wait for their homes' credit, and a successor inherits its routes and pair keys.
+Does the brief's network now keep every promise through the same faults, once every message is accounted for? Does a takeover with 15,000 peers end before it causes another? And where does the time go?
+Only this size has a group with 36,000 real peers, and a cut between 10,000 relays and 30,000. The machines, workload, seed, schedule and shard counts are those of run 34.
+
+**Question of a short rehearsal.** There is machine time for one such run. The new rules have met real tunnels only with two shards and a tenth of the largest group's load. Does a group of 200,000 accounts in 12 shards start,
+take an epoch with a delta of 30 MB and survive its faults at about its full load? Its three hosts and 24 for its peers are the fewest that have two blocks in each site. Loopback does not saturate.
