@@ -155,6 +155,25 @@ func TestSiblingFollowsAShardThatIsAnnouncedBeforeItIsDetached(t *testing.T) {
 	expectExchange(t, network, sibling, elected)
 }
 
+// After a pause, a process reads the announcement from its former link, and again from the link that replaces it.
+func TestSiblingFollowsAShardThatIsAnnouncedOnTwoLinksBeforeItIsDetached(t *testing.T) {
+	network, key := newNetwork(1), makeKey(0, 99)
+	former, next := addProcess(t, network, 2), addProcess(t, network, 1)
+	deposed, sibling := former.attachShard(key, 5), former.shards[1]
+	former.shards[0].connectTo(next.shards[0])
+	network.RunFor(time.Second)
+	elected := next.attachShard(key, 6)
+	network.RunFor(time.Second)
+	next.shards[0].Close(next.Now(), next.shards[0].findPeer(former.shards[0]), 0)
+	network.RunFor(time.Second)
+	next.shards[0].connectTo(former.shards[0])
+	network.RunFor(5 * time.Second)
+	former.expectCount("link_opened", 2)
+	former.detachShard(deposed)
+	network.RunFor(time.Second)
+	expectExchange(t, network, sibling, elected)
+}
+
 func TestAnnouncementForAnotherProcessClosesTheLink(t *testing.T) {
 	network := newNetwork(1)
 	owner, repeater, peer := addProcess(t, network, 2), addProcess(t, network, 1), addProcess(t, network, 1)

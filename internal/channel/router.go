@@ -101,9 +101,9 @@ func (r *router) removePort(now clock.Instant, port *Port) {
 }
 
 // postponeShard keeps the announcement of a process that has taken over from port, until port is detached.
-// No process repeats one, and the other Ports would never reach that shard.
+// No process repeats one on a link, and the other Ports would never reach that shard. As in addShard, the later of two equal terms wins.
 func (r *router) postponeShard(port *Port, l *processLink, announced announcement) {
-	if announced.id == port.id && announced.term > port.term && (port.successor == nil || announced.term > port.successor.term) {
+	if announced.id == port.id && announced.term > port.term && (port.successor == nil || announced.term >= port.successor.term) {
 		port.successor = &remoteShard{announcement: announced, link: l}
 	}
 }
