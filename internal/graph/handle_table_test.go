@@ -1,6 +1,8 @@
 package graph
 
 import (
+	"errors"
+	"reflect"
 	"slices"
 	"testing"
 )
@@ -39,5 +41,38 @@ func TestHandleTableListsRenamedAccounts(t *testing.T) {
 	}
 	if renamedCount == 0 {
 		t.Fatal("no account was renamed")
+	}
+}
+
+func TestParseRevisionHandlesGivesTheSameTableAndDetectsDamage(t *testing.T) {
+	m, random := newRandomModel(2, 30, 100)
+	snapshot := m.buildSnapshot(t)
+	table := NewHandleTable(snapshot)
+	for range 20 {
+		for range 10 {
+			m.applyRandomEdit(random)
+		}
+		snapshot = m.reviseSnapshot(t, snapshot)
+	}
+	for _, revision := range snapshot.Revisions() {
+		data := slices.Clone(revision.Bytes())
+		for index := RevisionHeaderSize; index < len(data); index++ {
+			data[index] ^= 1
+			if _, err := ParseRevisionHandles(data); !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("revision %d with byte %d changed gives %v, expected ErrCorrupt", revision.Number, index, err)
+			}
+			data[index] ^= 1
+		}
+		parsed, err := ParseRevisionHandles(data)
+		if err != nil {
+			t.Fatal(err)
+		} else if parsed.columns[columnFollows] != nil {
+			t.Fatalf("the follows of revision %d were parsed", revision.Number)
+		}
+		table.AddRevision(parsed)
+	}
+	expected := buildHandleTable(snapshot)
+	if table.base = expected.base; len(expected.handles) == 0 || !reflect.DeepEqual(table, expected) {
+		t.Errorf("the handles are %v, expected %v", table.handles, expected.handles)
 	}
 }

@@ -131,7 +131,13 @@ type Revision struct {
 
 // ParseRevision decodes the revision at the start of data, and checks its hash and its syntax.
 // Open checks that each revision of a file makes sense for the snapshot before it.
-func ParseRevision(data []byte) (*Revision, error) {
+func ParseRevision(data []byte) (*Revision, error) { return parseColumns(data, revisionColumnCount) }
+
+// ParseRevisionHandles is ParseRevision for HandleTable.AddRevision, which is the only use of its result.
+// It checks the whole hash, but skips the syntax of the follows, which takes most of the time.
+func ParseRevisionHandles(data []byte) (*Revision, error) { return parseColumns(data, columnHandles+1) }
+
+func parseColumns(data []byte, parsedColumnCount int) (*Revision, error) {
 	info, err := ReadRevisionInfo(data)
 	if err != nil {
 		return nil, err
@@ -145,9 +151,12 @@ func ParseRevision(data []byte) (*Revision, error) {
 		return nil, fmt.Errorf("%w: revision %d has hash %s, expected %s", ErrCorrupt, info.Number, actual, r.Hash())
 	}
 	reader := wire.NewReader(content[RevisionHeaderSize:])
-	for column := range r.columns {
+	for column := range parsedColumnCount {
 		r.columns[column] = content[len(content)-reader.Len():]
 		r.checkColumn(&reader, column)
+	}
+	if parsedColumnCount < revisionColumnCount {
+		reader.Rest()
 	}
 	if reader.Finish() != nil {
 		return nil, fmt.Errorf("%w: revision %d is malformed", ErrCorrupt, info.Number)

@@ -182,17 +182,17 @@ func (d *derivation) loadNewestTotals(ctx context.Context, maxNumber int) (numbe
 
 // withRevision maps a revision during use. It removes a damaged file, which is then fetched again.
 func (d *derivation) withRevision(number int, use func(*graph.Revision) error) error {
-	return d.withStoredRevision(d.hashes[number], use)
+	return d.withStoredRevision(d.hashes[number], graph.ParseRevision, use)
 }
 
-func (c Cache) withStoredRevision(hash graph.Hash, use func(*graph.Revision) error) error {
+func (c Cache) withStoredRevision(hash graph.Hash, parse func([]byte) (*graph.Revision, error), use func(*graph.Revision) error) error {
 	path := c.getRevisionPath(hash)
 	data, err := mmap.Open(path)
 	if err != nil {
 		return err
 	}
 	defer data.Close()
-	revision, err := graph.ParseRevision(data)
+	revision, err := parse(data)
 	if err != nil || revision.Hash() != hash {
 		return errors.Join(fmt.Errorf("%s is damaged", path), err, removeFile(path))
 	}

@@ -25,7 +25,8 @@ func (c Cache) withHandleTable(hash graph.Hash, use func(*graph.HandleTable) err
 	defer base.Close()
 	table := graph.NewHandleTable(base)
 	for _, revisionHash := range h.hashes[1:] {
-		if err := c.withStoredRevision(revisionHash, func(revision *graph.Revision) error { table.AddRevision(revision); return nil }); err != nil {
+		addRevision := func(revision *graph.Revision) error { table.AddRevision(revision); return nil }
+		if err := c.withStoredRevision(revisionHash, graph.ParseRevisionHandles, addRevision); err != nil {
 			return err
 		}
 	}
