@@ -556,3 +556,23 @@ Only this size has a group with 36,000 real peers, and a cut between 10,000 rela
 
 **Question of a short rehearsal.** There is machine time for one such run. The new rules have met real tunnels only with two shards and a tenth of the largest group's load. Does a group of 200,000 accounts in 12 shards start,
 take an epoch with a delta of 30 MB and survive its faults at about its full load? Its three hosts and 24 for its peers are the fewest that have two blocks in each site. Loopback does not saturate.
+
+### The rehearsal, at `2edab1ba`
+
+```sh
+meshlab generate --compact --seed 4105 --accounts 2000000 --relays 4000 --placement zipf --hosted-share 0.3 --largest-share 0.3333 --focus 1 --hot-share 0.15 --conversation-share 0.8 \
+    --hot-on-first-relay --stable-relays 50 --offline-share 0.1 --churn 0.1 --phase 0:10s --phase 55000:200s --phase 110000:20s --fault at=20s,action=epoch,share=0.1 \
+    --fault at=60s,action=outage,shard=7/9:1,for=40s --fault at=115s,action=pause,hubs=20,for=20s --fault at=150s,action=partition,shard=3/4,for=20s --fault at=195s,action=kill,relay=0 --out rehearsal
+```
+
+It cost 30 core-hours. The group saved 17,000 sends and took 20,000 arrivals a second. All 7,225,045 saved messages were delivered once and in order, and none was pending 10 s after the load. The p99 was 2.2 s, and the worst window 5.5 s.
+All relays were ready after 31 s. During the trace the group changed its leaders only for the pause, the return from it and the kill.
+
+| Finding | Answer |
+|---|---|
+| The group's hosts sent 30,000 to 40,000 packets a second without a fault, and two of them 54,000 and 64,000 at twice the rate. They then had 1.3 and 1.7 idle cores. | None. With more peers, fewer messages share a datagram, so full size will have little slack. |
+| The epoch saturated the shared hosts that I looked at for 5 s, and 39 groups raised their timeout factor to 4 or more. | [Shards no longer parse its follows.](bugs/epochs/every-shard-parses-all-follows.md) |
+| The resumed machine dropped up to 1,100 frames a second from then on. | [It keeps the later announcement.](bugs/network/resumed-machine-loses-a-shard.md) |
+| The group's logs took up to 3 GB, and the epochs take 2.2 GB more of the 8 GiB that lose unsynced writes. | At full size the 24 dedicated hosts, which never lose power, keep the epochs on their other disk. |
+
+On one host, `meshlab zipf --groups 1 --accounts 595000` with 12 shards and 36,000 peers completed its start, a kill and an epoch. It ran at idle priority beside other work, so its times say nothing.
