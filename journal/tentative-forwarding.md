@@ -1,11 +1,13 @@
 # Overlapping the sender's commit with forwarding
 
+**Superseded:** the overlap could lose a delivered message, and [was given up](commits-in-sequence.md).
+
 ## Problem
 
 Since [an unsaved send could arrive](bugs/deduplication/unsaved-send-arrives.md), a message left only after its sender's commit. With 40 Zipf relays 80 ms apart that raised
 the p50 from 152 to 266 ms and the p99 from 302 to 406. The floor, with both commits in parallel, is 120 ms for one hop and 240 for four. The target was 140 and 280.
 
-[The manual](../docs/design/delivery.md#tentative-messages) has the protocol. This entry says how it came to have that shape.
+`docs/design/delivery.md` of 96185ffc has the protocol. This entry says how it came to have that shape.
 
 ## The recipient's restart is the hard part
 

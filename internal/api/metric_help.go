@@ -36,7 +36,6 @@ var metricHelp = map[string]string{
 	"delivery_ephemeral_messages":         "Ephemeral messages, for each recipient: sent from here, shown here, unread because no client was reading, or dropped by load, a limit or a block.",
 	"delivery_archived_runs":              "Runs of old idempotency keys or idle pairs that were moved from memory to the log.",
 	"delivery_restored_pairs":             "Archived pairs that a request has brought back into memory.",
-	"delivery_confirmations_sent":         "Requests that confirmed the commit of one or more messages, which had left before it.",
 	"delivery_early_messages_expired":     "Out-of-order messages that were dropped from memory before their predecessor arrived. Their senders retry.",
 	"delivery_early_messages_held":        "Messages that arrived before their predecessor, and waited in memory.",
 	"delivery_first_attempts_delivered":   "Outgoing messages that were delivered by their first transmission.",
@@ -59,8 +58,7 @@ var metricHelp = map[string]string{
 	"delivery_settlements_abandoned":      "Failed messages whose delivery could not be determined.",
 	"delivery_submissions_queued":         "Sends that had to wait for admission before they were saved.",
 	"delivery_submissions_repeated":       "Sends whose idempotency key named an earlier message.",
-	"delivery_tentative_discards":         "Tentative messages that were not confirmed in time. Their senders repeat them.",
-	"delivery_tentative_messages":         "Messages that arrived before their sender's commit, by whether they were logged at once or held in memory.",
+	"delivery_tentative_discards":         "Attempts that a relay of an earlier release sent before its commit. It repeats them.",
 
 	"epoch_activations":        "Epochs that became active.",
 	"epoch_damaged_states":     "Starts at which the saved manifests were unusable, and had to be fetched again.",

@@ -9,7 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// A link is ordered, so only this network lets a cancellation or a retry overtake the confirmation of a tentative message.
+// A link is ordered, so only this network lets a cancellation or a retry overtake an attempt.
 func TestPromisesHoldUnderRandomFaultsWithPromptCancellationsAndRetries(t *testing.T) {
 	for seed := range uint64(*seedCount / 4) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
@@ -21,7 +21,7 @@ func TestPromisesHoldUnderRandomFaultsWithPromptCancellationsAndRetries(t *testi
 					setAgedLimits(limits)
 				}
 			})
-			if m.enableTentativeMessages(); seed%2 == 0 {
+			if m.restartRelays(); seed%2 == 0 {
 				m.enableShortcuts()
 			}
 			m.jitter, m.replicaDelay = time.Duration(20+m.random.IntN(160))*time.Millisecond, time.Duration(12+m.random.IntN(30))*time.Millisecond

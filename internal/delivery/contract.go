@@ -10,8 +10,6 @@ type (
 	Limits = core.Limits
 	// Log is the replicated log, which is the Engine's only store.
 	Log = core.Log
-	// LocalLog is the stage of a Log between an append and its commit.
-	LocalLog = core.LocalLog
 )
 
 // DefaultLimits returns the Limits of a relay without settings.

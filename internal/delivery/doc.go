@@ -9,14 +9,13 @@
 //  2. All else is volatile: conversations, attempts, timers, flow control, early messages and watchers. Engine.Promote
 //     derives it from the durable state, and assumes the worst of earlier runs: any pending message may have arrived.
 //  3. Nothing that depends on a record leaves the relay before that record is committed: no 202, attempt, event or final
-//     answer. The exceptions are an overdue failure notice, which is marked as provisional, and the steps of a tentative
-//     message, which package tentativemodel checks.
+//     answer. The exception is an overdue failure notice, which is marked as provisional.
 //
 // # The path of a message
 //
 //	SENDER'S RELAY                                      RECIPIENT'S RELAY
 //	Submit: sessions, packages send and admission
-//	  | append and Apply "sent"; sync. The commit then gives the 202, and confirms the attempt.
+//	  | append and Apply "sent"; commit, which gives the 202
 //	packages send and flow
 //	  | grant
 //	packages send and sealing  -----------------------> intake, packages receive and dedup

@@ -93,7 +93,6 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.Parts.Advance(now) // first, since a data loss changes the answers to packets
 	e.handlePackets(now)
 	e.sender.ExpireMessages(now)
-	e.receiver.ExpireTentativeMessages(now)
 	e.receiver.FlushAnswers(now)
 	e.sender.SendMessages(now)
 	e.keyring.StartBatches(now)
@@ -114,7 +113,7 @@ func (e *Engine) Deadline() clock.Instant {
 	if e.hasPackets() || e.receiver.HasAnswersToFlush() || e.keyring.CanStartBatch() || e.Loader.CanStartJob() || e.canRecordListings() {
 		return 0
 	}
-	return min(e.sender.Deadline(), e.receiver.GetDeadline(), e.events.Commits.GetDeadline(), e.events.WakeUps.GetDeadline(), e.Parts.Deadline(), e.keeper.getDeadline(), e.compactor.getDeadline())
+	return min(e.sender.Deadline(), e.events.Commits.GetDeadline(), e.events.WakeUps.GetDeadline(), e.Parts.Deadline(), e.keeper.getDeadline(), e.compactor.getDeadline())
 }
 
 // Status is an operator's view of an Engine.

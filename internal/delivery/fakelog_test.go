@@ -14,20 +14,20 @@ const fakeRecordOverhead = 40
 
 // fakeLog is a delivery.Log that can lose what is not committed, and can stall.
 type fakeLog struct {
-	relay                             *testRelay
-	positions                         []store.Position
-	records                           []lateRecord
-	start, end, synced, committed     store.Position
-	generation, dataLossGeneration    uint64
-	voidGeneration, restoreGeneration uint64
-	isFull, isReplicaStalled          bool
-	isDiskStalled, isLeaving          bool
-	capacity                          int64                   // 0 is unlimited
-	compactionBudget                  int64                   // of each pass; 0 is unlimited
-	loaded                            map[store.Position]bool // nil keeps every record in memory
-	pageErr                           error                   // of every page of the archive
-	readCount, coldReadCount          int
-	flushAt                           clock.Instant
+	relay                          *testRelay
+	positions                      []store.Position
+	records                        []lateRecord
+	start, end, committed          store.Position
+	generation, dataLossGeneration uint64
+	voidGeneration                 uint64
+	isFull, isReplicaStalled       bool
+	isDiskStalled, isLeaving       bool
+	capacity                       int64                   // 0 is unlimited
+	compactionBudget               int64                   // of each pass; 0 is unlimited
+	loaded                         map[store.Position]bool // nil keeps every record in memory
+	pageErr                        error                   // of every page of the archive
+	readCount, coldReadCount       int
+	flushAt                        clock.Instant
 }
 
 func (l *fakeLog) Start() store.Position     { return l.start }
@@ -80,8 +80,6 @@ func (l *fakeLog) scheduleFlush(delay time.Duration) {
 			return
 		}
 		end := l.end
-		l.synced = end
-		l.relay.engine.HandleLogProgress(w.now)
 		l.relay.schedule(w.replicaDelay, func() {
 			if !l.isReplicaStalled {
 				l.committed = max(l.committed, end)
@@ -89,21 +87,6 @@ func (l *fakeLog) scheduleFlush(delay time.Duration) {
 				l.relay.engine.HandleLogProgress(w.now)
 			}
 		})
-	})
-}
-
-func (l *fakeLog) Synced() store.Position    { return l.synced }
-func (l *fakeLog) RestoreGeneration() uint64 { return l.restoreGeneration }
-
-// GetPrimaryRoundTrip does not notice a stalled replica, so that tentative messages meet one.
-func (l *fakeLog) GetPrimaryRoundTrip() time.Duration { return l.relay.world.replicaDelay }
-
-func (l *fakeLog) ScheduleSync() {
-	l.relay.schedule(time.Millisecond, func() {
-		if !l.isDiskStalled {
-			l.synced = l.end
-			l.relay.engine.HandleLogProgress(l.relay.world.now)
-		}
 	})
 }
 
@@ -166,10 +149,7 @@ func (l *fakeLog) truncate(position store.Position) []lateRecord {
 		l.end = l.positions[index]
 	}
 	l.positions, l.records = l.positions[:index], l.records[:index]
-	if l.end < l.synced {
-		l.restoreGeneration = l.generation + 1
-	}
-	l.synced, l.committed, l.flushAt = l.end, l.end, 0
+	l.committed, l.flushAt = l.end, 0
 	return lost
 }
 

@@ -75,18 +75,16 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	}
 }
 
-func TestPromisesHoldUnderRandomFaultsWithTentativeMessages(t *testing.T) {
+func TestPromisesHoldUnderRandomFaultsWithFollowersAndAgedLimits(t *testing.T) {
 	for seed := range uint64(*seedCount / 2) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			runModel(t, seed, 1, func(w *world) {
-				if w.relays[2].isGroup = seed%4 == 1; seed%2 == 0 {
-					w.hasFollowers = true
-				}
+				w.hasFollowers = seed%2 == 0
 				if seed%3 == 2 {
 					setAgedLimits(&w.limits)
 				}
-				w.enableTentativeMessages()
+				w.restartRelays()
 			})
 		})
 	}
@@ -155,9 +153,6 @@ func (m *model) injectFault() {
 		}
 	case choice < 10:
 		// Any prefix that includes the committed records can survive.
-		if m.hasLocalLogs && relay.index > 0 && !relay.isGroup { // only the first relay's disk fails
-			relay.log.committed = max(relay.log.committed, relay.log.synced)
-		}
 		relay.log.committed += store.Position(m.random.Uint64N(uint64(relay.log.end-relay.log.committed) + 1))
 		m.inspectLostRecords(relay)
 		relay.crash()

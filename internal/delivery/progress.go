@@ -33,21 +33,20 @@ func (e *Engine) HasUncommittedChange(account identity.AccountID, id message.ID)
 	return e.events.Commits.GetChangeEnd(core.ChangeSubject{Account: account, ID: id}) > e.Log.Committed()
 }
 
-// HandleLogProgress must be called whenever Log.Committed or LocalLog.Synced has moved.
+// HandleLogProgress must be called whenever Log.Committed has moved.
 func (e *Engine) HandleLogProgress(now clock.Instant) {
 	if !e.IsPromoted() {
 		return
 	}
 	queues, committed := &e.events.Commits, e.Log.Committed()
 	e.Load.RecordCommit(now, committed)
-	e.receiver.HandleLogProgress(now, committed)
+	e.receiver.HandleLogProgress(committed)
 	for count := 0; queues.HasPublicationBefore(committed); count++ {
 		if count%message.PrefetchCount == 0 {
 			e.sender.PrefetchPublications(committed)
 		}
-		e.sender.HandlePublication(now, queues.PublishNext(e.receiver.IsHidden))
+		e.sender.HandlePublication(now, queues.PublishNext())
 	}
-	queues.RequeueHidden()
 	queues.FinishCompletions(committed)
 	e.sender.HandleLogProgress(now, committed)
 	queues.NotifyAccounts()

@@ -17,7 +17,7 @@ import (
 func (e *Engine) newReceiver(dependencies core.Dependencies) *receive.Receiver {
 	limits := &e.Limits
 	return receive.New(receive.Config{
-		State: e.State, Log: e.Log, ReadPage: e.TryReadPage, LocalLog: e.LocalLog,
+		State: e.State, Log: e.Log, ReadPage: e.TryReadPage,
 		Host: receiverHost{e}, Epochs: &e.Epochs, Shortcuts: e.Shortcuts, Network: dependencies.Sender,
 		Sealer: e.sealer, Keyring: e.keyring, Load: e.Load, Wall: e.Wall, Counters: dependencies.Counters,
 		Malformed: e.Counters.Malformed, Unauthentic: e.Counters.Unauthentic, EphemeralDropped: e.Counters.EphemeralDropped,
@@ -42,20 +42,12 @@ func (h receiverHost) AppendMessage(now clock.Instant, recipient *state.Account,
 	return effect.Pair
 }
 
-func (h receiverHost) AppendConfirmation(now clock.Instant, recipient *state.Account, confirmation *record.Record, subject *protocol.Descriptor) store.Position {
-	return h.engine.events.AppendConfirmation(now, core.ToAccount(recipient), confirmation, subject)
-}
-
 func (h receiverHost) RestorePair(now clock.Instant, recipient *state.Account, sender identity.AccountID) error {
 	return h.engine.events.RestorePair(now, recipient, sender, h.engine.TryReadPage)
 }
 
 func (h receiverHost) RequestLoad(load func(), done func(now clock.Instant)) {
 	h.engine.Loader.RequestLoad(load, done)
-}
-
-func (h receiverHost) ReadEvent(position store.Position) (*record.Event, error) {
-	return h.engine.events.ReadEvent(position)
 }
 
 func (h receiverHost) GetUrgentEnd() store.Position { return h.engine.events.Commits.UrgentEnd }

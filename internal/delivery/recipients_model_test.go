@@ -43,7 +43,7 @@ func TestPromisesHoldUnderRandomFaultsWithSeveralRecipients(t *testing.T) {
 				}
 			})
 			if m.hasFollowers = seed%4 < 2; seed%2 == 0 {
-				m.enableTentativeMessages()
+				m.restartRelays()
 			}
 			if seed%5 < 3 { // moves make them stale
 				m.enableShortcuts()

@@ -3,12 +3,10 @@ package delivery
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
-	"mosaiccommons.example/hypermesh/internal/delivery/state"
 )
 
 // GetRole returns the present role.
@@ -34,9 +32,9 @@ func (e *Engine) Promote(now clock.Instant) error {
 	e.State.StartClock(now)
 	e.Role, e.PromotedAt, e.events.TickedAt = core.Active, now, now
 	e.keeper.scanAt = now.Add(firstScanDelay)
-	e.receiver.HandleLogProgress(now, e.Log.Committed())
+	e.receiver.HandleLogProgress(e.Log.Committed())
 	e.receiver.Start()
-	if err := e.resolveTentativeMessages(now); err != nil {
+	if err := e.confirmTentativeMessages(now); err != nil {
 		return err
 	}
 	e.sender.RestoreMessages(now)
@@ -51,24 +49,15 @@ func (e *Engine) Promote(now clock.Instant) error {
 	return nil
 }
 
-// resolveTentativeMessages confirms or discards those that earlier runs have left.
-func (e *Engine) resolveTentativeMessages(now clock.Instant) error {
-	unresolved := e.State.ListTentativeMessages()
-	for _, name := range unresolved {
+// confirmTentativeMessages accepts those that an earlier release has left.
+func (e *Engine) confirmTentativeMessages(now clock.Instant) error {
+	for _, name := range e.State.ListTentativeMessages() {
 		entry, _ := name.Recipient.Mailbox().FindEntry(name.Stamp)
 		event, err := e.events.ReadEvent(entry.Position)
 		if err != nil {
 			return err
 		}
-		if e.receiver.RestoreTentativeMessage(now, name.Recipient, event) {
-			continue
-		}
-		if err := e.events.HideReplayedEvents(now, core.ToAccount(name.Recipient), name.Stamp); err != nil {
-			return err
-		}
-	}
-	for _, name := range slices.CompactFunc(unresolved, func(a, b state.TentativeMessage) bool { return a.Recipient == b.Recipient }) {
-		e.receiver.DiscardTentativeMessages(now, name.Recipient)
+		e.receiver.ConfirmTentativeMessage(now, name.Recipient, event)
 	}
 	return nil
 }

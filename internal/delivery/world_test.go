@@ -47,7 +47,6 @@ type world struct {
 	captureRequests               bool
 	areMovesLocal                 bool // as between the shards of one relay
 	requestCount                  int
-	hasLocalLogs                  bool // see enableTentativeMessages
 	hasFollowers                  bool // see startFollowers
 }
 
@@ -76,7 +75,6 @@ type testRelay struct {
 	startSkew            time.Duration
 	offloadDelay         time.Duration
 	isCutOff             bool
-	isGroup              bool // it has no delivery.LocalLog
 	hasEarlierCheckpoint bool // of dc4c931b, from which a replay counts shared parts differently than one from the start
 	isOutdated           bool
 	getRecordVersion     func() record.Version // nil for the latest
@@ -294,13 +292,9 @@ func (r *testRelay) newEngine() *delivery.Engine {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], w.random.Uint64())
 	counters := &counter.Set{}
-	var localLog delivery.LocalLog
-	if w.hasLocalLogs && !r.isGroup {
-		localLog = &r.log
-	}
 	engine := delivery.New(delivery.Dependencies{
-		Shortcuts: &r.homeLink, LocalLog: localLog,
-		Sender: r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: counters, Wall: r.readClock,
+		Shortcuts: &r.homeLink,
+		Sender:    r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: counters, Wall: r.readClock,
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
 		WakeDevice: func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },
 		Epochs:     r, Admission: r, GetRecordVersion: r.getRecordVersion,

@@ -252,13 +252,12 @@ func (n *Node) buildReplicator(config Config) (err error) {
 }
 
 func (n *Node) buildDelivery(now clock.Instant, config Config, sender forward.Sender, shortcuts core.Shortcuts) {
-	var localLog delivery.LocalLog
 	awaitReadBarrier := n.Replication.AwaitReadBarrier
 	if n.Replicator != nil { // a single relay gives its notices without a replica
-		localLog, awaitReadBarrier = n.Replicator.Log(), nil
+		awaitReadBarrier = nil
 	}
 	n.Delivery = delivery.New(delivery.Dependencies{
-		Sender: sender, Shortcuts: shortcuts, Log: n.Log, LocalLog: localLog, Offload: config.Offload, Limits: config.Limits.Delivery,
+		Sender: sender, Shortcuts: shortcuts, Log: n.Log, Offload: config.Offload, Limits: config.Limits.Delivery,
 		Phase: config.derivePhase(), Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		Epochs: deliveryHost{n}, Admission: deliveryHost{n},
 		GetDateRange:     func(now clock.Instant) (time.Time, time.Time) { return n.Clock.GetRange(now) }, // a Standby has no Clock yet

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/bundle"
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -36,11 +35,6 @@ func (l *Log) DataLossGeneration() uint64 {
 // it does not rise when the operator ends the wait of a relay whose log is intact.
 func (l *Log) VoidGeneration() uint64 { return l.owner.roster.GetCurrent().VoidTerm.GetGeneration() }
 
-// RestoreGeneration returns the last generation whose start may have lacked records that were synced but not committed, or 0.
-func (l *Log) RestoreGeneration() uint64 {
-	return l.owner.roster.GetCurrent().RestoreTerm.GetGeneration()
-}
-
 // Start returns the position of the first record. It may precede the last argument of Trim: by
 // less than a bundle, or after a restart by more.
 func (l *Log) Start() store.Position {
@@ -69,12 +63,6 @@ func (l *Log) AppendSimilar(now clock.Instant, record []byte, urgent bool, simil
 
 // ScheduleCommit has the records appended so far committed from deadline on, or earlier.
 func (l *Log) ScheduleCommit(deadline clock.Instant) { l.pipeline.ScheduleCommit(deadline) }
-
-// ScheduleSync has the records appended so far written to the local disk at once. It does not hasten their commit.
-func (l *Log) ScheduleSync() { l.pipeline.ScheduleSync() }
-
-// GetPrimaryRoundTrip returns the least time by which a commit follows the local sync, or 0 while the primary is late.
-func (l *Log) GetPrimaryRoundTrip() time.Duration { return l.pipeline.GetPrimaryRoundTrip() }
 
 // IsBacklogged reports whether a record appended now would wait for more than the log has lately
 // committed in half a second. Whatever appends in bulk must then wait, so that other records stay prompt.

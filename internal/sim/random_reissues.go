@@ -15,7 +15,7 @@ const FirstReissueSeed = 8 << 32
 func (g *generator) addReissueFaults() {
 	g.resetClocks()
 	g.plan.ReissuedPercent = choose(g, 30, 80)
-	g.plan.Conditions.Latency = choose(g, g.plan.Conditions.Latency, 40*time.Millisecond) // messages are then tentative
+	g.plan.Conditions.Latency = choose(g, g.plan.Conditions.Latency, 40*time.Millisecond) // so that requests fall within a commit
 	relays := g.Perm(g.load.RelayCount)[:3]
 	g.hosted = g.hosted[:min(len(g.hosted), 6)]
 	for _, account := range g.hosted {

@@ -48,8 +48,9 @@ func TestLaterMessagesTakeOneHopThroughAnEpochChange(t *testing.T) {
 			t.Errorf("Err() = %v, and %d of %d messages were delivered", err, result.Delivered, result.Sent)
 		}
 	}
-	if with.Continuations.OneHopShare < 0.9 || with.Continuations.P50 > 130 || with.Counters["shortcut_links_dialled"] == 0 {
-		t.Error("with shortcuts, expected new links, 90% in one hop and a p50 of at most 130 ms")
+	// The sender's commit takes one round trip of 80 ms, and precedes the 130 ms of the delivery.
+	if with.Continuations.OneHopShare < 0.9 || with.Continuations.P50 > 80+130 || with.Counters["shortcut_links_dialled"] == 0 {
+		t.Error("with shortcuts, expected new links, 90% in one hop and a p50 of at most 210 ms")
 	}
 	if without.Continuations.OneHopShare > 0.5 {
 		t.Error("without shortcuts, expected under half in one hop")

@@ -40,7 +40,7 @@ OUTAGE_CAUSES = ("has no majority", "no machine that has a copy", "cannot trust 
 STORAGE_CAUSES = ("the relay's storage", "too many unacknowledged events")
 SPACE_REPORT_TIME = 3  # seconds in which a replica notices free space, and tells the owners of its logs
 ELECTION_MARGIN = 2  # seconds in which a machine may not yet know that its leader is gone
-REPORTED_COUNTERS = ("delivery_tentative", "delivery_checkpoints", "delivery_archived_runs", "delivery_restored_pairs")
+REPORTED_COUNTERS = ("delivery_checkpoints", "delivery_archived_runs", "delivery_restored_pairs")
 
 
 def is_ambiguous(request):

@@ -219,7 +219,7 @@ async def fail_machine(home, machine, action, duration):
             rules = []
             if action == "stall":  # it hears nothing, and so dies with records that are not committed
                 rules = [(others, {machine})]
-            elif action in DISK_FAULTS and random.random() < 0.6:  # its last tentative messages are then on no replica
+            elif action in DISK_FAULTS and random.random() < 0.6:  # its last records are then on no replica
                 endpoints = {replica["endpoint"] for replica in (await machine.fetch_status()).get("replicas") or ()}
                 rules = [({machine}, {other for other in others if other.list_endpoints()[0] in endpoints})]
             with block_links(*rules):

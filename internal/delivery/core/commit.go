@@ -1,7 +1,6 @@
 package core
 
 import (
-	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -10,7 +9,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
-	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -25,7 +23,6 @@ type CommitQueues struct {
 	overdueAt       clock.Instant // no later than that of any publication
 	confirmedAt     clock.Instant // no other Engine had replaced this one by then; see ExpireCommitWaits
 	isConfirming    bool
-	hidden          []Publication // see PublishNext
 	unnotified      []*Account
 	changeEnds      map[ChangeSubject]store.Position // each is committed once Log.Committed reaches its value
 }
@@ -194,50 +191,15 @@ func (q *CommitQueues) HasPublicationBefore(committed store.Position) bool {
 	return q.Publications.Len() > 0 && q.Publications.Front().Position < committed
 }
 
-// PublishNext makes the event of the oldest publication visible, and returns its correlation ID. If isHidden, it sets
-// the publication aside for RequeueHidden instead, and returns 0.
-func (q *CommitQueues) PublishNext(isHidden func(*state.Account, protocol.Sequence) bool) (correlationID uint64) {
+// PublishNext makes the event of the oldest publication visible, and returns its correlation ID.
+func (q *CommitQueues) PublishNext() (correlationID uint64) {
 	RetainCapacity(&q.Publications)
 	published := q.Publications.PopFront()
-	switch {
-	case published.isPurged():
-	case isHidden(&published.Owner.Account, published.stamp):
-		q.hidden = append(q.hidden, published)
-		return 0
-	default:
+	if !published.isPurged() {
 		published.Owner.Mailbox().Visible.Events.RaiseTo(published.stamp)
 	}
 	q.markUnnotified(published.Owner)
 	return published.CorrelationID
-}
-
-// RequeueHidden follows the calls of PublishNext. A hidden notice thus keeps its deadline, like an uncommitted one.
-func (q *CommitQueues) RequeueHidden() {
-	for _, hidden := range slices.Backward(q.hidden) {
-		q.Publications.PushFront(hidden)
-	}
-	q.hidden = slices.Delete(q.hidden, 0, len(q.hidden))
-}
-
-// HideReplayedEvents has the events of owner that follow a discarded one at stamp await publication again. No run has
-// shown them, so the notices among them are due.
-func (l *EventLog) HideReplayedEvents(now clock.Instant, owner *Account, stamp protocol.Sequence) error {
-	visible := &owner.Mailbox().Visible.Events
-	if visible.Less(stamp) {
-		return nil
-	}
-	*visible = protocol.Sequence{Incarnation: stamp.Incarnation, Counter: stamp.Counter - 1}
-	for _, entry := range owner.GetEntriesAfter(stamp) {
-		event, err := l.ReadEvent(entry.Position)
-		if err != nil {
-			return err
-		}
-		l.Commits.Publications.PushBack(newPublication(owner, event, entry.Position, 0))
-		if event.Type == record.TypeFailed || event.Type == record.TypeDelivered {
-			l.Commits.SetNoticeDeadline(now.Add(l.Limits.GetNoticeMargin() / 2))
-		}
-	}
-	return nil
 }
 
 // FinishCompletions answers the clients whose records precede committed.

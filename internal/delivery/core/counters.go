@@ -10,7 +10,7 @@ type Counters struct {
 	Saved, Repeated, Delivered, Failed, Settled, Abandoned *counter.Counter
 	DeliveredFirstAttempt, DeliveredOverdue                *counter.Counter
 	FirstAttempts, Retransmissions, Probes, Cancels        *counter.Counter
-	ReportedQueued, Confirmations                          *counter.Counter
+	ReportedQueued                                         *counter.Counter
 	PathsAvoided, PathsRestored                            *counter.Counter
 	Agreements, CompactedBytes, readErrors, LateRecords    *counter.Counter
 	RefusedInvalid, RefusedNotReady                        *counter.Counter
@@ -65,7 +65,6 @@ func registerCounters(set *counter.Set) Counters {
 		LateRecords:           set.Register("delivery_late_messages"),
 		CommitTimeouts:        set.Register("delivery_commit_timeouts"),
 
-		Confirmations:   set.Register("delivery_confirmations_sent"),
 		FirstAttempts:   registerAttempt("first"),
 		Retransmissions: registerAttempt("retransmission"),
 		ReportedQueued:  set.RegisterCause("delivery_attempts_deferred", "queue_report"),

@@ -21,7 +21,6 @@ type Dependencies struct {
 	Sender    forward.Sender
 	Shortcuts Shortcuts // nil learns none
 	Log       Log
-	LocalLog  LocalLog // nil if a restart can lose any uncommitted record, as in a group
 	Phase     clock.Phase
 	Random    *rand.ChaCha8
 	Counters  *counter.Set

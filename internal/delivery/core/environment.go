@@ -18,7 +18,6 @@ import (
 type Environment struct {
 	Shortcuts  Shortcuts
 	Log        Log
-	LocalLog   LocalLog
 	Phase      clock.Phase
 	Random     *rand.Rand
 	Wall       clock.Wall
@@ -90,8 +89,8 @@ const StepsPerAdvance = 256
 // NewEnvironment returns the Environment of a Standby. It needs CreateState.
 func NewEnvironment(dependencies Dependencies) *Environment {
 	return &Environment{
-		Shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}), LocalLog: cmp.Or[LocalLog](dependencies.LocalLog, noLocalLog{}),
-		Log: dependencies.Log, Phase: dependencies.Phase, Random: rand.New(dependencies.Random), Wall: dependencies.Wall,
+		Shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}),
+		Log:       dependencies.Log, Phase: dependencies.Phase, Random: rand.New(dependencies.Random), Wall: dependencies.Wall,
 		Offload: dependencies.Offload, Loader: Loader{offload: dependencies.Offload}, Logger: dependencies.Logger, Limits: dependencies.Limits, Counters: registerCounters(dependencies.Counters),
 		Epochs: EpochSet{EpochStatus: dependencies.Epochs}, getRecordVersion: dependencies.GetRecordVersion, awaitReadBarrier: dependencies.AwaitReadBarrier,
 	}

@@ -124,19 +124,11 @@ func (l *EventLog) AppendEvent(now clock.Instant, owner *Account, event *record.
 	if event.Roles&record.RoleMailbox == 0 {
 		return position, effect
 	}
-	if event.Type == record.TypeMessage && !event.IsTentative && !event.IsRequest || event.Type == record.TypeFailed {
+	if event.Type == record.TypeMessage && !event.IsRequest || event.Type == record.TypeFailed {
 		l.WakeUps.noteEvent(now, owner, event.Stamp)
 	}
 	l.Commits.Publications.PushBack(newPublication(owner, event, position, correlationID))
 	return position, effect
-}
-
-// AppendConfirmation appends and applies a record of record.KindConfirmation, which is about subject. Its commit is not urgent.
-func (l *EventLog) AppendConfirmation(now clock.Instant, owner *Account, confirmation *record.Record, subject *protocol.Descriptor) store.Position {
-	l.RequirePair(now, &owner.Account, confirmation.Peer)
-	position, _ := l.appendAndApply(now, confirmation, false, newSimilarityKey(subject, record.KindConfirmation, record.TypeMessage))
-	l.WakeUps.noteEvent(now, owner, confirmation.Stamp)
-	return position
 }
 
 // ReadEvent reads the event at position. The result is valid until the next read.

@@ -1,11 +1,7 @@
 package core
 
 import (
-	"math"
-	"time"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -84,14 +80,3 @@ type SpaceBudget interface {
 	// RequestCapacity says that GetCapacity has limited an account.
 	RequestCapacity()
 }
-
-// LocalLog is the stage of a Log between an append and its commit, on which tentative messages rely.
-type LocalLog = receive.LocalLog
-
-// noLocalLog neither sends nor logs a tentative message.
-type noLocalLog struct{}
-
-func (noLocalLog) Synced() store.Position             { return 0 }
-func (noLocalLog) ScheduleSync()                      {}
-func (noLocalLog) GetPrimaryRoundTrip() time.Duration { return 0 }
-func (noLocalLog) RestoreGeneration() uint64          { return math.MaxUint64 }

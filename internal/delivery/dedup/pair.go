@@ -66,7 +66,6 @@ type Key struct {
 // Pair is the state of one sender's messages to one hosted account. Only a Table changes what is durable of it.
 type Pair struct {
 	Key
-	HasTimedOut    bool // a tentative message, since the last accepted one; it is not stored
 	state          State
 	inlineAccepted [1]Accepted // backs state.Accepted while that is enough, which saves an allocation
 	Slot           Slot        // 0 while the slot is free

@@ -44,7 +44,6 @@ func (c *homeChange) beginLineage(lineage identity.Lineage, moveCounter uint32) 
 // appendHome makes change durable.
 func (h *AccountManager) appendHome(now clock.Instant, owner *core.Account, change *homeChange) store.Position {
 	owner.ListedHandle = ""
-	h.receiver.DiscardTentativeMessages(now, &owner.Account)
 	if present := owner.Home(); change.Lineage != present.Lineage && present.Phase != record.PhaseActive {
 		owner.Mailbox().Visible = mailbox.Cursor{} // the new stamps may be lower
 	}

@@ -6,7 +6,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
-	"mosaiccommons.example/hypermesh/internal/delivery/receive"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/send"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
@@ -38,7 +37,6 @@ type AccountManager struct {
 	*core.Environment
 	events     *core.EventLog
 	sender     *send.Sender
-	receiver   *receive.Receiver
 	transfers  *transferQueue
 	quarantine *quarantine
 

@@ -54,7 +54,6 @@ func (h *AccountManager) withholdFormerCreation(now clock.Instant, owner *core.A
 // withholdMailbox follows a loss after which the keys directory has another creation than the log. The lost records may delete
 // the log's, so its messages go to the quarantine, with generation 0 as their origin. Its sent events go as its history does.
 func (h *AccountManager) withholdMailbox(now clock.Instant, owner *core.Account) {
-	h.receiver.DiscardTentativeMessages(now, &owner.Account)
 	for _, entry := range slices.Clone(owner.Entries()) {
 		event, err := h.events.ReadEvent(entry.Position)
 		if err != nil || !event.HasContent() { // a failed read has stopped the relay

@@ -44,7 +44,7 @@ type Parts struct {
 func New(config Config) Parts {
 	shared, events, sender := config.Environment, config.Events, config.Sender
 	transfers := &transferQueue{Environment: shared, events: events}
-	accounts := &AccountManager{Environment: shared, events: events, sender: sender, receiver: config.Receiver, transfers: transfers}
+	accounts := &AccountManager{Environment: shared, events: events, sender: sender, transfers: transfers}
 	mover := &Mover{Environment: shared, events: events, sender: sender, host: config.Host, accounts: accounts}
 	salvager := &Salvager{
 		Environment: shared, events: events, sender: sender, receiver: config.Receiver, accounts: accounts,

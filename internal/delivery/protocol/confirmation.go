@@ -1,17 +1,6 @@
 package protocol
 
-import (
-	"encoding/binary"
-	"iter"
-	"slices"
-	"time"
-)
-
-// ConfirmationTimeout is how long a recipient keeps a tentative message that is not confirmed.
-const ConfirmationTimeout = 200 * time.Millisecond
-
-// A Nonce is the random secret that confirms one tentative attempt. Only the sealed attempt has it before its sender's
-// commit, so a confirmation needs no seal of its own. Unlike a Sequence, no restore of the sender repeats it.
+// A Nonce is the random secret with which an earlier release confirms a tentative attempt.
 type Nonce uint64
 
 const (
@@ -20,26 +9,7 @@ const (
 	confirmationMarker = 0
 )
 
-// AppendNonce adds nonce to a confirmation, which may be empty. One confirmation can cover any accounts of one log.
-func AppendNonce(confirmation []byte, nonce Nonce) []byte {
-	if len(confirmation) == 0 {
-		confirmation = append(confirmation, confirmationMarker)
-	}
-	return binary.LittleEndian.AppendUint64(confirmation, uint64(nonce))
-}
-
-// IsConfirmation reports whether the payload of a request is a result of AppendNonce.
+// IsConfirmation reports whether the payload of a request is a list of the Nonces of committed messages.
 func IsConfirmation(payload []byte) bool {
 	return len(payload)%nonceSize == 1 && payload[0] == confirmationMarker
-}
-
-// ReadNonces yields the nonces of a payload for which IsConfirmation is true.
-func ReadNonces(confirmation []byte) iter.Seq[Nonce] {
-	return func(yield func(Nonce) bool) {
-		for encoded := range slices.Chunk(confirmation[1:], nonceSize) {
-			if !yield(Nonce(binary.LittleEndian.Uint64(encoded))) {
-				return
-			}
-		}
-	}
 }

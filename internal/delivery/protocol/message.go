@@ -38,7 +38,7 @@ type Message struct {
 	FollowsKeyExpiry bool
 	// OldestPending passes a cutoff that Floor does not. No earlier message of the pair can become pending again. Normally zero.
 	OldestPending Sequence
-	// Nonce is 0 unless the attempt is tentative: its sender has synced the message, and reveals Nonce once it is committed.
+	// Nonce is 0 unless the attempt is tentative: its sender is an earlier release, and reveals Nonce once the message is committed.
 	Nonce Nonce
 	// Lead is, with a Nonce, about how long that takes.
 	Lead time.Duration

@@ -204,7 +204,6 @@ func (r *Receiver) hasSpaceForPair(now clock.Instant, pair *dedup.Pair, floor pr
 // AcceptMessage puts a message in the mailbox and advances the watermark, in one record. keyRetention is how long its
 // sender keeps the idempotency key at least.
 func (r *Receiver) AcceptMessage(now clock.Instant, recipient *state.Account, accepted *record.Event, keyRetention time.Duration) {
-	r.discardLogged(now, dedup.Key{Sender: accepted.Peer, Recipient: recipient.Index()})
 	event := &r.record.Event
 	*event = *accepted
 	event.Roles, event.Type, event.IsTentative = event.Roles|record.RoleMailbox|record.RoleState, record.TypeMessage, false
@@ -214,7 +213,6 @@ func (r *Receiver) AcceptMessage(now clock.Instant, recipient *state.Account, ac
 // recordAcceptance updates the volatile state of a pair that has accepted the message at sequence.
 func (r *Receiver) recordAcceptance(now clock.Instant, pair *dedup.Pair, sequence protocol.Sequence, keyRetention time.Duration) {
 	pair.SetKeyValidUntil(sequence, now.Add(keyRetention))
-	pair.HasTimedOut = false
 	r.counters.received.Increment()
 }
 
@@ -225,7 +223,6 @@ func (r *Receiver) ChangePair(now clock.Instant, pair *dedup.Pair, cause *protoc
 }
 
 func (r *Receiver) appendPairChange(now clock.Instant, kind record.Kind, pair *dedup.Pair, change *dedup.State) {
-	r.discardLogged(now, pair.Key)
 	r.record.Kind, r.record.Account, r.record.Peer, r.record.Pair = kind, r.state.Accounts()[pair.Recipient].ID(), pair.Sender, *change
 	r.host.AppendRecord(now, &r.record)
 }

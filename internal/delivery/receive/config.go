@@ -24,7 +24,6 @@ type Config struct {
 	State     *state.State
 	Log       Log
 	ReadPage  state.PageReader // which waits only briefly for the disk
-	LocalLog  LocalLog
 	Host      Host
 	Epochs    Epochs
 	Shortcuts Shortcuts
@@ -58,32 +57,16 @@ type Log interface {
 	DataLossGeneration() uint64
 }
 
-// LocalLog is the stage of a Log between an append and its commit, on which tentative messages rely.
-type LocalLog interface {
-	// Synced returns the position before which records are on the local disk. Unless that disk fails, they get committed.
-	Synced() store.Position
-	// ScheduleSync has the records appended so far synced at once. It does not hasten their commit.
-	ScheduleSync()
-	// GetPrimaryRoundTrip returns the least time by which a commit follows the sync, or 0 while commits are late.
-	GetPrimaryRoundTrip() time.Duration
-	// RestoreGeneration returns the last generation whose start may have lacked synced records, or 0.
-	RestoreGeneration() uint64
-}
-
 // Host is the rest of the delivery engine. It retains no pointer that it is given, except to accounts.
 type Host interface {
 	// AppendRecord appends and applies an urgent record.
 	AppendRecord(now clock.Instant, appended *record.Record)
 	// AppendMessage gives the event of a received message its stamp, appends and applies it, and returns its pair.
 	AppendMessage(now clock.Instant, recipient *state.Account, event *record.Event) *dedup.Pair
-	// AppendConfirmation appends and applies a record of record.KindConfirmation about subject. It is not urgent.
-	AppendConfirmation(now clock.Instant, recipient *state.Account, confirmation *record.Record, subject *protocol.Descriptor) store.Position
 	// RestorePair brings a pair back into memory if it is only in the archive. It waits briefly for the disk.
 	RestorePair(now clock.Instant, recipient *state.Account, sender identity.AccountID) error
 	// RequestLoad runs a result of Log.FindLoad on another goroutine, and then done as an input.
 	RequestLoad(load func(), done func(now clock.Instant))
-	// ReadEvent reads a recent record. The result is valid until the next call of the Host.
-	ReadEvent(position store.Position) (*record.Event, error)
 	// GetUrgentEnd returns the position at which all urgent records so far are committed.
 	GetUrgentEnd() store.Position
 	// IsMailboxFull reports whether the sender of pair has used up its share of the recipient's mailbox.
@@ -119,19 +102,17 @@ type Shortcuts interface {
 
 // environment is what a Receiver shares with its replier.
 type environment struct {
-	state      *state.State
-	log        Log
-	readPage   state.PageReader
-	localLog   LocalLog
-	host       Host
-	epochs     Epochs
-	shortcuts  Shortcuts
-	network    forward.Sender
-	sealer     *sealing.Sealer
-	keyring    *sealing.Keyring
-	load       *load.Meter
-	wall       clock.Wall
-	limits     Limits
-	counters   counters
-	tentatives tentativeSet
+	state     *state.State
+	log       Log
+	readPage  state.PageReader
+	host      Host
+	epochs    Epochs
+	shortcuts Shortcuts
+	network   forward.Sender
+	sealer    *sealing.Sealer
+	keyring   *sealing.Keyring
+	load      *load.Meter
+	wall      clock.Wall
+	limits    Limits
+	counters  counters
 }

@@ -5,15 +5,15 @@ import (
 )
 
 type counters struct {
-	received, held, earlyExpired, rewoundPairs         *counter.Counter
-	tentativeLogged, tentativeHeld, tentativeDiscarded *counter.Counter
+	received, held, earlyExpired, rewoundPairs *counter.Counter
+	tentativeDiscarded                         *counter.Counter
 
 	ephemeralDropped *counter.Counter
 
 	// The causes of rejections.
-	malformed, unauthentic, unsupported, notHosted, notReady, unknownNonce, contentMissing *counter.Counter
-	deferred, unopenedFull, logStalled, pairsFull, earlyFull, answersFull, noSpace         *counter.Counter
-	duplicate, barred, blocked, forgotten, belowFloor, strangerQuota, mailboxIsFull        *counter.Counter
+	malformed, unauthentic, unsupported, notHosted, notReady, contentMissing        *counter.Counter
+	deferred, unopenedFull, logStalled, pairsFull, earlyFull, answersFull, noSpace  *counter.Counter
+	duplicate, barred, blocked, forgotten, belowFloor, strangerQuota, mailboxIsFull *counter.Counter
 }
 
 func registerCounters(config *Config) counters {
@@ -24,10 +24,7 @@ func registerCounters(config *Config) counters {
 		held:               set.Register("delivery_early_messages_held"),
 		earlyExpired:       set.Register("delivery_early_messages_expired"),
 		rewoundPairs:       set.Register("delivery_pairs_rewound"),
-		tentativeLogged:    set.RegisterCause("delivery_tentative_messages", "logged"),
-		tentativeHeld:      set.RegisterCause("delivery_tentative_messages", "held"),
 		tentativeDiscarded: set.Register("delivery_tentative_discards"),
-		unknownNonce:       registerRejection("unknown_confirmation"),
 		contentMissing:     registerRejection("content_missing"),
 		strangerQuota:      registerRejection("stranger_quota"),
 		belowFloor:         registerRejection("below_floor"),

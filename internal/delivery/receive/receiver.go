@@ -46,10 +46,9 @@ type Receiver struct {
 // New returns a Receiver that tells all senders to try again until Start.
 func New(config Config) *Receiver {
 	shared := &environment{
-		state: config.State, log: config.Log, readPage: config.ReadPage, localLog: config.LocalLog,
+		state: config.State, log: config.Log, readPage: config.ReadPage,
 		host: config.Host, epochs: config.Epochs, shortcuts: config.Shortcuts, network: config.Network,
 		sealer: config.Sealer, keyring: config.Keyring, load: config.Load, wall: config.Wall, limits: config.Limits, counters: registerCounters(&config),
-		tentatives: newTentativeSet(),
 	}
 	return &Receiver{
 		environment: shared, replier: replier{environment: shared},
@@ -60,11 +59,8 @@ func New(config Config) *Receiver {
 // Start lets the Receiver append. The state must reflect the whole log.
 func (r *Receiver) Start() { r.isStarted = true }
 
-// HandleLogProgress releases the final answers whose records precede committed, for FlushAnswers, and updates IsHidden.
-func (r *Receiver) HandleLogProgress(now clock.Instant, committed store.Position) {
-	r.replier.committed = committed
-	r.endTentativeMessages(now, max(r.localLog.Synced(), committed), committed)
-}
+// HandleLogProgress releases the final answers whose records precede committed, for FlushAnswers.
+func (r *Receiver) HandleLogProgress(committed store.Position) { r.replier.committed = committed }
 
 // HandleResume follows a pause of the relay, which says nothing about its log.
 func (r *Receiver) HandleResume(now clock.Instant) { r.replier.resumedAt = now }
@@ -80,9 +76,9 @@ func (r *Receiver) ConfirmTransfer(now clock.Instant, from *Source, id message.I
 	r.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: id, Verdict: protocol.VerdictDelivered})
 }
 
-// HasUnansweredRequests reports whether a request waits for a key agreement or a confirmation, or its answer for a commit.
+// HasUnansweredRequests reports whether a request waits for a key agreement, or its answer for a commit.
 func (r *Receiver) HasUnansweredRequests() bool {
-	return r.unopenedBytes > 0 || r.replier.final.Len()+len(r.tentatives.byNonce)+len(r.tentatives.resolved) > 0
+	return r.unopenedBytes > 0 || r.replier.final.Len() > 0
 }
 
 // EarlyBytes returns the charges of the messages that wait for their predecessors.
@@ -110,12 +106,9 @@ func (s *Source) Recipient() *state.Account { return s.recipient }
 // Sender returns the authenticated sender.
 func (s *Source) Sender() identity.AccountID { return s.sender }
 
-// HandleRequest takes a sealed request or a confirmation from the mesh.
+// HandleRequest takes a sealed request from the mesh.
 func (r *Receiver) HandleRequest(now clock.Instant, arrival forward.Arrival) {
-	if protocol.IsConfirmation(arrival.Payload) {
-		for nonce := range protocol.ReadNonces(arrival.Payload) {
-			r.receiveConfirmation(now, nonce)
-		}
+	if protocol.IsConfirmation(arrival.Payload) { // of an attempt that was discarded
 		return
 	}
 	if r.replier.isStalled(now) {
@@ -225,12 +218,13 @@ func (r *Receiver) receiveAttempt(now clock.Instant, from *Source, attempt *prot
 	switch err := r.contents.CompleteMessage(from.sender, attempt); {
 	case errors.Is(err, protocol.ErrContentMissing):
 		r.counters.contentMissing.Increment()
-		r.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: attempt.ID, Sequence: attempt.Sequence, Attempt: attempt.Attempt, Verdict: protocol.VerdictDiscarded})
+		r.discardAttempt(now, from, attempt)
 	case err != nil || !attempt.IsAddressedTo(from.recipient.ID()):
 		r.counters.malformed.Increment()
 	case attempt.Nonce != 0:
 		r.learnSenderHome(now, from, attempt)
-		r.receiveTentative(now, from, attempt)
+		r.counters.tentativeDiscarded.Increment()
+		r.discardAttempt(now, from, attempt)
 	default:
 		r.learnSenderHome(now, from, attempt)
 		r.ReceiveMessage(now, from, attempt)

@@ -44,7 +44,6 @@ type queuedAnswer struct {
 	watermark protocol.Sequence
 	end       store.Position // the answer may be sent once Log.Committed reaches it
 	queuedAt  clock.Instant
-	hiddenBy  *tentative // if it is a receipt, the mailbox's latest at queuedAt, or nil
 }
 
 // replier sends the answers to requests, once what they say is committed.
@@ -55,10 +54,8 @@ type replier struct {
 	interim    deque.Deque[queuedAnswer]
 	committed  store.Position
 	resumedAt  clock.Instant
-	queueDelay time.Duration // of the shard, during flushAnswers
-	// confirmationEnd follows the latest record of record.KindConfirmation, which a final answer reflects but is not urgent.
-	confirmationEnd store.Position
-	open            [openReplyCount]openReply // indexed by a hash of the pair; empty between calls
+	queueDelay time.Duration             // of the shard, during flushAnswers
+	open       [openReplyCount]openReply // indexed by a hash of the pair; empty between calls
 }
 
 type openReply struct {
@@ -84,19 +81,11 @@ func (r *replier) queueAnswer(now clock.Instant, from *Source, watermark protoco
 	if answer.Verdict.IsFinal() || answer.Verdict == protocol.VerdictCutoffSet {
 		queue = &r.final
 	}
-	queued := queuedAnswer{route: from.route, answer: answer, watermark: watermark, end: max(r.host.GetUrgentEnd(), r.confirmationEnd), queuedAt: now}
-	if answer.Verdict == protocol.VerdictDelivered {
-		queued.hiddenBy = r.tentatives.byMailbox[from.recipient].last
-	}
-	r.pushAnswer(queue, queued)
-}
-
-func (r *replier) pushAnswer(queue *deque.Deque[queuedAnswer], queued queuedAnswer) {
 	if queue.Len() >= maxQueuedAnswers {
 		r.counters.answersFull.Increment()
 		return
 	}
-	queue.PushBack(queued)
+	queue.PushBack(queuedAnswer{route: from.route, answer: answer, watermark: watermark, end: r.host.GetUrgentEnd(), queuedAt: now})
 }
 
 // isStalled reports whether the answers are a standing queue. Further requests would then only add to the
@@ -122,11 +111,8 @@ func (r *replier) flushAnswers(now clock.Instant) {
 	r.interim.SetBaseCap(min(r.interim.Cap(), retainedAnswerCount))
 	r.queueDelay = r.load.GetQueueDelay(now)
 	for r.hasCommittedAnswer() {
-		if queued := r.final.PopFront(); queued.hiddenBy != nil && queued.hiddenBy.stage != stageEnded {
-			queued.hiddenBy.hiddenReceipts = append(queued.hiddenBy.hiddenReceipts, queued)
-		} else {
-			r.addToReply(now, &queued)
-		}
+		queued := r.final.PopFront()
+		r.addToReply(now, &queued)
 	}
 	for r.interim.Len() > 0 {
 		queued := r.interim.PopFront()

@@ -105,7 +105,7 @@ const (
 // to hold, and within one message after a deferral. A probe replaces whatever is in flight.
 func (c *conversation) findNextRequest(now clock.Instant, windowBytes int64, committed store.Position) requestKind {
 	hasSpace := c.flightBytes == 0 || c.flightBytes < windowBytes && c.deferralCount == 0
-	isActive := c.queue.Len() > 0 && c.pausedUntil <= now && (c.queue.Front().isCommitted(committed) || c.queue.Front().release != releaseNone)
+	isActive := c.queue.Len() > 0 && c.pausedUntil <= now && (c.queue.Front().isCommitted(committed) || c.queue.Front().sharesCommit)
 	switch {
 	case c.awaitsWorker || c.cancellationEnd > committed:
 		return requestNone

@@ -35,18 +35,17 @@ type outgoing struct {
 	expiresAt           clock.Instant // if pending, when it gets its next failure notice; if failed, when it is forgotten
 	attemptsEndAt       clock.Instant // if pending; see deadline.go
 	firstSentAt, sentAt clock.Instant
-	ticket              flow.Ticket    // of the latest attempt
-	nonce               protocol.Nonce // of its tentative attempt, or 0
-	home                link.Peer      // to which its latest attempt or cancel request has taken a shortcut
+	ticket              flow.Ticket // of the latest attempt
+	home                link.Peer   // to which its latest attempt or cancel request has taken a shortcut
 	attempts            uint32
 	refusedCharge       int32     // its part of outbox.refusedBytes
 	variation           variation // of the latest attempt or cancel request
 	state               attemptState
 	loadCount           uint8 // how often the loader has been asked for its next attempt's records
-	release             earlyRelease
 	keyBinding          keyBindingState
 	class               admission.Class // while it is pending
 
+	sharesCommit     bool // its first attempt may precede its commit, since its recipient is in this log
 	mayHaveArrived   bool // some copy may have left this relay, in this run or an earlier one
 	wasBlocked       bool // attempt 1 got protocol.VerdictBlocked after a later one had left
 	hasPingAnswer    bool // the next transmission belongs to the same attempt as that ping

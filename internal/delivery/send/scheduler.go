@@ -32,7 +32,7 @@ type scheduler struct {
 	ready       deque.Deque[*conversation]
 	timers      clock.TimerHeap[*conversation]
 	expiries    expiryQueue
-	uncommitted uncommittedQueue
+	uncommitted deque.Deque[uncommittedMessage]
 }
 
 func newScheduler(shared *core.Environment) *scheduler {
@@ -60,7 +60,7 @@ func (s *scheduler) getDeadline() clock.Instant {
 	if s.ready.Len() > 0 {
 		return 0
 	}
-	return min(s.timers.Deadline(), s.uncommitted.getDeadline(), s.expiries.getDeadline(), s.flow.Deadline())
+	return min(s.timers.Deadline(), s.expiries.getDeadline(), s.flow.Deadline())
 }
 
 // scheduleConversation tells flow control whether c has a request to send, and sets its timers.

@@ -12,7 +12,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -60,7 +59,6 @@ func New(config Config) *Sender {
 	transmitter := &transmitter{
 		Environment: shared, events: events, scheduler: scheduler, outbox: outbox,
 		network: config.Network, sealer: config.Sealer, keyring: config.Keyring,
-		confirmations: confirmationBatch{indexByHome: map[link.Peer]int{}},
 	}
 	return &Sender{
 		Environment: shared, events: events, scheduler: scheduler, outbox: outbox,
@@ -135,10 +133,9 @@ func (s *Sender) HandlePublication(now clock.Instant, correlationID uint64) {
 	}
 }
 
-// HandleLogProgress schedules the messages that are now synced or committed, and confirms those that have left before.
+// HandleLogProgress schedules the messages that are now committed.
 func (s *Sender) HandleLogProgress(now clock.Instant, committed store.Position) {
-	s.dispatcher.transmitter.releaseCommitted(now, committed)
-	s.scheduler.releaseSynced(now)
+	s.scheduler.releaseCommitted(now, committed)
 }
 
 // ExpireMessages gives the failure notices that are due. It precedes SendMessages.
@@ -147,9 +144,6 @@ func (s *Sender) ExpireMessages(now clock.Instant) { s.outbox.expireMessages(now
 // SendMessages saves the queued submissions, and sends the requests that flow control allows.
 func (s *Sender) SendMessages(now clock.Instant) {
 	s.submitter.saveQueuedSubmissions(now)
-	if s.scheduler.uncommitted.getDeadline() <= now {
-		s.scheduler.releaseSynced(now)
-	}
 	maxSteps := int(min(core.StepsPerAdvance+now.Sub(s.sentAt)/timePerStep, maxStepsPerAdvance))
 	s.sentAt = now
 	s.dispatcher.serveConversations(now, maxSteps)

@@ -25,8 +25,7 @@ type transmitter struct {
 	keyring   *sealing.Keyring
 	local     *receive.Receiver // of this log
 
-	confirmations confirmationBatch
-	sentContents  sentContents
+	sentContents sentContents
 
 	// The arguments of local are kept here, so that they are not allocated.
 	source  receive.Source
@@ -108,9 +107,8 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	if result := t.openChannel(now, c, pinned); result != sendStarted {
 		return result
 	}
-	isTentative := c.channel.local == nil && !sent.isCommitted(t.Log.Committed())
-	if isTentative && sent.release != releaseTentative { // its recipient has just left this log
-		sent.release = releaseNone
+	if c.channel.local == nil && !sent.isCommitted(t.Log.Committed()) { // its recipient has just left this log
+		sent.sharesCommit = false
 		return sendAwaited
 	}
 	if sent.keyBinding == keyUnbound || sent.keyBinding == keyBoundInAdvance && sent.Descriptor().RecipientKey != c.findRecipientKey(pinned) {
@@ -137,15 +135,10 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	if c.cutoff != nil && t.attempt.Floor.Less(c.cutoff.oldestPending) {
 		t.attempt.OldestPending = c.cutoff.oldestPending
 	}
-	if isTentative {
-		sent.nonce = protocol.Nonce(t.Random.Uint64() | 1)
-		t.attempt.Nonce, t.attempt.Lead = sent.nonce, min(t.LocalLog.GetPrimaryRoundTrip(), maxLead)
-	}
 	if c.channel.local != nil {
 		t.source = receive.NewLocalSource(&c.channel.local.Account, c.sender.ID(), pinned.Snapshot.Handle(c.channel.binding.Sender), pinned.Number, c)
 		t.local.ReceiveMessage(now, &t.source, &t.attempt)
 	} else if !t.sendAttempt(now, c, pinned, sent) {
-		sent.nonce = 0
 		return sendRejected
 	}
 	sent.mayHaveArrived, sent.keyBinding = true, keyFinal

@@ -156,7 +156,7 @@ type PairSelection struct {
 // slots and the pages of its account, so those must not change.
 func (p PairArchive) PlanEviction(pair *dedup.Pair, selection PairSelection) (planned record.Eviction, isSelected bool) {
 	fingerprints := pair.GetReleased().Fingerprints
-	planned.IsPartial = pair.UnreadBytes() > 0 || pair.HasAutoRetry() || pair.HasTimedOut || p.state.pairs.GetLastUse(pair) > selection.IdleSince
+	planned.IsPartial = pair.UnreadBytes() > 0 || pair.HasAutoRetry() || p.state.pairs.GetLastUse(pair) > selection.IdleSince
 	if pair.Slot == 0 || planned.IsPartial && len(fingerprints) < minArchivedFingerprints || pair.AcceptedCount() > record.MaxArchivedAccepted ||
 		pair.Newest().Epoch > selection.Cutoff.Epoch || pair.Newest().UnixMicro >= selection.Cutoff.UnixMicro || p.isExported(pair) {
 		return planned, false

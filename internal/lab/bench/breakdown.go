@@ -34,7 +34,7 @@ type Breakdown struct {
 }
 
 // Limit is the latency of a message that never waits for a processor or a queue: half a round trip for each hop, and one commit,
-// because those of its two homes overlap. A commit is a write and a round trip to the nearest peer, as a replica is.
+// as if those of its two homes could overlap. A commit is a write and a round trip to the nearest peer, as a replica is.
 type Limit struct {
 	RoundTripMillis float64 `json:"round_trip_ms"` // the option, or else the median of some links before the trace
 	CommitMillis    float64 `json:"commit_ms"`

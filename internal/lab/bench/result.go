@@ -17,7 +17,7 @@ const (
 	counterRevisits         = "forward_revisits"
 	counterTransits         = "forward_transits.delivery"
 	counterAttempts         = "forward_originated.delivery"
-	counterConfirmations    = "delivery_confirmations_sent" // they are routed like attempts
+	counterConfirmations    = "delivery_confirmations_sent" // of earlier releases; they are routed like attempts
 	counterGreedyArrivals   = "forward_arrivals.greedy"
 	counterRecoveryArrivals = "forward_arrivals.recovery"
 	counterFirstAttempts    = "delivery_first_attempts_delivered"

@@ -31,7 +31,7 @@ func expectMark(sender, recipient *relaytest.Account, expected bool) {
 }
 
 func TestOnlyStrangersAreMarked(t *testing.T) {
-	relaytest.RunTable(t, map[string]time.Duration{"committed attempts": 0, "tentative attempts": 80 * time.Millisecond},
+	relaytest.RunTable(t, map[string]time.Duration{"near replicas": 0, "distant replicas": 80 * time.Millisecond},
 		func(t *testing.T, mesh *relaytest.Mesh, roundTrip time.Duration) {
 			relays, users := mesh.Start(4)
 			for _, r := range relays {

@@ -57,7 +57,6 @@ type Pipeline struct {
 	throughput                throughputMeter
 	nextCommitAt              clock.Instant // see Limits.MinCommitInterval
 	flushAt, streamAt, markAt clock.Instant
-	isSyncDue                 bool // see ScheduleSync
 }
 
 // NewPipeline returns a pipeline of which only isReady, HasFreeSpace and GetPublishedEnd may be called until AttachLog.
@@ -156,17 +155,6 @@ func (p *Pipeline) AppendRecord(now clock.Instant, record []byte, isUrgent bool,
 // ScheduleCommit has the records appended so far committed from deadline on, or earlier.
 func (p *Pipeline) ScheduleCommit(deadline clock.Instant) { p.flushAt = min(p.flushAt, deadline) }
 
-// ScheduleSync has the records appended so far written to the local disk at once. It does not hasten their commit.
-func (p *Pipeline) ScheduleSync() { p.isSyncDue = true }
-
-// GetPrimaryRoundTrip returns the shortest round trip to the primary, or 0 unless that acknowledges in time.
-func (p *Pipeline) GetPrimaryRoundTrip() time.Duration {
-	if !p.plan.isPrimaryResponsive() || p.plan.Primary.stream.probedAt != 0 {
-		return 0
-	}
-	return p.plan.Primary.MinRoundTrip
-}
-
 // RequestTrim declares the entries before the one that contains before dead.
 func (p *Pipeline) RequestTrim(before store.Position) {
 	p.requestedTrim, p.streamAt = max(p.requestedTrim, p.log.FindEntryStart(before)), 0
@@ -201,7 +189,7 @@ func (p *Pipeline) GetDeadline() clock.Instant {
 
 // CancelTimers replaces advance while the run does not commit.
 func (p *Pipeline) CancelTimers() {
-	p.flushAt, p.streamAt, p.markAt, p.isSyncDue = clock.Never, clock.Never, clock.Never, false
+	p.flushAt, p.streamAt, p.markAt = clock.Never, clock.Never, clock.Never
 }
 
 // getFlushDeadline is the rule for when a commit starts. The primary syncs when the owner does, so
@@ -209,9 +197,6 @@ func (p *Pipeline) CancelTimers() {
 func (p *Pipeline) getFlushDeadline() clock.Instant {
 	if p.log.IsWriting() {
 		return clock.Never
-	}
-	if p.isSyncDue {
-		return p.nextCommitAt
 	}
 	return max(p.flushAt, p.nextCommitAt)
 }
@@ -222,13 +207,7 @@ func (p *Pipeline) Advance(now clock.Instant) {
 	if now >= p.getFlushDeadline() {
 		p.records.SealBundle(now, p.committed)
 		p.nextCommitAt = now.Add(p.env.Limits.MinCommitInterval.Duration)
-		if now >= p.flushAt {
-			p.dueEnd, p.flushAt = p.log.End(), clock.Never
-		}
-		if p.isSyncDue {
-			p.isSyncDue = false
-			p.log.ScheduleSync(now)
-		}
+		p.dueEnd, p.flushAt = p.log.End(), clock.Never
 	}
 	p.flushRecords(now)
 	p.advanceCommit(now)
