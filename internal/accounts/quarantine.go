@@ -42,6 +42,9 @@ func (c *Coordinator) ApplyQuarantine(t *Task, account string) error {
 		}
 		home, changes := c.shards.readSiblingChanges(s, id)
 		if changes == nil {
+			if err := c.shards.checkLateRebalance(s, id); err != nil {
+				return err
+			}
 			return s.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) { n.ApplyQuarantine(now, id, done) })
 		}
 		if err := home.commitChange(t, func(now clock.Instant, n *node.Node, done func(error)) { n.ApplySiblingChanges(now, id, changes, done) }); err != nil {
@@ -51,6 +54,15 @@ func (c *Coordinator) ApplyQuarantine(t *Task, account string) error {
 			n.Delivery.Salvage.ResolveSiblingChanges(now, id, changes, done)
 		})
 	})
+}
+
+// checkLateRebalance refuses a quarantined move from source to a sibling whose own lost records are absent. No shard would serve the account.
+func (set *shardSet) checkLateRebalance(source *shard, id identity.AccountID) error {
+	index := set.findIndex(readValue(source, func(n *node.Node) identity.RelayTag { return n.Delivery.Salvage.FindLateDestination(id) }))
+	if index < 0 || index < len(set.running) && readValue(set.running[index], func(n *node.Node) bool { return n.Delivery.Salvage.HasAnyHome(id) }) {
+		return nil
+	}
+	return message.Refuse(message.CodeConflict, "lost records move account %s to shard %d, whose own have not returned; repeat this once they have, or discard the change", id, index)
 }
 
 func (s *shard) hasQuarantine(id identity.AccountID) bool {
@@ -68,7 +80,7 @@ func (set *shardSet) readSiblingChanges(source *shard, id identity.AccountID) (h
 		return n.Delivery.Salvage.ReadSiblingChanges(id, newest.Lineage)
 	})
 	isSuperseded := readValue(newest.shard, func(n *node.Node) bool { return n.Delivery.Accounts.IsSuperseded(id) })
-	if newest.IsRetired && (changes == nil || !changes.HasKeys() || !isSuperseded || set.findIndex(newest.Destination) < 0) {
+	if changes == nil || newest.IsRetired && !changes.IsOtherCreation() && (!changes.HasKeys() || !isSuperseded || set.findIndex(newest.Destination) < 0) {
 		return nil, nil
 	}
 	return newest.shard, changes

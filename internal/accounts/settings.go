@@ -117,7 +117,6 @@ func (c *Coordinator) UpdateRestriction(t *Task, account string, update client.R
 		if update.MessagesPerHour != nil {
 			restriction.MessagesPerHour, fields = *update.MessagesPerHour, append(fields, message.FieldMessagesPerHour)
 		}
-		n.Delivery.Salvage.RecordRestrictionChoice(now, record.ID, restriction, fields, func(error) {}) // first, so that no log has the policy alone
 		n.Delivery.SetRestriction(now, record.ID, restriction, fields, func(err error) { done(restriction, err) })
 	})
 	if err != nil {

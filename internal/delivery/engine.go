@@ -74,8 +74,8 @@ func New(dependencies core.Dependencies) *Engine {
 	e.storage = &storage{Environment: shared, sender: e.sender, compactor: e.compactor, transcriptLog: &events.Transcripts}
 	e.replayer = &replayer{Environment: shared, sender: e.sender, compactor: e.compactor, receiver: e.receiver}
 	e.sessions = &sessions{Environment: shared, isOnOtherShard: dependencies.IsOnOtherShard}
-	e.settings = &settings{Environment: shared, events: events, sessions: e.sessions, storage: e.storage}
-	e.OperatorBlocks = OperatorBlocks{e.settings, e.Salvage, dependencies.HasCopiedBlocks}
+	e.settings = &settings{Environment: shared, events: events, sessions: e.sessions, storage: e.storage, salvager: e.Salvage}
+	e.OperatorBlocks = OperatorBlocks{e.settings, dependencies.HasCopiedBlocks}
 	e.eventReader = &eventReader{Environment: shared, events: events, sessions: e.sessions, settings: e.settings}
 	e.transcripts = &transcripts{Environment: shared, events: events, sessions: e.sessions, reader: e.eventReader, storage: e.storage}
 	e.keeper = &transcriptKeeper{pacer: pacer{Environment: shared, events: events}, storage: e.storage}

@@ -5,7 +5,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
-	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -14,7 +13,6 @@ import (
 // OperatorBlocks is the list of senders whose messages fail as "blocked" for every account of one log.
 type OperatorBlocks struct {
 	settings *settings
-	salvager *hosting.Salvager
 	isCopy   bool // see core.Dependencies.HasCopiedBlocks
 }
 
@@ -52,7 +50,7 @@ func (b OperatorBlocks) SetIDBlocked(now clock.Instant, sender identity.AccountI
 	} else if err := b.appendList(now, changed); err != nil {
 		done(err)
 	} else {
-		b.salvager.RecordOperatorChoice(now, sender)
+		b.settings.salvager.RecordOperatorChoice(now, sender)
 		b.settings.events.AwaitCommit(now, core.Completion{Done: done})
 	}
 }

@@ -55,5 +55,6 @@ func (s *settings) SetRestriction(now clock.Instant, id identity.AccountID, rest
 		done(err)
 		return
 	}
+	s.salvager.RecordRestrictionChoice(now, id, restriction, fields, func(error) {}) // first, so that no log has the policy alone
 	s.saveFields(now, owner, &record.Policy{Restriction: restriction}, fields, done)
 }

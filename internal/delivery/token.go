@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
+	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
@@ -19,6 +20,7 @@ type settings struct {
 	events   *core.EventLog
 	sessions *sessions
 	storage  *storage
+	salvager *hosting.Salvager
 }
 
 // saveToken is AppendToken, and calls done once the change is committed.

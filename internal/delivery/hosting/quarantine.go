@@ -170,6 +170,23 @@ func (q *quarantine) describeSettings(owner *core.Account, settings []*record.Re
 	return described
 }
 
+// FindLateDestination returns Quarantined.MovedTo.
+func (q *quarantine) FindLateDestination(id identity.AccountID) identity.RelayTag {
+	if q.HasQuarantine(id) {
+		if ending := salvage.MakePlan(&q.FindAccount(id).Account).Ending; ending != nil {
+			return ending.Destination
+		}
+	}
+	return 0
+}
+
+// HasAnyHome reports whether this log has keys of the account, or a late tail has had its home, whatever the operator has decided.
+func (q *quarantine) HasAnyHome(id identity.AccountID) bool {
+	owner := q.FindAccount(id)
+	return owner != nil && (len(owner.Keys()) > 0 ||
+		slices.ContainsFunc(salvage.ListEntries(&owner.Account), func(entry salvage.Entry) bool { return entry.Late.Kind == record.KindHome }))
+}
+
 // HasQuarantine reports whether ListQuarantine yields the account.
 func (q *quarantine) HasQuarantine(id identity.AccountID) bool {
 	owner := q.FindAccount(id)
@@ -193,7 +210,8 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 	if sendsWithheld {
 		q.releaseWithheld(now, owner, plan)
 	}
-	if sendsWithheld || len(plan.Restored) == 0 && !owner.IsServed() {
+	followsDeparture := slices.ContainsFunc(plan.Restored, func(late *record.Record) bool { return salvage.ContinuesLineage(owner.Home().Lineage, late) })
+	if sendsWithheld || len(plan.Restored) == 0 && !owner.IsServed() || owner.FindDestination() != 0 && !followsDeparture {
 		q.applyRestriction(now, owner, plan, done)
 		return
 	}

@@ -19,9 +19,12 @@ type SiblingChanges struct {
 	plan    salvage.Plan
 	entries []salvage.Entry
 	ended   []record.Token // revoked or replaced
+	// isOtherCreation says that they concern neither lineage nor its successor, because the loss has hidden their creation.
+	isOtherCreation bool
 }
 
-// ReadSiblingChanges returns nil unless the account's quarantined changes concern lineage or its successor, and end in no move.
+// ReadSiblingChanges returns nil unless the account's quarantined changes concern lineage or its successor and end in no move, or
+// have the keys of another creation.
 func (l *Salvager) ReadSiblingChanges(id identity.AccountID, lineage identity.Lineage) *SiblingChanges {
 	owner := l.FindAccount(id)
 	if !l.HasQuarantine(id) || len(owner.Keys()) > 0 {
@@ -31,7 +34,9 @@ func (l *Salvager) ReadSiblingChanges(id identity.AccountID, lineage identity.Li
 	hasLineage := owner.Home().Lineage == lineage || slices.ContainsFunc(changes.entries, func(entry salvage.Entry) bool {
 		return entry.Late.Kind == record.KindHome && entry.Late.Home.Lineage == lineage
 	})
-	if !hasLineage || changes.plan.Ending != nil && changes.plan.Ending.Destination != 0 {
+	if changes.isOtherCreation = !hasLineage && len(changes.plan.Restored) > 0; changes.isOtherCreation {
+		changes.plan.Ending = nil
+	} else if !hasLineage || changes.plan.Ending != nil && changes.plan.Ending.Destination != 0 {
 		return nil
 	}
 	if changes.HasKeys() { // a setting that equals this log's default is not pending, but the sibling's may differ
@@ -58,12 +63,36 @@ func (c *SiblingChanges) HasKeys() bool {
 	return slices.ContainsFunc(c.plan.Restored, func(late *record.Record) bool { return late.Home.Lineage == c.lineage })
 }
 
+// IsOtherCreation reports whether the changes are of a creation that is unrelated to the copy that they apply to.
+func (c *SiblingChanges) IsOtherCreation() bool { return c.isOtherCreation }
+
+// listSettings returns the settings to apply to owner.
+func (c *SiblingChanges) listSettings(owner *core.Account) (settings []*record.Record) {
+	for _, late := range c.plan.Settings {
+		kept := *late
+		if kept.Kind == record.KindPolicy {
+			kept.Policy = salvage.KeepUnchosenRestriction(&owner.Account, c.entries, kept.Policy)
+			for field, setIn := range owner.Policy().SetIn {
+				if c.isOtherCreation && setIn != 0 { // a choice since the loss, although its incarnation may be lower
+					kept.Policy.SetIn[field] = 0
+				}
+			}
+		}
+		settings = append(settings, &kept)
+	}
+	return settings
+}
+
 // DescribeSiblingChanges corrects listed, the sibling's description of changes, by comparing the settings with this log's copy.
 func (l *Salvager) DescribeSiblingChanges(listed Quarantined, changes *SiblingChanges) Quarantined {
-	if owner := l.FindAccount(listed.Account); owner != nil {
-		return l.describeSettings(owner, changes.plan.Settings, listed)
+	owner := l.FindAccount(listed.Account)
+	if owner == nil {
+		return listed
 	}
-	return listed
+	if changes.isOtherCreation {
+		listed.WithheldCount, listed.MovedTo = salvage.CountForeignMessages(&owner.Account, changes.plan), 0
+	}
+	return l.describeSettings(owner, changes.listSettings(owner), listed)
 }
 
 // ListNextReplacements returns the replacements among the account's pending transfers that no message precedes.
@@ -114,7 +143,7 @@ func (l *Salvager) ApplySiblingChanges(now clock.Instant, id identity.AccountID,
 	for _, hash := range changes.plan.Tokens {
 		l.addVoidToken(now, owner, hash)
 	}
-	l.applySettings(now, owner, changes.plan.Settings)
+	l.applySettings(now, owner, changes.listSettings(owner))
 	for _, entry := range changes.plan.Withheld {
 		if released := *entry.Late; changes.HasKeys() { // a merge changes its stamp
 			l.mergeEvent(now, owner, &released.Event, mergeMode{trustsPair: true}) // the import has repeated this mailbox

@@ -43,7 +43,7 @@ func MakePlan(a *state.Account) (plan Plan) {
 			if plan.Ending = nil; isPending && canRestore(a, late) {
 				plan.Restored = append(plan.Restored, late)
 			}
-			if isPending && (isEndedBy(a, late.Home) || late.Home.HasDestination() && len(a.Keys()) == 0) {
+			if isPending && (isEndedBy(a, late) || late.Home.HasDestination() && len(a.Keys()) == 0) {
 				plan.Ending = &late.Home
 			}
 		case isPending && late.Kind == record.KindOperatorBlocks:
@@ -56,9 +56,10 @@ func MakePlan(a *state.Account) (plan Plan) {
 			plan.Settings = append(plan.Settings, late)
 		}
 	}
-	if late := policies.GetPolicy(); late != nil && DiffersFrom(a, late) {
-		late.Policy = MergePolicy(a, late.Policy)
-		plan.Settings = append(plan.Settings, late)
+	if late := policies.GetPolicy(); late != nil {
+		if late.Policy = MergePolicy(a, KeepUnchosenRestriction(a, entries, late.Policy)); DiffersFrom(a, late) {
+			plan.Settings = append(plan.Settings, late)
+		}
 	}
 	if len(plan.Restored) == 0 && len(a.Keys()) == 0 && a.Home().Phase == record.PhaseDiscarded && a.FindDestinationOf(a.Home()) == 0 {
 		plan.Settings = nil // the account is deleted

@@ -1,6 +1,8 @@
 package salvage
 
 import (
+	"slices"
+
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
@@ -57,4 +59,18 @@ func (m *PolicyMerger) GetPolicy() *record.Record {
 		return nil
 	}
 	return m.merged
+}
+
+// KeepUnchosenRestriction returns late with each restricting field of a for which entries have no choice. An earlier release
+// records none, and may have set that field since the loss.
+func KeepUnchosenRestriction(a *state.Account, entries []Entry, late record.Policy) record.Policy {
+	present := a.Policy()
+	for field, isRestricting := range map[message.PolicyField]bool{message.FieldIsSuspended: present.IsSuspended, message.FieldMessagesPerHour: present.MessagesPerHour > 0} {
+		if isRestricting && !slices.ContainsFunc(entries, func(entry Entry) bool {
+			return entry.Late.Kind == record.KindRestrictionChoice && entry.Late.Field == field
+		}) {
+			late.SetField(field, &present, 0)
+		}
+	}
+	return late
 }

@@ -67,7 +67,7 @@ func DiffersFrom(a *state.Account, late *record.Record) bool {
 	case record.KindPolicy:
 		return ChangesPreferences(a, late.Policy) || late.Policy.Restriction != a.Policy().Restriction
 	case record.KindHome:
-		return canRestore(a, late) || isEndedBy(a, late.Home)
+		return canRestore(a, late) || isEndedBy(a, late)
 	}
 	return false
 }
@@ -111,16 +111,35 @@ func IsResumedBy(a *state.Account, late record.Home) bool {
 	return a.Home().HasDestination() && late.MoveCounter > a.Home().MoveCounter || a.Home().Phase == record.PhaseImporting && late.MoveCounter >= a.Home().MoveCounter
 }
 
-// isEndedBy reports whether late shows the move of the account that is served here, or its deletion. A deletion also
-// counts if the revived account has moved since, and so has a higher move counter.
-func isEndedBy(a *state.Account, late record.Home) bool {
-	if late.Lineage != a.Home().Lineage || !late.HasDestination() && late.Phase != record.PhaseDiscarded {
+// findHomeOf returns the lineage and move counter that late, a record of KindHome, states for lineage or for its end.
+func findHomeOf(lineage identity.Lineage, late *record.Record) (home record.Departure, found bool) {
+	if late.Home.Lineage == lineage {
+		return record.Departure{Lineage: lineage, MoveCounter: late.Home.MoveCounter}, true
+	}
+	return succession{departures: late.Credentials.Departures}.findDeparture(lineage)
+}
+
+// ContinuesLineage reports whether late is a record of KindHome of lineage, or of a creation that has followed it in the same log.
+func ContinuesLineage(lineage identity.Lineage, late *record.Record) bool {
+	if late.Kind != record.KindHome {
 		return false
 	}
-	deletion := a.MoveState().Deletion
-	isDeleted := late.Phase == record.PhaseDiscarded && deletion != record.Deletion{} && deletion.Lineage == late.Lineage
+	_, found := findHomeOf(lineage, late)
+	return found
+}
+
+// isEndedBy reports whether late, a record of KindHome, shows the move or the deletion of the account that is served here, or of its
+// successor. A deletion also counts if the revived account has moved since, and so has a higher move counter.
+func isEndedBy(a *state.Account, late *record.Record) bool {
+	ended, found := findHomeOf(a.Home().Lineage, late)
+	if !found || !late.Home.HasDestination() && late.Home.Phase != record.PhaseDiscarded {
+		return false
+	}
+	deletion, isSuccessor := a.MoveState().Deletion, late.Home.Lineage != ended.Lineage
+	isDeleted := deletion != record.Deletion{} &&
+		(late.Home.Phase == record.PhaseDiscarded && deletion.Lineage == late.Home.Lineage || isSuccessor && deletion.Lineage == ended.Lineage)
 	if a.IsServed() {
-		return isDeleted || late.MoveCounter >= a.Home().MoveCounter
+		return isDeleted || ended.MoveCounter >= a.Home().MoveCounter
 	}
 	return isDeleted && a.FindDestinationOf(a.Home()) != 0
 }

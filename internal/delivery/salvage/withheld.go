@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"math"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
@@ -57,8 +58,8 @@ func (s *Summary) noteCreation(created identity.Lineage, createdAt record.Origin
 	if late, isRepeated := s.Lineages[created]; isRepeated && late.firstOrigin.Compare(createdAt) < 0 {
 		createdAt = late.firstOrigin
 	}
-	for _, late := range s.Lineages {
-		if late.firstOrigin.Compare(createdAt) < 0 {
+	for lineage, late := range s.Lineages {
+		if _, isSuccessor := s.successions[lineage].findDeparture(created); !isSuccessor && late.firstOrigin.Compare(createdAt) < 0 {
 			s.createdAt = createdAt
 		}
 	}
@@ -70,10 +71,12 @@ func (s *Summary) PrecedesCreation(origin record.Origin) bool { return origin.Co
 // NoteRecreations prepares PrecedesRecreation and PrecedesCreation. The quarantine must already have the lineages of the tails.
 func (s *Summary) NoteRecreations(owner *state.Account) {
 	entries := ListEntries(owner)
-	stored, _ := owner.FindQuarantineEntry(state.FindQuarantineSubject(NewRecreationMarker(), record.Origin{}))
+	stored, hasMarker := owner.FindQuarantineEntry(state.FindQuarantineSubject(NewRecreationMarker(), record.Origin{}))
 	marker, _ := DecodeEntry(stored) // without an entry, its fields are zero
 	if created := marker.Late.Replacement.Successor; created != 0 {
 		s.noteCreation(created, marker.Origin)
+	} else if !hasMarker && (len(owner.Keys()) > 0 || owner.FindDestinationOf(owner.Home()) != 0) { // an earlier release writes none
+		s.noteCreation(owner.Home().Lineage, record.Origin{Generation: math.MaxUint64})
 	} else if _, isRepeated := s.Lineages[owner.Home().Lineage]; !isRepeated && s.latestRecreation.Compare(marker.Origin) < 0 { // else the tails have this very creation
 		s.latestRecreation = marker.Origin
 	}

@@ -332,3 +332,29 @@ func TestLostRecreationLeavesNoTokenOfTheFormerOwnerToReissue(t *testing.T) {
 		created.ExpectBodies("for the new owner")
 	})
 }
+
+func TestLostEndOfASecondCreationEndsTheRevivedAccount(t *testing.T) {
+	relaytest.RunTable(t, map[string]string{"deleted": "delete", "exported": "export", "moved": "move"}, func(t *testing.T, mesh *relaytest.Mesh, ending string) {
+		relays, users := mesh.Start(8)
+		ctx, home, destination := t.Context(), relays[1], mesh.FindNonReplica(relays[1])
+		loss := prepareLogLoss(mesh, home)
+		switch created := replaceAccount(ctx, mesh, users[1]); ending {
+		case "delete":
+			created.Delete()
+		case "export":
+			created.Export(destination)
+		default:
+			created.Move(destination)
+		}
+		loss.returnTail(loss.acceptLoss())
+		listed := relaytest.Must(home.Admin.ListQuarantine(ctx))
+		if len(listed) != 1 || listed[0].Deleted != (ending == "delete") || (listed[0].MovedTo != "") == listed[0].Deleted {
+			t.Errorf("the quarantine is %+v, expected only the ending %q", listed, ending)
+		}
+		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
+		expectQuarantine(ctx, home)
+		if _, err := home.Admin.CreateUnrestrictedToken(ctx, users[1].ID); err == nil {
+			t.Error("the relay issues a token, expected it not to serve the account")
+		}
+	})
+}

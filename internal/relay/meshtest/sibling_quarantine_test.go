@@ -140,3 +140,80 @@ func TestSupersededCopyOnAShardKeepsItsHistoryUntilItIsDiscarded(t *testing.T) {
 		}
 	})
 }
+
+// loseCreationOnSecondShard returns the relays with the tail, and the account's next creation, which is on the first shard.
+func loseCreationOnSecondShard(mesh *relaytest.Mesh) (loss logLoss, holders []*relaytest.Relay, created *relaytest.Account) {
+	loss, _ = startWithShardedHome(mesh, 1)
+	home := loss.home
+	lost := home.CreateAccount("carol")
+	expectShardSizes(home, 2, 1)
+	mesh.PublishEpoch()
+	lost.SetStrangerQuota(7)
+	lost.Deliver(lost, "for the lost creation")
+	time.Sleep(5 * time.Second)
+	holders = listShardHolders(home)
+	loss.restoreWithout(holders...)
+	home.WaitUntilReady()
+	home.CreateAccount("second")
+	home.CreateAccount("third")
+	created = home.CreateAccount(lost.Handle)
+	expectShardSizes(home, 3, 2)
+	mesh.PublishEpoch()
+	return loss, holders, created
+}
+
+func TestLostCreationJoinsTheNextOneOnASibling(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		loss, holders, created := loseCreationOnSecondShard(mesh)
+		ctx, home := t.Context(), loss.home
+		created.SetStrangerQuota(3)
+		created.Deliver(created, "since the loss")
+		loss.returnTail(holders)
+		created.ExpectBodies("since the loss")
+		expectQuarantine(ctx, home, client.QuarantinedAccount{Account: created.Handle, Keys: true, Withheld: 2})
+		relaytest.Must(home.RunCommand("quarantine", "apply", created.Handle))
+		created.ExpectBodies("since the loss", "for the lost creation")
+		expectQuarantine(ctx, home)
+		expectStatusText(home, "exists on shards", false)
+		expectShardSizes(home, 3, 2)
+	})
+}
+
+func TestLostCreationIsNotServedAfterTheNextOneHasLeft(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"exported": false, "moved": true}, func(t *testing.T, mesh *relaytest.Mesh, isMoved bool) {
+		loss, holders, created := loseCreationOnSecondShard(mesh)
+		home := loss.home
+		if destination := mesh.ListRunningRelays(home)[0]; isMoved {
+			created.Move(destination)
+		} else {
+			created.Export(destination)
+		}
+		loss.returnTail(holders)
+		for range 2 { // the first may transfer the messages
+			relaytest.ExpectRefusal(home.Admin.ApplyQuarantine(t.Context(), created.ID), client.CodeConflict)
+		}
+	})
+}
+
+func TestLostRebalanceWithoutItsImportSupersedesNothing(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		loss, owners := startWithShardedHome(mesh, 1)
+		home := loss.home
+		home.Rebalance()
+		time.Sleep(5 * time.Second)
+		importHolders := home.ListHolders(1)
+		exportHolders := slices.DeleteFunc(home.ListHolders(0), func(holder *relaytest.Relay) bool { return slices.Contains(importHolders, holder) })
+		if len(exportHolders) == 0 {
+			t.Skip("both shards have the same replicas")
+		}
+		loss.restoreWithout(listShardHolders(home)...)
+		loss.returnTail(exportHolders)
+		listed := relaytest.Must(home.Admin.ListQuarantine(t.Context()))
+		for _, entry := range listed { // none if a peer's route entry from the lost run has superseded the account
+			relaytest.ExpectRefusal(home.Admin.ApplyQuarantine(t.Context(), entry.ID), client.CodeConflict)
+			moved := owners[slices.IndexFunc(owners, func(owner *relaytest.Account) bool { return owner.ID == entry.ID })]
+			moved.ReissueToken()
+			moved.Deliver(moved, "served")
+		}
+	})
+}
