@@ -72,15 +72,15 @@ func (l *EventLog) AppendRecord(now clock.Instant, appended *record.Record, urge
 	if sender, concernsPair := appended.GetPairSender(); concernsPair {
 		l.RequirePair(now, l.State.InternAccount(appended.Account), sender)
 	}
-	return l.appendAndApply(now, appended, urgent, similarityKey{})
+	return l.appendAndApply(now, appended, urgent)
 }
 
-func (l *EventLog) appendAndApply(now clock.Instant, appended *record.Record, urgent bool, key similarityKey) (store.Position, state.Effect) {
+func (l *EventLog) appendAndApply(now clock.Instant, appended *record.Record, urgent bool) (store.Position, state.Effect) {
 	if appended.Kind == record.KindEvent && l.hasSharedContent(&appended.Event) {
 		appended = l.shareContent(now, appended.Account, &appended.Event)
 	}
 	l.Buffers.Write = appended.Append(l.Buffers.Write[:0])
-	position := l.appendEncoded(now, l.Buffers.Write, urgent, key)
+	position := l.appendEncoded(now, l.Buffers.Write, urgent, similarityKey{})
 	effect := l.State.Apply(now, appended, position, len(l.Buffers.Write))
 	l.State.SortMailboxes()
 	return position, effect
@@ -90,7 +90,7 @@ func (l *EventLog) appendAndApply(now clock.Instant, appended *record.Record, ur
 // an eviction. Any other restates what memory has, and applying it would only make a pair or its fingerprints younger.
 func (l *EventLog) AppendCopy(now clock.Instant, copied *record.Record) store.Position {
 	if kind := copied.Kind; kind == record.KindEvent || kind == record.KindContent || kind == record.KindTranscriptChunk || kind == record.KindRun || kind == record.KindEvictions {
-		position, _ := l.appendAndApply(now, copied, false, similarityKey{})
+		position, _ := l.appendAndApply(now, copied, false)
 		return position
 	}
 	l.Buffers.Write = copied.Append(l.Buffers.Write[:0])

@@ -73,7 +73,7 @@ func (l *EventLog) RestorePair(now clock.Instant, recipient *state.Account, send
 	exists, err := l.State.PairArchive().FindArchivedPair(now, record.PairName{Recipient: recipient.ID(), Sender: sender}, read, &buffers.pair)
 	if exists {
 		l.Counters.restoredPairs.Increment()
-		l.State.PairArchive().RestorePair(recipient, &buffers.pair, l.Generation, &buffers.restated, func(restated *record.Record) { l.appendAndApply(now, restated, false, similarityKey{}) })
+		l.State.PairArchive().RestorePair(recipient, &buffers.pair, l.Generation, &buffers.restated, func(restated *record.Record) { l.appendAndApply(now, restated, false) })
 	}
 	return err
 }

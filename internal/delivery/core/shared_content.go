@@ -124,7 +124,7 @@ func (l *EventLog) appendPart(now clock.Instant, key record.ContentKey, encoded 
 	if position, exists := l.State.Contents.FindPosition(key); !exists || position < l.RunStart {
 		part := &l.contents.record
 		part.Kind, part.Content = record.KindContent, record.SharedContent{Key: key, Encoded: encoded}
-		l.appendAndApply(now, part, false, similarityKey{}) // the event follows
+		l.appendAndApply(now, part, false) // the event follows
 	}
 }
 

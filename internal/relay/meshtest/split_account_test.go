@@ -90,10 +90,15 @@ func TestFormerHomeNamesTheDestinationOfTheLatestLineage(t *testing.T) {
 func TestSecondCopyIsNotServedAfterTheFirstHasMoved(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		trial := startSplitTrial(mesh)
-		home, destination, carol := trial.home, trial.others[0], trial.createAgain()
+		withOriginal := trial.home.Data.BackUp()
+		home, carol := trial.home, trial.createAgain()
 		mesh.PublishEpoch()
-		trial.returnTail(trial.replicas)
-		relaytest.Must(home.RunCommand("quarantine", "apply", "carol"))
+		// The keys directory has carol on shard 0, and the restored log of shard 1 has the original.
+		holders := listShardHolders(home)
+		logLoss{mesh, home, home.Keys.BackUp(), withOriginal}.restoreWithout(holders...)
+		destination := mesh.ListRunningRelays(home)[0]
+		carol.ReissueToken()
+		mesh.PublishEpoch()
 		expectStatusText(home, "exists on shards", true)
 		carol.Move(destination)
 		trial.checkAroundRestart(func() {

@@ -6,3 +6,4 @@
 - **Fix.** The served copy gains an unrelated creation's keys and messages, and the list counts those as another creation's, as within one log. A relay that the account has left restores only the lineage that left, or its successor.
 - **Cost.** None.
 - **Test.** `meshtest.TestLostCreationJoinsTheNextOneOnASibling` and `TestLostCreationIsNotServedAfterTheNextOneHasLeft` fail without the fix.
+- **Changed test.** `TestSecondCopyIsNotServedAfterTheFirstHasMoved` made its two copies with this bug. It now restores the older data directory beside the current keys, and asserts the same.
