@@ -101,7 +101,12 @@ func (a *adoptedEvents) getStream(s *eventStream, destination *adopter, first cl
 	response := s.response
 	name, token, isOpener := destination.selectOpener(&s.opener, first.Account, first.Token)
 	requests, err := destination.openStream(s.opener.attachTo(response.ctx), "/v1/streams/events", a.query, name, token,
-		func(lines []byte) { response.writeBatch(removeStreamError(lines)) }, func() { response.end(errAdopterLost) })
+		func(lines []byte) {
+			events, refusal := cutStreamError(lines)
+			if response.writeBatch(events); isOpener && refusal != nil && refusal.Code == message.CodeUnauthorized {
+				response.end(refusal)
+			}
+		}, func() { response.end(errAdopterLost) })
 	switch {
 	case isTemporary(err) || err != nil && isOpener:
 		response.end(err)
@@ -115,12 +120,12 @@ func (a *adoptedEvents) getStream(s *eventStream, destination *adopter, first cl
 	return requests
 }
 
-// removeStreamError drops the event that ends the adopter's stream. It may concern that stream's opener, and not the client's.
-func removeStreamError(lines []byte) []byte {
+// cutStreamError separates the event that ends the adopter's stream. It may concern that stream's opener, and not the client's.
+func cutStreamError(lines []byte) (events []byte, refusal *message.Refusal) {
 	start := bytes.LastIndexByte(lines[:len(lines)-1], '\n') + 1
 	var event client.Event
 	if bytes.Contains(lines[start:], []byte(`"type":"error"`)) && json.Unmarshal(lines[start:], &event) == nil && event.Type == client.EventError && event.Account == "" {
-		return lines[:start]
+		return lines[:start], readRefusal(bytes.NewReader(lines[start:]))
 	}
-	return lines
+	return lines, nil
 }

@@ -130,21 +130,24 @@ func (w *world) scheduleCreation(handle string, creation Creation) {
 	})
 }
 
+// finishedMove has the offsets at which an export was due, and at which its import succeeded.
+type finishedMove struct{ plannedAt, importedAt time.Duration }
+
 func (w *world) scheduleExport(move Move) {
-	c, newHome := w.clients[move.Account], w.relays[move.To]
+	c, newHome, plannedAt := w.clients[move.Account], w.relays[move.To], w.getOffset(w.network.Now())+move.Offset
 	var export bytes.Buffer
 	w.scheduleCommand(move.Offset, &command{
 		name: "export " + c.handle, getRelay: func() *relay { return c.relay },
 		run: func(coordinator *accounts.Coordinator, t *accounts.Task) error {
-			c.isMoving, c.exportedAt = true, w.getOffset(w.network.Now())
+			c.isMoving = true
 			export.Reset()
 			return coordinator.ExportAccount(t, c.id.String(), sdk.Move{To: newHome.shardIDs[0].String()}, &export)
 		},
-		onSuccess: func() { w.scheduleImport(move, export.Bytes()) },
+		onSuccess: func() { w.scheduleImport(move, plannedAt, export.Bytes()) },
 	})
 }
 
-func (w *world) scheduleImport(move Move, export []byte) {
+func (w *world) scheduleImport(move Move, plannedAt time.Duration, export []byte) {
 	c, newHome := w.clients[move.Account], w.relays[move.To]
 	oldHome, attemptCount := c.relay, 0
 	w.scheduleCommand(move.Transit, &command{
@@ -158,6 +161,7 @@ func (w *world) scheduleImport(move Move, export []byte) {
 			return err
 		},
 		onSuccess: func() {
+			c.moves = append(c.moves, finishedMove{plannedAt, w.getOffset(w.network.Now())})
 			if c.changeRelay(newHome); move.IsDiscarded {
 				w.scheduleDiscard(oldHome, move)
 			} else {

@@ -268,7 +268,8 @@ func (w *world) mayLackAge(sender workload.Account, scheduledAt, offset time.Dur
 	if s := w.clients[sender].groupShard; s != nil {
 		return slices.ContainsFunc(s.newClocks, isSince)
 	}
-	return home.bootedAt >= scheduledAt || isSince(w.clients[sender].exportedAt) ||
+	return home.bootedAt >= scheduledAt ||
+		slices.ContainsFunc(w.clients[sender].moves, func(move finishedMove) bool { return isSince(move.plannedAt) && isSince(move.importedAt) }) ||
 		slices.ContainsFunc(w.plan.ClockSteps, func(step ClockStep) bool { return step.Relay == home.Index && isSince(step.Offset) })
 }
 

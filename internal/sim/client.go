@@ -42,8 +42,8 @@ type client struct {
 	hasDeletedHistory bool
 	failureCount      int // of failed events that it has read
 
-	isMoving   bool          // from the export of its account to the import
-	exportedAt time.Duration // offset of the latest attempt to export it; 0 without one
+	isMoving bool // from the export of its account to the import
+	moves    []finishedMove
 
 	connection connection
 }

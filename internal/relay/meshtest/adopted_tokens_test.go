@@ -217,3 +217,28 @@ func TestLineWithAnUnknownTokenIsRefusedForGoodWhileAnotherShardIsDown(t *testin
 		}
 	})
 }
+
+func TestEventStreamAtAnAdoptedURLEndsWithTheRevocationOfItsOpener(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, member, outsider := startGroup(mesh)
+		accounts := createAdoptedAccounts(mesh, outsider.Home, member, 2)
+		opener := accounts[0].AddToken()
+		for _, account := range accounts {
+			adoptAccount(account, member.Home)
+		}
+		stream := relaytest.Must(opener.API().OpenEventStream(t.Context(), client.EventMessage))
+		defer stream.Close()
+		relaytest.Check(stream.Subscribe(client.AccountCursor{Account: accounts[1].ID, Token: accounts[1].Token}))
+		member.Send(accounts[1], "subscribed")
+		var event client.Event
+		for event.Body != "subscribed" {
+			relaytest.Check(stream.Receive(&event))
+		}
+		opener.At(member.Home).Revoke()
+		var err error
+		for err == nil {
+			err = stream.Receive(&event)
+		}
+		relaytest.ExpectRefusal(err, client.CodeUnauthorized)
+	})
+}
