@@ -5,4 +5,4 @@
 - **Cause.** `RequirePair` assumed that a failed read had stopped the relay. A page that does not decode stops nothing, and otherwise the record could still be synced before the exit. The merge of a late message ignored an error in the same way.
 - **Fix.** After such an error the engine appends nothing more and confirms nothing, and its node ends.
 - **Cost.** One comparison for each record.
-- **Test.** `delivery.TestUnreadablePairStopsTheEngineBeforeARecordHidesIt`. It uses the new `Err`, so it was not run on dc4c931b.
+- **Test.** `delivery.TestUnreadablePairStopsTheEngineBeforeARecordHidesIt`. It fails if `RequirePair` ignores the error again.

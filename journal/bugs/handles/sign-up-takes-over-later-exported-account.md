@@ -6,4 +6,4 @@
 - **Fix.** They are added under their provisional handles, and get the granted one back after the follows, if no file has used it. Only its ID names a sign-up in an export, as the guide said.
 - **Cost.** A publisher that exports a sign-up's follows by its handle must list its ID. The changelog has the step.
 - **Rejected.** Stopping the import. Any user could then stop publishing by registering a handle.
-- **Test.** `importer.TestPooledAccountOutlastsExportsAndYieldsItsHandle`. It had asserted that a follow of an unlisted handle belongs to the sign-up, and now requires the opposite, with and without an accounts file.
+- **Test.** `importer.TestPooledAccountOutlastsExportsAndYieldsItsHandle`. It had asserted that a follow of an unlisted handle belongs to the sign-up, and now requires the opposite, with and without an accounts file. It fails without the fix.
