@@ -66,7 +66,7 @@ func (a *Account) FetchRelayTime(ctx context.Context) time.Time {
 func (a *Account) saveMessage(ctx context.Context, subpath string, input any, message *Message) (Saved, error) {
 	saved, err := callAccount[Saved](ctx, a, http.MethodPost, subpath, input)
 	if err == nil {
-		a.client.trackMessage(submittedSend{a.credential, message.To, message.AutoRetry}, saved)
+		a.client.trackMessage(submittedSend{sender: a.credential, recipient: message.To, hasAutoRetry: message.AutoRetry}, saved)
 	}
 	return saved, err
 }

@@ -76,6 +76,7 @@ type Client struct {
 	sendTimeout  time.Duration
 	minTimeout   time.Duration  // Options.MinResponseTimeout
 	clockOffset  atomic.Int64   // the relay's clock minus the local one, in nanoseconds
+	maxLifetime  atomic.Int64   // the longest time to a deadline in any confirmation, in nanoseconds; see estimateRemainingTime
 	hasRelayTime atomic.Bool    // a response had TimeHeader, which earlier versions do not send
 	hasSucceeded atomic.Bool    // a request got a 2xx status, so baseURL is right
 	pins         *recipientPins // shared with the results of ConnectHome

@@ -19,6 +19,7 @@ const ReasonRelayUnreachable = "relay_unreachable"
 const DefaultAutoRetryPeriod = 7 * 24 * time.Hour
 
 const (
+	defaultLifetime    = 270 * time.Second // from a send to its deadline
 	statusProbeTimeout = 5 * time.Second
 	maxRecentOutcomes  = 1 << 16 // each takes two
 	// A deadline may refer to a clock that has since been corrected. So a status is requested after maxOutcomeWait
@@ -83,10 +84,8 @@ func precedesSend(outcomeDeadline, sendDeadline time.Time) bool {
 
 // ConvertDeadline returns saved.Deadline on the local clock, but at most 290 s from now. If the relay
 // is unreachable then, that is the message's failure notice.
-func (a *Account) ConvertDeadline(saved Saved) time.Time { return a.client.convertDeadline(saved) }
-
-func (c *Client) convertDeadline(saved Saved) time.Time {
-	return time.Now().Add(min(c.getRemainingTime(saved), maxOutcomeWait))
+func (a *Account) ConvertDeadline(saved Saved) time.Time {
+	return time.Now().Add(min(a.client.getRemainingTime(saved), maxOutcomeWait))
 }
 
 func (c *Client) getRemainingTime(saved Saved) time.Duration {
@@ -98,6 +97,20 @@ type submittedSend struct {
 	sender       Credential
 	recipient    string
 	hasAutoRetry bool
+	startedAt    time.Time // zero unless it is a line of a stream
+}
+
+// estimateRemainingTime is getRemainingTime for the confirmation of send. That of a line has no relay time, and the calendar of
+// its shard's leader may be behind that of the latest response. So a line lasts at least as long as any earlier message.
+func (c *Client) estimateRemainingTime(send submittedSend, saved Saved) time.Duration {
+	remaining := c.getRemainingTime(saved)
+	if lifetime := int64(min(remaining, defaultLifetime)); lifetime > c.maxLifetime.Load() {
+		c.maxLifetime.Store(lifetime)
+	}
+	if send.startedAt.IsZero() {
+		return remaining
+	}
+	return max(remaining, time.Duration(c.maxLifetime.Load())-time.Since(send.startedAt))
 }
 
 // trackMessage tells the sender's Followers about a saved message. Account.saveMessage calls it for every
@@ -111,9 +124,10 @@ func (c *Client) trackMessage(send submittedSend, saved Saved) {
 		if account == "" {
 			continue
 		}
+		now, remaining := time.Now(), c.estimateRemainingTime(send, saved)
 		tracked := trackedMessage{
 			pair: pair{account, cmp.Or(send.recipient, saved.To)}, messageID: saved.ID, hasAutoRetry: send.hasAutoRetry || saved.AutoRetry,
-			relayDeadline: saved.Deadline, deadline: time.Now().Add(c.getRemainingTime(saved)), probeAt: c.convertDeadline(saved),
+			relayDeadline: saved.Deadline, deadline: now.Add(remaining), probeAt: now.Add(min(remaining, maxOutcomeWait)),
 		}
 		if len(saved.Recipients) == 0 {
 			follower.deadlines.addMessage(saved.ID, tracked)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"sync"
+	"time"
 
 	"github.com/gammazero/deque"
 )
@@ -17,20 +18,20 @@ type sendConnection struct {
 	unanswered deque.Deque[submittedSend]
 }
 
-// recordSend must be called for each line, in order and before its result is received.
-func (c *sendConnection) recordSend(request *SendRequest) {
+// recordSend must be called for each line, in order and before its result is received. startedAt precedes the first attempt of request.
+func (c *sendConnection) recordSend(request *SendRequest, startedAt time.Time) {
 	sender := Credential{cmp.Or(request.From, c.opener.credential.Account), cmp.Or(request.Token, c.opener.credential.Token)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.unanswered.PushBack(submittedSend{sender, request.To, request.AutoRetry})
+	c.unanswered.PushBack(submittedSend{sender, request.To, request.AutoRetry, startedAt})
 }
 
 // writeSends is writeLines for lines that carry requests.
-func writeSends[T any](c *sendConnection, requests []SendRequest, lines []T, limit int) error {
+func writeSends[T any](c *sendConnection, requests []SendRequest, lines []T, limit int, startedAt time.Time) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	for index := range requests {
-		c.recordSend(&requests[index])
+		c.recordSend(&requests[index], startedAt)
 	}
 	return writeLines(c.requests, lines, limit)
 }

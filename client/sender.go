@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"time"
 )
 
 // maxPendingMessages bounds the messages that a Sender has accepted and not yet completed.
@@ -27,6 +28,7 @@ type Sender struct {
 type PendingMessage struct {
 	request    SendRequest
 	keys       []pair // the normalized names of request
+	enqueuedAt time.Time
 	expiresAt  dualTime
 	queue      *pairQueue
 	saved      Saved

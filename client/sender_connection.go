@@ -146,7 +146,7 @@ func (l *sendLoop) startBatch(ctx context.Context) {
 	}
 	batch := &sendConnection{duplex: connection, opener: l.currentOpener}
 	for pending := range l.unanswered.Iter() {
-		batch.recordSend(&pending.request)
+		batch.recordSend(&pending.request, pending.enqueuedAt)
 	}
 	l.receiveResults(batch)
 }

@@ -61,7 +61,7 @@ func (l *sendLoop) run(ctx context.Context) {
 		}
 		select {
 		case pending := <-l.enqueued:
-			pending.expiresAt = l.opener.client.computeSendExpiry()
+			pending.enqueuedAt, pending.expiresAt = time.Now(), l.opener.client.computeSendExpiry()
 			l.unassigned.PushBack(pending)
 			l.assignMessages(ctx)
 		case result := <-l.lookups:
@@ -121,7 +121,7 @@ func (l *sendLoop) writeLine(pending *PendingMessage, resumes bool) {
 	}
 	l.addUnanswered(pending, resumes)
 	// The window already bounds the unsent bytes. If the WebSocket has failed, l.results reports it.
-	_ = writeSends(l.connection, []SendRequest{pending.request}, []SocketRequest{{Operation: OperationSend, SendRequest: pending.request}}, math.MaxInt)
+	_ = writeSends(l.connection, []SendRequest{pending.request}, []SocketRequest{{Operation: OperationSend, SendRequest: pending.request}}, math.MaxInt, pending.enqueuedAt)
 }
 
 func (l *sendLoop) handleResult(received receivedResult) {

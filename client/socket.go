@@ -140,7 +140,7 @@ func (s *Socket) Send(requests ...SendRequest) error {
 		}
 		lines[index] = SocketRequest{Operation: OperationSend, SendRequest: requests[index]}
 	}
-	return writeSends(s.connection, requests, lines, maxUnsentBytes)
+	return writeSends(s.connection, requests, lines, maxUnsentBytes, time.Now())
 }
 
 // Acknowledge acknowledges every event up to cursor, without confirmation. A failure ends the Socket.

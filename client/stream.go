@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 )
 
 // commandBatchSize is the number of commands that are encoded before the next check of maxUnsentBytes.
@@ -31,7 +32,7 @@ func (s *SendStream) Send(requests ...SendRequest) error {
 			return err
 		}
 	}
-	return writeSends(s.connection, requests, requests, maxUnsentBytes)
+	return writeSends(s.connection, requests, requests, maxUnsentBytes, time.Now())
 }
 
 // CloseSend ends the requests. Receive returns the outstanding results, then io.EOF.

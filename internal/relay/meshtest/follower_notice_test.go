@@ -234,3 +234,28 @@ func TestStarvedRelaysNoticeReachesItsReaderWithinFiveMinutes(t *testing.T) {
 		}
 	})
 }
+
+// A line's result has no relay time, so its deadline looks an hour old.
+func TestClockStepUnderAnOpenSenderGivesNoEarlyNotice(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(5)
+		relays[3].Stop()
+		account := mesh.AddDevice().NewClient(users[1])
+		listEvents, sender := collectEvents(t, account.Follow(client.FollowOptions{})), account.NewSender()
+		defer sender.Close()
+		relaytest.Must(enqueueAll(t, sender, users[2].ID)[0].Wait(t.Context()))
+		time.Sleep(5 * time.Second)
+		relays[1].StepClock(-time.Hour)
+		relaytest.Must(enqueueAll(t, sender, users[3].ID)[0].Wait(t.Context()))
+		relays[1].Kill()
+		hasNotice := func() bool {
+			return slices.ContainsFunc(listEvents(), func(event client.Event) bool { return event.Type == client.EventFailed })
+		}
+		if time.Sleep(265 * time.Second); hasNotice() {
+			t.Error("the follower has a notice before the deadline")
+		}
+		if time.Sleep(35 * time.Second); !hasNotice() {
+			t.Error("the follower has no notice after 5 minutes")
+		}
+	})
+}
