@@ -32,8 +32,18 @@ type pendingClaim struct {
 // The claim to an account that has moved waits for the commit: peers remember its move counter, so if a crash lost
 // the import, the claim would supersede the only copy.
 func (n *Node) AnnounceAccount(now clock.Instant, id identity.AccountID) {
-	_, end := n.Delivery.GetLogEnds()
-	claim := pendingClaim{id, n.Delivery.Accounts.GetHosting(id).MoveCounter, store.Position(end)}
+	n.announceAfterCommit(now, id, n.getLogEnd())
+}
+
+// getLogEnd returns 0 before the promotion.
+func (n *Node) getLogEnd() store.Position {
+	end, _ := n.Delivery.GetLogEnds()
+	return store.Position(end)
+}
+
+// announceAfterCommit is AnnounceAccount for a move counter that the records before end have set.
+func (n *Node) announceAfterCommit(now clock.Instant, id identity.AccountID, end store.Position) {
+	claim := pendingClaim{id, n.Delivery.Accounts.GetHosting(id).MoveCounter, end}
 	if claim.moveCounter > 0 && claim.end > n.Log.Committed() {
 		n.pendingClaims = append(n.pendingClaims, claim)
 		return
@@ -68,12 +78,13 @@ func (n *Node) WithdrawIfRetired(now clock.Instant, id identity.AccountID) {
 }
 
 // reconcileAccounts runs once the log is replayed. Until then the overlay knows only the keys directory.
-func (n *Node) reconcileAccounts(now clock.Instant) {
+// The claims wait only for the records before replayedEnd: a successor would withdraw the accounts that still await one.
+func (n *Node) reconcileAccounts(now clock.Instant, replayedEnd store.Position) {
 	for _, id := range n.initialAccounts {
 		n.WithdrawIfRetired(now, id)
 	}
 	n.initialAccounts = nil
-	n.reportOutdatedAccounts(now, n.Delivery.Accounts.TakeOutdatedAccounts())
+	n.reportOutdatedAccounts(now, n.Delivery.Accounts.TakeOutdatedAccounts(), replayedEnd)
 }
 
 // ApplyQuarantine is delivery.Engine.ApplyQuarantine, and updates the overlay's claim to the account.
@@ -93,14 +104,14 @@ func (n *Node) reportLateAccounts(now clock.Instant) {
 		return
 	}
 	if outdated := n.Delivery.Accounts.TakeOutdatedAccounts(); len(outdated) > 0 {
-		n.reportOutdatedAccounts(now, outdated)
+		n.reportOutdatedAccounts(now, outdated, n.getLogEnd())
 	}
 }
 
-func (n *Node) reportOutdatedAccounts(now clock.Instant, outdated []identity.AccountID) {
+func (n *Node) reportOutdatedAccounts(now clock.Instant, outdated []identity.AccountID, end store.Position) {
 	for _, id := range outdated {
 		n.Overlay.RemoveAccount(now, id)
-		n.AnnounceAccount(now, id)
+		n.announceAfterCommit(now, id, end)
 	}
 	if n.handleOutdatedAccounts != nil {
 		n.handleOutdatedAccounts(outdated)

@@ -121,6 +121,7 @@ func (n *Node) reportLogProgress(now clock.Instant) {
 
 func (n *Node) recoverDelivery(now clock.Instant) {
 	isReplayed, err := n.Delivery.ReplayRecords(now, replayBatchSize)
+	replayedEnd := n.Log.End()
 	if isReplayed {
 		err = n.Delivery.Promote(now)
 	}
@@ -131,5 +132,5 @@ func (n *Node) recoverDelivery(now clock.Instant) {
 		return
 	}
 	n.recovered, n.recoveryQueue.isRecovered = true, true
-	n.reconcileAccounts(now)
+	n.reconcileAccounts(now, replayedEnd)
 }
