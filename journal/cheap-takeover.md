@@ -70,8 +70,8 @@ Provisional routes had already hidden the rebuild where cores and links were idl
 | Three of four checks could be removed without failing a test | Each change had also altered agreements, which then prevented the resumption. | With the first row's change, the revisions and the hashes each have failing cases. | Sending link requests for slots with gaps still has no such test. |
 
 The tests also found two older faults: [a restored entry](bugs/network/queued-list-restores-withdrawn-entry.md) and [an untold neighbour](bugs/network/returning-neighbour-lacks-new-account.md).
-Of 400 seeds of `TestRingConvergesAfterRandomFaultsAndSuccessions`, four (90, 158, 181 and 313) leave two small relays unlinked in a reduced epoch, which is repaired only on demand. At f2f5a60f three end with an inexact ring.
-In seed 90 a small relay also has one follow entry too many. I traced neither.
+Of 400 seeds of `TestRingConvergesAfterRandomFaultsAndSuccessions`, four (90, 158, 181 and 313) left two small relays unlinked in a reduced epoch, which is repaired only on demand. At f2f5a60f three end with an inexact ring.
+In seed 90 a small relay also had one follow entry too many. [The first](bugs/network/exchange-confirms-a-wrong-neighbour.md) and [the second](bugs/network/dormant-follow-entries-exceed-the-limit.md) have since been fixed.
 
 ## Costs
 
@@ -88,4 +88,3 @@ In seed 90 a small relay also has one follow entry too many. I traced neither.
 - **Each shard greets by itself.** A machine that takes two shards sends a shared peer four datagrams. Sharing them would need one order for all shards, and their elections end at different times.
 - A withdrawal, and the announcement to relays that are not on the list, still leave at 64,000 links a second.
 - A shard with under 256 accounts joins again.
-- By reading: if a promotion appends a record, as for an unfinished import, the claims of moved accounts wait for its commit. If the epoch is loaded first, the successor withdraws those accounts and joins them again.

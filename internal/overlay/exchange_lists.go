@@ -262,7 +262,8 @@ func (m *listMatcher) getMaxDeviation() int {
 }
 
 // offerRank keeps a listed account if it is a ring entry. A member at the adjacent rank is named to
-// the peer in the same exchange, so that slot is confirmed at both ends.
+// the peer in the same exchange, so that slot is confirmed at both ends. A slot without an agreement
+// may have been redirected to an account in its gap, so it always needs a request.
 func (m *listMatcher) offerRank(peer *peerState, rank int) {
 	m.spendBudget(entryCost / 2)
 	flags := m.selector.classifyOffer(rank, peer.host, m.getMaxDeviation())
@@ -290,7 +291,7 @@ func (m *listMatcher) offerRank(peer *peerState, rank int) {
 		case !m.table.isLive(entry) || m.slots.hasAgreed(id, entry):
 		case ownRank+1 == rank && id.getSide() == clockwise, ownRank-1 == rank && id.getSide() == counterclockwise:
 			m.nearest.confirmSilently(id, entry)
-		case wasNeighbour && m.measureGap(m.slots.getOwner(id), account, id.getSide()) <= maxRejoinedGap:
+		case wasNeighbour && m.slots.slots[id].account != noAccount && m.measureGap(m.slots.getOwner(id), account, id.getSide()) <= maxRejoinedGap:
 			m.nearest.confirmSilently(id, entry)
 		case m.slots.isPassive(id):
 		case peer.isJoined:

@@ -112,7 +112,7 @@ func (s *hostSet) attachPeer(peer *peerState, hello helloIdentity) (isResumed bo
 	relay := s.links.Info(peer.handle).Relay
 	remembered := s.departed[relay]
 	delete(s.departed, relay)
-	isKnownFromSnapshot := remembered == nil && s.inheritedCount > 0 || remembered != nil && remembered.isInherited()
+	isKnownFromSnapshot := remembered == nil && s.inheritedCount > 0 || peer.resumption.hasInheritedEnd()
 	isResumed = remembered != nil && (hello.canResume(peer.firstHello) && peer.firstHello.canResume(hello) || peer.resumption.canResume())
 	if isResumed {
 		remembered.lastAgreements, remembered.inheritedRevisions = nil, revisionRange{}

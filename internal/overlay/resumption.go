@@ -93,8 +93,13 @@ func readResumption(reader *wire.Reader) *resumptionFrame {
 // resumptionFrames are those of one link, until its first hello. Either may be nil.
 type resumptionFrames struct{ own, other *resumptionFrame }
 
+// hasInheritedEnd reports whether either end knows the other from a snapshot.
+func (f resumptionFrames) hasInheritedEnd() bool {
+	return f.own != nil && f.other != nil && (f.own.isInherited || f.other.isInherited)
+}
+
 func (f resumptionFrames) canResume() bool {
-	return f.own != nil && f.other != nil && (f.own.isInherited || f.other.isInherited) &&
+	return f.hasInheritedEnd() &&
 		(!f.own.isRemembered || f.other.accounts.covers(f.own.memory)) && (!f.other.isRemembered || f.own.accounts.covers(f.other.memory))
 }
 

@@ -18,7 +18,7 @@ const (
 
 // sweeper walks over a whole table, a few entries at a time. It gives each entry the flags that the
 // ringSelector and the follow selection call for, and deletes the entries that fit no limit.
-// It leaves the entries of suspected and departed hosts as they are, until those are forgotten.
+// It leaves the entries of suspected and departed hosts as they are, until those are forgotten, except for outdated follows.
 type sweeper struct {
 	*epochState
 	selector *ringSelector
@@ -134,7 +134,10 @@ func (s *sweeper) reviewEntry(entry route.Entry, selected []route.Entry) {
 	case owner.isDistrusted() && !isVerified(entry):
 		s.deleteEntry(entry)
 		s.slots.reviewFacingSlots(entry.Account, slotNeedsLookup)
+	case !s.table.isLive(entry) && getEntryKind(entry) == entryFollow && flags&route.Follow == 0:
+		s.deleteEntry(entry)
 	case !s.table.isLive(entry):
+		s.table.setFlags(entry, entry.Flags&(flags|^route.Follow))
 	case flags&^route.Verified != 0 || s.takeQuota(entry, owner.peer):
 		s.table.setFlags(entry, flags)
 		if flags&^entry.Flags&route.Nearest != 0 {
