@@ -99,6 +99,11 @@ func (q *Queue) CountActive() int {
 // CountWaiting returns the number of messages of ClassWaiting and ClassFollowing.
 func (q *Queue) CountWaiting() int { return int(q.counts[ClassWaiting] + q.counts[ClassFollowing]) }
 
+// isDelayed reports whether the sender with the queue q has more than a few messages that are quickly on their way.
+func (q *Queue) isDelayed(now clock.Instant) bool {
+	return q.CountActive() >= minPairCount || q.CountActive() > 0 && now.Sub(q.shortAt) >= maxShortSojourn
+}
+
 // Queues holds the queues that one message is in, beside the relay's.
 type Queues struct{ Sender, Destination, Pair *Queue }
 
@@ -112,6 +117,12 @@ type Request struct {
 	Congestion     ratelimit.Congestion
 	CommitWait     time.Duration // see load.Meter.GetCommitWait
 	CreditWait     time.Duration // of the recipient, or of the other destinations of its home
+}
+
+// addsToHomeQueue reports whether the sender already has a part in the queue for credit. Destinations take turns in it,
+// so a quiet conversation passes the messages of hot recipients, however many those are.
+func (r *Request) addsToHomeQueue() bool {
+	return r.Pair.CountActive() >= minPairCount || r.Sender.CountActive() > 0 && r.CreditWait > maxQueueSeconds*time.Second
 }
 
 // Controller is the admission control of one relay.
@@ -185,7 +196,7 @@ func (c *Controller) Check(now clock.Instant, request *Request) Cause {
 	// A sender's share of a limit is larger than a destination's, so that one destination cannot fill it.
 	case mustWait && ExceedsShare(max(sender.Len()/3, destination.Len()), total.Len(), c.limits.Pending/4*3):
 		return CauseWaitingFull
-	case request.CreditWait > maxCreditWait && sender.Len() > 0:
+	case request.CreditWait > maxCreditWait:
 		return CauseSlowDestination
 	case mustWait:
 		return CauseNone
@@ -195,9 +206,9 @@ func (c *Controller) Check(now clock.Instant, request *Request) Cause {
 		return CauseActiveFull
 	case pair.CountActive() >= minPairCount && c.hasLongQueue(destination) && c.isStanding(now, total.CountActive(), destination.shortAt, request):
 		return CauseSlowDestination
-	case sender.CountActive() > 0 && request.LacksCredit && c.isStanding(now, c.countSlowHomeQueue(), c.slowShortAt, request):
+	case request.LacksCredit && request.addsToHomeQueue() && c.isStanding(now, c.countSlowHomeQueue(), c.slowShortAt, request):
 		return CauseSlowDestination
-	case sender.CountActive() > 0 && c.isStanding(now, int(total.counts[ClassShared]), total.shortAt, request):
+	case sender.isDelayed(now) && c.isStanding(now, int(total.counts[ClassShared]), total.shortAt, request):
 		return CauseOverload
 	}
 	return CauseNone
@@ -222,6 +233,9 @@ func (c *Controller) Add(now clock.Instant, queues Queues, isStalled, isHomeSlow
 	}
 	if c.countSlowHomeQueue() < c.getWorkCount() {
 		c.slowShortAt = now
+	}
+	if queues.Sender.CountActive() == 0 {
+		queues.Sender.shortAt = now
 	}
 	class := ClassShared
 	switch {

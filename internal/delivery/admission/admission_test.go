@@ -64,6 +64,46 @@ func TestQuickReceiptShowsThatTheQueueIsNotStanding(t *testing.T) {
 	}
 }
 
+func TestStandingQueueRefusesNoSenderWhoseMessagesPassIt(t *testing.T) {
+	c, now, queues := New(Limits{1 << 20, 1 << 20, 1 << 20}), clock.Instant(time.Hour), newQueues()
+	for range 1000 {
+		c.Add(now, newQueues(), false, false)
+	}
+	c.Add(now, queues, false, false)
+	for age, expected := range map[time.Duration]Cause{100 * time.Millisecond: CauseNone, time.Second: CauseOverload} {
+		if cause := c.Check(now.Add(age), &Request{Queues: queues, Congestion: 2}); cause != expected {
+			t.Errorf("%v after the sender's message the cause is %d, expected %d", age, cause, expected)
+		}
+	}
+}
+
+func TestQueueForCreditRefusesThoseWhoWouldWaitInIt(t *testing.T) {
+	c, now := New(Limits{1 << 20, 1 << 20, 1 << 20}), clock.Instant(time.Hour)
+	for range 1000 {
+		c.Add(now, newQueues(), false, true)
+	}
+	now = now.Add(2 * time.Second)
+	for name, test := range map[string]struct {
+		activeCount int // of the pair
+		creditWait  time.Duration
+		expected    Cause
+	}{
+		"quiet pair beside hot recipients": {1, time.Second, CauseNone},
+		"hot pair":                         {minPairCount, time.Second, CauseSlowDestination},
+		"second message in a long line":    {1, 4 * time.Second, CauseSlowDestination},
+		"first message in a long line":     {0, 4 * time.Second, CauseNone},
+		"first message in an endless line": {0, 11 * time.Second, CauseSlowDestination},
+	} {
+		queues := newQueues()
+		for range test.activeCount {
+			c.Add(now, queues, false, true)
+		}
+		if cause := c.Check(now, &Request{Queues: queues, LacksCredit: true, CreditWait: test.creditWait}); cause != test.expected {
+			t.Errorf("%s: the cause is %d, expected %d", name, cause, test.expected)
+		}
+	}
+}
+
 func TestThroughputIsNotInflatedByBurstsOfReceipts(t *testing.T) {
 	var meter throughputMeter
 	for second := range 60 {

@@ -254,6 +254,14 @@ type Ticket struct {
 	isUrgent  bool
 }
 
+// getUrgentBytes returns what t has taken of its home's credit, even if it is void.
+func (t *Ticket) getUrgentBytes() int64 {
+	if t.isUrgent {
+		return int64(t.byteCount)
+	}
+	return 0
+}
+
 // getBytes returns what ticket holds of the sender's allowance or of the windows.
 func (f *Flow) getBytes(ticket Ticket) (urgentBytes, scheduledBytes int64) {
 	switch {

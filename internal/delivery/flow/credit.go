@@ -17,8 +17,8 @@ const (
 	waitsPerTarget, maxTargetQueueDelay = 4, 4 * targetQueueDelay
 )
 
-// adjustCredit handles the queueing delay that h has reported in its answer to a request of urgentBytes, which is
-// still in flight. In a round trip, the credit doubles without a queue, and halves at one and a half times the target.
+// adjustCredit handles the queueing delay that h has reported in its answer to a request of urgentBytes,
+// which may have timed out. In a round trip, the credit doubles without a queue, and halves at one and a half times the target.
 func (h *home) adjustCredit(urgentBytes int64, roundTrip, queueDelay time.Duration) {
 	credit, target := &h.urgent.window, targetQueueDelay
 	if !h.urgent.isEmpty() {
@@ -46,10 +46,13 @@ func computeMinCredit(roundTrip time.Duration) int64 {
 	return minCreditBytes * int64(min(max(roundTrip, maxPathRoundTrip), maxRoundTrip)) / int64(maxPathRoundTrip)
 }
 
-// expireCredit follows a failure. Without it, requests that get no answer could use up a small credit for minutes.
-func (h *home) expireCredit(now clock.Instant) {
-	if now >= h.queueEndsAt {
-		h.urgent.window.size = maxCreditBytes
+// failCredit follows the failure of requests of urgentBytes. While h has a queue they are probably still in it, so others must not
+// replace them. Afterwards the credit ends, or requests that get no answer could use up a small one for minutes.
+func (h *home) failCredit(now clock.Instant, urgentBytes int64) {
+	if credit := &h.urgent.window; now >= h.queueEndsAt {
+		credit.size = maxCreditBytes
+	} else if credit.size < maxCreditBytes {
+		credit.shrink(urgentBytes, minCreditBytes)
 	}
 }
 

@@ -37,7 +37,7 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 	c.SetHome(now, d, answer.Home)
 	h := d.home
 	h.answeredSentAt, h.answeredAt, h.queueEndsAt = max(h.answeredSentAt, answer.SentAt), now, max(h.queueEndsAt, now.Add(queueDelay))
-	h.adjustCredit(urgentBytes, roundTrip, queueDelay)
+	h.adjustCredit(ticket.getUrgentBytes(), roundTrip, queueDelay)
 	f.failureCount, d.answeredSentAt, d.isPresumedOpen = 0, max(d.answeredSentAt, answer.SentAt), false
 	if d.state != StateOpen {
 		c.probes.addCredit(now, returnCredit)
@@ -161,7 +161,7 @@ func (c *Controller) RecordFailure(now clock.Instant, f *Flow, sentAt clock.Inst
 		failure = FailureAbsent
 	}
 	wasBusy := d.isBusy()
-	h.expireCredit(now)
+	h.failCredit(now, f.urgentBytes)
 	if failure != FailureTimeout {
 		d.queueReport = reportNone
 	}

@@ -136,6 +136,34 @@ func TestCreditOutlastsNoQueueWhoseRequestsFail(t *testing.T) {
 	expectBetween(t, "requests", r.countUrgentRequests(0, 0), 2*512, 2*512)
 }
 
+// The home's queue is longer than the longest timeout, so each request times out before its answer.
+func TestRequestsThatTimeOutInAQueueAreNotReplaced(t *testing.T) {
+	for name, isAnswered := range map[string]bool{"timeouts": false, "late answers": true} {
+		r := newTestRelay()
+		flows := r.openAtHome(4)
+		r.makeUrgent(flows...)
+		r.queueDelay = 2 * time.Second
+		r.runRoundTrips(1, 2*time.Second)
+		beforeCount := r.countUrgentRequests(0, 0)
+		for _, f := range flows {
+			if isAnswered {
+				r.ReleaseAll(r.now, f)
+			} else {
+				r.RecordFailure(r.now, f, r.now, FailureTimeout)
+			}
+		}
+		if !isAnswered {
+			expectBetween(t, "requests after "+name, r.countUrgentRequests(0, 0), 1, minCreditBytes/requestBytes)
+			continue
+		}
+		r.now = r.now.Add(2 * time.Second)
+		for _, request := range r.inFlight {
+			r.answerRequest(&request)
+		}
+		expectBetween(t, "requests after "+name, r.countUrgentRequests(0, 0), 1, beforeCount/2)
+	}
+}
+
 func TestSilenceOfAHomeIsNoWaitForCredit(t *testing.T) {
 	r := newTestRelay()
 	r.makeUrgent(r.openAtHome(4)...)
