@@ -27,11 +27,10 @@ Only the last was built.
 ## What remains
 
 **A lost recreation with old keys.** In one history the owner rotates the key, and in the other the account is deleted and created again. If both directories precede that, the relay has the same
-files in both, and the epoch lists a key that it lacks. In the first, the unread messages must reach their owner. The relay gives nobody access by itself: every token is void, and each is the former
+files in both. In the first, the unread messages must reach their owner. The relay gives nobody access by itself: every token is void, and each is the former
 owner's. So the messages reach another owner only through a token that the operator creates for an account that the operator had deleted.
+That command is now [refused](bugs/late-tails/lost-recreation-shows-former-owners-messages.md) if the epoch lists a key that the relay lacks. Before an epoch lists the new key, the inputs are those of a loss that hides nothing of this account.
 
 **Late messages for a moved account with a rotated key.** In one history an honest former home has found a tail, and in the other a hostile one forges it. Both hold the same keys and can send the same
 bytes, and `rotate-key` promises that the second changes nothing. A quarantine at the new home would be safe for the mailbox, but would let a former home fill that log and bar the account's moves. The messages are not
 lost: the former home keeps and reports them, and the test now shows that a move back delivers them.
-
-**Two losses that each change one account's policy** [keep only the later](bugs/late-tails/second-loss-drops-earlier-restriction.md). That is no limit, only unbuilt.

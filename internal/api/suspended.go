@@ -30,7 +30,7 @@ type pairMember struct {
 	name string
 }
 
-// anyID stands for the account of a handle that the relay is too late to resolve. Any line by ID may be to that account.
+// anyID stands for the account of a handle that only a later epoch may resolve. Any line by ID may be to that account.
 var anyID = pairMember{name: "\x00"} // no handle has that character
 
 // markIntended returns the member for an account that a line named by its to_id, but not by its handle. Only lines that resolve
@@ -139,14 +139,20 @@ func (s *suspendedPairs) suspendPair(service message.Service, request *client.Se
 	}
 }
 
-// suspendIntendedPairs follows a final refusal of a handle of request. A partition may hide the epoch in which that names its to_id.
-// A client that loses the result repeats the line, which that epoch then saves, so no later line may overtake it.
+// suspendIntendedPairs follows a final refusal of a handle of request. A partition may hide the epoch in which that names its to_id,
+// or without one any account. A client that loses the result repeats the line, which that epoch then saves, so no later line may overtake it.
 func (s *suspendedPairs) suspendIntendedPairs(service message.Service, request *client.SendRequest) {
+	if request.IdempotencyKey == "" {
+		return
+	}
+	from := listPairMembers(service, request.From)[0]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, expectedID := range listRecipients(&request.Message) {
-		if id, isID := identity.ParseAccountID(expectedID); isID && request.IdempotencyKey != "" {
-			s.addLocked(hashPair(listPairMembers(service, request.From)[0], markIntended(id)), anySpelling)
+	for name, expectedID := range listRecipients(&request.Message) {
+		if id, isID := identity.ParseAccountID(expectedID); isID {
+			s.addLocked(hashPair(from, markIntended(id)), anySpelling)
+		} else if _, _, isResolved := service.ResolveAccountName(name); !isResolved {
+			s.addLocked(hashPair(from, anyID), anySpelling)
 		}
 	}
 }

@@ -32,6 +32,9 @@ func (s *settings) saveToken(now clock.Instant, owner *core.Account, token recor
 // AddToken implements message.Service. A new token sees every event that has not been freed.
 func (s *settings) AddToken(now clock.Instant, id identity.AccountID, hash message.TokenHash, done func(error)) {
 	owner, err := s.sessions.findServedAccount(id)
+	if err == nil {
+		err = s.salvager.CheckRevivedOwner(owner)
+	}
 	if err != nil {
 		done(err)
 		return

@@ -93,12 +93,33 @@ func (l *Salvager) mergeDeletions(now clock.Instant, owner *core.Account, late *
 	}
 }
 
+// replacementIncarnation is that of the merged stamp of an applied replacement, whose repetition would remove the successor's
+// messages. No event has such a stamp, and it moves with the account.
+const replacementIncarnation = math.MaxUint64
+
+// CheckRevivedOwner refuses a new token for an account of the backup whose listed key is lost. The records that are lost with
+// that may give the account to another owner, and its mailbox is still the former one's.
+func (l *Salvager) CheckRevivedOwner(owner *core.Account) error {
+	isReplaced := slices.ContainsFunc(owner.MergedStamps(), func(stamp protocol.Sequence) bool { return stamp.Incarnation == replacementIncarnation })
+	if l.Log.DataLossGeneration() == 0 || owner.MoveState().Loss.Stamp.IsZero() || l.accounts.hasChangedSinceLoss(owner) || isReplaced {
+		return nil
+	}
+	active := l.Epochs.Active
+	if active == nil || l.Epochs.MayBeOutdated() {
+		return core.ErrOutdatedEpoch
+	}
+	if _, isListed := active.Snapshot.FindID(owner.ID()); !isListed || owner.AwaitsEnrolment(active) || owner.Locate(active).Key != nil {
+		return nil
+	}
+	return message.Refuse(message.CodeConflict, `epoch %d lists a key of account %s that this relay has lost, so lost records may give the account to another owner; `+
+		`run "account rotate-key" if its owner is that of the backup, and otherwise "account delete" and "account create"`, active.Number, owner.ID())
+}
+
 // applyReplacement prepares an account that a backup has revived for a later lineage. It has the effect of the lost deletion
 // on all that the account first wrote before that lineage. What has no incarnation to tell goes too: the tokens, which may
 // have been reissued to the former owner, and the recent peers. An account without a data loss was never revived.
 func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, replacement record.Replacement) {
-	// A repetition would remove the successor's messages. No event has this stamp, and it moves with the account.
-	marker := protocol.Sequence{Incarnation: math.MaxUint64, Counter: uint64(replacement.Successor)}
+	marker := protocol.Sequence{Incarnation: replacementIncarnation, Counter: uint64(replacement.Successor)}
 	lossStamp := owner.MoveState().Loss.Stamp
 	if replacement.Lineage != owner.Home().Lineage || lossStamp.IsZero() || owner.IsMerged(marker) {
 		return

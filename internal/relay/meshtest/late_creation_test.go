@@ -289,3 +289,27 @@ func TestLateRecreationDeletesOnlyTheFormerOwnersHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestRevivedAccountGetsNoNewTokenWhileItsListedKeyIsLost(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"recreation": true, "rotation": false}, func(t *testing.T, mesh *relaytest.Mesh, isRecreated bool) {
+		relays, users := mesh.Start(8)
+		ctx, home, account := t.Context(), relays[1], users[1]
+		users[0].Deliver(account, "in the backup")
+		loss := prepareLogLoss(mesh, home)
+		if isRecreated {
+			replaceAccount(ctx, mesh, account)
+		} else {
+			account.RotateKey()
+			mesh.PublishEpoch()
+		}
+		loss.acceptLoss()
+		home.WaitUntilReady()
+		relaytest.ExpectRefusal(relaytest.GetError(home.Admin.CreateUnrestrictedToken(ctx, account.ID)), client.CodeConflict)
+		if isRecreated {
+			replaceAccount(ctx, mesh, account).ExpectBodies()
+		} else {
+			account.RotateKey()
+			account.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(ctx, account.ID)).Token).ExpectBodies("in the backup")
+		}
+	})
+}

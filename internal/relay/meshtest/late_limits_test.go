@@ -10,14 +10,15 @@ import (
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
-// This is an expected failure: if the keys directory is as old as the log, only the missing records show that the account has another owner.
+// This is an expected failure: if the keys directory is as old as the log and no epoch lists the new key, only the missing records show that the account has another owner.
 func TestLostRecreationWithOldKeysShowsTheFormerOwnersMessages(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(8)
 		home := relays[1]
 		users[0].Deliver(users[1], "for the former owner")
 		loss := prepareLogLoss(mesh, home)
-		created := replaceAccount(t.Context(), mesh, users[1])
+		users[1].Delete()
+		created := home.CreateAccount(users[1].Handle)
 		loss.acceptLoss()
 		created.Token = relaytest.Must(home.Admin.CreateUnrestrictedToken(t.Context(), created.ID)).Token
 		if bodies := created.ListBodies(); !slices.Equal(bodies, []string{"for the former owner"}) {

@@ -171,15 +171,20 @@ func repeatBatchAcrossHiddenRename(t *testing.T, mesh *relaytest.Mesh, hasID boo
 }
 
 func TestRepeatedBatchKeepsItsOrderAcrossAHiddenRename(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		repeatBatchAcrossHiddenRename(t, mesh, true).ExpectBodies("0", "1")
+	relaytest.RunTable(t, map[string]bool{"with to_id": true, "without to_id": false}, func(t *testing.T, mesh *relaytest.Mesh, hasID bool) {
+		repeatBatchAcrossHiddenRename(t, mesh, hasID).ExpectBodies("0", "1")
 	})
 }
 
-// This is an expected failure: without to_id, the relay cannot tell a handle of a hidden epoch from a mistyped one.
-func TestHiddenRenameReordersARepeatedBatchWithoutToID(t *testing.T) {
+func TestMistypedHandleCostsASenderNoOtherMessage(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		repeatBatchAcrossHiddenRename(t, mesh, false).ExpectBodies("1", "0") // once this fails, remove the known issue
+		_, users := mesh.Start(4)
+		sender := users[1].API().NewSender()
+		defer sender.Close()
+		enqueueAll(t, sender, "mistyped", users[2].ID, users[3].ID, "user0", "mistyped", users[2].ID)
+		users[0].WaitForBodies("3")
+		users[2].WaitForBodies("1", "5")
+		users[3].WaitForBodies("2")
 	})
 }
 
