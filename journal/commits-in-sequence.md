@@ -59,4 +59,4 @@ So a message takes one more round trip to a replica, and **the target of a p99 o
 
 Those of the protocol's own steps are gone with it. The random-fault models keep their seeds, and now let any relay lose its uncommitted records, which they allowed only for one.
 `TestRecipientStopsAtEveryStepOfAMessage` has the new instants and one more fault. The mesh tests of a disk failure just after a receipt wait one round trip longer for that receipt.
-`sim.TestLaterMessagesTakeOneHopThroughAnEpochChange` has its limit of 6b503134 again, a p50 of 210 ms instead of 130.
+`sim.TestLaterMessagesTakeOneHopThroughAnEpochChange` and `TestSlowDisksAddOnlyTheirOwnLatency` have the limits again that f3c7b79d lowered with the overlap: a p50 of 210 ms instead of 130, and a p99 of 320 ms instead of 300.

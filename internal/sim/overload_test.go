@@ -207,7 +207,7 @@ func TestLargeRelayRecoversFromAnOutage(t *testing.T) {
 	}
 }
 
-// A sync takes 25 ms, as on a volunteer's disk, and a round trip 80 ms.
+// A sync takes 25 ms, as on a volunteer's disk, and a round trip 80 ms. The limit includes the sender's commit.
 func TestSlowDisksAddOnlyTheirOwnLatency(t *testing.T) {
 	requireLongSimulations(t)
 	forEachSeed(t, func(t *testing.T, seed uint64) {
@@ -217,7 +217,7 @@ func TestSlowDisksAddOnlyTheirOwnLatency(t *testing.T) {
 		plan := NewPlan(seed, load, content)
 		plan.Relays = slices.Repeat([]RelayProfile{{DiskLatency: 25 * time.Millisecond}}, relayCount)
 		result := runAcceptancePlan(t, plan)
-		expectAtMost(t, "p99 in ms", result.P99, 300)
+		expectAtMost(t, "p99 in ms", result.P99, 320)
 		expectAtMost(t, "number of redundant copies and refusals", countRedundantCopies(result)+result.Refused, 0)
 	})
 }
