@@ -96,6 +96,19 @@ The comparison was repeated with b79c0a65, which has the tester's fixes. The hos
 The failing run at 6,953/s had 19% retransmissions and was still 24 s behind; the two with set-up errors had 55 and 99%. **So stolen time together with a failover can still keep a group behind,** and the 3 of 3 above is not confirmed for the later code.
 The dense workload's cold start refused sends in 6 of 9 runs, against 3 of 9 with dc4c931b, all by the relay's own queue or a single destination's. Locally both had none in 6 runs. That difference is not explained.
 
+### After the fixes of later checks
+
+With the fixes of [a hung stream](bugs/api/forwarded-stream-hangs-after-failover.md), [returned credit](bugs/delivery/timeouts-return-credit-of-queued-requests.md) and [a slow machine](bugs/network/one-slow-machine-delays-failover.md), d2ef2c74 alternated with dc4c931b, on the idle machine.
+The cells have the p99 at the end, in seconds, and bold ones fail. 2edab1ba had passed one of three at 8,134/s, with 0.4, 3.3 and 5.8 s, and three of three at 6,953/s, where dc4c931b passed two.
+
+| Transient | dc4c931b | Its control | d2ef2c74 | Its control |
+|---|---|---|---|---|
+| A machine is down, at 7,560/s | **infinite** in all | **infinite**, 0.4, 0.8 | 0.5, 0.9, 0.7 | 0.6, 0.4, 0.4 |
+| At 8,134/s | **infinite** in all | **infinite**, 0.6, 1.1 | **3.9**, 0.7, 0.6 | 1.4, 0.8, 0.6 |
+| The burst on a limited network | **infinite**, 0.2, **infinite** | 0.2 in all | 0.4, 0.4, 0.5 | 0.2 in all |
+
+The host withheld 31 and 9 CPU-seconds in the first round, and under 3 in the others. d2ef2c74 was rebased into 4e3c2e37, which also has the commits in sequence.
+
 ### Calm traffic, and a pause
 
 Three alternating runs on the idle machine, with [these workloads](cost-of-the-bug-fixes.md#method) and [this pause](slow-returns.md#alternating-runs), and new seeds:

@@ -147,6 +147,22 @@ func TestEveryMessageArrivesSoonAfterLossAndDelayEnd(t *testing.T) {
 	}
 }
 
+// Each of many relays has credit for one request, so only the home can limit what they put ahead of its own accounts' sends.
+func TestLogThatIsFarBehindTakesNoMoreLargeMessages(t *testing.T) {
+	const relayCount = 200
+	w := newWorld(t, 1, relayCount, relayCount, nil)
+	popular := w.users[0]
+	popular.home.log.isReplicaStalled = true
+	for _, sender := range w.users[1:] {
+		w.check(sender.submit(&message.Submission{To: popular.handle, Content: message.Content{Body: make([]byte, 16000)}}).err)
+		w.runFor(50 * time.Millisecond)
+	}
+	expectBetween(t, "received messages", popular.home.getCount("messages_received"), 60, 70) // 1 MiB
+	popular.home.log.resumeReplica()
+	w.runFor(30 * time.Second)
+	expectEqual(t, "received messages in the end", popular.home.getCount("messages_received"), relayCount-1)
+}
+
 // One relay hosts all destinations, and its log stops committing for a minute under load.
 func TestStalledLogGetsFewCopiesAndItsBacklogFollowsItsRecovery(t *testing.T) {
 	const userCount, sendsPerSecond, stallSeconds = 4000, 200, 60

@@ -104,6 +104,11 @@ func (q *Queue) isDelayed(now clock.Instant) bool {
 	return q.CountActive() >= minPairCount || q.CountActive() > 0 && now.Sub(q.shortAt) >= maxShortSojourn
 }
 
+// isFallingBehind reports whether the pair with the queue q has kept adding to a backlog that its recipient takes only slowly.
+func (q *Queue) isFallingBehind(now clock.Instant) bool {
+	return q.counts[ClassWaiting] > 0 && q.counts[ClassFollowing] >= minPairCount && now.Sub(q.shortAt) > maxCreditWait
+}
+
 // Queues holds the queues that one message is in, beside the relay's.
 type Queues struct{ Sender, Destination, Pair *Queue }
 
@@ -196,7 +201,7 @@ func (c *Controller) Check(now clock.Instant, request *Request) Cause {
 	// A sender's share of a limit is larger than a destination's, so that one destination cannot fill it.
 	case mustWait && ExceedsShare(max(sender.Len()/3, destination.Len()), total.Len(), c.limits.Pending/4*3):
 		return CauseWaitingFull
-	case request.CreditWait > maxCreditWait:
+	case request.CreditWait > maxCreditWait, !request.IsStalled && pair.isFallingBehind(now):
 		return CauseSlowDestination
 	case mustWait:
 		return CauseNone
@@ -236,6 +241,9 @@ func (c *Controller) Add(now clock.Instant, queues Queues, isStalled, isHomeSlow
 	}
 	if queues.Sender.CountActive() == 0 {
 		queues.Sender.shortAt = now
+	}
+	if isStalled || queues.Pair.counts[ClassFollowing] < minPairCount {
+		queues.Pair.shortAt = now
 	}
 	class := ClassShared
 	switch {

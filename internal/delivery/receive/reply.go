@@ -23,8 +23,10 @@ const (
 	maxQueuedAnswers = 1 << 17
 	// retainedAnswerCount keeps a queue that is drained after every batch from shrinking and growing again.
 	retainedAnswerCount = 1024
-	// The log is stalled once stalledAnswerCount answers wait for it, the oldest for stalledAnswerWait.
+	// The log is stalled once stalledAnswerCount answers or stalledLogBytes wait for it, the oldest for stalledAnswerWait.
+	// The slowest link, 5 Mbit/s, needs under half of a send's commit timeout to copy stalledLogBytes to two replicas.
 	stalledAnswerCount = 1 << 12
+	stalledLogBytes    = 1 << 20
 	stalledAnswerWait  = 2 * time.Second
 )
 
@@ -91,7 +93,8 @@ func (r *replier) queueAnswer(now clock.Instant, from *Source, watermark protoco
 // isStalled reports whether the answers are a standing queue. Further requests would then only add to the
 // log that the replicas have to catch up with.
 func (r *replier) isStalled(now clock.Instant) bool {
-	return r.final.Len() >= stalledAnswerCount && now.Sub(max(r.final.Front().queuedAt, r.resumedAt)) > stalledAnswerWait
+	isLong := r.final.Len() >= stalledAnswerCount || r.final.Len() > 0 && r.final.Back().end >= r.committed+stalledLogBytes
+	return isLong && now.Sub(max(r.final.Front().queuedAt, r.resumedAt)) > stalledAnswerWait
 }
 
 func (r *replier) hasCommittedAnswer() bool {
