@@ -52,6 +52,7 @@ func (m *Member) postponeCampaign(now clock.Instant) {
 // SuspectLeader waives Config.ScaleTimeout for the present leader, because its process is known to have ended.
 func (m *Member) SuspectLeader(now clock.Instant) {
 	if e := &m.election; m.state == StateFollower && m.GetLeader(now) != 0 && !isRecent(now, e.leaderHeardAt, leaderTimeout) {
+		m.getPeer(e.leader).heardAt = 0
 		m.expireLeader(now, campaignStagger) // the other voters learn of it a little later
 	}
 }

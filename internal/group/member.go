@@ -136,6 +136,8 @@ func (m *Member) CreateGroup(now clock.Instant) error {
 	s.term, s.newest = 1, Configuration{Term: 1, Index: 1, Voters: voters, TargetVoters: voters, LastID: m.config.ID}
 	// Index 1 is trimmed from the start, so that every new member begins with a snapshot and its configuration.
 	m.replaceEntries(snapshot{last: entryID{1, 1}, end: 1, completeIndex: 1, configuration: s.newest})
+	m.isRestored = false
+	m.startRound()
 	m.becomeFollower(now)
 	return nil
 }

@@ -14,7 +14,7 @@ func (w *world) expectOutage(m *machine, cause OutageCause, awaited ...MemberID)
 	w.t.Helper()
 	slices.Sort(awaited)
 	if outage := m.member.GetStatus(w.now).Outage; outage == nil || outage.Cause != cause || !slices.Equal(outage.AwaitedVoters, awaited) {
-		w.failf("member %d reports the outage %#v, expected %#v", m.id, outage, Outage{cause, awaited})
+		w.failf("member %d reports the outage %#v, expected %#v", m.id, outage, Outage{Cause: cause, AwaitedVoters: awaited})
 	}
 }
 

@@ -43,9 +43,10 @@ func (m *Member) isRoundRestored() bool {
 }
 
 // isQuorumRestored also works at a member that is not restored itself, because one that is sends queries all the time.
+// One from before the last leader's frame proves nothing, since its sender may have copied that leader's log.
 func (m *Member) isQuorumRestored(now clock.Instant) bool {
 	return m.storage.newest.isQuorum(func(id MemberID) bool {
 		other := m.findPeer(id)
-		return id == m.config.ID && m.isRestored || other != nil && isRecent(now, other.restoredAt, m.scaleTimeout(leaderTimeout))
+		return id == m.config.ID && m.isRestored || other != nil && other.restoredAt > m.election.leaderHeardAt && isRecent(now, other.restoredAt, m.scaleTimeout(leaderTimeout))
 	})
 }

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -57,4 +59,62 @@ func TestFollowerDiagnosesAnElectionAfterLosingItsLeader(t *testing.T) {
 		}
 		return w.findLeader() != nil
 	})
+}
+
+// A new member has an empty log, and so is restored until it has copied that of the leader.
+func TestNewGroupReportsNoRestoredDisks(t *testing.T) {
+	w := newWorld(t, 1)
+	isMisreported := func() bool {
+		return slices.ContainsFunc(w.machines, func(m *machine) bool {
+			outage := m.member.GetStatus(w.now).Outage
+			return outage != nil && outage.Cause == CauseRestored
+		})
+	}
+	first := w.addMachine()
+	if w.checkError(first.member.CreateGroup(w.now)); isMisreported() {
+		t.Error("the creator reports restored disks before its election")
+	}
+	first.call(func() {})
+	target := []MemberID{first.id, w.addMachine().id, w.addMachine().id}
+	w.changeVoters(func(leader *Member) error { return leader.SetVoters(w.now, target) })
+	w.waitForVoters(target...)
+	first.call(func() { first.member.SetDraining(true) })
+	if w.runUntil(time.Second, isMisreported) {
+		t.Error("a member reports restored disks during the first handover")
+	}
+}
+
+func TestSurvivorNeverClaimsAReachableMajority(t *testing.T) {
+	w := newWorld(t, 1).startGroup(3)
+	leader, followers := w.waitForLeader(), w.listFollowers()
+	w.runFor(2 * time.Second)
+	leader.kill()
+	followers[0].kill()
+	survivor := followers[1]
+	claimsMajority := func() bool {
+		outage := survivor.member.GetStatus(w.now).Outage
+		return outage != nil && strings.Contains(outage.Error(), "a majority is reachable")
+	}
+	if w.runUntil(5*time.Second, claimsMajority) {
+		t.Error("the only survivor reports a reachable majority")
+	}
+	survivor.kill()
+	if survivor.start(); w.runUntil(5*time.Second, claimsMajority) {
+		t.Error("the only survivor reports a reachable majority after its restart")
+	}
+	w.expectOutage(survivor, CauseNoMajority, leader.id, followers[0].id)
+}
+
+func TestEndedLeaderIsNoPartOfAReachableMajority(t *testing.T) {
+	w := newWorld(t, 1).startGroup(3)
+	leader, followers := w.waitForLeader(), w.listFollowers()
+	survivor := followers[1]
+	survivor.member.config.ScaleTimeout = func(timeout time.Duration) time.Duration { return 16 * timeout }
+	w.runFor(20 * time.Second)
+	leader.kill()
+	followers[0].kill()
+	w.runFor(time.Second)
+	survivor.call(func() { survivor.member.SuspectLeader(w.now) })
+	w.runFor(5 * time.Second)
+	w.expectOutage(survivor, CauseNoMajority, leader.id, followers[0].id)
 }

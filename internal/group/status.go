@@ -76,6 +76,8 @@ type Outage struct {
 	Cause OutageCause
 	// AwaitedVoters are unreachable or rejoining, and their return would help.
 	AwaitedVoters []MemberID
+	// IsAssumed is set with CauseElection while the answers that would show a majority may still be on their way.
+	IsAssumed bool `json:",omitzero"`
 }
 
 func (o *Outage) Error() string {
@@ -96,6 +98,9 @@ func (o *Outage) Error() string {
 		return "this member has stopped"
 	case CauseRestored:
 		return "most voters have empty or restored disks, so commits may be lost: force a recovery"
+	}
+	if o.IsAssumed {
+		return "this member has just begun to ask the other voters"
 	}
 	return "a majority is reachable, but no leader is"
 }
@@ -155,13 +160,14 @@ func (m *Member) diagnoseOutage(now clock.Instant) *Outage {
 	case m.isQuorumRestored(now):
 		return &Outage{Cause: CauseRestored}
 	case m.state == StateRejoining:
-		return &Outage{CauseAwaitingReports, m.listMissingReporters()}
+		return &Outage{Cause: CauseAwaitingReports, AwaitedVoters: m.listMissingReporters()}
 	case m.election.leader != m.config.ID && isRecent(now, m.election.leaderHeardAt, m.scaleTimeout(leaderTimeout+3*heartbeatInterval)):
 		// A follower hears the other followers only in the answers to its first queries.
+		return &Outage{Cause: CauseElection, IsAssumed: !newest.isQuorum(isAvailable)}
 	case !newest.isQuorum(isAvailable):
-		return &Outage{CauseNoMajority, awaited}
+		return &Outage{Cause: CauseNoMajority, AwaitedVoters: awaited}
 	case !m.hasReachedFloor() && len(awaited) > 0 && newest.IsVoter(m.config.ID):
-		return &Outage{CauseBehindFloor, awaited}
+		return &Outage{Cause: CauseBehindFloor, AwaitedVoters: awaited}
 	}
 	return &Outage{Cause: CauseElection}
 }
