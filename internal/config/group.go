@@ -22,6 +22,8 @@ type Group struct {
 	Self   grouplink.Machine `json:"self"`
 	// Others has the addresses of the other machines. The group's log says which of them are members.
 	Others []grouplink.Machine `json:"others"`
+	// HasLeft marks a removed machine. Its Seed is random, and not that of its former group.
+	HasLeft bool `json:"has_left,omitzero"`
 }
 
 type groupFile struct {

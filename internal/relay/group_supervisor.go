@@ -105,7 +105,7 @@ func (s *supervisor) updateView() {
 			view.isRemoved = trackRemoval(now, member, own.Members[index].Status, viewed) && view.isRemoved
 		}
 	}
-	view.isRemoved = view.isRemoved || s.links.HasLeft()
+	view.isRemoved = view.isRemoved || s.links.HasLeft() || s.settings.HasLeft
 	view.recordVersion = findRecordVersion(s.listMachines(view.listMachineIDs()))
 	s.planLeaders(now, view)
 	s.view.Store(view)

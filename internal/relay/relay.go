@@ -95,14 +95,15 @@ type Relay struct {
 func Run(ctx context.Context, platform Platform, directory config.Directory, logger *slog.Logger) error {
 	for err := error(nil); ; {
 		err = runGeneration(ctx, platform, directory, logger, errors.Is(err, errGroupCreated))
-		if !errors.Is(err, replica.ErrGenerationTooLow) && !errors.Is(err, errGroupCreated) && !errors.Is(err, errGroupJoined) || ctx.Err() != nil {
+		isCause := func(cause error) bool { return errors.Is(err, cause) }
+		if !slices.ContainsFunc([]error{replica.ErrGenerationTooLow, errGroupCreated, errGroupJoined, errGroupLeft}, isCause) || ctx.Err() != nil {
 			return err
 		}
 		logger.Warn("relay is restarting", "reason", err)
 	}
 }
 
-// runGeneration is Run, but also returns if the relay needs a higher generation, or has entered a group.
+// runGeneration is Run, but also returns if the relay needs a higher generation, or has entered or left a group.
 func runGeneration(ctx context.Context, platform Platform, directory config.Directory, logger *slog.Logger, createsGroup bool) error {
 	loaded, err := loadConfiguration(directory)
 	if err != nil {
@@ -130,6 +131,9 @@ func runGeneration(ctx context.Context, platform Platform, directory config.Dire
 	serving, stopServing := context.WithCancelCause(running)
 	relay.stopServing = stopServing
 	defer stopServing(nil)
+	if relay.machine != nil {
+		relay.maintenance.Go(relay.machine.eraseSecretsAfterDeparture)
+	}
 	defer context.AfterFunc(ctx, func() {
 		relay.drain(running)
 		stopServing(nil)

@@ -317,6 +317,9 @@ func (n *Network) receiveFrames(connection *tls.Conn) error {
 	if err := cmp.Or(writeJSON(connection, n.config.Self), connection.SetDeadline(time.Time{})); err != nil {
 		return err
 	}
+	if n.isRefused(sender) {
+		return announceDeparture(connection, reader)
+	}
 	if err := n.AddMachine(sender); err != nil {
 		n.config.Logger.Warn("the address of a machine of the group was not saved", "machine", sender.Name, "error", err)
 	}

@@ -60,6 +60,9 @@ func (r *Relay) Start() {
 	var ctx context.Context
 	ctx, current.terminate = context.WithCancel(context.WithoutCancel(current.process.newContext()))
 	r.run = current
+	if token, err := r.getDirectory().ReadAdminToken(); err == nil { // a machine replaces it when it leaves its group
+		r.Admin = r.Client.Admin(token)
+	}
 	go func() {
 		defer close(current.exited)
 		current.err = relay.Run(ctx, r.newPlatform(current), r.getDirectory(), r.newLogger(current.process))
