@@ -1,6 +1,9 @@
 package group
 
 import (
+	"slices"
+	"time"
+
 	"github.com/gammazero/deque"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -10,9 +13,15 @@ import (
 // No commit waits for a lagging follower, but its entries share the leader's uplink and its own downlink with the frames on which commits
 // depend. So it catches up from spare capacity only. Each of its acknowledgements releases twice what it covers while the link
 // has no queue, and nothing while it has. To the library that is only a slower link.
+//
+// If the queue is the leader's own, yielding would spend the second copy's share of the uplink on more commits, and the lag would
+// grow without bound. The follower then gets a quarter more than is committed, so that the commits slow down instead.
 
 // minPacedBytes stay in flight to a lagging follower, so that it always makes progress.
 const minPacedBytes = maxAppendBytes / 2
+
+// saturationMemory bridges the moments in which a saturated uplink shows no queue.
+const saturationMemory = time.Second
 
 // pacedAppends is the appends that wait for one lagging follower.
 type pacedAppends struct {
@@ -20,7 +29,9 @@ type pacedAppends struct {
 	// The entries after ackedIndex and before the queue are in flight. It is 0 while the library probes the follower.
 	ackedIndex  uint64
 	ackedAt     clock.Instant
-	creditBytes int64 // that the last acknowledgement may still release
+	commitIndex uint64        // at that acknowledgement
+	saturatedAt clock.Instant // when the leader's uplink last was
+	creditBytes int64         // that it may still release
 }
 
 // sendAppend sends message, or queues it if the follower lags. Its lag includes the entries in flight, because those may wait in a socket.
@@ -47,12 +58,28 @@ func (m *Member) paceAppends(now clock.Instant, follower *peer, response *raftpb
 	case response.GetReject(): // the library sends all of them again
 		*paced = pacedAppends{}
 	case response.GetIndex() > paced.ackedIndex:
-		if paced.creditBytes = 0; paced.queue.Len() > 0 && !m.mustCatchUpYield(now, follower.id) {
-			paced.creditBytes = 2 * m.countBytesBetween(paced.ackedIndex, response.GetIndex())
-		}
-		paced.ackedIndex, paced.ackedAt = response.GetIndex(), now
+		paced.creditBytes = m.computeCredit(now, follower, m.countBytesBetween(paced.ackedIndex, response.GetIndex()))
+		paced.ackedIndex, paced.ackedAt, paced.commitIndex = response.GetIndex(), now, m.storage.commit
 		m.releaseAppends(now, follower)
 	}
+}
+
+// computeCredit returns how many bytes an acknowledgement of ackedBytes releases. A debt from the last frame is negative.
+func (m *Member) computeCredit(now clock.Instant, follower *peer, ackedBytes int64) (creditBytes int64) {
+	paced := &follower.paced
+	if paced.queue.Len() == 0 {
+		return 0
+	}
+	if m.hasQueueToAllVoters(now) {
+		paced.saturatedAt = now
+	}
+	if isRecent(now, paced.saturatedAt, saturationMemory) {
+		creditBytes = min(0, max(paced.creditBytes, -maxAppendBytes)) + m.countBytesBetween(paced.commitIndex, m.storage.commit)*5/4
+	}
+	if !m.mustCatchUpYield(now, follower.id) {
+		return max(creditBytes, 2*ackedBytes)
+	}
+	return creditBytes
 }
 
 func (m *Member) releaseAppends(now clock.Instant, follower *peer) {
@@ -72,6 +99,11 @@ func (m *Member) probeForLoss(now clock.Instant, follower *peer) {
 		next := follower.paced.queue.Front()
 		m.sendFrame(now, follower.id, frame{message: &raftpb.Message{Type: next.Type, Term: next.Term, LogTerm: next.LogTerm, Index: next.Index, Commit: next.Commit}})
 	}
+}
+
+// hasQueueToAllVoters reports whether the leader's own uplink is saturated, as far as the links to the responsive voters show.
+func (m *Member) hasQueueToAllVoters(now clock.Instant) bool {
+	return m.config.HasQueue != nil && !slices.ContainsFunc(m.listOtherVoters(), func(id MemberID) bool { return m.isResponsive(now, id) && !m.config.HasQueue(id) })
 }
 
 // mustCatchUpYield is false if commits wait for the lagging follower itself.

@@ -197,3 +197,31 @@ func TestCatchUpEndsAfterRandomFaultsOfTheFollower(t *testing.T) {
 		})
 	}
 }
+
+// The uplink carries one copy of the offered load, but not two. Sends wait while the log is backlogged, as an engine's do.
+func TestSaturatedUplinkLeavesNoFollowerBehind(t *testing.T) {
+	const maxLagBytes = 4 << 20
+	w := newWorld(t, 1)
+	w.limits, w.uplinkRate = DefaultLimits(), 1.4e6
+	leader, followers := w.startGroup(3).waitForLeader(), w.listFollowers()
+	followers[0].kill()
+	var appendRecords func()
+	appendRecords = func() {
+		leader.call(func() {
+			for count := 0; count < 4 && leader.log.End()-leader.log.Committed() < 64<<10; count++ {
+				leader.getStore().writeKey(1, 2500, true)
+			}
+		})
+		w.schedule(10*time.Millisecond, appendRecords)
+	}
+	appendRecords()
+	w.runFor(2 * time.Second)
+	followers[0].start()
+	lagging, member := followers[0].id, leader.member
+	getLag := func() int64 { return member.countBytesBetween(member.getMatchIndex(lagging), member.storage.commit) }
+	if w.runUntil(time.Minute, func() bool {
+		return getLag() > maxLagBytes || member.isCaughtUp(lagging) && member.getMatchIndex(lagging) > 100
+	}); !member.isCaughtUp(lagging) {
+		t.Errorf("the follower lags by %d bytes, expected it to catch up under the load", getLag())
+	}
+}

@@ -98,6 +98,7 @@ func TestDeadMachineIsReportedAndReplaced(t *testing.T) {
 		relaytest.WaitUntil("the leader reports the loss", func() bool {
 			return leader.HasProblem(problem.GroupDegraded) && leader.GetOwnGroupStatus().Shards[group.ShardIndex].LostRedundancy
 		})
+		relaytest.WaitWithin(time.Second, "the dead machine's own shard is served again", func() bool { return followers[1].GetOwnGroupStatus().FindOutage() == "" })
 		header := http.Header{"Authorization": {"Bearer " + strings.TrimSpace(string(relaytest.Must(os.ReadFile(filepath.Join(leader.Keys.Path, config.AdminTokenFile)))))}}
 		response := leader.SendRequest(t.Context(), http.MethodGet, "/metrics", header, "")
 		defer response.Body.Close()

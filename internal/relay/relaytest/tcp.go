@@ -116,6 +116,7 @@ type connection struct {
 	forgetKill func() bool
 
 	received                    bytes.Buffer
+	writeCount                  int
 	isClosed                    bool
 	readDeadline, writeDeadline time.Time
 }
@@ -138,6 +139,19 @@ func (p *process) closeConnections() {
 			c.Close()
 		}
 	}
+}
+
+// CountGroupWrites returns how often the relay has written to each of its open connections to another machine's group port.
+func (r *Relay) CountGroupWrites(other *Relay) map[netip.AddrPort]int {
+	address, counts := other.GetGroupAddress(), map[netip.AddrPort]int{}
+	r.mesh.network.mutex.Lock()
+	defer r.mesh.network.mutex.Unlock()
+	for c := range r.mesh.network.connections {
+		if c.process.machine == r.machine && c.peer.endpoint.String() == address {
+			counts[c.endpoint] = c.writeCount
+		}
+	}
+	return counts
 }
 
 // waitFor blocks until isReady returns true, or else returns the reason why it stopped waiting.
@@ -191,6 +205,7 @@ func (c *connection) Write(buffer []byte) (size int, err error) {
 			err = newSocketError("write", syscall.EPIPE)
 		} else if err == nil {
 			size, err = c.peer.received.Write(buffer)
+			c.writeCount++
 		}
 	})
 	return size, err
