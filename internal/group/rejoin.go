@@ -55,6 +55,14 @@ func (m *Member) updateMark() {
 	}
 }
 
+// Rejoin makes the member act as after a boot, because its machine may have been restored with its memory.
+func (m *Member) Rejoin() {
+	if m.state != StateRemoved && m.state != StateStopped {
+		m.closeLeadingLog()
+		m.beginRejoin()
+	}
+}
+
 func (m *Member) beginRejoin() {
 	m.leaveRaft(StateRejoining)
 	m.rejoin = rejoin{}

@@ -150,3 +150,21 @@ func TestRejoinAwaitsNoRemovedVoterOfAConflictingConfiguration(t *testing.T) {
 		t.Errorf("the member is %v, expected a follower", state)
 	}
 }
+
+// The world checks every commit and barrier meanwhile.
+func TestRunningMembersRejoinInAnyState(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed).startGroup(3 + 2*int(seed%2))
+		for range 30 {
+			if leader := w.findLeader(); leader != nil {
+				leader.call(func() { leader.getStore().writeKey(1, 100, true) })
+			}
+			w.runFor(w.drawDuration(5 * time.Millisecond))
+			rejoining := w.machines[w.random.IntN(len(w.machines))]
+			rejoining.call(rejoining.member.Rejoin)
+			w.runFor(w.drawDuration(time.Second))
+		}
+		w.commitRecords(1, 100)
+		w.waitForConvergence()
+	}
+}

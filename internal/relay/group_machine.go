@@ -35,6 +35,7 @@ type groupMachine struct {
 	shardKeys []*identity.PrivateKey // the first is the group's
 	shardIDs  []identity.RelayID
 	links     *grouplink.Network
+	bootID    uint64 // set with the host's node, before the links start
 	// roster is the log whose voters are the group's machines. It has no records.
 	roster *groupMember
 	shards []*groupShard
@@ -127,6 +128,7 @@ func (m *groupMachine) openLinks() error {
 		HandleFrame: m.handleFrame, HandleDocument: m.handleDocument, HandleJoin: m.admitMachine, HandleLinkChange: m.changes.notify, SaveMachines: m.saveMachines,
 		IsRemoved: m.isRemoved, HasLeft: func(id layout.MachineID) bool { return m.view.Load().hasLeft(id) },
 		GetConditions: m.getLinkConditions, ReadCalendar: host.systemClock.readCalendar,
+		ReadUptime: m.readUptime, HandleLostTime: m.handleLostTime, SaveUptimes: m.saveUptimes, Uptimes: m.loadUptimes(),
 	})
 	return err
 }

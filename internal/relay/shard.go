@@ -64,7 +64,7 @@ func (r *Relay) openShard(s *shard, hosted []node.Account, endpoints knownEndpoi
 	config.FormerRoutes = readRouteSnapshot(r.getShardFilePath(s.index, routeSnapshotFile))
 	config.Loader, config.EpochState = r.epochs.newLoader(s.postCompletion), r.distribution.State()
 	if r.machine != nil {
-		config.IsOwnMachine = r.machine.isOwnMachine
+		config.IsOwnMachine, r.machine.bootID = r.machine.isOwnMachine, data.BootID()
 	}
 	if s.index == 0 {
 		config.SaveEpochState, config.SaveNewKey = r.distribution.SaveState, r.saveNewKey

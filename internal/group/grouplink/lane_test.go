@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/group/layout"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -31,6 +32,7 @@ func startMachines(t *testing.T, handleFrame func(from, to group.MemberID, shard
 			Seed: identity.Seed{1}, Self: machines[index], Others: []Machine{machines[1-index]}, Listener: listeners[index], Logger: slog.New(slog.DiscardHandler),
 			HandleFrame: handleFrame, HandleLinkChange: func() { linkChanges <- struct{}{} }, SaveMachines: func([]Machine) error { return nil },
 			IsRemoved: func(group.MemberID) bool { return false }, HasLeft: func(group.MemberID) bool { return false }, GetConditions: func(string) (time.Duration, bool) { return 0, false },
+			ReadUptime: func() clock.BootTime { return clock.BootTime{} }, SaveUptimes: func(map[layout.MachineID]UptimePair) {},
 		}
 		for _, adjust := range adjustments {
 			adjust(&config)

@@ -172,12 +172,14 @@ func (p *peer) openConnection(expected Machine) (laneConnection, error) {
 		return laneConnection{}, err
 	}
 	defer context.AfterFunc(n.running, func() { connection.NetConn().Close() })()
-	reader, answering := newFrameReader(connection), Machine{}
+	reader, answering, sentAt := newFrameReader(connection), greeting{}, n.config.ReadUptime()
 	if err = writeJSON(connection, n.config.Self); err == nil {
 		err = cmp.Or(reader.readJSON(&answering), connection.SetDeadline(time.Time{}))
 	}
 	if err == nil && answering.ID != expected.ID {
 		err = fmt.Errorf("machine %d answers, expected machine %d", answering.ID, expected.ID)
+	} else if err == nil {
+		n.compareUptimes(sentAt, answering)
 	}
 	return laneConnection{connection, reader}, err
 }
@@ -210,6 +212,7 @@ func (p *peer) runLink(machine Machine, lanes [laneCount]laneConnection) error {
 		workers.Go(func() { end(p.readAnswers(machine, connection, recordAnswers[lane])) })
 	}
 	workers.Go(func() { p.sendPings(link) })
+	n.goroutines.Go(func() { p.repeatComparisons(link, machine) })
 	p.setLink(link)
 	<-lifetime.Done()
 	p.setLink(nil)

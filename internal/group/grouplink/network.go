@@ -79,6 +79,13 @@ type Config struct {
 	// GetConditions returns the faults of a test network for the frames to address.
 	GetConditions func(address string) (delay time.Duration, isBlocked bool)
 	ReadCalendar  func() time.Time
+
+	ReadUptime func() clock.BootTime
+	// HandleLostTime is called if this machine's uptime has fallen behind another's, before any frame is sent to that one.
+	HandleLostTime func(lost time.Duration)
+	// SaveUptimes is called, one call at a time, with Uptimes of the next run.
+	SaveUptimes func(map[layout.MachineID]UptimePair)
+	Uptimes     map[layout.MachineID]UptimePair
 }
 
 // Network is one machine's links. It is safe for concurrent use.
@@ -92,6 +99,7 @@ type Network struct {
 	loopback    *Link
 	hasLeft     atomic.Bool
 
+	uptimes      uptimePairs
 	backoff      backoff
 	backoffLimit atomic.Pointer[backoff] // of the second slowest pair; nil if no such pair is linked
 
@@ -105,6 +113,8 @@ func New(ctx context.Context, config Config) (*Network, error) {
 	derived, err := deriveCredentials(config.Seed)
 	n := &Network{config: config, credentials: derived, forwarded: make(chan net.Conn), peers: map[group.MemberID]*peer{}}
 	n.running, n.stop = context.WithCancel(ctx)
+	n.uptimes.pairs = map[layout.MachineID]UptimePair{}
+	maps.Copy(n.uptimes.pairs, config.Uptimes)
 	n.loopback = newLink(n.running, n.dialLoopback)
 	for _, other := range config.Others {
 		n.peers[other.ID] = newPeer(n, other)
@@ -314,7 +324,7 @@ func (n *Network) receiveFrames(connection *tls.Conn) error {
 		n.config.Logger.Error("another machine of the group has this one's ID; stop one of them", "address", sender.Address)
 		return nil
 	}
-	if err := cmp.Or(writeJSON(connection, n.config.Self), connection.SetDeadline(time.Time{})); err != nil {
+	if err := cmp.Or(writeJSON(connection, greeting{n.config.Self, n.config.ReadUptime()}), connection.SetDeadline(time.Time{})); err != nil {
 		return err
 	}
 	if n.isRefused(sender) {

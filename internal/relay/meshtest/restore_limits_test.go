@@ -11,28 +11,45 @@ import (
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
-// This is an expected failure: the machine has the same boot ID, files and mark, so it votes although it has lost acknowledged records.
+// restoreVoterWithItsMemory loses the time from a snapshot until delay after a delivery. The restored machine and one that lacks
+// that message then run without the leader, until awaitOutcome returns. The result is the bodies that the account has in the end.
+func restoreVoterWithItsMemory(mesh *relaytest.Mesh, delay time.Duration, awaitOutcome func(group *relaytest.Group, leader *relaytest.Relay)) []string {
+	group, member, outsider := startGroup(mesh)
+	leader, followers := group.WaitForRedundancy()
+	restored, lagging := followers[0], followers[1]
+	lagging.Kill()
+	group.WaitForLeader(lagging)
+	snapshots, savedAt := []relaytest.Backup{restored.Keys.BackUp(), restored.Data.BackUp(), restored.Memory.BackUp()}, time.Now()
+	outsider.Deliver(member, "delivered")
+	time.Sleep(delay)
+	leader.Kill()
+	restored.Kill()
+	for _, snapshot := range snapshots {
+		snapshot.RestoreImage()
+	}
+	restored.RewindUptime(time.Since(savedAt))
+	restored.Start()
+	lagging.Start()
+	awaitOutcome(group, leader)
+	leader.Start()
+	leader, _ = group.WaitForRedundancy()
+	return member.At(leader).ListBodies()
+}
+
+func TestGroupMachineThatHasLostTimeAwaitsAllVoters(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		bodies := restoreVoterWithItsMemory(mesh, 1500*time.Millisecond, func(*relaytest.Group, *relaytest.Relay) { time.Sleep(10 * time.Second) })
+		if expected := []string{"first", "delivered"}; !slices.Equal(bodies, expected) {
+			t.Errorf("the account has %q, expected %q", bodies, expected)
+		}
+	})
+}
+
+// This is an expected failure: the machine has the same boot ID, files and mark, and its uptime is under a second behind, so it votes although it has lost acknowledged records.
 func TestRolledBackGroupMachineLosesADeliveredMessage(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		group, member, outsider := startGroup(mesh)
-		leader, followers := group.WaitForRedundancy()
-		restored, lagging := followers[0], followers[1]
-		lagging.Kill()
-		group.WaitForLeader(lagging)
-		snapshots, savedAt := []relaytest.Backup{restored.Keys.BackUp(), restored.Data.BackUp(), restored.Memory.BackUp()}, time.Now()
-		outsider.Deliver(member, "delivered")
-		leader.Kill()
-		restored.Kill()
-		for _, snapshot := range snapshots {
-			snapshot.RestoreImage()
-		}
-		restored.RewindUptime(time.Since(savedAt))
-		restored.Start()
-		lagging.Start()
-		group.WaitForLeader(leader)
-		leader.Start()
-		leader, _ = group.WaitForRedundancy()
-		if bodies := member.At(leader).ListBodies(); !slices.Equal(bodies, []string{"first"}) {
+		bodies := restoreVoterWithItsMemory(mesh, 0, func(group *relaytest.Group, leader *relaytest.Relay) { group.WaitForLeader(leader) })
+		if !slices.Equal(bodies, []string{"first"}) {
 			t.Errorf("the account has %q, expected the loss of the delivered message; remove the known issue", bodies)
 		}
 	})
