@@ -34,6 +34,7 @@ type supervisor struct {
 	servingLeaders, runningMachines []layout.MachineID
 	changedAt                       clock.Instant                      // of servingLeaders
 	balancedAt                      clock.Instant                      // when those last were even, or runningMachines changed
+	stalledAt                       clock.Instant                      // when a member of this machine last had a stalled disk; 0 if none has
 	heardAt                         map[layout.MachineID]clock.Instant // when each machine last had a report
 	healthyAt                       map[layout.MachineID]clock.Instant // when that last showed a working disk
 }
@@ -80,6 +81,9 @@ func (s *supervisor) updateView() {
 		if member := shard.member.Load(); member != nil {
 			s.suspectEndedLeader(member)
 			report := shard.reportMember(member)
+			if report.IsDiskStalled {
+				s.stalledAt = now
+			}
 			assigned := assignVoters(index, &report.Configuration)
 			report.MustMove = report.IsServing && (report.MustMove || own.IsDraining || isRosterCurrent && !slices.Contains(assigned, self))
 			if own.Members[index] = report; isRosterLed && report.State == group.StateLeader {
@@ -87,6 +91,7 @@ func (s *supervisor) updateView() {
 			}
 		}
 	}
+	own.HasStalledLately = s.stalledAt != 0 && now.Sub(s.stalledAt) < absenceDelay
 	view.reports, view.isRemoved = s.exchangeReports(now, own), view.roster.State == group.StateRemoved
 	if view.rosterLeader = cmp.Or(view.roster.Leader, view.findRosterLeader()); view.rosterLeader != 0 {
 		view.rosterLedAt = now

@@ -21,12 +21,13 @@ const reportInterval, reportLifetime = 500 * time.Millisecond, 1500 * time.Milli
 
 // machineReport is what a machine tells all others. It only guides requests and leaders: no invariant of a log depends on it.
 type machineReport struct {
-	IsDraining      bool
-	RequestsBalance bool
-	StolenPercent   int32                // of the CPU time that it has lately needed
-	TimeoutFactor   float64              // see grouplink.Network.ScaleTimeout; 0 from an earlier release
-	Members         map[int]memberReport // by shard
-	LinkedMachines  []grouplink.Machine
+	IsDraining       bool
+	RequestsBalance  bool
+	HasStalledLately bool                 // its disk, within absenceDelay
+	StolenPercent    int32                // of the CPU time that it has lately needed
+	TimeoutFactor    float64              // see grouplink.Network.ScaleTimeout; 0 from an earlier release
+	Members          map[int]memberReport // by shard
+	LinkedMachines   []grouplink.Machine
 	// RosterTarget has the group's machines if this one leads the roster. It serves those whose own copy rejoins or is removed.
 	RosterTarget []layout.MachineID `json:",omitzero"`
 
@@ -48,9 +49,9 @@ func (r machineReport) isLinkedTo(machine layout.MachineID) bool {
 	return r.LinkedMachines == nil || slices.Contains(listIDs(r.LinkedMachines), machine)
 }
 
-// isMuchSlowerThan reports whether the machine is starved beside other, or needs longer timeouts than other would grant it as a leader.
+// isMuchSlowerThan reports whether the machine is starved beside other, has a disk that keeps stalling, or needs longer timeouts than other would grant it as a leader.
 func (r machineReport) isMuchSlowerThan(other machineReport) bool {
-	return isStarved(r.StolenPercent, other.StolenPercent) || other.TimeoutFactor > 0 && r.TimeoutFactor > 1.5*max(other.TimeoutFactor, 2)
+	return isStarved(r.StolenPercent, other.StolenPercent) || r.HasStalledLately || other.TimeoutFactor > 0 && r.TimeoutFactor > 1.5*max(other.TimeoutFactor, 2)
 }
 
 // hasFailingDisk reports whether the machine's data disk is full or stalled, so that it cannot copy a log.

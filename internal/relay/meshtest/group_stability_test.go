@@ -147,3 +147,26 @@ func TestOneSlowMachineDelaysNoFailover(t *testing.T) {
 		waitForLeaderCounts(healthy, group.Machines, 1, 1, 1)
 	})
 }
+
+// Each election needs writes, so a shard that follows every recovery of such a disk is without a leader for most of the time.
+func TestBalancingAvoidsAMachineWhoseDiskStallsRepeatedly(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, members, outsider := startSpreadGroup(mesh, 3, 3)
+		sick, healthy := group.Machines[0], group.Machines[1]
+		waitForLeaderCounts(healthy, group.Machines, 1, 1, 1)
+		first := sumTerms(healthy)
+		for range 8 {
+			sick.Data.Stall()
+			for _, member := range members {
+				member.At(healthy).Send(outsider, "during the stall")
+			}
+			time.Sleep(1500 * time.Millisecond)
+			sick.Data.Resume()
+			time.Sleep(4 * time.Second)
+		}
+		if termCount := sumTerms(healthy) - first; termCount != 1 {
+			t.Errorf("%d terms have begun, expected only that of the first stall", termCount)
+		}
+		waitForLeaderCounts(healthy, group.Machines, 1, 1, 1)
+	})
+}
