@@ -34,3 +34,8 @@ The host was busy, so the last column divides by the CPU time of the peers, whic
 
 So `ShowProgress` gains about 8%. The gain of the reads is below the noise; the profile bounds it at 3% under saturation. The p50 stayed at 158 to 162 ms.
 A saturated machine has longer batches and so fewer frames, and gains less. What remains of a follower's work is the replay's cache misses, and a write for each batch.
+
+## The test
+
+`meshtest.TestReceiptsOfABusyGroupShareTheRoundsOfItsProposals` counts a leader's writes to a follower's two connections, at 2,000 arrivals a second.
+It expects under half as many on one as on the other. Without the call of `ShowProgress`, both had 158 to 168 in each of three runs.

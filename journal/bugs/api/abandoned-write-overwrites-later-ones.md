@@ -14,3 +14,11 @@
 - **Cost.** One system call for each write at a group. A client that half-closes its connection before a write is served gets `not_ready`, and so does a change of a setting in the second after a pause.
 - **Test.** `meshtest.TestResumedMachineDropsAnAbandonedWrite` and `TestAbandonedWriteWithoutItsCloseOverwritesNoLaterOne`, which each fail without their fix, and `api.TestCloseOfPeerShowsBehindUnreadData`. The reset has no test.
   On real processes, 4 of 6 abandoned writes took effect late at dc4c931b, and 0 of 6 after the fix.
+
+## Why the rest stays
+
+Take two histories. In the first, the client sends A, a proxy holds it, the client gives up and gets B confirmed, and then A arrives. In the second, the client gets B confirmed
+and then sends A. Every machine receives the same bytes at the same times, and the second history requires that A takes effect. So no rule in the relay can refuse it in the first.
+
+A short pause is visible, so a lower threshold would narrow that case. It was not built. The ticks are 100 ms apart, so the threshold could fall to about 250 ms, and a
+starved machine that pauses so long once a second would then refuse every change of a setting. It would help only a client that gives up within a second.

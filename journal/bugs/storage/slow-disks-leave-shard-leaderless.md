@@ -16,3 +16,11 @@
 
 - **Test.** `group.TestElectionEndsAlthoughMostDisksAreSlowerThanItsTimeout`, which fails without the fix. On real processes with 8 shards, two machines' devices completed writes only every 1.5 s. At f2f5a60f, two or three shards had no leader at the end, after up to 26 terms. With the fix all served again after 16 s. These are single runs.
 - **Cost.** A second split vote in a row waits twice as long. Five voters whose writes all take 4 s can still need over 2 minutes.
+
+## The second cause
+
+The tester's script still failed at 2edab1ba. Elections now ended, but never stopped: a slow disk counts as stalled only during a long write, so balancing gave its machine a shard between two, and the next one moved it away again.
+
+- **Fix.** Balancing gives no shard to a machine whose disk has stalled in the last 10 s. In that script, 5 reads then got 503 in a minute instead of 140, and all shards ended on the fast machine. These are single runs.
+- **Cost.** Leaders become even 10 s later after a stall. Reports have one more field, which earlier releases ignore.
+- **Test.** `meshtest.TestBalancingAvoidsAMachineWhoseDiskStallsRepeatedly`: 1 term, and 16 without the fix.
