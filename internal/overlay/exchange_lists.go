@@ -286,12 +286,9 @@ func (m *listMatcher) offerRank(peer *peerState, rank int) {
 	}
 	m.spendBudget(4 * entryCost)
 	for id := range m.slots.listFacingSlots(account) {
-		ownRank := m.epoch.Addresses.Rank(m.slots.getOwner(id))
-		switch {
+		switch gap := m.measureListedGap(m.slots.getOwner(id), account, id.getSide()); {
 		case !m.table.isLive(entry) || m.slots.hasAgreed(id, entry):
-		case ownRank+1 == rank && id.getSide() == clockwise, ownRank-1 == rank && id.getSide() == counterclockwise:
-			m.nearest.confirmSilently(id, entry)
-		case wasNeighbour && m.slots.slots[id].account != noAccount && m.measureGap(m.slots.getOwner(id), account, id.getSide()) <= maxRejoinedGap:
+		case gap == 1, wasNeighbour && m.slots.slots[id].account != noAccount && gap <= maxRejoinedGap:
 			m.nearest.confirmSilently(id, entry)
 		case m.slots.isPassive(id):
 		case peer.isJoined:
@@ -300,6 +297,14 @@ func (m *listMatcher) offerRank(peer *peerState, rank int) {
 			m.repairer.scheduleRecheck(m.now.Add(joinerGracePeriod))
 		}
 	}
+}
+
+// measureListedGap is measureGap, but returns the whole ring for a gap that passes rank 0. The reach of a reply does not wrap around.
+func (r *epochRing) measureListedGap(own, other graph.Index, direction side) int {
+	if isAscending := r.epoch.Addresses.Rank(own) < r.epoch.Addresses.Rank(other); isAscending != (direction == clockwise) {
+		return r.countRanks()
+	}
+	return r.measureGap(own, other, direction)
 }
 
 // findFormerEntry returns the dormant entry of account from before the restart of peer.

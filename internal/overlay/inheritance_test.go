@@ -187,7 +187,11 @@ func TestSuccessorExchangesOnlyWithThePeersThatCannotResume(t *testing.T) {
 
 // Snapshots of any age meet every kind of fault, on two bulk relays that are each other's peers.
 func TestRingConvergesAfterRandomFaultsAndSuccessions(t *testing.T) {
+	seeds := []uint64{1035} // has an exchange whose reply ends at rank 0
 	for seed := range uint64(*seedCountFlag) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			const relayCount, bulkCount = 12, 2

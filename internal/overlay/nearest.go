@@ -40,6 +40,7 @@ type release struct {
 	id     slotID
 	former graph.Index
 	sendAt clock.Instant
+	isHeld bool // former was suspected at the last check; see advance
 }
 
 // assignNeighbour confirms a slot, and returns the account that neighbour replaces, or noAccount if that
@@ -75,17 +76,17 @@ func (n *nearestLinker) confirmSilently(id slotID, neighbour route.Entry) {
 }
 
 func (n *nearestLinker) queueRelease(id slotID, former graph.Index) {
-	if n.findLivePeer(former) != nil {
-		n.releases.PushBack(release{id, former, n.startTimer(releaseDelay)})
+	if peer := n.findLinkedPeer(former); peer != nil {
+		n.releases.PushBack(release{id, former, n.startTimer(releaseDelay), peer.isSuspected})
 	}
 }
 
-// findLivePeer returns the peer of account's entry, or nil if that is not a live remote one.
-func (n *nearestLinker) findLivePeer(account graph.Index) *peerState {
+// findLinkedPeer returns the peer of account's entry, or nil if that is hosted or dormant.
+func (n *nearestLinker) findLinkedPeer(account graph.Index) *peerState {
 	if account == noAccount {
 		return nil
 	}
-	if entry, exists := n.table.getEntry(account); exists && entry.Host != route.Self && n.table.isLive(entry) {
+	if entry, exists := n.table.getEntry(account); exists && entry.Host != route.Self {
 		return n.table.getHost(entry).peer
 	}
 	return nil
@@ -117,9 +118,9 @@ func (n *nearestLinker) adoptSender(peer *peerState, id slotID, fields linkField
 // bulk relay that joins is about to.
 func (n *nearestLinker) agreeWith(peer *peerState, id slotID, neighbour route.Entry, beyond graph.Index) {
 	former := n.assignNeighbour(id, neighbour, peer)
-	switch formerPeer := n.findLivePeer(former); {
+	switch formerPeer := n.findLinkedPeer(former); {
 	case formerPeer == nil || former == beyond:
-	case peer.host.isBulk() && !peer.isJoined:
+	case formerPeer.isSuspected || peer.host.isBulk() && !peer.isJoined:
 		n.queueRelease(id, former)
 	default:
 		n.sendRedirect(formerPeer, id, former)
@@ -194,12 +195,18 @@ func (n *nearestLinker) handleRelease(peer *peerState, message releaseFrame) {
 	}
 }
 
+// advance holds the release of a suspected neighbour, which may not have noticed the silence, until releaseDelay after
+// its return. By then most slots have it back.
 func (n *nearestLinker) advance() {
 	for n.releases.Len() > 0 && n.hasBudget() && n.pollTimer(n.releases.Front().sendAt) {
 		due := n.releases.PopFront()
 		n.spendBudget(entryCost)
-		own, peer := n.slots.getOwner(due.id), n.findLivePeer(due.former)
-		if peer != nil && own != noAccount && n.slots.slots[due.id].account != due.former {
+		own, peer := n.slots.getOwner(due.id), n.findLinkedPeer(due.former)
+		switch {
+		case peer == nil || own == noAccount || n.slots.slots[due.id].account == due.former:
+		case peer.isSuspected || due.isHeld:
+			n.queueRelease(due.id, due.former)
+		default:
 			n.announcer.sendFrame(peer, releaseFrame{n.epoch.Tag, due.id.getSide().getOpposite(), due.former, own})
 		}
 	}

@@ -182,8 +182,9 @@ func (r *rejoiner) confirmSlot(id slotID) {
 	if r.isInherited || r.slots.slots[id].account != noAccount {
 		return
 	}
-	candidate, gap, exists := r.slots.findCandidate(id)
-	if exists && gap <= maxRejoinedGap && (candidate.Host == route.Self || r.exchanger.hasExchanged(r.table.getHost(candidate).peer)) {
+	candidate, _, exists := r.slots.findCandidate(id)
+	if exists && r.measureListedGap(r.slots.getOwner(id), candidate.Account, id.getSide()) <= maxRejoinedGap &&
+		(candidate.Host == route.Self || r.exchanger.hasExchanged(r.table.getHost(candidate).peer)) {
 		r.nearest.confirmSilently(id, candidate)
 	}
 }

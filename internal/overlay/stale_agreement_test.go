@@ -8,6 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // reduceFirstEpoch activates two further epochs with other neighbours, and returns the first. No probe then corrects its ring.
@@ -86,4 +87,31 @@ func TestPeerDoesNotRenewAnAgreementThatTheSuccessorLacks(t *testing.T) {
 	if id := v.members.getSlotID(m.active.Addresses.AccountAtRank(rank+1), counterclockwise); v.slots.measureSlotGap(id) > 1 {
 		t.Errorf("the slot is %+v, expected no agreement across account %d", v.slots.slots[id], between)
 	}
+}
+
+// The relay in the middle sends nothing during a short partition, so it does not notice that its neighbours' relay has given it up.
+func TestSuspectedNeighbourIsReleasedAfterItsReturn(t *testing.T) {
+	t.Parallel()
+	m, large := newMeshWithGaps(t, 1)
+	reduced, middle, newcomer := m.reduceFirstEpoch(), m.relays[3], m.relays[12]
+	ring, addresses := listRing(reduced, m.relays), reduced.Addresses
+	index := slices.IndexFunc(ring[:len(ring)-1], func(placed placedAccount) bool {
+		next := ring[slices.Index(ring, placed)+1]
+		return placed.home == large && next.home == large && addresses.Rank(next.account) > addresses.Rank(placed.account)+3
+	})
+	getAbsentAccount := func(gap int) identity.Account {
+		return epochtest.Account(reduced, addresses.AccountAtRank(addresses.Rank(ring[index].account)+gap))
+	}
+	middle.addAccount(getAbsentAccount(2))
+	m.RunFor(20 * time.Second)
+	m.Partition(middle.Host)
+	silent := large.overlay.peers.findPeer(large.FindPeer(middle.Relay))
+	large.overlay.beginInput(m.Now())
+	large.overlay.detector.sendPing(silent)
+	m.RunUntil(time.Second, func() bool { return silent.isSuspected })
+	newcomer.addAccount(getAbsentAccount(1))
+	newcomer.addAccount(getAbsentAccount(3))
+	m.RunFor(600 * time.Millisecond)
+	m.Heal()
+	m.waitForAllRings(15 * time.Second)
 }
