@@ -63,6 +63,16 @@ func (m *Message) listPairs(sender string) []pair {
 	return pairs
 }
 
+// getExpectedID returns the ID that the recipient with index must have, or "".
+func (m *Message) getExpectedID(index int) string {
+	if len(m.Recipients) == 0 {
+		return m.ToID
+	} else if index < len(m.RecipientIDs) {
+		return m.RecipientIDs[index]
+	}
+	return ""
+}
+
 // selectRecipient returns the status of the message for the recipient with that ID. One that Undelivered lacks counts as delivered.
 func (s *MessageStatus) selectRecipient(id string) MessageStatus {
 	if s.RecipientCount == 0 {

@@ -207,7 +207,7 @@ func (l *sendLoop) resendQueue(queue *pairQueue) {
 		if pending.isComplete {
 			continue
 		}
-		keys, addedTo, needsResume := pending.keys, writtenKeys, containsAny(l.refusedKeys, pending.keys)
+		keys, addedTo, needsResume := pending.listAliases(), writtenKeys, containsAny(l.refusedKeys, pending.keys)
 		if hasMixedForms {
 			keys = []pair{{}}
 		}

@@ -41,13 +41,25 @@ func (p pair) getForm() pairForm { return pairForm{isAccountID(p.from), isAccoun
 
 // lookupResult maps IDs to handles. An ID that the relay does not list maps to itself.
 type lookupResult struct {
-	handles map[string]string
-	err     error
+	handles  map[string]string
+	unlisted map[string]bool // the handles that the relay has refused
+	err      error
 }
 
 // translatePair returns key with handles for its IDs.
 func (r lookupResult) translatePair(key pair) pair {
 	return pair{cmp.Or(r.handles[key.from], key.from), cmp.Or(r.handles[key.to], key.to)}
+}
+
+// listAliases returns the keys of p, and a key with the ID for each recipient that has an expected one.
+func (p *PendingMessage) listAliases() []pair {
+	aliases := slices.Clip(p.keys)
+	for index, key := range p.keys {
+		if id := p.request.getExpectedID(index); id != "" {
+			aliases = append(aliases, pair{key.from, normalizeName(id)})
+		}
+	}
+	return aliases
 }
 
 // queueIndex finds the queue of a pair under the names that its messages have used.
@@ -167,8 +179,9 @@ func (l *sendLoop) startLookup(ctx context.Context) {
 	go func() {
 		// A relay that is late for a rename would give an ID's former handle. It refuses the new one until it has caught up.
 		result := l.opener.client.lookUpHandles(ctx, newHandles)
-		if result.err == nil {
+		if unlisted := result.unlisted; result.err == nil {
 			result = l.opener.client.lookUpHandles(ctx, ids)
+			result.unlisted = unlisted
 		}
 		results <- result
 	}()
@@ -179,6 +192,9 @@ func (l *sendLoop) handleLookup(ctx context.Context, result lookupResult) {
 	if result.err != nil {
 		l.checkedNames = nil
 	}
+	for handle := range result.unlisted {
+		delete(l.checkedNames, handle)
+	}
 	if result.err == nil && l.assignByHandles(result) {
 		l.lookupDelays = backoff{}
 	} else {
@@ -187,23 +203,39 @@ func (l *sendLoop) handleLookup(ctx context.Context, result lookupResult) {
 	l.assignMessages(ctx)
 }
 
-// assignByHandles assigns the messages that precede the lookup. It returns false at one whose pair has two
-// queues, because a handle has passed to another account. That message must wait until one of them is empty.
+// assignByHandles assigns the messages that precede the lookup, and returns false at one that must wait. Its pair may have two queues,
+// because a handle has passed to another account. Or its handle is unlisted, so that an epoch may give it to any pending ID before it arrives.
 func (l *sendLoop) assignByHandles(result lookupResult) bool {
 	queuesByHandles, isAmbiguous := map[pair]*pairQueue{}, map[pair]bool{}
-	for key, queue := range l.queuesByName {
+	addQueue := func(key pair, queue *pairQueue) {
 		key = result.translatePair(key)
 		if other := queuesByHandles[key]; other != nil && other != queue {
 			isAmbiguous[key] = true
 		}
 		queuesByHandles[key] = queue
 	}
+	for key, queue := range l.queuesByName {
+		addQueue(key, queue)
+	}
+	for queue := range l.queues {
+		for pending := range queue.messages.Iter() {
+			for _, key := range pending.listAliases()[len(pending.keys):] {
+				addQueue(key, queue)
+			}
+		}
+	}
 	for l.unassigned.Len() > 0 && l.unassigned.Front().precedesLookup {
-		keys := l.unassigned.Front().keys
-		if slices.ContainsFunc(keys, func(key pair) bool { return isAmbiguous[result.translatePair(key)] }) {
+		pending := l.unassigned.Front()
+		l.opener.client.pins.applyPins(pending.keys, &pending.request.Message)
+		keys := pending.listAliases()
+		if slices.ContainsFunc(keys, func(key pair) bool { return isAmbiguous[result.translatePair(key)] }) || pending.hasUnknownRecipient(result) && l.awaitsSendByID() {
 			return false
 		}
-		queue := l.assignFirstMessage(func(key pair) *pairQueue { return queuesByHandles[result.translatePair(key)] })
+		var queue *pairQueue
+		for _, key := range keys {
+			queue = l.mergeQueues(queue, queuesByHandles[result.translatePair(key)].followMerges())
+		}
+		queue = l.assignFirstMessage(func(pair) *pairQueue { return queue })
 		for _, key := range keys {
 			queuesByHandles[result.translatePair(key)] = queue
 		}
@@ -211,19 +243,40 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 	return true
 }
 
+// hasUnknownRecipient reports whether p has an unlisted handle without an expected ID.
+func (p *PendingMessage) hasUnknownRecipient(result lookupResult) bool {
+	for index, key := range p.keys {
+		if result.unlisted[key.to] && p.request.getExpectedID(index) == "" {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitsSendByID reports whether a queue with a recipient's ID has a message that has had no refusal of its own. The relay holds such
+// lines behind an unlisted handle.
+func (l *sendLoop) awaitsSendByID() bool {
+	for key, queue := range l.queuesByName {
+		if isAccountID(key.to) && queue.retries == (backoff{}) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *Client) lookUpHandles(ctx context.Context, ids []string) lookupResult {
 	var mutex sync.Mutex
-	handles := make(map[string]string, len(ids))
+	handles, unlisted := make(map[string]string, len(ids)), map[string]bool{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLookups)
 	for _, id := range ids {
 		group.Go(func() error {
 			address, err := c.GetAddress(ctx, id)
-			if isPermanent(err) { // a send to it is refused too
-				address.Account, err = id, nil
-			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			if isPermanent(err) { // a send to it is refused too
+				address.Account, unlisted[id], err = id, true, nil
+			}
 			handles[id] = address.Account
 			return err
 		})
@@ -231,5 +284,5 @@ func (c *Client) lookUpHandles(ctx context.Context, ids []string) lookupResult {
 	if err := group.Wait(); err != nil {
 		return lookupResult{err: err}
 	}
-	return lookupResult{handles: handles}
+	return lookupResult{handles: handles, unlisted: unlisted}
 }

@@ -118,6 +118,19 @@ func (s *suspendedPairs) admitPair(service message.Service, request *client.Send
 	return true
 }
 
+// contradictsExpectedID reports whether a name of sent does not resolve to its expected ID. Such a line cannot be saved, so it
+// overtakes none. If it waited for a resend, each round of resends would end at its refusal.
+func contradictsExpectedID(service message.Service, sent *client.Message) bool {
+	for name, expectedID := range listRecipients(sent) {
+		if expected, isID := identity.ParseAccountID(expectedID); isID {
+			if id, _, isResolved := service.ResolveAccountName(name); !isResolved || id != expected {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // suspendPair takes the refusal of request as cause. A relay that is not ready may be about to learn that the
 // recipient's handle belongs to another account, so the pair is then also suspended under that handle.
 func (s *suspendedPairs) suspendPair(service message.Service, request *client.SendRequest, cause error) {

@@ -136,7 +136,7 @@ func (o *sendOptions) sendMessage(command *cobra.Command, words []string) error 
 	case o.message.Ephemeral:
 		return printOutcome(command, map[string]bool{"ephemeral": true}, nil, func(output io.Writer, _ map[string]bool) { fmt.Fprintln(output, "sent once") })
 	case o.wait:
-		status, err = waitForOutcome(command.Context(), account, status, command.ErrOrStderr())
+		status, err = waitForOutcome(command, account, status)
 	case o.message.IdempotencyKey != "": // an earlier run may have saved it
 		status, err = o.fetchStatus(command.Context(), account, status.ID)
 	}
@@ -217,21 +217,25 @@ func newCancelCommand() *cobra.Command {
 }
 
 // waitForOutcome polls until the message is no longer pending, and writes to progress why it waits.
-func waitForOutcome(ctx context.Context, account *client.Account, status client.MessageStatus, progress io.Writer) (client.MessageStatus, error) {
+func waitForOutcome(command *cobra.Command, account *client.Account, status client.MessageStatus) (client.MessageStatus, error) {
+	ctx, progress := command.Context(), command.ErrOrStderr()
 	reportedReason, deadline := "", account.ConvertDeadline(status.Saved)
 	for interval := 5 * time.Millisecond; status.State == client.StatePending; interval = min(2*interval, maxStatusPollInterval) {
 		if !clock.Sleep(ctx, interval) {
 			return status, fmt.Errorf("interrupted; message %s is saved and still pending", status.ID)
 		}
 		polling, cancel := context.WithTimeout(ctx, max(0, time.Until(deadline))+finalStatusTimeout)
-		latest, err := account.GetMessageStatus(polling, status.ID)
+		latest, answering, err := callAcrossMove(command, account, func(account *client.Account) (client.MessageStatus, error) {
+			return account.GetMessageStatus(polling, status.ID)
+		})
+		account = answering
 		cancel()
 		switch {
 		case err == nil:
 			if status = latest; time.Now().After(deadline) { // the relay may have a longer message_timeout
 				deadline = account.ConvertDeadline(status.Saved)
 			}
-		case isFinalRefusal(err):
+		case isFinalRefusal(err) && !namesNewHome(err): // that may not have imported the account yet
 			return status, wrapStatusError(status.ID, err)
 		case time.Now().After(deadline):
 			status.State, status.Reason, status.Delivery, status.Undelivered = client.StateFailed, client.ReasonRelayUnreachable, client.DeliveryUnknown, nil

@@ -189,6 +189,7 @@ async def fail_machine(home, machine, action, duration):
             fields["replicated_relays"] = sorted(owners | await list_replicated_homes(filled))
             for member in filled:
                 await asyncio.to_thread(os.remove, member.disk_path + "/filler")
+                await asyncio.to_thread(subprocess.run, ["sync", member.disk_path], check=True)  # or a power loss would bring the file back
         elif action == "freeze":
             context = freeze_disk(machine.disk_path)
             await asyncio.to_thread(context.__enter__)

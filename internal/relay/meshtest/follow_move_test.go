@@ -120,3 +120,21 @@ func TestFollowedMoveKeepsThePinnedRecipients(t *testing.T) {
 		relaytest.ExpectRefusal(relaytest.GetError(moved.Send(ctx, sent)), client.CodeRecipientChanged)
 	})
 }
+
+func TestWaitingSendFollowsAMoveThatIsImportedLater(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(5)
+		sender, result := users[0], make(chan error, 1)
+		relays[3].Stop()
+		go func() {
+			result <- relaytest.GetError(mesh.RunCommand("send", "--url", relays[0].GetURL(), "--token", sender.Token, "--from", sender.Handle, "--to", "user3", "--wait", "text"))
+		}()
+		time.Sleep(10 * time.Second)
+		export := relaytest.Must(sender.TryExport(relaytest.Must(relays[1].Client.DescribeMove(t.Context()))))
+		time.Sleep(10 * time.Second)
+		sender.Import(relays[1], export)
+		relays[3].Start()
+		relaytest.Check(<-result)
+		users[3].ExpectBodies("text")
+	})
+}

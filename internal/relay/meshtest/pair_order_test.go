@@ -5,8 +5,11 @@ package meshtest
 
 import (
 	"cmp"
+	"context"
+	"net"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -206,5 +209,82 @@ func TestRefusedHandleHoldsOnlyLinesToItsToID(t *testing.T) {
 		}
 		resendInOrder(stream, lines[3])
 		users[2].WaitForBodies("by ID")
+	})
+}
+
+// delayedConnection takes 25 ms for each read and write.
+type delayedConnection struct{ net.Conn }
+
+func (c delayedConnection) Read(buffer []byte) (int, error) {
+	defer time.Sleep(25 * time.Millisecond)
+	return c.Conn.Read(buffer)
+}
+
+func (c delayedConnection) Write(buffer []byte) (int, error) {
+	time.Sleep(25 * time.Millisecond)
+	return c.Conn.Write(buffer)
+}
+
+// enqueueDuringRename enqueues 100 messages a second for 10 s, at a round trip of 50 ms, in turn to the ID of recipient and
+// as sent. publish runs meanwhile. It returns the bodies of the saved ones, and their longest wait.
+func enqueueDuringRename(t *testing.T, mesh *relaytest.Mesh, from, recipient *relaytest.Account, sent client.Message, publish func()) (saved []string, maxWait time.Duration) {
+	device := mesh.AddDevice()
+	relay := relaytest.Must(client.New(from.Home.GetURL(), client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := device.Dial(ctx, network, address)
+		return delayedConnection{connection}, err
+	}}))
+	defer relay.Close()
+	sender := relay.Account(from.ID, from.Token).NewSender()
+	defer sender.Close()
+	var tasks sync.WaitGroup
+	bodies, waits := make([]string, 1000), make([]time.Duration, 1000)
+	for index := range bodies {
+		if time.Sleep(10 * time.Millisecond); index == 100 {
+			tasks.Go(publish)
+		}
+		line, start := []client.Message{{To: recipient.ID}, sent}[index%2], time.Now()
+		line.Body = strconv.Itoa(index)
+		pending := relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{Message: line}))
+		tasks.Go(func() {
+			if _, err := pending.Wait(t.Context()); err == nil {
+				bodies[index], waits[index] = line.Body, time.Since(start)
+			} else if index%2 == 0 {
+				t.Errorf("message %d by ID has failed: %v", index, err)
+			}
+		})
+	}
+	tasks.Wait()
+	return slices.DeleteFunc(bodies, func(body string) bool { return body == "" }), slices.Max(waits)
+}
+
+func TestSenderKeepsTheOrderOfAnIDAndAHandleThatAnEpochActivates(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"with to_id": true, "without to_id": false}, func(t *testing.T, mesh *relaytest.Mesh, hasID bool) {
+		_, users := mesh.Start(3, "delivery.stranger_messages=100000")
+		recipient, sent := users[1], client.Message{To: "renamed"}
+		if hasID {
+			sent.ToID = recipient.ID
+		}
+		saved, _ := enqueueDuringRename(t, mesh, users[0], recipient, sent, func() {
+			recipient.Rename(sent.To)
+			mesh.PublishEpoch()
+		})
+		if len(saved) <= 500 || len(saved) == 1000 {
+			t.Errorf("%d of 1000 messages are saved, expected the activation among them", len(saved))
+		}
+		recipient.WaitForBodies(saved...)
+	})
+}
+
+func TestFormerHandleDoesNotThrottleASendersMessagesByID(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(3, "delivery.stranger_messages=100000")
+		recipient := users[1]
+		saved, maxWait := enqueueDuringRename(t, mesh, users[0], recipient, client.Message{To: recipient.Handle, ToID: recipient.ID}, func() {
+			recipient.Rename("renamed")
+			mesh.PublishEpoch()
+		})
+		if recipient.WaitForBodies(saved...); maxWait > 2*time.Second || len(saved) == 1000 {
+			t.Errorf("%d of 1000 messages are saved after up to %v, expected the activation among them, and at most 2 s", len(saved), maxWait)
+		}
 	})
 }
