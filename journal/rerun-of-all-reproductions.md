@@ -6,8 +6,8 @@ Whoever wrote this had written none of the earlier fixes or changes. All runs sh
 
 | Scripts | Count | Passed |
 |---|---|---|
-| Of the independent checks of dc4c931b | 61 | 61 |
-| Of the testers of this round's fixes | 52 | 45 |
+| Of the independent checks of dc4c931b | 59 | 59 |
+| Of the testers of this round's fixes | 54 | 47 |
 
 The first set's stream clients repeat the nonce. One script uses such a stream. Its original passes too, but that shows nothing, because each of its sends gets the 400.
 

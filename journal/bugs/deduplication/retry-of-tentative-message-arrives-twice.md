@@ -11,4 +11,7 @@
 - **Second search.** Another developer read the deduplication, retries, lists and moves, and found no other cause. Nor did these, which combine lists, cancellations and retries with full disks, restarts and moves:
   over 4,000 seeds of the simulator (from `sim.FirstReissueSeed`), 1,000 of `meshtest.TestRetriedListsArriveOnceThroughRandomFaults`, and over ten recorded runs. The simulator's links are ordered, so it misses the cause above
   too (0 of 300 seeds without the fix). The delivery model reorders packets: it finds that cause in about one seed of five, and passes 500 with the fix.
+- **Third search: probably another cause.** The failing run's workload and faults, with more moves and loss, ran ten times at 2edab1ba and ten times without the fix. Half of the messages were cancelled at once, and nine failures of ten retried at once.
+  Without the fix, 79 of 41,293 retries arrived behind an unconfirmed message, and one behind its own ID; none arrived twice. With the fix, none of 43,628 did. The usual workload has about a fortieth of those retries,
+  and fewer still that are prompt, so even that precondition is unlikely in 24 runs. This does not rule the cause out, and it found no other. Tentative messages have since been removed.
 - **Tests.** `delivery.TestRetryOfALoggedMessageIsNoSecondCopy` and `delivery.TestPromisesHoldUnderRandomFaultsWithPromptCancellationsAndRetries`, which fail without the fix.
