@@ -33,8 +33,8 @@ type Breakdown struct {
 	SlowRelays          []SlowRelay `json:"slow_relays"`
 }
 
-// Limit is the latency of a message that never waits for a processor or a queue: half a round trip for each hop, and one commit,
-// as if those of its two homes could overlap. A commit is a write and a round trip to the nearest peer, as a replica is.
+// Limit is the latency of a message that never waits for a processor or a queue: half a round trip for each hop, and a commit
+// at each of its homes. A commit is a write and a round trip to the nearest peer, as a replica is.
 type Limit struct {
 	RoundTripMillis float64 `json:"round_trip_ms"` // the option, or else the median of some links before the trace
 	CommitMillis    float64 `json:"commit_ms"`
@@ -98,7 +98,14 @@ func (r *Result) addBreakdown(summaries []*ShardSummary) {
 	l := &b.Limit
 	l.RoundTripMillis, l.MedianHops, l.P99Hops = computeSpread(roundTrips).Median, r.Hops.Quantile(500), r.Hops.Quantile(990)
 	l.CommitMillis, l.ProcessorSeconds = computeSpread(nearestRoundTrips).Median+medianWriteMillis, divide(r.RelayCPUSeconds+r.EmbeddingCPUSeconds, coreCount)
-	l.P50Millis, l.P99Millis = float64(l.MedianHops)*l.RoundTripMillis/2+l.CommitMillis, float64(l.P99Hops)*l.RoundTripMillis/2+l.CommitMillis
+	l.P50Millis, l.P99Millis = l.computeMillis(l.MedianHops), l.computeMillis(l.P99Hops)
+}
+
+// countCommits returns 1 for a message within one log, whose two records share a commit.
+func countCommits(hopCount int) int { return 1 + min(hopCount, 1) }
+
+func (l *Limit) computeMillis(hopCount int) float64 {
+	return float64(hopCount)*l.RoundTripMillis/2 + float64(countCommits(hopCount))*l.CommitMillis
 }
 
 // findSlowRelays ranks the relays by their slow messages beyond the run's share. machines has one element for each summary.
@@ -144,9 +151,9 @@ func findSlowRelays(summaries []*ShardSummary, machines []MachineUse, medianWrit
 func (r *Result) WriteBreakdown(output io.Writer) {
 	b, l := &r.Breakdown, &r.Breakdown.Limit
 	fmt.Fprint(output, "| Time | Measured | Limit | How the limit is counted |\n|---|---|---|---|\n")
-	const formula = "%d × %.1f ms for the hops, and a commit of %.1f ms"
-	fmt.Fprintf(output, "| p50 | %v | %.1f ms | "+formula+" |\n", r.P50, l.P50Millis, l.MedianHops, l.RoundTripMillis/2, l.CommitMillis)
-	fmt.Fprintf(output, "| p99 | %v | %.1f ms | "+formula+" |\n", r.P99, l.P99Millis, l.P99Hops, l.RoundTripMillis/2, l.CommitMillis)
+	const formula = "%d × %.1f ms for the hops, and %d × %.1f ms for the commits"
+	fmt.Fprintf(output, "| p50 | %v | %.1f ms | "+formula+" |\n", r.P50, l.P50Millis, l.MedianHops, l.RoundTripMillis/2, countCommits(l.MedianHops), l.CommitMillis)
+	fmt.Fprintf(output, "| p99 | %v | %.1f ms | "+formula+" |\n", r.P99, l.P99Millis, l.P99Hops, l.RoundTripMillis/2, countCommits(l.P99Hops), l.CommitMillis)
 	fmt.Fprintf(output, "| Last delivery | %.1f s | %d s | The trace's length. The relays' CPU time is %.1f s of all processors. |\n\n", r.LastDeliverySecond, len(r.Timeline), l.ProcessorSeconds)
 	r.WriteTable(output)
 

@@ -30,7 +30,7 @@ func TestLimitCountsACommitAtTheNearestPeer(t *testing.T) {
 	result.addBreakdown([]*ShardSummary{{
 		History: &history.Summary{}, RoundTrip: 80 * time.Millisecond, NearestRoundTrip: 4 * time.Millisecond, Machine: []MachineSample{{DiskWriteMillis: 1}},
 	}})
-	if limit := result.Breakdown.Limit; limit.P50Millis != 45 || limit.P99Millis != 125 {
-		t.Errorf("the limit is %+v, expected 45 ms for one hop and 125 ms for three", limit)
+	if limit := result.Breakdown.Limit; limit.P50Millis != 50 || limit.P99Millis != 130 {
+		t.Errorf("the limit is %+v, expected 50 ms for one hop and 130 ms for three", limit)
 	}
 }
