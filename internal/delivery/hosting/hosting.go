@@ -280,6 +280,7 @@ func (h *AccountManager) discardAccount(now clock.Instant, owner *core.Account, 
 	if destination != 0 {
 		h.transfers.keepTransferKeys(now, owner, owner.Keys())
 	}
+	h.quarantine.prepareDiscard(now, owner, destination == 0 && phase == record.PhaseDiscarded)
 	h.sender.SuspendAccount(owner)
 	kept := owner.GetOperatorPolicy()
 	change.Keys, change.InitialTokens, change.Handle, owner.GetVolatile().Location = nil, nil, "", core.Location{}

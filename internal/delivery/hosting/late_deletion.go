@@ -137,7 +137,7 @@ func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, repl
 		if isDeleted(entry.Stamp) {
 			home.Freed = entry.Stamp
 		} else if event, err := l.events.ReadEvent(entry.Position); err == nil && isLeftOver(event, replacement, isDeleted) { // a failed read has stopped the relay
-			if event.Type == record.TypeMessage && replacement.WithholdsRecovered {
+			if event.Type == record.TypeMessage && (replacement.WithholdsRecovered || event.Roles&record.RoleLate != 0 && !replacement.Covers(event.LostStamp.Incarnation)) {
 				l.withholdEvent(now, owner, event, l.getNextOrigin())
 			}
 			l.events.AppendSetting(now, owner, &record.Record{Kind: record.KindDiscard, Stamp: entry.Stamp}, true)
@@ -163,7 +163,7 @@ func (l *Salvager) revokeTokens(now clock.Instant, owner *core.Account) {
 func isLeftOver(event *record.Event, replacement record.Replacement, isDeleted func(protocol.Sequence) bool) bool {
 	switch {
 	case event.Type == record.TypeMessage:
-		return event.Roles&record.RoleLate != 0 && replacement.Covers(event.LostStamp.Incarnation)
+		return event.Roles&record.RoleLate != 0 && replacement.MayCover(event.LostStamp.Incarnation)
 	case event.IsAboutMessage():
 		return isDeleted(event.Origin)
 	}

@@ -70,6 +70,19 @@ func (q *quarantine) RecordRestrictionChoice(now clock.Instant, id identity.Acco
 	q.events.AwaitCommit(now, core.Completion{Done: done})
 }
 
+// prepareDiscard keeps a discard, which resets the account's settings, from turning an entry into a change. So it ends those that
+// the account has come to agree with, which no command shows. If isDeletion, the end of its restriction counts as a choice.
+func (q *quarantine) prepareDiscard(now clock.Instant, owner *core.Account, isDeletion bool) {
+	if owner.HasPendingQuarantine() && len(owner.Keys()) > 0 && !salvage.HasChanges(&owner.Account) {
+		q.resolveEntries(now, owner, slices.DeleteFunc(salvage.ListEntries(&owner.Account), func(entry salvage.Entry) bool {
+			return entry.Late.Kind != record.KindPolicy && entry.Late.Kind != record.KindBlock
+		}), func(error) {})
+	}
+	if fields := salvage.ListRestrictingFields(&owner.Account); isDeletion && len(fields) > 0 {
+		q.RecordRestrictionChoice(now, owner.ID(), message.Restriction{}, fields, func(error) {})
+	}
+}
+
 // getNextOrigin follows the origins of all records so far, including the lost ones.
 func (q *quarantine) getNextOrigin() record.Origin {
 	return record.Origin{Generation: q.Log.Generation(), Position: uint64(q.Log.End())}

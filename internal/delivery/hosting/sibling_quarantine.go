@@ -140,6 +140,9 @@ func (l *Salvager) ApplySiblingChanges(now clock.Instant, id identity.AccountID,
 	for _, token := range changes.ended {
 		l.endLateToken(now, owner, token.Hash, token.Status)
 	}
+	if changes.isOtherCreation {
+		changes.plan.DropForeignTokens(&owner.Account)
+	}
 	for _, hash := range changes.plan.Tokens {
 		l.addVoidToken(now, owner, hash)
 	}

@@ -37,6 +37,11 @@ type Replacement struct {
 // Covers reports whether what an account first wrote in that incarnation precedes Successor, and so ends with Lineage.
 func (r *Replacement) Covers(incarnation protocol.Incarnation) bool { return incarnation <= r.Through }
 
+// MayCover is Covers for a late record. That can be from a later stay of Lineage than the revived one, or from an imported Successor.
+func (r *Replacement) MayCover(incarnation protocol.Incarnation) bool {
+	return r.Covers(incarnation) || incarnation.GetMoveCounter() > r.Through.GetMoveCounter()
+}
+
 func (r *Replacement) append(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(r.Lineage)), uint32(r.Successor))
 	return wire.AppendBool(binary.AppendUvarint(buffer, uint64(r.Through)), r.WithholdsRecovered)

@@ -48,7 +48,7 @@ func MakePlan(a *state.Account) (plan Plan) {
 			}
 		case isPending && late.Kind == record.KindOperatorBlocks:
 			plan.IsBlockedByOperator = new(len(late.OperatorBlocks) > 0)
-		case entry.IsPending && late.Kind == record.KindToken:
+		case entry.IsPending && late.Kind == record.KindToken && !known.PrecedesRecreation(entry.Origin):
 			plan.Tokens = append(plan.Tokens, late.Token.Hash)
 		case isPending && late.Kind == record.KindEvent:
 			plan.Withheld = append(plan.Withheld, entry)
@@ -61,10 +61,18 @@ func MakePlan(a *state.Account) (plan Plan) {
 			plan.Settings = append(plan.Settings, late)
 		}
 	}
+	plan.DropForeignTokens(a)
 	if len(plan.Restored) == 0 && len(a.Keys()) == 0 && a.Home().Phase == record.PhaseDiscarded && a.FindDestinationOf(a.Home()) == 0 {
 		plan.Settings = nil // the account is deleted
 	}
 	return plan
+}
+
+// DropForeignTokens omits the tokens of a creation that would share a with another, unless the operator is warned of that by CountForeignMessages.
+func (p *Plan) DropForeignTokens(a *state.Account) {
+	if len(p.Tokens) > 0 && mayShareMailbox(a, *p) && CountForeignMessages(a, *p) == 0 {
+		p.Tokens = nil
+	}
 }
 
 // IsEmpty reports whether the plan changes nothing.

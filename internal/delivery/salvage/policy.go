@@ -65,12 +65,23 @@ func (m *PolicyMerger) GetPolicy() *record.Record {
 // records none, and may have set that field since the loss.
 func KeepUnchosenRestriction(a *state.Account, entries []Entry, late record.Policy) record.Policy {
 	present := a.Policy()
-	for field, isRestricting := range map[message.PolicyField]bool{message.FieldIsSuspended: present.IsSuspended, message.FieldMessagesPerHour: present.MessagesPerHour > 0} {
-		if isRestricting && !slices.ContainsFunc(entries, func(entry Entry) bool {
+	for _, field := range ListRestrictingFields(a) {
+		if !slices.ContainsFunc(entries, func(entry Entry) bool {
 			return entry.Late.Kind == record.KindRestrictionChoice && entry.Late.Field == field
 		}) {
 			late.SetField(field, &present, 0)
 		}
 	}
 	return late
+}
+
+// ListRestrictingFields returns the fields of the account's restriction that do not have their default values.
+func ListRestrictingFields(a *state.Account) (fields []message.PolicyField) {
+	if a.Policy().IsSuspended {
+		fields = append(fields, message.FieldIsSuspended)
+	}
+	if a.Policy().MessagesPerHour > 0 {
+		fields = append(fields, message.FieldMessagesPerHour)
+	}
+	return fields
 }

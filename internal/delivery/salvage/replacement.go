@@ -39,11 +39,13 @@ func (s *Summary) ListReplacements(owner *state.Account) (replacements []record.
 	for _, successor := range slices.Sorted(maps.Keys(s.successions)) {
 		late := s.successions[successor]
 		departure, found := late.findDeparture(home.Lineage)
-		// An account that has left under the departure's move counter was not revived: the departure is that move.
-		if !found || owner.FindDestinationOf(home) != 0 && home.MoveCounter <= departure.MoveCounter {
+		// If the account has left under the departure's move counter, the departure is that move, unless it was served after the loss.
+		moveState := owner.MoveState()
+		wasRevived := moveState.NotifiedGeneration > late.origin.Generation && moveState.Loss.Stamp.Incarnation.GetMoveCounter() < home.MoveCounter
+		if !found || owner.FindDestinationOf(home) != 0 && home.MoveCounter <= departure.MoveCounter && !wasRevived {
 			continue
 		}
-		moveCounter := min(departure.MoveCounter, owner.MoveState().Loss.Stamp.Incarnation.GetMoveCounter())
+		moveCounter := min(departure.MoveCounter, moveState.Loss.Stamp.Incarnation.GetMoveCounter())
 		replacements = append(replacements, record.Replacement{
 			Lineage: home.Lineage, Successor: successor, Through: protocol.NewIncarnation(moveCounter, late.origin.Generation),
 			WithholdsRecovered: slices.ContainsFunc(ListEntries(owner), func(entry Entry) bool {

@@ -19,13 +19,28 @@ func (s *Summary) IsOnlyInQuarantine(owner *state.Account) bool {
 	return len(owner.Keys()) == 0 && owner.Home().Phase != record.PhaseImporting && owner.FindDestinationOf(owner.Home()) == 0 && s.HasLineageThatRemains(owner)
 }
 
-// CountForeignMessages returns how many messages and sends of plan.Withheld may have had another owner than the account
+// mayShareMailbox is false only if plan restores one creation, which every other that the relay knows has preceded in one log.
+// A record does not name its creation, so in any other case those that plan adds may be of two.
+func mayShareMailbox(owner *state.Account, plan Plan) bool {
+	return len(owner.Keys()) > 0 || len(plan.Restored) != 1 || slices.ContainsFunc(ListEntries(owner), func(entry Entry) bool {
+		return entry.Late.Kind == record.KindHome && !ContinuesLineage(entry.Late.Home.Lineage, plan.Restored[0])
+	})
+}
+
+// CountForeignMessages returns how many messages and sends that plan adds may have had another owner than the account
 // that applying plan leaves. That excludes those of a creation that plan itself brings back.
 func CountForeignMessages(owner *state.Account, plan Plan) (count int) {
 	var known Summary
 	known.NoteRecreations(owner)
+	isShared := mayShareMailbox(owner, plan)
 	for _, entry := range plan.Withheld {
-		if entry.Late.Event.HasContent() && (len(owner.Keys()) > 0 || len(plan.Restored) != 1 || known.PrecedesRecreation(entry.Origin)) {
+		if entry.Late.Event.HasContent() && (isShared || known.PrecedesRecreation(entry.Origin)) {
+			count++
+		}
+	}
+	takesTransfers := slices.ContainsFunc(plan.Restored, func(late *record.Record) bool { return late.Home.Lineage != owner.Home().Lineage })
+	for _, stored := range owner.PendingTransfers() { // they may be of the creation that has left
+		if late := new(record.Record); takesTransfers && late.Decode([]byte(stored.Content)) == nil && late.Kind == record.KindEvent && late.Event.HasContent() {
 			count++
 		}
 	}
@@ -53,11 +68,17 @@ func NewCreationMarker(lineage identity.Lineage) *record.Record {
 	return &record.Record{Kind: record.KindReplacement, Replacement: record.Replacement{Successor: lineage}}
 }
 
-// noteCreation takes the marker of the creation of created.
-func (s *Summary) noteCreation(created identity.Lineage, createdAt record.Origin) {
-	if late, isRepeated := s.Lineages[created]; isRepeated && late.firstOrigin.Compare(createdAt) < 0 {
-		createdAt = late.firstOrigin
+// findBeginning returns the origin of the marker of lineage, or an earlier one if the tails have that very creation.
+func (s *Summary) findBeginning(lineage identity.Lineage, markedAt record.Origin) record.Origin {
+	if late, isRepeated := s.Lineages[lineage]; isRepeated && late.firstOrigin.Compare(markedAt) < 0 {
+		return late.firstOrigin
 	}
+	return markedAt
+}
+
+// noteCreation takes the marker of the creation of created.
+func (s *Summary) noteCreation(created identity.Lineage, markedAt record.Origin) {
+	createdAt := s.findBeginning(created, markedAt)
 	for lineage, late := range s.Lineages {
 		if _, isSuccessor := s.successions[lineage].findDeparture(created); !isSuccessor && late.firstOrigin.Compare(createdAt) < 0 {
 			s.createdAt = createdAt
@@ -77,16 +98,24 @@ func (s *Summary) NoteRecreations(owner *state.Account) {
 		s.noteCreation(created, marker.Origin)
 	} else if !hasMarker && (len(owner.Keys()) > 0 || owner.FindDestinationOf(owner.Home()) != 0) { // an earlier release writes none
 		s.noteCreation(owner.Home().Lineage, record.Origin{Generation: math.MaxUint64})
-	} else if _, isRepeated := s.Lineages[owner.Home().Lineage]; !isRepeated && s.latestRecreation.Compare(marker.Origin) < 0 { // else the tails have this very creation
-		s.latestRecreation = marker.Origin
+	} else if beginning := s.findBeginning(owner.Home().Lineage, marker.Origin); s.latestRecreation.Compare(beginning) < 0 {
+		s.latestRecreation = beginning
+	}
+	noteEnd := func(lineage identity.Lineage, end record.Origin, laterDepartures []record.Departure) {
+		hasEnded := func(departure record.Departure) bool { return departure.Lineage == lineage }
+		isRecreated := slices.ContainsFunc(laterDepartures, hasEnded) || slices.ContainsFunc(entries, func(entry Entry) bool {
+			return entry.Late.Kind == record.KindHome && end.Compare(entry.Origin) < 0 && slices.ContainsFunc(entry.Late.Credentials.Departures, hasEnded)
+		})
+		if isRecreated && s.latestRecreation.Compare(end) < 0 {
+			s.latestRecreation = end
+		}
 	}
 	for _, deletion := range append(slices.Clone(s.Deletions), owner.MoveState().Deletion) {
-		hasEnded := func(departure record.Departure) bool { return departure.Lineage == deletion.Lineage }
-		isRecreated := slices.ContainsFunc(owner.Departures(), hasEnded) || slices.ContainsFunc(entries, func(entry Entry) bool {
-			return entry.Late.Kind == record.KindHome && deletion.Compare(entry.Origin) < 0 && slices.ContainsFunc(entry.Late.Credentials.Departures, hasEnded)
-		})
-		if isRecreated && s.latestRecreation.Compare(deletion.Origin) < 0 {
-			s.latestRecreation = deletion.Origin
+		noteEnd(deletion.Lineage, deletion.Origin, owner.Departures())
+	}
+	for _, entry := range entries { // the last record of a lineage that has a successor is its deletion or its move
+		if entry.Late.Kind == record.KindHome {
+			noteEnd(entry.Late.Home.Lineage, entry.Origin, nil)
 		}
 	}
 }

@@ -130,3 +130,28 @@ func TestTailsOfTwoLossesKeepEachFieldOfAPolicy(t *testing.T) {
 		}
 	})
 }
+
+func TestLostPreferenceIsNoChangeOfTheNextCreationOrHome(t *testing.T) {
+	type history struct{ isRepeated, isMoved bool }
+	relaytest.RunTable(t, map[string]history{"repeated": {isRepeated: true}, "undecided": {}, "repeated, and moved": {true, true}}, func(t *testing.T, mesh *relaytest.Mesh, h history) {
+		relays, users := mesh.Start(8)
+		ctx, home, owner := t.Context(), relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		owner.SetStrangerQuota(7)
+		relaytest.Check(owner.API().SetBlocked(ctx, "user3", true))
+		replicas := loss.acceptLoss()
+		owner.ReissueToken()
+		restrictAccount(owner, "--suspended")
+		if loss.returnTail(replicas); h.isRepeated {
+			owner.SetStrangerQuota(7)
+			relaytest.Check(owner.API().SetBlocked(ctx, "user3", true))
+			expectQuarantine(ctx, home)
+		}
+		if h.isMoved {
+			owner.Move(relays[0])
+		} else {
+			replaceAccount(ctx, mesh, owner)
+		}
+		expectQuarantine(ctx, home)
+	})
+}

@@ -313,3 +313,28 @@ func TestRevivedAccountGetsNoNewTokenWhileItsListedKeyIsLost(t *testing.T) {
 		}
 	})
 }
+
+func TestCreationThatMovedAwayInTheTailLeavesNothingToTheNext(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"old keys": false, "current keys": true}, func(t *testing.T, mesh *relaytest.Mesh, hasCurrentKeys bool) {
+		relays, users := mesh.Start(8)
+		ctx, home, former := t.Context(), relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		relaytest.Must(former.API().CreateDevice(ctx, client.NewDevice{Name: "former phone"}))
+		users[0].Deliver(former, "for the former owner")
+		home.Restart() // so the move has another generation than the message
+		home.WaitUntilReady()
+		former.Move(mesh.FindNonReplica(home))
+		former.Delete()
+		created := home.CreateAccount(former.Handle)
+		mesh.PublishEpoch()
+		if users[0].Deliver(created, "for the next owner"); hasCurrentKeys {
+			loss.keys = home.Keys.BackUp()
+		}
+		loss.returnTail(loss.acceptLoss())
+		listed := relaytest.Must(home.RunCommand("account", "token", "list", created.ID))
+		if strings.Contains(listed, "former phone") || strings.Contains(listed, relaytest.GetTokenID(former.Token)) {
+			t.Errorf("the new creation has the tokens %q, expected none of the former one", listed)
+		}
+		created.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(ctx, created.ID)).Token).ExpectBodies("for the next owner")
+	})
+}

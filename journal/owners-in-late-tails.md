@@ -1,0 +1,34 @@
+# Which owner a late record belongs to
+
+## Problem
+
+Independent tests kept finding one kind of bug: a late tail gave an account the messages or tokens of another creation. A record names its account but not its lineage,
+so the relay infers that from the order of records, and each fix had added one more sign of a boundary.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Put the lineage into every record | Exact for new tails, and useless for those of earlier releases, so the inference would stay. It changes every kind of record. Not built. |
+| Merge only what follows a record of the served lineage, and withhold the rest | An ordinary tail has no such record, so every late message of every account would wait for the operator. Not built. |
+| **Take every sign of a second lineage as a boundary, warn whenever one is known, and search for the rest** | Chosen. |
+
+## The search
+
+`delivery.TestLateTailsMixNoOwners` draws sends, devices, restarts, deletions, creations and moves for one account, and one or two losses with old or current keys. Whole and partial tails return in any order.
+The account's messages and devices must then have one owner, before any decision and after an `apply` for which the list gave no warning. With the first three fixes of that check, 12 of 3,000 seeds failed.
+
+| Seed | Cause | Rule |
+|---|---|---|
+| 50, 277 | A creation had [moved away](bugs/late-tails/lost-move-and-recreation-mix-two-owners.md). | The last record of a lineage with a successor is a boundary. |
+| 3535 | A marker was ignored if the tails had its own creation. | The boundary is then that creation's first record. |
+| 1684 | A recovered message was from a later stay of the revived lineage, so no replacement covered it. | One with a higher move counter is withheld. |
+| 7362 | A revived account moved under the counter of its lost move, and so counted as never revived. | Its `data_loss` event shows that it was. |
+| 2339, 15900 | `apply` added another creation's tokens or messages, and the list said only "created or imported". | Unless the relay knows only that creation and its predecessors, messages are counted as another's. Without that warning no token is added. |
+| 3538, 13931 | `apply` restored a creation at a former home, and it took the pending transfers. | Those are counted too. |
+
+18,000 seeds then pass. It omits shards, contacts, three losses and what a revived account gets after its loss.
+
+## Cost
+
+More messages are listed as an earlier creation's, also some of the present one. A lost creation without messages no longer adds its tokens to another. No format changes.
