@@ -239,6 +239,31 @@ func TestOverloadedHomeCausesRefusalsForItAloneAndNoFailure(t *testing.T) {
 	}
 }
 
+// After a pause, a pair sends four times what its recipient's relay takes.
+func TestPairIsRefusedBehindABacklogThatDrainsSlowly(t *testing.T) {
+	w, sender, recipients := newLinkedHome(t, 1)
+	isPaused, nextAt := true, w.now
+	recipients[0].home.congestion = 10
+	w.dropRequest = func(request forward.Request) bool {
+		if !isPaused {
+			nextAt = max(nextAt, w.now).Add(time.Second / 5)
+			w.schedule(nextAt.Sub(w.now), func() { w.deliverRequest(capturedRequest{request, w.relays[0]}) })
+		}
+		return true
+	}
+	savedCount := 0
+	for number := range 20 * 200 {
+		isPaused = number < 20*15
+		if err := sender.send(recipients[0], strconv.Itoa(number)).err; err == nil || isPaused {
+			w.check(err)
+			savedCount++
+		}
+		w.runFor(time.Second / 20)
+	}
+	w.runFor(5 * time.Minute)
+	expectEqual(t, "delivered messages", sender.home.getCount("messages_delivered"), savedCount+1)
+}
+
 func TestHomeThatHangsAfterAQueueCausesNoRefusal(t *testing.T) {
 	w, sender, recipients := newLinkedHome(t, 500)
 	home := recipients[0].home

@@ -84,8 +84,9 @@ func (c Class) IsWaiting() bool { return c == ClassWaiting || c == ClassFollowin
 
 // Queue counts the pending messages of a pair, a sender, a destination or the relay. The zero value is empty.
 type Queue struct {
-	counts  [classCount]int32
-	shortAt clock.Instant // when a message last found it short
+	counts   [classCount]int32
+	isBehind bool          // see RecordPairSojourn
+	shortAt  clock.Instant // when a message last found it short; for a pair, when its receipts became late, or 0
 }
 
 // Len returns the number of pending messages.
@@ -104,9 +105,15 @@ func (q *Queue) isDelayed(now clock.Instant) bool {
 	return q.CountActive() >= minPairCount || q.CountActive() > 0 && now.Sub(q.shortAt) >= maxShortSojourn
 }
 
-// isFallingBehind reports whether the pair with the queue q has kept adding to a backlog that its recipient takes only slowly.
-func (q *Queue) isFallingBehind(now clock.Instant) bool {
-	return q.counts[ClassWaiting] > 0 && q.counts[ClassFollowing] >= minPairCount && now.Sub(q.shortAt) > maxCreditWait
+// RecordPairSojourn records the time from saving a message of the pair with the queue q to its receipt. An outage
+// delivers nothing and its backlog soon, so only an overloaded recipient takes late messages for long.
+func (q *Queue) RecordPairSojourn(now clock.Instant, sojourn time.Duration) {
+	if sojourn <= maxCreditWait {
+		q.shortAt = 0
+	} else if q.shortAt == 0 {
+		q.shortAt = now
+	}
+	q.isBehind = q.shortAt != 0 && now.Sub(q.shortAt) > maxCreditWait
 }
 
 // Queues holds the queues that one message is in, beside the relay's.
@@ -201,7 +208,7 @@ func (c *Controller) Check(now clock.Instant, request *Request) Cause {
 	// A sender's share of a limit is larger than a destination's, so that one destination cannot fill it.
 	case mustWait && ExceedsShare(max(sender.Len()/3, destination.Len()), total.Len(), c.limits.Pending/4*3):
 		return CauseWaitingFull
-	case request.CreditWait > maxCreditWait, !request.IsStalled && pair.isFallingBehind(now):
+	case request.CreditWait > maxCreditWait, pair.isBehind && pair.Len() >= minPairCount:
 		return CauseSlowDestination
 	case mustWait:
 		return CauseNone
@@ -242,8 +249,8 @@ func (c *Controller) Add(now clock.Instant, queues Queues, isStalled, isHomeSlow
 	if queues.Sender.CountActive() == 0 {
 		queues.Sender.shortAt = now
 	}
-	if isStalled || queues.Pair.counts[ClassFollowing] < minPairCount {
-		queues.Pair.shortAt = now
+	if queues.Pair.Len() == 0 {
+		queues.Pair.RecordPairSojourn(now, 0)
 	}
 	class := ClassShared
 	switch {

@@ -77,25 +77,6 @@ func TestStandingQueueRefusesNoSenderWhoseMessagesPassIt(t *testing.T) {
 	}
 }
 
-func TestPairThatKeepsAddingToItsBacklogIsRefusedOnceItsRecipientAnswers(t *testing.T) {
-	c, now, queues := New(Limits{1 << 20, 1 << 20, 1 << 20}), clock.Instant(time.Hour), newQueues()
-	addUntilRefused := func(isStalled bool) (duration time.Duration) {
-		for ; duration < time.Minute && c.Check(now, &Request{Queues: queues, IsStalled: isStalled}) == CauseNone; duration += 10 * time.Millisecond {
-			c.Add(now, queues, isStalled, false)
-			now = now.Add(10 * time.Millisecond)
-		}
-		return duration.Round(time.Second)
-	}
-	for _, step := range []struct {
-		isStalled bool
-		expected  time.Duration
-	}{{true, time.Minute}, {false, maxCreditWait}, {true, time.Minute}} {
-		if duration := addUntilRefused(step.isStalled); duration != step.expected {
-			t.Errorf("with IsStalled %t, sends were admitted for %v, expected %v", step.isStalled, duration, step.expected)
-		}
-	}
-}
-
 func TestQueueForCreditRefusesThoseWhoWouldWaitInIt(t *testing.T) {
 	c, now := New(Limits{1 << 20, 1 << 20, 1 << 20}), clock.Instant(time.Hour)
 	for range 1000 {

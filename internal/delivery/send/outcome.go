@@ -79,6 +79,7 @@ func (o *outbox) completeMessage(now clock.Instant, c *conversation, index int) 
 	sojourn := o.Limits.GetLifetime() - o.getLatestExpiry(delivered).Sub(now)
 	if c.channel.local == nil {
 		o.scheduler.admission.RecordSojourn(now, sojourn)
+		c.pending.RecordPairSojourn(now, sojourn)
 	}
 	o.Counters.ReceiptLatency.Observe(sojourn)
 	o.appendOutcome(now, c, delivered, record.TypeDelivered, record.OutcomeYes, record.ReasonNone)
