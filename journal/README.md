@@ -243,6 +243,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [A recorded check of the new rules](record-check-of-the-new-rules.md)
 - [A relay that does not slow down with age](aging.md)
 - [A replay from every start](replay-from-every-start.md)
+- [A rerun of every reproduction, and six checks that had become weaker](rerun-of-all-reproductions.md)
 - [A restart without rebuilding the ring](rejoining.md)
 - [A review of relaxed checks, and a second attack on late tails](review-of-relaxed-checks.md)
 - [A second attempt to break the rules](second-check-of-the-rules.md)
@@ -252,6 +253,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Cache misses and wake-ups of busy relays](busy-relay-cache-misses.md)
 - [Credit for each home](credit.md)
 - [Disk calls that leave the runtime asleep](quiet-disk-calls.md)
+- [Giving up the overlap of the two commits](commits-in-sequence.md)
 - [Histories and free space](history-and-free-space.md)
 - [History is confirmed data](history-is-confirmed-data.md)
 - [Late records need to know when something began](late-records-and-beginnings.md)
@@ -272,7 +274,9 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [What a phone's send costs after it is delivered](phone-checkpoints.md)
 - [What a small group costs](small-groups.md)
 - [What a wake-up costs, and the last milliseconds of a batch](cold-wake-ups.md)
+- [What became of the bounds of dc4c931b](bounds-of-dc4c931b.md)
 - [What the bug fixes after dc4c931b cost in calm traffic](cost-of-the-bug-fixes.md)
 - [When a returned machine leads again](balance-delay.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Which owner a late record belongs to](owners-in-late-tails.md)
 - [Why a read still waits for a replica](read-barrier.md)

@@ -14,6 +14,7 @@ from its form. A proxy can leave no trace, and a local time repeats every autumn
 ## Entries
 
 - [/metrics is public behind a loopback proxy that leaves no trace](metrics-public-behind-proxy.md)
+- [A Go program's idle stream had lost lines confirmed](idle-go-stream-confirms-lost-lines.md)
 - [A Sender behind a proxy never sent again after a long outage](sender-never-recovers-behind-proxy.md)
 - [A Sender behind nginx saved nothing on a slow uplink](sender-batch-times-out-on-slow-uplink.md)
 - [A Sender no longer fell back to batches](sender-never-falls-back-to-batches.md)

@@ -28,6 +28,7 @@ never `no`, and sends nothing again. Clients match a reply by its key, and tell 
 - [A restart kept unsent automatic retries bound to a lost key](restart-keeps-unsent-messages-bound.md)
 - [A restart revived expired failures](restart-revives-expired-failure.md)
 - [A restated key hid a newer entry with the same key](restated-key-hides-newer-one.md)
+- [A restore delivered an unsaved send](restore-delivers-unsaved-send.md)
 - [A retry was seen twice after its recipient was created again](retry-repeats-in-recreated-account.md)
 - [A send arrived although it was never saved](unsaved-send-arrives.md)
 - [A send that a restore confirmed arrived again when its key was repeated](restore-confirms-unsaved-send-twice.md)
@@ -40,6 +41,7 @@ never `no`, and sends nothing again. Clients match a reply by its key, and tell 
 - [An echo bot that is killed between two messages with the same ID skips the second](killed-echobot-skips-message-of-reused-key.md)
 - [An echo bot that was late answered one of two messages with the same ID](late-echobot-skips-message-of-reused-key.md)
 - [An expired key was delivered to no mailbox if its sender's retention was the shorter](shorter-retention-drops-expired-key.md)
+- [An unnoticed rollback lost a delivered message](rollback-loses-delivered-message.md)
 - [Automatic retries behind a full mailbox ended as forgotten](bound-auto-retries-are-forgotten.md)
 - [Retry during a request extended a message's expiry](console-retry-in-flight-repeats-after-key-expiry.md)
 - [The Go Follower raised no notice for a reused idempotency key](follower-misses-notice-of-reused-key.md)
