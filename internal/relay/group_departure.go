@@ -1,13 +1,20 @@
 package relay
 
 import (
+	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
+
+// departureTimeout covers a report and a ping.
+const departureTimeout = time.Second
 
 // errGroupLeft makes Run start the relay again, without its former group's secrets.
 var errGroupLeft = errors.New("the relay has left its group")
@@ -28,6 +35,20 @@ func (m *groupMachine) eraseSecretsAfterDeparture() {
 			return
 		}
 		host.logger.Warn("this machine has left its group, but cannot erase that group's key and admin token", "error", err)
+	}
+}
+
+// awaitDeparture precedes a stop. The operator's command can end just before the answer to the next ping confirms a removal.
+func (m *groupMachine) awaitDeparture(ctx context.Context) {
+	view := m.view.Load()
+	target := view.reports[view.findRosterLeader()].RosterTarget
+	if view.roster.State != group.StateRemoved && (target == nil || slices.Contains(target, m.settings.Self.ID)) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, departureTimeout)
+	defer cancel()
+	for isWaiting := true; isWaiting; {
+		isWaiting = !m.links.HasLeft() && clock.Sleep(ctx, termPollInterval)
 	}
 }
 

@@ -338,4 +338,5 @@ func (m *groupMachine) drain(ctx context.Context) {
 		})
 	}
 	drains.Wait()
+	m.awaitDeparture(ctx)
 }

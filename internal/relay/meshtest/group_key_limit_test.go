@@ -22,7 +22,6 @@ func TestRemovedMachineErasesTheGroupsSecrets(t *testing.T) {
 		},
 		"it is stopped": func(removed *relaytest.Relay, remove func()) {
 			remove()
-			time.Sleep(time.Second)
 			removed.Stop()
 		},
 		"it returns": func(removed *relaytest.Relay, remove func()) {
