@@ -52,7 +52,8 @@ So a message takes one more round trip to a replica, and **the target of a p99 o
 
 - A tentative attempt of an earlier release is answered as `discarded`. Its sender repeats it after the commit, so such a message crosses the mesh twice until that relay is upgraded.
   Holding it in memory would save that, for a queue with timers that only an upgrade uses.
-- A start confirms what an earlier release has left unresolved. Discarding it could lose a shown message. So if the upgrade follows a crash, one unsaved send of that release's last 0.3 s can still arrive, once.
+- A start resolves what an earlier release has left by that release's rule. So if the upgrade follows a crash and a disk fails too, the two faults can still hit the last 0.3 s of that release.
+  The first version always confirmed, which is simpler, but [showed an unsaved send after a plain kill](bugs/upgrades/upgrade-shows-unsaved-send.md).
 - `scenarios/upgrade-tentative-messages` runs both directions beside dc4c931b, and upgrades a relay that was killed under traffic.
 
 ## Tests that changed

@@ -143,11 +143,12 @@ func (r *testRelay) logTentatively() (stamps []protocol.Sequence) {
 	return stamps
 }
 
-func TestStartConfirmsTheTentativeMessagesOfAnEarlierRelease(t *testing.T) {
+func TestRestoreConfirmsTheTentativeMessagesOfAnEarlierRelease(t *testing.T) {
 	w, sender, recipient, _ := newDistantRelays(t)
 	bodies := sender.sendNumbered(recipient, "m", 2)
 	w.runFor(loggedAt + time.Millisecond)
 	expectEqual(t, "tentative messages", len(recipient.home.logTentatively()), 2)
+	recipient.home.log.restoreGeneration = recipient.home.log.generation + 1
 	recipient.home.restart()
 	recipient.expectBodies(bodies...)
 	recipient.home.restart() // loses the confirmations
@@ -155,6 +156,24 @@ func TestStartConfirmsTheTentativeMessagesOfAnEarlierRelease(t *testing.T) {
 	recipient.expectBodies()
 	recipient.checkSecondRead()
 	expectEqual(t, "delivered messages", sender.home.getCount("messages_delivered"), 2)
+}
+
+func TestIntactStartDiscardsTheTentativeMessagesOfAnEarlierRelease(t *testing.T) {
+	w, sender, recipient, other := newDistantRelays(t)
+	sender.send(recipient, "unsaved")
+	sender.send(recipient, "behind")
+	w.runFor(loggedAt + time.Millisecond)
+	sender.home.crash()
+	expectEqual(t, "tentative messages", len(recipient.home.logTentatively()), 2)
+	var stored record.Record // becomes a committed message of other, with the last body
+	w.check(stored.Decode(recipient.home.log.records[len(recipient.home.log.records)-1].data))
+	stored.Event.Peer, stored.Event.Roles, stored.Event.IsTentative = other.account.ID, record.RoleMailbox|record.RoleState, false
+	stored.Event.Stamp.Counter++
+	recipient.home.log.AppendSimilar(w.now, stored.Append(nil), true, 0)
+	recipient.home.log.committed = recipient.home.log.end
+	recipient.home.restart()
+	recipient.expectBodiesAfter(savedAt, "behind")
+	recipient.checkSecondRead()
 }
 
 func TestLateTailOfAnEarlierReleaseAddsItsTentativeMessageUnlessDiscarded(t *testing.T) {

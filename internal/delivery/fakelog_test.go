@@ -14,20 +14,20 @@ const fakeRecordOverhead = 40
 
 // fakeLog is a delivery.Log that can lose what is not committed, and can stall.
 type fakeLog struct {
-	relay                          *testRelay
-	positions                      []store.Position
-	records                        []lateRecord
-	start, end, committed          store.Position
-	generation, dataLossGeneration uint64
-	voidGeneration                 uint64
-	isFull, isReplicaStalled       bool
-	isDiskStalled, isLeaving       bool
-	capacity                       int64                   // 0 is unlimited
-	compactionBudget               int64                   // of each pass; 0 is unlimited
-	loaded                         map[store.Position]bool // nil keeps every record in memory
-	pageErr                        error                   // of every page of the archive
-	readCount, coldReadCount       int
-	flushAt                        clock.Instant
+	relay                             *testRelay
+	positions                         []store.Position
+	records                           []lateRecord
+	start, end, committed             store.Position
+	generation, dataLossGeneration    uint64
+	voidGeneration, restoreGeneration uint64
+	isFull, isReplicaStalled          bool
+	isDiskStalled, isLeaving          bool
+	capacity                          int64                   // 0 is unlimited
+	compactionBudget                  int64                   // of each pass; 0 is unlimited
+	loaded                            map[store.Position]bool // nil keeps every record in memory
+	pageErr                           error                   // of every page of the archive
+	readCount, coldReadCount          int
+	flushAt                           clock.Instant
 }
 
 func (l *fakeLog) Start() store.Position     { return l.start }

@@ -1,12 +1,15 @@
 package delivery
 
 import (
+	"slices"
+
 	"fmt"
 	"math"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 )
 
 // GetRole returns the present role.
@@ -34,7 +37,7 @@ func (e *Engine) Promote(now clock.Instant) error {
 	e.keeper.scanAt = now.Add(firstScanDelay)
 	e.receiver.HandleLogProgress(e.Log.Committed())
 	e.receiver.Start()
-	if err := e.confirmTentativeMessages(now); err != nil {
+	if err := e.resolveTentativeMessages(now); err != nil {
 		return err
 	}
 	e.sender.RestoreMessages(now)
@@ -49,15 +52,26 @@ func (e *Engine) Promote(now clock.Instant) error {
 	return nil
 }
 
-// confirmTentativeMessages accepts those that an earlier release has left.
-func (e *Engine) confirmTentativeMessages(now clock.Instant) error {
+// resolveTentativeMessages ends those that an earlier release has left. It showed one only after syncing its confirmation, so a
+// start that has all synced records discards it.
+func (e *Engine) resolveTentativeMessages(now clock.Instant) error {
+	var discarded []state.TentativeMessage
 	for _, name := range e.State.ListTentativeMessages() {
+		if !e.MayLackSyncedRecords(name.Stamp.Incarnation.GetGeneration()) {
+			discarded = append(discarded, name)
+			continue
+		}
 		entry, _ := name.Recipient.Mailbox().FindEntry(name.Stamp)
 		event, err := e.events.ReadEvent(entry.Position)
 		if err != nil {
 			return err
 		}
 		e.receiver.ConfirmTentativeMessage(now, name.Recipient, event)
+	}
+	for _, name := range slices.Backward(discarded) { // so that no prefix of the log has a message without its predecessor
+		if err := e.events.DiscardReplayedEvent(now, core.ToAccount(name.Recipient), name.Stamp); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -297,7 +297,7 @@ func (r *testRelay) newEngine() *delivery.Engine {
 		Sender:    r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: counters, Wall: r.readClock,
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
 		WakeDevice: func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },
-		Epochs:     r, Admission: r, GetRecordVersion: r.getRecordVersion,
+		Epochs:     r, Admission: r, GetRecordVersion: r.getRecordVersion, GetRestoreGeneration: func() uint64 { return r.log.restoreGeneration },
 		Offload: func(work func(), done func(clock.Instant)) {
 			r.schedule(r.offloadDelay, func() { work(); done(w.now) })
 		},

@@ -252,9 +252,10 @@ func (n *Node) buildReplicator(config Config) (err error) {
 }
 
 func (n *Node) buildDelivery(now clock.Instant, config Config, sender forward.Sender, shortcuts core.Shortcuts) {
+	var getRestoreGeneration func() uint64
 	awaitReadBarrier := n.Replication.AwaitReadBarrier
 	if n.Replicator != nil { // a single relay gives its notices without a replica
-		awaitReadBarrier = nil
+		getRestoreGeneration, awaitReadBarrier = n.Replicator.Log().RestoreGeneration, nil
 	}
 	n.Delivery = delivery.New(delivery.Dependencies{
 		Sender: sender, Shortcuts: shortcuts, Log: n.Log, Offload: config.Offload, Limits: config.Limits.Delivery,
@@ -265,7 +266,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config, sender forward.Se
 		HasCopiedBlocks:  config.ShardIndex > 0,
 		WakeDevice:       config.WakeDevice,
 		GetRecordVersion: config.GetRecordVersion,
-		AwaitReadBarrier: awaitReadBarrier,
+		AwaitReadBarrier: awaitReadBarrier, GetRestoreGeneration: getRestoreGeneration,
 	})
 	n.initialAccounts = make([]identity.AccountID, 0, len(config.Accounts))
 	for _, account := range config.Accounts {

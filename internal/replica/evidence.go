@@ -165,6 +165,7 @@ func (s *startup) appendStatementTails(now clock.Instant) {
 			if isAuthentic && header.Term == lastTerm && lastTerm == current.Ancestry.GetLastTerm() {
 				o.log.Append(sealed)
 				o.log.ScheduleSync(now)
+				s.hasExtendedLog = true
 			}
 		}
 	}

@@ -35,6 +35,11 @@ func (l *Log) DataLossGeneration() uint64 {
 // it does not rise when the operator ends the wait of a relay whose log is intact.
 func (l *Log) VoidGeneration() uint64 { return l.owner.roster.GetCurrent().VoidTerm.GetGeneration() }
 
+// RestoreGeneration returns the last generation whose start may have lacked records that were synced but not committed, or 0.
+func (l *Log) RestoreGeneration() uint64 {
+	return l.owner.roster.GetCurrent().RestoreTerm.GetGeneration()
+}
+
 // Start returns the position of the first record. It may precede the last argument of Trim: by
 // less than a bundle, or after a restart by more.
 func (l *Log) Start() store.Position {

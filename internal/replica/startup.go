@@ -37,9 +37,10 @@ type startup struct {
 	firstPeerAt clock.Instant // timeouts count from here; zero until a link exists
 	fencedAt    clock.Instant // when the members were first sent the new term
 
-	ancestry    protocol.History // of the log that is being restored
-	requiredEnd store.Position   // see action.RequiredEnd
-	needsReset  bool             // the next fetched record replaces the whole local log
+	ancestry       protocol.History // of the log that is being restored
+	requiredEnd    store.Position   // see action.RequiredEnd
+	hasExtendedLog bool             // with the records of a replica or a statement
+	needsReset     bool             // the next fetched record replaces the whole local log
 }
 
 // recoveryOutcome is what recovery has found and done.
@@ -199,6 +200,7 @@ func (s *startup) restoreRecord(_ clock.Instant, position store.Position, sealed
 		return false
 	}
 	o.log.Append(sealed)
+	s.hasExtendedLog = true
 	o.env.Counters.RestoredBytes.Add(len(sealed) + store.EntryOverhead)
 	return true
 }
@@ -210,6 +212,10 @@ func (s *startup) beginRunning() {
 	next.Ancestry = o.log.History.AddAncestors(next.Ancestry).GetRecentSpans()
 	if next.LossTerm == next.Term {
 		o.env.Logger.Error("starting from a log that may lack committed records; every account is told of a data loss")
+	}
+	// After a reboot, records that only a replica had are the one sign of an older disk image.
+	if d.HasRollbackEvidence() || next.LossTerm == next.Term || d.MayMembershipBeStale() && s.hasExtendedLog {
+		next.RestoreTerm = next.Term
 	}
 	o.roster.AdmitSecrets(&next)
 	if d.NeedsWriteQuorum() || s.override.IsLossAccepted {

@@ -202,6 +202,30 @@ func (q *CommitQueues) PublishNext() (correlationID uint64) {
 	return published.CorrelationID
 }
 
+// DiscardReplayedEvent removes the event of owner at stamp, which no run has shown, at a promotion, newest first. The later ones await that commit,
+// or a restore could show it behind cursors that have passed it. The notices among them are due.
+func (l *EventLog) DiscardReplayedEvent(now clock.Instant, owner *Account, stamp protocol.Sequence) error {
+	position := l.AppendSetting(now, owner, &record.Record{Kind: record.KindDiscard, Stamp: stamp}, true)
+	l.Commits.Publications.PushFront(Publication{Position: position, Owner: owner, OverdueAt: clock.Never})
+	visible := &owner.Mailbox().Visible.Events
+	hiddenAfter := *visible
+	*visible = protocol.Sequence{Incarnation: stamp.Incarnation, Counter: stamp.Counter - 1}
+	for _, entry := range owner.GetEntriesAfter(stamp) {
+		if hiddenAfter.Less(entry.Stamp) {
+			break
+		}
+		event, err := l.ReadEvent(entry.Position)
+		if err != nil {
+			return err
+		}
+		l.Commits.Publications.PushBack(newPublication(owner, event, entry.Position, 0))
+		if event.Type == record.TypeFailed || event.Type == record.TypeDelivered {
+			l.Commits.SetNoticeDeadline(now.Add(l.Limits.GetNoticeMargin() / 2))
+		}
+	}
+	return nil
+}
+
 // FinishCompletions answers the clients whose records precede committed.
 func (q *CommitQueues) FinishCompletions(committed store.Position) {
 	RetainCapacity(&q.Completions)

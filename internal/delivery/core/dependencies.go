@@ -40,6 +40,8 @@ type Dependencies struct {
 	WakeDevice func(message.WakeUp)
 	// GetRecordVersion returns the latest version that every machine which replays Log reads. It is nil if only this one does.
 	GetRecordVersion func() record.Version
+	// GetRestoreGeneration returns the last generation whose start may have lacked synced records, or 0. It is nil if any may have.
+	GetRestoreGeneration func() uint64
 	// AwaitReadBarrier calls done with nil once a majority has confirmed that this Engine leads, and never if it does not.
 	// It is nil outside a group.
 	AwaitReadBarrier func(now clock.Instant, done func(error))

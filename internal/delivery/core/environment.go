@@ -34,10 +34,11 @@ type Environment struct {
 	Offload    func(work func(), done func(now clock.Instant))
 	Buffers    Buffers
 
-	getRecordVersion func() record.Version
-	awaitReadBarrier func(now clock.Instant, done func(error))
-	err              error           // see EventLog.StopOnError
-	archiveBuffers   *archiveBuffers // nil until it is needed
+	getRecordVersion     func() record.Version
+	getRestoreGeneration func() uint64
+	awaitReadBarrier     func(now clock.Instant, done func(error))
+	err                  error           // see EventLog.StopOnError
+	archiveBuffers       *archiveBuffers // nil until it is needed
 }
 
 // Buffers is scratch space. No content is valid across calls of the Engine.
@@ -73,6 +74,11 @@ func (e *Environment) CanAppend(kind record.Kind) bool {
 	return e.getRecordVersion == nil || kind.GetVersion() <= e.getRecordVersion()
 }
 
+// MayLackSyncedRecords reports whether a start since generation may have lacked records that were only on the local disk.
+func (e *Environment) MayLackSyncedRecords(generation uint64) bool {
+	return e.getRestoreGeneration == nil || generation < e.getRestoreGeneration()
+}
+
 // confirmLeadership is Dependencies.AwaitReadBarrier, but calls done at once outside a group.
 func (e *Environment) confirmLeadership(now clock.Instant, done func(error)) {
 	if e.awaitReadBarrier == nil {
@@ -93,6 +99,7 @@ func NewEnvironment(dependencies Dependencies) *Environment {
 		Log:       dependencies.Log, Phase: dependencies.Phase, Random: rand.New(dependencies.Random), Wall: dependencies.Wall,
 		Offload: dependencies.Offload, Loader: Loader{offload: dependencies.Offload}, Logger: dependencies.Logger, Limits: dependencies.Limits, Counters: registerCounters(dependencies.Counters),
 		Epochs: EpochSet{EpochStatus: dependencies.Epochs}, getRecordVersion: dependencies.GetRecordVersion, awaitReadBarrier: dependencies.AwaitReadBarrier,
+		getRestoreGeneration: dependencies.GetRestoreGeneration,
 	}
 }
 

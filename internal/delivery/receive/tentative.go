@@ -15,7 +15,7 @@ func (r *Receiver) discardAttempt(now clock.Instant, from *Source, attempt *prot
 	r.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: attempt.ID, Sequence: attempt.Sequence, Attempt: attempt.Attempt, Verdict: protocol.VerdictDiscarded})
 }
 
-// ConfirmTentativeMessage accepts a message that an earlier release has logged and not resolved. A start passes those of a mailbox in order.
+// ConfirmTentativeMessage accepts a message that an earlier release has logged, after a restore. A start passes those of a mailbox in order.
 //
 // A client may have read it. The sender's disk has it, unless that has failed; so its ID is flagged, and a later incarnation that
 // lacks the idempotency key adds no copy.

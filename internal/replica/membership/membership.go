@@ -28,6 +28,8 @@ type Membership struct {
 	LossTerm protocol.Term
 	// VoidTerm is the last term that had evidence of missing records, or 0. A wait that ends with an intact log has none.
 	VoidTerm protocol.Term
+	// RestoreTerm is the last term whose start may have lacked records that an earlier run had synced only locally, or 0.
+	RestoreTerm protocol.Term
 	// Witnesses hold no records. They store the latest membership.
 	Witnesses []protocol.Member
 	// newcomers are the members and witnesses that an earlier membership may not lead to. The others
@@ -122,7 +124,7 @@ func (m *Membership) encode() []byte {
 		buffer = wire.AppendBool(append(buffer, named.Secret[:]...), named.isUnconfirmed)
 	}
 	buffer = m.appendAbsenceRule(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, 0), uint64(m.VoidTerm)))
-	return binary.LittleEndian.AppendUint64(buffer, 0)
+	return binary.LittleEndian.AppendUint64(buffer, uint64(m.RestoreTerm))
 }
 
 // decodeMembership also accepts an encoding that ends before the witnesses, the base, the quorum term, the absence rule
@@ -160,7 +162,7 @@ func decodeMembership(encoded []byte) (Membership, error) {
 		m.VoidTerm, m.absenceRule = protocol.Term(reader.Uint64()), readAbsenceRule(&reader)
 	}
 	if reader.Len() > 0 {
-		reader.Uint64() // the term of the last restore, which only earlier releases use
+		m.RestoreTerm = protocol.Term(reader.Uint64())
 	}
 	return m, reader.Finish()
 }
