@@ -37,7 +37,7 @@ func (l logLoss) acceptLoss() (replicas []*relaytest.Relay) {
 
 // restoreWithout kills the relay and absent, restores the backup, and accepts the loss.
 func (l logLoss) restoreWithout(absent ...*relaytest.Relay) {
-	for _, relay := range append(slices.Clone(absent), l.home) {
+	for _, relay := range append([]*relaytest.Relay{l.home}, absent...) { // a kill can take a second, in which home would choose another replica
 		relay.Kill()
 	}
 	l.keys.Restore()
