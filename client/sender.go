@@ -37,6 +37,9 @@ type PendingMessage struct {
 	done       chan struct{}
 
 	precedesLookup bool // it was enqueued before the latest lookup began
+	// lookupRefusal is set until its first result if that lookup has found no account with its handle. An epoch may since have given
+	// the handle to the recipient of another queue. So its line has no Resume, and if the relay holds it behind that queue's, this is its result.
+	lookupRefusal *Error
 }
 
 // NewSender returns a Sender whose stream this account opens. It connects on first use. If the relay

@@ -94,7 +94,7 @@ func (l *sendLoop) hasSocket() bool { return l.connection != nil && !l.usesBatch
 func (l *sendLoop) addUnanswered(pending *PendingMessage, resumes bool) {
 	l.opener.client.pins.applyPins(pending.keys, &pending.request.Message)
 	pending.queue = pending.queue.followMerges()
-	if pending.request.Resume = resumes || pending.queue.unansweredCount == 0; pending.request.Resume {
+	if pending.request.Resume = (resumes || pending.queue.unansweredCount == 0) && pending.lookupRefusal == nil; pending.request.Resume {
 		for _, key := range pending.keys {
 			delete(l.refusedKeys, key)
 		}
@@ -139,11 +139,15 @@ func (l *sendLoop) handleResult(received receivedResult) {
 			queue.retryAt = queue.retryAt.Add(queue.retries.computeDelay(refusal))
 		}
 	}
-	switch {
+	lookupRefusal := pending.lookupRefusal
+	switch pending.lookupRefusal = nil; {
 	case pending.isComplete: // it expired while its line was unanswered
 	case refusal == nil:
 		pending.saved, queue.retries = received.result.Saved, backoff{}
 		l.opener.client.pins.recordPins(pending.keys, &pending.request.Message, &pending.saved)
+		l.completeMessage(pending)
+	case refusal.Code == CodePredecessorRefused && lookupRefusal != nil:
+		pending.failure.recordAttempt(lookupRefusal)
 		l.completeMessage(pending)
 	default:
 		pending.failure.recordMessageAttempt(refusal)
@@ -207,7 +211,7 @@ func (l *sendLoop) resendQueue(queue *pairQueue) {
 		if pending.isComplete {
 			continue
 		}
-		keys, addedTo, needsResume := pending.listAliases(), writtenKeys, containsAny(l.refusedKeys, pending.keys)
+		keys, addedTo, needsResume := pending.listAliases(), writtenKeys, containsAny(l.refusedKeys, pending.keys) && pending.lookupRefusal == nil
 		if hasMixedForms {
 			keys = []pair{{}}
 		}

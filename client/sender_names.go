@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -42,7 +43,7 @@ func (p pair) getForm() pairForm { return pairForm{isAccountID(p.from), isAccoun
 // lookupResult maps IDs to handles. An ID that the relay does not list maps to itself.
 type lookupResult struct {
 	handles  map[string]string
-	unlisted map[string]bool // the handles that the relay has refused
+	unlisted map[string]error // the refusals, by name
 	err      error
 }
 
@@ -203,8 +204,8 @@ func (l *sendLoop) handleLookup(ctx context.Context, result lookupResult) {
 	l.assignMessages(ctx)
 }
 
-// assignByHandles assigns the messages that precede the lookup, and returns false at one that must wait. Its pair may have two queues,
-// because a handle has passed to another account. Or its handle is unlisted, so that an epoch may give it to any pending ID before it arrives.
+// assignByHandles assigns the messages that precede the lookup. It returns false at one whose pair has two
+// queues, because a handle has passed to another account. That message must wait until one of them is empty.
 func (l *sendLoop) assignByHandles(result lookupResult) bool {
 	queuesByHandles, isAmbiguous := map[pair]*pairQueue{}, map[pair]bool{}
 	addQueue := func(key pair, queue *pairQueue) {
@@ -228,9 +229,10 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 		pending := l.unassigned.Front()
 		l.opener.client.pins.applyPins(pending.keys, &pending.request.Message)
 		keys := pending.listAliases()
-		if slices.ContainsFunc(keys, func(key pair) bool { return isAmbiguous[result.translatePair(key)] }) || pending.hasUnknownRecipient(result) && l.awaitsSendByID() {
+		if slices.ContainsFunc(keys, func(key pair) bool { return isAmbiguous[result.translatePair(key)] }) {
 			return false
 		}
+		pending.lookupRefusal = pending.findLookupRefusal(result)
 		var queue *pairQueue
 		for _, key := range keys {
 			queue = l.mergeQueues(queue, queuesByHandles[result.translatePair(key)].followMerges())
@@ -243,30 +245,19 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 	return true
 }
 
-// hasUnknownRecipient reports whether p has an unlisted handle without an expected ID.
-func (p *PendingMessage) hasUnknownRecipient(result lookupResult) bool {
+// findLookupRefusal returns the refusal of a handle of p that has no expected ID, or nil.
+func (p *PendingMessage) findLookupRefusal(result lookupResult) *Error {
 	for index, key := range p.keys {
-		if result.unlisted[key.to] && p.request.getExpectedID(index) == "" {
-			return true
+		if refusal := result.unlisted[key.to]; refusal != nil && p.request.getExpectedID(index) == "" {
+			return &Error{Code: CodeUnknownRecipient, Status: http.StatusNotFound, Message: refusal.Error()}
 		}
 	}
-	return false
-}
-
-// awaitsSendByID reports whether a queue with a recipient's ID has a message that has had no refusal of its own. The relay holds such
-// lines behind an unlisted handle.
-func (l *sendLoop) awaitsSendByID() bool {
-	for key, queue := range l.queuesByName {
-		if isAccountID(key.to) && queue.retries == (backoff{}) {
-			return true
-		}
-	}
-	return false
+	return nil
 }
 
 func (c *Client) lookUpHandles(ctx context.Context, ids []string) lookupResult {
 	var mutex sync.Mutex
-	handles, unlisted := make(map[string]string, len(ids)), map[string]bool{}
+	handles, unlisted := make(map[string]string, len(ids)), map[string]error{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLookups)
 	for _, id := range ids {
@@ -275,7 +266,7 @@ func (c *Client) lookUpHandles(ctx context.Context, ids []string) lookupResult {
 			mutex.Lock()
 			defer mutex.Unlock()
 			if isPermanent(err) { // a send to it is refused too
-				address.Account, unlisted[id], err = id, true, nil
+				address.Account, unlisted[id], err = id, err, nil
 			}
 			handles[id] = address.Account
 			return err

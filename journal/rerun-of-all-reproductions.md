@@ -32,13 +32,14 @@ The stated ones were a retry's new position and epoch, the 503 for a passing han
 That brings an unsynced file back, as a separate trial showed. `scenarios/record` had the same flaw, and now syncs. With the original stream clients, a run of 60 s adds only the 400 for a missing nonce.
 
 `meshlab bench` with 16 relays, two of them groups, had kills, pauses, an epoch and a partition. It delivered all 28,924 saved messages, without a violation.
+The record's run on single cores beside busy loops, with faults, had 1,451,238 saved deliveries. Its one finding was a retry's new position. It refused few sends, so it was no heavy overload.
 
 ## The checks
 
 | Check | What it had lost | Now |
 |---|---|---|
 | `mayLackAge` in the simulator | Any attempt to export excused a provisional notice. | The move must have been due after the send, and imported before the notice, which is stricter than at dc4c931b. 600 further seeds with moves and retries pass. |
-| A starved relay's notice | Three spare turns for the client's read | They need the early expiry, which other tests now forbid. `TestStarvedRelaysNoticeReachesItsReaderWithinFiveMinutes` requires the read itself, with the same turns. |
+| A starved relay's notice | Three spare turns for the client's read | They need the early expiry, which other tests now forbid. `TestStarvedRelaysNoticeReachesItsReaderWithinFiveMinutes` requires the read itself, with the same turns. It fails if a late notice waits for its commit. |
 | A hidden creation that moves | The first creation's message was discarded before the move. | It moves again, so only the tails can delete it. The discard is a further case, and the export's refusal is asserted. |
 | `resume` in `hidden-rename-reorders-repeated-batch` | It was set on every line. | It stays off. On every line, it declares that the client never resends, which that client does. |
 | `FuzzRouteSnapshot` | An entry's host had to be in the snapshot. | Restored, with seeds whose hosts are out of range. An entry of the relay itself must be a hosted account. |

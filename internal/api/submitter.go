@@ -283,7 +283,7 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 		refusal.wasRoutedHere = !b.owner.opener.isRemote
 	}
 	isOrdered := !line.request.Ephemeral // an ephemeral line neither waits for a resend nor causes one
-	isAdmitted := !isOrdered || suspended.admitLine(service, &line.request.SendRequest) || err == nil && contradictsExpectedID(service, &line.request.Message)
+	isAdmitted := !isOrdered || suspended.admitLine(service, &line.request.SendRequest) || err == nil && hasInvalidRecipient(service, &line.request.Message)
 	switch result.err = nil; {
 	case err == nil && isAdmitted:
 		end, _ := service.GetLogEnds()

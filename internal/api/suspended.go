@@ -118,14 +118,15 @@ func (s *suspendedPairs) admitPair(service message.Service, request *client.Send
 	return true
 }
 
-// contradictsExpectedID reports whether a name of sent does not resolve to its expected ID. Such a line cannot be saved, so it
-// overtakes none. If it waited for a resend, each round of resends would end at its refusal.
-func contradictsExpectedID(service message.Service, sent *client.Message) bool {
+// hasInvalidRecipient reports whether sent has a handle that does not resolve, or a name of another account than the expected one.
+// Such a line cannot be saved, so it overtakes none. If it waited for a resend, each round of resends would end at its refusal.
+func hasInvalidRecipient(service message.Service, sent *client.Message) bool {
 	for name, expectedID := range listRecipients(sent) {
-		if expected, isID := identity.ParseAccountID(expectedID); isID {
-			if id, _, isResolved := service.ResolveAccountName(name); !isResolved || id != expected {
-				return true
-			}
+		id, _, isResolved := service.ResolveAccountName(name)
+		if _, isNamedByID := identity.ParseAccountID(name); !isResolved && !isNamedByID {
+			return true
+		} else if expected, isID := identity.ParseAccountID(expectedID); isID && isResolved && id != expected {
+			return true
 		}
 	}
 	return false

@@ -288,3 +288,17 @@ func TestFormerHandleDoesNotThrottleASendersMessagesByID(t *testing.T) {
 		}
 	})
 }
+
+func TestUnknownHandleDoesNotThrottleASendersMessagesByID(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"alone": false, "in a list": true}, func(t *testing.T, mesh *relaytest.Mesh, isListed bool) {
+		_, users := mesh.Start(3, "delivery.stranger_messages=100000")
+		sent := client.Message{To: "absent"}
+		if isListed {
+			sent = client.Message{Recipients: []string{users[1].ID, "absent"}}
+		}
+		saved, maxWait := enqueueDuringRename(t, mesh, users[0], users[1], sent, func() {})
+		if users[1].WaitForBodies(saved...); maxWait > 2*time.Second || len(saved) != 500 {
+			t.Errorf("%d messages are saved after up to %v, expected 500 within 2 s", len(saved), maxWait)
+		}
+	})
+}

@@ -4,9 +4,12 @@
 - **Symptom.** Messages named one account in turn by ID and by handle. With its new handle, 23 of 24 activations reordered them, by up to 27 positions. With its former handle, 3 of 95 valid ones were saved a second.
 - **Cause.** A lookup before the activation gave the two names two queues. The handle's 404 held the lines by ID for a resend, which the handle's first valid lines then overtook.
   And a held line by ID also held the handle's lines, so each resend ended at the next 404.
-- **Fix.** In a lookup, a message's `ToID` or pin also selects its queue. A message with an unlisted handle and neither waits until no message by ID is on its first attempt.
-  The relay gives a line whose handle contradicts its `to_id` its own refusal, even behind a suspended pair, since it cannot be saved.
+- **Fix.** In a lookup, a message's `ToID` or pin also selects its queue. A message with an unlisted handle and neither is written without `resume`, and if the relay holds it, the lookup's 404 is its result.
+  The relay gives a line whose handle is unknown or contradicts its `to_id` its own refusal, even behind a suspended pair, since it cannot be saved.
+- **A third form.** Once a bare unknown handle held all lines by ID, lists with one made a `Sender` fail thousands of valid messages, also that of dc4c931b. The relay's part of the fix covers both libraries.
+- **What failed.** Letting an unlisted handle wait until no message by ID was on its first attempt kept the order, but cost several round trips for each such message.
 - **Not chosen.** Keying every message with `ToID` by that ID makes lookups permanent for applications that know some IDs. Merging an unlisted handle's queue with all those by ID lets a typing error tie healthy
   recipients to a dead one. A passed `accept_by` would make the line unsavable, but also refuses a repeated key.
-- **Cost.** While messages by ID are pending, one to an unlisted handle delays all later ones by at least one more lookup.
-- **Test.** `meshtest.TestSenderKeepsTheOrderOfAnIDAndAHandleThatAnEpochActivates` and `TestFormerHandleDoesNotThrottleASendersMessagesByID`, which fail without the fix.
+- **Cost.** An unlisted handle is looked up again for each batch of messages. One that an epoch lists within that round trip can still get the 404.
+- **Test.** `meshtest.TestSenderKeepsTheOrderOfAnIDAndAHandleThatAnEpochActivates`, `TestFormerHandleDoesNotThrottleASendersMessagesByID` and
+  `TestUnknownHandleDoesNotThrottleASendersMessagesByID`, which fail without the fix.
