@@ -37,8 +37,8 @@ type PendingMessage struct {
 	done       chan struct{}
 
 	precedesLookup bool // it was enqueued before the latest lookup began
-	// lookupRefusal is set until its first result if that lookup has found no account with its handle. An epoch may since have given
-	// the handle to the recipient of another queue. So its line has no Resume, and if the relay holds it behind that queue's, this is its result.
+	// lookupRefusal is set if a lookup has found no account with its handle. An epoch may since have given that to the recipient of
+	// another queue, so only its position on the connection orders it. Its line has no Resume, and this replaces any resend.
 	lookupRefusal *Error
 }
 

@@ -128,7 +128,7 @@ func (l *sendLoop) startBatch(ctx context.Context) {
 		}
 		queue.retryAt = time.Time{}
 		for pending := range queue.messages.Iter() {
-			if !pending.isComplete && len(body) < sizeLimit && !l.failIfExpired(pending, now) {
+			if !pending.isComplete && len(body) < sizeLimit && !l.failIfExpired(pending, now) && !l.failIfUnlisted(pending) {
 				expiresAt = expiresAt.limitTo(pending.expiresAt)
 				l.addUnanswered(pending, false)
 				body = appendLine(body, &pending.request)

@@ -115,6 +115,15 @@ func (l *sendLoop) failIfExpired(pending *PendingMessage, now dualTime) bool {
 	return isExpired
 }
 
+// failIfUnlisted precedes each attempt that has waited in its queue, and reports whether pending has a lookupRefusal.
+func (l *sendLoop) failIfUnlisted(pending *PendingMessage) bool {
+	if pending.lookupRefusal != nil {
+		pending.failure.recordAttempt(pending.lookupRefusal)
+		l.completeMessage(pending)
+	}
+	return pending.lookupRefusal != nil
+}
+
 func (l *sendLoop) writeLine(pending *PendingMessage, resumes bool) {
 	if l.failIfExpired(pending, l.opener.client.readClocks()) {
 		return
@@ -139,15 +148,11 @@ func (l *sendLoop) handleResult(received receivedResult) {
 			queue.retryAt = queue.retryAt.Add(queue.retries.computeDelay(refusal))
 		}
 	}
-	lookupRefusal := pending.lookupRefusal
-	switch pending.lookupRefusal = nil; {
+	switch {
 	case pending.isComplete: // it expired while its line was unanswered
 	case refusal == nil:
 		pending.saved, queue.retries = received.result.Saved, backoff{}
 		l.opener.client.pins.recordPins(pending.keys, &pending.request.Message, &pending.saved)
-		l.completeMessage(pending)
-	case refusal.Code == CodePredecessorRefused && lookupRefusal != nil:
-		pending.failure.recordAttempt(lookupRefusal)
 		l.completeMessage(pending)
 	default:
 		pending.failure.recordMessageAttempt(refusal)
@@ -208,10 +213,10 @@ func (l *sendLoop) resendQueue(queue *pairQueue) {
 	hasMixedForms := slices.ContainsFunc(queue.keys, func(key pair) bool { return key.getForm() != queue.keys[0].getForm() })
 	writtenKeys, heldKeys := map[pair]bool{}, map[pair]bool{}
 	for pending := range queue.messages.Iter() {
-		if pending.isComplete {
+		if pending.isComplete || l.failIfUnlisted(pending) {
 			continue
 		}
-		keys, addedTo, needsResume := pending.listAliases(), writtenKeys, containsAny(l.refusedKeys, pending.keys) && pending.lookupRefusal == nil
+		keys, addedTo, needsResume := pending.listAliases(), writtenKeys, containsAny(l.refusedKeys, pending.keys)
 		if hasMixedForms {
 			keys = []pair{{}}
 		}

@@ -4,12 +4,14 @@ package meshtest
 // A refusal of one pair delays no other.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -300,5 +302,54 @@ func TestUnknownHandleDoesNotThrottleASendersMessagesByID(t *testing.T) {
 		if users[1].WaitForBodies(saved...); maxWait > 2*time.Second || len(saved) != 500 {
 			t.Errorf("%d messages are saved after up to %v, expected 500 within 2 s", len(saved), maxWait)
 		}
+	})
+}
+
+// mutedConnection discards what it reads while isMuted, if it carries a WebSocket.
+type mutedConnection struct {
+	net.Conn
+	isMuted  *atomic.Bool
+	isSocket atomic.Bool
+}
+
+func (c *mutedConnection) Write(buffer []byte) (int, error) {
+	if bytes.Contains(buffer, []byte("/socket")) {
+		c.isSocket.Store(true)
+	}
+	return c.Conn.Write(buffer)
+}
+
+func (c *mutedConnection) Read(buffer []byte) (int, error) {
+	for {
+		if size, err := c.Conn.Read(buffer); err != nil || !c.isMuted.Load() || !c.isSocket.Load() {
+			return size, err
+		}
+	}
+}
+
+func TestSenderResendsNoUnlistedHandleBehindALaterMessage(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(3)
+		var isMuted atomic.Bool
+		device, recipient := mesh.AddDevice(), users[1]
+		relay := relaytest.Must(client.New(users[0].Home.GetURL(), client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := device.Dial(ctx, network, address)
+			return &mutedConnection{Conn: connection, isMuted: &isMuted}, err
+		}}))
+		defer relay.Close()
+		sender := relay.Account(users[0].ID, users[0].Token).NewSender()
+		defer sender.Close()
+		relaytest.Must(enqueueAll(t, sender, users[2].ID)[0].Wait(t.Context()))
+		isMuted.Store(true)
+		pending := enqueueAll(t, sender, "renamed", recipient.ID)
+		recipient.WaitForBodies("1")
+		recipient.Rename("renamed")
+		mesh.PublishEpoch()
+		isMuted.Store(false)
+		device.ResetConnections()
+		relaytest.ExpectRefusal(relaytest.GetError(pending[0].Wait(t.Context())), client.CodeUnknownRecipient)
+		relaytest.Must(pending[1].Wait(t.Context()))
+		time.Sleep(time.Minute)
+		recipient.ExpectBodies("1")
 	})
 }
