@@ -105,6 +105,31 @@ With 300 relays and one seed:
 | Repairing a slot only when a message needs it | Not built. Over a third of the messages are for the other side, so their dead ends would ask for many of the repairs anyway, and later. |
 | Lookups avoid saturated shards | Not built: this simulation has none. |
 
+## The end of a cut on saturated hosts
+
+[Run 38's backlog](where-the-time-goes.md#the-cuts-backlog) needed 4.4, 7.9 and 9.1 s for half, 90% and 99%. The test's plan with 160 relays comes close if each relay can carry six times its calm datagrams, at least six times the mean, behind a queue of 300 ms.
+A private build then tried one change at a time. **None was kept, and the 8 s remain.**
+
+| Change; seed 1 | Half; 90%; 99%, s | Datagrams in the 10 s, thousands | Duplicates |
+|---|---|---|---|
+| None, with unlimited capacity | 0.6; 0.8; 1.0 | 130 | 1,250 |
+| None | 3.5; 5.7; 8.5 | 169 | 2,290 |
+| P: probes for a second ring wait until 8 s after the return of many peers | 3.4; 5.2; 8.5 | 162 | 2,290 |
+| R: repairs wait for 6 s likewise | 3.1; 5.0; 8.6 | 168 | 2,180 |
+| P and R | 3.1; 4.8; 8.6 | 159 | 2,160 |
+| P, R, and no return hints | 2.9; 4.6; 8.1 | 153 | 1,880 |
+| P, R, and one revived link does not have the others probed | 3.1; 4.7; 8.2 | 155 | 2,160 |
+| No epoch exchange after a silence | 3.6; 5.4; 8.3 | 167 | 2,250 |
+| A returned home keeps its window | 3.6; 5.4; 8.2 | 169 | 2,300 |
+| Only one destination of a returned home is probed | 3.6; 5.6; 8.6 | 168 | 2,320 |
+| All of these | 2.8; 4.3; 7.3 | 148 | 1,750 |
+| The links' probes are paced at 80 a second; at 27 | 3.7; 5.9; 8.5, and 3.7; 5.8; 8.8 | 172, 174 | 2,360, 2,390 |
+
+- **No one overhead dominates.** Removing all of them, some of which the promises need, gains a quarter. The backlog is ten seconds of calm traffic, and a quarter of the relays has one end of each message.
+- P and R gain 15%, 16% and 8% at the 90th percentile with three seeds. They need another timer, delay the repair of any real failure in those 6 s, and raise the unsaturated 99% from 1.0 to 1.3 s.
+- **The retransmissions are mostly no waste.** With unlimited capacity 28% of the first second's attempts are counted as such, since each destination's first message was tried during the cut. The duplicates there are about as many as the requests that had waited on the silent links.
+- **The senders' probes during the cut** are 17 times the calm transits because shortcuts leave almost none. Without any audit or deflected pair they fall by 13%, and all datagrams by 3%. Spacing the probes of one home gains 4%. Neither changes the end.
+
 ## What remains
 
 - **The backlog.** The end's 10 s deliver twice the calm number of messages, which alone takes nearly twice the calm datagrams.
