@@ -30,18 +30,23 @@ func (t *Transport) flushLink(now clock.Instant, s *session) {
 const (
 	// longQueueDelay shows a saturated relay. A slow uplink that log data fills has less.
 	longQueueDelay = 4 * ratelimit.CongestedDelay
-	// maxCoalescedBytes, sent or not, exempts a busy link. Its datagrams are full, and the last of each batch must not wait.
-	maxCoalescedBytes = 4 << 10
+	// From maxCoalescedBytes, sent or not, only the frames that do not fill a datagram wait. Behind a queue of seconds even a
+	// slow link has so many. busyLinkBytes exempts a link: its datagrams are full, and the last of each batch must not wait.
+	maxCoalescedBytes, busyLinkBytes = 4 << 10, 64 << 10
 )
 
 // isCoalescing reports whether new frames wait for an acknowledgement or a probe, as in Nagle's algorithm (RFC 896). They do
 // while either end is saturated, so that a longer queue gets fewer datagrams from every link and protocol.
 // See journal/saturated-peers.md.
 func (t *Transport) isCoalescing(now clock.Instant, s *session) bool {
-	if s.waitingSince == 0 || s.sender == nil || s.sender.getQueuedSize() > maxCoalescedBytes || s.sender.hasLostSegments() {
+	if s.waitingSince == 0 || s.sender == nil || s.sender.hasLostSegments() {
 		return false
 	}
-	return now < s.queuedUntil || t.GetQueueDelay(now) >= longQueueDelay || t.monitor.IsLossHeavy()
+	isQueued, size := now < s.queuedUntil || t.GetQueueDelay(now) >= longQueueDelay, s.sender.getQueuedSize()
+	if size > maxCoalescedBytes {
+		return isQueued && size <= busyLinkBytes && size-s.sender.getFlightBytes() < maxPacketSize
+	}
+	return isQueued || t.monitor.IsLossHeavy()
 }
 
 func (t *Transport) sendPackets(now clock.Instant, s *session) {
@@ -122,7 +127,7 @@ func (t *Transport) sendPacket(now clock.Instant, s *session, to path) (hasMore 
 	}
 	// A full window must not wait for a delayed acknowledgement, unless queues delay it by far more. Windows are
 	// then always full, and acknowledging each datagram would take a sixth of a saturated machine's goodput.
-	if streamSize > 0 && s.sender.getFlightBytes() >= s.congestion.Window() && !t.GetCongestion(now).IsPresent() {
+	if streamSize > 0 && s.sender.getFlightBytes() >= s.congestion.Window() && !t.GetCongestion(now).IsPresent() && now >= s.queuedUntil {
 		flags |= flagPing
 	}
 	if streamSize > 0 || flags&flagPing != 0 {

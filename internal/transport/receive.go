@@ -127,6 +127,8 @@ func (t *Transport) handleStreamRecord(stamp packetStamp, s *session, st *stream
 	var ackDelay time.Duration
 	switch {
 	case offset != st.receivedOffset || len(st.reassembly.ranges) > 0 || s.bytesSinceAck >= ackThreshold:
+	case t.GetQueueDelay(stamp.at) >= longQueueDelay: // bare acknowledgements would take a sixth of the capacity
+		ackDelay = t.GetQueueDelay(stamp.at) / 2
 	case flags&flagAwaitsReply != 0:
 		ackDelay = maxReplyDelay
 	case s.replies.isReplyLikely(s.roundTrip.Minimum()):
