@@ -46,6 +46,16 @@ After both changes, those two seeds and the first 2,500 passed; a longer run was
 One case remains by reasoning, inside the documented limit of two damaged disks. A commit is on two disks only, one is erased, and the other finds old
 damage before the third has that commit. It then truncates its log. Verifying everything at the start would not exclude that, because a sector can also fail after the start.
 
+## The guides behind a load balancer
+
+At 0f7cc163, a script ran the groups' guide on real processes behind HAProxy, which checked `/readyz` twice a second, while 20 accounts sent through it. It created a group, adopted and retired a relay,
+restarted, drained, readdressed, added, removed and replaced machines, restored a backup and a copy, lost a majority, and restored all machines from copies. Until that loss, no send got a 4xx or waited for 2.5 s, and each arrived once and in order.
+After each loss, every account had one more `data_loss` and a void token. A stop without `group drain` can cause a 502 of the balancer, which the guide now says.
+
+A second script ran the recovery guide's restores of a single relay, `accept-data-loss`, the return of its replicas and the reissue of tokens. Every message was there in the end. Neither used TLS or systemd, a filled quarantine or a superseded account.
+
+Two old observations did not recur in virtual time. `TestGroupGrowsToSixMachinesAndShrinksAgain` passed 230 of 230 runs. And 200 of 200 messages to a leader that had just lost power were delivered after 0.9 s, so none waited for a second timeout.
+
 ## What remains
 
 - A leader that is slow for a reason other than its disk or stolen CPU time, such as a cgroup's quota, keeps its shards. Counting throttled time as stolen was not built:

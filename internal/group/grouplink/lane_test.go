@@ -15,7 +15,7 @@ import (
 )
 
 // startMachines returns machines 1 and 2, once the first is linked to the second.
-func startMachines(t *testing.T, handleFrame func(from, to group.MemberID, shardIndex int, frame []byte), adjustments ...func(*Config)) (networks [2]*Network) {
+func startMachines(t *testing.T, handleFrame func(from, to group.MemberID, shardIndex int, frame []byte)) (networks [2]*Network) {
 	t.Helper()
 	var machines [2]Machine
 	var listeners [2]net.Listener
@@ -28,16 +28,12 @@ func startMachines(t *testing.T, handleFrame func(from, to group.MemberID, shard
 	}
 	linkChanges := make(chan struct{}, 100)
 	for index := range networks {
-		config := Config{
+		network, err := New(t.Context(), Config{
 			Seed: identity.Seed{1}, Self: machines[index], Others: []Machine{machines[1-index]}, Listener: listeners[index], Logger: slog.New(slog.DiscardHandler),
 			HandleFrame: handleFrame, HandleLinkChange: func() { linkChanges <- struct{}{} }, SaveMachines: func([]Machine) error { return nil },
 			IsRemoved: func(group.MemberID) bool { return false }, HasLeft: func(group.MemberID) bool { return false }, GetConditions: func(string) (time.Duration, bool) { return 0, false },
 			ReadUptime: func() clock.BootTime { return clock.BootTime{} }, SaveUptimes: func(map[layout.MachineID]UptimePair) {},
-		}
-		for _, adjust := range adjustments {
-			adjust(&config)
-		}
-		network, err := New(t.Context(), config)
+		})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -327,9 +327,6 @@ func (n *Network) receiveFrames(connection *tls.Conn) error {
 	if err := cmp.Or(writeJSON(connection, greeting{n.config.Self, n.config.ReadUptime()}), connection.SetDeadline(time.Time{})); err != nil {
 		return err
 	}
-	if n.isRefused(sender) {
-		return announceDeparture(connection, reader)
-	}
 	if err := n.AddMachine(sender); err != nil {
 		n.config.Logger.Warn("the address of a machine of the group was not saved", "machine", sender.Name, "error", err)
 	}

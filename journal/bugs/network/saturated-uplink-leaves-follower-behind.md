@@ -14,5 +14,6 @@
 
   A group with saturated downlinks still recovers from a burst: its p99 was 0.6 s from 35 s after it.
 - **What remains.** The follower's socket is now always full, but TCP decides its share. With BBR, one of two connections kept a third of the uplink for 20 s and more.
+  A strict bound must hold the commits to that follower's rate. That was not built: where other traffic keeps a queue on every connection, it would let one slow follower throttle its group.
 - **Cost.** An overloaded group commits less, because it pays for both copies.
 - **Test.** `group.TestSaturatedUplinkLeavesNoFollowerBehind`, which fails without it.
