@@ -44,6 +44,10 @@ meshlab bench --workload WORKLOAD --rtt 80ms --warmup 6s
 | `zipf`, before | 150, 148, 148 | 229, 219, 209 | 737, 777, 747 |
 | `zipf`, after | 234, 234, 234 | 307, 299, 303 | 778, 655, 689 |
 
+On an idle machine, b90af6ad alternated with dc4c931b three times. [The manual](../docs/performance.md#calm-traffic) has three of the workloads. In [the fourth](cost-of-the-bug-fixes.md#method), with two groups
+among 40 relays, the p50 went from 154 to 240 ms, the p99 from 303 to 389 ms, and the CPU time from 471-510 to 422-436 µs. The manual's former figures, of b1ec62a3 and 6b503134, had p99s of 299-426 and 504-729 ms
+for the largest relays, 279-283 and 393 ms for the Zipf ones, and 246-248 and 328 ms for the quiet ones.
+
 So a message takes one more round trip to a replica, and **the target of a p99 of 300 ms at 80 ms is missed**. Relays whose primaries are under 10 ms away, and groups, never sent tentatively, and lose nothing.
 
 ## What stays

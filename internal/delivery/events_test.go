@@ -122,6 +122,19 @@ func TestOneSenderCannotFillAMailbox(t *testing.T) {
 	recipient.expectBodies(append(bodies[11:], "last")...)
 }
 
+func TestSlowReaderIsNoOverload(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.limits.MailboxBytes = 12100
+	recipient.home.restart()
+	for round := range 20 {
+		sender.sendNumbered(recipient, fmt.Sprint(round, "-"), 20)
+		w.runFor(6 * time.Second)
+		recipient.readNewEvents()
+		recipient.acknowledge()
+	}
+	expectEqual(t, "refusals", sender.home.getCount("sends_refused.slow_destination"), 0)
+}
+
 func TestLogAndIndexesStayBoundedUnderSteadyTraffic(t *testing.T) {
 	const slack = 16 << 10
 	w, sender, recipient := newPair(t, func(limits *delivery.Limits) {

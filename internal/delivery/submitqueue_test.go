@@ -49,6 +49,35 @@ func TestBurstWaitsInFrontOfTheLogAndDelaysNoOtherSender(t *testing.T) {
 	recipient.expectLargeMessages(len(burst))
 }
 
+func TestSlowLogTakesOneLargeMessageOfEachSender(t *testing.T) {
+	const senderCount = 40
+	w := newWorld(t, 1, 2, 2*senderCount, nil)
+	log := &w.relays[0].log
+	log.isReplicaStalled = true
+	w.users[0].sendLarge(w.users[1], 10)
+	w.runFor(2 * time.Second)
+	start := log.end
+	for index := 1; index < senderCount; index++ {
+		w.users[2*index].sendLarge(w.users[1], 4)
+	}
+	expectBetween(t, "appended messages", int(log.end-start)/message.MaxBodySize, senderCount-1, senderCount)
+}
+
+func TestOwnSendsGetNoRequestABusyReply(t *testing.T) {
+	const senderCount = 40
+	w := newWorld(t, 1, 2, 2*senderCount, nil)
+	home := w.relays[0]
+	home.log.isReplicaStalled = true
+	for index := range senderCount {
+		w.users[2*index].sendLarge(w.users[1], 4)
+	}
+	for number := range 10 {
+		w.check(w.users[2*number+1].send(w.users[0], "small").err)
+		w.runFor(time.Second)
+	}
+	expectEqual(t, "requests that were not opened", home.getCount("packets_rejected.log_stalled"), 0)
+}
+
 func TestQueuedSubmissionKeepsItsKeyAndOrderThroughAStall(t *testing.T) {
 	w, bulk, recipient := newPair(t, nil)
 	bulk.home.log.isReplicaStalled = true

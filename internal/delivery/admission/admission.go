@@ -30,6 +30,8 @@ const (
 	// time for the backlog that new messages wait behind after an outage.
 	maxCreditWait     = 10 * time.Second
 	maxNewPairSeconds = 1
+	// maxReceiptGap exceeds the longest pause between the probes of a busy recipient.
+	maxReceiptGap = 30 * time.Second
 	// Deliveries understate what a relay can do when it has been idle or cut off. So one second of work
 	// is at least minWorkCount messages, plus one for every accountsPerMessage hosted accounts.
 	minWorkCount       = 64
@@ -84,9 +86,10 @@ func (c Class) IsWaiting() bool { return c == ClassWaiting || c == ClassFollowin
 
 // Queue counts the pending messages of a pair, a sender, a destination or the relay. The zero value is empty.
 type Queue struct {
-	counts   [classCount]int32
-	isBehind bool          // see RecordPairSojourn
-	shortAt  clock.Instant // when a message last found it short; for a pair, when its receipts became late, or 0
+	counts           [classCount]int32
+	leastLateSeconds int32         // of a pair's sojourns, since the latest that was not late; or 0
+	shortAt          clock.Instant // when a message last found it short
+	behindAt         clock.Instant // of a pair's latest receipt, if that has shown an overload; or 0
 }
 
 // Len returns the number of pending messages.
@@ -105,15 +108,23 @@ func (q *Queue) isDelayed(now clock.Instant) bool {
 	return q.CountActive() >= minPairCount || q.CountActive() > 0 && now.Sub(q.shortAt) >= maxShortSojourn
 }
 
-// RecordPairSojourn records the time from saving a message of the pair with the queue q to its receipt. An outage
-// delivers nothing and its backlog soon, so only an overloaded recipient takes late messages for long.
+// RecordPairSojourn records the time from saving a message of the pair with the queue q to its receipt. An outage gives no
+// receipts, and those of a backlog that shrinks come ever sooner. So only an overloaded recipient's are late and getting later.
 func (q *Queue) RecordPairSojourn(now clock.Instant, sojourn time.Duration) {
-	if sojourn <= maxCreditWait {
-		q.shortAt = 0
-	} else if q.shortAt == 0 {
-		q.shortAt = now
+	seconds := int32(sojourn / time.Second)
+	switch q.behindAt = 0; {
+	case sojourn <= maxCreditWait:
+		q.leastLateSeconds = 0
+	case q.leastLateSeconds == 0 || seconds < q.leastLateSeconds:
+		q.leastLateSeconds = seconds
+	case sojourn-time.Duration(q.leastLateSeconds)*time.Second > maxCreditWait:
+		q.behindAt = now
 	}
-	q.isBehind = q.shortAt != 0 && now.Sub(q.shortAt) > maxCreditWait
+}
+
+// isBehind reports whether the latest receipt of the pair with the queue q is recent, and has shown an overload.
+func (q *Queue) isBehind(now clock.Instant) bool {
+	return q.behindAt != 0 && now.Sub(q.behindAt) < maxReceiptGap
 }
 
 // Queues holds the queues that one message is in, beside the relay's.
@@ -208,7 +219,7 @@ func (c *Controller) Check(now clock.Instant, request *Request) Cause {
 	// A sender's share of a limit is larger than a destination's, so that one destination cannot fill it.
 	case mustWait && ExceedsShare(max(sender.Len()/3, destination.Len()), total.Len(), c.limits.Pending/4*3):
 		return CauseWaitingFull
-	case request.CreditWait > maxCreditWait, pair.isBehind && pair.Len() >= minPairCount:
+	case request.CreditWait > maxCreditWait, pair.isBehind(now) && pair.Len() >= minPairCount:
 		return CauseSlowDestination
 	case mustWait:
 		return CauseNone

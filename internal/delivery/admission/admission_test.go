@@ -77,6 +77,29 @@ func TestStandingQueueRefusesNoSenderWhoseMessagesPassIt(t *testing.T) {
 	}
 }
 
+func TestOnlyAPairWhoseReceiptsGetLaterIsRefused(t *testing.T) {
+	for name, test := range map[string]struct {
+		step, silence time.Duration // from one sojourn to the next; after the last
+		expected      Cause
+	}{
+		"shrinking backlog": {-time.Second, 0, CauseNone},
+		"growing backlog":   {time.Second, 0, CauseSlowDestination},
+		"later outage":      {time.Second, maxReceiptGap, CauseNone},
+	} {
+		c, now, queues := New(Limits{1 << 20, 1 << 20, 1 << 20}), clock.Instant(time.Hour), newQueues()
+		for range 100 {
+			c.Add(now, queues, true, false)
+		}
+		for index := range time.Duration(30) {
+			now = now.Add(time.Second)
+			queues.Pair.RecordPairSojourn(now, 2*time.Minute+index*test.step)
+		}
+		if cause := c.Check(now.Add(test.silence), &Request{Queues: queues}); cause != test.expected {
+			t.Errorf("%s: the cause is %d, expected %d", name, cause, test.expected)
+		}
+	}
+}
+
 func TestQueueForCreditRefusesThoseWhoWouldWaitInIt(t *testing.T) {
 	c, now := New(Limits{1 << 20, 1 << 20, 1 << 20}), clock.Instant(time.Hour)
 	for range 1000 {

@@ -115,6 +115,7 @@ func (r *Receiver) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 		r.replier.replyBusy(now, arrival.Return, r.counters.logStalled)
 		return
 	}
+	r.replier.takenBytes += uint64(len(arrival.Payload))
 	snapshot := arrival.Epoch.Snapshot
 	senderIndex, sealed, err := sealing.ParseRequest(arrival.Payload)
 	if err != nil || uint64(senderIndex) >= uint64(snapshot.AccountCount()) {

@@ -23,11 +23,11 @@ const (
 	maxQueuedAnswers = 1 << 17
 	// retainedAnswerCount keeps a queue that is drained after every batch from shrinking and growing again.
 	retainedAnswerCount = 1024
-	// The log is stalled once stalledAnswerCount answers or stalledLogBytes wait for it, the oldest for stalledAnswerWait.
-	// The slowest link, 5 Mbit/s, needs under half of a send's commit timeout to copy stalledLogBytes to two replicas.
-	stalledAnswerCount = 1 << 12
-	stalledLogBytes    = 1 << 20
-	stalledAnswerWait  = 2 * time.Second
+	// The log is stalled once stalledAnswerCount answers or stalledRequestBytes of requests wait for it, the oldest for stalledAnswerWait.
+	// The slowest link, 5 Mbit/s, needs under half of a send's commit timeout to copy stalledRequestBytes to two replicas.
+	stalledAnswerCount  = 1 << 12
+	stalledRequestBytes = 1 << 20
+	stalledAnswerWait   = 2 * time.Second
 )
 
 // replyRoute leads back to a sender: a conversation on this relay, or a path and a key.
@@ -41,11 +41,12 @@ type replyRoute struct {
 }
 
 type queuedAnswer struct {
-	route     replyRoute
-	answer    protocol.Answer
-	watermark protocol.Sequence
-	end       store.Position // the answer may be sent once Log.Committed reaches it
-	queuedAt  clock.Instant
+	route      replyRoute
+	answer     protocol.Answer
+	watermark  protocol.Sequence
+	end        store.Position // the answer may be sent once Log.Committed reaches it
+	queuedAt   clock.Instant
+	takenBytes uint64 // of the replier at that time
 }
 
 // replier sends the answers to requests, once what they say is committed.
@@ -56,6 +57,7 @@ type replier struct {
 	interim    deque.Deque[queuedAnswer]
 	committed  store.Position
 	resumedAt  clock.Instant
+	takenBytes uint64                    // of all requests so far. The relay's own sends do not count, because a busy reply cannot slow them.
 	queueDelay time.Duration             // of the shard, during flushAnswers
 	open       [openReplyCount]openReply // indexed by a hash of the pair; empty between calls
 }
@@ -87,13 +89,13 @@ func (r *replier) queueAnswer(now clock.Instant, from *Source, watermark protoco
 		r.counters.answersFull.Increment()
 		return
 	}
-	queue.PushBack(queuedAnswer{route: from.route, answer: answer, watermark: watermark, end: r.host.GetUrgentEnd(), queuedAt: now})
+	queue.PushBack(queuedAnswer{route: from.route, answer: answer, watermark: watermark, end: r.host.GetUrgentEnd(), queuedAt: now, takenBytes: r.takenBytes})
 }
 
 // isStalled reports whether the answers are a standing queue. Further requests would then only add to the
 // log that the replicas have to catch up with.
 func (r *replier) isStalled(now clock.Instant) bool {
-	isLong := r.final.Len() >= stalledAnswerCount || r.final.Len() > 0 && r.final.Back().end >= r.committed+stalledLogBytes
+	isLong := r.final.Len() >= stalledAnswerCount || r.final.Len() > 0 && r.takenBytes-r.final.Front().takenBytes >= stalledRequestBytes
 	return isLong && now.Sub(max(r.final.Front().queuedAt, r.resumedAt)) > stalledAnswerWait
 }
 

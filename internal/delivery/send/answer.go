@@ -167,6 +167,7 @@ func (d *dispatcher) applyVerdict(now clock.Instant, c *conversation, index int,
 	case protocol.VerdictBusy:
 		d.scheduler.applyDeferral(now, c, record.ReasonRecipientBusy)
 	case protocol.VerdictFull:
+		c.pending.RecordPairSojourn(now, 0) // a slow reader is no overload
 		d.scheduler.applyDeferral(now, c, record.ReasonMailboxFull)
 		if index == 0 {
 			d.sendSelectiveCancels(now, c)

@@ -70,7 +70,7 @@ func (s *submitter) submitMessage(now clock.Instant, sender *core.Account, reque
 	switch err = s.admitMessage(now, added.sender, added.deliveries, len(added.content), added.hasAutoRetry); {
 	case err != nil:
 		done(message.Saved{}, err)
-	case !own.mustWait(now, s.Log):
+	case !own.mustWait(now, s.Environment):
 		sender.ChargeSendBudget(now, len(added.deliveries))
 		s.saveSubmission(now, &added, done)
 	case s.submissions.hasSpace(now, own, s.Limits.QueuedSubmissionBytes, s.scheduler.admission.IsResuming(now)):
@@ -105,7 +105,7 @@ func (s *submitter) canSaveQueuedSubmission() bool {
 // saveQueuedSubmissions appends queued submissions until every sender has used its share of a backlogged log.
 func (s *submitter) saveQueuedSubmissions(now clock.Instant) {
 	for step := 0; step < core.StepsPerAdvance && s.canSaveQueuedSubmission(); step++ {
-		if !s.submissions.senders.Front().canAppend(now, s.Log) {
+		if !s.submissions.senders.Front().canAppend(now, s.Environment) {
 			s.submissions.skipSender(s.Log.Committed())
 			continue
 		}

@@ -20,7 +20,8 @@ import (
 const (
 	// While the log is backlogged, a sender may append maxUncommittedBytes in the time of one commit. The
 	// slowest uplink, 5 Mbit/s, copies that to two replicas in 0.2 s.
-	maxUncommittedBytes = 64 << 10
+	// Many such senders would still fill it, so once a commit takes maxSubmissionWait each gets minUncommittedBytes.
+	minUncommittedBytes, maxUncommittedBytes = 8 << 10, 64 << 10
 	// maxSubmissionWait is how long a sender's queue may stand before it takes no more.
 	maxSubmissionWait = 2 * time.Second
 )
@@ -65,13 +66,14 @@ func (s *senderSubmissions) recordAppend(position, committed store.Position, siz
 }
 
 // canAppend reports whether the log has space, or the sender has not used its share of it.
-func (s *senderSubmissions) canAppend(now clock.Instant, log core.Log) bool {
-	return s.appendedBytes < maxUncommittedBytes || s.appendedFrom < log.Committed() || !log.IsBacklogged(now)
+func (s *senderSubmissions) canAppend(now clock.Instant, shard *core.Environment) bool {
+	hasShare := s.appendedBytes < minUncommittedBytes || s.appendedBytes < maxUncommittedBytes && shard.Load.GetCommitWait(now) < maxSubmissionWait
+	return hasShare || s.appendedFrom < shard.Log.Committed() || !shard.Log.IsBacklogged(now)
 }
 
 // mustWait reports whether the sender's next submission must be queued.
-func (s *senderSubmissions) mustWait(now clock.Instant, log core.Log) bool {
-	return s.first != nil || !s.canAppend(now, log)
+func (s *senderSubmissions) mustWait(now clock.Instant, shard *core.Environment) bool {
+	return s.first != nil || !s.canAppend(now, shard)
 }
 
 // hasSpace reports whether the queue takes another submission of s. No queue is standing while the relay isResuming.
