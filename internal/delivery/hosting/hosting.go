@@ -150,6 +150,7 @@ func (h *AccountManager) mergeListing(now clock.Instant, owner *core.Account, li
 	}
 	if owner.IsServed() && h.Log.DataLossGeneration() > h.State.NotifiedGeneration() {
 		h.withholdMailbox(now, owner)
+		h.revokeTokens(now, owner, listed.tokens)
 	}
 	return change
 }

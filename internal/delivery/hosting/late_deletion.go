@@ -127,7 +127,7 @@ func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, repl
 	isDeleted := func(firstStamp protocol.Sequence) bool {
 		return replacement.Covers(firstStamp.Incarnation) && firstStamp.Less(lossStamp)
 	}
-	l.revokeTokens(now, owner)
+	l.accounts.revokeTokens(now, owner, nil)
 	l.deleteHistory(now, owner, replacement, isDeleted)
 	l.deleteSettings(now, owner, replacement)
 	l.accounts.deleteWithheldMailbox(now, owner)
@@ -148,15 +148,15 @@ func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, repl
 	l.Logger.Warn("late records delete an account and create it again, so its tokens are revoked; \"account token create\" gives its present owner a new one", "account", owner.ID())
 }
 
-// revokeTokens is the part of applyReplacement for the tokens. A void one could be reissued to the former owner's device. The
+// revokeTokens ends those of a creation that another replaces, which has kept. A void one could be reissued to the former owner's device. The
 // one that has acknowledged the least is the last, so no event is freed.
-func (l *Salvager) revokeTokens(now clock.Instant, owner *core.Account) {
+func (h *AccountManager) revokeTokens(now clock.Instant, owner *core.Account, kept []message.TokenHash) {
 	for _, token := range slices.SortedStableFunc(owner.HeldTokens, func(a, b record.Token) int { return b.Acknowledged.Events.Compare(a.Acknowledged.Events) }) {
-		if !token.Hash.IsPlaceholder() {
-			l.events.AppendToken(now, owner, record.Token{Hash: token.Hash, Status: record.TokenRevoked}, true)
+		if !token.Hash.IsPlaceholder() && !slices.Contains(kept, token.Hash) {
+			h.events.AppendToken(now, owner, record.Token{Hash: token.Hash, Status: record.TokenRevoked}, true)
 		}
 	}
-	l.events.VoidAccountTokens(now, owner)
+	h.events.VoidAccountTokens(now, owner)
 }
 
 // isLeftOver reports whether an event since the loss shows something that replacement deletes.

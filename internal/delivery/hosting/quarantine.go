@@ -219,7 +219,8 @@ func (q *quarantine) ApplyQuarantine(now clock.Instant, id identity.AccountID, d
 	}
 	owner := q.FindAccount(id)
 	plan := salvage.MakePlan(&owner.Account)
-	sendsWithheld := isElsewhere(owner) && len(plan.Withheld) > 0 // a restored home would keep them from the present one
+	hasLeftInTail := owner.Home().Phase == record.PhaseActive && len(owner.Keys()) == 0 && len(plan.Restored) == 0 && len(owner.TransferKeys()) > 0
+	sendsWithheld := (isElsewhere(owner) || hasLeftInTail) && len(plan.Withheld) > 0 // a restored home would keep them from the present one
 	if sendsWithheld {
 		q.releaseWithheld(now, owner, plan)
 	}

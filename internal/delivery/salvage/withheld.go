@@ -22,7 +22,13 @@ func (s *Summary) IsOnlyInQuarantine(owner *state.Account) bool {
 // mayShareMailbox is false only if plan restores one creation, which every other that the relay knows has preceded in one log.
 // A record does not name its creation, so in any other case those that plan adds may be of two.
 func mayShareMailbox(owner *state.Account, plan Plan) bool {
-	return len(owner.Keys()) > 0 || len(plan.Restored) != 1 || slices.ContainsFunc(ListEntries(owner), func(entry Entry) bool {
+	if len(owner.Keys()) > 0 || len(plan.Restored) != 1 {
+		return true
+	}
+	if owner.FindDestinationOf(owner.Home()) != 0 && (len(plan.Withheld) > 0 || !ContinuesLineage(owner.Home().Lineage, plan.Restored[0])) {
+		return true // withheld events go to the creation that has left
+	}
+	return slices.ContainsFunc(ListEntries(owner), func(entry Entry) bool {
 		return entry.Late.Kind == record.KindHome && !ContinuesLineage(entry.Late.Home.Lineage, plan.Restored[0])
 	})
 }

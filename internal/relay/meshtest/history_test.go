@@ -188,8 +188,12 @@ func TestNextCreationSeesNoHistory(t *testing.T) {
 		}
 		if h.isLost {
 			replicas := loss.acceptLoss()
-			if replacements := deleted.ReissueToken(); h.hasCurrentKeys {
-				created.Token = replacements[relaytest.GetTokenID(created.Token)]
+			if !h.hasCurrentKeys {
+				deleted.ReissueToken()
+			} else {
+				home.WaitUntilReady()
+				expectRevokedToken(deleted)
+				created.ReissueToken()
 				expectHistory(ctx, created)
 				keepHistory(created)        // its own preference is lost, and the replacement deletes the former owner's
 				expectHistory(ctx, created) // even if the tail never returns

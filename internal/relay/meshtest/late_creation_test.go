@@ -227,6 +227,8 @@ func TestMailboxOfAnotherCreationThanTheKeysWaitsInTheQuarantine(t *testing.T) {
 		created := replaceAccount(ctx, mesh, users[1])
 		loss.keys = home.Keys.BackUp()
 		replicas := loss.acceptLoss()
+		home.WaitUntilReady()
+		expectRevokedToken(users[1])
 		created.ReissueToken()
 		for range 2 {
 			if events := created.ListEvents(client.EventMessage, client.EventSent); len(events) > 0 {
@@ -265,10 +267,14 @@ func TestLateRecreationDeletesOnlyTheFormerOwnersHistory(t *testing.T) {
 		lagging := home.ListReplicas()[0]
 		lagging.Kill()
 		relaytest.WaitUntil("the replica is replaced", func() bool { return !slices.Contains(home.ListReplicas(), lagging) })
-		if replaceAccount(ctx, mesh, account); hasCurrentKeys {
+		created := replaceAccount(ctx, mesh, account)
+		if hasCurrentKeys {
 			loss.keys = home.Keys.BackUp()
 		}
 		replicas := loss.acceptLoss()
+		if hasCurrentKeys {
+			adoptNextToken(account, created)
+		}
 		if account.ReissueToken(); !hasCurrentKeys {
 			account.RotateKey()
 			mesh.PublishEpoch()
@@ -336,5 +342,51 @@ func TestCreationThatMovedAwayInTheTailLeavesNothingToTheNext(t *testing.T) {
 			t.Errorf("the new creation has the tokens %q, expected none of the former one", listed)
 		}
 		created.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(ctx, created.ID)).Token).ExpectBodies("for the next owner")
+	})
+}
+
+func TestQuarantineWarnsBeforeItSendsALostCreationsMessageToTheNext(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		home := relays[1]
+		loss := prepareLogLoss(mesh, home)
+		lost := home.CreateAccount("newcomer")
+		mesh.PublishEpoch()
+		users[0].Deliver(lost, "for the lost creation")
+		replicas := loss.acceptLoss()
+		created := home.CreateAccount(lost.Handle)
+		mesh.PublishEpoch()
+		created.Move(findRunningUser(mesh, users, home).Home)
+		loss.returnTail(replicas)
+		created.ExpectBodies()
+		expectQuarantine(t.Context(), home, client.QuarantinedAccount{Account: lost.Handle, Keys: true, Withheld: 1})
+	})
+}
+
+func TestAppliedMessageFollowsAnAccountThatMovedBetweenTwoLosses(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(12)
+		home, owner := relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		users[0].Deliver(owner, "before the first loss")
+		first := loss.acceptLoss()
+		owner.ReissueToken()
+		home.WaitForReplicas(2)
+		owner.Move(mesh.FindNonReplica(home))
+		time.Sleep(5 * time.Second)
+		second, keys := home.ListReplicas(), home.Keys.BackUp()
+		home.Kill()
+		for _, replica := range second {
+			replica.Kill()
+		}
+		keys.Restore()
+		home.Data.Wipe()
+		home.SetBootstrap(mesh.ListRunningRelays()...)
+		home.Start()
+		home.AcceptDataLoss()
+		loss.returnTail(first)
+		loss.returnTail(second)
+		relaytest.Must(home.RunCommand("quarantine", "apply", "--all"))
+		owner.WaitForBodies("before the first loss")
 	})
 }

@@ -26,6 +26,13 @@ func expectRevokedToken(account *relaytest.Account) {
 	}
 }
 
+// adoptNextToken follows a loss of the log alone, which revokes the token of former. That gets the void one of created.
+func adoptNextToken(former, created *relaytest.Account) {
+	former.Home.WaitUntilReady()
+	expectRevokedToken(former)
+	former.Token = created.Token
+}
+
 // replaceRevokedToken follows a late tail that deletes the account and creates it again.
 func replaceRevokedToken(account *relaytest.Account) {
 	expectRevokedToken(account)
@@ -46,12 +53,17 @@ func TestLostRecreationMixesNoMailboxes(t *testing.T) {
 			loss.keys = home.Keys.BackUp()
 		}
 		replicas := loss.acceptLoss()
-		replacements := deleted.ReissueToken()
+		if hasCurrentKeys {
+			home.WaitUntilReady()
+			expectRevokedToken(deleted)
+			created.ReissueToken()
+		} else {
+			deleted.ReissueToken()
+		}
 		loss.returnTail(replicas)
 		expectRevokedToken(deleted) // it was issued for the deleted account's mailbox
 
 		if hasCurrentKeys {
-			created.Token = replacements[relaytest.GetTokenID(created.Token)]
 			replaceRevokedToken(created)
 		} else {
 			relaytest.Must(home.RunCommand("quarantine", "apply", created.Handle))
@@ -153,11 +165,15 @@ func TestLostRecreationMixesNoMailboxesAfterAMove(t *testing.T) {
 		home, revived := relays[1], users[1]
 		users[0].Deliver(revived, "deleted, in the backup")
 		loss := prepareLogLoss(mesh, home)
-		users[0].Deliver(replaceAccount(t.Context(), mesh, revived), "for the new account")
+		created := replaceAccount(t.Context(), mesh, revived)
+		users[0].Deliver(created, "for the new account")
 		if h.hasCurrentKeys {
 			loss.keys = home.Keys.BackUp()
 		}
 		replicas := loss.acceptLoss()
+		if h.hasCurrentKeys {
+			adoptNextToken(revived, created)
+		}
 		if revived.ReissueToken(); !h.hasCurrentKeys {
 			revived.RotateKey()
 			mesh.PublishEpoch()
@@ -224,9 +240,11 @@ func TestLongerCopyRemovesTheRecoveredMessagesOfAReplacedCreation(t *testing.T) 
 		lagging := home.ListReplicas()[0]
 		lagging.Kill()
 		relaytest.WaitUntil("the replica is replaced", func() bool { return !slices.Contains(home.ListReplicas(), lagging) })
-		findRunningUser(mesh, users, home).Deliver(replaceAccount(t.Context(), mesh, account), "for the new account")
+		created := replaceAccount(t.Context(), mesh, account)
+		findRunningUser(mesh, users, home).Deliver(created, "for the new account")
 		loss.keys = home.Keys.BackUp()
 		replicas := loss.acceptLoss()
+		adoptNextToken(account, created)
 		sender := findRunningUser(mesh, users, home)
 		sender.Deliver(account, "since the loss")
 		if account.ReissueToken(); isMoved {

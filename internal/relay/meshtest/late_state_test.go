@@ -56,10 +56,11 @@ func TestLostRecreationKeepsUnreadMessagesOutOfTheNextHistory(t *testing.T) {
 		sendShared("unread, in the backup")
 		loss := prepareLogLoss(mesh, home)
 		sendShared("unread, in the tail")
-		replaceAccount(ctx, mesh, account)
+		created := replaceAccount(ctx, mesh, account)
 		sendShared("for the new account")
 		loss.keys = home.Keys.BackUp()
 		replicas := loss.acceptLoss()
+		adoptNextToken(account, created)
 		if account.ReissueToken(); isMoved {
 			relaytest.Must(home.RunCommand("quarantine", "apply", account.Handle)) // so the backup's message moves too
 			account.Move(findRunningUser(mesh, users, home).Home)
@@ -86,12 +87,13 @@ func TestLostRecreationDeletesOnlyTheFormerOwnersSettings(t *testing.T) {
 		keepHistory(account)
 		account.SetStrangerQuota(3)
 		loss := prepareLogLoss(mesh, home)
-		replaceAccount(ctx, mesh, account)
+		created := replaceAccount(ctx, mesh, account)
 		loss.keys = home.Keys.BackUp()
 		replicas := loss.acceptLoss()
+		adoptNextToken(account, created)
 		account.ReissueToken()
-		if devices := relaytest.Must(account.API().ListDevices(ctx)); !strings.Contains(fmt.Sprint(devices), "former phone") {
-			t.Fatalf("the revived account has the devices %+v, expected the former owner's name before the tail returns", devices)
+		if devices := relaytest.Must(account.API().ListDevices(ctx)); strings.Contains(fmt.Sprint(devices), "former phone") {
+			t.Fatalf("the revived account has the devices %+v, expected no name of the former owner's even before the tail returns", devices)
 		}
 		relaytest.Check(account.API().SetBlocked(ctx, users[4].Handle, true))
 		relaytest.Check(account.API().SetAllowed(ctx, users[5].Handle, true))
@@ -133,10 +135,11 @@ func TestLostRecreationDeletesOnlyTheFormerOwnersSends(t *testing.T) {
 		}
 		loss := prepareLogLoss(mesh, home)
 		relaytest.Must(home.RunCommand("account", "delete", account.ID, "--yes", "--force"))
-		home.CreateAccount(account.Handle)
+		created := home.CreateAccount(account.Handle)
 		mesh.PublishEpoch()
 		loss.keys = home.Keys.BackUp()
 		replicas := loss.acceptLoss()
+		adoptNextToken(account, created)
 		for _, user := range []*relaytest.Account{account, early, late} {
 			user.ReissueToken()
 		}
@@ -180,9 +183,12 @@ func TestMessagesOfAHiddenCreationWaitInTheQuarantine(t *testing.T) {
 		users[0].Deliver(account, "first")
 		loseRecreation := func(body string) (replicas []*relaytest.Relay) {
 			loss := prepareLogLoss(mesh, home)
-			findRunningUser(mesh, users, home).Deliver(replaceAccount(ctx, mesh, account), body)
+			created := replaceAccount(ctx, mesh, account)
+			findRunningUser(mesh, users, home).Deliver(created, body)
 			loss.keys = home.Keys.BackUp()
-			return loss.acceptLoss()
+			replicas = loss.acceptLoss()
+			adoptNextToken(account, created)
+			return replicas
 		}
 		tails := [][]*relaytest.Relay{loseRecreation("second")}
 		if h.isThirdLost {
