@@ -45,8 +45,9 @@ func (t *term) lead() (err error) {
 	t.maintenance.Go(admin.maintainBlocks)
 	for {
 		changed := m.viewChanges.watch()
-		if viewed := &m.view.Load().shards[t.owner.index]; viewed.Term >= t.number && viewed.leader == m.settings.Self.ID && viewed.nextLeader != viewed.leader {
-			t.handOver(layout.FindMember(viewed.Configuration.ListMembers(), viewed.nextLeader))
+		view := m.view.Load()
+		if viewed := &view.shards[t.owner.index]; viewed.Term >= t.number && viewed.leader == m.settings.Self.ID && viewed.nextLeader != viewed.leader {
+			t.handOver(layout.FindMember(viewed.Configuration.ListMembers(), viewed.nextLeader), viewed.describeLeadership(view.reports).MustMove)
 			return nil
 		}
 		select {
@@ -171,13 +172,16 @@ func (t *term) finishRequests() {
 }
 
 // handOver refuses no request. The successor sends the messages that are still pending again.
-func (t *term) handOver(successor group.MemberID) {
+func (t *term) handOver(successor group.MemberID, isUrgent bool) {
 	t.logger.Info("this machine hands a shard over", "group_shard", t.owner.index, "successor", layout.GetMachine(successor),
 		"overloaded", t.health.Load().isOverloaded, "stolen_percent", t.machine.stolenPercent.Load())
+	timeout := sharingTimeout
+	if isUrgent {
+		timeout = 0
+	}
 	// Each of the following steps needs the node, which a starved machine may not run for seconds. The member then transfers by itself.
-	defer time.AfterFunc(4*handoverTimeout, func() { t.member.SetDraining(true) }).Stop()
-	t.sharePeerList()
-	t.shareRoutes()
+	defer time.AfterFunc(timeout+4*handoverTimeout, func() { t.member.SetDraining(true) }).Stop()
+	t.shareWithSuccessor(layout.GetMachine(successor), timeout)
 	t.finishRequests()
 	t.waitUntil(handoverTimeout, func(now clock.Instant, n *node.Node) bool {
 		n.Log.ScheduleCommit(now) // of receipts and acknowledgements, which otherwise wait for a later record

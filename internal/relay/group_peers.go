@@ -9,6 +9,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/group/grouplink"
+	"mosaiccommons.example/hypermesh/internal/group/layout"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/overlay"
 )
@@ -16,6 +17,9 @@ import (
 // The leader sends each shard's peer list and routes to the other machines, which stay linked to those peers for a takeover.
 // The intervals between its checks for a change double from minPeerListInterval.
 const maxSharingInterval = 8 * time.Second
+
+// sharingTimeout is how long a shard that need not move goes on serving while those leave for its successor. It is enough for 30 MB.
+const sharingTimeout = 5 * time.Second
 
 // peerSharing is what a term has sent.
 type peerSharing struct {
@@ -98,13 +102,21 @@ func (t *term) shareRoutes() {
 	}
 }
 
+// shareWithSuccessor gives the latest list and routes up to timeout to leave. Without them, successor exchanges with every peer.
+func (t *term) shareWithSuccessor(successor layout.MachineID, timeout time.Duration) {
+	t.sharePeerList()
+	t.shareRoutes()
+	if link := t.machine.links.FindLink(successor); link != nil {
+		t.waitUntil(timeout, func(clock.Instant, *node.Node) bool { return !link.IsSendingInBackground(t.owner.index) })
+	}
+}
+
 // sendToNewLinks sends document on the links that are not in sent, or on all if it has changed. It returns those that have carried it.
 func (t *term) sendToNewLinks(sent []*grouplink.Link, hasChanged bool, document encoding.BinaryMarshaler) []*grouplink.Link {
 	sent = slices.DeleteFunc(sent, func(link *grouplink.Link) bool { return hasChanged || link.GetLifetime().Err() != nil })
 	for _, other := range t.machine.links.ListMachines() {
 		if link := t.machine.links.FindLink(other.ID); link != nil && !slices.Contains(sent, link) {
-			encoded, _ := document.MarshalBinary() // never fails
-			link.SendDocument(grouplink.LaneBulk, t.owner.index, encoded)
+			link.SendInBackground(t.owner.index, document)
 			sent = append(sent, link)
 		}
 	}

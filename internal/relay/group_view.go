@@ -117,7 +117,7 @@ func (m *groupMachine) exchangeReports(now clock.Instant, own machineReport) map
 		e.sent, e.sentAt, e.sentLinks = stable, now, links
 		encoded, _ := json.Marshal(own) // this type always encodes
 		for _, link := range links {
-			link.SendDocument(grouplink.LaneControl, api.RosterIndex, encoded)
+			link.SendDocument(api.RosterIndex, encoded)
 		}
 	}
 	return current

@@ -14,7 +14,7 @@ type Lane uint8
 // The lanes. A machine's commits need the others' responses, so those must not wait behind the log data that it receives as a follower.
 const (
 	LaneControl Lane = iota // votes, heartbeats, responses, reports and pings
-	LaneBulk                // log entries, and the leaders' lists of peers and routes
+	LaneBulk                // log entries, and between them the leaders' lists of peers and routes
 	laneCount
 )
 
@@ -47,6 +47,12 @@ func (q *frameQueue) addFrames(kind frameKind, shardIndex int, prefix, body []by
 	default:
 	}
 	return true
+}
+
+func (q *frameQueue) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.frames) == 0
 }
 
 // writeFrames returns nil when lifetime ends.

@@ -54,13 +54,16 @@ type Link struct {
 
 	bulkSocket   net.Conn
 	bulkProgress bulkProgress
+	background   backgroundQueue
 }
 
 func newLink(lifetime context.Context, dialAPI func() (net.Conn, error)) *Link {
-	return &Link{lifetime: lifetime, queues: [...]*frameQueue{newFrameQueue(), newFrameQueue()}, transport: &http.Transport{
+	link := &Link{lifetime: lifetime, queues: [...]*frameQueue{newFrameQueue(), newFrameQueue()}, transport: &http.Transport{
 		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true,
 		DialContext: func(context.Context, string, string) (net.Conn, error) { return dialAPI() },
 	}}
+	link.background.hasDocuments = make(chan struct{}, 1)
+	return link
 }
 
 // GetLifetime returns a context that ends with the link.
@@ -72,9 +75,9 @@ func (l *Link) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 // SendDocument queues up to 16 MiB for the other machine's Config.HandleDocument, or drops them. It does not block.
-func (l *Link) SendDocument(lane Lane, shardIndex int, document []byte) {
+func (l *Link) SendDocument(shardIndex int, document []byte) {
 	if len(document) <= maxDocumentSize {
-		l.queueFrames(lane, kindDocumentEnd, shardIndex, nil, document)
+		l.queueFrames(LaneControl, kindDocumentEnd, shardIndex, nil, document)
 	}
 }
 
@@ -212,6 +215,7 @@ func (p *peer) runLink(machine Machine, lanes [laneCount]laneConnection) error {
 		workers.Go(func() { end(p.readAnswers(machine, connection, recordAnswers[lane])) })
 	}
 	workers.Go(func() { p.sendPings(link) })
+	n.goroutines.Go(link.writeBackgroundDocuments)
 	n.goroutines.Go(func() { p.repeatComparisons(link, machine) })
 	p.setLink(link)
 	<-lifetime.Done()
