@@ -576,3 +576,38 @@ All relays were ready after 31 s. During the trace the group changed its leaders
 | The group's logs took up to 3 GB, and the epochs take 2.2 GB more of the 8 GiB that lose unsynced writes. | At full size the 24 dedicated hosts, which never lose power, keep the epochs on their other disk. |
 
 On one host, `meshlab zipf --groups 1 --accounts 595000` with 12 shards and 36,000 peers completed its start, a kill and an epoch. It ran at idle priority beside other work, so its times say nothing.
+
+### Full size at `4e3c2e37`: nothing lost, but the two largest groups stalled
+
+It cost 916 core-hours in 27 minutes. [The table](where-the-time-goes.md#run-39-full-size) has each phase, and the causes. **It met no target for latency, and broke the promise of timely notices.**
+
+| | Run 34 | Run 39 | Target |
+|---|---|---|---|
+| Saved, of 70,500,000 sends | 60,156,709 | 69,020,225 | |
+| Delivered; failed with a notice | 43,254,501; 7,514,302 | 65,138,320; 3,881,905 | |
+| Lost | unknown | 0 | 0 |
+| Duplicated, reordered, looped | 0 | 0 | 0 |
+| Corrupted, misdelivered, never sent, refused but delivered, a false "delivered" or "no", no notice, in another epoch | not all known | 0 | 0 |
+| Late notices | 138,221 | **24,588**, after up to 8 min | 0 |
+| Failed although both homes were up | | **about 3.7 M**, estimated from a sample | 0 |
+| p50; p99 | up to 120 s; infinite | 103 ms; **infinite** | p99 of 300 ms |
+| All sends within 1 s | 22% | **67%** | 95% outside the cut |
+| Greedy | 94% | **98.4%** | 99% |
+| CPU a message, µs | 8,240 | **3,405** | 1,500 |
+| The largest group was ready after, s | 139 | 46 | |
+
+The last message arrived at second 658. I stopped at second 967, when the budget required it. Every saved message had then arrived or been reported as failed. For 496 of those failures, nearly all to the largest group, the outcome was still `unknown`; none of them had arrived.
+
+**The elections did not return,** and the network around the large groups did not collapse. Instead the two largest stopped committing at the hubs' pause, and stayed that way for five minutes.
+
+These differ from run 34:
+
+- The 24 dedicated hosts kept the epochs on another disk than the logs, which took up to 5 GB.
+- The load generators ran with `--drain 30m`. To leave time for the drain, a private change made the groups' clients count as refused what they had not yet tried at second 640. That hit 1,976 sends.
+- Every host ran `benchmarks/observe`, and five ran `perf` at 29 Hz.
+- The cut took effect between seconds 273 and 276, and ended between 303 and 305, because the three power losses had delayed the schedule. The checker takes it to last from 270 to 300.
+
+As before, the load generators had priority over the relays. On the largest group's hosts they used 0.4 to 0.8 cores, and 2 or more were idle on average in every phase.
+
+**Why the rehearsal had not shown it.** Its shards had 4,000 peers instead of 15,000 to 29,000, so their copies of the routes were smaller, and the pause of 20 hubs sent a tenth as many messages on detours through the group.
+I had listed inherited routes as a risk, and ran 36,000 peers only on loopback. I never multiplied a copy's size by the number of shards. Any idle group of that size would have shown the 3.6 MB a second.

@@ -1,9 +1,9 @@
 # Where the time goes
 
-These figures are from **4,000 relays, a tenth of the full size**, and from the record of the only [full-size run](scale-runs.md#34-full-size). That run cost 665 core-hours
-and this one 50, and the machine budget has room for few of the former. They are kept for code that passes the small reproductions.
+[Run 39](#run-39-full-size) is the table at **full size**. The sections before it are from 4,000 relays, a tenth of that, and from the record of [run 34](scale-runs.md#34-full-size).
+A full-size run costs about 900 core-hours, and one with 4,000 relays 50.
 
-This is [run 37](scale-runs.md#37-where-the-time-goes), one run of `f2f5a60f`: 15,000 messages a second for 350 s and then 30,000 for 60 s, on 24 virtual machines with 8 cores, in four sites 80 ms apart.
+The first table is [run 37](scale-runs.md#37-where-the-time-goes), one run of `f2f5a60f`: 15,000 messages a second for 350 s and then 30,000 for 60 s, on 24 virtual machines with 8 cores, in four sites 80 ms apart.
 It was drained, and no message was lost, duplicated, reordered or looped, and no notice late. [Run 38](#run-38-after-the-changes) repeats it after the changes that it led to. Processors differ between such machines by up to a factor of two, and their traffic passes a tunnel that uses their cores.
 
 ## The table
@@ -228,3 +228,98 @@ Another starved leader, at second 308, handed over in 0.3 s.
 3. **The waits on idle machines:** the few messages that take 16 s after a takeover, and over four minutes until failures are settled.
 4. **A takeover at full size is not measured.** At 3.9 to 12 datagrams for each of 15,000 peers, it would need 1.3 to 4 s of a whole tunnel for each shard. This is arithmetic.
 5. **CPU time in calm traffic,** still last: the machines are 47% idle.
+
+## Run 39: full size
+
+This is [run 39](scale-runs.md#39-full-size-again), one run of `4e3c2e37`: 40,000 relays on 252 machines, at 150,000 messages a second for 350 s and then 300,000 for 60 s. It was drained. Nothing was lost, duplicated, reordered or looped, but **24,588 notices were late**.
+
+A message now waits for a commit at each home, and the slowest 1% of calm traffic take four hops or more. So **the limit is 50 ms for the typical message, and 170 ms for the slowest 1%**. The other definitions are [those above](#the-table).
+A refused or failed message counts as infinitely slow. "The others" are the delivered messages that involve neither of the two largest groups, which are two thirds of all. That column and the finishing times come from a stratified sample that has each stratum's last message.
+
+| Phase | Typical; slowest 1%, ms | The others, ms | Finished, s | Its limit, s | Computing | Kernel | Stolen | Idle | Waits | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Cold start, until ready | | | 47, 52, 67 | 20 (a) | | | | | | The last two share a block with the host that was slowest to prepare. The largest group needed 46 s. |
+| Calm, 20-40 s | 76; 1,098 | 66; 292 | | | 12% | 25% | 7% | 55% | 18%; 9% | More work: 96% of the slowest 1% were the largest group's, against 23% of all. |
+| An epoch spreads, until it is held; 40-140 s | 80; 5,702 | 68; 2,101 | 36, 43, 55 | 5 (b) | 15% | 27% | 6% | 52% | 21%; 9% | More work: the busiest shard, on the hot account's machine, was 74 to 96% busy from second 60 to 130. |
+| It activates and the hubs pause, until the largest group's messages of the first second arrive; 140-170 s | 1,622; infinite | 127; 41,801 | 159, 179, 411 | 0.7 | 16% | 30% | 6% | 48% | 25%; 7% | Waiting for [the stalled logs](#why-the-logs-stalled). The others' slowest 1% were all the third largest group's, which recovered. |
+| They return, until the paused single relays have their backlog; 170-210 s | 145; infinite | 80; 20,802 | 346, 360, 361 | 0.1 | 15% | 29% | 6% | 50% | 22%; 7% | The same. Half of that backlog had arrived after 1.3 s. |
+| Three hosts lose power, 210-270 s | 88; infinite | 69; 313 | | | 13% | 28% | 5% | 53% | 19%; 7% | The same. The fault itself hardly shows. |
+| A site is cut off, 270-300 s | 148; infinite | 78; 6,262 | | | 20% | 32% | 5% | 42% | 32%; 6% | The same. Among the others, groups in the cut site. |
+| It returns, until the others' backlog has arrived; 300-340 s | 1,507; infinite | 114; 22,777 | 36, 38, 52 | 1 (c) | 19% | 33% | 5% | 43% | 31%; 8% | Waiting for the groups in that site. Half had arrived after 9 s, and 90% after 22 s. |
+| Its first 10 s | 7,602; infinite | | | | 23% | 36% | 6% | 35% | 41%; 9% | |
+| The largest group loses a machine, until its messages of the first second arrive; 340-370 s | 93; infinite | 71; 426 | 262, 289, 306 | 0.7 | 14% | 30% | 5% | 51% | 21%; 7% | Waiting: five more shards did not serve until the killed machine had restarted, at second 430. |
+| Twice the rate, 370-430 s | 119; 251,658 | 84; 554 | | | 17% | 33% | 5% | 44% | 29%; 10% | The same. |
+| The load ends, until the last delivery | | | 210, 211, 228 | 5 (d) | | | | | | More work: 15 M messages were open, 7 M of them at the two largest groups' clients. |
+| The same, until every failure's outcome is known | | | 504, over 540 | 5 (d) | | | | | | Waiting, on idle machines. 24,000 were open after 220 s, and 496 after 540 s. |
+| **The whole trace, until the last delivery** | **103; infinite** | **76; 13,877** | **640, 641, 658** | **430** | **16%** | **30%** | **6%** | **49%** | **24%; 8%** | The two largest groups were part of every sampled failure between two homes that were up. |
+
+- (a) A shared host's relays used about 160 CPU-seconds, which is 20 s of eight cores.
+- (b) The CPU time of one machine's embedding. The times count from second 45, and are read every 10 s. Publishing took until second 52.
+- (c) 1.2 M messages at the marginal 640 µs of run 37, on 700 idle cores. These times count from second 303.
+- (d) The median time of a restart. The relays' CPU time in the whole run is 111 s of all processors.
+
+| A request: typical; slowest 1%, ms | Run 39 | Limits |
+|---|---|---|
+| Saved | 19; 335,544 | 5; 5 |
+| Seen by its recipient | 103; infinite | 50; 170 |
+| Reported to its sender | 217; 327,156 | 90; 330 |
+
+**The typical calm message is at 1.5 times the limit, and the slowest 1% at 6.5 times.** The whole trace took 1.5 times its length. The machines mostly waited, for two groups.
+Of the mean machine's 3.6 busy cores, single relays used 0.8, groups 0.75, the clients 0.4, and the tunnel, kernel threads and the measurement 1.7. It sent 12,000 packets and 38 Mbit a second, and made 2,600 writes of 0.5 ms.
+
+| Each second, in the whole network | Calm | The hubs pause | Stalled | The cut begins | It ends | Twice the rate |
+|---|---|---|---|---|---|---|
+| Seconds | 100-140 | 140-150 | 240-260 | 270-280 | 300-310 | 380-430 |
+| Messages delivered | 144,000 | 76,000 | 104,000 | 85,000 | 79,000 | 203,000 |
+| Datagrams sent | 956,000 | 2,795,000 | 1,347,000 | 3,469,000 | 4,580,000 | 1,957,000 |
+| Transits of deliveries | 40,000 | 167,000 | 176,000 | 257,000 | 474,000 | 316,000 |
+| Retransmissions | 3,200 | 29,000 | 55,000 | 71,000 | 102,000 | 86,000 |
+| Requests refused by a stalled log | 0 | 2,900 | 53,000 | 49,000 | 37,000 | 69,000 |
+| Transits of lookups | 15,000 | 28,000 | 10,000 | 76,000 | 165,000 | 12,000 |
+| Probes of links | 21,000 | 310,000 | 23,000 | 586,000 | 870,000 | 14,000 |
+| Requests for a peer's accounts | 18,000 | 32,000 | 1,900 | 74,000 | 54,000 | 2,300 |
+
+### Why the logs stalled
+
+The largest group's hosts already sent 32,000 to 51,000 packets a second in calm traffic, which is about what a tunnel carries. Their processors were never the limit. This is one of the two that were not paused:
+
+| Each second | 134-140 | 142-146 | 200-250 |
+|---|---|---|---|
+| Messages that it forwarded for others | 1,000 | 7,100 | 4,000 |
+| Datagrams sent | 14,000 | 42,000 | 31,000 |
+| TCP sent, MB | 24 | 1.7 | 8.5 |
+| Sends saved | 4,800 | 4,800 | 4 |
+| Requests refused because the log had stalled | 0 | 0 | 16,000 |
+| Timeout factor | 3.3 | 5.3 | 6.5 to 7.8 |
+
+1. **Detours filled the tunnel.** Messages for the silent shards and hubs went to their ring neighbours, a tenth of which are this group's. The timeout factor shows a round trip of about 1 s, and no packet was dropped yet. The group's TCP connections kept under a tenth of their rate.
+2. **Copies of the routes took what was left.** Each leader sends each follower its whole list of peers and its routes every 8 s, on the connection that carries the log, whatever its queue. Without any messages, that was a burst of 25 to 33 MB from each machine, or 3.6 MB a second.
+   After the epoch it was 4.7 to 6.7. By reading, a connection's queue takes such a copy while it has under 32 MiB, and drops log entries from then on. No counter shows those drops.
+3. **The stall kept the tunnel full.** Each refused request costs about two datagrams, and the peers sent more of them than they had sent messages. The clients repeated 10,000 sends a second. A machine that led one shard went on committing, and those with four or five did not.
+4. **An elected member waits without limit.** It serves once its first entry is committed, and its heartbeats pass on the other connection. The four shards of the paused machine were elected after 2 to 3 s, and served after 8, 25, 33 and 33 s.
+5. **Balancing began the longest outages.** 6 to 9 s after the paused machines' return, leaders began handovers that their successors could not take in time. Three of them stepped down, were elected again, and waited for 97, 278 and 294 s.
+6. **The kill left only a follower that was behind.** Five shards were elected after 4 s, and waited 90 s for the killed machine. That the other follower had not caught up since its pause is inferred.
+
+The second largest group did the same without a kill. A starved host led nothing, so one machine got all nine shards at the pause. Once the load had ended, both groups recovered without an operator.
+
+**The late notices have the same cause.** All were at those two groups. The examples are messages for offline relays from the first seconds of the load. In the sample, nearly all late notices for sends from before the pause came in the 20 s after a waiting shard had begun to serve.
+The libraries [give such a notice by their own clock](notices-without-a-leader.md), which the checker does not count.
+
+### What held
+
+| | Run 34 | Run 39 |
+|---|---|---|
+| The largest group's shards got a new leader | 194 times in five minutes | 7 times in the trace |
+| A takeover with 19,000 to 25,000 peers, in the third and fourth largest groups | joined after 35 s, with 15,000 | served after 0.3 to 0.8 s, and joined after 8 to 22 s |
+| The epoch | The p50 rose to 15 s, and stayed there. | The p50 was 168 and 227 ms for 5 s each. 117 of 500 groups raised their timeout factor to 4 or more. |
+
+The rehearsal's resumed machine had dropped a shard's frames for good. Here the largest group counted at most 24 such frames a second from second 210 to 430, apart from 10 s after the cut.
+
+### What stands in the way at full size
+
+1. **A group's copies of its routes must yield to its log.** That is the one cause that grows with the peers and gains nothing while the log waits. [Its fix](bugs/network/route-snapshots-starve-the-log.md) has not run at this size.
+2. **A handover must not end a working term** before its successor has the entries.
+3. **A silent or stalled large shard attracts more datagrams than a working one.** Its senders back off one by one, and 36,000 of them still exceed its tunnel.
+4. **Three tunnels are too few for the largest group.** Even calm traffic has a p99 of 1.5 s to it, against 0.4 s to the rest. With one machine lost and twice the rate, it would need three times the calm packets of each host. That is arithmetic.
+5. **The end of a cut.** The others' backlog needs 22 s for 90%, where 1 s would do, and the datagrams rise 4.8 times. The stalled groups' probes were part of that.
+6. **The hot account's thread** during an epoch, and the nine minutes until failures are settled.
