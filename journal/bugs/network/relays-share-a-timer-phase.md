@@ -13,5 +13,7 @@
   | One phase | **56.7**, 21.5, **53.1**, 13.5, 15.7, 25.0, **26.4** |
   | A phase for each relay | 22.0, 11.6, 20.1, 14.0, 13.5, 15.8, 16.8, 12.5, 15.4, 18.4, 8.8, 13.5 |
 
+  These figures precede a change that [left the test's machine less capacity](small-datagrams-prolong-a-long-queue.md).
+
 - **Not tried.** A random start of each process's clock would leave its shards together, and the simulator would need a clock for each host.
 - **Cost.** No format changes. The shards of a process no longer wake up together for their slow timers. Nothing was measured on real processes.

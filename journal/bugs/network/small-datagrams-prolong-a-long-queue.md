@@ -20,3 +20,6 @@
 
 **The test's seed passes, and the other two still miss its limit.** The healthy peers' probes are the largest part of what remains, at 60 a second during the fault. Fewer of them would slow the recovery of every lossy link.
 A with the whole delay made peers probe more, which `TestCongestedRelayCombinesAcknowledgementsOfDuplicates` rejects.
+
+**The case `loss` has the same cause, and this fix does not help it.** Seeds 1 to 12 take 19.1, 32.3, 36.3, 19.7, 18.9, 41.0, 27.0, 28.5, 26.9, 33.7, 22.3 and 42.4 s, so eight miss the limit. Before the fix the first six took 21.1, 29.6, 34.8, 22.1, 20.9 and 37.4 s.
+A private build with about the former capacity, 1.875 times the calm load, takes 17.4, 16.2, 19.2 and 19.4 s with seeds 2, 3, 6 and 12. So the relays are about as fast on a given machine, and the test asks for more than it did. **This is open.**
