@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // ReasonRelayUnreachable is the reason of a failed event that a Follower raises itself. When the
@@ -67,13 +69,13 @@ type deadlineTracker struct {
 	// An outcome can arrive before the send's own result does. These two generations hold the
 	// latest outcomes, each with the Deadline of its event.
 	recentOutcomes, olderOutcomes map[string]time.Time
-	// resolvedAt is when a status last made a notice unnecessary. Outcomes can be missing in any number with a healthy relay, as
-	// after repeated idempotency keys. So no delivery counts as unreachable while such statuses keep arriving.
-	resolvedAt time.Time
+	// resolvedAt is when a status last made a notice unnecessary, by account. Outcomes can be missing in any number on a healthy shard,
+	// as after repeated idempotency keys. So no delivery of an account counts as unreachable while such statuses keep arriving for it.
+	resolvedAt map[string]time.Time
 }
 
 func newDeadlineTracker() *deadlineTracker {
-	return &deadlineTracker{pending: map[string]trackedMessage{}, recentOutcomes: map[string]time.Time{}}
+	return &deadlineTracker{pending: map[string]trackedMessage{}, recentOutcomes: map[string]time.Time{}, resolvedAt: map[string]time.Time{}}
 }
 
 // precedesSend reports whether an outcome with outcomeDeadline is about a send before the one with
@@ -208,23 +210,23 @@ func (t *deadlineTracker) recordStatus(id string, status MessageStatus) {
 }
 
 // resolveByStatus is resolveMessage for a status that shows no failure to report.
-func (t *deadlineTracker) resolveByStatus(id string, sendDeadline time.Time) {
-	t.resolveMessage(id, sendDeadline)
+func (t *deadlineTracker) resolveByStatus(id string, tracked *trackedMessage) {
+	t.resolveMessage(id, tracked.relayDeadline)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.resolvedAt = time.Now()
+	t.resolvedAt[tracked.from] = time.Now()
 }
 
-// listDueProbes returns the keys of the messages whose status is to be requested. Those of one message are adjacent.
-func (t *deadlineTracker) listDueProbes(now time.Time) (keys []string) {
+// listDueProbes returns the keys of the messages whose status is to be requested, by account.
+func (t *deadlineTracker) listDueProbes(now time.Time) map[string][]string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	keys := map[string][]string{}
 	for key, tracked := range t.pending {
 		if now.After(tracked.probeAt) {
-			keys = append(keys, key)
+			keys[tracked.from] = append(keys[tracked.from], key)
 		}
 	}
-	slices.Sort(keys)
 	return keys
 }
 
@@ -232,8 +234,8 @@ func (t *deadlineTracker) listDueProbes(now time.Time) (keys []string) {
 func (t *deadlineTracker) listDueNotices(now time.Time) (keys []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	isResolving := now.Sub(t.resolvedAt) < statusProbeTimeout
 	for key, tracked := range t.pending {
+		isResolving := now.Sub(t.resolvedAt[tracked.from]) < statusProbeTimeout
 		if !tracked.noticeAt.IsZero() && !now.Before(tracked.noticeAt) && (tracked.failure != nil || !isResolving) {
 			keys = append(keys, key)
 		} else if tracked.noticeAt.IsZero() && now.After(tracked.deadline) {
@@ -277,9 +279,23 @@ func (f *Follower) raiseNotice(key string, tracked *trackedMessage) {
 // probeOverdue requests the status of each message whose deadline has passed, and raises its notice at once if the relay is
 // unreachable. A relay that answers has the real outcome in the event stream, which is reopened if it stays silent.
 func (f *Follower) probeOverdue() {
+	var accounts errgroup.Group
+	accounts.SetLimit(maxConcurrentLookups)
+	for _, keys := range f.deadlines.listDueProbes(time.Now()) {
+		accounts.Go(func() error {
+			f.probeAccount(keys)
+			return nil
+		})
+	}
+	_ = accounts.Wait()
+}
+
+// probeAccount is probeOverdue for the keys of one account, whose shard can fail by itself.
+func (f *Follower) probeAccount(keys []string) {
+	slices.Sort(keys) // so those of one message are adjacent
 	isReachable := true
 	var whole MessageStatus // the latest result, which has all recipients
-	for _, key := range f.deadlines.listDueProbes(time.Now()) {
+	for _, key := range keys {
 		tracked, isPending := f.deadlines.findMessage(key)
 		if !isPending || !time.Now().After(tracked.probeAt) || f.running.Err() != nil {
 			continue
@@ -301,9 +317,9 @@ func (f *Follower) probeOverdue() {
 				f.abortSilentStreams()
 			}
 		case err == nil || hasCode(err, CodeNotFound):
-			f.deadlines.resolveByStatus(key, tracked.relayDeadline)
+			f.deadlines.resolveByStatus(key, &tracked)
 		default:
-			isReachable = isPermanent(err) // a refusal of one account says nothing about the others
+			isReachable = isPermanent(err) // which may concern only this message
 			f.raiseNotice(key, &tracked)
 		}
 	}

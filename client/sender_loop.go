@@ -24,6 +24,7 @@ type pair struct{ from, to string }
 // Without a WebSocket every queue is suspended. A message to several recipients merges the queues of its pairs.
 type pairQueue struct {
 	keys            []pair // its entries in queuesByName
+	expectedKeys    []pair // likewise in queuesByExpectedID
 	messages        deque.Deque[*PendingMessage]
 	unansweredCount int
 	isSuspended     bool

@@ -67,6 +67,8 @@ func (p *PendingMessage) listAliases() []pair {
 type queueIndex struct {
 	queuesByName map[pair]*pairQueue
 	formCounts   map[pairForm]int // of the keys of queuesByName
+	// queuesByExpectedID joins two handles of one account, which start no lookup. Its queues may have been merged.
+	queuesByExpectedID map[pair]*pairQueue
 
 	unassigned   deque.Deque[*PendingMessage] // the messages without a queue, which follow all others
 	lookups      chan lookupResult            // nil unless a lookup runs
@@ -77,7 +79,7 @@ type queueIndex struct {
 }
 
 func newQueueIndex() queueIndex {
-	return queueIndex{queuesByName: map[pair]*pairQueue{}, formCounts: map[pairForm]int{}}
+	return queueIndex{queuesByName: map[pair]*pairQueue{}, formCounts: map[pairForm]int{}, queuesByExpectedID: map[pair]*pairQueue{}}
 }
 
 // assignFirstMessage moves the first unassigned message to one queue, and returns that. It merges the results of findQueue
@@ -87,9 +89,19 @@ func (l *sendLoop) assignFirstMessage(findQueue func(pair) *pairQueue) (queue *p
 	for _, key := range pending.keys {
 		queue = l.mergeQueues(queue, findQueue(key).followMerges())
 	}
+	l.opener.client.pins.applyPins(pending.keys, &pending.request.Message)
+	expectedKeys := pending.listAliases()[len(pending.keys):]
+	for _, key := range expectedKeys {
+		queue = l.mergeQueues(queue, l.queuesByExpectedID[key].followMerges())
+	}
 	if queue == nil {
 		queue = &pairQueue{isSuspended: !l.hasSocket()}
 		l.queues[queue] = true
+	}
+	for _, key := range expectedKeys {
+		if l.queuesByExpectedID[key] == nil {
+			l.queuesByExpectedID[key], queue.expectedKeys = queue, append(queue.expectedKeys, key)
+		}
 	}
 	for _, key := range pending.keys {
 		if l.queuesByName[key] == nil {
@@ -121,6 +133,7 @@ func (l *sendLoop) mergeQueues(kept, merged *pairQueue) *pairQueue {
 		l.queuesByName[key] = kept
 	}
 	kept.keys, kept.unansweredCount = append(kept.keys, merged.keys...), kept.unansweredCount+merged.unansweredCount
+	kept.expectedKeys = append(kept.expectedKeys, merged.expectedKeys...)
 	kept.isSuspended = kept.isSuspended || merged.isSuspended
 	if kept.retryAt.Before(merged.retryAt) {
 		kept.retryAt = merged.retryAt
@@ -138,7 +151,10 @@ func (l *sendLoop) removeQueue(queue *pairQueue) {
 		delete(l.refusedKeys, key)
 		l.formCounts[key.getForm()]--
 	}
-	queue.keys = nil
+	for _, key := range queue.expectedKeys {
+		delete(l.queuesByExpectedID, key)
+	}
+	queue.keys, queue.expectedKeys = nil, nil
 }
 
 // assignMessages moves unassigned messages to their queues, until one needs a lookup.

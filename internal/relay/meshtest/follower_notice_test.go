@@ -259,3 +259,41 @@ func TestClockStepUnderAnOpenSenderGivesNoEarlyNotice(t *testing.T) {
 		}
 	})
 }
+
+// hangingTransport answers no request for a status of account.
+type hangingTransport struct {
+	http.RoundTripper
+	account string
+}
+
+func (h hangingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.Contains(request.URL.Path, h.account+"/messages/") {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	return h.RoundTripper.RoundTrip(request)
+}
+
+func TestStatusesOfOneAccountDelayNoNoticeOfAnother(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		healthy, silent := users[0], relays[0].CreateAccount("silent")
+		mesh.PublishEpoch()
+		relays[3].Stop()
+		slow := &backloggedTransport{RoundTripper: &http.Transport{DialContext: mesh.AddDevice().Dial}, statusDelay: 2 * time.Second}
+		slow.isBacklogged.Store(true)
+		relay := relaytest.Must(client.New(relays[0].GetURL(), client.Options{Transport: hangingTransport{slow, silent.ID}}))
+		listEvents := collectEvents(t, relay.Account(healthy.ID, healthy.Token).Follow(client.FollowOptions{
+			Accounts: []client.AccountCursor{{Account: healthy.ID, Token: healthy.Token}, {Account: silent.ID, Token: silent.Token}},
+		}))
+		for range 200 {
+			healthy.Save(client.Message{To: healthy.ID}) // until the stopped replica is replaced
+			relaytest.Must(relay.Account(healthy.ID, healthy.Token).Send(t.Context(), client.Message{To: healthy.ID}))
+		}
+		relaytest.Must(relay.Account(silent.ID, silent.Token).Send(t.Context(), client.Message{To: users[3].ID}))
+		time.Sleep(5 * time.Minute)
+		if events := listEvents(); len(events) != 1 || events[0].Account != silent.ID {
+			t.Errorf("the follower has returned %d events after 5 minutes, expected only the notice of the silent account", len(events))
+		}
+	})
+}
