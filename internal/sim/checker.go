@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/lab/history"
@@ -29,13 +30,14 @@ const (
 // checker makes the checks that package history cannot: liveness, retried messages and the
 // relays' own state.
 type checker struct {
-	messages   map[deliveryName]*messageState
-	cancelled  map[message.ID]bool
-	saved      []*messageState // in order of their replies
-	retried    []*messageState
-	tokens     []*issuedToken
-	ledger     retryLedger
-	violations []string
+	messages         map[deliveryName]*messageState
+	cancelled        map[message.ID]bool
+	saved            []*messageState // in order of their replies
+	retried          []*messageState
+	tokens           []*issuedToken
+	ledger           retryLedger
+	violations       []string
+	retryNoticeDueAt clock.Instant // of the retry that a relay has confirmed last
 	// Beyond Limits.FailedMessages, the oldest failures end as forgotten. The history expects a settlement of each.
 	failureCount, forgottenCount int
 	appendedBytes                uint64 // at the end; see measureAppendedBytes
@@ -271,6 +273,10 @@ func (w *world) mayLackAge(sender workload.Account, scheduledAt, offset time.Dur
 	return home.bootedAt >= scheduledAt ||
 		slices.ContainsFunc(w.clients[sender].moves, func(move finishedMove) bool { return isSince(move.plannedAt) && isSince(move.importedAt) }) ||
 		slices.ContainsFunc(w.plan.ClockSteps, func(step ClockStep) bool { return step.Relay == home.Index && isSince(step.Offset) })
+}
+
+func (w *world) recordConfirmedRetry() {
+	w.checker.retryNoticeDueAt = w.network.Now().Add(history.NoticeDeadline)
 }
 
 // countPendingMessages returns the number of messages whose senders still expect a notice.

@@ -370,6 +370,7 @@ func (c *client) scheduleRetry(name deliveryName) {
 			}
 			if c.refusedRetries[name] = getCode(err) == message.CodeOverloaded; err == nil {
 				c.retries = slices.DeleteFunc(c.retries, func(other deliveryName) bool { return other == name })
+				c.relay.RunShared(c.relay.world.recordConfirmedRetry)
 			}
 			c.repeatOrReport("Retry", err, func(clock.Instant) { c.scheduleRetry(name) })
 		})

@@ -183,6 +183,10 @@ func (w *world) runTrace(ctx context.Context) {
 		return w.areGroupsReady() && w.getOffset(w.network.Now()) > end && w.countPendingMessages() == 0 && len(w.pendingCommands) == 0 && w.countReadyRelays() == len(w.relays)
 	}
 	for timeout := end + drainTimeout; !w.runUntil(ctx, timeout, checkDrained); timeout = drainTimeout {
+		// A retry can be refused until just before the timeout, and its end makes space for the next.
+		if w.runUntil(ctx, time.Hour, func() bool { return checkDrained() || w.network.Now() >= w.checker.retryNoticeDueAt }) && checkDrained() {
+			break
+		}
 		if w.checkRelaysReady(); len(w.pendingCommands) == 0 && ctx.Err() == nil && w.deleteFullHistories() {
 			continue
 		}
