@@ -82,7 +82,7 @@ func (m *groupMachine) explainCause(view *groupView, logName string, reporter gr
 	case group.CauseNoMajority:
 		explained.cause = fmt.Sprintf("%s has no majority without the machines %s", logName, awaited)
 	case group.CauseAwaitingReports:
-		explained.cause = fmt.Sprintf("%s has rebooted, and cannot trust its copy of %s before it hears the machines %s", name, logName, awaited)
+		explained.cause = fmt.Sprintf("%s has rebooted or its uptime has fallen behind, and it cannot trust its copy of %s before it hears the machines %s", name, logName, awaited)
 	case group.CauseBehindFloor:
 		explained.cause = fmt.Sprintf("%s may have lost records of %s that only the machines %s have", name, logName, awaited)
 	case group.CauseSoleVoter:

@@ -141,7 +141,8 @@ func (n *Network) dialMachine(ctx context.Context, address, protocol string) (*t
 // laneConnection is the connection of one Lane.
 type laneConnection struct {
 	*tls.Conn
-	reader frameReader
+	reader  frameReader
+	uptimes UptimePair // of its handshake
 }
 
 // openLanes returns the connections of all lanes, or none.
@@ -149,7 +150,9 @@ func (p *peer) openLanes(expected Machine) (lanes [laneCount]laneConnection, err
 	var dials errgroup.Group
 	for lane := range lanes {
 		dials.Go(func() (err error) {
-			lanes[lane], err = p.openConnection(expected)
+			if lanes[lane], err = p.openConnection(expected); err == nil {
+				p.network.compareUptimes(expected.ID, lanes[lane].uptimes)
+			}
 			return err
 		})
 	}
@@ -181,10 +184,8 @@ func (p *peer) openConnection(expected Machine) (laneConnection, error) {
 	}
 	if err == nil && answering.ID != expected.ID {
 		err = fmt.Errorf("machine %d answers, expected machine %d", answering.ID, expected.ID)
-	} else if err == nil {
-		n.compareUptimes(sentAt, answering)
 	}
-	return laneConnection{connection, reader}, err
+	return laneConnection{connection, reader, UptimePair{sentAt, answering.Uptime}}, err
 }
 
 // runLink returns why the link has ended.
@@ -216,7 +217,7 @@ func (p *peer) runLink(machine Machine, lanes [laneCount]laneConnection) error {
 	}
 	workers.Go(func() { p.sendPings(link) })
 	n.goroutines.Go(link.writeBackgroundDocuments)
-	n.goroutines.Go(func() { p.repeatComparisons(link, machine) })
+	n.goroutines.Go(func() { p.renewUptimes(link, machine) })
 	p.setLink(link)
 	<-lifetime.Done()
 	p.setLink(nil)

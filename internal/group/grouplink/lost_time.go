@@ -10,12 +10,12 @@ import (
 )
 
 // A virtual machine that is restored with its memory has the files, marks and boot ID that it had, so nothing on it shows what it has
-// forgotten. But its uptime has stood still while the others' went on. Each handshake therefore compares the two, before any frame leaves.
+// forgotten. But its uptime has stood still while the others' went on. Each new link therefore compares the two, before any frame leaves.
 const (
 	minLostTime = time.Second
-	// The uptimes of two machines drift apart by at most one part in driftDivisor. A further handshake every comparisonInterval bounds that.
-	driftDivisor       = 1000
-	comparisonInterval = 10 * time.Minute
+	// The uptimes of two machines drift apart by at most one part in driftDivisor. A further handshake every renewalInterval bounds that.
+	driftDivisor    = 1000
+	renewalInterval = 10 * time.Minute
 )
 
 // UptimePair says that another machine's uptime had not exceeded Other when this machine's was Own.
@@ -43,23 +43,32 @@ func (p UptimePair) computeLostTime(now, other clock.BootTime) time.Duration {
 	return time.Duration(elapsed-elapsed/driftDivisor-int64(now.Milliseconds-p.Own.Milliseconds)) * time.Millisecond
 }
 
-// compareUptimes takes the answer to a request that left at sentAt. No other handshake ends before Config.HandleLostTime has returned.
-func (n *Network) compareUptimes(sentAt clock.BootTime, answer greeting) {
+// compareUptimes precedes a link. No other one begins before Config.HandleLostTime has returned.
+func (n *Network) compareUptimes(id layout.MachineID, latest UptimePair) {
 	u := &n.uptimes
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if lost := u.pairs[answer.ID].computeLostTime(n.config.ReadUptime(), answer.Uptime); lost >= minLostTime {
+	if lost := u.pairs[id].computeLostTime(n.config.ReadUptime(), latest.Other); lost >= minLostTime {
 		n.config.HandleLostTime(lost)
 		clear(u.pairs) // the other machines would show the same loss again
 	}
-	u.pairs[answer.ID] = UptimePair{sentAt, answer.Uptime}
-	n.config.SaveUptimes(maps.Clone(u.pairs))
+	n.storeUptimesLocked(id, latest)
 }
 
-// repeatComparisons runs until the link ends.
-func (p *peer) repeatComparisons(link *Link, machine Machine) {
-	for clock.Sleep(link.lifetime, comparisonInterval) {
-		connection, _ := p.openConnection(machine) // a failure only leaves the allowance for drift larger
+func (n *Network) storeUptimesLocked(id layout.MachineID, latest UptimePair) {
+	n.uptimes.pairs[id] = latest
+	n.config.SaveUptimes(maps.Clone(n.uptimes.pairs))
+}
+
+// renewUptimes runs until the link ends. A restore ends it within outageRoundTrip, so a difference that it outlasts is only a clock's correction.
+func (p *peer) renewUptimes(link *Link, machine Machine) {
+	for n := p.network; clock.Sleep(link.lifetime, renewalInterval); {
+		connection, err := p.openConnection(machine) // a failure only leaves the allowance for drift larger
 		closeLanes([laneCount]laneConnection{connection})
+		if err == nil && clock.Sleep(link.lifetime, outageRoundTrip) {
+			n.uptimes.mutex.Lock()
+			n.storeUptimesLocked(machine.ID, connection.uptimes)
+			n.uptimes.mutex.Unlock()
+		}
 	}
 }

@@ -79,3 +79,19 @@ func TestBackupFromBeforeAForcedFailoverServesTheOldLog(t *testing.T) {
 		}
 	})
 }
+
+// NTP can slew an uptime by seconds. A link that stays up proves that neither machine was restored.
+func TestSlewedUptimeStopsNoLinkedMachines(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		group, member, outsider := startGroup(mesh)
+		group.WaitForRedundancy()
+		group.Machines[2].LosePower()
+		for range 30 {
+			group.Machines[1].RewindUptime(-100 * time.Millisecond)
+			time.Sleep(time.Second)
+		}
+		time.Sleep(11 * time.Minute)
+		group.Machines[1].Restart()
+		member.At(group.Machines[0]).Deliver(outsider, "after the slew")
+	})
+}
