@@ -27,7 +27,7 @@ The account's messages and devices must then have one owner, before any decision
 | 2339, 15900 | `apply` added another creation's tokens or messages, and the list said only "created or imported". | Unless the relay knows only that creation and its predecessors, messages are counted as another's. Without that warning no token is added. |
 | 3538, 13931 | `apply` restored a creation at a former home, and it took the pending transfers. | Those are counted too. |
 
-18,000 seeds then pass. It omits shards, contacts, three losses and what a revived account gets after its loss.
+18,000 seeds then pass. Later independent tests found [five more](bugs/late-tails/README.md) outside its scope: it checks only the end state, not that messages arrive, and omits acknowledgements, a wiped log, shards, contacts, three losses and what a revived account gets after its loss.
 
 ## Cost
 

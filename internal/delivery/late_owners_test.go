@@ -209,3 +209,52 @@ func TestLateTailsMixNoOwners(t *testing.T) {
 		})
 	}
 }
+
+// readWithNewToken returns the bodies in the mailbox, whatever has become of the user's token.
+func (u *user) readWithNewToken() (bodies []string) {
+	w := u.world
+	u.session.Token, u.cursor = message.HashToken(bearer.UnrestrictedPrefix+"new"), ""
+	w.check(w.await(func(done func(error)) { u.home.engine.AddToken(w.now, u.account.ID, u.session.Token, done) }))
+	for _, event := range u.readNewEvents() {
+		if event.Type == message.EventMessage {
+			bodies = append(bodies, string(event.Body))
+		}
+	}
+	return bodies
+}
+
+func TestAcknowledgementOfAFormerCreationCoversNoLateMessageOfTheNext(t *testing.T) {
+	w, sender, account := newPair(t, nil)
+	home := account.home
+	account.deleteAccount()
+	account.createAgain(home) // the counters of lineage 0 have another base
+	sender.deliverEach(account, "1", "2", "3")
+	account.readNewEvents()
+	account.acknowledge()
+	w.runFor(2 * time.Second)
+	survivingEnd := home.log.committed
+	account.deleteAccount()
+	account.createAgain(w.relays[2])
+	sender.deliverEach(account, "imported")
+	account.moveTo(home)
+	w.runFor(2 * time.Second)
+	home.receiveLateTail(home.acceptDataLoss(survivingEnd))
+	expectEqual(t, "bodies", fmt.Sprint(account.readWithNewToken()), "[imported]")
+}
+
+func TestLatePendingTransferDoesNotReachTheNextCreation(t *testing.T) {
+	w, sender, account := newPair(t, nil)
+	home := account.home
+	w.runFor(2 * time.Second)
+	survivingEnd := home.log.committed
+	sender.deliverEach(account, "for the former owner")
+	firstTail := home.loseTail(survivingEnd)
+	account.moveTo(w.relays[2])
+	home.discardExport(account.account.ID)
+	home.receiveLateTail(firstTail)
+	secondTail := home.acceptDataLoss(home.log.start)
+	account.deleteAccount()
+	account.createAgain(home)
+	home.receiveLateTail(secondTail)
+	expectEqual(t, "bodies", fmt.Sprint(account.readWithNewToken()), "[]")
+}

@@ -178,8 +178,9 @@ func (l *Salvager) mergeReceived(now clock.Instant, recipient *core.Account, eve
 		l.receiver.ChangePair(now, pair, &event.Descriptor, state.DescribeAcceptance(&event.Descriptor, event.Floor, new([1]dedup.Accepted)))
 	default:
 		// A purged message can return behind a data_loss event of the same incarnation, and withholdMailbox leaves the events around
-		// a message. A cursor then passes the message's stamp without reading it, so none may cover its LostStamp.
-		isPassedUnread := recipient.MoveState().Loss.Stamp.Covers(event.Stamp) || event.Roles&record.RoleLate != 0 && event.LostStamp.Counter == math.MaxUint64
+		// a message. A cursor then passes the message's stamp without reading it, so none may cover its LostStamp. Nor may a cursor of
+		// a replaced creation, whose stamps can equal those of its successor.
+		isPassedUnread := isReplaced(recipient) || recipient.MoveState().Loss.Stamp.Covers(event.Stamp) || event.Roles&record.RoleLate != 0 && event.LostStamp.Counter == math.MaxUint64
 		if event.Roles, event.LostStamp = record.RoleLate, event.Stamp; isPassedUnread {
 			event.LostStamp.Counter = math.MaxUint64
 		}

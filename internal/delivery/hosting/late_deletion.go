@@ -97,11 +97,16 @@ func (l *Salvager) mergeDeletions(now clock.Instant, owner *core.Account, late *
 // messages. No event has such a stamp, and it moves with the account.
 const replacementIncarnation = math.MaxUint64
 
+// isReplaced reports whether applyReplacement has given the account to a later creation.
+func isReplaced(a *core.Account) bool {
+	stamps := a.MergedStamps()
+	return len(stamps) > 0 && stamps[len(stamps)-1].Incarnation == replacementIncarnation
+}
+
 // CheckRevivedOwner refuses a new token for an account of the backup whose listed key is lost. The records that are lost with
 // that may give the account to another owner, and its mailbox is still the former one's.
 func (l *Salvager) CheckRevivedOwner(owner *core.Account) error {
-	isReplaced := slices.ContainsFunc(owner.MergedStamps(), func(stamp protocol.Sequence) bool { return stamp.Incarnation == replacementIncarnation })
-	if l.Log.DataLossGeneration() == 0 || owner.MoveState().Loss.Stamp.IsZero() || l.accounts.hasChangedSinceLoss(owner) || isReplaced {
+	if l.Log.DataLossGeneration() == 0 || owner.MoveState().Loss.Stamp.IsZero() || l.accounts.hasChangedSinceLoss(owner) || isReplaced(owner) {
 		return nil
 	}
 	active := l.Epochs.Active

@@ -61,23 +61,34 @@ func (l *Salvager) handleSelfContainedRecord(now clock.Instant, late *record.Rec
 	switch {
 	case late.Kind == record.KindPendingTransfer && len(late.PendingTransfer.Record) > 0:
 		if transferred := new(record.Record); transferred.Decode(late.PendingTransfer.Record) == nil {
-			l.accounts.transfers.queueRecord(now, owner, transferred)
+			l.mergePendingTransfer(now, owner, summary, transferred, origin)
 		}
 	case late.Kind == record.KindTransferKey:
 		l.events.AppendSetting(now, owner, late, true)
 	case late.Kind != record.KindEvent || !isMergeable(event) || summary.IsDiscarded(event):
 	case salvage.WasPurgedAfter(&owner.Account, origin) || summary.WasDeletedAfter(&owner.Account, origin):
 	case isInQuarantine(owner, late, origin):
-	case !summary.IsAcknowledged(event) && (event.HasContent() && summary.PrecedesRecreation(origin) || summary.PrecedesCreation(origin) || summary.IsOnlyInQuarantine(&owner.Account)):
+	case !summary.IsAcknowledged(event, origin) && (event.HasContent() && summary.PrecedesRecreation(origin) || summary.PrecedesCreation(origin) || summary.IsOnlyInQuarantine(&owner.Account)):
 		l.withholdEvent(now, owner, event, origin)
 	case owner.Home().Phase == record.PhaseActive:
 		l.notifyAccount(now, owner)
-		l.mergeEvent(now, owner, event, mergeMode{isAcknowledged: summary.IsAcknowledged(event), trustsPair: true})
+		l.mergeEvent(now, owner, event, mergeMode{isAcknowledged: summary.IsAcknowledged(event, origin), trustsPair: true})
 		if owner.LacksKeys() && !slices.Contains(l.accounts.keyless, owner) {
 			l.accounts.keyless = append(l.accounts.keyless, owner)
 		}
-	case !summary.IsAcknowledged(event) && isElsewhere(owner):
+	case !summary.IsAcknowledged(event, origin) && isElsewhere(owner):
 		l.accounts.transfers.queueRecord(now, owner, late)
+	}
+}
+
+// mergePendingTransfer takes a record that the lost log had queued at origin, for the creation that had left it.
+func (l *Salvager) mergePendingTransfer(now clock.Instant, owner *core.Account, summary *salvage.Summary, transferred *record.Record, origin record.Origin) {
+	isForeign := summary.PrecedesRecreation(origin) || summary.PrecedesCreation(origin)
+	switch {
+	case !isForeign || transferred.Kind == record.KindToken || transferred.Kind == record.KindReplacement: // those two add nothing
+		l.accounts.transfers.queueRecord(now, owner, transferred)
+	case transferred.Kind == record.KindEvent && isMergeable(&transferred.Event):
+		l.withholdEvent(now, owner, &transferred.Event, origin)
 	}
 }
 

@@ -13,9 +13,9 @@ import (
 // Summary is what the late tails say about one account, apart from its events. Each field is a union or a
 // maximum, so neither the order of the records nor their repetition changes it.
 type Summary struct {
-	freed     map[protocol.Incarnation]uint64          // the highest counter that every token has acknowledged
-	discarded map[protocol.Sequence]bool               // the stamps of tentative messages
-	Tokens    map[message.TokenHash]record.TokenStatus // TokenVoid, or how the token has ended
+	freed     map[protocol.Incarnation][]acknowledgement // none of which covers another
+	discarded map[protocol.Sequence]bool                 // the stamps of tentative messages
+	Tokens    map[message.TokenHash]record.TokenStatus   // TokenVoid, or how the token has ended
 	Lineages  map[identity.Lineage]Lineage
 	Latest    map[state.QuarantineSubject]record.Quarantine // by record.Origin
 	Deletions []record.Deletion                             // in the order of their origins
@@ -29,6 +29,16 @@ type Summary struct {
 	IsMerged bool // no record was added since the caller has set it
 }
 
+// acknowledgement is a counter that every token had acknowledged at origin. Another creation can reuse its incarnation, so it covers no later record.
+type acknowledgement struct {
+	counter uint64
+	origin  record.Origin
+}
+
+func (a acknowledgement) covers(other acknowledgement) bool {
+	return other.counter <= a.counter && other.origin.Compare(a.origin) <= 0
+}
+
 // Lineage is every key that a lineage had in the late tails, and its highest move counter.
 type Lineage struct {
 	Keys        []*identity.PrivateKey
@@ -39,7 +49,7 @@ type Lineage struct {
 // NewSummary returns the summary of no record.
 func NewSummary() *Summary {
 	return &Summary{
-		freed: map[protocol.Incarnation]uint64{}, discarded: map[protocol.Sequence]bool{}, Tokens: map[message.TokenHash]record.TokenStatus{},
+		freed: map[protocol.Incarnation][]acknowledgement{}, discarded: map[protocol.Sequence]bool{}, Tokens: map[message.TokenHash]record.TokenStatus{},
 		Lineages: map[identity.Lineage]Lineage{}, Latest: map[state.QuarantineSubject]record.Quarantine{}, successions: map[identity.Lineage]succession{},
 		tokenOrigins: map[message.TokenHash]record.Origin{}, receiptOrigins: map[message.ID]record.Origin{},
 	}
@@ -47,7 +57,7 @@ func NewSummary() *Summary {
 
 // AddRecord takes late, which was decoded from data.
 func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []byte) {
-	s.freed[late.Freed.Incarnation] = max(s.freed[late.Freed.Incarnation], late.Freed.Counter)
+	s.addAcknowledgement(late.Freed, origin)
 	switch {
 	case late.Kind == record.KindToken:
 		s.addToken(late.Token, origin)
@@ -74,6 +84,16 @@ func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []by
 		s.addLatest(late, origin, data)
 	}
 	s.IsMerged = false
+}
+
+func (s *Summary) addAcknowledgement(freed protocol.Sequence, origin record.Origin) {
+	if added := (acknowledgement{freed.Counter, origin}); !freed.IsZero() && !s.isFreed(freed, origin) {
+		s.freed[freed.Incarnation] = append(slices.DeleteFunc(s.freed[freed.Incarnation], added.covers), added)
+	}
+}
+
+func (s *Summary) isFreed(stamp protocol.Sequence, origin record.Origin) bool {
+	return slices.ContainsFunc(s.freed[stamp.Incarnation], func(known acknowledgement) bool { return known.covers(acknowledgement{stamp.Counter, origin}) })
 }
 
 func (s *Summary) addLatest(late *record.Record, origin record.Origin, data []byte) {
@@ -123,9 +143,9 @@ func (s *Summary) addCredentials(home record.Home, credentials *record.Credentia
 // GetTokenOrigin takes a key of Tokens.
 func (s *Summary) GetTokenOrigin(hash message.TokenHash) record.Origin { return s.tokenOrigins[hash] }
 
-// IsAcknowledged reports whether event is a message that every token had acknowledged.
-func (s *Summary) IsAcknowledged(event *record.Event) bool {
-	return event.Type == record.TypeMessage && event.Stamp.Counter <= s.freed[event.Stamp.Incarnation]
+// IsAcknowledged reports whether event, at origin, is a message that every token had acknowledged.
+func (s *Summary) IsAcknowledged(event *record.Event, origin record.Origin) bool {
+	return event.Type == record.TypeMessage && s.isFreed(event.Stamp, origin)
 }
 
 // IsReceipt reports whether event says that a sent message has arrived.

@@ -92,7 +92,7 @@ func (s *Summary) noteCreation(created identity.Lineage, markedAt record.Origin)
 	}
 }
 
-// PrecedesCreation reports whether the account's latest creation follows origin, and the tails have an earlier one.
+// PrecedesCreation reports whether the account's latest creation follows origin, and the tails may have an earlier one.
 func (s *Summary) PrecedesCreation(origin record.Origin) bool { return origin.Compare(s.createdAt) < 0 }
 
 // NoteRecreations prepares PrecedesRecreation and PrecedesCreation. The quarantine must already have the lineages of the tails.
@@ -102,6 +102,9 @@ func (s *Summary) NoteRecreations(owner *state.Account) {
 	marker, _ := DecodeEntry(stored) // without an entry, its fields are zero
 	if created := marker.Late.Replacement.Successor; created != 0 {
 		s.noteCreation(created, marker.Origin)
+		if _, isRepeated := s.Lineages[created]; !isRepeated { // so no earlier record is known to be its own
+			s.createdAt = marker.Origin
+		}
 	} else if !hasMarker && (len(owner.Keys()) > 0 || owner.FindDestinationOf(owner.Home()) != 0) { // an earlier release writes none
 		s.noteCreation(owner.Home().Lineage, record.Origin{Generation: math.MaxUint64})
 	} else if beginning := s.findBeginning(owner.Home().Lineage, marker.Origin); s.latestRecreation.Compare(beginning) < 0 {
