@@ -54,6 +54,8 @@ After each loss, every account had one more `data_loss` and a void token. A stop
 
 A second script ran the recovery guide's restores of a single relay, `accept-data-loss`, the return of its replicas and the reissue of tokens. Every message was there in the end. Neither used TLS or systemd, a filled quarantine or a superseded account.
 
+At the same commit, 2,000 seeds of each of the two random tests of whole machines passed.
+
 Two old observations did not recur in virtual time. `TestGroupGrowsToSixMachinesAndShrinksAgain` passed 230 of 230 runs. And 200 of 200 messages to a leader that had just lost power were delivered after 0.9 s, so none waited for a second timeout.
 
 ## What remains
