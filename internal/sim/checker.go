@@ -286,11 +286,17 @@ func (w *world) countPendingMessages() int {
 		if m.isPendingInHistory {
 			count--
 		}
+	}
+	return count + w.countPendingRetries() + w.checker.ledger.countUndelivered()
+}
+
+func (w *world) countPendingRetries() (count int) {
+	for _, m := range w.checker.retried {
 		if !w.hasRetryEnded(m) {
 			count++
 		}
 	}
-	return count + w.checker.ledger.countUndelivered()
+	return count
 }
 
 // hasRetryEnded reports whether the status of a retried message is final and matches its notices, and a slow recipient has read it.

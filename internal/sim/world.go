@@ -176,15 +176,19 @@ func (w *world) runTrace(ctx context.Context) {
 	for offset := w.plan.ReplayCheckInterval; 0 < offset && offset < end; offset += w.plan.ReplayCheckInterval {
 		w.network.After(offset, w.checkReplays)
 	}
+	isIdle := func() bool {
+		return w.areGroupsReady() && len(w.pendingCommands) == 0 && w.countReadyRelays() == len(w.relays)
+	}
 	checkDrained := func() bool {
 		w.scheduleSends()
 		w.checkTokens(false)
 		w.retryFailedReissues()
-		return w.areGroupsReady() && w.getOffset(w.network.Now()) > end && w.countPendingMessages() == 0 && len(w.pendingCommands) == 0 && w.countReadyRelays() == len(w.relays)
+		return isIdle() && w.getOffset(w.network.Now()) > end && w.countPendingMessages() == 0
 	}
 	for timeout := end + drainTimeout; !w.runUntil(ctx, timeout, checkDrained); timeout = drainTimeout {
 		// A retry can be refused until just before the timeout, and its end makes space for the next.
-		if w.runUntil(ctx, time.Hour, func() bool { return checkDrained() || w.network.Now() >= w.checker.retryNoticeDueAt }) && checkDrained() {
+		awaitsOnlyRetries := isIdle() && w.countPendingMessages() == w.countPendingRetries()
+		if awaitsOnlyRetries && w.runUntil(ctx, time.Hour, func() bool { return checkDrained() || w.network.Now() >= w.checker.retryNoticeDueAt }) && checkDrained() {
 			break
 		}
 		if w.checkRelaysReady(); len(w.pendingCommands) == 0 && ctx.Err() == nil && w.deleteFullHistories() {
