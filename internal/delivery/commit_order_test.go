@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // With these delays a message is saved at savedAt, logged by its recipient at loggedAt, and shown at shownAt.
@@ -156,6 +157,35 @@ func TestRestoreConfirmsTheTentativeMessagesOfAnEarlierRelease(t *testing.T) {
 	recipient.expectBodies()
 	recipient.checkSecondRead()
 	expectEqual(t, "delivered messages", sender.home.getCount("messages_delivered"), 2)
+}
+
+// The sender has lost the message and its idempotency key, so only the recipient can recognize the repetition.
+func TestUnsavedSendThatARestoreConfirmsIsSeenOnce(t *testing.T) {
+	for name, repeatsEarly := range map[string]bool{"repeated before the restore": true, "repeated after it": false} {
+		t.Run(name, func(t *testing.T) {
+			w, sender, recipient, _ := newDistantRelays(t)
+			submitPayment := func() {
+				w.check(sender.submit(&message.Submission{To: recipient.handle, IdempotencyKey: "key", Content: message.Content{Body: []byte("payment")}}).err)
+			}
+			lossStart := sender.home.log.end
+			submitPayment()
+			w.runFor(loggedAt + time.Millisecond)
+			expectEqual(t, "tentative messages", len(recipient.home.logTentatively()), 1)
+			recipient.home.crash()
+			sender.home.log.committed = lossStart
+			if sender.home.restart(); repeatsEarly {
+				submitPayment()
+			}
+			w.runFor(3 * time.Minute)
+			recipient.home.log.restoreGeneration = recipient.home.log.generation + 1
+			recipient.home.restart()
+			submitPayment()
+			sender.send(recipient, "later")
+			w.runFor(time.Minute)
+			recipient.expectBodies("payment", "later")
+			expectEqual(t, "delivered messages", sender.home.getCount("messages_delivered"), 2)
+		})
+	}
 }
 
 func TestIntactStartDiscardsTheTentativeMessagesOfAnEarlierRelease(t *testing.T) {

@@ -157,7 +157,7 @@ func TestLogThatIsFarBehindTakesNoMoreLargeMessages(t *testing.T) {
 		w.check(sender.submit(&message.Submission{To: popular.handle, Content: message.Content{Body: make([]byte, 16000)}}).err)
 		w.runFor(50 * time.Millisecond)
 	}
-	expectBetween(t, "received messages", popular.home.getCount("messages_received"), 40, 70) // 2 s, or 1 MiB with the repetitions
+	expectBetween(t, "received messages", popular.home.getCount("messages_received"), 55, 70) // 1 MiB, including the repetitions
 	popular.home.log.resumeReplica()
 	w.runFor(30 * time.Second)
 	expectEqual(t, "received messages in the end", popular.home.getCount("messages_received"), relayCount-1)

@@ -1,10 +1,9 @@
 package delivery
 
 import (
-	"slices"
-
 	"fmt"
 	"math"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
