@@ -158,8 +158,14 @@ func (s *adoptedSends) registerLine(line forwardedLine) *adoptedSendStream {
 	name, token, isOpener := line.target.selectOpener(&s.owner.opener, line.request.From, s.selectToken(line.requestLine))
 	if stream == nil {
 		stream = &adoptedSendStream{}
-		stream.requests, err = line.target.openStream(s.ctx, "/v1/streams/messages", url.Values{}, name, token,
-			func(lines []byte) { s.handleResults(stream, lines) }, func() { s.fail(errAdopterLost) })
+		handleLines, handleEnd := func(lines []byte) { s.handleResults(stream, lines) }, func() { s.fail(errAdopterLost) }
+		isSocket := s.owner.stream.format.hasOperations
+		if isSocket {
+			stream.requests, err = line.target.openSendSocket(s.ctx, name, token, handleLines, handleEnd)
+		}
+		if !isSocket || message.HasCode(err, codeUpgradeRequired) {
+			stream.requests, err = line.target.openStream(s.ctx, "/v1/streams/messages", url.Values{}, name, token, handleLines, handleEnd)
+		}
 	}
 	if isTemporary(err) || err != nil && isOpener {
 		s.fail(err)
