@@ -7,6 +7,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -109,4 +110,17 @@ func TestUnresolvedMessageDoesNotBlockALongBacklog(t *testing.T) {
 			expectEqual(t, "finality of "+status.Reason, status.Outcome == message.OutcomeNo || status.Reason == "forgotten", true)
 		})
 	}
+}
+
+func TestShortReturnOfARelaySettlesAllOfItsOutcomes(t *testing.T) {
+	const recipientCount = 600
+	w := newWorld(t, 1, 2, 2*recipientCount, nil)
+	w.dropRequest = func(forward.Request) bool { return true }
+	for index := range recipientCount {
+		w.check(w.users[2*index].send(w.users[2*index+1], "a").err)
+	}
+	w.runFor(15 * time.Minute)
+	w.dropRequest = nil
+	w.runFor(time.Minute)
+	expectEqual(t, "settled messages", w.relays[0].getCount("messages_settled"), recipientCount)
 }

@@ -39,8 +39,10 @@ type Config struct {
 	MessageLifetime time.Duration
 	// GetCongestion returns the congestion of the relay's links.
 	GetCongestion func(clock.Instant) ratelimit.Congestion
-	Phase         clock.Phase
-	Random        *rand.Rand
+	// HandleReturn is told that a destination in an outage has probably returned. It must not call the Controller.
+	HandleReturn func(clock.Instant, *Destination)
+	Phase        clock.Phase
+	Random       *rand.Rand
 }
 
 // Controller is the flow control of one relay. It is a state machine without I/O.

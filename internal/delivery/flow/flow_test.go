@@ -34,6 +34,7 @@ func newTestRelay() *testRelay {
 	r.Controller = New(Config{
 		MaxWindowBytes: 4 << 20, ProbeInterval: 4 * time.Second, MaxProbeInterval: 25 * time.Second, MessageLifetime: 265 * time.Second,
 		GetCongestion: func(clock.Instant) ratelimit.Congestion { return r.congestion }, Random: rand.New(rand.NewPCG(1, 1)),
+		HandleReturn: func(clock.Instant, *Destination) {},
 	})
 	return r
 }

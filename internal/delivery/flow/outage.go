@@ -111,6 +111,7 @@ func (c *Controller) openDestination(now clock.Instant, d *Destination) {
 	c.outages.setState(d, StateOpen)
 	d.node.unlink()
 	c.requeueFlows(now, d)
+	c.config.HandleReturn(now, d)
 }
 
 func (c *Controller) drawAudit() bool { return c.config.Random.IntN(1<<c.outages.auditHalvings) == 0 }
@@ -233,6 +234,7 @@ func (c *Controller) RecordReturnHint(now clock.Instant, d *Destination) {
 		c.outages.setState(d, StateProbing)
 		d.outage.isHinted, d.outage.isAudited, d.outage.backoffAt, d.outage.probeCount = true, true, now, 0
 		c.advanceProbe(now, d, minProbeInterval)
+		c.config.HandleReturn(now, d)
 	}
 }
 
@@ -264,6 +266,7 @@ func (c *Controller) probeOthers(now clock.Instant, duration time.Duration, wasB
 		other := outages.destinations[outages.cursor]
 		if now.Sub(other.outage.startedAt) <= 2*duration && (wasBusy || !other.isBusy()) {
 			c.advanceProbe(now, other, c.config.ProbeInterval)
+			c.config.HandleReturn(now, other)
 		}
 	}
 }

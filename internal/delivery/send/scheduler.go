@@ -37,15 +37,16 @@ type scheduler struct {
 
 func newScheduler(shared *core.Environment) *scheduler {
 	limits := &shared.Limits
-	return &scheduler{
+	s := &scheduler{
 		Environment: shared,
-		flow: flow.New(flow.Config{
-			MaxWindowBytes: limits.WindowBytes, ProbeInterval: limits.ProbeInterval.Duration, MaxProbeInterval: limits.MaxProbeInterval.Duration,
-			MessageLifetime: limits.GetLifetime(), Phase: shared.Phase, Random: shared.Random,
-			GetCongestion: shared.Load.GetLinkCongestion,
-		}),
-		admission: admission.New(admission.Limits{Pending: limits.PendingMessages, PerDestination: limits.PendingPerDestination, Active: limits.ActiveMessages}),
+		admission:   admission.New(admission.Limits{Pending: limits.PendingMessages, PerDestination: limits.PendingPerDestination, Active: limits.ActiveMessages}),
 	}
+	s.flow = flow.New(flow.Config{
+		MaxWindowBytes: limits.WindowBytes, ProbeInterval: limits.ProbeInterval.Duration, MaxProbeInterval: limits.MaxProbeInterval.Duration,
+		MessageLifetime: limits.GetLifetime(), Phase: shared.Phase, Random: shared.Random,
+		GetCongestion: shared.Load.GetLinkCongestion, HandleReturn: s.advanceSettlements,
+	})
+	return s
 }
 
 // markReady has a later Advance serve a conversation.

@@ -58,6 +58,16 @@ func computeCancelInterval(age time.Duration, destinationCount int) time.Duratio
 	return max(min(age/4, maxCancelInterval), min(2*age, time.Duration(destinationCount)*flow.ProbeSpacing))
 }
 
+// advanceSettlements makes the cancel requests for returned due, whose pauses can exceed the time for which it stays.
+func (s *scheduler) advanceSettlements(now clock.Instant, returned *flow.Destination) {
+	for f := range returned.ListFlows() {
+		if c := s.findByCorrelationID(f.CorrelationID()); len(c.unsettled) > 0 && !c.unsettled[0].isPastRetention {
+			c.settlement.dueAt = min(c.settlement.dueAt, max(now, c.settlement.sentAt.Add(minCancelInterval)))
+			s.markReady(c)
+		}
+	}
+}
+
 // sendSelectiveCancels settles the messages behind a pending one that has just been deferred. Each deferral
 // repeats the requests, so they have no timeout, which would count against a recipient of an earlier version.
 func (d *dispatcher) sendSelectiveCancels(now clock.Instant, c *conversation) {
