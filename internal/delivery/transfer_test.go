@@ -1,6 +1,7 @@
 package delivery_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -116,4 +117,23 @@ func TestNoticeFromJustBeforeTheExportIsReadAtTheOldHome(t *testing.T) {
 	w.runFor(time.Minute)
 	_, err = owner.home.engine.ReadEvents(owner.session, "", 10, &page)
 	expectCode(t, err, message.CodeForbidden)
+}
+
+func TestTransferAddsAMessageThatItsTargetReceivedInAnEarlierStay(t *testing.T) {
+	w, sender, account := newPair(t, nil)
+	home, other := account.home, w.relays[2]
+	moveAndDiscard := func(destination *testRelay) {
+		source := account.home
+		account.moveTo(destination)
+		source.discardExport(account.account.ID)
+	}
+	moveAndDiscard(other)
+	sender.deliverEach(account, "earlier stay")
+	moveAndDiscard(home)
+	w.runFor(2 * time.Second)
+	tail := home.loseTail(home.log.start)
+	moveAndDiscard(other)
+	home.receiveLateTail(tail)
+	w.runFor(time.Minute)
+	expectEqual(t, "bodies", fmt.Sprint(account.readWithNewToken()), "[earlier stay]")
 }

@@ -131,7 +131,10 @@ func (l *Salvager) mergeTransferred(now clock.Instant, owner *core.Account, late
 	case isMergeable(event):
 		incarnation := event.Stamp.Incarnation
 		followsLoss := incarnation >= protocol.NewIncarnation(incarnation.GetMoveCounter(), l.Log.DataLossGeneration())
-		l.mergeEvent(now, owner, event, mergeMode{trustsPair: isFromOtherLog, isOwnArrival: !isFromOtherLog && followsLoss})
+		// After a loss this log's pair can be from an earlier stay, whose messages the mailbox lacks. The merged stamps have those that it has.
+		loss := owner.MoveState().Loss
+		mayLackAccepted := !loss.Stamp.IsZero() && !loss.HasForcedRedirect
+		l.mergeEvent(now, owner, event, mergeMode{trustsPair: isFromOtherLog && !mayLackAccepted, isOwnArrival: !isFromOtherLog && followsLoss})
 	}
 }
 
