@@ -611,3 +611,8 @@ As before, the load generators had priority over the relays. On the largest grou
 
 **Why the rehearsal had not shown it.** Its shards had 4,000 peers instead of 15,000 to 29,000, so their copies of the routes were smaller, and the pause of 20 hubs sent a tenth as many messages on detours through the group.
 I had listed inherited routes as a risk, and ran 36,000 peers only on loopback. I never multiplied a copy's size by the number of shards. Any idle group of that size would have shown the 3.6 MB a second.
+
+## 40. Route snapshots on a limited network
+
+**Question.** Run 39's record points to route snapshots that starve a group's log, and to handovers behind them. Does that alone stall a group of 12 shards whose machines send less than the snapshots need,
+and does [the fix](bugs/network/route-snapshots-starve-the-log.md) end it? Does a handover still strand a shard when the log itself fills the network? Four meshes run side by side on machines of their own, because the one host is saturated by other work.
