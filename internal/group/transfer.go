@@ -82,6 +82,14 @@ func (m *Member) getMatchIndex(id MemberID) (index uint64) {
 	return index
 }
 
+// GetLastIndex returns the index of the member's last entry, committed or not.
+func (m *Member) GetLastIndex() uint64 { return m.storage.getLastIndex() }
+
+// HasAcknowledged reports whether this member leads, and knows the entries up to index to be durable at follower.
+func (m *Member) HasAcknowledged(follower MemberID, index uint64) bool {
+	return m.state.isLeading() && m.getMatchIndex(follower) >= index
+}
+
 // IsLeaving reports whether the leader transfers its leadership, or will at the next tick. A Log takes no new messages
 // during a transfer, so its user should hold them from now on.
 func (m *Member) IsLeaving() bool {

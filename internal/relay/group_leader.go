@@ -47,8 +47,16 @@ func (t *term) lead() (err error) {
 		changed := m.viewChanges.watch()
 		view := m.view.Load()
 		if viewed := &view.shards[t.owner.index]; viewed.Term >= t.number && viewed.leader == m.settings.Self.ID && viewed.nextLeader != viewed.leader {
-			t.handOver(layout.FindMember(viewed.Configuration.ListMembers(), viewed.nextLeader), viewed.describeLeadership(view.reports).MustMove)
-			return nil
+			successor := layout.FindMember(viewed.Configuration.ListMembers(), viewed.nextLeader)
+			if !viewed.describeLeadership(view.reports).MustMove { // it only balances
+				t.shareWithSuccessor(viewed.nextLeader, sharingTimeout)
+			}
+			if viewed.MustMove || t.awaitAcknowledgement(successor) { // a starved leader can still serve, so it waits too
+				t.handOver(successor)
+				return nil
+			} else if t.running.Err() == nil {
+				continue
+			}
 		}
 		select {
 		case <-changed:
@@ -171,17 +179,29 @@ func (t *term) finishRequests() {
 	t.waitUntil(handoverTimeout, func(clock.Instant, *node.Node) bool { return t.api.IsIdle() })
 }
 
+// awaitAcknowledgement reports whether successor acknowledges the present entries within the time that a handover would give it.
+// A handover that fails has already ended the term, and the next one serves only once it has committed behind the same queue.
+func (t *term) awaitAcknowledgement(successor group.MemberID) (hasAcknowledged bool) {
+	ctx, cancel := context.WithTimeout(t.running, t.machine.links.ScaleTimeout(handoverTimeout))
+	defer cancel()
+	var lastIndex uint64
+	t.member.RunStep(func(_ clock.Instant, member *group.Member) { lastIndex = member.GetLastIndex() })
+	for isWaiting := true; isWaiting && !hasAcknowledged; { // the last check follows the timeout, which a starved machine may sleep through
+		isWaiting = clock.Sleep(ctx, termPollInterval)
+		t.member.RunStep(func(_ clock.Instant, member *group.Member) {
+			hasAcknowledged = member.HasAcknowledged(successor, lastIndex)
+		})
+	}
+	return hasAcknowledged
+}
+
 // handOver refuses no request. The successor sends the messages that are still pending again.
-func (t *term) handOver(successor group.MemberID, isUrgent bool) {
+func (t *term) handOver(successor group.MemberID) {
 	t.logger.Info("this machine hands a shard over", "group_shard", t.owner.index, "successor", layout.GetMachine(successor),
 		"overloaded", t.health.Load().isOverloaded, "stolen_percent", t.machine.stolenPercent.Load())
-	timeout := sharingTimeout
-	if isUrgent {
-		timeout = 0
-	}
 	// Each of the following steps needs the node, which a starved machine may not run for seconds. The member then transfers by itself.
-	defer time.AfterFunc(timeout+4*handoverTimeout, func() { t.member.SetDraining(true) }).Stop()
-	t.shareWithSuccessor(layout.GetMachine(successor), timeout)
+	defer time.AfterFunc(4*handoverTimeout, func() { t.member.SetDraining(true) }).Stop()
+	t.shareWithSuccessor(layout.GetMachine(successor), 0)
 	t.finishRequests()
 	t.waitUntil(handoverTimeout, func(now clock.Instant, n *node.Node) bool {
 		n.Log.ScheduleCommit(now) // of receipts and acknowledgements, which otherwise wait for a later record

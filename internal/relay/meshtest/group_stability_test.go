@@ -5,6 +5,7 @@ package meshtest
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,6 +41,29 @@ func TestReturnedMachineOfASlowGroupLeadsWithinSeconds(t *testing.T) {
 		startedAt := time.Now()
 		if waitForLeaderCounts(asked, machines, 2, 2, 2); time.Since(startedAt) > maxDelay {
 			t.Errorf("the leaders were even %v after the return, expected at most %v", time.Since(startedAt), maxDelay)
+		}
+	})
+}
+
+// The returned machine lacks under 1 MiB of each log, so it counts as caught up, but that takes its links about 15 s.
+func TestBalancingWaitsForTheEntriesOfASlowSuccessor(t *testing.T) {
+	const messageCount, bodySize, bytesPerSecond = 20, 16_000, 100_000
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, members, _ := startSpreadGroup(mesh, 3, 6)
+		machines, asked := group.Machines, group.Machines[2]
+		machines[0].Kill()
+		waitForLeaderCounts(asked, machines, 0, 3, 3)
+		for index, member := range members {
+			for range messageCount {
+				member.At(asked).Send(members[(index+1)%len(members)], strings.Repeat("x", bodySize))
+			}
+		}
+		termsBefore := sumTerms(asked)
+		machines[0].LimitGroupConnections(bytesPerSecond)
+		machines[0].Start()
+		waitForLeaderCounts(asked, machines, 2, 2, 2)
+		if changeCount := sumTerms(asked) - termsBefore; changeCount != 2 {
+			t.Errorf("the shards had %d new terms, expected only the 2 of the returned machine", changeCount)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/relay"
@@ -15,7 +16,8 @@ const initialUptime = time.Minute
 
 // machine is the state that outlives a process: the address, the clocks and the boot ID.
 type machine struct {
-	network *network
+	network             *network
+	groupBytesPerSecond atomic.Int64 // see Relay.LimitGroupConnections
 
 	mutex          sync.Mutex
 	address        netip.Addr

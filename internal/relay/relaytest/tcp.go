@@ -154,6 +154,11 @@ func (r *Relay) CountGroupWrites(other *Relay) map[netip.AddrPort]int {
 	return counts
 }
 
+// LimitGroupConnections limits the rate at which the relay's machine reads each connection to its group port. 0 removes the limit.
+func (r *Relay) LimitGroupConnections(bytesPerSecond int64) {
+	r.machine.groupBytesPerSecond.Store(bytesPerSecond)
+}
+
 // waitFor blocks until isReady returns true, or else returns the reason why it stopped waiting.
 func (c *connection) waitFor(deadline *time.Time, isReady func() bool) error {
 	for {
@@ -195,6 +200,9 @@ func (c *connection) Read(buffer []byte) (size int, err error) {
 			size, err = c.received.Read(buffer)
 		}
 	})
+	if rate := c.process.groupBytesPerSecond.Load(); rate > 0 && c.endpoint.Port() == groupPort {
+		time.Sleep(time.Second * time.Duration(size) / time.Duration(rate))
+	}
 	return size, err
 }
 
