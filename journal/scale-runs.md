@@ -609,10 +609,36 @@ These differ from run 34:
 
 As before, the load generators had priority over the relays. On the largest group's hosts they used 0.4 to 0.8 cores, and 2 or more were idle on average in every phase.
 
-**Why the rehearsal had not shown it.** Its shards had 4,000 peers instead of 15,000 to 29,000, so their copies of the routes were smaller, and the pause of 20 hubs sent a tenth as many messages on detours through the group.
+**Why the rehearsal had not shown it.** Its shards had 4,000 peers instead of 15,000 to 29,000, so their copies of the routes were about half as large, and the pause of 20 hubs sent a tenth as many messages on detours through the group.
 I had listed inherited routes as a risk, and ran 36,000 peers only on loopback. I never multiplied a copy's size by the number of shards. Any idle group of that size would have shown the 3.6 MB a second.
 
 ## 40. Route snapshots on a limited network
 
 **Question.** Run 39's record points to route snapshots that starve a group's log, and to handovers behind them. Does that alone stall a group of 12 shards whose machines send less than the snapshots need,
 and does [the fix](bugs/network/route-snapshots-starve-the-log.md) end it? Does a handover still strand a shard when the log itself fills the network? Four meshes run side by side on machines of their own, because the one host is saturated by other work.
+
+The group has 200,000 accounts, and sends 1.6 MB of snapshots a second from each machine. From second 10 to 150 each machine has 10 Mbit/s, which is 1.25 MB/s. One is paused from second 50 to 70. Three more hosts run 160 peers, 80 ms away.
+The versions took turns on the machines. The runs cost 42 core-hours.
+
+```sh
+meshlab generate --compact --seed 4106 --accounts 400000 --relays 160 --placement zipf --hosted-share 0.65 --largest-share 0.77 --focus 1 --conversation-share 0.8 --hot-on-first-relay \
+    --stable-relays 2 --offline-share 0.05 --churn 0.5 --phase 0:20s --phase RATE:130s --fault at=50s,action=pause,relay=0,for=20s --out limited
+```
+
+| Rate | Version | p50 before the pause, s | All sends within 15 s, % | Shard-seconds in the state `elected` |
+|---|---|---|---|---|
+| 300 | `4e3c2e37` | 109, 125 | 10, 3 | 495, 790 |
+| | With the snapshots' fix | 0.3, 0.4, 0.3 | 42, 36, 76 | 173, 150, 52 |
+| | And a first rule for handovers | 0.5, **20** | 28, 20 | 256, 105 |
+| | And [the final one](bugs/network/failed-handover-strands-a-shard.md) | 0.7, 0.3 | 53, 99 | 43, 1 |
+| 600 | `4e3c2e37` | 120, 113 | 6, 7 | 468, 409 |
+| | With the snapshots' fix | 0.3, 0.3, 0.3 | 46, 51, 44 | 287, 175, 244 |
+| | And the first rule | **60**, 2.2 | 15, 35 | 225, 170 |
+| | And the final one | **4.0, 10** | **38, 41** | 216, 30 |
+
+**The snapshots alone stall the group, and their fix ends that. The group still falls behind after the pause, and the rule for handovers has no clear gain in latency.** At 600 a second, two machines need more than their network carries.
+No run lost, duplicated or reordered a saved message.
+
+- Two earlier rounds are left out of the table. In one the limit began at second 35, and in the other before the group had joined. At 2,400 a second, in the former, both versions stalled until the limit ended.
+- **The rule for starved leaders fires on a congested network.** Nearly idle machines reported 50 to 57% of stolen time, and moved four shards at once to a machine with the same limit. I saw that in the three slow runs of the first rule whose logs I read, and in one of the final rule. Its other slow run balanced at second 22. The two fast runs that I read had no handover before the pause. So a handover that succeeds is costly on this network too. That is not fixed.
+- In one run of the first rule, two load generators had 4,523 sends without an answer 42 s after the limit had ended, although every shard served. No request reached the group meanwhile. I did not find out why. They wait for a response without a timeout.

@@ -318,7 +318,7 @@ The rehearsal's resumed machine had dropped a shard's frames for good. Here the 
 ### What stands in the way at full size
 
 1. **A group's copies of its routes must yield to its log.** That is the one cause that grows with the peers and gains nothing while the log waits. [Its fix](bugs/network/route-snapshots-starve-the-log.md) has not run at this size.
-2. **A handover must not end a working term** before its successor has the entries.
+2. **A handover must not end a working term** before its successor has the entries. [That has a rule now](bugs/network/failed-handover-strands-a-shard.md), whose gain on real machines is unclear.
 3. **A silent or stalled large shard attracts more datagrams than a working one.** Its senders back off one by one, and 36,000 of them still exceed its tunnel.
 4. **Three tunnels are too few for the largest group.** Even calm traffic has a p99 of 1.5 s to it, against 0.4 s to the rest. With one machine lost and twice the rate, it would need three times the calm packets of each host. That is arithmetic.
 5. **The end of a cut.** The others' backlog needs 22 s for 90%, where 1 s would do, and the datagrams rise 4.8 times. The stalled groups' probes were part of that.
