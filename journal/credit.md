@@ -106,8 +106,9 @@ The cells have the p99 at the end, in seconds, and bold ones fail. 2edab1ba had 
 | A machine is down, at 7,560/s | **infinite** in all | **infinite**, 0.4, 0.8 | 0.5, 0.9, 0.7 | 0.6, 0.4, 0.4 |
 | At 8,134/s | **infinite** in all | **infinite**, 0.6, 1.1 | **3.9**, 0.7, 0.6 | 1.4, 0.8, 0.6 |
 | The burst on a limited network | **infinite**, 0.2, **infinite** | 0.2 in all | 0.4, 0.4, 0.5 | 0.2 in all |
+| The same three rows at 21b0806e | infinite in all, except one set-up error | 3 of 9 failed | 0.8, 0.3, 0.3; **3.8**, 0.4, 0.6; 0.4 in all | 0.2 to 0.9 |
 
-The host withheld 31 and 9 CPU-seconds in the first round, and under 3 in the others. d2ef2c74 was rebased into 4e3c2e37, which also has the commits in sequence.
+In the last row's runs the host withheld 61 to 261 CPU-seconds from dc4c931b, and 5 to 75 from 21b0806e. Before, it withheld 31 and 9 in the first round, and under 3 in the others. d2ef2c74 was rebased into 4e3c2e37, which also has the commits in sequence.
 
 ### Calm traffic, and a pause
 

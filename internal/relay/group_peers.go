@@ -107,7 +107,9 @@ func (t *term) shareWithSuccessor(successor layout.MachineID, timeout time.Durat
 	t.sharePeerList()
 	t.shareRoutes()
 	if link := t.machine.links.FindLink(successor); link != nil {
-		t.waitUntil(timeout, func(clock.Instant, *node.Node) bool { return !link.IsSendingInBackground(t.owner.index) })
+		t.waitUntil(timeout, func(clock.Instant, *node.Node) bool {
+			return !link.IsSendingInBackground(t.owner.index) || t.machine.isDraining.Load() // a stop has no time for it
+		})
 	}
 }
 

@@ -213,3 +213,13 @@ func TestSaturatedMachineWithLittleSpareCapacityRecovers(t *testing.T) {
 		})
 	}
 }
+
+// This is an expected failure: that machine recovers in time only with some seeds.
+func TestSaturatedMachineWithLittleSpareCapacityRecoversLate(t *testing.T) {
+	requireLongSimulations(t)
+	t.Parallel()
+	fault := saturationFaults["delay"]
+	if recovery := runSaturation(t, saturationMesh{120, 8, 1.5}, fault, 2); recovery <= fault.maxRecovery {
+		t.Errorf("recovery is %v, expected over %v; remove the known issue", recovery, fault.maxRecovery)
+	}
+}

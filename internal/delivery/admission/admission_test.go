@@ -100,6 +100,19 @@ func TestOnlyAPairWhoseReceiptsGetLaterIsRefused(t *testing.T) {
 	}
 }
 
+// This is an expected failure: the lifetime limits a sojourn, so the receipts of a backlog that expires get no later.
+func TestPairIsAdmittedBehindABacklogThatExpires(t *testing.T) {
+	c, now, queues := New(Limits{1 << 20, 1 << 20, 1 << 20}), clock.Instant(time.Hour), newQueues()
+	for range 100 {
+		c.Add(now, queues, true, false)
+		now = now.Add(time.Second)
+		queues.Pair.RecordPairSojourn(now, 264*time.Second)
+	}
+	if cause := c.Check(now, &Request{Queues: queues}); cause != CauseNone {
+		t.Errorf("the cause is %d, expected none; remove the known issue", cause)
+	}
+}
+
 func TestQueueForCreditRefusesThoseWhoWouldWaitInIt(t *testing.T) {
 	c, now := New(Limits{1 << 20, 1 << 20, 1 << 20}), clock.Instant(time.Hour)
 	for range 1000 {
