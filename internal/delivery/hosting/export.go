@@ -165,6 +165,9 @@ func (m *Mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 		if _, err := m.host.FindServedAccount(id); err != nil {
 			return nil, err
 		}
+		if err := m.accounts.quarantine.CheckRevivedOwner(owner); err != nil && !move.IsLocal && !move.IsAdoption { // those two move many accounts, and must not stop at one
+			return nil, err
+		}
 		m.sender.FlushSubmissions(now, owner)
 		m.accounts.setConfirmedMoveCounter(now, owner, 0)
 		skippedCount = m.skipLostMoveCounters(now, owner)

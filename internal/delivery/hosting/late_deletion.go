@@ -103,14 +103,14 @@ func isReplaced(a *core.Account) bool {
 	return len(stamps) > 0 && stamps[len(stamps)-1].Incarnation == replacementIncarnation
 }
 
-// CheckRevivedOwner refuses a new token for an account of the backup whose listed key is lost. The records that are lost with
-// that may give the account to another owner, and its mailbox is still the former one's.
-func (l *Salvager) CheckRevivedOwner(owner *core.Account) error {
-	if l.Log.DataLossGeneration() == 0 || owner.MoveState().Loss.Stamp.IsZero() || l.accounts.hasChangedSinceLoss(owner) || isReplaced(owner) {
+// CheckRevivedOwner refuses a new token or a move for an account of the backup whose listed key is lost. The records that are lost with
+// that may give the account to another owner, and its mailbox is still the former one's. No transfer would reach a home without that key.
+func (q *quarantine) CheckRevivedOwner(owner *core.Account) error {
+	if q.Log.DataLossGeneration() == 0 || owner.MoveState().Loss.Stamp.IsZero() || q.accounts.hasChangedSinceLoss(owner) || isReplaced(owner) {
 		return nil
 	}
-	active := l.Epochs.Active
-	if active == nil || l.Epochs.MayBeOutdated() {
+	active := q.Epochs.Active
+	if active == nil || q.Epochs.MayBeOutdated() {
 		return core.ErrOutdatedEpoch
 	}
 	if _, isListed := active.Snapshot.FindID(owner.ID()); !isListed || owner.AwaitsEnrolment(active) || owner.Locate(active).Key != nil {

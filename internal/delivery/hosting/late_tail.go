@@ -72,13 +72,19 @@ func (l *Salvager) handleSelfContainedRecord(now clock.Instant, late *record.Rec
 		l.withholdEvent(now, owner, event, origin)
 	case owner.Home().Phase == record.PhaseActive:
 		l.notifyAccount(now, owner)
-		l.mergeEvent(now, owner, event, mergeMode{isAcknowledged: summary.IsAcknowledged(event, origin), trustsPair: true})
+		l.mergeEvent(now, owner, event, mergeMode{isAcknowledged: summary.IsAcknowledged(event, origin), trustsPair: !l.mayHaveOutdatedPair(owner, event)})
 		if owner.LacksKeys() && !slices.Contains(l.accounts.keyless, owner) {
 			l.accounts.keyless = append(l.accounts.keyless, owner)
 		}
 	case !summary.IsAcknowledged(event, origin) && isElsewhere(owner):
 		l.accounts.transfers.queueRecord(now, owner, late)
 	}
+}
+
+// mayHaveOutdatedPair reports whether the pair of event may be from an earlier stay of owner, whose mailbox this log has purged.
+// Lost records then have the import that restored event. An import since the loss has brought pairs that match its mailbox.
+func (l *Salvager) mayHaveOutdatedPair(owner *core.Account, event *record.Event) bool {
+	return event.Stamp.Incarnation.GetMoveCounter() < owner.Home().MoveCounter && !l.accounts.hasChangedSinceLoss(owner)
 }
 
 // mergePendingTransfer takes a record that the lost log had queued at origin, for the creation that had left it.

@@ -1,0 +1,99 @@
+package meshtest
+
+// Invariant: a late tail that moves an account, or precedes its move, loses no message and mixes no owners.
+
+import (
+	"slices"
+	"testing"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+// prepareLostReturn takes the backup between the moves. Its log has a pair from the account's first stay, but has purged that mailbox.
+func prepareLostReturn(mesh *relaytest.Mesh) (*relaytest.Account, logLoss) {
+	relays, users := mesh.Start(8)
+	home, owner := relays[1], users[1]
+	users[0].Deliver(owner, "first stay")
+	home.WaitForReplicas(2)
+	owner.Move(mesh.FindNonReplica(home))
+	users[0].Deliver(owner, "second stay")
+	loss := prepareLogLoss(mesh, home)
+	owner.Move(home)
+	return owner, loss
+}
+
+func TestLateImportRestoresAMessageOfAnEarlierStay(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"old keys": false, "current keys": true}, func(t *testing.T, mesh *relaytest.Mesh, hasCurrentKeys bool) {
+		owner, loss := prepareLostReturn(mesh)
+		home := owner.Home
+		if hasCurrentKeys {
+			loss.keys = home.Keys.BackUp()
+		}
+		if loss.returnTail(loss.acceptLoss()); !hasCurrentKeys {
+			relaytest.Must(home.RunCommand("quarantine", "apply", owner.ID))
+		}
+		owner.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(t.Context(), owner.ID)).Token).WaitForBodies("first stay", "second stay")
+	})
+}
+
+// The repeated import has the message's pair, and the owner acknowledges the message before the tail returns.
+func TestLateImportRepeatsNoMessageOfARepeatedImport(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		home := relays[1]
+		loss := prepareLogLoss(mesh, home)
+		owner := users[slices.Index(relays, mesh.FindNonReplica(home))]
+		users[0].Deliver(owner, "acknowledged")
+		export := owner.Export(home)
+		owner.Import(home, export)
+		replicas := loss.acceptLoss()
+		owner.Import(home, export)
+		owner.ReissueToken()
+		owner.ExpectBodies("acknowledged")
+		owner.AcknowledgeEvents()
+		loss.returnTail(replicas)
+		owner.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(t.Context(), owner.ID)).Token).ExpectBodies()
+	})
+}
+
+// This is an expected failure: the log does not record whether the change since the loss was an import, whose pairs are valid.
+func TestLateImportDropsAMessageOfAnEarlierStayAfterARotation(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		owner, loss := prepareLostReturn(mesh)
+		loss.keys = owner.Home.Keys.BackUp()
+		replicas := loss.acceptLoss()
+		owner.RotateKey()
+		mesh.PublishEpoch()
+		loss.returnTail(replicas)
+		bodies := owner.WithToken(relaytest.Must(owner.Home.Admin.CreateUnrestrictedToken(t.Context(), owner.ID)).Token).ListBodies()
+		if !slices.Equal(bodies, []string{"second stay"}) {
+			t.Errorf("the account has %q, expected only the message of its second stay; remove the known issue if it has both", bodies)
+		}
+	})
+}
+
+func TestAccountMovesOnlyWithItsListedKeyAfterALoss(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"tail first": true, "rotation first": false}, func(t *testing.T, mesh *relaytest.Mesh, isTailFirst bool) {
+		relays, users := mesh.Start(8)
+		home, owner := relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		owner.RotateKey()
+		mesh.PublishEpoch()
+		users[0].Deliver(owner, "in the tail")
+		replicas := loss.acceptLoss()
+		owner.ReissueToken()
+		destination := findRunningUser(mesh, users, home).Home
+		relaytest.ExpectRefusal(relaytest.GetError(owner.TryExport(client.Move{To: destination.GetID()})), client.CodeConflict)
+		if isTailFirst {
+			loss.returnTail(replicas)
+		} else {
+			owner.RotateKey()
+			mesh.PublishEpoch()
+		}
+		if owner.Move(destination); !isTailFirst {
+			loss.returnTail(replicas)
+		}
+		owner.WaitForBodies("in the tail")
+	})
+}
