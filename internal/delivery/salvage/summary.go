@@ -21,6 +21,7 @@ type Summary struct {
 	Deletions []record.Deletion                             // in the order of their origins
 
 	tokenOrigins     map[message.TokenHash]record.Origin // of the latest record of each of Tokens
+	withheldTokens   map[message.TokenHash]record.Origin // of the pending entries from an earlier loss
 	receiptOrigins   map[message.ID]record.Origin        // of the latest receipt of each message
 	successions      map[identity.Lineage]succession
 	latestRecreation record.Origin // of the deletion that precedes it; see NoteRecreations
@@ -51,7 +52,8 @@ func NewSummary() *Summary {
 	return &Summary{
 		freed: map[protocol.Incarnation][]acknowledgement{}, discarded: map[protocol.Sequence]bool{}, Tokens: map[message.TokenHash]record.TokenStatus{},
 		Lineages: map[identity.Lineage]Lineage{}, Latest: map[state.QuarantineSubject]record.Quarantine{}, successions: map[identity.Lineage]succession{},
-		tokenOrigins: map[message.TokenHash]record.Origin{}, receiptOrigins: map[message.ID]record.Origin{},
+		tokenOrigins: map[message.TokenHash]record.Origin{}, withheldTokens: map[message.TokenHash]record.Origin{},
+		receiptOrigins: map[message.ID]record.Origin{},
 	}
 }
 
@@ -74,6 +76,8 @@ func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []by
 			s.AddRecord(entry.Late, entry.Origin, entry.Record)
 			if entry.Late.Kind == record.KindEvent { // which is withheld
 				s.addLatest(entry.Late, entry.Origin, entry.Record)
+			} else if hash := entry.Late.Token.Hash; entry.Late.Kind == record.KindToken && s.withheldTokens[hash].Compare(entry.Origin) < 0 {
+				s.withheldTokens[hash] = entry.Origin
 			}
 		} else if err == nil { // its replacement is lost with this tail
 			s.addSuccession(entry.Late, entry.Origin)
@@ -142,6 +146,12 @@ func (s *Summary) addCredentials(home record.Home, credentials *record.Credentia
 
 // GetTokenOrigin takes a key of Tokens.
 func (s *Summary) GetTokenOrigin(hash message.TokenHash) record.Origin { return s.tokenOrigins[hash] }
+
+// IsTokenWithheld reports whether the latest record of a key of Tokens is one that an earlier loss has left in the quarantine.
+func (s *Summary) IsTokenWithheld(hash message.TokenHash) bool {
+	origin, found := s.withheldTokens[hash]
+	return found && origin == s.tokenOrigins[hash]
+}
 
 // IsAcknowledged reports whether event, at origin, is a message that every token had acknowledged.
 func (s *Summary) IsAcknowledged(event *record.Event, origin record.Origin) bool {

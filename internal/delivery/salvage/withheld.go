@@ -28,9 +28,17 @@ func mayShareMailbox(owner *state.Account, plan Plan) bool {
 	if owner.FindDestinationOf(owner.Home()) != 0 && (len(plan.Withheld) > 0 || !ContinuesLineage(owner.Home().Lineage, plan.Restored[0])) {
 		return true // withheld events go to the creation that has left
 	}
-	return slices.ContainsFunc(ListEntries(owner), func(entry Entry) bool {
-		return entry.Late.Kind == record.KindHome && !ContinuesLineage(entry.Late.Home.Lineage, plan.Restored[0])
-	})
+	followsRestored := false // a predecessor with a later record was revived by another loss
+	for _, entry := range ListEntries(owner) {
+		if entry.Late.Kind != record.KindHome {
+			continue
+		}
+		if followsRestored || !ContinuesLineage(entry.Late.Home.Lineage, plan.Restored[0]) {
+			return true
+		}
+		followsRestored = entry.Late.Home.Lineage == plan.Restored[0].Home.Lineage
+	}
+	return false
 }
 
 // CountForeignMessages returns how many messages and sends that plan adds may have had another owner than the account
@@ -125,6 +133,13 @@ func (s *Summary) NoteRecreations(owner *state.Account) {
 	for _, entry := range entries { // the last record of a lineage that has a successor is its deletion or its move
 		if entry.Late.Kind == record.KindHome {
 			noteEnd(entry.Late.Home.Lineage, entry.Origin, nil)
+		}
+	}
+	for _, successor := range s.successions { // a second loss can revive its predecessor, whose last record then follows it
+		for lineage, late := range s.Lineages {
+			if late.firstOrigin.Compare(successor.origin) < 0 {
+				noteEnd(lineage, successor.origin, successor.departures)
+			}
 		}
 	}
 }

@@ -1,0 +1,114 @@
+package meshtest
+
+// Invariant: after two losses, no account or token reads another creation's messages without a warning.
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+// acceptLossWithoutData is acceptLoss without a backup of the data directory.
+func (l logLoss) acceptLossWithoutData() []*relaytest.Relay {
+	l.home.WaitForReplicas(2)
+	time.Sleep(5 * time.Second)
+	replicas := l.home.ListReplicas()
+	for _, relay := range append([]*relaytest.Relay{l.home}, replicas...) {
+		relay.Kill()
+	}
+	l.keys.Restore()
+	l.home.Data.Wipe()
+	l.home.SetBootstrap(l.mesh.ListRunningRelays()...)
+	l.home.Start()
+	l.home.AcceptDataLoss()
+	l.home.WaitUntilReady()
+	return replicas
+}
+
+func (l logLoss) returnTails(first, second []*relaytest.Relay, isReversed bool) {
+	if isReversed {
+		first, second = second, first
+	}
+	l.returnTail(first)
+	l.returnTail(second)
+}
+
+// hasToken reports whether home lists the token of owner, which "account token reissue" would then replace with a valid one.
+func hasToken(home *relaytest.Relay, owner *relaytest.Account) bool {
+	return strings.Contains(relaytest.Must(home.RunCommand("account", "token", "list", owner.ID)), relaytest.GetTokenID(owner.Token))
+}
+
+// The second tail has the revived creation, whose last record therefore follows that of its successor.
+func TestRevivedCreationInASecondTailHidesNoRecreation(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"in order": false, "reversed": true}, func(t *testing.T, mesh *relaytest.Mesh, isReversed bool) {
+		relays, users := mesh.Start(12)
+		home, former := relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		users[0].Deliver(former, "for the former owner")
+		home.Restart() // so the move has another generation than the message
+		home.WaitUntilReady()
+		home.WaitForReplicas(2)
+		former.Move(mesh.FindNonReplica(home))
+		former.Delete()
+		created := home.CreateAccount(former.Handle)
+		mesh.PublishEpoch()
+		users[0].Deliver(created, "for the next owner")
+		first := loss.acceptLossWithoutData()
+		loss.returnTails(first, loss.acceptLossWithoutData(), isReversed)
+		created.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(t.Context(), created.ID)).Token).ExpectBodies("for the next owner")
+	})
+}
+
+// applyRecreationAfterTwoLosses reports whether the applied creation gets, without a warning, a token that the revived one had between the losses.
+func applyRecreationAfterTwoLosses(t *testing.T, mesh *relaytest.Mesh, acceptLoss func(logLoss) []*relaytest.Relay, isReversed bool) bool {
+	relays, users := mesh.Start(12)
+	home, former := relays[1], users[1]
+	loss := prepareLogLoss(mesh, home)
+	users[0].Deliver(replaceAccount(t.Context(), mesh, former), "for the next owner")
+	first := acceptLoss(loss)
+	former.ReissueToken()
+	second := acceptLoss(loss)
+	relaytest.Retry(func() error { return home.Admin.DeleteAccount(t.Context(), former.Handle) })
+	loss.returnTails(first, second, isReversed)
+	hasWarning := strings.Contains(relaytest.Must(home.RunCommand("quarantine", "list")), "of an earlier creation")
+	relaytest.Must(home.RunCommand("quarantine", "apply", former.ID))
+	return hasToken(home, former) && !hasWarning
+}
+
+func TestQuarantineWarnsOfARevivedCreationInASecondTail(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"in order": false, "reversed": true}, func(t *testing.T, mesh *relaytest.Mesh, isReversed bool) {
+		if applyRecreationAfterTwoLosses(t, mesh, logLoss.acceptLossWithoutData, isReversed) {
+			t.Error("the applied creation has the former owner's token, expected a warning or no such token")
+		}
+	})
+}
+
+// This is an expected failure: the restored log already has the revived creation, so the second tail has no record that names it.
+func TestAppliedCreationGetsATokenOfTheRevivedOneAfterTwoRestores(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		if !applyRecreationAfterTwoLosses(t, mesh, logLoss.acceptLoss, false) {
+			t.Error("the quarantine warns or omits the former owner's token, expected neither; remove the known issue")
+		}
+	})
+}
+
+func TestSecondTailAddsNoTokenThatTheFirstLeftInTheQuarantine(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(12)
+		home, former := relays[1], users[1]
+		home.WaitForReplicas(2)
+		former.Move(mesh.FindNonReplica(home))
+		loss := prepareLogLoss(mesh, home)
+		former.Delete()
+		first := loss.acceptLossWithoutData()
+		home.CreateAccount(former.Handle)
+		mesh.PublishEpoch()
+		loss.returnTail(first)
+		loss = prepareLogLoss(mesh, home)
+		if loss.returnTail(loss.acceptLossWithoutData()); hasToken(home, former) {
+			t.Error("the new creation has the former owner's token, expected only its own")
+		}
+	})
+}
