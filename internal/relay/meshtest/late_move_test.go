@@ -97,3 +97,27 @@ func TestAccountMovesOnlyWithItsListedKeyAfterALoss(t *testing.T) {
 		owner.WaitForBodies("in the tail")
 	})
 }
+
+// This is an expected failure: the imported creation's key joins the exported copy of its predecessor, which stays retired.
+func TestLostImportOverAnotherCreationsExportStaysRetired(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(8)
+		home, former := relays[1], users[1]
+		home.WaitForReplicas(2)
+		other := mesh.FindNonReplica(home)
+		former.Import(other, former.Export(other))
+		former.Delete()
+		created := other.CreateAccount(former.Handle)
+		mesh.PublishEpoch()
+		users[0].Deliver(created, "for the next owner")
+		loss := prepareLogLoss(mesh, home)
+		created.Move(home)
+		loss.keys = home.Keys.BackUp()
+		loss.returnTail(loss.acceptLoss())
+		if _, err := home.Admin.CreateUnrestrictedToken(t.Context(), created.ID); err == nil {
+			t.Error("the relay serves the imported account, expected a refusal; remove the known issue")
+		}
+		expectQuarantine(t.Context(), home)
+		expectStatusText(home, "accounts that have left", true)
+	})
+}

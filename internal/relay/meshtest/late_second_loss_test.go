@@ -112,3 +112,63 @@ func TestSecondTailAddsNoTokenThatTheFirstLeftInTheQuarantine(t *testing.T) {
 		}
 	})
 }
+
+// This is an expected failure: a setting does not name its creation, and only one that precedes a recreation is omitted.
+func TestAppliedCreationGetsABlockOfItsDeletedSuccessor(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(12)
+		home, ctx := relays[1], t.Context()
+		loss := prepareLogLoss(mesh, home)
+		lost := home.CreateAccount("newcomer")
+		mesh.PublishEpoch()
+		users[0].Deliver(lost, "for the lost creation")
+		first := loss.acceptLoss()
+		created := home.CreateAccount(lost.Handle)
+		mesh.PublishEpoch()
+		loss.returnTail(first)
+		loss = prepareLogLoss(mesh, home)
+		relaytest.Check(created.API().SetBlocked(ctx, "user3", true))
+		second := loss.acceptLoss()
+		relaytest.Retry(func() error { return home.Admin.DeleteAccount(ctx, created.Handle) })
+		loss.returnTail(second)
+		if listed := relaytest.Must(home.RunCommand("quarantine", "list")); strings.Contains(listed, "of an earlier creation") {
+			t.Errorf("the quarantine lists %q, expected no warning; remove the known issue", listed)
+		}
+		relaytest.Must(home.RunCommand("quarantine", "apply", lost.ID))
+		lost = lost.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(ctx, lost.ID)).Token)
+		lost.WaitForBodies("for the lost creation")
+		if blocked := relaytest.Must(lost.API().ListBlocked(ctx)); len(blocked) == 0 {
+			t.Error("the applied creation blocks no account, expected its successor's block; remove the known issue")
+		}
+	})
+}
+
+// This is an expected failure: the second tail carries the withheld message, but no pending record of its creation.
+func TestAppliedCreationGetsAMessageThatAnEarlierTailWithheld(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(12)
+		home, ctx := relays[1], t.Context()
+		loss := prepareLogLoss(mesh, home)
+		other := mesh.FindNonReplica(home)
+		former := other.CreateAccount("newcomer")
+		mesh.PublishEpoch()
+		users[0].Deliver(former, "for the former owner")
+		former.Move(home)
+		home.Restart() // so the move has another generation than the message
+		home.WaitUntilReady()
+		former.Move(other)
+		first := loss.acceptLossWithoutData()
+		former.Delete()
+		loss.returnTail(first)
+		loss = prepareLogLoss(mesh, home)
+		created := home.CreateAccount(former.Handle)
+		mesh.PublishEpoch()
+		users[0].Deliver(created, "for the next owner")
+		loss.returnTail(loss.acceptLossWithoutData())
+		if listed := relaytest.Must(home.RunCommand("quarantine", "list")); strings.Contains(listed, "of an earlier creation") {
+			t.Errorf("the quarantine lists %q, expected no warning; remove the known issue", listed)
+		}
+		relaytest.Must(home.RunCommand("quarantine", "apply", created.ID))
+		created.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(ctx, created.ID)).Token).WaitForBodies("for the former owner", "for the next owner")
+	})
+}
