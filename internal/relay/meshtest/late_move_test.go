@@ -74,7 +74,7 @@ func TestLateImportDropsAMessageOfAnEarlierStayAfterARotation(t *testing.T) {
 }
 
 func TestAccountMovesOnlyWithItsListedKeyAfterALoss(t *testing.T) {
-	relaytest.RunTable(t, map[string]bool{"tail first": true, "rotation first": false}, func(t *testing.T, mesh *relaytest.Mesh, isTailFirst bool) {
+	relaytest.RunTable(t, map[string]bool{"tail first": true, "rotation first": false}, func(_ *testing.T, mesh *relaytest.Mesh, isTailFirst bool) {
 		relays, users := mesh.Start(8)
 		home, owner := relays[1], users[1]
 		loss := prepareLogLoss(mesh, home)
@@ -119,5 +119,29 @@ func TestLostImportOverAnotherCreationsExportStaysRetired(t *testing.T) {
 		}
 		expectQuarantine(t.Context(), home)
 		expectStatusText(home, "accounts that have left", true)
+	})
+}
+
+// This is an expected failure: the first loss gives the message a merged stamp, which outlasts the purge of its mailbox.
+func TestLateImportDropsAMessageThatSurvivedAnEarlierLoss(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(12)
+		home, owner := relays[1], users[1]
+		users[0].Deliver(owner, "in the first backup")
+		loss := prepareLogLoss(mesh, home)
+		users[0].Deliver(owner, "in the first tail")
+		first := loss.acceptLoss()
+		owner.ReissueToken()
+		home.WaitForReplicas(2)
+		owner.Move(mesh.FindNonReplica(home))
+		loss.returnTail(first)
+		loss = prepareLogLoss(mesh, home)
+		owner.Move(home)
+		loss.keys = home.Keys.BackUp()
+		loss.returnTail(loss.acceptLoss())
+		bodies := owner.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(t.Context(), owner.ID)).Token).ListBodies()
+		if !slices.Equal(bodies, []string{"in the first tail"}) {
+			t.Errorf("the account has %q, expected only the message of the first tail; remove the known issue if it has both", bodies)
+		}
 	})
 }

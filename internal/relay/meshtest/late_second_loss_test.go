@@ -143,7 +143,7 @@ func TestAppliedCreationGetsABlockOfItsDeletedSuccessor(t *testing.T) {
 	})
 }
 
-// This is an expected failure: the second tail carries the withheld message, but no pending record of its creation.
+// This is an expected failure: a withheld message does not name its creation, so the list counts it as the restored one's.
 func TestAppliedCreationGetsAMessageThatAnEarlierTailWithheld(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(12)
@@ -170,5 +170,20 @@ func TestAppliedCreationGetsAMessageThatAnEarlierTailWithheld(t *testing.T) {
 		}
 		relaytest.Must(home.RunCommand("quarantine", "apply", created.ID))
 		created.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(ctx, created.ID)).Token).WaitForBodies("for the former owner", "for the next owner")
+	})
+}
+
+func TestSecondTailAddsNoTokenOfAReplacedCreation(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"in order": false, "reversed": true}, func(t *testing.T, mesh *relaytest.Mesh, isReversed bool) {
+		relays, users := mesh.Start(12)
+		home, former := relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		created := replaceAccount(t.Context(), mesh, former)
+		users[0].Deliver(created, "for the next owner")
+		first := loss.acceptLossWithoutData()
+		former.ReissueToken()
+		if loss.returnTails(first, loss.acceptLossWithoutData(), isReversed); hasToken(home, former) || !hasToken(home, created) {
+			t.Errorf("the presence of the former owner's token is %t and of the next one's %t, expected only the latter", hasToken(home, former), hasToken(home, created))
+		}
 	})
 }
