@@ -29,6 +29,23 @@ The account's messages and devices must then have one owner, before any decision
 
 18,000 seeds then pass. Later independent tests found [five more](bugs/late-tails/README.md) outside its scope: it checks only the end state, not that messages arrive, and omits acknowledgements, a wiped log, shards, contacts, three losses and what a revived account gets after its loss.
 
+## Random runs on processes
+
+An independent script gives 250 accounts random commands around one or two losses. Its earlier leads were repeated at 7f7df930 with their seeds. Their other settings were inferred from the logs, and its threads
+draw in any order, so each run has other histories and may return the tails in another order. The cells count reported accounts in one run, as mixed owners / missing messages.
+
+| Seed | What the losses restore | 7f7df930 | With some of the fixes |
+|---|---|---|---|
+| 45 | Old keys | 0 / 5 | 0 / 1, which had moved and then rotated its key |
+| 42 | Old keys, then nothing | 3 / 4 | 20 / 2; the 20 had a [cause of their own](bugs/late-tails/second-tail-adds-token-of-replaced-creation.md), which was fixed afterwards |
+| 42 | Old keys twice | 6 / 3 | 0 / 2 |
+| 48, two shards | Old keys twice | 11 / 2 | 2 / 0 |
+| 48, two shards | Old keys and data, then old data | 0 / 2 | 0 / 1 |
+
+No lead was the script's error. Five causes have a fix, and six histories are [expected failures](../docs/known-issues.md#an-accepted-loss-hides-an-owner-or-a-message). The remaining reports were matched to those by their histories only.
+Not traced: an account that had moved away and back was without service after two losses, and one lacked a message after a recreation and a move.
+The script also reports revived copies that a tail ends because their account had moved away. Those are not counted.
+
 ## Cost
 
 More messages are listed as an earlier creation's, also some of the present one. A lost creation without messages no longer adds its tokens to another. No format changes.

@@ -140,6 +140,7 @@ func (l *Salvager) mergeVoidToken(now clock.Instant, owner *core.Account, summar
 	origin, late := summary.GetTokenOrigin(hash), &record.Record{Kind: record.KindToken, Token: record.Token{Hash: hash, Status: record.TokenVoid}}
 	switch {
 	case summary.WasDeletedAfter(&owner.Account, origin) || summary.PrecedesRecreation(origin) || isInQuarantine(owner, late, origin):
+	case isReplaced(owner) && summary.FollowsRevival(&owner.Account, origin): // the replacement would have revoked it
 	case len(owner.Keys()) > 0 && !summary.PrecedesCreation(origin) && !summary.IsTokenWithheld(hash) && (len(summary.Lineages) == 0 || summary.HasLineageThatRemains(&owner.Account)):
 		l.addVoidToken(now, owner, hash)
 	case summary.HasLineageThatRemains(&owner.Account): // it belongs to a creation whose keys are in the quarantine

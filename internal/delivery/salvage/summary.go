@@ -23,6 +23,7 @@ type Summary struct {
 	tokenOrigins     map[message.TokenHash]record.Origin // of the latest record of each of Tokens
 	withheldTokens   map[message.TokenHash]record.Origin // of the pending entries from an earlier loss
 	receiptOrigins   map[message.ID]record.Origin        // of the latest receipt of each message
+	lossGenerations  map[uint64]bool                     // of the losses that the account was notified of
 	successions      map[identity.Lineage]succession
 	latestRecreation record.Origin // of the deletion that precedes it; see NoteRecreations
 	createdAt        record.Origin // see PrecedesCreation
@@ -53,7 +54,7 @@ func NewSummary() *Summary {
 		freed: map[protocol.Incarnation][]acknowledgement{}, discarded: map[protocol.Sequence]bool{}, Tokens: map[message.TokenHash]record.TokenStatus{},
 		Lineages: map[identity.Lineage]Lineage{}, Latest: map[state.QuarantineSubject]record.Quarantine{}, successions: map[identity.Lineage]succession{},
 		tokenOrigins: map[message.TokenHash]record.Origin{}, withheldTokens: map[message.TokenHash]record.Origin{},
-		receiptOrigins: map[message.ID]record.Origin{},
+		receiptOrigins: map[message.ID]record.Origin{}, lossGenerations: map[uint64]bool{},
 	}
 }
 
@@ -67,6 +68,7 @@ func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []by
 		s.addCredentials(late.Home, late.Credentials, origin)
 	case late.Kind == record.KindMoveState:
 		s.addDeletion(late.MoveState.Deletion)
+		s.lossGenerations[late.MoveState.NotifiedGeneration] = true
 	case late.Kind == record.KindEvent && IsReceipt(&late.Event) && s.receiptOrigins[late.Event.ID].Compare(origin) < 0:
 		s.receiptOrigins[late.Event.ID] = origin
 	case late.Kind == record.KindDiscard:
