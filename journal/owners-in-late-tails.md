@@ -37,12 +37,12 @@ draw in any order, so each run has other histories and may return the tails in a
 | Seed | What the losses restore | 7f7df930 | With some of the fixes |
 |---|---|---|---|
 | 45 | Old keys | 0 / 5 | 0 / 1, which had moved and then rotated its key |
-| 42 | Old keys, then nothing | 3 / 4 | 20 / 2; the 20 had a [cause of their own](bugs/late-tails/second-tail-adds-token-of-replaced-creation.md), which was fixed afterwards |
+| 42 | Old keys, then nothing | 3 / 4 | 20 / 2; the 20 had a [cause of their own](bugs/late-tails/second-tail-adds-token-of-replaced-creation.md), and with its fix and the tails in order, 0 / 1 |
 | 42 | Old keys twice | 6 / 3 | 0 / 2 |
 | 48, two shards | Old keys twice | 11 / 2 | 2 / 0 |
 | 48, two shards | Old keys and data, then old data | 0 / 2 | 0 / 1 |
 
-No lead was the script's error. Five causes have a fix, and six histories are [expected failures](../docs/known-issues.md#an-accepted-loss-hides-an-owner-or-a-message). The remaining reports were matched to those by their histories only.
+No lead was the script's error. Six causes have a fix, and six histories are [expected failures](../docs/known-issues.md#an-accepted-loss-hides-an-owner-or-a-message). The remaining reports were matched to those by their histories only.
 Not traced: an account that had moved away and back was without service after two losses, and one lacked a message after a recreation and a move.
 The script also reports revived copies that a tail ends because their account had moved away. Those are not counted.
 
