@@ -2,24 +2,22 @@ package api_test
 
 import (
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
 
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 )
 
 func TestOnlyTheMetricsListenerServesMetricsWithoutAToken(t *testing.T) {
-	reserved, err := net.Listen("tcp", "127.0.0.1:0")
-	apitest.RequireNoError(t, err)
-	reserved.Close()
-	server := apitest.StartServer(t, api.Config{Settings: api.Settings{MetricsListen: reserved.Addr().String()}})
+	address := clustertest.ReserveAddress(t)
+	server := apitest.StartServer(t, api.Config{Settings: api.Settings{MetricsListen: address}})
 	if status, _, _ := sendRequest(t, server, "GET /metrics", "", headers{"Authorization": ""}); status != http.StatusUnauthorized {
 		t.Errorf("/metrics on the API's listener has status %d, expected 401", status)
 	}
-	metricsServer := &apitest.Server{URL: "http://" + reserved.Addr().String()}
+	metricsServer := &apitest.Server{URL: "http://" + address}
 	for _, testCase := range []struct {
 		path, host     string
 		expectedStatus int

@@ -68,6 +68,9 @@ func (c *Cluster) open(ctx context.Context, snapshot *graph.Snapshot, placement 
 	if err := stopPublisher(ctx, c.options.Directory); err != nil { // of relays that were killed
 		return err
 	}
+	if err := waitForDescendants(ctx, c.options.Directory); err != nil {
+		return err
+	}
 	if c.options.Resume {
 		err = c.resume()
 	} else {
@@ -185,7 +188,7 @@ func (c *Cluster) WaitReplicated(ctx context.Context) {
 	}
 }
 
-// Stop ends every relay with signal, kills those that outlast stopTimeout, and calls Release.
+// Stop ends every relay with signal, kills those that outlast stopTimeout, waits for their children, and calls Release.
 func (c *Cluster) Stop(signal syscall.Signal) {
 	SignalAll(c.Processes, signal)
 	SignalAll(c.Processes, syscall.SIGCONT)
@@ -193,6 +196,10 @@ func (c *Cluster) Stop(signal syscall.Signal) {
 	defer timer.Stop()
 	for _, process := range c.Processes {
 		process.WaitExit()
+	}
+	c.watchdog.killGroup() // and so the publisher
+	if err := waitForDescendants(context.Background(), c.options.Directory); err != nil {
+		c.options.ReportProgress("%v", err)
 	}
 	c.Release()
 }

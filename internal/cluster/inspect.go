@@ -26,7 +26,10 @@ func StopDirectory(ctx context.Context, directory string) (int, error) {
 	if err := errors.Join(stopLockHolder(ctx, launcher), stopPublisher(ctx, directory)); err != nil {
 		return 0, err
 	}
-	return relayCount, stopLockHolders(ctx, findRunningRelays(directory))
+	if err := stopLockHolders(ctx, findRunningRelays(directory)); err != nil {
+		return 0, err
+	}
+	return relayCount, waitForDescendants(ctx, directory)
 }
 
 func stopLockHolder(ctx context.Context, directory config.Directory) error {

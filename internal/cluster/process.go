@@ -74,14 +74,8 @@ func (p *Process) Start() error {
 	if p.isRunningLocked() {
 		return nil
 	}
-	log, err := os.OpenFile(p.LogFile, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
 	command := p.buildCommand()
-	command.Stdout, command.Stderr, command.SysProcAttr = log, log, p.cluster.watchdog.getRelayAttributes()
-	if err := command.Start(); err != nil {
+	if err := p.cluster.startChild(command, p.LogFile); err != nil {
 		return fmt.Errorf("start relay %d: %w", p.Index, err)
 	}
 	p.startCount++

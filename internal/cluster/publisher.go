@@ -205,14 +205,8 @@ func (c *Cluster) StartPublisher() error {
 	if err != nil {
 		return err
 	}
-	log, err := os.OpenFile(c.getPath(logsDirectory, "publisher.log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
 	command := exec.Command(executable, "cluster", "publish", "--watch", "--dir", c.options.Directory)
-	command.Stdout, command.Stderr, command.SysProcAttr = log, log, c.watchdog.getRelayAttributes()
-	if err := command.Start(); err != nil {
+	if err := c.startChild(command, c.getPath(logsDirectory, "publisher.log")); err != nil {
 		return fmt.Errorf("start the cluster's publisher: %w", err)
 	}
 	go command.Wait() //nolint:errcheck // its log has the cause

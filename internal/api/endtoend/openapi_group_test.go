@@ -1,11 +1,11 @@
 package endtoend
 
 import (
-	"net"
 	"testing"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/api/clustertest"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 )
 
@@ -20,10 +20,8 @@ func callGroupOperations(t *testing.T, transport *validatingTransport, processes
 		for handle := range process.Accounts {
 			apitest.RequireNoError(t, relay.Admin(process.AdminToken).DeleteAccount(ctx, handle))
 		}
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		apitest.RequireNoError(t, err)
-		listener.Close()
-		settings := client.GroupMachineSettings{Name: string(rune('a' + index)), Address: listener.Addr().String(), Listen: listener.Addr().String()}
+		address := clustertest.ReserveAddress(t)
+		settings := client.GroupMachineSettings{Name: string(rune('a' + index)), Address: address, Listen: address}
 		if index == 0 {
 			first, admin = relay, relay.Admin(process.AdminToken)
 			_, err = admin.CreateGroup(ctx, client.GroupCreation{ShardCount: 2, GroupMachineSettings: settings})

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -39,17 +38,15 @@ func startProxy(t *testing.T, program, relayURL string) (string, *client.Client)
 	if _, err := exec.LookPath(program); err != nil {
 		t.Skipf("%s is not on PATH", program)
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	apitest.RequireNoError(t, err)
-	listener.Close()
+	address := clustertest.ReserveAddress(t)
 	configuration, directory := proxyConfigurations[program], t.TempDir()
-	apitest.RequireNoError(t, os.WriteFile(filepath.Join(directory, "configuration"), fmt.Appendf(nil, configuration.text, listener.Addr(), relayURL), 0o600))
+	apitest.RequireNoError(t, os.WriteFile(filepath.Join(directory, "configuration"), fmt.Appendf(nil, configuration.text, address, relayURL), 0o600))
 	proxy := exec.Command(program, strings.Fields(configuration.arguments)...)
 	proxy.Dir, proxy.Env = directory, []string{"HOME=" + directory}
 	proxy.Stderr = t.Output()
 	apitest.RequireNoError(t, proxy.Start())
 	t.Cleanup(func() { _, _ = proxy.Process.Signal(syscall.SIGKILL), proxy.Wait() })
-	url := "http://" + listener.Addr().String()
+	url := "http://" + address
 	relay, err := client.New(url, client.Options{})
 	apitest.RequireNoError(t, err)
 	apitest.WaitUntil(t, "the proxy forwards requests", func() bool { return relay.CheckHealth(t.Context()) == nil })

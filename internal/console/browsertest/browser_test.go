@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"syscall"
@@ -44,6 +45,7 @@ func startBrowser(t *testing.T, url string) *browser {
 		process.Args = append(process.Args, "--no-sandbox") // Chromium does not start as root otherwise
 	}
 	process.ExtraFiles, process.SysProcAttr = []*os.File{commandReader, replyWriter}, &syscall.SysProcAttr{Setpgid: true}
+	process.Stderr = io.Discard // Wait then also waits for the browser's children, which share the pipe and write to its directory
 	apitest.RequireNoError(t, process.Start())
 	t.Cleanup(func() {
 		_, _ = syscall.Kill(-process.Process.Pid, syscall.SIGKILL), process.Wait()
