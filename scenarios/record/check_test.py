@@ -13,14 +13,23 @@ baseline = Checker(records)
 
 
 def is_plain(message):
-    """Reports whether message arrived after one send, and no fault or request concerns it."""
+    """Reports whether message arrived after one confirmed send, and no option, fault or request concerns it. Each of those can make a falsified outcome correct."""
     arrivals = baseline.arrivals[message["name"]]
-    return arrivals and "recipients" not in message and len(baseline.sends[message["name"]]) == 1 and not message["auto_retry"] and [notice["type"] for notice in baseline.notices[arrivals[0]["id"]]] == ["delivered"] \
+    return arrivals and "recipients" not in message and not message["auto_retry"] and not message["accept_by"] and [send["status"] for send in baseline.sends[message["name"]]] == [202] \
+        and [notice["type"] for notice in baseline.notices[arrivals[0]["id"]]] == ["delivered"] and not any(rows[arrivals[0]["id"]] for rows in (baseline.cancels, baseline.retries, baseline.statuses)) \
         and not any(baseline.list_faults(message[role], message["time"], message["time"] + 2 * baseline.timeout) for role in ("sender", "recipient"))
 
 
-first, second = next([baseline.arrivals[row["name"]][0] for row in (message, following)] for message in baseline.messages.values()
-                     if (following := baseline.messages.get(f"{message['pair']}.{message['number'] + 1}")) and following["recipient"] == message["recipient"] and is_plain(message) and is_plain(following))
+def measure_duration(arrival):
+    """Returns the seconds from the first row of a message to its last."""
+    name = arrival["name"]
+    return max(row["time"] for row in (arrival, *baseline.sends[name], *baseline.notices[arrival["id"]])) - baseline.messages[name]["time"]
+
+
+# The cases count times from the arrival of first, and the checker from its send or notice. Their smallest margin is 1 second.
+first, second = min(([baseline.arrivals[row["name"]][0] for row in (message, following)] for message in baseline.messages.values()
+                     if (following := baseline.messages.get(f"{message['pair']}.{message['number'] + 1}")) and following["recipient"] == message["recipient"] != message["sender"]
+                     and is_plain(message) and is_plain(following)), key=lambda arrivals: measure_duration(arrivals[0]))
 reader = {"account": first["owner"], "reader": 0}
 
 
@@ -98,7 +107,9 @@ def add_status(**reply):
 first_send, due_after = baseline.sends[first["name"]][0], baseline.timeout + 30
 in_force = {"kind": "fault", "sender": first["from"], "recipient": first["owner"], "start": 0, "confirmed_at": 0, "undone_at": 4000, "time": 4000, "has_ended": True, "status": 200}
 elections = make_fault("elections", -10, 4000)
-deletion = {"account": next(row["account"] for row in baseline.rows["history"] if row["is_final"] and row["events"]), "conversation": None, "start": 3000, "time": 3001, "status": 200, "was_ambiguous": False}
+deleting_accounts = {row["account"] for row in baseline.rows["history_deletion_start"]}
+deletion = {"account": next(row["account"] for row in baseline.rows["history"] if row["is_final"] and row["events"] and row["account"] not in deleting_accounts),
+            "conversation": None, "start": 3000, "time": 3001, "status": 200, "was_ambiguous": False}
 array_id, array_recipient = next(events[0]["id"].split("/") for name, events in baseline.arrivals.items() if events and len(events[0].get("recipients", ())) > 1
                                  and [notice["type"] for notice in baseline.notices[events[0]["id"]]] == ["delivered"] and events[0]["owner"] != events[0]["from"])
 array_send = next(row for row in records if row["kind"] == "send" and row["status"] == 202 and row["reply"]["id"] == array_id)
