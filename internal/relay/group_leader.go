@@ -15,7 +15,7 @@ import (
 type termHealth struct {
 	refusal      string // why it is not ready
 	isOutdated   bool   // it has reached no peer, or lacked their epoch, for admissionTimeout
-	isOverloaded bool   // its links have lately been congested for most of the time
+	isOverloaded bool   // see loadMeter
 }
 
 // lead starts the node, and serves until the term ends. It returns nil after a handover.
@@ -67,17 +67,17 @@ func (t *term) lead() (err error) {
 }
 
 func (t *term) watchHealth() {
-	currentAt, congestedShare := t.systemClock.readClock(), 0.0
-	for checkedAt := currentAt; clock.SleepUntilTick(t.running, termCheckInterval); {
+	currentAt := t.systemClock.readClock()
+	load := loadMeter{sampledAt: currentAt}
+	for clock.SleepUntilTick(t.running, termCheckInterval) {
 		var now clock.Instant
 		t.primary.ReadNode(func(n *node.Node) {
 			if now = t.systemClock.readClock(); n.IsCurrent(now) {
 				currentAt = now
 			}
-			congestedShare = updateAverage(congestedShare, min(1, float64(n.Links.GetCongestion(now))), now.Sub(checkedAt))
+			load.addSample(now, n.Links.GetCongestion(now), t.primary.busyTime)
 		})
-		checkedAt = now
-		t.updateHealth(termHealth{isOutdated: now.Sub(currentAt) > t.machine.links.ScaleTimeout(admissionTimeout), isOverloaded: congestedShare > 0.5})
+		t.updateHealth(termHealth{isOutdated: now.Sub(currentAt) > t.machine.links.ScaleTimeout(admissionTimeout), isOverloaded: load.isOverloaded()})
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
 // A hypervisor or a cgroup's quota can withhold most of one machine's CPU time while the others have idle cores. Unlike a
@@ -24,6 +25,8 @@ const (
 	stealSampleInterval = 2 * time.Second
 	minStarvedPercent   = 50
 	microsecondsPerTick = 10_000
+	// A shard that is busy for less than minBusyShare of the time waits for the network, and would gain nothing from more CPU time.
+	minBusyShare, minCongestedShare = 1.0 / 3, 0.5
 )
 
 // isStarved reports whether a machine with stolenPercent is much slower than one with otherPercent.
@@ -34,6 +37,27 @@ func isStarved(stolenPercent, otherPercent int32) bool {
 // updateAverage returns average after value has held for elapsed.
 func updateAverage(average, value float64, elapsed time.Duration) float64 {
 	return value + (average-value)*math.Exp(-elapsed.Seconds()/starvationWindow.Seconds())
+}
+
+// loadMeter averages the shares of the time in which a leader's links are congested, and in which its node runs a step.
+// The latter includes the time that is stolen from a step.
+type loadMeter struct {
+	sampledAt                 clock.Instant
+	busyTime                  time.Duration
+	congestedShare, busyShare float64
+}
+
+// addSample takes the cumulative driver.busyTime.
+func (l *loadMeter) addSample(now clock.Instant, congestion ratelimit.Congestion, busyTime time.Duration) {
+	if elapsed := now.Sub(l.sampledAt); elapsed > 0 {
+		l.congestedShare = updateAverage(l.congestedShare, min(1, float64(congestion)), elapsed)
+		l.busyShare = updateAverage(l.busyShare, min(1, (busyTime-l.busyTime).Seconds()/elapsed.Seconds()), elapsed)
+		l.sampledAt, l.busyTime = now, busyTime
+	}
+}
+
+func (l *loadMeter) isOverloaded() bool {
+	return l.congestedShare > minCongestedShare && l.busyShare > minBusyShare
 }
 
 // cpuTicks is the time that processors have run, and that the hypervisor or the quota has kept them waiting.

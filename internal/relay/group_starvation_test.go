@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/group/layout"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
 func TestOnlyAnOverloadedLeaderLeavesAStarvedMachine(t *testing.T) {
@@ -32,6 +34,29 @@ func TestOnlyAnOverloadedLeaderLeavesAStarvedMachine(t *testing.T) {
 		viewed.Followers = []group.FollowerStatus{{ID: 2, CanLead: true}, {ID: 3, CanLead: true}}
 		if described := viewed.describeLeadership(reports); !reflect.DeepEqual(described, test.expected) {
 			t.Errorf("%s: the leadership is %+v, expected %+v", name, described, test.expected)
+		}
+	}
+}
+
+// The first two busy shares are the highest on a congested network, and the lowest of a starved leader, in runs on virtual machines.
+func TestOnlyABusyLeaderWithCongestedLinksIsOverloaded(t *testing.T) {
+	for name, test := range map[string]struct {
+		congestion ratelimit.Congestion
+		busyShare  float64
+		duration   time.Duration
+		expected   bool
+	}{
+		"it waits for the network":  {5, 0.24, time.Minute, false},
+		"it waits for a processor":  {5, 0.59, 10 * time.Second, true},
+		"it is busy, and keeps up":  {0.2, 0.9, time.Minute, false},
+		"the overload is transient": {5, 1, 5 * time.Second, false},
+	} {
+		var load loadMeter
+		for elapsed := termCheckInterval; elapsed <= test.duration; elapsed += termCheckInterval {
+			load.addSample(clock.Instant(elapsed), test.congestion, time.Duration(test.busyShare*float64(elapsed)))
+		}
+		if load.isOverloaded() != test.expected {
+			t.Errorf("%s: the meter is %+v, expected isOverloaded to return %t", name, load, test.expected)
 		}
 	}
 }
