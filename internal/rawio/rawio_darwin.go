@@ -23,6 +23,9 @@ func ReadUptime() time.Duration {
 	return time.Duration(total.Nano())
 }
 
+// ReadRawUptime returns ReadUptime, which no NTP client slews.
+func ReadRawUptime() time.Duration { return ReadUptime() }
+
 // ReadSeed returns random bytes from the kernel.
 func ReadSeed() (seed [32]byte) {
 	_, _ = rand.Read(seed[:]) // documented never to fail

@@ -22,6 +22,13 @@ func ReadUptime() time.Duration {
 	return time.Duration(total.Nano())
 }
 
+// ReadRawUptime is ReadUptime without the slews of an NTP client.
+func ReadRawUptime() time.Duration {
+	var running unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &running)
+	return time.Duration(running.Nano()) + ReadSuspendedTime() // in this order, so that a pause between the readings yields a time within the call
+}
+
 // ReadSeed returns random bytes from the kernel, which reseeds when a VM snapshot is restored.
 func ReadSeed() (seed [32]byte) {
 	size, _, _ := unix.RawSyscall(unix.SYS_GETRANDOM, uintptr(unsafe.Pointer(&seed)), uintptr(len(seed)), unix.GRND_NONBLOCK)

@@ -16,7 +16,7 @@ import (
 type uptimePairs = map[layout.MachineID]grouplink.UptimePair
 
 func (m *groupMachine) readUptime() clock.BootTime {
-	return clock.BootTime{BootID: uint32(m.bootID), Milliseconds: uint64(m.host.platform.Clock.ReadUptime().Milliseconds())}
+	return clock.BootTime{BootID: uint32(m.bootID), Milliseconds: uint64(m.host.platform.Clock.ReadRawUptime().Milliseconds())}
 }
 
 // findUptimesPath returns that of a file beside the members' marks, so that it lasts as long as they do.

@@ -45,6 +45,8 @@ type Clock interface {
 	ReadSuspendedTime() time.Duration
 	// ReadUptime returns the time since the machine booted, including any suspend.
 	ReadUptime() time.Duration
+	// ReadRawUptime is ReadUptime without the slews of an NTP client.
+	ReadRawUptime() time.Duration
 	// NewTimer has the contract of rawio.NewTimer.
 	NewTimer(expire func() (suspend bool)) (Timer, error)
 }
@@ -102,6 +104,8 @@ func (c *osClock) ReadClocks() (runningTime time.Duration, calendar time.Time) {
 func (*osClock) ReadSuspendedTime() time.Duration { return rawio.ReadSuspendedTime() }
 
 func (*osClock) ReadUptime() time.Duration { return rawio.ReadUptime() }
+
+func (*osClock) ReadRawUptime() time.Duration { return rawio.ReadRawUptime() }
 
 func (*osClock) NewTimer(expire func() (suspend bool)) (Timer, error) { return rawio.NewTimer(expire) }
 

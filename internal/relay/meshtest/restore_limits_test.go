@@ -4,6 +4,7 @@ package meshtest
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,5 +94,35 @@ func TestSlewedUptimeStopsNoLinkedMachines(t *testing.T) {
 		time.Sleep(11 * time.Minute)
 		group.Machines[1].Restart()
 		member.At(group.Machines[0]).Deliver(outsider, "after the slew")
+	})
+}
+
+// restartBesideADeadMachine returns the error of a send 10 s after that restart. changeUptime runs while the process is stopped.
+func restartBesideADeadMachine(mesh *relaytest.Mesh, changeUptime func(*relaytest.Relay)) error {
+	group, member, outsider := startGroup(mesh)
+	group.WaitForRedundancy()
+	group.Machines[2].LosePower()
+	group.Machines[1].Stop()
+	changeUptime(group.Machines[1])
+	group.Machines[1].Start()
+	time.Sleep(10 * time.Second)
+	return member.At(group.Machines[1]).TrySend(outsider.Handle, "after the restart")
+}
+
+func TestSlewBeforeANewLinkStopsNoMachines(t *testing.T) {
+	relaytest.RunTable(t, map[string]time.Duration{"forward": 3 * time.Second, "backward": -3 * time.Second}, func(t *testing.T, mesh *relaytest.Mesh, offset time.Duration) {
+		if err := restartBesideADeadMachine(mesh, func(machine *relaytest.Relay) { machine.SlewUptime(offset) }); err != nil {
+			t.Errorf("the send has failed with %v, expected the two running machines to save it", err)
+		}
+	})
+}
+
+// This is an expected failure: a clock that the hypervisor has stopped looks like a restore, after which the dead machine may alone have a commit.
+func TestStoppedClockBesideADeadMachineStopsTheGroup(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		err := restartBesideADeadMachine(mesh, func(machine *relaytest.Relay) { machine.RewindUptime(3 * time.Second) })
+		if err == nil || !strings.Contains(err.Error(), "uptime") {
+			t.Errorf("the send has the error %v, expected an outage that names the uptime; remove the known issue", err)
+		}
 	})
 }

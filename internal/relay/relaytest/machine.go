@@ -24,6 +24,7 @@ type machine struct {
 	bootID         uint64
 	bootedAt       time.Time
 	suspendedTime  time.Duration // since the boot
+	slewedTime     time.Duration // that an NTP client has added to the uptime since then
 	calendarOffset time.Duration // from the bubble's time
 }
 
@@ -36,7 +37,7 @@ func newMachine(network *network) *machine {
 func (m *machine) boot(uptime time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.bootID, m.bootedAt, m.suspendedTime = rand.Uint64()|1, time.Now().Add(-uptime), 0
+	m.bootID, m.bootedAt, m.suspendedTime, m.slewedTime = rand.Uint64()|1, time.Now().Add(-uptime), 0, 0
 }
 
 func (m *machine) getAddress() netip.Addr {
@@ -142,6 +143,14 @@ func (p *process) ReadSuspendedTime() time.Duration {
 func (p *process) ReadUptime() time.Duration {
 	runningTime, _ := p.ReadClocks()
 	return runningTime + p.ReadSuspendedTime()
+}
+
+// ReadRawUptime implements relay.Clock.
+func (p *process) ReadRawUptime() time.Duration {
+	uptime := p.ReadUptime()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return uptime - p.slewedTime
 }
 
 // minTimerDelay lets virtual time advance while a node keeps asking for an immediate step.

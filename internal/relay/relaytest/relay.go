@@ -163,6 +163,13 @@ func (r *Relay) RewindUptime(duration time.Duration) {
 	r.machine.bootedAt = r.machine.bootedAt.Add(duration)
 }
 
+// SlewUptime adds offset to the uptime of a stopped relay's machine, as an NTP client does that corrects its calendar gradually.
+func (r *Relay) SlewUptime(offset time.Duration) {
+	r.machine.mutex.Lock()
+	defer r.machine.mutex.Unlock()
+	r.machine.bootedAt, r.machine.slewedTime = r.machine.bootedAt.Add(-offset), r.machine.slewedTime+offset
+}
+
 // RunCommand runs "hypermesh ARGUMENTS --dir KEYS" on the relay's machine, and returns its standard output.
 func (r *Relay) RunCommand(arguments ...string) (output string, err error) {
 	return r.StartCommand(arguments...).Wait()

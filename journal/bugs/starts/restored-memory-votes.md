@@ -7,7 +7,7 @@
 - **Fix.** Such a machine's uptime has stood still while the others' went on. Each handshake now carries the uptime, and the dialling machine compares it with the last one, before it sends any frame. If it has lost 1 s, all of its members rejoin.
   It takes its own uptime from before the earlier handshake and after the later one, so no delay can look like a loss. This needs no contact during the lost time. The same processes then waited for the leader, and kept the message.
 - **What failed.** The periodic handshake compared too, and a tester showed that a slew of 3 s, which chrony can make, would so stop two machines beside a dead one. It now only renews the pair, if the link outlasts it (`meshtest.TestSlewedUptimeStopsNoLinkedMachines`).
-  A slew just before a new link still counts, which the tester's script shows with a time namespace. `CLOCK_MONOTONIC_RAW` would avoid that, and was not tried.
+  A slew just before a new link [still counted](slewed-uptime-stops-degraded-group.md).
 - **Rejected.** No marks: every restart beside a dead machine would be an outage, and a restored process does not even restart. Treating every pause as a reboot: a starved machine beside a dead one would be an outage.
 - **What remains.** A restore that loses under 1 s, or after which the hypervisor advances the uptime, gives both machines the inputs of a leader that died at the time of the snapshot, and the group must survive that.
   A peer that has rebooted since the snapshot, or runs an earlier release, offers no comparison. `TestRolledBackGroupMachineLosesADeliveredMessage` shows the first case.
