@@ -47,7 +47,18 @@ type RouteRevision struct {
 	tag                            epoch.Tag
 	ringRevision, accountsRevision uint64
 	heardCount                     uint64
-	entryCount                     int
+	entryCount, hostCount          int
+	stageCount                     int // of all views: that they exist, are built, and have their far entries
+}
+
+// hostsPerTolerableChange keeps a successor's further exchanges to about one in that many peers.
+const hostsPerTolerableChange = 100
+
+// IsNear reports whether a snapshot of the earlier revision former serves a successor almost as well as one of r.
+// Among thousands of peers, some link or entry changes every second.
+func (r RouteRevision) IsNear(former RouteRevision) bool {
+	changeCount := r.ringRevision - former.ringRevision + r.heardCount - former.heardCount + uint64(max(r.entryCount-former.entryCount, former.entryCount-r.entryCount))
+	return r.tag == former.tag && r.accountsRevision == former.accountsRevision && r.stageCount == former.stageCount && changeCount*hostsPerTolerableChange < uint64(r.hostCount)
 }
 
 // GetRouteRevision returns the zero value unless this is a bulk relay that has published its accounts.
@@ -56,9 +67,10 @@ func (o *Overlay) GetRouteRevision() RouteRevision {
 	if v == nil || !v.isAnnounced || !v.members.isBulk() || !v.members.areAllPublished() || o.views.hasUnloadedInheritance() {
 		return RouteRevision{}
 	}
-	revision := RouteRevision{v.epoch.Tag, o.ringRevision, o.announcer.revisions.latest, o.hosts.heardCount, 0}
+	revision := RouteRevision{v.epoch.Tag, o.ringRevision, o.announcer.revisions.latest, o.hosts.heardCount, 0, len(o.hosts.byID) - len(o.hosts.freeIDs), 0}
 	for _, held := range o.views.views {
-		revision.entryCount += held.table.routes.Len() + countTrue(held.isBuilt) + countTrue(held.far.hasFinished)
+		revision.entryCount += held.table.routes.Len()
+		revision.stageCount += 1 + countTrue(held.isBuilt) + countTrue(held.far.hasFinished)
 	}
 	return revision
 }

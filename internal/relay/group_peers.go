@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"encoding"
 	"path/filepath"
 	"slices"
@@ -68,48 +69,53 @@ func (m *groupMachine) maintainPeerLists() {
 
 func (t *term) maintainSharedPeers() {
 	for interval := minPeerListInterval; clock.Sleep(t.running, interval); interval = min(2*interval, maxSharingInterval) {
-		t.sharePeerList()
-		t.shareRoutes()
+		t.sharePeersAndRoutes(true)
 	}
 }
 
-// sharePeerList sends the node's list on the links that have not carried it yet.
-func (t *term) sharePeerList() {
+// sharePeersAndRoutes sends the node's list and routes on the links that have not carried them yet. A copy of the routes has
+// megabytes and holds the node's mutex for some milliseconds, so with allowsNear the former ones stay while they are nearly current.
+func (t *term) sharePeersAndRoutes(allowsNear bool) {
 	sharing := &t.sharing
 	sharing.mutex.Lock()
 	defer sharing.mutex.Unlock()
-	var list overlay.PeerList
-	if t.primary.ReadNode(func(n *node.Node) { list = n.Overlay.ListPeers() }); len(list) == 0 { // it has not joined yet
-		return
-	}
-	hasChanged := !list.HasSamePeers(*t.owner.peers.Swap(&list))
-	sharing.links = t.sendToNewLinks(sharing.links, hasChanged, list)
-}
-
-// shareRoutes is sharePeerList for the route table, which holds the node's mutex for some milliseconds.
-func (t *term) shareRoutes() {
-	sharing, hasChanged := &t.sharing, false
-	sharing.mutex.Lock()
-	defer sharing.mutex.Unlock()
+	var isNear, hasNewRoutes bool
+	list := *t.owner.peers.Load()
 	t.primary.ReadNode(func(n *node.Node) {
-		if routes, revision := n.Overlay.SnapshotChangedRoutes(sharing.routeRevision); routes != nil {
-			sharing.routeRevision, hasChanged = revision, true
-			t.owner.routes.Store(routes)
+		if isNear = allowsNear && len(list) > 0 && n.Overlay.GetRouteRevision().IsNear(sharing.routeRevision); !isNear {
+			list = n.Overlay.ListPeers()
 		}
 	})
+	if len(list) > 0 { // otherwise it has not joined yet
+		sharing.links = t.sendToNewLinks(sharing.links, !isNear && !list.HasSamePeers(*t.owner.peers.Swap(&list)), list)
+	}
+	if !isNear {
+		t.primary.ReadNode(func(n *node.Node) {
+			if routes, revision := n.Overlay.SnapshotChangedRoutes(sharing.routeRevision); routes != nil {
+				sharing.routeRevision, hasNewRoutes = revision, true
+				t.owner.routes.Store(routes)
+			}
+		})
+	}
 	if routes := t.owner.routes.Load(); routes != nil {
-		sharing.routeLinks = t.sendToNewLinks(sharing.routeLinks, hasChanged, routes)
+		sharing.routeLinks = t.sendToNewLinks(sharing.routeLinks, hasNewRoutes, routes)
 	}
 }
 
 // shareWithSuccessor gives the latest list and routes up to timeout to leave. Without them, successor exchanges with every peer.
 func (t *term) shareWithSuccessor(successor layout.MachineID, timeout time.Duration) {
-	t.sharePeerList()
-	t.shareRoutes()
+	t.sharePeersAndRoutes(false)
 	if link := t.machine.links.FindLink(successor); link != nil {
-		t.waitUntil(timeout, func(clock.Instant, *node.Node) bool {
-			return !link.IsSendingInBackground(t.owner.index) || t.machine.isDraining.Load() // a stop has no time for it
-		})
+		t.awaitSharing(link.IsSendingInBackground, timeout)
+	}
+}
+
+// awaitSharing also returns once the machine drains, because a stop has no time for it.
+func (t *term) awaitSharing(isSending func(shardIndex int) bool, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(t.running, timeout)
+	defer cancel()
+	for isWaiting := true; isWaiting; {
+		isWaiting = isSending(t.owner.index) && !t.machine.isDraining.Load() && clock.Sleep(ctx, termPollInterval)
 	}
 }
 

@@ -15,4 +15,4 @@
 - **Cost.** A ping has 4 more bytes and a report one more field, which earlier releases ignore; beside those, the former rule holds. A machine that was slow gets its shards back up to 5 minutes after its recovery.
   A handover that needs over 2 s ends its remaining requests with `unavailable`.
 - **Tests.** `meshtest.TestOneSlowMachineDelaysNoFailover` and `group.TestFormerLeaderThatCannotLeadIsNotElectedAgain` fail without the first and the second part. `grouplink.TestOneSlowMachineAtMostDoublesTheTimeouts`
-  and `group.TestFormerLeaderThatCannotLeadIsElectedIfItAloneHasTheCommits` cover the opposite cases. The third part has no test: virtual time stands still while a node's mutex is awaited.
+  and `group.TestFormerLeaderThatCannotLeadIsElectedIfItAloneHasTheCommits` cover the opposite cases. `relay.TestHandoverDrainsTheMemberOfAStalledNode` fails without the third.
