@@ -114,6 +114,7 @@ func (a *advertiser) handleWithdraw(peer *peerState, message withdrawFrame) {
 			if account, exists := v.epoch.Snapshot.FindID(id); exists {
 				v.removeOwnedEntry(peer, account)
 				v.exchanger.matcher.recordWithdrawal(peer, account)
+				v.nearest.handleWithdrawal(peer, account)
 			}
 		}
 	}

@@ -83,6 +83,7 @@ func (a *claimArbiter) acceptClaim(claimed claimKey, proof homeProof) {
 			continue
 		}
 		if exists && entry.Host != route.Self {
+			v.nearest.releaseEntry(entry)
 			v.removeEntry(entry)
 		}
 		// Other missing entries are not made, since the peer may have withdrawn them during the check.

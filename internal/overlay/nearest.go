@@ -195,6 +195,34 @@ func (n *nearestLinker) handleRelease(peer *peerState, message releaseFrame) {
 	}
 }
 
+// releaseEntry applies rule 3 to an entry that is about to be dropped for lack of a claim, or for another relay's.
+// Its relay may be the real home, and then asks again.
+func (n *nearestLinker) releaseEntry(dropped route.Entry) {
+	for id := range n.slots.listFacingSlots(dropped.Account) {
+		if peer := n.findLinkedPeer(dropped.Account); peer != nil && n.slots.hasAgreed(id, dropped) {
+			n.sendRelease(peer, id, dropped.Account)
+		}
+	}
+}
+
+func (n *nearestLinker) sendRelease(peer *peerState, id slotID, former graph.Index) {
+	n.announcer.sendFrame(peer, releaseFrame{n.epoch.Tag, id.getSide().getOpposite(), former, n.slots.getOwner(id)})
+}
+
+// handleWithdrawal ends the agreements of a member with a peer that has hosted that account too, as a former home does
+// from its start until it has replayed its log. That peer took its own entry for the neighbour, and now has none.
+func (n *nearestLinker) handleWithdrawal(peer *peerState, account graph.Index) {
+	if !n.members.isMember(account) {
+		return
+	}
+	for direction := range sideCount {
+		id := n.members.getSlotID(account, direction)
+		if current := n.slots.slots[id]; current.host == peer.host.id && current.account != noAccount {
+			n.endAgreement(id, current.account)
+		}
+	}
+}
+
 // advance holds the release of a suspected neighbour, which may not have noticed the silence, until releaseDelay after
 // its return. By then most slots have it back.
 func (n *nearestLinker) advance() {
@@ -207,7 +235,7 @@ func (n *nearestLinker) advance() {
 		case peer.isSuspected || due.isHeld:
 			n.queueRelease(due.id, due.former)
 		default:
-			n.announcer.sendFrame(peer, releaseFrame{n.epoch.Tag, due.id.getSide().getOpposite(), due.former, own})
+			n.sendRelease(peer, due.id, due.former)
 		}
 	}
 	if n.releases.Len() == 0 {

@@ -103,6 +103,44 @@ func TestRingBecomesExactAfterARejoinWithAnOutdatedPeerList(t *testing.T) {
 }
 
 // Other traffic keeps more bytes in flight on each link than maxBulkBacklog.
+// A relay starts with the accounts of its keys directory, and learns only from its log that some have been exported.
+func TestRingBecomesExactAfterAFormerHomeRestartsWithMovedAccounts(t *testing.T) {
+	for _, routesSaved := range []string{"never", "before the move", "after the move"} {
+		for _, seed := range []uint64{0, 1, 2, 3, 18, 29} { // with the last two, a peer distrusts the former home
+			replayDuration := []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second}[seed%4]
+			t.Run(fmt.Sprint(routesSaved, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				m, large := newMeshWithGaps(t, seed)
+				if routesSaved == "before the move" {
+					saveRoutes(t, large)
+				}
+				moved := slices.Clone(large.accounts[:60])
+				for index, account := range moved {
+					large.removeAccount(account.ID)
+					account.MoveCounter++
+					m.relays[3+index%10].addAccount(account)
+				}
+				m.waitForAllRings(joinerGracePeriod)
+				if routesSaved == "after the move" {
+					saveRoutes(t, large)
+				}
+				large.Kill()
+				large.accounts = append(large.accounts, moved...)
+				m.RunFor(2 * time.Second)
+				large.Restart()
+				m.RunFor(replayDuration)
+				for _, account := range moved {
+					large.removeAccount(account.ID)
+				}
+				m.RunFor(3 * time.Second)
+				m.waitForAllRings(joinerGracePeriod)
+				m.requireTrueEntries()
+				m.requireDelivery(m.active, m.relays)
+			})
+		}
+	}
+}
+
 func TestRelayRejoinsOverBusyLinks(t *testing.T) {
 	t.Parallel()
 	m, large := newMeshWithGaps(t, 4)

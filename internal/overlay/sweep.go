@@ -23,6 +23,7 @@ type sweeper struct {
 	*epochState
 	selector *ringSelector
 	slots    *slotTable
+	nearest  *nearestLinker
 	follows  *followSelection
 	// handleLoss reports that a sweep has deleted entryCount far entries of forgotten hosts.
 	handleLoss func(entryCount int)
@@ -132,6 +133,7 @@ func (s *sweeper) reviewEntry(entry route.Entry, selected []route.Entry) {
 		s.lostCount += countTrue(getEntryKind(entry) == entryFar)
 		s.deleteEntry(entry)
 	case owner.isDistrusted() && !isVerified(entry):
+		s.nearest.releaseEntry(entry)
 		s.deleteEntry(entry)
 		s.slots.reviewFacingSlots(entry.Account, slotNeedsLookup)
 	case !s.table.isLive(entry) && getEntryKind(entry) == entryFollow && flags&route.Follow == 0:

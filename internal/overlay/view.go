@@ -80,7 +80,7 @@ func newView(shared *services, listener viewListener, held *epoch.Epoch) *view {
 	v.provisional = &provisionalRoutes{epochState: state, exchanger: v.exchanger}
 	v.rejoiner = &rejoiner{epochState: state, slots: v.slots, nearest: v.nearest, exchanger: v.exchanger}
 	v.follows = &followSelection{epochState: state}
-	v.sweeper = &sweeper{epochState: state, selector: v.selector, slots: v.slots, follows: v.follows, handleLoss: v.replaceFarEntries, startAt: clock.Never}
+	v.sweeper = &sweeper{epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, follows: v.follows, handleLoss: v.replaceFarEntries, startAt: clock.Never}
 	v.far = &farLinker{
 		epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, sweeper: v.sweeper, repeatExchanges: v.exchanger.repeatExchanges,
 		group: taskGroup{ring: ring}, startAt: clock.Never,
