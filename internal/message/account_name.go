@@ -2,7 +2,7 @@ package message
 
 // ErrOutdatedHandle refuses a request whose result depends on which account has a handle.
 var ErrOutdatedHandle = RefuseTemporarily(CodeNotReady,
-	"the network may use a later epoch than this relay, in which the handle belongs to another account; try again, or name the account by its ID")
+	"the network may use a later epoch than this relay, in which the handle no longer names the same account; try again, or name the account by its ID")
 
 // ErrTokenNotOnShard is a shard's answer to an unknown token with a handle that may have changed its account.
 // The token is invalid if every shard gives this answer.
