@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -91,18 +90,6 @@ func TestTokenOfAnUnlistedAccountIsToldToUseItsID(t *testing.T) {
 	})
 }
 
-// findRelayWithPeers exists because a relay with one account need not have a link to every other.
-func findRelayWithPeers(t *testing.T, relays []*relaytest.Relay, peerCount int) *relaytest.Relay {
-	t.Helper()
-	index := slices.IndexFunc(relays, func(relay *relaytest.Relay) bool {
-		return len(relaytest.Must(relay.Admin.ListPeers(t.Context()))) == peerCount
-	})
-	if index < 0 {
-		t.Fatalf("no relay has %d peers", peerCount)
-	}
-	return relays[index]
-}
-
 func TestSearchForShardsAsksTheOperatorOnlyIfItIsInconclusive(t *testing.T) {
 	for _, trial := range []struct {
 		name                      string
@@ -118,6 +105,11 @@ func TestSearchForShardsAsksTheOperatorOnlyIfItIsInconclusive(t *testing.T) {
 	} {
 		t.Run(trial.name, func(t *testing.T) {
 			relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+				for index := 0; trial.relayCount > 10 && index < trial.relayCount; index++ { // the ring alone links a relay to 8 others
+					if index != 1 {
+						mesh.Graph.Follows = append(mesh.Graph.Follows, []string{"user1", fmt.Sprint("user", index)})
+					}
+				}
 				relays, _ := mesh.Start(trial.relayCount)
 				home := relays[1]
 				if trial.hasShardedPeer {
@@ -126,8 +118,8 @@ func TestSearchForShardsAsksTheOperatorOnlyIfItIsInconclusive(t *testing.T) {
 					relays[2].SetRoundTrip(80 * time.Millisecond)
 				}
 				time.Sleep(time.Minute)
-				if trial.relayCount > 10 {
-					home = findRelayWithPeers(t, relays[1:], 10)
+				if peerCount := len(relaytest.Must(home.Admin.ListPeers(t.Context()))); trial.relayCount > 10 && peerCount != 10 {
+					t.Fatalf("the relay has %d peers, expected 10", peerCount)
 				}
 				relaytest.ExpectRefusal(home.Admin.ConfirmShardCount(t.Context(), 1), client.CodeConflict)
 				home.Stop()
