@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -47,11 +48,25 @@ func (w *revocationWatcher) checkToken() {
 		return
 	}
 	currentShard := w.stream.handler.findShard(w.opener.session.Account.String())
-	if _, err := queryService(currentShard, readEmptyPage); message.HasCode(err, message.CodeUnauthorized) {
+	_, err := queryService(currentShard, readEmptyPage)
+	if target := w.findAdopter(err); target != nil {
+		err = target.callJSON(w.opener.attachTo(w.stream.ctx), http.MethodGet, "/v1/whoami", w.opener.bearer, nil, &struct{}{})
+	}
+	if message.HasCode(err, message.CodeUnauthorized) {
 		w.stream.end(err)
 		return
 	}
 	w.scheduleCheck(revocationPollInterval)
+}
+
+// findAdopter returns the relay that has adopted the opener, and so alone knows its tokens, or nil. cause is this relay's answer to the token.
+func (w *revocationWatcher) findAdopter(cause error) *adopter {
+	if refusal, _ := w.stream.handler.queryAdoption(w.opener.session.Account.String()); refusal != nil && refusal.CanForward {
+		return w.stream.handler.getAdopter(refusal.NewHome)
+	} else if cause == nil || isTemporary(cause) {
+		return nil
+	}
+	return w.opener.adopter
 }
 
 // registerWatch can be repeated, because an account that has left its shard and returned may have lost its watchers.

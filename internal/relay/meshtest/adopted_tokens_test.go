@@ -242,3 +242,29 @@ func TestEventStreamAtAnAdoptedURLEndsWithTheRevocationOfItsOpener(t *testing.T)
 		relaytest.ExpectRefusal(err, client.CodeUnauthorized)
 	})
 }
+
+func TestIdleStreamAtAnAdoptedURLEndsWithTheRevocationOfItsOpener(t *testing.T) {
+	relaytest.RunTable(t, adoptedSources, func(t *testing.T, mesh *relaytest.Mesh, start func(*relaytest.Mesh, *relaytest.Relay) ([]*relaytest.Relay, []*relaytest.Account)) {
+		_, member, outsider := startGroup(mesh)
+		machines, accounts := start(mesh, outsider.Home)
+		mesh.PublishEpoch()
+		opener, results := accounts[0].AddToken(), make(chan error, 4)
+		openStreams := func() {
+			sends, events := relaytest.Must(opener.API().OpenSendStream(t.Context())), relaytest.Must(opener.API().OpenEventStream(t.Context()))
+			go func() { results <- sends.Receive(&client.SendResult{}) }()
+			go func() { results <- events.Receive(&client.Event{}) }()
+		}
+		openStreams()
+		relaytest.Must(startAdoption(member.Home, machines[0]).Wait())
+		openStreams()
+		time.Sleep(time.Minute)
+		if len(results) > 0 {
+			t.Fatalf("a stream has ended with %v before the revocation", <-results)
+		}
+		opener.At(member.Home).Revoke()
+		time.Sleep(2 * time.Second)
+		if len(results) != cap(results) {
+			t.Errorf("%d of %d streams have ended 2 s after the revocation", len(results), cap(results))
+		}
+	})
+}
