@@ -7,9 +7,6 @@ import (
 	"time"
 )
 
-// maxPendingMessages bounds the messages that a Sender has accepted and not yet completed.
-const maxPendingMessages = 4096
-
 // Sender pipelines the messages of any number of accounts over one connection. It reconnects and
 // retries like Account.Send. Messages from one account to one recipient are saved in the order of
 // their Enqueue calls, whether they name the accounts by handle or by ID, and a pair that the relay
@@ -18,7 +15,7 @@ const maxPendingMessages = 4096
 // It uses a WebSocket or, behind a proxy that forwards none, batches. It is safe for concurrent use.
 type Sender struct {
 	opener   *Account
-	window   chan struct{} // one element for each pending message
+	window   sendWindow
 	enqueued chan *PendingMessage
 	stopped  chan struct{}
 	stop     context.CancelFunc
@@ -46,15 +43,13 @@ type PendingMessage struct {
 // refuses this account, or cannot serve it, the token of a pending message opens the stream.
 func (a *Account) NewSender() *Sender {
 	ctx, stop := context.WithCancel(context.Background())
-	sender := &Sender{
-		opener: a, window: make(chan struct{}, maxPendingMessages),
-		enqueued: make(chan *PendingMessage), stopped: make(chan struct{}), stop: stop,
-	}
+	sender := &Sender{opener: a, enqueued: make(chan *PendingMessage), stopped: make(chan struct{}), stop: stop}
 	go (&sendLoop{Sender: sender, currentOpener: a, queueIndex: newQueueIndex(), queues: map[*pairQueue]bool{}, refusedKeys: map[pair]bool{}}).run(ctx)
 	return sender
 }
 
-// Enqueue accepts a message, and blocks while 4,096 are pending. ctx bounds only that wait.
+// Enqueue accepts a message. Up to 8,192 can be pending, and it blocks while the message's account has half of
+// what the others leave of those. ctx bounds only that wait.
 // The Sender manages request.Resume, and retains the slices of request until the message completes.
 func (s *Sender) Enqueue(ctx context.Context, request SendRequest) (*PendingMessage, error) {
 	if err := request.validate(); err != nil {
@@ -66,11 +61,11 @@ func (s *Sender) Enqueue(ctx context.Context, request SendRequest) (*PendingMess
 	request.From = cmp.Or(request.From, s.opener.credential.Account)
 	pending := &PendingMessage{request: request, keys: request.listPairs(request.From), done: make(chan struct{})}
 	pending.failure = prepareMessage(&pending.request.Message)
-	if err := offerValue(ctx, s.stopped, s.window, struct{}{}); err != nil {
+	if err := s.window.acquireSlot(ctx, s.stopped, pending.keys[0].from); err != nil {
 		return nil, err
 	}
 	if err := offerValue(ctx, s.stopped, s.enqueued, pending); err != nil {
-		<-s.window
+		s.window.releaseSlot(pending.keys[0].from)
 		return nil, err
 	}
 	return pending, nil

@@ -174,7 +174,7 @@ func (l *sendLoop) handleResult(received receivedResult) {
 func (l *sendLoop) completeMessage(pending *PendingMessage) {
 	pending.isComplete = true
 	close(pending.done)
-	<-l.window
+	l.window.releaseSlot(pending.keys[0].from)
 }
 
 func (l *sendLoop) trimQueue(queue *pairQueue) {

@@ -17,7 +17,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 )
 
-// accountsPerSender keeps each client.Sender of a group, which is one goroutine with 4,096 pending messages, near 4,000 sends a second.
+// accountsPerSender keeps each client.Sender of a group, which is one goroutine with a few thousand pending messages, near 4,000 sends a second.
 const accountsPerSender = 50_000
 
 // groupClient sends the rows of a relay that is a group, and injects its faults. A fault hits one machine, so the relay
