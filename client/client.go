@@ -57,7 +57,7 @@ type Options struct {
 	SendTimeout time.Duration
 	// MinResponseTimeout raises the 10 to 40 s after which a request or stream to a silent relay is
 	// abandoned. The relay may still save an abandoned send, even after later ones, so a caller that
-	// does not repeat such sends needs this to keep their order.
+	// does not repeat such sends needs this to keep their order. A Sender repeats them, and ignores it.
 	MinResponseTimeout time.Duration
 	// OtherURLs names further machines of a relay that is a group. The client learns them from any machine that
 	// answers, so this matters only if the first has failed before that.
@@ -74,13 +74,14 @@ type Client struct {
 	machines     *machineSet
 	http         *http.Client
 	sendTimeout  time.Duration
-	minTimeout   time.Duration  // Options.MinResponseTimeout
-	clockOffset  atomic.Int64   // the relay's clock minus the local one, in nanoseconds
-	maxLifetime  atomic.Int64   // the longest time to a deadline in any confirmation, in nanoseconds; see estimateRemainingTime
-	hasRelayTime atomic.Bool    // a response had TimeHeader, which earlier versions do not send
-	hasSucceeded atomic.Bool    // a request got a 2xx status, so baseURL is right
-	pins         *recipientPins // shared with the results of ConnectHome
-	followers    sync.Map       // its keys are the open Followers that track deadlines
+	minTimeout   time.Duration      // Options.MinResponseTimeout
+	clockOffset  atomic.Int64       // the relay's clock minus the local one, in nanoseconds
+	maxLifetime  atomic.Int64       // the longest time to a deadline in any confirmation, in nanoseconds; see estimateRemainingTime
+	hasRelayTime atomic.Bool        // a response had TimeHeader, which earlier versions do not send
+	hasSucceeded atomic.Bool        // a request got a 2xx status, so baseURL is right
+	pins         *recipientPins     // shared with the results of ConnectHome
+	untracked    *untrackedMessages // likewise
+	followers    sync.Map           // its keys are the open Followers that track deadlines
 
 	readWallClock func() time.Time
 }
@@ -121,6 +122,7 @@ func New(baseURL string, options Options) (*Client, error) {
 		sendTimeout: cmp.Or(options.SendTimeout, DefaultSendTimeout),
 		minTimeout:  options.MinResponseTimeout,
 		pins:        new(recipientPins),
+		untracked:   new(untrackedMessages),
 
 		readWallClock: time.Now,
 	}
@@ -178,9 +180,18 @@ type request struct {
 	contentLength   int64         // if 0, net/http derives it from body
 	wait            time.Duration // how long the relay may hold the request by design
 	mayLackContent  bool          // the response can be 204
+	isOfSender      bool          // see Options.MinResponseTimeout
 	maxResponseSize int64         // of a JSON response; if 0, defaultMaxResponseSize
 
 	handleHeader func(http.Header) // if not nil, gets that of a 2xx response
+}
+
+// extendTimeout applies Options.MinResponseTimeout to a timeout of r.
+func (c *Client) extendTimeout(r request, timeout time.Duration) time.Duration {
+	if r.isOfSender {
+		return timeout
+	}
+	return max(timeout, c.minTimeout)
 }
 
 // escapeSegment escapes one path segment. Dots are escaped too, because "." and ".." are valid handles.
@@ -278,7 +289,7 @@ func (c *Client) decodeRefusal(r request, response *http.Response) *Error {
 func callJSON[Output any](ctx context.Context, c *Client, r request, input any) (Output, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timeout := max(requestTimeout, c.minTimeout)
+	timeout := c.extendTimeout(r, requestTimeout)
 	watchdog := time.AfterFunc(timeout+r.wait, func() { cancel(context.DeadlineExceeded) })
 	defer watchdog.Stop()
 	var output Output

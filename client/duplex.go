@@ -162,11 +162,11 @@ func (d *duplex) abortIfSilent(timeout time.Duration) {
 
 // openLines calls connect, which sends the lines of requests and returns those of the response. It can extend
 // its timeout with watchdog.
-func (c *Client) openLines(ctx context.Context, newReader func(io.Reader) *ndjson.Reader, connect func(ctx context.Context, requests *lineQueue, watchdog *time.Timer) (io.ReadCloser, error)) (*duplex, error) {
+func (c *Client) openLines(ctx context.Context, r request, newReader func(io.Reader) *ndjson.Reader, connect func(ctx context.Context, requests *lineQueue, watchdog *time.Timer) (io.ReadCloser, error)) (*duplex, error) {
 	d := &duplex{requests: newLineQueue()}
 	ctx, d.abort = context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, func() { d.requests.closeWithError(context.Cause(ctx)) })
-	watchdog := time.AfterFunc(max(connectTimeout, c.minTimeout), func() { d.abort(errSilent) })
+	watchdog := time.AfterFunc(c.extendTimeout(r, connectTimeout), func() { d.abort(errSilent) })
 	defer watchdog.Stop()
 	body, err := connect(ctx, d.requests, watchdog)
 	if err != nil {
@@ -175,13 +175,13 @@ func (c *Client) openLines(ctx context.Context, newReader func(io.Reader) *ndjso
 	}
 	context.AfterFunc(ctx, func() { body.Close() })
 	d.body.source = body
-	d.responses = newReader(&watchedReader{ctx, &d.body, watchdog, max(silenceTimeout, c.minTimeout)})
+	d.responses = newReader(&watchedReader{ctx, &d.body, watchdog, c.extendTimeout(r, silenceTimeout)})
 	return d, nil
 }
 
 // openDuplex starts a request whose body stays open while the response arrives.
 func (c *Client) openDuplex(ctx context.Context, r request) (*duplex, error) {
-	d, err := c.openLines(ctx, ndjson.NewReader, func(ctx context.Context, requests *lineQueue, _ *time.Timer) (io.ReadCloser, error) {
+	d, err := c.openLines(ctx, r, ndjson.NewReader, func(ctx context.Context, requests *lineQueue, _ *time.Timer) (io.ReadCloser, error) {
 		opened := make(chan struct{})
 		defer close(opened)
 		requests.writeText(ndjson.Opening)
@@ -199,9 +199,9 @@ func (c *Client) openDuplex(ctx context.Context, r request) (*duplex, error) {
 // openBatch sends body, a finite list of lines, which every proxy forwards. The response is a stream.
 func (c *Client) openBatch(ctx context.Context, r request, body []byte) (*duplex, error) {
 	r.body, r.contentType = bytes.NewReader(body), ndjson.ContentType
-	return c.openLines(ctx, ndjson.NewReader, func(ctx context.Context, _ *lineQueue, watchdog *time.Timer) (io.ReadCloser, error) {
+	return c.openLines(ctx, r, ndjson.NewReader, func(ctx context.Context, _ *lineQueue, watchdog *time.Timer) (io.ReadCloser, error) {
 		if len(body) > writeBufferSize { // the longer timeout covers the part in the socket's buffer
-			r.body, r.contentLength = progressReader{r.body, func() { watchdog.Reset(max(silenceTimeout, c.minTimeout)) }}, int64(len(body))
+			r.body, r.contentLength = progressReader{r.body, func() { watchdog.Reset(c.extendTimeout(r, silenceTimeout)) }}, int64(len(body))
 		}
 		return c.sendRequest(ctx, r)
 	})

@@ -97,6 +97,7 @@ func (a *Account) Follow(options FollowOptions) *Follower {
 	f.running, f.stop = context.WithCancelCause(context.Background())
 	if f.acceptsType(EventFailed) {
 		f.deadlines = newDeadlineTracker()
+		a.client.untracked.giveMessages(f)
 		a.client.followers.Store(f, nil)
 		f.background.Go(f.watchDeadlines)
 	}
@@ -136,7 +137,7 @@ func (f *Follower) acceptsType(eventType EventType) bool {
 // Next waits for an event. Besides the requested types it returns:
 //   - EventCheckpoint, to be acknowledged like any other event;
 //   - EventError, when one account cannot be followed any longer;
-//   - EventFailed without a cursor, for a message that this Client sent while the Follower was open, if
+//   - EventFailed without a cursor, for a message that this Client sent while this or an earlier Follower was open, if
 //     the relay is down at its deadline, or its event is still missing 25 s later. It has
 //     ReasonRelayUnreachable unless the message's status has shown the failure.
 //
@@ -185,7 +186,9 @@ func (f *Follower) Acknowledge(event Event) {
 func (f *Follower) Close() error {
 	f.opener.client.followers.Delete(f)
 	f.stop(ErrClosed)
-	f.background.Wait()
+	if f.background.Wait(); f.deadlines != nil {
+		f.opener.client.untracked.takeMessages(f, "")
+	}
 	return f.flushAcknowledgements()
 }
 

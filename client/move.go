@@ -85,7 +85,7 @@ func (c *Client) ConnectHome(ctx context.Context, relayID string, urls []string)
 		if next.err == nil {
 			home, err := New(next.url, options)
 			if err == nil {
-				home.pins = c.pins
+				home.pins, home.untracked = c.pins, c.untracked
 			}
 			return home, err
 		}
@@ -110,7 +110,8 @@ func (c *Client) checkHome(ctx context.Context, relayID, candidate string) error
 }
 
 // FollowMove takes an error of one of the account's requests. If that names the URLs of a new home, it returns the account
-// there, once that relay accepts the token; store its client's URL. Cursors and idempotency keys stay valid.
+// there, once that relay accepts the token; store its client's URL. Cursors and idempotency keys stay valid, and a
+// Follower there takes over the deadlines of the account's pending messages.
 //
 // Any other cause is returned unchanged. Any other error can pass, as before the import, so keep the old home and try again.
 func (a *Account) FollowMove(ctx context.Context, cause error) (*Account, error) {
@@ -134,6 +135,9 @@ func (a *Account) FollowMove(ctx context.Context, cause error) (*Account, error)
 			moved.identified.Store(next.Account(identified.credential.Account, a.credential.Token))
 		}
 		if _, cause = moved.GetPreferences(ctx); cause == nil {
+			for follower := range a.client.followers.Range {
+				a.client.untracked.takeMessages(follower.(*Follower), a.credential.Token)
+			}
 			return moved, nil
 		}
 		next.Close()

@@ -105,7 +105,7 @@ func isProxyRefusal(refusal *Error) bool {
 }
 
 func (l *sendLoop) openSocket(ctx context.Context) {
-	socket, err := l.currentOpener.OpenSocket(ctx, SocketOptions{SendOnly: true})
+	socket, err := l.currentOpener.openSocket(ctx, SocketOptions{SendOnly: true}, true)
 	refusal, isRefusal := errors.AsType[*Error](err)
 	switch {
 	case err == nil:
@@ -138,7 +138,9 @@ func (l *sendLoop) startBatch(ctx context.Context) {
 	if len(body) == 0 {
 		return
 	}
-	connection, err := client.openBatch(client.guardConnections(ctx, expiresAt), l.currentOpener.newSharedRequest(http.MethodPost, "/v1/streams/messages"), body)
+	r := l.currentOpener.newSharedRequest(http.MethodPost, "/v1/streams/messages")
+	r.isOfSender = true
+	connection, err := client.openBatch(client.guardConnections(ctx, expiresAt), r, body)
 	l.batchSizes.recordRequest(time.Since(now.monotonic), len(body), err)
 	if err != nil {
 		l.handleOpenError(ctx, err)

@@ -279,6 +279,8 @@ func (c *Client) lookUpHandles(ctx context.Context, ids []string) lookupResult {
 	group.SetLimit(maxConcurrentLookups)
 	for _, id := range ids {
 		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, requestTimeout) // whatever Options.MinResponseTimeout is
+			defer cancel()
 			address, err := c.GetAddress(ctx, id)
 			mutex.Lock()
 			defer mutex.Unlock()

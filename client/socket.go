@@ -50,10 +50,15 @@ type Socket struct{ connection *sendConnection }
 // OpenSocket opens a Socket, which lasts until ctx ends or it is closed. Behind a proxy that does not
 // forward WebSockets, it returns an *Error with CodeUpgradeRequired.
 func (a *Account) OpenSocket(ctx context.Context, options SocketOptions) (*Socket, error) {
+	return a.openSocket(ctx, options, false)
+}
+
+func (a *Account) openSocket(ctx context.Context, options SocketOptions, isOfSender bool) (*Socket, error) {
 	r := a.newRequest(http.MethodGet, "/socket")
+	r.isOfSender = isOfSender
 	r.query = url.Values{"after": {options.After}, "send_only": {strconv.FormatBool(options.SendOnly)}}
 	setTypeFilter(r.query, options.Types)
-	connection, err := a.client.openLines(ctx, ndjson.NewSmallReader, func(ctx context.Context, requests *lineQueue, _ *time.Timer) (io.ReadCloser, error) {
+	connection, err := a.client.openLines(ctx, r, ndjson.NewSmallReader, func(ctx context.Context, requests *lineQueue, _ *time.Timer) (io.ReadCloser, error) {
 		return a.client.machines.openRequest(ctx, func(ctx context.Context, machineURL string) (io.ReadCloser, http.Header, error) {
 			return a.client.dialSocket(ctx, machineURL, r, requests)
 		})

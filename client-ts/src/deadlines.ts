@@ -55,6 +55,15 @@ export class DeadlineTracker {
     this.#scheduleCheck();
   }
 
+  /** Ends their tracking by former. The relay gets all of eventTimeoutMillis again. */
+  takeDeliveries(former: DeadlineTracker): void {
+    for (const [key, { notice, deadline }] of former.#deliveries) {
+      this.#deliveries.set(key, { notice, deadline });
+      former.#deleteDelivery(key);
+    }
+    this.#scheduleCheck();
+  }
+
   recordOutcomes(events: MailboxEvent[]): void {
     for (const event of events) {
       if (event.type !== "delivered" && event.type !== "failed") continue;

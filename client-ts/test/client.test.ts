@@ -329,3 +329,21 @@ await test("a follow that starts before an aborted one has returned gives notice
   });
   assert.deepEqual(reasons, ["relay_unreachable"]);
 });
+
+await test("follow at the new home gives the notice of a message that the former one has saved", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token"), notices: string[] = [];
+  const handleEvents = (page: MailboxEvent[]) => { for (const event of page) if (event.type === "failed") notices.push(`${event.id}: ${event.reason}`); };
+  const beforeMove = new AbortController(), afterMove = new AbortController(), former = account.events.follow({ signal: beforeMove.signal, handleEvents });
+  const { id } = await account.send({ to: bobID, body: "text" });
+  beforeMove.abort();
+  await former;
+  const moved = await account.followMove(new RelayError("moved", { moved_to: "group", moved_to_urls: ["https://new"] }));
+  group.interceptRequest = () => new Promise(() => undefined);
+  const following = moved.events.follow({ signal: afterMove.signal, handleEvents });
+  await runFor(269);
+  assert.deepEqual(notices, []);
+  await runFor(30);
+  assert.deepEqual(notices, [`${id}: relay_unreachable`]);
+  afterMove.abort();
+  await following;
+});

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// adopterSilenceTimeout is two keepalive intervals and a margin.
-	adopterSilenceTimeout = 2*responseKeepaliveInterval + 5*time.Second
+	// streamSilenceTimeout ends a stream from another machine. It is two keepalive intervals and a margin.
+	streamSilenceTimeout = 2*responseKeepaliveInterval + 5*time.Second
 	// maxAdopterLineSize exceeds that of any event.
 	maxAdopterLineSize = 1 << 20
 )
@@ -32,7 +32,7 @@ func (a *adopter) selectOpener(opener *caller, name, token string) (openerName, 
 // time, to handleLines, and then calls handleEnd. Both run on one goroutine. The stream ends with ctx.
 func (a *adopter) openStream(ctx context.Context, path string, query url.Values, name, token string, handleLines func([]byte), handleEnd func()) (io.Writer, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	watchdog := time.AfterFunc(adopterSilenceTimeout, cancel)
+	watchdog := time.AfterFunc(streamSilenceTimeout, cancel)
 	reader, writer := io.Pipe()
 	context.AfterFunc(ctx, func() { reader.Close() })
 	query.Set("account", name)
@@ -49,13 +49,19 @@ func (a *adopter) openStream(ctx context.Context, path string, query url.Values,
 		defer watchdog.Stop()
 		lines := bufio.NewScanner(response.Body)
 		lines.Buffer(nil, maxAdopterLineSize)
-		lines.Split(ndjson.ScanCompleteLines)
-		for lines.Scan() {
-			watchdog.Stop() // a slow client is not a silent adopter
-			handleLines(lines.Bytes())
-			watchdog.Reset(adopterSilenceTimeout)
-		}
+		scanWatchedLines(lines, watchdog, handleLines)
 	}()
 	_, _ = io.WriteString(writer, ndjson.FormatNonceLine(response.Header)) // after a failure, later writes fail too
 	return writer, nil
+}
+
+// scanWatchedLines passes whole lines to handleLines, several at a time. It runs watchdog only between those calls, because
+// a slow client is not a silent source.
+func scanWatchedLines(lines *bufio.Scanner, watchdog *time.Timer, handleLines func([]byte)) {
+	lines.Split(ndjson.ScanCompleteLines)
+	for lines.Scan() {
+		watchdog.Stop()
+		handleLines(lines.Bytes())
+		watchdog.Reset(streamSilenceTimeout)
+	}
 }

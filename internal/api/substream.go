@@ -9,9 +9,9 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/ndjson"
 )
 
 // A substream carries the lines of a client's stream that concern one remote shard. That shard's Handler serves it as it
@@ -93,6 +93,8 @@ func (s *substream) exchangeLines(link MachineLink, request *http.Request, outpu
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	defer context.AfterFunc(link.GetLifetime(), cancel)()
+	watchdog := time.AfterFunc(streamSilenceTimeout, cancel) // one connection can stall while those of the link's lanes go on
+	defer watchdog.Stop()
 	body, err := requestShard(link, request.WithContext(ctx))
 	if err != nil {
 		return err
@@ -109,12 +111,11 @@ func (s *substream) exchangeLines(link MachineLink, request *http.Request, outpu
 	}()
 	lines := bufio.NewScanner(body)
 	lines.Buffer(make([]byte, initialSubstreamBufferSize), maxSubstreamLineSize)
-	lines.Split(ndjson.ScanCompleteLines)
-	for lines.Scan() {
-		if received := bytes.TrimLeft(lines.Bytes(), "\n"); len(received) > 0 { // not only keepalives
+	scanWatchedLines(lines, watchdog, func(received []byte) {
+		if received = bytes.TrimLeft(received, "\n"); len(received) > 0 { // not only keepalives
 			output.handleLines(received)
 		}
-	}
+	})
 	return errSubstreamEnded
 }
 

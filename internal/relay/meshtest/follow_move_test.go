@@ -138,3 +138,31 @@ func TestWaitingSendFollowsAMoveThatIsImportedLater(t *testing.T) {
 		users[3].ExpectBodies("text")
 	})
 }
+
+func TestFollowerAtTheNewHomeGivesTheNoticeOfAnEarlierMessage(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"former follower is closed": true, "former follower is open": false}, func(t *testing.T, mesh *relaytest.Mesh, isClosed bool) {
+		relays, users := mesh.Start(5)
+		ctx, sender, dueAt := t.Context(), users[0].API(), time.Now().Add(5*time.Minute)
+		relays[3].Stop()
+		former := sender.Follow(client.FollowOptions{})
+		defer former.Close()
+		saved := relaytest.Must(sender.Send(ctx, client.Message{To: users[3].ID}))
+		users[0].Import(relays[1], relaytest.Must(users[0].TryExport(relaytest.Must(relays[1].Client.DescribeMove(ctx)))))
+		if isClosed {
+			relaytest.Check(former.Close())
+		}
+		moved := relaytest.Must(sender.FollowMove(ctx, relaytest.GetError(sender.GetPreferences(ctx))))
+		listEvents := collectEvents(t, moved.Follow(client.FollowOptions{}))
+		listNotices := func() []client.Event {
+			return slices.DeleteFunc(listEvents(), func(event client.Event) bool { return event.Type != client.EventFailed })
+		}
+		relays[1].Kill()
+		if time.Sleep(time.Until(dueAt) - time.Minute); len(listNotices()) > 0 {
+			t.Fatalf("the follower has returned %+v before the deadline", listNotices())
+		}
+		time.Sleep(time.Minute)
+		if notices := listNotices(); len(notices) != 1 || notices[0].ID != saved.ID || notices[0].Reason != client.ReasonRelayUnreachable {
+			t.Errorf("the follower has returned %+v, expected one notice of message %s", notices, saved.ID)
+		}
+	})
+}

@@ -90,15 +90,18 @@ export class Account {
     }
     /**
      * Takes an error with movedToURLs, and returns the account at its new home once that accepts the token; store its relay's url.
-     * Cursors and idempotency keys stay valid. A rejection is temporary, as before the import, so keep the old home and try again.
+     * Cursors and idempotency keys stay valid, and its follow takes over the deadlines of pending messages.
+     * A rejection is temporary, as before the import, so keep the old home and try again.
      */
     async followMove(error) {
         for (let moveCount = 0, relay = this.relay; error.movedToURLs.length > 0 && moveCount < maxFollowedMoves; moveCount++) {
             relay = await relay.connectNewHome(error);
             const moved = new Account(relay, this.name, this.token, this.tokenID);
             const [, refusal] = await captureError(moved.getResource("/preferences"));
-            if (!refusal)
+            if (!refusal) {
+                moved.events.deadlines.takeDeliveries(this.events.deadlines);
                 return moved;
+            }
             error = refusal;
         }
         throw new RelayError("No new home serves the account, perhaps not yet.", {}, error);

@@ -40,6 +40,14 @@ export class DeadlineTracker {
         }
         this.#scheduleCheck();
     }
+    /** Ends their tracking by former. The relay gets all of eventTimeoutMillis again. */
+    takeDeliveries(former) {
+        for (const [key, { notice, deadline }] of former.#deliveries) {
+            this.#deliveries.set(key, { notice, deadline });
+            former.#deleteDelivery(key);
+        }
+        this.#scheduleCheck();
+    }
     recordOutcomes(events) {
         for (const event of events) {
             if (event.type !== "delivered" && event.type !== "failed")
