@@ -42,7 +42,7 @@ func (a *Account) SendOnce(ctx context.Context, message Message) (Saved, error) 
 		return Saved{}, err
 	}
 	names := message.listPairs(a.credential.Account)
-	a.client.pins.applyPins(names, &message)
+	a.client.pins.applyPins(names, a.credential.Token, &message)
 	if message.Ephemeral {
 		return callAcrossRename(ctx, a, func(current *Account) (Saved, error) {
 			r := current.newRequest(http.MethodPost, "/messages")
@@ -52,7 +52,7 @@ func (a *Account) SendOnce(ctx context.Context, message Message) (Saved, error) 
 	}
 	saved, err := a.saveMessage(ctx, "/messages", json.RawMessage(appendLine(nil, &message)), &message)
 	if err == nil {
-		a.client.pins.recordPins(names, &message, &saved)
+		a.client.pins.recordPins(names, a.credential.Token, &message, &saved)
 	}
 	return saved, err
 }

@@ -65,7 +65,8 @@ type machineSet struct {
 	current       *machine
 	givenURLs     []string
 	listedURLs    []string // by the latest Home
-	relayID       string   // of the first Home
+	relayID       string   // of the latest Home
+	hasSeenLeader bool     // until then a given URL may change relayID, because a removed machine has an ID of its own
 	timeoutFactor float64  // of the latest Home
 }
 
@@ -278,10 +279,11 @@ func (s *machineSet) probeMachine(ctx context.Context, url string, timeoutFactor
 	home, err := s.fetchHome(ctx, url)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err != nil || s.relayID != "" && s.relayID != home.RelayID {
+	if err != nil || s.relayID != home.RelayID && (s.hasSeenLeader || !slices.Contains(s.givenURLs, url)) {
 		return false, err
 	}
 	s.answerCount.Add(1)
+	s.hasSeenLeader = s.hasSeenLeader || home.LeaderURL != ""
 	s.relayID, s.timeoutFactor, s.listedURLs = home.RelayID, home.TimeoutFactor, nil
 	for _, listed := range home.URLs {
 		if normalized, err := normalizeURL(listed); err == nil && (!s.requiresTLS || strings.HasPrefix(normalized, "https:")) {

@@ -27,6 +27,7 @@ const (
 	stateLeaderless machineState = "leaderless"
 	stateBadGateway machineState = "behind a proxy without an upstream"
 	stateOtherRelay machineState = "of another relay"
+	stateRemoved    machineState = "removed"
 )
 
 // fakeGroup is the http.RoundTripper of a group whose machines save every send.
@@ -74,6 +75,10 @@ func (g *fakeGroup) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, context.Cause(request.Context())
 	case state == stateLeaderless:
 		body = Home{RelayID: "group", URLs: g.urls}
+	case state == stateRemoved && isHome:
+		body = Home{RelayID: "own"}
+	case state == stateRemoved:
+		response.StatusCode, body = http.StatusServiceUnavailable, ErrorResponse{Error: &Error{Code: CodeNotReady}}
 	case state == stateOtherRelay && isHome:
 		body = Home{RelayID: "other", LeaderURL: "http://other"}
 	case isHome:
@@ -212,6 +217,19 @@ func TestIdleClientsAndSingleRelaysGetNoProbes(t *testing.T) {
 		time.Sleep(time.Minute)
 		if groupCount, singleCount := group.countRequests("a /v1/home"), single.countRequests("a /v1/home"); groupCount != 1 || singleCount != 0 {
 			t.Errorf("the group got %d probes and the single relay %d, expected 1 and 0", groupCount, singleCount)
+		}
+	})
+}
+
+func TestOtherURLsServeAClientWhoseFirstMachineWasRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := &fakeGroup{urls: []string{"http://b"}, states: map[string]machineState{"a": stateRemoved}}
+		relay, err := New("http://a", Options{Transport: group, OtherURLs: []string{"http://b"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if saved, err := relay.Account("alice", "token").Send(t.Context(), Message{To: "bob", Body: "text"}); err != nil || saved.ID != "b" {
+			t.Errorf("machine %q saved the message with error %v, expected b", saved.ID, err)
 		}
 	})
 }

@@ -1,28 +1,32 @@
 package client
 
 import (
+	"cmp"
 	"strings"
 	"sync"
 )
 
-// maxPinsPerGeneration bounds recipientPins to about 25 MiB.
+// maxPinsPerGeneration bounds recipientPins to about 40 MiB.
 const maxPinsPerGeneration = 1 << 16
 
 // recipientPins remembers which account each sender has reached under a handle, because a handle can pass to another
 // account and no relay knows that at once. A pin survives at least maxPinsPerGeneration other pairs after its last use.
 // The zero value is ready for use, also concurrently.
 type recipientPins struct {
-	mutex             sync.Mutex
-	current, previous map[pair]string // the recipient's ID, by the normalized names
+	mutex sync.Mutex
+	ids   recentValues[pair] // the recipient's ID, by the normalized names
+	// senders has the first name of an account, by each token or later name with which it has saved a message.
+	senders recentValues[Credential]
 }
 
 // applyPins gives message the pinned ID of each recipient that has no expected one. pairs is the result of its listPairs.
-func (p *recipientPins) applyPins(pairs []pair, message *Message) {
+func (p *recipientPins) applyPins(pairs []pair, token string, message *Message) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	sender := p.findSenderLocked(pairs[0].from, token)
 	if len(message.Recipients) == 0 {
 		if message.ToID == "" {
-			message.ToID = p.findLocked(pairs[0])
+			message.ToID = p.ids.findValue(pair{sender, pairs[0].to})
 		}
 		return
 	}
@@ -30,7 +34,7 @@ func (p *recipientPins) applyPins(pairs []pair, message *Message) {
 	copy(ids, message.RecipientIDs)
 	for index := range ids {
 		if ids[index] == "" {
-			ids[index] = p.findLocked(pairs[index])
+			ids[index] = p.ids.findValue(pair{sender, pairs[index].to})
 		}
 		if ids[index] != "" {
 			message.RecipientIDs = ids
@@ -39,11 +43,15 @@ func (p *recipientPins) applyPins(pairs []pair, message *Message) {
 }
 
 // recordPins pins the recipients of saved.
-func (p *recipientPins) recordPins(pairs []pair, message *Message, saved *Saved) {
+func (p *recipientPins) recordPins(pairs []pair, token string, message *Message, saved *Saved) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	sender := p.findSenderLocked(pairs[0].from, token)
+	if p.senders.storeValue(Credential{Token: token}, sender); sender != pairs[0].from {
+		p.senders.storeValue(Credential{Account: pairs[0].from}, sender)
+	}
 	if len(message.Recipients) == 0 {
-		p.recordLocked(pairs[0], message.ToID, saved.ToID)
+		p.recordLocked(pair{sender, pairs[0].to}, message.ToID, saved.ToID)
 		return
 	}
 	savedIDs := make(map[string]string, len(saved.Recipients))
@@ -55,7 +63,7 @@ func (p *recipientPins) recordPins(pairs []pair, message *Message, saved *Saved)
 		if len(message.RecipientIDs) > 0 {
 			expectedID = message.RecipientIDs[index]
 		}
-		p.recordLocked(names, expectedID, savedIDs[names.to])
+		p.recordLocked(pair{sender, names.to}, expectedID, savedIDs[names.to])
 	}
 }
 
@@ -64,24 +72,32 @@ func (p *recipientPins) recordLocked(names pair, expectedID, savedID string) {
 	if savedID == "" || isAccountID(names.to) {
 		return
 	}
-	if pinned := p.findLocked(names); pinned == "" || pinned != savedID && normalizeName(expectedID) == savedID {
-		p.storeLocked(names, strings.Clone(savedID))
+	if pinned := p.ids.findValue(names); pinned == "" || pinned != savedID && normalizeName(expectedID) == savedID {
+		p.ids.storeValue(names, strings.Clone(savedID))
 	}
 }
 
-func (p *recipientPins) findLocked(names pair) string {
-	id, found := p.current[names]
+// findSenderLocked returns the name under which the account with name and token has its pins.
+func (p *recipientPins) findSenderLocked(name, token string) string {
+	return cmp.Or(p.senders.findValue(Credential{Token: token}), p.senders.findValue(Credential{Account: name}), name)
+}
+
+// recentValues is a map that keeps a key for at least maxPinsPerGeneration other keys after its last use.
+type recentValues[Key comparable] struct{ current, previous map[Key]string }
+
+func (r *recentValues[Key]) findValue(key Key) string {
+	value, found := r.current[key]
 	if !found {
-		if id, found = p.previous[names]; found {
-			p.storeLocked(names, id)
+		if value, found = r.previous[key]; found {
+			r.storeValue(key, value)
 		}
 	}
-	return id
+	return value
 }
 
-func (p *recipientPins) storeLocked(names pair, id string) {
-	if p.current == nil || len(p.current) >= maxPinsPerGeneration {
-		p.current, p.previous = map[pair]string{}, p.current
+func (r *recentValues[Key]) storeValue(key Key, value string) {
+	if r.current == nil || len(r.current) >= maxPinsPerGeneration {
+		r.current, r.previous = map[Key]string{}, r.current
 	}
-	p.current[names] = id
+	r.current[key] = value
 }

@@ -89,11 +89,15 @@ func (l *sendLoop) addMessage(queue *pairQueue, pending *PendingMessage) {
 	}
 }
 
+func (l *sendLoop) applyPins(pending *PendingMessage) {
+	l.opener.client.pins.applyPins(pending.keys, l.getToken(pending), &pending.request.Message)
+}
+
 func (l *sendLoop) hasSocket() bool { return l.connection != nil && !l.usesBatches }
 
 // addUnanswered takes resumes only if no unanswered line shares a pair with pending.
 func (l *sendLoop) addUnanswered(pending *PendingMessage, resumes bool) {
-	l.opener.client.pins.applyPins(pending.keys, &pending.request.Message)
+	l.applyPins(pending)
 	pending.queue = pending.queue.followMerges()
 	if pending.request.Resume = (resumes || pending.queue.unansweredCount == 0) && pending.lookupRefusal == nil; pending.request.Resume {
 		for _, key := range pending.keys {
@@ -153,7 +157,7 @@ func (l *sendLoop) handleResult(received receivedResult) {
 	case pending.isComplete: // it expired while its line was unanswered
 	case refusal == nil:
 		pending.saved, queue.retries = received.result.Saved, backoff{}
-		l.opener.client.pins.recordPins(pending.keys, &pending.request.Message, &pending.saved)
+		l.opener.client.pins.recordPins(pending.keys, l.getToken(pending), &pending.request.Message, &pending.saved)
 		l.completeMessage(pending)
 	default:
 		pending.failure.recordMessageAttempt(refusal)

@@ -89,7 +89,7 @@ func (l *sendLoop) assignFirstMessage(findQueue func(pair) *pairQueue) (queue *p
 	for _, key := range pending.keys {
 		queue = l.mergeQueues(queue, findQueue(key).followMerges())
 	}
-	l.opener.client.pins.applyPins(pending.keys, &pending.request.Message)
+	l.applyPins(pending)
 	expectedKeys := pending.listAliases()[len(pending.keys):]
 	for _, key := range expectedKeys {
 		queue = l.mergeQueues(queue, l.queuesByExpectedID[key].followMerges())
@@ -244,7 +244,7 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 	}
 	for l.unassigned.Len() > 0 && l.unassigned.Front().precedesLookup {
 		pending := l.unassigned.Front()
-		l.opener.client.pins.applyPins(pending.keys, &pending.request.Message)
+		l.applyPins(pending)
 		keys := pending.listAliases()
 		if slices.ContainsFunc(keys, func(key pair) bool { return isAmbiguous[result.translatePair(key)] }) {
 			return false

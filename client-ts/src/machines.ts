@@ -33,6 +33,7 @@ export class MachineSet {
   #current: Machine;
   #isGroup: boolean;
   #home: Home | undefined; // the latest answer to a probe
+  #hasSeenLeader = false; // until then a given URL may have another relay_id than #home, because a removed machine has one of its own
   #review: Promise<void> | undefined;
 
   constructor(url: string, otherURLs: string[], probeIntervalMillis: number, fetchHome: (url: string, timeoutMillis: number) => Promise<Home>) {
@@ -106,9 +107,10 @@ export class MachineSet {
   /** Resolves to url if that is a machine of the same relay, and knows a leader. A probe carries no token. */
   async #probeMachine(url: string): Promise<string> {
     const home = await this.#fetchHome(url, this.#getIntervalMillis());
-    if (home.relay_id !== (this.#home ?? home).relay_id) throw new Error(`${url} belongs to another relay`);
+    if (home.relay_id !== this.#home?.relay_id && (this.#hasSeenLeader || !this.#givenURLs.includes(url))) throw new Error(`${url} belongs to another relay`);
     this.#home = home;
     if (!home.leader_url) throw new Error(`${url} knows no leader`);
+    this.#hasSeenLeader = true;
     return url;
   }
 }

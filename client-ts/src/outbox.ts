@@ -1,6 +1,6 @@
 import type { Account } from "./account.js";
 import { captureError, isTemporary, RelayError } from "./errors.js";
-import { listRecipients, RecipientQueues } from "./recipients.js";
+import { hasHandle, listRecipients, RecipientQueues } from "./recipients.js";
 import { sleep } from "./timers.js";
 import type { Message, Saved } from "./types.js";
 
@@ -10,7 +10,9 @@ const retryDelayMillis = 1000;
 const maxRetryDelayMillis = 10000; // the cause of a refusal can end before its retry_after_ms
 const maxOpenAttempts = 32; // bounds the connections, and the work in one turn of the event loop
 const generatedKeyPrefix = "generated_"; // as in the Go client
+const absentID = "f".repeat(32); // no account has it
 
+const overtakenText = "Its recipient has been renamed, and a later message to that account has already been sent.";
 // A relay that has lost the idempotency keys of an account also refuses its earlier tokens.
 const otherTokenText = "The relay did not confirm it before you signed in with another token.";
 
@@ -62,6 +64,7 @@ export interface OutboxOptions {
  * Sends messages in order, and repeats each under one idempotency key. An entry is posted once it is the first of each of its
  * recipients, so later ones also wait for an unsent one. It is posted only to an ID, so that no retry can reach another account.
  * The exception is a repeated key whose handle is no longer listed: only the relay can tell whether it has saved that one.
+ * An entry fails if its handle turns out to name an account to which a later one has been posted.
  */
 export class Outbox {
   readonly #account: Account;
@@ -96,10 +99,10 @@ export class Outbox {
     return this.#queues.listEntries();
   }
 
-  /** A message with an idempotency_key may repeat an earlier one, so it starts with mayBeSent. */
+  /** It copies message. One with an idempotency_key may repeat an earlier one, so it starts with mayBeSent. */
   addMessage(message: Message): OutboxEntry {
-    const key = message.idempotency_key ?? `${this.#keyPrefix}-${++this.#generatedKeyCount}`;
-    const entry: OutboxEntry = { message: { ...message, idempotency_key: key }, state: "sending", isInFlight: false };
+    const key = message.idempotency_key?.length ? message.idempotency_key : `${this.#keyPrefix}-${++this.#generatedKeyCount}`;
+    const entry: OutboxEntry = { message: { ...(JSON.parse(JSON.stringify(message)) as Message), idempotency_key: key }, state: "sending", isInFlight: false };
     if (message.idempotency_key) Object.assign(entry, { mayBeSent: true, hasUncheckedKey: !key.startsWith(generatedKeyPrefix), tokenID: this.#account.tokenID });
     if (this.#options.tagsContentType) entry.message.content_type = `${message.content_type ?? "text/plain"}; id=${key}`;
     this.#queues.addEntry(entry);
@@ -119,8 +122,10 @@ export class Outbox {
   }
 
   #replaceRecipients(idsByHandle: Map<string, string>): void {
+    const overtaken = [...idsByHandle].flatMap(([handle, id]) => this.#queues.listOvertakenEntries(handle, id));
     const changed = [...idsByHandle].flatMap(([handle, id]) => this.#queues.replaceRecipient(handle, id));
     if (changed.length > 0) this.#saveEntries();
+    for (const entry of overtaken) if (entry.state === "sending" && !entry.isInFlight) this.#recordError(entry, new RelayError(overtakenText, { status: 409, code: "recipient_changed" }));
     for (const entry of changed) this.#scheduleEntry(entry);
   }
 
@@ -241,8 +246,9 @@ export class Outbox {
     if (lookupError) return this.#recordError(entry, lookupError);
     Object.assign(entry, { isInFlight: true, tokenID: this.#account.tokenID });
     this.#saveEntries();
-    const { relay, path, token } = this.#account, failureCount = this.#failureCounts.get(entry) ?? 0;
-    const [saved, error] = await captureError(relay.call<Saved>("POST", `${path}/messages`, token, entry.message, { failureCount }));
+    this.#queues.recordPost(entry);
+    const failureCount = this.#failureCounts.get(entry) ?? 0;
+    const [saved, error] = await captureError(this.#postMessage(entry.message, failureCount));
     entry.isInFlight = false;
     if (error) {
       this.#failureCounts.set(entry, error.status ? 0 : failureCount + 1);
@@ -254,6 +260,16 @@ export class Outbox {
     this.#confirmEntry(entry, saved.id);
     this.#options.handleConfirmation?.(entry, saved);
     return 0;
+  }
+
+  /** A message that still has a handle is only repeated, because an epoch can give that to a recipient of other entries at any time. */
+  async #postMessage(message: Message, failureCount: number): Promise<Saved> {
+    const { relay, path, token } = this.#account, post = (body: object) => relay.call<Saved>("POST", `${path}/messages`, token, body, { failureCount });
+    if (!hasHandle({ message })) return post(message);
+    const [saved, error] = await captureError(post({ ...message, to_id: Array.isArray(message.to) ? message.to.map(() => absentID) : absentID }));
+    if (!error) return saved;
+    if (error.code === "conflict") return post(message); // the relay has the key
+    throw error.code === "recipient_changed" ? new RelayError("The recipient's handle has just been listed.", { status: 503, code: "not_ready" }) : error;
   }
 
   async #resolveEntry(entry: OutboxEntry): Promise<void> {

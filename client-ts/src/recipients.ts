@@ -10,7 +10,7 @@ export const listRecipients = ({ message }: Entry): string[] => (Array.isArray(m
 /** A relay takes the names with equal results for one. */
 const normalizeName = (name: string): string => (isAccountID(name) ? name.toLowerCase() : name.normalize());
 
-const hasHandle = (entry: Entry): boolean => !listRecipients(entry).every(isAccountID);
+export const hasHandle = (entry: Entry): boolean => !listRecipients(entry).every(isAccountID);
 
 /** The entries of an outbox, in one queue for each recipient. */
 export class RecipientQueues<T extends Entry> {
@@ -18,6 +18,7 @@ export class RecipientQueues<T extends Entry> {
   readonly #queues = new Map<string, SequenceQueue<T>>(); // by normalized name
   readonly #entriesWithHandle = new SequenceQueue<T>((entry) => (hasHandle(entry) ? this.#sequences.get(entry) : undefined));
   readonly #getSequence = (entry: T) => this.#sequences.get(entry);
+  readonly #postedSequences = new Map<string, number>(); // of the latest posted entry by recipient, while an earlier one may have a handle
   #addedCount = 0;
 
   listEntries(): T[] {
@@ -58,6 +59,17 @@ export class RecipientQueues<T extends Entry> {
   hasHandleUpTo(entry: T): boolean {
     const first = this.#entriesWithHandle.getFirst();
     return first !== undefined && !this.#precedes(entry, first);
+  }
+
+  recordPost(entry: T): void {
+    if (!this.#entriesWithHandle.getFirst()) this.#postedSequences.clear();
+    if (this.hasHandleUpTo(entry)) for (const name of listRecipients(entry)) this.#postedSequences.set(normalizeName(name), this.#sequences.get(entry) ?? 0);
+  }
+
+  /** Returns the entries for handle that precede one which has been posted to id. */
+  listOvertakenEntries(handle: string, id: string): T[] {
+    const postedSequence = this.#postedSequences.get(normalizeName(id)) ?? 0;
+    return this.#queues.get(normalizeName(handle))?.listItems().filter((entry) => (this.#sequences.get(entry) ?? 0) < postedSequence) ?? [];
   }
 
   /** Addresses the entries for handle to id, and returns them. */

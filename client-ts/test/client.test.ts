@@ -347,3 +347,54 @@ await test("follow at the new home gives the notice of a message that the former
   afterMove.abort();
   await following;
 });
+
+await test("a client signs in through otherURLs while its first machine has been removed", async () => {
+  const group = new FakeGroup();
+  group.states.set("a", "removed");
+  assert.equal((await group.connect({ otherURLs: ["https://b"] }).signIn("token")).tokenID, "1");
+});
+
+await test("an empty idempotency key is replaced, so a lost response adds no copy", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token"), keys: (string | undefined)[] = [];
+  group.interceptSend = (message, save) => {
+    if (keys.push(message.idempotency_key) === 1) throw new TypeError("fetch failed");
+    return save();
+  };
+  await Promise.all([account.send({ to: bobID, body: "text", idempotency_key: "" }), runFor(5)]);
+  assert.match(keys[0] ?? "", /^generated_/);
+  assert.deepEqual(keys, [keys[0], keys[0]]);
+});
+
+await test("a send goes to the recipients that its array had at the call", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token"), members = [bobID];
+  void account.send({ to: members, body: "first" });
+  members[0] = "c".repeat(32);
+  void account.send({ to: bobID, body: "second" });
+  await runFor(5);
+  assert.deepEqual(group.saved.map(({ to }) => to), [[bobID], bobID]);
+});
+
+// The first message's lookup is slow, and the second's has the other side of bob's rename.
+for (const [firstName, secondName] of [["next", "bob"], ["former", bobID]] as const) {
+  await test(`a message to the ${firstName} handle of an account does not follow a later one`, async (context) => {
+    const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token");
+    group.interceptRequest = (path) => (path.endsWith(firstName) ? respondAfter(1000, () => respond(200, { account: firstName, id: bobID })) : undefined);
+    const deliveries = Promise.all([account.send({ to: firstName, body: "first" }), account.send({ to: secondName, body: "second" })].map(getDelivery));
+    await runFor(5);
+    assert.deepEqual([await deliveries, listBodies(group)], [["no", "saved"], ["second"]]);
+  });
+}
+
+await test("a message with its own key is not saved under a handle that is listed just after its lookup", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token"), refusalsEndAt = Date.now() + 3000;
+  let isListed = false;
+  group.interceptRequest = (path) => (path.endsWith("next") && isListed ? Promise.resolve(respond(200, { account: "next", id: bobID })) : undefined);
+  group.interceptSend = (message, save) => {
+    const { to, to_id, body } = message as typeof message & { to_id?: string };
+    isListed ||= to === "next";
+    if (to_id && to_id !== bobID) return refuse(409, "recipient_changed");
+    return body === "first" && Date.now() < refusalsEndAt ? refuse(429, "overloaded") : save();
+  };
+  await Promise.all([account.send({ to: bobID, body: "first" }), account.send({ to: "next", body: "second", idempotency_key: "key" }), runFor(10)]);
+  assert.deepEqual(listBodies(group), ["first", "second"]);
+});

@@ -3,7 +3,7 @@ import { type MailboxEvent, type Message, Relay, type RelayOptions } from "../sr
 
 export const bobID = "b".repeat(32);
 
-export type MachineState = "serving" | "killed" | "frozen" | "leaderless" | "other relay";
+export type MachineState = "serving" | "killed" | "frozen" | "leaderless" | "other relay" | "removed";
 
 export const respond = (status: number, body: unknown) => Response.json(body, { status, headers: { "Hypermesh-Group": "true" } });
 export const refuse = (status: number, code: string) => respond(status, { error: { status, code, message: code } });
@@ -36,6 +36,7 @@ export class FakeGroup {
     if (new Headers(request.headers).has("Authorization")) this.hostsWithToken.add(host);
     if (intercepted) return Promise.race([intercepted, waitForAbort()]);
     if (state === "killed") throw new TypeError("fetch failed");
+    if (state === "removed") return pathname === "/v1/home" ? respond(200, { relay_id: "own", urls: [] }) : refuse(503, "not_ready");
     if (state === "frozen" || (state === "leaderless" && pathname !== "/v1/home")) return waitForAbort();
     if (pathname === "/v1/home") return respond(200, { relay_id: state === "other relay" ? "other" : "group", urls: this.urls, timeout_factor: this.timeoutFactor, leader_url: state === "leaderless" ? undefined : "https://c" });
     if (pathname === "/v1/whoami") return respond(200, { account: "alice", id: "a".repeat(32), token_id: "1" });

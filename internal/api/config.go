@@ -57,6 +57,8 @@ type Config struct {
 	AdminToken          string              // if empty, no request is an operator's
 	PushKey             string              // see webpush.Pusher.PublicKey
 	TicketSecret        []byte              // yields the key of tickets; if empty, they are valid only for this handler
+	// ListMachineURLs returns those of the group's present and former machines. A console that one of them has served may use all. It may be nil.
+	ListMachineURLs func() []string
 	// ReadClock returns the time on the clock that deadlines refer to. The default is time.Now.
 	ReadClock func() time.Time
 	// ExchangeCount, unless it is nil, counts the exchanges with clients that no batch can merge: each

@@ -101,6 +101,9 @@ func NewHandler(config Config) (*Handler, error) {
 	if config.ReadClock == nil {
 		config.ReadClock = time.Now
 	}
+	if config.ListMachineURLs == nil {
+		config.ListMachineURLs = func() []string { return nil }
+	}
 	if config.GetHome == nil {
 		config.GetHome = func() client.Home { return client.Home{} }
 	}

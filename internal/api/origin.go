@@ -30,7 +30,7 @@ func (h *Handler) checkOrigin(response http.Header, r *http.Request) error {
 	if origin == "" || origin == "http://"+r.Host || origin == "https://"+r.Host {
 		return nil
 	}
-	if !containsFold(h.config.AllowedOrigins, origin) && !slices.Contains(h.config.AllowedOrigins, anyOrigin) && !containsFold(h.listMachineOrigins(), origin) {
+	if !containsFold(h.config.AllowedOrigins, origin) && !slices.Contains(h.config.AllowedOrigins, anyOrigin) && !containsFold(listOrigins(h.config.ListMachineURLs()), origin) {
 		return message.Refuse(message.CodeForbidden, "origin %.100q is not in the relay's api.allowed_origins setting", origin)
 	}
 	response.Set("Access-Control-Allow-Origin", origin)
@@ -39,12 +39,8 @@ func (h *Handler) checkOrigin(response http.Header, r *http.Request) error {
 	return nil
 }
 
-// listMachineOrigins returns those of the group's machines. A console that one of them has served may use all.
-func (h *Handler) listMachineOrigins() (origins []string) {
-	if h.config.Group == nil {
-		return nil
-	}
-	for _, machineURL := range h.config.GetHome().URLs {
+func listOrigins(machineURLs []string) (origins []string) {
+	for _, machineURL := range machineURLs {
 		if parsed, err := url.Parse(machineURL); err == nil {
 			defaultPort := map[string]string{"http": ":80", "https": ":443"}[parsed.Scheme] // which an Origin header omits
 			origins = append(origins, parsed.Scheme+"://"+strings.TrimSuffix(parsed.Host, defaultPort))

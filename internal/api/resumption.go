@@ -63,16 +63,21 @@ func (w *resumableWriter) Write(batch []byte) (int, error) {
 }
 
 // deferResumption answers a temporary refusal of a reconnecting EventSource with an empty stream, after
-// which the browser tries again. It reports false, and writes nothing, for any other request or error.
+// which the browser tries again. It reports false, and writes nothing, for any other request or error. It renews only a
+// resumption token of this relay; any other may be an adopter's.
 func (h *Handler) deferResumption(w http.ResponseWriter, r *http.Request, err error) bool {
 	_, token := splitLastEventID(r)
-	if token == "" || !isTemporary(err) || !acceptsServerSentEvents(r) || !h.tickets.isResumable(r.URL.Query().Get("ticket"), token, time.Now()) {
+	if token == "" || !isTemporary(err) || !acceptsServerSentEvents(r) {
 		return false
 	}
 	reported := h.reportError(err)
 	w.Header().Set("Content-Type", serverSentEvents.contentType)
 	// The stream sets no "retry", which would outlast this refusal. Browsers wait a few seconds by default.
-	_, _ = fmt.Fprintf(h.newResumableWriter(w, r), ": %s\n\n", reported.Code) // fails only if the client has disconnected
+	if h.tickets.isResumable(r.URL.Query().Get("ticket"), token, time.Now()) {
+		_, _ = fmt.Fprintf(h.newResumableWriter(w, r), ": %s\n\n", reported.Code) // fails only if the client has disconnected
+	} else {
+		_, _ = fmt.Fprintf(w, ": %s\nid: %s\n\n", reported.Code, r.Header.Get(lastEventIDHeader)) // a header has no line break
+	}
 	return true
 }
 

@@ -12,7 +12,9 @@ import (
 var openAPIFile string
 
 func (h *Handler) registerStaticFiles() {
-	h.mux.HandleFunc("GET "+console.Path, func(w http.ResponseWriter, r *http.Request) { console.ServeAsset(w, r, h.listMachineOrigins()) })
+	h.mux.HandleFunc("GET "+console.Path, func(w http.ResponseWriter, r *http.Request) {
+		console.ServeAsset(w, r, listOrigins(h.config.GetHome().URLs))
+	})
 	h.mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	h.mux.HandleFunc("GET /v1/openapi.yaml", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/yaml")

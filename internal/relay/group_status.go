@@ -42,6 +42,16 @@ func (r *Relay) getHome() client.Home {
 	return home
 }
 
+// listMachineURLs implements api.Config.ListMachineURLs.
+func (r *Relay) listMachineURLs() (urls []string) {
+	if r.machine != nil {
+		for _, machine := range r.machine.links.ListMachines() {
+			urls = append(urls, machine.URL)
+		}
+	}
+	return urls
+}
+
 // listNames returns the names of the machines that run members, in the order in which they have joined.
 func (m *groupMachine) listNames(members ...group.MemberID) []string {
 	names := []string{}

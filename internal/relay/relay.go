@@ -167,7 +167,7 @@ func (r *Relay) openAPI(createsGroup bool) (*api.Handler, error) {
 func (r *Relay) configureAPI(key *identity.PrivateKey) api.Config {
 	seed, admin := key.Seed(), administration{r.accounts, r}
 	return api.Config{
-		Backend: r, Administration: admin, Pool: signUpPool{r.accounts}, GroupAdministration: groupAdministration{r}, GetHome: r.getHome, PushKey: r.pusher.PublicKey(),
+		Backend: r, Administration: admin, Pool: signUpPool{r.accounts}, GroupAdministration: groupAdministration{r}, GetHome: r.getHome, ListMachineURLs: r.listMachineURLs, PushKey: r.pusher.PublicKey(),
 		ReadClock: func() time.Time {
 			return r.systemClock.readCalendar().Add(r.conditions.Load().ClockOffset.Duration)
 		},

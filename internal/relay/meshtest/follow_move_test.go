@@ -166,3 +166,38 @@ func TestFollowerAtTheNewHomeGivesTheNoticeOfAnEarlierMessage(t *testing.T) {
 		}
 	})
 }
+
+// moveAndDiscard waits between the export and the import, but not before the discard.
+func moveAndDiscard(t *testing.T, account *relaytest.Account, destination *relaytest.Relay) {
+	source, export := account.Home, relaytest.Must(account.TryExport(relaytest.Must(destination.Client.DescribeMove(t.Context()))))
+	time.Sleep(10*time.Second + 200*time.Millisecond)
+	relaytest.Check(destination.TryImport(export))
+	relaytest.Check(source.Admin.DiscardAccount(t.Context(), account.ID, true))
+}
+
+func TestInboxFollowsARenamedAccountThatIsDiscardedAtOnce(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		account, inbox := users[0], startInbox(mesh.AddDevice(), users[0])
+		users[2].Deliver(account, "before")
+		inbox.WaitForOutput(time.Minute, "before")
+		renameAll(mesh, account)
+		moveAndDiscard(t, account, relays[1])
+		users[2].Send(account, "after")
+		inbox.WaitForOutput(time.Minute, "after")
+	})
+}
+
+// This is an expected failure: after the discard, neither the former handle nor the token names the account at its old home.
+func TestIdleAccountMissesAMoveAfterARename(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		idle := users[0].API()
+		relaytest.Must(idle.GetPreferences(t.Context()))
+		renameAll(mesh, users[0])
+		moveAndDiscard(t, users[0], relays[1])
+		if refusal := relaytest.GetRefusal(relaytest.GetError(idle.GetPreferences(t.Context()))); refusal.Code != client.CodeUnauthorized {
+			t.Errorf("the refusal is %+v, expected unauthorized; remove the known issue", refusal)
+		}
+	})
+}

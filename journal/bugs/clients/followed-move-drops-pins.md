@@ -4,5 +4,4 @@
 - **Symptom.** A sender wrote to a handle, moved, and followed that move. The handle then passed to another account, which read the next message.
 - **Cause.** `ConnectHome` returned a new `Client`, whose pinned recipients were empty.
 - **Fix.** It shares the pins of the client that it was called on. The TypeScript client has no pins.
-- **Not fixed.** By reading: in both libraries, a follower at the new home raises no notice of its own for a message that was saved at the former one. The relay's notice still comes.
 - **Test.** `meshtest.TestFollowedMoveKeepsThePinnedRecipients`, which fails without the fix.

@@ -13,6 +13,7 @@ export class MachineSet {
     #current;
     #isGroup;
     #home; // the latest answer to a probe
+    #hasSeenLeader = false; // until then a given URL may have another relay_id than #home, because a removed machine has one of its own
     #review;
     constructor(url, otherURLs, probeIntervalMillis, fetchHome) {
         this.#givenURLs = [url, ...otherURLs];
@@ -84,11 +85,12 @@ export class MachineSet {
     /** Resolves to url if that is a machine of the same relay, and knows a leader. A probe carries no token. */
     async #probeMachine(url) {
         const home = await this.#fetchHome(url, this.#getIntervalMillis());
-        if (home.relay_id !== (this.#home ?? home).relay_id)
+        if (home.relay_id !== this.#home?.relay_id && (this.#hasSeenLeader || !this.#givenURLs.includes(url)))
             throw new Error(`${url} belongs to another relay`);
         this.#home = home;
         if (!home.leader_url)
             throw new Error(`${url} knows no leader`);
+        this.#hasSeenLeader = true;
         return url;
     }
 }

@@ -3,13 +3,14 @@ import { isAccountID } from "./types.js";
 export const listRecipients = ({ message }) => (Array.isArray(message.to) ? message.to : [message.to]);
 /** A relay takes the names with equal results for one. */
 const normalizeName = (name) => (isAccountID(name) ? name.toLowerCase() : name.normalize());
-const hasHandle = (entry) => !listRecipients(entry).every(isAccountID);
+export const hasHandle = (entry) => !listRecipients(entry).every(isAccountID);
 /** The entries of an outbox, in one queue for each recipient. */
 export class RecipientQueues {
     #sequences = new Map();
     #queues = new Map(); // by normalized name
     #entriesWithHandle = new SequenceQueue((entry) => (hasHandle(entry) ? this.#sequences.get(entry) : undefined));
     #getSequence = (entry) => this.#sequences.get(entry);
+    #postedSequences = new Map(); // of the latest posted entry by recipient, while an earlier one may have a handle
     #addedCount = 0;
     listEntries() {
         return [...this.#sequences.keys()];
@@ -46,6 +47,18 @@ export class RecipientQueues {
     hasHandleUpTo(entry) {
         const first = this.#entriesWithHandle.getFirst();
         return first !== undefined && !this.#precedes(entry, first);
+    }
+    recordPost(entry) {
+        if (!this.#entriesWithHandle.getFirst())
+            this.#postedSequences.clear();
+        if (this.hasHandleUpTo(entry))
+            for (const name of listRecipients(entry))
+                this.#postedSequences.set(normalizeName(name), this.#sequences.get(entry) ?? 0);
+    }
+    /** Returns the entries for handle that precede one which has been posted to id. */
+    listOvertakenEntries(handle, id) {
+        const postedSequence = this.#postedSequences.get(normalizeName(id)) ?? 0;
+        return this.#queues.get(normalizeName(handle))?.listItems().filter((entry) => (this.#sequences.get(entry) ?? 0) < postedSequence) ?? [];
     }
     /** Addresses the entries for handle to id, and returns them. */
     replaceRecipient(handle, id) {
