@@ -641,4 +641,4 @@ No run lost, duplicated or reordered a saved message.
 
 - Two earlier rounds are left out of the table. In one the limit began at second 35, and in the other before the group had joined. At 2,400 a second, in the former, both versions stalled until the limit ended.
 - **The rule for starved leaders fires on a congested network.** Nearly idle machines reported 50 to 57% of stolen time, and moved four shards at once to a machine with the same limit. I saw that in the three slow runs of the first rule whose logs I read, and in one of the final rule. Its other slow run balanced at second 22. The two fast runs that I read had no handover before the pause. So a handover that succeeds is costly on this network too. [A later fix](bugs/network/congested-network-moves-idle-leaders.md) keeps such leaders.
-- In one run of the first rule, two load generators had 4,523 sends without an answer 42 s after the limit had ended, although every shard served. No request reached the group meanwhile. I did not find out why. They wait for a response without a timeout.
+- In one run of the first rule, two load generators had 4,523 sends without an answer 42 s after the limit had ended, although every shard served. No request reached the group meanwhile. They [waited for a handshake without a timeout](bugs/clients/stalled-connection-stops-sender.md).
