@@ -45,7 +45,7 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 	switch isUncertain := !isID && !s.Epochs.IsHandleCurrent(handle); {
 	case isUncertain && opensOtherAccount:
 		return message.Session{}, message.ErrOutdatedHandle
-	case isUncertain && (hosting.FindClientDestination(s.FindAccount(id)) != 0 || s.hasUnreplayedShard()):
+	case isUncertain && (hasUnreachableTokens(s.FindAccount(id)) || s.hasUnreplayedShard()):
 		// The token may have left with its account, or be in the log of a shard that has not started.
 		return message.Session{}, core.ErrOutdatedEpoch
 	case isUncertain:
@@ -56,6 +56,11 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 		return message.Session{}, s.refuseOtherToken(handle, tokenOwner)
 	}
 	return message.Session{}, s.refuseAccount(id, core.ErrUnauthorized)
+}
+
+// hasUnreachableTokens reports whether an account, which may be nil, has left for a relay that cannot be asked about a token, as an adopter is.
+func hasUnreachableTokens(owner *core.Account) bool {
+	return hosting.FindClientDestination(owner) != 0 && !newMovedError(owner).CanForward
 }
 
 // refuseUnknownHandle names the new home of tokenOwner if it has moved, since handle may be its former one.

@@ -1,0 +1,8 @@
+# An announced rename stopped its account at an adopted URL
+
+- **Found by** a tester of the clients.
+- **Symptom.** Without any fault, every request under the account's handle at the old URL got 503 for the whole lead time. The group's own URLs served them.
+- **Cause.** A relay that lacks a token, under a handle that may change, cannot deny it if the account has left: the token may have left too. That rule included adopted accounts, although their adopter is asked about every token that no shard knows.
+- **Fix.** The rule now covers only an account whose new home cannot be asked. A token that another shard knows still gets 503
+- **What remains.** After an ordinary move and `account discard`, such a handle gets 503 instead of `moved_to` until the activation. The former home cannot tell whose token it is.
+- **Test.** `meshtest.TestAdoptedURLServesAHandleThroughTheLeadTimeOfItsRename`, which fails without the fix.
