@@ -28,7 +28,9 @@ const (
 	maxQueueSeconds    = 3
 	// maxCreditWait bounds the queue for one overloaded home, which the quick receipts of others would hide. It leaves
 	// time for the backlog that new messages wait behind after an outage.
-	maxCreditWait     = 10 * time.Second
+	maxCreditWait = 10 * time.Second
+	// maxProjectedWait bounds that queue while it grows too fast for maxCreditWait. It is a third of a message's default lifetime.
+	maxProjectedWait  = 90 * time.Second
 	maxNewPairSeconds = 1
 	// maxReceiptGap exceeds the longest pause between the probes of a busy recipient.
 	maxReceiptGap = 30 * time.Second
@@ -90,6 +92,7 @@ type Queue struct {
 	leastLateSeconds int32         // of a pair's sojourns, since the latest that was not late; or 0
 	shortAt          clock.Instant // when a message last found it short
 	behindAt         clock.Instant // of a pair's latest receipt, if that has shown an overload; or 0
+	expiredAt        clock.Instant // see RecordPairExpiry; or 0
 }
 
 // Len returns the number of pending messages.
@@ -108,13 +111,13 @@ func (q *Queue) isDelayed(now clock.Instant) bool {
 	return q.CountActive() >= minPairCount || q.CountActive() > 0 && now.Sub(q.shortAt) >= maxShortSojourn
 }
 
-// RecordPairSojourn records the time from saving a message of the pair with the queue q to its receipt. An outage gives no
+// RecordPairSojourn records the time from saving the oldest message of the pair with the queue q to its receipt. An outage gives no
 // receipts, and those of a backlog that shrinks come ever sooner. So only an overloaded recipient's are late and getting later.
 func (q *Queue) RecordPairSojourn(now clock.Instant, sojourn time.Duration) {
 	seconds := int32(sojourn / time.Second)
 	switch q.behindAt = 0; {
 	case sojourn <= maxCreditWait:
-		q.leastLateSeconds = 0
+		q.leastLateSeconds, q.expiredAt = 0, 0
 	case q.leastLateSeconds == 0 || seconds < q.leastLateSeconds:
 		q.leastLateSeconds = seconds
 	case sojourn-time.Duration(q.leastLateSeconds)*time.Second > maxCreditWait:
@@ -122,9 +125,14 @@ func (q *Queue) RecordPairSojourn(now clock.Instant, sojourn time.Duration) {
 	}
 }
 
-// isBehind reports whether the latest receipt of the pair with the queue q is recent, and has shown an overload.
+// RecordPairExpiry records that a message of the pair with the queue q has failed at its deadline, although its home takes
+// messages. That shows an overload too, because the lifetime keeps the receipts from getting later.
+func (q *Queue) RecordPairExpiry(now clock.Instant) { q.expiredAt = now }
+
+// isBehind reports whether the pair with the queue q has a recent sign of overload: its latest receipt, or an expiry.
 func (q *Queue) isBehind(now clock.Instant) bool {
-	return q.behindAt != 0 && now.Sub(q.behindAt) < maxReceiptGap
+	shownAt := max(q.behindAt, q.expiredAt)
+	return shownAt != 0 && now.Sub(shownAt) < maxReceiptGap
 }
 
 // Queues holds the queues that one message is in, beside the relay's.
@@ -140,6 +148,7 @@ type Request struct {
 	Congestion     ratelimit.Congestion
 	CommitWait     time.Duration // see load.Meter.GetCommitWait
 	CreditWait     time.Duration // of the recipient, or of the other destinations of its home
+	ProjectedWait  time.Duration // for credit, of a message that joins those
 }
 
 // addsToHomeQueue reports whether the sender already has a part in the queue for credit. Destinations take turns in it,
@@ -219,7 +228,7 @@ func (c *Controller) Check(now clock.Instant, request *Request) Cause {
 	// A sender's share of a limit is larger than a destination's, so that one destination cannot fill it.
 	case mustWait && ExceedsShare(max(sender.Len()/3, destination.Len()), total.Len(), c.limits.Pending/4*3):
 		return CauseWaitingFull
-	case request.CreditWait > maxCreditWait, pair.isBehind(now) && pair.Len() >= minPairCount:
+	case request.CreditWait > maxCreditWait, request.ProjectedWait > maxProjectedWait, pair.isBehind(now) && pair.Len() >= minPairCount:
 		return CauseSlowDestination
 	case mustWait:
 		return CauseNone

@@ -100,16 +100,18 @@ func TestOnlyAPairWhoseReceiptsGetLaterIsRefused(t *testing.T) {
 	}
 }
 
-// This is an expected failure: the lifetime limits a sojourn, so the receipts of a backlog that expires get no later.
-func TestPairIsAdmittedBehindABacklogThatExpires(t *testing.T) {
+func TestPairIsRefusedBehindABacklogThatExpires(t *testing.T) {
 	c, now, queues := New(Limits{1 << 20, 1 << 20, 1 << 20}), clock.Instant(time.Hour), newQueues()
 	for range 100 {
 		c.Add(now, queues, true, false)
 		now = now.Add(time.Second)
+		queues.Pair.RecordPairExpiry(now)
 		queues.Pair.RecordPairSojourn(now, 264*time.Second)
 	}
-	if cause := c.Check(now, &Request{Queues: queues}); cause != CauseNone {
-		t.Errorf("the cause is %d, expected none; remove the known issue", cause)
+	for silence, expected := range map[time.Duration]Cause{0: CauseSlowDestination, maxReceiptGap: CauseNone} {
+		if cause := c.Check(now.Add(silence), &Request{Queues: queues}); cause != expected {
+			t.Errorf("%v after an expiry the cause is %d, expected %d", silence, cause, expected)
+		}
 	}
 }
 

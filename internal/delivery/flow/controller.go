@@ -136,7 +136,7 @@ func (c *Controller) Enqueue(now clock.Instant, f *Flow) {
 	default:
 		f.node.unlink()
 		queue.pushBack(&f.node)
-		f.queuedAt = now
+		f.queuedAt, f.joinedLength = now, queue.length
 	}
 	f.hasTurn = false
 	c.updateDestination(now, d)

@@ -77,6 +77,28 @@ func (d *Destination) GetCreditWait() time.Duration {
 	return d.home.measureWait(d.urgent.flows.front.item.queuedAt)
 }
 
+// ProjectCreditWait returns how long a destination that joins the line would wait for the credit of the shard with tag.
+func (c *Controller) ProjectCreditWait(tag identity.RelayTag) time.Duration {
+	if h := c.homes.Get(tag); h != nil && !h.urgent.isEmpty() {
+		return projectWait(c.GetCreditWait(tag), h.urgent.queues.front.item.joinedLength, h.urgent.queues.length)
+	}
+	return 0
+}
+
+// ProjectCreditWait returns how long a flow that joins the line for d would wait for the credit of its home.
+func (d *Destination) ProjectCreditWait() time.Duration {
+	if d.urgent.flows.isEmpty() {
+		return 0
+	}
+	return projectWait(d.GetCreditWait(), d.urgent.flows.front.item.joinedLength, d.urgent.flows.length)
+}
+
+// projectWait returns the wait behind length items. The first of them has needed firstWait to pass joinedLength others.
+func projectWait(firstWait time.Duration, joinedLength, length int32) time.Duration {
+	const minTurnCount = 8 // credit returns in batches, so fewer turns are no sample of its rate
+	return firstWait / time.Duration(joinedLength+minTurnCount) * time.Duration(length)
+}
+
 // LacksCredit reports whether a new message would wait for the credit of the shard with tag, although that answers.
 func (c *Controller) LacksCredit(now clock.Instant, tag identity.RelayTag) bool {
 	h := c.homes.Get(tag)

@@ -36,6 +36,12 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 	d.home.queueEndsAt = max(d.home.queueEndsAt, now.Add(queueDelay)) // other requests that are routed may meet it too
 	c.SetHome(now, d, answer.Home)
 	h := d.home
+	if now.Sub(h.answeredAt) >= maxTimeout {
+		h.answeredFrom = now
+	}
+	if queueDelay > 0 {
+		h.reportedQueueAt = now
+	}
 	h.answeredSentAt, h.answeredAt, h.queueEndsAt = max(h.answeredSentAt, answer.SentAt), now, max(h.queueEndsAt, now.Add(queueDelay))
 	h.adjustCredit(ticket.getUrgentBytes(), roundTrip, queueDelay)
 	f.failureCount, d.answeredSentAt, d.isPresumedOpen = 0, max(d.answeredSentAt, answer.SentAt), false

@@ -34,6 +34,7 @@ type Flow struct {
 	urgentBytes, scheduledBytes int64 // in flight
 	urgentUntil                 clock.Instant
 	queuedAt                    clock.Instant // when node joined its list
+	joinedLength                int32         // of that list at queuedAt
 	urgentCredit                int32         // requests
 	awaitedBytes                int32         // what remains of its backlog's turn
 	ticketSerial                uint16        // see ReleaseAll

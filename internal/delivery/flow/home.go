@@ -15,13 +15,15 @@ type home struct {
 	destinations      list[Destination]
 	urgent, scheduled lane
 
-	roundTrip      rtt.Estimator
-	answeredAt     clock.Instant
-	busyAt         clock.Instant // when a request last found no urgent one in flight
-	answeredSentAt clock.Instant // when the latest request that has been answered was sent
-	queueEndsAt    clock.Instant // when the queues that its answers have reported would be gone
-	linkedAt       clock.Instant // when its latest channel opened
-	returnedAt     clock.Instant // linkedAt, or the later end of a long silence
+	roundTrip       rtt.Estimator
+	answeredAt      clock.Instant
+	answeredFrom    clock.Instant // since when no two answers have been maxTimeout apart
+	busyAt          clock.Instant // when a request last found no urgent one in flight
+	answeredSentAt  clock.Instant // when the latest request that has been answered was sent
+	queueEndsAt     clock.Instant // when the queues that its answers have reported would be gone
+	reportedQueueAt clock.Instant // of the latest answer that has reported one
+	linkedAt        clock.Instant // when its latest channel opened
+	returnedAt      clock.Instant // linkedAt, or the later end of a long silence
 
 	isDown  bool          // a destination has started an outage, and none has answered since
 	probeAt clock.Instant // of the next destination that joins that outage
@@ -118,6 +120,13 @@ func (h *home) isSilent(now clock.Instant) bool {
 // IsHomeSilent reports whether the home of d is known, and has stopped answering.
 func (c *Controller) IsHomeSilent(now clock.Instant, d *Destination) bool {
 	return c.isKnown(d.home) && d.home.isSilent(now)
+}
+
+// IsBeingServed reports whether only load can explain a message for d that expires. Its home has answered for long enough
+// to overtake the deadlines of a backlog, and has lately answered for d or reported a queue.
+func (d *Destination) IsBeingServed(now clock.Instant) bool {
+	h := d.home
+	return h.answeredAt.Sub(h.answeredFrom) > 2*maxTimeout && now.Sub(max(d.answeredSentAt, h.reportedQueueAt)) < maxTimeout
 }
 
 // MayShareOutage reports whether d is open although its home is down.

@@ -11,9 +11,10 @@ type lane struct {
 
 // flowQueue is one destination's part of a lane. So a popular account takes no more turns than another of its home.
 type flowQueue struct {
-	flows    list[Flow]      // that have a request to send
-	node     node[flowQueue] // in lane.queues
-	queuedAt clock.Instant   // when node joined that
+	flows        list[Flow]      // that have a request to send
+	node         node[flowQueue] // in lane.queues
+	queuedAt     clock.Instant   // when node joined that
+	joinedLength int32           // of that list at queuedAt
 }
 
 // updateNode keeps q in l for as long as it has a flow.
@@ -22,7 +23,7 @@ func (q *flowQueue) updateNode(now clock.Instant, l *lane) {
 		q.node.unlink()
 	} else if q.node.list == nil {
 		l.queues.pushBack(&q.node)
-		q.queuedAt = now
+		q.queuedAt, q.joinedLength = now, l.queues.length
 	}
 }
 

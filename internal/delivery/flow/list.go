@@ -3,7 +3,10 @@ package flow
 import "iter"
 
 // list is an intrusive doubly linked list, so moving an item between lists allocates nothing.
-type list[T any] struct{ front, back *node[T] }
+type list[T any] struct {
+	front, back *node[T]
+	length      int32
+}
 
 // node is embedded in an item, which is in at most one list.
 type node[T any] struct {
@@ -21,6 +24,7 @@ func (l *list[T]) pushFront(added *node[T]) { l.insert(added, nil, l.front) }
 func (l *list[T]) insert(added, previous, next *node[T]) {
 	added.list, added.previous, added.next = l, previous, next
 	*l.findForwardLink(previous), *l.findBackwardLink(next) = added, added
+	l.length++
 }
 
 // listItems yields the items in order. The caller may unlink the current one.
@@ -46,6 +50,7 @@ func (l *list[T]) popFront() *T {
 func (n *node[T]) unlink() {
 	if n.list != nil {
 		*n.list.findForwardLink(n.previous), *n.list.findBackwardLink(n.next) = n.next, n.previous
+		n.list.length--
 		n.list, n.previous, n.next = nil, nil, nil
 	}
 }

@@ -15,6 +15,9 @@ import (
 // The fastest commit of the last one to two baselineWindows is the latency of a log without a queue.
 const baselineWindow = 30 * time.Second
 
+// MinLargeBytes is the size from which messages fill a slow log before any limit on their number applies.
+const MinLargeBytes = 2 << 10
+
 // Meter combines the queueing delays of the log, the key agreements and the links. A shard that is short of CPU
 // time shows it in all three, because it reads acknowledgements and completions late.
 type Meter struct {

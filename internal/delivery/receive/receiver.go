@@ -111,7 +111,7 @@ func (r *Receiver) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 	if protocol.IsConfirmation(arrival.Payload) { // of an attempt that was discarded
 		return
 	}
-	if r.replier.isStalled(now) {
+	if r.replier.isStalled(now, len(arrival.Payload)) {
 		r.replier.replyBusy(now, arrival.Return, r.counters.logStalled)
 		return
 	}

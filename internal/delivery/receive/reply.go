@@ -7,6 +7,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/delivery/load"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/forward"
@@ -28,6 +29,9 @@ const (
 	stalledAnswerCount  = 1 << 12
 	stalledRequestBytes = 1 << 20
 	stalledAnswerWait   = 2 * time.Second
+	// A downlink that is faster than the uplink brings more large requests in stalledAnswerWait than the log can copy in a
+	// commit timeout. So from minSampledWait on, they stop if a new answer would wait for maxProjectedWait.
+	minSampledWait, maxProjectedWait = 500 * time.Millisecond, 4 * time.Second
 )
 
 // replyRoute leads back to a sender: a conversation on this relay, or a path and a key.
@@ -47,6 +51,7 @@ type queuedAnswer struct {
 	end        store.Position // the answer may be sent once Log.Committed reaches it
 	queuedAt   clock.Instant
 	takenBytes uint64 // of the replier at that time
+	aheadBytes uint64 // replier.countWaitingBytes at that time
 }
 
 // replier sends the answers to requests, once what they say is committed.
@@ -89,14 +94,28 @@ func (r *replier) queueAnswer(now clock.Instant, from *Source, watermark protoco
 		r.counters.answersFull.Increment()
 		return
 	}
-	queue.PushBack(queuedAnswer{route: from.route, answer: answer, watermark: watermark, end: r.host.GetUrgentEnd(), queuedAt: now, takenBytes: r.takenBytes})
+	queue.PushBack(queuedAnswer{route: from.route, answer: answer, watermark: watermark, end: r.host.GetUrgentEnd(), queuedAt: now, takenBytes: r.takenBytes, aheadBytes: r.countWaitingBytes()})
 }
 
 // isStalled reports whether the answers are a standing queue. Further requests would then only add to the
-// log that the replicas have to catch up with.
-func (r *replier) isStalled(now clock.Instant) bool {
-	isLong := r.final.Len() >= stalledAnswerCount || r.final.Len() > 0 && r.takenBytes-r.final.Front().takenBytes >= stalledRequestBytes
-	return isLong && now.Sub(max(r.final.Front().queuedAt, r.resumedAt)) > stalledAnswerWait
+// log that the replicas have to catch up with. size is that of the next request.
+func (r *replier) isStalled(now clock.Instant, size int) bool {
+	waitingBytes := r.countWaitingBytes()
+	if r.final.Len() < stalledAnswerCount && waitingBytes < stalledRequestBytes {
+		return false
+	}
+	oldest := r.final.Front()
+	wait := now.Sub(max(oldest.queuedAt, r.resumedAt))
+	isGrowing := wait.Seconds()*float64(waitingBytes) > maxProjectedWait.Seconds()*float64(oldest.aheadBytes)
+	return wait > stalledAnswerWait || wait > minSampledWait && size >= load.MinLargeBytes && isGrowing
+}
+
+// countWaitingBytes returns the size of the requests that followed the one with the oldest final answer.
+func (r *replier) countWaitingBytes() uint64 {
+	if r.final.Len() == 0 {
+		return 0
+	}
+	return r.takenBytes - r.final.Front().takenBytes
 }
 
 func (r *replier) hasCommittedAnswer() bool {

@@ -117,10 +117,12 @@ func (s *submitter) checkQueues(now clock.Instant, sender *core.Account, recipie
 	}
 	if home, isKnown := s.Shortcuts.FindHome(recipient); isKnown {
 		request.CreditWait, request.LacksCredit = s.scheduler.flow.GetCreditWait(home), s.scheduler.flow.LacksCredit(now, home)
+		request.ProjectedWait = s.scheduler.flow.ProjectCreditWait(home)
 	}
 	if target, c, isStalled := s.scheduler.findPairState(sender, recipient); target != nil {
 		request.Destination, request.IsStalled = &target.pending, isStalled
 		request.CreditWait = max(request.CreditWait, target.flow.GetCreditWait())
+		request.ProjectedWait = max(request.ProjectedWait, target.flow.ProjectCreditWait())
 		if c != nil {
 			request.Pair = &c.pending
 		}

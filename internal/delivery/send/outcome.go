@@ -79,7 +79,9 @@ func (o *outbox) completeMessage(now clock.Instant, c *conversation, index int) 
 	sojourn := o.Limits.GetLifetime() - o.getLatestExpiry(delivered).Sub(now)
 	if c.channel.local == nil {
 		o.scheduler.admission.RecordSojourn(now, sojourn)
-		c.pending.RecordPairSojourn(now, sojourn)
+		if index == 0 { // a receipt that overtakes lost ones understates the pair's delay
+			c.pending.RecordPairSojourn(now, sojourn)
+		}
 	}
 	o.Counters.ReceiptLatency.Observe(sojourn)
 	o.appendOutcome(now, c, delivered, record.TypeDelivered, record.OutcomeYes, record.ReasonNone)
@@ -94,6 +96,9 @@ func (o *outbox) expireMessage(now clock.Instant, c *conversation, index int) {
 	if c.queue.At(index).outlastsNotice() {
 		o.markOverdue(now, c, index)
 	} else {
+		if c.deferralCount == 0 && c.destination.flow.IsBeingServed(now) {
+			c.pending.RecordPairExpiry(now)
+		}
 		o.abandonMessage(now, c, index, cmp.Or(c.getReason(), record.ReasonNoAnswer))
 	}
 	c.pausedUntil = min(c.pausedUntil, now.Add(initialDeferral)) // the next one may have a usable epoch

@@ -92,7 +92,7 @@ func (s *submitter) saveRetry(now clock.Instant, failed *outgoing, deadline int6
 		deliveries[0].replaced = failed
 		err = s.admitMessage(now, sender, deliveries[:], failed.Size(), failed.HasAutoRetry())
 	}
-	if err == nil && getSenderState(sender).submissions.mustWait(now, s.Environment) {
+	if err == nil && s.submissions.mustWait(now, &getSenderState(sender).submissions, failed.Size(), s.Environment) {
 		s.Counters.RefusedLogQueue.Increment()
 		err = errLogQueue
 	}

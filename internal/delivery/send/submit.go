@@ -70,12 +70,15 @@ func (s *submitter) submitMessage(now clock.Instant, sender *core.Account, reque
 	switch err = s.admitMessage(now, added.sender, added.deliveries, len(added.content), added.hasAutoRetry); {
 	case err != nil:
 		done(message.Saved{}, err)
-	case !own.mustWait(now, s.Environment):
+	case !s.submissions.mustWait(now, own, len(added.content), s.Environment):
 		sender.ChargeSendBudget(now, len(added.deliveries))
 		s.saveSubmission(now, &added, done)
-	case s.submissions.hasSpace(now, own, s.Limits.QueuedSubmissionBytes, s.scheduler.admission.IsResuming(now)):
+	case s.submissions.hasSpace(now, own, len(added.content), s.Environment, s.scheduler.admission.IsResuming(now)):
 		sender.ChargeSendBudget(now, len(added.deliveries))
 		s.Counters.QueuedSubmissions.Increment()
+		if own.first != nil || !own.hasShare(now, s.Environment) { // otherwise only other senders delay it
+			added.arrival = arrivalQueued
+		}
 		key := s.State.History().GetKey(added.sender.Index(), added.id)
 		s.submissions.push(own, &queuedSubmission{submission: added, key: key, queuedAt: now, done: done})
 	default:
@@ -105,7 +108,7 @@ func (s *submitter) canSaveQueuedSubmission() bool {
 // saveQueuedSubmissions appends queued submissions until every sender has used its share of a backlogged log.
 func (s *submitter) saveQueuedSubmissions(now clock.Instant) {
 	for step := 0; step < core.StepsPerAdvance && s.canSaveQueuedSubmission(); step++ {
-		if !s.submissions.senders.Front().canAppend(now, s.Environment) {
+		if own := s.submissions.senders.Front(); !s.submissions.canAppend(now, own, len(own.first.content), s.Environment) {
 			s.submissions.skipSender(s.Log.Committed())
 			continue
 		}
@@ -182,7 +185,8 @@ func (s *submitter) appendSend(now clock.Instant, sender *core.Account, event *r
 	event.Origin = cmp.Or(event.Origin, event.Sequence)
 	event.SavedAt = cmp.Or(event.SavedAt, protocol.Timestamp{Epoch: event.Epoch, UnixMicro: savedAt})
 	s.State.FillDeliveredSet(&sender.Account, event)
-	_, effect := s.events.AppendEvent(now, sender, event, 0)
+	position, effect := s.events.AppendEvent(now, sender, event, 0)
+	s.submissions.recordMessage(position, s.Log.Committed(), len(event.Content))
 	return effect.Message
 }
 

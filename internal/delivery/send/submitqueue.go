@@ -12,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/load"
 	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -24,6 +25,10 @@ const (
 	minUncommittedBytes, maxUncommittedBytes = 8 << 10, 64 << 10
 	// maxSubmissionWait is how long a sender's queue may stand before it takes no more.
 	maxSubmissionWait = 2 * time.Second
+	// Enough senders would fill a backlogged log with one large message each, so those share maxLargeBytes of it. The slowest uplink
+	// sends that to two replicas and the recipients in half of a commit timeout. One turn of maxLargeSenders takes as long.
+	maxLargeBytes   = 1 << 20
+	maxLargeSenders = maxLargeBytes / message.MaxBodySize
 )
 
 // submissionQueue is fair queueing in front of the log. The log commits in order, so one account's burst
@@ -38,6 +43,15 @@ type submissionQueue struct {
 	// Senders that could not append have been skipped skippedCount times in a row since Log.Committed was skippedAt.
 	skippedAt    store.Position
 	skippedCount int
+
+	largeAppends deque.Deque[largeAppend] // in log order; see countLargeBytes
+	largeBytes   int
+}
+
+// largeAppend is a message of at least load.MinLargeBytes that may be uncommitted.
+type largeAppend struct {
+	position store.Position
+	size     int
 }
 
 // senderSubmissions is one sender's part of a submissionQueue.
@@ -65,21 +79,44 @@ func (s *senderSubmissions) recordAppend(position, committed store.Position, siz
 	s.appendedBytes += size
 }
 
-// canAppend reports whether the log has space, or the sender has not used its share of it.
-func (s *senderSubmissions) canAppend(now clock.Instant, shard *core.Environment) bool {
-	hasShare := s.appendedBytes < minUncommittedBytes || s.appendedBytes < maxUncommittedBytes && shard.Load.GetCommitWait(now) < maxSubmissionWait
-	return hasShare || s.appendedFrom < shard.Log.Committed() || !shard.Log.IsBacklogged(now)
+// hasShare reports whether the sender has not used its share of a backlogged log.
+func (s *senderSubmissions) hasShare(now clock.Instant, shard *core.Environment) bool {
+	return s.appendedBytes < minUncommittedBytes || s.appendedFrom < shard.Log.Committed() ||
+		s.appendedBytes < maxUncommittedBytes && shard.Load.GetCommitWait(now) < maxSubmissionWait
 }
 
-// mustWait reports whether the sender's next submission must be queued.
-func (s *senderSubmissions) mustWait(now clock.Instant, shard *core.Environment) bool {
-	return s.first != nil || !s.canAppend(now, shard)
+// recordMessage follows the append of a message of size bytes, for any number of recipients.
+func (q *submissionQueue) recordMessage(position, committed store.Position, size int) {
+	if size >= load.MinLargeBytes {
+		q.largeBytes = q.countLargeBytes(committed) + size
+		q.largeAppends.PushBack(largeAppend{position, size})
+	}
 }
 
-// hasSpace reports whether the queue takes another submission of s. No queue is standing while the relay isResuming.
-func (q *submissionQueue) hasSpace(now clock.Instant, s *senderSubmissions, maxBytes int64, isResuming bool) bool {
-	isStanding := !isResuming && s.first != nil && now.Sub(s.first.queuedAt) > maxSubmissionWait
-	return !isStanding && !admission.ExceedsShare(s.queuedBytes, q.byteCount, maxBytes)
+// countLargeBytes returns the size of the large messages that are not committed.
+func (q *submissionQueue) countLargeBytes(committed store.Position) int {
+	for q.largeAppends.Len() > 0 && q.largeAppends.Front().position < committed {
+		q.largeBytes -= q.largeAppends.PopFront().size
+	}
+	return q.largeBytes
+}
+
+// canAppend reports whether the log has space, or a submission of s, of size bytes, is within its shares of it.
+func (q *submissionQueue) canAppend(now clock.Instant, s *senderSubmissions, size int, shard *core.Environment) bool {
+	fitsSize := size < load.MinLargeBytes || q.countLargeBytes(shard.Log.Committed()) < maxLargeBytes
+	return fitsSize && s.hasShare(now, shard) || !shard.Log.IsBacklogged(now)
+}
+
+// mustWait reports whether the next submission of s, of size bytes, must be queued.
+func (q *submissionQueue) mustWait(now clock.Instant, s *senderSubmissions, size int, shard *core.Environment) bool {
+	return s.first != nil || !q.canAppend(now, s, size, shard)
+}
+
+// hasSpace reports whether the queue takes another submission of s, of size bytes. No queue is standing while the relay isResuming.
+func (q *submissionQueue) hasSpace(now clock.Instant, s *senderSubmissions, size int, shard *core.Environment, isResuming bool) bool {
+	isCrowded := size >= load.MinLargeBytes && q.senders.Len() >= maxLargeSenders && shard.Load.GetCommitWait(now) >= maxSubmissionWait
+	isStanding := !isResuming && (isCrowded || s.first != nil && now.Sub(s.first.queuedAt) > maxSubmissionWait)
+	return !isStanding && !admission.ExceedsShare(s.queuedBytes, q.byteCount, shard.Limits.QueuedSubmissionBytes)
 }
 
 // push takes ownership of added, and copies its content.
@@ -88,10 +125,10 @@ func (q *submissionQueue) push(s *senderSubmissions, added *queuedSubmission) {
 	for index := range added.deliveries {
 		added.deliveries[index].handle = strings.Clone(added.deliveries[index].handle)
 	}
-	added.arrival = arrivalQueued
 	if s.first == nil {
 		s.first = added
 		q.senders.PushBack(s)
+		q.skippedCount++ // it cannot append either, and the first sender keeps its turn
 	} else {
 		s.last.next = added
 	}
