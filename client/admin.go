@@ -32,6 +32,14 @@ func (a *Admin) GetStatus(ctx context.Context) (RelayStatus, error) {
 	return callJSON[RelayStatus](ctx, a.client, a.newRequest(http.MethodGet, "/v1/status"), nil)
 }
 
+// GetConfirmedStatus is GetStatus after the primary replica of each shard has answered, or has been silent for up to 3 s. GetStatus
+// can show a replica as "caught_up" for some seconds after its failure.
+func (a *Admin) GetConfirmedStatus(ctx context.Context) (RelayStatus, error) {
+	r := a.newRequest(http.MethodGet, "/v1/status")
+	r.query = url.Values{"confirm": {"true"}}
+	return callJSON[RelayStatus](ctx, a.client, r, nil)
+}
+
 // ListPeers returns the relay's links.
 func (a *Admin) ListPeers(ctx context.Context) ([]Peer, error) {
 	list, err := callJSON[PeerList](ctx, a.client, a.newRequest(http.MethodGet, "/v1/peers"), nil)

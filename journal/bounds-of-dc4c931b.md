@@ -11,6 +11,9 @@ This page covers single relays; it was compiled from the entries that it links, 
 | A rollback lost a shown message; an unsaved send arrived | [Commits in sequence](commits-in-sequence.md) |
 | After a loss, one owner's tokens, contacts or messages reached another | [Tokens](bugs/late-tails/replacement-reissues-former-owners-token.md), [contacts](bugs/late-tails/quarantine-gives-contacts-to-next-creation.md), [a lost creation](bugs/late-tails/late-creation-joins-next-owners-mailbox.md), and [most of a lost recreation](bugs/late-tails/lost-recreation-shows-former-owners-messages.md) |
 | A late recreation deleted the history since the loss | [Fix](bugs/late-tails/late-recreation-deletes-history-since-loss.md) |
+| After two hidden recreations, the earlier one's recovered sends were deleted | [Fix](bugs/late-tails/replacement-deletes-hidden-creations-sends.md) |
+| `status` showed an erased primary as `caught_up` | [Fix](bugs/starts/status-shows-erased-primary.md) |
+| `overdue_messages` counted an exported copy | [Fix](bugs/moves/former-home-counts-overdue-messages.md) |
 | The 202 of a retry omitted a delivery | 0c59db5f gives all deliveries one deadline. |
 
 ## Two histories give the same inputs
@@ -42,9 +45,6 @@ This page covers single relays; it was compiled from the entries that it links, 
 
 | Bound | Untried fix |
 |---|---|
-| `status` shows an erased primary as `caught_up` until the link fails | Ping the replicas before answering, as a read does. That delays `status` by up to 3 s when they are silent. |
-| After [two hidden recreations](check-of-lost-recreations.md#two-hidden-creations), the earlier one's recovered sends are deleted | Withhold them, like its messages. Its settings must not reach the later creation in any case. |
 | A late tail does not return a sign-up's handle, unblockings before the latest 256, or acknowledged messages of a history | Quarantine the first; the others need larger tails or an insertion into a transcript. |
 | [A member's block stops a list](bugs/delivery/undelivered-lists-stop-all-sends.md) | Drop the bodies of blocked deliveries in a shortage, keep their statuses, and refuse their retries. That needs a new record. |
 | Decided entries of a quarantine keep their space | Drop them once no copy of their tail can return. |
-| `overdue_messages` seems to count an exported copy | Count only served accounts. The cause is unconfirmed. |

@@ -42,9 +42,21 @@ draw in any order, so each run has other histories and may return the tails in a
 | 48, two shards | Old keys twice | 11 / 2 | 2 / 0 |
 | 48, two shards | Old keys and data, then old data | 0 / 2 | 0 / 1 |
 
-No lead was the script's error. Six causes have a fix, and six histories are [expected failures](../docs/known-issues.md#an-accepted-loss-hides-an-owner-or-a-message). The remaining reports were matched to those by their histories only.
+No lead was the script's error. Six causes have a fix, and six histories [got theirs later](#branches). The remaining reports were matched to those by their histories only.
 Not traced: an account that had moved away and back was without service after two losses, and one lacked a message after a recreation and a move.
 The script also reports revived copies that a tail ends because their account had moved away. Those are not counted.
+
+## Branches
+
+Those six had three causes. [Evidence outlasted the mailbox that it described](bugs/late-tails/purged-mailbox-vouches-for-late-import.md), [an exported copy continued as another creation](bugs/late-tails/lost-import-over-export-stays-retired.md),
+and [a record was attributed across a loss](bugs/late-tails/apply-crosses-a-second-loss.md). The options for the last:
+
+| Option | Result |
+|---|---|
+| Attribute each record by the home records of its own tail | Exact, but the spool merges all copies and keeps no boundary between tails. Not built. |
+| Restate each account's home at a loss | A second backup can follow that record, and earlier releases' tails lack it. Not built. |
+| After two losses, warn of everything | It also makes the operator choose between a creation's own messages and a leak where only one block is in doubt. Not built. |
+| **Keep the losses at which a log served the account, and prove nothing beyond the next one** | Chosen. They are decided entries, which also replace the set that only memory had. |
 
 ## Cost
 

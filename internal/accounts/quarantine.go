@@ -27,7 +27,7 @@ func (c *Coordinator) ListQuarantine(t *Task) (listed []hosting.Quarantined, err
 			listed = append(listed, entry)
 		}
 	}
-	return listed, nil
+	return hosting.CountAcrossShards(listed), nil
 }
 
 // ApplyQuarantine makes the quarantined changes of account.

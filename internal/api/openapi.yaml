@@ -536,6 +536,8 @@ paths:
       tags: [operator]
       summary: Get the relay's status and counters
       security: [{adminToken: []}]
+      parameters:
+        - {name: confirm, in: query, schema: {type: boolean}, description: "Ping each shard's primary replica first, for up to 3 s. Otherwise a failed one can be caught_up for some seconds."}
       responses:
         '200':
           description: The status.

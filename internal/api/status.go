@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -57,8 +58,24 @@ func (h *Handler) collectStatus() client.RelayStatus {
 	return status
 }
 
-func (h *Handler) getStatus(w http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(w, http.StatusOK, h.collectStatus())
+func (h *Handler) getStatus(w http.ResponseWriter, r *http.Request) error {
+	status := h.collectStatus()
+	if r.URL.Query().Get("confirm") == "true" && h.leases != nil && status.Group == nil {
+		h.probeReplicas(r.Context(), len(status.Shards))
+		status = h.collectStatus()
+	}
+	return writeJSON(w, http.StatusOK, status)
+}
+
+// probeReplicas pings the primary of each shard, because only a keepalive would otherwise show that an idle one has failed.
+func (h *Handler) probeReplicas(ctx context.Context, shardCount int) {
+	ctx, cancel := context.WithTimeout(ctx, maxRenewalWait)
+	defer cancel()
+	var probing sync.WaitGroup
+	for index := range shardCount {
+		probing.Go(func() { _, _ = h.leases.AwaitReadBarrier(ctx, index) }) // the status describes any failure
+	}
+	probing.Wait()
 }
 
 func (h *Handler) listPeers(w http.ResponseWriter, _ *http.Request) error {

@@ -31,7 +31,7 @@ func newStatusCommand() *cobra.Command {
 	showCounters := command.Flags().Bool("counters", false, "also show the counters that are not zero")
 	command.RunE = runAdminCall(addConnectionFlags(command),
 		func(ctx context.Context, admin *client.Admin, _ []string) (client.RelayStatus, error) {
-			return admin.GetStatus(ctx)
+			return admin.GetConfirmedStatus(ctx)
 		},
 		func(output io.Writer, status client.RelayStatus) {
 			writeRelayStatus(output, status)

@@ -70,6 +70,22 @@ func TestAutoRetryDeliversOnceAndInOrderAfterANight(t *testing.T) {
 	expectEqual(t, "overdue messages", sender.home.engine.Status().OverdueMessages, 0)
 }
 
+func TestOnlyThePresentHomeCountsAnOverdueMessage(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	formerHome := sender.home
+	recipient.home.crash()
+	sender.sendWithAutoRetry(recipient, "overdue")
+	w.runFor(5 * time.Minute)
+	expectEqual(t, "overdue messages before the move", formerHome.engine.Status().OverdueMessages, 1)
+	sender.moveTo(w.relays[2])
+	for range 2 {
+		expectEqual(t, "overdue messages of the former and the present home", [2]int{formerHome.engine.Status().OverdueMessages, sender.home.engine.Status().OverdueMessages}, [2]int{0, 1})
+		formerHome.restart()
+	}
+	formerHome.discardExport(sender.account.ID)
+	expectEqual(t, "overdue messages after the discard", formerHome.engine.Status().OverdueMessages, 0)
+}
+
 func TestLaterMessageCannotBarAnOverdueOne(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	recipient.home.crash()

@@ -82,6 +82,9 @@ func (l *Salvager) notifyAccount(now clock.Instant, owner *core.Account) {
 	if notified.NotifiedGeneration >= l.Log.DataLossGeneration() {
 		return
 	}
+	if notified.NotifiedGeneration > 0 {
+		l.appendEntry(now, owner, salvage.NewLossMarker(notified.NotifiedGeneration), false)
+	}
 	l.markSurvivors(now, owner)
 	l.sender.WithdrawDenials(now, owner)
 	notified.NotifiedGeneration, notified.Loss = l.Log.DataLossGeneration(), record.Loss{Stamp: l.appendLossEvent(now, owner)}

@@ -137,6 +137,11 @@ func (h *AccountManager) mergeListing(now clock.Instant, owner *core.Account, li
 	if owner.HasLeft(listed.Lineage, listed.MoveCounter) {
 		return nil
 	}
+	isAcceptingLoss := h.Log.DataLossGeneration() > h.State.NotifiedGeneration()
+	if isAcceptingLoss && owner.Home().HasDestination() && listed.Lineage != owner.Home().Lineage && owner.FindKey(listed.Key.Public()) == nil {
+		h.withholdMailbox(now, owner) // the copy of a creation that has left cannot continue as listed
+		h.discardAccount(now, owner, editHome(owner))
+	}
 	h.withholdFormerCreation(now, owner, listed.Lineage)
 	if owner.Home().Phase == record.PhaseDiscarded {
 		h.clearHistory(now, owner)
@@ -148,7 +153,7 @@ func (h *AccountManager) mergeListing(now clock.Instant, owner *core.Account, li
 	if len(owner.Transcript().Items()) > 0 { // the log may lack a deletion, and the account have another owner
 		h.events.Transcripts.Clear(now, owner, message.HistoryDeleted)
 	}
-	if owner.IsServed() && h.Log.DataLossGeneration() > h.State.NotifiedGeneration() {
+	if owner.IsServed() && isAcceptingLoss {
 		h.withholdMailbox(now, owner)
 		h.revokeTokens(now, owner, listed.tokens)
 	}

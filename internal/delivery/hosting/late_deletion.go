@@ -9,6 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/salvage"
+	"mosaiccommons.example/hypermesh/internal/delivery/state"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -93,14 +94,10 @@ func (l *Salvager) mergeDeletions(now clock.Instant, owner *core.Account, late *
 	}
 }
 
-// replacementIncarnation is that of the merged stamp of an applied replacement, whose repetition would remove the successor's
-// messages. No event has such a stamp, and it moves with the account.
-const replacementIncarnation = math.MaxUint64
-
 // isReplaced reports whether applyReplacement has given the account to a later creation.
 func isReplaced(a *core.Account) bool {
 	stamps := a.MergedStamps()
-	return len(stamps) > 0 && stamps[len(stamps)-1].Incarnation == replacementIncarnation
+	return len(stamps) > 0 && stamps[len(stamps)-1].Incarnation == state.ReplacementIncarnation
 }
 
 // CheckRevivedOwner refuses a new token or a move for an account of the backup whose listed key is lost. The records that are lost with
@@ -124,7 +121,7 @@ func (q *quarantine) CheckRevivedOwner(owner *core.Account) error {
 // on all that the account first wrote before that lineage. What has no incarnation to tell goes too: the tokens, which may
 // have been reissued to the former owner, and the recent peers. An account without a data loss was never revived.
 func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, replacement record.Replacement) {
-	marker := protocol.Sequence{Incarnation: replacementIncarnation, Counter: uint64(replacement.Successor)}
+	marker := protocol.Sequence{Incarnation: state.ReplacementIncarnation, Counter: uint64(replacement.Successor)}
 	lossStamp := owner.MoveState().Loss.Stamp
 	if replacement.Lineage != owner.Home().Lineage || lossStamp.IsZero() || owner.IsMerged(marker) {
 		return
@@ -136,6 +133,9 @@ func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, repl
 	l.deleteHistory(now, owner, replacement, isDeleted)
 	l.deleteSettings(now, owner, replacement)
 	l.accounts.deleteWithheldMailbox(now, owner)
+	if replacement.WithholdsRecovered {
+		l.withholdRecoveredSends(now, owner, isDeleted)
+	}
 	l.sender.DeleteSends(now, owner, isDeleted)
 	home := owner.NewHomeRecord()
 	for _, entry := range slices.Clone(owner.Entries()) {
@@ -151,6 +151,19 @@ func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, repl
 	l.events.AppendSetting(now, owner, home, true)
 	l.appendMergedStamp(now, owner, marker)
 	l.Logger.Warn("late records delete an account and create it again, so its tokens are revoked; \"account token create\" gives its present owner a new one", "account", owner.ID())
+}
+
+// withholdRecoveredSends puts each failed send from a late tail whose origin satisfies isDeleted into the quarantine, as that tail had it.
+func (l *Salvager) withholdRecoveredSends(now clock.Instant, owner *core.Account, isDeleted func(protocol.Sequence) bool) {
+	for _, retained := range l.State.ListOwnMessages(&owner.Account) {
+		event, err := l.events.ReadMessage(retained)
+		if err == nil && isDeleted(retained.Origin()) && owner.IsMerged(event.Stamp) { // a failed read has stopped the relay
+			sent := *event
+			sent.Roles, sent.Outcome, sent.Reason = record.RoleState, record.OutcomePending, record.ReasonNone
+			sent.Stamp = l.events.AllocateSequence(owner) // its own is merged
+			l.withholdEvent(now, owner, &sent, l.getNextOrigin())
+		}
+	}
 }
 
 // revokeTokens ends those of a creation that another replaces, which has kept. A void one could be reissued to the former owner's device. The

@@ -71,8 +71,11 @@ func (l *Salvager) handleSelfContainedRecord(now clock.Instant, late *record.Rec
 	case !summary.IsAcknowledged(event, origin) && (event.HasContent() && summary.PrecedesRecreation(origin) || summary.PrecedesCreation(origin) || summary.IsOnlyInQuarantine(&owner.Account)):
 		l.withholdEvent(now, owner, event, origin)
 	case owner.Home().Phase == record.PhaseActive:
-		l.notifyAccount(now, owner)
-		l.mergeEvent(now, owner, event, mergeMode{isAcknowledged: summary.IsAcknowledged(event, origin), trustsPair: !l.mayHaveOutdatedPair(owner, event)})
+		isImportedSinceLoss := owner.MoveState().Loss.Stamp.IsZero() && l.accounts.hasChangedSinceLoss(owner)
+		if l.notifyAccount(now, owner); isImportedSinceLoss && owner.Home().MoveCounter > 0 {
+			l.appendMergedStamp(now, owner, owner.MoveState().Loss.Stamp)
+		}
+		l.mergeEvent(now, owner, event, mergeMode{isAcknowledged: summary.IsAcknowledged(event, origin), trustsPair: !mayHaveOutdatedPair(owner, event)})
 		if owner.LacksKeys() && !slices.Contains(l.accounts.keyless, owner) {
 			l.accounts.keyless = append(l.accounts.keyless, owner)
 		}
@@ -82,9 +85,10 @@ func (l *Salvager) handleSelfContainedRecord(now clock.Instant, late *record.Rec
 }
 
 // mayHaveOutdatedPair reports whether the pair of event may be from an earlier stay of owner, whose mailbox this log has purged.
-// Lost records then have the import that restored event. An import since the loss has brought pairs that match its mailbox.
-func (l *Salvager) mayHaveOutdatedPair(owner *core.Account, event *record.Event) bool {
-	return event.Stamp.Incarnation.GetMoveCounter() < owner.Home().MoveCounter && !l.accounts.hasChangedSinceLoss(owner)
+// Lost records then have the import that restored event. A mailbox that was imported since the loss, and never had one, matches
+// its pairs. The merged stamps of such a mailbox include that of its data_loss event.
+func mayHaveOutdatedPair(owner *core.Account, event *record.Event) bool {
+	return event.Stamp.Incarnation.GetMoveCounter() < owner.Home().MoveCounter && !owner.IsMerged(owner.MoveState().Loss.Stamp)
 }
 
 // mergePendingTransfer takes a record that the lost log had queued at origin, for the creation that had left it.
@@ -140,7 +144,7 @@ func (l *Salvager) mergeVoidToken(now clock.Instant, owner *core.Account, summar
 	origin, late := summary.GetTokenOrigin(hash), &record.Record{Kind: record.KindToken, Token: record.Token{Hash: hash, Status: record.TokenVoid}}
 	switch {
 	case summary.WasDeletedAfter(&owner.Account, origin) || summary.PrecedesRecreation(origin) || isInQuarantine(owner, late, origin):
-	case isReplaced(owner) && summary.FollowsRevival(&owner.Account, origin): // the replacement would have revoked it
+	case isReplaced(owner) && salvage.FollowsRevival(&owner.Account, origin): // the replacement would have revoked it
 	case len(owner.Keys()) > 0 && !summary.PrecedesCreation(origin) && !summary.IsTokenWithheld(hash) && (len(summary.Lineages) == 0 || summary.HasLineageThatRemains(&owner.Account)):
 		l.addVoidToken(now, owner, hash)
 	case summary.HasLineageThatRemains(&owner.Account): // it belongs to a creation whose keys are in the quarantine

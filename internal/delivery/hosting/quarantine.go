@@ -45,6 +45,26 @@ type Quarantined struct {
 	Preferences         *message.Preferences
 	Restriction         *message.Restriction
 	IsBlockedByOperator *bool // as a sender
+
+	lineage      identity.Lineage // that HasKeys refers to
+	messageCount int              // which WithheldCount is a part of
+}
+
+// CountAcrossShards returns listed, the quarantines of all shards. If they restore two creations of an account, those would
+// share a mailbox, so all their messages count as withheld.
+func CountAcrossShards(listed []Quarantined) []Quarantined {
+	restored, isShared := map[identity.AccountID]identity.Lineage{}, map[identity.AccountID]bool{}
+	for _, entry := range listed {
+		if other, found := restored[entry.Account]; entry.HasKeys {
+			restored[entry.Account], isShared[entry.Account] = entry.lineage, isShared[entry.Account] || found && other != entry.lineage
+		}
+	}
+	for index, entry := range listed {
+		if isShared[entry.Account] {
+			listed[index].WithheldCount = max(entry.WithheldCount, entry.messageCount)
+		}
+	}
+	return listed
 }
 
 func (q *quarantine) appendEntry(now clock.Instant, owner *core.Account, entry salvage.Entry, isPending bool) {
@@ -147,6 +167,9 @@ func (q *quarantine) ListQuarantine() iter.Seq[Quarantined] {
 
 func (q *quarantine) describePlan(owner *core.Account, plan salvage.Plan) Quarantined {
 	described := Quarantined{Account: owner.ID(), Name: q.Epochs.GetName(owner.ID()), HasKeys: len(plan.Restored) > 0, WithheldCount: salvage.CountForeignMessages(&owner.Account, plan)}
+	if described.messageCount = plan.CountMessages(); described.HasKeys {
+		described.lineage = plan.Restored[0].Home.Lineage
+	}
 	if described.IsBlockedByOperator = plan.IsBlockedByOperator; plan.Ending != nil {
 		described.IsDeleted, described.MovedTo = plan.Ending.Destination == 0, plan.Ending.Destination
 	}

@@ -18,16 +18,22 @@ type Plan struct {
 	Ending *record.Home
 	// IsBlockedByOperator is nil unless the operator's list changes for this account as a sender.
 	IsBlockedByOperator *bool
+
+	provenUntil record.Origin // see findProvenEnd
 }
 
 // MakePlan returns what applying the account's quarantine would do.
 func MakePlan(a *state.Account) (plan Plan) {
 	entries := ListEntries(a)
 	known := summarizeEntries(a, entries)
+	plan.provenUntil = findProvenEnd(a, entries)
+	isUnproven := func(entry Entry) bool { return entry.Origin.Compare(plan.provenUntil) >= 0 }
+	hasWarning := slices.ContainsFunc(entries, func(entry Entry) bool { return entry.IsPending && entry.hasContent() && isUnproven(entry) })
 	var policies PolicyMerger
 	for _, entry := range entries {
 		late := entry.Late
-		if known.PrecedesRecreation(entry.Origin) { // the choices of another owner; the operator's restriction outlasts a deletion
+		isForeign := known.PrecedesRecreation(entry.Origin) || isUnproven(entry) && !hasWarning
+		if isForeign { // the choices of another owner; the operator's restriction outlasts a deletion
 			entry.IsPending = entry.IsPending && late.Kind != record.KindBlock
 			late.Policy.Preferences, late.Policy.SetIn = a.Policy().Preferences, a.Policy().SetIn
 		}
@@ -48,7 +54,7 @@ func MakePlan(a *state.Account) (plan Plan) {
 			}
 		case isPending && late.Kind == record.KindOperatorBlocks:
 			plan.IsBlockedByOperator = new(len(late.OperatorBlocks) > 0)
-		case entry.IsPending && late.Kind == record.KindToken && !known.PrecedesRecreation(entry.Origin):
+		case entry.IsPending && late.Kind == record.KindToken && !isForeign:
 			plan.Tokens = append(plan.Tokens, late.Token.Hash)
 		case isPending && late.Kind == record.KindEvent:
 			plan.Withheld = append(plan.Withheld, entry)
@@ -75,10 +81,19 @@ func (p *Plan) DropForeignTokens(a *state.Account) {
 	}
 }
 
+// CountMessages returns the number of messages and sends in Withheld.
+func (p Plan) CountMessages() (count int) {
+	for _, entry := range p.Withheld {
+		if entry.hasContent() {
+			count++
+		}
+	}
+	return count
+}
+
 // IsEmpty reports whether the plan changes nothing.
 func (p Plan) IsEmpty() bool {
-	hasContent := func(entry Entry) bool { return entry.Late.Event.HasContent() }
-	return len(p.Restored) == 0 && len(p.Settings) == 0 && !slices.ContainsFunc(p.Withheld, hasContent) && p.Ending == nil && p.IsBlockedByOperator == nil
+	return len(p.Restored) == 0 && len(p.Settings) == 0 && p.CountMessages() == 0 && p.Ending == nil && p.IsBlockedByOperator == nil
 }
 
 // HasChanges reports whether the account's quarantine would change it.

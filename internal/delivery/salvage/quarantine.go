@@ -16,6 +16,9 @@ type Entry struct {
 	Late *record.Record
 }
 
+// hasContent reports whether e is a withheld message or send.
+func (e Entry) hasContent() bool { return e.Late.Kind == record.KindEvent && e.Late.Event.HasContent() }
+
 // DecodeEntry decodes the record of stored.
 func DecodeEntry(stored record.Quarantine) (entry Entry, err error) {
 	entry = Entry{stored, new(record.Record)}

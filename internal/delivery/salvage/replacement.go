@@ -58,14 +58,9 @@ func (s *Summary) ListReplacements(owner *state.Account) (replacements []record.
 }
 
 // FollowsRevival reports whether origin is in a log that had lost a successor of owner's lineage, and so may have served the former owner.
-func (s *Summary) FollowsRevival(owner *state.Account, origin record.Origin) bool {
-	lineage := owner.Home().Lineage
-	for _, entry := range ListEntries(owner) {
-		for generation := range s.lossGenerations {
-			if entry.Origin.Generation < generation && generation <= origin.Generation && entry.Late.Home.Lineage != lineage && ContinuesLineage(lineage, entry.Late) {
-				return true
-			}
-		}
-	}
-	return false
+func FollowsRevival(owner *state.Account, origin record.Origin) bool {
+	lineage, entries := owner.Home().Lineage, ListEntries(owner)
+	return slices.ContainsFunc(entries, func(entry Entry) bool {
+		return entry.Late.Home.Lineage != lineage && ContinuesLineage(lineage, entry.Late) && origin.Compare(findNextBranch(entries, entry.Origin)) >= 0
+	})
 }

@@ -23,7 +23,7 @@ type Summary struct {
 	tokenOrigins     map[message.TokenHash]record.Origin // of the latest record of each of Tokens
 	withheldTokens   map[message.TokenHash]record.Origin // of the pending entries from an earlier loss
 	receiptOrigins   map[message.ID]record.Origin        // of the latest receipt of each message
-	lossGenerations  map[uint64]bool                     // of the losses that the account was notified of
+	firstOrigins     map[identity.Lineage]record.Origin  // of the first home record, which in an import precedes the data and has no key
 	successions      map[identity.Lineage]succession
 	latestRecreation record.Origin // of the deletion that precedes it; see NoteRecreations
 	createdAt        record.Origin // see PrecedesCreation
@@ -45,7 +45,6 @@ func (a acknowledgement) covers(other acknowledgement) bool {
 type Lineage struct {
 	Keys        []*identity.PrivateKey
 	MoveCounter uint32
-	firstOrigin record.Origin
 }
 
 // NewSummary returns the summary of no record.
@@ -54,13 +53,16 @@ func NewSummary() *Summary {
 		freed: map[protocol.Incarnation][]acknowledgement{}, discarded: map[protocol.Sequence]bool{}, Tokens: map[message.TokenHash]record.TokenStatus{},
 		Lineages: map[identity.Lineage]Lineage{}, Latest: map[state.QuarantineSubject]record.Quarantine{}, successions: map[identity.Lineage]succession{},
 		tokenOrigins: map[message.TokenHash]record.Origin{}, withheldTokens: map[message.TokenHash]record.Origin{},
-		receiptOrigins: map[message.ID]record.Origin{}, lossGenerations: map[uint64]bool{},
+		receiptOrigins: map[message.ID]record.Origin{}, firstOrigins: map[identity.Lineage]record.Origin{},
 	}
 }
 
 // AddRecord takes late, which was decoded from data.
 func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []byte) {
 	s.addAcknowledgement(late.Freed, origin)
+	if first, isKnown := s.firstOrigins[late.Home.Lineage]; late.Kind == record.KindHome && (!isKnown || origin.Compare(first) < 0) {
+		s.firstOrigins[late.Home.Lineage] = origin
+	}
 	switch {
 	case late.Kind == record.KindToken:
 		s.addToken(late.Token, origin)
@@ -68,21 +70,22 @@ func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []by
 		s.addCredentials(late.Home, late.Credentials, origin)
 	case late.Kind == record.KindMoveState:
 		s.addDeletion(late.MoveState.Deletion)
-		s.lossGenerations[late.MoveState.NotifiedGeneration] = true
 	case late.Kind == record.KindEvent && IsReceipt(&late.Event) && s.receiptOrigins[late.Event.ID].Compare(origin) < 0:
 		s.receiptOrigins[late.Event.ID] = origin
 	case late.Kind == record.KindDiscard:
 		s.discarded[late.Stamp] = true
 	case late.Kind == record.KindQuarantine: // of an earlier loss, or a choice of the operator
-		if entry, err := DecodeEntry(late.Quarantine); err == nil && (entry.IsPending || entry.Late.Kind == record.KindRestrictionChoice) {
+		if entry, err := DecodeEntry(late.Quarantine); err == nil && (entry.IsPending || entry.Late.Kind == record.KindRestrictionChoice || entry.Late.Kind == record.KindMoveState) {
 			s.AddRecord(entry.Late, entry.Origin, entry.Record)
 			if entry.Late.Kind == record.KindEvent { // which is withheld
 				s.addLatest(entry.Late, entry.Origin, entry.Record)
 			} else if hash := entry.Late.Token.Hash; entry.Late.Kind == record.KindToken && s.withheldTokens[hash].Compare(entry.Origin) < 0 {
 				s.withheldTokens[hash] = entry.Origin
 			}
-		} else if err == nil { // its replacement is lost with this tail
-			s.addSuccession(entry.Late, entry.Origin)
+		} else if err == nil && entry.Late.Kind == record.KindHome {
+			s.addSuccession(entry.Late, entry.Origin) // its replacement is lost with this tail
+			known := NewDiscardedHome(entry.Late.Home.Lineage)
+			s.addLatest(known, record.Origin{}, known.Append(nil)) // the decision is lost too, so any record of that creation follows this one
 		}
 	}
 	s.addSuccession(late, origin)
@@ -135,10 +138,7 @@ func (s *Summary) addCredentials(home record.Home, credentials *record.Credentia
 	for _, hash := range credentials.InitialTokens {
 		s.addToken(record.Token{Hash: hash, Status: record.TokenAdded}, origin)
 	}
-	lineage, isKnown := s.Lineages[home.Lineage]
-	if !isKnown || origin.Compare(lineage.firstOrigin) < 0 {
-		lineage.firstOrigin = origin
-	}
+	lineage := s.Lineages[home.Lineage]
 	lineage.Keys = UniteKeys(lineage.Keys, credentials.Keys)
 	if home.Phase != record.PhaseImporting { // whose move counter was never served
 		lineage.MoveCounter = max(lineage.MoveCounter, home.MoveCounter)

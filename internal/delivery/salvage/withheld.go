@@ -48,7 +48,7 @@ func CountForeignMessages(owner *state.Account, plan Plan) (count int) {
 	known.NoteRecreations(owner)
 	isShared := mayShareMailbox(owner, plan)
 	for _, entry := range plan.Withheld {
-		if entry.Late.Event.HasContent() && (isShared || known.PrecedesRecreation(entry.Origin)) {
+		if entry.hasContent() && (isShared || known.PrecedesRecreation(entry.Origin) || entry.Origin.Compare(plan.provenUntil) >= 0) {
 			count++
 		}
 	}
@@ -84,8 +84,8 @@ func NewCreationMarker(lineage identity.Lineage) *record.Record {
 
 // findBeginning returns the origin of the marker of lineage, or an earlier one if the tails have that very creation.
 func (s *Summary) findBeginning(lineage identity.Lineage, markedAt record.Origin) record.Origin {
-	if late, isRepeated := s.Lineages[lineage]; isRepeated && late.firstOrigin.Compare(markedAt) < 0 {
-		return late.firstOrigin
+	if _, isRepeated := s.Lineages[lineage]; isRepeated && s.firstOrigins[lineage].Compare(markedAt) < 0 {
+		return s.firstOrigins[lineage]
 	}
 	return markedAt
 }
@@ -93,8 +93,8 @@ func (s *Summary) findBeginning(lineage identity.Lineage, markedAt record.Origin
 // noteCreation takes the marker of the creation of created.
 func (s *Summary) noteCreation(created identity.Lineage, markedAt record.Origin) {
 	createdAt := s.findBeginning(created, markedAt)
-	for lineage, late := range s.Lineages {
-		if _, isSuccessor := s.successions[lineage].findDeparture(created); !isSuccessor && late.firstOrigin.Compare(createdAt) < 0 {
+	for lineage := range s.Lineages {
+		if _, isSuccessor := s.successions[lineage].findDeparture(created); !isSuccessor && s.firstOrigins[lineage].Compare(createdAt) < 0 {
 			s.createdAt = createdAt
 		}
 	}
@@ -136,8 +136,8 @@ func (s *Summary) NoteRecreations(owner *state.Account) {
 		}
 	}
 	for _, successor := range s.successions { // a second loss can revive its predecessor, whose last record then follows it
-		for lineage, late := range s.Lineages {
-			if late.firstOrigin.Compare(successor.origin) < 0 {
+		for lineage := range s.Lineages {
+			if s.firstOrigins[lineage].Compare(successor.origin) < 0 {
 				noteEnd(lineage, successor.origin, successor.departures)
 			}
 		}

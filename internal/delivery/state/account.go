@@ -182,8 +182,18 @@ func (a *Account) FindDestinationOf(home record.Home) identity.RelayTag {
 // applyHome allocates no data for an idle account, because each account has such a record.
 func (s *State) applyHome(owner *Account, applied *record.Record) {
 	previous := owner.home
+	var recounted []*Message // see MessageCounts.Overdue
+	if (previous.Phase == record.PhaseActive) != (applied.Home.Phase == record.PhaseActive) {
+		recounted = s.ListOwnMessages(owner)
+	}
+	for _, retained := range recounted {
+		s.counts.add(retained, -1)
+	}
 	if owner.home = applied.Home; !owner.home.HasDestination() {
 		owner.home.Destination = 0 // as its encoding does
+	}
+	for _, retained := range recounted {
+		s.counts.add(retained, 1)
 	}
 	if owner.home.Lineage != previous.Lineage && owner.data.rare != nil {
 		owner.data.rare.gaps.ResetLineage()
@@ -235,5 +245,6 @@ func (s *State) purgeAccount(owner *Account) {
 	data.writtenTo, data.blocked, data.blockedIn, data.settings = nil, nil, nil, nil
 	if data.rare != nil {
 		data.rare.gaps.ResetLineage()
+		data.rare.purgeMergedStamps()
 	}
 }

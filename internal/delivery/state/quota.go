@@ -74,7 +74,7 @@ func classifyEntry(entry mailbox.Entry) quota.Class {
 // MessageCounts are sums over the pending and failed messages.
 type MessageCounts struct {
 	Failed      int
-	Overdue     int   // pending after a failure notice
+	Overdue     int   // pending after a failure notice, and of an account that has not left
 	DueEvents   int   // that their outcomes can still cause
 	Shared      int   // of messages with several recipients
 	RecordBytes int64 // with each shared content once
@@ -119,7 +119,7 @@ func (c *MessageCounts) add(retained *Message, sign int) {
 	}
 	if !retained.IsPending() {
 		c.Failed += sign
-	} else if retained.isOverdue {
+	} else if retained.isOverdue && retained.sender.home.Phase == record.PhaseActive {
 		c.Overdue += sign
 	}
 }

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 )
 
-// This file holds what an account keeps after a data loss or a conflict of homes. All of it outlasts record.KindPurge.
+// This file holds what an account keeps after a data loss or a conflict of homes. All of it outlasts record.KindPurge, except
+// the merged stamps of events.
 
 // MergedStamps returns the stamps of the messages that a late tail must not add, in order.
 func (a *Account) MergedStamps() []protocol.Sequence { return a.data.readRare().mergedStamps }
@@ -27,6 +29,15 @@ func (d *rareData) addMergedStamps(stamps []protocol.Sequence) {
 			d.mergedStamps = slices.Insert(d.mergedStamps, index, stamp)
 		}
 	}
+}
+
+// ReplacementIncarnation is that of the merged stamp of an applied record.Replacement, whose repetition would remove the
+// successor's messages. No event has such a stamp, and it moves with the account.
+const ReplacementIncarnation = math.MaxUint64
+
+// purgeMergedStamps removes the stamps that describe a purged mailbox. An import brings those of its own mailbox.
+func (d *rareData) purgeMergedStamps() {
+	d.mergedStamps = slices.DeleteFunc(d.mergedStamps, func(stamp protocol.Sequence) bool { return stamp.Incarnation != ReplacementIncarnation })
 }
 
 // PendingTransfer is an encoded record that the account's present home has yet to commit.
@@ -109,6 +120,8 @@ func FindQuarantineSubject(late *record.Record, origin record.Origin) Quarantine
 		return QuarantineSubject(binary.BigEndian.AppendUint32(subject, uint32(late.Home.Lineage)))
 	case late.Kind == record.KindPurge, late.Kind == record.KindPolicy: // another generation may be of another branch of the log
 		return QuarantineSubject(binary.BigEndian.AppendUint64(subject, origin.Generation))
+	case late.Kind == record.KindMoveState && late.MoveState.NotifiedGeneration > 0: // an earlier loss, which began a branch of the log
+		return QuarantineSubject(binary.BigEndian.AppendUint64(subject, late.MoveState.NotifiedGeneration))
 	case late.Kind == record.KindBlock:
 		return QuarantineSubject(append(subject, late.Peer[:]...))
 	case late.Kind == record.KindRestrictionChoice:

@@ -57,8 +57,7 @@ func TestLateImportRepeatsNoMessageOfARepeatedImport(t *testing.T) {
 	})
 }
 
-// This is an expected failure: the log does not record whether the change since the loss was an import, whose pairs are valid.
-func TestLateImportDropsAMessageOfAnEarlierStayAfterARotation(t *testing.T) {
+func TestLateImportRestoresAMessageOfAnEarlierStayAfterARotation(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		owner, loss := prepareLostReturn(mesh)
 		loss.keys = owner.Home.Keys.BackUp()
@@ -66,10 +65,7 @@ func TestLateImportDropsAMessageOfAnEarlierStayAfterARotation(t *testing.T) {
 		owner.RotateKey()
 		mesh.PublishEpoch()
 		loss.returnTail(replicas)
-		bodies := owner.WithToken(relaytest.Must(owner.Home.Admin.CreateUnrestrictedToken(t.Context(), owner.ID)).Token).ListBodies()
-		if !slices.Equal(bodies, []string{"second stay"}) {
-			t.Errorf("the account has %q, expected only the message of its second stay; remove the known issue if it has both", bodies)
-		}
+		owner.WithToken(relaytest.Must(owner.Home.Admin.CreateUnrestrictedToken(t.Context(), owner.ID)).Token).ExpectBodies("first stay", "second stay")
 	})
 }
 
@@ -98,13 +94,17 @@ func TestAccountMovesOnlyWithItsListedKeyAfterALoss(t *testing.T) {
 	})
 }
 
-// This is an expected failure: the imported creation's key joins the exported copy of its predecessor, which stays retired.
-func TestLostImportOverAnotherCreationsExportStaysRetired(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+func TestLostImportOverAnotherCreationsExportIsServed(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"empty export": false, "export with a message": true}, func(t *testing.T, mesh *relaytest.Mesh, hasMessage bool) {
 		relays, users := mesh.Start(8)
 		home, former := relays[1], users[1]
 		home.WaitForReplicas(2)
 		other := mesh.FindNonReplica(home)
+		var quarantined []client.QuarantinedAccount
+		if hasMessage {
+			users[0].Deliver(former, "for the former owner")
+			quarantined = append(quarantined, client.QuarantinedAccount{Account: former.Handle, Withheld: 1})
+		}
 		former.Import(other, former.Export(other))
 		former.Delete()
 		created := other.CreateAccount(former.Handle)
@@ -114,16 +114,23 @@ func TestLostImportOverAnotherCreationsExportStaysRetired(t *testing.T) {
 		created.Move(home)
 		loss.keys = home.Keys.BackUp()
 		loss.returnTail(loss.acceptLoss())
-		if _, err := home.Admin.CreateUnrestrictedToken(t.Context(), created.ID); err == nil {
-			t.Error("the relay serves the imported account, expected a refusal; remove the known issue")
+		created.ReissueToken()
+		users[0].Deliver(created, "since the loss")
+		for range 2 {
+			created.ExpectBodies("for the next owner", "since the loss")
+			expectQuarantine(t.Context(), home, quarantined...)
+			expectStatusText(home, "accounts that have left", false)
+			if hasToken(home, former) {
+				t.Error("the imported creation has the former owner's token, expected only its own")
+			}
+			home.Restart()
+			home.WaitUntilReady()
 		}
-		expectQuarantine(t.Context(), home)
-		expectStatusText(home, "accounts that have left", true)
 	})
 }
 
-// This is an expected failure: the first loss gives the message a merged stamp, which outlasts the purge of its mailbox.
-func TestLateImportDropsAMessageThatSurvivedAnEarlierLoss(t *testing.T) {
+// The first loss gives the message a merged stamp, which must not outlast the purge of its mailbox.
+func TestLateImportRestoresAMessageThatSurvivedAnEarlierLoss(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(12)
 		home, owner := relays[1], users[1]
@@ -139,9 +146,6 @@ func TestLateImportDropsAMessageThatSurvivedAnEarlierLoss(t *testing.T) {
 		owner.Move(home)
 		loss.keys = home.Keys.BackUp()
 		loss.returnTail(loss.acceptLoss())
-		bodies := owner.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(t.Context(), owner.ID)).Token).ListBodies()
-		if !slices.Equal(bodies, []string{"in the first tail"}) {
-			t.Errorf("the account has %q, expected only the message of the first tail; remove the known issue if it has both", bodies)
-		}
+		owner.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(t.Context(), owner.ID)).Token).ExpectBodies("in the first backup", "in the first tail")
 	})
 }

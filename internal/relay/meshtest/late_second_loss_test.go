@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
@@ -85,11 +86,25 @@ func TestQuarantineWarnsOfARevivedCreationInASecondTail(t *testing.T) {
 	})
 }
 
-// This is an expected failure: the restored log already has the revived creation, so the second tail has no record that names it.
-func TestAppliedCreationGetsATokenOfTheRevivedOneAfterTwoRestores(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		if !applyRecreationAfterTwoLosses(t, mesh, logLoss.acceptLoss, false) {
-			t.Error("the quarantine warns or omits the former owner's token, expected neither; remove the known issue")
+// The restored log already has the revived creation, so the second tail has no record that names it.
+func TestAppliedCreationGetsNoTokenOfTheRevivedOneAfterTwoRestores(t *testing.T) {
+	type history struct{ hasLaterBackup, isReversed bool }
+	relaytest.RunTable(t, map[string]history{
+		"in order": {}, "reversed": {isReversed: true}, "later backup, in order": {hasLaterBackup: true}, "later backup, reversed": {true, true},
+	}, func(t *testing.T, mesh *relaytest.Mesh, h history) {
+		var later *logLoss // its backup has the first loss, so the second tail does not name that either
+		acceptLoss := func(loss logLoss) []*relaytest.Relay {
+			if later != nil {
+				return later.acceptLoss()
+			}
+			replicas := loss.acceptLoss()
+			if h.hasLaterBackup {
+				later = new(prepareLogLoss(mesh, loss.home))
+			}
+			return replicas
+		}
+		if applyRecreationAfterTwoLosses(t, mesh, acceptLoss, h.isReversed) {
+			t.Error("the applied creation has the former owner's token, expected a warning or no such token")
 		}
 	})
 }
@@ -113,8 +128,7 @@ func TestSecondTailAddsNoTokenThatTheFirstLeftInTheQuarantine(t *testing.T) {
 	})
 }
 
-// This is an expected failure: a setting does not name its creation, and only one that precedes a recreation is omitted.
-func TestAppliedCreationGetsABlockOfItsDeletedSuccessor(t *testing.T) {
+func TestAppliedCreationGetsNoBlockOfItsDeletedSuccessor(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(12)
 		home, ctx := relays[1], t.Context()
@@ -122,6 +136,7 @@ func TestAppliedCreationGetsABlockOfItsDeletedSuccessor(t *testing.T) {
 		lost := home.CreateAccount("newcomer")
 		mesh.PublishEpoch()
 		users[0].Deliver(lost, "for the lost creation")
+		relaytest.Check(lost.API().SetBlocked(ctx, "user4", true))
 		first := loss.acceptLoss()
 		created := home.CreateAccount(lost.Handle)
 		mesh.PublishEpoch()
@@ -131,20 +146,18 @@ func TestAppliedCreationGetsABlockOfItsDeletedSuccessor(t *testing.T) {
 		second := loss.acceptLoss()
 		relaytest.Retry(func() error { return home.Admin.DeleteAccount(ctx, created.Handle) })
 		loss.returnTail(second)
-		if listed := relaytest.Must(home.RunCommand("quarantine", "list")); strings.Contains(listed, "of an earlier creation") {
-			t.Errorf("the quarantine lists %q, expected no warning; remove the known issue", listed)
-		}
+		expectQuarantine(ctx, home, client.QuarantinedAccount{Account: lost.Handle, Keys: true, Blocked: []string{"user4"}})
 		relaytest.Must(home.RunCommand("quarantine", "apply", lost.ID))
 		lost = lost.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(ctx, lost.ID)).Token)
 		lost.WaitForBodies("for the lost creation")
-		if blocked := relaytest.Must(lost.API().ListBlocked(ctx)); len(blocked) == 0 {
-			t.Error("the applied creation blocks no account, expected its successor's block; remove the known issue")
+		if blocked := relaytest.Must(lost.API().ListBlocked(ctx)); len(blocked) != 1 {
+			t.Errorf("the applied creation blocks %v, expected only user4", blocked)
 		}
 	})
 }
 
-// This is an expected failure: a withheld message does not name its creation, so the list counts it as the restored one's.
-func TestAppliedCreationGetsAMessageThatAnEarlierTailWithheld(t *testing.T) {
+// Only a decided entry of the lost quarantine names the creation of the withheld message.
+func TestQuarantineWarnsOfAMessageThatAnEarlierTailWithheld(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(12)
 		home, ctx := relays[1], t.Context()
@@ -165,8 +178,8 @@ func TestAppliedCreationGetsAMessageThatAnEarlierTailWithheld(t *testing.T) {
 		mesh.PublishEpoch()
 		users[0].Deliver(created, "for the next owner")
 		loss.returnTail(loss.acceptLossWithoutData())
-		if listed := relaytest.Must(home.RunCommand("quarantine", "list")); strings.Contains(listed, "of an earlier creation") {
-			t.Errorf("the quarantine lists %q, expected no warning; remove the known issue", listed)
+		if listed := relaytest.Must(home.RunCommand("quarantine", "list")); !strings.Contains(listed, "of an earlier creation") {
+			t.Errorf("the quarantine lists %q, expected a warning", listed)
 		}
 		relaytest.Must(home.RunCommand("quarantine", "apply", created.ID))
 		created.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(ctx, created.ID)).Token).WaitForBodies("for the former owner", "for the next owner")

@@ -253,6 +253,38 @@ func TestMessagesOfAHiddenCreationWaitInTheQuarantine(t *testing.T) {
 	})
 }
 
+func TestUndeliveredSendOfAHiddenCreationWaitsInTheQuarantine(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"in order": false, "reversed": true}, func(t *testing.T, mesh *relaytest.Mesh, isReversed bool) {
+		relays, users := mesh.Start(12)
+		home, account, ctx := relays[1], users[1], t.Context()
+		home.WaitForReplicas(2)
+		recipient := users[slices.Index(relays, mesh.FindNonReplica(home))]
+		var saved client.Saved
+		loseRecreation := func() (replicas []*relaytest.Relay) {
+			loss := prepareLogLoss(mesh, home)
+			created := replaceAccount(ctx, mesh, account)
+			if saved.ID == "" {
+				recipient.Home.Kill()
+				saved = created.Send(recipient, "from the hidden creation")
+			}
+			loss.keys = home.Keys.BackUp()
+			replicas = loss.acceptLoss()
+			adoptNextToken(account, created)
+			return replicas
+		}
+		logLoss{home: home}.returnTails(loseRecreation(), loseRecreation(), isReversed)
+		replaceRevokedToken(account)
+		if events := account.ListEvents(client.EventFailed); len(events) > 0 {
+			t.Errorf("the latest creation reads %+v, expected no notice", events)
+		}
+		expectQuarantine(ctx, home, client.QuarantinedAccount{Account: account.Handle, Withheld: 1})
+		relaytest.Must(home.RunCommand("quarantine", "apply", account.Handle))
+		if events := account.ListEvents(client.EventFailed); len(events) != 1 || events[0].ID != saved.ID {
+			t.Errorf("the notices are %+v, expected one for message %s", events, saved.ID)
+		}
+	})
+}
+
 // The tail has only references to the content and its list of recipients, which the relay's own log may trim before the tail returns.
 func TestLateMessageGetsItsSharedContentFromBeforeTheTail(t *testing.T) {
 	relaytest.RunTable(t, map[string]bool{"kept": false, "trimmed": true}, func(_ *testing.T, mesh *relaytest.Mesh, isTrimmed bool) {

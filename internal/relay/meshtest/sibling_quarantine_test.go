@@ -179,6 +179,22 @@ func TestLostCreationJoinsTheNextOneOnASibling(t *testing.T) {
 	})
 }
 
+func TestQuarantineWarnsOfTwoLostCreationsOnTwoShards(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		loss, holders, created := loseCreationOnSecondShard(mesh)
+		created.Deliver(created, "for the next creation")
+		loss.returnTail(holders)
+		time.Sleep(5 * time.Second)
+		holders = listShardHolders(loss.home)
+		loss.restoreWithout(holders...)
+		loss.returnTail(holders)
+		listed := slices.DeleteFunc(relaytest.Must(loss.home.Admin.ListQuarantine(t.Context())), func(entry client.QuarantinedAccount) bool { return entry.ID != created.ID })
+		if len(listed) != 2 || slices.ContainsFunc(listed, func(entry client.QuarantinedAccount) bool { return !entry.Keys || entry.Withheld != 2 }) {
+			t.Errorf("the quarantine lists %+v, expected two creations, each with a warning about its message and its send", listed)
+		}
+	})
+}
+
 func TestLostCreationIsNotServedAfterTheNextOneHasLeft(t *testing.T) {
 	relaytest.RunTable(t, map[string]bool{"exported": false, "moved": true}, func(t *testing.T, mesh *relaytest.Mesh, isMoved bool) {
 		loss, holders, created := loseCreationOnSecondShard(mesh)

@@ -5,6 +5,5 @@
 - **Cause.** As [for a transfer](former-home-drops-late-message-of-its-earlier-stay.md), the restored log's pair had outlasted the purge of its mailbox.
 - **Fix.** A pair proves nothing about a late message of an earlier stay, unless the account has changed since the loss, as by an import with its own pairs.
 - **Cost.** Such a message can be repeated, marked `recovered`, if neither the merged stamps nor an arrival mark name it.
-- **Open.** The log does not tell a rotation since the loss from an import: `meshtest.TestLateImportDropsAMessageOfAnEarlierStayAfterARotation`.
-  The merged stamps of an earlier loss also outlast the purge: `TestLateImportDropsAMessageThatSurvivedAnEarlierLoss`. Clearing them would change the replay of a purge, and was not tried.
+- **Later.** [A rotation, or an earlier loss,](purged-mailbox-vouches-for-late-import.md) still dropped one.
 - **Test.** `meshtest.TestLateImportRestoresAMessageOfAnEarlierStay` fails without the fix. `TestLateImportRepeatsNoMessageOfARepeatedImport` covers the exception.

@@ -5,5 +5,5 @@
 - **Cause.** Both the boundary and the warning assumed that a predecessor's last record precedes its successor's.
 - **Fix.** A successor's first record is a boundary too, if the tails have its predecessor before it. A lineage with a record after the restored one causes the warning.
 - **Cost.** More messages are withheld, or listed as an earlier creation's.
-- **Open.** After restores of the data directory, the second tail has no record of the lineage: `meshtest.TestAppliedCreationGetsATokenOfTheRevivedOneAfterTwoRestores`.
+- **Later.** After restores of the data directory, the second tail has [no record of the lineage](apply-crosses-a-second-loss.md).
 - **Test.** `meshtest.TestRevivedCreationInASecondTailHidesNoRecreation` and `TestQuarantineWarnsOfARevivedCreationInASecondTail` fail without the fix.
