@@ -86,18 +86,21 @@ func (set *shardSet) readSiblingChanges(source *shard, id identity.AccountID) (h
 	return newest.shard, changes
 }
 
-// forwardReplacements gives the newest of copies the lost recreations that its siblings have queued. Their transfer has no route
-// while the epoch lists a key that only the quarantine has.
-func forwardReplacements(id identity.AccountID, copies []accountCopy) {
+// forwardLateChanges gives the newest of copies the lost keys that its siblings have found, and the lost recreations that they have
+// queued. No transfer has a route while the epoch lists a key that this copy lacks.
+func forwardLateChanges(id identity.AccountID, copies []accountCopy) {
+	newest := copies[0]
 	for _, source := range copies[1:] {
-		replacements := readValue(source.shard, func(n *node.Node) []record.Replacement {
-			if !n.IsRecovered() {
-				return nil
+		var keys []*identity.PrivateKey
+		var replacements []record.Replacement
+		source.shard.driver.ReadNode(func(n *node.Node) {
+			if n.IsRecovered() {
+				keys, replacements = n.Delivery.Salvage.ListLateKeys(id, newest.Lineage), n.Delivery.Salvage.ListNextReplacements(id)
 			}
-			return n.Delivery.Salvage.ListNextReplacements(id)
 		})
-		if len(replacements) > 0 && len(copies[0].Keys) > 0 {
-			copies[0].shard.runStep(func(now clock.Instant, n *node.Node) {
+		if len(keys)+len(replacements) > 0 && len(newest.Keys) > 0 {
+			newest.shard.runStep(func(now clock.Instant, n *node.Node) {
+				n.Delivery.Salvage.MergeSiblingKeys(now, id, newest.Lineage, keys)
 				n.Delivery.Salvage.ApplySiblingReplacements(now, id, replacements)
 			})
 		}

@@ -128,7 +128,7 @@ func (r *reconciler) reconcileCopies(t *Task, id identity.AccountID) error {
 	r.shards.supersedeOutdatedCopies(id)
 	r.shards.discardSupersededCopies(id)
 	copies := r.shards.listCopies(id)
-	forwardReplacements(id, copies)
+	forwardLateChanges(id, copies)
 	delete(r.conflicts, id)
 	if conflict := r.shards.describeConflict(id, copies); conflict != "" {
 		r.conflicts[id] = conflict

@@ -158,6 +158,9 @@ func (l *Salvager) mergeKeys(now clock.Instant, owner *core.Account, summary *sa
 	if len(owner.Keys()) == 0 {
 		if owner.FindDestination() != 0 {
 			l.accounts.transfers.keepTransferKeys(now, owner, late.Keys)
+			if len(late.Keys) > 0 {
+				l.accounts.outdated = append(l.accounts.outdated, owner.ID()) // for ListLateKeys
+			}
 		}
 		return
 	}

@@ -113,6 +113,21 @@ func (l *Salvager) ListNextReplacements(id identity.AccountID) (replacements []r
 	return replacements
 }
 
+// ListLateKeys returns the keys that the tails of this run have of an account's lineage.
+func (l *Salvager) ListLateKeys(id identity.AccountID, lineage identity.Lineage) []*identity.PrivateKey {
+	if summary := l.summaries[id]; summary != nil {
+		return slices.Clone(summary.Lineages[lineage].Keys)
+	}
+	return nil
+}
+
+// MergeSiblingKeys takes a sibling's result of ListLateKeys, if the account has keys of lineage here. Repeating it is harmless.
+func (l *Salvager) MergeSiblingKeys(now clock.Instant, id identity.AccountID, lineage identity.Lineage, keys []*identity.PrivateKey) {
+	if owner := l.FindAccount(id); l.IsPromoted() && owner != nil && len(owner.Keys()) > 0 && owner.Home().Lineage == lineage {
+		l.mergeLineage(now, owner, salvage.Lineage{Keys: keys})
+	}
+}
+
 // ApplySiblingReplacements takes a sibling's result of ListNextReplacements, if the account is served here. Repeating it is harmless.
 func (l *Salvager) ApplySiblingReplacements(now clock.Instant, id identity.AccountID, replacements []record.Replacement) {
 	if owner := l.FindAccount(id); l.IsPromoted() && owner != nil && owner.IsServed() {

@@ -52,6 +52,27 @@ func TestQuarantineListsTheRestrictionThatItChangesOnASibling(t *testing.T) {
 	})
 }
 
+func TestLostRotationReachesARebalancedAccount(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		loss, owners := startBeforeLossAndRebalance(mesh)
+		for _, owner := range owners {
+			owner.RotateKey()
+		}
+		mesh.PublishEpoch()
+		for _, owner := range owners {
+			owner.Deliver(owner, "in the tail")
+		}
+		loss.returnTail(loss.acceptLossAndRebalance())
+		loss.home.Restart()
+		loss.home.WaitUntilReady()
+		for _, owner := range owners {
+			owner.ReissueToken()
+			owner.Deliver(owner, "since the loss")
+			owner.ExpectBodies("in the tail", "since the loss")
+		}
+	})
+}
+
 // loseRecreationsAndRebalance returns once the late tail is merged. The tokens of formerOwners were reissued before that.
 func loseRecreationsAndRebalance(t *testing.T, mesh *relaytest.Mesh) (formerOwners []*relaytest.Account) {
 	loss, formerOwners := startBeforeLossAndRebalance(mesh)
