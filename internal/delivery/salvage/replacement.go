@@ -39,10 +39,14 @@ func (s *Summary) ListReplacements(owner *state.Account) (replacements []record.
 	for _, successor := range slices.Sorted(maps.Keys(s.successions)) {
 		late := s.successions[successor]
 		departure, found := late.findDeparture(home.Lineage)
-		// If the account has left under the departure's move counter, the departure is that move, unless it was served after the loss.
+		// If the account has left under the departure's move counter, the departure is that move, unless it was served after
+		// the loss, or the tails delete it under that counter.
 		moveState := owner.MoveState()
 		wasRevived := moveState.NotifiedGeneration > late.origin.Generation && moveState.Loss.Stamp.Incarnation.GetMoveCounter() < home.MoveCounter
-		if !found || owner.FindDestinationOf(home) != 0 && home.MoveCounter <= departure.MoveCounter && !wasRevived {
+		wasDeleted := home.MoveCounter == departure.MoveCounter && slices.ContainsFunc(s.Deletions, func(deletion record.Deletion) bool {
+			return deletion != record.Deletion{} && deletion.Lineage == home.Lineage
+		})
+		if !found || owner.FindDestinationOf(home) != 0 && home.MoveCounter <= departure.MoveCounter && !wasRevived && !wasDeleted {
 			continue
 		}
 		moveCounter := min(departure.MoveCounter, moveState.Loss.Stamp.Incarnation.GetMoveCounter())

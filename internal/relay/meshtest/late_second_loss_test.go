@@ -186,6 +186,28 @@ func TestQuarantineWarnsOfAMessageThatAnEarlierTailWithheld(t *testing.T) {
 	})
 }
 
+// The second loss takes the move of the revived creation, whose copy is then superseded under the move counter of its lost deletion.
+func TestLostRecreationRevokesTheTokensAtTheHomeOfASecondLostMove(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(12)
+		home, former := relays[1], users[1]
+		loss := prepareLogLoss(mesh, home)
+		users[0].Deliver(replaceAccount(t.Context(), mesh, former), "for the next owner")
+		first := loss.acceptLossWithoutData()
+		former.RotateKey()
+		mesh.PublishEpoch()
+		former.ReissueToken()
+		loss = prepareLogLoss(mesh, home)
+		former.Move(mesh.FindNonReplica(home))
+		loss.acceptLossWithoutData()
+		mesh.PublishEpoch()
+		time.Sleep(time.Minute)
+		expectStatusText(home, "proved a later move", true)
+		loss.returnTail(first)
+		expectRevokedToken(former)
+	})
+}
+
 func TestSecondTailAddsNoTokenOfAReplacedCreation(t *testing.T) {
 	relaytest.RunTable(t, map[string]bool{"in order": false, "reversed": true}, func(t *testing.T, mesh *relaytest.Mesh, isReversed bool) {
 		relays, users := mesh.Start(12)
