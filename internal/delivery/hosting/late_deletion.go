@@ -94,6 +94,11 @@ func (l *Salvager) mergeDeletions(now clock.Instant, owner *core.Account, late *
 	}
 }
 
+// deriveReplacementStamp returns the merged stamp of an account that applyReplacement has given to successor.
+func deriveReplacementStamp(successor identity.Lineage) protocol.Sequence {
+	return protocol.Sequence{Incarnation: state.ReplacementIncarnation, Counter: uint64(successor)}
+}
+
 // isReplaced reports whether applyReplacement has given the account to a later creation.
 func isReplaced(a *core.Account) bool {
 	stamps := a.MergedStamps()
@@ -121,7 +126,7 @@ func (q *quarantine) CheckRevivedOwner(owner *core.Account) error {
 // on all that the account first wrote before that lineage. What has no incarnation to tell goes too: the tokens, which may
 // have been reissued to the former owner, and the recent peers. An account without a data loss was never revived.
 func (l *Salvager) applyReplacement(now clock.Instant, owner *core.Account, replacement record.Replacement) {
-	marker := protocol.Sequence{Incarnation: state.ReplacementIncarnation, Counter: uint64(replacement.Successor)}
+	marker := deriveReplacementStamp(replacement.Successor)
 	lossStamp := owner.MoveState().Loss.Stamp
 	if replacement.Lineage != owner.Home().Lineage || lossStamp.IsZero() || owner.IsMerged(marker) {
 		return

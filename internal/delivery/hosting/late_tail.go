@@ -126,6 +126,9 @@ func (l *Salvager) mergeSummary(now clock.Instant, owner *core.Account, late *sa
 	l.mergeKeys(now, owner, late)
 	l.addSummary(now, owner, late)
 	late.NoteRecreations(&owner.Account)
+	if marker, found := late.FindLateRecreation(&owner.Account); found {
+		l.appendEntry(now, owner, marker, false)
+	}
 	hashes := slices.SortedFunc(maps.Keys(late.Tokens), func(a, b message.TokenHash) int { return bytes.Compare(a[:], b[:]) })
 	for _, hash := range hashes { // before the revocations, which free events
 		if late.Tokens[hash] == record.TokenVoid {

@@ -66,6 +66,13 @@ func (c *SiblingChanges) HasKeys() bool {
 // IsOtherCreation reports whether the changes are of a creation that is unrelated to the copy that they apply to.
 func (c *SiblingChanges) IsOtherCreation() bool { return c.isOtherCreation }
 
+// sharesMailbox reports whether the changes restore a creation other than owner's, and no replacement has prepared owner for that.
+func (c *SiblingChanges) sharesMailbox(owner *core.Account) bool {
+	return slices.ContainsFunc(c.plan.Restored, func(late *record.Record) bool {
+		return late.Home.Lineage != c.lineage && !owner.IsMerged(deriveReplacementStamp(late.Home.Lineage))
+	})
+}
+
 // listSettings returns the settings to apply to owner.
 func (c *SiblingChanges) listSettings(owner *core.Account) (settings []*record.Record) {
 	for _, late := range c.plan.Settings {
@@ -90,7 +97,10 @@ func (l *Salvager) DescribeSiblingChanges(listed Quarantined, changes *SiblingCh
 		return listed
 	}
 	if changes.isOtherCreation {
-		listed.WithheldCount, listed.MovedTo = salvage.CountForeignMessages(&owner.Account, changes.plan), 0
+		listed.MovedTo = 0
+	}
+	if changes.isOtherCreation || changes.sharesMailbox(owner) {
+		listed.WithheldCount = salvage.CountForeignMessages(&owner.Account, changes.plan)
 	}
 	return l.describeSettings(owner, changes.listSettings(owner), listed)
 }
@@ -155,7 +165,7 @@ func (l *Salvager) ApplySiblingChanges(now clock.Instant, id identity.AccountID,
 	for _, token := range changes.ended {
 		l.endLateToken(now, owner, token.Hash, token.Status)
 	}
-	if changes.isOtherCreation {
+	if changes.isOtherCreation || changes.sharesMailbox(owner) {
 		changes.plan.DropForeignTokens(&owner.Account)
 	}
 	for _, hash := range changes.plan.Tokens {

@@ -57,6 +57,9 @@ func NewSummary() *Summary {
 	}
 }
 
+// inheritedKinds are those of a lost quarantine's decided entries that stay true, because they record no decision on a late record.
+var inheritedKinds = []record.Kind{record.KindRestrictionChoice, record.KindMoveState, record.KindDiscard}
+
 // AddRecord takes late, which was decoded from data.
 func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []byte) {
 	s.addAcknowledgement(late.Freed, origin)
@@ -75,7 +78,7 @@ func (s *Summary) AddRecord(late *record.Record, origin record.Origin, data []by
 	case late.Kind == record.KindDiscard:
 		s.discarded[late.Stamp] = true
 	case late.Kind == record.KindQuarantine: // of an earlier loss, or a choice of the operator
-		if entry, err := DecodeEntry(late.Quarantine); err == nil && (entry.IsPending || entry.Late.Kind == record.KindRestrictionChoice || entry.Late.Kind == record.KindMoveState) {
+		if entry, err := DecodeEntry(late.Quarantine); err == nil && (entry.IsPending || slices.Contains(inheritedKinds, entry.Late.Kind)) {
 			s.AddRecord(entry.Late, entry.Origin, entry.Record)
 			if entry.Late.Kind == record.KindEvent { // which is withheld
 				s.addLatest(entry.Late, entry.Origin, entry.Record)

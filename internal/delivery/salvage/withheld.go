@@ -44,7 +44,7 @@ func mayShareMailbox(owner *state.Account, plan Plan) bool {
 // CountForeignMessages returns how many messages and sends that plan adds may have had another owner than the account
 // that applying plan leaves. That excludes those of a creation that plan itself brings back.
 func CountForeignMessages(owner *state.Account, plan Plan) (count int) {
-	var known Summary
+	known := Summary{latestRecreation: findRecordedRecreation(owner)}
 	known.NoteRecreations(owner)
 	isShared := mayShareMailbox(owner, plan)
 	for _, entry := range plan.Withheld {
@@ -63,7 +63,7 @@ func CountForeignMessages(owner *state.Account, plan Plan) (count int) {
 
 // summarizeEntries returns a summary for PrecedesRecreation, from the entries of owner alone.
 func summarizeEntries(owner *state.Account, entries []Entry) *Summary {
-	known := &Summary{Lineages: map[identity.Lineage]Lineage{}}
+	known := &Summary{Lineages: map[identity.Lineage]Lineage{}, latestRecreation: findRecordedRecreation(owner)}
 	for _, entry := range entries {
 		if entry.Late.Kind == record.KindHome {
 			known.Lineages[entry.Late.Home.Lineage] = Lineage{}
@@ -71,6 +71,25 @@ func summarizeEntries(owner *state.Account, entries []Entry) *Summary {
 	}
 	known.NoteRecreations(owner)
 	return known
+}
+
+// findRecordedRecreation returns the origin of the entry from FindLateRecreation, or zero.
+func findRecordedRecreation(owner *state.Account) record.Origin {
+	stored, _ := owner.FindQuarantineEntry(state.FindQuarantineSubject(&record.Record{Kind: record.KindDiscard}, record.Origin{}))
+	return stored.Origin
+}
+
+// FindLateRecreation follows NoteRecreations. It returns an entry at the origin of the latest recreation, unless the entries of owner
+// show that. They have only the last record of each creation, and records of one that has left can follow its last.
+func (s *Summary) FindLateRecreation(owner *state.Account) (marker Entry, found bool) {
+	marker = Entry{record.Quarantine{Origin: s.latestRecreation}, &record.Record{Kind: record.KindDiscard}}
+	for _, successor := range s.successions {
+		_, followsOwner := successor.findDeparture(owner.Home().Lineage)
+		if followsOwner && owner.FindDestinationOf(owner.Home()) != 0 && marker.Origin.Compare(successor.origin) < 0 {
+			marker.Origin = successor.origin
+		}
+	}
+	return marker, marker.Origin != (record.Origin{}) && summarizeEntries(owner, ListEntries(owner)).latestRecreation.Compare(marker.Origin) < 0
 }
 
 // NewRecreationMarker returns the record of an entry whose origin is where this log began a creation, after the former one

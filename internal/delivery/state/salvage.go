@@ -134,6 +134,8 @@ func FindQuarantineSubject(late *record.Record, origin record.Origin) Quarantine
 		return QuarantineSubject(append(late.Event.Stamp.Append(subject), late.Event.ID[:]...))
 	case late.Kind == record.KindOperatorBlocks, late.Kind == record.KindReplacement: // see salvage.NewRecreationMarker
 		return QuarantineSubject(subject)
+	case late.Kind == record.KindDiscard && late.Stamp.IsZero(): // see salvage.Summary.FindLateRecreation
+		return QuarantineSubject(subject)
 	}
 	return ""
 }

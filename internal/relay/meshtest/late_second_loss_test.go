@@ -186,6 +186,44 @@ func TestQuarantineWarnsOfAMessageThatAnEarlierTailWithheld(t *testing.T) {
 	})
 }
 
+// The first tail returns after its creation has moved away, so its records follow that creation's last. The second loss takes the next creation.
+func TestNextCreationGetsNothingThatATailLeftForAMovedOne(t *testing.T) {
+	type history struct{ hasCurrentKeys, isWiped bool }
+	relaytest.RunTable(t, map[string]history{"old keys": {}, "current keys": {hasCurrentKeys: true}, "no data": {isWiped: true}}, func(t *testing.T, mesh *relaytest.Mesh, h history) {
+		relays, users := mesh.Start(12)
+		home, former, ctx := relays[1], users[1], t.Context()
+		loss := prepareLogLoss(mesh, home)
+		users[0].Deliver(former, "for the former owner")
+		relaytest.Check(former.API().SetBlocked(ctx, "user3", true))
+		first := loss.acceptLoss()
+		former.ReissueToken()
+		home.WaitForReplicas(2)
+		former.Move(mesh.FindNonReplica(home))
+		loss.returnTail(first)
+		loss = prepareLogLoss(mesh, home)
+		former.Delete()
+		created := home.CreateAccount(former.Handle)
+		mesh.PublishEpoch()
+		users[0].Deliver(created, "for the next owner")
+		relaytest.Check(created.API().SetBlocked(ctx, "user4", true))
+		if h.hasCurrentKeys {
+			loss.keys = home.Keys.BackUp()
+		}
+		expected := client.QuarantinedAccount{Account: created.Handle, Blocked: []string{"user4"}}
+		if !h.hasCurrentKeys { // without data that is the former owner's message; with it, a pending transfer that may be
+			expected.Keys, expected.Withheld = true, 1
+		}
+		if h.isWiped {
+			loss.returnTail(loss.acceptLossWithoutData())
+		} else {
+			loss.returnTail(loss.acceptLoss())
+		}
+		home.Restart()
+		home.WaitUntilReady()
+		expectQuarantine(ctx, home, expected)
+	})
+}
+
 // The second loss takes the move of the revived creation, whose copy is then superseded under the move counter of its lost deletion.
 func TestLostRecreationRevokesTheTokensAtTheHomeOfASecondLostMove(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {

@@ -195,6 +195,27 @@ func TestQuarantineWarnsOfTwoLostCreationsOnTwoShards(t *testing.T) {
 	})
 }
 
+// The shard with the recreation has lost the account too, so it replaces nothing.
+func TestQuarantineWarnsOfARecreationAfterALostRebalance(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		loss, residents := startWithShardedHome(mesh, 1)
+		_, moved := rebalanceEvenly(residents)
+		created := replaceAccount(t.Context(), mesh, moved[0])
+		expectShardSizes(loss.home, 1, 1)
+		created.Deliver(created, "for the next owner")
+		time.Sleep(5 * time.Second)
+		holders := listShardHolders(loss.home)
+		loss.restoreWithout(holders...)
+		loss.returnTail(holders)
+		listed := relaytest.Must(loss.home.Admin.ListQuarantine(t.Context()))
+		if !slices.ContainsFunc(listed, func(entry client.QuarantinedAccount) bool {
+			return entry.ID == created.ID && entry.Keys && entry.Withheld == 2
+		}) {
+			t.Errorf("the quarantine lists %+v, expected a creation with a warning about its message and its send", listed)
+		}
+	})
+}
+
 func TestLostCreationIsNotServedAfterTheNextOneHasLeft(t *testing.T) {
 	relaytest.RunTable(t, map[string]bool{"exported": false, "moved": true}, func(t *testing.T, mesh *relaytest.Mesh, isMoved bool) {
 		loss, holders, created := loseCreationOnSecondShard(mesh)
