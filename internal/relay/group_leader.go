@@ -16,7 +16,11 @@ type termHealth struct {
 	refusal      string // why it is not ready
 	isOutdated   bool   // it has reached no peer, or lacked their epoch, for admissionTimeout
 	isOverloaded bool   // see loadMeter
+	isDelayed    bool   // the round trips to all other machines have exceeded maxLeaderRoundTrip for delayTimeout
 }
+
+// A silence of maxLeaderRoundTrip costs one slow machine its shards. A delay that grows gradually causes no silence.
+const maxLeaderRoundTrip, delayTimeout = 1200 * time.Millisecond, 5 * time.Second
 
 // lead starts the node, and serves until the term ends. It returns nil after a handover.
 func (t *term) lead() (err error) {
@@ -68,7 +72,7 @@ func (t *term) lead() (err error) {
 
 func (t *term) watchHealth() {
 	currentAt := t.systemClock.readClock()
-	load := loadMeter{sampledAt: currentAt}
+	load, delayedTime := loadMeter{sampledAt: currentAt}, time.Duration(0)
 	for clock.SleepUntilTick(t.running, termCheckInterval) {
 		var now clock.Instant
 		t.primary.ReadNode(func(n *node.Node) {
@@ -77,7 +81,12 @@ func (t *term) watchHealth() {
 			}
 			load.addSample(now, n.Links.GetCongestion(now), t.primary.busyTime)
 		})
-		t.updateHealth(termHealth{isOutdated: now.Sub(currentAt) > t.machine.links.ScaleTimeout(admissionTimeout), isOverloaded: load.isOverloaded()})
+		if delayedTime += termCheckInterval; t.machine.links.GetShortestRoundTrip() <= maxLeaderRoundTrip { // a pause counts as one interval
+			delayedTime = 0
+		}
+		t.updateHealth(termHealth{
+			isOutdated: now.Sub(currentAt) > t.machine.links.ScaleTimeout(admissionTimeout), isOverloaded: load.isOverloaded(), isDelayed: delayedTime >= delayTimeout,
+		})
 	}
 }
 
@@ -198,7 +207,7 @@ func (t *term) awaitAcknowledgement(successor group.MemberID) (hasAcknowledged b
 // handOver refuses no request. The successor sends the messages that are still pending again.
 func (t *term) handOver(successor group.MemberID) {
 	t.logger.Info("this machine hands a shard over", "group_shard", t.owner.index, "successor", layout.GetMachine(successor),
-		"overloaded", t.health.Load().isOverloaded, "stolen_percent", t.machine.stolenPercent.Load())
+		"overloaded", t.health.Load().isOverloaded, "stolen_percent", t.machine.stolenPercent.Load(), "delayed", t.health.Load().isDelayed)
 	// Each of the following steps needs the node, which a starved machine may not run for seconds. The member then transfers by itself.
 	defer time.AfterFunc(4*handoverTimeout, func() { t.member.SetDraining(true) }).Stop()
 	t.shareWithSuccessor(layout.GetMachine(successor), 0)

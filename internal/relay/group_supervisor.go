@@ -158,7 +158,8 @@ func (s *groupShard) reportMember(member *groupMember) memberReport {
 	report := memberReport{Status: member.GetStatus(), ID: member.id}
 	if serving := s.serving.Load(); serving != nil && report.Leader == member.id {
 		health := serving.health.Load()
-		report.IsServing, report.MustMove, report.IsOverloaded, report.Refusal = true, health.isOutdated, health.isOverloaded, health.refusal
+		report.IsServing, report.MustMove, report.Refusal = true, health.isOutdated, health.refusal
+		report.IsOverloaded, report.IsDelayed = health.isOverloaded, health.isDelayed
 	}
 	return report
 }

@@ -41,6 +41,7 @@ type memberReport struct {
 	IsServing    bool
 	MustMove     bool // see layout.Leadership
 	IsOverloaded bool
+	IsDelayed    bool   `json:",omitzero"`
 	Refusal      string // why it is not ready
 }
 
@@ -49,9 +50,14 @@ func (r machineReport) isLinkedTo(machine layout.MachineID) bool {
 	return r.LinkedMachines == nil || slices.Contains(listIDs(r.LinkedMachines), machine)
 }
 
-// isMuchSlowerThan reports whether the machine is starved beside other, has a disk that keeps stalling, or needs longer timeouts than other would grant it as a leader.
+// needsLongerTimeoutsThan reports whether the machine needs longer timeouts than other would grant it as a leader.
+func (r machineReport) needsLongerTimeoutsThan(other machineReport) bool {
+	return other.TimeoutFactor > 0 && r.TimeoutFactor > 1.5*max(other.TimeoutFactor, 2)
+}
+
+// isMuchSlowerThan reports whether the machine is starved beside other, has a disk that keeps stalling, or needs longer timeouts.
 func (r machineReport) isMuchSlowerThan(other machineReport) bool {
-	return isStarved(r.StolenPercent, other.StolenPercent) || r.HasStalledLately || other.TimeoutFactor > 0 && r.TimeoutFactor > 1.5*max(other.TimeoutFactor, 2)
+	return isStarved(r.StolenPercent, other.StolenPercent) || r.HasStalledLately || r.needsLongerTimeoutsThan(other)
 }
 
 // hasFailingDisk reports whether the machine's data disk is full or stalled, so that it cannot copy a log.
@@ -202,9 +208,10 @@ func findDetour(self layout.MachineID, index int, reports map[layout.MachineID]m
 }
 
 // describeLeadership omits the followers that are about to leave the shard or are much slower, unless the leader must move and has no other.
-// An overloaded leader must also move if it is starved beside a follower.
+// An overloaded leader must also move if it is starved beside a follower, and a delayed one if a follower reaches a third machine promptly.
 func (v *shardView) describeLeadership(reports map[layout.MachineID]machineReport) layout.Leadership {
 	var able, suitable, faster []layout.MachineID
+	leader := reports[v.leader]
 	for _, follower := range v.Followers {
 		machine := layout.GetMachine(follower.ID)
 		if !follower.CanLead {
@@ -212,15 +219,16 @@ func (v *shardView) describeLeadership(reports map[layout.MachineID]machineRepor
 		}
 		report, hasReport := reports[machine]
 		able = append(able, machine)
-		if !slices.Contains(v.assigned, machine) || report.isMuchSlowerThan(reports[v.leader]) {
+		if !slices.Contains(v.assigned, machine) || report.isMuchSlowerThan(leader) {
 			continue
 		}
-		if suitable = append(suitable, machine); hasReport && isStarved(reports[v.leader].StolenPercent, report.StolenPercent) {
+		suitable = append(suitable, machine)
+		if hasReport && (v.IsOverloaded && isStarved(leader.StolenPercent, report.StolenPercent) || v.IsDelayed && leader.needsLongerTimeoutsThan(report)) {
 			faster = append(faster, machine)
 		}
 	}
 	switch {
-	case v.IsOverloaded && len(faster) > 0:
+	case len(faster) > 0:
 		return layout.Leadership{Leader: v.leader, MustMove: true, Successors: faster}
 	case v.MustMove && len(suitable) == 0:
 		return layout.Leadership{Leader: v.leader, MustMove: true, Successors: able}

@@ -3,6 +3,7 @@ package grouplink
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 	"time"
 )
@@ -105,4 +106,20 @@ func (n *Network) ScaleTimeout(timeout time.Duration) time.Duration {
 		remaining = min(remaining, limit.getRemaining(now)+backoffHalfLife)
 	}
 	return time.Duration(float64(timeout) * math.Exp2(float64(remaining)/float64(backoffHalfLife)))
+}
+
+// GetShortestRoundTrip returns the shortest of the latest round trips to the linked machines, or 0 if none is linked.
+func (n *Network) GetShortestRoundTrip() time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	var roundTrips []int64
+	for _, other := range n.peers {
+		if other.link.Load() != nil {
+			roundTrips = append(roundTrips, other.roundTrip.Load())
+		}
+	}
+	if len(roundTrips) == 0 {
+		return 0
+	}
+	return time.Duration(slices.Min(roundTrips))
 }

@@ -38,6 +38,7 @@ type peer struct {
 	unanswered atomic.Pointer[ping]
 	endedAt    atomic.Pointer[time.Time] // when its process last closed a link; nil if it has not
 	backoff    backoff                   // of this pair of machines
+	roundTrip  atomic.Int64              // the time.Duration of the latest answered ping
 }
 
 func newPeer(network *Network, machine Machine) *peer {
@@ -231,7 +232,7 @@ func (p *peer) runLink(machine Machine, lanes [laneCount]laneConnection) error {
 // readAnswers reads keepalives and the answers to pings, until the connection fails or falls silent.
 func (p *peer) readAnswers(machine Machine, connection laneConnection, recordAnswer func()) error {
 	for n := p.network; ; {
-		_ = connection.SetReadDeadline(time.Now().Add(n.ScaleTimeout(silenceTimeout))) // a failure shows in the read
+		_ = connection.SetReadDeadline(time.Now().Add(min(n.ScaleTimeout(silenceTimeout), maxSilenceTimeout))) // a failure shows in the read
 		if frame, err := connection.reader.readFrame(); err != nil {
 			return err
 		} else if _, isBlocked := n.config.GetConditions(machine.Address); isBlocked {
@@ -257,6 +258,7 @@ func (p *peer) sendPings(link *Link) {
 func (p *peer) recordAnswer() {
 	if answered := p.unanswered.Swap(nil); answered != nil {
 		now := time.Now()
+		p.roundTrip.Store(int64(now.Sub(answered.sentAt)))
 		p.backoff.extend(now, p.network.backoff.recordAnswer(now, *answered))
 		p.network.updateBackoffLimit(now)
 	}

@@ -35,6 +35,8 @@ import (
 const (
 	keepaliveInterval = 200 * time.Millisecond
 	silenceTimeout    = time.Second
+	// maxSilenceTimeout limits the scaled one. By then the followers campaign at any factor, and forwarded requests must try the next leader.
+	maxSilenceTimeout = 10 * time.Second
 	handshakeTimeout  = 3 * time.Second
 	redialInterval    = 100 * time.Millisecond
 )

@@ -194,3 +194,76 @@ func TestBalancingAvoidsAMachineWhoseDiskStallsRepeatedly(t *testing.T) {
 		waitForLeaderCounts(healthy, group.Machines, 1, 1, 1)
 	})
 }
+
+// raiseRoundTrips takes steps that are too small for an election.
+func raiseRoundTrips(machines []*relaytest.Relay, final time.Duration) {
+	const step = 200 * time.Millisecond
+	for roundTrip := step; roundTrip <= final; roundTrip += step {
+		for _, machine := range machines {
+			setGroupRoundTrip(machine, roundTrip)
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+func TestSteadilySlowLeaderHandsOver(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, members, outsider := startSpreadGroup(mesh, 3, 3)
+		slow, healthy := group.Machines[0], group.Machines[1]
+		waitForLeaderCounts(healthy, group.Machines, 1, 1, 1)
+		first := sumTerms(healthy)
+		raiseRoundTrips([]*relaytest.Relay{slow}, 6*time.Second)
+		time.Sleep(30 * time.Second)
+		for _, member := range members {
+			relaytest.FinishWithin(100*time.Millisecond, func() { member.At(healthy).Send(outsider, "beside the slow machine") })
+		}
+		if termCount := sumTerms(healthy) - first; termCount != 1 {
+			t.Errorf("%d terms have begun, expected only that of the slow machine's shard", termCount)
+		}
+	})
+}
+
+func TestEquallySlowMachinesKeepTheirShards(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, _, _ := startSpreadGroup(mesh, 3, 3)
+		asked := group.Machines[0]
+		waitForLeaderCounts(asked, group.Machines, 1, 1, 1)
+		first := sumTerms(asked)
+		raiseRoundTrips(group.Machines, 4*time.Second)
+		time.Sleep(30 * time.Second)
+		if termCount := sumTerms(asked) - first; termCount != 0 {
+			t.Errorf("%d terms have begun, expected none", termCount)
+		}
+	})
+}
+
+// The sends are forwarded to the leader just as it stalls.
+func TestTwoSlowMachinesDelayAFailoverByTenSeconds(t *testing.T) {
+	const maxDelay = 11 * time.Second
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, members, outsider := startSpreadGroup(mesh, 3, 3)
+		asked := group.Machines[2]
+		for range 5 {
+			for _, machine := range group.Machines[:2] {
+				machine.Pause()
+				time.Sleep(4 * time.Second)
+				machine.Resume()
+				time.Sleep(2 * time.Second)
+			}
+		}
+		time.Sleep(6 * time.Second)
+		waitForLeaderCounts(asked, group.Machines, 1, 1, 1)
+		if factor := relaytest.Must(asked.Client.GetHome(t.Context())).TimeoutFactor; factor < 12 {
+			t.Fatalf("the timeout factor is %v, expected at least 12", factor)
+		}
+		group.Machines[0].Pause()
+		defer group.Machines[0].Resume()
+		pausedAt := time.Now()
+		for _, member := range members {
+			relaytest.WaitUntil("a saved send", func() bool { return member.At(asked).TrySend(outsider.Handle, "during the stall") == nil })
+		}
+		if elapsed := time.Since(pausedAt); elapsed > maxDelay {
+			t.Errorf("all accounts had saved after %v, expected at most %v", elapsed, maxDelay)
+		}
+	})
+}
