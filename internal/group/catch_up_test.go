@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -223,5 +224,59 @@ func TestSaturatedUplinkLeavesNoFollowerBehind(t *testing.T) {
 		return getLag() > maxLagBytes || member.isCaughtUp(lagging) && member.getMatchIndex(lagging) > 100
 	}); !member.isCaughtUp(lagging) {
 		t.Errorf("the follower lags by %d bytes, expected it to catch up under the load", getLag())
+	}
+}
+
+// startOutrunFollower returns a leader whose sends wait for its log, as an engine's do, and that can commit about 750 KB a second.
+func startOutrunFollower(t *testing.T, followerRate int64, isUplinkSaturated bool) (w *world, leader, follower *machine) {
+	w = newWorld(t, 1)
+	w.limits, w.roundTrip = DefaultLimits(), 80*time.Millisecond
+	leader, follower = w.startGroup(3).waitForLeader(), w.listFollowers()[0]
+	follower.downlinkRate = followerRate
+	hasQueue := leader.member.config.HasQueue
+	leader.member.config.HasQueue = func(to MemberID) bool { return isUplinkSaturated || hasQueue(to) }
+	var appendRecords func()
+	appendRecords = func() {
+		leader.call(func() {
+			for leader.log.End()-leader.log.Committed() < 64<<10 {
+				leader.getStore().writeKey(1, 2500, true)
+			}
+		})
+		w.schedule(5*time.Millisecond, appendRecords)
+	}
+	appendRecords()
+	return w, leader, follower
+}
+
+// The limit of the follower's downlink stands for the smaller share that TCP gives its connection.
+func TestUnevenSharesOfTheUplinkLeaveNoFollowerBehind(t *testing.T) {
+	const maxLagBytes = 5 << 20
+	w, leader, follower := startOutrunFollower(t, 450e3, true)
+	member := leader.member
+	getLag := func() int64 {
+		return member.countBytesBetween(member.getMatchIndex(follower.id), member.storage.commit)
+	}
+	if w.runUntil(40*time.Second, func() bool { return getLag() > maxLagBytes }) {
+		t.Errorf("the follower lags by %d bytes, expected at most %d", getLag(), maxLagBytes)
+	}
+}
+
+func TestSlowFollowerAtMostHalvesTheCommitsOfASaturatedUplink(t *testing.T) {
+	const interval = 10 * time.Second
+	measureRates := func(followerRate int64, isUplinkSaturated bool, count int) (rates []float64) {
+		w, leader, _ := startOutrunFollower(t, followerRate, isUplinkSaturated)
+		for range count {
+			before := leader.log.Committed()
+			w.runFor(interval)
+			rates = append(rates, float64(leader.log.Committed()-before)/interval.Seconds())
+		}
+		return rates
+	}
+	full := measureRates(0, false, 1)[0]
+	if rates := measureRates(100e3, false, 2); slices.Min(rates) < 0.95*full {
+		t.Errorf("beside a slow follower alone, the bytes a second are %.0f, expected about %.0f", rates, full)
+	}
+	if rates := measureRates(100e3, true, 8); slices.Min(rates) < 0.45*full || rates[len(rates)-1] < 0.95*full {
+		t.Errorf("with a saturated uplink too, the bytes a second are %.0f, expected at least half of %.0f, and finally all", rates, full)
 	}
 }

@@ -13,7 +13,16 @@
   | The fix, 150 s, two runs | 158, 31 | 41, 16 |
 
   A group with saturated downlinks still recovers from a burst: its p99 was 0.6 s from 35 s after it.
-- **What remains.** The follower's socket is now always full, but TCP decides its share. With BBR, one of two connections kept a third of the uplink for 20 s and more.
-  A strict bound must hold the commits to that follower's rate. That was not built: where other traffic keeps a queue on every connection, it would let one slow follower throttle its group.
-- **Cost.** An overloaded group commits less, because it pays for both copies.
-- **Test.** `group.TestSaturatedUplinkLeavesNoFollowerBehind`, which fails without it.
+- **A second cause.** The follower's socket was then always full, but TCP decides its share. With BBR, one of two connections kept a third of the uplink for 20 s and more.
+- **Its fix.** The leader counts by how much the commits outrun each voter while the uplink is saturated. Between 2 and 16 MiB, it has one proposal in flight, and pauses after each commit for as long as that took.
+
+  | Real processes, 150 s; the versions alternate | Largest lag, MiB | Longest outage, s | Saved a second | p50; p99 of a request, s |
+  |---|---|---|---|---|
+  | Without the pause | 149, 161 | 38, 49 | 350, 354 | 0.5; 1.9, 1.6 |
+  | With it | 3, 3 | 1.7, 1.0 | 296, 292 | 0.6; 2.8, 2.4 |
+
+  One further run without it had a lag of only 23 MiB and an outage of 6.7 s.
+- **Rejected.** Holding the commits to that follower's rate. Where other traffic keeps a queue on every connection, one slow follower would throttle its group without limit.
+- **What remains.** A voter that loses 16 MiB despite the pauses counts as slow itself, and falls behind as before. `group status` shows that.
+- **Cost.** An overloaded group commits a sixth less, because it pays for both copies. With a queue on every connection, a slow follower can halve the capacity until it has lost those 16 MiB, or for good if it can just follow at that rate.
+- **Tests.** `group.TestSaturatedUplinkLeavesNoFollowerBehind` and `TestUnevenSharesOfTheUplinkLeaveNoFollowerBehind` fail without the two fixes. `TestSlowFollowerAtMostHalvesTheCommitsOfASaturatedUplink` bounds the cost.
