@@ -127,7 +127,7 @@ func (m *groupMachine) openLinks() error {
 		Seed: m.shardKeys[0].Seed(), Self: m.settings.Self, Others: m.settings.Others, Listener: listener, Logger: host.logger,
 		HandleFrame: m.handleFrame, HandleDocument: m.handleDocument, HandleJoin: m.admitMachine, HandleLinkChange: m.changes.notify, SaveMachines: m.saveMachines,
 		IsRemoved: m.isRemoved, HasLeft: func(id layout.MachineID) bool { return m.view.Load().hasLeft(id) },
-		GetConditions: m.getLinkConditions, ReadCalendar: host.systemClock.readCalendar,
+		NeedsRemoved: m.needsRemovedMachines, GetConditions: m.getLinkConditions, ReadCalendar: host.systemClock.readCalendar,
 		ReadUptime: m.readUptime, HandleLostTime: m.handleLostTime, SaveUptimes: m.saveUptimes, Uptimes: m.loadUptimes(),
 	})
 	return err
@@ -228,6 +228,15 @@ func (m *groupMachine) isRemoved(id layout.MachineID) bool {
 	return configuration.IsRemoved(id)
 }
 
+// needsRemovedMachines reports whether a shard without a leader may have its best copy at one. A mere failover does not count:
+// two groups that have each removed the other's machines by force must not meet.
+func (m *groupMachine) needsRemovedMachines() bool {
+	view, now := m.view.Load(), m.host.systemClock.readClock()
+	return slices.ContainsFunc(view.shards, func(viewed shardView) bool {
+		return viewed.leader == 0 && (view.roster.State == group.StateRemoved || viewed.ID == 0 && now.Sub(viewed.routedAt) > group.RecoveryDelay)
+	})
+}
+
 func (m *groupMachine) getLinkConditions(address string) (delay time.Duration, isBlocked bool) {
 	current := m.host.conditions.Load()
 	if len(current.blocked) > 0 {
@@ -255,6 +264,9 @@ func formatDefaultName(id layout.MachineID) string { return fmt.Sprint("machine-
 func (m *groupMachine) findMachine(name string) (grouplink.Machine, error) {
 	var names []string
 	roster := m.roster.GetStatus().Configuration
+	if roster.Index == 0 {
+		return grouplink.Machine{}, message.RefuseTemporarily(message.CodeNotReady, "this machine has an empty log, and has not copied the list of machines yet")
+	}
 	for _, machine := range m.listMachines(roster.ListMembers()) {
 		if names = append(names, machine.Name); machine.Name == name {
 			return machine, nil

@@ -58,8 +58,8 @@ func (s *supervisor) updateView() {
 	view := &groupView{roster: s.roster.GetStatus(), shards: make([]shardView, len(s.shards)), rosterLedAt: former.rosterLedAt}
 	// An outdated roster, as on a restored disk, must not move a shard.
 	machines, isRosterLed := view.roster.Configuration.TargetVoters, view.roster.Leader != 0
-	if reported := former.reports[former.findRosterLeader()].RosterTarget; view.roster.State == group.StateRemoved && reported != nil {
-		machines, isRosterLed = reported, true // this machine may have the only copy of a shard
+	if reported := former.reports[former.findRosterLeader()].RosterTarget; reported != nil && (view.roster.State == group.StateRemoved || !isRosterLed && !slices.Contains(reported, self)) {
+		machines, isRosterLed = reported, true // this machine may have the only copy of a shard, and a roster that names no present machine
 	}
 	isRosterCurrent := isRosterLed || view.roster.State == group.StateRemoved
 	planned := layout.AssignVoters(machines, len(s.shards), s.settings.VoterCount)

@@ -103,7 +103,9 @@ func (p *peer) maintainLink() {
 	for isRunning := true; isRunning; isRunning = clock.Sleep(n.running, redialInterval) {
 		machine := *p.machine.Load()
 		if n.config.IsRemoved(machine.ID) && p.inboundCount.Load() == 0 {
-			continue
+			if wasUp = false; !n.config.NeedsRemoved() || n.hasReusedAddress(machine) {
+				continue
+			}
 		}
 		lanes, err := p.openLanes(machine)
 		if err == nil {

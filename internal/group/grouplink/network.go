@@ -74,8 +74,10 @@ type Config struct {
 	HandleLinkChange func()
 	// SaveMachines is called, one call at a time, with Config.Others of the next run.
 	SaveMachines func(others []Machine) error
-	// IsRemoved reports whether a machine has left the group. It is then dialled only while it is connected itself.
+	// IsRemoved reports whether a machine has left the group. It is then dialled only while it is connected itself, or during NeedsRemoved.
 	IsRemoved func(group.MemberID) bool
+	// NeedsRemoved reports whether such a machine may have a missing copy of a shard. It may lack this one's address.
+	NeedsRemoved func() bool
 	// HasLeft reports whether a removed machine is in none of the group's logs any more. It must not block. See Network.HasLeft.
 	HasLeft func(group.MemberID) bool
 	// GetConditions returns the faults of a test network for the frames to address.
@@ -151,6 +153,11 @@ func (n *Network) findPeer(id group.MemberID) *peer {
 // ListMachines returns this machine and all that it has ever known, by ID.
 func (n *Network) ListMachines() []Machine {
 	return slices.SortedFunc(slices.Values(append(n.listOthers(), n.config.Self)), func(a, b Machine) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// hasReusedAddress reports whether a machine that has joined after former has its address.
+func (n *Network) hasReusedAddress(former Machine) bool {
+	return slices.ContainsFunc(n.ListMachines(), func(other Machine) bool { return other.ID > former.ID && other.Address == former.Address })
 }
 
 // HasRelayID reports whether a machine of ListMachines has that Machine.RelayID. It allocates nothing, because each step of a node asks.

@@ -3,10 +3,12 @@ package meshtest
 // Invariant: machines that a forced recovery has barred confirm nothing once they have reached its survivor.
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/problem"
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
@@ -28,6 +30,115 @@ func TestBarredMajorityStopsAtItsFirstContact(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if state := relaytest.Must(outsider.API().GetMessageStatus(t.Context(), saved.ID)).State; state != client.StatePending {
 			t.Errorf("the message is %s, expected that it waits for the survivor's second voter", state)
+		}
+	})
+}
+
+// loseAllButTheLastMachine grows a group from three machines to five, and accepts the loss of the first four. It returns a
+// new machine of the survivor's group, and the founders, which are stopped and restored from before the growth.
+func loseAllButTheLastMachine(mesh *relaytest.Mesh) (added *relaytest.Relay, founders []*relaytest.Relay) {
+	group, _, _ := startSpreadGroup(mesh, 3, 4)
+	founders = slices.Clone(group.Machines)
+	var backups []relaytest.Backup
+	for _, machine := range founders {
+		machine.Stop()
+		backups = append(backups, machine.Keys.BackUp(), machine.Data.BackUp())
+		machine.Start()
+		group.WaitForRedundancy()
+	}
+	later := []*relaytest.Relay{group.AddMachine(), group.AddMachine()}
+	relaytest.WaitUntil("the group is balanced", func() bool { return later[1].GetOwnGroupStatus().Balanced })
+	for _, machine := range group.Machines[:4] {
+		machine.LosePower()
+	}
+	for _, backup := range backups {
+		backup.Restore()
+	}
+	acceptDataLossAt(later[1])
+	return group.AddMachine(), founders
+}
+
+func listLeaders(asked *relaytest.Relay) (leaders []string) {
+	for _, shard := range asked.GetOwnGroupStatus().Shards {
+		leaders = append(leaders, shard.Leader)
+	}
+	return leaders
+}
+
+// The copies have no address of a present machine.
+func TestLateCopiesPassTheirShardsOn(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		added, founders := loseAllButTheLastMachine(mesh)
+		if leaders := listLeaders(added); !slices.Contains(leaders, "") {
+			t.Fatalf("the leaders are %q, expected a lost shard", leaders)
+		}
+		founders[0].Start()
+		founders[1].Start()
+		acceptDataLossAt(founders[:2]...)
+		relaytest.WaitUntil("the copies have passed their shards on", func() bool { return added.GetOwnGroupStatus().Balanced })
+		relaytest.WaitUntil("the copies lead nothing", func() bool {
+			return !slices.ContainsFunc(slices.Concat(listLeaders(founders[0]), listLeaders(founders[1])), func(leader string) bool {
+				return leader == founders[0].String() || leader == founders[1].String()
+			})
+		})
+	})
+}
+
+// This is an expected failure: neither side has the other's address, so the copies see only that their whole group is lost.
+func TestLateCopiesAtNewAddressesFormASecondGroup(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		added, founders := loseAllButTheLastMachine(mesh)
+		copied := founders[0]
+		copied.ChangeAddress()
+		copied.Start()
+		acceptDataLossAt(copied)
+		time.Sleep(10 * time.Second)
+		if own, others := listLeaders(copied), listLeaders(added); !slices.Equal(own, slices.Repeat([]string{copied.String()}, 4)) || slices.Contains(others, copied.String()) {
+			t.Errorf("the leaders are %q at the copy and %q in the group, expected two groups; remove the known issue", own, others)
+		}
+	})
+}
+
+func TestLateSurvivorsLinkAfterTheirRemoval(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		group, _, _ := startSpreadGroup(mesh, 5, 5)
+		lost, survivors := splitByVoters(group, 0)
+		for _, machine := range lost {
+			machine.Kill()
+		}
+		acceptDataLossAt(survivors...)
+		added, late := group.AddMachine(), lost[:2]
+		for _, machine := range late {
+			machine.LosePower()
+			machine.Start()
+		}
+		time.Sleep(5 * time.Second)
+		for _, machine := range late {
+			machine.Stop()
+			machine.Start()
+		}
+		acceptDataLossAt(late...)
+		relaytest.WaitUntil("the late survivors have passed their shards on", func() bool { return added.GetOwnGroupStatus().Balanced })
+	})
+}
+
+// Each of the two lacks a shard that the other has, so they link once the partition has ended.
+func TestTwoRecoveriesEraseNoKey(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, _, _ := startSpreadGroup(mesh, 4, 4)
+		relaytest.WaitUntil("the group is balanced", func() bool { return group.Machines[0].GetOwnGroupStatus().Balanced })
+		survivors := group.Machines[:2]
+		for _, machine := range group.Machines[2:] {
+			machine.Kill()
+		}
+		mesh.Partition(survivors[0])
+		acceptDataLossAt(survivors...)
+		mesh.Heal()
+		time.Sleep(10 * time.Second)
+		for _, machine := range survivors {
+			if hasProblemText(machine, problem.NotReady, "was removed") {
+				t.Errorf("%s has the problems %q, expected it to stay in its group", machine, machine.GetStatus().Problems)
+			}
 		}
 	})
 }

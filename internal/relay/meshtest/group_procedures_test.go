@@ -390,3 +390,15 @@ func TestLostShardStopsNoOtherAndReturnsWithALateSurvivor(t *testing.T) {
 		member.Deliver(outsider, "first")
 	})
 }
+
+func TestErasedMachineDeniesNoOther(t *testing.T) {
+	relaytest.Run(t, func(_ *testing.T, mesh *relaytest.Mesh) {
+		group, _, _ := startGroup(mesh)
+		erased := group.Machines[0]
+		erased.Kill()
+		erased.Data.Wipe()
+		mesh.Partition(erased)
+		erased.Start()
+		expectErrorText(relaytest.GetError(erased.RunCommand("group", "drain", group.Machines[1].String(), "--undo")), "has not copied the list of machines")
+	})
+}

@@ -1,0 +1,13 @@
+# Copies that turned up after an accepted loss formed a second group
+
+- **Found by** an independent test of the guide's procedures.
+- **Symptom.** A group had grown since its machines were copied, and then lost all but its newest machine. After `accept-data-loss` there, two shards were missing, so the operator restored two copies and repeated the command.
+  They recovered every shard, under the same keys. 5 of 10 later messages were `delivered`, but not at the real group. In a variant, two late survivors never linked after a restart, and both refused the command.
+- **Cause.** The recovery removes the absent machines, and nobody dialled a removed one. The copies had no address of a present machine.
+- **Fix.** A machine also dials the removed ones while it reaches no copy of a shard, or is removed itself beside a shard without a leader, except at an address that a later machine has. The copies then see which logs have leaders, and recover only the others.
+- **What failed.** With that alone the tester's script passed, but the copies kept the two shards for good. Their rosters name no present machine, so they never learn of their removal.
+  A machine without a roster's leader now follows the reported list if that omits it, as a removed one does.
+  My first rule dialled during every failover. Two survivors that had each recovered alone would then have met, and one could have told the other to erase its key. `meshtest.TestTwoRecoveriesEraseNoKey` covers those that still meet.
+- **What remains.** A copy at a new address is not found. To it, that equals the loss of the whole group, from which the same command must recover. The guide has the check, and `meshtest.TestLateCopiesAtNewAddressesFormASecondGroup` the failure.
+- **Cost.** While a shard has no copy, each machine tries the removed ones' addresses ten times a second.
+- **Tests.** `meshtest.TestLateCopiesPassTheirShardsOn` fails without either part, and `TestLateSurvivorsLinkAfterTheirRemoval` without the first.
