@@ -22,7 +22,15 @@
   | With it | 3, 3 | 1.7, 1.0 | 296, 292 | 0.6; 2.8, 2.4 |
 
   One further run without it had a lag of only 23 MiB and an outage of 6.7 s.
+  A load of 240 sends a second with a burst of 2.5 times that for 20 s, in single runs of 70 s:
+
+  | Besides the uplinks' limit | Refused: without; with the pause | In the last 10 s | Final lag, MiB |
+  |---|---|---|---|
+  | Nothing | 4,092; 4,996 | 0; 0 | 1; 0 |
+  | Every downlink has 38 Mbit/s | 5,080; 7,607 | 0; 26 | 24; 2 |
+  | One has 15 Mbit/s | 1,739; 1,792 | 122; 24 | 91; 81 |
+
 - **Rejected.** Holding the commits to that follower's rate. Where other traffic keeps a queue on every connection, one slow follower would throttle its group without limit.
-- **What remains.** A voter that loses 16 MiB despite the pauses counts as slow itself, and falls behind as before. `group status` shows that.
+- **What remains.** A voter that loses 16 MiB despite the pauses counts as slow itself, and falls behind as before, as does one behind a slow downlink of its own. `group status` shows that.
 - **Cost.** An overloaded group commits a sixth less, because it pays for both copies. With a queue on every connection, a slow follower can halve the capacity until it has lost those 16 MiB, or for good if it can just follow at that rate.
 - **Tests.** `group.TestSaturatedUplinkLeavesNoFollowerBehind` and `TestUnevenSharesOfTheUplinkLeaveNoFollowerBehind` fail without the two fixes. `TestSlowFollowerAtMostHalvesTheCommitsOfASaturatedUplink` bounds the cost.
