@@ -83,3 +83,20 @@ func (s *MessageStatus) selectRecipient(id string) MessageStatus {
 	}
 	return MessageStatus{Saved: Saved{ID: s.ID, ToID: id}, State: StateDelivered}
 }
+
+// setExpectedIDs takes one ID for each recipient.
+func (m *Message) setExpectedIDs(ids []string) {
+	if len(m.Recipients) == 0 {
+		m.ToID = ids[0]
+	} else {
+		m.RecipientIDs = ids
+	}
+}
+
+// findRecipientID returns the ID of the recipient with that normalized name, or "".
+func (s *Saved) findRecipientID(name string) string {
+	if index := slices.Index(s.Recipients, name); index >= 0 && index < len(s.RecipientIDs) {
+		return s.RecipientIDs[index]
+	}
+	return s.ToID
+}

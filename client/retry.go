@@ -87,10 +87,14 @@ func (e *SendError) recordAttempt(cause error) {
 // recordMessageAttempt is recordAttempt for a cause that concerns this message alone, and not a batch or a connection.
 func (e *SendError) recordMessageAttempt(cause error) {
 	e.recordAttempt(cause)
-	refusal, isRefusal := errors.AsType[*Error](cause)
-	if isRefusal && !refusal.IsTemporary() && slices.Contains(unsavedKeyCodes, refusal.Code) && !strings.HasPrefix(e.IdempotencyKey, generatedKeyPrefix) {
+	if showsUnsavedKey(cause) && !strings.HasPrefix(e.IdempotencyKey, generatedKeyPrefix) {
 		e.Delivery = e.CallDelivery
 	}
+}
+
+func showsUnsavedKey(cause error) bool {
+	refusal, isRefusal := errors.AsType[*Error](cause)
+	return isRefusal && !refusal.IsTemporary() && slices.Contains(unsavedKeyCodes, refusal.Code)
 }
 
 // Send submits a message and retries it under one idempotency key until the relay has saved it,

@@ -11,7 +11,8 @@ import (
 // retries like Account.Send. Messages from one account to one recipient are saved in the order of
 // their Enqueue calls, whether they name the accounts by handle or by ID, and a pair that the relay
 // refuses for a while does not delay other pairs, except those that pending messages to several recipients
-// connect to it. While handles and IDs are mixed, messages wait for a lookup of every pending ID.
+// connect to it. While handles and IDs are mixed, messages wait for a lookup of every pending ID. A message
+// fails with CodeRecipientChanged if a rename gives its handle to the recipient of a later one before it is saved.
 // It uses a WebSocket or, behind a proxy that forwards none, batches. It is safe for concurrent use.
 type Sender struct {
 	opener   *Account
@@ -24,7 +25,10 @@ type Sender struct {
 // PendingMessage is a message that a Sender has accepted.
 type PendingMessage struct {
 	request    SendRequest
-	keys       []pair // the normalized names of request
+	keys       []pair           // the normalized names of request
+	sequence   uint64           // counts the Sender's messages from 1
+	lineNumber uint64           // of its latest line, likewise; 0 before the first
+	overtaking *overtakingState // nil unless it is in a sendHistory
 	enqueuedAt time.Time
 	expiresAt  dualTime
 	queue      *pairQueue
@@ -33,7 +37,8 @@ type PendingMessage struct {
 	isComplete bool // done is closed, and saved and failure no longer change
 	done       chan struct{}
 
-	precedesLookup bool // it was enqueued before the latest lookup began
+	listedKeys     []pair // keys with the handles that a lookup gave for its IDs; nil if it needed none
+	precedesLookup bool   // it was enqueued before the latest lookup began
 	// lookupRefusal is set if a lookup has found no account with its handle. An epoch may since have given that to the recipient of
 	// another queue, so only its position on the connection orders it. Its line has no Resume, and this replaces any resend.
 	lookupRefusal *Error

@@ -122,13 +122,14 @@ func (l *sendLoop) startBatch(ctx context.Context) {
 	var body []byte
 	client := l.opener.client
 	now, expiresAt, sizeLimit := client.readClocks(), client.computeSendExpiry(), l.batchSizes.getLimit(maxBatchBodySize)
-	for queue := range l.queues {
-		if now.monotonic.Before(queue.retryAt) {
-			continue
-		}
+	for _, queue := range l.listDueQueues(now) {
 		queue.retryAt = time.Time{}
 		for pending := range queue.messages.Iter() {
 			if !pending.isComplete && len(body) < sizeLimit && !l.failIfExpired(pending, now) && !l.failIfUnlisted(pending) {
+				if l.holdIfOvertaken(pending) {
+					queue.retryAt = now.monotonic.Add(sweepInterval)
+					break
+				}
 				expiresAt = expiresAt.limitTo(pending.expiresAt)
 				l.addUnanswered(pending, false)
 				body = appendLine(body, &pending.request)

@@ -37,7 +37,8 @@ type pairQueue struct {
 type sendLoop struct {
 	*Sender
 	queueIndex
-	queues map[*pairQueue]bool
+	enqueuedCount, lineCount uint64
+	queues                   map[*pairQueue]bool
 	// refusedKeys has the pairs of the refused lines, which the relay suspends on that connection until a line has Resume.
 	refusedKeys map[pair]bool
 
@@ -62,15 +63,22 @@ func (l *sendLoop) run(ctx context.Context) {
 		}
 		select {
 		case pending := <-l.enqueued:
-			pending.enqueuedAt, pending.expiresAt = time.Now(), l.opener.client.computeSendExpiry()
+			l.enqueuedCount++
+			pending.sequence, pending.enqueuedAt, pending.expiresAt = l.enqueuedCount, time.Now(), l.opener.client.computeSendExpiry()
 			l.unassigned.PushBack(pending)
 			l.assignMessages(ctx)
 		case result := <-l.lookups:
 			l.handleLookup(ctx, result)
+		case result := <-l.checks:
+			l.handleCheck(result)
 		case received := <-l.results:
 			l.handleResult(received)
 		case <-sweepDue:
 			sweepDue = nil
+			for history := range l.heldHistories {
+				l.releaseMessages(ctx, history)
+			}
+			clear(l.heldHistories)
 			l.sweepQueues(l.opener.client.readClocks())
 			l.assignMessages(ctx)
 		case <-ctx.Done():
@@ -84,7 +92,7 @@ func (l *sendLoop) run(ctx context.Context) {
 func (l *sendLoop) addMessage(queue *pairQueue, pending *PendingMessage) {
 	pending.queue = queue
 	queue.messages.PushBack(pending)
-	if !queue.isSuspended {
+	if l.addToHistory(pending); !queue.isSuspended {
 		l.writeLine(pending, false)
 	}
 }
@@ -109,6 +117,9 @@ func (l *sendLoop) addUnanswered(pending *PendingMessage, resumes bool) {
 	}
 	pending.queue.unansweredCount++
 	l.unanswered.PushBack(pending)
+	l.lineCount++
+	pending.lineNumber = l.lineCount
+	l.updateHistory(pending)
 }
 
 // failIfExpired precedes each attempt, and reports whether pending has expired. pending must have no unanswered line.
@@ -120,13 +131,14 @@ func (l *sendLoop) failIfExpired(pending *PendingMessage, now dualTime) bool {
 	return isExpired
 }
 
-// failIfUnlisted precedes each attempt that has waited in its queue, and reports whether pending has a lookupRefusal.
+// failIfUnlisted precedes each attempt that has waited in its queue, and reports whether it has failed pending with its
+// lookupRefusal. One with a lost result is checked first.
 func (l *sendLoop) failIfUnlisted(pending *PendingMessage) bool {
-	if pending.lookupRefusal != nil {
+	if pending.lookupRefusal != nil && !pending.hasLostResult() {
 		pending.failure.recordAttempt(pending.lookupRefusal)
 		l.completeMessage(pending)
 	}
-	return pending.lookupRefusal != nil
+	return pending.isComplete
 }
 
 func (l *sendLoop) writeLine(pending *PendingMessage, resumes bool) {
@@ -177,6 +189,7 @@ func (l *sendLoop) handleResult(received receivedResult) {
 
 func (l *sendLoop) completeMessage(pending *PendingMessage) {
 	pending.isComplete = true
+	l.updateHistory(pending)
 	close(pending.done)
 	l.window.releaseSlot(pending.keys[0].from)
 }
@@ -202,10 +215,25 @@ func (l *sendLoop) sweepQueues(now dualTime) {
 		for l.trimQueue(queue); queue.messages.Len() > 0 && (isRejected || l.hasFrontExpired(queue, now)); l.trimQueue(queue) {
 			l.failMessage(queue.messages.Front())
 		}
-		if !now.monotonic.Before(queue.retryAt) {
+	}
+	if l.hasSocket() {
+		for _, queue := range l.listDueQueues(now) {
 			l.resendQueue(queue)
 		}
 	}
+}
+
+// listDueQueues returns the suspended queues whose retry delay has passed, oldest first, so that few messages are overtaken.
+func (l *sendLoop) listDueQueues(now dualTime) (queues []*pairQueue) {
+	for queue := range l.queues {
+		if queue.isSuspended && queue.messages.Len() > 0 && !now.monotonic.Before(queue.retryAt) {
+			queues = append(queues, queue)
+		}
+	}
+	slices.SortFunc(queues, func(a, b *pairQueue) int {
+		return cmp.Compare(a.messages.Front().sequence, b.messages.Front().sequence)
+	})
+	return queues
 }
 
 // resendQueue writes the lines of a suspended queue without an unanswered one. Resume covers all pairs of a line, so a line that
@@ -225,7 +253,7 @@ func (l *sendLoop) resendQueue(queue *pairQueue) {
 		if hasMixedForms {
 			keys = []pair{{}}
 		}
-		if containsAny(heldKeys, keys) || needsResume && containsAny(writtenKeys, keys) {
+		if containsAny(heldKeys, keys) || needsResume && containsAny(writtenKeys, keys) || l.holdIfOvertaken(pending) {
 			addedTo = heldKeys
 		} else {
 			l.writeLine(pending, needsResume)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"net/http"
 	"slices"
 	"strings"
@@ -65,6 +66,7 @@ func (p *PendingMessage) listAliases() []pair {
 
 // queueIndex finds the queue of a pair under the names that its messages have used.
 type queueIndex struct {
+	historyIndex
 	queuesByName map[pair]*pairQueue
 	formCounts   map[pairForm]int // of the keys of queuesByName
 	// queuesByExpectedID joins two handles of one account, which start no lookup. Its queues may have been merged.
@@ -79,7 +81,9 @@ type queueIndex struct {
 }
 
 func newQueueIndex() queueIndex {
-	return queueIndex{queuesByName: map[pair]*pairQueue{}, formCounts: map[pairForm]int{}, queuesByExpectedID: map[pair]*pairQueue{}}
+	return queueIndex{
+		historyIndex: newHistoryIndex(), queuesByName: map[pair]*pairQueue{}, formCounts: map[pairForm]int{}, queuesByExpectedID: map[pair]*pairQueue{},
+	}
 }
 
 // assignFirstMessage moves the first unassigned message to one queue, and returns that. It merges the results of findQueue
@@ -250,6 +254,9 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 			return false
 		}
 		pending.lookupRefusal = pending.findLookupRefusal(result)
+		for _, key := range pending.keys {
+			pending.listedKeys = append(pending.listedKeys, result.translatePair(key))
+		}
 		var queue *pairQueue
 		for _, key := range keys {
 			queue = l.mergeQueues(queue, queuesByHandles[result.translatePair(key)].followMerges())
@@ -272,6 +279,12 @@ func (p *PendingMessage) findLookupRefusal(result lookupResult) *Error {
 	return nil
 }
 
+// hasCurrentEpoch reports whether the relay can tell that no account has a handle.
+func (c *Client) hasCurrentEpoch(ctx context.Context) bool {
+	_, err := c.GetAddress(ctx, generatedKeyPrefix+rand.Text())
+	return hasCode(err, CodeNotFound)
+}
+
 func (c *Client) lookUpHandles(ctx context.Context, ids []string) lookupResult {
 	var mutex sync.Mutex
 	handles, unlisted := make(map[string]string, len(ids)), map[string]error{}
@@ -282,6 +295,9 @@ func (c *Client) lookUpHandles(ctx context.Context, ids []string) lookupResult {
 			ctx, cancel := context.WithTimeout(ctx, requestTimeout) // whatever Options.MinResponseTimeout is
 			defer cancel()
 			address, err := c.GetAddress(ctx, id)
+			if hasCode(err, CodeNotReady) && !isAccountID(id) && c.hasCurrentEpoch(ctx) {
+				return nil // a later epoch changes this handle, which still has its former account
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			if isPermanent(err) { // a send to it is refused too

@@ -165,7 +165,10 @@ func (s *suspendedPairs) suspendIntendedPairs(service message.Service, request *
 	for name, expectedID := range listRecipients(&request.Message) {
 		if id, isID := identity.ParseAccountID(expectedID); isID {
 			s.addLocked(hashPair(from, markIntended(id)), anySpelling)
-		} else if _, _, isResolved := service.ResolveAccountName(name); !isResolved {
+			continue
+		}
+		recipient := listPairMembers(service, name)[0]
+		if s.addLocked(hashPair(from, recipient), anySpelling); recipient.name != "" {
 			s.addLocked(hashPair(from, anyID), anySpelling)
 		}
 	}

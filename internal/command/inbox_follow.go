@@ -52,20 +52,15 @@ func (o *inboxOptions) followAcrossMoves(command *cobra.Command, account *client
 			return errors.Join(cause, closeError)
 		}
 		moved, err := followMove(command, account, cause)
-		for isRefused := false; err != nil; moved, err = followMove(command, account, cause) {
-			if isRefused { // the next follower reports that
-				moved = account
-				break
-			} else if reportRetry(err); !clock.Sleep(ctx, importPollInterval) {
+		for ; err != nil; moved, err = followMove(command, account, cause) {
+			if reportRetry(err); !clock.Sleep(ctx, importPollInterval) {
 				return nil
 			}
 			if _, latest := account.GetPreferences(ctx); namesNewHome(latest) { // it may have been redirected
 				cause = latest
-			} else if latest == nil { // or cancelled
+			} else if latest == nil || isFinalRefusal(latest) { // or cancelled; the next follower reports a refusal
 				moved = account
 				break
-			} else {
-				isRefused = isFinalRefusal(latest) // so is a former handle after the discard, by when the new home serves
 			}
 		}
 		account = moved

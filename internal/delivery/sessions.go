@@ -55,7 +55,14 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 	case opensOtherAccount:
 		return message.Session{}, s.refuseOtherToken(handle, tokenOwner)
 	}
-	return message.Session{}, s.refuseAccount(id, core.ErrUnauthorized)
+	switch refusal := s.refuseAccount(id, core.ErrUnauthorized); {
+	case !errors.Is(refusal, core.ErrUnauthorized) || isID || hosting.FindClientDestination(tokenOwner) == 0 || newMovedError(tokenOwner).NewHome.IsAdoption:
+		return message.Session{}, refusal
+	case !found: // a discarded account accepts no token, but handle may be its former one
+		return message.Session{}, s.refuseUnknownHandle(handle, tokenOwner)
+	default:
+		return message.Session{}, message.RefuseOtherToken(handle)
+	}
 }
 
 // hasUnreachableTokens reports whether an account, which may be nil, has left for a relay that cannot be asked about a token, as an adopter is.

@@ -62,6 +62,11 @@ func (b *Backend) FindShards(_ []string, shardIndexes []int) { clear(shardIndexe
 // GetPlacementVersion implements api.Backend.
 func (b *Backend) GetPlacementVersion() uint64 { return 0 }
 
+// GetAddress implements api.Backend.
+func (b *Backend) GetAddress(handle string) (client.Address, error) {
+	return client.Address{Account: handle, ID: identity.DeriveAccountID(handle).String(), Epoch: 1}, nil
+}
+
 // Query implements api.Shard.
 func (b *Backend) Query(work func(message.Service)) {
 	b.mutex.Lock()
@@ -197,7 +202,15 @@ func (service) ResolveAccountName(name string) (identity.AccountID, string, bool
 func (s service) Submit(_ clock.Instant, session message.Session, submission *message.Submission, done func(message.Saved, error)) {
 	b, sender := s.backend, s.backend.accounts[session.Account]
 	saved, isRepeat := sender.savedByKey[submission.IdempotencyKey]
-	if !isRepeat || submission.IdempotencyKey == "" {
+	isRepeat = isRepeat && submission.IdempotencyKey != ""
+	for index := range submission.CountAddressees() {
+		if named := submission.GetAddressee(index); named.ExpectedID != (identity.AccountID{}) && named.ExpectedID != identity.DeriveAccountID(named.To) {
+			code := map[bool]message.Code{false: message.CodeRecipientChanged, true: message.CodeConflict}[isRepeat]
+			done(message.Saved{}, message.Refuse(code, "%q has another ID than to_id", named.To))
+			return
+		}
+	}
+	if !isRepeat {
 		if b.CheckSubmission != nil {
 			if err := b.CheckSubmission(submission); err != nil {
 				done(message.Saved{}, err)
@@ -213,6 +226,15 @@ func (b *Backend) saveMessage(sender *account, submission *message.Submission) m
 	b.messageCount++
 	saved := message.Saved{Epoch: 1, Deadline: time.Now().Add(b.MessageTimeout)}
 	binary.BigEndian.PutUint64(saved.ID[:], b.messageCount)
+	if len(submission.Addressees) == 0 {
+		saved.RecipientID = identity.DeriveAccountID(submission.To)
+	} else {
+		saved.Recipients = &message.NamedRecipients{}
+	}
+	for _, named := range submission.Addressees {
+		id := identity.DeriveAccountID(named.To)
+		saved.Recipients.IDs, saved.Recipients.Names = append(saved.Recipients.IDs, id[:]...), append(saved.Recipients.Names, strings.Clone(named.To))
+	}
 	sender.savedByKey[strings.Clone(submission.IdempotencyKey)] = saved
 	content := submission.Content
 	content.Body, content.ContentType = bytes.Clone(content.Body), strings.Clone(content.ContentType)

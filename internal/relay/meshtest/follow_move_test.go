@@ -188,16 +188,18 @@ func TestInboxFollowsARenamedAccountThatIsDiscardedAtOnce(t *testing.T) {
 	})
 }
 
-// This is an expected failure: after the discard, neither the former handle nor the token names the account at its old home.
-func TestIdleAccountMissesAMoveAfterARename(t *testing.T) {
-	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+func TestIdleAccountFollowsAMoveAfterARenameAndADiscard(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"the handle ends": false, "the handle passes": true}, func(t *testing.T, mesh *relaytest.Mesh, passes bool) {
 		relays, users := mesh.Start(4)
-		idle := users[0].API()
-		relaytest.Must(idle.GetPreferences(t.Context()))
-		renameAll(mesh, users[0])
-		moveAndDiscard(t, users[0], relays[1])
-		if refusal := relaytest.GetRefusal(relaytest.GetError(idle.GetPreferences(t.Context()))); refusal.Code != client.CodeUnauthorized {
-			t.Errorf("the refusal is %+v, expected unauthorized; remove the known issue", refusal)
+		ctx, idle, neighbour := t.Context(), users[0].API(), relays[0].CreateAccount("neighbour")
+		relaytest.Must(idle.GetPreferences(ctx))
+		if users[0].Rename("renamed"); passes {
+			neighbour.Rename("user0")
 		}
+		mesh.PublishEpoch()
+		moveAndDiscard(t, users[0], relays[1])
+		moved := relaytest.Must(idle.FollowMove(ctx, relaytest.GetError(idle.GetPreferences(ctx))))
+		relaytest.Must(moved.Send(ctx, client.Message{To: users[2].ID, Body: "moved"}))
+		users[2].WaitForBodies("moved")
 	})
 }

@@ -1,10 +1,11 @@
 package meshtest
 
-// Invariant: a Sender keeps the order of messages that name one expected ID under two handles.
+// Invariant: a Sender keeps the order of messages that name one account under two handles, or under one that an epoch lists meanwhile.
 
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,18 +14,24 @@ import (
 	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
 )
 
+// openMutableSender returns a Sender whose WebSocket loses its results while isMuted is set.
+func openMutableSender(t *testing.T, device *relaytest.Device, account *relaytest.Account, isMuted *atomic.Bool) *client.Sender {
+	relay := relaytest.Must(client.New(account.Home.GetURL(), client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := device.Dial(ctx, network, address)
+		return &mutedConnection{Conn: connection, isMuted: isMuted}, err
+	}}))
+	t.Cleanup(relay.Close)
+	sender := relay.Account(account.ID, account.Token).NewSender()
+	t.Cleanup(sender.Close)
+	return sender
+}
+
 // sendToNextAndPresentHandle loses both results, and breaks the connection after the rename. It returns the bodies that arrive.
 func sendToNextAndPresentHandle(t *testing.T, mesh *relaytest.Mesh, hasID bool) []string {
 	_, users := mesh.Start(3)
 	var isMuted atomic.Bool
 	device, recipient := mesh.AddDevice(), users[1]
-	relay := relaytest.Must(client.New(users[0].Home.GetURL(), client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := device.Dial(ctx, network, address)
-		return &mutedConnection{Conn: connection, isMuted: &isMuted}, err
-	}}))
-	defer relay.Close()
-	sender := relay.Account(users[0].ID, users[0].Token).NewSender()
-	defer sender.Close()
+	sender := openMutableSender(t, device, users[0], &isMuted)
 	relaytest.Must(enqueueAll(t, sender, users[2].Handle)[0].Wait(t.Context()))
 	isMuted.Store(true)
 	for _, sent := range []client.Message{{To: "renamed", Body: "first"}, {To: recipient.Handle, Body: "second"}} {
@@ -50,11 +57,125 @@ func TestSenderKeepsTheOrderOfTwoHandlesWithOneToID(t *testing.T) {
 	})
 }
 
-// This is an expected failure: before the epoch, neither the Sender nor the relay can know that the two handles name one account.
-func TestSenderReordersTheNextAndThePresentHandle(t *testing.T) {
+func TestSenderKeepsTheOrderOfTheNextAndThePresentHandle(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-		if bodies := sendToNextAndPresentHandle(t, mesh, false); len(bodies) != 2 || bodies[0] != "second" {
-			t.Errorf("the recipient has %q, expected the second message first; remove the known issue", bodies)
+		if bodies := sendToNextAndPresentHandle(t, mesh, false); !slices.Equal(bodies, []string{"second"}) {
+			t.Errorf("the recipient has %q, expected only the second message", bodies)
+		}
+	})
+}
+
+// lossyStep is a message, or a rename if its body is empty.
+type lossyStep struct {
+	to   []string
+	body string
+	user int // the renamed one, whose new handle is to[0]
+}
+
+func TestSenderKeepsTheOrderWhenResultsAreLostAcrossARename(t *testing.T) {
+	send := func(body string, to ...string) lossyStep { return lossyStep{to: to, body: body} }
+	rename := func(user int, handle string) lossyStep { return lossyStep{to: []string{handle}, user: user} }
+	const unlistedID = "0123456789abcdef0123456789abcdef"
+	type testCase struct {
+		steps             []lossyStep
+		saved, mailboxOf1 []string
+	}
+	relaytest.RunTable(t, map[string]testCase{
+		"no rename": {
+			[]lossyStep{send("a", "user1"), send("b", "typo"), send("c", "user2"), send("d", "user1", "user2")}, []string{"a", "c", "d"}, []string{"a", "d"},
+		},
+		"a saved message's handle ends": {[]lossyStep{send("a", "user1"), send("b", "user2"), rename(1, "next")}, []string{"a", "b"}, []string{"a"}},
+		"a saved message's handle passes": {
+			[]lossyStep{send("a", "user1"), send("b", "user2"), rename(1, "next"), rename(3, "user1")}, []string{"a", "b"}, []string{"a"},
+		},
+		"one handle is listed between its messages": {[]lossyStep{send("a", "next"), rename(1, "next"), send("b", "next")}, []string{"a", "b"}, []string{"a", "b"}},
+		"the later message is to another account":   {[]lossyStep{send("a", "next"), send("b", "user2"), rename(1, "next")}, []string{"a", "b"}, []string{"a"}},
+		"the present handle passes": {
+			[]lossyStep{send("a", "next"), send("b", "user1"), rename(1, "next"), rename(3, "user1")}, []string{"b"}, []string{"b"},
+		},
+		"a list's other member is listed later": {
+			[]lossyStep{send("a", "user1", "next"), send("b", "user1"), rename(2, "next")}, []string{"a", "b"}, []string{"a", "b"},
+		},
+		"a message by ID starts a lookup after the rename": {
+			[]lossyStep{send("a", "next"), send("b", "user1"), rename(1, "next"), send("c", unlistedID)}, []string{"b"}, []string{"b"},
+		},
+		"lists": {[]lossyStep{send("a", "user2", "next"), send("b", "user3", "user1"), rename(1, "next")}, []string{"b"}, []string{"b"}},
+	}, func(t *testing.T, mesh *relaytest.Mesh, current testCase) {
+		_, users := mesh.Start(5)
+		var isMuted atomic.Bool
+		device := mesh.AddDevice()
+		sender := openMutableSender(t, device, users[0], &isMuted)
+		relaytest.Must(enqueueAll(t, sender, users[4].Handle)[0].Wait(t.Context()))
+		isMuted.Store(true)
+		var pending []*client.PendingMessage
+		var bodies, saved []string
+		for index, step := range current.steps {
+			if step.body == "" {
+				if users[step.user].Rename(step.to[0]); index+1 == len(current.steps) || current.steps[index+1].body != "" {
+					mesh.PublishEpoch()
+				}
+				continue
+			}
+			sent := client.Message{Recipients: step.to, Body: step.body}
+			if len(step.to) == 1 {
+				sent.To, sent.Recipients = step.to[0], nil
+			}
+			pending, bodies = append(pending, relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{Message: sent}))), append(bodies, step.body)
+			time.Sleep(100 * time.Millisecond)
+		}
+		isMuted.Store(false)
+		device.ResetConnections()
+		relaytest.FinishWithin(5*time.Second, func() {
+			for index := range pending {
+				if _, err := pending[index].Wait(t.Context()); err == nil {
+					saved = append(saved, bodies[index])
+				}
+			}
+		})
+		time.Sleep(time.Minute)
+		if arrived := users[1].ListBodies(); !slices.Equal(saved, current.saved) || !slices.Equal(arrived, current.mailboxOf1) {
+			t.Errorf("%q are saved and %q have arrived, expected %q and %q", saved, arrived, current.saved, current.mailboxOf1)
+		}
+	})
+}
+
+func TestAnnouncedRenameDelaysOnlyTheMessagesToThatAccount(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"the handle ends": false, "the handle passes to the other recipient": true}, func(t *testing.T, mesh *relaytest.Mesh, passes bool) {
+		relays, users := mesh.Start(4)
+		if users[1].Rename("renamed"); passes {
+			users[2].Rename("user1")
+		}
+		mesh.ImportGraph()
+		mesh.SignEpoch("--activate-in", "1m")
+		mesh.UploadEpoch(relays[0])
+		time.Sleep(5 * time.Second)
+		sender := users[0].API().NewSender()
+		defer sender.Close()
+		pending := enqueueAll(t, sender, "user1", users[2].ID, users[1].ID)
+		relaytest.FinishWithin(time.Second, func() { relaytest.Must(pending[1].Wait(t.Context())) })
+		relaytest.ExpectRefusal(relaytest.GetError(pending[0].Wait(t.Context())), map[bool]client.Code{false: client.CodeUnknownRecipient, true: client.CodeRecipientChanged}[passes])
+		users[1].WaitForBodies("2")
+		users[2].ExpectBodies("1")
+	})
+}
+
+// This is an expected failure: the relay cannot know that the two handles name one account, or that the 404 was lost.
+func TestRawStreamReordersTheNextAndThePresentHandle(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(3)
+		sendLines := func() {
+			stream := relaytest.Must(users[0].API().OpenSendStream(t.Context()))
+			defer stream.Close()
+			exchangeLines(stream,
+				client.SendRequest{Message: client.Message{To: "renamed", Body: "first", IdempotencyKey: "1"}},
+				client.SendRequest{Message: client.Message{To: "user1", Body: "second", IdempotencyKey: "2"}})
+		}
+		sendLines()
+		users[1].Rename("renamed")
+		mesh.PublishEpoch()
+		sendLines()
+		if time.Sleep(time.Minute); !slices.Equal(users[1].ListBodies(), []string{"second", "first"}) {
+			t.Errorf("the recipient has %q, expected the second message first; remove the known issue", users[1].ListBodies())
 		}
 	})
 }

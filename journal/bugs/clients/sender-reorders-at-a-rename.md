@@ -9,7 +9,7 @@
 - **A third form.** Once a bare unknown handle held all lines by ID, lists with one made a `Sender` fail thousands of valid messages, also that of dc4c931b. The relay's part of the fix covers both libraries.
 - **A fourth.** The handle's 404 was lost, the next message by ID was saved, and the first was resent after the activation. dc4c931b has that too.
 - **A fifth.** The same with the account's next and present handle, which start no lookup. An equal `ToID` or pin now joins their queues: `TestSenderKeepsTheOrderOfTwoHandlesWithOneToID`.
-  Without one it is open, since nobody knows yet that both name one account: `TestSenderReordersTheNextAndThePresentHandle`.
+  Without one, [the first is looked up before it is resent](sender-resends-behind-a-rename.md).
 - **What failed.** The first fix let an unlisted handle wait until no message by ID was on its first attempt. A tester showed that 20 such messages a second then timed out 3,000 valid ones.
 - **Not chosen.** Keying every message with `ToID` by that ID makes lookups permanent for applications that know some IDs. Merging an unlisted handle's queue with all those by ID lets a typing error tie healthy
   recipients to a dead one. A passed `accept_by` would make the line unsavable, but also refuses a repeated key.

@@ -1,0 +1,277 @@
+package client
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// A handle is bare if its message expects no ID for it. An epoch can give a bare handle to an account for which a later message has
+// been saved under its former handle. So a message is overtaken once a later one of its sender has been written, and then needs
+// the IDs of a lookup for any further attempt. It fails if a later message has used another handle for one of them.
+
+// absentID is no account's. With it as its expected ID a message is refused, with CodeConflict if the relay has its key.
+const absentID = "ffffffffffffffffffffffffffffffff"
+
+type historyIndex struct {
+	histories     map[string]*sendHistory // by the sender's name
+	heldHistories map[*sendHistory]bool   // those with a message that was held since the last sweep
+	checks        chan checkResult
+	checkSlots    chan struct{} // one element for each check that makes requests
+}
+
+func newHistoryIndex() historyIndex {
+	return historyIndex{map[string]*sendHistory{}, map[*sendHistory]bool{}, make(chan checkResult), make(chan struct{}, maxConcurrentLookups)}
+}
+
+// sendHistory exists while an account has pending messages with a bare handle.
+type sendHistory struct {
+	bareMessages    list.List // of *PendingMessage, in the order of their sequences
+	firstKeys       []pair
+	hasOtherKeys    bool   // than firstKeys; the relay itself keeps the order of one spelling
+	writtenSequence uint64 // the highest
+	// handleUses has the highest sequence that may have been saved under each handle, by the recipient's ID, or by "" if that will stay unknown.
+	handleUses map[string]map[string]uint64
+	pruneCount int // the size of handleUses at which its outdated entries are dropped
+}
+
+// overtakingState belongs to a message with a bare handle.
+type overtakingState struct {
+	element   *list.Element // in bareMessages
+	isHeld    bool          // it is overtaken, and due for an attempt
+	isRunning bool          // its check
+	checkAt   time.Time
+	delays    backoff
+
+	unsavedLine uint64   // a check has shown that its lines up to this number were not saved
+	foundIDs    []string // by the index of the recipient
+	foundAt     uint64   // the highest sequence at that time; no later message can reach these accounts under a former handle
+}
+
+type checkResult struct {
+	pending     *PendingMessage
+	ids         []string // nil unless every lookup has succeeded
+	unsavedLine uint64
+	saved       Saved
+	err         error
+}
+
+func (p *PendingMessage) isBare(index int) bool {
+	return p.request.getExpectedID(index) == "" && !isAccountID(p.keys[index].to)
+}
+
+func (p *PendingMessage) hasBareHandle() bool {
+	for index := range p.keys {
+		if p.isBare(index) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasLostResult reports whether p has a bare handle, and may have been saved for any account.
+func (p *PendingMessage) hasLostResult() bool {
+	return p.overtaking != nil && p.failure.CallDelivery == DeliveryUnknown && p.overtaking.unsavedLine < p.lineNumber
+}
+
+// addToHistory must be called in the order of the sequences.
+func (l *sendLoop) addToHistory(pending *PendingMessage) {
+	history, isBare := l.histories[pending.keys[0].from], pending.hasBareHandle()
+	if history == nil && isBare {
+		history = &sendHistory{firstKeys: pending.keys}
+		l.histories[pending.keys[0].from] = history
+	}
+	if history != nil {
+		history.hasOtherKeys = history.hasOtherKeys || !slices.Equal(pending.keys, history.firstKeys)
+	}
+	if isBare {
+		pending.overtaking = &overtakingState{element: history.bareMessages.PushBack(pending)}
+	}
+}
+
+// updateHistory follows each line of pending, its release, and its completion.
+func (l *sendLoop) updateHistory(pending *PendingMessage) {
+	history := l.histories[pending.keys[0].from]
+	if history == nil {
+		return
+	}
+	if pending.overtaking != nil && (pending.isComplete || !pending.hasBareHandle()) {
+		history.bareMessages.Remove(pending.overtaking.element)
+		pending.overtaking = nil
+	}
+	if history.bareMessages.Len() == 0 {
+		delete(l.histories, pending.keys[0].from)
+	} else if (pending.lineNumber > 0 || pending.saved.ID != "") && pending.sequence > history.getOldestSequence() {
+		history.recordHandles(pending)
+	}
+}
+
+func (h *sendHistory) getOldestSequence() uint64 {
+	return h.bareMessages.Front().Value.(*PendingMessage).sequence
+}
+
+func (h *sendHistory) recordHandles(pending *PendingMessage) {
+	h.writtenSequence = max(h.writtenSequence, pending.sequence)
+	if len(h.handleUses) >= h.pruneCount {
+		kept := map[string]map[string]uint64{}
+		for id, sequences := range h.handleUses {
+			for _, sequence := range sequences {
+				if sequence > h.getOldestSequence() {
+					kept[id] = sequences
+				}
+			}
+		}
+		h.handleUses, h.pruneCount = kept, 2*len(kept)+1
+	}
+	mayBeSaved := pending.saved.ID != "" || pending.isComplete && pending.failure.CallDelivery == DeliveryUnknown && !showsUnsavedKey(pending.failure.Cause)
+	for index, key := range pending.keys {
+		id := cmp.Or(normalizeName(pending.request.getExpectedID(index)), pending.saved.findRecipientID(key.to))
+		if isAccountID(key.to) && pending.listedKeys != nil {
+			id, key = key.to, pending.listedKeys[index]
+		}
+		if id == "" && !mayBeSaved || isAccountID(key.to) {
+			continue
+		} else if h.handleUses[id] == nil {
+			h.handleUses[id] = map[string]uint64{}
+		}
+		h.handleUses[id][key.to] = max(h.handleUses[id][key.to], pending.sequence)
+	}
+}
+
+// hasLaterUse reports whether a message after sequence has named id by another name than handle.
+func (h *sendHistory) hasLaterUse(id, handle string, sequence uint64) bool {
+	for used, latest := range h.handleUses[id] {
+		if used != handle && latest > sequence {
+			return true
+		}
+	}
+	return false
+}
+
+// holdIfOvertaken precedes each attempt that has waited in its queue, and reports whether pending must wait for releaseMessages.
+func (l *sendLoop) holdIfOvertaken(pending *PendingMessage) bool {
+	if pending.overtaking == nil {
+		return false
+	}
+	history := l.histories[pending.keys[0].from]
+	l.applyPins(pending)
+	pending.overtaking.isHeld = pending.lookupRefusal != nil ||
+		history.hasOtherKeys && history.writtenSequence > pending.sequence && pending.hasBareHandle()
+	if pending.overtaking.isHeld {
+		l.heldHistories[history] = true
+	}
+	return pending.overtaking.isHeld
+}
+
+// releaseMessages ends the wait of each held message once it has its IDs, and the recipients of the later lines are known.
+func (l *sendLoop) releaseMessages(ctx context.Context, history *sendHistory) {
+	var doubtful *PendingMessage // the next one that may have been saved for any account
+	for element := history.bareMessages.Back(); element != nil; {
+		pending := element.Value.(*PendingMessage)
+		element = element.Prev()
+		state, isUnanswered := pending.overtaking, pending.lineNumber > l.lineCount-uint64(l.unanswered.Len())
+		isLost := pending.hasLostResult()
+		switch {
+		case isUnanswered || state.isRunning:
+		case !isLost && state.foundIDs != nil && (doubtful == nil || doubtful.sequence > state.foundAt):
+			l.releaseMessage(history, pending)
+		case (isLost || state.isHeld && state.foundIDs == nil) && !time.Now().Before(state.checkAt):
+			l.startCheck(ctx, pending)
+		}
+		if isUnanswered || isLost {
+			doubtful = pending
+		}
+	}
+}
+
+func (l *sendLoop) releaseMessage(history *sendHistory, pending *PendingMessage) {
+	if l.failIfUnlisted(pending) {
+		return
+	}
+	ids := pending.overtaking.foundIDs
+	for index, key := range pending.keys {
+		if pending.isBare(index) && (history.hasLaterUse(ids[index], key.to, pending.sequence) || history.hasLaterUse("", key.to, pending.sequence)) {
+			pending.failure.recordMessageAttempt(&Error{
+				Code: CodeRecipientChanged, Status: http.StatusConflict,
+				Message: fmt.Sprintf("a later message may have reached the account of %.80q under a former handle", key.to),
+			})
+			l.completeMessage(pending)
+			return
+		}
+	}
+	pending.request.setExpectedIDs(ids)
+	l.updateHistory(pending)
+}
+
+// startCheck requires that pending has no unanswered line.
+func (l *sendLoop) startCheck(ctx context.Context, pending *PendingMessage) {
+	pending.overtaking.isRunning = true
+	account, message := l.opener.client.Account(pending.request.From, l.getToken(pending)), pending.request.Message
+	mayBeSaved, lineNumber, expiresAt := pending.failure.Delivery == DeliveryUnknown, pending.lineNumber, pending.expiresAt
+	go func() {
+		if offerValue(ctx, nil, l.checkSlots, struct{}{}) != nil {
+			return
+		}
+		attempt, cancel := context.WithDeadline(account.client.guardConnections(ctx, expiresAt), expiresAt.monotonic)
+		result := checkResult{pending: pending}
+		result.ids, result.err = account.client.lookUpRecipients(attempt, pending.keys, &message)
+		if mayBeSaved || isPermanent(result.err) { // after the lookups, so that a delayed line of a former epoch shows
+			saved, err := account.repeatIfSaved(attempt, message, len(pending.keys))
+			if !hasCode(err, CodeRecipientChanged) {
+				result.ids, result.saved, result.err = nil, saved, err
+			} else if result.unsavedLine = lineNumber; isPermanent(result.err) {
+				result.err = nil // the handle has just been listed
+			}
+		}
+		cancel()
+		<-l.checkSlots
+		_ = offerValue(ctx, nil, l.checks, result) // it fails only once the Sender has stopped
+	}()
+}
+
+// lookUpRecipients returns the ID of each recipient of message, whose pairs are keys.
+func (c *Client) lookUpRecipients(ctx context.Context, keys []pair, message *Message) ([]string, error) {
+	ids := make([]string, len(keys))
+	for index, key := range keys {
+		if ids[index] = message.getExpectedID(index); ids[index] == "" && isAccountID(key.to) {
+			ids[index] = key.to
+		} else if ids[index] == "" {
+			address, err := c.GetAddress(ctx, key.to)
+			if err != nil {
+				return nil, err
+			}
+			ids[index] = address.ID
+		}
+	}
+	return ids, nil
+}
+
+// repeatIfSaved never saves message. It fails with CodeRecipientChanged if the relay lacks its key, and could save it.
+func (a *Account) repeatIfSaved(ctx context.Context, message Message, recipientCount int) (Saved, error) {
+	unsavable := message
+	unsavable.setExpectedIDs(slices.Repeat([]string{absentID}, recipientCount))
+	if saved, err := a.SendOnce(ctx, unsavable); !hasCode(err, CodeConflict) {
+		return saved, err
+	}
+	return a.SendOnce(ctx, message)
+}
+
+func (l *sendLoop) handleCheck(result checkResult) {
+	pending, state := result.pending, result.pending.overtaking
+	switch {
+	case state == nil: // it is complete, or has been written with a pin
+	case result.saved.ID != "":
+		pending.saved = result.saved
+		l.completeMessage(pending)
+	case isPermanent(result.err):
+		pending.failure.recordMessageAttempt(result.err)
+		l.completeMessage(pending)
+	default:
+		state.isRunning, state.unsavedLine, state.foundIDs, state.foundAt = false, result.unsavedLine, result.ids, l.enqueuedCount
+		state.checkAt, pending.failure.Cause = time.Now().Add(state.delays.computeDelay(result.err)), cmp.Or(result.err, pending.failure.Cause)
+	}
+}
