@@ -42,7 +42,6 @@ type sendHistory struct {
 // overtakingState belongs to a message with a bare handle.
 type overtakingState struct {
 	element   *list.Element // in bareMessages
-	isHeld    bool          // it is overtaken, and due for an attempt
 	isRunning bool          // its check
 	checkAt   time.Time
 	delays    backoff
@@ -159,12 +158,15 @@ func (l *sendLoop) holdIfOvertaken(pending *PendingMessage) bool {
 	}
 	history := l.histories[pending.keys[0].from]
 	l.applyPins(pending)
-	pending.overtaking.isHeld = pending.lookupRefusal != nil ||
-		history.hasOtherKeys && history.writtenSequence > pending.sequence && pending.hasBareHandle()
-	if pending.overtaking.isHeld {
+	isHeld := history.needsCheck(pending)
+	if isHeld {
 		l.heldHistories[history] = true
 	}
-	return pending.overtaking.isHeld
+	return isHeld
+}
+
+func (h *sendHistory) needsCheck(pending *PendingMessage) bool {
+	return pending.lookupRefusal != nil || h.hasOtherKeys && h.writtenSequence > pending.sequence && pending.hasBareHandle()
 }
 
 // releaseMessages ends the wait of each held message once it has its IDs, and the recipients of the later lines are known.
@@ -179,7 +181,7 @@ func (l *sendLoop) releaseMessages(ctx context.Context, history *sendHistory) {
 		case isUnanswered || state.isRunning:
 		case !isLost && state.foundIDs != nil && (doubtful == nil || doubtful.sequence > state.foundAt):
 			l.releaseMessage(history, pending)
-		case (isLost || state.isHeld && state.foundIDs == nil) && !time.Now().Before(state.checkAt):
+		case (isLost || state.foundIDs == nil && history.needsCheck(pending)) && !time.Now().Before(state.checkAt):
 			l.startCheck(ctx, pending)
 		}
 		if isUnanswered || isLost {

@@ -77,7 +77,7 @@ await test("in a browser, a refusal that can follow a saved original gives the d
 });
 
 for (const isShared of [true, false]) {
-  await test(`unawaited sends take linear work and few connections, with ${isShared ? "a shared recipient" : "distinct recipients"}`, async () => {
+  await test(`unawaited sends take linear work and few connections, with ${isShared ? "a shared recipient" : "distinct recipients"}`, async (context) => {
     const sendCount = 1000, group = new FakeGroup(), account = await group.connect().signIn("token");
     let readCount = 0;
     const countReads = (names: string[]) => new Proxy(names, {
@@ -87,10 +87,17 @@ for (const isShared of [true, false]) {
       },
     });
     const bodies = Array.from({ length: sendCount }, (_, index) => index.toString(16).padStart(32, "0"));
-    const sends = bodies.map((body) => account.send({ to: countReads(isShared ? [bobID, body] : [body]), body }));
+    const addMessage = context.mock.method(Outbox.prototype, "addMessage");
+    const sends = bodies.map((body) => {
+      const send = account.send({ to: isShared ? [bobID, body] : [body], body });
+      const { message } = addMessage.mock.calls.at(-1)?.result ?? assert.fail("no entry was added"); // which has a copy of the array
+      message.to = countReads(message.to as string[]);
+      return send;
+    });
     await Promise.race(sends);
     assert.ok(group.saved.length < 200, `${group.saved.length} requests were open at once`);
     await Promise.all(sends);
+    assert.ok(readCount >= sendCount, `only ${readCount} reads were counted`);
     assert.deepEqual(isShared ? listBodies(group) : listBodies(group).sort(), bodies);
   });
 }
