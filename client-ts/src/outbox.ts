@@ -102,7 +102,7 @@ export class Outbox {
   /** It copies message. One with an idempotency_key may repeat an earlier one, so it starts with mayBeSent. */
   addMessage(message: Message): OutboxEntry {
     const key = message.idempotency_key?.length ? message.idempotency_key : `${this.#keyPrefix}-${++this.#generatedKeyCount}`;
-    const entry: OutboxEntry = { message: { ...(JSON.parse(JSON.stringify(message)) as Message), idempotency_key: key }, state: "sending", isInFlight: false };
+    const entry: OutboxEntry = { message: { ...message, to: message.to.slice(), idempotency_key: key }, state: "sending", isInFlight: false };
     if (message.idempotency_key) Object.assign(entry, { mayBeSent: true, hasUncheckedKey: !key.startsWith(generatedKeyPrefix), tokenID: this.#account.tokenID });
     if (this.#options.tagsContentType) entry.message.content_type = `${message.content_type ?? "text/plain"}; id=${key}`;
     this.#queues.addEntry(entry);

@@ -56,7 +56,7 @@ export class Outbox {
     /** It copies message. One with an idempotency_key may repeat an earlier one, so it starts with mayBeSent. */
     addMessage(message) {
         const key = message.idempotency_key?.length ? message.idempotency_key : `${this.#keyPrefix}-${++this.#generatedKeyCount}`;
-        const entry = { message: { ...JSON.parse(JSON.stringify(message)), idempotency_key: key }, state: "sending", isInFlight: false };
+        const entry = { message: { ...message, to: message.to.slice(), idempotency_key: key }, state: "sending", isInFlight: false };
         if (message.idempotency_key)
             Object.assign(entry, { mayBeSent: true, hasUncheckedKey: !key.startsWith(generatedKeyPrefix), tokenID: this.#account.tokenID });
         if (this.#options.tagsContentType)
