@@ -17,7 +17,7 @@ BOUNDS = {
     "retry_after_no": "unless its sender requests a `retry`",
     "retry_epoch": "A message is retried after a `failed` event, by request or with `auto_retry`",
     "own_epoch": "That holds for the relay's own epoch",
-    "passing_handle": "It gets 503 once the relay knows that the handle will pass to another account",
+    "passing_handle": "It gets 503 once the relay knows that the account will lose the handle",
     "hidden_epoch": "or while a partition hides the epoch",
     "uncommitted_receipt": "or its receipt cannot be committed",
     "full_replica": "A replica that is short of space tells each owner its share. The owner keeps its accounts within that",
@@ -447,7 +447,7 @@ class Checker:
                     is_full = row["status"] == 429 and any(cause in error["message"] for cause in STORAGE_CAUSES) and any(
                         row["relay"] in fault.get("replicated_relays", ()) and fault["start"] < row["time"] and row["start"] < fault["time"] + SPACE_REPORT_TIME for fault in self.rows["fault"])
                     has_paused = row["mode"] == "batch" and row["pause"] >= BATCH_PAUSE - CLOCK_TOLERANCE and "after the response had started" in error["message"]
-                    is_passing = "the handle belongs to another account" in error["message"] and self.has_changed_handle(row, row["start"])
+                    is_passing = "the handle no longer names the same account" in error["message"] and self.has_changed_handle(row, row["start"])
                     self.report("refused_without_own_fault", row["name"], row["time"], error["message"], bound=is_passing and "passing_handle" or is_full and "full_replica" or has_paused and "paused_batch")
 
     def check_order(self):
