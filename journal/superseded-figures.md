@@ -486,3 +486,7 @@ No run refused, lost or repeated a message.
 
 At 235b8744 and 10,000 messages a second, each machine of a group lost power, then all three, and then the whole network. All 920,035 saved messages were
 delivered once and in order, with no operator. The losses dropped unsynced writes, and kept the boot ID.
+
+## Sweeps of the simulator
+
+At b1ec62a3, the first 2,500 seeds of each of the two kinds of group passed, with 2.6 million sends.
