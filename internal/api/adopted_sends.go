@@ -142,7 +142,7 @@ func (s *adoptedSends) resolveDenials(lines []forwardedLine) {
 		switch line.cause = cmp.Or(confirmations[queue], removeShardRefusal(line.cause)); {
 		case isTemporary(line.cause):
 			s.deferral = line.cause
-		case destination == nil || !message.HasCode(line.cause, message.CodeUnauthorized):
+		case destination == nil || !mayBeAdoptersToken(line.cause):
 		case s.deferral != nil: // the adopter could save this line before the repetition of that one
 			line.cause = s.deferral
 			s.fail(s.deferral)

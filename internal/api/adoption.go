@@ -49,6 +49,11 @@ func findAdoption(err error) *message.Refusal {
 	return nil
 }
 
+// mayBeAdoptersToken reports whether err denies a token about which an adopter may know more.
+func mayBeAdoptersToken(err error) bool {
+	return message.HasCode(err, message.CodeUnauthorized) && !errors.Is(err, message.ErrRevokedToken)
+}
+
 // queryAdoption is findAdoption for the account called name, whatever the token.
 func (h *Handler) queryAdoption(name string) (refusal *message.Refusal, id identity.AccountID) {
 	h.findShard(name).shard.Query(func(service message.Service) {
@@ -97,7 +102,7 @@ func (h *Handler) findAdopter(ctx context.Context) *adopter {
 // error for the client. The denial passes the gate first, because the adopter would deny a token that a successor has issued.
 func (h *Handler) findAdopterOfToken(ctx context.Context, name string, cause error) (*adopter, error) {
 	destination := h.getKnownAdopter().Load()
-	if destination == nil || !message.HasCode(cause, message.CodeUnauthorized) {
+	if destination == nil || !mayBeAdoptersToken(cause) {
 		return nil, cause
 	}
 	if err := h.findShard(name).gate.awaitConfirmation(ctx, denialAnswer, nil); err != nil {
@@ -225,7 +230,7 @@ func (h *Handler) forwardAcknowledgements(r *http.Request, entries []client.Acco
 		var home *adopter
 		if refusal != nil && refusal.CanForward {
 			home = h.getAdopter(refusal.NewHome)
-		} else if message.HasCode(failures[index], message.CodeUnauthorized) {
+		} else if mayBeAdoptersToken(failures[index]) {
 			home = findAdopter()
 		}
 		if home != nil {

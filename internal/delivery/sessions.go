@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/delivery/core"
 	"mosaiccommons.example/hypermesh/internal/delivery/hosting"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -43,6 +44,8 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 	opensOtherAccount := tokenOwner != nil && tokenOwner.AcceptsToken(token)
 	_, isID := identity.ParseAccountID(handle)
 	switch isUncertain := !isID && !s.Epochs.IsHandleCurrent(handle); {
+	case found && !opensOtherAccount && s.FindAccount(id).IsServed() && s.FindAccount(id).GetToken(token).Status == record.TokenRevoked:
+		return message.Session{}, s.refuseAccount(id, message.ErrRevokedToken)
 	case isUncertain && opensOtherAccount:
 		return message.Session{}, message.ErrOutdatedHandle
 	case isUncertain && (hasUnreachableTokens(s.FindAccount(id)) || s.hasUnreplayedShard()):

@@ -13,6 +13,9 @@ var ErrTokenNotOnShard = RefuseTemporarily(CodeNotReady,
 var ErrVoidToken = Refuse(CodeUnauthorized, "the token is void, because the account continued without records that may have revoked it, "+
 	`as after a data loss or a forced move; the relay's operator issues this device's new token with "hypermesh account token reissue"`)
 
+// ErrRevokedToken is the answer of the shard that serves the named account, and has revoked the token. No adopter can know better.
+var ErrRevokedToken = Refuse(CodeUnauthorized, "the token has been revoked")
+
 // RefuseOtherToken returns the refusal of a valid token that does not belong to the account with that name.
 func RefuseOtherToken(name string) *Refusal {
 	return Refuse(CodeForbidden, "the token does not open account %q", name)
