@@ -74,7 +74,7 @@ type PushKey struct {
 }
 
 // Acceptance says what happens to the messages of a stranger: an account that the recipient does not follow, has not
-// allowed, and has not written to.
+// allowed, and has not written to as a stranger. The relay remembers at least the last 256 of those.
 type Acceptance string
 
 // The values of Acceptance.

@@ -94,7 +94,7 @@ export interface CreatedToken {
   created_at: string;
 }
 
-/** A stranger is an account that this one does not follow, has not allowed, and has not written to. */
+/** A stranger is an account that this one does not follow, has not allowed, and has not written to as a stranger. */
 export interface Preferences {
   /** With "followed" a stranger's messages fail. With "requests" its first 10 arrive without a push, and the others wait. */
   accept: "anyone" | "followed" | "requests";
