@@ -90,6 +90,24 @@ func TestTokenOfAnUnlistedAccountIsToldToUseItsID(t *testing.T) {
 	})
 }
 
+// startWithLinkedHome links relay 1 to every other one if there are over 10. The ring alone links each of 11 relays to 8.
+func startWithLinkedHome(mesh *relaytest.Mesh, relayCount int) []*relaytest.Relay {
+	for index := range relayCount {
+		if relayCount > 10 && index != 1 {
+			mesh.Graph.Follows = append(mesh.Graph.Follows, []string{"user1", fmt.Sprint("user", index)})
+		}
+	}
+	relays, _ := mesh.Start(relayCount)
+	return relays
+}
+
+func requirePeerCount(t *testing.T, relay *relaytest.Relay, expected int) {
+	t.Helper()
+	if count := len(relaytest.Must(relay.Admin.ListPeers(t.Context()))); count != expected {
+		t.Fatalf("%s has %d peers, expected %d", relay, count, expected)
+	}
+}
+
 func TestSearchForShardsAsksTheOperatorOnlyIfItIsInconclusive(t *testing.T) {
 	for _, trial := range []struct {
 		name                      string
@@ -105,12 +123,7 @@ func TestSearchForShardsAsksTheOperatorOnlyIfItIsInconclusive(t *testing.T) {
 	} {
 		t.Run(trial.name, func(t *testing.T) {
 			relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
-				for index := 0; trial.relayCount > 10 && index < trial.relayCount; index++ { // the ring alone links a relay to 8 others
-					if index != 1 {
-						mesh.Graph.Follows = append(mesh.Graph.Follows, []string{"user1", fmt.Sprint("user", index)})
-					}
-				}
-				relays, _ := mesh.Start(trial.relayCount)
+				relays := startWithLinkedHome(mesh, trial.relayCount)
 				home := relays[1]
 				if trial.hasShardedPeer {
 					relays[2].CreateAccount("second")
@@ -118,8 +131,8 @@ func TestSearchForShardsAsksTheOperatorOnlyIfItIsInconclusive(t *testing.T) {
 					relays[2].SetRoundTrip(80 * time.Millisecond)
 				}
 				time.Sleep(time.Minute)
-				if peerCount := len(relaytest.Must(home.Admin.ListPeers(t.Context()))); trial.relayCount > 10 && peerCount != 10 {
-					t.Fatalf("the relay has %d peers, expected 10", peerCount)
+				if trial.relayCount > 10 {
+					requirePeerCount(t, home, 10)
 				}
 				relaytest.ExpectRefusal(home.Admin.ConfirmShardCount(t.Context(), 1), client.CodeConflict)
 				home.Stop()
