@@ -43,3 +43,9 @@ waited 2 s of grace before the newest. Meanwhile it answered 403 for an account 
 
 Refusing all sends until the relay has caught up would cost a late relay minutes. Instead, only a refusal that says "not listed" becomes 503, while most peers use a later epoch or none has
 answered. Eight seeds of twelve changes then passed.
+
+## Messages of 748df51
+
+A message that 748df51 or an earlier release saved names only its epoch. Once that epoch is dropped it is `forgotten`, with two
+exceptions: the recipient's relay has seen the account listed in that epoch or an earlier one, or the message has `auto_retry` and
+the account had received a request under that release by then.

@@ -94,3 +94,6 @@ CPU time of all three members together for a record of 300 bytes, including the 
 | Records in a commit | 1 | 16 | 256 |
 |---|---|---|---|
 | Microseconds a record | 42 to 52 | 6.3 to 8.6 | 3.5 to 3.8 |
+
+## Verification
+

@@ -57,3 +57,9 @@ Four histories that the property test does not draw were run. Each repeats a del
 | The log and all its replicas are lost, and the operator accepts that | 401, void |
 | The account is deleted, and its older export is imported again | 401. The import is refused. |
 | Both accounts rotate their keys and move, and 50 minutes pass | 202 |
+
+## IDs of 748df51
+
+An ID that 748df51 or an earlier release stored counts as [flagged](../docs/design/delivery.md#a-sender-that-has-lost-its-keys), and gives "forgotten" in place of "delivered", because its
+sender stated no `retention`. The calendar shows its expiry only if the sender also states that its shard's last start or import
+was a `retention` ago.
