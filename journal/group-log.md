@@ -97,3 +97,7 @@ CPU time of all three members together for a record of 300 bytes, including the 
 
 ## Verification
 
+| Check | Command | Result |
+|---|---|---|
+| Exhaustive model: up to 5 members, 4 entries, one change of the voters, unlimited rollbacks of one disk; 2 terms, and 3 in one search | `go test ./internal/group/model -v -large` | No violation in 29 searches of 77 million states; 15 of them, with 3.3 million, run by default. Each of 19 mutations has a counterexample. |
+| The real code under random faults, changes of the voters, trims and forced recoveries | `go test ./internal/group -run Random -seeds 5000` | No violation in 3.5 million commits under 37,000 leaders. Every run recovered once its faults ended. |
