@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/url"
 	"sync"
@@ -43,6 +44,19 @@ type adoptedSends struct {
 type adoptedSendStream struct {
 	requests   io.Writer
 	unanswered deque.Deque[*sendResult] // guarded by adoptedSends.mutex
+}
+
+// authenticateLineLocked is authenticateLocked, but leaves a handle that may change to the adopter of its present account. Other
+// requests get there after every shard has denied their token. A line cannot wait for that, since its pair would be suspended.
+func authenticateLineLocked(service message.Service, line *requestLine) (message.Session, error) {
+	session, err := authenticateLocked(service, line.request.From, line.token)
+	if errors.Is(err, message.ErrTokenNotOnShard) {
+		id, _, _ := service.ResolveAccountName(line.request.From)
+		if _, errByID := service.Authenticate(id.String(), line.token); findAdoption(errByID) != nil {
+			return session, errByID
+		}
+	}
+	return session, err
 }
 
 // forwardLine reports whether it has taken a line of batch, which its shard has refused with cause. It does not block.

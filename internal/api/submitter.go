@@ -276,7 +276,7 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 	line, suspended := &b.lines[index], &b.owner.suspended
 	err, result := line.err, &b.results.results[line.resultIndex]
 	if err == nil {
-		session, err = authenticateLocked(service, line.request.From, line.token)
+		session, err = authenticateLineLocked(service, line)
 	}
 	if refusal, isUnresolved := errors.AsType[*shardRefusal](err); isUnresolved && !isTemporary(err) && b.owner.handler.getKnownAdopter().Load() == nil {
 		_, _, refusal.staysFinal = service.ResolveAccountName(line.request.From)

@@ -3,6 +3,7 @@ package meshtest
 // Invariant: an announced rename does not stop its account at an adopted URL.
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -22,6 +23,23 @@ func TestAdoptedURLServesAHandleThroughTheLeadTimeOfItsRename(t *testing.T) {
 			relaytest.Must(present.At(machine).API().SendOnce(t.Context(), client.Message{To: member.Handle, Body: machine.String()}))
 			relaytest.Must(present.At(machine).ReadEvents(""))
 			present.At(machine).WithToken("hm_unknown").ExpectReadRefusal(client.CodeUnauthorized)
+
+			opener := present.WithHandle(present.ID).At(machine)
+			sends := relaytest.Must(opener.API().OpenSendStream(t.Context()))
+			codes, _ := exchangeLines(sends, buildLine(present, member, "line"), buildLine(present, member, "next"), buildLine(present.WithToken("hm_unknown"), member, "unknown"))
+			if sends.Close(); !slices.Equal(codes, []client.Code{"", "", client.CodeUnauthorized}) {
+				t.Errorf("the lines at %s have the codes %q, expected none, none and unauthorized", machine, codes)
+			}
+			position := client.AccountCursor{Account: present.Handle, Token: present.Token, Cursor: relaytest.Must(opener.ReadEvents("")).Cursor}
+			if failures := relaytest.Must(opener.API().AcknowledgeBatch(t.Context(), []client.AccountCursor{position})); len(failures) > 0 {
+				t.Errorf("the acknowledgement at %s fails with %v", machine, failures[0].Error)
+			}
+			events := opener.OpenStream()
+			relaytest.Check(events.Connection.Subscribe(position))
+			member.Send(opener, machine.String())
+			events.WaitForEvent(time.Minute, "the message under the handle", func(event client.Event) bool {
+				return event.Account == present.Handle && event.Body == machine.String()
+			})
 		}
 	})
 }
