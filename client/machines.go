@@ -18,6 +18,9 @@ import (
 // GroupHeader is in every response of a relay that runs on several machines. Its client then asks for the Home.
 const GroupHeader = "Hypermesh-Group"
 
+// MachinesHeader accompanies GroupHeader, and changes with Home.URLs. Its client then asks for the Home again.
+const MachinesHeader = "Hypermesh-Machines"
+
 // DefaultProbeInterval is the default of Options.ProbeInterval.
 const DefaultProbeInterval = 500 * time.Millisecond
 
@@ -59,6 +62,7 @@ type machineSet struct {
 	requiresTLS   bool
 	isGroup       atomic.Bool
 	reviews       singleflight.Group
+	listChecksum  atomic.Value  // the latest MachinesHeader
 	answerCount   atomic.Uint64 // of probes
 
 	mutex         sync.Mutex
@@ -134,7 +138,8 @@ func (s *machineSet) openAt(ctx context.Context, m *machine, open openFunc) (io.
 		s.release(m)
 	})
 	body, header, err := open(ctx, m.url)
-	if header.Get(GroupHeader) != "" && !s.isGroup.Swap(true) {
+	checksum := header.Get(MachinesHeader)
+	if isChanged := checksum != "" && s.listChecksum.Swap(checksum) != checksum; header.Get(GroupHeader) != "" && (!s.isGroup.Swap(true) || isChanged) {
 		s.startReview(m)
 	}
 	if err != nil {

@@ -61,6 +61,7 @@ func (g *fakeGroup) RoundTrip(request *http.Request) (*http.Response, error) {
 	response := &http.Response{StatusCode: http.StatusOK, Header: http.Header{}}
 	if len(g.urls) > 0 {
 		response.Header.Set(GroupHeader, "true")
+		response.Header.Set(MachinesHeader, strings.Join(g.urls, " "))
 	}
 	var body any = Saved{ID: request.URL.Host}
 	switch {
@@ -230,6 +231,22 @@ func TestOtherURLsServeAClientWhoseFirstMachineWasRemoved(t *testing.T) {
 		}
 		if saved, err := relay.Account("alice", "token").Send(t.Context(), Message{To: "bob", Body: "text"}); err != nil || saved.ID != "b" {
 			t.Errorf("machine %q saved the message with error %v, expected b", saved.ID, err)
+		}
+	})
+}
+
+func TestClientLearnsReplacedMachinesWithoutAFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group, account := connectToGroup(t, "http://a", "http://a", "http://b")
+		group.urls = []string{"http://a", "http://c"}
+		group.setState("b", stateKilled)
+		if _, err := account.Send(t.Context(), Message{To: "bob", Body: "second"}); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		group.setState("a", stateKilled)
+		if saved, err := account.Send(t.Context(), Message{To: "bob", Body: "third"}); err != nil || saved.ID != "c" {
+			t.Errorf("machine %q saved the message with error %v, expected c", saved.ID, err)
 		}
 	})
 }

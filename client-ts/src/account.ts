@@ -86,7 +86,7 @@ export class Account {
 
   /** An allowed account is unblocked, and no stranger. false also forgets that this account has written to it. */
   async setAllowed(name: string, isAllowed: boolean): Promise<void> {
-    await this.relay.call(isAllowed ? "PUT" : "DELETE", `${this.path}/allows/${encodeURIComponent(name)}`, this.token);
+    await this.relay.call(isAllowed ? "PUT" : "DELETE", `${this.path}/allows/${encodeURIComponent(await this.relay.resolvePathName(name))}`, this.token);
   }
 
   async listAllowed(): Promise<string[]> {
@@ -94,7 +94,7 @@ export class Account {
   }
 
   async setBlocked(name: string, isBlocked: boolean): Promise<void> {
-    await this.relay.call(isBlocked ? "PUT" : "DELETE", `${this.path}/blocks/${encodeURIComponent(name)}`, this.token);
+    await this.relay.call(isBlocked ? "PUT" : "DELETE", `${this.path}/blocks/${encodeURIComponent(await this.relay.resolvePathName(name))}`, this.token);
   }
 
   async listBlocked(): Promise<string[]> {

@@ -34,6 +34,7 @@ export class MachineSet {
   #isGroup: boolean;
   #home: Home | undefined; // the latest answer to a probe
   #hasSeenLeader = false; // until then a given URL may have another relay_id than #home, because a removed machine has one of its own
+  #listChecksum: string | undefined; // at the start of a review
   #review: Promise<void> | undefined;
 
   constructor(url: string, otherURLs: string[], probeIntervalMillis: number, fetchHome: (url: string, timeoutMillis: number) => Promise<Home>) {
@@ -53,10 +54,12 @@ export class MachineSet {
     return this.#isGroup;
   }
 
-  /** Must be called when a response says that the relay is a group. */
-  markAsGroup(): void {
+  /** Must be called when a response says that the relay is a group. listChecksum changes with the URLs of its machines. */
+  markAsGroup(listChecksum: string | null): void {
+    const isChanged = listChecksum !== null && listChecksum !== this.#listChecksum && !this.#review;
     this.#isGroup = true;
-    if (!this.#home) void this.#startReview(this.#current);
+    if (isChanged) this.#listChecksum = listChecksum;
+    if (!this.#home || isChanged) void this.#startReview(this.#current);
   }
 
   /** Calls exchange with the URL of the current machine, and a function to call when the response starts. controller aborts it. */

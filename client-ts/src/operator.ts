@@ -12,7 +12,7 @@ export class Operator {
 
   /** The messages of a blocked sender, a handle or an ID, fail for all accounts of the relay. */
   async setBlocked(name: string, isBlocked: boolean): Promise<void> {
-    await this.relay.call(isBlocked ? "PUT" : "DELETE", `/v1/admin/blocks/${encodeURIComponent(name)}`, this.adminToken);
+    await this.relay.call(isBlocked ? "PUT" : "DELETE", `/v1/admin/blocks/${encodeURIComponent(await this.relay.resolvePathName(name))}`, this.adminToken);
   }
 
   async listBlocked(): Promise<string[]> {

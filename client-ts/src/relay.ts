@@ -29,6 +29,9 @@ export interface CallOptions extends Pick<RequestInit, "priority">, ResponseTimi
 
 const createUnreachableError = (cause: unknown) => new RelayError("The relay cannot be reached. Check your connection.", {}, cause);
 
+/** fetch removes such a segment from a path, even if it is escaped. */
+const isDotSegment = (name: string) => name === "." || name === "..";
+
 function normalizeURL(url: string): string {
   if (!/^https?:\/\/[^/]/i.test(url)) throw new TypeError(`relay URL "${url}" must have the form http://HOST:PORT or https://HOST:PORT`);
   return new URL(url).href.replace(/\/+$/, "");
@@ -98,8 +101,12 @@ export class Relay {
 
   /** Looks up any account of the active epoch, by its handle or ID. */
   getAddress(name: string): Promise<Address> {
-    const isDotSegment = name === "." || name === ".."; // fetch removes it from a path, even if it is escaped
-    return this.call("GET", `/v1/addresses${isDotSegment ? "?handle=" : "/"}${encodeURIComponent(name)}`);
+    return this.call("GET", `/v1/addresses${isDotSegment(name) ? "?handle=" : "/"}${encodeURIComponent(name)}`);
+  }
+
+  /** Returns a name of the same account that can be part of a path. */
+  async resolvePathName(name: string): Promise<string> {
+    return isDotSegment(name) ? (await this.getAddress(name)).id : name;
   }
 
   /** Returns the time on the relay's clock, which deadlines refer to, in the unit of Date.now. */
@@ -150,7 +157,7 @@ export class Relay {
   async #checkResponse(response: Response): Promise<void> {
     const relayTime = response.headers.get("Hypermesh-Time");
     if (relayTime) this.#clockOffsetMillis = Date.parse(relayTime) - Date.now();
-    if (response.headers.has("Hypermesh-Group")) this.#machines.markAsGroup();
+    if (response.headers.has("Hypermesh-Group")) this.#machines.markAsGroup(response.headers.get("Hypermesh-Machines"));
     if (response.ok) return;
     const refusal = ((await response.json().catch(() => null)) as { error?: Refusal } | null)?.error;
     if (refusal) throw new RelayError(`The relay answered: ${refusal.message}.`, refusal);

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { createHash } from "node:crypto";
-import { Account, Outbox, Relay, RelayError, type MailboxEvent, type OutboxEntry, SendError } from "../src/index.js";
+import { Account, Operator, Outbox, Relay, RelayError, type MailboxEvent, type OutboxEntry, SendError } from "../src/index.js";
 import { bobID, FakeGroup, refuse, respond, useVirtualTime } from "./fake_group.js";
 
 const listBodies = (group: FakeGroup) => group.saved.map(({ body }) => body);
@@ -404,4 +404,28 @@ await test("a message with its own key is not saved under a handle that is liste
   };
   await Promise.all([account.send({ to: bobID, body: "first" }), account.send({ to: "next", body: "second", idempotency_key: "key" }), runFor(10)]);
   assert.deepEqual(listBodies(group), ["first", "second"]);
+});
+
+await test("a follower learns replaced machines before its own fails", async (context) => {
+  const runFor = useVirtualTime(context), group = new FakeGroup(), account = await group.connect().signIn("token"), stopping = new AbortController();
+  const following = account.events.follow({ signal: stopping.signal, handleEvents: () => undefined });
+  await runFor(1);
+  group.urls = ["https://a", "https://d"];
+  group.states.set("b", "killed").set("c", "killed");
+  await runFor(40);
+  group.states.set("a", "killed");
+  void getDelivery(account.send({ to: bobID, body: "text" }));
+  await runFor(5);
+  stopping.abort();
+  await following;
+  assert.deepEqual(listBodies(group), ["text"]);
+});
+
+await test("a handle that is a dot segment is allowed and blocked by its ID", async () => {
+  const group = new FakeGroup(), account = await group.connect().signIn("token");
+  group.interceptRequest = () => Promise.resolve(respond(200, { id: bobID, urls: [] }));
+  await account.setAllowed(".", true);
+  await account.setBlocked("..", true);
+  await new Operator(account.relay, "admin").setBlocked(".", true);
+  assert.deepEqual(group.requestedPaths.filter((path) => path.endsWith(bobID)), [`${account.path}/allows`, `${account.path}/blocks`, "/v1/admin/blocks"].map((path) => `${path}/${bobID}`));
 });

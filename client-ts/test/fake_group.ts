@@ -25,7 +25,12 @@ export class FakeGroup {
   interceptRequest: (path: string) => Promise<Response> | undefined = () => undefined;
 
   connect(options: RelayOptions = {}): Relay {
-    return new Relay("https://a", { ...options, fetch: (url, request) => this.#handleRequest(new URL(url), request) });
+    return new Relay("https://a", { ...options, fetch: async (url, request) => this.#addListChecksum(await this.#handleRequest(new URL(url), request)) });
+  }
+
+  #addListChecksum(response: Response): Response {
+    response.headers.set("Hypermesh-Machines", this.urls.join(" "));
+    return response;
   }
 
   async #handleRequest({ host, pathname, searchParams }: URL, request: RequestInit): Promise<Response> {

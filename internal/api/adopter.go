@@ -99,7 +99,7 @@ func (a *adopter) RoundTrip(request *http.Request) (*http.Response, error) {
 		body := response.Body
 		context.AfterFunc(ctx, func() { body.Close() })
 	}
-	for _, name := range []string{client.GroupHeader, "Cache-Control", "X-Content-Type-Options"} {
+	for _, name := range []string{client.GroupHeader, client.MachinesHeader, "Cache-Control", "X-Content-Type-Options"} {
 		response.Header.Del(name)
 	}
 	return response, nil

@@ -190,7 +190,7 @@ func (h *Handler) forwardIfUnknown(w http.ResponseWriter, r *http.Request, cause
 
 // forwardToAdopter tries another machine if the first had no effect.
 func (h *Handler) forwardToAdopter(w http.ResponseWriter, r *http.Request, target *adopter) error {
-	w = removeGate(w)
+	w, r = removeGate(w), unpadSlashSegments(r)
 	r.Header.Set(adoptionCountHeader, strconv.Itoa(countAdoptions(r)+1))
 	err := h.forwardRequest(w, r, target)
 	if errors.Is(err, errNotForwarded) && clock.Sleep(r.Context(), minProbeInterval) {

@@ -30,6 +30,7 @@ type Handler struct {
 	tickets    ticketSealer
 	pumps      pumpRunner
 	adopters   adopterSet
+	machines   machineListCache
 
 	invitationCount atomic.Uint32 // that this machine of a group has routed
 
@@ -208,6 +209,7 @@ func (h *Handler) checkRequest(response http.Header, r *http.Request) error {
 	response.Set("X-Content-Type-Options", "nosniff")
 	if h.config.Group != nil {
 		response.Set(client.GroupHeader, "true")
+		response.Set(client.MachinesHeader, h.machines.getChecksum(h.config.GetHome))
 	}
 	if err := h.checkHost(r); err != nil {
 		return err

@@ -34,7 +34,7 @@ func (h *Handler) checkOrigin(response http.Header, r *http.Request) error {
 		return message.Refuse(message.CodeForbidden, "origin %.100q is not in the relay's api.allowed_origins setting", origin)
 	}
 	response.Set("Access-Control-Allow-Origin", origin)
-	response.Set("Access-Control-Expose-Headers", "Retry-After, "+client.TimeHeader+", "+client.GroupHeader)
+	response.Set("Access-Control-Expose-Headers", "Retry-After, "+client.TimeHeader+", "+client.GroupHeader+", "+client.MachinesHeader)
 	response.Set("Vary", "Origin")
 	return nil
 }

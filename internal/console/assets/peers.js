@@ -17,10 +17,8 @@ export function joinMembers(names, ownID) {
   return others.length > 0 ? others.sort().join(",") : ownID;
 }
 
-const isDotSegment = (name) => name === "." || name === ".."; // a browser removes it from a path, even if it is escaped
-
 // Returns a name of the same account that can be part of a path.
-export const resolvePathName = async (name) => (isDotSegment(name) ? (await relay.getAddress(name)).id : name.toWellFormed());
+export const resolvePathName = (name) => relay.resolvePathName(name.toWellFormed());
 
 export class Peers {
   #listings = new Map(); // the newest { id, handle, epoch }, by ID

@@ -74,3 +74,31 @@ func TestEventSourceAtAnAdoptedURLResumesAfterAnOutageOfTheAdopter(t *testing.T)
 		readUntil("after")
 	})
 }
+
+func TestResponsesShowAChangeOfTheGroupsMachines(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, _, _ := startSpreadGroup(mesh, 4, 1)
+		readChecksum := func(machine *relaytest.Relay) string {
+			time.Sleep(2 * time.Second)
+			response := machine.SendRequest(t.Context(), http.MethodGet, "/healthz", http.Header{}, "")
+			response.Body.Close()
+			return response.Header.Get(client.MachinesHeader)
+		}
+		before, other := readChecksum(group.Machines[0]), readChecksum(group.Machines[1])
+		relaytest.Must(group.Machines[0].RunCommand("group", "remove", group.Machines[3].String()))
+		if after := readChecksum(group.Machines[0]); before != other || after == before {
+			t.Errorf("two machines give %q and %q, and then %q; expected only the last to differ", before, other, after)
+		}
+	})
+}
+
+func TestHandleOfSlashesNamesItsAccountAtAnAdoptedURL(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, member, account := startGroup(mesh)
+		slash := account.Home.CreateAccount("/")
+		account.Home.CreateAccount("//")
+		mesh.PublishEpoch()
+		relaytest.Must(startAdoption(member.Home, account.Home).Wait())
+		relaytest.Must(slash.API().GetPreferences(t.Context()))
+	})
+}

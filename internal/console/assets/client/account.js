@@ -77,13 +77,13 @@ export class Account {
     }
     /** An allowed account is unblocked, and no stranger. false also forgets that this account has written to it. */
     async setAllowed(name, isAllowed) {
-        await this.relay.call(isAllowed ? "PUT" : "DELETE", `${this.path}/allows/${encodeURIComponent(name)}`, this.token);
+        await this.relay.call(isAllowed ? "PUT" : "DELETE", `${this.path}/allows/${encodeURIComponent(await this.relay.resolvePathName(name))}`, this.token);
     }
     async listAllowed() {
         return (await this.getResource("/allows")).allowed;
     }
     async setBlocked(name, isBlocked) {
-        await this.relay.call(isBlocked ? "PUT" : "DELETE", `${this.path}/blocks/${encodeURIComponent(name)}`, this.token);
+        await this.relay.call(isBlocked ? "PUT" : "DELETE", `${this.path}/blocks/${encodeURIComponent(await this.relay.resolvePathName(name))}`, this.token);
     }
     async listBlocked() {
         return (await this.getResource("/blocks")).blocked;

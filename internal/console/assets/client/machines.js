@@ -14,6 +14,7 @@ export class MachineSet {
     #isGroup;
     #home; // the latest answer to a probe
     #hasSeenLeader = false; // until then a given URL may have another relay_id than #home, because a removed machine has one of its own
+    #listChecksum; // at the start of a review
     #review;
     constructor(url, otherURLs, probeIntervalMillis, fetchHome) {
         this.#givenURLs = [url, ...otherURLs];
@@ -29,10 +30,13 @@ export class MachineSet {
     get isGroup() {
         return this.#isGroup;
     }
-    /** Must be called when a response says that the relay is a group. */
-    markAsGroup() {
+    /** Must be called when a response says that the relay is a group. listChecksum changes with the URLs of its machines. */
+    markAsGroup(listChecksum) {
+        const isChanged = listChecksum !== null && listChecksum !== this.#listChecksum && !this.#review;
         this.#isGroup = true;
-        if (!this.#home)
+        if (isChanged)
+            this.#listChecksum = listChecksum;
+        if (!this.#home || isChanged)
             void this.#startReview(this.#current);
     }
     /** Calls exchange with the URL of the current machine, and a function to call when the response starts. controller aborts it. */

@@ -7,6 +7,8 @@ const requestTimeoutMillis = 15000;
 const maxMoveURLs = 8;
 const signUpTimeoutMillis = 45000;
 const createUnreachableError = (cause) => new RelayError("The relay cannot be reached. Check your connection.", {}, cause);
+/** fetch removes such a segment from a path, even if it is escaped. */
+const isDotSegment = (name) => name === "." || name === "..";
 function normalizeURL(url) {
     if (!/^https?:\/\/[^/]/i.test(url))
         throw new TypeError(`relay URL "${url}" must have the form http://HOST:PORT or https://HOST:PORT`);
@@ -72,8 +74,11 @@ export class Relay {
     }
     /** Looks up any account of the active epoch, by its handle or ID. */
     getAddress(name) {
-        const isDotSegment = name === "." || name === ".."; // fetch removes it from a path, even if it is escaped
-        return this.call("GET", `/v1/addresses${isDotSegment ? "?handle=" : "/"}${encodeURIComponent(name)}`);
+        return this.call("GET", `/v1/addresses${isDotSegment(name) ? "?handle=" : "/"}${encodeURIComponent(name)}`);
+    }
+    /** Returns a name of the same account that can be part of a path. */
+    async resolvePathName(name) {
+        return isDotSegment(name) ? (await this.getAddress(name)).id : name;
     }
     /** Returns the time on the relay's clock, which deadlines refer to, in the unit of Date.now. */
     getTime() {
@@ -128,7 +133,7 @@ export class Relay {
         if (relayTime)
             this.#clockOffsetMillis = Date.parse(relayTime) - Date.now();
         if (response.headers.has("Hypermesh-Group"))
-            this.#machines.markAsGroup();
+            this.#machines.markAsGroup(response.headers.get("Hypermesh-Machines"));
         if (response.ok)
             return;
         const refusal = (await response.json().catch(() => null))?.error;
