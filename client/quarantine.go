@@ -20,6 +20,8 @@ type QuarantinedAccount struct {
 	Disallowed  []string     `json:"disallowed,omitzero"`
 	Preferences *Preferences `json:"preferences,omitzero"`
 	Restriction *Restriction `json:"restriction,omitzero"`
+	// OtherCreation is the warning of Withheld for a creation that has no messages: its keys and settings would join another's account.
+	OtherCreation bool `json:"other_creation,omitzero"`
 	// OperatorBlocked is set if the operator's block list gained (true) or lost (false) this account, which any relay may host.
 	OperatorBlocked *bool `json:"operator_blocked,omitzero"`
 }

@@ -1897,6 +1897,7 @@ components:
               moved_to: {type: string}
               operator_blocked: {type: boolean, description: "Present if the operator's block list gained (true) or lost (false) this account, which any relay may host."}
               withheld: {type: integer, description: 'The number of messages of an earlier creation, whose owner may be another.'}
+              other_creation: {type: boolean, description: 'The same warning for a creation without messages, whose keys and settings would join the account.'}
               blocked: {type: array, items: {type: string}}
               unblocked: {type: array, items: {type: string}}
               allowed: {type: array, items: {type: string}}

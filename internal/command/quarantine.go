@@ -103,6 +103,9 @@ func describeQuarantined(account client.QuarantinedAccount) (changes []string) {
 	if account.Withheld > 0 {
 		changes = append(changes, fmt.Sprintf("%d messages of an earlier creation, to be applied only if that had the same owner", account.Withheld))
 	}
+	if account.OtherCreation {
+		changes = append(changes, "as another creation, to be applied only if that had the same owner")
+	}
 	if len(account.Blocked) > 0 {
 		changes = append(changes, fmt.Sprintf("blocked %q", account.Blocked))
 	}

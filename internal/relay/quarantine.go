@@ -35,6 +35,7 @@ func convertQuarantined(listed hosting.Quarantined) client.QuarantinedAccount {
 	converted := client.QuarantinedAccount{
 		Account: listed.Name, ID: listed.Account.String(), Keys: listed.HasKeys, Deleted: listed.IsDeleted, Blocked: listed.Blocked, Unblocked: listed.Unblocked,
 		Allowed: listed.Allowed, Disallowed: listed.Disallowed, Withheld: listed.WithheldCount, OperatorBlocked: listed.IsBlockedByOperator,
+		OtherCreation: listed.JoinsCreations && listed.WithheldCount == 0,
 	}
 	if listed.MovedTo != 0 {
 		converted.MovedTo = listed.MovedTo.String()

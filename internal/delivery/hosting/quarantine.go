@@ -40,6 +40,7 @@ type Quarantined struct {
 	IsDeleted           bool              // as its last change
 	MovedTo             identity.RelayTag // as its last change, or 0
 	WithheldCount       int               // of messages and sends of a creation that another has followed
+	JoinsCreations      bool              // HasKeys concerns another creation than the one that would be served
 	Blocked, Unblocked  []string
 	Allowed, Disallowed []string
 	Preferences         *message.Preferences
@@ -61,7 +62,7 @@ func CountAcrossShards(listed []Quarantined) []Quarantined {
 	}
 	for index, entry := range listed {
 		if isShared[entry.Account] {
-			listed[index].WithheldCount = max(entry.WithheldCount, entry.messageCount)
+			listed[index].WithheldCount, listed[index].JoinsCreations = max(entry.WithheldCount, entry.messageCount), entry.HasKeys
 		}
 	}
 	return listed
@@ -168,12 +169,19 @@ func (q *quarantine) ListQuarantine() iter.Seq[Quarantined] {
 func (q *quarantine) describePlan(owner *core.Account, plan salvage.Plan) Quarantined {
 	described := Quarantined{Account: owner.ID(), Name: q.Epochs.GetName(owner.ID()), HasKeys: len(plan.Restored) > 0, WithheldCount: salvage.CountForeignMessages(&owner.Account, plan)}
 	if described.messageCount = plan.CountMessages(); described.HasKeys {
-		described.lineage = plan.Restored[0].Home.Lineage
+		described.lineage, described.JoinsCreations = plan.Restored[0].Home.Lineage, len(plan.Restored) > 1 || restoresOtherCreation(owner, plan)
 	}
 	if described.IsBlockedByOperator = plan.IsBlockedByOperator; plan.Ending != nil {
 		described.IsDeleted, described.MovedTo = plan.Ending.Destination == 0, plan.Ending.Destination
 	}
 	return q.describeSettings(owner, plan.Settings, described)
+}
+
+// restoresOtherCreation reports whether plan gives owner, which has keys, those of another creation, for which no replacement has prepared it.
+func restoresOtherCreation(owner *core.Account, plan salvage.Plan) bool {
+	return len(owner.Keys()) > 0 && slices.ContainsFunc(plan.Restored, func(late *record.Record) bool {
+		return late.Home.Lineage != owner.Home().Lineage && !owner.IsMerged(deriveReplacementStamp(late.Home.Lineage))
+	})
 }
 
 // describeSettings returns described with what applySettings would change in owner, instead of the settings that it has.

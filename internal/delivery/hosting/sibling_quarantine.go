@@ -66,13 +66,6 @@ func (c *SiblingChanges) HasKeys() bool {
 // IsOtherCreation reports whether the changes are of a creation that is unrelated to the copy that they apply to.
 func (c *SiblingChanges) IsOtherCreation() bool { return c.isOtherCreation }
 
-// sharesMailbox reports whether the changes restore a creation other than owner's, and no replacement has prepared owner for that.
-func (c *SiblingChanges) sharesMailbox(owner *core.Account) bool {
-	return slices.ContainsFunc(c.plan.Restored, func(late *record.Record) bool {
-		return late.Home.Lineage != c.lineage && !owner.IsMerged(deriveReplacementStamp(late.Home.Lineage))
-	})
-}
-
 // listSettings returns the settings to apply to owner.
 func (c *SiblingChanges) listSettings(owner *core.Account) (settings []*record.Record) {
 	for _, late := range c.plan.Settings {
@@ -99,7 +92,7 @@ func (l *Salvager) DescribeSiblingChanges(listed Quarantined, changes *SiblingCh
 	if changes.isOtherCreation {
 		listed.MovedTo = 0
 	}
-	if changes.isOtherCreation || changes.sharesMailbox(owner) {
+	if listed.JoinsCreations = changes.isOtherCreation || restoresOtherCreation(owner, changes.plan); listed.JoinsCreations {
 		listed.WithheldCount = salvage.CountForeignMessages(&owner.Account, changes.plan)
 	}
 	return l.describeSettings(owner, changes.listSettings(owner), listed)
@@ -165,7 +158,7 @@ func (l *Salvager) ApplySiblingChanges(now clock.Instant, id identity.AccountID,
 	for _, token := range changes.ended {
 		l.endLateToken(now, owner, token.Hash, token.Status)
 	}
-	if changes.isOtherCreation || changes.sharesMailbox(owner) {
+	if changes.isOtherCreation || restoresOtherCreation(owner, changes.plan) {
 		changes.plan.DropForeignTokens(&owner.Account)
 	}
 	for _, hash := range changes.plan.Tokens {

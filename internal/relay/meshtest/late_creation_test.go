@@ -216,6 +216,25 @@ func TestLostCreationWaitsInTheQuarantineOfTheNext(t *testing.T) {
 	})
 }
 
+func TestQuarantineWarnsOfALostCreationWithoutMessages(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, _ := mesh.Start(8)
+		home, ctx := relays[1], t.Context()
+		loss := prepareLogLoss(mesh, home)
+		lost := home.CreateAccount("newcomer")
+		mesh.PublishEpoch()
+		relaytest.Check(lost.API().SetBlocked(ctx, "user3", true))
+		replicas := loss.acceptLoss()
+		home.CreateAccount(lost.Handle)
+		mesh.PublishEpoch()
+		loss.returnTail(replicas)
+		expectQuarantine(ctx, home, client.QuarantinedAccount{Account: lost.Handle, Keys: true, OtherCreation: true, Blocked: []string{"user3"}})
+		if listed := relaytest.Must(home.RunCommand("quarantine", "list")); !strings.Contains(listed, "only if that had the same owner") {
+			t.Errorf("the quarantine lists %q, expected a warning", listed)
+		}
+	})
+}
+
 // The keys directory has the account's next creation, and the log the former one.
 func TestMailboxOfAnotherCreationThanTheKeysWaitsInTheQuarantine(t *testing.T) {
 	relaytest.RunTable(t, map[string]string{"same owner": "apply", "another owner": "discard", "tail": ""}, func(t *testing.T, mesh *relaytest.Mesh, decision string) {
