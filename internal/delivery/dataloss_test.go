@@ -1,6 +1,7 @@
 package delivery_test
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"testing"
@@ -223,4 +224,27 @@ func TestLateTailOmitsAMessageThatItsSenderHasRepeated(t *testing.T) {
 
 func (r *testRelay) applyQuarantine(id identity.AccountID) error {
 	return r.world.await(func(done func(error)) { r.engine.Salvage.ApplyQuarantine(r.world.now, id, done) })
+}
+
+// Each copy of the tail raises the move counter, and the account gets a message under the first of those.
+func TestCursorBetweenTwoRaisedMoveCountersRepeatsNoEvent(t *testing.T) {
+	w, sender, account := newPair(t, nil)
+	home := account.home
+	w.runFor(2 * time.Second)
+	survivingEnd, returnEnd := home.log.committed, store.Position(0)
+	for range 2 {
+		returnEnd = home.log.committed
+		account.moveTo(w.relays[2])
+		home.discardExport(account.account.ID)
+		account.moveTo(home)
+		w.relays[2].discardExport(account.account.ID)
+		w.runFor(2 * time.Second)
+	}
+	account.account.MoveCounter = 0 // as an old keys directory has it
+	tail := home.loseTail(survivingEnd)
+	home.receiveLateTail(tail[:slices.IndexFunc(tail, func(late lateRecord) bool { return late.position >= returnEnd })])
+	sender.deliverEach(account, "between")
+	expectEqual(t, "bodies after the shorter copy", fmt.Sprint(account.readWithNewToken()), "[between]")
+	home.receiveLateTail(tail)
+	expectEqual(t, "events after the cursor", len(account.readNewEvents()), 0)
 }

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -62,7 +63,7 @@ func (r *eventReader) parseCursor(owner *core.Account, token message.TokenHash, 
 	isAhead := limit.Events.Less(cursor.Events) || limit.Notices.Less(cursor.Notices)
 	// A cursor under a move counter that was lost would pass the data_loss event, and what follows it.
 	if loss, incarnation := owner.MoveState().Loss, cursor.Events.Incarnation; !loss.Stamp.IsZero() &&
-		incarnation.GetMoveCounter() > loss.Stamp.Incarnation.GetMoveCounter() && (isAhead || incarnation < loss.ResumedAt) {
+		incarnation.GetMoveCounter() > loss.Stamp.Incarnation.GetMoveCounter() && (isAhead || incarnation < loss.ResumedAt && !hasIncarnation(box, incarnation)) {
 		return mailbox.Cursor{Events: protocol.Sequence{Incarnation: loss.Stamp.Incarnation, Counter: loss.Stamp.Counter - 1}}, nil
 	}
 	if isAhead {
@@ -72,6 +73,12 @@ func (r *eventReader) parseCursor(owner *core.Account, token message.TokenHash, 
 		cursor.RaiseTo(owner.GetToken(token).Acknowledged) // that of a dormant token stays expired
 	}
 	return cursor, nil
+}
+
+// hasIncarnation reports whether box has an event of incarnation, or has last freed one. Late tails can raise a move counter
+// in several steps, so an incarnation below record.Loss.ResumedAt need not be lost.
+func hasIncarnation(box *mailbox.View, incarnation protocol.Incarnation) bool {
+	return box.FindLastStamp(protocol.Sequence{Incarnation: incarnation, Counter: math.MaxUint64}).Incarnation == incarnation
 }
 
 // ReadEvents implements message.Service.
