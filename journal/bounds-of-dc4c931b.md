@@ -28,6 +28,8 @@ This page covers single relays; it was compiled from the entries that it links, 
 | A recreation that no epoch lists; late messages after a move and a rotation | [Arguments](late-records-and-beginnings.md#what-remains) |
 | A lost suspension, block or deletion waits for the operator | [Void tokens and the quarantine](void-tokens-and-quarantine.md) |
 | A start waits, sends are refused, or a loss is accepted twice | [What recovery cannot know](limits-of-recovery.md) |
+| Decided entries of a quarantine keep their space | They may go only once no copy of their tail can return, and [a replica that is off looks like one that is gone](late-records-and-beginnings.md#options). Without them, a copy would undo the decision. |
+| A trimmed tail lacks the unblockings before the latest 256 | A sender that the tail does not name was either unblocked, or is blocked in a record that the copy lacks. Keeping the block is safe in both. |
 | An owner cannot redirect a mistyped export | [Argument](bugs/moves/owner-cannot-redirect-mistyped-export.md) |
 | Notices block acknowledgements after an upgrade on a full disk | [Argument](bugs/upgrades/upgrade-notices-block-acks-on-full-disk.md) |
 
@@ -45,6 +47,6 @@ This page covers single relays; it was compiled from the entries that it links, 
 
 | Bound | Untried fix |
 |---|---|
-| A late tail does not return a sign-up's handle, unblockings before the latest 256, or acknowledged messages of a history | Quarantine the first; the others need larger tails or an insertion into a transcript. |
+| A late tail does not return a sign-up's handle | Quarantine it. A plain merge is unsafe, because another sign-up may have taken the handle since the loss, and only the relay's index can check that. The owner can repeat the request. |
+| A late tail does not return the acknowledged messages of a history | Insert them into the transcript, which is only appended to. Appending them would misorder conversations, and return those that a missing record deletes. |
 | [A member's block stops a list](bugs/delivery/undelivered-lists-stop-all-sends.md) | Drop the bodies of blocked deliveries in a shortage, keep their statuses, and refuse their retries. That needs a new record. |
-| Decided entries of a quarantine keep their space | Drop them once no copy of their tail can return. |

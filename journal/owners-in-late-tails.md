@@ -58,6 +58,18 @@ and [a record was attributed across a loss](bugs/late-tails/apply-crosses-a-seco
 | After two losses, warn of everything | It also makes the operator choose between a creation's own messages and a leak where only one block is in doubt. Not built. |
 | **Keep the losses at which a log served the account, and prove nothing beyond the next one** | Chosen. They are decided entries, which also replace the set that only memory had. |
 
+The script then ran in six settings: one loss, three pairs of losses, and two with two shards. Each round draws other histories, so the rows do not measure one fix. They count reported accounts.
+
+| Build | Mixed owners | Missing messages | Of those, moved and then rotated | Causes that the round showed |
+|---|---|---|---|---|
+| e187379c | 3 | 6 | 3 | Two of the three above; [two shards](bugs/late-tails/two-shards-restore-two-creations.md); [two raises](bugs/late-tails/second-raise-repeats-events-without-end.md); a recreation's boundary |
+| The three fixes, and that for two shards; four runs finished | 0 | 4 | 3 | [A rebalanced account's key](bugs/late-tails/rebalance-strands-late-key.md) |
+| The same, in six runs | 4 | 5 | 5 | [That boundary](bugs/late-tails/list-forgets-a-lost-recreation.md); [a superseded copy](bugs/late-tails/superseded-copy-forwards-no-replacement.md); [a lost rebalance](bugs/late-tails/recreation-after-lost-rebalance-mixes-owners.md) |
+| 0355d0ca | 0 | 4 | 4 | None |
+
+A move and a rotation are [a known issue](late-records-and-beginnings.md#what-remains). The other reports were traced by repeating their histories in mesh tests. Three rounds of four showed a new cause, so more are likely.
+In the two unfinished runs, the relay that took the publication stopped answering before any loss, on a machine with a load of 300. Its log was not kept, and that did not recur.
+
 ## Cost
 
 More messages are listed as an earlier creation's, also some of the present one. A lost creation without messages no longer adds its tokens to another. No format changes.
