@@ -127,7 +127,8 @@ func (m *groupMachine) openLinks() error {
 		Seed: m.shardKeys[0].Seed(), Self: m.settings.Self, Others: m.settings.Others, Listener: listener, Logger: host.logger,
 		HandleFrame: m.handleFrame, HandleDocument: m.handleDocument, HandleJoin: m.admitMachine, HandleLinkChange: m.changes.notify, SaveMachines: m.saveMachines,
 		IsRemoved: m.isRemoved, HasLeft: func(id layout.MachineID) bool { return m.view.Load().hasLeft(id) },
-		NeedsRemoved: m.needsRemovedMachines, GetConditions: m.getLinkConditions, ReadCalendar: host.systemClock.readCalendar,
+		ListRecoveryTerms: func() []uint64 { return m.roster.GetStatus().Configuration.RecoveryTerms },
+		NeedsRemoved:      m.needsRemovedMachines, GetConditions: m.getLinkConditions, ReadCalendar: host.systemClock.readCalendar,
 		ReadUptime: m.readUptime, HandleLostTime: m.handleLostTime, SaveUptimes: m.saveUptimes, Uptimes: m.loadUptimes(),
 	})
 	return err
@@ -228,8 +229,7 @@ func (m *groupMachine) isRemoved(id layout.MachineID) bool {
 	return configuration.IsRemoved(id)
 }
 
-// needsRemovedMachines reports whether a shard without a leader may have its best copy at one. A mere failover does not count:
-// two groups that have each removed the other's machines by force must not meet.
+// needsRemovedMachines reports whether a shard without a leader may have its best copy at one.
 func (m *groupMachine) needsRemovedMachines() bool {
 	view, now := m.view.Load(), m.host.systemClock.readClock()
 	return slices.ContainsFunc(view.shards, func(viewed shardView) bool {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -141,6 +142,18 @@ func (n *Network) dialMachine(ctx context.Context, address, protocol string) (*t
 	return dialTLS(ctx, address, newClientConfig(protocol, n.credentials.publicKey, n.credentials.certificate), n.ScaleTimeout)
 }
 
+// introduction begins a connection for frames. An earlier release reads and sends only its Machine.
+type introduction struct {
+	Machine
+	RecoveryTerms []uint64 `json:"recovery_terms,omitzero"` // only for a removed machine
+}
+
+// haveDiverged reports whether each of two rosters has had a forced recovery that the other lacks. Their new machines then share IDs.
+func haveDiverged(recoveryTerms, otherTerms []uint64) bool {
+	count := min(len(recoveryTerms), len(otherTerms))
+	return !slices.Equal(recoveryTerms[:count], otherTerms[:count])
+}
+
 // laneConnection is the connection of one Lane.
 type laneConnection struct {
 	*tls.Conn
@@ -182,7 +195,11 @@ func (p *peer) openConnection(expected Machine) (laneConnection, error) {
 	}
 	defer context.AfterFunc(n.running, func() { connection.NetConn().Close() })()
 	reader, answering, sentAt := newFrameReader(connection), greeting{}, n.config.ReadUptime()
-	if err = writeJSON(connection, n.config.Self); err == nil {
+	own := introduction{Machine: n.config.Self}
+	if n.config.IsRemoved(expected.ID) {
+		own.RecoveryTerms = n.config.ListRecoveryTerms()
+	}
+	if err = writeJSON(connection, own); err == nil {
 		err = cmp.Or(reader.readJSON(&answering), connection.SetDeadline(time.Time{}))
 	}
 	if err == nil && answering.ID != expected.ID {

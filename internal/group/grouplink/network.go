@@ -78,6 +78,8 @@ type Config struct {
 	IsRemoved func(group.MemberID) bool
 	// NeedsRemoved reports whether such a machine may have a missing copy of a shard. It may lack this one's address.
 	NeedsRemoved func() bool
+	// ListRecoveryTerms returns the terms of the roster's forced recoveries.
+	ListRecoveryTerms func() []uint64
 	// HasLeft reports whether a removed machine is in none of the group's logs any more. It must not block. See Network.HasLeft.
 	HasLeft func(group.MemberID) bool
 	// GetConditions returns the faults of a test network for the frames to address.
@@ -102,6 +104,7 @@ type Network struct {
 	forwarded   chan net.Conn
 	loopback    *Link
 	hasLeft     atomic.Bool
+	hasMetOther atomic.Bool // another group with the same key
 
 	uptimes      uptimePairs
 	backoff      backoff
@@ -325,9 +328,16 @@ func (n *Network) serveConnection(connection *tls.Conn, releaseSlot func()) {
 }
 
 func (n *Network) receiveFrames(connection *tls.Conn) error {
-	reader, sender := newFrameReader(connection), Machine{}
-	if err := reader.readJSON(&sender); err != nil {
+	reader, introduced := newFrameReader(connection), introduction{}
+	if err := reader.readJSON(&introduced); err != nil {
 		return err
+	}
+	sender := introduced.Machine
+	if len(introduced.RecoveryTerms) > 0 && haveDiverged(introduced.RecoveryTerms, n.config.ListRecoveryTerms()) {
+		if !n.hasMetOther.Swap(true) {
+			n.config.Logger.Error("a second group with this one's key has accepted a data loss separately; stop one of the two", "address", sender.Address)
+		}
+		return nil
 	}
 	if sender.ID == n.config.Self.ID {
 		n.config.Logger.Error("another machine of the group has this one's ID; stop one of them", "address", sender.Address)

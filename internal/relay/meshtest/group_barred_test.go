@@ -4,6 +4,7 @@ package meshtest
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -122,22 +123,40 @@ func TestLateSurvivorsLinkAfterTheirRemoval(t *testing.T) {
 	})
 }
 
-// Each of the two lacks a shard that the other has, so they link once the partition has ended.
-func TestTwoRecoveriesEraseNoKey(t *testing.T) {
+// Each survivor lacks a shard, so it dials the other. Their new machines have the same ID.
+func TestTwoRecoveredGroupsStayApart(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		group, _, _ := startSpreadGroup(mesh, 4, 4)
 		relaytest.WaitUntil("the group is balanced", func() bool { return group.Machines[0].GetOwnGroupStatus().Balanced })
 		survivors := group.Machines[:2]
-		for _, machine := range group.Machines[2:] {
+		for _, machine := range group.Machines {
 			machine.Kill()
 		}
-		mesh.Partition(survivors[0])
-		acceptDataLossAt(survivors...)
-		mesh.Heal()
-		time.Sleep(10 * time.Second)
-		for _, machine := range survivors {
-			if hasProblemText(machine, problem.NotReady, "was removed") {
-				t.Errorf("%s has the problems %q, expected it to stay in its group", machine, machine.GetStatus().Problems)
+		var pairs [][]*relaytest.Relay
+		for _, survivor := range survivors {
+			survivor.Start()
+			acceptDataLossAt(survivor)
+			pair := []*relaytest.Relay{survivor, group.AddMachine()}
+			time.Sleep(5 * time.Second)
+			pair[0].Kill()
+			pair[1].Kill()
+			pairs = append(pairs, pair)
+		}
+		for _, machine := range slices.Concat(pairs...) {
+			machine.Start()
+		}
+		time.Sleep(15 * time.Second)
+		for _, pair := range pairs {
+			for _, machine := range pair {
+				if hasProblemText(machine, problem.NotReady, "was removed") {
+					t.Errorf("%s has the problems %q, expected it to stay in its group", machine, machine.GetStatus().Problems)
+				}
+				if leaders := slices.DeleteFunc(listLeaders(machine), func(name string) bool { return name != pair[0].String() && name != pair[1].String() }); len(leaders) != 3 {
+					t.Errorf("%s has the leaders %q, expected three of its own group and a missing shard", machine, listLeaders(machine))
+				}
+			}
+			if !strings.Contains(pair[0].ReadLog(), "a second group") {
+				t.Errorf("%s has not logged the second group", pair[0])
 			}
 		}
 	})

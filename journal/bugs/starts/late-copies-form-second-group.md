@@ -7,7 +7,9 @@
 - **Fix.** A machine also dials the removed ones while it reaches no copy of a shard, or is removed itself beside a shard without a leader, except at an address that a later machine has. The copies then see which logs have leaders, and recover only the others.
 - **What failed.** With that alone the tester's script passed, but the copies kept the two shards for good. Their rosters name no present machine, so they never learn of their removal.
   A machine without a roster's leader now follows the reported list if that omits it, as a removed one does.
-  My first rule dialled during every failover. Two survivors that had each recovered alone would then have met, and one could have told the other to erase its key. `meshtest.TestTwoRecoveriesEraseNoKey` covers those that still meet.
+- **A regression.** Two survivors that had each recovered alone, and each lacked a shard, now dialled each other. I had tested that only without new machines. A tester added one to each: both got the same ID,
+  one group's logs were overwritten, and the other's survivor erased its key. A machine that dials a removed one now states its roster's recoveries, and is refused if each side has one that the other lacks.
+  `meshtest.TestTwoRecoveredGroupsStayApart` fails without that.
 - **What remains.** A copy at a new address is not found. To it, that equals the loss of the whole group, from which the same command must recover. The guide has the check, and `meshtest.TestLateCopiesAtNewAddressesFormASecondGroup` the failure.
 - **Cost.** While a shard has no copy, each machine tries the removed ones' addresses ten times a second.
 - **Tests.** `meshtest.TestLateCopiesPassTheirShardsOn` fails without either part, and `TestLateSurvivorsLinkAfterTheirRemoval` without the first.
