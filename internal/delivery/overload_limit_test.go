@@ -139,6 +139,24 @@ func TestExpiryForAnAbsentAccountOfAWorkingHomeRefusesNoSend(t *testing.T) {
 	expectBetween(t, "failed messages", sender.home.getCount("messages_failed"), 100, 200)
 }
 
+// The account has left a home whose congestion makes it report a queue.
+func TestExpiryForAnAbsentAccountOfABusyHomeRefusesNoSend(t *testing.T) {
+	w, sender, recipients := newLinkedHome(t, 2)
+	absentIndex, _ := w.epochs[0].Snapshot.FindID(recipients[0].account.ID)
+	w.dropRequest = func(request forward.Request) bool {
+		if request.Target == absentIndex {
+			w.transmit(func() { sender.home.engine.HandleFailure(w.now, request.RequestID, forward.FailureTargetAbsent) })
+		}
+		return request.Target == absentIndex
+	}
+	recipients[0].home.congestion = 2
+	for number := range 400 {
+		w.check(sender.sendToAll(strconv.Itoa(number), recipients...).err)
+		w.runFor(time.Second)
+	}
+	expectBetween(t, "failed messages", sender.home.getCount("messages_failed"), 100, 200)
+}
+
 func TestLostReceiptsOfABacklogRefuseNoSend(t *testing.T) {
 	w, sender, recipients := newLinkedHome(t, 1)
 	isPaused := true

@@ -123,10 +123,10 @@ func (c *Controller) IsHomeSilent(now clock.Instant, d *Destination) bool {
 }
 
 // IsBeingServed reports whether only load can explain a message for d that expires. Its home has answered for long enough
-// to overtake the deadlines of a backlog, and has lately answered for d or reported a queue.
+// to overtake the deadlines of a backlog, and has lately answered for d or reported a queue. An account in an outage may have left that home.
 func (d *Destination) IsBeingServed(now clock.Instant) bool {
 	h := d.home
-	return h.answeredAt.Sub(h.answeredFrom) > 2*maxTimeout && now.Sub(max(d.answeredSentAt, h.reportedQueueAt)) < maxTimeout
+	return d.state == StateOpen && h.answeredAt.Sub(h.answeredFrom) > 2*maxTimeout && now.Sub(max(d.answeredSentAt, h.reportedQueueAt)) < maxTimeout
 }
 
 // MayShareOutage reports whether d is open although its home is down.
