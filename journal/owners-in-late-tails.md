@@ -66,8 +66,9 @@ The script then ran in six settings: one loss, three pairs of losses, and two wi
 | The three fixes, and that for two shards; four runs finished | 0 | 4 | 3 | [A rebalanced account's key](bugs/late-tails/rebalance-strands-late-key.md) |
 | The same, in six runs | 4 | 5 | 5 | [That boundary](bugs/late-tails/list-forgets-a-lost-recreation.md); [a superseded copy](bugs/late-tails/superseded-copy-forwards-no-replacement.md); [a lost rebalance](bugs/late-tails/recreation-after-lost-rebalance-mixes-owners.md) |
 | 0355d0ca | 0 | 4 | 4 | None |
+| 0b768dd5, other seeds | 0 | 2 | 2 | Not traced: two late messages of one account on two shards appeared only during a restart, some 25 s after the tail |
 
-A move and a rotation are [a known issue](late-records-and-beginnings.md#what-remains). The other reports were traced by repeating their histories in mesh tests. Three rounds of four showed a new cause, so more are likely.
+A move and a rotation are [a known issue](late-records-and-beginnings.md#what-remains). The other reports were traced by repeating their histories in mesh tests. Three rounds of five showed a new cause, so more are likely.
 In the two unfinished runs, the relay that took the publication stopped answering before any loss, on a machine with a load of 300. Its log was not kept, and that did not recur.
 
 ## Cost
