@@ -16,18 +16,12 @@ import (
 //
 // If the queue is the leader's own, yielding would spend the second copy's share of the uplink on more commits, and the lag would
 // grow without bound. The follower then gets a quarter more than is committed, so that the commits slow down instead.
-// TCP may still favour the other follower. The leader then proposes in at most half of the time, until the lag has stopped growing.
 
 // minPacedBytes stay in flight to a lagging follower, so that it always makes progress.
 const minPacedBytes = maxAppendBytes / 2
 
 // saturationMemory bridges the moments in which a saturated uplink shows no queue.
 const saturationMemory = time.Second
-
-// The leader pauses for a voter whose excessBytes are between these. One that falls further behind despite that is slow itself.
-const minExcessBytes, maxExcessBytes = 2 << 20, 16 << 20
-
-const maxProposalPause = time.Second
 
 // pacedAppends is the appends that wait for one lagging follower.
 type pacedAppends struct {
@@ -38,7 +32,6 @@ type pacedAppends struct {
 	commitIndex uint64        // at that acknowledgement
 	saturatedAt clock.Instant // when the leader's uplink last was
 	creditBytes int64         // that it may still release
-	excessBytes int64         // by which the commits have outrun it while the leader's uplink was saturated
 }
 
 // sendAppend sends message, or queues it if the follower lags. Its lag includes the entries in flight, because those may wait in a socket.
@@ -65,11 +58,7 @@ func (m *Member) paceAppends(now clock.Instant, follower *peer, response *raftpb
 	case response.GetReject(): // the library sends all of them again
 		*paced = pacedAppends{}
 	case response.GetIndex() > paced.ackedIndex:
-		ackedBytes := m.countBytesBetween(paced.ackedIndex, response.GetIndex())
-		if paced.creditBytes = m.computeCredit(now, follower, ackedBytes); isRecent(now, paced.saturatedAt, saturationMemory) {
-			paced.excessBytes += m.countBytesBetween(paced.commitIndex, m.storage.commit)
-		}
-		paced.excessBytes = max(0, paced.excessBytes-ackedBytes)
+		paced.creditBytes = m.computeCredit(now, follower, m.countBytesBetween(paced.ackedIndex, response.GetIndex()))
 		paced.ackedIndex, paced.ackedAt, paced.commitIndex = response.GetIndex(), now, m.storage.commit
 		m.releaseAppends(now, follower)
 	}
@@ -127,28 +116,4 @@ func (m *Member) mustCatchUpYield(now clock.Instant, follower MemberID) bool {
 		return id != follower && m.isCaughtUp(id) && (other.ackedIndex == m.storage.getLastIndex() || isRecent(now, other.ackedAt, leaderTimeout))
 	}
 	return m.config.HasQueue != nil && m.config.HasQueue(follower) && m.active.isQuorum(isCommitting)
-}
-
-// proposalPause leaves a saturated uplink to a lagging voter after each commit, for as long as that has taken.
-type proposalPause struct {
-	isActive    bool
-	committedAt clock.Instant // of the latest proposal that is known to be committed
-}
-
-func (m *Member) updateProposalPause(now clock.Instant) {
-	l := m.log
-	if l == nil || m.state != StateLeader {
-		return
-	}
-	l.pause.isActive = slices.ContainsFunc(m.peers, func(p *peer) bool {
-		return p.paced.excessBytes > minExcessBytes && p.paced.excessBytes < maxExcessBytes && isRecent(now, p.paced.saturatedAt, saturationMemory) && m.active.IsVoter(p.id)
-	})
-	if l.pause.committedAt < l.proposedAt && m.storage.commit == m.storage.getLastIndex() {
-		l.pause.committedAt = now
-	}
-}
-
-// getEnd returns at most proposedAt until updateProposalPause has noticed that proposal's commit.
-func (p *proposalPause) getEnd(proposedAt clock.Instant) clock.Instant {
-	return p.committedAt.Add(min(p.committedAt.Sub(proposedAt), maxProposalPause))
 }

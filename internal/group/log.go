@@ -55,7 +55,6 @@ type Log struct {
 	pending    []Bundle // not yet proposed
 	proposeAt  clock.Instant
 	proposedAt clock.Instant
-	pause      proposalPause
 }
 
 // OpenLog returns a Log that starts at the group's trim point, and ends the previous one. If that one was leading,
@@ -321,10 +320,8 @@ func (m *Member) EndLoad() { m.storage.endLoad() }
 
 func (m *Member) getProposalDeadline() clock.Instant {
 	switch l := m.log; {
-	case l == nil || m.state != StateLeader, l.pause.isActive && m.storage.commit < m.storage.getLastIndex():
+	case l == nil || m.state != StateLeader:
 		return clock.Never
-	case l.pause.isActive:
-		return max(l.proposeAt, l.pause.getEnd(l.proposedAt))
 	case m.storage.commit < m.storage.getLastIndex():
 		return max(l.proposeAt, l.proposedAt.Add(minProposalInterval))
 	default:

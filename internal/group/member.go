@@ -215,7 +215,6 @@ func (m *Member) Advance(now clock.Instant) {
 		m.tickLeader(now)
 	}
 	m.campaignIfDue(now)
-	m.updateProposalPause(now)
 	if now >= m.getProposalDeadline() {
 		m.proposeRecords(now)
 	}

@@ -13,8 +13,8 @@
   | The fix, 150 s, two runs | 158, 31 | 41, 16 |
 
   A group with saturated downlinks still recovers from a burst: its p99 was 0.6 s from 35 s after it.
-- **A second cause.** The follower's socket was then always full, but TCP decides its share. With BBR, one of two connections kept a third of the uplink for 20 s and more.
-- **Its fix.** The leader counts by how much the commits outrun each voter while the uplink is saturated. Between 2 and 16 MiB, it has one proposal in flight, and pauses after each commit for as long as that took.
+- **What remains.** The follower's socket is now always full, but TCP decides its share. With BBR, one of two connections kept a third of the uplink for 20 s and more.
+- **A second fix, undone** (6fdd3574). The leader counted by how much the commits outran each voter while the uplink was saturated. Between 2 and 16 MiB, it had one proposal in flight, and paused after each commit for as long as that had taken.
 
   | Real processes, 150 s; the versions alternate | Largest lag, MiB | Longest outage, s | Saved a second | p50; p99 of a request, s |
   |---|---|---|---|---|
@@ -30,7 +30,8 @@
   | Every downlink has 38 Mbit/s | 5,080; 7,607 | 0; 26 | 24; 2 |
   | One has 15 Mbit/s | 1,739; 1,792 | 122; 24 | 91; 81 |
 
-- **Rejected.** Holding the commits to that follower's rate. Where other traffic keeps a queue on every connection, one slow follower would throttle its group without limit.
-- **What remains.** A voter that loses 16 MiB despite the pauses counts as slow itself, and falls behind as before, as does one behind a slow downlink of its own. `group status` shows that.
-- **Cost.** An overloaded group commits a sixth less, because it pays for both copies. With a queue on every connection, a slow follower can halve the capacity until it has lost those 16 MiB, or for good if it can just follow at that rate.
-- **Tests.** `group.TestSaturatedUplinkLeavesNoFollowerBehind` and `TestUnevenSharesOfTheUplinkLeaveNoFollowerBehind` fail without the two fixes. `TestSlowFollowerAtMostHalvesTheCommitsOfASaturatedUplink` bounds the cost.
+- **Why it was undone.** A tester gave one follower a downlink of 4 Mbit/s, at a round trip of 60 ms and with uplinks of 20 Mbit/s. The group saved 51 of 120 sends a second for 35 s, where it had saved all.
+  With a stall of 3 s in every 20, it saved 72 to 78 without end, probably because each broken link reset the count. A bound on the actual lag would end only that second case.
+  The leader sees the same queues whether TCP or the follower's own line limits it, so any rule that holds the commits lets one sick machine refuse sends. That is worse than a late failover after an overload.
+- **Cost.** An overloaded group commits less, because it pays for both copies.
+- **Tests.** `group.TestSaturatedUplinkLeavesNoFollowerBehind` fails without the fix, and `TestSlowFollowerSlowsNoCommitsBesideOtherTraffic` guards against the undone one. `TestUnevenSharesOfTheUplinkLeaveAFollowerBehind` is the expected failure.

@@ -9,7 +9,7 @@
   A machine without a roster's leader now follows the reported list if that omits it, as a removed one does.
 - **A regression.** Two survivors that had each recovered alone, and each lacked a shard, now dialled each other. I had tested that only without new machines. A tester added one to each: both got the same ID,
   one group's logs were overwritten, and the other's survivor erased its key. A machine that dials a removed one now states its roster's recoveries, and is refused if each side has one that the other lacks.
-  `meshtest.TestTwoRecoveredGroupsStayApart` fails without that.
+  `meshtest.TestTwoRecoveredGroupsStayApart` fails without that. The same refusal keeps away an old copy that was recovered while the group was stopped, which had told the survivor to erase its key.
 - **What remains.** A copy at a new address is not found. To it, that equals the loss of the whole group, from which the same command must recover. The guide has the check, and `meshtest.TestLateCopiesAtNewAddressesFormASecondGroup` the failure.
 - **Cost.** While a shard has no copy, each machine tries the removed ones' addresses ten times a second.
 - **Tests.** `meshtest.TestLateCopiesPassTheirShardsOn` fails without either part, and `TestLateSurvivorsLinkAfterTheirRemoval` without the first.
