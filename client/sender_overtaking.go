@@ -30,7 +30,7 @@ func newHistoryIndex() historyIndex {
 
 // sendHistory exists while an account has pending messages with a bare handle.
 type sendHistory struct {
-	bareMessages    list.List // of *PendingMessage, in the order of their sequences
+	bareMessages    list.List // of *PendingMessage, in the order of their sequences; a failed one stays until it is settled, unless it is the oldest
 	firstKeys       []pair
 	hasOtherKeys    bool   // than firstKeys; the relay itself keeps the order of one spelling
 	writtenSequence uint64 // the highest
@@ -54,6 +54,7 @@ type overtakingState struct {
 type checkResult struct {
 	pending     *PendingMessage
 	ids         []string // nil unless every lookup has succeeded
+	isListed    bool     // each handle has an account, so none is the former handle of a renamed one
 	unsavedLine uint64
 	saved       Saved
 	err         error
@@ -98,41 +99,51 @@ func (l *sendLoop) updateHistory(pending *PendingMessage) {
 	if history == nil {
 		return
 	}
-	if pending.overtaking != nil && (pending.isComplete || !pending.hasBareHandle()) {
-		history.bareMessages.Remove(pending.overtaking.element)
-		pending.overtaking = nil
+	history.recordHandles(pending, &pending.saved)
+	isSettled := pending.saved.ID != "" || !pending.hasLostResult() || showsUnsavedKey(pending.failure.Cause)
+	if pending.overtaking != nil && (pending.isComplete && isSettled || !pending.hasBareHandle()) {
+		history.removeMessage(pending)
+	}
+	for history.bareMessages.Len() > 0 && history.getOldest().isComplete {
+		history.removeMessage(history.getOldest())
 	}
 	if history.bareMessages.Len() == 0 {
 		delete(l.histories, pending.keys[0].from)
-	} else if (pending.lineNumber > 0 || pending.saved.ID != "") && pending.sequence > history.getOldestSequence() {
-		history.recordHandles(pending)
 	}
 }
 
-func (h *sendHistory) getOldestSequence() uint64 {
-	return h.bareMessages.Front().Value.(*PendingMessage).sequence
+func (h *sendHistory) removeMessage(pending *PendingMessage) {
+	h.bareMessages.Remove(pending.overtaking.element)
+	pending.overtaking = nil
 }
 
-func (h *sendHistory) recordHandles(pending *PendingMessage) {
+func (h *sendHistory) getOldest() *PendingMessage {
+	return h.bareMessages.Front().Value.(*PendingMessage)
+}
+
+// recordHandles takes the confirmation of pending, which may be zero.
+func (h *sendHistory) recordHandles(pending *PendingMessage, saved *Saved) {
+	if pending.lineNumber == 0 && saved.ID == "" || pending.sequence <= h.getOldest().sequence {
+		return
+	}
 	h.writtenSequence = max(h.writtenSequence, pending.sequence)
 	if len(h.handleUses) >= h.pruneCount {
 		kept := map[string]map[string]uint64{}
 		for id, sequences := range h.handleUses {
 			for _, sequence := range sequences {
-				if sequence > h.getOldestSequence() {
+				if sequence > h.getOldest().sequence {
 					kept[id] = sequences
 				}
 			}
 		}
 		h.handleUses, h.pruneCount = kept, 2*len(kept)+1
 	}
-	mayBeSaved := pending.saved.ID != "" || pending.isComplete && pending.failure.CallDelivery == DeliveryUnknown && !showsUnsavedKey(pending.failure.Cause)
 	for index, key := range pending.keys {
-		id := cmp.Or(normalizeName(pending.request.getExpectedID(index)), pending.saved.findRecipientID(key.to))
+		id := cmp.Or(normalizeName(pending.request.getExpectedID(index)), saved.findRecipientID(key.to))
 		if isAccountID(key.to) && pending.listedKeys != nil {
 			id, key = key.to, pending.listedKeys[index]
 		}
-		if id == "" && !mayBeSaved || isAccountID(key.to) {
+		if id == "" && saved.ID == "" || isAccountID(key.to) {
 			continue
 		} else if h.handleUses[id] == nil {
 			h.handleUses[id] = map[string]uint64{}
@@ -174,7 +185,7 @@ func (l *sendLoop) releaseMessages(ctx context.Context, history *sendHistory) {
 	var doubtful *PendingMessage // the next one that may have been saved for any account
 	for element := history.bareMessages.Back(); element != nil; {
 		pending := element.Value.(*PendingMessage)
-		element = element.Prev()
+		element = element.Prev() // a release removes only pending and later ones
 		state, isUnanswered := pending.overtaking, pending.lineNumber > l.lineCount-uint64(l.unanswered.Len())
 		isLost := pending.hasLostResult()
 		switch {
@@ -221,9 +232,15 @@ func (l *sendLoop) startCheck(ctx context.Context, pending *PendingMessage) {
 		attempt, cancel := context.WithDeadline(account.client.guardConnections(ctx, expiresAt), expiresAt.monotonic)
 		result := checkResult{pending: pending}
 		result.ids, result.err = account.client.lookUpRecipients(attempt, pending.keys, &message)
+		isAnnounced := false // a later epoch changes a handle, so the relay refuses it before it compares IDs
+		if hasCode(result.err, CodeNotReady) && account.client.hasCurrentEpoch(attempt) {
+			result.ids, result.err = account.client.lookUpRecipients(attempt, pending.keys, &message) // it may only just have caught up
+			isAnnounced = hasCode(result.err, CodeNotReady)
+		}
+		result.isListed = result.err == nil || isAnnounced
 		if mayBeSaved || isPermanent(result.err) { // after the lookups, so that a delayed line of a former epoch shows
 			saved, err := account.repeatIfSaved(attempt, message, len(pending.keys))
-			if !hasCode(err, CodeRecipientChanged) {
+			if !hasCode(err, CodeRecipientChanged) && (!isAnnounced || !hasCode(err, CodeNotReady)) {
 				result.ids, result.saved, result.err = nil, saved, err
 			} else if result.unsavedLine = lineNumber; isPermanent(result.err) {
 				result.err = nil // the handle has just been listed
@@ -254,6 +271,7 @@ func (c *Client) lookUpRecipients(ctx context.Context, keys []pair, message *Mes
 
 // repeatIfSaved never saves message. It fails with CodeRecipientChanged if the relay lacks its key, and could save it.
 func (a *Account) repeatIfSaved(ctx context.Context, message Message, recipientCount int) (Saved, error) {
+	message.AcceptBy = nil // a passed one would hide the answer
 	unsavable := message
 	unsavable.setExpectedIDs(slices.Repeat([]string{absentID}, recipientCount))
 	if saved, err := a.SendOnce(ctx, unsavable); !hasCode(err, CodeConflict) {
@@ -265,7 +283,9 @@ func (a *Account) repeatIfSaved(ctx context.Context, message Message, recipientC
 func (l *sendLoop) handleCheck(result checkResult) {
 	pending, state := result.pending, result.pending.overtaking
 	switch {
-	case state == nil: // it is complete, or has been written with a pin
+	case state == nil: // it is settled, or has been written with a pin
+	case pending.isComplete:
+		l.settleFailedMessage(result)
 	case result.saved.ID != "":
 		pending.saved = result.saved
 		l.completeMessage(pending)
@@ -276,4 +296,20 @@ func (l *sendLoop) handleCheck(result checkResult) {
 		state.isRunning, state.unsavedLine, state.foundIDs, state.foundAt = false, result.unsavedLine, result.ids, l.enqueuedCount
 		state.checkAt, pending.failure.Cause = time.Now().Add(state.delays.computeDelay(result.err)), cmp.Or(result.err, pending.failure.Cause)
 	}
+}
+
+// settleFailedMessage is handleCheck for a message that has failed with a lost result.
+func (l *sendLoop) settleFailedMessage(result checkResult) {
+	pending, history := result.pending, l.histories[result.pending.keys[0].from]
+	switch state := pending.overtaking; {
+	case result.saved.ID != "":
+		history.recordHandles(pending, &result.saved)
+	case result.unsavedLine >= pending.lineNumber || showsUnsavedKey(result.err):
+	case !isPermanent(result.err):
+		state.isRunning, state.checkAt = false, time.Now().Add(state.delays.computeDelay(result.err))
+		return
+	case !result.isListed: // the relay no longer answers its token
+		history.recordHandles(pending, &Saved{ID: absentID})
+	}
+	history.removeMessage(pending)
 }

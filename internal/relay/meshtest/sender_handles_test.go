@@ -179,3 +179,35 @@ func TestRawStreamReordersTheNextAndThePresentHandle(t *testing.T) {
 		}
 	})
 }
+
+func TestUnsettledLaterMessageDoesNotStopOneToAnotherHandle(t *testing.T) {
+	relaytest.RunTable(t, map[string]string{"it expires": "user2", "it expires with an unknown handle": "typo", "its token is revoked": "user3", "its rename is announced": "user4"}, func(t *testing.T, mesh *relaytest.Mesh, handle string) {
+		relays, users := mesh.Start(5)
+		users[4].Rename("renamed")
+		mesh.ImportGraph()
+		mesh.SignEpoch("--activate-in", "10m")
+		mesh.UploadEpoch(relays[0])
+		time.Sleep(5 * time.Second)
+		var isMuted atomic.Bool
+		device, other := mesh.AddDevice(), users[0].AddToken()
+		sender := openMutableSender(t, device, users[0], &isMuted)
+		relaytest.Must(enqueueAll(t, sender, users[0].Handle)[0].Wait(t.Context()))
+		relays[0].Pause()
+		first, later := enqueueAll(t, sender, "user1")[0], client.SendRequest{Token: other.Token, Message: client.Message{To: handle}}
+		if handle == "user2" || handle == "typo" {
+			later.AcceptBy = new(time.Now().Add(2 * time.Second))
+		}
+		relaytest.Must(sender.Enqueue(t.Context(), later))
+		time.Sleep(100 * time.Millisecond)
+		device.GoOffline()
+		relays[0].Kill()
+		device.ResetConnections()
+		relays[0].Start()
+		if time.Sleep(30 * time.Second); handle == "user3" {
+			other.Revoke()
+		}
+		device.GoOnline()
+		relaytest.FinishWithin(30*time.Second, func() { relaytest.Must(first.Wait(t.Context())) })
+		users[1].WaitForBodies("0")
+	})
+}

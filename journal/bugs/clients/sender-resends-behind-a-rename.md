@@ -13,6 +13,9 @@
   - Failing every such resend after a change of epoch. A new or idle `Sender` does not know the epoch of its first attempt.
 - **What failed.** A random mesh test of renames, lost results and restarts reordered 2 of 451 runs of the first version: by the list above, and because a later lookup failed a lost line without settling it.
   The final one passed 738 runs, and 296 with batches. Checking only the next message of each queue raised the median wait among lists with an unknown member from 0.13 to 2.8 s; checking all at once restored it.
+- **Two regressions,** which an independent test found. A later message that had failed as `unknown` failed the earlier ones without any rename; it is now settled like a pending one.
+  And one whose handle had an announced change could not be settled, so they timed out; such a handle still has its account, so it no longer counts. `TestUnsettledLaterMessageDoesNotStopOneToAnotherHandle` shows both.
+  If the relay cannot answer about a line's key, a handle that is still listed is thus taken not to have passed on.
 - **Cost.** On real processes at a round trip of 50 ms, 1,000 first messages of one account take 0.18 s, and took 0.17 s. If all their results are lost they take 4.3 to 5.7 s, and took 0.7 to 0.9 s (one run each).
   A raw stream gets `predecessor_refused` in more cases.
 - **Not covered.** A client of a raw stream has no such check, and the relay cannot know that a result was lost: `TestRawStreamReordersTheNextAndThePresentHandle`.
