@@ -1,12 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"strings"
 	"sync"
 )
 
-// maxPinsPerGeneration bounds recipientPins to about 40 MiB.
+// maxPinsPerGeneration bounds recipientPins to about 50 MiB.
 const maxPinsPerGeneration = 1 << 16
 
 // recipientPins remembers which account each sender has reached under a handle, because a handle can pass to another
@@ -14,19 +13,17 @@ const maxPinsPerGeneration = 1 << 16
 // The zero value is ready for use, also concurrently.
 type recipientPins struct {
 	mutex sync.Mutex
-	ids   recentValues[pair] // the recipient's ID, by the normalized names
-	// senders has the first name of an account, by each token or later name with which it has saved a message.
-	senders recentValues[Credential]
+	// byName has the normalized names. byToken has the sender's token in place of its name, which can be a handle or an ID.
+	byName, byToken pinTable
 }
 
 // applyPins gives message the pinned ID of each recipient that has no expected one. pairs is the result of its listPairs.
 func (p *recipientPins) applyPins(pairs []pair, token string, message *Message) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	sender := p.findSenderLocked(pairs[0].from, token)
 	if len(message.Recipients) == 0 {
 		if message.ToID == "" {
-			message.ToID = p.ids.findValue(pair{sender, pairs[0].to})
+			message.ToID = p.findLocked(pairs[0], token)
 		}
 		return
 	}
@@ -34,7 +31,7 @@ func (p *recipientPins) applyPins(pairs []pair, token string, message *Message) 
 	copy(ids, message.RecipientIDs)
 	for index := range ids {
 		if ids[index] == "" {
-			ids[index] = p.ids.findValue(pair{sender, pairs[index].to})
+			ids[index] = p.findLocked(pairs[index], token)
 		}
 		if ids[index] != "" {
 			message.RecipientIDs = ids
@@ -46,12 +43,8 @@ func (p *recipientPins) applyPins(pairs []pair, token string, message *Message) 
 func (p *recipientPins) recordPins(pairs []pair, token string, message *Message, saved *Saved) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	sender := p.findSenderLocked(pairs[0].from, token)
-	if p.senders.storeValue(Credential{Token: token}, sender); sender != pairs[0].from {
-		p.senders.storeValue(Credential{Account: pairs[0].from}, sender)
-	}
 	if len(message.Recipients) == 0 {
-		p.recordLocked(pair{sender, pairs[0].to}, message.ToID, saved.ToID)
+		p.recordLocked(pairs[0], token, message.ToID, saved.ToID)
 		return
 	}
 	savedIDs := make(map[string]string, len(saved.Recipients))
@@ -63,41 +56,47 @@ func (p *recipientPins) recordPins(pairs []pair, token string, message *Message,
 		if len(message.RecipientIDs) > 0 {
 			expectedID = message.RecipientIDs[index]
 		}
-		p.recordLocked(pair{sender, names.to}, expectedID, savedIDs[names.to])
+		p.recordLocked(names, token, expectedID, savedIDs[names.to])
 	}
 }
 
-// recordLocked replaces an earlier pin only if the message has expected savedID.
-func (p *recipientPins) recordLocked(names pair, expectedID, savedID string) {
-	if savedID == "" || isAccountID(names.to) {
-		return
+func (p *recipientPins) findLocked(names pair, token string) string {
+	if id := p.byName.findID(names); id != "" {
+		return id
 	}
-	if pinned := p.ids.findValue(names); pinned == "" || pinned != savedID && normalizeName(expectedID) == savedID {
-		p.ids.storeValue(names, strings.Clone(savedID))
+	return p.byToken.findID(pair{token, names.to})
+}
+
+func (p *recipientPins) recordLocked(names pair, token, expectedID, savedID string) {
+	if savedID != "" && !isAccountID(names.to) {
+		p.byName.recordID(names, expectedID, savedID)
+		p.byToken.recordID(pair{token, names.to}, expectedID, savedID)
 	}
 }
 
-// findSenderLocked returns the name under which the account with name and token has its pins.
-func (p *recipientPins) findSenderLocked(name, token string) string {
-	return cmp.Or(p.senders.findValue(Credential{Token: token}), p.senders.findValue(Credential{Account: name}), name)
+// pinTable has the recipient's ID of each pair.
+type pinTable struct{ current, previous map[pair]string }
+
+// recordID replaces an earlier pin only if the message has expected savedID.
+func (t *pinTable) recordID(key pair, expectedID, savedID string) {
+	if pinned := t.findID(key); pinned == "" || pinned != savedID && normalizeName(expectedID) == savedID {
+		t.storeID(key, strings.Clone(savedID))
+	}
 }
 
-// recentValues is a map that keeps a key for at least maxPinsPerGeneration other keys after its last use.
-type recentValues[Key comparable] struct{ current, previous map[Key]string }
-
-func (r *recentValues[Key]) findValue(key Key) string {
-	value, found := r.current[key]
+func (t *pinTable) findID(key pair) string {
+	id, found := t.current[key]
 	if !found {
-		if value, found = r.previous[key]; found {
-			r.storeValue(key, value)
+		if id, found = t.previous[key]; found {
+			t.storeID(key, id)
 		}
 	}
-	return value
+	return id
 }
 
-func (r *recentValues[Key]) storeValue(key Key, value string) {
-	if r.current == nil || len(r.current) >= maxPinsPerGeneration {
-		r.current, r.previous = map[Key]string{}, r.current
+func (t *pinTable) storeID(key pair, id string) {
+	if t.current == nil || len(t.current) >= maxPinsPerGeneration {
+		t.current, t.previous = map[pair]string{}, t.current
 	}
-	r.current[key] = value
+	t.current[key] = id
 }

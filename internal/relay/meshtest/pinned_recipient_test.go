@@ -1,6 +1,6 @@
 package meshtest
 
-// Invariant: a Client keeps an account's pinned recipients under any of its names and tokens.
+// Invariant: a Client keeps an account's pinned recipients while its name or its token stays the same.
 
 import (
 	"testing"
@@ -21,11 +21,30 @@ func TestPinsDoNotDependOnTheSendersName(t *testing.T) {
 		sender := byID.NewSender()
 		defer sender.Close()
 		relaytest.ExpectRefusal(relaytest.GetError(enqueueAll(t, sender, sent.To)[0].Wait(ctx)), client.CodeRecipientChanged)
-		relaytest.Must(byID.Send(ctx, client.Message{To: users[2].ID}))
-		otherToken := users[0].AddToken().Token
-		for _, name := range []string{users[0].Handle, users[0].ID} {
-			relaytest.ExpectRefusal(relaytest.GetError(relay.Account(name, otherToken).Send(ctx, sent)), client.CodeRecipientChanged)
-		}
+		relaytest.ExpectRefusal(relaytest.GetError(relay.Account(users[0].Handle, users[0].AddToken().Token).Send(ctx, sent)), client.CodeRecipientChanged)
 		users[3].ExpectBodies()
+	})
+}
+
+func TestOtherSendsLeaveThePinsUnderAnID(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"a second token": false, "the next holder of the sender's handle": true}, func(t *testing.T, mesh *relaytest.Mesh, passes bool) {
+		relays, users := mesh.Start(4)
+		ctx, relay, sent := t.Context(), users[0].API().GetClient(), client.Message{To: users[1].Handle, Body: "private"}
+		handle, token, neighbour := users[0].Handle, users[0].Token, relays[0].CreateAccount("neighbour")
+		if passes {
+			relaytest.Must(relay.Account(handle, token).Send(ctx, sent))
+			users[0].Rename("renamed")
+			neighbour.Rename(handle)
+		}
+		relaytest.Must(relay.Account(users[0].ID, token).Send(ctx, sent))
+		users[1].Rename("former")
+		users[3].Rename(sent.To)
+		if mesh.PublishEpoch(); passes {
+			relaytest.Must(relay.Account(handle, neighbour.Token).Send(ctx, client.Message{To: sent.To, ToID: users[3].ID}))
+		} else {
+			token = users[0].AddToken().Token
+			relaytest.Must(relay.Account(handle, token).Send(ctx, client.Message{To: users[2].ID}))
+		}
+		relaytest.ExpectRefusal(relaytest.GetError(relay.Account(users[0].ID, token).Send(ctx, sent)), client.CodeRecipientChanged)
 	})
 }

@@ -18,6 +18,7 @@
   If the relay cannot answer about a line's key, a handle that is still listed is thus taken not to have passed on.
 - **Cost.** On real processes at a round trip of 50 ms, 1,000 first messages of one account take 0.18 s, and took 0.17 s. If all their results are lost they take 4.3 to 5.7 s, and took 0.7 to 0.9 s (one run each).
   A raw stream gets `predecessor_refused` in more cases.
-- **Not covered.** A client of a raw stream has no such check, and the relay cannot know that a result was lost: `TestRawStreamReordersTheNextAndThePresentHandle`.
+- **Not covered.** At a relay of dc4c931b the other two forms remain, since it lacks the hold. Counting a later saved message against its own handle did not fix the list there, and was undone.
+  A client of a raw stream has no such check, and the relay cannot know that a result was lost: `TestRawStreamReordersTheNextAndThePresentHandle`.
   A `Sender` compares only messages that spell their sender alike; mixed spellings are ordered by their lookup, except for a handle that passes to another account.
 - **Test.** `meshtest.TestSenderKeepsTheOrderOfTheNextAndThePresentHandle` and `TestSenderKeepsTheOrderWhenResultsAreLostAcrossARename`, which fail without the fix.
