@@ -12,9 +12,9 @@ type untrackedMessages struct {
 	byToken map[string]map[string]trackedMessage // then by their keys in deadlineTracker.pending
 }
 
-// takeMessages ends the tracking by f of the messages that were sent with token, or with any if that is empty.
+// takeMessages ends the tracking by f of the messages that were sent with a token that isTaken selects.
 // It drops the messages that have waited for a Follower for maxOutcomeWait after their deadline.
-func (u *untrackedMessages) takeMessages(f *Follower, token string) {
+func (u *untrackedMessages) takeMessages(f *Follower, isTaken func(token string) bool) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	for heldToken, messages := range u.byToken {
@@ -33,7 +33,7 @@ func (u *untrackedMessages) takeMessages(f *Follower, token string) {
 	f.deadlines.mutex.Lock()
 	defer f.deadlines.mutex.Unlock()
 	for key, tracked := range f.deadlines.pending {
-		if senderToken := f.tokens[tracked.from]; token == "" || token == senderToken {
+		if senderToken := f.tokens[tracked.from]; isTaken(senderToken) {
 			if u.byToken[senderToken] == nil {
 				u.byToken[senderToken] = map[string]trackedMessage{}
 			}
@@ -58,4 +58,14 @@ func (u *untrackedMessages) giveMessages(f *Follower) {
 		}
 		delete(u.byToken, token)
 	}
+}
+
+// isUnfollowed reports whether no open Follower has token. One that has it may see outcomes that the next would then miss.
+func (c *Client) isUnfollowed(token string) bool {
+	for follower := range c.followers.Range {
+		if _, isFollowed := follower.(*Follower).accountsByToken[token]; isFollowed {
+			return false
+		}
+	}
+	return true
 }

@@ -187,7 +187,7 @@ func (f *Follower) Close() error {
 	f.opener.client.followers.Delete(f)
 	f.stop(ErrClosed)
 	if f.background.Wait(); f.deadlines != nil {
-		f.opener.client.untracked.takeMessages(f, "")
+		f.opener.client.untracked.takeMessages(f, f.opener.client.isUnfollowed)
 	}
 	return f.flushAcknowledgements()
 }

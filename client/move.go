@@ -136,7 +136,7 @@ func (a *Account) FollowMove(ctx context.Context, cause error) (*Account, error)
 		}
 		if _, cause = moved.GetPreferences(ctx); cause == nil {
 			for follower := range a.client.followers.Range {
-				a.client.untracked.takeMessages(follower.(*Follower), a.credential.Token)
+				a.client.untracked.takeMessages(follower.(*Follower), func(token string) bool { return token == a.credential.Token })
 			}
 			return moved, nil
 		}

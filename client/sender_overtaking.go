@@ -36,7 +36,8 @@ type sendHistory struct {
 	writtenSequence uint64 // the highest
 	// handleUses has the highest sequence that may have been saved under each handle, by the recipient's ID, or by "" if that will stay unknown.
 	handleUses map[string]map[string]uint64
-	pruneCount int // the size of handleUses at which its outdated entries are dropped
+	failedKeys map[pair]bool // the first keys of failed messages, after which no pin can be expected
+	pruneCount int           // the size of handleUses at which its outdated entries are dropped
 }
 
 // overtakingState belongs to a message with a bare handle.
@@ -82,7 +83,7 @@ func (p *PendingMessage) hasLostResult() bool {
 func (l *sendLoop) addToHistory(pending *PendingMessage) {
 	history, isBare := l.histories[pending.keys[0].from], pending.hasBareHandle()
 	if history == nil && isBare {
-		history = &sendHistory{firstKeys: pending.keys}
+		history = &sendHistory{firstKeys: pending.keys, failedKeys: map[pair]bool{}}
 		l.histories[pending.keys[0].from] = history
 	}
 	if history != nil {
@@ -100,6 +101,12 @@ func (l *sendLoop) updateHistory(pending *PendingMessage) {
 		return
 	}
 	history.recordHandles(pending, &pending.saved)
+	if pending.overtaking != nil && pending.isComplete && pending.saved.ID == "" {
+		if len(history.failedKeys) >= maxPendingMessages {
+			clear(history.failedKeys)
+		}
+		history.failedKeys[pending.keys[0]] = true
+	}
 	isSettled := pending.saved.ID != "" || !pending.hasLostResult() || showsUnsavedKey(pending.failure.Cause)
 	if pending.overtaking != nil && (pending.isComplete && isSettled || !pending.hasBareHandle()) {
 		history.removeMessage(pending)
@@ -182,13 +189,15 @@ func (h *sendHistory) needsCheck(pending *PendingMessage) bool {
 
 // releaseMessages ends the wait of each held message once it has its IDs, and the recipients of the later lines are known.
 func (l *sendLoop) releaseMessages(ctx context.Context, history *sendHistory) {
+	leaders := l.findLeaders(history)
 	var doubtful *PendingMessage // the next one that may have been saved for any account
 	for element := history.bareMessages.Back(); element != nil; {
 		pending := element.Value.(*PendingMessage)
 		element = element.Prev() // a release removes only pending and later ones
-		state, isUnanswered := pending.overtaking, pending.lineNumber > l.lineCount-uint64(l.unanswered.Len())
-		isLost := pending.hasLostResult()
-		switch {
+		state, isUnanswered, isLost := pending.overtaking, l.isUnanswered(pending), pending.hasLostResult()
+		switch leader := leaders[pending]; {
+		case leader != nil:
+			isLost = isLost && (l.isUnanswered(leader) || leader.hasLostResult())
 		case isUnanswered || state.isRunning:
 		case !isLost && state.foundIDs != nil && (doubtful == nil || doubtful.sequence > state.foundAt):
 			l.releaseMessage(history, pending)
@@ -199,6 +208,35 @@ func (l *sendLoop) releaseMessages(ctx context.Context, history *sendHistory) {
 			doubtful = pending
 		}
 	}
+}
+
+func (l *sendLoop) isUnanswered(pending *PendingMessage) bool {
+	return pending.lineNumber > l.lineCount-uint64(l.unanswered.Len())
+}
+
+// findLeaders applies the pins, and maps messages to the oldest one with equal keys. That one's check covers them: they cannot
+// have been saved before it, and its confirmation pins their recipients.
+func (l *sendLoop) findLeaders(history *sendHistory) map[*PendingMessage]*PendingMessage {
+	var messages []*PendingMessage
+	for element := history.bareMessages.Front(); element != nil; element = element.Next() {
+		messages = append(messages, element.Value.(*PendingMessage))
+	}
+	leaders, oldest := map[*PendingMessage]*PendingMessage{}, map[pair]*PendingMessage{}
+	for _, pending := range messages {
+		if pending.isComplete {
+			continue
+		}
+		l.applyPins(pending)
+		switch key := pending.keys[0]; {
+		case !pending.hasBareHandle():
+			l.updateHistory(pending)
+		case oldest[key] != nil && slices.Equal(oldest[key].keys, pending.keys) && !history.failedKeys[key]:
+			leaders[pending] = oldest[key]
+		default:
+			oldest[key] = pending
+		}
+	}
+	return leaders
 }
 
 func (l *sendLoop) releaseMessage(history *sendHistory, pending *PendingMessage) {

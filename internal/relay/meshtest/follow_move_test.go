@@ -203,3 +203,23 @@ func TestIdleAccountFollowsAMoveAfterARenameAndADiscard(t *testing.T) {
 		users[2].WaitForBodies("moved")
 	})
 }
+
+func TestFollowerInheritsNoMessageWhoseOutcomeAnotherHasSeen(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		sender := users[0].API()
+		relays[3].Stop()
+		closed := sender.Follow(client.FollowOptions{})
+		collectEvents(t, sender.Follow(client.FollowOptions{}))
+		saved := relaytest.Must(sender.Send(t.Context(), client.Message{To: users[3].ID}))
+		relaytest.Check(closed.Close())
+		relays[3].Start()
+		users[0].WaitForState(saved.ID, client.StateDelivered)
+		users[0].WaitUntilEmpty()
+		listEvents := collectEvents(t, sender.Follow(client.FollowOptions{}))
+		relays[0].Kill()
+		if time.Sleep(6 * time.Minute); slices.ContainsFunc(listEvents(), func(event client.Event) bool { return event.Type == client.EventFailed }) {
+			t.Errorf("the last follower has returned %+v, expected no notice", listEvents())
+		}
+	})
+}

@@ -6,6 +6,8 @@ import (
 	"context"
 	"net"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -209,5 +211,58 @@ func TestUnsettledLaterMessageDoesNotStopOneToAnotherHandle(t *testing.T) {
 		device.GoOnline()
 		relaytest.FinishWithin(30*time.Second, func() { relaytest.Must(first.Wait(t.Context())) })
 		users[1].WaitForBodies("0")
+	})
+}
+
+// countingConnection counts the requests that start with prefix.
+type countingConnection struct {
+	net.Conn
+	prefix string
+	count  *atomic.Int32
+}
+
+func (c countingConnection) Write(buffer []byte) (int, error) {
+	if strings.HasPrefix(string(buffer), c.prefix) {
+		c.count.Add(1)
+	}
+	return c.Conn.Write(buffer)
+}
+
+func TestLostBurstToAFewHandlesNeedsFewLookups(t *testing.T) {
+	relaytest.RunTable(t, map[string]bool{"it was saved": true, "it never arrived": false}, func(t *testing.T, mesh *relaytest.Mesh, isSaved bool) {
+		relays, users := mesh.Start(4)
+		var isMuted atomic.Bool
+		var lookupCount atomic.Int32
+		device := mesh.AddDevice()
+		relay := relaytest.Must(client.New(relays[0].GetURL(), client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := device.Dial(ctx, network, address)
+			return &mutedConnection{Conn: countingConnection{connection, "GET /v1/addresses", &lookupCount}, isMuted: &isMuted}, err
+		}}))
+		defer relay.Close()
+		sender := relay.Account(users[0].ID, users[0].Token).NewSender()
+		defer sender.Close()
+		relaytest.Must(enqueueAll(t, sender, "user3")[0].Wait(t.Context()))
+		if isMuted.Store(true); !isSaved {
+			relays[0].Pause()
+		}
+		pending := enqueueAll(t, sender, slices.Repeat([]string{"user1", "user2"}, 50)...)
+		if time.Sleep(time.Second); !isSaved {
+			device.GoOffline()
+			relays[0].Kill()
+			relays[0].Start()
+			time.Sleep(30 * time.Second)
+			device.GoOnline()
+		}
+		isMuted.Store(false)
+		device.ResetConnections()
+		var expected []string
+		for index := range pending {
+			if relaytest.Must(pending[index].Wait(t.Context())); index%2 == 0 {
+				expected = append(expected, strconv.Itoa(index))
+			}
+		}
+		if users[1].WaitForBodies(expected...); lookupCount.Load() > 10 {
+			t.Errorf("100 messages to 2 handles took %d lookups, expected at most 10", lookupCount.Load())
+		}
 	})
 }
