@@ -23,3 +23,16 @@ An idle 32-core AMD EPYC machine ran dc4c931b and 8c958a4f alternately, three ti
 
 No run refused or lost a message. Every difference is within the spread of the runs, so the fixes have no measurable cost here, and no gain either. Fixes after
 8c958a4f are not in these figures, and neither workload saturates a relay.
+
+## At the end of the round
+
+[The manual](../docs/performance.md#calm-traffic) has three alternating runs of 2df9abb5 and dc4c931b. These are their medians as ratios.
+
+| Workload | p50 | p99 | CPU time a message |
+|---|---|---|---|
+| The 60 largest relays | 1.53 | 1.19 | 0.80 |
+| 40 Zipf relays | 1.60 | 1.31 | 0.90 |
+| 32 quiet relays | 1.65 | 1.33 | 0.88 |
+
+**The aim of at most 1.05 for the p99 is missed.** The 80 ms are one round trip to a replica, the price of [commits in sequence](commits-in-sequence.md), without which one failed disk could lose a message.
+The host was busier during the runs of dc4c931b, which flatters the last column: against its best runs, the ratios are 0.82, 0.95 and 0.91.

@@ -7,6 +7,32 @@ runs that are too expensive to repeat for each release, such as the power losses
 
 These are of 748df51, on a guest with 32 AMD EPYC cores.
 
+### Calm traffic
+
+These are of b90af6ad, in three runs that alternated with dc4c931b on an otherwise idle guest with 32 AMD EPYC cores, whose host withheld 3 to 91 CPU-seconds in a run. All relays are 80 ms apart.
+No run refused, lost or reordered a message.
+
+| Load | Version | p50, ms | p99, ms | CPU, µs | Target |
+|---|---|---|---|---|---|
+| The 60 largest relays, up to 43,000 messages/s | b90af6ad | 256, 256, 254 | **360, 360, 360** | 300, 300, 291 | a p99 of 300 ms |
+| | dc4c931b | 172, 168, 166 | 311, 315, 303 | 357, 346, 336 | |
+| 40 Zipf relays, 5,000 messages/s | b90af6ad | **229, 227, 227** | **369, 369, 365** | 602, 602, 586 | 140 and 280 ms |
+| | dc4c931b | 145, 143, 143 | 287, 283, 283 | 701, 664, 650 | |
+| 32 quiet relays, 128 messages/s | b90af6ad | 205, 205, 205 | **332, 328, 328** | 2,051, 2,025, 1,992 | a p99 of 300 ms |
+| | dc4c931b | 125, 124, 125 | 252, 248, 248 | 2,513, 2,376, 2,311 | |
+
+### The batch interval
+
+These are the Zipf and quiet workloads of [the manual](../docs/performance.md#calm-traffic) with the seeds 4103 and 4104, at 68c71fe2:
+
+| Variant | p50, ms | p99, ms | CPU, µs |
+|---|---|---|---|
+| Zipf, `--limit process.batch_interval=6ms` instead of 7; the host was busy in the first run | **145**, 137, 137 | **283**, 274, 274 | 875, 658, 676 |
+| Zipf, `--rtt 80ms` | **150, 150, 150** | **295, 295, 295** | 597, 612, 621 |
+| The same at 6b503134 | 270, 270, 270 | 418, 414, 414 | 567, 586, 565 |
+| Quiet, `--rtt 80ms` | 123, 123, 124 | 246, 246, 287 | **2,624, 2,656, 2,734** |
+| The same at 6b503134 | 205, 205, 205 | 328, 332, 328 | 2,604, 2,858, 2,669 |
+
 ### One large relay
 
 `benchmarks/run large-relay` has 600,000 accounts on 8 cores, 80 ms from its peers, and starts with no key cached. The target is a
@@ -411,6 +437,30 @@ Measured again at d35c9b15, it was within 0.04 hop of 748df51, except for Nostr 
 ## Many machines
 
 The workload `even` was that of `benchmarks/generate` at 748df51. [Later runs](scale-runs.md#33-a-rehearsal-with-4000-relays) have real relay sizes and groups.
+
+### 4,000 relays
+
+This is a tenth of the full size, at cabcca2a: 200,000 accounts and 15,000 messages/s on 24 machines. The targets are those of [the full size](../docs/performance.md#40000-relays).
+
+![Latency through the faults at 4,000 relays](../docs/images/latency-4000.svg)
+
+| Seconds | Events | p50, ms | p99, ms | Worst 10 s, ms | Greedy | CPU, µs |
+|---|---|---|---|---|---|---|
+| 20-40 | | 68 | 190 | 203 | 99.98% | **2,998** |
+| 40-140 | An epoch spreads, which moves 10% of the accounts | 63 | **463** | **1,131** | 99.99% | **2,680** |
+| 140-170 | It activates, and the relays of 20 hubs go silent | 67 | **1,819** | 2,556 | 99.8% | **2,878** |
+| 170-210 | They return | 63 | **541** | 942 | 99.94% | **2,527** |
+| 210-270 | A host loses power, and gets a new boot ID | 60 | **778** | **1,393** | 99.95% | **2,889** |
+| 270-300 | One of the four sites is cut off | 60 | **680** | 893 | 99.96% | **5,118** |
+| 300-340 | It returns | 61 | **4,129** | **6,816** | 99.06% | **2,444** |
+| 340-370 | The largest group loses a machine for good | 59 | 137 | 184 | 99.99% | **2,485** |
+| 370-430 | Twice the rate. At its end, a starved leader takes 12 s to hand over. | 67 | **352** | **9,568** | 100.00% | **1,652** |
+| 20-430 | | 63 | **762** | **9,568** | 99.9% | **2,527** |
+
+Of 7,050,000 sends, 6,774,837 were saved: 6,707,347 were delivered, and 67,490 failed with a notice. None was lost, duplicated, reordered or looped, and no notice was late.
+Outside the cut, **88 to 93%** of all sends arrived within 1 s, where the target is 95%. At this size the groups host only 63% of the accounts, so 7% of the messages have a relay that is offline.
+From second 170 to 300, one host that withheld five cores set the p99. [The journal](where-the-time-goes.md#run-38-after-the-changes) has the causes for each phase.
+The groups on the host that lost power count as down for 50 s, because a third of their clients ran there. The CPU time goes mostly to [the wake-ups of small relays and groups](cold-wake-ups.md).
 
 ### 40,000 relays
 

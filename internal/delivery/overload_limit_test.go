@@ -51,6 +51,18 @@ func TestManySendersOfLargeMessagesShareASlowLog(t *testing.T) {
 	}
 }
 
+// This is an expected failure: all large messages share one part of a backlogged log, whoever their recipients are.
+func TestBurstOfLargeMessagesRefusesAQuietSendersLargeMessage(t *testing.T) {
+	const senderCount = 200
+	w := newWorld(t, 1, 2, 2*senderCount, nil)
+	w.relays[0].log.isReplicaStalled = true
+	for index := 1; index < senderCount; index++ {
+		w.users[2*index].sendLarge(w.users[1], 1)
+	}
+	w.runFor(2 * time.Second)
+	expectCode(t, w.users[0].sendLarge(w.users[3], 1)[0].err, message.CodeOverloaded)
+}
+
 func TestBurstOfLargeRequestsStopsAtASlowLog(t *testing.T) {
 	const senderCount = 300
 	w, _, recipients := newLinkedHome(t, senderCount)

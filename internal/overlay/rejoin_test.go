@@ -102,7 +102,6 @@ func TestRingBecomesExactAfterARejoinWithAnOutdatedPeerList(t *testing.T) {
 	}
 }
 
-// Other traffic keeps more bytes in flight on each link than maxBulkBacklog.
 // A relay starts with the accounts of its keys directory, and learns only from its log that some have been exported.
 func TestRingBecomesExactAfterAFormerHomeRestartsWithMovedAccounts(t *testing.T) {
 	for _, routesSaved := range []string{"never", "before the move", "after the move"} {
@@ -141,6 +140,7 @@ func TestRingBecomesExactAfterAFormerHomeRestartsWithMovedAccounts(t *testing.T)
 	}
 }
 
+// Other traffic keeps more bytes in flight on each link than maxBulkBacklog.
 func TestRelayRejoinsOverBusyLinks(t *testing.T) {
 	t.Parallel()
 	m, large := newMeshWithGaps(t, 4)

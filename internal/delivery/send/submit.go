@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	errLogQueue    = refuseOverloaded("this account sends faster than the relay can save and replicate")
+	errLogQueue    = refuseOverloaded("this account, or all senders of large messages together, send faster than the relay can save and replicate")
 	errStillQueued = message.RefuseTemporarily(message.CodeUnavailable, "an earlier send with this idempotency_key is still waiting to be saved")
 )
 

@@ -8,4 +8,6 @@
 - **Rejected.** A limit for all sizes would make every stall of a busy log queue its small sends. A commit timeout that restarts with each commit would remove the 503, but not the wait.
 - **Cost.** A log that is backlogged by other work takes 1 MiB of large messages in the time of one commit.
 - **Still open.** Quiet messages took 10 s in that run. In two overloads of 320 s on a busy host, 3 and 0 of about 630 quiet sends got 503, against 29 before. Another 15 and 58 got 429 `overload`, against 26.
+  The next tester found the price: during a burst of 900 messages of 16 KB to one account, 14 to 24 of 135 quiet sends of 3 KB got 429, against 0 or 1 before. Turns count messages, not bytes. An explicit 429 is better than the former
+  503 with an unknown outcome, so the fix stays, and its text now names that cause. `TestBurstOfLargeMessagesRefusesAQuietSendersLargeMessage` is the expected failure.
 - **Test.** `delivery.TestSlowLogTakesOneLargeMessageOfEachSender` and `TestManySendersOfLargeMessagesShareASlowLog` fail without their fixes.

@@ -8,3 +8,5 @@
 - **Considered.** Never trusting such a pair repeats the acknowledged messages of a repeated import. A marker for each lost import would be absent after a loss that dc4c931b has accepted, and so fail unsafely.
 - **Cost.** An account with a loss that was imported again can get an acknowledged message once more, marked `recovered`. No record changes; an earlier release replays a purge without deleting the stamps.
 - **Test.** `meshtest.TestLateImportRestoresAMessageOfAnEarlierStayAfterARotation` and `TestLateImportRestoresAMessageThatSurvivedAnEarlierLoss` were expected failures.
+- **Confirmed cost.** The next tester repeated an acknowledged message that way in 3 of 3 runs, against 0 of 2 before: the restored log has an exported copy, the account is imported again, and the sender writes again before the tail returns.
+  The copy is marked `recovered`, which the bound for accepted losses allows, and the former bug dropped messages, so the fix stays. Untried: to mark the survivors at the end of every import by a log with a loss.
