@@ -206,9 +206,12 @@ func (f *farLinker) claimKnownEntry(id slotID, level int) bool {
 // A bulk relay has too many entries, and is the host of too many, for an outage that is usually short. So are
 // many peers that are silent at once, which suggests a partition, until their links end.
 func (f *farLinker) awaitsReturn(entry route.Entry) bool {
+	if entry.Host == route.Self || entry.Flags&route.Ring == 0 {
+		return false
+	}
 	owner := f.table.getHost(entry)
 	isInMassFailure := owner.peer != nil && f.peers.suspectedCount > maxReplacedPeers
-	return entry.Flags&route.Ring != 0 && !owner.isForgotten && (f.members.isBulk() || owner.isBulk() || isInMassFailure)
+	return !owner.isForgotten && (f.members.isBulk() || owner.isBulk() || isInMassFailure)
 }
 
 // isBandReserved reports whether a band without a live entry has one that awaitsReturn.
