@@ -19,3 +19,12 @@
 
 - The test of the cancellation passes, as its earlier form did, with the condition that it should guard in `send/status.go` replaced by `true`.
 - The simulator's checker allows for a group's calendar skew in every send's deadline (84d0cdfe), where only a repeated send needs that. A message that was saved late can therefore skip the check of its arrival.
+
+## A later search
+
+CI refused another commit for [a falsification that was no violation](bugs/tests/falsification-was-no-violation.md) and [a worker that outlived its cluster](bugs/tests/epoch-worker-outlives-its-cluster.md). Every suite with real time, processes or random keys was then repeated, those with real processes on four busy cores. That found two more:
+
+| Test | Rate | Cause | Change |
+|---|---|---|---|
+| `TestSearchForShardsAsksTheOperatorOnlyIfItIsInconclusive/ten_peers` | 2 of about 160 | It needs a relay with links to all 10 others. The ring gives each 8, and the rest depended on the random keys. | One relay's account follows all the others, and the test still requires 10 peers. 300 runs passed. |
+| `idle-go-stream-confirms-lost-lines`, and the other script that sends an opening | 1 of 2 on busy cores; 4 of 4 with 5 ms or more between lines | The relay ends a refused stream after a second. A slow writer then got EPIPE, and never read the refusal that it requires. | It reads the response after a failed write. 38 runs with 1 to 15 ms between lines passed, and both scripts still fail on dc4c931b. |

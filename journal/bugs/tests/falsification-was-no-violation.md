@@ -12,4 +12,4 @@
 
 - **Found by reading.** An abandoned send excuses `reordered_message`, and a real deletion of the chosen account's history excuses `history_lost`.
 - **Fix.** The message must have one confirmed send, no `accept_by`, and no cancellation, retry or status request. Of those, the test takes the one whose rows span the least time, about 0.17 s. The account must have no deletion. The checker and the 95 cases are unchanged.
-- **Test.** `check_test.py` itself. It reported all 95 on each of 37 new records, made three at a time on four cores. With 5,719 other eligible messages in its role, on records reduced to their rows, only 7 that span over 1.1 s were missed.
+- **Test.** `check_test.py` itself. It reported all 95 on each of 72 new records, made two or three at a time on four busy cores. With 5,719 other eligible messages in its role, on records reduced to their rows, only 7 that span over 1.1 s were missed.
