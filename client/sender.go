@@ -11,7 +11,8 @@ import (
 // retries like Account.Send. Messages from one account to one recipient are saved in the order of
 // their Enqueue calls, whether they name the accounts by handle or by ID, and a pair that the relay
 // refuses for a while does not delay other pairs, except those that pending messages to several recipients
-// connect to it. While handles and IDs are mixed, messages wait for a lookup of every pending ID. A message
+// connect to it. While handles and IDs are mixed, messages wait for a lookup of every pending ID, and one without
+// ToID or a pin fails with CodeNotReady if an announced epoch changes its handle. A message
 // fails with CodeRecipientChanged if a rename gives its handle to the recipient of a later one before it is saved.
 // It uses a WebSocket or, behind a proxy that forwards none, batches. It is safe for concurrent use.
 type Sender struct {
@@ -39,8 +40,9 @@ type PendingMessage struct {
 
 	listedKeys     []pair // keys with the handles that a lookup gave for its IDs; nil if it needed none
 	precedesLookup bool   // it was enqueued before the latest lookup began
-	// lookupRefusal is set if a lookup has found no account with its handle. An epoch may since have given that to the recipient of
-	// another queue, so only its position on the connection orders it. Its line has no Resume, and this replaces any resend.
+	// lookupRefusal is set if a lookup has found no account with its handle, or an announced change of it. An epoch may since have given
+	// that to the recipient of another queue, so only its position on the connection orders it. Its line has no Resume. This replaces
+	// any resend, and the first line too if its sender has a suspended queue.
 	lookupRefusal *Error
 }
 

@@ -235,8 +235,11 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 		}
 		queuesByHandles[key] = queue
 	}
+	waitingSenders := map[string]bool{} // they may have messages without a line on the connection, which any line overtakes
 	for key, queue := range l.queuesByName {
-		addQueue(key, queue)
+		if addQueue(key, queue); queue.isSuspended {
+			waitingSenders[result.translatePair(key).from] = true
+		}
 	}
 	for queue := range l.queues {
 		for pending := range queue.messages.Iter() {
@@ -254,6 +257,10 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 			return false
 		}
 		pending.lookupRefusal = pending.findLookupRefusal(result)
+		if waitingSenders[result.translatePair(keys[0]).from] && l.failIfUnlisted(pending) {
+			l.unassigned.PopFront()
+			continue
+		}
 		for _, key := range pending.keys {
 			pending.listedKeys = append(pending.listedKeys, result.translatePair(key))
 		}
@@ -273,6 +280,9 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 func (p *PendingMessage) findLookupRefusal(result lookupResult) *Error {
 	for index, key := range p.keys {
 		if refusal := result.unlisted[key.to]; refusal != nil && p.request.getExpectedID(index) == "" {
+			if hasCode(refusal, CodeNotReady) {
+				return &Error{Code: CodeNotReady, Status: http.StatusServiceUnavailable, Message: refusal.Error()}
+			}
 			return &Error{Code: CodeUnknownRecipient, Status: http.StatusNotFound, Message: refusal.Error()}
 		}
 	}
@@ -295,12 +305,14 @@ func (c *Client) lookUpHandles(ctx context.Context, ids []string) lookupResult {
 			ctx, cancel := context.WithTimeout(ctx, requestTimeout) // whatever Options.MinResponseTimeout is
 			defer cancel()
 			address, err := c.GetAddress(ctx, id)
+			isAnnounced := false // a later epoch changes this handle, so a bare one can be saved only for its next account
 			if hasCode(err, CodeNotReady) && !isAccountID(id) && c.hasCurrentEpoch(ctx) {
-				return nil // a later epoch changes this handle, which still has its former account
+				address, err = c.GetAddress(ctx, id) // the relay may only just have caught up
+				isAnnounced = hasCode(err, CodeNotReady)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if isPermanent(err) { // a send to it is refused too
+			if isPermanent(err) || isAnnounced { // a send to it is refused too
 				address.Account, unlisted[id], err = id, err, nil
 			}
 			handles[id] = address.Account

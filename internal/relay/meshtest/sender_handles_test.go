@@ -155,7 +155,7 @@ func TestAnnouncedRenameDelaysOnlyTheMessagesToThatAccount(t *testing.T) {
 		defer sender.Close()
 		pending := enqueueAll(t, sender, "user1", users[2].ID, users[1].ID)
 		relaytest.FinishWithin(time.Second, func() { relaytest.Must(pending[1].Wait(t.Context())) })
-		relaytest.ExpectRefusal(relaytest.GetError(pending[0].Wait(t.Context())), map[bool]client.Code{false: client.CodeUnknownRecipient, true: client.CodeRecipientChanged}[passes])
+		relaytest.ExpectRefusal(relaytest.GetError(pending[0].Wait(t.Context())), client.CodeNotReady)
 		users[1].WaitForBodies("2")
 		users[2].ExpectBodies("1")
 	})

@@ -1,0 +1,88 @@
+package meshtest
+
+// Invariant: a message to a handle that a Sender's lookup could not resolve does not overtake one that has no line on the connection.
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/relay/relaytest"
+)
+
+type writeFaults struct{ dropsFrames, delaysFrames, delaysPosts atomic.Bool }
+
+// faultyWriteConnection applies faults to POST requests and WebSocket frames.
+type faultyWriteConnection struct {
+	net.Conn
+	faults *writeFaults
+}
+
+func (c faultyWriteConnection) Write(buffer []byte) (int, error) {
+	isPost := bytes.HasPrefix(buffer, []byte("POST "))
+	isFrame := !isPost && !bytes.HasPrefix(buffer, []byte("GET "))
+	if isFrame && c.faults.dropsFrames.Load() {
+		return len(buffer), nil
+	}
+	for isPost && c.faults.delaysPosts.Load() || isFrame && c.faults.delaysFrames.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return c.Conn.Write(buffer)
+}
+
+func TestUnresolvedHandleDoesNotOvertakeAWaitingMessage(t *testing.T) {
+	type testCase struct {
+		nextHandle   string
+		expectedCode client.Code
+	}
+	relaytest.RunTable(t, map[string]testCase{
+		"no account has the handle": {"next", client.CodeUnknownRecipient},
+		"another account has it":    {"user4", client.CodeNotReady},
+	}, func(t *testing.T, mesh *relaytest.Mesh, current testCase) {
+		relays, users := mesh.Start(5)
+		var faults writeFaults
+		device, recipient := mesh.AddDevice(), users[1]
+		relay := relaytest.Must(client.New(relays[0].GetURL(), client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := device.Dial(ctx, network, address)
+			return faultyWriteConnection{connection, &faults}, err
+		}}))
+		defer relay.Close()
+		sender := relay.Account(users[0].ID, users[0].Token).NewSender()
+		defer sender.Close()
+		relaytest.Must(enqueueAll(t, sender, users[3].ID)[0].Wait(t.Context()))
+		users[4].Rename("former")
+		recipient.Rename(current.nextHandle)
+		mesh.ImportGraph()
+		mesh.SignEpoch("--activate-in", "10s")
+		mesh.UploadEpoch(relays[0])
+		time.Sleep(5 * time.Second)
+
+		// The first message is overtaken and loses its line, so it waits for a check, whose POST is delayed.
+		faults.dropsFrames.Store(true)
+		faults.delaysPosts.Store(true)
+		first := relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{Recipients: []string{recipient.ID, "user2"}, Body: "first"}}))
+		enqueueAll(t, sender, users[3].ID)
+		time.Sleep(500 * time.Millisecond)
+		faults.dropsFrames.Store(false)
+		device.ResetConnections()
+		time.Sleep(2 * time.Second)
+
+		faults.delaysFrames.Store(current.expectedCode == client.CodeUnknownRecipient)
+		second := relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{To: current.nextHandle, Body: "second"}}))
+		time.Sleep(4 * time.Second)
+		relaytest.Must(users[0].API().GetClient().GetAddress(t.Context(), "former")) // the epoch is active
+		faults.delaysFrames.Store(false)
+		time.Sleep(20 * time.Second)
+		faults.delaysPosts.Store(false)
+		relaytest.Must(first.Wait(t.Context()))
+		if time.Sleep(time.Minute); !slices.Equal(recipient.ListBodies(), []string{"first"}) {
+			t.Fatalf("the recipient has %q, expected only the first message", recipient.ListBodies())
+		}
+		relaytest.ExpectRefusal(relaytest.GetError(second.Wait(t.Context())), current.expectedCode)
+	})
+}
