@@ -26,6 +26,23 @@ func TestPinsDoNotDependOnTheSendersName(t *testing.T) {
 	})
 }
 
+// This is an expected failure: the pin is stored under the handle and the first token, and the last send has neither.
+func TestNewTokenUnderAnotherNameHasNoPins(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, users := mesh.Start(4)
+		ctx, relay, sent := t.Context(), users[0].API().GetClient(), client.Message{To: users[1].Handle, Body: "private"}
+		relaytest.Must(relay.Account(users[0].Handle, users[0].Token).Send(ctx, sent))
+		users[1].Rename("former")
+		users[3].Rename(sent.To)
+		mesh.PublishEpoch()
+		relaytest.Must(relay.Account(users[0].ID, users[0].Token).Send(ctx, client.Message{To: users[2].ID}))
+		if _, err := relay.Account(users[0].ID, users[0].AddToken().Token).Send(ctx, sent); err != nil {
+			t.Fatalf("the send failed with %v, expected it to reach the handle's next account; remove the known issue", err)
+		}
+		users[3].WaitForBodies(sent.Body)
+	})
+}
+
 func TestOtherSendsLeaveThePinsUnderAnID(t *testing.T) {
 	relaytest.RunTable(t, map[string]bool{"a second token": false, "the next holder of the sender's handle": true}, func(t *testing.T, mesh *relaytest.Mesh, passes bool) {
 		relays, users := mesh.Start(4)

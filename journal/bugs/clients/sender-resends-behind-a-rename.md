@@ -19,7 +19,7 @@
 - **A third.** Each lost message had its own check, so 4,000 to 8 handles waited 52 s at 200 ms. The oldest of each spelling now covers the others: `TestLostBurstToAFewHandlesNeedsFewLookups`.
 - **Cost.** On real processes at a round trip of 50 ms, 1,000 first messages of one account take 0.18 s, and took 0.17 s. If all their results are lost they take 4.3 to 5.7 s, and took 0.7 to 0.9 s (one run each).
   That is two or three round trips for each 32 distinct handles, so a full window of them can expire at a round trip of a second. A raw stream gets `predecessor_refused` in more cases.
-- **Not covered.** At a relay of dc4c931b the other two forms remain, since it lacks the hold. Counting a later saved message against its own handle did not fix the list there, and was undone.
+- **Not covered.** At a relay of dc4c931b the other two forms remain, since it lacks the hold. Counting a later saved message against its own handle did not fix the list there, and was undone: `TestSenderReordersAListAtAReleasedRelay`.
   A client of a raw stream has no such check, and the relay cannot know that a result was lost: `TestRawStreamReordersTheNextAndThePresentHandle`.
   A `Sender` compares only messages that spell their sender alike; mixed spellings are ordered by their lookup, except for a handle that passes to another account.
 - **Test.** `meshtest.TestSenderKeepsTheOrderOfTheNextAndThePresentHandle` and `TestSenderKeepsTheOrderWhenResultsAreLostAcrossARename`, which fail without the fix.

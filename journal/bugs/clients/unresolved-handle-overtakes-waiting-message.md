@@ -1,0 +1,11 @@
+# A Go `Sender`'s message to an account's next handle overtook one to its ID
+
+- **Found by** an independent test of the clients at 725494f6. Both forms were regressions: e187379c kept the order.
+- **Symptom.** A message to an ID waited, behind a 429 or for [its check](sender-resends-behind-a-rename.md). A later one named that account's next handle, and was saved first.
+- **Cause.** The lookup could not join their queues. If another account still had the handle, [it was skipped](announced-rename-stops-sender.md), and its message was retried until the activation.
+  If none had it, its one line relied on the relay's suspension of the pair, but the waiting message had no line on that connection.
+- **Fix.** Both kinds of handle get at most one line and no resend, and no line while their sender has a suspended queue. The message then fails with the lookup's refusal.
+- **Not chosen.** Waiting for the activation, as e187379c did. That stops all accounts of the `Sender` for the lead time.
+- **Cost.** While handles and IDs are mixed, a message without `ToID` or a pin to a handle with an announced change fails with `not_ready`. It used to wait, and then expired, got 404, or reached the handle's next account.
+  While its sender has a suspended queue, the repetition of a saved key under an ended handle fails as `unknown`, as it already did without a connection.
+- **Test.** `meshtest.TestUnresolvedHandleDoesNotOvertakeAWaitingMessage`, whose two cases reorder without the fix.
