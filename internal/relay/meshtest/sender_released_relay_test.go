@@ -42,7 +42,10 @@ func (r *releasedRelayTransport) RoundTrip(request *http.Request) (*http.Respons
 	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	response := relaytest.Must(r.RoundTripper.RoundTrip(request))
 	defer response.Body.Close()
-	<-r.disconnect
+	select {
+	case <-r.disconnect:
+	case <-request.Context().Done():
+	}
 	return nil, io.ErrUnexpectedEOF
 }
 
