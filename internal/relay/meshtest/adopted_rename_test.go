@@ -43,3 +43,26 @@ func TestAdoptedURLServesAHandleThroughTheLeadTimeOfItsRename(t *testing.T) {
 		}
 	})
 }
+
+// This is an expected failure: the adopted relay has no record of an account that was created at its adopter, and a line cannot wait for all shards.
+func TestAdoptedURLDeniesTheLineOfAnAdoptersAccountBeforeItsRename(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		_, member, outsider := startGroup(mesh)
+		relaytest.Must(startAdoption(member.Home, outsider.Home).Wait())
+		present := member.WithHandle(member.Handle)
+		sendLine := func(expected client.Code) {
+			sends := relaytest.Must(outsider.API().OpenSendStream(t.Context()))
+			codes, _ := exchangeLines(sends, buildLine(present, outsider, "line "+string(expected)))
+			if sends.Close(); codes[0] != expected {
+				t.Errorf("the line has the code %q, expected %q", codes[0], expected)
+			}
+		}
+		sendLine("")
+		member.Rename("renamed")
+		mesh.ImportGraph()
+		mesh.SignEpoch("--activate-in", "10m")
+		mesh.UploadEpoch(member.Home)
+		time.Sleep(time.Minute)
+		sendLine(client.CodeUnauthorized)
+	})
+}

@@ -8,3 +8,5 @@
 - **A regression.** The next tester found that a send stream's lines then got 401. They are passed on before the other shards are asked, so they took the path of a relay without an adopter. Such a line now goes to the adopter of the handle's present account.
   During an adoption, a line that uses that handle early for another shard's account would get the adopter's 401 instead of 503; that follows from reading.
 - **Test.** `meshtest.TestAdoptedURLServesAHandleThroughTheLeadTimeOfItsRename`, which fails without the fix.
+- **Still open.** The last tester found that a line of an account that was created at the adopter gets 401 in that lead time, as before this fix: no record names its adopter. No fix was tried. A line could be denied by ID instead, which takes the path to the adopter.
+  `meshtest.TestAdoptedURLDeniesTheLineOfAnAdoptersAccountBeforeItsRename` is the expected failure.
