@@ -43,6 +43,27 @@ func TestNewTokenUnderAnotherNameHasNoPins(t *testing.T) {
 	})
 }
 
+// This is an expected failure: the pin under the sender's handle is that of its former account, and precedes the token's.
+func TestRenamedSenderUsesThePinOfItsHandlesFormerAccount(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		ctx, relay, sent := t.Context(), users[0].API().GetClient(), client.Message{To: users[1].Handle, Body: "private"}
+		neighbour := relays[0].CreateAccount("neighbour")
+		relaytest.Must(relay.Account(users[0].Handle, users[0].Token).Send(ctx, sent))
+		users[1].Rename("former")
+		users[3].Rename(sent.To)
+		mesh.PublishEpoch()
+		relaytest.Must(relay.Account("neighbour", neighbour.Token).Send(ctx, client.Message{To: sent.To, Body: "expected"}))
+		neighbour.Rename("renamed")
+		users[0].Rename("neighbour")
+		mesh.PublishEpoch()
+		if _, err := relay.Account("neighbour", users[0].Token).Send(ctx, sent); err != nil {
+			t.Fatalf("the send failed with %v, expected it to reach the handle's next account; remove the known issue", err)
+		}
+		users[3].WaitForBodies("expected", sent.Body)
+	})
+}
+
 func TestOtherSendsLeaveThePinsUnderAnID(t *testing.T) {
 	relaytest.RunTable(t, map[string]bool{"a second token": false, "the next holder of the sender's handle": true}, func(t *testing.T, mesh *relaytest.Mesh, passes bool) {
 		relays, users := mesh.Start(4)
