@@ -3,6 +3,7 @@ package meshtest
 // Invariant: after two losses, no account or token reads another creation's messages without a warning.
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -62,8 +63,9 @@ func TestRevivedCreationInASecondTailHidesNoRecreation(t *testing.T) {
 	})
 }
 
-// applyRecreationAfterTwoLosses reports whether the applied creation gets, without a warning, a token that the revived one had between the losses.
-func applyRecreationAfterTwoLosses(t *testing.T, mesh *relaytest.Mesh, acceptLoss func(logLoss) []*relaytest.Relay, isReversed bool) bool {
+// applyRecreationAfterTwoLosses expects a warning of withheldCount messages, and that the applied creation gets its own message
+// but not the token that the revived one had between the losses.
+func applyRecreationAfterTwoLosses(t *testing.T, mesh *relaytest.Mesh, acceptLoss func(logLoss) []*relaytest.Relay, isReversed bool, withheldCount int) {
 	relays, users := mesh.Start(12)
 	home, former := relays[1], users[1]
 	loss := prepareLogLoss(mesh, home)
@@ -73,16 +75,17 @@ func applyRecreationAfterTwoLosses(t *testing.T, mesh *relaytest.Mesh, acceptLos
 	second := acceptLoss(loss)
 	relaytest.Retry(func() error { return home.Admin.DeleteAccount(t.Context(), former.Handle) })
 	loss.returnTails(first, second, isReversed)
-	hasWarning := strings.Contains(relaytest.Must(home.RunCommand("quarantine", "list")), "of an earlier creation")
+	expectQuarantine(t.Context(), home, client.QuarantinedAccount{Account: former.Handle, Keys: true, Withheld: withheldCount})
 	relaytest.Must(home.RunCommand("quarantine", "apply", former.ID))
-	return hasToken(home, former) && !hasWarning
+	former.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(t.Context(), former.ID)).Token).WaitForBodies("for the next owner")
+	if hasToken(home, former) {
+		t.Error("the applied creation has the former owner's token, expected no such token")
+	}
 }
 
 func TestQuarantineWarnsOfARevivedCreationInASecondTail(t *testing.T) {
 	relaytest.RunTable(t, map[string]bool{"in order": false, "reversed": true}, func(t *testing.T, mesh *relaytest.Mesh, isReversed bool) {
-		if applyRecreationAfterTwoLosses(t, mesh, logLoss.acceptLossWithoutData, isReversed) {
-			t.Error("the applied creation has the former owner's token, expected a warning or no such token")
-		}
+		applyRecreationAfterTwoLosses(t, mesh, logLoss.acceptLossWithoutData, isReversed, 1)
 	})
 }
 
@@ -103,9 +106,7 @@ func TestAppliedCreationGetsNoTokenOfTheRevivedOneAfterTwoRestores(t *testing.T)
 			}
 			return replicas
 		}
-		if applyRecreationAfterTwoLosses(t, mesh, acceptLoss, h.isReversed) {
-			t.Error("the applied creation has the former owner's token, expected a warning or no such token")
-		}
+		applyRecreationAfterTwoLosses(t, mesh, acceptLoss, h.isReversed, 0)
 	})
 }
 
@@ -150,7 +151,7 @@ func TestAppliedCreationGetsNoBlockOfItsDeletedSuccessor(t *testing.T) {
 		relaytest.Must(home.RunCommand("quarantine", "apply", lost.ID))
 		lost = lost.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(ctx, lost.ID)).Token)
 		lost.WaitForBodies("for the lost creation")
-		if blocked := relaytest.Must(lost.API().ListBlocked(ctx)); len(blocked) != 1 {
+		if blocked := relaytest.Must(lost.API().ListBlocked(ctx)); !slices.Equal(blocked, []string{"user4"}) {
 			t.Errorf("the applied creation blocks %v, expected only user4", blocked)
 		}
 	})
@@ -178,8 +179,10 @@ func TestQuarantineWarnsOfAMessageThatAnEarlierTailWithheld(t *testing.T) {
 		mesh.PublishEpoch()
 		users[0].Deliver(created, "for the next owner")
 		loss.returnTail(loss.acceptLossWithoutData())
-		if listed := relaytest.Must(home.RunCommand("quarantine", "list")); !strings.Contains(listed, "of an earlier creation") {
-			t.Errorf("the quarantine lists %q, expected a warning", listed)
+		// CountForeignMessages counts both creations' messages, because each may have had another owner.
+		expectQuarantine(ctx, home, client.QuarantinedAccount{Account: created.Handle, Keys: true, Withheld: 2})
+		if listed := relaytest.Must(home.RunCommand("quarantine", "list")); !strings.Contains(listed, " 2 messages of an earlier creation") {
+			t.Errorf("the quarantine lists %q, expected a warning of 2 messages", listed)
 		}
 		relaytest.Must(home.RunCommand("quarantine", "apply", created.ID))
 		created.WithToken(relaytest.Must(home.Admin.CreateUnrestrictedToken(ctx, created.ID)).Token).WaitForBodies("for the former owner", "for the next owner")
