@@ -114,6 +114,9 @@ func (r *remoteShards) mergeAnswers(ctx context.Context, refusals []*shardRefusa
 	answersByShard, failures := r.front.probeShards(ctx, r.ownIndex, probes)
 	for shardIndex, answers := range answersByShard {
 		for index, answer := range answers {
+			if err := answer.decodeError(); errors.Is(err, message.ErrNoEpoch) || errors.Is(err, message.ErrRecovering) {
+				failures[shardIndex] = err // the shard has not looked up the token
+			}
 			if refusal := refusals[index]; answer.Refusal == nil && shardIndex == listedShards[index] && !refusal.wasRoutedHere {
 				refusal.cause = message.ErrOutdatedHandle // the shard that routed it has another epoch
 			} else {

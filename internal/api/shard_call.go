@@ -170,7 +170,7 @@ func (o outcome) decodeError() error {
 	if o.Refusal == nil {
 		return nil
 	}
-	for _, sentinel := range []*message.Refusal{message.ErrTokenNotOnShard, message.ErrOutdatedHandle, message.ErrRevokedToken} {
+	for _, sentinel := range []*message.Refusal{message.ErrTokenNotOnShard, message.ErrOutdatedHandle, message.ErrRevokedToken, message.ErrRecovering, message.ErrNoEpoch} {
 		if *o.Refusal == *sentinel {
 			return sentinel
 		}

@@ -9,6 +9,12 @@ var ErrOutdatedHandle = RefuseTemporarily(CodeNotReady,
 var ErrTokenNotOnShard = RefuseTemporarily(CodeNotReady,
 	"the token is invalid, or the handle has passed to its account in a later epoch than this relay's; try again, or name the account by its ID")
 
+// ErrRecovering and ErrNoEpoch are the answers of a shard that cannot look up a token yet.
+var (
+	ErrRecovering = RefuseTemporarily(CodeNotReady, "the relay is recovering its log")
+	ErrNoEpoch    = RefuseTemporarily(CodeNotReady, "the relay has no active epoch")
+)
+
 // ErrVoidToken is the answer of the shard that has the named account, and knows the token as one of its own.
 var ErrVoidToken = Refuse(CodeUnauthorized, "the token is void, because the account continued without records that may have revoked it, "+
 	`as after a data loss or a forced move; the relay's operator issues this device's new token with "hypermesh account token reissue"`)

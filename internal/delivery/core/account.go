@@ -130,8 +130,8 @@ func (a *Account) allocateVolatile() {
 
 // Refusals are immutable, so the frequent ones are shared.
 var (
-	ErrRecovering   = message.RefuseTemporarily(message.CodeNotReady, "the relay is recovering its log")
-	ErrNoEpoch      = message.RefuseTemporarily(message.CodeNotReady, "the relay has no active epoch")
+	ErrRecovering   = message.ErrRecovering
+	ErrNoEpoch      = message.ErrNoEpoch
 	ErrUnauthorized = message.Refuse(message.CodeUnauthorized, "the token is not valid on this relay")
 )
 

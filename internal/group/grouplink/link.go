@@ -18,6 +18,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/dial"
+	"mosaiccommons.example/hypermesh/internal/group"
 	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
@@ -145,7 +146,9 @@ func (n *Network) dialMachine(ctx context.Context, address, protocol string) (*t
 // introduction begins a connection for frames. An earlier release reads and sends only its Machine.
 type introduction struct {
 	Machine
-	RecoveryTerms []uint64 `json:"recovery_terms,omitzero"` // only for a removed machine
+	// The others are set only for a removed machine, whose address may have passed to another group.
+	RecoveryTerms []uint64       `json:"recovery_terms,omitzero"`
+	Receiver      group.MemberID `json:"receiver,omitzero"`
 }
 
 // haveDiverged reports whether each of two rosters has had a forced recovery that the other lacks. Their new machines then share IDs.
@@ -197,7 +200,7 @@ func (p *peer) openConnection(expected Machine) (laneConnection, error) {
 	reader, answering, sentAt := newFrameReader(connection), greeting{}, n.config.ReadUptime()
 	own := introduction{Machine: n.config.Self}
 	if n.config.IsRemoved(expected.ID) {
-		own.RecoveryTerms = n.config.ListRecoveryTerms()
+		own.RecoveryTerms, own.Receiver = n.config.ListRecoveryTerms(), expected.ID
 	}
 	if err = writeJSON(connection, own); err == nil {
 		err = cmp.Or(reader.readJSON(&answering), connection.SetDeadline(time.Time{}))

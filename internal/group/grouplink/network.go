@@ -333,6 +333,9 @@ func (n *Network) receiveFrames(connection *tls.Conn) error {
 		return err
 	}
 	sender := introduced.Machine
+	if introduced.Receiver != 0 && introduced.Receiver != n.config.Self.ID {
+		return nil
+	}
 	if len(introduced.RecoveryTerms) > 0 && haveDiverged(introduced.RecoveryTerms, n.config.ListRecoveryTerms()) {
 		if !n.hasMetOther.Swap(true) {
 			n.config.Logger.Error("a second group with this one's key has accepted a data loss separately; stop one of the two", "address", sender.Address)

@@ -76,6 +76,23 @@ func TestShardWithAnOldEpochCausesNoDenialAtAnother(t *testing.T) {
 	})
 }
 
+func TestShardWithoutAnEpochCausesNoDenialAtAnother(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		group, members, _ := startSpreadGroup(mesh, 3, 3)
+		group.ShardIndex = 1
+		leader, followers := group.WaitForRedundancy()
+		misnamed := members[1].WithHandle(members[2].Handle).At(followers[0])
+		misnamed.ExpectReadRefusal(client.CodeForbidden)
+		for _, machine := range followers {
+			relaytest.DelayEpochs(machine)
+		}
+		leader.Kill()
+		time.Sleep(10 * time.Second)
+		relaytest.Must(members[2].At(followers[0]).ReadEvents(""))
+		relaytest.ExpectRefusal(relaytest.GetError(misnamed.API().ReadEvents(t.Context(), client.EventQuery{})), client.CodeNotReady)
+	})
+}
+
 func TestResumedMachineDropsAnAbandonedWrite(t *testing.T) {
 	relaytest.RunTable(t, map[string]bool{"from another machine": true, "from a client": false}, func(t *testing.T, mesh *relaytest.Mesh, isForwarded bool) {
 		group, members, outsider := startSpreadGroup(mesh, 3, 1)

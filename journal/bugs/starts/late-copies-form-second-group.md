@@ -10,6 +10,9 @@
 - **A regression.** Two survivors that had each recovered alone, and each lacked a shard, now dialled each other. I had tested that only without new machines. A tester added one to each: both got the same ID,
   one group's logs were overwritten, and the other's survivor erased its key. A machine that dials a removed one now states its roster's recoveries, and is refused if each side has one that the other lacks.
   `meshtest.TestTwoRecoveredGroupsStayApart` fails without that. The same refusal keeps away an old copy that was recovered while the group was stopped, which had told the survivor to erase its key.
+- **A third regression.** A machine that joined one such group at a removed machine's address had no roster yet, so it accepted the other group, whose machine then replaced one of its own addresses (9 of 9 runs; no loss in 11).
+  The dial now names the removed machine, and any other refuses it: `grouplink.TestMachineAtARemovedOnesAddressDoesNotAnswerForIt`. A group of dc4c931b ignores both fields, and still links (7 of 7); that has no test.
+  The fix stays, because these need an operator who recovers twice against the guide, and the first bug needed none.
 - **What remains.** A copy at a new address is not found. To it, that equals the loss of the whole group, from which the same command must recover. The guide has the check, and `meshtest.TestLateCopiesAtNewAddressesFormASecondGroup` the failure.
 - **Cost.** While a shard has no copy, each machine tries the removed ones' addresses ten times a second.
 - **Tests.** `meshtest.TestLateCopiesPassTheirShardsOn` fails without either part, and `TestLateSurvivorsLinkAfterTheirRemoval` without the first.
