@@ -22,9 +22,11 @@
 
 ## A later search
 
-CI refused another commit for [a falsification that was no violation](bugs/tests/falsification-was-no-violation.md) and [a worker that outlived its cluster](bugs/tests/epoch-worker-outlives-its-cluster.md). Every suite with real time, processes or random keys was then repeated, those with real processes on four busy cores. That found two more:
+CI refused another commit for [a falsification that was no violation](bugs/tests/falsification-was-no-violation.md) and [a worker that outlived its cluster](bugs/tests/epoch-worker-outlives-its-cluster.md). Every suite with real time, processes or random keys was then repeated, those with real processes on four busy cores. That found four more:
 
 | Test | Rate | Cause | Change |
 |---|---|---|---|
 | `TestSearchForShardsAsksTheOperatorOnlyIfItIsInconclusive/ten_peers` | 2 of about 160 | It needs a relay with links to all 10 others. The ring gives each 8, and the rest depended on the random keys. | One relay's account follows all the others, and the test still requires 10 peers. 300 runs passed. |
 | `idle-go-stream-confirms-lost-lines`, and the other script that sends an opening | 1 of 2 on busy cores; 4 of 4 with 5 ms or more between lines | The relay ends a refused stream after a second. A slow writer then got EPIPE, and never read the refusal that it requires. | It reads the response after a failed write. 38 runs with 1 to 15 ms between lines passed, and both scripts still fail on dc4c931b. |
+| `TestNextLeaderInheritsThePairKeys` | 6 of at most 480 | Nine of its 40 random keys can share a set of eight. The first leader then evicts keys too, so its followers cannot have all. | The first leader exchanges messages until a round needs no agreement; in 1% of the runs that takes four rounds. The next leader must still make none. 3,288 runs passed. |
+| `TestConsoleBlocksASenderAndInvitesForTheOperator` | Once, on two busy cores | Inferred: a sign-up waits 10 s for the epoch that lists its account, and the embedding has a low priority. | It and the console's other sign-up wait until the epoch is active. `cluster publish` also omits the requests of a relay that takes over 5 s to answer, which would still fail the test. |

@@ -83,6 +83,15 @@ func (c *Cluster) ImportAndPublish(epochNumber uint64, importOptions ...string) 
 	snapshotPath := filepath.Join(c.WorkingDirectory, fmt.Sprint(epochNumber, ".snapshot"))
 	c.RunCommand("graph import --follows follows.csv --enrolments enrolments.csv --test-keys --out", append([]string{snapshotPath}, importOptions...)...)
 	apitest.RequireNoError(c.T, c.PublishEpoch(c.T.Context(), epochNumber, snapshotPath, time.Second, c.Processes))
+	c.waitForEpoch(epochNumber)
+}
+
+// PublishRequests activates an epoch with the relays' sign-up requests. A sign-up waits only 10 s for it, and an embedding has a low priority.
+func (c *Cluster) PublishRequests() {
+	c.waitForEpoch(RunJSON[struct{ Epoch uint64 }](c, "cluster publish").Epoch)
+}
+
+func (c *Cluster) waitForEpoch(epochNumber uint64) {
 	for _, process := range c.Processes {
 		apitest.WaitUntil(c.T, "the epoch is active", func() bool {
 			status, _ := process.QueryStatus(c.T.Context())

@@ -31,6 +31,6 @@ func TestConsoleBlocksASenderAndInvitesForTheOperator(t *testing.T) {
 	page.clickElement("#create-invitation")
 	page.waitForText("#invitation", "hm_invite_")
 	page.waitForText("#operator", "It works once the publishers")
-	c.RunCommand("cluster publish")
+	c.PublishRequests()
 	c.RunCommand(fmt.Sprint("signup dana --url ", home.APIURL, " --invite ", page.evaluateExpression(`document.querySelector("#invitation").textContent`)))
 }

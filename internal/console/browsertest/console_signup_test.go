@@ -10,7 +10,7 @@ import (
 func TestConsoleSignsUpAndShowsTheRequestedHandle(t *testing.T) {
 	c := clustertest.StartCluster(t, 3)
 	invitation := clustertest.RunJSON[client.Invitation](c, "account invite")
-	c.RunCommand("cluster publish")
+	c.PublishRequests()
 	page := startBrowser(t, c.Processes[0].APIURL)
 	page.clickElement("#show-sign-up")
 	page.submitForm("#sign-up", "bob", invitation.Invite)

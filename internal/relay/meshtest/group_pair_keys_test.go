@@ -43,7 +43,13 @@ func TestNextLeaderInheritsThePairKeys(t *testing.T) {
 		if agreementCount := exchangeMessages(leader); agreementCount != 2*residentCount {
 			t.Fatalf("the first leader made %d key agreements, expected %d", agreementCount, 2*residentCount)
 		}
-		exchangeMessages(leader) // the followers fetch keys as the log grows
+		// If nine of the random keys share a set of the cache, the leader evicts some until its cache has grown.
+		// The followers fetch keys as the log grows, so they have all after a round without an agreement.
+		for round := 1; exchangeMessages(leader) > 0; round++ {
+			if t.Logf("the first leader has repeated key agreements in round %d", round); round == 100 {
+				t.Fatal("expected that its cache grows until it holds all keys")
+			}
+		}
 		time.Sleep(time.Second)
 		changeLeader(group, leader, followers)
 		successor := group.WaitForLeader(leader)
