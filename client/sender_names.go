@@ -243,6 +243,7 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 	}
 	for queue := range l.queues {
 		for pending := range queue.messages.Iter() {
+			l.applyPins(pending) // one may have followed its line
 			pending.lookupRefusal = cmp.Or(pending.lookupRefusal, pending.findLookupRefusal(result))
 			for _, key := range pending.listAliases()[len(pending.keys):] {
 				addQueue(key, queue)

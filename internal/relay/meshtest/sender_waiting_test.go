@@ -35,6 +35,83 @@ func (c faultyWriteConnection) Write(buffer []byte) (int, error) {
 	return c.Conn.Write(buffer)
 }
 
+func newFaultySender(t *testing.T, device *relaytest.Device, account *relaytest.Account, faults *writeFaults) *client.Sender {
+	relay := relaytest.Must(client.New(account.Home.GetURL(), client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := device.Dial(ctx, network, address)
+		return faultyWriteConnection{connection, faults}, err
+	}}))
+	sender := relay.Account(account.ID, account.Token).NewSender()
+	t.Cleanup(func() {
+		sender.Close()
+		relay.Close()
+	})
+	return sender
+}
+
+func announceRenames(mesh *relaytest.Mesh, receiver *relaytest.Relay, leadTime string) {
+	mesh.ImportGraph()
+	mesh.SignEpoch("--activate-in", leadTime)
+	mesh.UploadEpoch(receiver)
+	time.Sleep(5 * time.Second)
+}
+
+func TestWaitingMessageUsesAPinThatFollowedItsLine(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(4)
+		var faults writeFaults
+		device := mesh.AddDevice()
+		sender := newFaultySender(t, device, users[0], &faults)
+		relaytest.Must(enqueueAll(t, sender, "user3")[0].Wait(t.Context()))
+		relays[0].Pause()
+		first := enqueueAll(t, sender, "user1")[0]
+		time.Sleep(100 * time.Millisecond)
+		faults.dropsFrames.Store(true)
+		second := relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{To: "user1", Body: "second"}}))
+		time.Sleep(100 * time.Millisecond)
+		relays[0].Resume()
+		relaytest.Must(first.Wait(t.Context()))
+		users[1].Rename("renamed")
+		announceRenames(mesh, relays[0], "10m")
+		enqueueAll(t, sender, users[2].ID) // which starts a lookup
+		time.Sleep(time.Second)
+		faults.dropsFrames.Store(false)
+		device.ResetConnections()
+		relaytest.Must(second.Wait(t.Context()))
+		users[1].WithHandle(users[1].ID).WaitForBodies("0", "second")
+	})
+}
+
+// This is an expected failure: a lookup omits the handles of the previous one, so it misses that one of them is about to pass on.
+func TestCheckedHandleOvertakesAMessageToItsNextAccount(t *testing.T) {
+	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
+		relays, users := mesh.Start(5)
+		other := relays[0].CreateAccount("other")
+		mesh.PublishEpoch()
+		var faults writeFaults
+		device, recipient := mesh.AddDevice(), users[1]
+		sender := newFaultySender(t, device, users[0], &faults)
+		relaytest.Must(enqueueAll(t, sender, users[3].ID)[0].Wait(t.Context()))
+		faults.dropsFrames.Store(true)
+		faults.delaysPosts.Store(true)
+		first := relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{Recipients: []string{recipient.ID, "user2"}, Body: "first"}}))
+		enqueueAll(t, sender, users[3].ID)
+		time.Sleep(500 * time.Millisecond)
+		faults.dropsFrames.Store(false)
+		device.ResetConnections()
+		time.Sleep(2 * time.Second)
+		relaytest.Must(relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{From: other.ID, Token: other.Token, Message: client.Message{To: "user4", Body: "earlier"}})).Wait(t.Context()))
+
+		users[4].Rename("former")
+		recipient.Rename("user4")
+		announceRenames(mesh, relays[0], "10s")
+		second := relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{To: "user4", Body: "second"}}))
+		relaytest.Must(second.Wait(t.Context()))
+		faults.delaysPosts.Store(false)
+		relaytest.Must(first.Wait(t.Context()))
+		recipient.WaitForBodies("second", "first")
+	})
+}
+
 func TestUnresolvedHandleDoesNotOvertakeAWaitingMessage(t *testing.T) {
 	type testCase struct {
 		nextHandle   string
@@ -47,20 +124,11 @@ func TestUnresolvedHandleDoesNotOvertakeAWaitingMessage(t *testing.T) {
 		relays, users := mesh.Start(5)
 		var faults writeFaults
 		device, recipient := mesh.AddDevice(), users[1]
-		relay := relaytest.Must(client.New(relays[0].GetURL(), client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-			connection, err := device.Dial(ctx, network, address)
-			return faultyWriteConnection{connection, &faults}, err
-		}}))
-		defer relay.Close()
-		sender := relay.Account(users[0].ID, users[0].Token).NewSender()
-		defer sender.Close()
+		sender := newFaultySender(t, device, users[0], &faults)
 		relaytest.Must(enqueueAll(t, sender, users[3].ID)[0].Wait(t.Context()))
 		users[4].Rename("former")
 		recipient.Rename(current.nextHandle)
-		mesh.ImportGraph()
-		mesh.SignEpoch("--activate-in", "10s")
-		mesh.UploadEpoch(relays[0])
-		time.Sleep(5 * time.Second)
+		announceRenames(mesh, relays[0], "10s")
 
 		// The first message is overtaken and loses its line, so it waits for a check, whose POST is delayed.
 		faults.dropsFrames.Store(true)

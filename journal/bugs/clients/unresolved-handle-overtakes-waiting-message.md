@@ -9,3 +9,11 @@
 - **Cost.** While handles and IDs are mixed, a message without `ToID` or a pin to a handle with an announced change fails with `not_ready`. It used to wait, and then expired, got 404, or reached the handle's next account.
   While its sender has a suspended queue, the repetition of a saved key under an ended handle fails as `unknown`, as it already did without a connection.
 - **Test.** `meshtest.TestUnresolvedHandleDoesNotOvertakeAWaitingMessage`, whose two cases reorder without the fix.
+
+## The next tester's finds
+
+| Find | State |
+|---|---|
+| Waiting messages whose handle had been pinned after their lines failed with `not_ready`, and later ones were saved: 45 of 61 in one run. This fix had caused that. | Fixed: the lookup's result meets the pins first. `meshtest.TestWaitingMessageUsesAPinThatFollowedItsLine` fails without that. |
+| A handle that the previous lookup has checked is not checked again, so it still overtakes. e187379c does that too. | **Open, and not tried:** `TestCheckedHandleOvertakesAMessageToItsNextAccount`. Checking every handle in each lookup should end it, but each earlier change of these rules caused another bug. |
+| A key that is repeated under an ended handle, without `ToID` and beside a suspended queue, ends as `unknown` without reaching the relay. This fix had caused that. | Kept, without a test: the outcome is not false, and `ToID` avoids it. |
