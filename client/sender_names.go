@@ -186,6 +186,12 @@ func (l *sendLoop) startLookup(ctx context.Context) {
 		for _, key := range pending.keys {
 			names[key.from], names[key.to] = true, true
 		}
+		pinned := l.copyWithPins(pending)
+		for index, key := range pending.keys {
+			if pinned.getExpectedID(index) == "" { // its change may have been announced since the last lookup
+				delete(l.checkedNames, key.to)
+			}
+		}
 	}
 	var ids, newHandles []string
 	for name := range names {
@@ -243,8 +249,7 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 	}
 	for queue := range l.queues {
 		for pending := range queue.messages.Iter() {
-			l.applyPins(pending) // one may have followed its line
-			pending.lookupRefusal = cmp.Or(pending.lookupRefusal, pending.findLookupRefusal(result))
+			pending.lookupRefusal = cmp.Or(pending.lookupRefusal, l.findLookupRefusal(pending, result))
 			for _, key := range pending.listAliases()[len(pending.keys):] {
 				addQueue(key, queue)
 			}
@@ -257,7 +262,7 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 		if slices.ContainsFunc(keys, func(key pair) bool { return isAmbiguous[result.translatePair(key)] }) {
 			return false
 		}
-		pending.lookupRefusal = pending.findLookupRefusal(result)
+		pending.lookupRefusal = l.findLookupRefusal(pending, result)
 		if waitingSenders[result.translatePair(keys[0]).from] && l.failIfUnlisted(pending) {
 			l.unassigned.PopFront()
 			continue
@@ -277,10 +282,17 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 	return true
 }
 
-// findLookupRefusal returns the refusal of a handle of p that has no expected ID, or nil.
-func (p *PendingMessage) findLookupRefusal(result lookupResult) *Error {
-	for index, key := range p.keys {
-		if refusal := result.unlisted[key.to]; refusal != nil && p.request.getExpectedID(index) == "" {
+// copyWithPins returns the message of pending with the expected IDs that its next line would have.
+func (l *sendLoop) copyWithPins(pending *PendingMessage) *Message {
+	pinned := pending.request.Message
+	l.opener.client.pins.applyPins(pending.keys, l.getToken(pending), &pinned)
+	return &pinned
+}
+
+// findLookupRefusal returns the refusal of a handle of pending that has no expected ID or pin, or nil.
+func (l *sendLoop) findLookupRefusal(pending *PendingMessage, result lookupResult) *Error {
+	for index, key := range pending.keys {
+		if refusal := result.unlisted[key.to]; refusal != nil && l.copyWithPins(pending).getExpectedID(index) == "" {
 			if hasCode(refusal, CodeNotReady) {
 				return &Error{Code: CodeNotReady, Status: http.StatusServiceUnavailable, Message: refusal.Error()}
 			}

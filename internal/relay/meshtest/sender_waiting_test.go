@@ -81,8 +81,8 @@ func TestWaitingMessageUsesAPinThatFollowedItsLine(t *testing.T) {
 	})
 }
 
-// This is an expected failure: a lookup omits the handles of the previous one, so it misses that one of them is about to pass on.
-func TestCheckedHandleOvertakesAMessageToItsNextAccount(t *testing.T) {
+// Another account of the Sender has written to the handle, in the previous lookup.
+func TestCheckedHandleDoesNotOvertakeAMessageToItsNextAccount(t *testing.T) {
 	relaytest.Run(t, func(t *testing.T, mesh *relaytest.Mesh) {
 		relays, users := mesh.Start(5)
 		other := relays[0].CreateAccount("other")
@@ -105,10 +105,11 @@ func TestCheckedHandleOvertakesAMessageToItsNextAccount(t *testing.T) {
 		recipient.Rename("user4")
 		announceRenames(mesh, relays[0], "10s")
 		second := relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{To: "user4", Body: "second"}}))
-		relaytest.Must(second.Wait(t.Context()))
+		relaytest.ExpectRefusal(relaytest.GetError(second.Wait(t.Context())), client.CodeNotReady)
+		time.Sleep(10 * time.Second)
 		faults.delaysPosts.Store(false)
 		relaytest.Must(first.Wait(t.Context()))
-		recipient.WaitForBodies("second", "first")
+		recipient.WaitForBodies("first")
 	})
 }
 

@@ -15,5 +15,5 @@
 | Find | State |
 |---|---|
 | Waiting messages whose handle had been pinned after their lines failed with `not_ready`, and later ones were saved: 45 of 61 in one run. This fix had caused that. | Fixed: the lookup's result meets the pins first. `meshtest.TestWaitingMessageUsesAPinThatFollowedItsLine` fails without that. |
-| A handle that the previous lookup has checked is not checked again, so it still overtakes. e187379c does that too. | **Open, and not tried:** `TestCheckedHandleOvertakesAMessageToItsNextAccount`. Checking every handle in each lookup should end it, but each earlier change of these rules caused another bug. |
+| A handle that the previous lookup has checked was not checked again, so it still overtook. e187379c does that too. | Fixed: each lookup checks the unpinned handles of the new messages again, at one request each. `TestCheckedHandleDoesNotOvertakeAMessageToItsNextAccount` reorders without that. |
 | A key that is repeated under an ended handle, without `ToID` and beside a suspended queue, ends as `unknown` without reaching the relay. This fix had caused that. | Kept, without a test: the outcome is not false, and `ToID` avoids it. |
