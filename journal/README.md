@@ -266,6 +266,7 @@ The bugs have [their own index](bugs/README.md), with a summary of each recurrin
 - [Restored voters](restored-voters.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [The CPU time of a group in calm traffic](calm-group-cpu.md)
+- [The last independent checks of the bug round](last-checks-of-the-bug-round.md)
 - [The storms at the start and the end of a partition](partition-storms.md)
 - [The three speed targets that remain missed](remaining-speed-targets.md)
 - [Two connections between a group's machines](group-lanes.md)
