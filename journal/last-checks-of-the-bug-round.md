@@ -36,7 +36,7 @@ The 59 reproductions of the checks of dc4c931b pass at 8e90ed58, with their stre
 | Adopted URLs | 1 | Fixed |
 | Groups | 5 | Three are fixed, and one by undoing [its fix](bugs/network/saturated-uplink-leaves-follower-behind.md). [One](bugs/starts/late-copies-form-second-group.md) needs a group of dc4c931b, and stays. |
 | Late tails | 1 | [It stays](bugs/late-tails/purged-mailbox-vouches-for-late-import.md) within the bound for accepted losses. |
-| The Go client | 10 | Nine are fixed, and [one](bugs/clients/unresolved-handle-overtakes-waiting-message.md) gives a true `unknown`. |
+| The Go client | 9 | Eight are fixed, and [one](bugs/clients/unresolved-handle-overtakes-waiting-message.md) gives a true `unknown`. |
 
 **Every tester of a fix found a new bug, so more are likely,** above all in the `Sender`'s order across renames and in records that return after a loss. Its last change, 298d92c8, has had no tester but its author.
 The worst find was [a panic](bugs/epochs/relay-panics-at-epoch-change.md) that an earlier fix of this round had introduced. It had passed every test, and showed only because a tester of something else read a relay's log.

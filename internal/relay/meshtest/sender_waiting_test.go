@@ -48,6 +48,20 @@ func newFaultySender(t *testing.T, device *relaytest.Device, account *relaytest.
 	return sender
 }
 
+// delayMessage enqueues delayed, which loses its line and is overtaken by one to otherID. So it waits for a check, whose POST
+// is delayed until the caller clears faults.delaysPosts.
+func delayMessage(t *testing.T, device *relaytest.Device, sender *client.Sender, faults *writeFaults, delayed client.Message, otherID string) *client.PendingMessage {
+	faults.dropsFrames.Store(true)
+	faults.delaysPosts.Store(true)
+	pending := relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{Message: delayed}))
+	enqueueAll(t, sender, otherID)
+	time.Sleep(500 * time.Millisecond)
+	faults.dropsFrames.Store(false)
+	device.ResetConnections()
+	time.Sleep(2 * time.Second)
+	return pending
+}
+
 func announceRenames(mesh *relaytest.Mesh, receiver *relaytest.Relay, leadTime string) {
 	mesh.ImportGraph()
 	mesh.SignEpoch("--activate-in", leadTime)
@@ -91,14 +105,7 @@ func TestCheckedHandleDoesNotOvertakeAMessageToItsNextAccount(t *testing.T) {
 		device, recipient := mesh.AddDevice(), users[1]
 		sender := newFaultySender(t, device, users[0], &faults)
 		relaytest.Must(enqueueAll(t, sender, users[3].ID)[0].Wait(t.Context()))
-		faults.dropsFrames.Store(true)
-		faults.delaysPosts.Store(true)
-		first := relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{Recipients: []string{recipient.ID, "user2"}, Body: "first"}}))
-		enqueueAll(t, sender, users[3].ID)
-		time.Sleep(500 * time.Millisecond)
-		faults.dropsFrames.Store(false)
-		device.ResetConnections()
-		time.Sleep(2 * time.Second)
+		first := delayMessage(t, device, sender, &faults, client.Message{Recipients: []string{recipient.ID, "user2"}, Body: "first"}, users[3].ID)
 		relaytest.Must(relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{From: other.ID, Token: other.Token, Message: client.Message{To: "user4", Body: "earlier"}})).Wait(t.Context()))
 
 		users[4].Rename("former")
@@ -131,15 +138,7 @@ func TestUnresolvedHandleDoesNotOvertakeAWaitingMessage(t *testing.T) {
 		recipient.Rename(current.nextHandle)
 		announceRenames(mesh, relays[0], "10s")
 
-		// The first message is overtaken and loses its line, so it waits for a check, whose POST is delayed.
-		faults.dropsFrames.Store(true)
-		faults.delaysPosts.Store(true)
-		first := relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{Recipients: []string{recipient.ID, "user2"}, Body: "first"}}))
-		enqueueAll(t, sender, users[3].ID)
-		time.Sleep(500 * time.Millisecond)
-		faults.dropsFrames.Store(false)
-		device.ResetConnections()
-		time.Sleep(2 * time.Second)
+		first := delayMessage(t, device, sender, &faults, client.Message{Recipients: []string{recipient.ID, "user2"}, Body: "first"}, users[3].ID)
 
 		faults.delaysFrames.Store(current.expectedCode == client.CodeUnknownRecipient)
 		second := relaytest.Must(sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{To: current.nextHandle, Body: "second"}}))

@@ -17,3 +17,4 @@
 | Waiting messages whose handle had been pinned after their lines failed with `not_ready`, and later ones were saved: 45 of 61 in one run. This fix had caused that. | Fixed: the lookup's result meets the pins first. `meshtest.TestWaitingMessageUsesAPinThatFollowedItsLine` fails without that. |
 | A handle that the previous lookup has checked was not checked again, so it still overtook. e187379c does that too. | Fixed: each lookup checks the unpinned handles of the new messages again, at one request each. `TestCheckedHandleDoesNotOvertakeAMessageToItsNextAccount` reorders without that. |
 | A key that is repeated under an ended handle, without `ToID` and beside a suspended queue, ends as `unknown` without reaching the relay. This fix had caused that. | Kept, without a test: the outcome is not false, and `ToID` avoids it. |
+| Behind HAProxy, with a lead time of 2 s, a new handle overtook its ID in 2 of 3 runs, and in 1 of 3 at e187379c. The ID's lookup had probably reached a machine in the former epoch. | **Open, and not tried:** `TestLookupAtALateMachineLetsANewHandleOvertakeItsID`. Repeating an answer whose `epoch` is older than another's should end it, but could stall a `Sender` for as long as one machine is late. |
